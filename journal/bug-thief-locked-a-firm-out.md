@@ -14,6 +14,10 @@ A thief could also label its accomplice's slot as another firm's in the backup, 
 - Four of its claims got past that at first. It could say that a setoff belonged to an earlier invoice with the same number, and 130 were then set off on a debt of 100: now the invoice is held back until the firm confirms that.
   It could say that a run was booked, which `watch` took for the firm's word: now `watch` takes none from such a book. It could say that an amount showed more than the total, which swallowed all later setoffs.
   And as a firm's first book it could make up a sum of setoffs that was called whole.
+- A new folder still took the thief's word on runs whose statements are erased. If the thief left an old setoff out, and an accomplice listed the invoice in full, it was set off again. It also took the thief's pay days, choices and padding.
+  The same bytes are true after a key was merely lost, so they cannot be dropped. Now an invoice is held back (`earlier_key`) if its amount is not said to show those runs and it is not dated later, or if any book under an earlier key gave it a pay day.
+  Choices of days and padding are the most cautious of all such books that servers keep, which include the firm's own that were in a run.
+- A confirmation (`--as-stated`) in the very first sending accepted the thief's claim that a number was used again. What rests on an earlier key is now confirmed only after a book has held it back.
 - A firm that puts its new key into its old folder, and sends from there, takes nothing from the thief's backup.
 - A backup unpacks to at most eight times its usual length: 512 bytes a slot and 8 KiB.
 
@@ -21,12 +25,8 @@ A thief could also label its accomplice's slot as another firm's in the backup, 
 The fix is for the refresh to keep a book's own 21 seeds in escrow, as it does an audit's. We worked that through and did not build it: it takes 672 bytes for each kept book in place of 32. With 12 million books that is 8 GB
 to seal, and six times as much in memory as shares and masks (calculated), so the refresh would first have to be cut into slices.
 
-A new folder that runs `recover` also takes the thief's pay days, choices of days and padding, and its word on runs whose statements are erased. If the thief leaves an old setoff out, and an accomplice lists the
-invoice in full, it is set off again. The same bytes are true after a key was merely lost, and dropping them would then set off paid bills and show the book's size. Asking the firm to confirm does not help, since its own
-amount and basis are right. A fix would take certified totals that outlive their statements, and was not tried.
-
-If such a folder's very first sending confirms its amounts (`--as-stated`), that also accepts a thief's claim that a number was used again, although the question was never shown, and the setoff is forgotten.
-The fix is to note that it was asked, and there was no time to try it. Expected to fail: `a_confirmation_before_any_question_does_not_forget_a_setoff_on_a_thiefs_word`.
+Servers do not keep a book that was replaced before any run. So if the firm gave a pay day, a limit or padding only in such a book, or only in one whose statements are erased, and the thief dropped it, a new folder finds no trace of it.
+`recover` tells the firm to check those. To ask about every invoice would stop each firm that has merely lost its key. A thief can also leave the limits stricter or the padding larger than they were, which `choose` and `padding` undo.
 
 **Tests.** `crates/client/tests/client/thieves.rs`, `a_firm_ends_a_thiefs_book_that_has_a_false_escrow` and `watch_does_not_take_a_thiefs_word_for_what_is_booked`.
-Expected to fail: `a_new_folder_does_not_forget_an_old_setoff_that_a_thief_leaves_out` and `a_new_key_reads_the_statement_of_a_thiefs_book_that_has_a_false_escrow`.
+Expected to fail: `a_thief_cannot_drop_a_pay_day_that_was_given_since_the_last_run` and `a_new_key_reads_the_statement_of_a_thiefs_book_that_has_a_false_escrow`.

@@ -38,6 +38,15 @@ impl Choices {
         limits.into_iter().flatten().map(Day).fold(Day::LAST, Day::min)
     }
 
+    /// With the limits of `other` where those end an invoice's part sooner.
+    pub(crate) fn at_least_as_strict_as(self, other: Self) -> Self {
+        Self {
+            stands_days: self.stands_days.into_iter().chain(other.stands_days).min(),
+            days_before_paying: self.days_before_paying.max(other.days_before_paying),
+            ..self
+        }
+    }
+
     /// The other firm is not told of an invoice that is held back, or it would learn that its amount is in doubt.
     pub(crate) fn options(&self, listed: &Listed, is_held_back: bool) -> Options {
         let Listed { invoice, .. } = listed;

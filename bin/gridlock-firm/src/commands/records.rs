@@ -216,8 +216,9 @@ pub async fn recover(session: &Session, out: Output) -> Result<()> {
         && !session.firm.is_under_present_key(book)?
     {
         eprintln!(
-            "That book was sent with an earlier key. If that key was stolen, its invoices, pay days, choices, padding and \
-             oldest setoffs may be the thief's. Then copy this folder's firm.key into your old folder, and send from there."
+            "That book was sent with an earlier key. If that key was stolen, its invoices may be the thief's: \
+             send your own at once, and check your pay days, choices and padding. If you still have your old folder, copy \
+             this one's firm.key into it, and send from there."
         );
     }
     if let Some(warning) = session.unreadable()? {

@@ -7,12 +7,7 @@ use gridlock_protocol::{Account, BookId, Refusal, RunId, day_of};
 use serde::Serialize;
 
 use super::{BookRef, Firm};
-use crate::{
-    Error,
-    backup::OpenBook,
-    client::AccountReplies,
-    directory::{Coverage, Profile},
-};
+use crate::{Error, backup::OpenBook, client::AccountReplies, directory::Coverage};
 
 /// How long to look for a statement that too few servers have mentioned for it to be sure to exist.
 const UNCONFIRMED_TIMEOUT: Duration = Duration::from_secs(10);
@@ -93,7 +88,8 @@ impl Firm {
     /// Fetches all that the servers keep for the firm, and makes its newest book the list, with its
     /// [choices](Self::choices) and at least its [padding](Self::padding). This is for a directory that holds only
     /// a key, be it the old one or its replacement, or that has met a [newer book](Self::newer_book). The list is
-    /// empty if that book cannot be opened, and has no names if it may be a thief's.
+    /// empty if that book cannot be opened, and has no names if it may be a thief's. Choices and padding are then the
+    /// most cautious of all such books that are kept.
     pub async fn recover(&self) -> Result<(), Error> {
         let _lock = self.directory.lock()?;
         self.check_trusting_period()?;
@@ -111,18 +107,24 @@ impl Firm {
         }
         let unreadable = self.directory.unreadable()?.books;
         if let Some(newest) = account.book.as_ref().filter(|book| !unreadable.contains(&book.id())) {
-            let OpenBook { rows, choices, padding, .. } =
-                self.open_book(&self.directory.book(newest.id())?)?;
-            let profile = self.directory.profile()?;
-            // A thief's backup could ask for more than any book may have.
-            let sides = Side::BOTH.map(|side| newest.shape.slots_on(side) as u32);
-            let least = sides.into_iter().fold(padding.min_slots_a_side, u32::min);
-            let padding = Padding {
-                min_slots_a_side: least.max(profile.padding.min_slots_a_side),
-                hide_partners: padding.hide_partners || profile.padding.hide_partners,
-            };
-            self.directory.write_profile(&Profile { choices, padding, ..profile })?;
-            self.directory.write_list(&Vec::from_iter(rows.into_iter().map(|row| row.listed)), &follows)?;
+            let book = self.open_book(&self.directory.book(newest.id())?)?;
+            let mut profile = self.directory.profile()?;
+            profile.padding = hiding_more(profile.padding, &book);
+            if book.may_be_a_thiefs {
+                profile.choices = book.choices.at_least_as_strict_as(profile.choices);
+                for id in self.directory.book_ids()? {
+                    let other = self.open_book(&self.directory.book(id)?)?;
+                    if other.may_be_a_thiefs {
+                        profile.choices = profile.choices.at_least_as_strict_as(other.choices);
+                        profile.padding = hiding_more(profile.padding, &other);
+                    }
+                }
+            } else {
+                profile.choices = book.choices;
+            }
+            self.directory.write_profile(&profile)?;
+            self.directory
+                .write_list(&Vec::from_iter(book.rows.into_iter().map(|row| row.listed)), &follows)?;
             self.directory.write_unsaved(false)?;
         } else if self.newer_book()?.is_some() {
             self.directory.write_list(&[], &follows)?;
@@ -194,5 +196,16 @@ impl Firm {
             }
             book => self.directory.write_book(&book?).map(|()| true),
         }
+    }
+}
+
+/// Hides what either does.
+fn hiding_more(padding: Padding, book: &OpenBook) -> Padding {
+    // A thief's backup could ask for more than any book may have.
+    let sides = Side::BOTH.map(|side| book.slots.iter().filter(|slot| slot.side == side).count() as u32);
+    let least = sides.into_iter().fold(book.padding.min_slots_a_side, u32::min);
+    Padding {
+        min_slots_a_side: least.max(padding.min_slots_a_side),
+        hide_partners: padding.hide_partners || book.padding.hide_partners,
     }
 }

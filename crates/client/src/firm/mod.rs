@@ -230,6 +230,7 @@ impl Firm {
     }
 
     /// Says that the amount and basis of these listed invoices are right, whatever speaks against them.
+    /// What rests on a book that may be a thief's is confirmed only after a sending has held it back.
     pub fn confirm_invoices(&self, mut is_right: impl FnMut(&Invoice) -> bool) -> Result<(), Error> {
         let _lock = self.directory.lock()?;
         let mut list = self.invoices()?;
@@ -461,6 +462,11 @@ impl Firm {
 
         let mut history = History::default();
         self.directory.unreadable()?.runs.into_iter().for_each(|(run, day)| history.add_unreadable(run, day));
+        if let Some(run) = self.incomplete_through()? {
+            let later = self.directory.runs()?.into_iter().find(|&later| later > run);
+            let later = later.map(|later| self.publication(later)).transpose()?;
+            history.add_erased(run, later.map(|it| day_of(it.date(self.charter()))));
+        }
         for id in headers.iter().map(BookHeader::id) {
             let sealed = self.directory.book(id)?;
             let book = self.open_book(&sealed)?;

@@ -7,7 +7,7 @@ use gridlock_protocol::{Account, Admission, BookHeader, Receipt, Refusal, RunId,
 
 use super::{BookRef, Firm};
 use crate::{
-    Amended, Draft, Error, Listed, SealedBook,
+    Amended, Draft, Error, Listed, Reason, SealedBook,
     backup::{self, OpenBook, Row},
     directory::Profile,
     history::{History, Offer, Running, key},
@@ -77,6 +77,11 @@ impl Firm {
 
         let now = account.published.into();
         let offers = history.review(&list, now)?;
+        // A confirmation that came before its question must not answer it once this book has put it.
+        for (listed, offer) in list.iter_mut().zip(&offers) {
+            let reason = offer.doubt.as_ref().map(|doubt| doubt.reason);
+            listed.is_confirmed &= !matches!(reason, Some(Reason::Redated | Reason::EarlierKey));
+        }
         let entries: Vec<Entry> = offers.iter().map(|offer| offer.entry).collect();
         let Profile { padding, choices, .. } = self.directory.profile()?;
         let options =

@@ -27,7 +27,7 @@ pub(super) struct Listings {
     books: usize,
     invoices: HashMap<Key, Trace>,
     /// The latest basis in any of them.
-    booked: Option<RunId>,
+    pub(super) booked: Option<RunId>,
     /// What is left of the book with the last statement, and each later book.
     standing: Vec<Offered>,
 }

@@ -6,6 +6,7 @@
 //! What it shows of those is presented as a statement of its own, so that the firm can book it.
 
 mod billed_anew;
+mod earlier_key;
 mod review;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -16,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use self::billed_anew::Listings;
 pub use self::billed_anew::Running;
+use self::earlier_key::Questions;
 pub use self::review::{Doubt, Offer, Reason};
 use crate::backup::{OpenBook, Row};
 
@@ -96,6 +98,7 @@ pub struct History {
     /// The runs in which any invoice may have been set off, with their dates, until the firm has confirmed its amounts.
     unreadable: BTreeMap<RunId, Day>,
     listings: Listings,
+    questions: Questions,
 }
 
 /// What is known of one invoice, and of those that had its number before.
@@ -110,7 +113,7 @@ struct Past {
     issued: String,
     /// Setoffs up to this run were made against an earlier invoice with the same number.
     reused_after: Option<RunId>,
-    /// The same by the word of a book that may be a thief's. It counts only once the firm has confirmed it.
+    /// The same by the word of a book that may be a thief's. It counts only once the firm has been asked and has confirmed it.
     said_reused_after: Option<RunId>,
     /// Whether the latest book is without it.
     is_withdrawn: bool,
@@ -183,6 +186,7 @@ impl History {
     /// Learns what the firm knew when it sent a book. Add books oldest first, each followed by its statements.
     pub fn add_book(&mut self, book: &OpenBook) {
         self.listings.add_book(book);
+        self.questions.add_book(book);
         self.invoices.values_mut().for_each(|past| past.is_withdrawn = true);
         if book.rows.iter().any(|row| row.listed.is_confirmed) {
             self.unreadable.retain(|&run, _| Basis::AfterRun(run) > book.basis);

@@ -50,6 +50,8 @@ pub enum Reason {
     MayReplace,
     /// See [`Listed::may_bill_anew`].
     MayBillAnew,
+    /// Its pay day, or what erased statements set off, is known only from a book that may be a thief's.
+    EarlierKey,
 }
 
 impl fmt::Display for Reason {
@@ -72,6 +74,7 @@ impl fmt::Display for Reason {
             Self::MayReplace => {
                 "may have been made under the number of an invoice that was credited or corrected"
             }
+            Self::EarlierKey => "or its pay day is known only from a book that was sent with an earlier key",
             Self::MayBillAnew => {
                 "may have been made under the number of an invoice that has left the accounts"
             }
@@ -136,6 +139,12 @@ impl History {
                 offer.doubt =
                     Some(Doubt { invoice: listed.invoice.clone(), run, reason: Reason::MayBillAnew });
             }
+            if let Some(run) = self.on_an_earlier_keys_word(&key(&offer.entry), listed)
+                && offer.doubt.as_ref().is_none_or(|doubt| doubt.reason != Reason::Redated)
+            {
+                offer.doubt =
+                    Some(Doubt { invoice: listed.invoice.clone(), run, reason: Reason::EarlierKey });
+            }
             if let Some(run) = listed.may_replace {
                 offer.doubt =
                     Some(Doubt { invoice: listed.invoice.clone(), run, reason: Reason::MayReplace });
@@ -177,21 +186,22 @@ impl History {
             return Ok(Offer { entry, set_off: None, shown_cents: 0, reused_after: None, doubt: None });
         };
         let is_new = past.is_another_invoice(listed, now);
+        let is_answered = self.questions.is_confirmed(&key(&entry), listed);
         // It matters which invoice it is, unless the amount shows every setoff either way.
         let is_redated =
-            is_new && !is_confirmed && past.total((*basis).max(past.reused_after.into())) < past.total(now);
+            is_new && !is_answered && past.total((*basis).max(past.reused_after.into())) < past.total(now);
         let is_new = is_new && !is_redated;
         let shown_cents = past.total((*basis).max(past.reused_after.into()));
         let said = past.said_reused_after.filter(|&run| shown_cents < past.total(Basis::AfterRun(run)));
         let reused_after =
-            if is_new { past.last_setoff(now) } else { said.filter(|_| *is_confirmed).or(past.reused_after) };
+            if is_new { past.last_setoff(now) } else { said.filter(|_| is_answered).or(past.reused_after) };
         let basis = (*basis).max(reused_after.into());
         let doubt = if is_redated {
             past.last_setoff(now).map(|run| (run, Reason::Redated))
+        } else if let Some(run) = said.filter(|_| !is_new && !is_answered) {
+            Some((run, Reason::Redated))
         } else if is_new || *is_confirmed {
             None
-        } else if let Some(run) = said {
-            Some((run, Reason::Redated))
         } else {
             past.doubt(entry.amount_cents, basis, now)
         };

@@ -133,18 +133,25 @@ async fn a_number_used_again_does_not_inherit_the_old_setoffs() {
 #[tokio::test]
 async fn a_recovered_book_tells_what_was_booked_and_what_was_not() {
     let cooperative = Cooperative::start(SHORT_MEMORY).await;
-    let (firms, _) = two_firms(&cooperative).await;
+    let (firms, [a_key, _]) = two_firms(&cooperative).await;
     for cents in [30, 20, 0, 0, 0] {
         cooperative.night(cents);
         for firm in &firms {
             send(firm, mutual(firm, 70, 120), BOOKED).await;
         }
     }
-    let heir = cooperative.enrol("A", &SecretKey::generate());
-    heir.recover().await.unwrap();
-    assert_eq!(heir.runs().unwrap(), [2, 4, 5].map(RunId));
-    assert_eq!(figures(&heir, 2), [(70, 20), (120, 20)]);
-    assert_eq!(open_amounts(&heir), [50, 100]);
+    for (key, is_replaced) in [(a_key, false), (SecretKey::generate(), true)] {
+        let heir = cooperative.enrol("A", &key);
+        heir.recover().await.unwrap();
+        assert_eq!(heir.runs().unwrap(), [2, 4, 5].map(RunId));
+        assert_eq!(figures(&heir, 2), [(70, 20), (120, 20)]);
+        if is_replaced {
+            heir.send(|_| {}).await.unwrap();
+            assert_eq!(reasons(&heir), [Reason::EarlierKey; 2]);
+            heir.confirm_invoices(|_| true).unwrap();
+        }
+        assert_eq!(open_amounts(&heir), [50, 100]);
+    }
 }
 
 #[tokio::test]

@@ -210,7 +210,7 @@ impl Cooperative {
         let (owner, object) = Publication::release_context(run);
         let mut certificate = Endorsed::new(Publication {
             run,
-            cutoff: Default::default(),
+            cutoff: "2027-02-01T12:00:00Z".parse().unwrap(),
             attempt,
             root: tree.root(),
             firms: slices.len() as u32,

@@ -194,6 +194,12 @@ async fn a_key_or_its_replacement_recovers_list_statements_and_totals() {
         }
         assert_eq!(new.invoices().unwrap(), listed);
         assert_eq!(figures(new, 4), [(40, 20), (90, 20)]);
+        // The first setoffs are known only by the word of a key that may have been stolen.
+        if new.public_key() != old.public_key() {
+            new.send(|_| {}).await.unwrap();
+            assert_eq!(new.doubts().unwrap().len(), 2);
+            new.confirm_invoices(|_| true).unwrap();
+        }
         assert_eq!(open_amounts(new), [20, 70]);
         new.send(|_| {}).await.unwrap();
     }

@@ -7,7 +7,7 @@ use miniz_oxide::{deflate::compress_to_vec, inflate::decompress_to_vec};
 
 use crate::{
     cooperative::Cooperative,
-    figures, mutual,
+    figures, invoice, mutual,
     nights::{SHORT_MEMORY, open_amounts},
     send, supersede, two_firms,
 };
@@ -173,29 +173,86 @@ async fn a_firm_that_keeps_its_folder_takes_nothing_from_a_thiefs_backup() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known bug: a new folder believes a thief about erased runs")]
 async fn a_new_folder_does_not_forget_an_old_setoff_that_a_thief_leaves_out() {
     let (cooperative, _) = theft(SHORT_MEMORY, |row| row.1 = None).await;
     (0..5).for_each(|_| _ = cooperative.night(0));
     let heir = recovered_with_a_new_key(&cooperative).await;
     send(&heir, mutual(&heir, 100, 150), Basis::AsIssued).await;
+    assert!(!open_amounts(&heir).contains(&100));
+
+    // Neither an amount that shows those runs, nor an invoice that is newer, rests on the thief's word.
+    send(&heir, mutual(&heir, 70, 120), Basis::AfterRun(RunId(6))).await;
+    let newer = Invoice { issued: "2027-02-02".into(), ..invoice(Side::Payable, "B", "3", 5) };
+    heir.add_invoices(vec![newer], Basis::AsIssued).unwrap();
+    assert_eq!(open_amounts(&heir), [70, 120, 5]);
+}
+
+#[tokio::test]
+async fn a_confirmation_before_any_question_does_not_forget_a_setoff_on_a_thiefs_word() {
+    let alterations: [fn(&mut Row); 2] = [|row| row.3 = Some(RunId(1)), |row| row.1 = None];
+    for (limits, alter) in [Limits::default(), SHORT_MEMORY].into_iter().zip(alterations) {
+        let (cooperative, _) = theft(limits, alter).await;
+        let heir = recovered_with_a_new_key(&cooperative).await;
+        heir.replace_invoices(mutual(&heir, 100, 150), Basis::AsIssued).unwrap();
+        heir.confirm_invoices(|_| true).unwrap();
+        for _ in 0..3 {
+            assert!(!open_amounts(&heir).contains(&100));
+            heir.send(|_| {}).await.unwrap();
+        }
+    }
+}
+
+const STRICT: Choices = Choices { stands_days: Some(7), days_before_paying: Some(7), tells_partners: false };
+const WIDE: Padding = Padding { min_slots_a_side: 16, hide_partners: true };
+
+/// A gives a pay day, limits and padding, and the thief drops them all. The heir then sends A's true debts.
+async fn heir_of_a_cautious_firm(cooperative: &Cooperative, has_a_run_between: bool) -> Firm {
+    let ([a, _], _) = two_firms(cooperative).await;
+    for (pay_day, choices, padding) in [(Some(Day(60_000)), STRICT, WIDE), Default::default()] {
+        a.set_pay_day(|invoice| invoice.number == "1", pay_day).unwrap();
+        a.set_choices(choices).unwrap();
+        a.set_padding(padding).unwrap();
+        a.send(|_| {}).await.unwrap();
+        if has_a_run_between {
+            cooperative.night(0);
+        }
+    }
+    let heir = recovered_with_a_new_key(cooperative).await;
+    send(&heir, mutual(&heir, 100, 150), Basis::AsIssued).await;
+    heir
+}
+
+#[tokio::test]
+async fn a_thief_cannot_drop_a_pay_day_a_limit_or_padding_that_has_been_in_a_run() {
+    let cooperative = Cooperative::start(Limits::default()).await;
+    let heir = heir_of_a_cautious_firm(&cooperative, true).await;
+    assert_eq!(
+        (heir.choices().unwrap(), heir.padding().unwrap(), open_amounts(&heir)),
+        (STRICT, WIDE, vec![150])
+    );
+
+    // One answer lasts, although the next list does not repeat it.
+    heir.confirm_invoices(|_| true).unwrap();
+    heir.send(|_| {}).await.unwrap();
+    send(&heir, mutual(&heir, 100, 150), Basis::AsIssued).await;
+    assert_eq!(open_amounts(&heir), [100, 150]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known bug: a thief can drop a pay day that no kept book has")]
+async fn a_thief_cannot_drop_a_pay_day_that_was_given_since_the_last_run() {
+    let cooperative = Cooperative::start(Limits::default()).await;
+    let heir = heir_of_a_cautious_firm(&cooperative, false).await;
     assert!(
         !open_amounts(&heir).contains(&100),
-        "known bug: a new folder believes a thief about erased runs"
+        "known bug: a thief can drop a pay day that no kept book has"
     );
 }
 
 #[tokio::test]
-#[should_panic(
-    expected = "known bug: confirming an amount accepts a thief's word that the number was used again"
-)]
-async fn a_confirmation_before_any_question_does_not_forget_a_setoff_on_a_thiefs_word() {
-    let (cooperative, _) = theft(Limits::default(), |row| row.3 = Some(RunId(1))).await;
+async fn a_pay_day_that_a_thief_gives_is_asked_about() {
+    let (cooperative, _) = theft(Limits::default(), |row| row.0.pay_day = Some(Day(60_000))).await;
     let heir = recovered_with_a_new_key(&cooperative).await;
-    heir.replace_invoices(mutual(&heir, 100, 150), Basis::AsIssued).unwrap();
-    heir.confirm_invoices(|_| true).unwrap();
-    assert!(
-        !open_amounts(&heir).contains(&100),
-        "known bug: confirming an amount accepts a thief's word that the number was used again"
-    );
+    send(&heir, mutual(&heir, 100, 150), Basis::AsIssued).await;
+    assert_eq!(open_amounts(&heir), [120]);
 }
