@@ -104,7 +104,7 @@ Firms:
 - [Another local page could guess the password, or put back single files](bug-another-local-page.md)
 - [Outside a firm's folder, a charter of any age was trusted](bug-old-charter-outside-a-firms-folder.md)
 - [On Windows a firm's folder is neither synced nor restricted](bug-files-on-windows.md)
-- [A whole export can drop an invoice that another computer added](bug-a-whole-export-is-only-warned-of.md) (open)
+- [A whole export dropped an invoice that another computer had added](bug-a-whole-export-is-only-warned-of.md)
 
 Clearing:
 

@@ -85,7 +85,8 @@ class Firm:
         Each invoice is a dict with `side` ("payable" or "receivable"), `counterparty`, `number` and `amount_cents`, and
         perhaps `name`, `issued` and `due`. `booked_through` is the last run whose setoffs those amounts show, or 0 for none.
         If this replaces a book that was saved from another folder, the result says how they differ, in `replaced_newer_book`.
-        It raises `newer_book` rather than bring back what that book withdrew or changed.
+        It raises `newer_book` rather than bring back what that book withdrew or changed, and `may_undo` if it cannot tell.
+        After that, `as_stated=True` confirms that these invoices are up to date.
         """
         with tempfile.TemporaryDirectory(dir=self.folder if self.folder.is_dir() else None) as scratch:
             path = Path(scratch, "invoices.csv")

@@ -94,7 +94,8 @@ pub struct Send {
     #[arg(long, value_name = "RUN")]
     booked_through: Option<u64>,
     /// The amounts are right and show just those setoffs, even where they look as if they did not.
-    /// Give it only after checking the invoices that were held back or refused.
+    /// They are also up to date, if they were refused for a newer book. Give it only after checking
+    /// the invoices that were held back or refused.
     #[arg(long)]
     as_stated: bool,
     /// Send what could be read, even if some rows or files could not.

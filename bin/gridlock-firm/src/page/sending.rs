@@ -109,7 +109,9 @@ impl App {
         gridlock_client::runtime::spawn(async move {
             let sent = app.send(edit).await;
             app.progress.send_modify(|progress| {
-                let is_doubted = sent.as_ref().is_err_and(|error| failure::code_of(error) == "wrong_run");
+                let is_doubted = sent
+                    .as_ref()
+                    .is_err_and(|error| matches!(failure::code_of(error), "wrong_run" | "may_undo"));
                 progress.may_confirm = is_doubted || !progress.held_back.is_empty();
                 progress.outcome =
                     Some(sent.map_or_else(|error| Outcome::Failed(sentence(&error)), Outcome::Saved));

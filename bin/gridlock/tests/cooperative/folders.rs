@@ -49,7 +49,8 @@ fn every_command_tells_of_a_newer_book_and_none_builds_on_the_stale_list() {
     assert_eq!(workdir.run(&on_a("watch open.csv --once")).unwrap()["event"], "saved");
 
     let rows = "payable,b,4,1.00";
-    let replaced = workdir.send("laptop", rows, "").unwrap()["replaced_newer_book"].clone();
+    assert!(workdir.send("laptop", rows, "").unwrap_err().contains("may undo"));
+    let replaced = workdir.send("laptop", rows, " --as-stated").unwrap()["replaced_newer_book"].clone();
     assert_eq!(replaced["dropped"][0]["number"], json!("3"));
     assert!(workdir.send("laptop", rows, "").unwrap()["replaced_newer_book"].is_null());
 }
@@ -83,6 +84,35 @@ fn a_script_that_sends_a_stale_export_whole_undoes_no_saved_book() {
     // The payment has bounced.
     workdir.run("firm recover --dir A").unwrap();
     workdir.send("A", stale, "").unwrap();
+}
+
+#[test]
+fn a_whole_export_that_may_undo_a_newer_book_waits_for_a_person() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = two_computers(&workdir, "payable,b,1,500.00\npayable,b,2,70.00");
+    let is_refused = |folder, rows, flags| {
+        let outcome = workdir.send(folder, rows, flags);
+        outcome.inspect_err(|error| assert!(error.contains("may undo"), "{error}")).is_err()
+    };
+
+    // The office's export has moved on, and lacks what the laptop added. Nobody has been asked the first time.
+    workdir.send("laptop", "payable,b,3,1.00", " --add").unwrap();
+    for flags in [" --as-stated", ""] {
+        assert!(is_refused("A", "payable,b,1,500.00\npayable,b,9,1.00", flags));
+    }
+    assert_eq!(workdir.run("firm status --dir laptop").unwrap()["has_newer_book"], false);
+    // One that has it needs no answer for its own changes.
+    assert!(!is_refused("A", "payable,b,1,400.00\npayable,b,3,1.00\npayable,b,9,1.00", ""));
+
+    // A new folder cannot see that invoice 2 was paid.
+    workdir.run(&format!("firm init --dir new --id A --key A/firm.key {CHARTER}")).unwrap();
+    let rows = "payable,b,1,400.00\npayable,b,2,70.00\npayable,b,3,1.00\npayable,b,9,1.00";
+    assert!(is_refused("new", rows, ""));
+    // An answer is for one book.
+    workdir.send("A", "payable,b,5,1.00", " --add").unwrap();
+    assert!(is_refused("new", rows, " --as-stated"));
+    assert!(!is_refused("new", rows, " --as-stated"));
 }
 
 #[test]

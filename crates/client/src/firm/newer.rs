@@ -57,7 +57,7 @@ impl Firm {
     }
 
     /// Lets the next sending replace this newer book. Call it only when somebody has just given the whole list anew,
-    /// and tell them. It fails with [`Error::StaleList`] if the list would undo what that book changed.
+    /// tell them, and first ask them if it [may undo](Self::may_undo) that book. It fails with [`Error::StaleList`] if the list would undo what that book changed.
     ///
     /// What the list does not say is taken over, if the book was sealed under the present key: the pay days of its
     /// invoices, what it calls [amended](Self::amended), and its choices unless those were changed here.
@@ -86,6 +86,34 @@ impl Firm {
         }
         self.directory.write_unsaved(true)?;
         self.directory.write_list(&list, &[newer])
+    }
+
+    /// Whether `list` differs from this newer book in an invoice that was, or may have been, changed elsewhere. It may be
+    /// out of date or tell of a later payment, so a person must say which before [`Self::supersede`].
+    ///
+    /// It fails with [`Error::StaleList`] if the list is plainly out of date. An empty list undoes nothing, and no list
+    /// has to heed a book that may be a thief's.
+    pub fn may_undo(&self, newer: BookRef, list: &[Listed]) -> Result<bool, Error> {
+        let Some(id) = newer.id else { return Ok(false) };
+        if list.is_empty() || !self.is_under_present_key(id)? {
+            return Ok(false);
+        }
+        if self.would_undo(id, list)? {
+            return Err(Error::StaleList);
+        }
+        let amounts = |list: &[Listed]| -> HashMap<_, _> {
+            list.iter().map(|it| (key(&it.invoice.entry()), it.invoice.amount_cents)).collect()
+        };
+        let base = self.directory.followed()?.into_iter().rfind(|book| book.sequence < newer.sequence);
+        let before = base.and_then(|base| self.sent_as(base.id?).ok()).map(|(list, _)| amounts(&list));
+        // A book that was never here may have had an invoice that neither of the others has.
+        let has_seen_all = newer.sequence == 1
+            || (before.is_some() && base.is_some_and(|it| it.sequence + 1 == newer.sequence));
+        let (before, theirs, ours) =
+            (before.unwrap_or_default(), amounts(&self.sent_as(id)?.0), amounts(list));
+        let is_untouched =
+            |key| theirs.get(key) == before.get(key) && (has_seen_all || theirs.contains_key(key));
+        Ok(theirs.keys().chain(ours.keys()).any(|key| ours.get(key) != theirs.get(key) && !is_untouched(key)))
     }
 
     /// Whether `list` goes back from the book `newer` to another that is here: it has an invoice of that one which has
