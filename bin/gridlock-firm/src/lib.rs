@@ -20,6 +20,7 @@ mod modes;
 mod notice;
 pub mod page;
 mod partner_list;
+mod pay_days;
 mod process;
 mod session;
 mod standing;

@@ -200,7 +200,6 @@ fn watch_does_not_undo_a_persons_first_book_for_a_file_that_was_bad_before() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: only watch brings back the pay day of an invoice that a bad file hid")]
 fn an_invoice_that_a_bad_file_hid_has_its_pay_day_when_a_person_sends_it_again() {
     let dir = tempfile::tempdir().unwrap();
     let (workdir, inbox) = (Workdir(dir.path()), dir.path().join("in"));
@@ -214,8 +213,15 @@ fn an_invoice_that_a_bad_file_hid_has_its_pay_day_when_a_person_sends_it_again()
     workdir.run("firm watch in --dir A --once").unwrap_err();
     workdir.run("firm send in/1.xml --dir A").unwrap();
     let list = gridlock_client::Firm::open(&dir.path().join("A")).unwrap().invoices().unwrap();
-    assert!(
-        list[0].pay_day.is_some(),
-        "known bug: only watch brings back the pay day of an invoice that a bad file hid"
-    );
+    assert!(list[0].pay_day.is_some());
+
+    // A person's own sending can hide it as well. A pay day that was taken back stays away.
+    fs::write(inbox.join("2.xml"), bill("B", "B", "2")).unwrap();
+    for (words, has_pay_day) in [("2099-01-01", true), ("--forget", false)] {
+        workdir.run(&format!("firm pay-day --dir A --counterparty B --number 1 {words}")).unwrap();
+        workdir.run("firm send in --dir A --despite-errors").unwrap();
+        workdir.run("firm send in/1.xml --dir A --add").unwrap();
+        let list = gridlock_client::Firm::open(&dir.path().join("A")).unwrap().invoices().unwrap();
+        assert_eq!(list[1].pay_day.is_some(), has_pay_day);
+    }
 }

@@ -1,0 +1,51 @@
+//! The pay days of invoices that have left the firm's files. A bad file may only have hidden one, and its pay day must
+//! then come back with it, whoever lists it again.
+
+use std::collections::{HashMap, HashSet};
+
+use anyhow::{Context, Result};
+use gridlock_book::{Day, Entry, Invoice};
+use gridlock_client::{Firm, Listed};
+
+use crate::taking_part::identity;
+
+const FILE: &str = "pay-days.json";
+/// A pay day that is so far past is forgotten.
+const KEPT_DAYS: u16 = 366;
+
+/// Another date of issue makes another invoice, which has its own pay day.
+fn dated(invoice: &Invoice) -> (Entry, String) {
+    (identity(invoice), invoice.issued.clone())
+}
+
+/// Has `write` put `list` on the firm's list, with the pay days of those that are back, and keeps those of the
+/// invoices that this takes off it.
+pub fn keeping(
+    firm: &Firm,
+    mut list: Vec<Listed>,
+    write: impl FnOnce(Vec<Listed>) -> Result<()>,
+) -> Result<()> {
+    let stored = firm.read_file(FILE)?.map(|bytes| serde_json::from_slice::<Vec<(Invoice, Day)>>(&bytes));
+    let stored = stored.transpose().with_context(|| format!("{FILE} is damaged"))?.unwrap_or_default();
+    let mut known: HashMap<_, _> = stored.into_iter().map(|it| (dated(&it.0), it)).collect();
+    for Listed { invoice, pay_day, .. } in firm.invoices()? {
+        match pay_day {
+            Some(day) => known.insert(dated(&invoice), (invoice, day)),
+            None => known.remove(&dated(&invoice)),
+        };
+    }
+    if known.is_empty() && firm.read_file(FILE)?.is_none() {
+        return write(list);
+    }
+    list.iter_mut().for_each(|it| it.pay_day = known.get(&dated(&it.invoice)).map(|&(_, day)| day));
+
+    // All are stored first, so that no crash loses one.
+    let store = |known: &HashMap<_, _>| {
+        anyhow::Ok(firm.write_file(FILE, &serde_json::to_vec(&Vec::from_iter(known.values()))?)?)
+    };
+    store(&known)?;
+    write(list)?;
+    let listed: HashSet<_> = firm.invoices()?.iter().map(|it| dated(&it.invoice)).collect();
+    known.retain(|it, (_, day)| !listed.contains(it) && day.0.saturating_add(KEPT_DAYS) >= firm.today().0);
+    store(&known)
+}
