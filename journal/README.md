@@ -105,6 +105,7 @@ Firms:
 - [Outside a firm's folder, a charter of any age was trusted](bug-old-charter-outside-a-firms-folder.md)
 - [On Windows a firm's folder is neither synced nor restricted](bug-files-on-windows.md)
 - [A whole export dropped an invoice that another computer had added](bug-a-whole-export-is-only-warned-of.md)
+- [A new member was called an outsider](bug-an-old-list-of-members.md)
 
 Clearing:
 

@@ -80,6 +80,19 @@ fn each_ordinary_mistake_gets_its_reason_once_the_charter_and_the_partner_agree(
 }
 
 #[test]
+fn nobody_is_called_an_outsider_by_a_list_of_members_that_may_be_old() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let cluster = Logs(workdir.found(Limits::default(), &["A", "B"]));
+    workdir.send("A", "receivable,b,1,1.00", "").unwrap();
+    let made = workdir.run(&format!("firm init --dir D --id D {CHARTER}")).unwrap();
+    workdir.as_operators(&format!("enrol --id D --firm-key {}", made["key"].as_str().unwrap()));
+    drop(cluster);
+    fs::write(dir.path().join("new.csv"), "side,counterparty,number,amount\nreceivable,d,1,1.00\n").unwrap();
+    assert_eq!(workdir.run("firm check --dir A new.csv").unwrap()["findings"], json!([]));
+}
+
+#[test]
 fn a_watched_export_is_set_off_longest_overdue_first_and_not_just_before_it_is_paid() {
     let dir = tempfile::tempdir().unwrap();
     let workdir = Workdir(dir.path());
