@@ -35,6 +35,7 @@ Servers:
 - [A small night under constant faults missed the check's limit](bug-a-night-under-faults-misses-its-limit.md) (open)
 - [One liar turned a minute's outage into an hour's standstill](bug-hoarded-timeout.md)
 - [One fault of an honest server gave known liars their twenty committees again](bug-known-liars-got-their-committees-back.md)
+- [A healthy committee was judged by a night with another schedule](bug-judged-by-another-schedule.md)
 - [A new operator inherited the suspicions against the one that it replaced](bug-newcomer-inherited-the-blame.md)
 - [An operator signed and submitted a proposal before seeing it](bug-operators-signed-unseen.md)
 - [One server could use a refused abandonment on a later run](bug-refused-request-used-later.md)

@@ -8,8 +8,11 @@ use super::{LinkSpeed, Timing, Work};
 
 /// The steps of the circuit differ, so times are kept for each of so many sections of a run's progress.
 const SECTIONS: usize = 20;
-/// Two nights are comparable if one was estimated at no more than this many times the other's bytes.
+/// Two nights are comparable if one was estimated at no more than this many times the other's bytes…
 const COMPARABLE_SIZE: u64 = 2;
+/// …and at no more than this part of its layers more. Layers hardly grow with size, so beyond that the solver has
+/// another schedule, which puts other kinds of step in each section.
+const COMPARABLE_LAYERS_PART: u64 = 10;
 const BEST_NIGHTS_KEPT: usize = 16;
 
 /// A night on machines that have never run one. Its layers take this part of a round trip each, and its bytes go at the
@@ -89,8 +92,9 @@ impl Night {
     }
 
     fn is_comparable(&self, estimate: Work) -> bool {
-        let (ours, theirs) = (self.estimate.bytes, estimate.bytes);
-        ours.max(theirs) <= ours.min(theirs).saturating_mul(COMPARABLE_SIZE)
+        let (ours, theirs) = (self.estimate, estimate);
+        ours.bytes.max(theirs.bytes) <= ours.bytes.min(theirs.bytes).saturating_mul(COMPARABLE_SIZE)
+            && ours.layers.abs_diff(theirs.layers) <= ours.layers.min(theirs.layers) / COMPARABLE_LAYERS_PART
     }
 
     /// Whether it did its work in less time than `other` would have. Integers, since all servers must agree.
