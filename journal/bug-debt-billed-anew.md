@@ -12,6 +12,7 @@ A row does not wait for invoices that leave after it has come, or a firm that al
 **At the cutoff.** A sending learns which runs are closed before it makes its book. If the cutoff passed before that book was admitted, the old invoice was in a run that it had not reckoned with.
 So `send` now makes and saves the book once more whenever its receipts name a later run than it expected. It does so whatever the book holds, or servers would learn that an invoice has gone and another has come.
 A row that had once gone ahead also counted as answered for, even in a book that came too late or was never admitted. So a sending that failed before the cutoff, and was repeated after it, did the same harm. Now only a person's word counts.
+And a folder that was recovered during the run released the row, since it did not have the book that was being cleared. It now keeps the newest book's marks until that run is published.
 
 **Still open.** If a sending breaks off between the late book and the second, the late one stands. The firm is told that its book is not saved, and sending again before the next cutoff mends it. All of that must happen to both firms.
 To close it, servers would have to refuse a book that names an earlier run than the open one. That changes the header and the log, and was not tried.

@@ -158,5 +158,5 @@ fn running(account: &Account, receipts: &[Saved]) -> Option<Running> {
     let oldest = admissions().rfind(|book| book.run <= first).map_or(0, |book| book.sequence);
     let waiting = admissions().find(|book| book.run >= account.open_run);
     let end = waiting.map_or(account.sequence + 1, |book| book.sequence);
-    Some(Running { run: closed.next_back().unwrap_or(first), books: oldest..end })
+    Some(Running { runs: first..=closed.next_back().unwrap_or(first), books: oldest..end })
 }

@@ -5,7 +5,7 @@
 //! while a setoff is stranded, what has come or grown since with that firm, on that side, waits for a person.
 
 use std::collections::HashMap;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use gridlock_book::{Entry, Line};
 use gridlock_protocol::RunId;
@@ -15,8 +15,8 @@ use crate::backup::OpenBook;
 
 /// The runs that are closed and not published.
 pub struct Running {
-    /// The last of them.
-    pub run: RunId,
+    /// From the first of them to the last.
+    pub runs: RangeInclusive<RunId>,
     /// The sequence numbers of the books that may be in one of them.
     pub books: Range<u64>,
 }
@@ -57,6 +57,8 @@ struct Trace {
     answered_cents: u64,
     /// The book in which it last came or grew.
     since: usize,
+    /// The run for which it was held back by a book whose predecessor is not here. That one may be in the run.
+    waits_for: Option<RunId>,
 }
 
 impl Trace {
@@ -73,11 +75,16 @@ impl Trace {
 impl Listings {
     pub(super) fn add_book(&mut self, book: &OpenBook) {
         self.books += 1;
+        let follows_a_gap =
+            book.sequence > self.standing.last().map_or(0, |last| last.sequence).saturating_add(1);
         for row in &book.rows {
             let (slot, cents) = (&book.slots[row.slot as usize], row.listed.invoice.amount_cents);
             let trace = self.invoices.entry(key(slot)).or_default();
             if trace.is_grown(cents) {
                 trace.since = self.books;
+            }
+            if follows_a_gap {
+                trace.waits_for = row.listed.may_bill_anew.max(trace.waits_for);
             }
             trace.amounts.pop_if(|last| last.0 == cents);
             trace.amounts.push((cents, self.books));
@@ -113,10 +120,10 @@ impl History {
                 at_stake.insert(key, (past.total(Basis::AfterRun(last)) - past.total(shown), last));
             }
         }
-        if let Some(Running { run, books }) = running {
+        if let Some(Running { runs, books }) = &running {
             for (key, more_cents) in self.in_play_cents(books) {
                 let unbooked_cents = at_stake.get(key).map_or(0, |&(cents, _)| cents);
-                at_stake.insert(key, (unbooked_cents.saturating_add(more_cents), run));
+                at_stake.insert(key, (unbooked_cents.saturating_add(more_cents), *runs.end()));
             }
         }
         // For each side and firm, the first book after which a setoff was stranded, and the last run of such a setoff.
@@ -131,17 +138,19 @@ impl History {
 
         let unknown = Trace::default();
         let judge = |(listed, entry): (&Listed, &Entry)| {
-            let &(book, run) = stranded.get(&(entry.side, entry.counterparty))?;
             let trace = traces.get(&key(entry)).unwrap_or(&unknown);
             let since = if trace.is_grown(entry.amount_cents) { books + 1 } else { trace.since };
-            let is_new = since > book && entry.amount_cents > trace.answered_cents;
-            (is_new && listed.is_from_ledger && !listed.is_confirmed).then_some(run)
+            let stranded = stranded.get(&(entry.side, entry.counterparty)).filter(|&&(book, _)| since > book);
+            let awaited =
+                trace.waits_for.filter(|run| running.as_ref().is_some_and(|it| it.runs.contains(run)));
+            let is_answered = listed.is_confirmed || entry.amount_cents <= trace.answered_cents;
+            stranded.map(|&(_, run)| run).max(awaited).filter(|_| listed.is_from_ledger && !is_answered)
         };
         list.iter().zip(&entries).map(judge).collect()
     }
 
     /// The most that a run with any of these books can yet set off against each invoice.
-    fn in_play_cents(&self, books: Range<u64>) -> HashMap<&Key, u64> {
+    fn in_play_cents(&self, books: &Range<u64>) -> HashMap<&Key, u64> {
         let mut in_play_cents = HashMap::new();
         for book in self.listings.standing.iter().filter(|book| books.contains(&book.sequence)) {
             for (key, cents) in &book.cents {

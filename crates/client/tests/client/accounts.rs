@@ -314,6 +314,26 @@ async fn an_invoice_does_not_wait_for_those_that_leave_after_it_has_come() {
     assert_eq!(reasons(&a), []);
 }
 
+/// Servers show a new folder only the newest book, and not the one that is being cleared.
+#[tokio::test]
+async fn a_debt_that_is_billed_anew_during_a_run_stays_held_back_in_a_new_folder() {
+    let (cooperative, key) = (Cooperative::start(Limits::default()).await, SecretKey::generate());
+    let a = cooperative.enrol("A", &key);
+    send_ledger(&a, bills(&a, &[("1", 100)]), Basis::AsIssued).await;
+    cooperative.close();
+    send_ledger(&a, bills(&a, &[("9", 100)]), Basis::AsIssued).await;
+    let heir = cooperative.enrol("A", &key);
+    heir.recover().await.unwrap();
+    for _ in 0..2 {
+        send_ledger(&heir, bills(&heir, &[("9", 100)]), Basis::AsIssued).await;
+        assert_eq!(reasons(&heir), [Reason::MayBillAnew]);
+    }
+    cooperative.publish(0);
+    cooperative.close();
+    heir.send(|_| {}).await.unwrap();
+    assert_eq!(reasons(&heir), []);
+}
+
 /// Closes run 1, while all servers go on saying that it is open.
 fn close_unnoticed(cooperative: &Cooperative) {
     cooperative.close();
