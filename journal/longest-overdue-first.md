@@ -17,7 +17,7 @@ The join gives each slot the position of its match, or its own. That swaps disjo
 a long run of ties shows in the opened comparisons, its place among the hashes is known to the cheat, and so it counts the honest keys on either side. The order's own bits must therefore join the sort key, and each bit there costs about 55 ANDs an invoice.
 
 A whole date would cost 900. So the slot has a *priority* of 6 bits instead. Slots of one priority are in order of number, and numbers mostly follow dates, so the client gives one priority to each stretch of ascending numbers. That is exact up to 64 stretches.
-Beyond, neighbouring stretches share: 640 invoices numbered against their dates are set off in the right groups of ten.
+Beyond, neighbouring stretches share: 640 invoices numbered against their dates are set off in the right groups of ten. ([The priority has since gone](bug-order-beyond-64-invoices.md), and the order is exact.)
 
 On `market` with 10,000 firms the night went from 108,862 to 109,643 ANDs an invoice and from 81,402 to 81,596 layers, with the same setoffs. We had expected 150: we forgot that
 setting up a route sends 128 bits of tags for each row, which is 550 of the 780. That is about 1% of a night at full size, and by our estimates the rank and partial amount would be no cheaper, since they need the same 6 bits in the sort. 

@@ -4,9 +4,9 @@
 //! Records have a fixed width, and their number is padded, so that a book's length shows only its [`Shape`].
 //!
 //! A book is a list of *slots*, payables first and then receivables. Each slot is three
-//! little-endian words: counterparty, reference, and amount with [`Options`]. Each side is in strictly ascending order
-//! of counterparty, priority and reference, and the slots of one counterparty are an *account*. The circuit
-//! ignores a side that is out of order or has more accounts than its [`Shape`] says.
+//! little-endian words: counterparty, reference, and amount with [`Options`]. Each side is in ascending order
+//! of counterparty. The slots of one counterparty are an *account*, and the creditor's are set off in their order. The
+//! circuit ignores a side that is out of order or has more accounts than its [`Shape`] says.
 //!
 //! A statement has two words for each slot of the book: the amount that was outstanding with what the other firm
 //! has let it be [`Told`], and its setoff.
@@ -15,7 +15,7 @@ mod invoice;
 mod options;
 
 pub use invoice::{Invoice, normalise_firm_id, normalise_number};
-pub use options::{CONSENT_BIT, Day, LAST_DAY_BITS, Options, PRIORITY_BITS};
+pub use options::{CONSENT_BIT, Day, LAST_DAY_BITS, Options};
 use serde::{Deserialize, Serialize};
 
 /// The low bits of a word that hold an amount.
@@ -206,19 +206,18 @@ impl Book {
             book.shape.accounts[side as usize] =
                 if padding.hide_partners { slots } else { padded(partners) } as u32;
 
-            for &Slot { counterparty, priority, reference, entry } in &sorted {
+            for &Slot { counterparty, reference, entry } in &sorted {
                 book.slot_of[entry] = (book.bytes.len() / (8 * BOOK_SLOT_WORDS)) as u32;
                 let amount = match reference.is_real() {
-                    true => entries[entry].amount_cents | options(entry).encode(priority),
-                    false => Options::default().encode(priority),
+                    true => entries[entry].amount_cents | options(entry).encode(),
+                    false => Options::default().encode(),
                 };
                 book.push(counterparty, reference, amount);
             }
             // Padding joins the last account, so that it needs none of its own.
-            let (last, priority) =
-                sorted.last().map_or((FirmTag(0), 0), |last| (last.counterparty, last.priority));
+            let last = sorted.last().map_or(FirmTag(0), |last| last.counterparty);
             for serial in sorted.len()..slots {
-                book.push(last, ReferenceTag::padding(side, serial), Options::default().encode(priority));
+                book.push(last, ReferenceTag::padding(side, serial), Options::default().encode());
             }
         }
         Ok(book)
@@ -230,21 +229,18 @@ impl Book {
     }
 }
 
-/// Its order is that of a side.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Slot {
     counterparty: FirmTag,
-    priority: u8,
     reference: ReferenceTag,
     /// The place in the list of entries.
     entry: usize,
 }
 
-/// The entries of one side, strictly ascending.
+/// The entries of one side, in its order.
 fn sorted_side(entries: &[Entry], options: impl Fn(usize) -> Options, side: Side) -> Vec<Slot> {
     let slot = |(entry, &Entry { counterparty, reference, .. }): (usize, &Entry)| Slot {
         counterparty,
-        priority: 0,
         reference: ReferenceTag(reference.0 & u64::MAX >> 1),
         entry,
     };
@@ -258,12 +254,7 @@ fn sorted_side(entries: &[Entry], options: impl Fn(usize) -> Options, side: Side
         .enumerate()
         .for_each(|(serial, repeat)| repeat.reference = ReferenceTag::padding(side, serial));
 
-    for account in sorted.chunk_by_mut(|a, b| a.counterparty == b.counterparty) {
-        account.sort_unstable_by_key(|slot| (options(slot.entry).due, slot.reference));
-        let priorities = options::priorities(&Vec::from_iter(account.iter().map(|slot| slot.reference)));
-        account.iter_mut().zip(priorities).for_each(|(slot, priority)| slot.priority = priority);
-        account.sort_unstable();
-    }
+    sorted.sort_by_cached_key(|slot| (slot.counterparty, options(slot.entry).due, slot.reference));
     sorted
 }
 

@@ -1,16 +1,14 @@
 //! What a slot says besides its name and amount, in the bits of its third word that the amount leaves free.
-//! If they are all zero, the invoice never drops out, tells the other firm nothing, and is set off in order of number.
+//! If they are all zero, the invoice never drops out, and tells the other firm nothing.
 
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AMOUNT_BITS, ReferenceTag};
+use crate::AMOUNT_BITS;
 
-/// Within an account, slots with a lower number here come first.
-pub const PRIORITY_BITS: Range<usize> = AMOUNT_BITS..AMOUNT_BITS + 6;
 /// The complement of [`Options::last_day`].
-pub const LAST_DAY_BITS: Range<usize> = PRIORITY_BITS.end..PRIORITY_BITS.end + 16;
+pub const LAST_DAY_BITS: Range<usize> = AMOUNT_BITS..AMOUNT_BITS + 16;
 /// [`Options::consents`].
 pub const CONSENT_BIT: usize = LAST_DAY_BITS.end;
 
@@ -41,20 +39,8 @@ impl Default for Options {
 }
 
 impl Options {
-    /// The bits above the amount.
-    pub(crate) fn encode(self, priority: u8) -> u64 {
-        u64::from(priority) << PRIORITY_BITS.start
-            | u64::from(!self.last_day.0) << LAST_DAY_BITS.start
-            | u64::from(self.consents) << CONSENT_BIT
+    /// The bits above the amount. The due date has none: it decides the slot's place.
+    pub(crate) fn encode(self) -> u64 {
+        u64::from(!self.last_day.0) << LAST_DAY_BITS.start | u64::from(self.consents) << CONSENT_BIT
     }
-}
-
-/// The priorities that keep an account's references in the order given.
-///
-/// Slots of one priority are in order of reference, so each stretch of ascending references needs only one. If there
-/// are more stretches than priorities, those from the last priority on share it, and are in order of reference.
-pub(crate) fn priorities(references: &[ReferenceTag]) -> Vec<u8> {
-    let last = (1 << PRIORITY_BITS.len()) - 1;
-    let stretches = references.chunk_by(|a, b| a < b).enumerate();
-    stretches.flat_map(|(place, stretch)| vec![place.min(last) as u8; stretch.len()]).collect()
 }

@@ -80,41 +80,31 @@ pub fn names(input: &Rows, books: &[Place]) -> Rows {
     input.extract(slots(books).map(|slot| [slot.counterparty, slot.reference]))
 }
 
-/// A row for each slot, with its name and options, and then its statement's setoff.
+/// A row for each slot, with its name and then its statement's setoff.
 pub fn names_and_setoffs(input: &Rows, books: &[Place]) -> Rows {
-    input.extract(slots(books).map(|slot| [slot.counterparty, slot.reference, slot.options, slot.setoff]))
+    input.extract(slots(books).map(|slot| [slot.counterparty, slot.reference, slot.setoff]))
 }
 
 /// What says which invoice a slot is, within one side of one book.
 pub struct Names {
     pub counterparty: Vec<Bits>,
     pub reference: Vec<Bits>,
-    /// A hostile book may have one name under several priorities. So these break ties when names are sorted.
-    pub priority: Vec<Bits>,
     /// The last slot of each account.
     pub ends_account: Bits,
     /// All zero on a well-formed side of a book, and on any other different for every slot. With
-    /// these bits no two slots of a side have one name and priority, and a malformed side matches nothing.
+    /// these bits a malformed side matches nothing.
     pub spoiler: Vec<Bits>,
 }
 
 impl Names {
     /// From the [`NAME_BITS`] columns of the books' names. Both sides of a book that `is_left_out` count as malformed.
-    pub fn new(
-        layout: &Layout,
-        mut table: Vec<Bits>,
-        priority: Vec<Bits>,
-        is_left_out: impl Fn(usize) -> bool,
-    ) -> Self {
+    pub fn new(layout: &Layout, mut table: Vec<Bits>, is_left_out: impl Fn(usize) -> bool) -> Self {
         let (sides, next) = (&layout.slots, layout.slots.shift(1));
         let (reference, counterparty) = (table.split_off(64), table);
 
-        let with_next = |word: &[Bits]| {
-            let word = Int::unsigned(word);
-            word.compress(&next.early).compare(&word.compress(&next.late))
-        };
-        let (rises, stays) = with_next(&counterparty);
-        let ascends = rises ^ (&stays & with_next(&[&reference[..], &priority].concat()).0);
+        let firm = Int::unsigned(&counterparty);
+        let (rises, stays) = firm.compress(&next.early).compare(&firm.compress(&next.late));
+        let ascends = rises ^ &stays;
         let ends_account = !stays.expand(&next.early);
 
         let mut allowed: Vec<i64> =
@@ -129,7 +119,6 @@ impl Names {
         Self {
             counterparty,
             reference,
-            priority,
             ends_account,
             spoiler: serial.when(&sides.spread_bits(&malformed)).bits().to_vec(),
         }

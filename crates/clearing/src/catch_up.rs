@@ -6,7 +6,7 @@
 //! A batch's records are the new books of all its firms that missed a first run, then of all that
 //! missed a second, and so on, and then the old books in the same order.
 
-use gridlock_book::{AMOUNT_BITS, PRIORITY_BITS};
+use gridlock_book::AMOUNT_BITS;
 use gridlock_circuit::{Abort, Bits, Int, Machine, Rows, Span};
 
 use crate::books::{NAME_BITS, Names, Place};
@@ -48,29 +48,18 @@ impl<'a> CatchUp<'a> {
         self.pairs.iter().map(|&(firm, turn)| places[firm][1 + turn]).collect()
     }
 
-    /// One side of a new book and the same side of an old one are a group. `present` and `priorities` have
-    /// a row for each slot of every firm's present book, and `missed` the names, options and setoffs of this batch's old books.
-    pub fn records(&self, present: &Rows, priorities: &Rows, missed: &Rows) -> Records {
+    /// One side of a new book and the same side of an old one are a group. `present` has
+    /// the name of each slot of every firm's present book, and `missed` the names and setoffs of this batch's old books.
+    pub fn records(&self, present: &Rows, missed: &Rows) -> Records {
         let [new, old] =
             [false, true].map(|is_old| self.layout.select(|book, _, _| (book >= self.pairs.len()) == is_old));
         let rows = self.present_rows();
         let present = present.pick(new.chosen(), NAME_BITS, |slot| rows[slot] as usize);
-        let priorities = priorities.pick(new.chosen(), PRIORITY_BITS.len(), |slot| rows[slot] as usize);
-        let missed = missed.pick(old.chosen(), NAME_BITS + 64 + AMOUNT_BITS, |slot| slot);
-        let (options, setoffs) = missed[NAME_BITS..].split_at(64);
-        let both = |present: &[Bits], missed: &[Bits]| {
-            present
-                .iter()
-                .zip(missed)
-                .map(|(present, missed)| present.expand(&new) ^ missed.expand(&old))
-                .collect()
-        };
-        let names = Names::new(
-            &self.layout,
-            both(&present, &missed),
-            both(&priorities, &options[PRIORITY_BITS]),
-            |_| false,
-        );
+        let missed = missed.pick(old.chosen(), NAME_BITS + AMOUNT_BITS, |slot| slot);
+        let (missed, setoffs) = missed.split_at(NAME_BITS);
+        let both =
+            present.iter().zip(missed).map(|(present, missed)| present.expand(&new) ^ missed.expand(&old));
+        let names = Names::new(&self.layout, both.collect(), |_| false);
 
         let (sides, groups) = (&self.layout.slots, 2 * self.pairs.len());
         let group =
@@ -78,7 +67,6 @@ impl<'a> CatchUp<'a> {
         Records {
             group: group.bits().to_vec(),
             key: [&names.reference[..], &names.counterparty, &names.spoiler, group.bits()].concat(),
-            tie_break: names.priority,
             party: Bits::marking(&old),
             consent: None,
             terms: Vec::new(),

@@ -37,7 +37,7 @@ pub fn records(
     outstanding: &Int,
     account: &Int,
 ) -> Records {
-    let Names { counterparty, reference, priority, spoiler, .. } = names;
+    let Names { counterparty, reference, spoiler, .. } = names;
     // The owner and the side come from the servers, not the firm.
     let tags =
         Int::public(layout.slots.outer(), 0..=u64::MAX.into(), |side| job.firms[side / 2].tag.0 as i64);
@@ -57,7 +57,6 @@ pub fn records(
     Records {
         group: Vec::new(),
         key: [reference, firm(&counterparty, &owner), firm(&owner, &counterparty), spoiler, marks].concat(),
-        tie_break: priority,
         terms: outstanding.bits().to_vec(),
         consent: job.matching.gives_reasons.then_some(choices.consents),
         payload: account.expand(&layout.on_side[Receivable]).bits().to_vec(),

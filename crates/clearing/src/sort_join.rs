@@ -18,13 +18,12 @@ use crate::sort::Sort;
 const KEY_BITS: usize = 72;
 /// Records with different keys or terms match with probability 2^-71 in all.
 const CHECK_BITS: usize = 48;
-/// The sort looks at a record's party and key, above its tie-break.
+/// The sort looks at a record's party and key, above its position. That breaks every tie, which the sort would show.
 const SORT_BITS: usize = 1 + KEY_BITS;
 const TABLE: Key<Table> = Key::new("shuffled records");
 
 /// A table of records. Two match if they have the same key and the same terms.
 ///
-/// No two records of one party may have the same key and tie-break, on any input: the sort would show the tie.
 /// Of those with one key, only the first party's last and the second party's first can match.
 pub struct Records {
     /// A public number that matching records have in common, or no columns. It is opened after the
@@ -32,7 +31,6 @@ pub struct Records {
     pub group: Vec<Bits>,
     /// At least [`KEY_BITS`] columns.
     pub key: Vec<Bits>,
-    pub tie_break: Vec<Bits>,
     /// Clear for the first party, set for the second. Matching records are of different parties.
     pub party: Bits,
     /// At most [`CHECK_BITS`] columns.
@@ -58,7 +56,6 @@ pub struct Matches {
 pub struct SortJoin {
     records: usize,
     group_bits: usize,
-    tie_break_bits: usize,
     payload_bits: usize,
     has_consent: bool,
     sort: Sort,
@@ -67,9 +64,9 @@ pub struct SortJoin {
 impl SortJoin {
     /// Fingerprints the records and shuffles them.
     pub fn shuffle(opener: &mut Opener, state: &mut SecretState, records: Records) -> Result<Self, Abort> {
-        let Records { group, key, tie_break, party, terms, payload, consent } = records;
+        let Records { group, key, party, terms, payload, consent } = records;
         let (records, group_bits, payload_bits) = (party.span().len(), group.len(), payload.len());
-        let (tie_break_bits, has_consent) = (tie_break.len(), consent.is_some());
+        let has_consent = consent.is_some();
 
         // A random linear map is a universal hash, and on shares it is free. It is drawn now, after
         // the books are fixed, so that nobody can aim at a collision.
@@ -83,13 +80,12 @@ impl SortJoin {
                 .filter(|(_, coin)| coin & 1 == 1)
                 .fold(start.clone(), |sum, (bit, _)| sum ^ bit)
         };
-        let mut table = [group, tie_break, vec![party.clone()]].concat();
+        let mut table = [group, Int::positions(party.span()).bits().to_vec(), vec![party.clone()]].concat();
         table.extend(key[..KEY_BITS].iter().map(&mut fingerprint));
         let zero = Bits::constant(party.span(), false);
         table.extend((0..CHECK_BITS).map(|i| fingerprint(terms.get(i).unwrap_or(&zero))));
         table.extend(payload);
         table.extend(consent);
-        table.extend_from_slice(Int::positions(party.span()).bits());
         drop((key, terms));
 
         let (table, mut groups) = (opener.shuffle(table)?, vec![0; records]);
@@ -100,7 +96,7 @@ impl SortJoin {
                 .for_each(|(group, bit)| *group |= u32::from(bit) << digit);
         }
         state.put_rows(TABLE, table);
-        Ok(Self { records, group_bits, tie_break_bits, payload_bits, has_consent, sort: Sort::new(&groups) })
+        Ok(Self { records, group_bits, payload_bits, has_consent, sort: Sort::new(&groups) })
     }
 
     /// Roughly how far the sort has come, from 0 to 1.
@@ -112,9 +108,14 @@ impl SortJoin {
         self.sort.sorted().is_some()
     }
 
+    /// The columns with each record's position before the shuffle.
+    fn position(&self) -> Range<usize> {
+        self.group_bits..self.group_bits + width_of(&(0..=self.records as i128 - 1))
+    }
+
     /// One level of the sort.
     pub fn advance(&mut self, opener: &mut Opener, state: &SecretState, sizes: Sizes) -> Result<(), Abort> {
-        let key = self.group_bits..self.group_bits + self.tie_break_bits + SORT_BITS;
+        let key = self.group_bits..self.position().end + SORT_BITS;
         self.sort.advance(opener, sizes, &state.rows(TABLE), key)
     }
 
@@ -126,14 +127,14 @@ impl SortJoin {
         span: &Span,
         position_bits: usize,
     ) -> Result<Matches, Abort> {
-        // A row is its group, tie-break, party, key, check, payload, consent and position.
-        let party = self.group_bits + self.tie_break_bits;
+        // A row is its group, position, party, key, check, payload and consent.
+        let position = self.position();
+        let party = position.end;
         let key = party + 1..party + SORT_BITS;
         let check = key.end..key.end + CHECK_BITS;
         let payload = check.end..check.end + self.payload_bits;
-        let position = payload.end + usize::from(self.has_consent)..;
         let order = self.sort.sorted().expect("the sort has ended");
-        let width = position.start + width_of(&(0..=self.records as i128 - 1));
+        let width = payload.end + usize::from(self.has_consent);
         let [this, next] = neighbours(opener.lanes(), &state.rows(TABLE), width, order);
         state.remove(TABLE);
 

@@ -1,6 +1,5 @@
 //! The steps from the books to the graph of accounts.
 
-use gridlock_book::PRIORITY_BITS;
 use gridlock_book::Side::{self, Payable, Receivable};
 use gridlock_circuit::{Abort, Bits, Int, Key, Leak, Table, Vector};
 use gridlock_graph::{Graph, Sides, complete_permutation, permutation_span};
@@ -16,7 +15,6 @@ use crate::sort_join::SortJoin;
 const NAMES: Key<Table> = Key::new("names");
 const CHECKED_NAMES: [Key<Vector>; 3] =
     [Key::new("counterparties"), Key::new("references"), Key::new("spoilers")];
-const PRIORITIES: Key<Vector> = Key::new("priorities");
 const HAS_DROPPED_OUT: Key<Vector> = Key::new("dropped out");
 const CONSENTS: Key<Vector> = Key::new("consents");
 const OUTSTANDING: Key<Vector> = Key::new("open amounts");
@@ -45,13 +43,11 @@ impl<'a> StepContext<'a, '_> {
         let present: Vec<_> = places.iter().map(|places| places[0]).collect();
         let options = books::options(&input, self.layout, &present);
         let Choices { has_dropped_out, consents } = Choices::new(self.job, &options);
-        let priorities = Int::unsigned(&options[PRIORITY_BITS]);
         drop(options);
         self.state.put(
             self.machine,
             &[
                 OUTSTANDING.with(&books::outstanding(&input, self.layout, &present)),
-                PRIORITIES.with(&priorities),
                 HAS_DROPPED_OUT.with(&Int::from(&has_dropped_out)),
                 CONSENTS.with(&Int::from(&consents)),
             ],
@@ -66,13 +62,9 @@ impl<'a> StepContext<'a, '_> {
 
     pub(super) fn catch_up(&mut self, batch: usize, sort_join: Option<SortJoin>) -> Result<Stage, Abort> {
         let Some(mut sort_join) = sort_join else {
-            let priorities = self.state.get(PRIORITIES, self.layout.slots.inner());
-            let priorities = self.machine.pack(&priorities.low_bits(64))?;
-            let records = self.batch(batch).records(
-                &self.state.rows(NAMES),
-                &priorities,
-                &self.state.take_rows(MISSED.numbered(batch)),
-            );
+            let records = self
+                .batch(batch)
+                .records(&self.state.rows(NAMES), &self.state.take_rows(MISSED.numbered(batch)));
             return Ok(Stage::CatchUp {
                 batch,
                 sort_join: Some(SortJoin::shuffle(self.machine, self.state, records)?),
@@ -108,9 +100,8 @@ impl<'a> StepContext<'a, '_> {
 
     pub(super) fn check_order(&mut self) -> Result<Stage, Abort> {
         let table = self.state.take_rows(NAMES).pick(self.layout.slots.inner(), NAME_BITS, |slot| slot);
-        let priority = self.state.get(PRIORITIES, self.layout.slots.inner()).bits().to_vec();
-        let names = Names::new(self.layout, table, priority, |firm| self.job.firms[firm].is_suspended);
-        let Names { counterparty, reference, ends_account, spoiler, .. } = names;
+        let names = Names::new(self.layout, table, |firm| self.job.firms[firm].is_suspended);
+        let Names { counterparty, reference, ends_account, spoiler } = names;
         let parts = [counterparty, reference, spoiler, vec![ends_account]].map(|table| Int::unsigned(&table));
         let keys = CHECKED_NAMES.into_iter().chain([ENDS_ACCOUNT]);
         self.state.put(self.machine, &Vec::from_iter(keys.zip(&parts).map(|(key, part)| key.with(part))))?;
@@ -119,14 +110,13 @@ impl<'a> StepContext<'a, '_> {
 
     pub(super) fn shuffle(&mut self) -> Result<Stage, Abort> {
         let slots = self.layout.slots.inner();
-        let priority = self.state.take(PRIORITIES, slots).bits().to_vec();
         let [has_dropped_out, consents] =
             [HAS_DROPPED_OUT, CONSENTS].map(|key| self.state.take(key, slots).bit(0));
         let [counterparty, reference, spoiler] =
             CHECKED_NAMES.map(|key| self.state.take(key, slots).bits().to_vec());
         let ends_account = self.state.get(ENDS_ACCOUNT, slots).bit(0);
         let account = accounts::numbers(self.layout, &ends_account);
-        let names = Names { counterparty, reference, priority, ends_account, spoiler };
+        let names = Names { counterparty, reference, ends_account, spoiler };
         let choices = Choices { has_dropped_out, consents };
         let records =
             join::records(self.job, self.layout, names, choices, &self.outstanding_amounts(), &account);

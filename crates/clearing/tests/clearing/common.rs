@@ -2,9 +2,7 @@
 
 use std::collections::HashMap;
 
-use gridlock_book::{
-    Book, Entry, FirmTag, Line, PRIORITY_BITS, Padding, ReferenceTag, Side, read_book, read_statement,
-};
+use gridlock_book::{Book, Entry, FirmTag, Line, Padding, ReferenceTag, Side, read_book, read_statement};
 use gridlock_clearing::{Audit, Coins, Job, Mode, Participant, rehearse};
 use gridlock_economies::{Books, Economy, Row, check, optimum};
 
@@ -59,14 +57,9 @@ pub fn check_statements(books: &[Book], lines: &[Vec<Line>]) -> (u128, u128) {
         let mut net = 0i128;
         let entries = read_book(book.shape, &book.bytes).unwrap();
         let well_formed = Side::BOTH.map(|side| {
-            let names: Vec<_> = entries
-                .iter()
-                .zip(book.bytes.as_chunks::<24>().0)
-                .filter(|(entry, _)| entry.side == side)
-                .map(|(entry, slot)| (entry.counterparty, priority(slot), entry.reference))
-                .collect();
-            names.is_sorted_by(|a, b| a < b)
-                && names.chunk_by(|a, b| a.0 == b.0).count() <= book.shape.accounts_on(side)
+            let firms: Vec<_> =
+                entries.iter().filter(|it| it.side == side).map(|it| it.counterparty).collect();
+            firms.is_sorted() && firms.chunk_by(|a, b| a == b).count() <= book.shape.accounts_on(side)
         });
         for (entry, line) in entries.iter().zip(lines) {
             if !well_formed[entry.side as usize] {
@@ -83,7 +76,7 @@ pub fn check_statements(books: &[Book], lines: &[Vec<Line>]) -> (u128, u128) {
     }
     let (mut total, mut confirmed, mut setoffs) = (0, Vec::new(), Vec::new());
     for ((debtor, creditor, _), mut slots) in by_key {
-        // Of the copies that a hostile book has under several priorities, only one can match.
+        // Of the copies that a hostile book has of one name, only one can match.
         slots.sort_by_key(|&(side, _)| side);
         let last_payable = slots.iter().filter(|(side, _)| *side == Side::Payable).count().saturating_sub(1);
         let mut copies: Vec<_> = slots.drain(..last_payable).collect();
@@ -106,10 +99,6 @@ pub fn check_statements(books: &[Book], lines: &[Vec<Line>]) -> (u128, u128) {
     }
     check_floor(&confirmed, &setoffs);
     (total, best_total(&confirmed))
-}
-
-fn priority(slot: &[u8; 24]) -> u64 {
-    (u64::from_le_bytes(slot.as_chunks().0[2]) % (1 << PRIORITY_BITS.end)) >> PRIORITY_BITS.start
 }
 
 /// No two firms still owe each other, and netting the pairs alone would not have cleared more.

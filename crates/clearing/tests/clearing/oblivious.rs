@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
-use gridlock_book::{AMOUNT_BITS, Book, Padding, Side, read_book};
+use gridlock_book::{Book, Padding, Side, read_book};
 use gridlock_circuit::{
     Abort, Backend, Clear, Column, ColumnBatch, Lane, PermutationQueue, Product, Recipient, RouteId, Ways,
 };
@@ -290,10 +290,10 @@ fn the_sorts_outcomes_are_those_of_a_random_order() {
     let [empty, matching] = [vec![], vec![(0, 1, 5), (1, 0, 5)]]
         .map(|invoices| first_night(&lay_out(&agreed(2, &invoices)), Mode::Fixed));
     let all_the_same = (empty.0.clone(), vec![7; empty.1.len()]);
-    // One name four times, under ascending priorities, is in order.
-    let mut copies = all_the_same.clone();
-    copies.1.chunks_mut(24).zip(0..).for_each(|(slot, place)| slot[16 + AMOUNT_BITS / 8] = place % 4);
-    [empty, matching, all_the_same, copies].into_iter().for_each(assert_first_four_are_in_random_order);
+    // One name four times is in order, and descending counterparties are not.
+    let mut descending = all_the_same.clone();
+    descending.1.chunks_mut(24).zip(0..).for_each(|(slot, place)| slot[0] = 1 - place % 4 / 2);
+    [empty, matching, all_the_same, descending].into_iter().for_each(assert_first_four_are_in_random_order);
 }
 
 /// The same for the first group of the catch-up: two slots of a new book, and two of an old one.

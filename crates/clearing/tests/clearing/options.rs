@@ -51,28 +51,35 @@ fn the_invoice_that_the_creditor_has_as_longest_overdue_is_set_off_first() {
     night(&books, Matching::default()).1.iter().for_each(|lines| assert_eq!(setoffs(lines), expected));
 }
 
-/// Of 640 receivables whose numbers run against their due dates, how many are laid out in order of due date.
-fn longest_overdue_in_order() -> usize {
+#[test]
+fn the_longest_overdue_comes_first_among_any_number() {
     let entries: Vec<_> = (0..640).map(|reference| entry(Side::Receivable, 1, reference, 1)).collect();
     let due = |place: usize| Options { due: Day(639 - place as u16), ..Options::default() };
     let book = Book::lay_out_with(&entries, due, Padding::default()).unwrap();
     let first = *book.slot_of.iter().min().unwrap();
-    book.slot_of.iter().rev().zip(first..).take_while(|&(&slot, expected)| slot == expected).count()
+    assert!(book.slot_of.iter().rev().copied().eq(first..first + 640));
 }
 
+/// The numbers run against the due dates, and the second night's books are a run behind.
 #[test]
-fn the_63_longest_overdue_come_first_however_many_follow() {
-    assert!(longest_overdue_in_order() >= 63);
-}
+fn setoffs_follow_the_due_dates_of_hundreds_of_invoices_and_are_carried_forward() {
+    let entries = agreed(2, &[vec![(0, 1, 10); 640], vec![(1, 0, 3005)]].concat());
+    let books =
+        books_with(&entries, |_, it| Options { due: Day(999 - it.reference.0 as u16), ..Options::default() });
+    let expected = [vec![0; 339], vec![5], vec![10; 300], vec![3005]].concat();
+    let (statements, first) = night(&books, Matching::default());
+    first.iter().for_each(|lines| assert_eq!(setoffs(lines), expected));
 
-#[test]
-#[should_panic(expected = "known bug: beyond 63 stretches of numbers the order is by number")]
-fn the_longest_overdue_comes_first_among_any_number() {
-    assert_eq!(
-        longest_overdue_in_order(),
-        640,
-        "known bug: beyond 63 stretches of numbers the order is by number"
-    );
+    let (mut job, _) = first_night(&books, Mode::Fixed);
+    let input =
+        books.iter().zip(cut(&job, &statements)).map(|(it, old)| [&it.bytes, &it.bytes, old].concat());
+    let input = Vec::from_iter(input).concat();
+    job.firms.iter_mut().for_each(|firm| firm.history = History::New { missed: vec![firm.shape] });
+    let second = lines(&job, &rehearse(&job, &input, |_| {}).unwrap().statements);
+    for ((book, first), second) in books.iter().zip(first).zip(second) {
+        let open = book.slot_of.iter().map(|&slot| second[slot as usize].open_cents);
+        assert!(open.eq(first.iter().map(|line| line.open_cents - line.setoff_cents)));
+    }
 }
 
 #[test]
@@ -138,7 +145,7 @@ fn reasons_cost_under_a_hundredth_of_the_join() {
     assert!((without + 1..without + without / 100).contains(&with), "{without} and {with}");
 }
 
-/// The reasons in a statement are no part of its amounts, and an invoice is the same one under another priority.
+/// The reasons in a statement are no part of its amounts, and an invoice is the same one in another place.
 #[test]
 fn options_do_not_disturb_what_is_carried_forward() {
     let entries = agreed(2, &[(0, 1, 10), (0, 1, 10), (0, 1, 10), (1, 0, 15)]);
@@ -166,13 +173,12 @@ fn options_do_not_disturb_what_is_carried_forward() {
 }
 
 #[test]
-fn an_invoice_under_several_priorities_is_set_off_once() {
+fn an_invoice_that_a_book_has_several_times_is_set_off_once() {
     for hostile in [&[0][..], &[1], &[0, 1]] {
         let mut books = lay_out(&agreed(2, &[(0, 1, 10), (1, 0, 10)]));
         for &firm in hostile {
             for side in books[firm].bytes.as_chunks_mut::<24>().0.chunks_mut(4) {
                 side.fill(side[0]);
-                side.iter_mut().zip(0..).for_each(|(slot, priority)| slot[16 + AMOUNT_BITS / 8] = priority);
             }
         }
         let (job, input) = first_night(&books, Mode::Fixed);
@@ -203,10 +209,11 @@ fn no_order_of_two_books_makes_their_statements_differ_or_voids_the_night() {
                         1 => side[place][16] ^= 1,
                         _ => {}
                     }
-                    side[place][16 + AMOUNT_BITS / 8] = random.u8(..64);
+                    // No option has these bits.
+                    side[place][23] = random.u8(..64) << 2;
                 }
                 let word = |slot: &[u8; 24], word: usize| u64::from_le_bytes(slot.as_chunks().0[word]);
-                side.sort_by_key(|slot| (word(slot, 0), slot[16 + AMOUNT_BITS / 8], word(slot, 1)));
+                side.sort_by_key(|slot| (word(slot, 0), slot[23], word(slot, 1)));
             }
         }
         let (job, input) = first_night(&books, Mode::UNTIL_OPTIMAL);

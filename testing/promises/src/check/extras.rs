@@ -8,9 +8,6 @@ use super::clearing::{Lines, counterpart, items};
 use super::{Facts, Promise, Verdict};
 use crate::history::{Answer, Asked, Firm, Proved, Run, Statement, What};
 
-/// With more invoices than this in an account, the order of due dates holds only between groups.
-const MOST_IN_ORDER: usize = 64;
-
 /// One run's lines, without those whose last day had passed.
 pub(super) fn taking_part(facts: &Facts, statements: &[&Statement], verdict: &mut Verdict) -> Lines {
     let mut lines = Lines::new();
@@ -36,9 +33,6 @@ pub(super) fn overdue_first(facts: &Facts, statements: &[&Statement], lines: &Li
         }
         for mut account in accounts.into_values() {
             account.sort_unstable();
-            if account.len() > MOST_IN_ORDER && !account.is_sorted_by_key(|&(_, invoice, _)| invoice) {
-                continue;
-            }
             account.retain(|&(_, it, _)| {
                 lines.contains_key(&(it, firm)) && counterpart(lines, it, firm).is_some()
             });
