@@ -91,7 +91,7 @@ Firms:
 - [`watch` failed if the fifth server was slow](bug-watch-failed-on-a-slow-server.md)
 - [One server set the cutoff that firms were shown](bug-one-server-set-the-cutoff.md)
 - [Two liars and a former operator could forge a notice](bug-former-operator-forged-a-notice.md)
-- [The giver of a notice can change a number's letters](bug-notice-binds-a-number-weakly.md)
+- [The giver of a notice could change a number's letters](bug-notice-binds-a-number-weakly.md)
 - [A statement that is first fetched after a refresh has no notice](bug-no-notice-after-a-refresh.md)
 - [Beyond 64 invoices of a pair, the longest overdue was not set off first](bug-order-beyond-64-invoices.md)
 - [A lying server could make a firm read 512 MiB for any answer](bug-liar-sent-long-answers.md)

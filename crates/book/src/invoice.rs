@@ -208,9 +208,10 @@ mod tests {
         for series in [
             ["2026/0009", "2026/10", "2026/0999", "2026/1000", "2027/1"],
             ["RE-2026-9-30", "RE-2026-09-100", "RE-2026-10-1", "RE-2026-12-999", "RE-2027-1-1"],
+            ["16777214", "16777215", "16777216", "20260001", "33554432"],
         ] {
             assert!(
-                series.map(|number| ReferenceTag::of(&normalise_number(number))).is_sorted(),
+                series.map(|number| crate::Options::for_number(&normalise_number(number)).serial).is_sorted(),
                 "{series:?}"
             );
         }

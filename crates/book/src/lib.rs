@@ -47,23 +47,8 @@ pub struct ReferenceTag(pub u64);
 
 impl ReferenceTag {
     /// The tag of exactly this text. Normalise the number first.
-    ///
-    /// Invoices with one due date, or none, are set off in the order of their tags. So that this is mostly
-    /// the oldest first, a tag begins with the number that the text's digits make, modulo 2^24.
-    /// Groups of digits are padded for that, the last to four places and the others to two, so that
-    /// `2026-999` comes before `2027-1`.
     pub fn of(reference: &str) -> Self {
-        let mut groups = reference.split('-').peekable();
-        let mut number = 0;
-        while let Some(group) = groups.next() {
-            let digits = group.chars().filter_map(|symbol| symbol.to_digit(10));
-            let places: usize = if groups.peek().is_some() { 2 } else { 4 };
-            let zeros = std::iter::repeat_n(0, places.saturating_sub(digits.clone().count()));
-            number = zeros
-                .chain(digits)
-                .fold(number, |number, digit| (10 * number + u64::from(digit)) % (1 << 24));
-        }
-        Self(number << 39 | tag("gridlock v1 reference tag", reference) >> 25)
+        Self(tag("gridlock v1 reference tag", reference) >> 1)
     }
 
     /// A tag that sorts after every real one, and that no honest book has on its other side. A hostile
@@ -254,7 +239,10 @@ fn sorted_side(entries: &[Entry], options: impl Fn(usize) -> Options, side: Side
         .enumerate()
         .for_each(|(serial, repeat)| repeat.reference = ReferenceTag::padding(side, serial));
 
-    sorted.sort_by_cached_key(|slot| (slot.counterparty, options(slot.entry).due, slot.reference));
+    sorted.sort_by_cached_key(|slot| {
+        let Options { due, serial, .. } = options(slot.entry);
+        (slot.counterparty, due, serial, slot.reference)
+    });
     sorted
 }
 

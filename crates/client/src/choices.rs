@@ -3,7 +3,7 @@
 //! An invoice is settled twice if it is set off after its payment, or so shortly before it that the debtor has not
 //! read the statement. So each slot has a secret last day, after which it matches nothing.
 
-use gridlock_book::{Day, Options, Side};
+use gridlock_book::{Day, Options, Side, normalise_number};
 use gridlock_protocol::day_of;
 use serde::{Deserialize, Serialize};
 
@@ -55,6 +55,7 @@ impl Choices {
             due: due.unwrap_or(Day::LAST),
             last_day: self.last_day(listed),
             consents: self.tells_partners && !is_held_back,
+            ..Options::for_number(&normalise_number(&invoice.number))
         }
     }
 }

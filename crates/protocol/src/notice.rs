@@ -24,7 +24,7 @@ const AMOUNT_BYTES: usize = AMOUNT_BITS / 8;
 /// slot's options and what the firm was told.
 const LINE_BYTES: usize = 16 + 3 * AMOUNT_BYTES;
 
-/// A tag has only 39 bits of hash, so a giver with time to spare can find other text for a number. This keeps it short.
+/// No longer number is imported. A tag has only 63 bits, so whoever chooses a number can prepare a second text for it.
 const MAX_NUMBER_BYTES: usize = 64;
 
 /// A share of a line, in three bit-planes.

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use gridlock_book::{
-    Book, BookError, Entry, FirmTag, Invoice, Padding, ReferenceTag, Side, normalise_firm_id,
+    Book, BookError, Entry, FirmTag, Invoice, Options, Padding, ReferenceTag, Side, normalise_firm_id,
     normalise_number, read_statement,
 };
 use gridlock_clearing::{Coins, Job, Mode, Participant};
@@ -79,9 +79,10 @@ impl<'a> Books<'a> {
         let entry = |(row, side)| {
             let (counterparty, number, amount_cents) = self.as_seen(row, side);
             let (counterparty, reference) = (self.tags[counterparty], ReferenceTag::of(&number));
-            Entry { side, counterparty, reference, amount_cents }
+            (Entry { side, counterparty, reference, amount_cents }, Options::for_number(&number))
         };
-        Book::lay_out(&self.rows_of(firm).map(entry).collect::<Vec<_>>(), Padding::default())
+        let (entries, options): (Vec<_>, Vec<_>) = self.rows_of(firm).map(entry).unzip();
+        Book::lay_out_with(&entries, |place| options[place], Padding::default())
     }
 
     /// The counterparty, number and amount in one side's book.
@@ -185,8 +186,10 @@ mod tests {
         let economy = economy("INV-1,a-1,A1,5\n1,A1,a-1,6\n01,A1,a-1,7\n?,GR123456789,A1,8\n");
         let books = Books::of(&economy);
         for firm in 0..3 {
-            let entries: Vec<_> = books.invoices(firm).iter().map(Invoice::entry).collect();
-            let book = Book::lay_out(&entries, Padding::default()).unwrap();
+            let invoices = books.invoices(firm);
+            let entries: Vec<_> = invoices.iter().map(Invoice::entry).collect();
+            let options = |place: usize| Options::for_number(&normalise_number(&invoices[place].number));
+            let book = Book::lay_out_with(&entries, options, Padding::default()).unwrap();
             assert_eq!(book.bytes, books.book(firm).unwrap().bytes);
         }
         assert_ne!(books.tags[0], books.tags[1]);

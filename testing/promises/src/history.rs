@@ -112,8 +112,13 @@ pub struct Item {
 impl Item {
     /// What its slot says besides the amount.
     pub fn options(&self) -> Options {
-        let options = |Choice { due, last_day, consents }| Options { due, last_day, consents };
-        self.choice.map(options).unwrap_or_default()
+        let plain = Options::for_number(&self.invoice.number.to_string());
+        self.choice.map_or(plain, |Choice { due, last_day, consents }| Options {
+            due,
+            last_day,
+            consents,
+            ..plain
+        })
     }
 }
 
