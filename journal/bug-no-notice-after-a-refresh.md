@@ -4,6 +4,7 @@
 
 **Cause.** A server attests its shares of a statement, and a refresh erases the seeds that give them. Old statements are not sealed again.
 
-**Open.** Each server could sign and keep a root for every kept statement before it erases: about 100 bytes and one Merkle tree for each. That was not tried.
+**Open.** Two ways were thought through, and neither was built. Each server could keep a root for every kept statement before it erases. That is up to 12 million Merkle trees, which would hold the erasure back, and a
+server that was down or is new would first need the old seeds. Or the firm could hand each server its old seeds again, which undoes the refresh for that book.
 
 **Test,** expected to fail: `a_statement_that_is_first_fetched_after_a_refresh_has_a_notice`.

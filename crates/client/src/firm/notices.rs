@@ -1,9 +1,9 @@
 //! Notices of setoff, and the attestations that they rest on.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 
 use gridlock_book::normalise_firm_id;
-use gridlock_protocol::{FirmId, Notice, Publication, Refusal, RunId};
+use gridlock_protocol::{Attested, FirmId, Notice, Publication, Refusal, RunId};
 
 use super::Firm;
 use crate::{Error, backup::OpenBook, history::key};
@@ -13,25 +13,54 @@ impl Firm {
     /// next refresh of the seeds ends the chance, and asking only after a setoff would tell the servers of it.
     pub async fn fetch_attestations(&self) -> Result<(), Error> {
         self.check_trusting_period()?;
-        let mut is_too_late = false;
+        let (mut is_too_late, mut newest) = (false, None);
         for run in self.directory.runs()?.into_iter().rev() {
             if self.directory.attestations(run).is_ok() {
                 continue;
             }
             let mut attested = None;
             if !is_too_late {
-                let bundle = self.directory.statement(self.charter(), run)?;
-                let book = self.directory.book(bundle.slice.book)?;
-                book.read(&bundle)?;
-                match self.client.expecting(book.header()).attestations(&self.owner, &book, &bundle).await {
+                match self.attestations(run).await {
                     Err(Error::Refused(Refusal::NotKept)) => is_too_late = true,
                     outcome => attested = Some(outcome?),
                 }
                 self.store_charter()?;
             }
+            newest = newest.or(attested.clone());
             self.directory.write_attestations(run, attested)?;
         }
+        match newest {
+            Some(newest) => self.complete_attestations(&newest).await,
+            None => Ok(()),
+        }
+    }
+
+    /// A notice outlasts one replacement for each signer beyond five. So those who have just attested are asked for the
+    /// earlier statements that they missed, back to the first that gains nothing.
+    async fn complete_attestations(&self, newest: &Attested) -> Result<(), Error> {
+        for run in self.directory.runs()?.into_iter().rev() {
+            let Some(Attested { epoch, signatures }) = self.directory.attestations(run)? else { break };
+            let mut signatures = BTreeMap::from_iter(signatures);
+            if newest.signatures.iter().all(|(server, _)| signatures.contains_key(server)) {
+                continue;
+            }
+            let before = signatures.len();
+            let again = self.attestations(run).await.ok().filter(|again| again.epoch == epoch);
+            signatures.extend(again.into_iter().flat_map(|again| again.signatures));
+            if signatures.len() == before {
+                break;
+            }
+            self.directory
+                .write_attestations(run, Some(Attested { epoch, signatures: Vec::from_iter(signatures) }))?;
+        }
         Ok(())
+    }
+
+    async fn attestations(&self, run: RunId) -> Result<Attested, Error> {
+        let bundle = self.directory.statement(self.charter(), run)?;
+        let book = self.directory.book(bundle.slice.book)?;
+        book.read(&bundle)?;
+        self.client.expecting(book.header()).attestations(&self.owner, &book, &bundle).await
     }
 
     /// A notice of what `run` set off with one other firm. It needs no network.
