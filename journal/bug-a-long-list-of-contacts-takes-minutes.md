@@ -6,4 +6,4 @@
 
 **Fix.** A list is learnt in one pass. A name with two ids is forgotten, and so is asked about.
 
-**Test.** `a_long_list_of_contacts_is_learnt_but_for_a_name_that_two_firms_have`, with 100,000.
+**Test.** `a_long_list_of_contacts_is_learnt_but_for_a_name_that_two_firms_have`, with 100,000. It takes under a second. With the contacts learnt one by one again, it had not ended after 100 s.

@@ -160,8 +160,8 @@ mod tests {
         let (ProcessTree { mut child, guard }, _) = started(dir.path(), "wait").running.unwrap();
         // That closes its input, as the end of this process would.
         guard.unwrap().wait().unwrap();
-        child.wait().unwrap();
         assert!(!has_outlived(dir.path()));
+        child.wait().unwrap();
     }
 
     /// As `mail` does, which hands its message to a process that sends it.
