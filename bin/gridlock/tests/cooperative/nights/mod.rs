@@ -5,7 +5,7 @@ mod model;
 use std::ops::Range;
 use std::path::Path;
 
-use gridlock_book::{Book, Invoice, Padding, read_book};
+use gridlock_book::{Book, Invoice, Options, Padding, normalise_number, read_book};
 use gridlock_client::{Basis, Draft, Error, Firm, Owner, SealedBook};
 use gridlock_cluster::Founding;
 use gridlock_cluster::Watch;
@@ -121,8 +121,9 @@ impl Nights {
     /// Sends a book that shows the runs up to `known`, and that must be saved for `run`.
     async fn send(&mut self, firm: usize, known: u64, run: u64) -> Result<(), Error> {
         let invoices = self.model.invoices(firm, &self.model.amounts(firm, known));
-        let book =
-            Book::lay_out(&invoices.iter().map(Invoice::entry).collect::<Vec<_>>(), Padding::default())?;
+        let entries: Vec<_> = invoices.iter().map(Invoice::entry).collect();
+        let options = |place: usize| Options::for_number(&normalise_number(&invoices[place].number));
+        let book = Book::lay_out_with(&entries, options, Padding::default())?;
         let accounts_for = (known > 0).then_some(RunId(known));
         let draft =
             Draft { sequence: run, accounts_for, shape: book.shape, slots: book.bytes, backup: Vec::new() };
