@@ -138,7 +138,7 @@ impl Shape {
     }
 }
 
-/// How much of its size a firm hides.
+/// How much of its size a firm hides. The default is the least, to which a client adds [`Self::or_usual`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Padding {
     /// Pad each side to at least this many slots.
@@ -147,9 +147,27 @@ pub struct Padding {
     pub hide_partners: bool,
 }
 
+impl Padding {
+    /// The padding of the *usual shape*, if that holds the entries and this padding, and otherwise this one. The usual
+    /// shape is the largest with at most so many slots on each side and an account for each, so it shows nothing else.
+    pub fn or_usual(self, entries: &[Entry], most_slots_a_side: u32) -> Self {
+        let most = most_slots_a_side.min(MAX_SLOTS_A_SIDE) as usize;
+        let slots = most - most % padding_step(most);
+        let needs = Side::BOTH.map(|side| entries.iter().filter(|entry| entry.side == side).count());
+        match needs.into_iter().all(|need| padded(need.max(self.min_slots_a_side as usize)) <= slots) {
+            true => Self { min_slots_a_side: slots as u32, hide_partners: true },
+            false => self,
+        }
+    }
+}
+
 /// Rounds up to a multiple of 4 with at most four significant bits, which wastes an eighth at most.
 fn padded(count: usize) -> usize {
-    count.max(1).next_multiple_of((count.next_power_of_two() / 16).max(4))
+    count.max(1).next_multiple_of(padding_step(count))
+}
+
+fn padding_step(count: usize) -> usize {
+    (count.next_power_of_two() / 16).max(4)
 }
 
 /// A firm's invoices, laid out for the circuit.
@@ -330,6 +348,32 @@ mod tests {
         };
         assert_eq!([(1, 1), (MAX_SLOTS_A_SIDE, MAX_SLOTS_A_SIDE)].map(is_valid), [true; 2]);
         assert_eq!([(0, 0), (4, 0), (4, 5), (MAX_SLOTS_A_SIDE + 1, 1)].map(is_valid), [false; 4]);
+    }
+
+    #[test]
+    fn the_usual_shape_is_the_same_for_all_that_it_holds_and_never_over_its_bound() {
+        let entry = |firm| Entry {
+            side: Side::Payable,
+            counterparty: FirmTag(firm),
+            reference: ReferenceTag(2),
+            amount_cents: 3,
+        };
+        let shape = |count, own: Padding, most| {
+            let entries = Vec::from_iter((0..count).map(entry));
+            Book::lay_out(&entries, own.or_usual(&entries, most)).unwrap().shape
+        };
+        let least = Padding::default();
+        for most in 4..300 {
+            let usual = shape(0, least, most);
+            let slots = usual.slots[0];
+            assert!(slots <= most && padded(slots as usize + 1) > most as usize);
+            assert_eq!(usual, Shape { slots: [slots; 2], accounts: [slots; 2] });
+            assert_eq!(shape(slots.into(), least, most), usual);
+            assert_eq!(shape(u64::from(slots) + 1, least, most), shape(u64::from(slots) + 1, least, 0));
+        }
+        let own = |min_slots_a_side| Padding { min_slots_a_side, ..least };
+        assert_eq!([20, 21].map(|slots| shape(1, own(slots), 20).slots), [[20; 2], [24; 2]]);
+        assert_eq!(least.or_usual(&[], u32::MAX).min_slots_a_side, MAX_SLOTS_A_SIDE);
     }
 
     #[test]

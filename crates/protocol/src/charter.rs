@@ -114,17 +114,29 @@ pub struct Limits {
     pub max_further_blocks: u32,
     /// The seeds of all that is kept are refreshed at the end of every so many runs.
     pub refresh_every_runs: u32,
+    /// Clients pad each side of a book to so many slots, as far as the firm's quota holds them: see
+    /// [`Self::usual_slots_within`]. A higher number hides more, and makes runs longer.
+    pub usual_slots_a_side: u32,
 }
 
 impl Limits {
     /// The least quota that is left for a firm which has none of its own.
     pub const LEAST_SHARE: u32 = 32;
+    /// What an account takes of a member's memory in the solver, in units of what a slot takes in the join. Those are
+    /// never at their peaks together. See `journal/bug-books-that-do-not-fit.md`.
+    pub const SLOTS_AN_ACCOUNT: u64 = 3;
     /// The most that a book takes on a server's disk, for each slot that it counts for.
     pub const KEPT_BYTES_A_SLOT: u64 = 152;
     /// And besides.
     pub const KEPT_BYTES_A_BOOK: u64 = 3584;
     /// The circuit numbers the words of its input in 32 bits, and a counted slot brings ten at most.
     const MOST_RUN_SLOTS: u32 = 400_000_000;
+
+    /// The most slots on a side of the usual shape of a firm with this quota. Each has an account of its own, and
+    /// counts twice more if the book must catch up on a second closed run. So padding never needs spare room for that.
+    pub fn usual_slots_within(&self, quota: u32) -> u32 {
+        self.usual_slots_a_side.min(quota / (Self::SLOTS_AN_ACCOUNT as u32 + 2))
+    }
 
     /// What the quotas of so many firms may add up to, in memory and on the disk.
     pub fn run_slots(&self, firms: usize) -> u64 {
@@ -169,6 +181,8 @@ impl Default for Limits {
             // At most about four times a fixed run: see `journal/choosing-and-capping-a-mode.md`.
             max_further_blocks: 4,
             refresh_every_runs: 30,
+            // See `journal/bug-shape-shows-the-size-of-a-book.md`.
+            usual_slots_a_side: 32,
         }
     }
 }

@@ -62,6 +62,7 @@ const LIMITS: Limits = Limits {
     enrolment_signatures: 3,
     max_further_blocks: 4,
     refresh_every_runs: u32::MAX,
+    usual_slots_a_side: 32,
 };
 
 /// Runs `story` in a new world, and gives a hash of all that happened.

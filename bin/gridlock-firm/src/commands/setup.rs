@@ -278,8 +278,12 @@ pub fn padding(session: &Session, args: Hide, out: Output) -> Result<()> {
         least => format!("roughly how many invoices you have, but never fewer than {least} on a side"),
     };
     let partners = if args.hide_partners { "They do not see" } else { "They also see roughly" };
+    let usual = session.firm.charter().limits().usual_slots_a_side;
     out.print(
         padding,
-        format!("From your next book on, servers see {size}.\n{partners} how many firms you trade with."),
+        format!(
+            "From your next book on, servers see {size}.\n{partners} how many firms you trade with.\n\
+             A book that fits the charter's usual {usual} slots a side, or fewer if your quota is small, shows only that it does."
+        ),
     )
 }

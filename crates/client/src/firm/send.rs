@@ -87,9 +87,10 @@ impl Firm {
         let options =
             list.iter().zip(&offers).map(|(listed, offer)| choices.options(listed, offer.doubt.is_some()));
         let options: Vec<_> = options.collect();
+        let usual_slots = self.charter().limits().usual_slots_within(account.max_slots);
         // An invoice that is set off in full or held back keeps its slot, or the shape would tell of the result.
         let Book { shape, bytes, slot_of, .. } =
-            Book::lay_out_with(&entries, |place| options[place], padding)?;
+            Book::lay_out_with(&entries, |place| options[place], padding.or_usual(&entries, usual_slots))?;
         let row = |((listed, offer), slot): ((Listed, Offer), u32)| {
             let Offer { set_off, shown_cents, reused_after, doubt, .. } = offer;
             Row { listed, set_off, shown_cents, reused_after, is_held_back: doubt.is_some(), slot }

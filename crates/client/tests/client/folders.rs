@@ -101,7 +101,7 @@ async fn a_sending_that_got_no_receipts_is_not_taken_for_a_strangers() {
 /// Each has asked for the account before the other's book is admitted, and one has a failed attempt behind it.
 #[tokio::test]
 async fn of_two_computers_that_race_one_is_refused() {
-    let cooperative = Cooperative::start(Limits::default()).await;
+    let cooperative = Cooperative::start(crate::without_a_usual_shape()).await;
     let ([office, _], [key, _]) = two_firms(&cooperative).await;
     let laptop = second_computer(&cooperative, &key).await;
     let books = || fs::read_dir(cooperative.scratch.path().join("A-2/books")).unwrap().count();

@@ -8,9 +8,9 @@ mod nights;
 mod quorums;
 mod thieves;
 
-use gridlock_book::{Invoice, Side};
+use gridlock_book::{Invoice, Shape, Side};
 use gridlock_client::{Basis, Firm};
-use gridlock_protocol::{Saved, SecretKey};
+use gridlock_protocol::{Limits, Saved, SecretKey};
 
 use self::cooperative::Cooperative;
 
@@ -62,17 +62,37 @@ fn figures(firm: &Firm, run: u64) -> Vec<(u64, u64)> {
     lines.iter().map(|(_, line)| (line.open_cents, line.setoff_cents)).collect()
 }
 
-/// Promise 5 says that what two servers see does not change with a firm's inputs.
-#[tokio::test]
-#[should_panic(expected = "known bug: a book's shape shows")]
-async fn by_default_servers_see_the_same_shape_whatever_a_firm_lists() {
-    let cooperative = Cooperative::start(Default::default()).await;
+/// For tests in which a few invoices or a small padding must show in a book's shape.
+fn without_a_usual_shape() -> Limits {
+    Limits { usual_slots_a_side: 0, ..Limits::default() }
+}
+
+/// The shapes of a firm's books when it owes each of so many partners one invoice.
+async fn shapes(limits: Limits, counts: [u32; 2]) -> Vec<Shape> {
+    let cooperative = Cooperative::start(limits).await;
     let firm = cooperative.enrol("A", &SecretKey::generate());
     let mut shapes = Vec::new();
-    for partners in [1, 20] {
+    for partners in counts {
         let invoices = (0..partners).map(|partner| invoice(Side::Payable, &format!("P{partner}"), "1", 100));
         send(&firm, invoices.collect(), Basis::AsIssued).await;
         shapes.push(firm.account().await.unwrap().book.unwrap().shape);
     }
+    shapes
+}
+
+/// Promise 5 says that what two servers see does not change with a firm's inputs.
+#[tokio::test]
+async fn servers_see_the_same_shape_whatever_a_firm_lists_within_the_charters_usual_one() {
+    let larger = Limits { usual_slots_a_side: 256, ..Limits::default() };
+    for (limits, counts) in [(Limits::default(), [1, 20]), (Limits::default(), [0, 32]), (larger, [0, 256])] {
+        let shapes = shapes(limits, counts).await;
+        assert_eq!(shapes[0], shapes[1]);
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "known bug: a book's shape shows")]
+async fn by_default_servers_see_the_same_shape_whatever_a_firm_lists() {
+    let shapes = shapes(Limits::default(), [1, 200]).await;
     assert_eq!(shapes[0], shapes[1], "known bug: a book's shape shows its numbers of invoices and partners");
 }

@@ -19,6 +19,7 @@ pub const SHORT_MEMORY: Limits = Limits {
     enrolment_signatures: 3,
     max_further_blocks: 4,
     refresh_every_runs: u32::MAX,
+    usual_slots_a_side: 32,
 };
 
 pub fn open_amounts(firm: &Firm) -> Vec<u64> {
@@ -208,7 +209,7 @@ async fn a_key_or_its_replacement_recovers_list_statements_and_totals() {
 
 #[tokio::test]
 async fn a_recovered_firm_hides_as_much_as_it_did() {
-    let cooperative = Cooperative::start(Limits::default()).await;
+    let cooperative = Cooperative::start(crate::without_a_usual_shape()).await;
     let key = SecretKey::generate();
     for (min_slots_a_side, hide_partners) in [(0, true), (16, false), (200, true), (0, false)] {
         let (old, padding) = (cooperative.enrol("A", &key), Padding { min_slots_a_side, hide_partners });
@@ -270,7 +271,7 @@ async fn setoffs_of_a_book_sent_by_a_thief_are_shown_and_counted() {
 
 #[tokio::test]
 async fn what_servers_see_of_a_book_depends_on_neither_names_nor_results() {
-    let cooperative = Cooperative::start(Limits::default()).await;
+    let cooperative = Cooperative::start(crate::without_a_usual_shape()).await;
     let ([a, b], _) = two_firms(&cooperative).await;
     let sizes = async |firm: &Firm| {
         let header = firm.account().await.unwrap().book.unwrap();
@@ -289,7 +290,7 @@ async fn what_servers_see_of_a_book_depends_on_neither_names_nor_results() {
 /// could pad a guess at the rest of the book to the brink, and a server would see whether it compressed.
 #[tokio::test]
 async fn a_suppliers_name_does_not_change_the_length_of_the_backup() {
-    let cooperative = Cooperative::start(Limits::default()).await;
+    let cooperative = Cooperative::start(crate::without_a_usual_shape()).await;
     let key = SecretKey::generate();
     let firm = cooperative.enrol("A", &key);
     let mut invoices = mutual(&firm, 100, 150);

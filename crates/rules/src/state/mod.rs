@@ -29,9 +29,7 @@ use serde::{Deserialize, Serialize};
 pub use self::calendar::Calendar;
 pub use self::dating::{Sighting, Undated};
 use self::firm::Horizon;
-pub use self::firm::{
-    Admitted, BookKey, Firm, PENDING_A_SERVER, SLOTS_AN_ACCOUNT, SMALL_BOOK_BYTES, Summary, counted_slots,
-};
+pub use self::firm::{Admitted, BookKey, Firm, PENDING_A_SERVER, SMALL_BOOK_BYTES, Summary, counted_slots};
 pub use self::roster::circuit_mode;
 
 /// The most books in one [`Command::Stored`]. A longer one is void, so that no entry takes long to apply.

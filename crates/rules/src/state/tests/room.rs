@@ -1,6 +1,6 @@
 //! Quotas: no firms can overfill a run or a disk, or take the room of others.
 
-use gridlock_book::Shape;
+use gridlock_book::{Book, Padding, Shape};
 use gridlock_protocol::Terms;
 
 use super::*;
@@ -183,16 +183,30 @@ fn a_newcomer_takes_no_room_from_a_saved_book() {
 
 #[test]
 fn accounts_count_in_the_quota_and_the_forecast() {
-    let quota = 1000 * SLOTS_AN_ACCOUNT as u32;
+    let quota = 1000 * Limits::SLOTS_AN_ACCOUNT as u32;
     let mut coop = Cooperative::with_quotas(Limits::default(), &[quota]);
     for (accounts, run) in [
-        (1001, Err(Refusal::OverQuota { slots: 1001 * SLOTS_AN_ACCOUNT, max_slots: quota })),
+        (1001, Err(Refusal::OverQuota { slots: 1001 * Limits::SLOTS_AN_ACCOUNT, max_slots: quota })),
         (1000, Ok(Some(1))),
     ] {
         let book = Summary { shape: shape([accounts, 4], [accounts, 4]), ..coop.padded(0, 8) };
         assert_eq!(coop.store(&ALL, book), run);
     }
     assert_eq!(coop.counted(), u64::from(quota));
+}
+
+#[test]
+fn the_usual_shape_needs_no_spare_room_behind_two_closed_runs() {
+    for quota in [32, 39, 40, 59, 60, 100, 1000] {
+        let limits = Limits { usual_slots_a_side: u32::MAX, ..cap(quota) };
+        let mut coop = Cooperative::with_quotas(limits, &[quota]);
+        let padding = Padding::default().or_usual(&[], limits.usual_slots_within(quota));
+        let shape = Book::lay_out(&[], padding).unwrap().shape;
+        for run in 1..=3 {
+            assert_eq!(coop.store(&ALL, Summary { shape, ..coop.padded(0, 8) }), Ok(Some(run)), "{quota}");
+            coop.close();
+        }
+    }
 }
 
 /// The circuit lays the whole new book beside each old one, so neither may hide behind the other.
