@@ -24,7 +24,7 @@ Servers:
 - [A release with newer time zones forked the state, and nothing noticed](bug-time-zones-fork-the-state.md)
 - [An amended expiry skipped standing books](bug-amended-expiry-skips-standing-books.md)
 - [Books could overfill a run for good, and shut out honest ones](bug-books-that-do-not-fit.md)
-- [Reserved quotas refused honest firms while the run had room](bug-default-quotas-refused-honest-firms.md)
+- [Reserved quotas refused honest firms while the run had room](bug-default-quotas-refused-honest-firms.md) (partly open)
 - [Books got into the wrong run while a close was late](bug-books-in-the-wrong-run.md)
 - [A runner's thread that panicked was gone for good](bug-a-runners-thread-is-gone-for-good.md)
 - [One flipped bit stopped a server at every start](bug-damage-stops-a-server-at-every-start.md)
@@ -66,7 +66,7 @@ Servers:
 - [A large store of books halted its writes for good](bug-a-large-store-halts-for-good.md)
 - [A torn write made a server drop all its books](bug-torn-write-drops-the-store.md)
 - [A power cut after a flush lost every book](bug-power-cut-after-a-flush.md)
-- [A short list of amendments is taken for the whole](bug-a-short-list-of-amendments.md)
+- [A short list of amendments was taken for the whole](bug-a-short-list-of-amendments.md)
 - [A server that fetched a snapshot could stall, or keep blocks that it did not need](bug-collecting-blocks-after-a-snapshot.md)
 
 Firms:

@@ -23,6 +23,10 @@ By calculation from generated economies of 400,000 firms and 12 million invoices
 **What remains.** No reservation covers a queue of any length. Behind two or more unpublished runs, a book may need more than its quota for its catch-up: behind two, if it fills over half. It then needs spare room, and is refused if there is none.
 Room runs out if books with their catch-up fill the run, or if the operators have promised it all as quotas. `a_book_within_its_quota_is_taken_however_many_closed_runs_wait` is expected to fail. 
 A firm may have had another book in each waiting run, and each holds setoffs that the new book needs, so no rule of admission can bound that. A catch-up that read one old book at a time from the disk would.
-That changes how a run takes and checks its input, and has not been built.
+That changes how a run takes and checks its input, and has not been built. The catch-up's own tables are in batches already, so it is the input that grows.
+We tried admitting such books regardless. `whatever_happens_the_sums_are_right_and_a_run_fits` then found runs over the cap, which is the first bug of this page, and worse than a refusal.
+Reserving twice each quota would cover two waiting runs and no more, and by calculation a month end would then not fit. Until the runs are published or abandoned, a refused firm's earlier book stands, unless the operators [end it](../docs/enrol-a-firm.md#end-a-firms-book).
+
+`max_run_slots` counts for 400 million at most, since the circuit numbers the words of its input in 32 bits: `max_run_slots_counts_only_as_far_as_the_circuit_can_number_its_input`.
 
 **The tests** are in `crates/rules/src/state/tests/room.rs`, and `a_cut_quota_ends_a_book_and_its_firm_can_come_back` uses real processes. They replace those of the earlier rule, most of which asserted that books within their quotas are refused.

@@ -22,4 +22,8 @@ These figures are calculated from generated economies of a tenth the size. The c
 - A firm's last books are kept while it stays away. What they take beyond its share is no longer spare on the disk, or firms could fill that in turn.
 - The refusal says what the book counts for.
 
+**What remains.** At `07b5525` a firm's default quota was 1,048,576 slots, and we promised that hostile firms could not shut out a book within it. That promise now covers only the share, and what the firm's standing book takes.
+By calculation for 400,000 firms, six hostile ones leave room for a new book of about 17,000 slots, and two thousand for little beyond the share. No rule can keep the old promise. Servers cannot tell padding from invoices, 69 such books fill the run,
+and a saved book cannot be put out again. Handing out all spare room in 256ths would take more hostile firms, but would refuse the largest honest books every night. `a_few_firms_cannot_shut_out_the_large_book_of_a_firm_without_a_quota` is expected to fail.
+
 **The tests,** in `crates/rules/src/state/tests/room.rs`: `firms_of_very_different_sizes_need_no_quotas_of_their_own`, `shares_leave_room_to_catch_up_…`, `a_hundred_firms_shrink_no_share_…` and `firms_that_take_the_spare_room_in_turn_…`.

@@ -270,6 +270,18 @@ fn a_hundred_firms_shrink_no_share_and_cannot_use_up_the_room_for_books_above_it
     assert_eq!((coop.quota(0), coop.send(0, 40 * 180)), (60, Ok(Some(2))));
 }
 
+#[test]
+#[should_panic(expected = "known bug: a few firms shut out a large book")]
+fn a_few_firms_cannot_shut_out_the_large_book_of_a_firm_without_a_quota() {
+    let mut coop = Cooperative::with_quotas(cap(72_000), &[SHARE; 200]);
+    assert!(coop.state.verdict(&coop.charter, &coop.padded(0, 1000)).is_ok());
+    for hostile in 1..=6 {
+        let mut sizes = std::iter::successors(Some(8000), |slots| Some(slots * 15 / 16));
+        sizes.find(|&slots| coop.send(hostile, slots).is_ok());
+    }
+    assert_eq!(coop.send(0, 1000), Ok(Some(1)), "known bug: a few firms shut out a large book");
+}
+
 /// Each firm's last book is kept with its last statement.
 #[test]
 fn firms_that_take_the_spare_room_in_turn_and_then_stay_away_do_not_fill_the_disk() {
