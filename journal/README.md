@@ -61,6 +61,7 @@ Servers:
 - [A server downloaded large books for ever](bug-large-books-are-copied-for-ever.md)
 - [One flipped bit brought an old value of the log's store back](bug-a-wrong-sequence-number.md)
 - [A store that had lost its journal forgot later writes](bug-a-lost-journal.md)
+- [One bad sector stopped a server at every start](bug-a-bad-sector.md)
 - [A failed read passed for damage, or for a counter that was never stored](bug-a-failed-read-is-misread.md)
 - [A crash between two steps could lose a run's file later, or stop a server at every start](bug-crashes-between-two-steps.md)
 - [A large store of books halted its writes for good](bug-a-large-store-halts-for-good.md)

@@ -227,3 +227,22 @@ async fn a_log_whose_damage_shows_only_after_the_start_is_rebuilt() {
     cooperative.restart_the_dead().await;
     assert!(crate::read(&cluster.server_dir(server), "log").contains("rebuilding a damaged store"));
 }
+
+/// Reading the start of a process's own memory fails as a bad sector does, every time.
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread")]
+async fn a_store_with_a_bad_sector_is_rebuilt() {
+    let cooperative = Cooperative::start(&Founding::default()).await;
+    let (cluster, servers) = (&cooperative.cluster, &ServerId::ALL[..2]);
+    cooperative.until_all_seven_serve().await;
+    cluster.kill(servers);
+    for (&server, file) in servers.iter().zip(["log/mark", "books/large/mark"]) {
+        let file = cooperative.server_dir(server).data_path().join(file);
+        fs::remove_file(&file).unwrap();
+        std::os::unix::fs::symlink("/proc/self/mem", file).unwrap();
+    }
+    cooperative.restart_the_dead().await;
+    for &server in servers {
+        assert!(crate::read(&cluster.server_dir(server), "log").contains("rebuilding a damaged store"));
+    }
+}

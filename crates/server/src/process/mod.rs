@@ -1,5 +1,6 @@
 //! A server as an operator runs it: a [`Node`] on real sockets and disks, with a runner beside it.
 
+mod bad_sector;
 mod dir;
 mod error;
 mod links;
@@ -138,6 +139,17 @@ pub fn run_with(dir: &ServerDir, middleware: &impl Middleware) -> Result<Infalli
     let (part, error) = match stopped {
         Err(ServerError::Halted(Halted::DamagedBooks(error))) => (Data::Books, error),
         Err(ServerError::Halted(Halted::Store(error @ StoreError::Damaged(_)))) => (Data::Log, error),
+        Err(
+            ServerError::Store(StoreError::Failed(ref reason))
+            | ServerError::Halted(Halted::Store(StoreError::Failed(ref reason))),
+        ) if bad_sector::may_explain(reason) => {
+            tracing::error!(reason, "the disk failed: reading the stores through, to look for a bad sector");
+            let find = |part| Some((part, bad_sector::find(&dir.data(part))?));
+            let Some((part, file)) = [Data::Log, Data::Books].into_iter().find_map(find) else {
+                return stopped;
+            };
+            (part, StoreError::Damaged(format!("{} has a bad sector", file.display())))
+        }
         _ => return stopped,
     };
     tracing::error!(%error, path = %dir.data(part).display(), "rebuilding a damaged store from the peers");
