@@ -17,8 +17,8 @@ from .judge import Ended
 
 ALL = list(range(1, 8))
 # As in shim.c.
-SYNC, THREAD, LIST = 2, 256, 512
-NOTHING, FAIL, KILL = range(3)
+WRITE, SYNC, RENAME, THREAD, LIST = 1, 2, 4, 256, 512
+NOTHING, FAIL, KILL, STALL = range(4)
 # How long anything may take that is promised to happen. It is long, since the check is not about speed.
 PATIENCE_S = 240
 
@@ -147,6 +147,7 @@ class Cooperative:
         self.random = random.Random(options.seed)
         self.host = lambda server: f"127.0.0.1{server}"
         self.processes, self.controls, self.lies, self.environment = {}, {}, {}, {}
+        self.programs = dict.fromkeys(ALL, options.gridlock)
         self.lock, self.firms, self.may_stop = threading.RLock(), [], False
         self.closed, self.last_published = 0, 0
 
@@ -183,8 +184,8 @@ class Cooperative:
 
     # Commands
 
-    def run(self, *arguments, seconds=PATIENCE_S, prefix=()):
-        command = [*prefix, self.options.gridlock, *map(str, arguments)]
+    def run(self, *arguments, seconds=PATIENCE_S, prefix=(), program=None):
+        command = [*prefix, program or self.options.gridlock, *map(str, arguments)]
         try:
             done = subprocess.run(command, capture_output=True, text=True, errors="replace", timeout=seconds,
                                   stdin=subprocess.DEVNULL)
@@ -306,7 +307,7 @@ class Cooperative:
                 folder = os.path.abspath(f"server-{server}")
                 environment = dict(os.environ, LD_PRELOAD=f"{self.options.out}/shim.so", FAULTS=f"{folder}/faults",
                                    SOURCE=self.host(server), **self.environment.get(server, {}))
-                program = self.options.liar if server in self.lies else self.options.gridlock
+                program = self.options.liar if server in self.lies else self.programs[server]
                 with open(f"{self.folder}/server-{server}.log", "a") as log:
                     self.processes[server] = subprocess.Popen(
                         [program, "server", "run", "--dir", folder, *self.lies.get(server, [])],
@@ -350,7 +351,7 @@ class Cooperative:
         self.record.add("fault", what="lost disk", servers=servers)
         for server in servers:
             shutil.rmtree(f"server-{server}/data")
-            self.need(self.run("server", "recover", "--dir", f"server-{server}"))
+            self.need(self.run("server", "recover", "--dir", f"server-{server}", program=self.programs[server]))
 
     def roll_back(self, *servers):
         """Copies their disks, lets them run on for a while, kills them, and puts the copies back."""
@@ -384,6 +385,9 @@ class Cooperative:
         subprocess.run(["nft", "-f", "-"], input=f"flush ruleset\ntable ip t {{\nchain c {{\n{chain}\n}}\n}}\n",
                        text=True, check=True)
 
+    def reachable_by_firms(self, *servers):
+        self.firewall(*(f"tcp dport {self.port(it)} reject with tcp reset" for it in ALL if it not in servers))
+
     def play_a_fault(self, draw, victims):
         kind = draw.choice(["kill", "kill", "pause", "wipe", "old disk", "cut", "clock"])
         if kind == "kill":
@@ -409,10 +413,10 @@ class Cooperative:
         self.expect("P75 P77", self.serves(victims), f"servers {victims} do not serve again after a fault ({kind})")
 
     @contextlib.contextmanager
-    def storm(self, firms=12):
+    def storm(self, firms=12, faults=2):
         """Meanwhile other firms keep sending books, and servers fail. With the liars, at most two are faulty at once."""
         stop, draw, sequences = threading.Event(), random.Random(self.random.random()), itertools.count(1)
-        honest, most = [it for it in ALL if it not in self.lies], 2 - len(self.lies)
+        honest, most = [it for it in ALL if it not in self.lies], faults - len(self.lies)
 
         def fail():
             while most and not stop.wait(draw.uniform(1, 6)):

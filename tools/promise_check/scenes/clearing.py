@@ -1,8 +1,13 @@
-"""Economies whose optimum is known by construction. `rehearse` runs the servers' circuit in the clear."""
+"""Economies whose optimum is known, by construction or from OR-Tools. `rehearse` runs the servers' circuit in the clear."""
 import csv
+import os
+import subprocess
+import sys
 
 from ..cooperative import write
 from . import scene
+
+OPTIMUM = os.path.join(os.path.dirname(os.path.abspath(__file__)), "../../optimum.py")
 
 
 def giants_beside_small_debts():
@@ -37,3 +42,39 @@ def honest_shapes(c):
         c.need(c.run("rehearse", "--invoices", "economy.csv", "--out", "out.csv", seconds=600))
         total = sum(int(row["setoff_cents"]) for row in csv.DictReader(open("out.csv")))
         c.expect("P13", total == optimum, f"{shape.__name__} clears {total} cents of {optimum}")
+
+
+def optimum_and_total(setoffs):
+    return map(int, subprocess.check_output([sys.executable, OPTIMUM, "economy.csv", setoffs]).split())
+
+
+@scene("clearing", minutes=2)
+def ordinary_economies(c):
+    for kind in "market", "wild", "tiers", "deep", "regions", "nightly":
+        c.need(c.run("generate", "--economy", kind, "--firms", 300, "--invoices", 9000, "--seed", c.options.seed,
+                     "--out", "economy.csv"))
+        c.need(c.run("rehearse", "--invoices", "economy.csv", "--out", "out.csv", "--seed", f"{c.options.seed:x}", seconds=600))
+        optimum, total = optimum_and_total("out.csv")
+        c.record.add("figures", economy=kind, optimum=optimum, total=total)
+        c.expect("P35", total >= optimum * (1 - 1e-4), f"`{kind}` clears {total} cents of {optimum}")
+
+
+@scene("clearing", minutes=3)
+def a_night_until_optimal(c):
+    c.open(is_audited=True)
+    [a] = c.enrol("A")
+    modes = a("status").value["modes"]
+    c.expect("P93", not modes["gives_reasons"] and "until" not in str(modes), f"by default, a firm is told of {modes}")
+    c.populate(30, 300)
+    c.need(c.simulate("send"))
+    c.need(c.operators("close", "--run", 1, "--until-optimal"))
+    c.closed = 1
+    c.published()
+    c.require("P8", c.simulate("fetch", "--run", 1, "--out", "got.csv"), "not every firm can fetch")
+    optimum, total = optimum_and_total("got.csv")
+    audit = c.run("--json", "charter", "audit", "--charter", "charter.toml", "--key", "auditor.key", "--run", 1).value
+    c.record.add("figures", optimum=optimum, audit=audit)
+    what = f"{total} cents of {optimum} were set off, and the auditor is told {audit}"
+    c.expect("P40", audit["total_cents"] == total <= optimum <= audit["upper_bound_cents"], what)
+    c.expect("P94", audit["fell_back"] or total >= 0.99 * optimum, what)
+    c.expect("P35", total >= optimum * (1 - 1e-4), what)

@@ -185,16 +185,21 @@ def watch_with_a_gap_in_the_statements(c):
     c.open()
     a, b = c.enrol("A", "B")
     first, second = [("A", "B", 1, 7000), ("B", "A", 2, 7000)], [("A", "B", 3, 500), ("B", "A", 4, 500)]
-    are_new_debts = "--booked-through", 0, "--as-stated"  # Or they are held back, as if they billed the first ones anew.
+
+    def save_as_new_debts(firm):
+        """They are held back at first, as if they billed the first ones anew. The firm is asked, and then confirms."""
+        for _ in "asked", "confirmed":
+            firm.save(second, "--booked-through", 0, "--as-stated")
+
     a.save(first)
     b.save(first)
     c.close()
-    a.save(second, *are_new_debts)
+    save_as_new_debts(a)
     c.need(not glob.glob("A/statements/*"), "run 1 was too quick")
     c.published(servers=7)
     time.sleep(3)
     older = glob.glob("server-7/data/runs/blobs/*")
-    b.save(second, *are_new_debts)
+    save_as_new_debts(b)
     c.night(servers=7)
     c.need(b.set_off(2, 3) == 500, "run 2 did not set off the new debts")
     time.sleep(3)

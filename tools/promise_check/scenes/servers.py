@@ -10,7 +10,7 @@ import socket
 import threading
 import time
 
-from ..cooperative import ALL, FAIL, KILL, LIST, SYNC, THREAD, Firm, read, wait, with_limits, write
+from ..cooperative import ALL, FAIL, KILL, LIST, RENAME, STALL, SYNC, THREAD, WRITE, Firm, read, wait, with_limits, write
 from ..network import FarNetwork, NameServer
 from . import scene
 
@@ -267,6 +267,53 @@ def one_failed_listing_of_votes(c):
     c.start(1)
     c.require("P73 P77", c.serves(ALL[:5], seconds=90), f"after one failed listing: {c.summary()}")
     a.save(bills(a, 2), rows="P24 P77")
+
+
+@scene("failing-calls", minutes=2)
+def stalled_syncs_and_a_full_disk(c):
+    """Five servers are up, so each is needed for every book."""
+    c.open()
+    [a] = c.enrol("A")
+    c.kill(6, 7)
+    for count, store in enumerate(["books", "votes"], 1):
+        c.fail_calls(1, STALL, SYNC, f"/data/{store}")
+        c.expect("P26", not a("send", a.export(bills(a, count)), seconds=12).saved, f"a book was saved with unsynced {store}")
+        c.need("FAULT" in c.log(1), "no sync was stalled")
+        c.fail_calls(1)
+        a.save(bills(a, count), rows="P20 P24")
+    c.may_stop = True
+    c.fail_calls(1, FAIL, WRITE, "/data/books", errno.ENOSPC)
+    c.expect("P26", not a("send", a.export(bills(a, 3)), seconds=12).saved, "a book was saved on a full disk")
+    c.expect("P26", not c.is_up(1), "a server goes on with a full disk")
+    c.fail_calls(1)
+    c.start(1)
+    a.save(bills(a, 3), rows="P20 P24")
+
+
+@scene("damaged-disks", minutes=2)
+def a_server_that_is_still_copying(c):
+    """Server 7 has lost its disk, and never finishes copying the result of run 1. With two others down, it is needed."""
+    c.open()
+    a, b = save_a_circle(c)
+    clear_the_circle(c, a, "P73")
+    b.statement(1)
+    c.need(c.serves(), "not every server has the result")
+    result = max(glob.glob("server-7/data/runs/blobs/*"), key=os.path.getsize)
+    c.wipe(7)
+    c.fail_calls(7, FAIL, RENAME, os.path.basename(result), errno.EINTR)
+    c.start(7)
+
+    def is_copying():
+        return c.status().get(7, {}).get("health") == "Copying" and not os.path.exists(result)
+
+    c.need(wait(lambda: "FAULT" in c.log(7) and is_copying(), 60), f"server 7 is not copying: {c.summary()}")
+    c.kill(1, 2)
+    for firm in a, b:
+        firm.save(c.owe([("A", "B", 3, 900), ("B", "A", 4, 900)]), "--booked-through", 1, rows="P76")
+    c.close()
+    c.published("P76", servers=4)
+    c.need(is_copying(), "server 7 finished copying")
+    c.expect("P76", a.set_off(2, 3) == 900, "a run with a server that is copying went wrong")
 
 
 @scene("damaged-disks", minutes=8, is_slow=True)

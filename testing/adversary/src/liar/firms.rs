@@ -51,6 +51,9 @@ fn falsify(mut response: Response) -> Response {
     if let (Some(node), Response::Status(status)) = (as_a(Lie::Framer), &mut response) {
         frame(node, status);
     }
+    if as_a(Lie::Misleader).is_some() {
+        return mislead(response);
+    }
     let Some(node) = as_a(Lie::Forger) else { return response };
     match &mut response {
         Response::Statement(bundle) => match fastrand::u8(..4) {
@@ -76,6 +79,26 @@ fn falsify(mut response: Response) -> Response {
             let other = Attestation { firm, run, cutoff, epoch: charter.epoch(), root };
             *signature = node.core.key.sign(charter.id(), &other);
         }
+        _ => {}
+    }
+    response
+}
+
+fn mislead(mut response: Response) -> Response {
+    match &mut response {
+        Response::Status(status) => {
+            status.next_cutoff.iter_mut().for_each(|cutoff| cutoff.at += Duration::from_secs(3 * 3600));
+            status.open_run = status.open_run.map(|run| RunId(run.0 + 1));
+            (status.abandoned, status.published) = (status.published, None);
+        }
+        Response::Account(account) => {
+            account.abandoned.append(&mut account.statements);
+            (account.published, account.last_run, account.is_suspended) = (None, None, true);
+        }
+        Response::Statement(_) | Response::Attestation { .. } => return Refusal::NotInRun.into(),
+        Response::Members(members) => members.clear(),
+        Response::Nights(nights) => nights.iter_mut().for_each(|night| (night.firms, night.sent) = (999, 0)),
+        Response::Enactments(enactments) => enactments.clear(),
         _ => {}
     }
     response
