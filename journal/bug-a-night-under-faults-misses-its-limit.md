@@ -5,6 +5,6 @@ It never stood still, and its result was right. [The record](../docs/promise-lis
 
 **The cause** is not established. Half the time went to faults and to choosing committees, and seven scenes shared four cores of a busy machine.
 
-**Open.** The limit is unchanged. On `159a2bf8`, with 16 scenes on 32 otherwise idle cores, the scene passed once. That points to the crowding, and does not prove it.
+**Open.** The limit is unchanged. On `159a2bf8`, with 16 scenes on 32 otherwise idle cores, the scene passed once. On `f46d4e0f`, with another seed and three cores to itself, its longest night took 74 s. That points to the crowding, and does not prove it.
 
 **Test.** Only that scene, which needs root and is not part of CI. A test of elapsed time would not fail reliably, so none is marked as expected to fail.
