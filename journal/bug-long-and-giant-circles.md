@@ -1,6 +1,6 @@
 # Long circles and giant circles are missed
 
-**Fixed for the shapes that showed it. Three others still fall short.**
+**Fixed for the shapes that showed it, and for three that were found later. Harder forms of those still fall short.**
 
 **How it showed.** At `07b5525`, 13 of 15 honest shapes of 8 to 2,000 firms lost over 1%, and five lost everything. A ring of 100 firms that also owe more to a tax office cleared nothing, and one with a single debt
 backwards 2%. Eighteen firms with one giant circle cleared 11%. At its default cap `until-optimal` did no better on the rings, though it said truly that it is not certified.
@@ -25,16 +25,50 @@ Floods with as many passes as firms mended little that this does not, and were l
 
 They also did at 65, 128 and 129 firms, on either side of where the schedule changes.
 
-**What is left.** Each figure is one run. No fix for these has been tried.
+## Three more shapes
 
-- **A ring beside a chain.** Each firm of a ring owes four times as much to its neighbour in a chain that leads nowhere. Rings of 100 and 130 firms cleared over 99%, and rings of 150 and 200 under 6%. At `07b5525` all four cleared nothing.
-  `until-optimal` cleared nothing of one of 200 at its default cap. The descent does not see round the ring, so splitting has nothing to keep. In the pivots every firm first follows the chain, and gains by the ring only once its creditor has left the chain too, which is one firm a pivot.
-  A fix must find the arcs that lie on no circle, however far they lead. Colluders can build the chain, but only if most firms of the ring confirm debts to them.
-- **A band of giants of any size.** Each of its firms owes three of the next four between 2²⁰ and 2⁴⁰ cents, and has an ordinary debt to and from a market. With 42 + 84 firms the night cleared 35% of its optimum, and with 133 + 267 it cleared 61%. `07b5525` cleared 9% and 4%.
-  As an attack it failed: in ten runs, markets of 42 to 1,000 firms kept all that they could clear without the band. Chains and bands of 2,000 colluders beside a market of 2,100 firms were alike: as little as 51% of the whole optimum, and all of the honest firms' own.
-- **Accounts of over 2⁴⁴ cents.** Solves and pivots see no more of an account. To lift that, the pivots need capacities that are tightened at full width.
+Each figure is one run, unless it says otherwise. None of the three fixes opens anything new, and all only add to what the solves and the earlier pivots have found.
 
-The shapes were not run beside a market of over 75,000 firms.
+**A ring beside a chain.** Each firm of a ring owes four times as much to its neighbour in a chain that leads nowhere. At `f46d4e0f`, rings of 150 and 200 firms cleared under 6%. The descent does not see round the ring, so splitting has nothing to keep.
+In the pivots every firm first follows the chain, and gains by the ring only once its creditor has left the chain too, which is one firm a pivot.
 
-**Tests.** In `crates/clearing/tests/clearing/shortfalls.rs`: `a_ring_whose_firms_owe_more_to_a_tax_office_is_cleared` and the three after it. `so_is_a_ring_beside_a_chain`, `so_are_the_circles_through_a_band_of_giants_of_any_size` and `so_is_a_tangle_of_accounts_beyond_44_bits` are expected to fail.
+Twenty more [pivots](../docs/clearing.md#pivots) now look past dead ends. We chose them in a plain model, on rings of 500 firms with one of seven kinds of dead end leading out and one leading in: none, a chain, a longer one, three chains, a narrow band, a wide one, and a chain with a market.
+
+| After the 96 pivots | Of the 49 rings, cleared |
+|---|---|
+| Nothing | 7 |
+| 8 pivots that follow debtors | 13 |
+| 8 in which the firms that many have followed gain nothing | 34 |
+| Those 8, then 4 that follow debtors, then 8 that do both | 46 |
+
+Finding those firms anew in each pivot was worse, and so was a fresh start without them. We did not peel off dead ends pass by pass, since one pair that owes each other at the far end would stop that.
+
+**A band of giants of any size.** Each of its firms owes three of the next four between 2²⁰ and 2⁴⁰ cents, and has an ordinary debt to and from a market. With 42 + 84 firms `f46d4e0f` cleared 35%, and with 133 + 267 it cleared 61%.
+The cause is the scale. The giants are most of the accounts, so the descent's steps are far above what the market's ties let through. The same band with debts of 2²⁰ cents cleared whole. Also, prices stopped at ±32, and this optimum needs them as far apart as the band is long.
+
+The fix is three [polishes](../docs/clearing.md#polishes). These are the worst of two to five draws, while it was being built:
+
+| | 126 firms | 400 firms |
+|---|---|---|
+| One polish, from zero prices | 94% | 77% |
+| The same with prices up to ±512, and 2,700 iterations | 89% | 98% |
+| Three of 540 iterations, each from the last one's prices | 99.99% | 97.5% |
+
+A thousand more pivots in place of all solves reached 45% in the model.
+
+**Accounts of over 2⁴⁴ cents.** Solves and pivots saw no more of an account. Pivots and polishes now see all of it, and tangles of 100 and 200 firms cleared whole.
+We first let every solve see all. That also cleared smaller tangles, but 40 colluders could then coarsen the only solve of a small night so far that 20 honest firms fell from 99% to 60%. So we undid it.
+
+`until-optimal` now first does all that the default does, unless the night is too large for three polishes. It had stopped at a settled night, and could then clear a little less.
+
+## What is left
+
+- **A ring between two bands,** of which one leads into it and the other out, cleared nothing. To find it is to ask what can be reached in a directed graph, for which we know no method with few layers and little work. A night of a weight over 8 million has no time for the 20 pivots.
+- **A longer band of giants.** With 300 + 600 firms it cleared 82%, where `f46d4e0f` cleared 25%. The prices must travel its whole length.
+- **A tangle of accounts over 2⁴⁴ cents** among fewer than 64 firms has only the pivots, and one of 40 firms cleared 78%. With over 8 million accounts, the pivots too see only 44 bits.
+
+Nights of [a weight](../docs/quality.md#which-schedule-a-cooperative-gets) over 2 million have one polish or none, and we ran none of these shapes at that size.
+
+**Tests.** In `crates/clearing/tests/clearing/shortfalls.rs`: `a_ring_whose_firms_owe_more_to_a_tax_office_is_cleared` and those after it, and `until_optimal_clears_no_less_than_the_default`.
+Expected to fail are `so_is_one_between_two_bands`, `so_are_those_through_a_longer_one` and `so_is_a_larger_one`, and in `crates/clearing/src/run/tests.rs` `a_tangle_of_accounts_beyond_44_bits_is_cleared_in_the_heaviest_nights`.
 `a_chain_of_colluders_cannot_stretch_a_run_beyond_the_cap` has gained a chain of 400 firms, since its chain of 100 is now solved before the cap.

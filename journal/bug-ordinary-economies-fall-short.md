@@ -19,7 +19,9 @@ These are the losses of one run each, while the fix was being finished. Unless i
 
 Sarafu, a real network of payments among 37,677 holders, lost 1.8e-7, where `07b5525` lost 3.2e-6.
 
-**What is left.** Planes and rivers lose over 1e-4. Ordinary economies at full size, later nights and the padded book were not measured again, and the sweeps' unit is as it was.
+Three [polishes](../docs/clearing.md#polishes) came later. In the worse of two draws of 2,000 firms, a plane then lost 8e-5 where `f46d4e0f` lost 5e-4, and a river of 30 invoices a firm 1e-5 where it lost 2e-4.
 
-**Tests.** `deep_supply_chains_come_within_a_ten_thousandth` in `crates/clearing/tests/clearing/shortfalls.rs`. `so_does_a_plane` is expected to fail.
+**What is left.** Larger planes and rivers are likely to lose over 1e-4, above all in nights that have no time for polishes. Ordinary economies at full size, later nights and the padded book were not measured again, and the sweeps' unit is as it was.
+
+**Tests.** `deep_supply_chains_come_within_a_ten_thousandth` in `crates/clearing/tests/clearing/shortfalls.rs`. `so_does_a_plane` shows the polishes. `a_plane_comes_within_a_ten_thousandth_in_the_heaviest_nights`, in `crates/clearing/src/run/tests.rs`, is expected to fail.
 No quick test shows the longer descent. `tools/quality.py --economies deep --firms 10000 --seeds 8201 --floor 0.9999` does.

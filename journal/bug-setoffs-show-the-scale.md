@@ -8,6 +8,19 @@ Other probes show [the range of the largest debt](tolls.md#the-scale-and-what-it
 **Cause.** The first solve has one scale for everybody, and clips giants at a multiple of the typical account. Whatever a run leaves uncleared, or picks among equally good results, can show that scale.
 
 **What was tried.** The first unit follows the largest account in only five steps. The pivots now clear such a tangle whole, so its *total* shows nothing. But where several results are the largest, the one that is chosen still follows the scale.
-The leak ends only if ties are broken by coins, for example by last pivots under small random costs. We have not tried that.
+The leak ends only if ties are broken by coins, for example by last pivots under small random costs, which make the optimum unique.
+We tried that in a plain model of the pivots. It started from two optimal flows of a tangle in which each firm owes about four others, and we counted in how many of 20 draws they became the same.
+
+| Firms in the tangle | No such pivots | 8 | 24 | 48 |
+|---|---|---|---|---|
+| 6 | 7 | 20 | 20 | 20 |
+| 12 | 2 | 19 | 20 | 20 |
+| 24 | 0 | 4 | 19 | 20 |
+| 48 | 0 | 2 | 16 | 20 |
+
+So a larger tangle needs more pivots, and any fixed number only raises the number of colluders that the probe takes. They can also read the scale from a shape that is cleared only in part. We did not put it into the circuit.
+One scale for each connected component would fall to a tie of one cent. What is left to try is a solve whose scales are all public, which needs a descent for every 20 bits of an amount.
+
+The polishes add scales of their own, which follow the typical flow through a firm. We have not probed them.
 
 **Test.** `a_tangle_of_outliers_tells_its_makers_nothing_of_the_typical_account`, in `crates/clearing/tests/clearing/quality.rs`, is expected to fail. `a_lone_tangle_of_outliers_is_cleared_whatever_the_typical_account` shows the part that is closed.

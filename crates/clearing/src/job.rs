@@ -66,7 +66,7 @@ pub enum Mode {
         /// Stop after this many solves beyond those of the fixed schedule, with the best valid result.
         max_blocks: u32,
     },
-    /// It begins as that does. Then, and after each refinement, one bit is opened: is the result certified
+    /// It begins as [`Mode::Fixed`], or in a very large cooperative as [`Mode::UntilBalanced`]. Then, and after each refinement, one bit is opened: is the result certified
     /// optimal?
     UntilOptimal {
         /// Stop after this many refinements, with the best valid result.
@@ -84,7 +84,7 @@ impl Mode {
             Self::Fixed => Schedule::fixed(census),
             Self::UntilBalanced { max_blocks } => Schedule::until_balanced(census, max_blocks),
             Self::UntilOptimal { max_blocks } => {
-                Schedule::until_balanced(census, max_blocks.min(SOLVES_BEFORE_EXACT))
+                Schedule::until_optimal(census, max_blocks.min(SOLVES_BEFORE_EXACT))
             }
         }
     }

@@ -21,6 +21,8 @@ pub struct Stint {
     pub rounds_up: bool,
     /// The iterations for which one measure of the preconditioners serves. It divides [`PERIOD`].
     pub measures_every: usize,
+    /// The whole bits of a price, sign included. A path that is not full has prices as far apart as it is long.
+    pub price_bits: usize,
     /// Iterations are numbered across all stints.
     pub iterations: Range<usize>,
     /// The constants of its iterations.
@@ -111,6 +113,7 @@ fn stints(rows: &[StintRow], length: usize, rounding_down: usize) -> Vec<Stint> 
             fall: fall.into(),
             rounds_up: stints.len() >= rounding_down,
             measures_every: 1,
+            price_bits: 6,
             iterations: start..start + PERIOD * length,
             periods: (0..length)
                 .map(|i| period(&periods[(2 * i + 1) * periods.len() / (2 * length)]))

@@ -1,6 +1,8 @@
 //! Only cooperatives of millions of accounts pass the [`Sizes`], so no other test goes those ways.
 
 use gridlock_book::{Book, Entry, FirmTag, Padding, ReferenceTag, Side};
+use gridlock_economies::generate::{Kind, Recipe, Variations};
+use gridlock_economies::optimum;
 use gridlock_solver::{Census, Schedule, SolveStage, SolverStage, StepLimits, Sweep};
 
 use super::*;
@@ -215,6 +217,39 @@ fn a_night_that_balanced_far_below_its_optimum_is_not_settled_and_uses_its_block
         assert!(100 * audit.total_cents < 99 * attainable, "this economy shows nothing");
         assert_eq!((audit.fell_back, output.blocks), (true, blocks), "{mode:?}");
     }
+}
+
+/// A small night, which sees as much of an account as one with twelve million pairs of firms would.
+#[test]
+#[should_panic(expected = "known bug: accounts beyond")]
+fn a_tangle_of_accounts_beyond_44_bits_is_cleared_in_the_heaviest_nights() {
+    let links = (2..6).flat_map(|between| [(1, between), (between, 0)]).chain([(0, 1); 4]);
+    let invoices = Vec::from_iter(links.flat_map(|(from, to)| [(from, to, 1 << 39); 96]));
+    let (job, input) = first_night(6, &invoices, Mode::Fixed);
+    let mut run = Run::start(&job, Column::from_bytes(&input)).unwrap();
+    let census = Census { firms: 400_000, small_books: 0, accounts: 12_000_000 };
+    run.schedule.capacity_bits = Schedule::fixed(census).capacity_bits;
+    let (audit, _) = finished(run, &mut Clear::new(1));
+    let share = audit.total_cents as f64 / (invoices.len() << 39) as f64;
+    assert_eq!(audit.fell_back, share < 0.99, "the auditor must be told");
+    assert!(share >= 0.99, "known bug: accounts beyond 44 bits clear {share}");
+}
+
+/// A small night, with the polishes of a market of 400,000 firms.
+#[test]
+#[should_panic(expected = "known bug: a plane")]
+fn a_plane_comes_within_a_ten_thousandth_in_the_heaviest_nights() {
+    let variations = Variations { any_size: true, ..Variations::default() };
+    let economy = Recipe { variations, ..Recipe::plain(Kind::Plane, 2000, 12_000, 8102) }.generate();
+    let invoices =
+        economy.rows().iter().map(|row| (row.debtor.into(), row.creditor.into(), row.amount_cents));
+    let (job, input) = first_night(2000, &Vec::from_iter(invoices), Mode::Fixed);
+    let mut run = Run::start(&job, Column::from_bytes(&input)).unwrap();
+    let census = Census { firms: 400_000, small_books: 0, accounts: 5_400_000 };
+    run.schedule.polishes.reaches = Schedule::fixed(census).polishes.reaches;
+    let best = optimum::setoffs(economy.rows()).into_iter().sum::<u64>();
+    let share = finished(run, &mut Clear::new(1)).0.total_cents as f64 / best as f64;
+    assert!(share >= 0.9999, "known bug: a plane clears {share}");
 }
 
 /// A run until it is optimal, up to the end of its distribution. Firm 0 owes firm 1 two `debts`, and is owed `back`.

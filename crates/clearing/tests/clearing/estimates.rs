@@ -39,12 +39,13 @@ fn twelve_million_invoices_are_estimated_to_fit_in_eight_hours_between_far_serve
     }
 }
 
-/// The longest night may be the last one before the schedule takes fewer rounds of splitting.
+/// The longest night may be the last one before the schedule does less. Padding takes the pairs to 12.85 million.
 #[test]
 fn so_they_are_however_many_pairs_of_firms_share_them() {
-    for pairs in (1..=48).map(|quarters| quarters * 250_000) {
-        let outline = Outline { firms: 400_000, small_books: 0, slots: 26_000_000, accounts: 2 * pairs };
+    let sizes = (1..=257).flat_map(|step| [75_000, 400_000].map(|firms| (firms, step * 50_000)));
+    for (firms, pairs) in sizes {
+        let outline = Outline { firms, small_books: 0, slots: 26_000_000, accounts: 2 * pairs };
         let hours = hours_between_far_servers(outline);
-        assert!(hours < 8.0, "{pairs} pairs: {hours} hours");
+        assert!(hours < 8.0, "{firms} firms, {pairs} pairs: {hours} hours");
     }
 }

@@ -105,49 +105,116 @@ fn so_is_a_band() {
     assert!(share >= 0.99, "{share}");
 }
 
-/// Each firm of the ring owes more to its neighbour in a chain that leads nowhere. The pivots follow the chain, and
-/// leave it one firm at a time.
-#[test]
-#[should_panic(expected = "known bug: a ring beside a chain")]
-fn so_is_a_ring_beside_a_chain() {
-    let (mut random, mut names) = (Rng::with_seed(1), Vec::from_iter(0..400));
+/// A ring between dead ends. Each of its firms owes more to one that leads `out`, and is owed more from one that leads
+/// `into` it. Those have so many firms abreast, each of which has so many `links` to the next: one makes chains.
+fn ring_beside_dead_ends(len: u32, out: u32, into: u32, links: u32) -> Vec<Row> {
+    let (mut random, mut names) = (Rng::with_seed(1), Vec::from_iter(0..len * (1 + out + into)));
     random.shuffle(&mut names);
-    let ring = (0..200).map(|i| (i, (i + 1) % 200, 100_000));
-    let larger = (0..200).map(|i| (i, 200 + i, 400_000)).chain((200..399).map(|i| (i, i + 1, 400_000)));
-    let row = |(from, to, cents): (usize, usize, u64)| {
-        Row::new(names[from], names[to], random.u64(cents..cents + cents / 5))
+    let mut debts = Vec::from_iter((0..len).map(|i| (i, (i + 1) % len, 100_000)));
+    for (first, abreast, leads_out) in [(len, out, true), (len * (1 + out), into, false)] {
+        let tie = |place| {
+            if leads_out { (place / abreast, first + place) } else { (first + place, place / abreast) }
+        };
+        debts.extend((0..len * abreast).map(tie).map(|(from, to)| (from, to, 400_000)));
+        for place in 0..(len - 1) * abreast {
+            let next = first + (place / abreast + 1) * abreast;
+            debts.extend((0..links).map(|step| (first + place, next + (place + step) % abreast, 400_000)));
+        }
+    }
+    let row = |(from, to, cents): (u32, u32, u64)| {
+        Row::new(names[from as usize], names[to as usize], random.u64(cents..cents + cents / 5))
     };
-    let (share, is_settled) = share(ring.chain(larger).map(row).collect(), Mode::Fixed);
-    assert!(share >= 0.99 || !is_settled);
-    assert!(share >= 0.99, "known bug: a ring beside a chain clears {share}");
+    debts.into_iter().map(row).collect()
 }
 
-/// The giant debts all point one way, so each circle through them also passes through the market's small ones.
+/// Pivots that follow the longest path leave the chain one firm at a time.
 #[test]
-#[should_panic(expected = "known bug: a band of giants")]
-fn so_are_the_circles_through_a_band_of_giants_of_any_size() {
+fn so_is_a_ring_beside_a_chain() {
+    let (share, _) = share(ring_beside_dead_ends(200, 1, 0, 1), Mode::Fixed);
+    assert!(share >= 0.99, "{share}");
+}
+
+/// It is no help to follow the debts backwards.
+#[test]
+fn so_is_one_between_chains() {
+    let (share, _) = share(ring_beside_dead_ends(250, 3, 3, 1), Mode::Fixed);
+    assert!(share >= 0.99, "{share}");
+}
+
+/// It is no help to shun one path through the band.
+#[test]
+fn so_is_one_beside_a_wide_band() {
+    let (share, _) = share(ring_beside_dead_ends(300, 4, 0, 2), Mode::Fixed);
+    assert!(share >= 0.99, "{share}");
+}
+
+#[test]
+#[should_panic(expected = "known bug: a ring between two bands")]
+fn so_is_one_between_two_bands() {
+    let (share, is_settled) = share(ring_beside_dead_ends(200, 2, 2, 2), Mode::Fixed);
+    assert!(share >= 0.99 || !is_settled);
+    assert!(share >= 0.99, "known bug: a ring between two bands clears {share}");
+}
+
+/// A market, and twice as many firms in a band. Their giant debts all point one way, so each circle through them also
+/// passes through the market's small ones.
+fn band_of_giants(honest: u32) -> Vec<Row> {
     let mut random = Rng::with_seed(1);
-    let mut rows = Recipe::plain(Kind::Uniform, 42, 210, 1).generate().rows().to_vec();
+    let mut rows = Recipe::plain(Kind::Uniform, honest, 5 * honest as usize, 1).generate().rows().to_vec();
     let market = rows.clone();
-    for firm in 42..126 {
-        let ahead = [1, 2, 4].map(|step| firm + step).into_iter().filter(|&to| to < 126);
+    for firm in honest..3 * honest {
+        let ahead = [1, 2, 4].map(|step| firm + step).into_iter().filter(|&to| to < 3 * honest);
         rows.extend(ahead.map(|to| Row::new(firm, to, MAX_AMOUNT_CENTS >> random.u32(..20))));
         let [one, other] = [(); 2].map(|()| market[random.usize(..market.len())]);
         rows.extend([Row::new(one.creditor, firm, 100_000), Row::new(firm, other.debtor, 100_000)]);
     }
-    let (share, is_settled) = share(rows, Mode::Fixed);
-    assert!(share >= 0.99 || !is_settled);
-    assert!(share >= 0.99, "known bug: a band of giants clears {share}");
+    rows
 }
 
-/// Each account is at least three times what a solve or a pivot can see.
 #[test]
-#[should_panic(expected = "known bug: accounts beyond")]
+fn so_are_the_circles_through_a_band_of_giants_of_any_size() {
+    let (share, _) = share(band_of_giants(42), Mode::Fixed);
+    assert!(share >= 0.99, "{share}");
+}
+
+#[test]
+#[should_panic(expected = "known bug: a longer band of giants")]
+fn so_are_those_through_a_longer_one() {
+    let (share, is_settled) = share(band_of_giants(300), Mode::Fixed);
+    assert!(share >= 0.99 || !is_settled);
+    assert!(share >= 0.99, "known bug: a longer band of giants clears {share}");
+}
+
+#[test]
 fn so_is_a_tangle_of_accounts_beyond_44_bits() {
     let links = (2..6).flat_map(|between| [(1, between), (between, 0)]).chain([(0, 1); 4]);
     let rows = links.flat_map(|(from, to)| [Row::new(from, to, MAX_AMOUNT_CENTS); 48]);
     let (share, _) = share(rows.collect(), Mode::Fixed);
-    assert!(share >= 0.99, "known bug: accounts beyond 44 bits clear {share}");
+    assert!(share >= 0.99, "{share}");
+}
+
+/// Forty firms, each of which owes three others from 10 to 80 of the largest invoices. So few firms get no polish.
+#[test]
+#[should_panic(expected = "known bug: a larger tangle")]
+fn so_is_a_larger_one() {
+    let (mut random, mut rows) = (Rng::with_seed(1), Vec::new());
+    for from in (0..40).flat_map(|firm| [firm; 3]) {
+        let row = Row::new(from, (from + random.u32(1..40)) % 40, MAX_AMOUNT_CENTS);
+        rows.extend(vec![row; random.usize(10..=80)]);
+    }
+    let (share, is_settled) = share(rows, Mode::Fixed);
+    assert!(share >= 0.99 || !is_settled);
+    assert!(share >= 0.99, "known bug: a larger tangle of accounts beyond 44 bits clears {share}");
+}
+
+/// A run that stopped once this night is settled would skip the polishes.
+#[test]
+fn until_optimal_clears_no_less_than_the_default() {
+    let variations = Variations { any_size: true, ..Variations::default() };
+    let rows = Recipe { variations, ..Recipe::plain(Kind::Plane, 600, 3600, 1) }.generate().rows().to_vec();
+    let [fixed, until_optimal] =
+        [Mode::Fixed, Mode::UntilOptimal { max_blocks: 0 }].map(|mode| share(rows.clone(), mode).0);
+    assert!(until_optimal >= fixed, "{until_optimal} and {fixed}");
 }
 
 #[test]
@@ -168,10 +235,9 @@ fn deep_supply_chains_come_within_a_ten_thousandth() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: a plane")]
 fn so_does_a_plane() {
     let variations = Variations { any_size: true, ..Variations::default() };
     let economy = Recipe { variations, ..Recipe::plain(Kind::Plane, 2000, 12_000, 8102) }.generate();
     let (share, _) = share(economy.rows().to_vec(), Mode::Fixed);
-    assert!(share >= 0.9999, "known bug: a plane clears {share}");
+    assert!(share >= 0.9999, "{share}");
 }

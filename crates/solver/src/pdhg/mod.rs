@@ -77,7 +77,7 @@ impl Iterated {
 }
 
 impl Pdhg {
-    /// Stores the starting point. Flows and capacities are in cents, and `flow` counts as balanced.
+    /// Stores the starting point, beside the [`PRICE`] that is in the state. Flows and capacities are in cents, and `flow` counts as balanced.
     pub fn start(
         machine: &mut Machine,
         state: &mut SecretState,
@@ -91,7 +91,7 @@ impl Pdhg {
         let flow = (flow << FLOW_FRACTION).assume_range(0..=2 * capacity.range().end());
         let [typical, largest] =
             [&scale.typical, &scale.largest].map(|size| size.plus(FLOW_FRACTION as i128));
-        let (prices, inflow) = (Prices::new(&graph.firms), Int::constant(&graph.firms, 0));
+        let (prices, inflow) = (Prices::new(state.get(PRICE, &graph.firms)), Int::constant(&graph.firms, 0));
         let mut parts =
             vec![CAPACITY.with(&capacity), FLOW.with(&flow), INFLOW.with(&inflow), UNIT.with(&inflow)];
         parts.push(REWARD.with(reward));
@@ -135,7 +135,7 @@ impl Pdhg {
             if let Some(preconditioner) = preconditioner {
                 prices.precondition(preconditioner, stint, iteration);
             }
-            prices.iterate(stint.period(iteration), &window.imbalance());
+            prices.iterate(stint, iteration, &window.imbalance());
             prices.parts().iter().for_each(|part| machine.schedule_early(part.bits()));
         }
         Ok(Iterated { window, prices })

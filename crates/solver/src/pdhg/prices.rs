@@ -8,9 +8,6 @@ use gridlock_circuit::{Bits, Entry, Int, Key, SecretState, Span, Vector};
 use super::{LEAST_STRIDE_BITS, PRICE_FRACTION};
 use crate::stints::{PERIOD, Period, Stint};
 
-/// The bits of a price, sign included.
-const PRICE_BITS: usize = 6 + PRICE_FRACTION;
-
 /// What each firm keeps from one iteration to the next.
 pub struct Prices {
     pub price: Int,
@@ -27,12 +24,12 @@ pub struct Prices {
 }
 
 impl Prices {
-    pub fn new(firms: &Span) -> Self {
-        let zero = || Int::constant(firms, 0);
+    pub fn new(price: Int) -> Self {
+        let zero = || Int::constant(price.span(), 0);
         Self {
-            price: zero(),
+            price: price.clone(),
             stride: zero(),
-            average: zero(),
+            average: price.clone(),
             preconditioner: zero(),
             memory: zero(),
             divisor: None,
@@ -50,25 +47,26 @@ impl Prices {
         (self.preconditioner, self.divisor) = (preconditioner, None);
     }
 
-    pub fn iterate(&mut self, period: Period, imbalance: &Int) {
-        let extrapolated = self.extrapolate(period);
+    pub fn iterate(&mut self, stint: &Stint, iteration: usize, imbalance: &Int) {
+        let bits = stint.price_bits + PRICE_FRACTION;
+        let extrapolated = self.extrapolate(stint.period(iteration), bits);
         let divisor = self.divisor.get_or_insert_with(|| Divisor::new(&self.preconditioner, &self.memory));
         self.stride = divisor.newton_stride(imbalance);
-        self.price = wrapped(&(extrapolated - &self.stride));
+        self.price = wrapped(&(extrapolated - &self.stride), bits);
     }
 
     /// Where the price would go without a new stride. None of this waits for the accounts.
-    fn extrapolate(&mut self, period: Period) -> Int {
+    fn extrapolate(&mut self, period: Period, bits: usize) -> Int {
         let plus_32nds = |sum: Int, value: &Int, count: usize| {
             (0..5).filter(|bit| count >> bit & 1 == 1).fold(sum, |sum, bit| sum.plus_rounded(value, 5 - bit))
         };
-        self.average = wrapped(&self.average.plus_rounded(&(&self.price - &self.average), period.lag));
+        self.average = wrapped(&self.average.plus_rounded(&(&self.price - &self.average), period.lag), bits);
         let price = plus_32nds(self.price.clone(), &self.stride, period.extrapolation);
         let price = plus_32nds(price, &(&self.average - &self.price), period.pull);
 
         // Stop 1 short of either end of the range, so that no stride can wrap around.
-        let (price, sign) = (wrapped(&price), price.bit(PRICE_BITS - 1));
-        let inward: Vec<Bits> = (PRICE_FRACTION..PRICE_BITS - 1).map(|i| !price.bit(i) ^ &sign).collect();
+        let (price, sign) = (wrapped(&price, bits), price.bit(bits - 1));
+        let inward: Vec<Bits> = (PRICE_FRACTION..bits - 1).map(|i| !price.bit(i) ^ &sign).collect();
         let is_inside = Bits::any(price.span(), &inward);
         Int::from_fn(price.range(), |i| match i < PRICE_FRACTION {
             true => is_inside.choose(&price.bit(i), &sign),
@@ -151,6 +149,6 @@ fn scaled(exponent: &[Bits], value: &Int, bits: usize) -> Int {
     Int::select(exponent.iter().enumerate().map(shifted))
 }
 
-fn wrapped(price: &Int) -> Int {
-    price.assume_range(-1 << (PRICE_BITS - 1)..=(1 << (PRICE_BITS - 1)) - 1)
+fn wrapped(price: &Int, bits: usize) -> Int {
+    price.assume_range(-1 << (bits - 1)..=(1 << (bits - 1)) - 1)
 }
