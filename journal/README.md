@@ -113,6 +113,7 @@ Clearing:
 
 - [One receivable slot cut each flow to a bit, and the run was certified](bug-one-slot-cuts-the-flow.md)
 - [Dense bands of colluders take nearly all of a night's clearing](bug-dense-bands.md)
+- [A comb beside groups of giants takes much of a later night's clearing](bug-a-comb-beside-giants.md) (open at full size)
 - [Long circles and giant circles are missed](bug-long-and-giant-circles.md)
 - [A night that lost much counts as settled](bug-settled-but-short.md)
 - [Ordinary economies miss the stated figures](bug-ordinary-economies-fall-short.md)

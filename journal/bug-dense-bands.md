@@ -26,7 +26,9 @@ At 400,000 firms, a first version of the fix, which split only after the second 
 
 **What else was tried.** Zeroing the stuck firms and sweeping again left 5%. Draining them first beat the known bands, and lost to new ones, which are now in `tools/attacks.py` (`gated` and three more).
 
-**Not done.** The finished solver at full size, twenty draws of each attack, more than [two new attacks](bug-long-and-giant-circles.md), and removing the screens that may now be needless. The shorter splitting of over 8 million accounts was not attacked, and colluders with large quotas can bring it about.
+A third person ran [twenty draws of three attacks, and one of 31 others](../docs/quality.md#with-splitting-and-pivots). The worst left 83%. Of their new attacks, [one wins](bug-a-comb-beside-giants.md).
+
+**Not done.** The finished solver at full size, twenty draws of every attack, and removing the screens that may now be needless. The shorter splitting of over 8 million accounts was attacked only once, at 40,000 firms, and colluders with large quotas can bring it about.
 
 **Tests.** `a_dense_band_of_colluders_leaves_honest_firms_four_fifths`, in `crates/clearing/tests/clearing/shortfalls.rs`, cleared 17% before. `splitting.rs` tests that any flow leaves a balanced part.
 
