@@ -119,6 +119,17 @@ class CarelessTrade(Trade):
             shutil.copytree(firm.folder, backup)
         return saved
 
+    def look(self, firm, *paths):
+        """`watch` sends nothing from a folder that is behind. The guide says to take the newer book over, and export anew."""
+        answer = super().look(firm, *paths)
+        if (answer.value.get("error") or {}).get("code") != "newer_book":
+            return answer
+        self.c.expect("P51", firm.insist("recover"), f"{firm.id} cannot take the newer book over")
+        time.sleep(1)
+        for path in paths:
+            os.utime(path)
+        return super().look(firm, *paths)
+
 
 def nights(c, count):
     return range(3 * count if c.options.long else count)
