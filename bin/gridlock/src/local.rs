@@ -23,6 +23,8 @@ pub struct Args {
     /// Stop its servers. Their folders stay.
     #[arg(long, conflicts_with_all = ["audit", "hosts"])]
     stop: bool,
+    // Off by default, as in a charter, since an auditor learns totals and costs gates. `Terms::auditor` says what
+    // it gains. Turn it on to try an auditor's commands. See `journal/the-auditors-bound.md`.
     /// Name an auditor in the charter, whose key is `auditor.key` in the folder.
     #[arg(long)]
     audit: bool,

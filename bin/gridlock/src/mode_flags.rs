@@ -6,6 +6,8 @@ use gridlock_protocol::ScheduleMode;
 #[derive(clap::Args)]
 #[group(id = "mode", multiple = false)]
 pub struct ModeFlags {
+    // Both are off by default, since they open bits that depend on the books. `ScheduleMode` says what each gains
+    // and when to turn it on. See `journal/until-balanced.md` and `journal/choosing-and-capping-a-mode.md`.
     /// Stop as soon as the night is settled, and go on for longer if it is not. That opens how hard it was.
     #[arg(long)]
     until_balanced: bool,

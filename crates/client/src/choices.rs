@@ -13,11 +13,21 @@ use crate::Listed;
 /// nobody is told anything.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Choices {
+    // Off by default, since the invoices of a firm that sends seldom would drop out. It ends what a forgotten book
+    // can do. In a model of firms that look weekly, seven days gained nothing: 8.22% of setoffs were paid as well,
+    // with or without. Turn it on if the firm may stop sending without notice. See `journal/paying-twice.md`.
     /// An invoice takes part for so many days after it was last listed.
     pub stands_days: Option<u16>,
+    // Off by default, since only the firm knows how often it looks, and it cost 2% of the setoff in a model. There,
+    // with weekly looks, seven days took the share of setoffs that were also paid from 8.22% to none. It was not
+    // measured on real firms. Turn it on, with the days between two looks, if the firm pays by bank. See
+    // `journal/paying-twice.md`.
     /// An invoice takes part only in runs that are at least so many days before its pay day. With this set, a
     /// payable's due date is its pay day unless it has [one of its own](Listed::pay_day).
     pub days_before_paying: Option<u16>,
+    // Off by default, since it tells a partner something of this firm's book. The partner gains the reason why an
+    // invoice did not match. How much more is cleared for it was not measured. Turn it on if the charter gives
+    // reasons and the firm wants mistakes found. See `journal/reasons.md`.
     /// See [`Options::consents`].
     pub tells_partners: bool,
 }

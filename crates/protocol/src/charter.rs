@@ -27,8 +27,17 @@ pub struct Terms {
     pub name: String,
     /// The ISO 4217 code of the one currency that it clears.
     pub currency: String,
+    // Off by default. It gains the only way to tell a good night from a bad one under `fixed`: with an earlier
+    // solver, the bound was mostly within 0.5% of the optimum on good nights. It is off because the auditor learns
+    // what nobody else does, and the bound cost 10,024 gates an invoice on top of 67,629 at 400,000 firms (recorded
+    // in `494e824`). Turn it on if somebody is to watch whether the schedule is long enough. See
+    // `journal/the-auditors-bound.md` and `journal/fewer-gates.md`.
     /// Who may learn each run's total, its upper bound and whether it fell back.
     pub auditor: Option<PublicKey>,
+    // Off by default. It gains an explanation where a mistake of number or amount leaves an invoice out, as 12 of
+    // 16 ordinary ones did, for about 15 gates an invoice by count. How much more is cleared for it was not
+    // measured. It is off because promise 5 gives a firm only its setoffs. Turn it on if the members would rather
+    // find their mistakes. See `journal/reasons.md`.
     /// Whether a firm may be told why an invoice did not take part, if the other firm consents. That is more than its
     /// setoffs, so it is off unless the founders or an amendment choose it.
     #[serde(default)]
@@ -50,8 +59,14 @@ pub struct Terms {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
 pub struct Web {
+    // Off by default, since only the operators can say which build they vouch for. It lets a firm check its copy of
+    // the page, a gain that has no measure. Turn it on before firms use the page. See
+    // `journal/a-client-in-the-browser.md`.
     /// The SHA-256 of the one file of the firm's page that the operators vouch for, in hexadecimal.
     pub page_sha256: Option<String>,
+    // Off by default, since each operator must then run a web server. It lets browsers through that may only call
+    // port 443. That gain was not measured, and no real web server has been tried. Turn it on if firms' offices
+    // block the public ports. See `journal/a-client-in-the-browser.md`.
     /// For each server in order, a `wss://` address that leads to its public one. Without these, browsers call the
     /// public addresses themselves, which an office's proxy may not allow.
     pub urls: Vec<String>,

@@ -32,6 +32,9 @@ struct Args {
     /// TlsTransport in each member. By default as many as a run would have.
     #[arg(long)]
     lanes: Option<usize>,
+    // Off by default, since these sizes sent 14% more bytes between near servers for no gain. Far apart they gained
+    // about 3% of a pass. Turn it on for round trips of 8 ms or more, as real committees do by a vote. See
+    // `journal/layers.md`.
     /// Use the sizes of a committee whose members are far apart.
     #[arg(long)]
     far_apart: bool,

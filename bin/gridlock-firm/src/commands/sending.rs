@@ -93,11 +93,18 @@ pub struct Send {
     /// subtracted for you. Needed once any of the invoices has had a setoff.
     #[arg(long, value_name = "RUN")]
     booked_through: Option<u64>,
+    // Off by default, since a wrong answer here at both firms sets a debt off twice. It frees invoices that were
+    // held back in doubt, a gain that was not measured. Turn it on for one sending, after checking them. See
+    // `journal/absences-and-wrong-answers.md`.
     /// The amounts are right and show just those setoffs, even where they look as if they did not.
     /// They are also up to date, if they were refused for a newer book. Give it only after checking
     /// the invoices that were held back or refused.
     #[arg(long)]
     as_stated: bool,
+    // Off by default, since an invoice that cannot be read is then withdrawn from the book. It keeps one bad row
+    // from holding up the rest, a gain that was not measured. Turn it on if the errors have been read and cannot be
+    // mended before the cutoff. See `journal/matching-and-importing.md` and
+    // `journal/bug-a-bad-file-costs-a-pay-day.md`.
     /// Send what could be read, even if some rows or files could not.
     #[arg(long)]
     despite_errors: bool,

@@ -259,6 +259,8 @@ fn warn_if_mistyped(id: &str) {
 
 #[derive(clap::Args)]
 pub struct Hide {
+    // Both are off by default, since every run pays for padding. `Padding` says what each gains and when to turn it
+    // on. See `journal/join.md` and `journal/bug-shape-shows-the-size-of-a-book.md`.
     /// Appear to have at least this many payables, and as many receivables.
     #[arg(long, default_value_t = 0, value_name = "N")]
     at_least: u32,

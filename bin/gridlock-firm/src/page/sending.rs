@@ -18,6 +18,8 @@ use crate::session::{Booked, Earlier, REPLACES_A_NEWER_BOOK, describe_doubt};
 #[derive(Deserialize)]
 pub struct Order {
     revision: u64,
+    // These are off by default, as on the command line. `commands::sending::Send` and `Padding` say what each
+    // gains, why it is off and when to turn it on, and name the journal's entries.
     despite_errors: bool,
     hide_partners: bool,
     booked_through: Option<u64>,

@@ -31,6 +31,8 @@ pub struct Assemble {
     /// The nightly cutoff.
     #[arg(long, value_name = "HH:MM")]
     nightly: Option<Time>,
+    // Here and at a month end, the other modes are off by default, since they open bits that depend on the books.
+    // `ScheduleMode` says what each gains and when to turn it on. See `journal/choosing-and-capping-a-mode.md`.
     /// When a nightly run stops: `fixed` (the default) opens nothing. `until-balanced` and `until-optimal`
     /// open how hard the night was.
     #[arg(long, value_name = "MODE", value_parser = mode)]
@@ -44,9 +46,13 @@ pub struct Assemble {
     /// The cap of `until-balanced` and `until-optimal`. The default costs at most about four fixed runs.
     #[arg(long, value_name = "N", default_value_t = Limits::default().max_further_blocks)]
     max_blocks: u32,
+    // Off by default, since an auditor learns totals and costs gates. `Terms::auditor` says what it gains and when
+    // to turn it on. See `journal/the-auditors-bound.md`.
     /// The auditor's public key.
     #[arg(long, value_name = "KEY")]
     auditor: Option<PublicKey>,
+    // Off by default, since it tells firms more than their setoffs. `Terms::gives_reasons` says what it gains and
+    // when to turn it on. See `journal/reasons.md`.
     /// Let a firm learn why an invoice did not take part, if the other firm consents. Without it, firms learn only
     /// their setoffs.
     #[arg(long)]

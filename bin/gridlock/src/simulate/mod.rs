@@ -52,12 +52,18 @@ pub struct Args {
     /// Start this many firms a second, however slowly the servers answer.
     #[arg(long, value_name = "FIRMS", value_parser = rate)]
     rate: Option<f64>,
+    // Off by default, since one machine then pays for every firm's handshakes and sockets. It gains a load like the
+    // real one, and what it adds was not measured by itself. Turn it on to measure the rush before a cutoff. See
+    // `journal/the-log.md`.
     /// Give each firm its own seven connections, as real firms have.
     #[arg(long)]
     own_connections: bool,
     /// The most firms under way at one time.
     #[arg(long, value_name = "FIRMS", default_value = "1024")]
     at_once: std::num::NonZeroUsize,
+    // Off by default, since real firms send a backup. It saves traffic and disk: at `0676f64`, 398,955 books
+    // without it took 69 s and 1.5 GB a server. The saving itself was not measured. Turn it on to fit a full-size
+    // economy on one machine. See `journal/the-log.md`.
     /// Leave out the encrypted backup, in which a real firm stores names and dates.
     #[arg(long, alias = "no-annex")]
     no_backup: bool,
