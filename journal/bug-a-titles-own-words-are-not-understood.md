@@ -10,6 +10,10 @@
 - Elsewhere most text is a firm's name: in the titles of Xero's and QuickBooks' reports, in headings, in a sheet's name, in the amount's header and in columns that are not read. There it takes a code of ISO 4217,
   one of about 90 words for currencies and scales, `'000`, or "in" before another word.
 
+**A review of that fix found** that it dropped too much from a wording. Rare signs such as `₺`, the scale in `/100`, and any word that begins like a month, such as `Marka`, left a title plain, so the amounts were again read without a word.
+Now every currency sign and a hundred stay in the wording, and only the name of a month or a weekday, or its beginning, is dropped. Test: `no_sign_scale_or_word_of_a_title_is_taken_for_part_of_its_date`.
+A workbook of 0.9 MB that was all headings also took 24 s in a development build, about the most that the guide allows. Each heading is now looked at once, and the lists are sets, which made it 7 to 9 s. No test measures that time.
+
 **Still open.** In those places a word that is on no list is still passed over. Asking about all of them would ask about every heading and every column. Expected to fail: `a_unit_in_any_language_is_seen_in_a_heading`.
 
 **Tests.** `a_currency_or_a_scale_that_a_title_spells_out_is_seen`, `a_unit_is_seen_in_a_known_report_a_header_a_heading_a_column_and_a_sheets_name` and `a_title_is_asked_about_once_whatever_its_date`.

@@ -369,6 +369,24 @@ fn a_title_is_asked_about_once_whatever_its_date() {
 }
 
 #[test]
+fn no_sign_scale_or_word_of_a_title_is_taken_for_part_of_its_date() {
+    let file = |title: &str| format!("{title}\nFirm,Ref,Open\nMill,1,1.00");
+    for title in ["Open items ₺", "Open items ₴", "Open items /100", "Open items 1:100", "Marka 2027"] {
+        assert_eq!(read(file(title)), "unknown_meaning", "{title}");
+    }
+    assert_eq!(read("Firm,Ref,Open\n₺,,\nMill,1,1.00"), "unknown_meaning");
+    for title in ["Open items 5.1.2027 10.00", "Offene Posten per Dienstag 5. März 2027"] {
+        assert_eq!(read(file(title)), "Payable 1 100", "{title}");
+    }
+    // An answer for one scale is none for another.
+    let source = Source { side: Some(Payable), ..Source::new("file", file("Amounts x 1").into()) };
+    let mut settings = settings();
+    let question = import(&[source], FIRM, &settings).questions()[0].0.clone();
+    settings.set_meaning(question, Some(true));
+    assert_eq!(read_with(&settings, Some(Payable), file("Amounts x 100")), "unknown_meaning");
+}
+
+#[test]
 #[should_panic(expected = "known bug: a heading's unlisted words are passed over")]
 fn a_unit_in_any_language_is_seen_in_a_heading() {
     let read = read("Firm,Ref,Open\n千円,,\nMill,1,100.00");

@@ -209,7 +209,10 @@ impl Table<'_> {
 
         let contacts: HashSet<_> = self.settings.contacts.keys().map(|name| key(name)).collect();
         let footnotes = roles.iter().rposition(|role| matches!(role, Role::Entry)).unwrap_or(roles.len());
+        // A workbook can repeat one long text in every row for a few bytes.
+        let mut seen = HashSet::new();
         let headings = roles.iter().enumerate().filter_map(|(at, role)| match *role {
+            Role::Heading(text) if !seen.insert((text, at > footnotes)) => None,
             Role::Heading(text) if may_name_unit(&text) || (at > footnotes && is_unknown(&text)) => {
                 Some(text)
             }

@@ -3,6 +3,9 @@
 //! No list has all words for that. So the titles and footnotes of a layout that is not a known report are asked
 //! about, once for each wording, unless they are plain. The lists of units are for places where most text is a firm's name.
 
+use std::collections::HashSet;
+use std::sync::LazyLock;
+
 use crate::money::currency_named_in;
 use crate::settings::key;
 
@@ -22,14 +25,19 @@ const STEMS: &str = "\
     SHEKEL RINGGIT NAIRA SHILLING REAIS LIVRE LIBRA CURRENC WAHRUNG VALUTA DEVISE THOUSAND MILLION \
     BILLION HUNDRED TAUSEND HUNDERT MILLIER MILIAR MILHAR MIGLIAIA MILION MILJO MILLON MILHO DUIZEND \
     TUSEN TUSIND TUHAN TYSI TISIC TISOC TISUC HILJAD LAKH CRORE CENTIME";
+const LONGEST_STEM: usize = 8;
 /// Those that are too short for their beginning to tell.
 const WORDS: &str = "\
     YEN LEI LEU LEV LEVA LIRA LIRE KUNA KUNE RAND WON BAHT SFR CENT CENTS PENCE RAPPEN K M MN BN MIO MRD \
     MLN TSD TYS TIS MIL MILES EZER THS";
-/// How the names of months and weekdays begin, in English and the languages nearest to it.
-const DATE_STEMS: &str = "\
-    JAN ENE GEN FEB FEV MAR MAA APR AVR ABR MAY MAI MEI MAJ MAG JUN JUI GIU JUL LUG AUG AOU AGO AVG SEP \
-    SET OCT OKT OTT OUTU NOV DEC DEZ DIC MON TUE WED THU FRI SAT SUN";
+/// Months and weekdays, in English and the languages nearest to it. Three letters of one are enough.
+const DATE_WORDS: &str = "\
+    JANUARY FEBRUARY MARCH APRIL MAY JUNE JULY AUGUST SEPTEMBER OCTOBER NOVEMBER DECEMBER MARZO MAI OKTOBER \
+    DEZEMBER JANVIER FEVRIER MARS AVRIL JUIN JUILLET AOUT OCTOBRE DECEMBRE ENERO FEBRERO ABRIL MAYO JUNIO \
+    JULIO AGOSTO SEPTIEMBRE OCTUBRE NOVIEMBRE DICIEMBRE GENNAIO FEBBRAIO APRILE MAGGIO GIUGNO LUGLIO \
+    SETTEMBRE SEPTEMBRE OTTOBRE NOVEMBRE DICEMBRE JANEIRO FEVEREIRO MARCO MAIO JUNHO JULHO SETEMBRO OUTUBRO \
+    NOVEMBRO DEZEMBRO JANUARI FEBRUARI MAART MEI AUGUSTUS MAREC MAJ JUNIJ JULIJ AVGUST MONDAY TUESDAY \
+    WEDNESDAY THURSDAY FRIDAY SATURDAY SUNDAY MONTAG DIENSTAG MITTWOCH DONNERSTAG FREITAG SAMSTAG SONNTAG";
 /// A title of only these words needs no question.
 const PLAIN_WORDS: &str = "\
     ACCOUNTS AGED ALL AND AS AT BILLS DETAIL INVOICES ITEMS LIST OF OPEN OUTSTANDING PAYABLE PAYABLES \
@@ -48,6 +56,7 @@ pub(super) fn may_name_unit(text: &str, understood: &str) -> bool {
     others().any(|word| is_unit(word) && !is_label(word))
         || words.windows(2).any(introduces)
         || has_scale_in_digits(text)
+        || signs(text).any(|sign| currency_named_in(sign).is_none())
 }
 
 /// Whether all of it is understood, and says nothing of the amounts. `sep=;` is for Excel.
@@ -58,13 +67,16 @@ pub(super) fn is_plain(text: &str) -> bool {
 
 /// A word for a currency or a scale, or a code such as `TRY`, or `TEUR` for thousands of euros.
 pub(super) fn is_unit(word: &str) -> bool {
-    let is_code = |text: &str| text.len() == 3 && CODES.split(' ').any(|code| code == text);
+    static LISTS: LazyLock<[HashSet<&str>; 3]> =
+        LazyLock::new(|| [CODES, WORDS, STEMS].map(|list| list.split(' ').collect()));
+    let [codes, words, stems] = &*LISTS;
+    let is_code = |text: &str| codes.contains(text);
     let is_scaled = word.strip_prefix(['T', 'k', 'K', 'm', 'M']).is_some_and(is_code);
     let plain = key(word);
     is_code(word)
         || is_scaled
-        || WORDS.split(' ').any(|known| known == plain)
-        || STEMS.split(' ').any(|stem| plain.starts_with(stem))
+        || words.contains(plain.as_str())
+        || (1..=plain.len().min(LONGEST_STEM)).filter_map(|end| plain.get(..end)).any(|it| stems.contains(it))
 }
 
 pub(super) fn is_currency_label(word: &str) -> bool {
@@ -73,8 +85,24 @@ pub(super) fn is_currency_label(word: &str) -> bool {
 
 /// As in `'000`, `000s` and `x 1,000`.
 fn has_scale_in_digits(text: &str) -> bool {
-    let mut numbers = text.split(|c: char| !(c.is_ascii_digit() || ",.'".contains(c))).map(key);
-    numbers.any(|digits| ["000", "1000", "000000", "1000000"].contains(&digits.as_str()))
+    scales(text).any(|digits| digits != "100")
+}
+
+/// The digits of each number that could be a scale. The time `10.00` cannot.
+fn scales(text: &str) -> impl Iterator<Item = String> {
+    let is_mark = |c: char| ",.'".contains(c);
+    let numbers = text.split(move |c: char| !(c.is_ascii_digit() || is_mark(c)));
+    let is_grouped = move |number: &&str| number.split(is_mark).skip(1).all(|it| it.len().is_multiple_of(3));
+    let digits = numbers.filter(is_grouped).map(move |number| number.replace(is_mark, ""));
+    digits.filter(|digits| ["100", "000", "1000", "000000", "1000000"].contains(&digits.as_str()))
+}
+
+/// The currency signs of Unicode.
+fn signs(text: &str) -> impl Iterator<Item = &str> {
+    text.matches(|c| {
+        matches!(c, '$' | '¢'..='¥' | '֏' | '\u{60b}' | '৲' | '৳' | '૱' | '௹' | '฿' | '៛' | '\u{20a0}'..='\u{20cf}')
+            || matches!(c, '\u{fdfc}' | '﹩' | '＄' | '￠' | '￡' | '￥' | '￦')
+    })
 }
 
 /// What to ask about these texts: their words, without the dates that change from one export to the next.
@@ -89,11 +117,10 @@ fn wording(text: &str) -> String {
     let has_digits = text.contains(char::is_numeric);
     let is_of_date = |word: &str| {
         let plain = key(word);
-        has_digits && DATE_STEMS.split(' ').any(|stem| plain.starts_with(stem)) && !is_unit(word)
+        has_digits && plain.len() >= 3 && DATE_WORDS.split(' ').any(|known| known.starts_with(&plain))
     };
-    let signs = currency_named_in(text).filter(|it| !it.contains(char::is_alphabetic));
-    let scale = has_scale_in_digits(text).then_some("000");
-    Vec::from_iter(words(text).filter(|word| !is_of_date(word)).chain(signs).chain(scale)).join(" ")
+    let words = words(text).filter(|word| !is_of_date(word) || is_unit(word)).chain(signs(text));
+    Vec::from_iter(words.map(str::to_owned).chain(scales(text))).join(" ")
 }
 
 fn words(text: &str) -> impl Iterator<Item = &str> {
