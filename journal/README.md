@@ -62,6 +62,7 @@ Servers:
 - [One flipped bit brought an old value of the log's store back](bug-a-wrong-sequence-number.md)
 - [A store that had lost its journal forgot later writes](bug-a-lost-journal.md)
 - [One bad sector stopped a server at every start](bug-a-bad-sector.md)
+- [A disk that failed now and then passed for a bad sector](bug-a-flaky-disk-passed-for-a-bad-sector.md)
 - [A failed read passed for damage, or for a counter that was never stored](bug-a-failed-read-is-misread.md)
 - [A read that failed for a moment erased a published result](bug-a-failed-read-erased-a-result.md)
 - [A crash between two steps could lose a run's file later, or stop a server at every start](bug-crashes-between-two-steps.md)

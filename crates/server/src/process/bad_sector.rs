@@ -4,10 +4,17 @@
 //! bit. The second may pass, and may hit all seven at once, so it must not cost them their stores.
 
 use std::fs::{self, File};
-use std::io::{self, BufReader, Write};
+use std::io::{self, Write};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use rustix::io::Errno;
+
+/// A bad sector fails so often in a row. A disk that fails some reads would not, and still pass those of all other files.
+const TRIES: usize = 16;
+
+/// Reads some of a file from an offset, and says how much.
+type Read<'a> = &'a dyn Fn(&Path, u64) -> io::Result<usize>;
 
 /// Whether a store failed for this reason with `EIO`.
 pub(super) fn may_explain(reason: &str) -> bool {
@@ -17,13 +24,20 @@ pub(super) fn may_explain(reason: &str) -> bool {
 /// The file in `store` that cannot be read, if there is just one, and it stays so although the disk takes a write.
 /// It reads the whole store, twice if it finds one.
 pub(super) fn find(store: &Path) -> Option<PathBuf> {
-    let file = only_unreadable_file(store)?;
-    takes_a_write(&store.with_file_name("probe")).ok()?;
-    only_unreadable_file(store).filter(|again| *again == file)
+    find_by(store, &|file, offset| File::open(file)?.read_at(&mut vec![0; 1 << 20], offset))
 }
 
-fn only_unreadable_file(store: &Path) -> Option<PathBuf> {
-    let mut unreadable = files_in(store).ok()?.into_iter().filter(|file| is_unreadable(file));
+fn find_by(store: &Path, read: Read) -> Option<PathBuf> {
+    let (file, offset) = only_unreadable_file(store, read)?;
+    takes_a_write(&store.with_file_name("probe")).ok()?;
+    (0..TRIES).all(|_| read(&file, offset).is_err()).then_some(())?;
+    only_unreadable_file(store, read).filter(|(again, _)| *again == file).map(|_| file)
+}
+
+/// With the offset at which it fails.
+fn only_unreadable_file(store: &Path, read: Read) -> Option<(PathBuf, u64)> {
+    let files = files_in(store).ok()?.into_iter();
+    let mut unreadable = files.filter_map(|file| unreadable_at(&file, read).map(|offset| (file, offset)));
     unreadable.next().filter(|_| unreadable.next().is_none())
 }
 
@@ -36,9 +50,15 @@ fn files_in(dir: &Path) -> io::Result<Vec<PathBuf>> {
     Ok(files)
 }
 
-fn is_unreadable(path: &Path) -> bool {
-    let read = |file| io::copy(&mut BufReader::with_capacity(1 << 20, file), &mut io::sink());
-    File::open(path).and_then(read).is_err_and(|error| Errno::from_io_error(&error) == Some(Errno::IO))
+fn unreadable_at(file: &Path, read: Read) -> Option<u64> {
+    let mut offset = 0;
+    loop {
+        match read(file, offset) {
+            Ok(0) => return None,
+            Ok(bytes) => offset += bytes as u64,
+            Err(error) => return (Errno::from_io_error(&error) == Some(Errno::IO)).then_some(offset),
+        }
+    }
 }
 
 fn takes_a_write(path: &Path) -> io::Result<()> {
@@ -67,6 +87,27 @@ mod tests {
         fs::remove_dir(dir.path().join("probe")).unwrap();
         spoil("bad");
         assert_eq!(find(&store), None);
+    }
+
+    /// Most reads are of the journal, so that is where both passes may fail.
+    #[test]
+    fn a_disk_that_fails_a_read_now_and_then_has_no_bad_sector() {
+        let dir = tempfile::tempdir().unwrap();
+        let store = dir.path().join("store");
+        fs::create_dir(&store).unwrap();
+        ["journal", "mark", "lock"].iter().for_each(|name| fs::write(store.join(name), "").unwrap());
+        let find_if = |fails: &dyn Fn(u64) -> bool| {
+            find_by(&store, &|file, offset| match fails(offset) {
+                true => Err(Errno::IO.into()),
+                false => Ok(usize::from(file.ends_with("journal") && offset < 64)),
+            })
+        };
+        assert_eq!(find_if(&|offset| offset == 40), Some(store.join("journal")));
+        for period in [2, 5, 20, 40, 60] {
+            let reads = std::cell::Cell::new(1);
+            let found = find_if(&|_| reads.replace(reads.get() + 1) % period == 0);
+            assert_eq!(found, None, "if one read in {period} fails");
+        }
     }
 
     #[test]
