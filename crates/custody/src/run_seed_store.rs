@@ -70,11 +70,16 @@ impl RunSeedStore {
 
     /// Returns once `seeds` would survive a power cut.
     pub fn write(&self, public: &SeedsRef, seeds: &HeldSeeds) -> io::Result<()> {
-        if self.read(public).is_ok() {
-            return Ok(());
-        }
+        self.read(public).map(drop).or_else(|error| self.write_after(error.kind(), public, seeds))
+    }
+
+    fn write_after(&self, failed_read: ErrorKind, public: &SeedsRef, seeds: &HeldSeeds) -> io::Result<()> {
         let written = self.draft(seeds)?;
         written.file.sync_all()?;
+        // An unreadable copy would outlive the erasure of this one. If its sector is bad, this may fail too.
+        if !matches!(failed_read, ErrorKind::NotFound | ErrorKind::InvalidData) {
+            erase(&self.path(public)).ok();
+        }
         fs::rename(&written.path, self.path(public))?;
         File::open(self.dir.join(FILES))?.sync_all()
     }
@@ -179,6 +184,21 @@ mod tests {
         );
         store.retain(|_| false).unwrap();
         assert!(!disk.has_a_trace_of(&bytes));
+    }
+
+    #[test]
+    fn a_copy_that_could_not_be_read_is_overwritten_before_it_is_replaced() {
+        let (dir, seeds) = (tempfile::tempdir().unwrap(), Seeds::deal());
+        let (store, held) = (RunSeedStore::open(dir.path()).unwrap(), seeds.held_by(ServerId::ALL[0]));
+        let (owner, object) = Publication::audit_context(RunId::FIRST);
+        let public =
+            SeedsRef { purpose: Purpose::Audit(RunId::FIRST), commitments: seeds.commit(owner, &object) };
+        store.write(&public, &held).unwrap();
+        assert!(is_erased_by(&store.path(&public), || {
+            store.write_after(ErrorKind::Other, &public, &held).unwrap();
+            store.read(&public).unwrap();
+            store.retain(|_| false).unwrap();
+        }));
     }
 
     #[test]
