@@ -48,6 +48,7 @@ Servers:
 - [The journal of votes is dropped before the proof that it may be](bug-journal-dropped-before-its-proof.md)
 - [Liars can outrun the download of a large snapshot](bug-liars-outrun-a-snapshot.md)
 - [Snapshots piled up in memory before a slow disk](bug-snapshots-pile-up.md)
+- [A server that is far behind may find no snapshot, and fill its disk meanwhile](bug-no-snapshot-that-three-list.md) (open)
 - [Stalling leaders make saves slow](bug-stalling-leaders-slow-saves.md) (open)
 - [Three faults at once can lose a book](bug-more-than-two-faults.md) (open)
 - [Two liars can open a result before it is published](bug-liars-open-a-result-early.md) (open)

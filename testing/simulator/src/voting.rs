@@ -280,3 +280,62 @@ fn a_server_whose_downloads_fail_keeps_the_blocks_that_it_voted_for() {
         assert!(first.intersection(&third).count() > first.len() * 3 / 4);
     });
 }
+
+#[test]
+#[should_panic(expected = "known bug: blocks pile up")]
+fn blocks_do_not_pile_up_at_a_voting_server_whose_downloads_fail() {
+    let counts = parking_lot::Mutex::new([0; 2]);
+    behind_a_growing_log(false, TOO_SLOW, async |world, behind, _| {
+        let junk = junk_while_downloads_fail(world, behind).await;
+        *counts.lock() = junk.map(|blocks| blocks.len());
+    });
+    let [first, third] = counts.into_inner();
+    assert!(third <= first, "known bug: blocks pile up: {third}, and {first} at first");
+}
+
+/// Whether a server catches up within a minute, while two liars add junk and offer no snapshots or old blocks.
+/// Its four honest peers take so many seconds to store one.
+fn catches_up_with_peers_that_store_a_snapshot_in(seconds: [u64; 4]) -> bool {
+    let mut has_caught_up = false;
+    simulate_on(Config::new(), fixtures::charter(Schedule::on_request(), LIMITS), 7, 0, async |world| {
+        let [laggard, .., liar] = ServerId::ALL;
+        start_with_books(world).await;
+        world.keep_off(&[laggard]).await;
+        // The liars never finish one.
+        let seconds = seconds.into_iter().chain([3_600; 2]);
+        for (&peer, seconds) in ServerId::ALL[1..].iter().zip(seconds) {
+            world.disks(peer)[0].lock().time_for_a_snapshot = Some(Duration::from_secs(seconds));
+        }
+        let ahead = world.api(liar).unwrap().node.core.log.clone();
+        let grow = async {
+            loop {
+                ahead.applied(ahead.submit(vec![u8::MAX; 32 << 10].into()).unwrap()).await;
+                world.rng.pause(10..20).await;
+            }
+        };
+        let catch_up = async {
+            world.rng.pause(40_000..40_001).await;
+            for &liar in &ServerId::ALL[5..] {
+                world.disks(liar)[0].lock().records.retain(|key, _| !key.starts_with(b"block/"));
+            }
+            world.start(laggard);
+            let height = || world.api(laggard).map(|api| api.node.core.log.height());
+            let draw_level = until(world, "the laggard", || height() >= Some(ahead.height()));
+            world.rng.0.within(Duration::from_secs(60), draw_level).await.is_some()
+        };
+        has_caught_up = tokio::select! {
+            biased;
+            has_caught_up = catch_up => has_caught_up,
+            _ = grow => unreachable!(),
+        };
+    });
+    has_caught_up
+}
+
+#[test]
+#[should_panic(expected = "known bug: no snapshot that three list")]
+fn a_server_catches_up_among_two_liars_although_two_peers_store_snapshots_slowly() {
+    assert!(catches_up_with_peers_that_store_a_snapshot_in([0; 4]));
+    let has_caught_up = catches_up_with_peers_that_store_a_snapshot_in([0, 0, 7, 11]);
+    assert!(has_caught_up, "known bug: no snapshot that three list");
+}
