@@ -20,6 +20,7 @@ One entry for each bug found since `07b5525`: how it showed, what caused it, how
 Servers:
 
 - [Servers see a larger book's rough numbers of invoices and partners](bug-shape-shows-the-size-of-a-book.md)
+- [A cut quota ended small books for their padding](bug-padding-ended-small-books.md) (partly open)
 - [An interrupted demo left a folder that the next refused](bug-interrupted-demo-blocks-its-folder.md)
 - [A release with newer time zones forked the state, and nothing noticed](bug-time-zones-fork-the-state.md)
 - [An amended expiry skipped standing books](bug-amended-expiry-skips-standing-books.md)

@@ -121,6 +121,12 @@ impl Shape {
         self.slots_on(Side::Payable) + self.slots_on(Side::Receivable)
     }
 
+    /// Whether both sides have as many slots, and an account for each, as every [usual shape](Padding::or_usual) has.
+    /// Such a book may be all padding.
+    pub fn is_even(&self) -> bool {
+        [self.slots, self.accounts] == [[self.slots[0]; 2]; 2]
+    }
+
     /// The length of a book of this shape, a multiple of 8.
     pub fn book_bytes(&self) -> usize {
         8 * BOOK_SLOT_WORDS * self.slots()

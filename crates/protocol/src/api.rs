@@ -386,7 +386,7 @@ pub enum Refusal {
     OldEpoch,
     /// The amended limits are less than the firms' quotas and standing books take.
     #[error(
-        "the firms' quotas and books do not fit these limits: cut quotas first, or lower max_book_slots too"
+        "the firms' quotas and books do not fit these limits: cut quotas first, or lower max_book_slots and usual_slots_a_side too"
     )]
     QuotasDoNotFit,
     /// The last run of an amendment or an enrolment has closed.

@@ -58,8 +58,8 @@ pub struct ReplaceKey {
 #[derive(clap::Args)]
 struct Quota {
     /// The most invoices, padding included, in a firm's book. They are reserved for it in every run, and a standing
-    /// book with more is ended. By default a new firm gets an equal share, and more while room is spare. An enrolled
-    /// one keeps what it has.
+    /// book with more is ended, unless it has the usual shape and this is 12 or more. By default a new firm gets an
+    /// equal share, and more while room is spare. An enrolled one keeps what it has.
     #[arg(long, value_name = "N")]
     max_slots: Option<u32>,
 }

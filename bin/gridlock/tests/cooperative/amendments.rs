@@ -57,9 +57,7 @@ impl Drop for Logs {
 fn with_two_servers_down_a_third_moves_and_cutoffs_limits_and_the_auditor_change() {
     let dir = tempfile::tempdir().unwrap();
     let workdir = Workdir(dir.path());
-    // Books of the usual shape would be ended by the amended limit.
-    let limits = Limits { usual_slots_a_side: 0, ..Limits::default() };
-    let Logs(cluster) = &Logs(workdir.found(limits, &["A", "B"]));
+    let Logs(cluster) = &Logs(workdir.found(Limits::default(), &["A", "B"]));
     cluster.kill(&ServerId::ALL[5..]);
     workdir.send_a_circle();
 

@@ -13,7 +13,7 @@ use crate::{
     history::{History, Offer, Running, key},
 };
 
-/// How many books are made in all, if a run is published, another book saved or an operator replaced while one is on its way.
+/// How many books are made in all, if a run is published, another book saved, a quota cut or an operator replaced while one is on its way.
 const SEND_ATTEMPTS: usize = 3;
 
 impl Firm {
@@ -61,6 +61,9 @@ impl Firm {
                 Err(Error::Refused(
                     Refusal::Superseded { .. } | Refusal::TooFarBehind { .. } | Refusal::OldEpoch,
                 )) if attempts.next().is_some() => {}
+                // It may have been padded for the earlier quota.
+                Err(Error::Refused(Refusal::OverQuota { max_slots, .. }))
+                    if max_slots < account.max_slots && attempts.next().is_some() => {}
                 Err(error) => return Err(error),
             }
         }

@@ -68,6 +68,9 @@ pub struct Model {
     pub conduct: [Conduct; SERVERS],
     /// Servers are too busy for all other books.
     pub takes_books_of: fn(&BookHeader) -> bool,
+    /// Every firm's quota becomes this when the next book arrives. Only slots count in it.
+    pub next_quota: u32,
+    quota: u32,
     members: HashMap<FirmTag, PublicKey>,
     books: HashMap<BookId, Stored>,
     closed: u64,
@@ -107,6 +110,8 @@ impl Cooperative {
         let model = Model {
             conduct,
             takes_books_of: |_| true,
+            next_quota: u32::MAX,
+            quota: u32::MAX,
             members,
             books,
             closed,
@@ -265,6 +270,10 @@ impl Cooperative {
         deposit.check(me)?;
         let (header, model) = (deposit.signed.header.clone(), &mut *self.model());
         (model.takes_books_of)(&header).then_some(()).ok_or(Refusal::Busy)?;
+        model.quota = model.next_quota;
+        if header.shape.slots() > model.quota as usize {
+            return Err(Refusal::OverQuota { slots: header.shape.slots() as u64, max_slots: model.quota });
+        }
         let key = model.members.get(&header.firm).ok_or(Refusal::UnknownFirm)?;
         deposit.signed.verify(self.charter.id(), key).map_err(|_| Refusal::Unauthorised)?;
         let open = RunId(model.closed + 1);
@@ -306,7 +315,7 @@ impl Cooperative {
                     is_suspended: false,
                     ended: Vec::new(),
                     generation: 0,
-                    max_slots: u32::MAX,
+                    max_slots: model.quota,
                     sequence: newest.map_or(0, |book| book.header().sequence),
                     book: newest.map(|book| book.header().clone()),
                     last_run: newest.map(|book| {

@@ -101,7 +101,7 @@ async fn a_sending_that_got_no_receipts_is_not_taken_for_a_strangers() {
 /// Each has asked for the account before the other's book is admitted, and one has a failed attempt behind it.
 #[tokio::test]
 async fn of_two_computers_that_race_one_is_refused() {
-    let cooperative = Cooperative::start(crate::without_a_usual_shape()).await;
+    let cooperative = Cooperative::start(Limits::default()).await;
     let ([office, _], [key, _]) = two_firms(&cooperative).await;
     let laptop = second_computer(&cooperative, &key).await;
     let books = || fs::read_dir(cooperative.scratch.path().join("A-2/books")).unwrap().count();
@@ -111,7 +111,7 @@ async fn of_two_computers_that_race_one_is_refused() {
         }
     };
     cooperative.model().takes_books_of = |_| false;
-    laptop.set_padding(Padding { min_slots_a_side: 16, hide_partners: false }).unwrap();
+    laptop.set_padding(Padding { min_slots_a_side: 64, hide_partners: false }).unwrap();
     laptop.add_invoices(vec![invoice(Side::Payable, "B", "3", 1)], Basis::AsIssued).unwrap();
     tokio::select! {
         _ = laptop.send(|_| {}) => panic!("it has no receipts"),
@@ -120,7 +120,7 @@ async fn of_two_computers_that_race_one_is_refused() {
     laptop.add_invoices(vec![invoice(Side::Payable, "B", "4", 1)], Basis::AsIssued).unwrap();
     let overtake = async {
         until_books(3).await;
-        cooperative.model().takes_books_of = |header| header.shape.slots() < 32;
+        cooperative.model().takes_books_of = |header| header.shape.slots() < 128;
         withdraw(&office, "1").await.unwrap();
         cooperative.model().takes_books_of = |_| true;
     };

@@ -91,6 +91,15 @@ async fn servers_see_the_same_shape_whatever_a_firm_lists_within_the_charters_us
 }
 
 #[tokio::test]
+async fn a_book_that_was_padded_for_a_quota_which_is_then_cut_is_made_again() {
+    let cooperative = Cooperative::start(Limits::default()).await;
+    let firm = cooperative.enrol("A", &SecretKey::generate());
+    cooperative.model().next_quota = 60;
+    send(&firm, vec![invoice(Side::Payable, "B", "1", 100)], Basis::AsIssued).await;
+    assert_eq!(firm.account().await.unwrap().book.unwrap().shape.slots(), 24);
+}
+
+#[tokio::test]
 #[should_panic(expected = "known bug: a book's shape shows")]
 async fn by_default_servers_see_the_same_shape_whatever_a_firm_lists() {
     let shapes = shapes(Limits::default(), [1, 200]).await;

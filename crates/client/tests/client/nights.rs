@@ -209,7 +209,7 @@ async fn a_key_or_its_replacement_recovers_list_statements_and_totals() {
 
 #[tokio::test]
 async fn a_recovered_firm_hides_as_much_as_it_did() {
-    let cooperative = Cooperative::start(crate::without_a_usual_shape()).await;
+    let cooperative = Cooperative::start(Limits::default()).await;
     let key = SecretKey::generate();
     for (min_slots_a_side, hide_partners) in [(0, true), (16, false), (200, true), (0, false)] {
         let (old, padding) = (cooperative.enrol("A", &key), Padding { min_slots_a_side, hide_partners });
@@ -271,38 +271,43 @@ async fn setoffs_of_a_book_sent_by_a_thief_are_shown_and_counted() {
 
 #[tokio::test]
 async fn what_servers_see_of_a_book_depends_on_neither_names_nor_results() {
-    let cooperative = Cooperative::start(crate::without_a_usual_shape()).await;
-    let ([a, b], _) = two_firms(&cooperative).await;
-    let sizes = async |firm: &Firm| {
-        let header = firm.account().await.unwrap().book.unwrap();
-        (header.shape, header.backup_bytes)
-    };
-    let before = sizes(&a).await;
-    assert_eq!(sizes(&b).await, before);
-    cooperative.night(1000);
-    let mut renamed = mutual(&a, 100, 150);
-    renamed[0].name = "Gesellschaft für außergewöhnlich lange Firmennamen mbH & Co. KG".into();
-    send(&a, renamed, Basis::AsIssued).await;
-    assert_eq!(sizes(&a).await, before);
+    for limits in [Limits::default(), crate::without_a_usual_shape()] {
+        let cooperative = Cooperative::start(limits).await;
+        let ([a, b], _) = two_firms(&cooperative).await;
+        let sizes = async |firm: &Firm| {
+            let header = firm.account().await.unwrap().book.unwrap();
+            (header.shape, header.backup_bytes)
+        };
+        let before = sizes(&a).await;
+        assert_eq!(sizes(&b).await, before);
+        cooperative.night(1000);
+        let mut renamed = mutual(&a, 100, 150);
+        renamed[0].name = "Gesellschaft für außergewöhnlich lange Firmennamen mbH & Co. KG".into();
+        send(&a, renamed, Basis::AsIssued).await;
+        assert_eq!(sizes(&a).await, before);
+    }
 }
 
 /// A supplier writes the name on its own e-invoice. If that could tip the backup over to another length, it
 /// could pad a guess at the rest of the book to the brink, and a server would see whether it compressed.
 #[tokio::test]
 async fn a_suppliers_name_does_not_change_the_length_of_the_backup() {
-    let cooperative = Cooperative::start(crate::without_a_usual_shape()).await;
-    let key = SecretKey::generate();
-    let firm = cooperative.enrol("A", &key);
-    let mut invoices = mutual(&firm, 100, 150);
-    invoices[0].name = (0..60).map(|i| Digest::of("noise", &i).to_string()).collect();
-    let book = send(&firm, invoices, Basis::AsIssued).await.admission.book;
-    let book = firm.client().book(&Owner { tag: firm.id().tag(), key: key.clone() }, book).await.unwrap();
-    assert_eq!(book.header().backup_bytes, usual_backup_bytes(book.header().shape) as u64);
+    // The name must be too long for the backup, which the usual shape makes longer.
+    for (limits, digests) in [(Limits::default(), 600), (crate::without_a_usual_shape(), 60)] {
+        let cooperative = Cooperative::start(limits).await;
+        let key = SecretKey::generate();
+        let firm = cooperative.enrol("A", &key);
+        let mut invoices = mutual(&firm, 100, 150);
+        invoices[0].name = (0..digests).map(|i| Digest::of("noise", &i).to_string()).collect();
+        let book = send(&firm, invoices, Basis::AsIssued).await.admission.book;
+        let book = firm.client().book(&Owner { tag: firm.id().tag(), key: key.clone() }, book).await.unwrap();
+        assert_eq!(book.header().backup_bytes, usual_backup_bytes(book.header().shape) as u64);
 
-    let heir = cooperative.enrol("A", &key);
-    heir.recover().await.unwrap();
-    let names: Vec<_> = heir.invoices().unwrap().into_iter().map(|listed| listed.invoice.name).collect();
-    assert_eq!((names, open_amounts(&heir)), (vec![String::new(), "B Ltd".into()], vec![100, 150]));
+        let heir = cooperative.enrol("A", &key);
+        heir.recover().await.unwrap();
+        let names: Vec<_> = heir.invoices().unwrap().into_iter().map(|listed| listed.invoice.name).collect();
+        assert_eq!((names, open_amounts(&heir)), (vec![String::new(), "B Ltd".into()], vec![100, 150]));
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -308,6 +308,24 @@ fn a_book_within_its_quota_is_taken_however_many_closed_runs_wait() {
     assert_eq!(coop.send(0, 100), Ok(Some(3)), "known bug: a book within its quota is refused");
 }
 
+/// Without its padding, it would be taken behind nineteen.
+#[test]
+#[should_panic(expected = "known bug: a book is refused for its usual padding")]
+fn the_usual_shape_needs_no_spare_room_behind_three_closed_runs() {
+    let send = |shape, closed| {
+        let mut coop = Cooperative::with_quotas(cap(160), &[160]);
+        coop.store(&ALL, Summary { shape, ..coop.padded(0, 8) }).unwrap();
+        (0..closed).for_each(|_| coop.close());
+        coop.store(&ALL, Summary { shape, ..coop.padded(0, 8) })
+    };
+    assert_eq!(send(shape([4; 2], [4; 2]), 19), Ok(Some(20)));
+    assert_eq!(
+        send(shape([32; 2], [32; 2]), 3),
+        Ok(Some(4)),
+        "known bug: a book is refused for its usual padding"
+    );
+}
+
 #[test]
 fn late_books_take_room_in_the_next_run_and_free_none_in_this_one() {
     let mut coop = Cooperative::with_quotas(cap(1000), &[SHARE; 2]);
@@ -361,6 +379,43 @@ fn operators_end_a_book_without_its_key_before_or_after_they_abandon_its_run() {
         assert_eq!(coop.night().len(), 1);
         assert_eq!(coop.send(0, 100), Ok(Some(4)));
         assert_eq!(coop.night().len(), 2);
+    }
+}
+
+/// Unpadded, it might count for 12. The servers cannot tell, and the firm did not choose its padding.
+#[test]
+fn a_cut_spares_a_book_of_the_usual_shape_unless_it_leaves_room_for_no_book() {
+    let cuts: [fn(&mut Cooperative, u32) -> bool; 2] = [
+        |coop, slots| coop.set_quota(0, slots),
+        |coop, slots| coop.amend(|it| it.limits.max_book_slots = slots),
+    ];
+    let usual = shape([32; 2], [32; 2]);
+    let sent = |shape, backup_bytes| {
+        let mut coop = Cooperative::with_quotas(Limits::default(), &[1000]);
+        assert_eq!(coop.store(&ALL, Summary { shape, backup_bytes, ..coop.padded(0, 8) }), Ok(Some(1)));
+        coop
+    };
+    for cut in cuts {
+        for (shape, backup_bytes, quota, counted) in [
+            (usual, 9216, 12, 96),
+            (usual, 9216, 11, 0),
+            (usual, 20_000, 12, 0),
+            (shape([36; 2], [36; 2]), 0, 12, 0),
+            (shape([32; 2], [32, 4]), 0, 12, 0),
+        ] {
+            let mut coop = sent(shape, backup_bytes);
+            assert!(cut(&mut coop, quota));
+            assert_eq!((coop.counted(), coop.night().len()), (counted, usize::from(counted > 0)));
+        }
+
+        // Its successor is taken behind it, and a smaller usual shape ends it.
+        let mut coop = sent(usual, 0);
+        assert!(cut(&mut coop, 16));
+        coop.close();
+        assert_eq!(coop.send(0, 16), Ok(Some(2)));
+        let mut coop = sent(usual, 0);
+        assert!(cut(&mut coop, 16) && coop.amend(|it| it.limits.usual_slots_a_side = 28));
+        assert_eq!((coop.counted(), &coop.firm(0).ended[..]), (0, &[(1, RunId(1))][..]));
     }
 }
 
