@@ -121,6 +121,7 @@ Clearing:
 - [Dense bands of colluders take nearly all of a night's clearing](bug-dense-bands.md)
 - [A comb beside groups of giants takes much of a later night's clearing](bug-a-comb-beside-giants.md) (open at full size)
 - [Long circles and giant circles are missed](bug-long-and-giant-circles.md)
+- [Pivots on whole accounts could clear less than pair netting](bug-pivots-broke-the-floor.md)
 - [A night that lost much counts as settled](bug-settled-but-short.md)
 - [Ordinary economies miss the stated figures](bug-ordinary-economies-fall-short.md)
 - [Colluders read the typical debt from their own setoffs](bug-setoffs-show-the-scale.md)

@@ -21,6 +21,7 @@ Now the pairs are the flow that the first attempt starts from, and each cell kee
 
 **Accounts that an attempt sees in part.** Attempts see at most S = 2⁴⁴ − 1 cents of an account, so a pair that owes c and c′ starts at min(c, c′, S). If it ends the attempts with flows a, b ≤ S, the last netting, at full width,
 brings it to at least 2·min(c, c′) − |a − b|. Where min(c, c′) > S, that is a loss against netting alone of |a − b| ≤ 2S − a − b, which is what the attempts booked as its loss, and made up elsewhere.
+That holds only while no flow exceeds S. So where pivots see whole accounts, pairs [first net the rest](bug-pivots-broke-the-floor.md), min(c, c′) − S.
 Long rings come after either netting. They only add, and only lower what is owed.
 
 ## How a debt finds the one back

@@ -11,7 +11,7 @@ pub struct ModeFlags {
     /// Stop as soon as the night is settled, and go on for longer if it is not. That opens how hard it was.
     #[arg(long)]
     until_balanced: bool,
-    /// Go on from there until the result is proved optimal, or the cap is reached. That opens more.
+    /// Go on until the result is proved optimal, or the cap is reached. That too opens how hard the night was.
     #[arg(long)]
     until_optimal: bool,
 }
