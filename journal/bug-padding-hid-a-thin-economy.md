@@ -4,11 +4,12 @@ Found by a review of the fix for [the shape of a book](bug-shape-shows-the-size-
 
 **How it showed.** Beyond 8,192 firms, a thin economy gets 22 sweeps in its first solve, and any other 14. With the usual shape none was thin any more.
 Our figures of quality could not show that, since `gridlock rehearse` does not pad. We made it pad to 12 slots a side, as 400,000 firms do, at `15c3f5e`.
-Two planes of 9,000 firms then cleared 1.1e-4 and 3.4e-5 less than without padding. They had 6 invoices a firm of any size, and 3.
+A plane of 9,000 firms, with 6 invoices a firm of any size, then cleared 1.1e-4 less than without padding.
 
 **The cause.** Thin meant that most books have at most 16 slots, and the usual shape has 24 or more.
 
-**The fix.** A book also counts as small if its shape may be all padding.
+**The fix.** A book also counts as small if its shape may be all padding. At `809734e` that plane, padded, cleared 1.4e-4 more than it had unpadded.
+One with 3 invoices a firm cleared 3.4e-5 less with padding, both before the fix and after it. We did not find out why. Each figure is one run.
 
 **The test** is `a_thin_economy_keeps_its_sweeps_when_its_books_have_the_usual_shape`, in `crates/clearing/src/outline.rs`.
 
