@@ -14,6 +14,9 @@ So `send` now makes and saves the book once more whenever its receipts name a la
 A row that had once gone ahead also counted as answered for, even in a book that came too late or was never admitted. So a sending that failed before the cutoff, and was repeated after it, did the same harm. Now only a person's word counts.
 And a folder that was recovered during the run released the row, since it did not have the book that was being cleared. It now keeps the newest book's marks until that run is published.
 
+**In a book that the folder has never seen.** If the old invoice left during the run, and the new one came only after `recover`, nothing was marked, and 200 were set off on a debt of 100. A second computer is in the same place.
+Now, while a book that may be in a closed run is not known to be here, every row that comes or grows after it waits for that run. A failed attempt with that book's sequence number does not stand in for it.
+
 **Still open.** If a sending breaks off between the late book and the second, the late one stands. The firm is told that its book is not saved, and sending again before the next cutoff mends it. All of that must happen to both firms.
 To close it, servers would have to refuse a book that names an earlier run than the open one. That changes the header and the log, and was not tried.
 

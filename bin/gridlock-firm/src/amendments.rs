@@ -98,7 +98,7 @@ impl Amendments {
         if self.open.is_empty() && self.amended.inherited.is_empty() {
             return Ok(());
         }
-        let (by_invoice, unknown) = (firm.last_setoffs()?, firm.incomplete_through()?);
+        let (by_invoice, unknown) = (firm.last_setoffs()?, firm.last_unknown_setoff()?);
         let mut by_firm = HashMap::<_, Option<RunId>>::new();
         for (invoice, &run) in &by_invoice {
             let last = by_firm.entry((invoice.side, invoice.counterparty)).or_default();

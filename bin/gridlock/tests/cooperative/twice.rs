@@ -174,6 +174,24 @@ fn a_credit_note_that_has_held_nothing_back_yet_outlasts_a_recovery() {
     assert!(is_held_back_after_a_credit_note(TO_A, true));
 }
 
+/// Invoice 41 may be in a run by a book that the new folder is not shown.
+#[test]
+fn a_credit_note_counts_in_a_new_folder_that_has_never_seen_its_invoice() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = workdir.found(Limits::default(), &["A"]);
+    workdir.issue(TO_A, "41", 380, 1000, None);
+    workdir.issue(["C", "A"], "7", 380, 5, None);
+    workdir.run("firm send --dir A inbox").unwrap();
+    workdir.discard("41");
+    workdir.run("firm send --dir A inbox").unwrap();
+    workdir.run(&format!("firm init --dir new --id A --key A/firm.key {CHARTER}")).unwrap();
+    workdir.run("firm recover --dir new").unwrap();
+    workdir.issue(TO_A, "C1", 381, 1000, Some("41"));
+    workdir.issue(TO_A, "44", 380, 900, None);
+    assert_eq!(held_back(&workdir.run("firm send --dir new inbox").unwrap()), [("44", "may_replace")]);
+}
+
 #[test]
 fn a_credit_note_counts_although_it_has_the_buyer_as_its_seller() {
     assert!(is_held_back_after_a_credit_note(TO_B, false));

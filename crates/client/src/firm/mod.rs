@@ -289,6 +289,13 @@ impl Firm {
         Ok(last_setoffs)
     }
 
+    /// The last run in which an invoice may have been set off, or may yet be, although it is in no book here. Servers
+    /// show only the newest book until a run is published, and the one in that run may be an earlier one.
+    pub fn last_unknown_setoff(&self) -> Result<Option<RunId>, Error> {
+        let unpublished = RunId::after(self.directory.runs()?.pop().max(self.gapless_through()?));
+        Ok(self.history()?.0.lacks_a_standing_book().then_some(unpublished).max(self.incomplete_through()?))
+    }
+
     /// Makes these the whole list, oldest first. Whatever is left out is withdrawn.
     pub fn replace_invoices(&self, invoices: Vec<Invoice>, basis: Basis) -> Result<(), Error> {
         self.replace_list(with_basis(invoices, basis))
@@ -450,10 +457,12 @@ impl Firm {
         // Of the attempts with one sequence number, the one that was admitted comes last, or else the latest.
         let (followed, newest) = (self.directory.followed()?, self.directory.newest()?);
         let saved: HashSet<_> = self.receipts()?.iter().map(|saved| saved.admission.book).collect();
+        let is_admitted = |id| {
+            !runs_of[&id].is_empty() || saved.contains(&id) || newest.is_some_and(|it| it.id == Some(id))
+        };
         headers.sort_by_cached_key(|header| {
             let (id, book) = (header.id(), BookRef::of(header));
-            let is_admitted = !runs_of[&id].is_empty() || saved.contains(&id) || newest == Some(book);
-            (header.sequence, is_admitted, followed.iter().position(|&it| it == book), id)
+            (header.sequence, is_admitted(id), followed.iter().position(|&it| it == book), id)
         });
 
         if let Some(header) = headers.iter().find(|header| header.firm != self.owner.tag) {
@@ -470,7 +479,7 @@ impl Firm {
         for id in headers.iter().map(BookHeader::id) {
             let sealed = self.directory.book(id)?;
             let book = self.open_book(&sealed)?;
-            history.add_book(&book);
+            history.add_book(&book, is_admitted(id));
             for &run in &runs_of[&id] {
                 history.add_statement(
                     run,

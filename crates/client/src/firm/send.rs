@@ -52,7 +52,7 @@ impl Firm {
                 Ok(saved) => {
                     self.store_charter()?;
                     self.directory.write_receipts(&saved)?;
-                    // A second cutoff does no harm, since the book that it catches has the same list.
+                    // A third book could not mend a second cutoff, which has caught the late book already.
                     if saved.admission.run <= account.open_run || late_for.is_some() {
                         return self.directory.write_unsaved(false).map(|()| saved);
                     }

@@ -30,6 +30,10 @@ pub(super) struct Listings {
     pub(super) booked: Option<RunId>,
     /// What is left of the book with the last statement, and each later book.
     standing: Vec<Offered>,
+    /// The last sequence number whose book is known to be admitted. Any other may be an attempt that lost to another.
+    admitted: u64,
+    /// The sequence numbers after that statement's whose books may not be here, each with the next that is.
+    unseen: Vec<(Range<u64>, usize)>,
 }
 
 /// What one book offers.
@@ -73,10 +77,14 @@ impl Trace {
 }
 
 impl Listings {
-    pub(super) fn add_book(&mut self, book: &OpenBook) {
+    pub(super) fn add_book(&mut self, book: &OpenBook, is_admitted: bool) {
         self.books += 1;
-        let follows_a_gap =
-            book.sequence > self.standing.last().map_or(0, |last| last.sequence).saturating_add(1);
+        let gap = self.admitted.saturating_add(1)..book.sequence;
+        if is_admitted {
+            self.admitted = book.sequence;
+        }
+        let follows_a_gap = !gap.is_empty();
+        self.unseen.extend(follows_a_gap.then_some((gap, self.books)));
         for row in &book.rows {
             let (slot, cents) = (&book.slots[row.slot as usize], row.listed.invoice.amount_cents);
             let trace = self.invoices.entry(key(slot)).or_default();
@@ -101,13 +109,14 @@ impl Listings {
     pub(super) fn add_statement(&mut self, run: RunId, book: &OpenBook, lines: &[Line]) {
         let remainders = lines.iter().map(|line| line.open_cents - line.setoff_cents);
         self.standing = vec![Offered::new(book, Basis::AfterRun(run), remainders)];
+        self.unseen.clear();
     }
 }
 
 impl History {
     /// For each invoice of a whole list, its [`Listed::may_bill_anew`].
     pub fn billed_anew(&self, list: &[Listed], running: Option<Running>) -> Vec<Option<RunId>> {
-        let Listings { books, invoices: traces, booked, .. } = &self.listings;
+        let Listings { books, invoices: traces, booked, unseen, .. } = &self.listings;
         let booked = list.iter().map(|listed| listed.basis).fold(Basis::from(*booked), Basis::max);
         let entries = Vec::from_iter(list.iter().map(|listed| listed.invoice.entry()));
         let amounts: HashMap<_, _> = entries.iter().map(|entry| (key(entry), entry.amount_cents)).collect();
@@ -136,17 +145,29 @@ impl History {
             }
         }
 
+        // A book that is not here may have any invoice in the run, so a setoff may be stranded with any firm.
+        let blind = running.as_ref().and_then(|Running { runs, books }| {
+            let (_, next) = unseen.iter().find(|(gap, _)| gap.start < books.end && books.start < gap.end)?;
+            Some((*next, *runs.end()))
+        });
+
         let unknown = Trace::default();
         let judge = |(listed, entry): (&Listed, &Entry)| {
             let trace = traces.get(&key(entry)).unwrap_or(&unknown);
             let since = if trace.is_grown(entry.amount_cents) { books + 1 } else { trace.since };
-            let stranded = stranded.get(&(entry.side, entry.counterparty)).filter(|&&(book, _)| since > book);
+            let stranded = stranded.get(&(entry.side, entry.counterparty)).into_iter().chain(&blind);
+            let stranded = stranded.filter(|&&(book, _)| since > book).map(|&(_, run)| run).max();
             let awaited =
                 trace.waits_for.filter(|run| running.as_ref().is_some_and(|it| it.runs.contains(run)));
             let is_answered = listed.is_confirmed || entry.amount_cents <= trace.answered_cents;
-            stranded.map(|&(_, run)| run).max(awaited).filter(|_| listed.is_from_ledger && !is_answered)
+            stranded.max(awaited).filter(|_| listed.is_from_ledger && !is_answered)
         };
         list.iter().zip(&entries).map(judge).collect()
+    }
+
+    /// Whether a book may be missing that came after that of the last statement.
+    pub fn lacks_a_standing_book(&self) -> bool {
+        !self.listings.unseen.is_empty()
     }
 
     /// The most that a run with any of these books can yet set off against each invoice.

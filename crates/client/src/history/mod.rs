@@ -184,8 +184,8 @@ impl Basis {
 
 impl History {
     /// Learns what the firm knew when it sent a book. Add books oldest first, each followed by its statements.
-    pub fn add_book(&mut self, book: &OpenBook) {
-        self.listings.add_book(book);
+    pub fn add_book(&mut self, book: &OpenBook, is_admitted: bool) {
+        self.listings.add_book(book, is_admitted);
         self.questions.add_book(book);
         self.invoices.values_mut().for_each(|past| past.is_withdrawn = true);
         if book.rows.iter().any(|row| row.listed.is_confirmed) {

@@ -334,6 +334,36 @@ async fn a_debt_that_is_billed_anew_during_a_run_stays_held_back_in_a_new_folder
     assert_eq!(reasons(&heir), []);
 }
 
+/// Invoice 1 leaves during its run, and both folders are lost before it is entered anew.
+#[tokio::test]
+async fn a_new_invoice_waits_for_a_run_whose_book_a_new_folder_has_never_seen() {
+    let cooperative = Cooperative::start(Limits::default()).await;
+    let keys = ["A", "B"].map(|id| (id, SecretKey::generate()));
+    let enrol = || keys.each_ref().map(|(id, key)| cooperative.enrol(id, key));
+    let firms = enrol();
+    for firm in &firms {
+        send_ledger(firm, bills(firm, &[("1", 100)]), Basis::AsIssued).await;
+    }
+    cooperative.close();
+    let heirs = enrol();
+    for (firm, heir) in firms.iter().zip(&heirs) {
+        send_ledger(firm, bills(firm, &[]), Basis::AsIssued).await;
+        heir.recover().await.unwrap();
+        for _ in 0..2 {
+            send_ledger(heir, bills(heir, &[("9", 100)]), Basis::AsIssued).await;
+        }
+    }
+    assert_eq!(cooperative.publish(100) + cooperative.night(100), 100);
+    assert_eq!(reasons(&heirs[0]), [Reason::MayBillAnew]);
+
+    // The books that it lacks are in no later run.
+    cooperative.close();
+    let mut booked = bills(&heirs[0], &[("8", 5)]);
+    booked[1].amount_cents = 900;
+    send_ledger(&heirs[0], booked, BOOKED).await;
+    assert_eq!(reasons(&heirs[0]), []);
+}
+
 /// Closes run 1, while all servers go on saying that it is open.
 fn close_unnoticed(cooperative: &Cooperative) {
     cooperative.close();
@@ -400,6 +430,24 @@ async fn a_sending_that_failed_before_the_cutoff_answers_for_no_debt_that_is_bil
         firm.send(|_| {}).await.unwrap();
         assert!(!open_amounts(firm).contains(&100));
     }
+}
+
+/// The office's book 2 was never admitted, and the laptop's book 2 is in the run.
+#[tokio::test]
+async fn a_sending_that_failed_is_not_taken_for_the_book_in_the_run() {
+    let (cooperative, key) = (Cooperative::start(Limits::default()).await, SecretKey::generate());
+    let [office, laptop] = [(); 2].map(|()| cooperative.enrol("A", &key));
+    send_ledger(&office, bills(&office, &[]), Basis::AsIssued).await;
+    cooperative.model().takes_books_of = |header| header.accounts_for.is_some();
+    send_in_vain(&cooperative, &office, "A-0", 2).await;
+    cooperative.night(0);
+    laptop.recover().await.unwrap();
+    send_ledger(&laptop, bills(&laptop, &[("1", 100)]), Basis::AsIssued).await;
+    cooperative.close();
+    send_ledger(&laptop, bills(&laptop, &[]), Basis::AsIssued).await;
+    office.recover().await.unwrap();
+    send_ledger(&office, bills(&office, &[("9", 100), ("8", 100)]), Basis::AsIssued).await;
+    assert_eq!(reasons(&office), [Reason::MayBillAnew]);
 }
 
 /// Both sendings break off between the book that came too late and the one that mends it, and neither is repeated.
