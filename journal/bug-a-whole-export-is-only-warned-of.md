@@ -8,4 +8,6 @@
 If books between the two were never here, that goes for any invoice that it adds, too. A person can confirm, but only once the question has been put about that very book, so a script that always confirms is stopped once.
 An empty list is not asked about, nor is one that replaces a book under an earlier key, which may be a thief's.
 
-**Test.** `folders::a_whole_export_that_may_undo_a_newer_book_waits_for_a_person` in `bin/gridlock/tests/cooperative`.
+At first that answer also confirmed every amount, and released what a credit note held back, although the person had only been asked whether the files were up to date. Now it answers for that alone.
+
+**Tests.** `folders::a_whole_export_that_may_undo_a_newer_book_waits_for_a_person`, `twice::saying_that_files_are_up_to_date_…` and `twice::a_person_gets_past_…` in `bin/gridlock/tests/cooperative`.

@@ -192,6 +192,27 @@ fn a_credit_note_counts_in_a_new_folder_that_has_never_seen_its_invoice() {
     assert_eq!(held_back(&workdir.run("firm send --dir new inbox").unwrap()), [("44", "may_replace")]);
 }
 
+/// The office holds invoice 44 back, and is then asked whether its files are as new as the laptop's book.
+#[test]
+fn saying_that_files_are_up_to_date_answers_for_no_credit_note() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = workdir.found(Limits::default(), &["A"]);
+    let send = |flags: &str| workdir.run(&format!("firm send --dir A inbox{flags}"));
+    workdir.issue(TO_A, "41", 380, 1000, None);
+    send("").unwrap();
+    workdir.issue(TO_A, "C1", 381, 1000, Some("41"));
+    workdir.issue(TO_A, "44", 380, 900, None);
+    send("").unwrap();
+    workdir.run(&format!("firm init --dir laptop --id A --key A/firm.key {CHARTER}")).unwrap();
+    workdir.run("firm recover --dir laptop").unwrap();
+    workdir.send("laptop", "payable,c,3,1.00", " --add").unwrap();
+    workdir.issue(["C", "A"], "7", 380, 5, None);
+    assert!(send("").unwrap_err().contains("may undo"));
+    assert_eq!(held_back(&send(" --as-stated").unwrap()), [("44", "may_replace")]);
+    assert_eq!(held_back(&send(" --as-stated").unwrap()), []);
+}
+
 #[test]
 fn a_credit_note_counts_although_it_has_the_buyer_as_its_seller() {
     assert!(is_held_back_after_a_credit_note(TO_B, false));
@@ -209,6 +230,23 @@ fn a_credit_note_with_its_parties_swapped_keeps_its_invoice_out_of_the_book() {
     assert_eq!(workdir.run("firm check --dir A inbox").unwrap()["payables"]["count"], 1);
     workdir.run("firm send --dir A --add inbox/C1.xml").unwrap();
     assert_eq!(gridlock_client::Firm::open(&dir.path().join("A")).unwrap().invoices().unwrap().len(), 1);
+}
+
+/// Each refusal takes its own answer, and the second does not bring the first back.
+#[test]
+fn a_person_gets_past_a_newer_book_and_a_doubt_about_the_run_in_turn() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = workdir.found(Limits::default(), &["A", "B"]);
+    workdir.send_a_circle();
+    assert_eq!(workdir.clear("A", 1)["setoff_cents"], 3_000);
+    workdir.run(&format!("firm init --dir laptop --id A --key A/firm.key {CHARTER}")).unwrap();
+    workdir.run("firm recover --dir laptop").unwrap();
+    workdir.send("laptop", "payable,c,3,1.00", " --add").unwrap();
+    let send = || workdir.send("A", "payable,b,1,70.00", " --booked-through 0 --as-stated");
+    assert!(send().unwrap_err().contains("may undo"));
+    assert!(send().unwrap_err().contains("booked already"));
+    assert_eq!(held_back(&send().unwrap()), []);
 }
 
 /// 500.00 is set off each way. Nobody books that, and A pays the rest of its bill while B pays all of its own. The
