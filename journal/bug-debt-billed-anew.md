@@ -7,15 +7,20 @@ The same happened if only a part was moved to the new number, or if the run was 
 
 **Fix.** A setoff is *stranded* if it is not said to be booked, and its invoice has gone or shrunk below it. All that a closed and unpublished run may set off counts too.
 Each sending holds back the rows of a ledger with that firm and side that have come or grown since, until a person says that the run is booked or confirms the rows. This is worked out from the books and statements alone, so it also holds after `recover`, and a book that may be a thief's gives no such answer.
-A row does not wait for invoices that leave after it has come, or a firm that always sends during the run would never offer a new one.
+A row does not wait for an invoice with which it has been in a run, or a firm that always sends during the run would never offer a new one.
 
 **At the cutoff.** A sending learns which runs are closed before it makes its book. If the cutoff passed before that book was admitted, the old invoice was in a run that it had not reckoned with.
 So `send` now makes and saves the book once more whenever its receipts name a later run than it expected. It does so whatever the book holds, or servers would learn that an invoice has gone and another has come.
 A row that had once gone ahead also counted as answered for, even in a book that came too late or was never admitted. So a sending that failed before the cutoff, and was repeated after it, did the same harm. Now only a person's word counts.
 And a folder that was recovered during the run released the row, since it did not have the book that was being cleared. It now keeps the newest book's marks until that run is published.
 
-**In a book that the folder has never seen.** If the old invoice left during the run, and the new one came only after `recover`, nothing was marked, and 200 were set off on a debt of 100. A second computer is in the same place.
+**In a book that the folder has never seen.** Found by a review of the fix. If the old invoice left during the run, and the new one came only after `recover`, nothing was marked, and 200 were set off on a debt of 100. A second computer is in the same place.
 Now, while a book that may be in a closed run is not known to be here, every row that comes or grows after it waits for that run. A failed attempt with that book's sequence number does not stand in for it.
+
+**Three more ways,** found by a second review. In each, 200 were set off on a debt of 100.
+- The new invoice was entered and sent before the old one was cancelled, and so counted as older than the gap. Now it must have been in a run beside the old one. Both firms have then confirmed both debts at a cutoff.
+- The debt got back a number that it had had before, as when an old export is sent again. Now a row that returns counts as new.
+- The row was held back until the old setoff's statement was erased, and both firms then recovered into new folders. Now the newest book's mark stands until a person says that the run is booked, or confirms the row.
 
 **Still open.** If a sending breaks off between the late book and the second, the late one stands. The firm is told that its book is not saved, and sending again before the next cutoff mends it. All of that must happen to both firms.
 To close it, servers would have to refuse a book that names an earlier run than the open one. That changes the header and the log, and was not tried.

@@ -2,7 +2,8 @@
 //!
 //! If an invoice is cancelled and entered anew before its setoff is booked, that setoff is left without an invoice to
 //! be taken from. Both firms' ledgers then look just as if the one had been paid and the other were new trade. So
-//! while a setoff is stranded, what has come or grown since with that firm, on that side, waits for a person.
+//! while a setoff is stranded, what has come or grown with that firm, on that side, since the old invoice was last in a
+//! run waits for a person.
 
 use std::collections::HashMap;
 use std::ops::{Range, RangeInclusive};
@@ -30,6 +31,8 @@ pub(super) struct Listings {
     pub(super) booked: Option<RunId>,
     /// What is left of the book with the last statement, and each later book.
     standing: Vec<Offered>,
+    /// The books with statements.
+    cleared: Vec<usize>,
     /// The last sequence number whose book is known to be admitted. Any other may be an attempt that lost to another.
     admitted: u64,
     /// The sequence numbers after that statement's whose books may not be here, each with the next that is.
@@ -38,6 +41,7 @@ pub(super) struct Listings {
 
 /// What one book offers.
 struct Offered {
+    place: usize,
     sequence: u64,
     /// What the amounts show.
     basis: Basis,
@@ -45,9 +49,9 @@ struct Offered {
 }
 
 impl Offered {
-    fn new(book: &OpenBook, basis: Basis, cents: impl Iterator<Item = u64>) -> Self {
+    fn new(place: usize, book: &OpenBook, basis: Basis, cents: impl Iterator<Item = u64>) -> Self {
         let cents = book.slots.iter().map(key).zip(cents).filter(|&(_, cents)| cents > 0).collect();
-        Self { sequence: book.sequence, basis, cents }
+        Self { place, sequence: book.sequence, basis, cents }
     }
 }
 
@@ -61,13 +65,15 @@ struct Trace {
     answered_cents: u64,
     /// The book in which it last came or grew.
     since: usize,
-    /// The run for which it was held back by a book whose predecessor is not here. That one may be in the run.
+    /// The run for which it was held back by a book whose predecessor is not here. That one may be in the run, or
+    /// have been erased with its statement.
     waits_for: Option<RunId>,
 }
 
 impl Trace {
-    fn is_grown(&self, cents: u64) -> bool {
-        self.amounts.last().is_none_or(|&(last_cents, _)| cents > last_cents)
+    /// Against the book before. One that comes back is as new as any, since a debt may get its earlier number again.
+    fn is_grown(&self, cents: u64, before: usize) -> bool {
+        self.amounts.last().is_none_or(|&(last_cents, book)| cents > last_cents || book < before)
     }
 
     /// The last book in which it had at least this amount, or 0.
@@ -88,10 +94,12 @@ impl Listings {
         for row in &book.rows {
             let (slot, cents) = (&book.slots[row.slot as usize], row.listed.invoice.amount_cents);
             let trace = self.invoices.entry(key(slot)).or_default();
-            if trace.is_grown(cents) {
+            if trace.is_grown(cents, self.books - 1) {
                 trace.since = self.books;
             }
-            if follows_a_gap {
+            if row.listed.may_bill_anew.is_none() && is_admitted && !book.may_be_a_thiefs {
+                trace.waits_for = None;
+            } else if follows_a_gap {
                 trace.waits_for = row.listed.may_bill_anew.max(trace.waits_for);
             }
             trace.amounts.pop_if(|last| last.0 == cents);
@@ -103,12 +111,14 @@ impl Listings {
                 self.booked = row.listed.basis.last_run().max(self.booked);
             }
         }
-        self.standing.push(Offered::new(book, book.basis, book.slots.iter().map(|slot| slot.amount_cents)));
+        let cents = book.slots.iter().map(|slot| slot.amount_cents);
+        self.standing.push(Offered::new(self.books, book, book.basis, cents));
     }
 
     pub(super) fn add_statement(&mut self, run: RunId, book: &OpenBook, lines: &[Line]) {
         let remainders = lines.iter().map(|line| line.open_cents - line.setoff_cents);
-        self.standing = vec![Offered::new(book, Basis::AfterRun(run), remainders)];
+        self.standing = vec![Offered::new(self.books, book, Basis::AfterRun(run), remainders)];
+        self.cleared.push(self.books);
         self.unseen.clear();
     }
 }
@@ -116,7 +126,7 @@ impl Listings {
 impl History {
     /// For each invoice of a whole list, its [`Listed::may_bill_anew`].
     pub fn billed_anew(&self, list: &[Listed], running: Option<Running>) -> Vec<Option<RunId>> {
-        let Listings { books, invoices: traces, booked, unseen, .. } = &self.listings;
+        let Listings { books, invoices: traces, booked, standing, cleared, unseen, .. } = &self.listings;
         let booked = list.iter().map(|listed| listed.basis).fold(Basis::from(*booked), Basis::max);
         let entries = Vec::from_iter(list.iter().map(|listed| listed.invoice.entry()));
         let amounts: HashMap<_, _> = entries.iter().map(|entry| (key(entry), entry.amount_cents)).collect();
@@ -135,32 +145,39 @@ impl History {
                 at_stake.insert(key, (unbooked_cents.saturating_add(more_cents), *runs.end()));
             }
         }
-        // For each side and firm, the first book after which a setoff was stranded, and the last run of such a setoff.
-        let mut stranded = HashMap::new();
-        for (key, (cents, run)) in at_stake {
-            if cents > amounts.get(key).copied().unwrap_or(0) {
-                let book = traces.get(key).map_or(0, |trace| trace.last_with(cents));
-                let (first_book, last_run) = stranded.entry((key.0, key.1)).or_insert((book, run));
-                (*first_book, *last_run) = (book.min(*first_book), run.max(*last_run));
-            }
-        }
-
         // A book that is not here may have any invoice in the run, so a setoff may be stranded with any firm.
         let blind = running.as_ref().and_then(|Running { runs, books }| {
             let (_, next) = unseen.iter().find(|(gap, _)| gap.start < books.end && books.start < gap.end)?;
             Some((*next, *runs.end()))
         });
+        // The new row may be entered before the old one is cancelled, so only a run shows that they are two debts.
+        let being_cleared =
+            running.as_ref().and_then(|it| standing.iter().find(|book| it.books.contains(&book.sequence)));
+        let before_gap = blind.map_or(usize::MAX, |(next, _)| next - 1);
+        let in_runs = || cleared.iter().copied().chain(being_cleared.map(|book| book.place.min(before_gap)));
+        // For each side and firm, the first book after which a setoff was stranded, and the last run of such a setoff.
+        let mut stranded = HashMap::new();
+        for (key, (cents, run)) in at_stake {
+            if cents > amounts.get(key).copied().unwrap_or(0) {
+                let book = traces.get(key).map_or(0, |trace| trace.last_with(cents));
+                let book = in_runs().rfind(|&place| place <= book).unwrap_or(book);
+                let (first_book, last_run) = stranded.entry((key.0, key.1)).or_insert((book, run));
+                (*first_book, *last_run) = (book.min(*first_book), run.max(*last_run));
+            }
+        }
 
+        let erased = self.last_erased();
         let unknown = Trace::default();
         let judge = |(listed, entry): (&Listed, &Entry)| {
             let trace = traces.get(&key(entry)).unwrap_or(&unknown);
-            let since = if trace.is_grown(entry.amount_cents) { books + 1 } else { trace.since };
+            let since = if trace.is_grown(entry.amount_cents, *books) { books + 1 } else { trace.since };
             let stranded = stranded.get(&(entry.side, entry.counterparty)).into_iter().chain(&blind);
             let stranded = stranded.filter(|&&(book, _)| since > book).map(|&(_, run)| run).max();
             let awaited =
                 trace.waits_for.filter(|run| running.as_ref().is_some_and(|it| it.runs.contains(run)));
+            let forgotten = trace.waits_for.min(erased).filter(|&run| booked < Basis::AfterRun(run));
             let is_answered = listed.is_confirmed || entry.amount_cents <= trace.answered_cents;
-            stranded.max(awaited).filter(|_| listed.is_from_ledger && !is_answered)
+            stranded.max(awaited).max(forgotten).filter(|_| listed.is_from_ledger && !is_answered)
         };
         list.iter().zip(&entries).map(judge).collect()
     }

@@ -59,6 +59,10 @@ impl History {
         self.questions.erased = Some((run, later));
     }
 
+    pub(super) fn last_erased(&self) -> Option<RunId> {
+        self.questions.erased.map(|(run, _)| run)
+    }
+
     /// The run up to which only such books tell of this invoice's setoffs or pay day, until the firm has answered.
     pub(super) fn on_an_earlier_keys_word(&self, key: &Key, listed: &Listed) -> Option<RunId> {
         let Questions { has_such_book, erased, with_pay_days, answered, .. } = &self.questions;

@@ -266,6 +266,81 @@ async fn a_debt_that_is_billed_anew_in_ledgers_keeps_its_setoff() {
     }
 }
 
+/// Both firms send once between entering the new invoice and cancelling the old one.
+#[tokio::test]
+async fn a_debt_keeps_its_setoff_although_its_new_number_comes_before_the_old_one_goes() {
+    for is_published in [true, false] {
+        let cooperative = Cooperative::start(Limits::default()).await;
+        let firms = two_ledgers(&cooperative).await;
+        cooperative.close();
+        if is_published {
+            assert_eq!(cooperative.publish(100), 100);
+        }
+        for firm in &firms {
+            send_ledger(firm, bills(firm, &[("1", 100), ("9", 100)]), Basis::AsIssued).await;
+            send_ledger(firm, bills(firm, &[("9", 100)]), Basis::AsIssued).await;
+            assert!(reasons(firm).contains(&Reason::MayBillAnew));
+        }
+        if !is_published {
+            assert_eq!(cooperative.publish(100), 100);
+        }
+        assert_eq!(cooperative.night(1000), 0);
+    }
+}
+
+/// The new folder has only a book with both numbers, and cannot tell whether that is the one in the run.
+#[tokio::test]
+async fn a_new_folder_does_not_take_two_numbers_in_its_only_book_for_two_debts() {
+    let (cooperative, key) = (Cooperative::start(Limits::default()).await, SecretKey::generate());
+    let [a, heir] = [(); 2].map(|()| cooperative.enrol("A", &key));
+    send_ledger(&a, bills(&a, &[("1", 100)]), Basis::AsIssued).await;
+    cooperative.close();
+    send_ledger(&a, bills(&a, &[("1", 100), ("9", 100)]), Basis::AsIssued).await;
+    heir.recover().await.unwrap();
+    send_ledger(&heir, bills(&heir, &[("9", 100)]), Basis::AsIssued).await;
+    assert_eq!(reasons(&heir), [Reason::MayBillAnew]);
+}
+
+/// Invoice 1 is set off as invoice 9, and both firms then send their earlier exports again.
+#[tokio::test]
+async fn a_debt_keeps_its_setoff_although_it_gets_its_earlier_number_back() {
+    let cooperative = Cooperative::start(Limits::default()).await;
+    let firms = two_ledgers(&cooperative).await;
+    for (number, cents) in [("9", 100), ("1", 0)] {
+        for firm in &firms {
+            send_ledger(firm, bills(firm, &[(number, 100)]), Basis::AsIssued).await;
+        }
+        assert_eq!(reasons(&firms[0]).contains(&Reason::MayBillAnew), cents == 0);
+        assert_eq!(cooperative.night(1000), cents);
+    }
+}
+
+#[tokio::test]
+async fn a_debt_that_is_billed_anew_stays_held_back_in_a_new_folder_after_its_statement_is_erased() {
+    let cooperative = Cooperative::start(SHORT_MEMORY).await;
+    let keys = ["A", "B"].map(|id| (id, SecretKey::generate()));
+    let enrol = || keys.each_ref().map(|(id, key)| cooperative.enrol(id, key));
+    let firms = enrol();
+    for (number, cents) in [("1", 100), ("9", 0), ("9", 0), ("9", 0)] {
+        for firm in &firms {
+            send_ledger(firm, bills(firm, &[(number, 100)]), Basis::AsIssued).await;
+        }
+        assert_eq!(cooperative.night(1000), cents);
+    }
+    let heirs = enrol();
+    for _ in 0..2 {
+        for heir in &heirs {
+            heir.recover().await.unwrap();
+            send_ledger(heir, bills(heir, &[("9", 100)]), Basis::AsIssued).await;
+        }
+        assert_eq!(cooperative.night(1000), 0);
+    }
+    let mut booked = bills(&heirs[0], &[("9", 100)]);
+    booked[1].amount_cents = 900;
+    send_ledger(&heirs[0], booked, BOOKED).await;
+    assert_eq!(reasons(&heirs[0]), []);
+}
+
 #[tokio::test]
 async fn new_trade_goes_ahead_once_the_setoff_is_booked_or_a_person_confirms() {
     let cooperative = Cooperative::start(Limits::default()).await;
@@ -447,7 +522,7 @@ async fn a_sending_that_failed_is_not_taken_for_the_book_in_the_run() {
     send_ledger(&laptop, bills(&laptop, &[]), Basis::AsIssued).await;
     office.recover().await.unwrap();
     send_ledger(&office, bills(&office, &[("9", 100), ("8", 100)]), Basis::AsIssued).await;
-    assert_eq!(reasons(&office), [Reason::MayBillAnew]);
+    assert_eq!(reasons(&office), [Reason::MayBillAnew; 2]);
 }
 
 /// Both sendings break off between the book that came too late and the one that mends it, and neither is repeated.
