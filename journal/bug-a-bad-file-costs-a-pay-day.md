@@ -6,4 +6,7 @@
 
 **Fix.** Whenever files take an invoice off the list, its pay day is kept in `pay-days.json`, until a year after that day. Every way of listing files looks there.
 
-**Test.** `suppliers::an_invoice_that_a_bad_file_hid_has_its_pay_day_when_a_person_sends_it_again` in `bin/gridlock/tests/cooperative`.
+A review of that fix found that the day was still lost if it was another computer's files that lacked the invoice. Now `recover` keeps the pay days of the list that it replaces, and a whole export those of the newer book that it replaces.
+The file is in no book, so a folder that has never seen the invoice with its day cannot bring that back.
+
+**Tests.** `suppliers::an_invoice_that_a_bad_file_hid_…` and `suppliers::an_invoice_that_another_computers_files_lacked_…` in `bin/gridlock/tests/cooperative`.

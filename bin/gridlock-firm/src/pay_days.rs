@@ -18,6 +18,34 @@ fn dated(invoice: &Invoice) -> (Entry, String) {
     (identity(invoice), invoice.issued.clone())
 }
 
+type Known = HashMap<(Entry, String), (Invoice, Day)>;
+
+/// Those that are stored, as far as `list` does not say otherwise.
+fn known(firm: &Firm, list: Vec<Listed>) -> Result<Known> {
+    let stored = firm.read_file(FILE)?.map(|bytes| serde_json::from_slice::<Vec<(Invoice, Day)>>(&bytes));
+    let stored = stored.transpose().with_context(|| format!("{FILE} is damaged"))?.unwrap_or_default();
+    let mut known: Known = stored.into_iter().map(|it| (dated(&it.0), it)).collect();
+    for Listed { invoice, pay_day, .. } in list {
+        match pay_day {
+            Some(day) => known.insert(dated(&invoice), (invoice, day)),
+            None => known.remove(&dated(&invoice)),
+        };
+    }
+    Ok(known)
+}
+
+fn store(firm: &Firm, known: &Known) -> Result<()> {
+    if known.is_empty() && firm.read_file(FILE)?.is_none() {
+        return Ok(());
+    }
+    Ok(firm.write_file(FILE, &serde_json::to_vec(&Vec::from_iter(known.values()))?)?)
+}
+
+/// Keeps those of a list that is about to give way to another computer's, or of that computer's.
+pub fn keep(firm: &Firm, list: Vec<Listed>) -> Result<()> {
+    store(firm, &known(firm, list)?)
+}
+
 /// Has `write` put `list` on the firm's list, with the pay days of those that are back, and keeps those of the
 /// invoices that this takes off it.
 pub fn keeping(
@@ -25,27 +53,13 @@ pub fn keeping(
     mut list: Vec<Listed>,
     write: impl FnOnce(Vec<Listed>) -> Result<()>,
 ) -> Result<()> {
-    let stored = firm.read_file(FILE)?.map(|bytes| serde_json::from_slice::<Vec<(Invoice, Day)>>(&bytes));
-    let stored = stored.transpose().with_context(|| format!("{FILE} is damaged"))?.unwrap_or_default();
-    let mut known: HashMap<_, _> = stored.into_iter().map(|it| (dated(&it.0), it)).collect();
-    for Listed { invoice, pay_day, .. } in firm.invoices()? {
-        match pay_day {
-            Some(day) => known.insert(dated(&invoice), (invoice, day)),
-            None => known.remove(&dated(&invoice)),
-        };
-    }
-    if known.is_empty() && firm.read_file(FILE)?.is_none() {
-        return write(list);
-    }
+    let mut known = known(firm, firm.invoices()?)?;
     list.iter_mut().for_each(|it| it.pay_day = known.get(&dated(&it.invoice)).map(|&(_, day)| day));
 
     // All are stored first, so that no crash loses one.
-    let store = |known: &HashMap<_, _>| {
-        anyhow::Ok(firm.write_file(FILE, &serde_json::to_vec(&Vec::from_iter(known.values()))?)?)
-    };
-    store(&known)?;
+    store(firm, &known)?;
     write(list)?;
     let listed: HashSet<_> = firm.invoices()?.iter().map(|it| dated(&it.invoice)).collect();
     known.retain(|it, (_, day)| !listed.contains(it) && day.0.saturating_add(KEPT_DAYS) >= firm.today().0);
-    store(&known)
+    store(firm, &known)
 }

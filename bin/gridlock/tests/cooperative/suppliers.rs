@@ -225,3 +225,25 @@ fn an_invoice_that_a_bad_file_hid_has_its_pay_day_when_a_person_sends_it_again()
         assert_eq!(list[1].pay_day.is_some(), has_pay_day);
     }
 }
+
+/// Invoice 1 has its pay day from the office, and is missing from the files of the laptop.
+#[test]
+fn an_invoice_that_another_computers_files_lacked_comes_back_with_its_pay_day() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = workdir.found(Limits::default(), &["A"]);
+    let (both, one) = ("payable,b,1,1.00\npayable,b,2,2.00", "payable,b,2,2.00");
+    workdir.send("A", both, "").unwrap();
+    workdir.run("firm pay-day --dir A --counterparty B --number 1 2099-01-01").unwrap();
+    workdir.run(&format!("firm init --dir laptop --id A --key A/firm.key {CHARTER}")).unwrap();
+    workdir.send("laptop", one, "").unwrap_err();
+    workdir.send("laptop", one, " --as-stated").unwrap();
+    let has_pay_day = ["A", "laptop"].map(|folder| {
+        workdir.run(&format!("firm recover --dir {folder}")).unwrap();
+        workdir.send(folder, both, "").unwrap();
+        let list = gridlock_client::Firm::open(&dir.path().join(folder)).unwrap().invoices().unwrap();
+        workdir.send(folder, one, "").unwrap();
+        list[0].pay_day.is_some()
+    });
+    assert_eq!(has_pay_day, [true; 2]);
+}
