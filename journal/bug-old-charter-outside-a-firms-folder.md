@@ -5,8 +5,10 @@ had been replaced and had kept their keys, they could pose as the cooperative to
 
 **Cause.** Only a firm's folder recorded when its charter was last confirmed.
 
-**Fix.** `Charter::load` refuses a file that was last modified over 300 days ago. `gridlock status`, `charter update` and the commands that ask the servers before signing renew that date when five servers answer and the file
+**Fix.** `Charter::load` refuses a file that was last modified over 300 days ago. `gridlock status`, `report`, `charter update` and the commands that ask the servers before signing renew that date when five servers answer and the file
 is current. Amendments that fewer servers tell of leave the date as it was. Servers, `charter show`, `init` and `renew-charter` read a file of any age.
+
+A review of that fix found that `verify-notice` without `--charter` still took the copy in a firm's folder, however long that had lain, and that a manager who ran only `report` was stopped after 300 days of daily use. Both are mended.
 
 **What it rests on.** A copy that is newly made counts as newly had from the operators, as it does when a firm joins. So copy an old one with its date (`cp -p`). A program that keeps a charter elsewhere than in a file, or
 in a `Client` that it leaves unused for 300 days, must keep the date itself.

@@ -58,7 +58,11 @@ pub async fn write(session: &Session, args: Write, out: Output) -> Result<()> {
 pub fn verify(dir: &Path, args: Verify, out: Output) -> Result<()> {
     let charter = match &args.charter {
         Some(path) => load_charter(path)?,
-        None => Session::open(dir).context("give --charter")?.firm.charter().clone(),
+        None => {
+            let firm = Session::open(dir).context("give --charter")?.firm;
+            firm.check_trusting_period()?;
+            firm.charter().clone()
+        }
     };
     let bytes = std::fs::read(&args.file).with_context(|| format!("cannot read {}", args.file.display()))?;
     let notice = VerifiedNotice::read(&charter, &bytes)?;

@@ -43,7 +43,7 @@ struct Figures {
 pub fn run(args: Args, json: bool) -> anyhow::Result<()> {
     let client = Client::new(gridlock_firm::load_charter(&args.charter)?);
     let figures = crate::runtime::until_interrupted(async {
-        client.follow_amendments().await;
+        crate::charter::follow_amendments(&client, &args.charter).await;
         let auditor =
             args.auditor_key.map(|path| crate::charter::auditor_key(client.charter(), &path)).transpose()?;
         gather(&client, auditor.as_ref()).await

@@ -151,10 +151,12 @@ fn an_operators_command_refuses_a_charter_that_has_lain_for_a_year() {
         assert!(outcome.unwrap_err().contains("over 300 days old"), "{command}");
     }
     workdir.run("charter show --charter old.toml").unwrap();
+    fs::write(dir.path().join("A/confirmed.json"), r#"{"version": 1, "contents": 0}"#).unwrap();
+    assert_eq!(workdir.error_of("firm verify-notice notice.txt --dir A"), "charter_too_old");
 
     // A copy that is in use stays young, once five servers answer in time.
     let date = || fs::metadata(dir.path().join("old.toml")).unwrap().modified().unwrap();
-    for command in ["charter update", "status"] {
+    for command in ["charter update", "status", "report"] {
         age(299);
         let (old, began) = (date(), Instant::now());
         while date() == old {

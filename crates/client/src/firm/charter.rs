@@ -25,7 +25,7 @@ impl Firm {
     }
 
     /// Fails if so many of the charter's operators may have been replaced that they could pose as the cooperative.
-    pub(super) fn check_trusting_period(&self) -> Result<(), Error> {
+    pub fn check_trusting_period(&self) -> Result<(), Error> {
         let is_too_old =
             self.unconfirmed_for_s()? > Some(Amendment::TRUSTING_PERIOD.as_secs().unsigned_abs());
         if is_too_old { Err(Error::CharterTooOld) } else { Ok(()) }
