@@ -10,7 +10,9 @@ Each sending holds back the rows of a ledger with that firm and side that have c
 A row does not wait for an invoice with which it has been in a run, or a firm that always sends during the run would never offer a new one.
 
 **At the cutoff.** A sending learns which runs are closed before it makes its book. If the cutoff passed before that book was admitted, the old invoice was in a run that it had not reckoned with.
-So `send` now makes and saves the book once more whenever its receipts name a later run than it expected. It does so whatever the book holds, or servers would learn that an invoice has gone and another has come.
+At first `send` saved a second book whenever its receipts named a later run than it expected. But if the sending broke off between the two at both firms, the late books stood.
+Now a book's header names the run that it was made for, and the log admits it for no later one. The firm is told `Late`, also while that run has yet to close, and `send` makes the book anew.
+That is so whatever the book holds, or servers would learn that an invoice has gone and another has come.
 A row that had once gone ahead also counted as answered for, even in a book that came too late or was never admitted. So a sending that failed before the cutoff, and was repeated after it, did the same harm. Now only a person's word counts.
 And a folder that was recovered during the run released the row, since it did not have the book that was being cleared. It now keeps the newest book's marks until that run is published.
 
@@ -22,10 +24,8 @@ Now, while a book that may be in a closed run is not known to be here, every row
 - The debt got back a number that it had had before, as when an old export is sent again. Now a row that returns counts as new.
 - The row was held back until the old setoff's statement was erased, and both firms then recovered into new folders. Now the newest book's mark stands until a person says that the run is booked, or confirms the row.
 
-**Still open.** If a sending breaks off between the late book and the second, the late one stands. The firm is told that its book is not saved, and sending again before the next cutoff mends it. All of that must happen to both firms.
-To close it, servers would have to refuse a book that names an earlier run than the open one. That changes the header and the log, and was not tried.
-
 **No fix for e-invoices.** If a supplier issues a debt anew, the new e-invoice names no other, and neither firm shows its program a credit note, the files are just those of new trade. The old file may stay or go either way.
 An e-invoice says nothing of what is booked, so the only check would be to ask about every new one. A caller of the library is in the same place unless it marks its rows as a ledger's.
 
-**Tests.** In `crates/client/tests/client/accounts.rs`: `a_debt_that_is_billed_anew_in_ledgers_keeps_its_setoff` and those after it. Those `…_although_both_sendings_fail` and `…_without_a_credit_note_…` are expected to fail.
+**Tests.** In `crates/client/tests/client/accounts.rs`: `a_debt_that_is_billed_anew_in_ledgers_keeps_its_setoff` and those after it. That `…_without_a_credit_note_…` is expected to fail.
+For the servers: `a_book_is_never_admitted_for_a_later_run_than_it_was_made_for` and `servers_refuse_a_book_that_was_made_for_a_run_that_has_closed`.

@@ -79,12 +79,19 @@ impl SealedBook {
     /// book, which makes a retry harmless, and two different drafts never share a mask, whatever the
     /// caller does with sequence numbers. Once an operator is replaced, the same draft gets new seeds.
     pub fn seal(charter: &Charter, owner: &Owner, draft: Draft) -> Self {
+        Self::seal_for(charter, owner, draft, None)
+    }
+
+    /// The same, for a book that is not to be admitted after the cutoff of a run: see [`BookHeader::made_for`].
+    pub fn seal_for(charter: &Charter, owner: &Owner, draft: Draft, made_for: Option<RunId>) -> Self {
         let (charter, epoch) = (charter.id(), charter.epoch());
         let Draft { sequence, accounts_for, shape, slots, backup } = draft;
         let (firm, backup_bytes) = (owner.tag, backup.len() as u64);
         let contents = (Digest::of_bytes(&slots), Digest::of_bytes(&backup));
-        let draft =
-            Digest::of("gridlock v1 draft", &(charter, epoch, firm, sequence, accounts_for, shape, contents));
+        let draft = Digest::of(
+            "gridlock v1 draft",
+            &(charter, epoch, firm, sequence, accounts_for, made_for, shape, contents),
+        );
         let salt = Digest(*owner.key.derive("gridlock v1 book salt", &draft.0));
 
         let seeds = owner.seeds(salt);
@@ -97,6 +104,7 @@ impl SealedBook {
             sequence,
             epoch,
             accounts_for,
+            made_for,
             shape,
             backup_bytes,
             salt,

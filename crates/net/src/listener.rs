@@ -162,6 +162,7 @@ fn is_paid(response: &Response) -> bool {
                 | Refusal::NotKept
                 | Refusal::NotYet
                 | Refusal::RunFull
+                | Refusal::Late { .. }
                 | Refusal::Abandoned
         ),
         _ => false,

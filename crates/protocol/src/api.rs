@@ -392,6 +392,12 @@ pub enum Refusal {
     /// The last run of an amendment or an enrolment has closed.
     #[error("the proposal has lapsed, since its last run has closed: make a new one")]
     Lapsed,
+    /// The book has missed the cutoff of the run that it was [made for](BookHeader::made_for).
+    #[error("the cutoff has passed, and books are now for run {run}: send again")]
+    Late {
+        /// The run for which to make it anew.
+        run: RunId,
+    },
 }
 
 impl Refusal {

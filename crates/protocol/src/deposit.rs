@@ -24,6 +24,9 @@ pub struct BookHeader {
     pub epoch: u32,
     /// The amounts show all setoffs up to this published run, and none from later ones.
     pub accounts_for: Option<RunId>,
+    /// The run that its maker took to be open. It is refused, and not admitted for a later one, if it misses that
+    /// run's cutoff: the book before it is then in a run that it has not reckoned with.
+    pub made_for: Option<RunId>,
     /// The padded size.
     pub shape: Shape,
     /// The length of the backup.

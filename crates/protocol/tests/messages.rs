@@ -48,6 +48,7 @@ fn deposit_under(seeds: &Seeds, server: ServerId) -> Deposit {
         firm: FIRM,
         sequence: 1,
         accounts_for: None,
+        made_for: Some(RunId(2)),
         shape,
         backup_bytes: 5,
         salt,

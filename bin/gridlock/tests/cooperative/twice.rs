@@ -3,7 +3,8 @@
 use std::fs;
 
 use gridlock_book::Side;
-use gridlock_protocol::Limits;
+use gridlock_client::{Draft, Error, Firm, Owner, SealedBook};
+use gridlock_protocol::{Limits, Refusal, RunId, SecretKey};
 use serde_json::{Value, json};
 
 use crate::firm::{CHARTER, Workdir};
@@ -174,6 +175,23 @@ fn a_credit_note_that_has_held_nothing_back_yet_outlasts_a_recovery() {
     assert!(is_held_back_after_a_credit_note(TO_A, true));
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn servers_refuse_a_book_that_was_made_for_a_run_that_has_closed() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = workdir.found(Limits::default(), &["A"]);
+    workdir.send("A", "payable,b,1,100.00", "").unwrap();
+    let firm = Firm::open(&dir.path().join("A")).unwrap().with_timeout(crate::PATIENCE);
+    assert_eq!(firm.account().await.unwrap().book.unwrap().made_for, Some(RunId(1)));
+    workdir.clear("A", 1);
+    let owner = Owner { tag: firm.id().tag(), key: SecretKey::load(&dir.path().join("A/firm.key")).unwrap() };
+    let book =
+        |run| SealedBook::seal_for(firm.charter(), &owner, Draft::blank(2, None, 4).unwrap(), Some(run));
+    let late = firm.client().save(&book(RunId(1))).await;
+    assert!(matches!(late, Err(Error::Refused(Refusal::Late { run: RunId(2) }))));
+    assert_eq!(firm.client().save(&book(RunId(2))).await.unwrap().admission.run, RunId(2));
+}
+
 /// Invoice 41 may be in a run by a book that the new folder is not shown.
 #[test]
 fn a_credit_note_counts_in_a_new_folder_that_has_never_seen_its_invoice() {
@@ -229,7 +247,7 @@ fn a_credit_note_with_its_parties_swapped_keeps_its_invoice_out_of_the_book() {
     workdir.issue(TO_B, "C1", 381, 1000, Some("41"));
     assert_eq!(workdir.run("firm check --dir A inbox").unwrap()["payables"]["count"], 1);
     workdir.run("firm send --dir A --add inbox/C1.xml").unwrap();
-    assert_eq!(gridlock_client::Firm::open(&dir.path().join("A")).unwrap().invoices().unwrap().len(), 1);
+    assert_eq!(Firm::open(&dir.path().join("A")).unwrap().invoices().unwrap().len(), 1);
 }
 
 /// Each refusal takes its own answer, and the second does not bring the first back.

@@ -25,24 +25,24 @@ impl Firm {
     /// among [`Self::doubts`] is held back. It fails with [`Error::NewerBook`] rather than undo a book that was
     /// saved from elsewhere.
     ///
-    /// If a cutoff passes meanwhile, the book before is in a run that this one did not reckon with, so it is made and
-    /// saved once more. That is done whatever it holds, or servers would learn that one invoice has replaced another.
+    /// If a cutoff passes meanwhile, the book before is in a run that this one did not reckon with. So servers refuse
+    /// it, and it is made anew. That is so whatever it holds, or they would learn that one invoice has replaced another.
     pub async fn send(&self, mut watch: impl FnMut(&Receipt)) -> Result<Saved, Error> {
         let _lock = self.directory.lock()?;
         self.directory.write_unsaved(true)?;
         let mut attempts = 1..SEND_ATTEMPTS;
-        let mut late_for = None;
+        let mut open_run = RunId::FIRST;
         loop {
             self.check_trusting_period()?;
             let mut account = self.client.account(&self.owner).await?;
-            account.open_run = account.open_run.max(late_for.unwrap_or(RunId::FIRST));
+            account.open_run = account.open_run.max(open_run);
             self.catch_up(&account).await?;
             self.mend(&account).await?;
             let (newest, mut followed) = (BookRef::newest_in(&account), self.directory.followed()?);
             if !newest.is_known_to(&followed) {
                 return Err(Error::NewerBook(newest));
             }
-            let (book, list) = self.next_book(&account, late_for.is_some())?;
+            let (book, list) = self.next_book(&account)?;
             self.directory.write_book(&book)?;
             let attempt = BookRef::of(book.header());
             followed.retain(|it| it.sequence > newest.sequence && *it != attempt);
@@ -52,12 +52,9 @@ impl Firm {
                 Ok(saved) => {
                     self.store_charter()?;
                     self.directory.write_receipts(&saved)?;
-                    // A third book could not mend a second cutoff, which has caught the late book already.
-                    if saved.admission.run <= account.open_run || late_for.is_some() {
-                        return self.directory.write_unsaved(false).map(|()| saved);
-                    }
-                    late_for = Some(saved.admission.run);
+                    return self.directory.write_unsaved(false).map(|()| saved);
                 }
+                Err(Error::Refused(Refusal::Late { run })) if run > account.open_run => open_run = run,
                 Err(Error::Refused(
                     Refusal::Superseded { .. } | Refusal::TooFarBehind { .. } | Refusal::OldEpoch,
                 )) if attempts.next().is_some() => {}
@@ -70,7 +67,7 @@ impl Firm {
     }
 
     /// The list as a book that accounts for every published run, and with what that holds back marked.
-    fn next_book(&self, account: &Account, must_be_new: bool) -> Result<(SealedBook, Vec<Listed>), Error> {
+    fn next_book(&self, account: &Account) -> Result<(SealedBook, Vec<Listed>), Error> {
         let (mut history, headers) = self.history()?;
         let (mut list, receipts) = (self.invoices()?, self.receipts()?);
         self.note_losses(&mut history, account, &receipts, &headers)?;
@@ -104,16 +101,15 @@ impl Firm {
 
         let sequence = account.sequence;
         let draft = Draft { sequence, accounts_for: account.published, shape, slots: bytes, backup };
-        let seal = |draft| SealedBook::seal(self.charter(), &self.owner, draft);
+        let seal = |draft| SealedBook::seal_for(self.charter(), &self.owner, draft, Some(account.open_run));
         // A book that was saved for the open run is only sent again, unless an attempt since could yet overtake it.
         let again = seal(draft.clone());
         let is_current = |Saved { admission, .. }: &Saved| {
             let runs = account.open_run..account.end_of(self.charter(), admission);
             admission.book == again.id() && runs.contains(&admission.run)
         };
-        let is_retry = !must_be_new
-            && receipts.iter().any(is_current)
-            && headers.iter().all(|header| header.sequence <= sequence);
+        let is_retry =
+            receipts.iter().any(is_current) && headers.iter().all(|header| header.sequence <= sequence);
         // An earlier attempt with the same number may win. Then this one is refused, and is made anew.
         Ok((if is_retry { again } else { seal(Draft { sequence: sequence + 1, ..draft }) }, list))
     }

@@ -470,7 +470,8 @@ async fn a_book_that_misses_its_cutoff_is_made_again_whatever_it_holds() {
     close_unnoticed(&cooperative);
     for (firm, debts) in [(&a, [("9", 100)]), (&b, [("1", 100)])] {
         send_ledger(firm, bills(firm, &[debts[0], ("3", 5)]), Basis::AsIssued).await;
-        assert_eq!(firm.account().await.unwrap().sequence, 3);
+        let book = firm.account().await.unwrap().book.unwrap();
+        assert_eq!((book.sequence, book.made_for), (2, Some(RunId(2))));
     }
     assert_eq!([&a, &b].map(|firm| reasons(firm).is_empty()), [false, true]);
 }
@@ -527,17 +528,16 @@ async fn a_sending_that_failed_is_not_taken_for_the_book_in_the_run() {
 
 /// Both sendings break off between the book that came too late and the one that mends it, and neither is repeated.
 #[tokio::test]
-#[should_panic(expected = "known bug: a late book stands if its sending breaks off")]
 async fn a_debt_that_is_billed_anew_at_the_cutoff_keeps_its_setoff_although_both_sendings_fail() {
     let cooperative = Cooperative::start(Limits::default()).await;
     let firms = two_ledgers(&cooperative).await;
     close_unnoticed(&cooperative);
-    cooperative.model().takes_books_of = |header| header.sequence < 3;
+    cooperative.model().takes_books_of = |header| header.sequence < 3 && header.made_for < Some(RunId(2));
     for (firm, folder) in firms.iter().zip(["A-0", "B-1"]) {
         send_in_vain(&cooperative, firm, folder, 3).await;
     }
     let cents = cooperative.publish(100) + cooperative.night(100);
-    assert_eq!(cents, 100, "known bug: a late book stands if its sending breaks off");
+    assert_eq!(cents, 100);
 }
 
 /// The firm books its statement and says so. It always sends while a run is being cleared.

@@ -285,6 +285,9 @@ impl Cooperative {
         if stored.first_run.is_none() && !follows {
             return Err(Refusal::Superseded { newest });
         }
+        if stored.first_run.is_none() && header.made_for.is_some_and(|run| run < open) {
+            return Err(Refusal::Late { run: open });
+        }
         stored.seeds.retain(|held| held.server() != me);
         stored.seeds.push(seeds);
         if stored.seeds.len() >= QUORUM {

@@ -75,10 +75,12 @@ impl State {
             .pop(|times_ms| self.calendar.period_of_book(schedule, times_ms).filter(|&it| it < Period::Later))
         {
             let run = if period == Period::OpenRun { self.open } else { self.open.next() };
-            if let Some(book) = self.firms.get_mut(&tag).and_then(|firm| firm.take_complete(id))
-                && self.verdict_for(charter, &book, run) == Ok(None)
-            {
-                self.admit(charter.limits(), book, run);
+            if let Some(book) = self.firms.get_mut(&tag).and_then(|firm| firm.take_complete(id)) {
+                match self.verdict_for(charter, &book, run) {
+                    Ok(None) => self.admit(charter.limits(), book, run),
+                    Err(Refusal::Late { .. }) if run > self.open => self.calendar.note_late_book(),
+                    _ => {}
+                }
             }
             decided.push(tag);
         }
@@ -119,7 +121,10 @@ impl State {
 
     /// Where a book stands: admitted, `None` if five attestations would admit it now, or refused.
     pub fn verdict(&self, charter: &Charter, book: &Summary) -> Result<Option<Admission>, Refusal> {
-        self.verdict_for(charter, book, self.firm(book.firm)?.likely_run(self.open))
+        // One that was dropped as late leaves no other trace, and its firm must be told although the run is still open.
+        let is_late = book.made_for == Some(self.open) && self.calendar.has_late_books();
+        let open = if is_late { self.open.next() } else { self.open };
+        self.verdict_for(charter, book, self.firm(book.firm)?.likely_run(open))
     }
 
     /// The same, where a new book would be for `run`.
@@ -146,6 +151,8 @@ impl State {
             Err(if book.epoch < charter.epoch() { Refusal::OldEpoch } else { Refusal::NotYet })
         } else if book.sequence <= firm.sequence {
             Err(Refusal::Superseded { newest: firm.sequence })
+        } else if book.made_for.is_some_and(|made_for| made_for < run) {
+            Err(Refusal::Late { run })
         } else if !book.shape.is_valid() || book.sequence - firm.sequence > BookHeader::MAX_SEQUENCE_STEP {
             Err(Invalid::Shape.into())
         } else if !self.allows_book(limits, firm, book.counted_slots()) {
