@@ -78,6 +78,13 @@ Servers:
 
 Firms:
 
+- [A credit note with an unknown party was passed over](bug-credit-note-with-an-unknown-party.md)
+- [A pay day was lost when the date of issue changed](bug-a-changed-date-cost-a-pay-day.md)
+- [A missed pay day hid the due date](bug-a-missed-pay-day-hid-the-due-date.md)
+- [A choice on a second computer dropped the first one's other choices](bug-a-second-computer-dropped-choices.md)
+- [Two equal instalments were counted once](bug-equal-instalments-counted-once.md)
+- [An answer about negative amounts turned the signs of other layouts](bug-an-answer-about-signs-spread.md)
+- [`verify` passed a book with an altered signature](bug-verify-passed-an-altered-signature.md)
 - [A title's own words were not understood](bug-a-titles-own-words-are-not-understood.md)
 - [A supplier wrote whole lines into a message](bug-a-supplier-writes-lines-into-a-message.md)
 - [Files were imported wrongly without a word](bug-files-are-imported-wrongly-without-a-word.md)

@@ -5,7 +5,7 @@ use std::collections::{HashMap, HashSet};
 
 use anyhow::{Context, Result};
 use gridlock_book::{Day, Entry, Invoice};
-use gridlock_client::{Firm, Listed};
+use gridlock_client::{Firm, Listed, keeps_pay_day};
 
 use crate::taking_part::identity;
 
@@ -13,22 +13,17 @@ const FILE: &str = "pay-days.json";
 /// A pay day that is so far past is forgotten.
 const KEPT_DAYS: u16 = 366;
 
-/// Another date of issue makes another invoice, which has its own pay day.
-fn dated(invoice: &Invoice) -> (Entry, String) {
-    (identity(invoice), invoice.issued.clone())
-}
-
-type Known = HashMap<(Entry, String), (Invoice, Day)>;
+type Known = HashMap<Entry, (Invoice, Day)>;
 
 /// Those that are stored, as far as `list` does not say otherwise.
 fn known(firm: &Firm, list: Vec<Listed>) -> Result<Known> {
     let stored = firm.read_file(FILE)?.map(|bytes| serde_json::from_slice::<Vec<(Invoice, Day)>>(&bytes));
     let stored = stored.transpose().with_context(|| format!("{FILE} is damaged"))?.unwrap_or_default();
-    let mut known: Known = stored.into_iter().map(|it| (dated(&it.0), it)).collect();
+    let mut known: Known = stored.into_iter().map(|it| (identity(&it.0), it)).collect();
     for Listed { invoice, pay_day, .. } in list {
         match pay_day {
-            Some(day) => known.insert(dated(&invoice), (invoice, day)),
-            None => known.remove(&dated(&invoice)),
+            Some(day) => known.insert(identity(&invoice), (invoice, day)),
+            None => known.remove(&identity(&invoice)),
         };
     }
     Ok(known)
@@ -54,12 +49,15 @@ pub fn keeping(
     write: impl FnOnce(Vec<Listed>) -> Result<()>,
 ) -> Result<()> {
     let mut known = known(firm, firm.invoices()?)?;
-    list.iter_mut().for_each(|it| it.pay_day = known.get(&dated(&it.invoice)).map(|&(_, day)| day));
+    for Listed { invoice, pay_day, .. } in &mut list {
+        let kept = known.get(&identity(invoice)).filter(|(old, day)| keeps_pay_day(old, *day, invoice));
+        *pay_day = kept.map(|&(_, day)| day);
+    }
 
     // All are stored first, so that no crash loses one.
     store(firm, &known)?;
     write(list)?;
-    let listed: HashSet<_> = firm.invoices()?.iter().map(|it| dated(&it.invoice)).collect();
+    let listed: HashSet<_> = firm.invoices()?.iter().map(|it| identity(&it.invoice)).collect();
     known.retain(|it, (_, day)| !listed.contains(it) && day.0.saturating_add(KEPT_DAYS) >= firm.today().0);
     store(firm, &known)
 }

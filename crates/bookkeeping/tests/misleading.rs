@@ -392,3 +392,68 @@ fn a_unit_in_any_language_is_seen_in_a_heading() {
     let read = read("Firm,Ref,Open\n千円,,\nMill,1,100.00");
     assert_ne!(read, "Payable 1 10000", "known bug: a heading's unlisted words are passed over");
 }
+
+#[test]
+fn a_credit_note_with_an_unknown_party_is_an_error_and_still_cancels_what_it_names() {
+    let names = "<cac:BillingReference><cac:InvoiceDocumentReference><cbc:ID>P-2026-118</cbc:ID>\
+        </cac:InvoiceDocumentReference></cac:BillingReference><cac:OrderReference>";
+    let note = UBL.replace("P-2026-118", "G-1").replace("<cac:OrderReference>", names);
+    let (seller, buyer) = ("DE 855 555 555", "DE800000000");
+    for (own, side) in [(buyer, Payable), (seller, Receivable)] {
+        for (code, unnamed) in
+            [(">381<", &[buyer][..]), (">381<", &[seller]), (">381<", &[buyer, seller]), (">384<", &[buyer])]
+        {
+            let note = unnamed.iter().fold(note.replace(">380<", code), |note, id| note.replace(id, ""));
+            let note = note.replace("215/5700/0001", "");
+            let files = [Source::new("invoice", UBL.into()), Source::new("note", note.into())];
+            let import = import(&files, Firm { id: own, ..FIRM }, &Settings::default());
+            assert!(import.items.is_empty(), "{own} sends it without {unnamed:?}");
+            assert!(import.findings.iter().any(|it| it.problem.severity() == Severity::Error));
+            assert_eq!(Vec::from_iter(import.amendments.iter().map(|it| it.side)), [side]);
+        }
+    }
+}
+
+#[test]
+fn two_equal_instalments_are_not_taken_for_one() {
+    let file = |rows: &[&str]| {
+        let rows = rows.iter().map(|due| format!("payable,DE1,7,500.00,2027-01-01,{due}\n"));
+        Source::new(
+            "file",
+            format!("side,counterparty,number,amount,issued,due\n{}", String::from_iter(rows)).into(),
+        )
+    };
+    let sent = |files: &[Source]| import(files, FIRM, &settings()).items.len();
+    let (early, late) = ("2027-02-01", "2027-03-01");
+    assert_eq!(sent(&[file(&[early, late])]), 0);
+    assert_eq!(sent(&[file(&[early]), file(&[early, late])]), 0);
+    assert_eq!(sent(&[file(&[early, early]), file(&[late])]), 1);
+}
+
+#[test]
+fn an_answer_about_signs_holds_only_for_the_layout_that_it_was_given_for() {
+    let add = |settings: &mut Settings, number: &str| {
+        let columns = [(Field::Name, "Firm"), (Field::Number, number), (Field::Amount, "Amount")];
+        let columns = columns.map(|(field, header)| (field, header.to_owned())).into();
+        settings.add_mapping(Mapping { columns, ..Mapping::default() }).unwrap();
+    };
+    let answer = |settings: &mut Settings, file: &str, is_debt| {
+        let source = Source { side: Some(Payable), ..Source::new("file", file.into()) };
+        let question = import(&[source], FIRM, settings).questions()[0].0.clone();
+        settings.set_meaning(question, Some(is_debt));
+    };
+    let (negative, positive) =
+        ("Firm,Ref,Amount\nMill,1,-5.00", "Firm,Doc,Amount\nMill,1,5.00\nMill,2,-0.70");
+    let mut settings = settings();
+    add(&mut settings, "Ref");
+    answer(&mut settings, negative, true);
+    let ours = "side,counterparty,number,amount\npayable,DE1,1,5.00\npayable,DE1,2,-0.70";
+    assert_eq!(read_with(&settings, None, ours), "Payable 1 500, credit_note");
+
+    add(&mut settings, "Doc");
+    assert_eq!(read_with(&settings, Some(Payable), "Firm,Ref,Amount\nMill,2,0.70"), "unknown_meaning");
+    answer(&mut settings, positive, false);
+    answer(&mut settings, negative, true);
+    assert_eq!(read_with(&settings, Some(Payable), positive), "Payable 1 500, credit_note");
+    assert_eq!(read_with(&settings, Some(Payable), negative), "Payable 1 500");
+}

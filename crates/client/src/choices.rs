@@ -3,7 +3,7 @@
 //! An invoice is settled twice if it is set off after its payment, or so shortly before it that the debtor has not
 //! read the statement. So each slot has a secret last day, after which it matches nothing.
 
-use gridlock_book::{Day, Options, Side, normalise_number};
+use gridlock_book::{Day, Invoice, Options, Side, normalise_number};
 use gridlock_protocol::day_of;
 use serde::{Deserialize, Serialize};
 
@@ -40,12 +40,29 @@ impl Choices {
             day(&invoice.due).filter(|_| invoice.side == Side::Payable && self.days_before_paying.is_some());
         let margin = self.days_before_paying.unwrap_or(0).max(1);
         // An invoice that is still listed well after its pay day was not paid then.
-        let paid = pay_day.or(due).filter(|paid| *listed_on <= paid.0.saturating_add(margin));
+        let paid =
+            pay_day.iter().copied().chain(due).find(|paid| *listed_on <= paid.0.saturating_add(margin));
         let limits = [
             paid.map(|paid| paid.0.saturating_sub(margin)),
             self.stands_days.map(|days| listed_on.saturating_add(days)),
         ];
         limits.into_iter().flatten().map(Day).fold(Day::LAST, Day::min)
+    }
+
+    /// With what `theirs` has in place of each choice that is still as in `before`.
+    pub(crate) fn merged_with(self, theirs: Self, before: Self) -> Self {
+        fn changed<T: PartialEq>(ours: T, theirs: T, before: T) -> T {
+            if ours == before { theirs } else { ours }
+        }
+        Self {
+            stands_days: changed(self.stands_days, theirs.stands_days, before.stands_days),
+            days_before_paying: changed(
+                self.days_before_paying,
+                theirs.days_before_paying,
+                before.days_before_paying,
+            ),
+            tells_partners: changed(self.tells_partners, theirs.tells_partners, before.tells_partners),
+        }
     }
 
     /// With the limits of `other` where those end an invoice's part sooner.
@@ -70,14 +87,20 @@ impl Choices {
     }
 }
 
+/// Whether the pay day that was given for `old` holds for `new`, which has its side, firm and number. The date of issue
+/// may have been added, left out or corrected, so only one after the pay day makes another invoice.
+pub fn keeps_pay_day(old: &Invoice, pay_day: Day, new: &Invoice) -> bool {
+    old.issued == new.issued
+        || old.issued.is_empty()
+        || day(&new.issued).is_none_or(|issued| issued <= pay_day)
+}
+
 fn day(date: &str) -> Option<Day> {
     date.parse().ok().map(day_of)
 }
 
 #[cfg(test)]
 mod tests {
-    use gridlock_book::Invoice;
-
     use super::*;
     use crate::Basis;
 
@@ -110,5 +133,7 @@ mod tests {
         assert_eq!(last_day(Some(9), Some(7), Side::Receivable, 20, None), 29);
         assert_eq!(last_day(Some(9), Some(7), Side::Payable, 37, None), 23);
         assert_eq!(last_day(Some(9), Some(7), Side::Payable, 38, None), 47);
+        // A pay day that was missed leaves the due date in force.
+        assert_eq!(last_day(None, Some(7), Side::Payable, 28, Some(19)), 23);
     }
 }

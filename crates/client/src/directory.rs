@@ -28,7 +28,7 @@ use std::{
 
 use gridlock_book::{Day, FirmTag, Padding};
 use gridlock_protocol::{
-    Attested, BookId, Charter, CharterId, FirmId, Invalid, MemberPrefix, RunId, Saved, SecretKey,
+    Attested, BookId, Charter, CharterId, Digest, FirmId, Invalid, MemberPrefix, RunId, Saved, SecretKey,
     StatementBundle, VERSION, decode, encode, version_of,
 };
 use serde::{
@@ -99,6 +99,10 @@ struct Versioned<T> {
 
 #[derive(Clone)]
 pub struct Directory(pub PathBuf);
+
+fn digest_of_signature(book: &SealedBook) -> Digest {
+    Digest::of("gridlock v1 kept signature", &book.signed.signature)
+}
 
 fn book_file(id: BookId) -> String {
     format!("{BOOKS}/{id}.book")
@@ -274,16 +278,18 @@ impl Directory {
         self.list(BOOKS)
     }
 
-    /// The book, checked against its name.
+    /// The book, checked against its name. That does not cover its signature, which may be by an earlier key, so the
+    /// file has a digest of that.
     pub fn book(&self, id: BookId) -> Result<SealedBook, Error> {
         let name = book_file(id);
-        let book: SealedBook = self.read(&name)?;
-        let checked = if book.id() == id { book.check() } else { Err(Invalid::Mismatch) };
+        let (book, digest): (SealedBook, Digest) = self.read(&name)?;
+        let is_whole = book.id() == id && digest == digest_of_signature(&book);
+        let checked = if is_whole { book.check() } else { Err(Invalid::Mismatch) };
         at(&self.0.join(name), checked.map(|()| book).map_err(damaged))
     }
 
     pub fn write_book(&self, book: &SealedBook) -> Result<(), Error> {
-        self.write(&book_file(book.id()), &encode(book))
+        self.write(&book_file(book.id()), &encode(&(book, digest_of_signature(book))))
     }
 
     /// All receipts, verified, oldest first.

@@ -59,7 +59,7 @@ pub use gridlock_net::runtime;
 
 pub use self::{
     backup::usual_backup_bytes,
-    choices::Choices,
+    choices::{Choices, keeps_pay_day},
     client::{Client, Observer, Options},
     error::{Error, Trouble, Troubles},
     firm::{Amended, BookRef, Fetched, Firm, Members, Scope, Statement, Verified},

@@ -8,7 +8,7 @@ use gridlock_bookkeeping::{Differences, Money};
 use gridlock_client::{Basis, Choices, Draft, Firm, Listed, SealedBook};
 use gridlock_firm::page::{Call, Program};
 use gridlock_fixtures as fixtures;
-use gridlock_protocol::{MemberPrefix, RunId, encode};
+use gridlock_protocol::{Digest, MemberPrefix, RunId, ServerId, encode};
 use serde_json::json;
 use tempfile::TempDir;
 
@@ -68,9 +68,13 @@ fn files(contents: &[Vec<u8>]) -> Vec<(String, Vec<u8>)> {
     let backup = miniz_oxide::deflate::compress_to_vec(&contents[BACKUP], 1);
     let draft = Draft { sequence: 1, accounts_for: Some(RunId(1)), shape, slots, backup };
     let book = SealedBook::seal(&COOPERATIVE, &owner, draft);
+    let signature = book.deposit(ServerId::new(1).unwrap()).signed.signature;
     let json = |contents| json!({ "version": 1, "contents": contents }).to_string().into_bytes();
     vec![
-        (format!("books/{}.book", book.id()), encode(&book)),
+        (
+            format!("books/{}.book", book.id()),
+            encode(&(&book, Digest::of("gridlock v1 kept signature", &signature))),
+        ),
         ("statements/3.statement".into(), encode(&statement(RunId(3), &book, contents[LINES].clone()))),
         ("receipts/1.json".into(), json(json!(saved(&book)))),
         ("invoices.json".into(), json(json!({"follows": [], "invoices": list()}))),

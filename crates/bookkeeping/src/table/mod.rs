@@ -528,7 +528,19 @@ impl Table<'_> {
     /// Makes one side's debts positive. Some ledgers write what the firm owes as negative, and a refund as
     /// positive. So in an unknown format one negative invoice puts all of them in doubt.
     fn read_signs(&self, side: Side, records: &mut [Record]) {
-        let question = Question::new(side, self.layout.cell(self.header, Field::Amount), Question::NEGATIVE);
+        if self.layout.is_sign_known {
+            return;
+        }
+        let amount = self.layout.cell(self.header, Field::Amount);
+        let mut question = Question::new(side, amount, Question::NEGATIVE);
+        let was_negative = self.settings.meaning(&question) == Some(Meaning::Debt);
+        // An answer is kept under the header, so layouts that share one are told apart by their others.
+        let headers = self.settings.mappings.iter().filter_map(|it| it.columns.get(&Field::Amount));
+        if headers.filter(|header| key(header) == key(amount)).count() > 1 {
+            let others = self.layout.columns.keys().filter(|&&field| field != Field::Amount);
+            let others = Vec::from_iter(others.map(|&field| self.layout.cell(self.header, field)));
+            question.column = format!("{amount} beside {}", others.join(", "));
+        }
         let is_invoice = |record: &&mut Record| {
             matches!(record.kind, Kind::Invoice)
                 && record.amount_cents != 0
@@ -536,9 +548,8 @@ impl Table<'_> {
         };
         let invoices: Vec<_> = records.iter_mut().filter(is_invoice).collect();
         // Payables that are all refunds show no negative amount, but Odoo's header gives them away.
-        let is_signed = side == Side::Payable && key(&question.column).contains("SIGNED");
-        let is_in_doubt = !self.layout.is_sign_known
-            && (is_signed || invoices.iter().any(|record| record.amount_cents < 0));
+        let is_signed = side == Side::Payable && key(amount).contains("SIGNED");
+        let is_in_doubt = is_signed || was_negative || invoices.iter().any(|record| record.amount_cents < 0);
         let answer = self.settings.meaning(&question);
         for record in invoices {
             match answer {

@@ -33,6 +33,7 @@ use crate::{
     backup::OpenBook,
     directory::{Directory, Profile},
     history::{EVERY_RUN, History, key},
+    keeps_pay_day,
 };
 
 /// A firm and its files. Edits change only the list on this machine, until [`Self::send`].
@@ -320,13 +321,14 @@ impl Firm {
 
     /// Listed today, and with the pay days that the list has for them.
     fn dated(&self, mut more: Vec<Listed>) -> Result<Vec<Listed>, Error> {
-        // Another date of issue makes another invoice, which has its own pay day.
-        let identity = |it: &Listed| (key(&it.invoice.entry()), it.invoice.issued.clone());
-        let known = self.invoices()?.into_iter().filter_map(|it| it.pay_day.map(|day| (identity(&it), day)));
-        let (pay_days, today): (HashMap<_, _>, _) = (known.collect(), self.today());
+        let known = self.invoices()?.into_iter().map(|it| (key(&it.invoice.entry()), it));
+        let (known, today): (HashMap<_, _>, _) = (known.collect(), self.today());
         for listed in &mut more {
             listed.listed_on = today;
-            listed.pay_day = listed.pay_day.or_else(|| pay_days.get(&identity(listed)).copied());
+            let old = known.get(&key(&listed.invoice.entry()));
+            let kept = old
+                .and_then(|old| old.pay_day.filter(|&day| keeps_pay_day(&old.invoice, day, &listed.invoice)));
+            listed.pay_day = listed.pay_day.or(kept);
         }
         Ok(more)
     }

@@ -14,7 +14,7 @@ use gridlock_protocol::{Account, BookHeader, BookId};
 use serde::{Deserialize, Serialize};
 
 use super::Firm;
-use crate::{Error, Listed, backup::OpenBook, directory::Profile, history::key};
+use crate::{Error, Listed, backup::OpenBook, directory::Profile, history::key, keeps_pay_day};
 
 /// One of a firm's books, by name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,7 +60,7 @@ impl Firm {
     /// tell them, and first ask them if it [may undo](Self::may_undo) that book. It fails with [`Error::StaleList`] if the list would undo what that book changed.
     ///
     /// What the list does not say is taken over, if the book was sealed under the present key: the pay days of its
-    /// invoices, what it calls [amended](Self::amended), and its choices unless those were changed here.
+    /// invoices, what it calls [amended](Self::amended), and each choice unless it was changed here.
     pub fn supersede(&self, newer: BookRef) -> Result<(), Error> {
         let _lock = self.directory.lock()?;
         let mut list = self.invoices()?;
@@ -72,17 +72,20 @@ impl Firm {
             }
             self.inherit_amended(id)?;
             let (theirs, choices) = self.sent_as(id)?;
-            let identity = |it: &Listed| (key(&it.invoice.entry()), it.invoice.issued.clone());
-            let pay_days: HashMap<_, _> = theirs.iter().map(|it| (identity(it), it.pay_day)).collect();
-            for listed in &mut list {
-                listed.pay_day = pay_days.get(&identity(listed)).copied().unwrap_or(listed.pay_day);
+            let theirs: HashMap<_, _> = theirs.iter().map(|it| (key(&it.invoice.entry()), it)).collect();
+            for Listed { invoice, pay_day, .. } in &mut list {
+                let Some(old) = theirs.get(&key(&invoice.entry())) else { continue };
+                let is_same = old.invoice.issued == invoice.issued;
+                if old.pay_day.map_or(is_same, |day| keeps_pay_day(&old.invoice, day, invoice)) {
+                    *pay_day = old.pay_day;
+                }
             }
             let last = self.directory.followed()?.last().and_then(|last| last.id);
             let last = last.and_then(|id| OpenBook::of(&self.directory.book(id).ok()?).ok());
             let profile = self.directory.profile()?;
-            if profile.choices == last.map(|book| book.choices).unwrap_or_default() {
-                self.directory.write_profile(&Profile { choices, ..profile })?;
-            }
+            let choices =
+                profile.choices.merged_with(choices, last.map(|book| book.choices).unwrap_or_default());
+            self.directory.write_profile(&Profile { choices, ..profile })?;
         }
         self.directory.write_unsaved(true)?;
         self.directory.write_list(&list, &[newer])

@@ -160,6 +160,45 @@ async fn a_whole_new_list_keeps_the_newer_books_pay_days_and_choices() {
 }
 
 #[tokio::test]
+async fn a_choice_on_a_second_computer_keeps_the_newer_books_other_choices() {
+    let cooperative = Cooperative::start(Limits::default()).await;
+    let ([office, _], [key, _]) = two_firms(&cooperative).await;
+    let laptop = second_computer(&cooperative, &key).await;
+    let theirs = Choices { days_before_paying: Some(7), ..Choices::default() };
+    office.set_choices(theirs).unwrap();
+    office.send(|_| {}).await.unwrap();
+
+    laptop.set_choices(Choices { stands_days: Some(9), ..Choices::default() }).unwrap();
+    crate::supersede(&laptop).await;
+    assert_eq!(laptop.choices().unwrap(), Choices { stands_days: Some(9), ..theirs });
+}
+
+#[tokio::test]
+async fn a_pay_day_survives_a_date_of_issue_that_is_added_corrected_or_left_out() {
+    let cooperative = Cooperative::start(Limits::default()).await;
+    let ([office, _], [key, _]) = two_firms(&cooperative).await;
+    let laptop = second_computer(&cooperative, &key).await;
+    let pay_day_if_issued = |firm: &Firm, issued: &str| {
+        let mut invoices = mutual(firm, 100, 150);
+        invoices[0].issued = issued.into();
+        firm.replace_invoices(invoices, Basis::AsIssued).unwrap();
+        firm.invoices().unwrap()[0].pay_day
+    };
+    // In April 2134.
+    let pay_day = Some(Day(60_000));
+    office.set_pay_day(|invoice| invoice.number == "1", pay_day).unwrap();
+    for issued in ["2026-12-01", "2026-12-02", "", "2026-12-03"] {
+        assert_eq!(pay_day_if_issued(&office, issued), pay_day, "issued on {issued:?}");
+    }
+    office.send(|_| {}).await.unwrap();
+    assert_eq!(pay_day_if_issued(&office, "2135-01-01"), None);
+
+    pay_day_if_issued(&laptop, "2026-12-04");
+    crate::supersede(&laptop).await;
+    assert_eq!(laptop.invoices().unwrap()[0].pay_day, pay_day);
+}
+
+#[tokio::test]
 async fn verification_finds_altered_attestations_and_lists_and_another_firms_receipts() {
     let cooperative = Cooperative::start(Limits::default()).await;
     let ([a, _], _) = two_firms(&cooperative).await;

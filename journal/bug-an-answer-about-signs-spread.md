@@ -1,0 +1,9 @@
+# An answer about negative amounts turned the signs of other layouts
+
+**How it showed.** Found by a tester of the clients, on real servers at `15c3f5e`. A firm had said that its own export writes bills as negative under the header "Amount". From then on a file in Gridlock's layout had its bills left out, and its credits sent as debts, without an error.
+
+**Cause.** The answer was kept under the header alone, and applied to every layout with that header.
+
+**Fix.** Built-in layouts ignore it. Where several of a firm's own share the header, the question names the other headers too, and is asked again for each.
+
+**Test.** `an_answer_about_signs_holds_only_for_the_layout_that_it_was_given_for`.
