@@ -1,9 +1,13 @@
 //! `gridlock server`: one operator's server.
 
 use std::io::{self, IsTerminal};
+use std::os::unix::fs::{MetadataExt, lchown};
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
+use std::process;
 
+use anyhow::Context;
+use gridlock_client::Client;
 use gridlock_server::{ServerDir, ServerError};
 use serde_json::json;
 use tracing_subscriber::EnvFilter;
@@ -88,18 +92,20 @@ pub fn run(args: Args, json: bool) -> anyhow::Result<()> {
             if exit_with_stdin {
                 std::thread::spawn(|| {
                     let _ = io::copy(&mut io::stdin(), &mut io::sink());
-                    std::process::exit(0);
+                    process::exit(0);
                 });
             }
-            let Err(stopped) = gridlock_server::run(&ServerDir::new(dir));
-            if matches!(stopped, ServerError::MustRestart) {
-                let mut again = std::process::Command::new(std::env::current_exe()?);
-                return Err(again.args(std::env::args_os().skip(1)).exec().into());
+            let dir = ServerDir::new(dir);
+            let Err(stopped) = gridlock_server::run(&dir);
+            let has_moved = || matches!(stopped, ServerError::Listen { .. }) && learns_of_amendments(&dir);
+            if matches!(stopped, ServerError::MustRestart) || has_moved() {
+                return Err(once_more().exec().into());
             }
             return Err(stopped.into());
         }
         Command::Recover { dir, vote_at_once } => {
             let dir = ServerDir::new(dir);
+            become_owner_of(&dir)?;
             dir.recover()?;
             if vote_at_once {
                 dir.waive_readmission()?;
@@ -115,6 +121,39 @@ pub fn run(args: Args, json: bool) -> anyhow::Result<()> {
         }
     }
     Ok(())
+}
+
+/// Asks the peers for amendments, and says whether it has stored any. One may have moved this server while it was down,
+/// or have been only on a disk that is lost.
+fn learns_of_amendments(dir: &ServerDir) -> bool {
+    let (Ok(charter), Ok(runtime)) = (dir.charter(), tokio::runtime::Runtime::new()) else { return false };
+    runtime.block_on(async {
+        let known = charter.amendments();
+        let client = Client::new(charter);
+        client.follow_amendments().await;
+        client.charter().amendments() > known && dir.store_charter(client.charter()).is_ok()
+    })
+}
+
+/// This very command, of the same release even if an upgrade has replaced its file.
+fn once_more() -> process::Command {
+    let program = std::env::current_exe().ok().filter(|path| path.exists());
+    let (mut command, mut arguments) =
+        (process::Command::new(program.unwrap_or("/proc/self/exe".into())), std::env::args_os());
+    command.arg0(arguments.next().unwrap_or_default()).args(arguments);
+    command
+}
+
+/// Root mounts a new disk, and the server runs as the owner of its key. So root hands the disk over, and goes on as that user.
+fn become_owner_of(dir: &ServerDir) -> anyhow::Result<()> {
+    let key = std::fs::metadata(dir.key_path()).ok().filter(|key| key.uid() != 0);
+    let Some(key) = key.filter(|_| rustix::process::geteuid().is_root()) else { return Ok(()) };
+    let data = dir.data_path();
+    if data.is_dir() {
+        lchown(&data, Some(key.uid()), Some(key.gid())).with_context(|| data.display().to_string())?;
+    }
+    Err(once_more().uid(key.uid()).gid(key.gid()).exec())
+        .context("cannot go on as the owner of the server's key")
 }
 
 fn start_logging(json: bool) {

@@ -370,7 +370,7 @@ pub enum Refusal {
     CannotAbandon,
     /// The run has closed or was given another cutoff since, or the charter has no cutoff at that time.
     #[error(
-        "that run is not open, its cutoff was set since, or the time is not a cutoff: make a new proposal"
+        "that run is not open, its cutoff was set since, or the time is no cutoff that is still to come: make a new proposal"
     )]
     CannotReschedule,
     /// The amendment is not one of the charter in force.
@@ -389,8 +389,10 @@ pub enum Refusal {
         "the firms' quotas and books do not fit these limits: cut quotas first, or lower max_book_slots and usual_slots_a_side too"
     )]
     QuotasDoNotFit,
-    /// The last run of an amendment or an enrolment has closed.
-    #[error("the proposal has lapsed, since its last run has closed: make a new one")]
+    /// The last run of an amendment or an enrolment has closed, or a refresh has overtaken the request for one.
+    #[error(
+        "the proposal has lapsed, since its last run has closed or the seeds have been refreshed: make a new one"
+    )]
     Lapsed,
     /// The book has missed the cutoff of the run that it was [made for](BookHeader::made_for).
     #[error("the cutoff has passed, and books are now for run {run}: send again")]

@@ -220,7 +220,13 @@ impl Terms {
 
     /// Reads the terms of a charter's file that may have been edited, and leaves its history unchecked.
     pub fn load(path: &Path) -> Result<Self, CharterError> {
-        Ok(parse(&fs::read_to_string(path)?)?.0)
+        Ok(Self::load_with_amendments(path)?.0)
+    }
+
+    /// The same, with the number of amendments in that history.
+    pub fn load_with_amendments(path: &Path) -> Result<(Self, u32), CharterError> {
+        let (terms, history) = parse(&fs::read_to_string(path)?)?;
+        Ok((terms, history.map_or(0, |history| history.enactments.len() as u32)))
     }
 
     /// Covers all but operators' names and addresses, which each holder of a charter may correct for itself.

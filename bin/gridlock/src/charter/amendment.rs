@@ -26,24 +26,37 @@ pub struct Amend {
 
 pub async fn amend(Amend { to, signing }: Amend) -> anyhow::Result<Report> {
     let (client, name) = (Client::new(signing.charter.load()?), || to.display().to_string());
-    let mut terms = Terms::load(&to).with_context(name)?;
+    let (mut terms, copied_after) = Terms::load_with_amendments(&to).with_context(name)?;
     follow_through_a_restart(&client).await;
     let charter = client.charter();
     terms.schedule.spell_out_zone(jiff::Timestamp::now());
     charter.check_successor(&terms).with_context(name)?;
-    let report = if terms == *charter.terms() {
+    let report = if enacted_terms(charter) == Some(&terms) {
         let text = "These terms are in force already.".into();
         Report { text, json: json!({ "submitted": true, "signatures_missing": 0 }) }
     } else {
+        ensure!(
+            copied_after == charter.amendments(),
+            "nothing was proposed: {} has a [history] of {copied_after} amendments, and the charter in force has had {}, so \
+             it could undo some. Run `gridlock charter update`, and edit a new copy",
+            name(),
+            charter.amendments()
+        );
         check_releases(&client, terms.version).await.context("nothing was proposed")?;
         let last_run = last_run_of_proposal(&client).await;
         let wish = Endorsed::new(Amendment { replaces: charter.digest(), last_run, terms: terms.clone() });
         signing.begin(&client, Proposal::Amend(wish.into())).await?
     };
-    if terms == *client.charter().terms() {
+    if enacted_terms(client.charter()) == Some(&terms) {
         write(&to, client.charter())?;
     }
     Ok(report)
+}
+
+/// The terms of the last amendment. A copy's own may have corrected names and addresses, and before the first amendment
+/// nothing says which those were at the founding.
+fn enacted_terms(charter: &Charter) -> Option<&Terms> {
+    charter.enactments().last().map(|last| &last.message.amendment.terms)
 }
 
 /// Fails if `version` is new and fewer than five servers could go on under it, since it can never be lowered.
@@ -121,7 +134,9 @@ pub fn describe(charter: &Charter, amendment: &Amendment) -> String {
         return "This amendment has been enacted.".into();
     }
     let mut values = BTreeMap::new();
-    for (side, terms) in [charter.terms(), &amendment.terms].into_iter().enumerate() {
+    for (side, terms) in
+        [enacted_terms(charter).unwrap_or(charter.terms()), &amendment.terms].into_iter().enumerate()
+    {
         flatten("", &json!(terms), &mut |path, value| {
             values.entry(path).or_insert([const { None }; 2])[side] = Some(value)
         });
@@ -131,6 +146,11 @@ pub fn describe(charter: &Charter, amendment: &Amendment) -> String {
     let mut lines = vec!["AMEND the charter:".to_owned()];
     lines
         .extend(changes.map(|(path, [old, new])| format!("  {path}: from {} to {}", shown(old), shown(new))));
+    if enacted_terms(charter).is_none() {
+        lines.push(
+            "Operators' other names and addresses become those in your own copy, for everybody.".into(),
+        );
+    }
     if let Ok(Some(seat)) = charter.check_successor(&amendment.terms) {
         lines.push(format!(
             "This REPLACES the operator of server {seat}. The new key gets that server's share of every book: \

@@ -127,7 +127,8 @@ struct Abandon {
 
 #[derive(clap::Args)]
 struct Reschedule {
-    /// Take the first cutoff after this time, such as 2027-03-01T12:00Z. By default, the first from now.
+    /// Take the first cutoff after this time, such as 2027-03-01T12:00Z. By default, the first from now. It must
+    /// still be to come when the last operator signs.
     #[arg(long, value_name = "TIME")]
     after: Option<Timestamp>,
     #[command(flatten)]

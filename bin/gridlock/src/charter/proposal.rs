@@ -203,8 +203,8 @@ impl Proposal {
                 format!("run {} is open, with the calendar that this would change", wish.run),
             ),
             Self::Refresh(Endorsed { message: wish, .. }) => (
-                is_witnessed(client, |status| status.refreshed >= wish.after).await,
-                "the refresh before this one is done".into(),
+                is_witnessed(client, |status| status.refreshed == wish.after).await,
+                "the last refresh is the one after which this was proposed. If another has come since, propose it anew".into(),
             ),
         };
         ensure!(is_due, "fewer than three servers say that {claim}: see `gridlock status`");

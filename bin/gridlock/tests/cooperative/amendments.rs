@@ -3,7 +3,7 @@
 use std::fs;
 use std::time::Duration;
 
-use gridlock_cluster::{Cluster, Hosts};
+use gridlock_cluster::{Cluster, Hosts, Lifetime};
 use gridlock_protocol::{Charter, Limits, Operator, ServerId, Terms};
 use serde_json::Value;
 
@@ -13,13 +13,16 @@ use crate::{PATIENCE, command, read};
 impl Workdir<'_> {
     /// Has operators 1 to 5 amend the charter in force, which then is in `new.toml`.
     pub fn amend(&self, edit: impl FnOnce(&mut Terms)) {
+        self.edit_a_copy(edit);
+        self.as_operators("amend --to new.toml");
+    }
+
+    /// Writes the charter in force to `new.toml`, with other terms.
+    pub fn edit_a_copy(&self, edit: impl FnOnce(&mut Terms)) {
         let path = self.0.join("new.toml");
         fs::copy(self.0.join("coop/charter.toml"), &path).unwrap();
         self.run("charter update --charter new.toml").unwrap();
-        let mut terms = Terms::load(&path).unwrap();
-        edit(&mut terms);
-        fs::write(&path, Charter::new(terms).unwrap().to_toml()).unwrap();
-        self.as_operators("amend --to new.toml");
+        gridlock_cluster::edit_charter(&path, edit).unwrap();
     }
 
     /// Waits until so many servers' statuses satisfy `holds`.
@@ -164,4 +167,62 @@ fn a_charter_is_updated_although_all_seven_are_restarting() {
     cluster.start_all().unwrap();
     assert!(update.wait().unwrap().success());
     assert_eq!(Terms::load(&dir.path().join("coop/charter.toml")).unwrap().limits.book_expiry_runs, 7);
+}
+
+#[test]
+fn corrected_addresses_can_be_enacted_and_an_old_copy_undoes_nothing() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = Logs(workdir.found(Limits::default(), &[]));
+    let keys: String = (1..=5).map(|i| format!(" --key coop/server-{i}/identity.key")).collect();
+    let amend_to = |file: &str| workdir.run(&format!("charter amend --charter own.toml --to {file}{keys}"));
+    let in_force = || {
+        workdir.edit_a_copy(|_| ());
+        Charter::load(&dir.path().join("new.toml")).unwrap()
+    };
+    // Names, like addresses, may be corrected in one's own copy.
+    for (amendments, name) in [(1, "first"), (2, "second")] {
+        workdir.edit_a_copy(|terms| terms.operators[0].name = name.into());
+        for copy in ["own.toml", name] {
+            fs::copy(dir.path().join("new.toml"), dir.path().join(copy)).unwrap();
+        }
+        amend_to(name).unwrap();
+        amend_to(name).unwrap();
+        assert_eq!((in_force().amendments(), &*in_force().terms().operators[0].name), (amendments, name));
+    }
+    assert!(amend_to("first").unwrap_err().contains("could undo"));
+    assert_eq!(in_force().amendments(), 2);
+}
+
+#[test]
+fn servers_restart_after_their_program_was_replaced_and_one_that_moved_finds_its_address_on_a_new_disk() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let Logs(cluster) = &Logs(workdir.found(Limits::default(), &[]));
+    workdir.until(7, |status| status["health"] == "Serving");
+    let [first, .., last] = ServerId::ALL;
+    // A second name for the program, which goes as a package's file does. A copy could still be open for writing.
+    let programs = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let program = programs.path().join("gridlock");
+    fs::hard_link(crate::BINARY, &program).unwrap();
+    cluster.kill(&[first]);
+    let packaged = Cluster::open(&program, &dir.path().join("coop"), Lifetime::WithUs).unwrap();
+    packaged.start(first).unwrap();
+    fs::remove_file(&program).unwrap();
+
+    let old_address = cluster.operators().charter().operator(last).address.clone();
+    let port = Hosts::loopback().unwrap().first_port;
+    workdir.amend(|terms| terms.operators[last.index()].address = format!("127.0.0.1:{port}"));
+    let has_restarted = |server| {
+        read(&cluster.server_dir(server), "log")
+            .split("starting again")
+            .nth(1)
+            .is_some_and(|it| it.contains("caught up"))
+    };
+    workdir.until(7, |status| status["health"] == "Serving" && ServerId::ALL.into_iter().all(has_restarted));
+
+    cluster.wipe(last).unwrap();
+    let _taken = std::net::TcpListener::bind(old_address);
+    cluster.start(last).unwrap();
+    workdir.until(7, |status| status["health"] == "Serving");
 }

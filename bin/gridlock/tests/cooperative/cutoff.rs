@@ -73,13 +73,17 @@ async fn the_run_closes_at_the_cutoff_with_exactly_the_books_whose_receipts_say_
     fetch.await.unwrap();
 }
 
-/// Operators move the cutoff to yesterday's, so the run closes at once, a day late.
+/// Operators cannot move the cutoff to yesterday's. They move it to tomorrow's and back to tonight's, which is a second
+/// before midnight, so the statement comes on the next day.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_statement_bears_the_date_of_the_cutoff_that_five_operators_set() {
-    let cutoff = Timestamp::from_second(Timestamp::now().as_second() - 25 * 3600).unwrap();
-    let local = cutoff.to_zoned(jiff::tz::TimeZone::posix(TIME_ZONE).unwrap());
+    const DAY: Duration = Duration::from_secs(24 * 3600);
+    let cutoff = Timestamp::from_second((Timestamp::now() + 2 * LEAD).as_second()).unwrap();
+    let midnight = (cutoff + Duration::from_secs(1)).to_zoned(jiff::tz::TimeZone::UTC);
+    let zone = format!("ZZZ{}", midnight.time());
+    let local = cutoff.to_zoned(jiff::tz::TimeZone::posix(&zone).unwrap());
     let nightly = Some(CutoffRule { cutoff: local.time(), mode: ScheduleMode::Fixed });
-    let schedule = Schedule { time_zone: TIME_ZONE.into(), nightly, month_end: None };
+    let schedule = Schedule { time_zone: zone.clone(), nightly, month_end: None };
     let cooperative = Cooperative::start(&Founding { schedule: Some(schedule), ..Founding::default() }).await;
     let run = |words: &str| gridlock(cooperative.dir.path(), words);
     let keys: String = (1..=5).map(|i| format!(" --key server-{i}/identity.key")).collect();
@@ -93,8 +97,18 @@ async fn a_statement_bears_the_date_of_the_cutoff_that_five_operators_set() {
     std::fs::write(cooperative.dir.path().join("open.csv"), rows).unwrap();
     run("firm send --dir A open.csv");
 
-    let after = cutoff - Duration::from_secs(1);
-    run(&format!("charter reschedule --charter charter.toml --after {after} --out set.json{keys}"));
+    let move_to = |at: Timestamp| {
+        format!(
+            "charter reschedule --charter charter.toml --after {} --out set.json{keys}",
+            at - Duration::from_secs(1)
+        )
+    };
+    let refusal = command(cooperative.dir.path(), &move_to(cutoff - DAY)).output().unwrap().stderr;
+    assert!(String::from_utf8_lossy(&refusal).contains("still to come"), "a cutoff in the past was granted");
+    run(&move_to(cutoff + DAY));
+    run(&move_to(cutoff));
+    tokio::time::sleep(Timestamp::now().duration_until(midnight.timestamp()).try_into().unwrap_or_default())
+        .await;
     cooperative.until_published(RunId::FIRST).await;
     let date = || json(&run("--json firm statement --dir A --run 1"))["date"].clone();
     assert_eq!(date(), local.date().to_string());
@@ -104,7 +118,7 @@ async fn a_statement_bears_the_date_of_the_cutoff_that_five_operators_set() {
     assert_eq!(date(), local.date().to_string());
 
     run("charter sign set.json --charter charter.toml");
-    let next = cutoff + Duration::from_secs(48 * 3600);
+    let next = cutoff + DAY;
     let status = cooperative.client.status(ServerId::ALL[0], PATIENCE).await.unwrap();
     assert!(status.open_run <= Some(RunId(2)), "the proposal was replayed");
     assert!(status.open_run < Some(RunId(2)) || status.next_cutoff.unwrap().at == next);
@@ -116,7 +130,7 @@ async fn a_statement_bears_the_date_of_the_cutoff_that_five_operators_set() {
         tokio::time::sleep(Duration::from_millis(20)).await;
     }
     cooperative.cluster.kill(&ServerId::ALL[..1]);
-    let edited = std::fs::read_to_string(server.charter_path()).unwrap().replace(TIME_ZONE, "UTC");
+    let edited = std::fs::read_to_string(server.charter_path()).unwrap().replace(&zone, "UTC");
     std::fs::write(server.charter_path(), edited).unwrap();
     let refusal = command(cooperative.dir.path(), "server run --dir server-1").output().unwrap().stderr;
     let expected = format!("belongs to the charter {}", cooperative.client.charter().id());

@@ -246,3 +246,25 @@ async fn a_store_with_a_bad_sector_is_rebuilt() {
         assert!(crate::read(&cluster.server_dir(server), "log").contains("rebuilding a damaged store"));
     }
 }
+
+/// Only root can make files for another user, so for anybody else this shows nothing.
+#[test]
+fn root_prepares_a_new_disk_for_the_user_that_the_server_runs_as() {
+    use std::os::unix::fs::{MetadataExt, chown};
+    const USER: u32 = 54_321;
+    let dir = tempfile::tempdir().unwrap();
+    crate::gridlock(dir.path(), "server init --dir .");
+    let data = dir.path().join("data");
+    std::fs::remove_dir_all(&data).unwrap();
+    if [dir.path(), &dir.path().join("identity.key")]
+        .iter()
+        .any(|path| chown(path, Some(USER), Some(USER)).is_err())
+    {
+        return;
+    }
+    std::fs::create_dir(&data).unwrap();
+    crate::gridlock(dir.path(), "server recover --dir . --vote-at-once");
+    for path in crate::files_under(&data).into_iter().chain([data, dir.path().join("pid")]) {
+        assert_eq!(path.metadata().unwrap().uid(), USER, "{}", path.display());
+    }
+}

@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use std::fs;
 
 use gridlock_cluster::Cluster;
-use gridlock_protocol::{Charter, Limits, SecretKey, ServerId, Terms};
+use gridlock_protocol::{Limits, SecretKey, ServerId};
 use gridlock_server::ServerDir;
 use gridlock_sharing::{Pair, Seeds};
 
@@ -107,12 +107,7 @@ fn five_operators_can_always_give_a_seat_to_a_new_key() {
         workdir.until(6, |status| status["health"] == "Serving");
     }
 
-    let path = dir.path().join("new.toml");
-    fs::copy(dir.path().join("coop/charter.toml"), &path).unwrap();
-    workdir.run("charter update --charter new.toml").unwrap();
-    let mut terms = Terms::load(&path).unwrap();
-    terms.operators[6].key = SecretKey::generate().public();
-    fs::write(&path, Charter::new(terms).unwrap().to_toml()).unwrap();
+    workdir.edit_a_copy(|terms| terms.operators[6].key = SecretKey::generate().public());
     let keys: String = (1..=5).map(|i| format!(" --key coop/server-{i}/identity.key")).collect();
     if let Err(refusal) = workdir.run(&format!("charter amend --to new.toml {CHARTER}{keys}")) {
         // One server could keep the signatures, and use them when the year is over.

@@ -155,23 +155,20 @@ impl State {
                 Changed::Runs
             }
             Command::Clock(now_ms) => {
-                let closed = self.calendar.count_reading(&charter.terms().schedule, author, now_ms);
-                let Some(cutoff) = closed else { return Changed::Runs };
-                self.amendments.note_close(charter, cutoff.at);
-                self.close(charter, cutoff);
+                let granted = self.calendar.last_rescheduling();
+                if let Some(cutoff) = self.calendar.count_reading(&charter.terms().schedule, author, now_ms) {
+                    self.amendments.note_close(charter, cutoff.at);
+                    self.close(charter, cutoff);
+                } else if self.calendar.last_rescheduling() == granted {
+                    return Changed::Runs;
+                }
                 self.admit_undecided(charter)
             }
             Command::Reschedule(request) => {
-                if request.message.run != self.open || request.verify(charter, QUORUM).is_err() {
-                    return Changed::Runs;
+                if request.message.run == self.open && request.verify(charter, QUORUM).is_ok() {
+                    self.calendar.propose(&charter.terms().schedule, request.message);
                 }
-                let revision = self.calendar.revision();
-                self.calendar.reschedule(&charter.terms().schedule, request.message);
-                if self.calendar.revision() > revision {
-                    self.admit_undecided(charter)
-                } else {
-                    Changed::Runs
-                }
+                Changed::Runs
             }
             Command::Amend(request) => {
                 self.adopt(charter, *request);

@@ -148,7 +148,7 @@ impl ServerDir {
     }
 
     /// Syncs an amended charter, for the next start.
-    pub(super) fn store_charter(&self, charter: &Charter) -> Result<(), ServerError> {
+    pub fn store_charter(&self, charter: &Charter) -> Result<(), ServerError> {
         let path = self.data(Data::Charter);
         let partial = path.with_extension("partial");
         let store = || {

@@ -6,7 +6,9 @@ mod process;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use gridlock_protocol::{Charter, Limits, Operator, SERVERS, Schedule, SecretKey, ServerId, Terms};
+use gridlock_protocol::{
+    Charter, CharterError, Limits, Operator, SERVERS, Schedule, SecretKey, ServerId, Terms,
+};
 use gridlock_server::{ServerDir, Settings};
 use rustix::process::Signal;
 
@@ -253,4 +255,12 @@ fn init_server(
     let dir = ServerDir::new(&path);
     let operator = dir.init(&format!("Operator {server}"), addresses(&hosts.names[server.index()]));
     attempt("set up", &path, operator.and_then(|operator| dir.write_settings(&settings).map(|()| operator)))
+}
+
+/// Edits the terms in a charter's file as an operator would, and leaves its history alone.
+pub fn edit_charter(path: &Path, edit: impl FnOnce(&mut Terms)) -> Result<(), CharterError> {
+    let (text, mut terms) = (fs::read_to_string(path)?, Terms::load(path)?);
+    edit(&mut terms);
+    let history = text.find("\n[history]").map_or("", |at| &text[at..]);
+    Ok(fs::write(path, Charter::new(terms)?.to_toml() + history)?)
 }

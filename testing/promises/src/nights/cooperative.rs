@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use gridlock_cluster::Hosts;
-use gridlock_protocol::{Charter, Operator, Terms};
+use gridlock_protocol::Operator;
 use jiff::Timestamp;
 use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, kill_process};
@@ -133,9 +133,7 @@ impl Cooperative {
         let path = self.dir.join(AMENDED);
         fs::copy(self.dir.join(CHARTER), &path)?;
         self.call(&format!("charter update --charter {AMENDED}"))?;
-        let mut terms = Terms::load(&path)?;
-        edit(&mut terms.operators[server - 1]);
-        fs::write(&path, Charter::new(terms)?.to_toml())?;
+        gridlock_cluster::edit_charter(&path, |terms| edit(&mut terms.operators[server - 1]))?;
         self.decide_without(server, &format!("amend --to {AMENDED}"))
     }
 
