@@ -86,6 +86,7 @@ Servers:
 
 Firms:
 
+- [A firm was told that its book had expired, and it was then set off](bug-an-expired-book-came-back.md)
 - [A credit note with an unknown party was passed over](bug-credit-note-with-an-unknown-party.md)
 - [A pay day was lost when the date of issue changed](bug-a-changed-date-cost-a-pay-day.md)
 - [A missed pay day hid the due date](bug-a-missed-pay-day-hid-the-due-date.md)

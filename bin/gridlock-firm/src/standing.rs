@@ -11,8 +11,10 @@ pub const SUSPENDED: &str =
 /// By the word of five servers.
 #[derive(Default, Serialize)]
 pub struct Standing {
-    /// The newest book is not in the open run.
+    /// The newest book is in no further run.
     pub has_expired: bool,
+    /// It is not in the open run, but would be if one of its runs were abandoned.
+    pub is_ending: bool,
     /// That book's last run.
     last_run: Option<RunId>,
     is_suspended: bool,
@@ -33,8 +35,13 @@ impl Standing {
         let first_run = first_receipt.into_iter().chain(account.statements.first().copied()).min();
         let since = known.map(RunId::next).max(first_run);
         let is_ours = |&run: &RunId| Some(run) >= since && Some(run) <= account.last_run;
+        let last_run = account.last_run.filter(|&last| last < account.open_run);
+        let unpublished = |last: RunId| (RunId::after(account.published).0..=last.0).map(RunId);
+        let is_ending =
+            last_run.is_some_and(|last| unpublished(last).any(|run| !account.abandoned.contains(&run)));
         Ok(Self {
-            has_expired: account.last_run.is_some_and(|last| last < account.open_run),
+            has_expired: last_run.is_some() && !is_ending,
+            is_ending,
             last_run: account.last_run,
             is_suspended: account.is_suspended,
             abandoned: account.abandoned.iter().copied().filter(is_ours).collect(),
@@ -54,6 +61,13 @@ impl Standing {
                 run.next()
             );
             sentences.push(("book_expired", text));
+        }
+        if let Some(run) = self.last_run.filter(|_| self.is_ending) {
+            let text = format!(
+                "Your book's last run, {run}, has closed, but if a run is abandoned the book stands for one more. Send \
+                 your open invoices again."
+            );
+            sentences.push(("book_ending", text));
         }
         sentences.extend(self.abandoned.iter().map(|&run| ("abandoned", describe_abandoned(run))));
         if let Some(run) = self.incomplete_through {

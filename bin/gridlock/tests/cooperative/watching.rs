@@ -51,12 +51,17 @@ fn a_notifying_command_that_hangs_or_fails_stops_no_round_and_loses_no_text() {
 }
 
 fn abandon_run_1(workdir: &Workdir, cluster: &Cluster) {
+    abandon_run_1_after(workdir, cluster, || ());
+}
+
+fn abandon_run_1_after(workdir: &Workdir, cluster: &Cluster, while_closed: impl FnOnce()) {
     // With a file where its drafts should go, no server can finish the run.
     workdir.until(7, |status| status["health"] == "Serving");
     let drafts = ServerId::ALL
         .map(|server| ServerDir::new(cluster.server_dir(server)).data_path().join("runs/drafts"));
     drafts.iter().for_each(|path| fs::remove_dir(path).and_then(|()| fs::write(path, "")).unwrap());
     workdir.as_operators("close --run 1");
+    while_closed();
     workdir.as_operators("abandon --run 1");
     workdir.until(7, |status| status["abandoned"] == 1);
     drafts.iter().for_each(|path| fs::remove_file(path).and_then(|()| fs::create_dir(path)).unwrap());
@@ -88,6 +93,19 @@ fn a_firm_is_told_once_that_its_run_was_abandoned_its_book_has_expired_or_it_is_
     while standing()["is_suspended"] == false {}
     assert_eq!(workdir.run("firm send --dir A").unwrap()["is_suspended"], true);
     assert_eq!(told(), ["suspended"]);
+}
+
+#[test]
+fn a_book_is_not_called_expired_while_an_abandonment_could_bring_it_back() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let cluster = workdir.found(Limits { book_expiry_runs: 1, ..Limits::default() }, &["A"]);
+    workdir.send("A", "payable,b,1,1.00", "").unwrap();
+    abandon_run_1_after(&workdir, &cluster, || {
+        workdir.until(7, |status| status["open_run"] == 2);
+        let told = workdir.watch("A", "");
+        assert_eq!(Vec::from_iter(told.iter().map(|it| &it["error"]["code"])), ["book_ending"]);
+    });
 }
 
 #[test]
