@@ -178,7 +178,7 @@ class Cooperative:
         """At the end of a scene, has each firm fetch what it can, and looks for servers that stopped by themselves."""
         for firm in self.firms if len(self.status()) >= 5 else []:
             for run in firm("status").value.get("statements", []):
-                firm("statement", "--run", run)
+                self.expect("P42 P44", firm("statement", "--run", run), f"{firm.id} is not shown run {run}, which `status` lists")
         for server in self.processes:
             self.note_a_stop(server)
 

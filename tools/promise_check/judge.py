@@ -36,6 +36,7 @@ def findings(events):
         if not statement.get("summed_from"):
             first = statements.setdefault((statement["firm"], statement["run"]), statement)
             yield "P7", setoffs(first) == setoffs(statement), f"{title(statement)} was shown with two results"
+            yield "P32", first["date"] == statement["date"], f"{title(statement)} was shown with two dates"
     yield from check_runs(statements)
     yield from check_debts(events, statements)
 
@@ -69,6 +70,9 @@ def check_statement(statement):
         sums[line["side"]] += line["setoff_cents"]
         is_within = 0 <= line["setoff_cents"] == line["open_cents"] - line["remainder_cents"] <= line["open_cents"]
         yield "P5", is_within, f"{title(statement)} has the line {line}"
+    for side in "payable", "receivable":
+        total = statement[f"{side}s"]["setoff_cents"]
+        yield "P45", total == sums[side], f"{title(statement)} sets off {total} cents of {side}s, and its lines {sums[side]}"
     is_balanced = sums["payable"] == sums["receivable"] or bool(statement.get("incomplete"))
     yield "P6", is_balanced, f"{title(statement)} sets off {dict(sums)}, and does not say that it is incomplete"
 

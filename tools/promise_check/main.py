@@ -7,6 +7,7 @@ import signal
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 import traceback
 from collections import defaultdict
@@ -14,7 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from . import judge
 from .cooperative import Cooperative, NotSetUp, Record
-from .scenes import SCENES, clearing, firms, histories, outsiders, scale, servers  # noqa: F401 (that registers their scenes)
+from .scenes import SCENES, clearing, firms, histories, outsiders, races, scale, servers  # noqa: F401 (that registers their scenes)
 
 HERE = os.path.dirname(os.path.abspath(__file__))
 SCENE_LIMIT_S = 1500
@@ -50,6 +51,8 @@ def play(scene, options):
     def give_up(*_):
         raise NotSetUp(f"the scene took over {SCENE_LIMIT_S} s")
 
+    # Or the faults or the load could end early, and the scene pass without them.
+    threading.excepthook = lambda _: record.add("not_set_up", why=traceback.format_exc())
     signal.signal(signal.SIGALRM, give_up)
     signal.alarm(SCENE_LIMIT_S * (3 if options.long else 1))
     try:
@@ -75,7 +78,8 @@ def run(scene, options):
     events = [json.loads(line) for line in open(path)] if os.path.exists(path) else []
     findings = list(judge.findings(events))
     failures = list(dict.fromkeys(f"{rows}: {what}" for rows, holds, what in findings if not holds))
-    has_ended = any(event["kind"] == "end" for event in events)
+    kinds = {event["kind"] for event in events}
+    has_ended = "end" in kinds and "not_set_up" not in kinds
     reasons = [] if has_ended else [e["why"] for e in events if e["kind"] == "not_set_up"] or [f"see {folder}/output"]
     verdict = "BROKEN" if failures else "kept" if has_ended else "NOT PLAYED"
     lines = [f"{verdict:10} {scene.name} ({scene.kind}, {time.monotonic() - began:.0f} s)"]

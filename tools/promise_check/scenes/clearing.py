@@ -44,6 +44,10 @@ def honest_shapes(c):
         c.expect("P13", total == optimum, f"{shape.__name__} clears {total} cents of {optimum}")
 
 
+def optimum_of(economy):
+    return int(subprocess.check_output([sys.executable, OPTIMUM, economy]))
+
+
 def optimum_and_total(setoffs):
     return map(int, subprocess.check_output([sys.executable, OPTIMUM, "economy.csv", setoffs]).split())
 

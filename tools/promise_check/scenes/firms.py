@@ -22,6 +22,13 @@ def pair(debts, a, b):
     return [(names[debtor], names[creditor], *rest) for debtor, creditor, *rest in debts]
 
 
+def fetch_all(c, firms):
+    """The judge sees only what firms were shown, so a statement that nobody gets would pass."""
+    for firm in firms:
+        for run in range(1, c.closed + 1):
+            firm.statement(run)
+
+
 def view_of_book(firm):
     """What `status` says of the firm's own book, whatever its words are."""
     answer = firm.insist("status")
@@ -43,6 +50,7 @@ def payments_that_equal_a_setoff(c):
                 looked = firm.watch(firm.export([it for it in debts if it[3]]))
                 c.expect("P46 P49", looked.saved, f"`watch` saved nothing for {firm.id}: {looked.text[-300:]}")
             c.night()
+    fetch_all(c, firms)
 
 
 @scene("corrected-invoices", minutes=2)
@@ -65,6 +73,7 @@ def corrected_e_invoices(c):
         for firm in firms:
             firm.insist("send", "inbox") or firm.insist("send", "inbox", "--booked-through", 0)
         c.night()
+    fetch_all(c, firms)
 
 
 @scene("old-folders")
@@ -207,6 +216,7 @@ def watch_with_a_gap_in_the_statements(c):
     for path in filter(os.path.exists, older):  # It lacks the older result, as a server that is copying does.
         os.remove(path)
     looks = [a("watch", "--once")]
+    c.record.add("figures", kept_after_the_first_look=sorted(glob.glob("A/statements/*")))
     c.start(*ALL)
     c.need(c.serves(ALL[:6]), "the servers did not come back")
     looks += [a.watch(), a.watch()]
@@ -407,3 +417,26 @@ def doubtful_files(c):
           write("summer.csv", "Ref,Supplier,Outstanding\nSUMMER-12,Mill,1000.00\n13,Mill,5.00\n"))
     check("a wrong Summe passes", bool, "--payables",
           write("summe.csv", "Ref;Supplier;Outstanding\n13;Mill;5,00\nSumme;;9.999,00\n"))
+
+
+@scene("altered-files")
+def one_flipped_bit_in_a_firms_folder(c):
+    c.open()
+    a, b = c.enrol("A", "B")
+    a.save(CIRCLE)
+    b.save(CIRCLE)
+    c.night(servers=7)
+    true = a.statement(1)
+    c.need(a.insist("notice", "--run", 1, "--counterparty", "B", "--out", "notice.txt"))
+    c.require("P52", a("verify"), "`verify` fails on a folder that only Gridlock has written")
+    for kind in "attestations", "receipts", "statements", "books":
+        for path in c.need(sorted(glob.glob(f"A/{kind}/*")), f"there are no {kind}"):
+            whole = open(path, "rb").read()
+            for place in {*range(0, min(400, len(whole)), 16), len(whole) - 1, *c.random.sample(range(len(whole)), 25)}:
+                write(path, whole[:place] + bytes([whole[place] ^ 1]) + whole[place + 1:])
+                what = f"with a bit flipped in byte {place} of the {len(whole)} of {path}"
+                c.expect("P52", not a("verify"), f"`verify` passes {what}")
+                if kind in ("statements", "books"):
+                    shown = a("statement", "--run", 1)
+                    c.expect("P45 P92", not shown or shown.value == true, f"another statement is shown {what}")
+            write(path, whole)

@@ -2,13 +2,17 @@
 import csv
 import json
 import os
+import re
 import shutil
+import subprocess
+import sys
 import time
 from collections import Counter
 from dataclasses import dataclass, field
 
-from ..cooperative import ALL, Firm, read
+from ..cooperative import ALL, Firm, read, write
 from . import scene
+from .clearing import OPTIMUM, optimum_of
 
 
 @dataclass
@@ -29,6 +33,10 @@ class Invoice:
         return max(0, self.cents + (self.dispute if firm == self.debtor else 0) - self.paid - booked)
 
 
+def amounts(lines, field):
+    return {number: it[field] for number, it in lines.items() if it[field]}
+
+
 class Trade:
     """The true accounts of some firms. Every other one uses `watch`, and the rest say truly what they have booked."""
 
@@ -36,6 +44,7 @@ class Trade:
         self.c, self.draw, self.invoices = c, c.random, []
         self.firms = c.enrol(*(f"F{letter}" for letter in "ABCDEFGHIJ"[:count]))
         self.watchers, self.booked, self.told, self.due = self.firms[::2], Counter(), Counter(), Counter()
+        self.remainders = {}
 
     def day(self):
         """Amounts are round, so that payments often equal setoffs."""
@@ -69,13 +78,13 @@ class Trade:
         return answer
 
     def read_statements(self):
-        run, setoffs = self.c.closed, {}
+        run, setoffs, shown_to = self.c.closed, {}, {}
         for firm in self.firms:
             saved = self.saved.get(firm.id)
-            if not saved and not firm.insist("statement", "--run", run):
+            if not saved and firm.id not in self.remainders and not firm.insist("statement", "--run", run):
                 continue
             statement = firm.statement(run)
-            lines = {int(it["number"]): it for it in statement["invoices"]}
+            lines = shown_to[firm.id] = {int(it["number"]): it for it in statement["invoices"]}
             setoffs.update({number: it["setoff_cents"] for number, it in lines.items() if it["setoff_cents"]})
             self.due[firm.id] += statement["payables"]["setoff_cents"]
             if saved:
@@ -84,15 +93,46 @@ class Trade:
                 for invoice in (it for it in self.invoices if it.number not in held_back):
                     true, shown = invoice.open_for(firm.id, run), lines.get(invoice.number, {}).get("open_cents", 0)
                     what = f"run {run} has {shown} cents open for {firm.id}, and {true} are: {invoice}"
-                    self.c.expect("P45" if shown else "P2 P22", true == shown, what)
+                    is_own = firm.id in (invoice.debtor, invoice.creditor)
+                    self.c.expect("P45" if shown else "P2 P22" if is_own else "P10", true == shown, what)
+                for number in held_back:
+                    self.check_held_back(firm, self.invoices[number - 1], lines)
+            elif firm.id in self.remainders:
+                left, shown = self.remainders[firm.id], amounts(lines, "open_cents")
+                self.c.expect("P2 P23 P43", left == shown, f"the standing book of {firm.id} had {left} left, and run {run} has {shown}")
+            self.remainders[firm.id] = amounts(lines, "remainder_cents")
+        self.check_the_total(shown_to, sum(setoffs.values()))
         for number, cents in setoffs.items():
             self.invoices[number - 1].setoffs[run] = cents
+
+    def check_held_back(self, firm, invoice, lines):
+        """The guide has no ground to doubt an invoice of an account in which nothing was ever set off."""
+        account = [it for it in self.invoices if (it.debtor, it.creditor) == (invoice.debtor, invoice.creditor)]
+        self.c.expect("P46", any(it.setoffs for it in account), f"{firm.id} held back {invoice} without a ground")
+        self.c.expect("P45 P46", not lines.get(invoice.number, {}).get("setoff_cents"), f"{invoice} was held back, and set off")
+
+    def check_the_total(self, shown_to, total):
+        """Or a run could pass by setting off nothing."""
+        agreed, left = [], set()
+        for it in self.invoices:
+            ours, theirs = (shown_to.get(firm, {}).get(it.number) for firm in (it.debtor, it.creditor))
+            if ours and theirs and ours["open_cents"] == theirs["open_cents"] > 0:
+                agreed.append(f"{it.number},{it.debtor},{it.creditor},{ours['open_cents']}\n")
+                left |= {(it.debtor, it.creditor)} if ours["remainder_cents"] else set()
+        optimum = optimum_of(write("agreed.csv", "invoice,debtor,creditor,amount_cents\n" + "".join(agreed))) if agreed else 0
+        self.c.record.add("figures", run=self.c.closed, optimum=optimum, total=total)
+        self.c.expect("P13 P35", optimum * (1 - 1e-4) <= total <= optimum, f"run {self.c.closed} set off {total} cents of {optimum}")
+        mutual = sorted(it for it in left if it[::-1] in left)
+        self.c.expect("P36", not mutual, f"run {self.c.closed} left {mutual} owing each other")
 
     def end(self):
         for firm in self.watchers:
             self.look(firm)
             told, due = self.told[firm.id], self.due[firm.id]
             self.c.expect("P44 P50", told == due, f"`watch` told {firm.id} of {told} cents, and {due} were set off")
+        self.verify()
+
+    def verify(self):
         for firm in self.firms:
             self.c.expect("P52", firm("verify"), f"`verify` fails on the folder of {firm.id}")
 
@@ -100,12 +140,18 @@ class Trade:
 class CarelessTrade(Trade):
     """Folders are also lost, or put back from backups, and sendings are killed. The firms still tell the truth."""
 
+    def __init__(self, c, count):
+        super().__init__(c, count)
+        # Firms whose folder, and whose backup, may lack a book that was sent.
+        self.behind, self.backups_behind = set(), set()
+
     def send(self, firm):
         mishap, backup = self.draw.choice(["none", "none", "restored", "lost", "killed"]), f"{firm.folder}-backup"
         self.c.record.add("mishap", firm=firm.id, what=mishap)
         if mishap == "restored" and os.path.exists(backup):
             shutil.rmtree(firm.folder)
             shutil.copytree(backup, firm.folder)
+            self.behind |= {firm.id} & self.backups_behind
         elif mishap == "lost":
             shutil.copy(f"{firm.folder}/firm.key", "kept.key")
             shutil.rmtree(firm.folder)
@@ -114,9 +160,13 @@ class CarelessTrade(Trade):
             firm("send", f"{firm.folder}.csv", "--booked-through", self.booked[firm.id], seconds=self.draw.uniform(0.02, 0.2))
             time.sleep(1)
         saved = super().send(firm)
+        self.backups_behind.add(firm.id)
+        if saved:
+            self.behind.discard(firm.id)
         if self.draw.random() < 0.5:
             shutil.rmtree(backup, ignore_errors=True)
             shutil.copytree(firm.folder, backup)
+            self.backups_behind -= {firm.id} - self.behind
         return saved
 
     def look(self, firm, *paths):
@@ -124,6 +174,7 @@ class CarelessTrade(Trade):
         answer = super().look(firm, *paths)
         if (answer.value.get("error") or {}).get("code") != "newer_book":
             return answer
+        self.c.expect("P46 P49", firm.id in self.behind, f"`watch` tells {firm.id} of a newer book, and its folder has the newest")
         self.c.expect("P51", firm.insist("recover"), f"{firm.id} cannot take the newer book over")
         time.sleep(1)
         for path in paths:
@@ -155,6 +206,7 @@ def nights_with_lost_and_restored_folders(c):
         trade.day()
         c.night()
         trade.read_statements()
+    trade.verify()
 
 
 def play_with_liars(c, lies):
@@ -225,6 +277,47 @@ def a_run_under_faults_equals_its_rehearsal(c):
     c.expect("P16 P39", read("got.csv") == read("rehearsed.csv"), "the run differs from its rehearsal")
     total = sum(int(row["setoff_cents"]) for row in csv.DictReader(open("got.csv")))
     audit = c.run("--json", "charter", "audit", "--charter", "charter.toml", "--key", "auditor.key", "--run", 1)
-    c.expect("P40", total in audit.value.values(), f"{total} cents were set off, and the auditor is told {audit.text}")
+    c.expect("P40", audit.value.get("total_cents") == total, f"{total} cents were set off, and the auditor is told {audit.text}")
+    optimum = optimum_of("economy.csv")
+    c.expect("P35 P40", optimum * (1 - 1e-4) <= total <= optimum <= audit.value.get("upper_bound_cents", -1),
+             f"{total} cents of {optimum} were set off, and the auditor is told {audit.text}")
     stranger = c.run("--json", "charter", "audit", "--charter", "charter.toml", "--key", "server-1/identity.key", "--run", 1)
     c.expect("P40", not stranger, "an operator was given the audit")
+
+
+def spoil_a_night(c, liars, most):
+    """Some books list an invoice twice, lack it, or have another amount. OR-Tools checks what the firms are told."""
+    for liar in liars:
+        c.needs_liar(liar, "--lies", "wrong-shares,framer", *(it for other in liars if other != liar for it in ("--accomplice", other)))
+    c.open()
+    c.need(c.run("generate", "--firms", 12, "--invoices", 120, "--no-shows", 0.1, "--disagree", 0.1, "--seed", c.options.seed,
+                 "--out", "economy.csv"))
+    rows = read("economy.csv").splitlines()
+    write("economy.csv", "\n".join(rows + c.random.sample(rows[1:], 15)) + "\n")
+    c.need(c.simulate("enrol"))
+    c.require("P16 P24", c.simulate("send"), "not every book was saved")
+    for _ in range(4):  # The liars may stand by in a night.
+        c.night("P16 P73", seconds=600)
+        if any(it["run"] and it["run"]["suspects"] for it in c.status().values()):
+            break
+    for server, run in ((server, it["run"]) for server, it in c.status().items()):
+        spoilt = [it for it in c.need(run, "the status has no run")["strikes"] if re.search("check failed|different things", it)]
+        c.record.add("figures", server=server, strikes=run["strikes"], suspects=run["suspects"])
+        c.need(spoilt, "no committee was spoilt")
+        c.expect("P80", len(spoilt) <= most, f"the liars {liars} spoilt {len(spoilt)} committees")
+        c.expect("P80", any(set(liars) <= set(it) or set(it) <= set(liars) for it in run["suspects"]), f"the suspects are {run['suspects']}")
+    c.require("P8", c.simulate("fetch", "--run", 1, "--out", "got.csv"), "not every firm can fetch")
+    checked = subprocess.run([sys.executable, OPTIMUM, "economy.csv", "got.csv"], capture_output=True, text=True)
+    c.require("P3 P5 P6 P16 P28", checked.returncode == 0, checked.stderr[-300:])
+    optimum, total = map(int, checked.stdout.split())
+    c.expect("P16 P35", total >= optimum * (1 - 1e-4), f"the run set off {total} cents of {optimum}")
+
+
+@scene("liars-in-runs", minutes=2)
+def one_liar_spoils_a_night_of_untidy_books(c):
+    spoil_a_night(c, [1], most=3)
+
+
+@scene("liars-in-runs", minutes=4)
+def two_liars_spoil_a_night_of_untidy_books(c):
+    spoil_a_night(c, [2, 5], most=20)

@@ -1,10 +1,12 @@
 """Those who are not what they claim to be: lying servers that face a firm, impostors, spies and former operators."""
 import datetime
+import itertools
 import os
 import re
 import shutil
 import struct
 import subprocess
+import threading
 import time
 
 from ..cooperative import ALL, Firm, read, wait, write
@@ -162,3 +164,44 @@ def former_operators_and_old_proposals(c):
     c.expect("P34", c.operators("reschedule", "--after", after.strftime("%Y-%m-%dT%H:%MZ")), "five operators cannot reschedule")
     shown = b.insist("status").value["cooperative"]["next_cutoff"]
     c.expect("P34 P101", shown != before and shown > after.strftime("%Y-%m-%dT%H:%M"), f"after rescheduling, the cutoff is {shown}")
+
+
+@scene("enrolment", minutes=2)
+def old_keys_and_members_while_firms_enrol(c):
+    c.open()
+    [a] = c.enrol("A")
+    with c.storm():
+        second, third = Firm(c, "A", "second"), Firm(c, "A", "third")
+        c.need(c.operators("replace-key", "--id", "A", "--firm-key", second.key, "--out", "old.json", signers=[1, 2]))
+        shutil.copy("old.json", "kept.json")
+
+        def complete():
+            shutil.copy("kept.json", "old.json")
+            return c.operators("sign", "old.json", "--id", "A", "--firm-key", second.key, signers=[3])
+
+        c.require("P57 P58", complete(), "three operators cannot replace a key")
+        second.save(bills(second, 1), rows="P58")
+        c.need(c.operators("replace-key", "--id", "A", "--firm-key", third.key))
+        complete()
+        for firm in a, second:
+            refusal = firm.send(bills(firm, 2)).value.get("error", {}).get("code")
+            c.expect("P58", refusal == "wrong_key", f"a replaced key sends a book, and is told {refusal}")
+        third.save(bills(third, 3), rows="P58")
+
+        c.firms, enrolled, batches = [third], [], [[f"N{batch}X{n}" for n in range(40)] for batch in range(8)]
+
+        def enrol():
+            for names in batches:
+                c.need(c.operators("enrol", "--firms", write("new.csv", "id,key,max_slots\n" + "".join(f"{it},{a.key},12\n" for it in names))))
+                enrolled.extend(names)
+                time.sleep(0.5)
+
+        enrolling = threading.Thread(target=enrol, daemon=True)
+        enrolling.start()
+        partners = [*itertools.chain(*batches), "X"]
+        third.export([("A", it, 1, 100) for it in partners])
+        while enrolling.is_alive():
+            before, checked = set(enrolled), third("check", "third.csv")
+            outsiders = {partners[it["line"] - 2] for it in checked.value.get("findings", []) if it["code"] == "partner_not_enrolled"}
+            c.expect("P54", not outsiders & before, f"the members {sorted(outsiders & before)[:5]} are called outsiders")
+            c.record.add("figures", enrolled=len(before), outsiders=len(outsiders))
