@@ -158,14 +158,14 @@ def names_that_get_no_answer(c):
 # Disks
 
 
-@scene("torn-writes", minutes=2)
-def torn_write_on_all_seven(c):
+def tear_a_write(c, journal, invoices):
     """All lose power while they sync one more book, and one page of that write is lost. No synced byte is touched."""
     c.open()
     c.may_stop = True
     a, _ = save_a_circle(c)
-    [late] = c.enrol("L")
-    journals = {server: f"server-{server}/data/books/0.jnl" for server in ALL}
+    early, late = c.enrol("E", "L")
+    early.save(bills(early, invoices))  # So the journal that is torn has a saved book.
+    journals = {server: f"server-{server}/data/{journal}" for server in ALL}
     time.sleep(3)
 
     def end(server):
@@ -173,8 +173,8 @@ def torn_write_on_all_seven(c):
 
     synced = {server: end(server) for server in ALL}
     for server in ALL:
-        c.fail_calls(server, KILL, SYNC, "books/0.jnl")
-    late("send", late.export(bills(late, 400)), seconds=10)
+        c.fail_calls(server, KILL, SYNC, journal)
+    late("send", late.export(bills(late, invoices)), seconds=10)
     c.need(not any(map(c.is_up, ALL)), "not every server came to sync the book")
     for server in ALL:
         c.fail_calls(server)
@@ -185,7 +185,19 @@ def torn_write_on_all_seven(c):
             file.write(bytes(4096))
     c.start(*ALL)
     c.require("P2 P27", c.serves(seconds=60), f"after a torn write: {c.summary()}")
+    recovered = Firm(c, "E", "again", key="E/firm.key").insist("recover")
+    c.expect("P2 P27", recovered.value.get("invoices") == invoices, f"a saved book is gone: {recovered.text[-200:]}")
     clear_the_circle(c, a, "P2 P27")
+
+
+@scene("torn-writes", minutes=2)
+def torn_write_on_all_seven(c):
+    tear_a_write(c, "books/0.jnl", 100)
+
+
+@scene("torn-writes", minutes=2)
+def torn_write_of_a_large_book(c):
+    tear_a_write(c, "books/large/0.jnl", 400)
 
 
 def unsynced_names(log):
