@@ -440,3 +440,74 @@ def one_flipped_bit_in_a_firms_folder(c):
                     shown = a("statement", "--run", 1)
                     c.expect("P45 P92", not shown or shown.value == true, f"another statement is shown {what}")
             write(path, whole)
+
+
+@scene("order")
+def longest_overdue_of_200(c):
+    c.open()
+    firms = c.enrol("A", "B")
+    day, ages = datetime.date(2026, 12, 31), c.random.sample(range(200), 200)
+    debts = [("A", "B", n, 10000, str(day - datetime.timedelta(age))) for n, age in enumerate(ages, 1)]
+    for firm in firms:
+        firm.save([*debts, ("B", "A", 999, 1_305_000)])
+    c.night()
+    shown = {it["number"]: it["setoff_cents"] for it in firms[0].statement(1)["invoices"]}
+    for n, age in enumerate(ages, 1):
+        true = min(10000, max(0, 1_305_000 - 10000 * (199 - age)))
+        c.expect("P38", shown[str(n)] == true, f"the invoice that is {200 - age}th in age had {shown[str(n)]} cents, and not {true}")
+
+
+@scene("old-folders")
+def whole_exports_from_older_folders(c):
+    """Nobody confirms anything. Afterwards an abandoned run is followed by a published one, and `watch` first looks then."""
+    c.open()
+    office, b = c.enrol("A", "B")
+    paid, kept, added, new, claim = *(("A", "B", n, 1000 * n) for n in range(1, 5)), ("B", "A", 9, 90000)
+    b.save([paid, kept, added, new, claim])
+    b.watch()
+    office.save([paid, kept, claim])
+    laptop = Firm(c, "A", "laptop", key="A/firm.key")
+    c.expect("P51", laptop.insist("recover"), "a second computer cannot recover with the key")
+    laptop.save([added], "--add")
+    office.send([paid, kept, new, claim])
+    c.need(laptop.insist("recover") and laptop.insist("withdraw", "--counterparty", "B", "--number", 1))
+    Firm(c, "A", "fresh", key="A/firm.key").send([paid, kept, added, new, claim])
+    c.close()
+    c.need(c.operators("abandon", "--run", 1))
+    c.night()
+    c.expect("P50 P70", "abandoned" in b.watch().text, "`watch` does not tell of an abandoned run that a later one follows")
+    c.expect("P2 P20", b.set_off(2, 3) == 3000, "a whole export dropped an invoice that another computer had added")
+    c.expect("P48", not b.set_off(2, 1), "a whole export from a new folder brought back a paid invoice")
+
+
+@scene("hostile-files")
+def a_supplier_aims_at_pay_days_and_lengths(c):
+    c.open()
+    a, b = c.enrol(BAKER, MILLER)
+    for number, parties in (1, (MILLER, BAKER)), (2, (BAKER, MILLER)), (3, (MILLER, BAKER)):
+        write(f"inbox/{number}.xml", files.ubl(number, "2027-01-02", 380, *parties, "900.00" if number == 2 else "300.00"))
+    c.need(b.insist("send", "inbox") and a("choose", "--drop-out-days", 7) and a.watch("inbox").saved, "nothing was saved")
+    c.need(a.insist("pay-day", "--counterparty", MILLER, "--number", 1, datetime.date.today() + datetime.timedelta(3)))
+    time.sleep(1)
+    write("inbox/again.xml", files.ubl(1, "2027-01-02", 380, MILLER, BAKER, "301.00"))
+    a.watch("inbox")
+    os.remove("inbox/again.xml")
+    c.need(a.insist("send", "inbox"))
+    c.night()
+    c.need(b.set_off(1, 3), "run 1 set off nothing")
+    c.expect("P47", not b.set_off(1, 1), "a supplier's second file cost an invoice its pay day")
+
+    sizes, [firm] = set(), c.enrol("K")  # One firm, since the length of its tag is in the file too.
+    for length in 2, 30:
+        firm.save([(firm.id, MILLER, f"N{n}-{c.random.randbytes(length).hex()}", 100) for n in range(32)])
+        sizes |= set(map(os.path.getsize, glob.glob(f"{firm.folder}/books/*")))
+    c.expect("P90", len(sizes) == 1, f"books with short and with long numbers have {sizes} bytes")
+
+
+@scene("impostors")
+def an_operators_old_charter(c):
+    c.open()
+    os.utime("charter.toml", (time.time() - 301 * 86400,) * 2)
+    c.expect("P97", not c.operators("close", "--run", 1, tries=1), "operators sign under a charter that is 301 days old")
+    os.utime("charter.toml")
+    c.close()

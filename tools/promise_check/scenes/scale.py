@@ -77,7 +77,12 @@ def one_crash_and_a_server_that_keeps_pausing(c):
     c.open()
     c.populate(60, 600)
     c.need(c.simulate("send"))
-    forecast = c.run("--json", "status", "--charter", "charter.toml").value["forecast"]
+
+    def foretell():
+        return c.run("--json", "status", "--charter", "charter.toml").value["forecast"]
+
+    c.require("P102", wait(foretell, 60), "there is no forecast")  # Servers first measure their links.
+    forecast = foretell()
     c.close()
     victim = run_at(c, 0.3)["committee"][0]
     c.wipe(victim)
