@@ -1,6 +1,6 @@
 # Long circles and giant circles are missed
 
-**Fixed for the shapes that showed it, and for three that were found later. Harder forms of those still fall short.**
+**Fixed for the shapes that showed it, and for four that were found later. Harder forms of those still fall short.**
 
 **How it showed.** At `07b5525`, 13 of 15 honest shapes of 8 to 2,000 firms lost over 1%, and five lost everything. A ring of 100 firms that also owe more to a tax office cleared nothing, and one with a single debt
 backwards 2%. Eighteen firms with one giant circle cleared 11%. At its default cap `until-optimal` did no better on the rings, though it said truly that it is not certified.
@@ -61,14 +61,34 @@ We first let every solve see all. That also cleared smaller tangles, but 40 coll
 
 `until-optimal` now first does all that the default does, unless the night is too large for three polishes. It had stopped at a settled night, and could then clear a little less.
 
+## A ring between two bands
+
+**How it showed.** The author of the fixes above found it. One band of larger debts leads into a ring of 200 firms, and another out of it. At `15c3f5e` that cleared nothing.
+
+**Cause.** The pivots shun one path through a band, and the firms then take the path beside it. With a band on each side, it is no help to follow the debts backwards.
+
+**Fix.** Whatever can be reached from a dead end is a dead end too. So the number of each firm's followers is passed on along all accounts, eight times, and each firm keeps the highest. That covers the band, but not the ring that leads into it.
+Every firm then takes the account that leads to the lowest number, and seven usual pivots mend the gaps. That is done once in each direction. It opens nothing new, and these firms follow only accounts that gain.
+
+We chose it in a plain model, on 81 rings with one of nine kinds of dead end on each side. The bands were two to eight firms wide.
+
+| Rings cleared | Of 300 firms | Of 250, beside a market and a tax office |
+|---|---|---|
+| Before | 52 | 50 |
+| With these pivots in place of those that shun a path | 80 | 69, but seven of the 50 were lost |
+| **With both** | **80** | **74** |
+| With both, but three pivots to mend the gaps | 77 | 67 |
+
+Passing on the distance from the dead end's last firm was worse than passing on the followers, and two or four passes were worse than eight.
+
 ## What is left
 
-- **A ring between two bands,** of which one leads into it and the other out, cleared nothing. To find it is to ask what can be reached in a directed graph, for which we know no method with few layers and little work. A night of a weight over 8 million has no time for the 20 pivots.
+- **A ring between several bands, or wide ones.** With four narrow bands on each side, or one that is twelve firms wide, a ring of 200 firms cleared nothing. More such rounds would only raise those numbers. To find every ring is to ask what can be reached in a directed graph, for which we know no method with few layers and little work. A night of a weight over 8 million has no time for any of the 36 pivots.
 - **A longer band of giants.** With 300 + 600 firms it cleared 82%, where `f46d4e0f` cleared 25%. The prices must travel its whole length.
 - **A tangle of accounts over 2⁴⁴ cents** among fewer than 64 firms has only the pivots, and one of 40 firms cleared 78%. With over 8 million accounts, the pivots too see only 44 bits.
 
 Nights of [a weight](../docs/quality.md#which-schedule-a-cooperative-gets) over 2 million have one polish or none, and we ran none of these shapes at that size.
 
 **Tests.** In `crates/clearing/tests/clearing/shortfalls.rs`: `a_ring_whose_firms_owe_more_to_a_tax_office_is_cleared` and those after it, and `until_optimal_clears_no_less_than_the_default`.
-Expected to fail are `so_is_one_between_two_bands`, `so_are_those_through_a_longer_one` and `so_is_a_larger_one`, and in `crates/clearing/src/run/tests.rs` `a_tangle_of_accounts_beyond_44_bits_is_cleared_in_the_heaviest_nights`.
+Expected to fail are `so_is_one_between_several_dead_ends`, `so_are_those_through_a_longer_one` and `so_is_a_larger_one`, and in `crates/clearing/src/run/tests.rs` `a_tangle_of_accounts_beyond_44_bits_is_cleared_in_the_heaviest_nights`.
 `a_chain_of_colluders_cannot_stretch_a_run_beyond_the_cap` has gained a chain of 400 firms, since its chain of 100 is now solved before the cap.

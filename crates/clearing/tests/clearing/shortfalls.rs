@@ -108,10 +108,16 @@ fn so_is_a_band() {
 /// A ring between dead ends. Each of its firms owes more to one that leads `out`, and is owed more from one that leads
 /// `into` it. Those have so many firms abreast, each of which has so many `links` to the next: one makes chains.
 fn ring_beside_dead_ends(len: u32, out: u32, into: u32, links: u32) -> Vec<Row> {
-    let (mut random, mut names) = (Rng::with_seed(1), Vec::from_iter(0..len * (1 + out + into)));
+    ring_beside(len, &[(true, out, links), (false, into, links)])
+}
+
+/// The same for any dead ends: whether each leads out, its firms abreast, and their links.
+fn ring_beside(len: u32, dead_ends: &[(bool, u32, u32)]) -> Vec<Row> {
+    let firms = len + dead_ends.iter().map(|&(_, abreast, _)| len * abreast).sum::<u32>();
+    let (mut random, mut names) = (Rng::with_seed(1), Vec::from_iter(0..firms));
     random.shuffle(&mut names);
-    let mut debts = Vec::from_iter((0..len).map(|i| (i, (i + 1) % len, 100_000)));
-    for (first, abreast, leads_out) in [(len, out, true), (len * (1 + out), into, false)] {
+    let (mut debts, mut first) = (Vec::from_iter((0..len).map(|i| (i, (i + 1) % len, 100_000))), len);
+    for &(leads_out, abreast, links) in dead_ends {
         let tie = |place| {
             if leads_out { (place / abreast, first + place) } else { (first + place, place / abreast) }
         };
@@ -120,6 +126,7 @@ fn ring_beside_dead_ends(len: u32, out: u32, into: u32, links: u32) -> Vec<Row> 
             let next = first + (place / abreast + 1) * abreast;
             debts.extend((0..links).map(|step| (first + place, next + (place + step) % abreast, 400_000)));
         }
+        first += len * abreast;
     }
     let row = |(from, to, cents): (u32, u32, u64)| {
         Row::new(names[from as usize], names[to as usize], random.u64(cents..cents + cents / 5))
@@ -148,12 +155,21 @@ fn so_is_one_beside_a_wide_band() {
     assert!(share >= 0.99, "{share}");
 }
 
+/// Neither helps here. The pivots must keep upstream of a whole band.
 #[test]
-#[should_panic(expected = "known bug: a ring between two bands")]
 fn so_is_one_between_two_bands() {
-    let (share, is_settled) = share(ring_beside_dead_ends(200, 2, 2, 2), Mode::Fixed);
+    let (share, _) = share(ring_beside_dead_ends(200, 2, 2, 2), Mode::Fixed);
+    assert!(share >= 0.99, "{share}");
+}
+
+/// Four bands lead out of it, and four into it. The pivots keep upstream of only one.
+#[test]
+#[should_panic(expected = "known bug: a ring between several dead ends")]
+fn so_is_one_between_several_dead_ends() {
+    let dead_ends = [[(true, 2, 2); 4], [(false, 2, 2); 4]].concat();
+    let (share, is_settled) = share(ring_beside(200, &dead_ends), Mode::Fixed);
     assert!(share >= 0.99 || !is_settled);
-    assert!(share >= 0.99, "known bug: a ring between two bands clears {share}");
+    assert!(share >= 0.99, "known bug: a ring between several dead ends clears {share}");
 }
 
 /// A market, and twice as many firms in a band. Their giant debts all point one way, so each circle through them also
