@@ -107,6 +107,7 @@ Firms:
 - [A supplier's file rewrote the contacts](bug-a-suppliers-file-rewrites-the-contacts.md)
 - [A corrected or credited e-invoice was set off twice](bug-corrected-einvoice-set-off-twice.md)
 - [A debt that was billed anew under another number was set off again](bug-debt-billed-anew.md)
+- [The receipts of a late book hid the book that replaced it](bug-receipts-of-a-replaced-late-book.md)
 - [A credit note was passed over or forgotten](bug-credit-note-passed-over.md)
 - [New invoices waited for setoffs that could not come](bug-new-invoices-waited-for-nothing.md)
 - [`watch` took a payment for a booked setoff](bug-watch-guessed-what-was-booked.md)

@@ -156,7 +156,9 @@ fn running(account: &Account, receipts: &[Saved]) -> Option<Running> {
     let first = closed.next()?;
     let admissions = || receipts.iter().map(|saved| &saved.admission);
     let oldest = admissions().rfind(|book| book.run <= first).map_or(0, |book| book.sequence);
-    let waiting = admissions().find(|book| book.run >= account.open_run);
-    let end = waiting.map_or(account.sequence + 1, |book| book.sequence);
+    // Receipts for a later run count only if all books since have such receipts. Once a late close is rescheduled, or
+    // clocks are put right, the next book is for the earlier run again.
+    let waiting = admissions().rev().filter(|book| book.run >= account.open_run);
+    let end = waiting.fold(account.sequence + 1, |end, book| end - u64::from(book.sequence + 1 == end));
     Some(Running { runs: first..=closed.next_back().unwrap_or(first), books: oldest..end })
 }

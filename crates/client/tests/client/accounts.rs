@@ -439,6 +439,26 @@ async fn a_new_invoice_waits_for_a_run_whose_book_a_new_folder_has_never_seen() 
     assert_eq!(reasons(&heirs[0]), []);
 }
 
+/// Book 2 has receipts for run 2. Book 3 replaces it, and is in run 1.
+#[tokio::test]
+async fn a_debt_that_is_billed_anew_after_a_late_run_was_rescheduled_keeps_its_setoff() {
+    let cooperative = Cooperative::start(Limits::default()).await;
+    let firms = ["A", "B"].map(|id| cooperative.enrol(id, &SecretKey::generate()));
+    let send = async |debts: &[(&str, u64)]| {
+        for firm in &firms {
+            send_ledger(firm, bills(firm, debts), Basis::AsIssued).await;
+        }
+    };
+    send(&[]).await;
+    cooperative.close();
+    send(&[]).await;
+    cooperative.reschedule();
+    send(&[("1", 100)]).await;
+    cooperative.close();
+    send(&[("9", 100)]).await;
+    assert_eq!(cooperative.publish(100) + cooperative.night(100), 100);
+}
+
 /// Closes run 1, while all servers go on saying that it is open.
 fn close_unnoticed(cooperative: &Cooperative) {
     cooperative.close();

@@ -296,6 +296,14 @@ impl Cooperative {
         Ok(())
     }
 
+    /// Takes the last close for one that was overdue, and moves its cutoff. The books that came meanwhile must be replaced.
+    pub fn reschedule(&self) {
+        let mut model = self.model();
+        let open = Some(RunId(model.closed));
+        model.closed -= 1;
+        model.books.values_mut().for_each(|book| book.first_run = book.first_run.min(open));
+    }
+
     fn ask(&self, me: ServerId, caller: Caller, asked: SignedQuestion) -> Result<Response, Refusal> {
         let (model, limits) = (self.model(), self.charter.limits());
         let firm = asked.question.firm().ok_or(Refusal::Unauthorised)?;
