@@ -6,4 +6,7 @@
 
 **Fix.** A pay day stays, unless the invoice had a date of issue and now has another that is after the pay day (`keeps_pay_day`). The list, the store of hidden invoices' pay days and a second computer all use that rule.
 
-**Test.** `a_pay_day_survives_a_date_of_issue_that_is_added_corrected_or_left_out`.
+A review of that fix found, on real servers at `1b02ddb`, that it had made one case worse. If one export gave the bill a date after its pay day by mistake, the day was erased, and did not come back with the right date as it had before.
+Now the store keeps a pay day while another invoice has its number.
+
+**Tests.** `a_pay_day_survives_a_date_of_issue_that_is_added_corrected_or_left_out` and `suppliers::an_invoice_that_was_misdated_once_has_its_pay_day_again`.

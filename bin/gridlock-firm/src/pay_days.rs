@@ -1,7 +1,7 @@
 //! The pay days of invoices that have left the firm's files. A bad file may only have hidden one, and its pay day must
 //! then come back with it, whoever lists it again.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 
 use anyhow::{Context, Result};
 use gridlock_book::{Day, Entry, Invoice};
@@ -15,6 +15,18 @@ const KEPT_DAYS: u16 = 366;
 
 type Known = HashMap<Entry, (Invoice, Day)>;
 
+/// The stored pay day that holds for this invoice. One that does not stays stored, since the invoice may be misdated.
+fn pay_day_of(known: &Known, invoice: &Invoice) -> Option<Day> {
+    let (old, day) = known.get(&identity(invoice))?;
+    keeps_pay_day(old, *day, invoice).then_some(*day)
+}
+
+fn forget(known: &mut Known, invoice: &Invoice) {
+    if pay_day_of(known, invoice).is_some() {
+        known.remove(&identity(invoice));
+    }
+}
+
 /// Those that are stored, as far as `list` does not say otherwise.
 fn known(firm: &Firm, list: Vec<Listed>) -> Result<Known> {
     let stored = firm.read_file(FILE)?.map(|bytes| serde_json::from_slice::<Vec<(Invoice, Day)>>(&bytes));
@@ -22,9 +34,9 @@ fn known(firm: &Firm, list: Vec<Listed>) -> Result<Known> {
     let mut known: Known = stored.into_iter().map(|it| (identity(&it.0), it)).collect();
     for Listed { invoice, pay_day, .. } in list {
         match pay_day {
-            Some(day) => known.insert(identity(&invoice), (invoice, day)),
-            None => known.remove(&identity(&invoice)),
-        };
+            Some(day) => _ = known.insert(identity(&invoice), (invoice, day)),
+            None => forget(&mut known, &invoice),
+        }
     }
     Ok(known)
 }
@@ -49,15 +61,12 @@ pub fn keeping(
     write: impl FnOnce(Vec<Listed>) -> Result<()>,
 ) -> Result<()> {
     let mut known = known(firm, firm.invoices()?)?;
-    for Listed { invoice, pay_day, .. } in &mut list {
-        let kept = known.get(&identity(invoice)).filter(|(old, day)| keeps_pay_day(old, *day, invoice));
-        *pay_day = kept.map(|&(_, day)| day);
-    }
+    list.iter_mut().for_each(|it| it.pay_day = pay_day_of(&known, &it.invoice));
 
     // All are stored first, so that no crash loses one.
     store(firm, &known)?;
     write(list)?;
-    let listed: HashSet<_> = firm.invoices()?.iter().map(|it| identity(&it.invoice)).collect();
-    known.retain(|it, (_, day)| !listed.contains(it) && day.0.saturating_add(KEPT_DAYS) >= firm.today().0);
+    firm.invoices()?.iter().for_each(|it| forget(&mut known, &it.invoice));
+    known.retain(|_, (_, day)| day.0.saturating_add(KEPT_DAYS) >= firm.today().0);
     store(firm, &known)
 }

@@ -247,3 +247,23 @@ fn an_invoice_that_another_computers_files_lacked_comes_back_with_its_pay_day() 
     });
     assert_eq!(has_pay_day, [true; 2]);
 }
+
+/// A date after the pay day makes it another invoice, for as long as the files say so.
+#[test]
+fn an_invoice_that_was_misdated_once_has_its_pay_day_again() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = workdir.found(Limits::default(), &["A"]);
+    let has_pay_day = |issued: &str| {
+        let rows = format!("side,counterparty,number,amount,issued\npayable,B,1,1.00,{issued}");
+        fs::write(dir.path().join("open.csv"), rows).unwrap();
+        workdir.run("firm send --dir A open.csv").unwrap();
+        gridlock_client::Firm::open(&dir.path().join("A")).unwrap().invoices().unwrap()[0].pay_day.is_some()
+    };
+    let (right, wrong) = ("2026-12-01", "2062-12-01");
+    assert!(!has_pay_day(right));
+    workdir.run("firm pay-day --dir A --counterparty B 2060-01-01").unwrap();
+    assert_eq!([wrong, wrong, right].map(has_pay_day), [false, false, true]);
+    workdir.run("firm pay-day --dir A --counterparty B --forget").unwrap();
+    assert_eq!([wrong, right].map(has_pay_day), [false; 2]);
+}
