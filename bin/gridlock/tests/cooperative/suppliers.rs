@@ -267,3 +267,20 @@ fn an_invoice_that_was_misdated_once_has_its_pay_day_again() {
     workdir.run("firm pay-day --dir A --counterparty B --forget").unwrap();
     assert_eq!([wrong, right].map(has_pay_day), [false; 2]);
 }
+
+#[test]
+#[should_panic(expected = "known bug: a hidden invoice's pay day is in no book")]
+fn an_invoice_that_the_files_lacked_comes_back_with_its_pay_day_in_a_new_folder() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = workdir.found(Limits::default(), &["A"]);
+    let (both, one) = ("payable,b,1,1.00\npayable,b,2,2.00", "payable,b,2,2.00");
+    workdir.send("A", both, "").unwrap();
+    workdir.run("firm pay-day --dir A --counterparty B --number 1 2099-01-01").unwrap();
+    workdir.send("A", one, "").unwrap();
+    workdir.run(&format!("firm init --dir laptop --id A --key A/firm.key {CHARTER}")).unwrap();
+    workdir.run("firm recover --dir laptop").unwrap();
+    workdir.send("laptop", both, "").unwrap();
+    let list = gridlock_client::Firm::open(&dir.path().join("laptop")).unwrap().invoices().unwrap();
+    assert!(list[0].pay_day.is_some(), "known bug: a hidden invoice's pay day is in no book");
+}
