@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use anyhow::Context;
 use clap::Parser;
 use gridlock_client::{Firm, SealedBook};
-use gridlock_protocol::{BookBody, SecretKey, SignedHeader, decode, encode};
+use gridlock_protocol::{BookBody, Digest, SecretKey, SignedHeader, decode, encode};
 use gridlock_sharing::Seeds;
 
 /// Sends the firm's one book again, with a false escrow, which no server can check.
@@ -22,7 +22,8 @@ async fn main() -> anyhow::Result<()> {
     let Args { dir } = Args::parse();
     let (firm, key) = (Firm::open(&dir)?, SecretKey::load(&dir.join("firm.key"))?);
     let path = fs::read_dir(dir.join("books"))?.next().context("the firm has no book")??.path();
-    let (SignedHeader { mut header, .. }, body, seeds): (_, BookBody, Seeds) = decode(&fs::read(path)?)?;
+    let (SignedHeader { mut header, .. }, body, seeds, _): (_, BookBody, Seeds, Digest) =
+        decode(&fs::read(path)?)?;
     header.sequence += 1;
     header.escrow[0] ^= 1;
     let signed = SignedHeader { signature: key.sign(firm.charter().id(), &header), header };
