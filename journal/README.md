@@ -20,6 +20,7 @@ One entry for each bug found since `07b5525`: how it showed, what caused it, how
 Servers:
 
 - [A rescheduling that was signed late back-dated a run](bug-a-late-rescheduling-back-dated-a-run.md)
+- [A request to close a run was confirmed although the run had closed in another mode](bug-a-late-close-was-confirmed.md)
 - [A cutoff was skipped after cutoffs were amended away and back](bug-a-cutoff-was-skipped-after-amendments.md)
 - [A request for a refresh was confirmed and dropped](bug-an-overtaken-refresh-was-confirmed.md)
 - [An old copy of the charter undid later amendments](bug-an-old-copy-undid-an-amendment.md)
@@ -27,6 +28,7 @@ Servers:
 - [Servers could not restart once their program had been replaced](bug-no-restart-after-the-program-was-replaced.md)
 - [A server that had moved could not start on a new disk](bug-a-moved-server-could-not-recover.md)
 - [`server recover` left a new disk to root](bug-recover-left-the-disk-to-root.md)
+- [`server recover` failed if only root could reach the program](bug-recover-could-not-reach-its-program.md)
 - [Servers see a larger book's rough numbers of invoices and partners](bug-shape-shows-the-size-of-a-book.md)
 - [A cut quota ended small books for their padding](bug-padding-ended-small-books.md) (partly open)
 - [Padding hid a thin economy from the solver](bug-padding-hid-a-thin-economy.md)

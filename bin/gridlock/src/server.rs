@@ -19,6 +19,9 @@ use tracing_subscriber::EnvFilter;
 /// The consensus library warns of every view that a dead server misses.
 const DEFAULT_LOG: &str = "warn,gridlock=info,commonware=error";
 
+/// It works even if an upgrade has replaced the program's file, or that is in a folder which only root may enter.
+const THIS_PROGRAM: &str = "/proc/self/exe";
+
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]
@@ -99,7 +102,8 @@ pub fn run(args: Args, json: bool) -> anyhow::Result<()> {
             let Err(stopped) = gridlock_server::run(&dir);
             let has_moved = || matches!(stopped, ServerError::Listen { .. }) && learns_of_amendments(&dir);
             if matches!(stopped, ServerError::MustRestart) || has_moved() {
-                return Err(once_more().exec().into());
+                let program = std::env::current_exe().ok().filter(|path| path.exists());
+                return Err(once_more(program.unwrap_or(THIS_PROGRAM.into())).exec().into());
             }
             return Err(stopped.into());
         }
@@ -135,11 +139,9 @@ fn learns_of_amendments(dir: &ServerDir) -> bool {
     })
 }
 
-/// This very command, of the same release even if an upgrade has replaced its file.
-fn once_more() -> process::Command {
-    let program = std::env::current_exe().ok().filter(|path| path.exists());
-    let (mut command, mut arguments) =
-        (process::Command::new(program.unwrap_or("/proc/self/exe".into())), std::env::args_os());
+/// This very command.
+fn once_more(program: PathBuf) -> process::Command {
+    let (mut command, mut arguments) = (process::Command::new(program), std::env::args_os());
     command.arg0(arguments.next().unwrap_or_default()).args(arguments);
     command
 }
@@ -152,7 +154,7 @@ fn become_owner_of(dir: &ServerDir) -> anyhow::Result<()> {
     if data.is_dir() {
         lchown(&data, Some(key.uid()), Some(key.gid())).with_context(|| data.display().to_string())?;
     }
-    Err(once_more().uid(key.uid()).gid(key.gid()).exec())
+    Err(once_more(THIS_PROGRAM.into()).uid(key.uid()).gid(key.gid()).exec())
         .context("cannot go on as the owner of the server's key")
 }
 

@@ -250,7 +250,7 @@ async fn a_store_with_a_bad_sector_is_rebuilt() {
 /// Only root can make files for another user, so for anybody else this shows nothing.
 #[test]
 fn root_prepares_a_new_disk_for_the_user_that_the_server_runs_as() {
-    use std::os::unix::fs::{MetadataExt, chown};
+    use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
     const USER: u32 = 54_321;
     let dir = tempfile::tempdir().unwrap();
     crate::gridlock(dir.path(), "server init --dir .");
@@ -263,7 +263,15 @@ fn root_prepares_a_new_disk_for_the_user_that_the_server_runs_as() {
         return;
     }
     std::fs::create_dir(&data).unwrap();
-    crate::gridlock(dir.path(), "server recover --dir . --vote-at-once");
+    // Root's program may lie where that user cannot go.
+    let programs = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    std::fs::set_permissions(programs.path(), PermissionsExt::from_mode(0o700)).unwrap();
+    let program = programs.path().join("gridlock");
+    std::fs::hard_link(crate::BINARY, &program).unwrap();
+    let mut recover = std::process::Command::new(program);
+    recover.args("server recover --dir . --vote-at-once".split(' ')).current_dir(dir.path());
+    let output = recover.output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     for path in crate::files_under(&data).into_iter().chain([data, dir.path().join("pid")]) {
         assert_eq!(path.metadata().unwrap().uid(), USER, "{}", path.display());
     }
