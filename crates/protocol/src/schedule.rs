@@ -170,7 +170,7 @@ impl Schedule {
 pub struct Rescheduling {
     /// The open run. The wish lapses when it closes.
     pub run: RunId,
-    /// How many such wishes have been granted before. Naming it makes a replay harmless.
+    /// How many such wishes have been granted or refused before. Naming it makes a replay harmless.
     pub revision: u64,
     /// One of the charter's cutoffs.
     pub cutoff: Timestamp,

@@ -74,7 +74,7 @@ async fn the_run_closes_at_the_cutoff_with_exactly_the_books_whose_receipts_say_
 }
 
 /// Operators cannot move the cutoff to yesterday's. They move it to tomorrow's and back to tonight's, which is a second
-/// before midnight, so the statement comes on the next day.
+/// before midnight, and three servers are down until then, so the run closes on the next day.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_statement_bears_the_date_of_the_cutoff_that_five_operators_set() {
     const DAY: Duration = Duration::from_secs(24 * 3600);
@@ -107,8 +107,11 @@ async fn a_statement_bears_the_date_of_the_cutoff_that_five_operators_set() {
     assert!(String::from_utf8_lossy(&refusal).contains("still to come"), "a cutoff in the past was granted");
     run(&move_to(cutoff + DAY));
     run(&move_to(cutoff));
+    let away = &ServerId::ALL[4..];
+    cooperative.cluster.kill(away);
     tokio::time::sleep(Timestamp::now().duration_until(midnight.timestamp()).try_into().unwrap_or_default())
         .await;
+    away.iter().for_each(|&server| cooperative.cluster.start(server).unwrap());
     cooperative.until_published(RunId::FIRST).await;
     let date = || json(&run("--json firm statement --dir A --run 1"))["date"].clone();
     assert_eq!(date(), local.date().to_string());
