@@ -400,6 +400,9 @@ pub enum Refusal {
         /// The run for which to make it anew.
         run: RunId,
     },
+    /// The cutoff or another request came before this [`EarlyClose`].
+    #[error("that run has closed already, and in another mode: this proposal changes nothing")]
+    ClosedOtherwise,
 }
 
 impl Refusal {

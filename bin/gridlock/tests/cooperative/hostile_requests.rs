@@ -188,6 +188,9 @@ async fn bad_requests_are_refused_and_change_nothing() {
     it.client.close(&close(5)).await.unwrap();
     it.cooperative.until_published(RunId::FIRST).await;
     it.client.close(&close(5)).await.unwrap();
+    let optimal = it.endorse(EarlyClose { run: RunId::FIRST, mode: ScheduleMode::UntilOptimal }, 5);
+    let refusal = it.client.close(&optimal).await.unwrap_err().to_string();
+    assert!(refusal.contains("in another mode"), "{refusal}");
     assert_eq!(
         it.client.account(&victim).await.unwrap().open_run,
         RunId(2),

@@ -240,7 +240,12 @@ impl State {
         self.open
     }
 
-    /// How many books would be in it if it closed now.
+    /// When and in which mode a run closed, for as long as it is kept.
+    pub fn cutoff_of(&self, run: RunId) -> Option<Cutoff> {
+        self.closed.get(&run).map(|closed| closed.cutoff)
+    }
+
+    /// How many books would be in the open run if it closed now.
     pub fn books_in_open_run(&self) -> u64 {
         self.outline_of_open.firms
     }
