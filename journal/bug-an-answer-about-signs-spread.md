@@ -6,4 +6,7 @@
 
 **Fix.** Built-in layouts ignore it. Where several of a firm's own share the header, the question names the other headers too, and is asked again for each.
 
-**Test.** `an_answer_about_signs_holds_only_for_the_layout_that_it_was_given_for`.
+A review of that fix found, on the real program at `1b02ddb`, that naming one more column changed the question, and so lost the answer. An export with nothing but a refund was then read as a debt, without a word.
+Now any answer that debts are negative under that header has the question asked again.
+
+**Tests.** `an_answer_about_signs_holds_only_for_the_layout_that_it_was_given_for` and `a_refund_does_not_become_a_debt_because_one_more_column_is_named`.

@@ -457,3 +457,22 @@ fn an_answer_about_signs_holds_only_for_the_layout_that_it_was_given_for() {
     assert_eq!(read_with(&settings, Some(Payable), positive), "Payable 1 500, credit_note");
     assert_eq!(read_with(&settings, Some(Payable), negative), "Payable 1 500");
 }
+
+#[test]
+fn a_refund_does_not_become_a_debt_because_one_more_column_is_named() {
+    let columns = [(Field::Name, "Firm"), (Field::Number, "Ref"), (Field::Amount, "Amount")];
+    let columns = [&columns[..], &[(Field::Due, "Due"), (Field::Issued, "Issued")]].concat();
+    let name = |settings: &mut Settings, count| {
+        let columns = columns[..count].iter().map(|&(field, header)| (field, header.to_owned())).collect();
+        settings.add_mapping(Mapping { columns, ..Mapping::default() }).unwrap();
+    };
+    let file = |amount| format!("Firm,Ref,Amount,Due,Issued\nMill,1,{amount},2027-02-01,2027-01-01");
+    let mut settings = settings();
+    name(&mut settings, 3);
+    name(&mut settings, 4);
+    let bills = Source { side: Some(Payable), ..Source::new("file", file("-5.00").into()) };
+    let question = import(&[bills], FIRM, &settings).questions()[0].0.clone();
+    settings.set_meaning(question, Some(true));
+    name(&mut settings, 5);
+    assert_eq!(read_with(&settings, Some(Payable), file("0.70")), "unknown_meaning");
+}

@@ -533,7 +533,12 @@ impl Table<'_> {
         }
         let amount = self.layout.cell(self.header, Field::Amount);
         let mut question = Question::new(side, amount, Question::NEGATIVE);
-        let was_negative = self.settings.meaning(&question) == Some(Meaning::Debt);
+        // Beside whichever other headers: they change when the firm names one more column.
+        let was_negative = self.settings.meanings.iter().any(|(answered, is_debt)| {
+            *is_debt
+                && key(&answered.column).starts_with(&key(amount))
+                && answered.is_same_as(&Question::new(side, &answered.column, Question::NEGATIVE))
+        });
         // An answer is kept under the header, so layouts that share one are told apart by their others.
         let headers = self.settings.mappings.iter().filter_map(|it| it.columns.get(&Field::Amount));
         if headers.filter(|header| key(header) == key(amount)).count() > 1 {
