@@ -30,7 +30,7 @@
 //! firm.replace_invoices(export(), booked)?;
 //! let saved = firm.send(|_receipt| {}).await?;
 //! println!("saved for run {}", saved.admission.run);
-//! for doubt in firm.doubts()? {
+//! for doubt in firm.held_back(saved.admission.book)? {
 //!     println!("{} is held back: its setoff {}", doubt.invoice.number, doubt.reason);
 //! }
 //! # Ok(()) }

@@ -264,7 +264,7 @@ pub async fn save_showing(
     if is_suspended == Some(true) {
         eprintln!("{SUSPENDED}");
     }
-    let doubts = session.firm.doubts()?;
+    let doubts = session.firm.held_back(saved.admission.book)?;
     let warn = |doubt| {
         format!(
             "Held back: {}. Send with the --booked-through that is true, and to confirm add --as-stated.",

@@ -171,7 +171,7 @@ impl App {
         };
         let saved =
             if is_whole { self.session.send_whole(tell, show).await? } else { firm.send(show).await? };
-        let held_back = firm.doubts()?.iter().map(describe_doubt).collect();
+        let held_back = firm.held_back(saved.admission.book)?.iter().map(describe_doubt).collect();
         self.progress.send_modify(|progress| progress.held_back = held_back);
         Ok(saved.admission.run)
     }

@@ -302,3 +302,18 @@ fn watch_does_not_take_a_payment_for_a_booked_setoff() {
         assert_eq!(held_back(&workdir.send("A", rows, " --booked-through 0 --as-stated").unwrap()), unasked);
     }
 }
+
+/// Once the book is saved, the new amount of invoice 1 in it speaks for invoice 2.
+#[test]
+fn a_sending_names_all_that_its_book_holds_back() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = workdir.found(Limits::default(), &["A", "B"]);
+    workdir.send_a_circle();
+    assert_eq!(workdir.clear("A", 1)["setoff_cents"], 3_000);
+    workdir.send("A", "payable,b,1,70.00", " --add --booked-through 1").unwrap();
+    let sent = workdir.send("A", "payable,b,1,60.00\nreceivable,b,2,5.00", " --booked-through 1").unwrap();
+    assert_eq!(held_back(&sent), [("2", "was_in_doubt")]);
+    assert_eq!(Firm::open(&dir.path().join("A")).unwrap().open_invoices().unwrap().len(), 1);
+    assert_eq!(held_back(&workdir.run("firm send --dir A").unwrap()), []);
+}

@@ -29,10 +29,10 @@ pub use self::{
     newer::BookRef,
 };
 use crate::{
-    Basis, Choices, Client, Doubt, Error, Listed, Owner, SealedBook,
+    Basis, Choices, Client, Doubt, Error, Listed, Owner, Reason, SealedBook,
     backup::OpenBook,
     directory::{Directory, Profile},
-    history::{EVERY_RUN, History, key},
+    history::{EVERY_RUN, History, Offer, key},
     keeps_pay_day,
 };
 
@@ -208,13 +208,37 @@ impl Firm {
         Ok(Some(self.sent_as(book)?.0.into_iter().map(|listed| listed.invoice).collect()))
     }
 
-    /// The list, with amounts less the setoffs in all statements fetched so far, and without [`Self::doubts`].
+    /// The list, with amounts less the setoffs in all statements fetched so far. It is without [`Self::doubts`], and
+    /// while it is saved without what its book has [held back](Self::held_back).
     pub fn open_invoices(&self) -> Result<Vec<Invoice>, Error> {
         let list = self.invoices()?;
         let offers = self.history()?.0.review(&list, EVERY_RUN)?;
-        let certain = list.into_iter().zip(offers).filter(|(_, offer)| offer.doubt.is_none());
+        let held_back = self.standing_book()?.map(|book| self.held_back(book)).transpose()?;
+        let held_back: HashSet<_> = held_back.iter().flatten().map(|it| key(&it.invoice.entry())).collect();
+        let is_certain = |offer: &Offer| offer.doubt.is_none() && !held_back.contains(&key(&offer.entry));
+        let certain = list.into_iter().zip(offers).filter(|(_, offer)| is_certain(offer));
         Ok(certain
             .map(|(listed, offer)| Invoice { amount_cents: offer.entry.amount_cents, ..listed.invoice })
+            .collect())
+    }
+
+    /// The saved book, unless the list has changed since.
+    fn standing_book(&self) -> Result<Option<BookId>, Error> {
+        if self.has_unsaved_changes()? || self.newer_book()?.is_some() { Ok(None) } else { self.saved_book() }
+    }
+
+    /// What a book that is here offers nothing for. That may differ from [`Self::doubts`], which looks ahead to the
+    /// next sending and has this book to go by.
+    pub fn held_back(&self, book: BookId) -> Result<Vec<Doubt>, Error> {
+        let OpenBook { rows, basis, .. } = self.open_book(&self.directory.book(book)?)?;
+        let list = Vec::from_iter(rows.iter().map(|row| row.listed.clone()));
+        let offers = self.history()?.0.review(&list, EVERY_RUN)?;
+        let held_back = rows.into_iter().zip(offers).filter(|(row, _)| row.is_held_back);
+        Ok(held_back
+            .map(|(row, offer)| {
+                let run = row.set_off.map(|(run, _)| run).or(basis.last_run()).unwrap_or(RunId::FIRST);
+                offer.doubt.unwrap_or(Doubt { invoice: row.listed.invoice, run, reason: Reason::WasInDoubt })
+            })
             .collect())
     }
 

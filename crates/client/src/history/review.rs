@@ -52,6 +52,8 @@ pub enum Reason {
     MayBillAnew,
     /// Its pay day, or what erased statements set off, is known only from a book that may be a thief's.
     EarlierKey,
+    /// The saved book holds it back, for a doubt that has gone since. The next sending offers it.
+    WasInDoubt,
 }
 
 impl fmt::Display for Reason {
@@ -75,6 +77,7 @@ impl fmt::Display for Reason {
                 "may have been made under the number of an invoice that was credited or corrected"
             }
             Self::EarlierKey => "or its pay day is known only from a book that was sent with an earlier key",
+            Self::WasInDoubt => "was in doubt when the book was made",
             Self::MayBillAnew => {
                 "may have been made under the number of an invoice that has left the accounts"
             }
