@@ -10,9 +10,11 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use anyhow::{Context, Result};
 use gridlock_book::{Entry, FirmTag, ReferenceTag};
 use gridlock_bookkeeping::Amendment;
-use gridlock_client::{Amended, Basis, Firm, Listed, Scope};
+use gridlock_client::{Amended, Basis, Firm, Listed, Reason, Scope};
 use gridlock_protocol::RunId;
 use serde::{Deserialize, Serialize};
+
+use crate::shown::Shown;
 
 const FILE: &str = "amendments.json";
 
@@ -83,10 +85,13 @@ impl Amendments {
         all.store(firm)
     }
 
-    /// Takes a person's word for those that hold back something on the firm's list. Of others nobody has been asked.
+    /// Takes a person's word for those that were [`Shown`] to hold back something on the firm's list. Of others nobody has been asked.
     pub fn confirm(&mut self, firm: &Firm) -> Result<()> {
         let list = firm.invoices()?;
-        let held_back = list.iter().filter(|listed| listed.may_replace.is_some());
+        let shown = Shown::of(firm)?;
+        let held_back = list.iter().filter(|listed| {
+            listed.may_replace.is_some() && shown.reason(&listed.invoice) == Some(Reason::MayReplace)
+        });
         let asked: HashSet<_> = held_back.flat_map(scopes).collect();
         self.settled.extend(self.open.extract_if(.., |it| asked.contains(&scope(it))));
         self.amended.inherited.retain(|scope| !asked.contains(scope));

@@ -23,6 +23,7 @@ mod partner_list;
 mod pay_days;
 mod process;
 mod session;
+mod shown;
 mod standing;
 mod taking_part;
 mod withdrawn;

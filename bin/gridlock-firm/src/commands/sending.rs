@@ -17,6 +17,7 @@ use super::{Output, printable};
 use crate::failure::Failure;
 use crate::partner_list::name;
 use crate::session::{BRIEFLY, Booked, Earlier, REPLACES_A_NEWER_BOOK, Session, describe_doubt};
+use crate::shown::Shown;
 use crate::standing::SUSPENDED;
 use crate::taking_part::Sent;
 
@@ -283,6 +284,7 @@ pub async fn save_showing(
     let outlook = Sent::of(&session.firm, saved.admission.book)?.outlook(session.firm.today());
     report["outlook"] = json!(outlook);
     out.print(report, [vec![text], outlook.sentences()].concat().join("\n"))?;
+    Shown::note(&session.firm, &doubts)?;
     Ok(warnings)
 }
 

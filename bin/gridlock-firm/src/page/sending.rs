@@ -14,6 +14,7 @@ use serde_json::Value;
 use super::{App, sentence};
 use crate::failure;
 use crate::session::{Booked, Earlier, REPLACES_A_NEWER_BOOK, describe_doubt};
+use crate::shown::Shown;
 
 #[derive(Deserialize)]
 pub struct Order {
@@ -171,8 +172,10 @@ impl App {
         };
         let saved =
             if is_whole { self.session.send_whole(tell, show).await? } else { firm.send(show).await? };
-        let held_back = firm.held_back(saved.admission.book)?.iter().map(describe_doubt).collect();
+        let doubts = firm.held_back(saved.admission.book)?;
+        let held_back = doubts.iter().map(describe_doubt).collect();
         self.progress.send_modify(|progress| progress.held_back = held_back);
+        Shown::note(firm, &doubts)?;
         Ok(saved.admission.run)
     }
 }

@@ -317,3 +317,42 @@ fn a_sending_names_all_that_its_book_holds_back() {
     assert_eq!(Firm::open(&dir.path().join("A")).unwrap().open_invoices().unwrap().len(), 1);
     assert_eq!(held_back(&workdir.run("firm send --dir A").unwrap()), []);
 }
+
+/// The first sending is saved, but what it has held back reaches nobody.
+#[test]
+fn repeating_a_sending_that_failed_confirms_nothing_that_it_has_not_shown() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = workdir.found(Limits::default(), &["A", "B"]);
+    workdir.send_a_circle();
+    workdir.issue(["C", "A"], "41", 380, 1000, None);
+    workdir.run("firm send --dir A --add inbox").unwrap();
+    assert_eq!(workdir.clear("A", 1)["setoff_cents"], 3_000);
+
+    // Invoice 2 is entered anew as 9, and 41 is credited and issued anew as 44.
+    workdir.issue(["C", "A"], "C1", 381, 1000, Some("41"));
+    workdir.issue(["C", "A"], "44", 380, 900, None);
+    let rows = "side,counterparty,number,amount\npayable,b,1,90.00\nreceivable,b,9,30.00";
+    fs::write(dir.path().join("open.csv"), rows).unwrap();
+    let line = "firm send --dir A open.csv inbox --booked-through 0 --as-stated";
+    let full = || fs::File::create("/dev/full").unwrap();
+    let mut unseen = std::process::Command::new(crate::BINARY);
+    unseen.arg("--json").args(line.split(' ')).current_dir(dir.path()).stdout(full()).stderr(full());
+    assert!(!unseen.status().unwrap().success());
+    assert_eq!(held_back(&workdir.run(line).unwrap()), [("44", "may_replace"), ("9", "may_bill_anew")]);
+    assert_eq!(held_back(&workdir.run(line).unwrap()), []);
+}
+
+/// Invoice 9 goes ahead beside invoice 2, and then turns out to take its place.
+#[test]
+fn confirming_an_amount_answers_for_no_number_that_has_merely_been_sent() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = workdir.found(Limits::default(), &["A", "B"]);
+    workdir.send_a_circle();
+    assert_eq!(workdir.clear("A", 1)["setoff_cents"], 3_000);
+    assert_eq!(held_back(&workdir.send("A", "receivable,b,9,30.00", " --add").unwrap()), []);
+    let rows = "payable,b,1,90.00\nreceivable,b,9,30.00";
+    let sent = workdir.send("A", rows, " --booked-through 0 --as-stated").unwrap();
+    assert_eq!(held_back(&sent), [("9", "may_bill_anew")]);
+}

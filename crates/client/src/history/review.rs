@@ -10,7 +10,7 @@ use std::fmt;
 
 use gridlock_book::{Entry, Invoice, Side};
 use gridlock_protocol::{RunId, day_of};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use super::{Basis, History, Listed, Past, key};
 use crate::Error;
@@ -27,7 +27,7 @@ pub struct Doubt {
 }
 
 /// Why an amount is doubted.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Reason {
     /// The setoff is said not to be booked. But the amount is just its remainder, or it was said to be before.
