@@ -9,12 +9,13 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 
 use anyhow::{Context, Result};
 use gridlock_book::{Entry, FirmTag, ReferenceTag};
-use gridlock_bookkeeping::Amendment;
+use gridlock_bookkeeping::{Amendment, Import};
 use gridlock_client::{Amended, Basis, Firm, Listed, Reason, Scope};
 use gridlock_protocol::RunId;
 use serde::{Deserialize, Serialize};
 
 use crate::shown::Shown;
+use crate::taking_part::identity;
 
 const FILE: &str = "amendments.json";
 
@@ -24,6 +25,9 @@ pub struct Amendments {
     open: BTreeSet<Amendment>,
     /// Those that concerned no setoff, or that a person has answered for.
     settled: BTreeSet<Amendment>,
+    /// The numbers that any of them has taken back, until a person says that such an e-invoice is open after all.
+    #[serde(default)]
+    taken_back: BTreeSet<Scope>,
     /// What books carry of them, also of those that were open elsewhere.
     #[serde(skip)]
     amended: Amended,
@@ -47,6 +51,12 @@ pub fn named(amendment: &Amendment) -> impl Iterator<Item = Entry> {
     amendment.amends.iter().map(invoice)
 }
 
+/// The invoice that has a correction's own number, with an amount of 0.
+pub fn overwritten(amendment: &Amendment) -> Option<Entry> {
+    let (side, counterparty, number) = scope(amendment);
+    Some(Entry { side, counterparty, reference: ReferenceTag(number?), amount_cents: 0 })
+}
+
 fn scopes(listed: &Listed) -> [Scope; 2] {
     let Entry { side, counterparty, reference, .. } = listed.invoice.entry();
     [None, Some(reference.0)].map(|number| (side, counterparty, number))
@@ -66,7 +76,8 @@ impl Amendments {
 
     /// Adds those that are new to the firm's folder. Each counts for the other side too, unless only its own side has
     /// what it names.
-    pub fn remember(firm: &Firm, seen: &[Amendment]) -> Result<()> {
+    pub fn remember(firm: &Firm, import: &Import) -> Result<()> {
+        let seen = &import.amendments;
         let mut all = Self::of(firm)?;
         let new =
             Vec::from_iter(seen.iter().filter(|it| !all.settled.contains(it) && !all.open.contains(it)));
@@ -74,8 +85,15 @@ impl Amendments {
             return Ok(());
         }
         let sent = firm.last_setoffs()?;
+        let standing: HashSet<_> = import.items.iter().map(|item| identity(&item.invoice)).collect();
         for amendment in new {
             let swapped = amendment.swapped();
+            let may_be_meant = |(stated, other)| {
+                (!sent.contains_key(&stated) && !standing.contains(&other)).then_some(other)
+            };
+            let others = named(amendment).zip(named(&swapped)).filter_map(may_be_meant);
+            let invoices = named(amendment).chain(overwritten(amendment)).chain(others);
+            all.taken_back.extend(invoices.map(|it| (it.side, it.counterparty, Some(it.reference.0))));
             let is_plain = !amendment.amends.is_empty()
                 && named(amendment).all(|invoice| sent.contains_key(&invoice))
                 && !named(&swapped).any(|invoice| sent.contains_key(&invoice));
@@ -94,12 +112,27 @@ impl Amendments {
         });
         let asked: HashSet<_> = held_back.flat_map(scopes).collect();
         self.settled.extend(self.open.extract_if(.., |it| asked.contains(&scope(it))));
+        self.taken_back.retain(|scope| !asked.contains(scope));
         self.amended.inherited.retain(|scope| !asked.contains(scope));
         Ok(())
     }
 
-    /// Marks the invoices that may replace one whose setoff their amounts do not show.
+    /// Marks the invoices that may replace another, and the e-invoices that were taken back themselves.
     pub fn mark(&mut self, firm: &Firm, list: &mut [Listed]) -> Result<()> {
+        self.mark_replacements(firm, list)?;
+        let is_back = |it: &&mut Listed| {
+            !it.is_from_ledger && scopes(it).iter().any(|scope| self.taken_back.contains(scope))
+        };
+        let back = Vec::from_iter(list.iter_mut().filter(is_back));
+        if !back.is_empty() {
+            let next = RunId::after(firm.runs()?.pop());
+            back.into_iter().for_each(|listed| listed.may_replace = listed.may_replace.or(Some(next)));
+        }
+        Ok(())
+    }
+
+    /// Marks the invoices that may replace one whose setoff their amounts do not show.
+    fn mark_replacements(&mut self, firm: &Firm, list: &mut [Listed]) -> Result<()> {
         if self.open.is_empty() && self.amended.inherited.is_empty() {
             return Ok(());
         }

@@ -356,3 +356,38 @@ fn confirming_an_amount_answers_for_no_number_that_has_merely_been_sent() {
     let sent = workdir.send("A", rows, " --booked-through 0 --as-stated").unwrap();
     assert_eq!(held_back(&sent), [("9", "may_bill_anew")]);
 }
+
+/// No credit note or correction stays in the inbox, and no invoice that they take back was ever set off.
+#[test]
+fn a_credited_or_corrected_einvoice_does_not_come_back_unasked() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = workdir.found(Limits::default(), &["A"]);
+    let set_aside = |number: &str| {
+        fs::rename(dir.path().join(format!("inbox/{number}.xml")), dir.path().join("aside.xml")).unwrap()
+    };
+    let issue = |number| workdir.issue(TO_A, number, 380, 1000, None);
+    ["41", "42", "43"].into_iter().for_each(issue);
+    workdir.issue(["C", "A"], "7", 380, 5, None);
+    workdir.watch("A", "inbox");
+    for (number, code, names) in [("C1", 381, Some("41")), ("42", 384, None)] {
+        workdir.issue(TO_A, number, code, 900, names);
+        set_aside(number);
+        workdir.run("firm send --dir A --add aside.xml").unwrap();
+    }
+    // This correction lies beside the invoice whose number it has.
+    workdir.issue(TO_A, "43", 384, 900, None);
+    set_aside("43");
+    ["42", "43"].into_iter().for_each(issue);
+    workdir.watch("A", "inbox aside.xml");
+    assert_eq!(Firm::open(&dir.path().join("A")).unwrap().invoices().unwrap().len(), 1);
+    assert_eq!(workdir.clear("A", 1)["open_cents"], 500);
+
+    assert_eq!(held_back(&workdir.watch("A", "inbox")[0]), [("43", "may_replace")]);
+    let mut sent = workdir.run("firm send --dir A inbox").unwrap();
+    sent["held_back"].as_array_mut().unwrap().sort_by_key(|it| it["invoice"]["number"].to_string());
+    assert_eq!(held_back(&sent), ["41", "42", "43"].map(|number| (number, "may_replace")));
+    for flags in [" --as-stated", ""] {
+        assert_eq!(held_back(&workdir.run(&format!("firm send --dir A inbox{flags}")).unwrap()), []);
+    }
+}
