@@ -391,3 +391,23 @@ fn a_credited_or_corrected_einvoice_does_not_come_back_unasked() {
         assert_eq!(held_back(&workdir.run(&format!("firm send --dir A inbox{flags}")).unwrap()), []);
     }
 }
+
+/// Invoice 2 shows that run 1 is not booked, so the new amount of invoice 1 would pass for a payment.
+#[test]
+fn a_number_that_was_partly_set_off_is_held_back_under_another_date() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = workdir.found(Limits::default(), &["A", "B"]);
+    let send = |first: &str| {
+        let rows =
+            format!("side,counterparty,number,amount,issued\npayable,b,1,{first}\nreceivable,b,2,30.00,");
+        fs::write(dir.path().join("open.csv"), rows).unwrap();
+        workdir.run("firm send --dir A open.csv --booked-through 0").unwrap()
+    };
+    workdir.send_a_circle();
+    send("100.00,2026-01-01");
+    assert_eq!(workdir.clear("A", 1)["setoff_cents"], 3_000);
+    for first in ["50.00,2027-01-01", "100.00,2027-01-01"] {
+        assert_eq!(held_back(&send(first)), [("1", "redated")]);
+    }
+}

@@ -309,15 +309,17 @@ impl Past {
         self.gross_cents.contains(&cents.saturating_add(total_cents))
     }
 
-    /// Another date of issue makes another invoice, unless it may be this one with its date corrected.
+    /// Another date of issue makes another invoice, unless it goes on from this one's booked remainder. While a setoff
+    /// is not booked, the firm is asked.
     fn is_another_invoice(&self, Listed { invoice, basis, .. }: &Listed, now: Basis) -> bool {
         let (cents, total_cents) = (invoice.amount_cents, self.total(now));
         let remainder_cents = self.remainder(total_cents).unwrap_or(0);
         let has_ended =
             self.is_withdrawn || (remainder_cents == 0 && !self.explains(cents, self.total(*basis)));
         let is_above_booked = self.total(*basis) == total_cents && cents > remainder_cents;
+        let is_unbooked = self.total((*basis).max(self.reused_after.into())) < total_cents;
         let are_dated = !self.issued.is_empty() && !invoice.issued.is_empty();
-        are_dated && self.issued != invoice.issued && (has_ended || is_above_booked)
+        are_dated && self.issued != invoice.issued && (has_ended || is_above_booked || is_unbooked)
     }
 
     /// What speaks against `cents` showing the setoffs up to `basis`, and which run it concerns.
