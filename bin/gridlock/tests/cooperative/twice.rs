@@ -411,3 +411,31 @@ fn a_number_that_was_partly_set_off_is_held_back_under_another_date() {
         assert_eq!(held_back(&send(first)), [("1", "redated")]);
     }
 }
+
+#[test]
+fn an_einvoice_is_not_doubted_because_one_that_was_set_off_in_full_is_gone() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = workdir.found(Limits::default(), &["A", "B"]);
+    workdir.issue(TO_A, "41", 380, 5000, None);
+    workdir.issue(TO_B, "7", 380, 1000, None);
+    workdir.watch_the_inbox();
+    assert_eq!(workdir.clear("A", 1)["setoff_cents"], 100_000);
+    workdir.discard("7");
+    assert!(workdir.watch_the_inbox().is_empty());
+}
+
+#[test]
+fn watch_keeps_a_confirmation_until_the_amount_changes() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = workdir.found(Limits::default(), &["A", "B"]);
+    workdir.send_a_circle();
+    assert_eq!(workdir.clear("A", 1)["setoff_cents"], 3_000);
+    workdir.send("A", "payable,b,1,100.00", " --booked-through 0 --as-stated").unwrap();
+    for (amount, asked) in [("100.00", &[][..]), ("90.00", &[("1", "unconfirmed")])] {
+        let rows = format!("side,counterparty,number,amount\npayable,b,1,{amount}");
+        fs::write(dir.path().join("open.csv"), rows).unwrap();
+        assert_eq!(held_back(&workdir.watch("A", "open.csv")[0]), asked);
+    }
+}

@@ -298,7 +298,9 @@ impl Past {
                 ));
             }
         }
-        let run = self.next_setoff(basis, now)?;
+        // A document as it was issued shows no setoff, whatever else has been booked.
+        let is_as_issued = !listed.is_from_ledger && listed.basis == Basis::AsIssued && !is_changed;
+        let run = self.next_setoff(basis, now).filter(|_| !is_as_issued)?;
         // One unchanged amount may have been raised by just its setoff, but hardly one on each side.
         let sides_needed = if evidence.is_booked(run) || was_said(run) { Side::BOTH.len() } else { 1 };
         (evidence.unbooked_sides(run) < sides_needed).then_some((run, Reason::Unconfirmed))

@@ -69,7 +69,7 @@ async fn an_invoice_that_was_set_off_in_full_tells_whether_its_run_is_booked() {
     ];
     for (basis, first, outcomes) in table {
         for (cents, expected) in [150, 50, 40, 120, 200].into_iter().zip(outcomes) {
-            a.replace_invoices(mutual(&a, 100, cents)[first..].into(), basis).unwrap();
+            a.replace_list(ledger(mutual(&a, 100, cents)[first..].into(), basis)).unwrap();
             let doubt = a.doubts().unwrap().into_iter().find(|doubt| doubt.invoice.number == "2");
             let outcome =
                 doubt.map_or_else(|| Ok(*open_amounts(&a).last().unwrap()), |doubt| Err(doubt.reason));
