@@ -111,6 +111,7 @@ Firms:
 - [A debt that was billed anew under another number was set off again](bug-debt-billed-anew.md)
 - [The receipts of a late book hid the book that replaced it](bug-receipts-of-a-replaced-late-book.md)
 - [A credit note was passed over or forgotten](bug-credit-note-passed-over.md)
+- [A refused `--booked-through` stayed on the list](bug-a-refused-run-stayed-on-the-list.md)
 - [An unchanged e-invoice was held back again and again](bug-einvoices-held-back-for-ever.md)
 - [A number that came back with another date lost the old setoff](bug-a-number-with-another-date.md)
 - [A credited or corrected e-invoice came back](bug-a-credited-einvoice-came-back.md)

@@ -145,7 +145,7 @@ pub async fn send(session: &Session, args: Send, out: Output) -> Result<()> {
 
     fetched.context("not saved")?;
     let booked = Booked { through: args.booked_through, is_confirmed: args.as_stated };
-    session.list(import.items, booked, earlier).context("nothing was sent")?;
+    session.list(import.items, booked, earlier).await.context("nothing was sent")?;
     if args.add {
         session.amend_list(&import.amendments)?;
     }

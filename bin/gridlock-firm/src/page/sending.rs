@@ -142,7 +142,7 @@ impl App {
                 );
                 firm.set_padding(Padding { hide_partners: order.hide_partners, ..firm.padding()? })?;
                 let booked = Booked { through: order.booked_through, is_confirmed: order.as_stated };
-                self.session.list(items, booked, Earlier::Withdraw)?;
+                self.session.list(items, booked, Earlier::Withdraw).await?;
             }
             Edit::Withdraw(which) => {
                 crate::withdrawn::withdraw(firm, |it| {

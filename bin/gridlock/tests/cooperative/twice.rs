@@ -439,3 +439,13 @@ fn watch_keeps_a_confirmation_until_the_amount_changes() {
         assert_eq!(held_back(&workdir.watch("A", "open.csv")[0]), asked);
     }
 }
+
+#[test]
+fn a_run_that_is_refused_as_not_published_does_not_stay_on_the_list() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = workdir.found(Limits::default(), &["A"]);
+    workdir.send("A", "payable,b,1,100.00\npayable,b,2,5.00", "").unwrap();
+    assert_eq!(workdir.error_of("firm send --dir A open.csv --booked-through 1"), "not_published");
+    workdir.run("firm withdraw --dir A --counterparty b --number 2").unwrap();
+}

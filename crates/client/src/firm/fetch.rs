@@ -53,6 +53,14 @@ impl Firm {
         Ok(Fetched { new, complete: account.is_some(), waiting, account })
     }
 
+    /// Fails as [`Self::send`] would for a basis that lies ahead. Call it before listing one that a person has given.
+    /// It needs the servers only if the run is later than all that were fetched.
+    pub async fn ensure_published(&self, run: RunId) -> Result<(), Error> {
+        let is_published =
+            Some(run) <= self.gapless_through()? || Some(run) <= self.account().await?.published;
+        if is_published { Ok(()) } else { Err(Error::NotPublished(run)) }
+    }
+
     /// The last run up to which no statement is missing that could still be had. Two servers can leave any out, so
     /// beyond what five have confirmed it goes only as far as every run has one here.
     pub(super) fn gapless_through(&self) -> Result<Option<RunId>, Error> {
