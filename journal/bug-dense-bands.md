@@ -53,6 +53,6 @@ Memory was measured as [for the join](bug-books-that-do-not-fit.md), as a member
 The forecast of memory allows 370 and 1,110. Real servers took about 170 bytes a slot beside the live heap, so for the second kind it has no margin left. A greater `SLOTS_AN_ACCOUNT` would restore it,
 but then 12 million invoices with one for each pair of firms would no longer fit within the default `max_run_slots`.
 
-On shares, with 230,000 payables, a step of splitting sent 195 bytes for a thousand gates, a pivot 179 and a descent 184. The forecast takes 180 for all, so the 7.8 hours of a night with one invoice a pair may well be eight.
+On shares, with 230,000 payables, a step of splitting sent 195 bytes for a thousand gates, a pivot 179 and a descent 184. The forecast takes 180 for all, so the 7.8 hours of a night with one invoice a pair may well be eight. Padding has since [added to it](bug-padded-nights-over-eight-hours.md).
 
 Seven real servers on one machine cleared 1,864 firms while a stand-by was killed, a member was killed and wiped, and another member was killed. The result was the rehearsal's, and the optimum. Only those two members' attempts failed, and no committee was overdue. No second night was run.

@@ -10,7 +10,7 @@
 and at most the charter's `usual_slots_a_side`, which is 32 by default. A slot with an account counts for three, and the other two fifths let the book catch up on two closed runs. So this padding takes no room that was not reserved.
 A firm can choose more padding, and only the operators less. Among 400,000 firms with equal shares, the usual shape has 12 slots a side.
 
-**Why no more.** These figures are calculated from generated economies of a tenth the size. Hours are for servers 20 ms apart with 1 Gbit/s, on the line through the two that [the README](../README.md#measured) gives, by accounts. A night may take eight, and the room is 72 million slots.
+**Why no more.** These figures are calculated from generated economies of a tenth the size. Hours are for servers 20 ms apart with 1 Gbit/s, on the line through the two that the README then gave, by accounts. [Later figures](bug-padded-nights-over-eight-hours.md) are higher, and with 12 one kind of night does not fit. A night may take eight, and the room is 72 million slots.
 
 | 400,000 firms, with so many slots a side | None | 12 | 20 | 32 | 60 |
 |---|---|---|---|---|---|

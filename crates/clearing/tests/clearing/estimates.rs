@@ -1,5 +1,6 @@
 //! Forecasts rest on an estimate of a run's cost, which must follow the circuit as that changes.
 
+use gridlock_book::{Book, Padding, Side};
 use gridlock_clearing::{Mode, Outline, rehearse};
 use gridlock_economies::Books;
 use gridlock_economies::generate::{Kind, Recipe};
@@ -48,4 +49,32 @@ fn so_they_are_however_many_pairs_of_firms_share_them() {
         let hours = hours_between_far_servers(outline);
         assert!(hours < 8.0, "{firms} firms, {pairs} pairs: {hours} hours");
     }
+}
+
+/// For 400,000 firms that all send a book, padded as their equal shares allow. `rehearse` does not pad.
+fn hours_with_the_usual_shape(kind: Kind) -> f64 {
+    let usual = Book::lay_out(&[], Padding::default().or_usual(&[], 12)).unwrap().shape;
+    let economy = Recipe::plain(kind, 10_000, 300_000, 1).generate();
+    let (job, _) = Books::of(&economy).job(Mode::Fixed, false).unwrap();
+    let shapes = job.firms.iter().map(|firm| firm.shape);
+    let larger = shapes.filter(|it| Side::BOTH.iter().any(|&side| it.slots_on(side) > usual.slots_on(side)));
+    let part: Outline = larger.chain(std::iter::repeat(usual)).take(10_000).map(Outline::from).sum();
+    hours_between_far_servers(std::iter::repeat_n(part, 40).sum())
+}
+
+#[test]
+fn so_they_are_with_the_usual_padding() {
+    for kind in [Kind::Market, Kind::Regions, Kind::Uniform] {
+        let hours = hours_with_the_usual_shape(kind);
+        assert!(hours < 8.0, "{kind:?}: {hours} hours");
+    }
+}
+
+/// These are the sums of `payments` at full size, with the usual shape. A smaller one has fewer pairs for its invoices.
+#[test]
+#[should_panic(expected = "known bug: a padded night takes")]
+fn so_they_are_if_most_books_are_nearly_all_padding() {
+    let outline = Outline { firms: 400_000, small_books: 342_512, slots: 32_258_640, accounts: 28_277_740 };
+    let hours = hours_between_far_servers(outline);
+    assert!(hours < 8.0, "known bug: a padded night takes {hours} hours");
 }

@@ -1,0 +1,26 @@
+# The default padding takes some full-size nights over eight hours
+
+**Open.** Found by a tester of the solver, by calculation. No night of this length has been run.
+
+**How it shows.** A full-size night must fit in eight hours between far servers. We generated economies of 400,000 firms and 12 million invoices, and gave their books the shapes that clients do.
+The table has the forecast of `dfa1408` for those, by [the formula](../docs/size-a-server.md). *Near* is 2 ms and 300 MB/s, and *far* is 20 ms and 1 Gbit/s. With equal shares the usual shape has 12 slots a side.
+
+| Economy | Millions of accounts | GB sent | Hours near | **Far** | Far, `until-balanced` | Far, with no usual shape | With 8 slots a side | With 32 |
+|---|---|---|---|---|---|---|---|---|
+| `regions` | 5.4 | 1,490 | 3.2 | **5.9** | 2.6 | 5.5 | | |
+| `market` | 6.2 | 1,650 | 3.6 | **6.5** | 2.7 | 6.0 | 6.2 | 7.6 |
+| `uniform` | 12.6 | 2,080 | 4.5 | **7.7** | 2.7 | 7.7 | | |
+| `spot` | 13.2 | 2,160 | 4.6 | **8.0** | 2.8 | 7.8 | 7.9 | 10.8 |
+| `payments` | 14.1 | 2,320 | 5.0 | **8.6** | 2.9 | 7.3 | 7.9 | 12.6 |
+
+In `payments`, 76,000 firms have no invoice, and here they send an empty book. Without those it takes 7.9 hours. `spot` is within a minute of the limit, and the formula [is a little low for splitting](bug-dense-bands.md#what-it-takes).
+Earlier pages scaled up smaller economies, which have fewer pairs for their invoices, so their figures are lower.
+
+**The cause.** The heaviest schedule was cut to fit 12.85 million accounts, which is one for each invoice. The usual shape came later, and a padded account costs as much as a real one. The tests of the estimate did not pad.
+
+**What was considered.** With 24 + 16 rounds of splitting in place of 28 + 20, `payments` is calculated at 7.8 hours and `spot` at 7.3. We did not build it: splitting is what saves a night from colluders, who could bring the shorter one about by their own padding,
+and we had no time to attack it. A smaller usual shape would show servers the size of more books.
+
+**What operators can do.** `gridlock status` warns before the cutoff. Set `usual_slots_a_side` to 8, choose `until-balanced`, or get links of 1.4 Gbit/s.
+
+**The test** is `so_they_are_if_most_books_are_nearly_all_padding`, in `crates/clearing/tests/clearing/estimates.rs`, which is expected to fail. `so_they_are_with_the_usual_padding` holds the first three economies to the limit.
