@@ -85,6 +85,7 @@ impl App {
             ("GET", "progress") => return Ok(json!(*self.progress.borrow())),
             ("GET", "list") => return Ok(json!(PartnerList::for_partner(&self.session, &name).await?)),
             ("PUT", "file") => return self.add_file(name, body).await,
+            ("DELETE", "folder") => return Ok(self.remove_folder(&name).await),
             ("PUT", "contacts") => return self.add_contacts(name, body).await,
             ("POST", "send") => return self.start_sending(from_slice(&body)?).await,
             ("POST", "send-again") => return self.send_again().await,

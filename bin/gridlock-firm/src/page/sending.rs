@@ -62,7 +62,7 @@ enum Edit {
 
 impl App {
     pub async fn start_sending(self: &Arc<Self>, order: Order) -> Result<Value> {
-        let draft = self.draft.lock().await;
+        let mut draft = self.draft.lock().await;
         let import = draft
             .reviewed(order.revision)
             .context("the files have changed. Load the page again, and review them")?;
@@ -70,7 +70,7 @@ impl App {
             import.count(Severity::Error) == 0 || order.despite_errors,
             "there are things to put right first"
         );
-        self.start(Edit::Replace(import.items.clone(), order))
+        self.start(Edit::Replace(import.items.clone(), order)).inspect(|_| draft.is_sent = true)
     }
 
     pub async fn send_again(self: &Arc<Self>) -> Result<Value> {

@@ -284,3 +284,33 @@ fn an_invoice_that_the_files_lacked_comes_back_with_its_pay_day_in_a_new_folder(
     let list = gridlock_client::Firm::open(&dir.path().join("laptop")).unwrap().invoices().unwrap();
     assert!(list[0].pay_day.is_some(), "known bug: a hidden invoice's pay day is in no book");
 }
+
+/// A file that has left the firm's folder is a bill that was paid.
+#[test]
+fn the_page_keeps_no_file_of_an_earlier_sending_or_of_a_folder_that_is_dropped_again() {
+    let dir = tempfile::tempdir().unwrap();
+    let _cluster = Workdir(dir.path()).found(Limits::default(), &["A"]);
+    let (runtime, page) =
+        (tokio::runtime::Runtime::new().unwrap(), Program::open(dir.path().join("A")).unwrap());
+    let call = |method, path, name: &str, body: String| {
+        runtime.block_on(page.answer(Call { method, path, name: name.into(), body: body.into() })).unwrap()
+    };
+    let add = |name: &str| call("PUT", "file", name, bill("B", "B", name));
+    let review = || call("GET", "review", "", String::new());
+    let names =
+        || -> Vec<_> { review()["files"].as_array().unwrap().iter().map(|it| it["name"].clone()).collect() };
+
+    _ = ["in/1.xml", "in/2.xml"].map(add);
+    let order = json!({"revision": review()["revision"], "despite_errors": false, "hide_partners": false});
+    call("POST", "send", "", order.to_string());
+    while call("GET", "progress", "", String::new())["outcome"].is_null() {
+        std::thread::sleep(Duration::from_millis(50));
+    }
+    assert_eq!(names(), ["in/1.xml", "in/2.xml"]);
+    _ = ["in/2.xml", "inbox/3.xml"].map(add);
+    assert_eq!(names(), ["in/2.xml", "inbox/3.xml"]);
+    assert_eq!(review()["changes"]["dropped"]["first"][0]["number"], "in/1.xml");
+
+    call("DELETE", "folder", "in", String::new());
+    assert_eq!(names(), ["inbox/3.xml"]);
+}

@@ -32,8 +32,10 @@ export async function change(method, path, body, name) {
   reviews.dispatchEvent(new CustomEvent("change", { detail: review }));
 }
 
-async function add(files) {
+/** A folder takes the place of all that came from one of its name. */
+async function add(files, folders = []) {
   $("learnt").hidden = true;
+  for (const { name } of folders) await call("DELETE", "folder", undefined, name);
   for (const [name, file] of files) {
     const { comparison, notice } = await call("PUT", "file", file.slice(0, MAX_FILE_BYTES + 1), name);
     if (notice !== undefined) fill($("learnt"), genuine(notice)).hidden = false;
@@ -196,5 +198,5 @@ document.ondrop = guarded(async (event) => {
   event.preventDefault();
   document.body.classList.remove("dragging");
   const entries = [...event.dataTransfer.items].map((item) => item.webkitGetAsEntry()).filter(Boolean);
-  if (!$("work").hidden) await add((await Promise.all(entries.map(filesIn))).flat());
+  if (!$("work").hidden) await add((await Promise.all(entries.map(filesIn))).flat(), entries.filter((entry) => entry.isDirectory));
 });
