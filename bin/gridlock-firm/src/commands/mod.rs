@@ -173,3 +173,50 @@ pub fn load_charter_of_any_age(path: &Path) -> Result<Charter> {
 fn count(count: usize, noun: &str) -> String {
     format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
 }
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use gridlock_client::{Basis, Firm, Listed};
+    use gridlock_protocol::{FirmId, Operator, SecretKey, ServerId, Terms};
+
+    use super::*;
+
+    /// A firm that has listed the bills 1 and 2, and whose servers are all down.
+    pub fn without_servers(dir: &Path) -> Session {
+        let operators = ServerId::ALL.map(|server| {
+            let [address, peer_address, run_address] =
+                [1, 2, 3].map(|port| format!("127.0.0.{server}:{port}"));
+            let key = SecretKey::generate().public();
+            Operator { name: String::new(), key, address, peer_address, run_address }
+        });
+        let charter = Charter::new(Terms::new("Test", "EUR", operators.into())).unwrap();
+        let firm = Firm::create(&dir.join("A"), &charter, FirmId::new("A").unwrap(), &SecretKey::generate());
+        let firm = firm.unwrap().with_timeout(std::time::Duration::from_millis(100));
+        let bill = |number| {
+            let bill = serde_json::json!({"side": "Payable", "counterparty": "B", "number": number, "amount_cents": 100, "name": "", "issued": "", "due": ""});
+            Listed::new(serde_json::from_value(bill).unwrap(), Basis::AsIssued)
+        };
+        firm.replace_list(["1", "2"].map(bill).into()).unwrap();
+        firm.write_file("unsaved.json", b"false").unwrap();
+        Session { firm }
+    }
+
+    pub fn numbers(session: &Session) -> Vec<String> {
+        session.firm.invoices().unwrap().into_iter().map(|listed| listed.invoice.number).collect()
+    }
+
+    #[tokio::test]
+    async fn files_that_reach_no_server_are_listed_and_marked_as_unsaved() {
+        use clap::{Args as _, FromArgMatches};
+
+        let dir = tempfile::tempdir().unwrap();
+        let (session, file) = (without_servers(dir.path()), dir.path().join("open.csv"));
+        std::fs::write(&file, "side,counterparty,number,amount\npayable,B,2,1.00").unwrap();
+        let command = sending::Send::augment_args(clap::Command::new("send"));
+        let args = sending::Send::from_arg_matches(&command.get_matches_from([Path::new("send"), &file]));
+        let error = sending::send(&session, args.unwrap(), Output { json: true }).await.unwrap_err();
+        assert_eq!(failure::code_of(&error), "servers_unreachable");
+        assert!(session.firm.has_unsaved_changes().unwrap());
+        assert_eq!(numbers(&session), ["2"]);
+    }
+}

@@ -14,7 +14,7 @@ use serde_json::{Value, json};
 
 use super::count;
 use super::{Output, printable};
-use crate::failure::Failure;
+use crate::failure::{Failure, only_unreachable};
 use crate::partner_list::name;
 use crate::session::{BRIEFLY, Booked, Earlier, REPLACES_A_NEWER_BOOK, Session, describe_doubt};
 use crate::shown::Shown;
@@ -143,11 +143,14 @@ pub async fn send(session: &Session, args: Send, out: Output) -> Result<()> {
         bail!(Failure::new("no_invoices", message).with_report(report));
     }
 
-    fetched.context("not saved")?;
+    let unreachable = only_unreachable(fetched).context("not saved")?;
     let booked = Booked { through: args.booked_through, is_confirmed: args.as_stated };
     session.list(import.items, booked, earlier).await.context("nothing was sent")?;
     if args.add {
         session.amend_list(&import.amendments)?;
+    }
+    if let Some(error) = unreachable {
+        return Err(error).context("not saved");
     }
     save_as(session, if args.add { Sending::Edit } else { Sending::Whole }, report, out).await
 }

@@ -126,7 +126,7 @@ impl App {
 
     async fn send(&self, edit: Edit) -> Result<RunId> {
         let firm = &self.session.firm;
-        self.session.fetch().await?;
+        let unreachable = failure::only_unreachable(self.session.fetch().await)?;
         let is_whole = matches!(edit, Edit::Replace(..) | Edit::Withdraw(None));
         if !is_whole {
             self.session.ensure_list_is_current()?;
@@ -154,6 +154,9 @@ impl App {
             }
             Edit::Keep => {}
         }
+        if let Some(error) = unreachable {
+            return Err(error.into());
+        }
         let show = |receipt: &Receipt| {
             self.progress.send_modify(|progress| {
                 let server = receipt.server.get();
@@ -177,5 +180,22 @@ impl App {
         self.progress.send_modify(|progress| progress.held_back = held_back);
         Shown::note(firm, &doubts)?;
         Ok(saved.admission.run)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::commands::tests::{numbers, without_servers};
+
+    #[tokio::test]
+    async fn a_withdrawal_that_reaches_no_server_is_kept_and_marked_as_unsaved() {
+        let dir = tempfile::tempdir().unwrap();
+        let app = App::new(without_servers(dir.path()));
+        let paid = app.session.firm.invoices().unwrap().remove(0).invoice;
+        let error = app.send(Edit::Withdraw(Some(paid))).await.unwrap_err();
+        assert_eq!(failure::code_of(&error), "servers_unreachable");
+        assert!(app.session.firm.has_unsaved_changes().unwrap());
+        assert_eq!(numbers(&app.session), ["2"]);
     }
 }
