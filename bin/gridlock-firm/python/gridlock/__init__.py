@@ -130,17 +130,28 @@ class Firm:
         return self.run("notice", counterparty=counterparty, out=file, run=run)
 
     def watch(self, *files, **options):
-        """Sends the files whenever they change, until the loop is left. Yields each `event`: "saved", "setoff" or "problem"."""
-        with subprocess.Popen(_line("watch", files, dict(dir=self.folder, **options)), stdout=subprocess.PIPE, encoding="utf-8") as watcher:
+        """Sends the files whenever they change, until the loop is left. Yields each `event`: "saved", "setoff" or "problem".
+
+        An event counts as handled once the loop asks for the next. So the one at which it is left comes again.
+        """
+        outbox = self.folder / "outbox"
+        yield from _events_in(outbox)
+        with subprocess.Popen(_line("watch", files, dict(dir=self.folder, outbox=outbox, **options)), stdout=subprocess.PIPE, encoding="utf-8") as watcher:
             try:
                 for report in map(json.loads, watcher.stdout):
+                    yield from _events_in(outbox)
                     if "event" not in report:
                         raise Error(**report.pop("error"), report=report)
-                    yield report
                 if watcher.wait():
                     raise Error("usage", "watch did not start: see its message")
             finally:
                 watcher.terminate()
+
+
+def _events_in(outbox):
+    for path in sorted(outbox.glob("*.json"), key=lambda path: int(path.stem)):
+        yield json.loads(path.read_bytes())
+        path.unlink()
 
 
 def _row(invoice):

@@ -89,7 +89,7 @@ enum Command {
 /// Runs one command, and prints its outcome as text or as JSON.
 #[tokio::main]
 pub async fn run(args: Args, json: bool) -> Result<()> {
-    let out = Output { json };
+    let out = Output::new(json);
     let outcome = dispatch(args, out).await;
     if let Some(error) = outcome.as_ref().err().filter(|_| json) {
         out.print(failure::as_json(error), "")?;
@@ -137,13 +137,38 @@ async fn dispatch(Args { dir, command }: Args, out: Output) -> Result<()> {
 #[derive(Clone, Copy)]
 struct Output {
     json: bool,
+    /// Where it is also left, since what is in a pipe is lost with its reader.
+    outbox: Option<&'static Path>,
 }
 
 impl Output {
+    fn new(json: bool) -> Self {
+        Self { json, outbox: None }
+    }
+
     fn print(self, json: impl Serialize, text: impl AsRef<str>) -> Result<()> {
         let text = if self.json { escaped(&serde_json::to_string(&json)?) } else { printable(text.as_ref()) };
+        if let Some(folder) = self.outbox {
+            leave_in(folder, &text).with_context(|| format!("cannot write to {}", folder.display()))?;
+        }
         Ok(std::io::Write::write_all(&mut std::io::stdout(), format!("{text}\n").as_bytes())?)
     }
+}
+
+/// Writes a file whose number is beyond those that are there.
+fn leave_in(folder: &Path, text: &str) -> std::io::Result<()> {
+    std::fs::create_dir_all(folder)?;
+    let mut last = 0u64;
+    for entry in std::fs::read_dir(folder)? {
+        let number = entry?.file_name().to_str().and_then(|name| name.strip_suffix(".json")?.parse().ok());
+        last = last.max(number.unwrap_or(0));
+    }
+    let partial = folder.join("partial");
+    let mut file = std::fs::File::create(&partial)?;
+    std::io::Write::write_all(&mut file, text.as_bytes())?;
+    file.sync_all()?;
+    std::fs::rename(partial, folder.join(format!("{}.json", last + 1)))?;
+    if cfg!(unix) { std::fs::File::open(folder)?.sync_all() } else { Ok(()) }
 }
 
 /// JSON may hold some control characters as they are, and a terminal would obey them.
@@ -214,7 +239,7 @@ pub(crate) mod tests {
         std::fs::write(&file, "side,counterparty,number,amount\npayable,B,2,1.00").unwrap();
         let command = sending::Send::augment_args(clap::Command::new("send"));
         let args = sending::Send::from_arg_matches(&command.get_matches_from([Path::new("send"), &file]));
-        let error = sending::send(&session, args.unwrap(), Output { json: true }).await.unwrap_err();
+        let error = sending::send(&session, args.unwrap(), Output::new(true)).await.unwrap_err();
         assert_eq!(failure::code_of(&error), "servers_unreachable");
         assert!(session.firm.has_unsaved_changes().unwrap());
         assert_eq!(numbers(&session), ["2"]);

@@ -135,3 +135,42 @@ fn watch_tells_of_an_abandoned_run_however_late_it_looks() {
     assert!(is_told);
     assert!(workdir.watch("A", "").is_empty());
 }
+
+#[test]
+fn a_warning_is_told_although_watch_is_killed_as_soon_as_it_has_noted_the_sending() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = workdir.found(Limits::default(), &["A"]);
+    workdir.send("A", "payable,b,1,1.00\npayable,b,2,2.00", "").unwrap();
+    workdir.run("firm withdraw --dir A --counterparty b --number 1").unwrap();
+    let watch = |notify| {
+        command(dir.path(), "firm watch --once --dir A open.csv --notify").arg(notify).spawn().unwrap()
+    };
+    let mut killed = watch("false");
+    let has_noted = || {
+        fs::read_to_string(dir.path().join("A/watch.json"))
+            .is_ok_and(|it| !crate::json(&it)["sent"].is_null())
+    };
+    while !has_noted() && killed.try_wait().unwrap().is_none() {
+        std::thread::sleep(std::time::Duration::from_millis(2));
+    }
+    killed.kill().unwrap();
+    killed.wait().unwrap();
+    assert!(watch("cat >>told").wait().unwrap().success());
+    assert!(read(dir.path(), "told").contains("Left out"));
+}
+
+/// The Python module reads events from there, since those in a pipe are lost with their reader.
+#[test]
+fn events_stay_in_the_outbox_in_their_order() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = workdir.found(Limits::default(), &["A"]);
+    let mut printed = Vec::new();
+    for amount in ["1.00", "2.00"] {
+        let rows = format!("side,counterparty,number,amount\npayable,b,1,{amount}");
+        fs::write(dir.path().join("open.csv"), rows).unwrap();
+        printed.push(workdir.run("firm watch --once --dir A open.csv --outbox A/outbox").unwrap());
+    }
+    assert_eq!(printed, [1, 2].map(|it| crate::json(&read(dir.path(), &format!("A/outbox/{it}.json")))));
+}

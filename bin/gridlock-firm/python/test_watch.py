@@ -1,0 +1,31 @@
+"""That `watch` loses no event. Usage: python -m unittest, in this folder. It needs no servers."""
+import sys, tempfile, unittest
+from pathlib import Path
+from unittest.mock import patch
+import gridlock
+
+# Like the program, it tells of each setoff once.
+PROGRAM = """
+import json, pathlib, sys
+options = dict(word[2:].split("=") for word in sys.argv if "=" in word)
+told, outbox = pathlib.Path(options["dir"], "told"), pathlib.Path(options["dir"], options.get("outbox", "unread"))
+if not told.exists():
+    told.touch()
+    outbox.mkdir()
+    events = {run: json.dumps({"event": "setoff", "run": run}) for run in (9, 10, 11)}
+    for run, event in events.items():
+        (outbox / f"{run}.json").write_text(event)
+    print(*events.values(), sep="\\n")
+"""
+
+
+class Watch(unittest.TestCase):
+    def test_an_event_comes_again_until_the_loop_has_asked_for_the_next(self):
+        with tempfile.TemporaryDirectory() as folder, patch("gridlock._program", return_value=Path(folder, "program")) as program:
+            program().write_text(f"#!{sys.executable}{PROGRAM}")
+            program().chmod(0o700)
+            firm = gridlock.Firm(folder)
+            for event in firm.watch(once=True):
+                if event["run"] == 10:
+                    break
+            self.assertEqual([[event["run"] for event in firm.watch(once=True)] for _ in range(2)], [[10, 11], []])
