@@ -100,17 +100,16 @@ impl RollbackProtection {
         if self.env.platform.within(FIFTH_REPORT_GRACE, reported(QUORUM)).await.is_some() {
             self.env.platform.within(SIXTH_REPORT_GRACE, reported(SERVERS - 1)).await;
         }
-        let version =
-            match on_disk.filter(|version| !self.shows_beyond(&self.reports.read(), version.counter)) {
-                Some(version) => {
-                    self.standing.update(|standing| *standing = Standing::Voting);
-                    version
-                }
-                None if self.env.store.get(WAIVER_KEY).is_ok_and(|waiver| waiver.is_some()) => {
-                    self.use_waiver().await
-                }
-                None => self.recover(drop_journal).await,
-            };
+        let version = match on_disk
+            .filter(|version| !self.shows_beyond(&self.reports.read(), version.counter))
+        {
+            Some(version) => {
+                self.standing.update(|standing| *standing = Standing::Voting);
+                version
+            }
+            None if self.env.store.get(WAIVER_KEY).is_ok_and(|waiver| waiver.is_some()) => self.use_waiver(),
+            None => self.recover(drop_journal).await,
+        };
         tokio::select! {
             biased;
             () = async {
@@ -149,10 +148,10 @@ impl RollbackProtection {
         version
     }
 
-    /// Begins a new vote log beyond all that the peers know, once.
-    async fn use_waiver(&self) -> Version {
+    /// Begins a new vote log beyond all that the peers know. [`VoteLog::keep`] erases the waiver in the write that
+    /// stores it, and no vote leaves before that. So a start that finds the waiver follows none that has voted by it.
+    fn use_waiver(&self) -> Version {
         tracing::warn!("voting without a vote log, on the operator's word");
-        self.env.sync(Batch::remove([WAIVER_KEY.into()])).await;
         self.standing.update(|standing| *standing = Standing::Voting);
         let mut version = Version::default();
         let newest = self.counters_beyond(&self.reports.read(), version.counter).max();

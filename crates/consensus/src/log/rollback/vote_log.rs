@@ -14,6 +14,7 @@ use gridlock_protocol::{Digest, decode, encode};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use super::WAIVER_KEY;
 use super::counters::{Counter, Counters};
 use crate::log::env::Env;
 use crate::log::progress::Finality;
@@ -108,15 +109,18 @@ impl VoteLog {
     /// A version is written only once the one before has been witnessed. So no copy of the disk, from
     /// whichever forgotten incarnation, is more than one ahead of the `version` that has passed the check at
     /// this start. The first version here holds nothing new, so that all votes leave under counters beyond
-    /// those.
+    /// those. Its write ends a waiver, whether or not this start has needed it.
     pub async fn keep(&self, version: Version) {
         self.draft.update(|draft| draft.version = version);
+        let mut waiver = Some((WAIVER_KEY.into(), None));
         loop {
             let (version, changes, has_new_vote) = self.draft.update(|draft| {
                 draft.version.counter = draft.version.counter.next();
                 (draft.version.clone(), draft.changes, std::mem::take(&mut draft.has_new_vote))
             });
-            self.env.sync(Batch::put(KEY, encode(&version).into())).await;
+            let mut batch = Batch::put(KEY, encode(&version).into());
+            batch.0.extend(waiver.take());
+            self.env.sync(batch).await;
             self.counters.have_witnessed(version.counter).await;
             self.draft.update(|draft| draft.witnessed_changes = changes);
             if has_new_vote || !*self.may_vote.read() {
