@@ -219,7 +219,10 @@ async fn refresh(signing: Signing) -> anyhow::Result<Report> {
 /// The last run of an amendment or an enrolment that is proposed now. Founders may enrol firms before any server runs.
 async fn last_run_of_proposal(client: &Client) -> RunId {
     let is_any_up = client.statuses(Duration::from_secs(3)).await.iter().any(|(_, status)| status.is_ok());
-    let open = if is_any_up { witnessed(client, |status| status.open_run).await } else { None };
+    if !is_any_up {
+        eprintln!("No server answers. Waiting {} s, in case they are restarting.", WITNESS_TIMEOUT.as_secs());
+    }
+    let open = witnessed(client, |status| status.open_run).await;
     if open.is_none() {
         eprintln!("warning: fewer than three servers say which run is open, so it is taken to be the first");
     }

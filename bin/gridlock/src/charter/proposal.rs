@@ -2,13 +2,14 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use gridlock_client::Client;
 use gridlock_protocol::{
     Abandonment, Amendment, Charter, DecodeError, EarlyClose, Endorsed, Enrolment, Invalid, Member, QUORUM,
-    Refresh, Rescheduling, RunId, ScheduleMode, SecretKey, Signable, VERSION, version_of,
+    Refresh, Refusal, Rescheduling, RunId, ScheduleMode, SecretKey, Signable, VERSION, WITNESSES, version_of,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -212,8 +213,13 @@ impl Proposal {
     }
 
     /// Fails if the proposal holds for longer than one that is made now. Its proposer could keep it for that long.
+    /// It also fails if three servers say that it has lapsed. They are not waited for, since founders sign without them.
     async fn check_lapses_soon(&self, client: &Client) -> anyhow::Result<()> {
         let Some(last_run) = self.last_run() else { return Ok(()) };
+        let statuses = client.statuses(Duration::from_secs(3)).await;
+        let is_past =
+            statuses.iter().filter(|(_, it)| it.as_ref().is_ok_and(|it| it.open_run > Some(last_run)));
+        ensure!(is_past.count() < WITNESSES, Refusal::Lapsed);
         let is_soon = |open: RunId| last_run <= open.last_of_proposal();
         ensure!(
             is_soon(RunId::FIRST)

@@ -131,3 +131,28 @@ fn a_proposal_lapses_after_seven_runs_and_none_is_signed_that_holds_for_longer()
         assert_eq!(sign(file).unwrap()["submitted"], true);
     }
 }
+
+#[test]
+fn a_proposal_waits_for_servers_that_restart_and_none_is_signed_that_has_lapsed() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let cluster = workdir.found(Limits::default(), &[]);
+    let firm = format!("--id B --firm-key {}", SecretKey::generate().public());
+    workdir.run(&format!("charter enrol {firm} {CHARTER} --out old.json")).unwrap();
+    (1..=7).for_each(|run| workdir.as_operators(&format!("close --run {run}")));
+    workdir.until(7, |status| status["open_run"] == 8);
+    let signed =
+        workdir.run(&format!("charter sign old.json {firm} {CHARTER} --key coop/server-1/identity.key"));
+
+    cluster.kill(&ServerId::ALL);
+    let mut propose = crate::command(dir.path(), &format!("charter enrol {firm} {CHARTER} --out new.json"));
+    let mut propose = propose.stderr(std::process::Stdio::piped()).spawn().unwrap();
+    // It says that it waits, or else that it has taken the first run.
+    let mut said = std::io::BufReader::new(propose.stderr.take().unwrap());
+    std::io::BufRead::read_line(&mut said, &mut String::new()).unwrap();
+    cluster.start_all().unwrap();
+    assert!(propose.wait().unwrap().success());
+    let new = crate::json(&crate::read(dir.path(), "new.json"));
+    let is_refused = signed.is_err_and(|it| it.contains("nothing was signed") && it.contains("has lapsed"));
+    assert_eq!((&new["proposal"]["enrol"][0]["message"]["last_run"], is_refused), (&json!(14), true));
+}
