@@ -27,5 +27,10 @@ Now, while a book that may be in a closed run is not known to be here, every row
 **No fix for e-invoices.** If a supplier issues a debt anew, the new e-invoice names no other, and neither firm shows its program a credit note, the files are just those of new trade. The old file may stay or go either way.
 An e-invoice says nothing of what is booked, so the only check would be to ask about every new one. A caller of the library is in the same place unless it marks its rows as a ledger's.
 
-**Tests.** In `crates/client/tests/client/accounts.rs`: `a_debt_that_is_billed_anew_in_ledgers_keeps_its_setoff` and those after it. That `…_without_a_credit_note_…` is expected to fail.
+**No fix if both numbers are listed at a cutoff.** Found by a review of the fix. If both firms enter the new invoice and cancel the old one only after a cutoff, both have confirmed two debts in that run, and both can be set off.
+Up to the cutoff their ledgers are, byte for byte, those of firms with a second order of the same amount, which must be cleared. The cancellation comes after the books are fixed.
+To ask about equal amounts would hold back every recurring bill, and miss a debt that is split or corrected. To let each new invoice wait for a run would only move the cutoff that matters.
+Both statements show both setoffs, so the firms can settle the difference.
+
+**Tests.** In `crates/client/tests/client/accounts.rs`: `a_debt_that_is_billed_anew_in_ledgers_keeps_its_setoff` and those after it. Those `…_without_a_credit_note_…` and `…_under_two_numbers_…` are expected to fail.
 For the servers: `a_book_is_never_admitted_for_a_later_run_than_it_was_made_for` and `servers_refuse_a_book_that_was_made_for_a_run_that_has_closed`.

@@ -589,6 +589,22 @@ async fn an_invoice_does_not_wait_for_one_that_is_in_no_closed_run() {
     }
 }
 
+/// Both firms enter invoice 1 anew as invoice 9, and cancel the old one only after the cutoff. Until then their ledgers
+/// are just those of firms that have traded again.
+#[tokio::test]
+#[should_panic(expected = "known bug: a debt that both firms list under two numbers is set off twice")]
+async fn a_debt_that_both_firms_list_under_two_numbers_at_a_cutoff_is_set_off_once() {
+    let cooperative = Cooperative::start(Limits::default()).await;
+    for firm in &two_ledgers(&cooperative).await {
+        send_ledger(firm, bills(firm, &[("1", 100), ("9", 100)]), Basis::AsIssued).await;
+    }
+    assert_eq!(
+        cooperative.night(1000) + cooperative.night(1000),
+        100,
+        "known bug: a debt that both firms list under two numbers is set off twice"
+    );
+}
+
 /// Invoice 1 is set off in full. The supplier then issues it anew under another number, and no e-invoice says so.
 /// Both firms' documents are just those of firms that have traded again.
 #[tokio::test]
