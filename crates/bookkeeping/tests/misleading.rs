@@ -40,6 +40,16 @@ fn einvoice(old: &str, new: &str) -> String {
 }
 
 #[test]
+fn columns_that_were_chosen_for_another_file_do_not_capture_our_own_format() {
+    let mut settings = settings();
+    let columns = [(Field::Name, "Name"), (Field::Number, "Number"), (Field::Amount, "Amount")];
+    let columns = columns.map(|(field, header)| (field, header.to_owned())).into();
+    settings.add_mapping(Mapping { columns, ..Mapping::default() }).unwrap();
+    let file = "side,counterparty,number,amount,name,issued,due\npayable,DE1,1,1.00,Mill,,2027-02-01";
+    assert_eq!(read_with(&settings, None, file), "Payable 1 100 2027-02-01");
+}
+
+#[test]
 fn one_answer_does_not_put_bills_and_invoices_on_one_side() {
     let rows = "Transaction Type,Num,Name,Open Balance\nInvoice,1,Mill,1.00\nBill,2,Mill,2.00\n";
     let read = |side, title: &str| read_with(&settings(), side, format!("{title}\n{rows}"));

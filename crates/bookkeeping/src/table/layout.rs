@@ -32,6 +32,9 @@ struct Preset {
     optional: &'static [(Field, &'static [&'static str])],
 }
 
+/// That of the Python module's files. No mapping applies to it, since one for another file may name some of its columns.
+const OWN_HEADER: [&str; 7] = ["side", "counterparty", "number", "amount", "name", "issued", "due"];
+
 const PRESETS: [Preset; 4] = [
     Preset {
         format: "Gridlock CSV",
@@ -165,6 +168,7 @@ impl Layout {
             let (titles, header) = (top[..at].concat(), &top[at]);
             let has_title = |start| titles.iter().any(|title| title.starts_with(start));
             let mut presets = PRESETS.iter().filter(|preset| preset.title.is_none_or(has_title));
+            let mappings = if header.iter().cloned().eq(OWN_HEADER.map(key)) { &[] } else { mappings };
             let mut layout = (mappings.iter().find_map(|mapping| Self::of_mapping(mapping, header)))
                 .or_else(|| presets.find_map(|preset| Self::of_preset(preset, header)))?;
             layout.title_rows = at;
