@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use anyhow::{Context, Result};
 use gridlock_book::{Entry, Invoice};
 use gridlock_bookkeeping::Item;
-use gridlock_client::Firm;
+use gridlock_client::{Firm, Lock};
 
 use crate::taking_part::identity;
 
@@ -27,8 +27,14 @@ fn note(firm: &Firm, more: impl Iterator<Item = Invoice>) -> Result<()> {
     Ok(firm.write_file(FILE, &serde_json::to_vec(&all)?)?)
 }
 
+/// `watch` makes its new list from the old one in several steps, and would undo an edit that came between them.
+pub fn lock_edits(firm: &Firm) -> Result<Lock> {
+    Ok(firm.lock_file("edits.lock")?)
+}
+
 /// Takes invoices off the list, and says how many.
 pub fn withdraw(firm: &Firm, is_unwanted: impl Fn(&Invoice) -> bool) -> Result<usize> {
+    let _lock = lock_edits(firm)?;
     note(firm, firm.invoices()?.into_iter().map(|listed| listed.invoice).filter(&is_unwanted))?;
     Ok(firm.withdraw_invoices(is_unwanted)?)
 }

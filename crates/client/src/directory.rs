@@ -163,7 +163,11 @@ impl Directory {
 
     /// Keeps other programs from changing the directory until the lock is dropped.
     pub fn lock(&self) -> Result<files::Lock, Error> {
-        let path = self.0.join(LOCK);
+        self.lock_file(LOCK)
+    }
+
+    pub fn lock_file(&self, name: &str) -> Result<files::Lock, Error> {
+        let path = self.0.join(name);
         at(&path, files::try_lock(&path))?.ok_or_else(|| Error::InUse(self.0.clone()))
     }
 

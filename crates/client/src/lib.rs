@@ -57,6 +57,8 @@ mod sealed;
 
 pub use gridlock_net::runtime;
 
+#[cfg(not(target_family = "wasm"))]
+pub use self::files::Lock;
 pub use self::{
     backup::usual_backup_bytes,
     choices::{Choices, keeps_pay_day},

@@ -121,9 +121,9 @@ class Firm:
         tell = None if tell_partners is None else "yes" if tell_partners else "no"
         return self.run("choose", book_stands_days=book_stands_days, drop_out_days=drop_out_days, tell_partners=tell)
 
-    def pay_day(self, counterparty, number, date):
-        """Says when an invoice will be paid, so that it drops out before. None takes that back."""
-        return self.run("pay-day", *[date] if date else [], counterparty=counterparty, number=number, forget=not date)
+    def pay_day(self, counterparty, number, date, side=None):
+        """Says when an invoice will be paid, so that it drops out before. None takes that back. Give `side` if both firms have used the number."""
+        return self.run("pay-day", *[date] if date else [], counterparty=counterparty, number=number, side=side, forget=not date)
 
     def notice(self, counterparty, file, run=None):
         """Writes a notice of one run's setoffs with one firm, by default of the latest that had any."""

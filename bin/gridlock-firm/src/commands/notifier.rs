@@ -6,7 +6,7 @@ use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
-use gridlock_client::Firm;
+use gridlock_client::{Firm, Lock};
 
 use super::printable;
 use super::process_tree::ProcessTree;
@@ -24,12 +24,15 @@ pub struct Notifier {
     waiting: VecDeque<String>,
     /// The command that has the first text, and when it is to be ended.
     running: Option<(ProcessTree, Instant)>,
+    /// A second notifier would overwrite the texts that wait.
+    _lock: Option<Lock>,
 }
 
 impl Notifier {
     pub fn new(command: Option<String>, firm: Firm) -> Result<Self> {
+        let _lock = command.is_some().then(|| firm.lock_file("to-notify.lock")).transpose()?;
         let waiting = firm.read_file(WAITING)?.and_then(|bytes| serde_json::from_slice(&bytes).ok());
-        Ok(Self { command, firm, waiting: waiting.unwrap_or_default(), running: None })
+        Ok(Self { command, firm, waiting: waiting.unwrap_or_default(), running: None, _lock })
     }
 
     /// If the text cannot be stored, it is still told as long as this process lasts.

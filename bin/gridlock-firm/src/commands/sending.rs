@@ -164,6 +164,9 @@ pub struct Withdraw {
     /// Only the one with this number.
     #[arg(long, requires = "counterparty", conflicts_with = "all")]
     number: Option<String>,
+    /// Only those on this side. It is needed if a bill and an invoice of yours have that number.
+    #[arg(long, value_name = "payable|receivable", value_parser = side, conflicts_with = "all")]
+    side: Option<Side>,
     /// Every invoice.
     #[arg(long, group = "which")]
     all: bool,
@@ -172,7 +175,7 @@ pub struct Withdraw {
 pub async fn withdraw(session: &Session, args: Withdraw, out: Output) -> Result<()> {
     let withdrawn = crate::withdrawn::withdraw(
         &session.firm,
-        named(args.counterparty.as_deref(), args.number.as_deref()),
+        named(session, args.counterparty.as_deref(), args.number.as_deref(), args.side)?,
     )?;
     let missing = format!(
         "no such invoice is listed. If withdrawing it failed before, run `{} send`",
@@ -194,6 +197,9 @@ pub struct PayDay {
     /// Only the one with this number.
     #[arg(long)]
     number: Option<String>,
+    /// Only those on this side. It is needed if a bill and an invoice of yours have that number.
+    #[arg(long, value_name = "payable|receivable", value_parser = side)]
+    side: Option<Side>,
     /// The day on which they will be paid or collected, as YYYY-MM-DD.
     #[arg(required_unless_present = "forget")]
     date: Option<Date>,
@@ -203,8 +209,10 @@ pub struct PayDay {
 }
 
 pub async fn pay_day(session: &Session, args: PayDay, out: Output) -> Result<()> {
-    let which = named(Some(&args.counterparty), args.number.as_deref());
+    let which = named(session, Some(&args.counterparty), args.number.as_deref(), args.side)?;
+    let lock = crate::withdrawn::lock_edits(&session.firm)?;
     let invoices = session.firm.set_pay_day(which, args.date.map(day_of))?;
+    drop(lock);
     if invoices == 0 {
         session.look_for_a_newer_book().await?;
         bail!(Failure::new("no_such_invoice", "no such invoice is listed"));
@@ -212,13 +220,33 @@ pub async fn pay_day(session: &Session, args: PayDay, out: Output) -> Result<()>
     save(session, json!({"invoices": invoices}), out).await
 }
 
-/// Picks the invoices with this firm and number, as far as those are given.
-fn named(id: Option<&str>, number: Option<&str>) -> impl Fn(&Invoice) -> bool {
-    let (id, number) = (id.map(normalise_firm_id), number.map(normalise_number));
-    move |invoice| {
+fn side(text: &str) -> Result<Side, &'static str> {
+    match text {
+        "payable" => Ok(Side::Payable),
+        "receivable" => Ok(Side::Receivable),
+        _ => Err("say payable or receivable"),
+    }
+}
+
+/// Picks the invoices with this firm, number and side, as far as those are given. A number must name only one.
+fn named(
+    session: &Session,
+    id: Option<&str>,
+    number: Option<&str>,
+    side: Option<Side>,
+) -> Result<impl Fn(&Invoice) -> bool + use<>> {
+    let (id, number, has_number) =
+        (id.map(normalise_firm_id), number.map(normalise_number), number.is_some());
+    let is_named = move |invoice: &Invoice| {
         id.as_ref().is_none_or(|id| *id == normalise_firm_id(&invoice.counterparty))
             && number.as_ref().is_none_or(|number| *number == normalise_number(&invoice.number))
-    }
+            && side.is_none_or(|side| side == invoice.side)
+    };
+    let count = session.firm.invoices()?.iter().filter(|listed| is_named(&listed.invoice)).count();
+    let message = "nothing was changed, since both you and that firm have issued an invoice with this number. Give \
+        --side payable or --side receivable";
+    ensure!(!has_number || count < 2, Failure::new("which_side", message));
+    Ok(is_named)
 }
 
 /// Whether a sending may replace a newer book than the folder knows.

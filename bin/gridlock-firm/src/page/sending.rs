@@ -150,6 +150,7 @@ impl App {
                 })?;
             }
             Edit::PayDay(which, date) => {
+                let _lock = crate::withdrawn::lock_edits(firm)?;
                 _ = firm.set_pay_day(|it| identity(it) == identity(&which), date.map(day_of))?
             }
             Edit::Keep => {}

@@ -170,3 +170,18 @@ fn a_watched_export_is_set_off_longest_overdue_first_and_not_just_before_it_is_p
     assert_eq!(workdir.run("firm send --dir new").unwrap()["outlook"]["dropped_out"], 2);
     assert!(crate::gridlock(dir.path(), "firm watch --once --dir new").contains("do not book it again"));
 }
+
+#[test]
+fn a_number_that_is_on_both_sides_is_changed_only_on_the_side_that_is_named() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = workdir.found(Limits::default(), &["A"]);
+    workdir.send("A", "payable,b,1,1.00\nreceivable,b,1,2.00", "").unwrap();
+    for (command, count) in [("pay-day 2100-01-01", "invoices"), ("withdraw", "withdrawn")] {
+        let line = format!("firm {command} --dir A --counterparty b --number 1");
+        assert_eq!(workdir.error_of(&line), "which_side");
+        assert_eq!(workdir.run(&format!("{line} --side payable")).unwrap()[count], 1);
+    }
+    let list = gridlock_client::Firm::open(&dir.path().join("A")).unwrap().invoices().unwrap();
+    assert_eq!(Vec::from_iter(list.iter().map(|it| (it.invoice.amount_cents, it.pay_day))), [(200, None)]);
+}

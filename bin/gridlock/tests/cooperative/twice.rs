@@ -16,6 +16,22 @@ impl Workdir<'_> {
         printed.lines().map(crate::json).collect()
     }
 
+    /// Runs a command that sends files, and holds it up just before it lists them: its file of pay days is a pipe.
+    pub fn while_listing(&self, firm: &str, line: &str, meanwhile: impl FnOnce()) -> Value {
+        let path = self.0.join(firm).join("pay-days.json");
+        assert!(std::process::Command::new("mkfifo").arg(&path).status().unwrap().success());
+        let (dir, line, (opened, pipe)) = (self.0.to_owned(), line.to_owned(), std::sync::mpsc::channel());
+        let command = std::thread::spawn(move || Workdir(&dir).run(&line).unwrap());
+        let name = path.clone();
+        std::thread::spawn(move || opened.send(fs::File::create(name).unwrap()));
+        let mut pipe = pipe.recv_timeout(crate::PATIENCE).unwrap();
+        fs::remove_file(path).unwrap();
+        meanwhile();
+        std::io::Write::write_all(&mut pipe, b"[]").unwrap();
+        drop(pipe);
+        command.join().unwrap()
+    }
+
     /// Puts an e-invoice of this type in the inbox that all firms read.
     fn issue(&self, [seller, buyer]: [&str; 2], number: &str, code: u32, euros: u32, names: Option<&str>) {
         let party = |role, id| {

@@ -50,6 +50,25 @@ fn a_notifying_command_that_hangs_or_fails_stops_no_round_and_loses_no_text() {
     assert_eq!(read(dir.path(), "told").matches("your files were not sent").count(), 1);
 }
 
+#[test]
+fn a_watch_that_is_held_up_undoes_nothing_that_other_commands_have_confirmed() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = workdir.found(Limits::default(), &["A"]);
+    workdir.send("A", "payable,b,1,1.00\npayable,b,2,2.00", "").unwrap();
+    let commands = [
+        "firm withdraw --dir A --counterparty b --number 1",
+        "firm pay-day --dir A --counterparty b --number 2 2100-01-01",
+        "firm watch --once --dir A --notify true",
+    ];
+    workdir.while_listing("A", "firm watch --once --dir A open.csv --notify true", || {
+        let printed = commands.map(|line| command(dir.path(), line).output().unwrap().stderr);
+        let are_refused = printed.map(|it| String::from_utf8_lossy(&it).contains("another program is using"));
+        assert_eq!(are_refused, [true; 3]);
+    });
+    assert_eq!(workdir.run(commands[0]).unwrap()["withdrawn"], 1);
+}
+
 fn abandon_run_1(workdir: &Workdir, cluster: &Cluster) {
     abandon_run_1_after(workdir, cluster, || ());
 }

@@ -144,6 +144,12 @@ impl Firm {
         self.directory.write(name, bytes)
     }
 
+    /// Locks an empty file of the application's, or fails with [`Error::InUse`].
+    #[cfg(not(target_family = "wasm"))]
+    pub fn lock_file(&self, name: &str) -> Result<crate::Lock, Error> {
+        self.directory.lock_file(name)
+    }
+
     /// How much of its size the firm hides.
     pub fn padding(&self) -> Result<Padding, Error> {
         Ok(self.directory.profile()?.padding)
