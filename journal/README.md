@@ -113,6 +113,7 @@ Firms:
 - [A corrected or credited e-invoice was set off twice](bug-corrected-einvoice-set-off-twice.md)
 - [A debt that was billed anew under another number was set off again](bug-debt-billed-anew.md)
 - [The receipts of a late book hid the book that replaced it](bug-receipts-of-a-replaced-late-book.md)
+- [A newer book's credit notes and padding were dropped](bug-a-newer-book-dropped-credit-notes.md)
 - [An edit hit both sides, or was undone by `watch`](bug-an-edit-hit-too-much-or-was-undone.md)
 - [Columns that were chosen for another file captured the Python module's](bug-chosen-columns-captured-our-format.md)
 - [A credit note was passed over or forgotten](bug-credit-note-passed-over.md)

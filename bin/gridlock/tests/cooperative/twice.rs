@@ -112,6 +112,25 @@ fn a_corrected_einvoice_is_not_set_off_again_under_any_number_or_date() {
 }
 
 #[test]
+fn a_credit_note_in_a_book_that_is_saved_during_a_sending_holds_back_what_may_replace() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = workdir.found(Limits::default(), &["A"]);
+    workdir.issue(TO_A, "41", 380, 1000, None);
+    workdir.run("firm send --dir A inbox").unwrap();
+    workdir.run(&format!("firm init --dir laptop --id A --key A/firm.key {CHARTER}")).unwrap();
+    workdir.run("firm recover --dir laptop").unwrap();
+    workdir.discard("41");
+    workdir.issue(TO_A, "44", 380, 900, None);
+    let sent = workdir.while_listing("A", "firm send --dir A inbox", || {
+        workdir.discard("44");
+        workdir.issue(TO_A, "C1", 381, 1000, Some("41"));
+        workdir.run("firm send --dir laptop --add inbox").unwrap();
+    });
+    assert_eq!(held_back(&sent), [("44", "may_replace")]);
+}
+
+#[test]
 fn an_einvoice_that_follows_a_credit_note_waits_for_a_person() {
     let dir = tempfile::tempdir().unwrap();
     let workdir = Workdir(dir.path());

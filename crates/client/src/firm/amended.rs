@@ -29,8 +29,15 @@ pub struct Amended {
 impl Firm {
     /// What was last [set](Self::set_amended), and what books from elsewhere have added since.
     pub fn amended(&self) -> Result<Amended, Error> {
-        match self.newer_book()?.and_then(|newer| newer.id) {
-            Some(id) if self.is_under_present_key(id)? => self.amended_with(id),
+        self.amended_before(self.newer_book()?.and_then(|newer| newer.id))
+    }
+
+    /// For a list that is to replace this book. A folder that has saved books needs no word from an earlier key.
+    pub(super) fn amended_before(&self, newer: Option<BookId>) -> Result<Amended, Error> {
+        match newer {
+            Some(id) if self.is_under_present_key(id)? || self.receipts()?.is_empty() => {
+                self.amended_with(id)
+            }
             _ => self.directory.amended(),
         }
     }
@@ -44,8 +51,18 @@ impl Firm {
         self.set_amended(&self.amended_with(book)?)
     }
 
+    /// A book under an earlier key may be a thief's and leave some out, so all such books count with it.
     fn amended_with(&self, book: BookId) -> Result<Amended, Error> {
-        let (mut amended, scopes) = (self.directory.amended()?, self.amended_in(book)?);
+        let (mut amended, mut scopes) = (self.directory.amended()?, BTreeSet::new());
+        if self.is_under_present_key(book)? {
+            scopes = self.amended_in(book)?;
+        } else {
+            for id in self.directory.book_ids()? {
+                if self.open_book(&self.directory.book(id)?)?.may_be_a_thiefs {
+                    scopes.extend(self.amended_in(id)?);
+                }
+            }
+        }
         if !scopes.is_empty() {
             amended.inherited.extend(scopes);
             amended.inherited_in = Some(RunId::after(self.gapless_through()?));

@@ -208,7 +208,7 @@ impl Firm {
 }
 
 /// Hides what either does.
-fn hiding_more(padding: Padding, book: &OpenBook) -> Padding {
+pub(super) fn hiding_more(padding: Padding, book: &OpenBook) -> Padding {
     // A thief's backup could ask for more than any book may have.
     let sides = Side::BOTH.map(|side| book.slots.iter().filter(|slot| slot.side == side).count() as u32);
     let least = sides.into_iter().fold(book.padding.min_slots_a_side, u32::min);

@@ -13,7 +13,7 @@ use gridlock_book::Entry;
 use gridlock_protocol::{Account, BookHeader, BookId};
 use serde::{Deserialize, Serialize};
 
-use super::Firm;
+use super::{Firm, fetch::hiding_more};
 use crate::{Error, Listed, backup::OpenBook, directory::Profile, history::key, keeps_pay_day};
 
 /// One of a firm's books, by name.
@@ -60,7 +60,7 @@ impl Firm {
     /// tell them, and first ask them if it [may undo](Self::may_undo) that book. It fails with [`Error::StaleList`] if the list would undo what that book changed.
     ///
     /// What the list does not say is taken over, if the book was sealed under the present key: the pay days of its
-    /// invoices, what it calls [amended](Self::amended), and each choice unless it was changed here.
+    /// invoices, at least its padding, and each choice unless it was changed here. So is what is [amended](Self::amended).
     pub fn supersede(&self, newer: BookRef) -> Result<(), Error> {
         let _lock = self.directory.lock()?;
         let mut list = self.invoices()?;
@@ -70,7 +70,6 @@ impl Firm {
             if self.would_undo(id, &list)? {
                 return Err(Error::StaleList);
             }
-            self.inherit_amended(id)?;
             let (theirs, choices) = self.sent_as(id)?;
             let theirs: HashMap<_, _> = theirs.iter().map(|it| (key(&it.invoice.entry()), it)).collect();
             for Listed { invoice, pay_day, .. } in &mut list {
@@ -85,8 +84,10 @@ impl Firm {
             let profile = self.directory.profile()?;
             let choices =
                 profile.choices.merged_with(choices, last.map(|book| book.choices).unwrap_or_default());
-            self.directory.write_profile(&Profile { choices, ..profile })?;
+            let padding = hiding_more(profile.padding, &OpenBook::of(&self.directory.book(id)?)?);
+            self.directory.write_profile(&Profile { choices, padding, ..profile })?;
         }
+        self.set_amended(&self.amended_before(newer.id)?)?;
         self.directory.write_unsaved(true)?;
         self.directory.write_list(&list, &[newer])
     }

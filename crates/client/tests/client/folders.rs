@@ -174,6 +174,19 @@ async fn a_choice_on_a_second_computer_keeps_the_newer_books_other_choices() {
 }
 
 #[tokio::test]
+async fn a_book_that_replaces_a_newer_one_hides_as_much() {
+    let cooperative = Cooperative::start(Limits::default()).await;
+    let ([office, _], [key, _]) = two_firms(&cooperative).await;
+    let laptop = second_computer(&cooperative, &key).await;
+    let padding = Padding { min_slots_a_side: 64, hide_partners: true };
+    office.set_padding(padding).unwrap();
+    office.send(|_| {}).await.unwrap();
+
+    crate::supersede(&laptop).await;
+    assert_eq!(laptop.padding().unwrap(), padding);
+}
+
+#[tokio::test]
 async fn a_pay_day_survives_a_date_of_issue_that_is_added_corrected_or_left_out() {
     let cooperative = Cooperative::start(Limits::default()).await;
     let ([office, _], [key, _]) = two_firms(&cooperative).await;

@@ -213,8 +213,8 @@ async fn a_recovered_firm_hides_as_much_as_it_did() {
     let key = SecretKey::generate();
     for (min_slots_a_side, hide_partners) in [(0, true), (16, false), (200, true), (0, false)] {
         let (old, padding) = (cooperative.enrol("A", &key), Padding { min_slots_a_side, hide_partners });
-        old.set_padding(padding).unwrap();
         supersede(&old).await;
+        old.set_padding(padding).unwrap();
         let invoices = (0..30).map(|i| invoice(Side::Payable, "B", &i.to_string(), 1));
         send(&old, invoices.collect(), Basis::AsIssued).await;
 

@@ -1,7 +1,7 @@
 //! A thief of the key writes what it likes in a book's backup, and the firm then gets a new key.
 
 use gridlock_book::{Book, Day, Invoice, Padding, Side};
-use gridlock_client::{Basis, Choices, Draft, Firm, Listed, Owner, Reason, Scope, SealedBook};
+use gridlock_client::{Amended, Basis, Choices, Draft, Firm, Listed, Owner, Reason, Scope, SealedBook};
 use gridlock_protocol::{Limits, RunId, SecretKey, decode, encode};
 use miniz_oxide::{deflate::compress_to_vec, inflate::decompress_to_vec};
 
@@ -247,6 +247,44 @@ async fn a_thief_cannot_drop_a_pay_day_that_was_given_since_the_last_run() {
         !open_amounts(&heir).contains(&100),
         "known bug: a thief can drop a pay day that no kept book has"
     );
+}
+
+#[tokio::test]
+async fn a_thief_cannot_drop_a_credit_note_that_has_been_in_a_run() {
+    for recovers in [true, false] {
+        let cooperative = Cooperative::start(Limits::default()).await;
+        let ([a, b], _) = two_firms(&cooperative).await;
+        let credited = (Side::Payable, b.id().tag(), None);
+        for seen in [[credited].into(), [].into()] {
+            a.set_amended(&Amended { seen, ..Amended::default() }).unwrap();
+            a.send(|_| {}).await.unwrap();
+            cooperative.night(30);
+        }
+        let heir = cooperative.enrol("A", &SecretKey::generate());
+        if recovers {
+            heir.recover().await.unwrap();
+        } else {
+            heir.fetch_statements().await.unwrap();
+            assert!(heir.amended().unwrap().inherited.contains(&credited));
+            supersede(&heir).await;
+        }
+        assert!(heir.amended().unwrap().inherited.contains(&credited));
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "known bug: a thief can drop a credit note that no kept book has")]
+async fn a_thief_cannot_drop_a_credit_note_that_came_since_the_last_run() {
+    let cooperative = Cooperative::start(Limits::default()).await;
+    let ([a, b], _) = two_firms(&cooperative).await;
+    cooperative.night(30);
+    let credited = (Side::Payable, b.id().tag(), None);
+    for seen in [[credited].into(), [].into()] {
+        a.set_amended(&Amended { seen, ..Amended::default() }).unwrap();
+        a.send(|_| {}).await.unwrap();
+    }
+    let inherited = recovered_with_a_new_key(&cooperative).await.amended().unwrap().inherited;
+    assert!(inherited.contains(&credited), "known bug: a thief can drop a credit note that no kept book has");
 }
 
 #[tokio::test]
