@@ -85,9 +85,9 @@ impl Runs {
         let down = |((roots, middles), (how, _)): ((Ends, Vec<Int>), &(Reduction, Int))| {
             let mut totals = roots.clone();
             if self.has_several_lanes() {
-                let [head, tail] = roots.map(|end| machine.copy_to_all_lanes(&end));
-                let (top, middles) =
-                    self.across_lanes.up([head?.0, tail?.0], |left, right| how.shallow(left, right));
+                let [head, tail] = roots;
+                let ends = [machine.copy_to_all_lanes(&head)?.0, machine.copy_to_all_lanes(&tail)?.0];
+                let (top, middles) = self.across_lanes.up(ends, |left, right| how.shallow(left, right));
                 totals = self.across_lanes.down(top, &middles).map(|total| total.compress(&self.own_root));
             }
             let [_, totals] = self.within_lanes.down(totals, &middles);
