@@ -88,6 +88,7 @@ Servers:
 - [A torn write made a server drop all its books](bug-torn-write-drops-the-store.md)
 - [A power cut after a flush lost every book](bug-power-cut-after-a-flush.md)
 - [A short list of amendments was taken for the whole](bug-a-short-list-of-amendments.md)
+- [A new quota refused a book that was under way as signed by a wrong key](bug-a-new-quota-refused-a-book.md)
 - [A failed check could be reported as an honest server's own fault](bug-a-failed-check-became-a-local-fault.md)
 - [A server that fetched a snapshot could stall, or keep blocks that it did not need](bug-collecting-blocks-after-a-snapshot.md)
 

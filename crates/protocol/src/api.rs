@@ -249,7 +249,7 @@ impl SignedQuestion {
 pub struct Account {
     /// How often the charter has been amended.
     pub amendments: u32,
-    /// How often its key or quota has been replaced.
+    /// How often its key has been replaced.
     pub generation: u32,
     /// Its quota.
     pub max_slots: u32,

@@ -420,6 +420,17 @@ fn a_cut_spares_a_book_of_the_usual_shape_unless_it_leaves_room_for_no_book() {
 }
 
 #[test]
+fn a_book_that_is_under_way_when_its_quota_changes_is_judged_by_the_new_quota() {
+    for (quota, verdict) in [(200, Ok(Some(1))), (8, Err(Refusal::OverQuota { slots: 100, max_slots: 8 }))] {
+        let mut coop = Cooperative::with_quotas(cap(1000), &[100]);
+        let book = coop.padded(0, 100);
+        assert_eq!(coop.store(&ALL[..3], book), Ok(None));
+        assert!(coop.set_quota(0, quota));
+        assert_eq!(coop.store(&ALL[3..5], book), verdict);
+    }
+}
+
+#[test]
 fn a_book_that_is_ended_before_its_first_run_is_in_none_and_brings_back_no_older_one() {
     let mut coop = Cooperative::with_quotas(Limits { statement_retention_runs: 1, ..cap(1000) }, &[100]);
     coop.send(0, 8).unwrap();
@@ -428,7 +439,7 @@ fn a_book_that_is_ended_before_its_first_run_is_in_none_and_brings_back_no_older
     let large = coop.padded(0, 100);
     assert_eq!(coop.store(&ALL, large), Ok(Some(3)));
     assert!(coop.set_quota(0, 8) && coop.abandon(2));
-    assert!(coop.store(&ALL, Summary { generation: 1, ..large }).is_err());
+    assert!(coop.store(&ALL, large).is_err());
     assert_eq!([0; 3].map(|_| coop.night().len()), [0; 3]);
     assert!(coop.firm(0).book(large.id).is_some());
     assert_eq!(coop.send(0, 8), Ok(Some(6)));
