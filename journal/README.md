@@ -77,6 +77,7 @@ Servers:
 - [A server downloaded large books for ever](bug-large-books-are-copied-for-ever.md)
 - [One flipped bit brought an old value of the log's store back](bug-a-wrong-sequence-number.md)
 - [A store that had lost its journal forgot later writes](bug-a-lost-journal.md)
+- [The log's store did not notice that an older journal was lost](bug-a-lost-older-journal.md)
 - [One bad sector stopped a server at every start](bug-a-bad-sector.md)
 - [A disk that failed now and then passed for a bad sector](bug-a-flaky-disk-passed-for-a-bad-sector.md)
 - [A failed read passed for damage, or for a counter that was never stored](bug-a-failed-read-is-misread.md)

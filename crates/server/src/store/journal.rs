@@ -9,6 +9,8 @@
 //! fjall's checksum leaves out a batch's sequence number, and with a wrong one an older value may hide a newer. So the
 //! mark's value is fjall's counter from just before the batch. A number that lies between that and the next batch's
 //! keeps the batch's place among all others, in journals and in tables.
+//!
+//! The mark's value then names the batch before it. Where that is in no journal, it must be in the tables.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
@@ -59,11 +61,12 @@ fn read_mark(dir: &Path) -> io::Result<Option<Mark>> {
     }
 }
 
-/// Leaves only whole batches in the journals of the store in `dir`, or else changes nothing.
-pub fn mend(dir: &Path, on_damage: OnDamage) -> Result<(), StoreError> {
+/// Leaves only whole batches in the journals of the store in `dir`, or else changes nothing. Unless writes may be
+/// skipped, gives the number of the last batch that the journals leave out.
+pub fn mend(dir: &Path, on_damage: OnDamage) -> Result<Option<u64>, StoreError> {
     let lock = match File::open(dir.join("lock")) {
         // There is no store yet, or one that fjall will refuse.
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
         lock => lock.map_err(failed)?,
     };
     lock.try_lock().map_err(failed)?;
@@ -71,10 +74,23 @@ pub fn mend(dir: &Path, on_damage: OnDamage) -> Result<(), StoreError> {
         let (mark, journals) = (read_mark(dir).map_err(failed)?, journals_in(dir).map_err(failed)?);
         // fjall would number its writes from zero again, and those in its tables would hide them.
         let newest = journals.last().ok_or(StoreError::Damaged("its journals are gone".into()))?;
-        let mut sequence = None;
-        journals.iter().try_for_each(|path| mend_one(path, path == newest, mark, on_damage, &mut sequence))
+        let mut sequence = Sequence::default();
+        journals
+            .iter()
+            .try_for_each(|path| mend_one(path, path == newest, mark, on_damage, &mut sequence))?;
+        Ok(sequence.left_out.map(|number| number as u64))
     };
-    mend_all().and(lock.unlock().map_err(failed))
+    let (mended, unlocked) = (mend_all(), lock.unlock().map_err(failed));
+    mended.and_then(|left_out| unlocked.map(|()| left_out))
+}
+
+/// Numbers of batches.
+#[derive(Default)]
+struct Sequence {
+    /// The last so far.
+    last: Option<usize>,
+    /// The last that its successor names, and that was not there.
+    left_out: Option<usize>,
 }
 
 /// The oldest comes first.
@@ -88,13 +104,12 @@ fn journals_in(dir: &Path) -> io::Result<Vec<PathBuf>> {
     Ok(numbers.iter().map(|number| dir.join(format!("{number}.jnl"))).collect())
 }
 
-/// `sequence` is the number of the last batch so far.
 fn mend_one(
     path: &Path,
     is_newest: bool,
     mark: Option<Mark>,
     on_damage: OnDamage,
-    sequence: &mut Option<usize>,
+    sequence: &mut Sequence,
 ) -> Result<(), StoreError> {
     let journal = fs::read(path).map_err(failed)?;
     let (mut rest, mut whole, mut is_altered) = (&journal[..], Vec::new(), false);
@@ -117,8 +132,11 @@ fn mend_one(
         (rest, is_altered) = (next.unwrap_or_default(), true);
     }
     let is_in_order = |batch: &&[u8]| {
-        let (least, own) = (counter_before(batch), number(&batch[5..START_BYTES]));
-        let previous = sequence.replace(own);
+        let ([least, named], own) = (marked(batch), number(&batch[5..START_BYTES]));
+        let previous = sequence.last.replace(own);
+        if named != previous {
+            sequence.left_out = sequence.left_out.max(named);
+        }
         previous < Some(own) && least <= Some(own)
     };
     if on_damage == OnDamage::Refuse && !whole.iter().all(is_in_order) {
@@ -131,10 +149,13 @@ fn number(bytes: &[u8]) -> usize {
     bytes.iter().rfold(0, |high, &low| high << 8 | usize::from(low))
 }
 
-/// The value of the mark in a whole batch.
-fn counter_before(batch: &[u8]) -> Option<usize> {
-    let (item, rest) = batch[START_BYTES..].split_at_checked(ITEM_BYTES)?;
-    Some(number(rest.get(number(&item[11..13])..)?.get(..number(&item[17..]))?))
+/// The value of the mark in a whole batch: fjall's counter, and the number of the batch before, if there is one.
+fn marked(batch: &[u8]) -> [Option<usize>; 2] {
+    let value = || {
+        let (item, rest) = batch[START_BYTES..].split_at_checked(ITEM_BYTES)?;
+        rest.get(number(&item[11..13])..)?.get(..number(&item[17..]))
+    };
+    [0..8, 8..16].map(|bytes| value()?.get(bytes).map(number))
 }
 
 /// The length of the batch with which `journal` begins, if that is whole.

@@ -6,7 +6,7 @@
 
 use bytes::Bytes;
 use fjall::config::CompressionPolicy;
-use fjall::{Database, Keyspace, OwnedWriteBatch, Slice};
+use fjall::{AbstractTree, Database, Keyspace, OwnedWriteBatch, Slice};
 use gridlock_protocol::{decode, encode};
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +17,8 @@ use super::{StoreError, random_id};
 /// A longer value is kept in pieces.
 const SHORT_BYTES: usize = 1 << 10;
 const PIECE_BYTES: usize = 256 << 10;
+/// A key that has no [`Entry`], and that no user of a store has.
+const TOUCHED: &[u8] = b"\xff\xff touched by the store";
 
 /// An ordered map in two keyspaces.
 #[derive(Clone)]
@@ -62,7 +64,8 @@ impl Values {
     }
 
     pub fn keys(&self, prefix: &[u8]) -> Result<Vec<Vec<u8>>, StoreError> {
-        self.entries.prefix(prefix).map(|item| Ok(item.key().map_err(classify)?.to_vec())).collect()
+        let keys = self.entries.prefix(prefix).map(|item| Ok(item.key().map_err(classify)?.to_vec()));
+        keys.filter(|key| !key.as_ref().is_ok_and(|key| key == TOUCHED)).collect()
     }
 
     pub fn size(&self, key: &[u8]) -> Result<Option<u64>, StoreError> {
@@ -93,7 +96,18 @@ impl Values {
 
     /// Adds an item that nothing reads but the [mending of journals](super::journal).
     pub fn mark(&self, group: &mut OwnedWriteBatch, mark: Mark, counter: u64) {
-        group.insert(&self.pieces, mark, counter.to_le_bytes());
+        let numbers = [counter].into_iter().chain(self.pieces.tree.get_highest_seqno());
+        group.insert(&self.pieces, mark, Vec::from_iter(numbers.flat_map(u64::to_le_bytes)));
+    }
+
+    /// Like the mark, this item is never removed. So no compaction lowers the highest number in its keyspace.
+    pub fn touch_entries(&self, group: &mut OwnedWriteBatch) {
+        group.insert(&self.entries, TOUCHED, []);
+    }
+
+    /// Whether the tables hold all up to the batch of this number, if every batch [touches](Self::touch_entries) the entries.
+    pub fn is_flushed_through(&self, batch: u64) -> bool {
+        [&self.entries, &self.pieces].iter().all(|it| it.tree.get_highest_persisted_seqno() >= Some(batch))
     }
 
     /// Sets or removes a value, once for each key and group. Readers see a group's items in turn, so an entry comes
