@@ -110,7 +110,7 @@ impl Operator {
 pub struct Limits {
     /// A book that is not replaced takes part in this many runs.
     pub book_expiry_runs: u32,
-    /// Statements of this many latest runs can be fetched.
+    /// Statements of this many latest runs can be fetched. Abandoned runs count, and have none.
     pub statement_retention_runs: u32,
     /// The most slots that any book may count for. A firm's quota may allow it fewer.
     pub max_book_slots: u32,
