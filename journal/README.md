@@ -167,6 +167,7 @@ Clearing:
 
 Tests:
 
+- [Two fault tests timed out beside thirty other cooperatives](bug-fault-tests-shared-the-machine.md)
 - [Two faults of the simulator's tests failed a third of all draws](bug-simulator-tests-failed-by-the-draw.md)
 - [Two tests raced for a port, and two had been weakened](bug-tests-raced-for-a-port.md)
 - [Three tests of the long campaign had three faulty servers](bug-liars-tests-had-three-faults.md)

@@ -1,5 +1,7 @@
 //! Two schedules of faults on real processes, with the clients' history checked against each promise.
 //! `tools/fault-schedules` plays many more. Also a short version of `promises nights`.
+//!
+//! Their limits are on how long the servers take, so they are a program of their own, beside which no other test runs.
 
 use gridlock_promises::faults::{Episode, Fault, Moment, limits, play};
 use gridlock_promises::nights;
