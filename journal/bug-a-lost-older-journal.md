@@ -8,6 +8,8 @@
 Each batch also writes one item that is never removed to each keyspace, since a compaction that drops a removal would lower the tables' highest number.
 In 40 starts between which fjall itself began 27 journals and removed 26, none was taken for lost.
 
+**A race in that fix.** Found by a review of it, and shown in its own test, which failed once in 36 runs on a disk in memory. As it opens, fjall begins to flush the journals that are left, and the tables then reach past the gap. So the check now opens the store once without fjall's workers.
+
 The stores of books may lack any write, and are checked against the log instead. A loss that no later write follows looks like [an old disk](amnesia.md).
 
-**The tests.** `a_journal_may_be_gone_only_if_all_of_it_is_in_the_tables` and `a_flushed_journal_that_ended_with_a_removal_is_not_missed`.
+**The tests.** `no_flush_of_a_later_journal_hides_that_one_is_gone`, `a_journal_may_be_gone_only_if_all_of_it_is_in_the_tables` and `a_flushed_journal_that_ended_with_a_removal_is_not_missed`.
