@@ -144,6 +144,7 @@ Firms:
 - [A credit that only an unknown column marks is read as a debt](bug-an-unmarked-credit-is-a-debt.md) (open)
 - [A slow command for telling stopped `watch`, and its pauses told of setoffs](bug-notify-command-stopped-watch.md)
 - [`watch` lost a setoff in Python, or a warning when it was killed](bug-watch-lost-events.md)
+- [Python's `watch` said "saved" of files that it had not sent](bug-an-old-saving-was-told-again.md)
 - [A sending that reached no server was forgotten](bug-a-failed-sending-was-forgotten.md)
 - [The page sent a file that had been deleted](bug-the-page-kept-deleted-files.md)
 - [A firm was not told that its book had expired, its run was abandoned or it was suspended](bug-firm-not-told-its-standing.md)

@@ -1,5 +1,5 @@
 """That `watch` loses no event. Usage: python -m unittest, in this folder. It needs no servers."""
-import sys, tempfile, unittest
+import json, sys, tempfile, unittest
 from pathlib import Path
 from unittest.mock import patch
 import gridlock
@@ -29,3 +29,14 @@ class Watch(unittest.TestCase):
                 if event["run"] == 10:
                     break
             self.assertEqual([[event["run"] for event in firm.watch(once=True)] for _ in range(2)], [[10, 11], []])
+
+    def test_no_old_event_passes_for_a_new_saving_or_ends_every_loop(self):
+        with tempfile.TemporaryDirectory() as folder, patch("gridlock._program", return_value="true"):
+            outbox, firm = Path(folder, "outbox"), gridlock.Firm(folder)
+            outbox.mkdir()
+            left = [dict(event="saved", held_back=[]), dict(event="saved", held_back=[dict(message="bill 1")]), dict(event="problem", error={})]
+            for number, event in enumerate(left):
+                (outbox / f"{number}.json").write_text(json.dumps(event))
+            firsts = [next(firm.watch(once=True), None) for _ in range(3)]
+            warning = dict(event="problem", error=dict(code="held_back", message="bill 1"), held_back=left[1]["held_back"])
+            self.assertEqual(firsts, [warning, left[2], None])

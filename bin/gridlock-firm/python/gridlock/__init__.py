@@ -132,10 +132,16 @@ class Firm:
     def watch(self, *files, **options):
         """Sends the files whenever they change, until the loop is left. Yields each `event`: "saved", "setoff" or "problem".
 
-        An event counts as handled once the loop asks for the next. So the one at which it is left comes again.
+        A setoff counts as handled once the loop asks for the next event. So the one at which it is left comes again, and
+        nothing is sent until a loop has gone past it. Other events come once, and "saved" is always of this call.
         """
         outbox = self.folder / "outbox"
-        yield from _events_in(outbox)
+        for event in _events_in(outbox):
+            if event["event"] != "saved":
+                yield event
+            elif held_back := event["held_back"]:
+                message = "\n".join(it["message"] for it in held_back)
+                yield dict(event="problem", error=dict(code="held_back", message=message), held_back=held_back)
         with subprocess.Popen(_line("watch", files, dict(dir=self.folder, outbox=outbox, **options)), stdout=subprocess.PIPE, encoding="utf-8") as watcher:
             try:
                 for report in map(json.loads, watcher.stdout):
@@ -150,8 +156,13 @@ class Firm:
 
 def _events_in(outbox):
     for path in sorted(outbox.glob("*.json"), key=lambda path: int(path.stem)):
-        yield json.loads(path.read_bytes())
-        path.unlink()
+        event = json.loads(path.read_bytes())
+        if event["event"] == "setoff":
+            yield event
+            path.unlink()
+        else:
+            path.unlink()
+            yield event
 
 
 def _row(invoice):
