@@ -26,6 +26,7 @@ mod session;
 mod shown;
 mod standing;
 mod taking_part;
+mod unlisted;
 mod withdrawn;
 
 #[cfg(not(target_family = "wasm"))]

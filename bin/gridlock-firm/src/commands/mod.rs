@@ -244,4 +244,36 @@ pub(crate) mod tests {
         assert!(session.firm.has_unsaved_changes().unwrap());
         assert_eq!(numbers(&session), ["2"]);
     }
+
+    #[tokio::test]
+    async fn the_old_list_is_not_sent_for_files_whose_sending_was_cut_short() {
+        use clap::{Args as _, FromArgMatches};
+
+        let dir = tempfile::tempdir().unwrap();
+        let (session, file) = (without_servers(dir.path()), dir.path().join("open.csv"));
+        std::fs::write(&file, "side,counterparty,number,amount\npayable,B,2,1.00").unwrap();
+        let send = async |words: &[&str]| {
+            let command = sending::Send::augment_args(clap::Command::new("send").no_binary_name(true));
+            let args = sending::Send::from_arg_matches(&command.get_matches_from(words)).unwrap();
+            failure::code_of(&sending::send(&session, args, Output::new(true)).await.unwrap_err())
+        };
+        let file = [file.to_str().unwrap()];
+        tokio::select! {
+            biased;
+            _ = send(&file) => panic!("it did not wait for the servers"),
+            () = async {} => {}
+        }
+        assert_eq!(send(&[]).await, "no_invoices");
+        // Neither a refusal nor an addition takes the place of those files.
+        assert_eq!(send(&["missing.csv"]).await, "file");
+        assert_eq!(send(&["--add", file[0]]).await, "servers_unreachable");
+        assert_eq!(send(&[]).await, "no_invoices");
+
+        assert_eq!(send(&file).await, "servers_unreachable");
+        assert_eq!(send(&["missing.csv"]).await, "file");
+        assert_eq!(send(&[]).await, "servers_unreachable");
+        // Whether this run is published only the servers can say.
+        assert_eq!(send(&["--booked-through", "1", file[0]]).await, "servers_unreachable");
+        assert_eq!(send(&[]).await, "no_invoices");
+    }
 }

@@ -143,7 +143,7 @@ pub async fn status(session: &Session, out: Output) -> Result<()> {
     }
     let modes = Modes::of(session.firm.charter());
     writeln!(text, "{modes}")?;
-    let has_unsaved_changes = session.firm.has_unsaved_changes()?;
+    let has_unsaved_changes = crate::unlisted::has_unsaved_changes(&session.firm)?;
     let newer = session.firm.newer_book()?.map(|newer| format!("Take care: {}.\n", Error::NewerBook(newer)));
     let standing = Standing::of(&session.firm, &account)?;
     text += match (&account.book, has_unsaved_changes) {

@@ -20,6 +20,7 @@ use crate::session::{BRIEFLY, Booked, Earlier, REPLACES_A_NEWER_BOOK, Session, d
 use crate::shown::Shown;
 use crate::standing::SUSPENDED;
 use crate::taking_part::Sent;
+use crate::unlisted::{self, Unlisted};
 
 /// How long the two slowest servers get after the book is saved.
 const LINGER: Duration = Duration::from_millis(250);
@@ -46,6 +47,10 @@ impl Files {
         session.import(&sources).await.map(Some)
     }
 
+    fn is_empty(&self) -> bool {
+        self.files.is_empty() && self.payables.is_empty() && self.receivables.is_empty()
+    }
+
     /// Unless none is named.
     pub fn read(&self) -> Result<Option<Vec<Source>>> {
         let groups = [
@@ -59,7 +64,7 @@ impl Files {
                 sources.extend(Source::gather(path)?.into_iter().map(|source| Source { side, ..source }));
             }
         }
-        Ok(groups.iter().any(|(paths, _)| !paths.is_empty()).then_some(sources))
+        Ok((!self.is_empty()).then_some(sources))
     }
 }
 
@@ -112,7 +117,8 @@ pub struct Send {
 }
 
 pub async fn send(session: &Session, args: Send, out: Output) -> Result<()> {
-    let Some(import) = args.files.import(session).await? else {
+    if args.files.is_empty() {
+        unlisted::ensure_none(&session.firm)?;
         if session.firm.invoices()?.is_empty() {
             session.look_for_a_newer_book().await?;
             bail!(Failure::new("no_invoices", "name the files to send"));
@@ -121,7 +127,18 @@ pub async fn send(session: &Session, args: Send, out: Output) -> Result<()> {
             session.confirm_list()?;
         }
         return save(session, json!({}), out).await;
-    };
+    }
+    let given = if args.add { Unlisted::Additions } else { Unlisted::WholeBook };
+    let (report, unreachable) = given.during(&session.firm, list_files(session, &args, out)).await?;
+    if let Some(error) = unreachable {
+        return Err(error).context("not saved");
+    }
+    save_as(session, if args.add { Sending::Edit } else { Sending::Whole }, report, out).await
+}
+
+/// Gives the report, and the error if no server could be reached.
+async fn list_files(session: &Session, args: &Send, out: Output) -> Result<(Value, Option<Error>)> {
+    let import = args.files.import(session).await?.context("name the files to send")?;
     let earlier = if args.add { Earlier::Keep } else { Earlier::Withdraw };
     // The changes are shown against the servers' newest book.
     let fetched = session.fetch().await;
@@ -149,10 +166,7 @@ pub async fn send(session: &Session, args: Send, out: Output) -> Result<()> {
     if args.add {
         session.amend_list(&import.amendments)?;
     }
-    if let Some(error) = unreachable {
-        return Err(error).context("not saved");
-    }
-    save_as(session, if args.add { Sending::Edit } else { Sending::Whole }, report, out).await
+    Ok((report, unreachable))
 }
 
 #[derive(clap::Args)]
@@ -184,6 +198,9 @@ pub async fn withdraw(session: &Session, args: Withdraw, out: Output) -> Result<
     if withdrawn == 0 && !args.all {
         session.look_for_a_newer_book().await?;
         bail!(Failure::new("no_such_invoice", missing));
+    }
+    if args.all {
+        Unlisted::Nothing.note(&session.firm)?;
     }
     let sending = if args.all { Sending::Whole } else { Sending::Edit };
     save_as(session, sending, json!({"withdrawn": withdrawn}), out).await

@@ -102,8 +102,11 @@ impl App {
         overview["trouble"] = json!(trouble.into_iter().chain(standing).reduce(|a, b| format!("{a} {b}")));
         overview["has_newer_book"] = json!(has_newer_book);
         overview["is_from_elsewhere"] = json!(book.is_none() && newest.is_some());
-        overview["is_unsaved"] =
-            json!(!has_newer_book && !self.progress.borrow().is_sending && firm.has_unsaved_changes()?);
+        overview["is_unsaved"] = json!(
+            !has_newer_book
+                && !self.progress.borrow().is_sending
+                && crate::unlisted::has_unsaved_changes(firm)?
+        );
         overview["amendments"] = json!(firm.charter().amendments());
         overview["new_page"] = json!(self.new_page()?);
         overview["book"] = json!(book);

@@ -15,6 +15,7 @@ use super::{App, sentence};
 use crate::failure;
 use crate::session::{Booked, Earlier, REPLACES_A_NEWER_BOOK, describe_doubt};
 use crate::shown::Shown;
+use crate::unlisted::{self, Unlisted};
 
 #[derive(Deserialize)]
 pub struct Order {
@@ -75,6 +76,7 @@ impl App {
 
     pub async fn send_again(self: &Arc<Self>) -> Result<Value> {
         let _one_at_a_time = self.draft.lock().await;
+        unlisted::ensure_none(&self.session.firm)?;
         self.start(Edit::Keep)
     }
 
@@ -124,39 +126,55 @@ impl App {
         Ok(Value::Null)
     }
 
+    async fn list(&self, items: Vec<Item>, order: Order) -> Result<()> {
+        let firm = &self.session.firm;
+        let is_answered = order.booked_through.is_some() || self.session.runs_to_book(&items)?.is_empty();
+        ensure!(is_answered, "a new statement has just come. Say whether you have booked it, and send again");
+        firm.set_padding(Padding { hide_partners: order.hide_partners, ..firm.padding()? })?;
+        let booked = Booked { through: order.booked_through, is_confirmed: order.as_stated };
+        self.session.list(items, booked, Earlier::Withdraw).await
+    }
+
     async fn send(&self, edit: Edit) -> Result<RunId> {
         let firm = &self.session.firm;
-        let unreachable = failure::only_unreachable(self.session.fetch().await)?;
+        // The tab may be closed while this hangs. So an edit comes before it, and files are noted.
+        let fetch = async { failure::only_unreachable(self.session.fetch().await) };
         let is_whole = matches!(edit, Edit::Replace(..) | Edit::Withdraw(None));
         if !is_whole {
             self.session.ensure_list_is_current()?;
         }
         let identity = |it: &Invoice| (it.side, it.counterparty.clone(), it.number.clone());
-        match edit {
+        let unreachable = match edit {
             Edit::Replace(items, order) => {
-                let is_answered =
-                    order.booked_through.is_some() || self.session.runs_to_book(&items)?.is_empty();
-                ensure!(
-                    is_answered,
-                    "a new statement has just come. Say whether you have booked it, and send again"
-                );
-                firm.set_padding(Padding { hide_partners: order.hide_partners, ..firm.padding()? })?;
-                let booked = Booked { through: order.booked_through, is_confirmed: order.as_stated };
-                self.session.list(items, booked, Earlier::Withdraw).await?;
+                let listing = async {
+                    let unreachable = fetch.await?;
+                    self.list(items, order).await.map(|()| unreachable)
+                };
+                Unlisted::WholeBook.during(firm, listing).await?
             }
             Edit::Withdraw(which) => {
                 crate::withdrawn::withdraw(firm, |it| {
                     which.as_ref().is_none_or(|which| identity(which) == identity(it))
                 })?;
+                if is_whole {
+                    Unlisted::Nothing.note(firm)?;
+                }
+                fetch.await?
             }
             Edit::PayDay(which, date) => {
-                let _lock = crate::withdrawn::lock_edits(firm)?;
-                _ = firm.set_pay_day(|it| identity(it) == identity(&which), date.map(day_of))?
+                {
+                    let _lock = crate::withdrawn::lock_edits(firm)?;
+                    firm.set_pay_day(|it| identity(it) == identity(&which), date.map(day_of))?;
+                }
+                fetch.await?
             }
-            Edit::Keep => {}
-        }
+            Edit::Keep => fetch.await?,
+        };
         if let Some(error) = unreachable {
             return Err(error.into());
+        }
+        if !is_whole {
+            self.session.ensure_list_is_current()?;
         }
         let show = |receipt: &Receipt| {
             self.progress.send_modify(|progress| {
@@ -198,5 +216,24 @@ mod tests {
         assert_eq!(failure::code_of(&error), "servers_unreachable");
         assert!(app.session.firm.has_unsaved_changes().unwrap());
         assert_eq!(numbers(&app.session), ["2"]);
+    }
+
+    #[tokio::test]
+    async fn no_change_is_forgotten_with_a_tab_that_is_closed_while_it_waits_for_the_servers() {
+        let dir = tempfile::tempdir().unwrap();
+        let app = App::new(without_servers(dir.path()));
+        let cut_short = async |edit| {
+            tokio::select! {
+                biased;
+                _ = app.send(edit) => panic!("it did not wait for the servers"),
+                () = async {} => {}
+            }
+        };
+        cut_short(Edit::Withdraw(Some(app.session.firm.invoices().unwrap().remove(0).invoice))).await;
+        assert_eq!(numbers(&app.session), ["2"]);
+
+        let order = serde_json::json!({"revision": 0, "despite_errors": false, "hide_partners": false});
+        cut_short(Edit::Replace(Vec::new(), serde_json::from_value(order).unwrap())).await;
+        assert_eq!(failure::code_of(&app.send_again().await.unwrap_err()), "no_invoices");
     }
 }
