@@ -176,6 +176,12 @@ async function bookkeeping(page, link, bakery) {
     assert.deepEqual(payables, { open_cents: 712885 - 340000, setoff_cents: 0, remainder_cents: 712885 - 340000 });
   });
 
+  await step("the page fits a narrow window", async () => {
+    await page.setViewportSize({ width: 400, height: 800 });
+    await screenshot(page, "7-narrow");
+    assert.ok(await page.evaluate(() => document.documentElement.scrollWidth <= innerWidth));
+  });
+
   await step("new files take the place of those that were sent, and a folder takes the place of itself", async () => {
     const folder = path.join(dir, "open");
     fs.mkdirSync(folder);
@@ -186,12 +192,6 @@ async function bookkeeping(page, link, bakery) {
     fs.rmSync(`${folder}/1.csv`);
     await drop(page, [folder]);
     await see("Send 1 invoice");
-  });
-
-  await step("the page fits a narrow window", async () => {
-    await page.setViewportSize({ width: 400, height: 800 });
-    await screenshot(page, "7-narrow");
-    assert.ok(await page.evaluate(() => document.documentElement.scrollWidth <= innerWidth));
   });
 }
 
