@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use anyhow::{Context, Result};
 use gridlock_book::{Entry, Invoice};
 use gridlock_bookkeeping::Item;
-use gridlock_client::{Firm, Lock};
+use gridlock_client::Firm;
 
 use crate::taking_part::identity;
 
@@ -28,8 +28,15 @@ fn note(firm: &Firm, more: impl Iterator<Item = Invoice>) -> Result<()> {
 }
 
 /// `watch` makes its new list from the old one in several steps, and would undo an edit that came between them.
-pub fn lock_edits(firm: &Firm) -> Result<Lock> {
+#[cfg(not(target_family = "wasm"))]
+pub fn lock_edits(firm: &Firm) -> Result<gridlock_client::Lock> {
     Ok(firm.lock_file("edits.lock")?)
+}
+
+/// No `watch` shares a browser's files.
+#[cfg(target_family = "wasm")]
+pub fn lock_edits(_: &Firm) -> Result<()> {
+    Ok(())
 }
 
 /// Takes invoices off the list, and says how many.
