@@ -126,6 +126,8 @@ Firms:
 - [A number that came back with another date lost the old setoff](bug-a-number-with-another-date.md)
 - [A credited or corrected e-invoice came back](bug-a-credited-einvoice-came-back.md)
 - [Repeating a failed sending confirmed what nobody had been shown](bug-a-repeated-sending-confirmed-a-new-debt.md)
+- [A confirmation covered a credit note that came after the question](bug-a-confirmation-covered-a-later-credit-note.md)
+- [Confirming an amount confirmed a debt that was merged into it](bug-a-confirmed-amount-hid-a-merged-debt.md)
 - [An invoice was held back without a word](bug-held-back-without-a-word.md)
 - [New invoices waited for setoffs that could not come](bug-new-invoices-waited-for-nothing.md)
 - [`watch` took a payment for a booked setoff](bug-watch-guessed-what-was-booked.md)

@@ -84,6 +84,7 @@ impl Amendments {
         if new.is_empty() {
             return Ok(());
         }
+        Shown::forget_credit_notes(firm, &new.iter().map(|it| FirmTag::of(&it.counterparty)).collect())?;
         let sent = firm.last_setoffs()?;
         let standing: HashSet<_> = import.items.iter().map(|item| identity(&item.invoice)).collect();
         for amendment in new {

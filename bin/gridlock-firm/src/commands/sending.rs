@@ -160,9 +160,10 @@ async fn list_files(session: &Session, args: &Send, out: Output) -> Result<(Valu
         bail!(Failure::new("no_invoices", message).with_report(report));
     }
 
+    let account = fetched.as_ref().ok().and_then(|it| it.account.clone());
     let unreachable = only_unreachable(fetched).context("not saved")?;
     let booked = Booked { through: args.booked_through, is_confirmed: args.as_stated };
-    session.list(import.items, booked, earlier).await.context("nothing was sent")?;
+    session.list(import.items, booked, earlier, account.as_ref()).await.context("nothing was sent")?;
     if args.add {
         session.amend_list(&import.amendments)?;
     }

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use gridlock_book::{Invoice, Padding};
 use gridlock_bookkeeping::{Differences, Item, Severity};
 use gridlock_client::Choices;
-use gridlock_protocol::{Receipt, RunId, day_of};
+use gridlock_protocol::{Account, Receipt, RunId, day_of};
 use jiff::civil::Date;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -126,13 +126,13 @@ impl App {
         Ok(Value::Null)
     }
 
-    async fn list(&self, items: Vec<Item>, order: Order) -> Result<()> {
+    async fn list(&self, items: Vec<Item>, order: Order, account: Option<&Account>) -> Result<()> {
         let firm = &self.session.firm;
         let is_answered = order.booked_through.is_some() || self.session.runs_to_book(&items)?.is_empty();
         ensure!(is_answered, "a new statement has just come. Say whether you have booked it, and send again");
         firm.set_padding(Padding { hide_partners: order.hide_partners, ..firm.padding()? })?;
         let booked = Booked { through: order.booked_through, is_confirmed: order.as_stated };
-        self.session.list(items, booked, Earlier::Withdraw).await
+        self.session.list(items, booked, Earlier::Withdraw, account).await
     }
 
     async fn send(&self, edit: Edit) -> Result<RunId> {
@@ -147,8 +147,10 @@ impl App {
         let unreachable = match edit {
             Edit::Replace(items, order) => {
                 let listing = async {
-                    let unreachable = fetch.await?;
-                    self.list(items, order).await.map(|()| unreachable)
+                    let fetched = self.session.fetch().await;
+                    let account = fetched.as_ref().ok().and_then(|it| it.account.clone());
+                    let unreachable = failure::only_unreachable(fetched)?;
+                    self.list(items, order, account.as_ref()).await.map(|()| unreachable)
                 };
                 Unlisted::WholeBook.during(firm, listing).await?
             }

@@ -484,3 +484,36 @@ fn a_run_that_is_refused_as_not_published_does_not_stay_on_the_list() {
     assert_eq!(workdir.error_of("firm send --dir A open.csv --booked-through 1"), "not_published");
     workdir.run("firm withdraw --dir A --counterparty b --number 2").unwrap();
 }
+
+#[test]
+fn a_confirmation_answers_for_no_credit_note_that_came_after_the_question() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = workdir.found(Limits::default(), &["A"]);
+    let send = |flags: &str| workdir.run(&format!("firm send --dir A inbox{flags}")).unwrap();
+    workdir.issue(TO_A, "41", 380, 10, None);
+    workdir.issue(TO_A, "50", 380, 1000, None);
+    send("");
+    workdir.issue(TO_A, "C1", 381, 10, Some("41"));
+    assert_eq!(held_back(&send("")), [("50", "may_replace")]);
+
+    workdir.issue(TO_A, "C2", 381, 1000, Some("50"));
+    workdir.issue(TO_A, "51", 380, 1000, None);
+    assert_eq!(held_back(&send(" --as-stated")), [("51", "may_replace")]);
+    assert_eq!(held_back(&send(" --as-stated")), []);
+}
+
+/// Invoice 41 is set off in full, cancelled, and added to invoice 42, which has a setoff of its own.
+#[test]
+fn confirming_an_amount_that_has_grown_does_not_say_that_its_debt_is_new() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = workdir.found(Limits::default(), &["A", "B"]);
+    workdir.send("A", "payable,b,41,100.00\npayable,b,42,100.00\nreceivable,b,7,200.00", "").unwrap();
+    workdir.send("B", "receivable,a,41,100.00\nreceivable,a,42,100.00\npayable,a,7,200.00", "").unwrap();
+    assert_eq!(workdir.clear("A", 1)["setoff_cents"], 20_000);
+    let rows = "payable,b,42,200.00\nreceivable,b,7,200.00";
+    let send = || workdir.send("A", rows, " --booked-through 0 --as-stated").unwrap();
+    assert_eq!(held_back(&send()), [("42", "may_bill_anew")]);
+    assert_eq!(held_back(&send()), []);
+}

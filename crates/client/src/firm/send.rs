@@ -66,6 +66,21 @@ impl Firm {
         }
     }
 
+    /// Sets [`Listed::may_bill_anew`] as a sending of this whole list would. Without the servers' account it also marks
+    /// what would wait if the next run had closed with any of the books.
+    pub fn mark_billed_anew(&self, list: &mut [Listed], account: Option<&Account>) -> Result<(), Error> {
+        let (history, next) = (self.history()?.0, RunId::after(self.gapless_through()?));
+        let cases = match account {
+            Some(account) => vec![running(account, &self.receipts()?)],
+            None => vec![None, Some(Running { runs: next..=next, books: 0..u64::MAX })],
+        };
+        for running in cases {
+            let marks = history.billed_anew(list, running);
+            list.iter_mut().zip(marks).for_each(|(it, run)| it.may_bill_anew = it.may_bill_anew.max(run));
+        }
+        Ok(())
+    }
+
     /// The list as a book that accounts for every published run, and with what that holds back marked.
     fn next_book(&self, account: &Account) -> Result<(SealedBook, Vec<Listed>), Error> {
         let (mut history, headers) = self.history()?;

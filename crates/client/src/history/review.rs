@@ -138,7 +138,10 @@ impl History {
                 offer.doubt =
                     doubt.map(|(run, reason)| Doubt { invoice: listed.invoice.clone(), run, reason });
             }
-            if let Some(run) = listed.may_bill_anew.filter(|_| offer.doubt.is_none()) {
+            // Whether its debt is new is asked first, since one confirmation answers for its amount too.
+            if let Some(run) = listed.may_bill_anew
+                && offer.doubt.as_ref().is_none_or(|doubt| doubt.reason != Reason::Redated)
+            {
                 offer.doubt =
                     Some(Doubt { invoice: listed.invoice.clone(), run, reason: Reason::MayBillAnew });
             }
