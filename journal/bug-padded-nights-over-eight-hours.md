@@ -1,9 +1,9 @@
-# The default padding takes some full-size nights over eight hours
+# The default padding took some full-size nights over eight hours
 
-**Open.** Found by a tester of the solver, by calculation. No night of this length has been run.
+Found by a tester of the solver, by calculation. No night of this length has been run.
 
-**How it shows.** A full-size night must fit in eight hours between far servers. We generated economies of 400,000 firms and 12 million invoices, and gave their books the shapes that clients do.
-The table has the forecast of `dfa1408` for those, by [the formula](../docs/size-a-server.md). *Near* is 2 ms and 300 MB/s, and *far* is 20 ms and 1 Gbit/s. With equal shares the usual shape has 12 slots a side.
+**How it showed.** A full-size night must fit in eight hours between far servers. We generated economies of 400,000 firms and 12 million invoices, and gave their books the shapes that clients do.
+The table has the forecast of `dfa1408` for those, by [the formula](../docs/size-a-server.md). *Near* is 2 ms and 300 MB/s, and *far* is 20 ms and 1 Gbit/s. With equal shares the usual shape had 12 slots a side.
 
 | Economy | Millions of accounts | GB sent | Hours near | **Far** | Far, `until-balanced` | Far, with no usual shape | With 8 slots a side | With 32 |
 |---|---|---|---|---|---|---|---|---|
@@ -19,8 +19,11 @@ Earlier pages scaled up smaller economies, which have fewer pairs for their invo
 **The cause.** The heaviest schedule was cut to fit 12.85 million accounts, which is one for each invoice. The usual shape came later, and a padded account costs as much as a real one. The tests of the estimate did not pad.
 
 **What was considered.** With 24 + 16 rounds of splitting in place of 28 + 20, `payments` is calculated at 7.8 hours and `spot` at 7.3. We did not build it: splitting is what saves a night from colluders, who could bring the shorter one about by their own padding,
-and we had no time to attack it. A smaller usual shape would show servers the size of more books.
+and we had no time to attack it.
 
-**What operators can do.** `gridlock status` warns before the cutoff. Set `usual_slots_a_side` to 8, choose `until-balanced`, or get links of 1.4 Gbit/s.
+**The fix.** The usual shape is now a seventh of the quota and not a fifth, which is 8 slots a side at full size. So the table's column for 8 is the default: 7.9 hours at most, and for `market` 6.2 far, 3.4 near and 2.6 far under `until-balanced`.
+That leaves next to nothing to spare, and an economy with more partners still takes longer. `gridlock status` warns before the cutoff.
 
-**The test** is `so_they_are_if_most_books_are_nearly_all_padding`, in `crates/clearing/tests/clearing/estimates.rs`, which is expected to fail. `so_they_are_with_the_usual_padding` holds the first three economies to the limit.
+**What it cost.** Servers see the rough size of more books, wherever quotas are under 224.
+
+**The tests** are `so_they_are_if_most_books_are_nearly_all_padding` and `so_they_are_with_the_usual_padding`, in `crates/clearing/tests/clearing/estimates.rs`.

@@ -21,6 +21,6 @@ Four tests of the client had also been given a charter without padding. All four
 - `what_servers_see_of_a_book_depends_on_neither_names_nor_results` runs on both charters, since the usual shape could hide a fault of the larger books.
 - So does `a_suppliers_name_does_not_change_the_length_of_the_backup`. On the default one its name is ten times as long, so that it still overflows the backup.
 
-**What remains.** Padding widens [a known bug](bug-books-that-do-not-fit.md). A quota of 160 holds the usual shape behind two closed runs, where it held the smallest book behind nineteen. Beyond that a book needs spare room, and is refused if there is none.
+**What remains.** Padding widens [a known bug](bug-books-that-do-not-fit.md). A quota of 224 holds the usual shape behind three closed runs, where it held the smallest book behind nineteen and more. Beyond that a book needs spare room, and is refused if there is none.
 Sending again without padding would show the book's size, and by calculation gain one run, since the padded book before it is in each of those runs. So we did not build that.
-`the_usual_shape_needs_no_spare_room_behind_three_closed_runs` is expected to fail.
+`the_usual_shape_needs_no_spare_room_behind_four_closed_runs` is expected to fail.

@@ -3,7 +3,7 @@
 Found by a review of the fix for [the shape of a book](bug-shape-shows-the-size-of-a-book.md).
 
 **How it showed.** Beyond 8,192 firms, a thin economy gets 22 sweeps in its first solve, and any other 14. With the usual shape none was thin any more.
-Our figures of quality could not show that, since `gridlock rehearse` does not pad. We made it pad to 12 slots a side, as 400,000 firms do, at `15c3f5e`.
+Our figures of quality could not show that, since `gridlock rehearse` does not pad. We made it pad to 12 slots a side, as 400,000 firms then did, at `15c3f5e`.
 A plane of 9,000 firms, with 6 invoices a firm of any size, then cleared 1.1e-4 less than without padding.
 
 **The cause.** Thin meant that most books have at most 16 slots, and the usual shape has 24 or more.

@@ -6,9 +6,9 @@
 
 **The cause.** Padding costs time, so by default there was little.
 
-**The fix.** A client now gives every book the *usual shape* if it fits in that: as many slots on both sides, and an account for each. Their number follows only from what is public. It is a fifth of the firm's quota, rounded down,
-and at most the charter's `usual_slots_a_side`, which is 32 by default. A slot with an account counts for three, and the other two fifths let the book catch up on two closed runs. So this padding takes no room that was not reserved.
-A firm can choose more padding, and only the operators less. Among 400,000 firms with equal shares, the usual shape has 12 slots a side.
+**The fix.** A client now gives every book the *usual shape* if it fits in that: as many slots on both sides, and an account for each. Their number follows only from what is public. It is a seventh of the firm's quota, rounded down,
+and at most the charter's `usual_slots_a_side`, which is 32 by default. A slot with an account counts for three, and the rest lets the book catch up on three closed runs. So this padding takes no room that was not reserved.
+A firm can choose more padding, and only the operators less. Among 400,000 firms with equal shares, the usual shape has 8 slots a side.
 
 **Why no more.** These figures are calculated from generated economies of a tenth the size. Hours are for servers 20 ms apart with 1 Gbit/s, on the line through the two that the README then gave, by accounts. [Later figures](bug-padded-nights-over-eight-hours.md) are higher, and with 12 one kind of night does not fit. A night may take eight, and the room is 72 million slots.
 
@@ -21,11 +21,11 @@ A firm can choose more padding, and only the operators less. Among 400,000 firms
 | Hours | 7.8 | 7.9 | 8.4 | 9.5 | 13.1 |
 | `market`, 30 million: millions of slots reserved | 66.5 | 66.5 | 66.5 | 69.9 | 90.4 |
 
-So 12 is the most of these with which every such night still fits, and a month end has little room left for coarser rounding of larger books. The largest firm of that market has 17,000 invoices on a side. One shape for all would make 7 billion accounts.
+So we first took 12, [which turned out not to fit](bug-padded-nights-over-eight-hours.md). A month end has little room left for coarser rounding of larger books. The largest firm of that market has 17,000 invoices on a side. One shape for all would make 7 billion accounts.
 
 **What remains.** A book that does not fit shows that, and its own shape as before. No padding that fits in a night can mend that at full size.
 A smaller cooperative could hide more than the default does, and its operators can raise `usual_slots_a_side`. We did not make that the default, since shares are then so large that ten firms would compute for hours.
 `gridlock simulate`, `demo` and `rehearse` still lay out books without the usual shape, and so do all our figures of speed.
 
-**The tests.** `servers_see_the_same_shape_whatever_a_firm_lists_within_the_charters_usual_one`, in `crates/client/tests/client/main.rs`, and `the_usual_shape_needs_no_spare_room_behind_two_closed_runs`, in `crates/rules/src/state/tests/room.rs`.
+**The tests.** `servers_see_the_same_shape_whatever_a_firm_lists_within_the_charters_usual_one`, in `crates/client/tests/client/main.rs`, and `the_usual_shape_needs_no_spare_room_behind_three_closed_runs`, in `crates/rules/src/state/tests/room.rs`.
 `by_default_servers_see_the_same_shape_whatever_a_firm_lists` lists 200 partners, and is expected to fail.

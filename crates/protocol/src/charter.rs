@@ -148,9 +148,10 @@ impl Limits {
     const MOST_RUN_SLOTS: u32 = 400_000_000;
 
     /// The most slots on a side of the usual shape of a firm with this quota. Each has an account of its own, and
-    /// counts twice more if the book must catch up on a second closed run. So padding never needs spare room for that.
+    /// counts twice more for each further closed run that the book must catch up on. So padding needs no spare room
+    /// behind three. With more padding, the equal shares of 400,000 firms would not fit in a night.
     pub fn usual_slots_within(&self, quota: u32) -> u32 {
-        self.usual_slots_a_side.min(quota / (Self::SLOTS_AN_ACCOUNT as u32 + 2))
+        self.usual_slots_a_side.min(quota / (Self::SLOTS_AN_ACCOUNT as u32 + 4))
     }
 
     /// What the quotas of so many firms may add up to, in memory and on the disk.

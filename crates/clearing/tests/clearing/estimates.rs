@@ -51,9 +51,14 @@ fn so_they_are_however_many_pairs_of_firms_share_them() {
     }
 }
 
+/// Of a firm whose quota is an equal share among 400,000.
+fn usual_slots() -> u32 {
+    gridlock_protocol::Limits::default().usual_slots_within(60)
+}
+
 /// For 400,000 firms that all send a book, padded as their equal shares allow. `rehearse` does not pad.
 fn hours_with_the_usual_shape(kind: Kind) -> f64 {
-    let usual = Book::lay_out(&[], Padding::default().or_usual(&[], 12)).unwrap().shape;
+    let usual = Book::lay_out(&[], Padding::default().or_usual(&[], usual_slots())).unwrap().shape;
     let economy = Recipe::plain(kind, 10_000, 300_000, 1).generate();
     let (job, _) = Books::of(&economy).job(Mode::Fixed, false).unwrap();
     let shapes = job.firms.iter().map(|firm| firm.shape);
@@ -70,11 +75,16 @@ fn so_they_are_with_the_usual_padding() {
     }
 }
 
-/// These are the sums of `payments` at full size, with the usual shape. A smaller one has fewer pairs for its invoices.
+/// These are the sums of `payments` and `spot` at full size. A smaller economy has fewer pairs for its invoices.
 #[test]
-#[should_panic(expected = "known bug: a padded night takes")]
 fn so_they_are_if_most_books_are_nearly_all_padding() {
-    let outline = Outline { firms: 400_000, small_books: 342_512, slots: 32_258_640, accounts: 28_277_740 };
-    let hours = hours_between_far_servers(outline);
-    assert!(hours < 8.0, "known bug: a padded night takes {hours} hours");
+    let sums = match usual_slots() {
+        8 => [(338_579, 29_555_944, 25_574_756), (82_799, 25_784_268, 25_784_268)],
+        12 => [(342_512, 32_258_640, 28_277_740), (104_560, 26_343_736, 26_343_736)],
+        other => panic!("add up the shapes for {other} slots a side"),
+    };
+    for (small_books, slots, accounts) in sums {
+        let hours = hours_between_far_servers(Outline { firms: 400_000, small_books, slots, accounts });
+        assert!(hours < 8.0, "a padded night takes {hours} hours");
+    }
 }

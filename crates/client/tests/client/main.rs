@@ -96,7 +96,7 @@ async fn a_book_that_was_padded_for_a_quota_which_is_then_cut_is_made_again() {
     let firm = cooperative.enrol("A", &SecretKey::generate());
     cooperative.model().next_quota = 60;
     send(&firm, vec![invoice(Side::Payable, "B", "1", 100)], Basis::AsIssued).await;
-    assert_eq!(firm.account().await.unwrap().book.unwrap().shape.slots(), 24);
+    assert_eq!(firm.account().await.unwrap().book.unwrap().shape.slots(), 16);
 }
 
 #[tokio::test]

@@ -196,13 +196,13 @@ fn accounts_count_in_the_quota_and_the_forecast() {
 }
 
 #[test]
-fn the_usual_shape_needs_no_spare_room_behind_two_closed_runs() {
-    for quota in [32, 39, 40, 59, 60, 100, 1000] {
+fn the_usual_shape_needs_no_spare_room_behind_three_closed_runs() {
+    for quota in [32, 39, 40, 55, 56, 59, 60, 100, 1000] {
         let limits = Limits { usual_slots_a_side: u32::MAX, ..cap(quota) };
         let mut coop = Cooperative::with_quotas(limits, &[quota]);
         let padding = Padding::default().or_usual(&[], limits.usual_slots_within(quota));
         let shape = Book::lay_out(&[], padding).unwrap().shape;
-        for run in 1..=3 {
+        for run in 1..=4 {
             assert_eq!(coop.store(&ALL, Summary { shape, ..coop.padded(0, 8) }), Ok(Some(run)), "{quota}");
             coop.close();
         }
@@ -308,20 +308,20 @@ fn a_book_within_its_quota_is_taken_however_many_closed_runs_wait() {
     assert_eq!(coop.send(0, 100), Ok(Some(3)), "known bug: a book within its quota is refused");
 }
 
-/// Without its padding, it would be taken behind nineteen.
+/// The least quota that holds 32 slots a side. Without its padding, the book would be taken behind nineteen.
 #[test]
 #[should_panic(expected = "known bug: a book is refused for its usual padding")]
-fn the_usual_shape_needs_no_spare_room_behind_three_closed_runs() {
+fn the_usual_shape_needs_no_spare_room_behind_four_closed_runs() {
     let send = |shape, closed| {
-        let mut coop = Cooperative::with_quotas(cap(160), &[160]);
+        let mut coop = Cooperative::with_quotas(cap(224), &[224]);
         coop.store(&ALL, Summary { shape, ..coop.padded(0, 8) }).unwrap();
         (0..closed).for_each(|_| coop.close());
         coop.store(&ALL, Summary { shape, ..coop.padded(0, 8) })
     };
     assert_eq!(send(shape([4; 2], [4; 2]), 19), Ok(Some(20)));
     assert_eq!(
-        send(shape([32; 2], [32; 2]), 3),
-        Ok(Some(4)),
+        send(shape([32; 2], [32; 2]), 4),
+        Ok(Some(5)),
         "known bug: a book is refused for its usual padding"
     );
 }
