@@ -517,3 +517,25 @@ fn confirming_an_amount_that_has_grown_does_not_say_that_its_debt_is_new() {
     assert_eq!(held_back(&send()), [("42", "may_bill_anew")]);
     assert_eq!(held_back(&send()), []);
 }
+
+#[test]
+#[should_panic(expected = "known bug: a new folder sends a credited e-invoice again")]
+fn a_credited_einvoice_does_not_come_back_from_a_new_folder() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = workdir.found(Limits::default(), &["A"]);
+    workdir.issue(TO_A, "41", 380, 1000, None);
+    workdir.issue(["C", "A"], "7", 380, 5, None);
+    workdir.issue(TO_A, "C1", 381, 1000, Some("41"));
+    workdir.run("firm send --dir A inbox").unwrap();
+    workdir.discard("C1");
+    workdir.run(&format!("firm init --dir new --id A --key A/firm.key {CHARTER}")).unwrap();
+    let send = |folder| workdir.run(&format!("firm send --dir {folder} inbox")).unwrap();
+    assert_eq!(held_back(&send("A")), [("41", "may_replace")]);
+
+    workdir.discard("41");
+    send("A");
+    workdir.issue(TO_A, "41", 380, 1000, None);
+    workdir.run("firm recover --dir new").unwrap();
+    assert_eq!(held_back(&send("new")).len(), 1, "known bug: a new folder sends a credited e-invoice again");
+}
