@@ -128,6 +128,8 @@ Firms:
 - [Repeating a failed sending confirmed what nobody had been shown](bug-a-repeated-sending-confirmed-a-new-debt.md)
 - [A confirmation covered a credit note that came after the question](bug-a-confirmation-covered-a-later-credit-note.md)
 - [Confirming an amount confirmed a debt that was merged into it](bug-a-confirmed-amount-hid-a-merged-debt.md)
+- [Confirming a list that was never sent confirms a merged debt](bug-an-unsent-list-hid-a-merged-debt.md) (open)
+- [The question whether a debt is new hides a doubt about its amount](bug-a-new-debt-hid-an-unbooked-amount.md) (open)
 - [An invoice was held back without a word](bug-held-back-without-a-word.md)
 - [New invoices waited for setoffs that could not come](bug-new-invoices-waited-for-nothing.md)
 - [`watch` took a payment for a booked setoff](bug-watch-guessed-what-was-booked.md)
@@ -149,6 +151,7 @@ Firms:
 - [Python's `watch` said "saved" of files that it had not sent](bug-an-old-saving-was-told-again.md)
 - [A sending that reached no server was forgotten](bug-a-failed-sending-was-forgotten.md)
 - [A sending that was interrupted was forgotten](bug-an-interrupted-sending-was-forgotten.md)
+- [An interrupted `send --add` is forgotten after another](bug-an-interrupted-addition-is-forgotten.md) (open)
 - [The standalone page could not be built](bug-the-page-did-not-build.md)
 - [The page sent a file that had been deleted](bug-the-page-kept-deleted-files.md)
 - [A firm was not told that its book had expired, its run was abandoned or it was suspended](bug-firm-not-told-its-standing.md)

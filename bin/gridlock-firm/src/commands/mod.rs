@@ -276,4 +276,31 @@ pub(crate) mod tests {
         assert_eq!(send(&["--booked-through", "1", file[0]]).await, "servers_unreachable");
         assert_eq!(send(&[]).await, "no_invoices");
     }
+
+    #[tokio::test]
+    #[should_panic(expected = "known bug: an interrupted addition is forgotten")]
+    async fn no_other_addition_takes_the_place_of_one_that_was_cut_short() {
+        use clap::{Args as _, FromArgMatches};
+
+        let dir = tempfile::tempdir().unwrap();
+        let session = without_servers(dir.path());
+        let add = async |number: &str| {
+            let file = dir.path().join(format!("{number}.csv"));
+            std::fs::write(&file, format!("side,counterparty,number,amount\npayable,B,{number},0.40"))
+                .unwrap();
+            let command = sending::Send::augment_args(clap::Command::new("send").no_binary_name(true));
+            let words = command.get_matches_from([Path::new("--add"), &file]);
+            let args = sending::Send::from_arg_matches(&words).unwrap();
+            failure::code_of(&sending::send(&session, args, Output::new(true)).await.unwrap_err())
+        };
+        tokio::select! {
+            biased;
+            _ = add("3") => panic!("it did not wait for the servers"),
+            () = async {} => {}
+        }
+        assert_eq!(add("4").await, "servers_unreachable");
+        let is_asked_for = crate::unlisted::ensure_none(&session.firm).is_err();
+        let is_listed = numbers(&session).contains(&"3".to_owned());
+        assert!(is_asked_for || is_listed, "known bug: an interrupted addition is forgotten");
+    }
 }

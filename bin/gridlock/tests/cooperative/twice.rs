@@ -539,3 +539,42 @@ fn a_credited_einvoice_does_not_come_back_from_a_new_folder() {
     workdir.run("firm recover --dir new").unwrap();
     assert_eq!(held_back(&send("new")).len(), 1, "known bug: a new folder sends a credited e-invoice again");
 }
+
+/// As above, but the files were listed by a sending that reached no server.
+#[test]
+#[should_panic(expected = "known bug: a merged debt is confirmed unasked")]
+fn confirming_a_list_that_was_never_sent_does_not_say_that_its_debt_is_new() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = workdir.found(Limits { usual_slots_a_side: 0, ..Limits::default() }, &["A", "B"]);
+    workdir.send("A", "payable,b,41,100.00\npayable,b,42,100.00\nreceivable,b,7,200.00", "").unwrap();
+    workdir.send("B", "receivable,a,41,100.00\nreceivable,a,42,100.00\npayable,a,7,200.00", "").unwrap();
+    assert_eq!(workdir.clear("A", 1)["setoff_cents"], 20_000);
+    let firm = Firm::open(&dir.path().join("A")).unwrap();
+    let mut list = firm.invoices().unwrap();
+    list.retain(|it| it.invoice.number != "41");
+    list.iter_mut().for_each(|it| it.invoice.amount_cents = 20_000);
+    firm.replace_list(list).unwrap();
+    let sent = workdir.run("firm send --dir A --as-stated").unwrap();
+    assert_eq!(held_back(&sent), [("42", "may_bill_anew")], "known bug: a merged debt is confirmed unasked");
+}
+
+/// Invoice 42 is back at its amount from before run 1, and invoice 41 has left with a setoff that is not booked.
+#[test]
+#[should_panic(expected = "known bug: nobody is told that an amount looks unbooked")]
+fn the_question_whether_a_debt_is_new_hides_no_doubt_about_its_amount() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = workdir.found(Limits { usual_slots_a_side: 0, ..Limits::default() }, &["A", "B"]);
+    workdir.send("A", "payable,b,42,1000.00\nreceivable,b,7,300.00", "").unwrap();
+    workdir.send("B", "receivable,a,42,1000.00\npayable,a,7,300.00", "").unwrap();
+    assert_eq!(workdir.clear("A", 1)["setoff_cents"], 30_000);
+    let send = |rows, flags| workdir.send("A", rows, &format!(" --booked-through 1{flags}")).unwrap();
+    send("payable,b,41,100.00\npayable,b,42,700.00\nreceivable,b,8,100.00", "");
+    workdir.send("B", "receivable,a,41,100.00\npayable,a,8,100.00", " --booked-through 1").unwrap();
+    assert_eq!(workdir.clear("A", 2)["setoff_cents"], 10_000);
+    let told = ["", " --as-stated"].map(|flags| send("payable,b,42,1000.00", flags));
+    assert_eq!(held_back(&told[0]).len(), 1);
+    let is_told = told.iter().any(|sent| held_back(sent).contains(&("42", "looks_unbooked")));
+    assert!(is_told, "known bug: nobody is told that an amount looks unbooked");
+}

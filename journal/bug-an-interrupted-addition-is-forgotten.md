@@ -1,0 +1,10 @@
+# An interrupted `send --add` is forgotten after another
+
+**Open.** Found by a review of [the fix for interrupted sendings](bug-an-interrupted-sending-was-forgotten.md), on real servers at `66e42cc`, too late in the round for a fix to be tried.
+
+**How it shows.** `send --add` lowers a bill from 10.00 to 4.00, and is interrupted while it waits for the servers. `status` says that changes are not saved. After `send --add` of another file it no longer does, and the book still has 10.00.
+Also, after an interrupted `send FILE`, `withdraw` saves the old list without a warning. There `status` stays right. Neither interrupted sending was ever called saved.
+
+**Cause.** `unlisted.json` notes the kind of sending and not its files, so any addition passes for the one that was lost. Only a bare `send` and the page's sending again ask for the files.
+
+**The test** is `no_other_addition_takes_the_place_of_one_that_was_cut_short` in `bin/gridlock-firm`, which is expected to fail.
