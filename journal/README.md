@@ -128,7 +128,8 @@ Firms:
 - [Repeating a failed sending confirmed what nobody had been shown](bug-a-repeated-sending-confirmed-a-new-debt.md)
 - [A confirmation covered a credit note that came after the question](bug-a-confirmation-covered-a-later-credit-note.md)
 - [Confirming an amount confirmed a debt that was merged into it](bug-a-confirmed-amount-hid-a-merged-debt.md)
-- [Confirming a list that was never sent confirms a merged debt](bug-an-unsent-list-hid-a-merged-debt.md) (open)
+- [Confirming a list that was never sent confirms a merged debt](bug-an-unsent-list-hid-a-merged-debt.md)
+- [A killed sending had all later new invoices held back](bug-a-killed-sending-held-new-invoices-back.md)
 - [The question whether a debt is new hides a doubt about its amount](bug-a-new-debt-hid-an-unbooked-amount.md) (open)
 - [An invoice was held back without a word](bug-held-back-without-a-word.md)
 - [New invoices waited for setoffs that could not come](bug-new-invoices-waited-for-nothing.md)

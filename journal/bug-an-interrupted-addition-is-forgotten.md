@@ -1,6 +1,6 @@
 # An interrupted `send --add` is forgotten after another
 
-**Open.** Found by a review of [the fix for interrupted sendings](bug-an-interrupted-sending-was-forgotten.md), on real servers at `66e42cc`, too late in the round for a fix to be tried.
+**Open.** Found by a review of [the fix for interrupted sendings](bug-an-interrupted-sending-was-forgotten.md), on real servers at `66e42cc`. No fix has been tried yet.
 
 **How it shows.** `send --add` lowers a bill from 10.00 to 4.00, and is interrupted while it waits for the servers. `status` says that changes are not saved. After `send --add` of another file it no longer does, and the book still has 10.00.
 Also, after an interrupted `send FILE`, `withdraw` saves the old list without a warning. There `status` stays right. Neither interrupted sending was ever called saved.

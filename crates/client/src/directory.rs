@@ -7,6 +7,7 @@
 //! firm.json                  the id, the padding and the other choices
 //! invoices.json              the list, as last edited, and the books that it follows
 //! newest.json                the newest book, when five servers last agreed on it
+//! admitted.json              the last books of which they have said so, which may have no receipts here
 //! unsaved.json               whether the servers may hold another book than that list makes
 //! coverage.json              up to which run no statement is missing
 //! unreadable.json            the books that cannot be opened, and their runs
@@ -45,6 +46,7 @@ const KEY: &str = "firm.key";
 const PROFILE: &str = "firm.json";
 const INVOICES: &str = "invoices.json";
 const NEWEST: &str = "newest.json";
+const ADMITTED: &str = "admitted.json";
 const UNSAVED: &str = "unsaved.json";
 const COVERAGE: &str = "coverage.json";
 const UNREADABLE: &str = "unreadable.json";
@@ -238,6 +240,21 @@ impl Directory {
 
     pub fn write_newest(&self, newest: BookRef) -> Result<(), Error> {
         self.write_json(NEWEST, &newest)
+    }
+
+    pub fn admitted(&self) -> Result<Vec<BookId>, Error> {
+        if files::exists(&self.0.join(ADMITTED)) { self.read_json(ADMITTED) } else { Ok(Vec::new()) }
+    }
+
+    /// Five servers have named this book. One that is forgotten only makes invoices wait, so it keeps the last few.
+    pub fn note_admitted(&self, id: BookId) -> Result<(), Error> {
+        const KEPT: usize = 256;
+        let mut ids = self.admitted().unwrap_or_default();
+        if ids.contains(&id) {
+            return Ok(());
+        }
+        ids.push(id);
+        self.write_json(ADMITTED, &ids.split_off(ids.len().saturating_sub(KEPT)))
     }
 
     pub fn is_unsaved(&self) -> Result<bool, Error> {

@@ -124,7 +124,7 @@ pub async fn send(session: &Session, args: Send, out: Output) -> Result<()> {
             bail!(Failure::new("no_invoices", "name the files to send"));
         }
         if args.as_stated {
-            session.confirm_list()?;
+            session.confirm_list().await?;
         }
         return save(session, json!({}), out).await;
     }

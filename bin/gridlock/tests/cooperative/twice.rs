@@ -542,7 +542,6 @@ fn a_credited_einvoice_does_not_come_back_from_a_new_folder() {
 
 /// As above, but the files were listed by a sending that reached no server.
 #[test]
-#[should_panic(expected = "known bug: a merged debt is confirmed unasked")]
 fn confirming_a_list_that_was_never_sent_does_not_say_that_its_debt_is_new() {
     let dir = tempfile::tempdir().unwrap();
     let workdir = Workdir(dir.path());
@@ -556,7 +555,8 @@ fn confirming_a_list_that_was_never_sent_does_not_say_that_its_debt_is_new() {
     list.iter_mut().for_each(|it| it.invoice.amount_cents = 20_000);
     firm.replace_list(list).unwrap();
     let sent = workdir.run("firm send --dir A --as-stated").unwrap();
-    assert_eq!(held_back(&sent), [("42", "may_bill_anew")], "known bug: a merged debt is confirmed unasked");
+    assert_eq!(held_back(&sent), [("42", "may_bill_anew")]);
+    assert_eq!(held_back(&workdir.run("firm send --dir A --as-stated").unwrap()), []);
 }
 
 /// Invoice 42 is back at its amount from before run 1, and invoice 41 has left with a setoff that is not booked.

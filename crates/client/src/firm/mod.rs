@@ -488,7 +488,8 @@ impl Firm {
         let mut headers = runs_of.keys().map(header).collect::<Result<Vec<_>, Error>>()?;
         // Of the attempts with one sequence number, the one that was admitted comes last, or else the latest.
         let (followed, newest) = (self.directory.followed()?, self.directory.newest()?);
-        let saved: HashSet<_> = self.receipts()?.iter().map(|saved| saved.admission.book).collect();
+        let mut saved: HashSet<_> = self.receipts()?.iter().map(|saved| saved.admission.book).collect();
+        saved.extend(self.directory.admitted()?);
         let is_admitted = |id| {
             !runs_of[&id].is_empty() || saved.contains(&id) || newest.is_some_and(|it| it.id == Some(id))
         };

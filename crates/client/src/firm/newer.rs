@@ -154,6 +154,7 @@ impl Firm {
     /// Keeps what five servers have said, for [`Self::newer_book`].
     pub(super) fn note_newest(&self, account: &Account) -> Result<(), Error> {
         let newest = BookRef::newest_in(account);
+        newest.id.into_iter().try_for_each(|id| self.directory.note_admitted(id))?;
         let is_noted = self.directory.newest().is_ok_and(|noted| noted == Some(newest));
         if is_noted { Ok(()) } else { self.directory.write_newest(newest) }
     }

@@ -546,6 +546,20 @@ async fn a_sending_that_failed_is_not_taken_for_the_book_in_the_run() {
     assert_eq!(reasons(&office), [Reason::MayBillAnew; 2]);
 }
 
+#[tokio::test]
+async fn a_sending_that_was_killed_before_its_receipts_holds_no_new_invoice_back() {
+    let cooperative = Cooperative::start(Limits::default()).await;
+    let [a, _] = two_ledgers(&cooperative).await;
+    let debts = [("1", 100), ("3", 5), ("4", 5), ("5", 5), ("6", 5)];
+    send_ledger(&a, bills(&a, &debts[..2]), Basis::AsIssued).await;
+    std::fs::remove_file(cooperative.scratch.path().join("A-0/receipts/2.json")).unwrap();
+    cooperative.close();
+    for count in 3..=debts.len() {
+        send_ledger(&a, bills(&a, &debts[..count]), Basis::AsIssued).await;
+        assert_eq!(reasons(&a), [], "with {count} debts");
+    }
+}
+
 /// Both sendings break off between the book that came too late and the one that mends it, and neither is repeated.
 #[tokio::test]
 async fn a_debt_that_is_billed_anew_at_the_cutoff_keeps_its_setoff_although_both_sendings_fail() {
