@@ -638,3 +638,20 @@ async fn a_debt_that_is_billed_anew_without_a_credit_note_keeps_its_setoff() {
         "known bug: a debt that is billed anew without a word is set off twice"
     );
 }
+
+/// Invoice 3 is merged into invoice 1. The firm is asked only about amounts, and the cutoff passes before it sends.
+#[tokio::test]
+#[should_panic(expected = "known bug: a confirmed amount covers a debt that is merged at the cutoff")]
+async fn an_amount_that_is_confirmed_before_the_cutoff_does_not_say_that_its_debt_is_new() {
+    let cooperative = Cooperative::start(Limits::default()).await;
+    let [a, _] = two_ledgers(&cooperative).await;
+    assert_eq!(cooperative.night(30), 30);
+    send_ledger(&a, bills(&a, &[("1", 100), ("3", 100)]), Basis::AsIssued).await;
+    a.replace_list(ledger(mutual(&a, 200, 1200), Basis::AsIssued)).unwrap();
+    assert_eq!(reasons(&a), [Reason::Unconfirmed; 2]);
+    a.confirm_invoices(|_| true).unwrap();
+    cooperative.close();
+    a.send(|_| {}).await.unwrap();
+    let message = "known bug: a confirmed amount covers a debt that is merged at the cutoff";
+    assert_eq!(reasons(&a), [Reason::MayBillAnew], "{message}");
+}
