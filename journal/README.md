@@ -153,7 +153,8 @@ Firms:
 - [Python's `watch` said "saved" of files that it had not sent](bug-an-old-saving-was-told-again.md)
 - [A sending that reached no server was forgotten](bug-a-failed-sending-was-forgotten.md)
 - [A sending that was interrupted was forgotten](bug-an-interrupted-sending-was-forgotten.md)
-- [An interrupted `send --add` is forgotten after another](bug-an-interrupted-addition-is-forgotten.md) (open)
+- [An interrupted `send --add` is forgotten after another](bug-an-interrupted-addition-is-forgotten.md)
+- [Replacing a newer book dropped an unsaved pay day](bug-a-newer-book-dropped-an-unsaved-pay-day.md)
 - [The standalone page could not be built](bug-the-page-did-not-build.md)
 - [The page sent a file that had been deleted](bug-the-page-kept-deleted-files.md)
 - [A firm was not told that its book had expired, its run was abandoned or it was suspended](bug-firm-not-told-its-standing.md)

@@ -278,14 +278,13 @@ pub(crate) mod tests {
     }
 
     #[tokio::test]
-    #[should_panic(expected = "known bug: an interrupted addition is forgotten")]
     async fn no_other_addition_takes_the_place_of_one_that_was_cut_short() {
         use clap::{Args as _, FromArgMatches};
 
         let dir = tempfile::tempdir().unwrap();
         let session = without_servers(dir.path());
         let add = async |number: &str| {
-            let file = dir.path().join(format!("{number}.csv"));
+            let file = dir.path().join("export.csv");
             std::fs::write(&file, format!("side,counterparty,number,amount\npayable,B,{number},0.40"))
                 .unwrap();
             let command = sending::Send::augment_args(clap::Command::new("send").no_binary_name(true));
@@ -301,6 +300,10 @@ pub(crate) mod tests {
         assert_eq!(add("4").await, "servers_unreachable");
         let is_asked_for = crate::unlisted::ensure_none(&session.firm).is_err();
         let is_listed = numbers(&session).contains(&"3".to_owned());
-        assert!(is_asked_for || is_listed, "known bug: an interrupted addition is forgotten");
+        assert!(is_asked_for || is_listed, "an interrupted addition is forgotten");
+
+        assert_eq!(add("3").await, "servers_unreachable");
+        crate::unlisted::ensure_none(&session.firm).unwrap();
+        assert_eq!(numbers(&session), ["1", "2", "4", "3"]);
     }
 }

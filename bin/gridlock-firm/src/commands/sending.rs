@@ -128,8 +128,10 @@ pub async fn send(session: &Session, args: Send, out: Output) -> Result<()> {
         }
         return save(session, json!({}), out).await;
     }
-    let given = if args.add { Unlisted::Additions } else { Unlisted::WholeBook };
-    let (report, unreachable) = given.during(&session.firm, list_files(session, &args, out)).await?;
+    let sources = args.files.read()?.unwrap_or_default();
+    let given = if args.add { Unlisted::additions(&sources) } else { Unlisted::whole_book() };
+    let (report, unreachable) =
+        given.during(&session.firm, list_files(session, &sources, &args, out)).await?;
     if let Some(error) = unreachable {
         return Err(error).context("not saved");
     }
@@ -137,8 +139,13 @@ pub async fn send(session: &Session, args: Send, out: Output) -> Result<()> {
 }
 
 /// Gives the report, and the error if no server could be reached.
-async fn list_files(session: &Session, args: &Send, out: Output) -> Result<(Value, Option<Error>)> {
-    let import = args.files.import(session).await?.context("name the files to send")?;
+async fn list_files(
+    session: &Session,
+    sources: &[Source],
+    args: &Send,
+    out: Output,
+) -> Result<(Value, Option<Error>)> {
+    let import = session.import(sources).await?;
     let earlier = if args.add { Earlier::Keep } else { Earlier::Withdraw };
     // The changes are shown against the servers' newest book.
     let fetched = session.fetch().await;
@@ -201,7 +208,7 @@ pub async fn withdraw(session: &Session, args: Withdraw, out: Output) -> Result<
         bail!(Failure::new("no_such_invoice", missing));
     }
     if args.all {
-        Unlisted::Nothing.note(&session.firm)?;
+        unlisted::forget(&session.firm)?;
     }
     let sending = if args.all { Sending::Whole } else { Sending::Edit };
     save_as(session, sending, json!({"withdrawn": withdrawn}), out).await
@@ -314,6 +321,10 @@ pub async fn save_showing(
     if is_suspended == Some(true) {
         eprintln!("{SUSPENDED}");
     }
+    // An edit goes ahead without such files, since a withdrawal must not wait for them.
+    let lacking = unlisted::describe(&session.firm)?;
+    lacking.iter().for_each(|what| eprintln!("This book is not up to date, since {}.", printable(what)));
+    report["has_unsaved_changes"] = json!(lacking.is_some());
     let doubts = session.firm.held_back(saved.admission.book)?;
     let warn = |doubt| {
         format!(

@@ -152,14 +152,14 @@ impl App {
                     let unreachable = failure::only_unreachable(fetched)?;
                     self.list(items, order, account.as_ref()).await.map(|()| unreachable)
                 };
-                Unlisted::WholeBook.during(firm, listing).await?
+                Unlisted::whole_book().during(firm, listing).await?
             }
             Edit::Withdraw(which) => {
                 crate::withdrawn::withdraw(firm, |it| {
                     which.as_ref().is_none_or(|which| identity(which) == identity(it))
                 })?;
                 if is_whole {
-                    Unlisted::Nothing.note(firm)?;
+                    unlisted::forget(firm)?;
                 }
                 fetch.await?
             }

@@ -353,6 +353,20 @@ fn a_sending_names_all_that_its_book_holds_back() {
     assert_eq!(held_back(&workdir.run("firm send --dir A").unwrap()), []);
 }
 
+/// A withdrawal must not wait for those files, and its book must not pass for the firm's last word.
+#[test]
+fn an_edit_says_that_its_book_lacks_files_whose_sending_was_cut_short() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = workdir.found(Limits::default(), &["A", "B"]);
+    workdir.send_a_circle();
+    let note = json!({"is_whole_book": true, "additions": {}});
+    fs::write(dir.path().join("A/unlisted.json"), note.to_string()).unwrap();
+    let sent = workdir.run("firm withdraw --dir A --counterparty b --number 1").unwrap();
+    assert_eq!((&sent["withdrawn"], &sent["has_unsaved_changes"]), (&json!(1), &json!(true)));
+    assert_eq!(workdir.send("A", "receivable,b,2,5.00", "").unwrap()["has_unsaved_changes"], false);
+}
+
 /// The first sending is saved, but what it has held back reaches nobody.
 #[test]
 fn repeating_a_sending_that_failed_confirms_nothing_that_it_has_not_shown() {

@@ -14,7 +14,7 @@ use gridlock_protocol::{Account, BookHeader, BookId};
 use serde::{Deserialize, Serialize};
 
 use super::{Firm, fetch::hiding_more};
-use crate::{Error, Listed, backup::OpenBook, directory::Profile, history::key, keeps_pay_day};
+use crate::{Choices, Error, Listed, backup::OpenBook, directory::Profile, history::key, keeps_pay_day};
 
 /// One of a firm's books, by name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,8 +59,9 @@ impl Firm {
     /// Lets the next sending replace this newer book. Call it only when somebody has just given the whole list anew,
     /// tell them, and first ask them if it [may undo](Self::may_undo) that book. It fails with [`Error::StaleList`] if the list would undo what that book changed.
     ///
-    /// What the list does not say is taken over, if the book was sealed under the present key: the pay days of its
-    /// invoices, at least its padding, and each choice unless it was changed here. So is what is [amended](Self::amended).
+    /// What the list does not say is taken over, if the book was sealed under the present key: at least its padding,
+    /// and each pay day and choice unless it was changed here. So is what is [amended](Self::amended).
+    /// Of two new pay days the earlier holds.
     pub fn supersede(&self, newer: BookRef) -> Result<(), Error> {
         let _lock = self.directory.lock()?;
         let mut list = self.invoices()?;
@@ -72,24 +73,39 @@ impl Firm {
             }
             let (theirs, choices) = self.sent_as(id)?;
             let theirs: HashMap<_, _> = theirs.iter().map(|it| (key(&it.invoice.entry()), it)).collect();
+            let (before, choices_before) = self.last_admitted()?;
+            let before: HashMap<_, _> =
+                before.iter().map(|it| (key(&it.invoice.entry()), it.pay_day)).collect();
             for Listed { invoice, pay_day, .. } in &mut list {
                 let Some(old) = theirs.get(&key(&invoice.entry())) else { continue };
                 let is_same = old.invoice.issued == invoice.issued;
                 if old.pay_day.map_or(is_same, |day| keeps_pay_day(&old.invoice, day, invoice)) {
-                    *pay_day = old.pay_day;
+                    let before = before.get(&key(&invoice.entry())).copied().flatten();
+                    *pay_day = match *pay_day {
+                        Some(_) if *pay_day != before && old.pay_day == before => *pay_day,
+                        Some(ours) if *pay_day != before => Some(old.pay_day.map_or(ours, |it| it.min(ours))),
+                        _ => old.pay_day,
+                    };
                 }
             }
-            let last = self.directory.followed()?.last().and_then(|last| last.id);
-            let last = last.and_then(|id| OpenBook::of(&self.directory.book(id).ok()?).ok());
             let profile = self.directory.profile()?;
-            let choices =
-                profile.choices.merged_with(choices, last.map(|book| book.choices).unwrap_or_default());
+            let choices = profile.choices.merged_with(choices, choices_before);
             let padding = hiding_more(profile.padding, &OpenBook::of(&self.directory.book(id)?)?);
             self.directory.write_profile(&Profile { choices, padding, ..profile })?;
         }
         self.set_amended(&self.amended_before(newer.id)?)?;
         self.directory.write_unsaved(true)?;
         self.directory.write_list(&list, &[newer])
+    }
+
+    /// The list and the choices of the last book that the list follows and that servers took. What a failed attempt
+    /// holds, no other computer has seen.
+    fn last_admitted(&self) -> Result<(Vec<Listed>, Choices), Error> {
+        let mut admitted = self.directory.admitted()?;
+        admitted.extend(self.receipts()?.iter().map(|saved| saved.admission.book));
+        let followed = self.directory.followed()?.into_iter().filter_map(|book| book.id);
+        let last = followed.rev().find(|id| admitted.contains(id));
+        Ok(last.and_then(|id| self.sent_as(id).ok()).unwrap_or_default())
     }
 
     /// Whether `list` differs from this newer book in an invoice that was, or may have been, changed elsewhere. It may be

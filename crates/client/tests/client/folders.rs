@@ -174,6 +174,46 @@ async fn a_choice_on_a_second_computer_keeps_the_newer_books_other_choices() {
 }
 
 #[tokio::test]
+async fn a_pay_day_and_a_choice_that_were_not_saved_outlast_another_computers_book() {
+    let cooperative = Cooperative::start(Limits::default()).await;
+    let ([office, _], [key, _]) = two_firms(&cooperative).await;
+    let laptop = second_computer(&cooperative, &key).await;
+    let (pay_day, choices) =
+        (Some(Day(60_000)), Choices { days_before_paying: Some(7), ..Choices::default() });
+    laptop.set_pay_day(|invoice| invoice.number == "1", pay_day).unwrap();
+    laptop.set_choices(choices).unwrap();
+    // Its size lets the servers tell this book from the other computer's.
+    laptop.set_padding(Padding { min_slots_a_side: 64, hide_partners: false }).unwrap();
+    cooperative.model().takes_books_of = |_| false;
+    let books = || fs::read_dir(cooperative.scratch.path().join("A-2/books")).unwrap().count();
+    let is_made = async {
+        while books() < 2 {
+            tokio::time::sleep(BRIEFLY / 100).await;
+        }
+    };
+    tokio::select! {
+        _ = laptop.send(|_| {}) => panic!("no server takes it"),
+        () = is_made => {}
+    }
+    cooperative.model().takes_books_of = |header| header.shape.slots() < 128;
+    office.set_choices(Choices { stands_days: Some(9), ..Choices::default() }).unwrap();
+    office.send(|_| {}).await.unwrap();
+    cooperative.model().takes_books_of = |_| true;
+
+    crate::supersede(&laptop).await;
+    let both = Choices { stands_days: Some(9), ..choices };
+    assert_eq!((laptop.invoices().unwrap()[0].pay_day, laptop.choices().unwrap()), (pay_day, both));
+
+    // Once it is saved, the other computer may take it back.
+    laptop.send(|_| {}).await.unwrap();
+    office.recover().await.unwrap();
+    office.set_pay_day(|_| true, None).unwrap();
+    office.send(|_| {}).await.unwrap();
+    crate::supersede(&laptop).await;
+    assert_eq!(laptop.invoices().unwrap()[0].pay_day, None);
+}
+
+#[tokio::test]
 async fn a_book_that_replaces_a_newer_one_hides_as_much() {
     let cooperative = Cooperative::start(Limits::default()).await;
     let ([office, _], [key, _]) = two_firms(&cooperative).await;
