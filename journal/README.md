@@ -154,6 +154,8 @@ Firms:
 - [A sending that reached no server was forgotten](bug-a-failed-sending-was-forgotten.md)
 - [A sending that was interrupted was forgotten](bug-an-interrupted-sending-was-forgotten.md)
 - [An interrupted `send --add` is forgotten after another](bug-an-interrupted-addition-is-forgotten.md)
+- [Columns that were chosen for one file took over another](bug-chosen-columns-captured-other-files.md)
+- [The page undid a withdrawal, or a choice that was made elsewhere](bug-the-page-sent-what-it-had-shown.md)
 - [Replacing a newer book dropped an unsaved pay day](bug-a-newer-book-dropped-an-unsaved-pay-day.md)
 - [The standalone page could not be built](bug-the-page-did-not-build.md)
 - [The page sent a file that had been deleted](bug-the-page-kept-deleted-files.md)

@@ -193,6 +193,16 @@ async function bookkeeping(page, link, bakery) {
     await drop(page, [folder]);
     await see("Send 1 invoice");
   });
+
+  await step("one choice on the page undoes no other that was made elsewhere", async () => {
+    gridlock("firm", "choose", "--dir", BAKERY, "--drop-out-days", "7");
+    await page.evaluate(() => document.querySelectorAll("details").forEach((it) => (it.open = true)));
+    await page.locator("#stands-days").fill("14");
+    await page.locator("#stands-days").press("Enter");
+    await page.locator("#chosen").getByText("Kept.").waitFor();
+    const { stands_days, days_before_paying } = gridlock("firm", "choose", "--dir", BAKERY).choices;
+    assert.deepEqual([stands_days, days_before_paying], [14, 7]);
+  });
 }
 
 async function attacks(browser, link) {

@@ -57,10 +57,15 @@ pub fn forget(firm: &Firm) -> Result<()> {
     Ok(firm.write_file(FILE, b"[]")?)
 }
 
-/// Takes out those that were withdrawn and have not been listed again, and gives a sentence for each.
-pub fn leave_out(firm: &Firm, items: &mut Vec<Item>) -> Result<Vec<String>> {
+/// Those that were withdrawn and have not been listed again.
+pub fn gone(firm: &Firm) -> Result<HashSet<Entry>> {
     let listed = listed(firm)?;
-    let gone: HashSet<_> = read(firm)?.iter().map(identity).filter(|it| !listed.contains(it)).collect();
+    Ok(read(firm)?.iter().map(identity).filter(|it| !listed.contains(it)).collect())
+}
+
+/// Takes out those that are [`gone`], and gives a sentence for each.
+pub fn leave_out(firm: &Firm, items: &mut Vec<Item>) -> Result<Vec<String>> {
+    let gone = gone(firm)?;
     let describe = |Item { invoice: Invoice { number, counterparty, .. }, .. }| {
         format!(
             "invoice {number} with {counterparty} was withdrawn, and is still in your files. If it is open, send them \

@@ -61,7 +61,9 @@ pub enum Problem {
          (windows-1250)? Say so once, or save it as UTF-8"
     )]
     UnknownEncoding { western: String, central: String },
-    #[error("the columns are not recognised. Say which hold the contact, the number and the open amount")]
+    #[error(
+        "the columns are not recognised, or fit two layouts. Say which hold the contact, the number and the open amount"
+    )]
     UnknownColumns,
     #[error("the file does not say whether these are payables or receivables. Please choose")]
     UnknownSide,

@@ -51,7 +51,7 @@ pub enum Field {
     Status,
 }
 
-/// A user's own layout. It applies to every file that has all its columns.
+/// A user's own layout. It applies to the files with its header, or without one to all that have its columns.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Mapping {
@@ -61,6 +61,8 @@ pub struct Mapping {
     pub decimal_mark: Option<DecimalMark>,
     /// Needed only if the dates do not prove it.
     pub date_order: Option<DateOrder>,
+    /// The whole header of the file for which it was chosen, if that is known.
+    pub header: Vec<String>,
 }
 
 /// Why a setting was refused.
@@ -149,7 +151,7 @@ impl Settings {
         if let Some(blank) = mapping.columns.values().find(|header| key(header).is_empty()) {
             return Err(SettingsError::Blank(blank.clone()));
         }
-        self.mappings.retain(|old| old.columns != mapping.columns);
+        self.mappings.retain(|old| (&old.columns, &old.header) != (&mapping.columns, &mapping.header));
         self.mappings.insert(0, mapping);
         Ok(())
     }

@@ -50,6 +50,29 @@ fn columns_that_were_chosen_for_another_file_do_not_capture_our_own_format() {
 }
 
 #[test]
+fn columns_that_were_chosen_for_another_file_hide_no_open_amount_and_no_due_date() {
+    let choose = |settings: &mut Settings, amount: &str, header: &str| {
+        let columns = [(Field::Name, "Name"), (Field::Number, "Number"), (Field::Amount, amount)];
+        let columns = columns.map(|(field, header)| (field, header.to_owned())).into();
+        let header = header.split_terminator(',').map(str::to_owned).collect();
+        settings.add_mapping(Mapping { columns, header, ..Mapping::default() }).unwrap();
+    };
+    let bills = |it: &Settings| read_with(it, Some(Payable), "Name,Number,Amount,Open\nMill,1,9.00,1.00");
+    let mut general = settings();
+    choose(&mut general, "Open", "");
+    choose(&mut general, "Amount", "");
+    assert_eq!(bills(&general), "unknown_columns");
+    let file = "side,counterparty,number,amount,currency,name,due\npayable,DE1,1,1.00,EUR,Mill,2027-02-01";
+    assert_eq!(read_with(&general, None, file), "Payable 1 100 2027-02-01");
+    choose(&mut general, "Open", "Name,Number,Amount,Open");
+    assert_eq!(bills(&general), "Payable 1 100");
+
+    let mut for_sales = settings();
+    choose(&mut for_sales, "Amount", "Name,Number,Amount");
+    assert_eq!(bills(&for_sales), "unknown_columns");
+}
+
+#[test]
 fn one_answer_does_not_put_bills_and_invoices_on_one_side() {
     let rows = "Transaction Type,Num,Name,Open Balance\nInvoice,1,Mill,1.00\nBill,2,Mill,2.00\n";
     let read = |side, title: &str| read_with(&settings(), side, format!("{title}\n{rows}"));

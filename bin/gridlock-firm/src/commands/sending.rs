@@ -400,7 +400,10 @@ fn describe(import: &Import, changes: Option<&Differences>, currency: &str) -> R
         ));
     }
     if has(Problem::UnknownColumns) {
-        hints.push(format!("{} columns --name HEADER --number HEADER --amount HEADER", crate::program()));
+        hints.push(format!(
+            "{} columns --name HEADER --number HEADER --amount HEADER --for FILE",
+            crate::program()
+        ));
     }
     if import.findings.iter().any(|finding| matches!(finding.problem, Problem::UnknownEncoding { .. })) {
         hints.push(format!("{} encoding windows-1250    (or windows-1252)", crate::program()));

@@ -161,6 +161,27 @@ pub struct Columns {
     /// 03/04 is March 4.
     #[arg(long)]
     month_first: bool,
+    /// Only for files with the same header as this one. It settles which of two layouts that fit is meant.
+    #[arg(long = "for", value_name = "FILE")]
+    file: Option<PathBuf>,
+}
+
+/// Of the table in this file that has these columns.
+fn header_in(session: &Session, file: &Path, mapping: &Mapping) -> Result<Vec<String>> {
+    let mut settings = session.settings()?;
+    settings.add_mapping(mapping.clone())?;
+    let firm = gridlock_bookkeeping::Firm {
+        id: session.firm.id().as_str(),
+        currency: session.currency(),
+        is_outsider: &|_| false,
+    };
+    let import = gridlock_bookkeeping::import(&Source::gather(file)?, firm, &settings);
+    let mut headers = import.files.into_iter().filter_map(|file| Some(file.preview?.header));
+    let has = |header: &[String], name: &str| {
+        header.iter().any(|it| normalise_firm_id(it) == normalise_firm_id(name))
+    };
+    (headers.find(|header| mapping.columns.values().all(|name| has(header, name))))
+        .with_context(|| format!("{} has no header with all of these columns", file.display()))
 }
 
 pub fn columns(session: &Session, args: Columns, out: Output) -> Result<()> {
@@ -176,15 +197,20 @@ pub fn columns(session: &Session, args: Columns, out: Output) -> Result<()> {
         (Field::Type, args.kind),
         (Field::Status, args.status),
     ];
-    let mapping = Mapping {
+    let mut mapping = Mapping {
         columns: columns.into_iter().filter_map(|(field, header)| Some((field, header?))).collect(),
         decimal_mark: args
             .decimal_mark
             .map(|mark| if mark == "," { DecimalMark::Comma } else { DecimalMark::Point }),
         date_order: args.month_first.then_some(DateOrder::MonthFirst),
+        header: Vec::new(),
     };
+    let mut which = "these columns";
+    if let Some(file) = args.file {
+        (mapping.header, which) = (header_in(session, &file, &mapping)?, "that header");
+    }
     session.change_settings(|settings| Ok(settings.add_mapping(mapping.clone())?))?;
-    out.print(mapping, "Remembered, for every file that has these columns.")
+    out.print(mapping, format!("Remembered, for every file that has {which}."))
 }
 
 /// For example: `meaning payables Type PC no-debt`, or `meaning payables "Amount Due Signed" negative debt`.

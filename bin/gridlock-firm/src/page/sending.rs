@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use gridlock_book::{Invoice, Padding};
 use gridlock_bookkeeping::{Differences, Item, Severity};
 use gridlock_client::Choices;
@@ -15,6 +15,7 @@ use super::{App, sentence};
 use crate::failure;
 use crate::session::{Booked, Earlier, REPLACES_A_NEWER_BOOK, describe_doubt};
 use crate::shown::Shown;
+use crate::taking_part::identity;
 use crate::unlisted::{self, Unlisted};
 
 #[derive(Deserialize)]
@@ -71,6 +72,17 @@ impl App {
             import.count(Severity::Error) == 0 || order.despite_errors,
             "there are things to put right first"
         );
+        let since = &crate::withdrawn::gone(&self.session.firm)? - &draft.withdrawn_before;
+        if let Some(Item { invoice, .. }) =
+            import.items.iter().find(|it| since.contains(&identity(&it.invoice)))
+        {
+            bail!(
+                "nothing was sent. Invoice {} with {} was withdrawn after these files were added, and they would bring it \
+                 back. Remove them, and add files that are up to date",
+                invoice.number,
+                invoice.counterparty
+            );
+        }
         self.start(Edit::Replace(import.items.clone(), order)).inspect(|_| draft.is_sent = true)
     }
 
@@ -132,7 +144,9 @@ impl App {
         ensure!(is_answered, "a new statement has just come. Say whether you have booked it, and send again");
         firm.set_padding(Padding { hide_partners: order.hide_partners, ..firm.padding()? })?;
         let booked = Booked { through: order.booked_through, is_confirmed: order.as_stated };
-        self.session.list(items, booked, Earlier::Withdraw, account).await
+        self.session.list(items, booked, Earlier::Withdraw, account).await?;
+        self.draft.lock().await.withdrawn_before.clear();
+        Ok(())
     }
 
     async fn send(&self, edit: Edit) -> Result<RunId> {
@@ -218,6 +232,25 @@ mod tests {
         assert_eq!(failure::code_of(&error), "servers_unreachable");
         assert!(app.session.firm.has_unsaved_changes().unwrap());
         assert_eq!(numbers(&app.session), ["2"]);
+    }
+
+    #[tokio::test]
+    async fn files_that_are_still_on_the_page_do_not_undo_a_withdrawal() {
+        let dir = tempfile::tempdir().unwrap();
+        let app = App::new(without_servers(dir.path()));
+        let file = b"side,counterparty,number,amount\npayable,B,1,1.00\npayable,B,2,1.00";
+        let send = async || {
+            let revision = app.review().await.unwrap()["revision"].clone();
+            let order =
+                serde_json::json!({"revision": revision, "despite_errors": false, "hide_partners": false});
+            app.start_sending(serde_json::from_value(order).unwrap()).await
+        };
+        app.add_file("open.csv".into(), file.into()).await.unwrap();
+        crate::withdrawn::withdraw(&app.session.firm, |it| it.number == "1").unwrap();
+        assert!(send().await.unwrap_err().to_string().contains("Invoice 1 with B was withdrawn"));
+        // A person who gives the file again means it.
+        app.add_file("open.csv".into(), file.into()).await.unwrap();
+        send().await.unwrap();
     }
 
     #[tokio::test]

@@ -158,6 +158,8 @@ pub(super) struct Layout {
     pub currency: &'static str,
     /// Columns that hold currencies, though nobody has said that they are the amount's.
     pub more_currencies: Vec<usize>,
+    /// Another layout fits too, and would read other columns. So a person must choose.
+    pub is_one_of_several: bool,
 }
 
 impl Layout {
@@ -169,8 +171,8 @@ impl Layout {
             let has_title = |start| titles.iter().any(|title| title.starts_with(start));
             let mut presets = PRESETS.iter().filter(|preset| preset.title.is_none_or(has_title));
             let mappings = if header.iter().cloned().eq(OWN_HEADER.map(key)) { &[] } else { mappings };
-            let mut layout = (mappings.iter().find_map(|mapping| Self::of_mapping(mapping, header)))
-                .or_else(|| presets.find_map(|preset| Self::of_preset(preset, header)))?;
+            let mut layout =
+                Self::choose(mappings, presets.find_map(|it| Self::of_preset(it, header)), header)?;
             layout.title_rows = at;
             let (below, is_currency_chosen) = (&rows[at + 1..], layout.columns.contains_key(&Currency));
             for (field, names) in ALWAYS_READ {
@@ -203,6 +205,31 @@ impl Layout {
         })
     }
 
+    /// What was chosen for this very header, or else the one that reads all that the others would. Any other choice
+    /// might have been meant for another file, and take a total for what is open, or miss a due date.
+    fn choose(mappings: &[Mapping], preset: Option<Self>, header: &[String]) -> Option<Self> {
+        let is_named = |name: &String| !name.is_empty();
+        let is_for_it = |it: &&Mapping| {
+            !it.header.is_empty()
+                && it
+                    .header
+                    .iter()
+                    .map(|name| key(name))
+                    .filter(is_named)
+                    .eq(header.iter().cloned().filter(is_named))
+        };
+        if let Some(chosen) = mappings.iter().filter(is_for_it).find_map(|it| Self::of_mapping(it, header)) {
+            return Some(chosen);
+        }
+        let general = mappings.iter().filter(|it| it.header.is_empty());
+        let all = Vec::from_iter(general.filter_map(|it| Self::of_mapping(it, header)).chain(preset));
+        let reads_all = |it: &Self| {
+            all.iter().flat_map(|other| &other.columns).all(|(field, at)| it.columns.get(field) == Some(at))
+        };
+        let best = all.iter().position(reads_all);
+        Some(Self { is_one_of_several: best.is_none(), ..all.into_iter().nth(best.unwrap_or(0))? })
+    }
+
     fn of_mapping(mapping: &Mapping, header: &[String]) -> Option<Self> {
         let locate = |(&field, name): (&Field, &String)| Some((field, column(header, name)?));
         Some(Self {
@@ -215,6 +242,7 @@ impl Layout {
             decimal_mark: mapping.decimal_mark,
             date_order: mapping.date_order,
             more_currencies: Vec::new(),
+            is_one_of_several: false,
             side: None,
             currency: "",
         })
@@ -236,6 +264,7 @@ impl Layout {
             decimal_mark: None,
             date_order: None,
             more_currencies: Vec::new(),
+            is_one_of_several: false,
             side: None,
             currency: "",
         })

@@ -121,6 +121,10 @@ fn read(
 ) -> Reading {
     let (above, body) = rows.split_at(layout.title_rows + 1);
     let header = &rows[layout.title_rows];
+    if layout.is_one_of_several {
+        let preview = Preview::of(&rows[layout.title_rows..], None);
+        return Reading { preview, ..Reading::failed(header.line, Problem::UnknownColumns) };
+    }
     if let Some(name) = layout.doubled(header) {
         return Reading::failed(header.line, Problem::TwoColumns(name.to_owned()));
     }

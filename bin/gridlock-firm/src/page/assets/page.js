@@ -14,6 +14,7 @@ let isSending = false;
 let shownOverview;
 let shownRuns;
 let shownAmendments;
+const shownChoices = new Map();
 
 function showSendForm() {
   const [count, errors] = [review.payables.count + review.receivables.count, review.findings.error.count];
@@ -33,24 +34,27 @@ function showBookedQuestion(runs) {
     option(0, `None from run ${runs[0]} on`));
 }
 
-const send = () => saveBook("send", {
+const send = () => saveBook("send", () => ({
   revision: review.revision,
   despite_errors: $("despite").checked,
   as_stated: $("stated").checked,
   hide_partners: $("hide").checked,
   booked_through: $("booked").value === "" ? null : Number($("booked").value),
-});
+}));
 
+/** An order that is read from the form comes as a function, since the form is first brought up to date. */
 async function saveBook(how, order) {
   isSending = true;
   showSendForm();
   try {
-    const isUnderWay = (await call("POST", how, order)) !== false;
+    await showFirm();
+    const isUnderWay = (await call("POST", how, typeof order === "function" ? order() : order)) !== false;
     while (isUnderWay && !showProgress(await call("GET", "progress"))) await pause(RECEIPTS_EVERY_MS);
   } finally {
     isSending = false;
     showSendForm();
   }
+  await showFirm();
   await showOverview();
 }
 
@@ -113,7 +117,7 @@ function payDay(invoice) {
 
 async function choose() {
   const days = (id) => ($(id).value === "" ? null : Number($(id).value));
-  await saveBook("choices", { stands_days: days("stands-days"), days_before_paying: days("drop-days"), tells_partners: $("tell").checked });
+  await saveBook("choices", () => ({ stands_days: days("stands-days"), days_before_paying: days("drop-days"), tells_partners: $("tell").checked }));
   fill($("chosen"), "Kept.");
 }
 
@@ -125,19 +129,24 @@ async function renewCharter() {
   location.reload();
 }
 
-/** What the charter decides. It is shown anew after an amendment. */
+/** What the charter decides and the firm has chosen. It is shown anew after an amendment, and around each sending. */
 async function showFirm() {
   Object.assign(firm, await call("GET", "firm"));
   fill($("identity"), el("strong", {}, firm.id), el("span", { className: "quiet" }, ` · ${firm.cooperative}`));
   fill($("modes"), firm.modes.split("\n").map((line) => quiet(line)));
   $("tell-question").hidden = !firm.gives_reasons && !firm.choices.tells_partners;
+  showChoices();
 }
 
+/** Choices can change elsewhere, and the whole form is sent. So each field follows them, unless it was changed here. */
 function showChoices() {
-  $("hide").checked = firm.hides_partners;
-  $("stands-days").value = firm.choices.stands_days ?? "";
-  $("drop-days").value = firm.choices.days_before_paying ?? "";
-  $("tell").checked = firm.choices.tells_partners;
+  const { stands_days, days_before_paying, tells_partners } = firm.choices;
+  const fields = [["hide", "checked", firm.hides_partners], ["stands-days", "value", `${stands_days ?? ""}`],
+    ["drop-days", "value", `${days_before_paying ?? ""}`], ["tell", "checked", tells_partners]];
+  for (const [id, property, chosen] of fields) {
+    if (!shownChoices.has(id) || $(id)[property] === shownChoices.get(id)) $(id)[property] = chosen;
+    shownChoices.set(id, chosen);
+  }
 }
 
 function newPageView(hash) {
@@ -169,7 +178,7 @@ function joiningView() {
 }
 
 function troubleView({ trouble, has_newer_book }) {
-  const takeOver = guarded(() => call("POST", "recover").then(showFirm).then(showChoices).then(showOverview));
+  const takeOver = guarded(() => call("POST", "recover").then(showFirm).then(showOverview));
   return [trouble, has_newer_book && [" ", link("Take the newer book over", takeOver)]];
 }
 
@@ -214,7 +223,6 @@ await start().catch((error) => {
 });
 await showFirm();
 $("work").hidden = false;
-showChoices();
 $("despite").onchange = showSendForm;
 $("send").onsubmit = guarded(send);
 $("send-again").onclick = guarded(() => saveBook("send-again"));

@@ -81,7 +81,7 @@ function askForColumns({ header, rows, columns }) {
     const chosen = choices.filter((choice) => choice.value).map((choice) => [choice.value, choice.name]);
     const columns = Object.fromEntries(chosen);
     if (Object.keys(columns).length < chosen.length) throw new Error("Two columns have the same choice.");
-    await change("POST", "mapping", { columns, decimal_mark: $("decimal-mark").value || null, date_order: $("date-order").value || null });
+    await change("POST", "mapping", { columns, header, decimal_mark: $("decimal-mark").value || null, date_order: $("date-order").value || null });
     $("mapping").close();
   }, $("mapping-alert"));
   $("mapping-alert").hidden = true;
