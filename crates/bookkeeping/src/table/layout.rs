@@ -216,7 +216,7 @@ impl Layout {
                     .iter()
                     .map(|name| key(name))
                     .filter(is_named)
-                    .eq(header.iter().cloned().filter(is_named))
+                    .eq(header.iter().filter(|it| is_named(it)).cloned())
         };
         if let Some(chosen) = mappings.iter().filter(is_for_it).find_map(|it| Self::of_mapping(it, header)) {
             return Some(chosen);
