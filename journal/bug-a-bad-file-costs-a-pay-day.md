@@ -4,11 +4,19 @@
 
 **Cause.** Pay days are kept in the list. Those of invoices that `watch` withdrew [while a file was bad](bug-a-small-file-hangs-the-importer.md) were in `watch.json`, which only `watch` read.
 
-**Fix.** Whenever files take an invoice off the list, its pay day is kept in `pay-days.json`, until a year after that day. Every way of listing files looks there.
+**Fix.** Whenever files take an invoice off the list, its pay day is kept in the folder, until a year after that day. Every way of listing files looks there.
 
 A review of that fix found that the day was still lost if it was another computer's files that lacked the invoice. Now `recover` keeps the pay days of the list that it replaces, and a whole export those of the newer book that it replaces.
 
-**Still open.** The file is in no book, so a folder that has never seen the invoice with its day cannot bring that back. A review showed it on real servers at `1b02ddb`: the bill was set off on its pay day.
-To close it, the backup would have to carry those days. Its length must follow from the book's shape alone, and there may be any number of them. That was not tried.
+**Lost with the folder.** Those days were in no book, so a folder that had never seen the invoice with its day could not bring that back. A review showed it on real servers at `1b02ddb`: the bill was set off on its pay day.
 
-**Tests.** `suppliers::an_invoice_that_a_bad_file_hid_…` and `suppliers::an_invoice_that_another_computers_files_lacked_…` in `bin/gridlock/tests/cooperative`. That `…_in_a_new_folder` is expected to fail.
+Now each book's backup carries them, and [the credited numbers](bug-a-credited-einvoice-came-back.md), in the room that its rows leave. So its length is what it was. `recover` and a whole export take them over.
+A day that is over a month past, and further than the firm's margin, stops no invoice and is not carried.
+
+There may be any number of them. If they do not fit, the credited numbers are left out, and then the days, and the backup says so. A folder that takes such a book over notes the date, and its own books hand that on.
+It holds back each invoice that comes on the list and is not dated later, until a person confirms it (`earlier_key`). From a book under an earlier key it takes none of them, and asks in the same way.
+
+**Limits.** An invoice without a date is asked about for 31 days, or every new one would wait for ever. So after a book without room, an undated invoice that comes back later than that is not asked about. Nor is one that was dated ahead.
+
+**Tests.** `suppliers::an_invoice_that_a_bad_file_hid_…`, `…_that_another_computers_files_lacked_…` and `…_in_a_new_folder` in `bin/gridlock/tests/cooperative`.
+In the client's `folders.rs`, `a_book_carries_what_is_remembered_…` and `after_a_book_without_room_…`.

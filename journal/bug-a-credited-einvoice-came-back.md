@@ -4,8 +4,9 @@
 
 **Cause.** That withdrawal was not noted for `watch`, and a credit note was forgotten once its invoice was in no standing book. A correction took back only the numbers that it named.
 
-**Fix.** The withdrawal is noted like any other. A correction also takes back the e-invoice with its own number. `amendments.json` keeps every number that was taken back, and an e-invoice with such a number is held back until a person confirms it, whoever sends it. A row of the accounts is not, since it shows what is left after the credit.
-A new folder knows only of the credit notes that it is shown, and of those that still concerned a setoff when the last book was sent.
-That is **still open**, and `a_credited_einvoice_does_not_come_back_from_a_new_folder` is expected to fail. The backup would have to carry every credited number within its fixed length. We have not tried that.
+**Fix.** The withdrawal is noted like any other. A correction also takes back the e-invoice with its own number. The folder keeps every number that was taken back, and an e-invoice with such a number is held back until a person confirms it, whoever sends it. A row of the accounts is not, since it shows what is left after the credit.
 
-**Test.** `a_credited_or_corrected_einvoice_does_not_come_back_unasked`.
+A new folder knew only of the credit notes that it was shown, and of those that still concerned a setoff when the last book was sent. Now each book's backup carries every credited number,
+[as it does the pay days of unlisted invoices](bug-a-bad-file-costs-a-pay-day.md). That page says what happens if they do not fit.
+
+**Tests.** `a_credited_or_corrected_einvoice_does_not_come_back_unasked` and `a_credited_einvoice_does_not_come_back_from_a_new_folder`.

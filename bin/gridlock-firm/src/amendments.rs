@@ -26,7 +26,8 @@ pub struct Amendments {
     /// Those that concerned no setoff, or that a person has answered for.
     settled: BTreeSet<Amendment>,
     /// The numbers that any of them has taken back, until a person says that such an e-invoice is open after all.
-    #[serde(default)]
+    /// Only an earlier release kept them in this file.
+    #[serde(default, skip_serializing)]
     taken_back: BTreeSet<Scope>,
     /// What books carry of them, also of those that were open elsewhere.
     #[serde(skip)]
@@ -66,10 +67,13 @@ impl Amendments {
     pub fn of(firm: &Firm) -> Result<Self> {
         let stored = firm.read_file(FILE)?.map(|bytes| serde_json::from_slice(&bytes)).transpose();
         let stored: Option<Self> = stored.with_context(|| format!("{FILE} is damaged"))?;
-        Ok(Self { amended: firm.amended()?, ..stored.unwrap_or_default() })
+        let mut all = Self { amended: firm.amended()?, ..stored.unwrap_or_default() };
+        all.taken_back.extend(firm.remembered()?.taken_back);
+        Ok(all)
     }
 
     pub fn store(self, firm: &Firm) -> Result<()> {
+        firm.remember_taken_back(&self.taken_back)?;
         firm.write_file(FILE, &serde_json::to_vec(&self)?)?;
         Ok(firm.set_amended(&Amended { seen: self.open.iter().map(scope).collect(), ..self.amended })?)
     }

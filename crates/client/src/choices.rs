@@ -90,9 +90,11 @@ impl Choices {
 /// Whether the pay day that was given for `old` holds for `new`, which has its side, firm and number. The date of issue
 /// may have been added, left out or corrected, so only one after the pay day makes another invoice.
 pub fn keeps_pay_day(old: &Invoice, pay_day: Day, new: &Invoice) -> bool {
-    old.issued == new.issued
-        || old.issued.is_empty()
-        || day(&new.issued).is_none_or(|issued| issued <= pay_day)
+    keeps_pay_day_of(&old.issued, pay_day, new)
+}
+
+pub(crate) fn keeps_pay_day_of(issued: &str, pay_day: Day, new: &Invoice) -> bool {
+    issued == new.issued || issued.is_empty() || day(&new.issued).is_none_or(|issued| issued <= pay_day)
 }
 
 fn day(date: &str) -> Option<Day> {

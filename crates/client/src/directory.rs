@@ -12,6 +12,9 @@
 //! coverage.json              up to which run no statement is missing
 //! unreadable.json            the books that cannot be opened, and their runs
 //! amended.json               where credit notes and corrections are still to be answered for
+//! unlisted-pay-days.json     the pay days of invoices that have left the list
+//! taken-back.json            the numbers that credit notes and corrections have taken back
+//! incomplete.json            when a book was last taken over that may lack some of those two
 //! books/<id>.book            every book sent, with its seeds
 //! receipts/<sequence>.json   five receipts for each book saved
 //! statements/<run>.statement each statement, as certified
@@ -38,7 +41,7 @@ use serde::{
 };
 use zeroize::Zeroizing;
 
-use crate::{Amended, BookRef, Choices, Error, Listed, SealedBook, files};
+use crate::{Amended, BookRef, Choices, Error, Listed, PayDays, Remembered, Scope, SealedBook, files};
 
 const CHARTER: &str = "charter.toml";
 const CONFIRMED: &str = "confirmed.json";
@@ -51,6 +54,9 @@ const UNSAVED: &str = "unsaved.json";
 const COVERAGE: &str = "coverage.json";
 const UNREADABLE: &str = "unreadable.json";
 const AMENDED: &str = "amended.json";
+const PAY_DAYS: &str = "unlisted-pay-days.json";
+const TAKEN_BACK: &str = "taken-back.json";
+const INCOMPLETE: &str = "incomplete.json";
 const MEMBERS: &str = "members.bin";
 const LOCK: &str = "lock";
 const BOOKS: &str = "books";
@@ -293,6 +299,42 @@ impl Directory {
 
     pub fn write_amended(&self, amended: &Amended) -> Result<(), Error> {
         self.write_json(AMENDED, amended)
+    }
+
+    /// Each part has its own file, since each is changed on its own.
+    pub fn remembered(&self) -> Result<Remembered, Error> {
+        Ok(Remembered {
+            pay_days: self.read_or_default(PAY_DAYS)?,
+            taken_back: self.read_or_default(TAKEN_BACK)?,
+            incomplete_on: self.incomplete_on()?,
+        })
+    }
+
+    pub fn incomplete_on(&self) -> Result<Option<Day>, Error> {
+        self.read_or_default(INCOMPLETE)
+    }
+
+    pub fn write_pay_days(&self, pay_days: &PayDays) -> Result<(), Error> {
+        self.write_if_changed(PAY_DAYS, pay_days)
+    }
+
+    pub fn write_taken_back(&self, taken_back: &BTreeSet<Scope>) -> Result<(), Error> {
+        self.write_if_changed(TAKEN_BACK, taken_back)
+    }
+
+    pub fn write_incomplete_on(&self, day: Option<Day>) -> Result<(), Error> {
+        self.write_if_changed(INCOMPLETE, &day)
+    }
+
+    fn read_or_default<T: DeserializeOwned + Default>(&self, name: &str) -> Result<T, Error> {
+        if files::exists(&self.0.join(name)) { self.read_json(name) } else { Ok(T::default()) }
+    }
+
+    fn write_if_changed<T>(&self, name: &str, contents: &T) -> Result<(), Error>
+    where
+        T: Serialize + DeserializeOwned + Default + PartialEq,
+    {
+        if self.read_or_default::<T>(name)? == *contents { Ok(()) } else { self.write_json(name, contents) }
     }
 
     pub fn book_ids(&self) -> Result<Vec<BookId>, Error> {

@@ -269,7 +269,6 @@ fn an_invoice_that_was_misdated_once_has_its_pay_day_again() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: a hidden invoice's pay day is in no book")]
 fn an_invoice_that_the_files_lacked_comes_back_with_its_pay_day_in_a_new_folder() {
     let dir = tempfile::tempdir().unwrap();
     let workdir = Workdir(dir.path());
@@ -282,7 +281,7 @@ fn an_invoice_that_the_files_lacked_comes_back_with_its_pay_day_in_a_new_folder(
     workdir.run("firm recover --dir laptop").unwrap();
     workdir.send("laptop", both, "").unwrap();
     let list = gridlock_client::Firm::open(&dir.path().join("laptop")).unwrap().invoices().unwrap();
-    assert!(list[0].pay_day.is_some(), "known bug: a hidden invoice's pay day is in no book");
+    assert!(list[0].pay_day.is_some());
 }
 
 /// A file that has left the firm's folder is a bill that was paid.

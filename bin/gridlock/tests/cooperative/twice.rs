@@ -16,7 +16,7 @@ impl Workdir<'_> {
         printed.lines().map(crate::json).collect()
     }
 
-    /// Runs a command that sends files, and holds it up just before it lists them: its file of pay days is a pipe.
+    /// Runs a command that sends files, and holds it up just before it lists them: the old file of pay days is a pipe.
     pub fn while_listing(&self, firm: &str, line: &str, meanwhile: impl FnOnce()) -> Value {
         let path = self.0.join(firm).join("pay-days.json");
         assert!(std::process::Command::new("mkfifo").arg(&path).status().unwrap().success());
@@ -533,7 +533,6 @@ fn confirming_an_amount_that_has_grown_does_not_say_that_its_debt_is_new() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: a new folder sends a credited e-invoice again")]
 fn a_credited_einvoice_does_not_come_back_from_a_new_folder() {
     let dir = tempfile::tempdir().unwrap();
     let workdir = Workdir(dir.path());
@@ -551,7 +550,7 @@ fn a_credited_einvoice_does_not_come_back_from_a_new_folder() {
     send("A");
     workdir.issue(TO_A, "41", 380, 1000, None);
     workdir.run("firm recover --dir new").unwrap();
-    assert_eq!(held_back(&send("new")).len(), 1, "known bug: a new folder sends a credited e-invoice again");
+    assert_eq!(held_back(&send("new")), [("41", "may_replace")]);
 }
 
 /// As above, but the files were listed by a sending that reached no server.

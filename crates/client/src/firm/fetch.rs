@@ -112,6 +112,9 @@ impl Firm {
                 (self.directory.book_ids()?, last_run.transpose()?.map(|it| it.slice.book));
             let latest = follows[0].id.filter(|id| here.contains(id)).or(last_in_a_run);
             latest.map_or(Ok(()), |book| self.inherit_amended(book))?;
+            if let Some(book) = follows[0].id.or(last_in_a_run) {
+                self.set_remembered(&self.remembered_with(book)?)?;
+            }
         }
         let unreadable = self.directory.unreadable()?.books;
         if let Some(newest) = account.book.as_ref().filter(|book| !unreadable.contains(&book.id())) {

@@ -6,6 +6,7 @@ mod fetch;
 mod members;
 mod newer;
 mod notices;
+mod remembered;
 mod send;
 mod verify;
 
@@ -27,6 +28,7 @@ pub use self::{
     fetch::Fetched,
     members::Members,
     newer::BookRef,
+    remembered::{PayDays, Remembered},
 };
 use crate::{
     Basis, Choices, Client, Doubt, Error, Listed, Owner, Reason, SealedBook,
@@ -503,6 +505,7 @@ impl Firm {
         }
 
         let mut history = History::default();
+        history.set_incomplete_on(self.incomplete_on()?);
         self.directory.unreadable()?.runs.into_iter().for_each(|(run, day)| history.add_unreadable(run, day));
         if let Some(run) = self.incomplete_through()? {
             let later = self.directory.runs()?.into_iter().find(|&later| later > run);

@@ -60,8 +60,8 @@ impl Firm {
     /// tell them, and first ask them if it [may undo](Self::may_undo) that book. It fails with [`Error::StaleList`] if the list would undo what that book changed.
     ///
     /// What the list does not say is taken over, if the book was sealed under the present key: at least its padding,
-    /// and each pay day and choice unless it was changed here. So is what is [amended](Self::amended).
-    /// Of two new pay days the earlier holds.
+    /// and each pay day and choice unless it was changed here. So is what is [amended](Self::amended) or
+    /// [remembered](Self::remembered). Of two new pay days the earlier holds.
     pub fn supersede(&self, newer: BookRef) -> Result<(), Error> {
         let _lock = self.directory.lock()?;
         let mut list = self.invoices()?;
@@ -76,17 +76,24 @@ impl Firm {
             let (before, choices_before) = self.last_admitted()?;
             let before: HashMap<_, _> =
                 before.iter().map(|it| (key(&it.invoice.entry()), it.pay_day)).collect();
+            let unlisted = OpenBook::of(&self.directory.book(id)?)?.remembered.pay_days;
             for Listed { invoice, pay_day, .. } in &mut list {
-                let Some(old) = theirs.get(&key(&invoice.entry())) else { continue };
-                let is_same = old.invoice.issued == invoice.issued;
-                if old.pay_day.map_or(is_same, |day| keeps_pay_day(&old.invoice, day, invoice)) {
-                    let before = before.get(&key(&invoice.entry())).copied().flatten();
-                    *pay_day = match *pay_day {
-                        Some(_) if *pay_day != before && old.pay_day == before => *pay_day,
-                        Some(ours) if *pay_day != before => Some(old.pay_day.map_or(ours, |it| it.min(ours))),
-                        _ => old.pay_day,
-                    };
-                }
+                let their_day = match theirs.get(&key(&invoice.entry())) {
+                    Some(old) => {
+                        let is_same = old.invoice.issued == invoice.issued;
+                        let holds =
+                            old.pay_day.map_or(is_same, |day| keeps_pay_day(&old.invoice, day, invoice));
+                        holds.then_some(old.pay_day)
+                    }
+                    None => unlisted.of(invoice).map(Some),
+                };
+                let Some(their_day) = their_day else { continue };
+                let before = before.get(&key(&invoice.entry())).copied().flatten();
+                *pay_day = match *pay_day {
+                    Some(_) if *pay_day != before && their_day == before => *pay_day,
+                    Some(ours) if *pay_day != before => Some(their_day.map_or(ours, |it| it.min(ours))),
+                    _ => their_day,
+                };
             }
             let profile = self.directory.profile()?;
             let choices = profile.choices.merged_with(choices, choices_before);
@@ -94,6 +101,7 @@ impl Firm {
             self.directory.write_profile(&Profile { choices, padding, ..profile })?;
         }
         self.set_amended(&self.amended_before(newer.id)?)?;
+        self.set_remembered(&self.remembered_before(newer.id)?)?;
         self.directory.write_unsaved(true)?;
         self.directory.write_list(&list, &[newer])
     }

@@ -20,6 +20,7 @@ impl Firm {
         self.directory.confirmed_at_s()?;
         self.directory.coverage()?;
         self.directory.amended()?;
+        self.directory.remembered()?;
         Ok(Verified { saved_books: receipts.len(), statements })
     }
 

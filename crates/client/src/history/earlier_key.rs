@@ -63,8 +63,13 @@ impl History {
         self.questions.erased.map(|(run, _)| run)
     }
 
-    /// The run up to which only such books tell of this invoice's setoffs or pay day, until the firm has answered.
+    /// Present until the firm has answered for what an earlier book says of this invoice, or may have left out.
     pub(super) fn on_an_earlier_keys_word(&self, key: &Key, listed: &Listed) -> Option<RunId> {
+        self.told_only_by_such_books(key, listed).or_else(|| self.may_be_forgotten(key, listed))
+    }
+
+    /// The run up to which only such books tell of this invoice's setoffs or pay day, until the firm has answered.
+    fn told_only_by_such_books(&self, key: &Key, listed: &Listed) -> Option<RunId> {
         let Questions { has_such_book, erased, with_pay_days, answered, .. } = &self.questions;
         if !has_such_book || answered.contains(key) || self.questions.is_confirmed(key, listed) {
             return None;

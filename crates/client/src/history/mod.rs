@@ -7,6 +7,7 @@
 
 mod billed_anew;
 mod earlier_key;
+mod forgotten;
 mod review;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -18,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use self::billed_anew::Listings;
 pub use self::billed_anew::Running;
 use self::earlier_key::Questions;
+use self::forgotten::Forgotten;
 pub use self::review::{Doubt, Offer, Reason};
 use crate::backup::{OpenBook, Row};
 
@@ -99,6 +101,7 @@ pub struct History {
     unreadable: BTreeMap<RunId, Day>,
     listings: Listings,
     questions: Questions,
+    forgotten: Forgotten,
 }
 
 /// What is known of one invoice, and of those that had its number before.
@@ -187,6 +190,7 @@ impl History {
     pub fn add_book(&mut self, book: &OpenBook, is_admitted: bool) {
         self.listings.add_book(book, is_admitted);
         self.questions.add_book(book);
+        self.forgotten.add_book(book);
         self.invoices.values_mut().for_each(|past| past.is_withdrawn = true);
         if book.rows.iter().any(|row| row.listed.is_confirmed) {
             self.unreadable.retain(|&run, _| Basis::AfterRun(run) > book.basis);

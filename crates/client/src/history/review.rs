@@ -50,7 +50,8 @@ pub enum Reason {
     MayReplace,
     /// See [`Listed::may_bill_anew`].
     MayBillAnew,
-    /// Its pay day, or what erased statements set off, is known only from a book that may be a thief's.
+    /// Its pay day, or what erased statements set off, is known only from a book that may be a thief's. Or a book
+    /// that was taken over [may lack](crate::Remembered::incomplete_on) its pay day or a credit note for it.
     EarlierKey,
     /// The saved book holds it back, for a doubt that has gone since. The next sending offers it.
     WasInDoubt,
@@ -76,7 +77,9 @@ impl fmt::Display for Reason {
             Self::MayReplace => {
                 "may have been made under the number of an invoice that was credited or corrected"
             }
-            Self::EarlierKey => "or its pay day is known only from a book that was sent with an earlier key",
+            Self::EarlierKey => {
+                "or its pay day or a credit note may be missing from a book that was taken over"
+            }
             Self::WasInDoubt => "was in doubt when the book was made",
             Self::MayBillAnew => {
                 "may have been made under the number of an invoice that has left the accounts"

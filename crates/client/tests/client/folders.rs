@@ -2,8 +2,8 @@
 
 use std::{collections::BTreeSet, fs};
 
-use gridlock_book::{Day, FirmTag, Padding, Side};
-use gridlock_client::{Amended, Basis, Choices, Error, Firm};
+use gridlock_book::{Day, FirmTag, Invoice, Padding, Side};
+use gridlock_client::{Amended, Basis, Choices, Error, Firm, PayDays, Scope};
 use gridlock_protocol::{Limits, Refusal, Response, RunId, SecretKey};
 
 use crate::{
@@ -318,4 +318,62 @@ async fn a_book_carries_what_is_amended_to_other_folders_and_keeps_its_length() 
             });
         }
     }
+}
+
+fn credited(count: u32) -> BTreeSet<Scope> {
+    (0..count).map(|i| (Side::Payable, FirmTag::of("B"), Some(FirmTag::of(&format!("N{i}")).0))).collect()
+}
+
+#[tokio::test]
+async fn a_book_carries_what_is_remembered_to_other_folders_and_keeps_its_length() {
+    let cooperative = Cooperative::start(Limits::default()).await;
+    let ([office, _], [key, _]) = two_firms(&cooperative).await;
+    let backup_bytes = async || office.account().await.unwrap().book.unwrap().backup_bytes;
+    let (usual_bytes, hidden) = (backup_bytes().await, invoice(Side::Payable, "B", "hidden", 5));
+    // Then the numbers have no room, and then the pay days have none either.
+    for (numbers, days) in [(300, 100), (3000, 100), (0, 3000)] {
+        let mut pay_days = PayDays::default();
+        let others = (0..days).map(|i| invoice(Side::Payable, "B", &format!("D{i}"), 5));
+        others.chain([hidden.clone()]).for_each(|it| pay_days.set(&it, Some(Day(60_000))));
+        office.remember_pay_days(&pay_days).unwrap();
+        office.remember_taken_back(&credited(numbers)).unwrap();
+        office.send(|_| {}).await.unwrap();
+        assert_eq!(backup_bytes().await, usual_bytes);
+
+        let (recovered, behind) = (second_computer(&cooperative, &key).await, cooperative.enrol("A", &key));
+        behind.replace_invoices(vec![hidden.clone()], Basis::AsIssued).unwrap();
+        crate::supersede(&behind).await;
+        assert_eq!(behind.invoices().unwrap()[0].pay_day.is_some(), days == 100);
+        for theirs in [recovered, behind].map(|firm| firm.remembered().unwrap()) {
+            assert_eq!(theirs.pay_days == pay_days, days == 100);
+            assert_eq!(theirs.taken_back == credited(300), numbers == 300);
+            assert_eq!(theirs.incomplete_on.is_none(), numbers == 300);
+        }
+    }
+}
+
+#[tokio::test]
+async fn after_a_book_without_room_an_old_invoice_that_comes_on_the_list_is_asked_about() {
+    let cooperative = Cooperative::start(Limits::default()).await;
+    let ([office, _], [key, _]) = two_firms(&cooperative).await;
+    office.remember_taken_back(&credited(3000)).unwrap();
+    office.send(|_| {}).await.unwrap();
+    second_computer(&cooperative, &key).await.send(|_| {}).await.unwrap();
+
+    // The doubt is handed on, although that folder's book had room.
+    let third = second_computer(&cooperative, &key).await;
+    let dated = |(number, issued): (&str, &str)| Invoice {
+        issued: issued.into(),
+        ..invoice(Side::Payable, "B", number, 5)
+    };
+    let more = [("old", "2020-01-01"), ("undated", ""), ("new", "2140-01-01")].map(dated);
+    let asked = || Vec::from_iter(third.doubts().unwrap().into_iter().map(|it| it.invoice.number));
+    third.add_invoices(more.to_vec(), Basis::AsIssued).unwrap();
+    for _ in 0..2 {
+        assert_eq!(asked(), ["old", "undated"]);
+        third.confirm_invoices(|_| true).unwrap();
+        third.send(|_| {}).await.unwrap();
+    }
+    third.add_invoices(more.to_vec(), Basis::AsIssued).unwrap();
+    assert!(asked().is_empty());
 }

@@ -1,0 +1,130 @@
+//! What a firm knows of invoices that are not on its list. Each book's backup carries it, so that it outlasts the
+//! directory.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use gridlock_book::{Day, Invoice};
+use gridlock_protocol::BookId;
+use serde::{Deserialize, Serialize};
+
+use super::{Firm, Scope};
+use crate::{Error, backup::OpenBook, choices::keeps_pay_day_of};
+
+/// The pay days of invoices that have left the list, each with the date of issue for which it was given.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Vec<(Scope, (String, Day))>", into = "Vec<(Scope, (String, Day))>")]
+pub struct PayDays(BTreeMap<Scope, (String, Day)>);
+
+impl From<Vec<(Scope, (String, Day))>> for PayDays {
+    fn from(all: Vec<(Scope, (String, Day))>) -> Self {
+        Self(all.into_iter().collect())
+    }
+}
+
+impl From<PayDays> for Vec<(Scope, (String, Day))> {
+    fn from(all: PayDays) -> Self {
+        all.0.into_iter().collect()
+    }
+}
+
+fn scope(invoice: &Invoice) -> Scope {
+    let entry = invoice.entry();
+    (entry.side, entry.counterparty, Some(entry.reference.0))
+}
+
+impl PayDays {
+    /// The one that [holds](crate::keeps_pay_day) for this invoice.
+    pub fn of(&self, invoice: &Invoice) -> Option<Day> {
+        let (issued, day) = self.0.get(&scope(invoice))?;
+        keeps_pay_day_of(issued, *day, invoice).then_some(*day)
+    }
+
+    /// With `None` it forgets the one that holds. One that does not is kept, since the invoice may be misdated.
+    pub fn set(&mut self, invoice: &Invoice, pay_day: Option<Day>) {
+        if let Some(day) = pay_day {
+            self.0.insert(scope(invoice), (invoice.issued.clone(), day));
+        } else if self.of(invoice).is_some() {
+            self.0.remove(&scope(invoice));
+        }
+    }
+
+    /// Forgets the earlier ones.
+    pub fn keep_from(&mut self, first: Day) {
+        self.0.retain(|_, (_, day)| *day >= first);
+    }
+}
+
+/// What matters if an invoice comes back on the list. The caller keeps the first two up to date, and applies them.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Remembered {
+    /// Of those that may only have been hidden.
+    pub pay_days: PayDays,
+    /// The numbers that credit notes and corrections have taken back.
+    pub taken_back: BTreeSet<Scope>,
+    /// Present if a book was taken over on this day that may lack some of either. An invoice that may be as old is
+    /// held back when it comes on the list, until it is confirmed.
+    pub incomplete_on: Option<Day>,
+}
+
+impl Firm {
+    /// What was last set here, and what books from elsewhere have added since.
+    pub fn remembered(&self) -> Result<Remembered, Error> {
+        self.remembered_before(self.newer_book()?.and_then(|newer| newer.id))
+    }
+
+    pub(super) fn incomplete_on(&self) -> Result<Option<Day>, Error> {
+        // A list that cannot be read does not keep the statements from being read.
+        match self.newer_book().ok().flatten() {
+            Some(newer) => Ok(self.remembered_before(newer.id)?.incomplete_on),
+            None => self.directory.incomplete_on(),
+        }
+    }
+
+    /// Sets the [`Remembered::pay_days`] that the next books carry.
+    pub fn remember_pay_days(&self, pay_days: &PayDays) -> Result<(), Error> {
+        self.directory.write_pay_days(pay_days)
+    }
+
+    /// Sets the [`Remembered::taken_back`] that the next books carry.
+    pub fn remember_taken_back(&self, taken_back: &BTreeSet<Scope>) -> Result<(), Error> {
+        self.directory.write_taken_back(taken_back)
+    }
+
+    pub(super) fn set_remembered(&self, remembered: &Remembered) -> Result<(), Error> {
+        self.directory.write_incomplete_on(remembered.incomplete_on)?;
+        self.remember_pay_days(&remembered.pay_days)?;
+        self.remember_taken_back(&remembered.taken_back)
+    }
+
+    /// For a list that is to replace this book. A folder that has saved books needs no word from an earlier key.
+    pub(super) fn remembered_before(&self, newer: Option<BookId>) -> Result<Remembered, Error> {
+        match newer {
+            Some(id) if self.is_under_present_key(id)? || self.receipts()?.is_empty() => {
+                self.remembered_with(id)
+            }
+            _ => self.directory.remembered(),
+        }
+    }
+
+    /// A book under an earlier key may be a thief's, so nothing is taken from it but that the firm must be asked.
+    pub(super) fn remembered_with(&self, book: BookId) -> Result<Remembered, Error> {
+        let mut ours = self.directory.remembered()?;
+        let mut lacks_some = false;
+        if self.is_under_present_key(book)? {
+            let OpenBook { remembered: theirs, is_cut_short, .. } =
+                OpenBook::of(&self.directory.book(book)?)?;
+            ours.pay_days.0.extend(theirs.pay_days.0);
+            ours.taken_back.extend(theirs.taken_back);
+            ours.incomplete_on = ours.incomplete_on.max(theirs.incomplete_on);
+            lacks_some = is_cut_short;
+        } else {
+            for id in self.directory.book_ids()? {
+                let other = self.open_book(&self.directory.book(id)?)?;
+                lacks_some |= other.may_be_a_thiefs
+                    && (other.is_cut_short || other.remembered != Remembered::default());
+            }
+        }
+        ours.incomplete_on = ours.incomplete_on.max(lacks_some.then(|| self.today()));
+        Ok(ours)
+    }
+}
