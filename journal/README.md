@@ -156,6 +156,9 @@ Firms:
 - [An interrupted `send --add` is forgotten after another](bug-an-interrupted-addition-is-forgotten.md)
 - [Columns that were chosen for one file took over another](bug-chosen-columns-captured-other-files.md)
 - [The page undid a withdrawal, or a choice that was made elsewhere](bug-the-page-sent-what-it-had-shown.md)
+- [A row that says "paid" left its invoice in the book](bug-a-paid-row-left-its-invoice-in.md)
+- [`watch` took a file that had not changed for news](bug-watch-took-an-old-file-for-news.md)
+- [A killed sending passed for another computer's book](bug-a-killed-sending-hid-a-newer-book.md)
 - [Replacing a newer book dropped an unsaved pay day](bug-a-newer-book-dropped-an-unsaved-pay-day.md)
 - [The standalone page could not be built](bug-the-page-did-not-build.md)
 - [The page sent a file that had been deleted](bug-the-page-kept-deleted-files.md)

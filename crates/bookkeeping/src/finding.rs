@@ -143,6 +143,10 @@ pub enum Problem {
     )]
     Amended { number: String, by: Place },
     #[error(
+        "{by} shows invoice {number} as paid, cancelled or reduced. If something is open on it, list it once with that amount"
+    )]
+    Contradicted { number: String, by: Place },
+    #[error(
         "invoice {0} corrects or follows an earlier one, which may have been set off already. Book your statements, \
          and take what is still open from your accounts instead"
     )]
@@ -223,6 +227,7 @@ impl Problem {
             Self::Conflict { .. } => ("conflict", Error),
             Self::Credit { .. } => ("credit_note", LeftOut),
             Self::Amended { .. } => ("amended", LeftOut),
+            Self::Contradicted { .. } => ("contradicted", LeftOut),
             Self::Correction(_) => ("correction", LeftOut),
             Self::OtherCurrency { .. } | Self::OtherUnit(_) => ("other_currency", LeftOut),
             Self::Assigned { .. } => ("assigned", LeftOut),

@@ -33,6 +33,8 @@ pub struct Import {
     pub unknown_contacts: BTreeMap<String, usize>,
     /// The credit notes and corrections among the e-invoices. None of them is an item.
     pub amendments: Vec<Amendment>,
+    /// The side, firm and number of each invoice that a row shows as paid, cancelled or reduced. None of them is an item.
+    pub closed: Vec<(Side, String, String)>,
 }
 
 /// An e-invoice that takes back all or part of earlier ones, whose debt may return under another number.
@@ -74,6 +76,8 @@ pub struct Item {
     pub invoice: Invoice,
     /// It comes from an e-invoice, whose amount shows no setoff whatever the firm has booked since.
     pub is_as_issued: bool,
+    /// Its place among the sources.
+    pub file: usize,
 }
 
 /// How one file was understood.

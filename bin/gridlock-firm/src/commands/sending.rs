@@ -1,5 +1,6 @@
 //! From files to a saved book.
 
+use std::collections::HashSet;
 use std::fmt::Write;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -92,7 +93,7 @@ pub struct Send {
     #[command(flatten)]
     files: Files,
     /// Add to the last list instead. An invoice with the same firm and number is corrected, and one that a
-    /// credit note or a correction names is withdrawn.
+    /// credit note or a correction names, or that a row shows as paid or cancelled, is withdrawn.
     #[arg(long)]
     add: bool,
     /// The last run whose setoffs are booked in these files, or 0 for none. Later ones are
@@ -161,7 +162,7 @@ async fn list_files(
         let message = "nothing was sent. Put the errors right, or give --despite-errors";
         bail!(Failure::new("findings", message).with_report(report));
     }
-    if import.items.is_empty() && (!args.add || import.amendments.is_empty()) {
+    if import.items.is_empty() && (!args.add || (import.amendments.is_empty() && import.closed.is_empty())) {
         let message =
             "nothing was sent, since there are no invoices. To empty the book, use `withdraw --all`";
         bail!(Failure::new("no_invoices", message).with_report(report));
@@ -172,6 +173,10 @@ async fn list_files(
     let booked = Booked { through: args.booked_through, is_confirmed: args.as_stated };
     session.list(import.items, booked, earlier, account.as_ref()).await.context("nothing was sent")?;
     if args.add {
+        let closed: HashSet<_> = import.closed.into_iter().collect();
+        crate::withdrawn::withdraw(&session.firm, |Invoice { side, counterparty, number, .. }| {
+            closed.contains(&(*side, normalise_firm_id(counterparty), normalise_number(number)))
+        })?;
         session.amend_list(&import.amendments)?;
     }
     Ok((report, unreachable))

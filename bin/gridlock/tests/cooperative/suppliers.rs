@@ -248,6 +248,68 @@ fn an_invoice_that_another_computers_files_lacked_comes_back_with_its_pay_day() 
     assert_eq!(has_pay_day, [true; 2]);
 }
 
+fn list_of(dir: &std::path::Path) -> Vec<(String, u64)> {
+    let list = gridlock_client::Firm::open(&dir.join("A")).unwrap().invoices().unwrap();
+    list.into_iter().map(|it| (it.invoice.number, it.invoice.amount_cents)).collect()
+}
+
+#[test]
+fn a_row_that_shows_an_invoice_as_paid_takes_it_out() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = workdir.found(Limits::default(), &["A"]);
+    let write = |name: &str, rows: &str| {
+        fs::write(dir.path().join(name), format!("side,counterparty,number,amount,status\n{rows}")).unwrap()
+    };
+    write(
+        "old.csv",
+        "payable,B,1,1.00,Open\npayable,B,2,2.00,Open\npayable,B,3,3.00,Open\npayable,B,4,4.00,Open",
+    );
+    write("new.csv", "payable,B,1,0.00,Open\npayable,B,2,2.00,Voided\npayable,B,3,-1.00,Open");
+    for second in ["--add new.csv", "old.csv new.csv"] {
+        workdir.run("firm send --dir A old.csv").unwrap();
+        workdir.run(&format!("firm send --dir A {second}")).unwrap();
+        assert_eq!(list_of(dir.path()), [("4".into(), 400)], "{second}");
+    }
+    // One export may show an invoice as voided, and the one that was entered in its place.
+    write("new.csv", "payable,B,4,4.00,Voided\npayable,B,4,5.00,Open");
+    workdir.run("firm send --dir A --add new.csv").unwrap();
+    assert_eq!(list_of(dir.path()), [("4".into(), 500)]);
+}
+
+#[test]
+fn watch_takes_no_news_from_a_file_that_has_not_changed() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = workdir.found(Limits::default(), &["A"]);
+    let write = |name: &str, rows: &str| {
+        fs::write(dir.path().join(name), format!("side,counterparty,number,amount\n{rows}")).unwrap()
+    };
+    write("bills.csv", "payable,B,1,1.00\npayable,B,2,2.00");
+    write("sales.csv", "receivable,B,7,7.00");
+    workdir.watch("A", "bills.csv sales.csv");
+    workdir.send("A", "payable,B,2,0.50\nreceivable,B,7,7.00", "").unwrap();
+
+    // As if that had been sent long ago.
+    let path = dir.path().join("A/invoices.json");
+    let firm = gridlock_client::Firm::open(&dir.path().join("A")).unwrap();
+    let (today, list) = (firm.invoices().unwrap()[0].listed_on.0, fs::read_to_string(&path).unwrap());
+    fs::write(path, list.replace(&format!("\"listed_on\":{today}"), "\"listed_on\":100")).unwrap();
+
+    write("sales.csv", "receivable,B,7,7.00\nreceivable,B,8,8.00");
+    let events = workdir.watch("A", "bills.csv sales.csv");
+    assert_eq!(list_of(dir.path()), [("2".into(), 50), ("7".into(), 700), ("8".into(), 800)]);
+    assert!(events[0]["left_out"][0].as_str().unwrap().starts_with("invoice 1 with B has left your book"));
+    assert_eq!(
+        Vec::from_iter(firm.invoices().unwrap().iter().map(|it| it.listed_on.0 == 100)),
+        [true, false, false]
+    );
+
+    write("bills.csv", "payable,B,1,1.00\npayable,B,2,2.00\n");
+    workdir.watch("A", "bills.csv sales.csv");
+    assert_eq!(list_of(dir.path())[..2], [("1".into(), 100), ("2".into(), 200)]);
+}
+
 /// A date after the pay day makes it another invoice, for as long as the files say so.
 #[test]
 fn an_invoice_that_was_misdated_once_has_its_pay_day_again() {

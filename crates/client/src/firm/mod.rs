@@ -341,8 +341,23 @@ impl Firm {
 
     /// [`Self::replace_invoices`], with a basis for each.
     pub fn replace_list(&self, list: Vec<Listed>) -> Result<(), Error> {
+        self.replace_list_carrying(list, |_| false)
+    }
+
+    /// The same, where some are only carried over. Those keep their [`Listed::listed_on`].
+    pub fn replace_list_carrying(
+        &self,
+        list: Vec<Listed>,
+        is_carried: impl Fn(&Invoice) -> bool,
+    ) -> Result<(), Error> {
         let _lock = self.directory.lock()?;
-        self.directory.write_invoices(&merge(Vec::new(), self.dated(list)?)?)
+        let before: HashMap<_, _> =
+            self.invoices()?.iter().map(|it| (key(&it.invoice.entry()), it.listed_on)).collect();
+        let mut list = self.dated(list)?;
+        for listed in list.iter_mut().filter(|it| is_carried(&it.invoice)) {
+            listed.listed_on = before.get(&key(&listed.invoice.entry())).copied().unwrap_or(listed.listed_on);
+        }
+        self.directory.write_invoices(&merge(Vec::new(), list)?)
     }
 
     /// [`Self::add_invoices`], with a basis for each.

@@ -109,11 +109,17 @@ impl Firm {
     /// The list and the choices of the last book that the list follows and that servers took. What a failed attempt
     /// holds, no other computer has seen.
     fn last_admitted(&self) -> Result<(Vec<Listed>, Choices), Error> {
+        let last = self.followed_and_admitted()?.into_iter().rev().find_map(|book| book.id);
+        Ok(last.and_then(|id| self.sent_as(id).ok()).unwrap_or_default())
+    }
+
+    /// The books that the list follows, without the attempts that are not known to be admitted.
+    fn followed_and_admitted(&self) -> Result<Vec<BookRef>, Error> {
         let mut admitted = self.directory.admitted()?;
         admitted.extend(self.receipts()?.iter().map(|saved| saved.admission.book));
-        let followed = self.directory.followed()?.into_iter().filter_map(|book| book.id);
-        let last = followed.rev().find(|id| admitted.contains(id));
-        Ok(last.and_then(|id| self.sent_as(id).ok()).unwrap_or_default())
+        let mut followed = self.directory.followed()?;
+        followed.retain(|book| book.id.is_none_or(|id| admitted.contains(&id)));
+        Ok(followed)
     }
 
     /// Whether `list` differs from this newer book in an invoice that was, or may have been, changed elsewhere. It may be
@@ -132,7 +138,7 @@ impl Firm {
         let amounts = |list: &[Listed]| -> HashMap<_, _> {
             list.iter().map(|it| (key(&it.invoice.entry()), it.invoice.amount_cents)).collect()
         };
-        let base = self.directory.followed()?.into_iter().rfind(|book| book.sequence < newer.sequence);
+        let base = self.followed_and_admitted()?.into_iter().rfind(|book| book.sequence < newer.sequence);
         let before = base.and_then(|base| self.sent_as(base.id?).ok()).map(|(list, _)| amounts(&list));
         // A book that was never here may have had an invoice that neither of the others has.
         let has_seen_all = newer.sequence == 1

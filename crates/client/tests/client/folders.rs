@@ -214,6 +214,32 @@ async fn a_pay_day_and_a_choice_that_were_not_saved_outlast_another_computers_bo
 }
 
 #[tokio::test]
+async fn a_failed_attempt_does_not_pass_for_the_book_that_another_computer_saved_under_its_number() {
+    let cooperative = Cooperative::start(Limits::default()).await;
+    let ([office, _], [key, _]) = two_firms(&cooperative).await;
+    let laptop = second_computer(&cooperative, &key).await;
+    laptop.set_padding(Padding { min_slots_a_side: 64, hide_partners: false }).unwrap();
+    cooperative.model().takes_books_of = |header| header.shape.slots() < 128;
+    let is_made = async {
+        while fs::read_dir(cooperative.scratch.path().join("A-2/books")).unwrap().count() < 2 {
+            tokio::time::sleep(BRIEFLY / 100).await;
+        }
+    };
+    tokio::select! {
+        _ = laptop.send(|_| {}) => panic!("no server takes it"),
+        () = is_made => {}
+    }
+    let paid = vec![invoice(Side::Payable, "B", "3", 1)];
+    office.add_invoices(paid.clone(), Basis::AsIssued).unwrap();
+    office.send(|_| {}).await.unwrap();
+    withdraw(&office, "3").await.unwrap();
+
+    laptop.add_invoices(paid, Basis::AsIssued).unwrap();
+    laptop.fetch_statements().await.unwrap();
+    assert!(laptop.may_undo(laptop.newer_book().unwrap().unwrap(), &laptop.invoices().unwrap()).unwrap());
+}
+
+#[tokio::test]
 async fn a_book_that_replaces_a_newer_one_hides_as_much() {
     let cooperative = Cooperative::start(Limits::default()).await;
     let ([office, _], [key, _]) = two_firms(&cooperative).await;
