@@ -32,6 +32,7 @@ Servers:
 - [Servers see a larger book's rough numbers of invoices and partners](bug-shape-shows-the-size-of-a-book.md)
 - [A cut quota ended small books for their padding](bug-padding-ended-small-books.md) (partly open)
 - [Padding hid a thin economy from the solver](bug-padding-hid-a-thin-economy.md)
+- [A rehearsal could not repeat a run on firms' own books](bug-rehearsals-did-not-pad.md)
 - [The default padding took some full-size nights over eight hours](bug-padded-nights-over-eight-hours.md)
 - [An interrupted demo left a folder that the next refused](bug-interrupted-demo-blocks-its-folder.md)
 - [A release with newer time zones forked the state, and nothing noticed](bug-time-zones-fork-the-state.md)

@@ -25,7 +25,7 @@ So we first took 12, [which turned out not to fit](bug-padded-nights-over-eight-
 
 **What remains.** A book that does not fit shows that, and its own shape as before. No padding that fits in a night can mend that at full size.
 A smaller cooperative could hide more than the default does, and its operators can raise `usual_slots_a_side`. We did not make that the default, since shares are then so large that ten firms would compute for hours.
-`gridlock simulate`, `demo` and `rehearse` still lay out books without the usual shape, and so do all our figures of speed.
+`gridlock simulate` and `demo` still lay out books without the usual shape, and so do all our figures of speed. `rehearse` [pads if it is asked to](bug-rehearsals-did-not-pad.md).
 
 **The tests.** `servers_see_the_same_shape_whatever_a_firm_lists_within_the_charters_usual_one`, in `crates/client/tests/client/main.rs`, and `the_usual_shape_needs_no_spare_room_behind_three_closed_runs`, in `crates/rules/src/state/tests/room.rs`.
 `by_default_servers_see_the_same_shape_whatever_a_firm_lists` lists 200 partners, and is expected to fail.

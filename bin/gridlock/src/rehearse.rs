@@ -24,6 +24,13 @@ pub struct Args {
     /// The seed of the solver's coins. With the `seed` in the report of a real run, this repeats that run.
     #[arg(long, value_name = "HEX", default_value = "0")]
     seed: Coins,
+    // Off by default, since `demo` and `simulate` do not pad, and a rehearsal repeats their runs. It gains the schedule,
+    // the cost and the setoffs of a run on clients' books. Turn it on to repeat or to size such a run. See
+    // `journal/bug-rehearsals-did-not-pad.md`.
+    /// Pad books to the usual shape of at most so many slots a side, as firms' own programs do: a seventh of their
+    /// quota, up to the charter's `usual_slots_a_side`. `demo` and `simulate` do not pad.
+    #[arg(long, value_name = "N", default_value_t = 0, value_parser = clap::value_parser!(u32).range(..=1024))]
+    usual_slots: u32,
 }
 
 #[derive(Serialize)]
@@ -44,12 +51,12 @@ struct Phase {
     layers: u64,
 }
 
-pub fn run(Args { invoices, options, seed }: Args, json: bool) -> anyhow::Result<()> {
+pub fn run(Args { invoices, options, seed, usual_slots }: Args, json: bool) -> anyhow::Result<()> {
     options.check()?;
     let progress = Progress::start("Rehearsing");
     progress.describe("reading the invoices");
     let economy = Economy::read(&invoices)?;
-    let books = Books::of(&economy);
+    let books = Books::of(&economy).padded_to(usual_slots);
     let mode = circuit_mode(options.mode.mode(), options.max_blocks);
     let (mut job, input) = books.job(mode, options.audit)?;
     job.coins = seed;

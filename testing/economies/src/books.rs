@@ -18,6 +18,7 @@ pub struct Books<'a> {
     tags: Vec<FirmTag>,
     /// For each firm, the rows in its book, in the order of the file.
     entries: Vec<Vec<(u32, Side)>>,
+    usual_slots_a_side: u32,
 }
 
 /// What one firm was told: a setoff for each of its [`Books::invoices`].
@@ -45,7 +46,12 @@ impl<'a> Books<'a> {
         }
         let member_ids: Vec<_> = economy.firms().par_iter().map(|id| escape(id, normalise_firm_id)).collect();
         let tags = member_ids.par_iter().map(|id| FirmTag::of(id)).collect();
-        Self { economy, member_ids, tags, entries }
+        Self { economy, member_ids, tags, entries, usual_slots_a_side: 0 }
+    }
+
+    /// Gives the books that fit in so many slots a side [the usual shape](Padding::or_usual), as clients do.
+    pub fn padded_to(self, usual_slots_a_side: u32) -> Self {
+        Self { usual_slots_a_side, ..self }
     }
 
     /// The economy itself.
@@ -82,7 +88,8 @@ impl<'a> Books<'a> {
             (Entry { side, counterparty, reference, amount_cents }, Options::for_number(&number))
         };
         let (entries, options): (Vec<_>, Vec<_>) = self.rows_of(firm).map(entry).unzip();
-        Book::lay_out_with(&entries, |place| options[place], Padding::default())
+        let padding = Padding::default().or_usual(&entries, self.usual_slots_a_side);
+        Book::lay_out_with(&entries, |place| options[place], padding)
     }
 
     /// The counterparty, number and amount in one side's book.

@@ -1,7 +1,7 @@
 //! `local`, `simulate` and `status`, one after another as in `docs/trying-it.md`.
 
 use gridlock_cluster::{Cluster, Lifetime};
-use gridlock_protocol::ServerId;
+use gridlock_protocol::{Limits, ServerId};
 use tempfile::TempDir;
 
 use crate::{BINARY, gridlock, json, read};
@@ -43,4 +43,17 @@ fn a_local_cooperative_serves_firms_in_parts_and_survives_a_full_stop() {
     cluster.kill(&ServerId::ALL[..3]);
     let status = gridlock(dir, "status --charter d/charter.toml");
     assert!(status.contains("Paused") && status.contains("unreachable"), "{status}");
+}
+
+/// Padding changes the circuit, and with it the choice among equally good results.
+#[test]
+fn a_rehearsal_can_pad_books_as_firms_do() {
+    let dir = &TempDir::new().unwrap();
+    let dir = dir.path();
+    gridlock(dir, "generate --economy uniform --firms 8 --invoices 40 --out e.csv");
+    let slots =
+        |flags| json(&gridlock(dir, &format!("rehearse --invoices e.csv --json{flags}")))["slots"].take();
+    let usual = Limits::default().usual_slots_a_side;
+    assert_eq!(slots(format!(" --usual-slots {usual}")), 8 * 2 * usual);
+    assert!(slots(String::new()).as_u64().unwrap() <= 8 * 2 * 12);
 }

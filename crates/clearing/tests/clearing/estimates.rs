@@ -4,6 +4,7 @@ use gridlock_book::{Book, Padding, Side};
 use gridlock_clearing::{Mode, Outline, rehearse};
 use gridlock_economies::Books;
 use gridlock_economies::generate::{Kind, Recipe};
+use gridlock_protocol::Limits;
 
 #[test]
 fn the_estimate_is_within_a_quarter_of_the_counted_cost() {
@@ -53,10 +54,10 @@ fn so_they_are_however_many_pairs_of_firms_share_them() {
 
 /// Of a firm whose quota is an equal share among 400,000.
 fn usual_slots() -> u32 {
-    gridlock_protocol::Limits::default().usual_slots_within(60)
+    Limits::default().usual_slots_within(60)
 }
 
-/// For 400,000 firms that all send a book, padded as their equal shares allow. `rehearse` does not pad.
+/// For 400,000 firms that all send a book, padded as their equal shares allow.
 fn hours_with_the_usual_shape(kind: Kind) -> f64 {
     let usual = Book::lay_out(&[], Padding::default().or_usual(&[], usual_slots())).unwrap().shape;
     let economy = Recipe::plain(kind, 10_000, 300_000, 1).generate();
@@ -72,6 +73,20 @@ fn so_they_are_with_the_usual_padding() {
     for kind in [Kind::Market, Kind::Regions, Kind::Uniform] {
         let hours = hours_with_the_usual_shape(kind);
         assert!(hours < 8.0, "{kind:?}: {hours} hours");
+    }
+}
+
+/// Fewer firms have larger shares, and so more padding. These are the most that still get 12 and 16 slots a side, with
+/// the sums of 12 million invoices of `payments`.
+#[test]
+fn so_they_are_among_fewer_firms_with_more_padding() {
+    for (firms, usual, small_books, slots, accounts) in
+        [(285_714, 12, 232_048, 29_775_796, 24_948_352), (214_285, 16, 172_144, 29_653_944, 23_653_568)]
+    {
+        let share = (u64::from(Limits::default().max_run_slots) / 3 / firms) as u32;
+        assert_eq!(Limits::default().usual_slots_within(share), usual, "add up the shapes again");
+        let hours = hours_between_far_servers(Outline { firms, small_books, slots, accounts });
+        assert!(hours < 8.0, "{firms} firms: {hours} hours");
     }
 }
 
