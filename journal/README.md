@@ -178,6 +178,7 @@ Clearing:
 - [Long circles and giant circles are missed](bug-long-and-giant-circles.md)
 - [Pivots on whole accounts could clear less than pair netting](bug-pivots-broke-the-floor.md)
 - [A night that lost much counts as settled](bug-settled-but-short.md)
+- [A rehearsal was called settled without a bound](bug-settled-without-a-bound.md)
 - [Ordinary economies miss the stated figures](bug-ordinary-economies-fall-short.md)
 - [Colluders read the typical debt from their own setoffs](bug-setoffs-show-the-scale.md)
 - [A firm's own setoffs show it something of debts between others](bug-setoffs-show-debts-between-others.md) (open)

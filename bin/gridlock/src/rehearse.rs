@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Instant;
 
 use anyhow::Context;
-use gridlock_clearing::{Coins, Mode, rehearse};
+use gridlock_clearing::{Coins, rehearse};
 use gridlock_economies::{Books, Economy, check};
 use gridlock_rules::state::circuit_mode;
 use serde::Serialize;
@@ -76,7 +76,7 @@ pub fn run(Args { invoices, options, seed, usual_slots }: Args, json: bool) -> a
     let per_invoice = |and_gates: u64| and_gates as f64 / economy.rows().len().max(1) as f64;
     let circuit = Circuit {
         audit: Some(rehearsal.audit),
-        is_bounded: options.audit || matches!(mode, Mode::UntilOptimal { .. }),
+        is_bounded: options.audit || rehearsal.certified == Some(true),
         certified: rehearsal.certified,
         coins: seed,
         blocks: rehearsal.blocks,
