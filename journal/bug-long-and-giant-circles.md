@@ -1,6 +1,6 @@
 # Long circles and giant circles are missed
 
-**Fixed for the shapes that showed it, and for four that were found later. Harder forms of those still fall short.**
+**Fixed for the shapes that showed it, and for five that were found later. Harder forms of those still fall short.**
 
 **How it showed.** At `07b5525`, 13 of 15 honest shapes of 8 to 2,000 firms lost over 1%, and five lost everything. A ring of 100 firms that also owe more to a tax office cleared nothing, and one with a single debt
 backwards 2%. Eighteen firms with one giant circle cleared 11%. At its default cap `until-optimal` did no better on the rings, though it said truly that it is not certified.
@@ -81,14 +81,29 @@ We chose it in a plain model, on 81 rings with one of nine kinds of dead end on 
 
 Passing on the distance from the dead end's last firm was worse than passing on the followers, and two or four passes were worse than eight.
 
+## A ring between many bands
+
+**How it showed.** The author of the last fix found it. With four narrow bands on each side, or one that is twelve firms wide, a ring of 200 firms cleared nothing at `640f95c`.
+
+**Cause.** The pivots keep upstream of one band, and then follow the next.
+
+**Fix,** by a tester of the solver. Dead ends are [peeled off](../docs/clearing.md#pivots) after all, but last, and by what is still unpaid. A largest flow leaves no circle of unpaid debts, so a pair or a market at the far end no longer stops it.
+A pass moves one bit each way, so 1,024 of them take about the layers of ten pivots. Four pivots in each direction follow. They come after everything that the solver did before but its last netting, and never lower the total. Nothing new is opened.
+
+| A ring of 200 firms, one run each | `640f95c` | With peeling |
+|---|---|---|
+| Between two bands that are twelve firms wide | 0.001% | 100% |
+| Between four narrow bands on each side, which end in two markets | 30% | 100% |
+| The same without markets, where the ring is itself a band | 99.98% | 99.98% |
+
 ## What is left
 
-- **A ring between several bands, or wide ones.** With four narrow bands on each side, or one that is twelve firms wide, a ring of 200 firms cleared nothing. More such rounds would only raise those numbers. To find every ring is to ask what can be reached in a directed graph, for which we know no method with few layers and little work. A night of a weight over 8 million has no time for any of the 36 pivots.
+- **A ring between several bands that go on for over 1,024 firms on both sides.** A ring of 150 firms cleared nothing where its eight bands went on in two chains of 1,100. More passes would only raise that number, and a circle that was missed at the far end of each side would stop them. To find every ring is to ask what can be reached in a directed graph, for which we know no method with few layers and little work. A night of a weight over 8 million has no time for any of the 36 pivots, or for peeling.
 - **A longer band of giants.** With 300 + 600 firms it cleared 82%, where `f46d4e0f` cleared 25%. The prices must travel its whole length.
 - **A tangle of accounts over 2⁴⁴ cents** among fewer than 64 firms has only the pivots, and one of 40 firms cleared 78%. With over 8 million accounts, the pivots too see only 44 bits.
 
 Nights of [a weight](../docs/quality.md#which-schedule-a-cooperative-gets) over 2 million have one polish or none, and we ran none of these shapes at that size.
 
 **Tests.** In `crates/clearing/tests/clearing/shortfalls.rs`: `a_ring_whose_firms_owe_more_to_a_tax_office_is_cleared` and those after it, and `until_optimal_clears_no_less_than_the_default`.
-Expected to fail are `so_is_one_between_several_dead_ends`, `so_are_those_through_a_longer_one` and `so_is_a_larger_one`, and in `crates/clearing/src/run/tests.rs` `a_tangle_of_accounts_beyond_44_bits_is_cleared_in_the_heaviest_nights`.
+Expected to fail are `so_is_one_between_very_long_ones`, `so_are_those_through_a_longer_one` and `so_is_a_larger_one`, and in `crates/clearing/src/run/tests.rs` `a_tangle_of_accounts_beyond_44_bits_is_cleared_in_the_heaviest_nights`.
 `a_chain_of_colluders_cannot_stretch_a_run_beyond_the_cap` has gained a chain of 400 firms, since its chain of 100 is now solved before the cap.

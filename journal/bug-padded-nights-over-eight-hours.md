@@ -21,7 +21,7 @@ Earlier pages scaled up smaller economies, which have fewer pairs for their invo
 **What was considered.** With 24 + 16 rounds of splitting in place of 28 + 20, `payments` is calculated at 7.8 hours and `spot` at 7.3. We did not build it: splitting is what saves a night from colluders, who could bring the shorter one about by their own padding,
 and we had no time to attack it.
 
-**The fix.** The usual shape is now a seventh of the quota and not a fifth, which is 8 slots a side at full size. So the table's column for 8 is the default: 7.9 hours at most, and for `market` 6.2 far, 3.4 near and 2.6 far under `until-balanced`.
+**The fix.** The usual shape is now a seventh of the quota and not a fifth, which is 8 slots a side at full size. So the table's column for 8 is the default: 7.9 hours at most, and for `market` 6.2 far, 3.4 near and 2.6 far under `until-balanced`. [Peeling](bug-long-and-giant-circles.md#a-ring-between-many-bands) has since made those three 6.5, 3.5 and 2.9.
 That leaves next to nothing to spare, and an economy with more partners still takes longer. `gridlock status` warns before the cutoff.
 
 **What it cost.** Servers see the rough size of more books, wherever quotas are under 224.

@@ -3,7 +3,7 @@
 use gridlock_book::{Book, Entry, FirmTag, Padding, ReferenceTag, Side};
 use gridlock_economies::generate::{Kind, Recipe, Variations};
 use gridlock_economies::optimum;
-use gridlock_solver::{Census, Schedule, SolveStage, SolverStage, StepLimits, Sweep};
+use gridlock_solver::{Census, Peeling, Schedule, SolveStage, SolverStage, StepLimits, Sweep};
 
 use super::*;
 use crate::sizes::Sizes;
@@ -157,6 +157,16 @@ fn nor_when_a_preconditioner_serves_for_several_steps() {
     assert_no_secret_depends_on_the_steps(|schedule| {
         schedule.solves[0] = schedule.solves[0].clone().measuring_once_a_period();
         schedule.solves[0].stints.truncate(2);
+    });
+}
+
+/// Only larger economies are peeled.
+#[test]
+fn nor_when_dead_ends_are_peeled_off() {
+    assert_no_secret_depends_on_the_steps(|schedule| {
+        schedule.solves[0].stints.truncate(2);
+        schedule.pivots = vec![schedule.pivots[0]; 2];
+        schedule.peeling = Peeling { after_pivots: 1, steps: 2 };
     });
 }
 

@@ -162,14 +162,36 @@ fn so_is_one_between_two_bands() {
     assert!(share >= 0.99, "{share}");
 }
 
-/// Four bands lead out of it, and four into it. The pivots keep upstream of only one.
+/// Four bands lead out of it, and four into it. The pivots keep upstream of only one, so they must be peeled off.
 #[test]
-#[should_panic(expected = "known bug: a ring between several dead ends")]
 fn so_is_one_between_several_dead_ends() {
     let dead_ends = [[(true, 2, 2); 4], [(false, 2, 2); 4]].concat();
-    let (share, is_settled) = share(ring_beside(200, &dead_ends), Mode::Fixed);
+    let (share, _) = share(ring_beside(200, &dead_ends), Mode::Fixed);
+    assert!(share >= 0.99, "{share}");
+}
+
+/// The same, but the bands on each side go on in one chain, which is too long to be peeled off.
+#[test]
+#[should_panic(expected = "known bug: a ring between very long dead ends")]
+fn so_is_one_between_very_long_ones() {
+    const LEN: u32 = 150;
+    const TAIL: u32 = 1100;
+    let dead_ends = [[(true, 2, 2); 4], [(false, 2, 2); 4]].concat();
+    let (mut rows, firms) = (ring_beside(LEN, &dead_ends), 17 * LEN);
+    let (out, into) = (firms, firms + TAIL);
+    for firm in 0..firms {
+        if rows.iter().all(|row| row.debtor != firm) {
+            rows.push(Row::new(firm, out, 400_000));
+        }
+        if rows.iter().all(|row| row.creditor != firm) {
+            rows.push(Row::new(into + TAIL - 1, firm, 400_000));
+        }
+    }
+    let links = [out, into].into_iter().flat_map(|first| first..first + TAIL - 1);
+    rows.extend(links.map(|firm| Row::new(firm, firm + 1, 400_000)));
+    let (share, is_settled) = share(rows, Mode::Fixed);
     assert!(share >= 0.99 || !is_settled);
-    assert!(share >= 0.99, "known bug: a ring between several dead ends clears {share}");
+    assert!(share >= 0.99, "known bug: a ring between very long dead ends clears {share}");
 }
 
 /// A market, and twice as many firms in a band. Their giant debts all point one way, so each circle through them also
