@@ -270,6 +270,66 @@ fn a_hundred_firms_shrink_no_share_and_cannot_use_up_the_room_for_books_above_it
     assert_eq!((coop.quota(0), coop.send(0, 40 * 180)), (60, Ok(Some(2))));
 }
 
+/// Whether a book of forty equal shares is taken, in the run in which a hundred firms have sent the longest that fit.
+fn takes_forty_shares_after_a_hundred_greedy_firms(firms: u32) -> bool {
+    let mut coop = Cooperative::with_quotas(cap(firms * 180), &[SHARE; 101]);
+    let idle = coop.firm(0).clone();
+    coop.state.firms.extend((101..firms).map(|tag| (gridlock_book::FirmTag(tag.into()), idle.clone())));
+    coop.state.divide_room(coop.charter.limits());
+    for hostile in 1..=100 {
+        let book = coop.padded(hostile, 8);
+        let lengths = std::iter::successors(Some(u32::MAX), |bytes| Some(bytes / 10 * 9));
+        let fits = |book: &Summary| coop.state.verdict(&coop.charter, book).is_ok();
+        let book = lengths.map(|backup_bytes| Summary { backup_bytes, ..book }).find(fits).unwrap();
+        assert_eq!(coop.store(&ALL, book), Ok(Some(1)));
+    }
+    coop.store(&ALL, Summary { backup_bytes: 128 * 40 * 180, ..coop.padded(0, 8) }) == Ok(Some(1))
+}
+
+#[test]
+fn a_hundred_firms_cannot_use_up_the_room_for_books_above_an_equal_share() {
+    assert!(takes_forty_shares_after_a_hundred_greedy_firms(400_000));
+}
+
+#[test]
+#[should_panic(expected = "known bug: a hundred firms shut out a middling book")]
+fn nor_can_a_hundred_firms_use_up_that_room_in_a_tenth_of_the_cooperative() {
+    let is_taken = takes_forty_shares_after_a_hundred_greedy_firms(40_000);
+    assert!(is_taken, "known bug: a hundred firms shut out a middling book");
+}
+
+#[test]
+fn abandoned_runs_do_not_take_a_run_beyond_the_cap() {
+    const CAP: u32 = 1000;
+    let mut coop = Cooperative::with_quotas(cap(CAP), &[25; 40]);
+    (0..40).for_each(|firm| _ = coop.save(firm, 1, 0).unwrap());
+    (0..10).for_each(|_| _ = coop.night());
+
+    // Each day, hostile firms send books that account for as few runs as they may.
+    let fill = |coop: &mut Cooperative| {
+        for firm in 1..40 {
+            let sequence = coop.firm(firm).sequence + 1;
+            (0..=10).find(|&run| coop.save(firm, sequence, run).is_ok()).unwrap();
+        }
+        assert!(coop.counted() <= CAP.into());
+    };
+    fill(&mut coop);
+    for run in 11..14 {
+        coop.close();
+        fill(&mut coop);
+        assert!(coop.slots_in_progress() <= CAP as usize && coop.abandon(run));
+        assert!(coop.counted() <= CAP.into());
+    }
+
+    // An honest firm still gets in, and so does the blank book of one whose key was replaced.
+    coop.save(0, 2, 10).unwrap();
+    let (new, owner) = fixtures::firm(1, 1);
+    let record = coop.firm(1).member.successor(new.key, 25);
+    coop.say(&ALL[..1], Command::Enrol(fixtures::enrolment(&coop.charter, vec![record])));
+    let blank = fixtures::book(&coop.charter, &owner, coop.firm(1).sequence + 1, Some(RunId(10)), 4);
+    assert_eq!(coop.store(&ALL, Summary::of(blank.header(), 1)), Ok(Some(14)));
+}
+
 #[test]
 #[should_panic(expected = "known bug: a few firms shut out a large book")]
 fn a_few_firms_cannot_shut_out_the_large_book_of_a_firm_without_a_quota() {
