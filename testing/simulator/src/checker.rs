@@ -17,6 +17,8 @@ use parking_lot::Mutex;
 
 use super::runner::circuit;
 use super::world::World;
+use gridlock_consensus::log::rollback::vote_log::Ballot;
+use gridlock_consensus::log::simplex::ballot_of;
 use gridlock_consensus::peers::Query;
 use gridlock_server::node::Node;
 
@@ -76,6 +78,12 @@ impl Checker {
     /// How many different votes `server` has sent.
     pub fn votes_of(&self, server: ServerId) -> usize {
         self.0.lock().votes.keys().filter(|(voter, ..)| *voter == server).count()
+    }
+
+    /// What the votes that `server` has sent say, and in which views.
+    pub fn ballots_of(&self, server: ServerId) -> Vec<(u64, Ballot)> {
+        let votes = &self.0.lock().votes;
+        votes.iter().filter(|((voter, ..), _)| *voter == server).filter_map(|(_, it)| ballot_of(it)).collect()
     }
 
     /// No server is sent a seed that it must not hold, and no former operator one of a later book.

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use commonware_runtime::deterministic::Config;
 use gridlock_consensus::log::Log;
 use gridlock_consensus::log::rollback::counters::Counter;
+use gridlock_consensus::log::rollback::vote_log::Ballot;
 use gridlock_fixtures as fixtures;
 use gridlock_protocol::{Health, Schedule, ServerId, decode};
 
@@ -272,12 +273,20 @@ fn collected_blocks_do_not_pile_up_while_downloads_fail() {
     });
 }
 
-/// It votes for nearly all, and fetches the few that became final without it.
 #[test]
 fn a_server_whose_downloads_fail_keeps_the_blocks_that_it_voted_for() {
     behind_a_growing_log(false, TOO_SLOW, async |world, behind, _| {
-        let [first, third] = junk_while_downloads_fail(world, behind).await;
-        assert!(first.intersection(&third).count() > first.len() * 3 / 4);
+        let (me, tip) = (behind.env.me, behind.progress.position.read().tip);
+        junk_while_downloads_fail(world, behind).await;
+        assert!(behind.progress.position.read().tip == tip, "it has caught up, so this shows nothing");
+        let (records, mut count) = (world.disks(me)[0].lock().records.clone(), 0);
+        for (view, ballot) in world.checker.ballots_of(me).into_iter().filter(|&(view, _)| view > tip.view) {
+            let (Ballot::For(digest) | Ballot::Final(digest)) = ballot else { continue };
+            let key = [&b"block/"[..], &view.to_be_bytes(), &digest.0].concat();
+            assert!(records.contains_key(&key), "the block of view {view} is gone");
+            count += 1;
+        }
+        assert!(count > 10, "{count} votes show nothing");
     });
 }
 
