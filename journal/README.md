@@ -84,6 +84,7 @@ Servers:
 - [A failed read passed for damage, or for a counter that was never stored](bug-a-failed-read-is-misread.md)
 - [A read that failed for a moment erased a published result](bug-a-failed-read-erased-a-result.md)
 - [A bad sector in a checkpoint kept its server out of the run](bug-a-bad-sector-in-a-checkpoint.md)
+- [A run's file that could not be opened was never fetched again](bug-a-file-that-cannot-be-opened.md)
 - [A failed read left old seeds on the disk](bug-a-failed-read-left-seeds-behind.md)
 - [A crash between two steps could lose a run's file later, or stop a server at every start](bug-crashes-between-two-steps.md)
 - [A large store of books halted its writes for good](bug-a-large-store-halts-for-good.md)
