@@ -86,6 +86,7 @@ Servers:
 - [A bad sector in a checkpoint kept its server out of the run](bug-a-bad-sector-in-a-checkpoint.md)
 - [A run's file that could not be opened was never fetched again](bug-a-file-that-cannot-be-opened.md)
 - [A failed read left old seeds on the disk](bug-a-failed-read-left-seeds-behind.md)
+- [A power cut could lose a file of seeds that was being replaced](bug-seeds-erased-before-their-replacement.md)
 - [A crash between two steps could lose a run's file later, or stop a server at every start](bug-crashes-between-two-steps.md)
 - [A large store of books halted its writes for good](bug-a-large-store-halts-for-good.md)
 - [A torn write made a server drop all its books](bug-torn-write-drops-the-store.md)

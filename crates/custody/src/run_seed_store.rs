@@ -14,6 +14,7 @@ use std::{
 
 use gridlock_protocol::{Digest, Publication, RunId, SealedAudit, decode, encode};
 use gridlock_sharing::{HeldSeeds, Pair, ServerId, outgoing::ForPeer};
+use rustix::fs::{CWD, RenameFlags, renameat_with};
 use zeroize::Zeroizing;
 
 use crate::{Purpose, SeedsRef};
@@ -76,8 +77,13 @@ impl RunSeedStore {
     fn write_after(&self, failed_read: ErrorKind, public: &SeedsRef, seeds: &HeldSeeds) -> io::Result<()> {
         let written = self.draft(seeds)?;
         written.file.sync_all()?;
-        // An unreadable copy would outlive the erasure of this one. If its sector is bad, this may fail too.
+        // An unreadable copy would outlive the erasure of this one. If its sector is bad, erasing may fail too.
         if !matches!(failed_read, ErrorKind::NotFound | ErrorKind::InvalidData) {
+            // It may be good, so it takes the draft's place, and is erased only once the new one has its name.
+            if renameat_with(CWD, &written.path, CWD, self.path(public), RenameFlags::EXCHANGE).is_ok() {
+                return File::open(self.dir.join(FILES))?.sync_all();
+            }
+            // Not every file system can do that.
             erase(&self.path(public)).ok();
         }
         fs::rename(&written.path, self.path(public))?;
@@ -199,6 +205,19 @@ mod tests {
             store.read(&public).unwrap();
             store.retain(|_| false).unwrap();
         }));
+    }
+
+    /// The read may have failed only for a moment, and at all seven.
+    #[test]
+    fn no_power_cut_loses_a_copy_that_is_being_replaced() {
+        let (disk, seeds) = (gridlock_syncs::Disk::default(), Seeds::deal());
+        let commitments = seeds.commit(b"checkpoints", &RunId::FIRST.0.to_le_bytes());
+        let public = SeedsRef { purpose: Purpose::Checkpoints(RunId::FIRST), commitments };
+        let (store, held) = (RunSeedStore::open(disk.path()).unwrap(), seeds.held_by(ServerId::ALL[0]));
+        store.write(&public, &held).unwrap();
+        let replace = || store.write_after(ErrorKind::Other, &public, &held).unwrap();
+        let left = disk.after_each_cut(format!("{FILES}/{}", public.name()), replace);
+        assert!(left.len() > 2 && left.iter().all(|left| *left == Some(encode(&held.for_disk()))));
     }
 
     #[test]

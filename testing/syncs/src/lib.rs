@@ -10,6 +10,7 @@ use std::os::fd::BorrowedFd;
 use std::os::unix::fs::{DirEntryExt, MetadataExt};
 use std::{fs, io, path::Path};
 
+#[derive(Clone)]
 enum Synced {
     File(Vec<u8>),
     /// The inode of each name.
@@ -19,6 +20,8 @@ enum Synced {
 thread_local! {
     /// By inode, while this thread has a [`Disk`].
     static SYNCED: RefCell<Option<HashMap<u64, Synced>>> = const { RefCell::new(None) };
+    /// What that was before each sync, while a test wants to know.
+    static EARLIER: RefCell<Option<Vec<HashMap<u64, Synced>>>> = const { RefCell::new(None) };
 }
 
 /// An empty directory, in which the syncs of this thread are noted.
@@ -55,6 +58,17 @@ impl Disk {
         })
     }
 
+    /// The same, for a cut before each of the syncs of `work`, and for one after the last.
+    pub fn after_each_cut(&self, file: impl AsRef<Path>, work: impl FnOnce()) -> Vec<Option<Vec<u8>>> {
+        EARLIER.set(Some(Vec::new()));
+        work();
+        let after_a_cut = |synced| {
+            SYNCED.set(Some(synced));
+            self.after_a_cut(&file)
+        };
+        EARLIER.take().into_iter().flatten().chain(SYNCED.take()).map(after_a_cut).collect()
+    }
+
     /// Whether these bytes would be in any file's blocks, even those of one that was removed.
     pub fn has_a_trace_of(&self, bytes: &[u8]) -> bool {
         let has_them =
@@ -78,6 +92,8 @@ fn note(path: &Path, synced: &mut HashMap<u64, Synced>) -> io::Result<()> {
 #[unsafe(no_mangle)]
 extern "C" fn fsync(descriptor: c_int) -> c_int {
     let path = format!("/proc/self/fd/{descriptor}");
+    EARLIER
+        .with_borrow_mut(|all| all.iter_mut().for_each(|all| all.extend(SYNCED.with_borrow(Clone::clone))));
     SYNCED
         .with_borrow_mut(|synced| synced.iter_mut().for_each(|synced| note(path.as_ref(), synced).unwrap()));
     // SAFETY: the caller keeps it open until this returns. rustix makes the system call itself.

@@ -1,0 +1,10 @@
+# A power cut could lose a file of seeds that was being replaced
+
+**How it showed.** Found by a review of [the fix for seeds that were left behind](bug-a-failed-read-left-seeds-behind.md), which brought it, and shown on a model of a disk. If a file of a run's seeds could not be read, it was overwritten
+before its replacement got its name. A power cut between the two left zeros and a draft, which the next start erases. One server fetches the seeds again. They were lost only if that befell all five holders of a seed at once.
+
+**The cause.** The order of the two steps. The other order would let a crash leave the old blocks unerased, with no name to find them by.
+
+**The fix.** The two files exchange their names in one step. The old one is then a draft, and is erased at once or at the next start. On a file system that cannot exchange names, the order is as before.
+
+**The test.** `no_power_cut_loses_a_copy_that_is_being_replaced` tries a cut before each sync. `a_copy_that_could_not_be_read_is_overwritten_before_it_is_replaced` still shows that the old copy is overwritten.
