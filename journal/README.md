@@ -73,6 +73,7 @@ Servers:
 - [A book that is saved during a refresh keeps its seeds](bug-books-saved-during-a-refresh.md)
 - [Servers said `serving` without all their books and seeds](bug-serving-too-soon.md)
 - [A proposal that was made during a restart had lapsed at once](bug-a-proposal-had-lapsed-at-once.md)
+- [A proposal that had lapsed was signed if the servers were slow](bug-a-lapsed-proposal-was-signed-among-slow-servers.md)
 - [`recover --vote-at-once` was used up without effect](bug-a-waiver-was-used-up.md)
 - [Servers said that old seeds were erased while they held them](bug-erased-too-soon.md)
 - [A server downloaded large books for ever](bug-large-books-are-copied-for-ever.md)

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
-use gridlock_client::Client;
+use gridlock_client::{Client, Trouble};
+use gridlock_net::NetError;
 use gridlock_protocol::{
     Abandonment, Amendment, Charter, DecodeError, EarlyClose, Endorsed, Enrolment, Invalid, Member, QUORUM,
     Refresh, Refusal, Rescheduling, RunId, ScheduleMode, SecretKey, Signable, VERSION, WITNESSES, version_of,
@@ -15,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use super::enrolment::{self, OwnList};
-use super::{CharterFile, Report, amendment, is_witnessed, load_key, suspension};
+use super::{CharterFile, Report, WITNESS_TIMEOUT, amendment, is_witnessed, load_key, suspension};
 
 const BATCHES_IN_FLIGHT: usize = 8;
 /// Enough that nobody can make two proposals with one code.
@@ -213,10 +214,15 @@ impl Proposal {
     }
 
     /// Fails if the proposal holds for longer than one that is made now. Its proposer could keep it for that long.
-    /// It also fails if three servers say that it has lapsed. They are not waited for, since founders sign without them.
+    /// It also fails if three servers say that it has lapsed. Only slow ones are waited for, since founders sign without any.
     async fn check_lapses_soon(&self, client: &Client) -> anyhow::Result<()> {
         let Some(last_run) = self.last_run() else { return Ok(()) };
-        let statuses = client.statuses(Duration::from_secs(3)).await;
+        let mut statuses = client.statuses(Duration::from_secs(3)).await;
+        let is_slow = statuses.iter().any(|(_, it)| matches!(it, Err(Trouble::Net(NetError::TimedOut))));
+        if is_slow && statuses.iter().filter(|(_, it)| it.is_ok()).count() < QUORUM {
+            eprintln!("Some servers are slow to answer. Waiting up to {} s.", WITNESS_TIMEOUT.as_secs());
+            statuses = client.statuses(WITNESS_TIMEOUT).await;
+        }
         let is_past =
             statuses.iter().filter(|(_, it)| it.as_ref().is_ok_and(|it| it.open_run > Some(last_run)));
         ensure!(is_past.count() < WITNESSES, Refusal::Lapsed);

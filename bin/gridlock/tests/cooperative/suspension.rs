@@ -156,3 +156,24 @@ fn a_proposal_waits_for_servers_that_restart_and_none_is_signed_that_has_lapsed(
     let is_refused = signed.is_err_and(|it| it.contains("nothing was signed") && it.contains("has lapsed"));
     assert_eq!((&new["proposal"]["enrol"][0]["message"]["last_run"], is_refused), (&json!(14), true));
 }
+
+#[test]
+fn a_signer_waits_for_slow_servers_to_say_that_a_proposal_has_lapsed() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let cluster = workdir.found(Limits::default(), &[]);
+    let firm = format!("--id B --firm-key {}", SecretKey::generate().public());
+    workdir.run(&format!("charter enrol {firm} {CHARTER} --out old.json")).unwrap();
+    (1..=7).for_each(|run| workdir.as_operators(&format!("close --run {run}")));
+    workdir.until(7, |status| status["open_run"] == 8);
+
+    ServerId::ALL[2..].iter().for_each(|&server| cluster.pause(server));
+    let words = format!("charter sign old.json {firm} {CHARTER} --key coop/server-1/identity.key");
+    let mut sign = crate::command(dir.path(), &words).stderr(std::process::Stdio::piped()).spawn().unwrap();
+    let mut said =
+        std::io::BufRead::lines(std::io::BufReader::new(sign.stderr.take().unwrap())).map(Result::unwrap);
+    said.find(|line| line.contains("slow to answer"));
+    ServerId::ALL[2..].iter().for_each(|&server| cluster.resume(server));
+    let (said, has_signed) = (String::from_iter(said), sign.wait().unwrap().success());
+    assert!(!has_signed && said.contains("has lapsed"), "{said}");
+}
