@@ -31,6 +31,7 @@ Servers:
 - [`server recover` failed if only root could reach the program](bug-recover-could-not-reach-its-program.md)
 - [Servers see a larger book's rough numbers of invoices and partners](bug-shape-shows-the-size-of-a-book.md)
 - [A cut quota ended small books for their padding](bug-padding-ended-small-books.md) (partly open)
+- [A book that a cut in its quota had ended was called expired](bug-an-ended-book-was-called-expired.md)
 - [Padding hid a thin economy from the solver](bug-padding-hid-a-thin-economy.md)
 - [A rehearsal could not repeat a run on firms' own books](bug-rehearsals-did-not-pad.md)
 - [The default padding took some full-size nights over eight hours](bug-padded-nights-over-eight-hours.md)

@@ -21,6 +21,6 @@ class Statements(unittest.TestCase):
         self.assertEqual(raised.exception.code, "partly_booked")
 
     def test_a_script_that_only_reads_statements_is_told_why_some_are_missing(self):
-        for standing in {"has_expired": True}, {"is_suspended": True}, {"abandoned": [6]}, {"incomplete_through": 5}:
+        for standing in {"has_expired": True}, {"was_ended": True}, {"is_suspended": True}, {"abandoned": [6]}, {"incomplete_through": 5}:
             with self.subTest(standing), self.assertWarns(UserWarning):
                 statements(0, standing)

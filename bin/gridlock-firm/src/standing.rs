@@ -15,6 +15,8 @@ pub struct Standing {
     pub has_expired: bool,
     /// It is not in the open run, but would be if one of its runs were abandoned.
     pub is_ending: bool,
+    /// Neither of those: the operators have cut the quota to less than it counts for, so it is in no further run.
+    pub was_ended: bool,
     /// That book's last run.
     last_run: Option<RunId>,
     is_suspended: bool,
@@ -35,13 +37,15 @@ impl Standing {
         let first_run = first_receipt.into_iter().chain(account.statements.first().copied()).min();
         let since = known.map(RunId::next).max(first_run);
         let is_ours = |&run: &RunId| Some(run) >= since && Some(run) <= account.last_run;
-        let last_run = account.last_run.filter(|&last| last < account.open_run);
+        let was_ended = account.ended.iter().any(|&(sequence, _)| sequence == account.sequence);
+        let last_run = account.last_run.filter(|&last| last < account.open_run && !was_ended);
         let unpublished = |last: RunId| (RunId::after(account.published).0..=last.0).map(RunId);
         let is_ending =
             last_run.is_some_and(|last| unpublished(last).any(|run| !account.abandoned.contains(&run)));
         Ok(Self {
             has_expired: last_run.is_some() && !is_ending,
             is_ending,
+            was_ended,
             last_run: account.last_run,
             is_suspended: account.is_suspended,
             abandoned: account.abandoned.iter().copied().filter(is_ours).collect(),
@@ -68,6 +72,11 @@ impl Standing {
                  your open invoices again."
             );
             sentences.push(("book_ending", text));
+        }
+        if self.was_ended {
+            let text = "The operators have cut your quota to less than your book counts for, so it takes no part in \
+                        further runs. Ask them for more room or send fewer invoices, and send again.";
+            sentences.push(("book_ended", text.to_owned()));
         }
         sentences.extend(self.abandoned.iter().map(|&run| ("abandoned", describe_abandoned(run))));
         if let Some(run) = self.incomplete_through {

@@ -22,6 +22,7 @@ _WARNINGS = {
     "held_back": "some invoices were held back",
     "is_suspended": "the operators have suspended this firm",
     "has_expired": "the book has expired",
+    "was_ended": "a cut in its quota has ended the book",
     "is_ending": "the book's last run has closed",
     "abandoned": "the operators have abandoned a run",
     "incomplete": "this sum of erased statements may lack some setoffs",

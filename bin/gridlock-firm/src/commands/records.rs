@@ -148,7 +148,7 @@ pub async fn status(session: &Session, out: Output) -> Result<()> {
     let standing = Standing::of(&session.firm, &account)?;
     text += match (&account.book, has_unsaved_changes) {
         _ if let Some(newer) = &newer => newer,
-        (Some(_), false) if standing.has_expired || standing.is_ending => "",
+        (Some(_), false) if standing.has_expired || standing.is_ending || standing.was_ended => "",
         (Some(_), false) => "The servers hold your book.\n",
         (Some(_), true) => {
             "Your last changes were NOT saved: the servers may use your earlier book. Send again.\n"

@@ -93,6 +93,7 @@ impl App {
             let has_expired = fetched.standing.has_expired;
             book = Some(json!({
                 "run": admission.run, "sequence": admission.sequence, "receipts": receipts.len(), "has_expired": has_expired,
+                "was_ended": fetched.standing.was_ended,
                 "outlook": Sent::of(firm, admission.book)?.outlook(firm.today()).sentences(),
             }));
         }

@@ -128,6 +128,41 @@ fn a_book_is_not_called_expired_while_an_abandonment_could_bring_it_back() {
 }
 
 #[test]
+fn a_book_that_a_cut_quota_ended_is_called_neither_expired_nor_about_to() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let cluster = workdir.found(Limits::default(), &[]);
+    let key =
+        workdir.run(&format!("firm init --dir A --id A {}", crate::firm::CHARTER)).unwrap()["key"].take();
+    let set_quota = |verb: &str, slots: u32| {
+        workdir
+            .as_operators(&format!("{verb} --id A --firm-key {} --max-slots {slots}", key.as_str().unwrap()))
+    };
+    let standing = || workdir.run("firm status --dir A").unwrap()["standing"].take();
+    set_quota("enrol", 100);
+    workdir.send("A", "payable,b,1,1.00", "").unwrap();
+    let last_run = standing()["last_run"].take();
+
+    // No abandonment brings this book back.
+    abandon_run_1_after(&workdir, &cluster, || {
+        workdir.until(7, |status| status["open_run"] == 2);
+        set_quota("replace-key", 0);
+        while standing()["last_run"] == last_run {}
+        let told = workdir.watch("A", "");
+        assert_eq!(Vec::from_iter(told.iter().map(|it| &it["error"]["code"])), ["book_ended"]);
+    });
+    let text = crate::gridlock(dir.path(), "firm status --dir A");
+    assert!(
+        text.contains("quota") && !text.contains("expired") && !text.contains("hold your book"),
+        "{text}"
+    );
+
+    set_quota("replace-key", 100);
+    workdir.send("A", "payable,b,1,2.00", "").unwrap();
+    assert_eq!(standing()["was_ended"], false);
+}
+
+#[test]
 fn watch_waits_for_a_fifth_server_that_is_slow() {
     let dir = tempfile::tempdir().unwrap();
     let workdir = Workdir(dir.path());

@@ -99,6 +99,7 @@ function bookView({ book, is_unsaved: isUnsaved, is_from_elsewhere }) {
   if (is_from_elsewhere) return quiet("The servers' newest book has no receipts on this computer.");
   if (book === null) return quiet("None has been sent from this computer.");
   if (book.has_expired) return quiet(`The book for run ${book.run} has expired. Send a new one.`);
+  if (book.was_ended) return quiet(`The book for run ${book.run} was ended by a cut in your quota.`);
   if (isUnsaved) return quiet(`Your earlier book was saved for run ${book.run}.`);
   return [
     el("p", {}, el("strong", { className: "good" }, `Saved for run ${book.run}`), ` with ${plural(book.receipts, "receipt")}`),
