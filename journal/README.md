@@ -97,6 +97,7 @@ Servers:
 - [A new quota refused a book that was under way as signed by a wrong key](bug-a-new-quota-refused-a-book.md)
 - [A failed check could be reported as an honest server's own fault](bug-a-failed-check-became-a-local-fault.md)
 - [A server that fetched a snapshot could stall, or keep blocks that it did not need](bug-collecting-blocks-after-a-snapshot.md)
+- [A voter that was far behind kept every block](bug-a-voter-kept-every-block.md)
 
 Firms:
 

@@ -281,7 +281,7 @@ fn a_server_whose_downloads_fail_keeps_the_blocks_that_it_voted_for() {
         assert!(behind.progress.position.read().tip == tip, "it has caught up, so this shows nothing");
         let (records, mut count) = (world.disks(me)[0].lock().records.clone(), 0);
         for (view, ballot) in world.checker.ballots_of(me).into_iter().filter(|&(view, _)| view > tip.view) {
-            let (Ballot::For(digest) | Ballot::Final(digest)) = ballot else { continue };
+            let Ballot::For(digest) = ballot else { continue };
             let key = [&b"block/"[..], &view.to_be_bytes(), &digest.0].concat();
             assert!(records.contains_key(&key), "the block of view {view} is gone");
             count += 1;
@@ -291,7 +291,6 @@ fn a_server_whose_downloads_fail_keeps_the_blocks_that_it_voted_for() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: blocks pile up")]
 fn blocks_do_not_pile_up_at_a_voting_server_whose_downloads_fail() {
     let counts = parking_lot::Mutex::new([0; 2]);
     behind_a_growing_log(false, TOO_SLOW, async |world, behind, _| {
@@ -299,7 +298,7 @@ fn blocks_do_not_pile_up_at_a_voting_server_whose_downloads_fail() {
         *counts.lock() = junk.map(|blocks| blocks.len());
     });
     let [first, third] = counts.into_inner();
-    assert!(third <= first, "known bug: blocks pile up: {third}, and {first} at first");
+    assert!(third <= first, "blocks pile up: {third}, and {first} at first");
 }
 
 /// Whether a server catches up within a minute, while two liars add junk and offer no snapshots or old blocks.
@@ -347,4 +346,25 @@ fn a_server_catches_up_among_two_liars_although_two_peers_store_snapshots_slowly
     assert!(catches_up_with_peers_that_store_a_snapshot_in([0; 4]));
     let has_caught_up = catches_up_with_peers_that_store_a_snapshot_in([0, 0, 7, 11]);
     assert!(has_caught_up, "known bug: no snapshot that three list");
+}
+
+/// It fetches new blocks in the hope of a way back to its own, and no snapshot is ever listed by three.
+#[test]
+#[should_panic(expected = "known bug: fetched blocks pile up")]
+fn blocks_do_not_pile_up_at_a_server_that_finds_no_snapshot() {
+    let counts = parking_lot::Mutex::new([0; 2]);
+    behind_a_growing_log(false, TOO_SLOW, async |world, behind, _| {
+        let store_snapshots_in = |seconds: [u64; 6]| {
+            for (&peer, seconds) in ServerId::ALL[1..].iter().zip(seconds) {
+                world.disks(peer)[0].lock().time_for_a_snapshot = Some(Duration::from_secs(seconds));
+            }
+        };
+        store_snapshots_in([0, 0, 3, 5, 7, 11]);
+        world.rng.pause(30_000..30_001).await;
+        let junk = junk_while_downloads_fail(world, behind).await;
+        *counts.lock() = junk.map(|blocks| blocks.len());
+        store_snapshots_in([0; 6]);
+    });
+    let [first, later] = counts.into_inner();
+    assert!(later < first * 3 / 2, "known bug: fetched blocks pile up: {later}, and {first} at first");
 }

@@ -1,7 +1,7 @@
 //! The block store. Consensus orders the hashes of blocks; this module keeps and fetches their bodies.
 //!
 //! A server votes for a block only once it is on its disk, so three honest servers hold every block
-//! that was ever agreed on.
+//! that was ever agreed on. The second vote, which makes it final, promises no copy.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;

@@ -136,6 +136,12 @@ impl Proposals {
         self.progress.position.when(|position| position.tip.view + MAX_UNAPPLIED_VIEWS >= newest).await;
     }
 
+    /// Whether [`Self::caught_up`] would wait.
+    pub(super) fn is_far_behind(&self) -> bool {
+        let newest = Finality::view(&self.progress.finality.read());
+        self.progress.position.read().tip.view + MAX_UNAPPLIED_VIEWS < newest
+    }
+
     /// Whether to vote for a proposal. It depends on what the entries cost, never on what they say:
     /// those that make no sense are ignored later, by all alike.
     pub async fn approve(&self, id: BlockId, parent: BlockId) -> bool {
@@ -147,10 +153,11 @@ impl Proposals {
             && self.as_leader.try_charge(simplex::leader_of(id.view), cost)
             && block.entries.iter().all(|entry| entry.is_genuine(&self.env.charter));
         if is_valid {
-            self.blocks.keep(&block).await;
+            // Only now is it stored: one that may get our vote must stay until we have a snapshot after it.
             if cost > 0 {
                 self.caught_up().await;
             }
+            self.blocks.keep(&block).await;
         }
         is_valid
     }

@@ -72,6 +72,10 @@ impl CertifiableAutomaton for Callbacks {
     async fn certify(&mut self, round: Round, payload: Payload) -> oneshot::Receiver<bool> {
         let voter = self.0.clone();
         self.answer(async move {
+            // Three honest servers among the five hold it. A further copy is not worth a disk that fills up.
+            if voter.proposals.is_far_behind() {
+                return true;
+            }
             let block = voter.blocks.secure(block_id(view_of(&round), payload)).await;
             let now = voter.env.platform.now();
             voter.proposals.pace.lock().note_block(block.id.view, block.entries.is_empty(), now);
