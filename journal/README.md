@@ -98,6 +98,7 @@ Servers:
 - [A failed check could be reported as an honest server's own fault](bug-a-failed-check-became-a-local-fault.md)
 - [A server that fetched a snapshot could stall, or keep blocks that it did not need](bug-collecting-blocks-after-a-snapshot.md)
 - [A voter that was far behind kept every block](bug-a-voter-kept-every-block.md)
+- [The log's timeouts grew while it was votes that were missing](bug-timeouts-grew-while-votes-were-missing.md)
 
 Firms:
 

@@ -21,9 +21,12 @@ We cut a view from 1.6 s to 0.55 and a proposal from 1.2 s to 0.4, with an idle 
 So the limit is met nearby, but honest servers that are far apart then miss views, and are at times slower than under this attack. `five_voters_of_whom_some_have_restarted_do_not_stall_the_log` failed too, whose limit is four views.
 Where honest views only just fail, a liar that proposes at once could also be the only leader that succeeds, and timeouts are stretched only when no block is final. We did not keep the change.
 
-**After a long stall it is worse.** Found by a tester of the servers, by reading. While five servers reach each other but finalise nothing, timeouts double, to 32 times the shortest after about 200 s. They return to the shortest after eight quick blocks.
-In the simulator, after a stall of 240 s, two stalling leaders so held the log once for 103 s, and one for 52 s. Crashed servers cost nothing of the kind, since their turns are skipped. The stall itself needs a third fault, or disks or links that are all slow.
-We have tried no fix for this. Until blocks have come quickly, a leader that stalls cannot be told from the slow spell, for which the long timeouts are needed.
-`the_log_is_quick_again_after_a_long_stall_although_two_leaders_stall` is expected to fail.
+**After a long stall it is worse.** Found by a tester of the servers, by reading. While five servers reach each other and view after view fails, timeouts double, to 32 times the shortest after about 200 s. They return to the shortest after eight quick blocks.
+In the simulator, after such a stall of 240 s, two stalling leaders held the log once for 103 s. Two servers that were down held it once for 21 s, since their turns are skipped only after a silence that is stretched too.
+The stall itself needs a third fault, or disks or links that are all slow.
+
+[A stall in which no view ends no longer stretches them](bug-timeouts-grew-while-votes-were-missing.md). That does not stop two liars, who can let views end and fail while a third server is down, and so play a slow spell exactly.
+Until blocks have come quickly, a leader that stalls cannot be told from that spell, for which the long timeouts are needed.
+`the_log_is_quick_again_after_many_failed_views_although_two_leaders_stall` and `…_although_two_servers_are_down` are expected to fail.
 
 **The test.** `saves_take_under_two_seconds_although_two_leaders_in_a_row_stall` in the simulator is expected to fail. `two_leaders_in_a_row_cost_the_log_only_their_own_views` bounds the delay.

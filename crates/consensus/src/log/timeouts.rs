@@ -1,8 +1,8 @@
 //! How long to wait for a leader.
 //!
 //! Short timeouts make a dead leader cheap, but when every disk or link is slow no view ever ends in time
-//! and the log stands still. The library's timeouts are fixed, so we restart it with longer ones when it
-//! stalls among enough servers, and with the shortest once blocks come quickly again.
+//! and the log stands still. The library's timeouts are fixed, so we restart it with longer ones when
+//! view after view fails among enough servers, and with the shortest once blocks come quickly again.
 
 use std::time::Duration;
 
@@ -10,8 +10,11 @@ use gridlock_protocol::QUORUM;
 
 use super::env::Env;
 use super::progress::{Finality, Progress};
+use super::rollback::vote_log::VoteLog;
 
 const MAX_FACTOR: u32 = 32;
+/// So many views must have ended since the last final block before timeouts are stretched.
+const FAILED_VIEWS: u64 = 2;
 /// So many quick blocks show that the slow spell is over.
 const QUICK_BLOCKS: u32 = 8;
 
@@ -44,18 +47,21 @@ impl Timeouts {
     }
 
     /// Resolves when other timeouts would serve better than these, and gives them.
-    pub(super) async fn better(self, env: &Env, progress: &Progress) -> Self {
+    pub(super) async fn better(self, env: &Env, progress: &Progress, votes: &VoteLog) -> Self {
         let has_quorum = || env.peers.reachable().len() + 1 >= QUORUM;
         let mut quick_blocks = 0;
         loop {
             let (since, had_quorum) = (env.platform.now(), has_quorum());
             let view = Finality::view(&progress.finality.read());
+            // Unless views go on failing, it is votes that are missing, and not time.
+            let beyond = votes.last_open_view().max(view + FAILED_VIEWS);
+            let views_fail = || votes.last_open_view() > beyond;
             if env.platform.within(self.stall(), progress.final_through(view + 1)).await.is_some() {
                 quick_blocks += u32::from(env.platform.since(since) < Timeouts::SHORTEST.leader());
                 if self != Timeouts::SHORTEST && quick_blocks >= QUICK_BLOCKS {
                     return Timeouts::SHORTEST;
                 }
-            } else if had_quorum && has_quorum() && self.0 < MAX_FACTOR {
+            } else if had_quorum && has_quorum() && views_fail() && self.0 < MAX_FACTOR {
                 tracing::warn!(factor = 2 * self.0, "the log has stalled, so its timeouts are stretched");
                 return Timeouts(2 * self.0);
             }
