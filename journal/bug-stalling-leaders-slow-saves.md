@@ -26,7 +26,7 @@ In the simulator, after such a stall of 240 s, two stalling leaders held the log
 The stall itself needs a third fault, or disks or links that are all slow.
 
 [A stall in which no view ends no longer stretches them](bug-timeouts-grew-while-votes-were-missing.md). That does not stop two liars, who can let views end and fail while a third server is down, and so play a slow spell exactly.
-Until blocks have come quickly, a leader that stalls cannot be told from that spell, for which the long timeouts are needed.
+Until blocks have come quickly, a leader that stalls cannot be told from that spell, for which the long timeouts are needed. We tried a return to the shortest after one quick block, and both pauses stayed as long.
 `the_log_is_quick_again_after_many_failed_views_although_two_leaders_stall` and `…_although_two_servers_are_down` are expected to fail.
 
 **The test.** `saves_take_under_two_seconds_although_two_leaders_in_a_row_stall` in the simulator is expected to fail. `two_leaders_in_a_row_cost_the_log_only_their_own_views` bounds the delay.
