@@ -166,6 +166,7 @@ Firms:
 - [A row that says "paid" left its invoice in the book](bug-a-paid-row-left-its-invoice-in.md)
 - [`watch` took a file that had not changed for news](bug-watch-took-an-old-file-for-news.md)
 - [A killed sending passed for another computer's book](bug-a-killed-sending-hid-a-newer-book.md)
+- [A rescheduled run used an older book than the one that was saved by its cutoff](bug-a-rescheduled-run-ignored-a-saved-book.md)
 - [Replacing a newer book dropped an unsaved pay day](bug-a-newer-book-dropped-an-unsaved-pay-day.md)
 - [The standalone page could not be built](bug-the-page-did-not-build.md)
 - [The page sent a file that had been deleted](bug-the-page-kept-deleted-files.md)

@@ -370,7 +370,8 @@ pub enum Refusal {
     CannotAbandon,
     /// The run has closed or was given another cutoff since, or the charter has no cutoff at that time.
     #[error(
-        "that run is not open, its cutoff was set since, or the time is no cutoff that is still to come: make a new proposal"
+        "that run is not open, its cutoff was set since, or the time is no cutoff that is still to come: make a new proposal. \
+         If a book has missed its cutoff, the run can only be closed"
     )]
     CannotReschedule,
     /// The amendment is not one of the charter in force.
