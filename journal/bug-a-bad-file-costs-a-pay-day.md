@@ -14,7 +14,7 @@ Now each book's backup carries them, and [the credited numbers](bug-a-credited-e
 A day that is over a month past, and further than the firm's margin, stops no invoice and is not carried.
 
 There may be any number of them. If they do not fit, the credited numbers are left out, and then the days, and the backup says so. A folder that takes such a book over notes the date, and its own books hand that on.
-It holds back each invoice that comes on the list and is not dated later, until a person confirms it (`earlier_key`). From a book under an earlier key it takes none of them, and asks in the same way.
+It holds back each invoice that comes on the list and is not dated later, until a person confirms it (`earlier_key`). From a book under an earlier key it takes none of them, and asks in the same way. So it does if the servers no longer keep the newest book.
 
 **Limits.** An invoice without a date is asked about for 31 days, or every new one would wait for ever. So after a book without room, an undated invoice that comes back later than that is not asked about. Nor is one that was dated ahead.
 

@@ -19,14 +19,20 @@ A thief could also label its accomplice's slot as another firm's in the backup, 
   Choices of days and padding are the most cautious of all such books that servers keep, which include the firm's own that were in a run.
 - A confirmation (`--as-stated`) in the very first sending accepted the thief's claim that a number was used again. What rests on an earlier key is now confirmed only after a book has held it back.
 - A firm that puts its new key into its old folder, and sends from there, takes nothing from the thief's backup.
+- Servers keep no book that was replaced before any run, or whose statements are erased. A pay day, a limit or a credit note that was only in such a book left no trace, and the bill was set off.
+  But the book leaves a gap among the sequence numbers, which no thief can close. After such a gap, a folder that takes over a book under an earlier key holds back every invoice that is not dated later, until a person has checked and confirmed it (`earlier_key`).
+  Its own books [hand that on](bug-a-bad-file-costs-a-pay-day.md). It also takes it that there was a credit note with every partner in the kept books, so a later e-invoice of theirs waits for one confirmation too.
+  Nearly every firm has such a gap, so this also stops one that has merely lost its key and its folder. Nothing tells the two cases apart.
 - A backup unpacks to at most eight times its usual length: 512 bytes a slot and 8 KiB.
 
 **Still open.** The statements of a book with a false escrow stay unreadable once a refresh has passed. The partners' statements show the same setoffs, but an accomplice need not tell.
 The fix is for the refresh to keep a book's own 21 seeds in escrow, as it does an audit's. We worked that through and did not build it: it takes 672 bytes for each kept book in place of 32. With 12 million books that is 8 GB
 to seal, and six times as much in memory as shares and masks (calculated), so the refresh would first have to be cut into slices.
 
-Servers do not keep a book that was replaced before any run. So if the firm gave a pay day, a limit or padding only in such a book, or only in one whose statements are erased, and the thief dropped it, a new folder finds no trace of it.
-`recover` tells the firm to check those. To ask about every invoice would stop each firm that has merely lost its key. A thief can also leave the limits stricter or the padding larger than they were, which `choose` and `padding` undo.
+Padding that the firm chose only in a book that is not kept is still lost, and `recover` tells the firm to check it. Holding invoices back does not help, since they keep their slots, and a sending that waited for an answer would leave the thief's book standing.
+The folder cannot tell how much was chosen, and the most that a book may have is refused when no room is spare. A thief can in any case show servers the firm's size, by sending its list unpadded. What the firm loses is the hiding of later changes.
+The question about old invoices has [two limits](bug-a-bad-file-costs-a-pay-day.md), for those that have no date or are dated ahead.
+A thief can also leave the limits stricter or the padding larger than they were, which `choose` and `padding` undo.
 
 **Tests.** `crates/client/tests/client/thieves.rs`, `a_firm_ends_a_thiefs_book_that_has_a_false_escrow` and `watch_does_not_take_a_thiefs_word_for_what_is_booked`.
-Expected to fail: `a_thief_cannot_drop_a_pay_day_that_was_given_since_the_last_run` and `a_new_key_reads_the_statement_of_a_thiefs_book_that_has_a_false_escrow`.
+Expected to fail: `a_thief_cannot_drop_padding_that_was_chosen_since_the_last_run` and `a_new_key_reads_the_statement_of_a_thiefs_book_that_has_a_false_escrow`.

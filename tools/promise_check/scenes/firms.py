@@ -128,7 +128,9 @@ def stolen_key(c):
         c.expect("P58", not thief("send", thief.export(forged[:1]), "--booked-through", 0).saved, "a replaced key saved a book")
         c.expect("P59", heir.insist("recover"), "the new key cannot recover after a refresh")
         c.expect("P59", heir.set_off(1, 8) == 500, "the new key is not shown the thief's setoff")
-        heir.save(CIRCLE, "--booked-through", 1, rows="P59")
+        asked = heir.send(CIRCLE, "--booked-through", 1).saved
+        c.expect("P59", asked and asked["held_back"], "the new key is not asked about what the thief may have dropped")
+        heir.save(CIRCLE, "--booked-through", 1, "--as-stated", rows="P59")
         c.night()
         c.expect("P59", heir.set_off(2, 1) == 7000, "the new key's book did not take part")
 

@@ -217,7 +217,8 @@ pub async fn recover(session: &Session, out: Output) -> Result<()> {
     {
         eprintln!(
             "That book was sent with an earlier key. If that key was stolen, its invoices may be the thief's: \
-             send your own at once, and check your pay days, choices and padding. If you still have your old folder, copy \
+             check your padding, and send your own at once. Those that may have had a pay day or a credit note are held \
+             back until you have checked that and your choices of days. If you still have your old folder, copy \
              this one's firm.key into it, and send from there."
         );
     }

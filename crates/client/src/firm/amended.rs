@@ -51,16 +51,21 @@ impl Firm {
         self.set_amended(&self.amended_with(book)?)
     }
 
-    /// A book under an earlier key may be a thief's and leave some out, so all such books count with it.
+    /// A book under an earlier key may be a thief's and leave some out, so all such books count with it. If one
+    /// of the firm's own may be missing, there may have been a credit note with any partner.
     fn amended_with(&self, book: BookId) -> Result<Amended, Error> {
         let (mut amended, mut scopes) = (self.directory.amended()?, BTreeSet::new());
         if self.is_under_present_key(book)? {
             scopes = self.amended_in(book)?;
         } else {
+            let may_lack_some = self.may_hide_an_own_book(book)?;
             for id in self.directory.book_ids()? {
-                if self.open_book(&self.directory.book(id)?)?.may_be_a_thiefs {
+                let other = self.open_book(&self.directory.book(id)?)?;
+                if other.may_be_a_thiefs {
                     scopes.extend(self.amended_in(id)?);
                 }
+                let offered = other.slots.iter().filter(|slot| may_lack_some && slot.amount_cents > 0);
+                scopes.extend(offered.map(|slot| (slot.side, slot.counterparty, None)));
             }
         }
         if !scopes.is_empty() {

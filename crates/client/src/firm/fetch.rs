@@ -112,9 +112,11 @@ impl Firm {
                 (self.directory.book_ids()?, last_run.transpose()?.map(|it| it.slice.book));
             let latest = follows[0].id.filter(|id| here.contains(id)).or(last_in_a_run);
             latest.map_or(Ok(()), |book| self.inherit_amended(book))?;
-            if let Some(book) = follows[0].id.or(last_in_a_run) {
-                self.set_remembered(&self.remembered_with(book)?)?;
-            }
+            let remembered = match follows[0].id.or(last_in_a_run) {
+                Some(book) => self.remembered_with(book)?,
+                None => self.directory.remembered()?,
+            };
+            self.take_over_remembered(follows[0], &remembered)?;
         }
         let unreadable = self.directory.unreadable()?.books;
         if let Some(newest) = account.book.as_ref().filter(|book| !unreadable.contains(&book.id())) {

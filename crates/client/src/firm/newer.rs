@@ -101,7 +101,7 @@ impl Firm {
             self.directory.write_profile(&Profile { choices, padding, ..profile })?;
         }
         self.set_amended(&self.amended_before(newer.id)?)?;
-        self.set_remembered(&self.remembered_before(newer.id)?)?;
+        self.take_over_remembered(newer, &self.remembered_before(newer.id)?)?;
         self.directory.write_unsaved(true)?;
         self.directory.write_list(&list, &[newer])
     }

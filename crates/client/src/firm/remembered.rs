@@ -7,7 +7,7 @@ use gridlock_book::{Day, Invoice};
 use gridlock_protocol::BookId;
 use serde::{Deserialize, Serialize};
 
-use super::{Firm, Scope};
+use super::{BookRef, Firm, Scope};
 use crate::{Error, backup::OpenBook, choices::keeps_pay_day_of};
 
 /// The pay days of invoices that have left the list, each with the date of issue for which it was given.
@@ -90,8 +90,10 @@ impl Firm {
         self.directory.write_taken_back(taken_back)
     }
 
-    pub(super) fn set_remembered(&self, remembered: &Remembered) -> Result<(), Error> {
-        self.directory.write_incomplete_on(remembered.incomplete_on)?;
+    /// On taking over a newer book. One that the servers no longer keep may have had any pay day or credited number.
+    pub(super) fn take_over_remembered(&self, newer: BookRef, remembered: &Remembered) -> Result<(), Error> {
+        let is_gone = newer.id.is_none();
+        self.directory.write_incomplete_on(remembered.incomplete_on.max(is_gone.then(|| self.today())))?;
         self.remember_pay_days(&remembered.pay_days)?;
         self.remember_taken_back(&remembered.taken_back)
     }
@@ -109,7 +111,7 @@ impl Firm {
     /// A book under an earlier key may be a thief's, so nothing is taken from it but that the firm must be asked.
     pub(super) fn remembered_with(&self, book: BookId) -> Result<Remembered, Error> {
         let mut ours = self.directory.remembered()?;
-        let mut lacks_some = false;
+        let mut lacks_some;
         if self.is_under_present_key(book)? {
             let OpenBook { remembered: theirs, is_cut_short, .. } =
                 OpenBook::of(&self.directory.book(book)?)?;
@@ -118,6 +120,7 @@ impl Firm {
             ours.incomplete_on = ours.incomplete_on.max(theirs.incomplete_on);
             lacks_some = is_cut_short;
         } else {
+            lacks_some = self.may_hide_an_own_book(book)?;
             for id in self.directory.book_ids()? {
                 let other = self.open_book(&self.directory.book(id)?)?;
                 lacks_some |= other.may_be_a_thiefs
@@ -126,5 +129,20 @@ impl Firm {
         }
         ours.incomplete_on = ours.incomplete_on.max(lacks_some.then(|| self.today()));
         Ok(ours)
+    }
+
+    /// Whether the firm may have said something last in a book that a thief has replaced by this one, which is under an
+    /// earlier key. Servers keep no book that was in no run, but each leaves a gap among the sequence numbers.
+    pub(super) fn may_hide_an_own_book(&self, book: BookId) -> Result<bool, Error> {
+        let (here, mut sequences) = (self.directory.book_ids()?, BTreeSet::new());
+        if !here.contains(&book) {
+            return Ok(self.directory.unreadable()?.books.contains(&book));
+        }
+        for id in here {
+            let other = self.open_book(&self.directory.book(id)?)?;
+            sequences.extend(other.may_be_a_thiefs.then_some(other.sequence));
+        }
+        let newest = self.directory.newest()?.map_or(0, |newest| newest.sequence);
+        Ok(!self.receipts()?.is_empty() || !sequences.into_iter().eq(1..=newest))
     }
 }

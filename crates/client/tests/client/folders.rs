@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, fs};
 
 use gridlock_book::{Day, FirmTag, Invoice, Padding, Side};
-use gridlock_client::{Amended, Basis, Choices, Error, Firm, PayDays, Scope};
+use gridlock_client::{Amended, Basis, BookRef, Choices, Error, Firm, PayDays, Scope};
 use gridlock_protocol::{Limits, Refusal, Response, RunId, SecretKey};
 
 use crate::{
@@ -402,4 +402,14 @@ async fn after_a_book_without_room_an_old_invoice_that_comes_on_the_list_is_aske
     }
     third.add_invoices(more.to_vec(), Basis::AsIssued).unwrap();
     assert!(asked().is_empty());
+}
+
+#[tokio::test]
+async fn after_a_book_that_is_no_longer_kept_old_invoices_are_asked_about() {
+    let cooperative = Cooperative::start(Limits::default()).await;
+    let firm = cooperative.enrol("A", &SecretKey::generate());
+    firm.replace_invoices(crate::old_debts(&firm), Basis::AsIssued).unwrap();
+    assert!(firm.doubts().unwrap().is_empty());
+    firm.supersede(BookRef { sequence: 1, id: None }).unwrap();
+    assert_eq!(firm.doubts().unwrap().len(), 2);
 }

@@ -35,6 +35,11 @@ fn mutual(firm: &Firm, a_owes: u64, b_owes: u64) -> Vec<Invoice> {
     }
 }
 
+/// The same, dated before today by any clock.
+fn old_debts(firm: &Firm) -> Vec<Invoice> {
+    mutual(firm, 100, 150).into_iter().map(|it| Invoice { issued: "2020-01-04".into(), ..it }).collect()
+}
+
 async fn send(firm: &Firm, invoices: Vec<Invoice>, basis: Basis) -> Saved {
     firm.replace_invoices(invoices, basis).unwrap();
     firm.send(|_| {}).await.unwrap()

@@ -32,8 +32,7 @@ async fn heir_after(alter: impl Fn(&mut Vec<Row>)) -> Firm {
     a.client().save(&SealedBook::seal(a.charter(), &thief, draft)).await.unwrap();
     assert_eq!(cooperative.night(1000), 100);
 
-    let heir = cooperative.enrol("A", &SecretKey::generate());
-    heir.recover().await.unwrap();
+    let heir = recovered_with_a_new_key(&cooperative).await;
     assert!(!heir.choices().unwrap().tells_partners);
     heir.send(|_| {}).await.unwrap();
     assert!(heir.invoices().unwrap().iter().all(|listed| listed.invoice.name.is_empty()));
@@ -100,9 +99,13 @@ async fn theft(limits: Limits, alter: impl Fn(&mut Row)) -> (std::sync::Arc<Coop
     (cooperative, [a, b])
 }
 
+/// Without the question about every old invoice that a missing book raises. That would hide a failure of the other
+/// checks, which are all that is left if no book is missing.
 async fn recovered_with_a_new_key(cooperative: &Cooperative) -> Firm {
+    let folder = cooperative.scratch.path().join("A-2");
     let heir = cooperative.enrol("A", &SecretKey::generate());
     heir.recover().await.unwrap();
+    std::fs::remove_file(folder.join("incomplete.json")).ok();
     heir
 }
 
@@ -217,9 +220,24 @@ async fn heir_of_a_cautious_firm(cooperative: &Cooperative, has_a_run_between: b
             cooperative.night(0);
         }
     }
-    let heir = recovered_with_a_new_key(cooperative).await;
+    let heir = if has_a_run_between {
+        recovered_with_a_new_key(cooperative).await
+    } else {
+        let heir = cooperative.enrol("A", &SecretKey::generate());
+        heir.recover().await.unwrap();
+        heir
+    };
     send(&heir, mutual(&heir, 100, 150), Basis::AsIssued).await;
     heir
+}
+
+#[tokio::test]
+async fn a_new_key_is_not_asked_about_every_invoice_if_no_book_is_missing() {
+    let cooperative = Cooperative::start(Limits::default()).await;
+    two_firms(&cooperative).await;
+    let heir = cooperative.enrol("A", &SecretKey::generate());
+    heir.recover().await.unwrap();
+    assert_eq!(open_amounts(&heir), [100, 150]);
 }
 
 #[tokio::test]
@@ -239,14 +257,32 @@ async fn a_thief_cannot_drop_a_pay_day_a_limit_or_padding_that_has_been_in_a_run
 }
 
 #[tokio::test]
-#[should_panic(expected = "known bug: a thief can drop a pay day that no kept book has")]
 async fn a_thief_cannot_drop_a_pay_day_that_was_given_since_the_last_run() {
     let cooperative = Cooperative::start(Limits::default()).await;
     let heir = heir_of_a_cautious_firm(&cooperative, false).await;
-    assert!(
-        !open_amounts(&heir).contains(&100),
-        "known bug: a thief can drop a pay day that no kept book has"
-    );
+    send(&heir, crate::old_debts(&heir), Basis::AsIssued).await;
+    assert_eq!((open_amounts(&heir), cooperative.night(1000)), (vec![], 0));
+    assert!(heir.doubts().unwrap().iter().all(|doubt| doubt.reason == Reason::EarlierKey));
+
+    // The thief's book is gone, and one more folder still asks.
+    let key = SecretKey::load(&cooperative.scratch.path().join("A-2/firm.key")).unwrap();
+    let next = cooperative.enrol("A", &key);
+    next.recover().await.unwrap();
+    send(&next, crate::old_debts(&next), Basis::AsIssued).await;
+    assert!(open_amounts(&next).is_empty());
+
+    next.confirm_invoices(|_| true).unwrap();
+    next.send(|_| {}).await.unwrap();
+    send(&next, crate::old_debts(&next), Basis::AsIssued).await;
+    assert_eq!(open_amounts(&next), [100, 150]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known bug: a thief can drop padding that no kept book has")]
+async fn a_thief_cannot_drop_padding_that_was_chosen_since_the_last_run() {
+    let cooperative = Cooperative::start(Limits::default()).await;
+    let heir = heir_of_a_cautious_firm(&cooperative, false).await;
+    assert_eq!(heir.padding().unwrap(), WIDE, "known bug: a thief can drop padding that no kept book has");
 }
 
 #[tokio::test]
@@ -273,7 +309,6 @@ async fn a_thief_cannot_drop_a_credit_note_that_has_been_in_a_run() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known bug: a thief can drop a credit note that no kept book has")]
 async fn a_thief_cannot_drop_a_credit_note_that_came_since_the_last_run() {
     let cooperative = Cooperative::start(Limits::default()).await;
     let ([a, b], _) = two_firms(&cooperative).await;
@@ -284,7 +319,7 @@ async fn a_thief_cannot_drop_a_credit_note_that_came_since_the_last_run() {
         a.send(|_| {}).await.unwrap();
     }
     let inherited = recovered_with_a_new_key(&cooperative).await.amended().unwrap().inherited;
-    assert!(inherited.contains(&credited), "known bug: a thief can drop a credit note that no kept book has");
+    assert!(inherited.contains(&credited));
 }
 
 #[tokio::test]
