@@ -26,8 +26,13 @@ A thief could also label its accomplice's slot as another firm's in the backup, 
 - A backup unpacks to at most eight times its usual length: 512 bytes a slot and 8 KiB.
 
 **Still open.** The statements of a book with a false escrow stay unreadable once a refresh has passed. The partners' statements show the same setoffs, but an accomplice need not tell.
-The fix is for the refresh to keep a book's own 21 seeds in escrow, as it does an audit's. We worked that through and did not build it: it takes 672 bytes for each kept book in place of 32. With 12 million books that is 8 GB
-to seal, and six times as much in memory as shares and masks (calculated), so the refresh would first have to be cut into slices.
+
+We tried the plain fix on `540d32f`: the refresh keeps a book's own 21 seeds in escrow, as it does an audit's. It takes a few lines, and on seven real servers the new key then read the thief's statement.
+But it needs 672 bytes for each kept book in place of 32. A server's share of that took 2.0 GB for a million books, and it is held throughout the run. By calculation that is 24 GB for the 12 million of a full cooperative, as much again for the masks,
+and 8 GB for what is sealed. Servers have 32 GiB, of which the run takes 12. So every refresh of that size would run out of memory, which is worse than the bug, and we took the change out.
+
+A smaller escrow will not do: a thief's seeds are any 672 bytes, and no server can tell its book from the others. Keeping them only for the books in the refresh's run would pass the test, and the thief would only have to replace its book first.
+A fix is possible if the refresh reads, seals and writes in slices. It would add 8 GB to what each refresh seals, stores and copies (calculated), and have the committee wait for its disks, which it never does now. That is not built.
 
 Padding that the firm chose only in a book that is not kept is still lost, and `recover` tells the firm to check it. Holding invoices back does not help, since they keep their slots, and a sending that waited for an answer would leave the thief's book standing.
 The folder cannot tell how much was chosen, and the most that a book may have is refused when no room is spare. A thief can in any case show servers the firm's size, by sending its list unpadded. What the firm loses is the hiding of later changes.
