@@ -15,7 +15,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 from . import judge
 from .cooperative import Cooperative, NotSetUp, Record
-from .scenes import SCENES, clearing, firms, histories, outsiders, races, scale, servers  # noqa: F401 (that registers their scenes)
+from .scenes import SCENES
+from .scenes import clearing, firms, histories, known, outsiders, privacy, races, scale, servers, terms  # noqa: F401 (that registers them)
 
 HERE = os.path.dirname(os.path.abspath(__file__))
 SCENE_LIMIT_S = 1500
