@@ -14,6 +14,12 @@ def statements(after, standing={}):
 
 
 class Statements(unittest.TestCase):
+    def test_fewer_than_five_servers_are_enough(self):
+        reports = [(1, {"error": {"code": "servers_unreachable", "message": ""}}), (0, {"run": 1, "statements": [1]}), (0, {"run": 1})]
+        printed = [SimpleNamespace(stdout=json.dumps(it), returncode=code) for code, it in reports]
+        with patch("gridlock._program"), patch("subprocess.run", side_effect=printed), self.assertWarns(UserWarning):
+            self.assertEqual(gridlock.Firm("firm").statements(), [{"run": 1}])
+
     def test_a_sum_is_not_given_to_a_script_that_has_booked_part_of_it(self):
         self.assertEqual([len(statements(after)) for after in (0, 5)], [1, 0])
         with self.assertRaises(gridlock.Error) as raised:

@@ -64,8 +64,13 @@ impl Outlook {
     pub fn sentences(&self) -> Vec<String> {
         let gone = match self.dropped_out {
             0 => None,
-            1 => Some("1 invoice has dropped out, and is not set off.".to_owned()),
-            count => Some(format!("{count} invoices have dropped out, and are not set off.")),
+            1 => Some(
+                "1 invoice has dropped out. Only a run whose cutoff was before today can still set it off."
+                    .to_owned(),
+            ),
+            count => Some(format!(
+                "{count} invoices have dropped out. Only a run whose cutoff was before today can still set them off."
+            )),
         };
         let until = self
             .until

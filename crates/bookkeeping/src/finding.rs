@@ -45,6 +45,10 @@ pub enum Problem {
     #[error("this is an archive, or a spreadsheet that cannot be read. Save it as XLSX or CSV, or unpack it")]
     Spreadsheet,
     #[error(
+        "this workbook has hidden rows, which may or may not be open invoices. Show them, or delete them"
+    )]
+    HiddenRows,
+    #[error(
         "this PDF has no Factur-X or ZUGFeRD invoice that can be read. Export a list of open invoices from your accounts"
     )]
     Pdf,
@@ -200,9 +204,12 @@ impl Problem {
     fn class(&self) -> (&'static str, Severity) {
         use Severity::{Error, LeftOut, Note, Warning};
         match self {
-            Self::Spreadsheet | Self::Pdf | Self::TwoInvoices | Self::Damaged | Self::NotAnEInvoice => {
-                ("unsupported_file", Error)
-            }
+            Self::Spreadsheet
+            | Self::HiddenRows
+            | Self::Pdf
+            | Self::TwoInvoices
+            | Self::Damaged
+            | Self::NotAnEInvoice => ("unsupported_file", Error),
             Self::TooBig => ("too_big", Error),
             Self::MixedSides(_) => ("mixed_sides", Error),
             Self::UnknownDateOrder(_) => ("unknown_date_order", Error),

@@ -117,6 +117,7 @@ fn check_what_is_copied(part: &[u8], file_bytes: usize) -> Result<(), Problem> {
     // A style takes as much memory as a row.
     let (mut styles, mut strings) = (Room::for_rows(file_bytes), room_for_values(file_bytes));
     let (mut sheets, mut depth) = (Room(MAX_SHEETS), Room(MAX_PARTS));
+    let mut is_row_hidden = false;
     loop {
         buffer.clear();
         let tag = match reader.read_event_into(&mut buffer) {
@@ -130,6 +131,13 @@ fn check_what_is_copied(part: &[u8], file_bytes: usize) -> Result<(), Problem> {
             Ok(_) => continue,
         };
         match tag.local_name().as_ref() {
+            // The library does not say which rows a filter hides, and those may be the paid bills.
+            "row" => {
+                let hidden =
+                    tag.attributes().with_checks(false).flatten().find(|it| it.key.as_ref() == "hidden");
+                is_row_hidden = hidden.is_some_and(|it| !["0", "false"].contains(&it.value.trim()));
+            }
+            "v" | "is" if is_row_hidden => return Err(Problem::HiddenRows),
             "sheet" => sheets.take(1)?,
             "si" => strings.take(1)?,
             "Relationship" => Room(MAX_RELATIONSHIP_BYTES).take(tag.len())?,

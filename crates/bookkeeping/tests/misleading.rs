@@ -73,6 +73,20 @@ fn columns_that_were_chosen_for_another_file_hide_no_open_amount_and_no_due_date
 }
 
 #[test]
+fn a_row_that_a_filter_hides_is_not_sent() {
+    let row = |hidden, cells: &[&str]| {
+        let cells =
+            String::from_iter(cells.iter().map(|it| format!("<c t='inlineStr'><is><t>{it}</t></is></c>")));
+        format!("<row hidden='{hidden}'>{cells}</row>")
+    };
+    let read_with_row = |hidden| {
+        let rows = row(0, &["Firm", "Ref", "Open"]) + &row(1, &[]) + &row(hidden, &["Mill", "1", "1.00"]);
+        read(writers::workbook_of(1, &rows, "", ""))
+    };
+    assert_eq!([0, 1].map(read_with_row), ["Payable 1 100", "unsupported_file"]);
+}
+
+#[test]
 fn one_answer_does_not_put_bills_and_invoices_on_one_side() {
     let rows = "Transaction Type,Num,Name,Open Balance\nInvoice,1,Mill,1.00\nBill,2,Mill,2.00\n";
     let read = |side, title: &str| read_with(&settings(), side, format!("{title}\n{rows}"));

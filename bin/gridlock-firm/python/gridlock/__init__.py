@@ -107,8 +107,14 @@ class Firm:
 
         It raises `partly_booked`, with the statement as its report, rather than give a sum that covers that run too.
         """
-        status = self.status()
-        if (lost := status["standing"]["incomplete_through"] or 0) > after:
+        try:
+            status = self.status()
+        except Error as error:
+            # One server is enough for a statement.
+            if error.code != "servers_unreachable" or "statements" not in (status := self.run("statement")):
+                raise
+            warnings.warn("fewer than five servers agree, so there may be newer statements", stacklevel=2)
+        if (lost := status.get("standing", {}).get("incomplete_through") or 0) > after:
             warnings.warn(f"setoffs up to run {lost} may be missing: agree the open amounts with your partners", stacklevel=2)
         statements = [self.run("statement", run=run) for run in status["statements"] if run > after]
         for statement in statements:

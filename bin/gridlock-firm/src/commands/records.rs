@@ -35,9 +35,11 @@ pub struct Show {
 pub async fn statement(session: &Session, args: Show, out: Output) -> Result<()> {
     let wanted = args.run.map(RunId);
     let is_here = wanted.is_some_and(|run| session.firm.statement(run).is_ok());
+    let mut may_lack_some = false;
     if !args.offline && !is_here {
         let fetched = session.fetch().await.context("cannot fetch (--offline shows what is here)")?;
-        if !fetched.complete {
+        may_lack_some = !fetched.complete;
+        if may_lack_some {
             eprintln!("Fewer than five servers agree, so there may be a newer statement.");
         }
         if let Some(account) = &fetched.account {
@@ -70,7 +72,12 @@ pub async fn statement(session: &Session, args: Show, out: Output) -> Result<()>
     };
     let statement = session.statement(run)?;
     let Some(path) = args.out else {
-        return out.print(&statement, as_text(&statement)?);
+        let mut report = json!(statement);
+        if may_lack_some && wanted.is_none() {
+            // `status` lists them too, but needs five servers.
+            report["statements"] = json!(session.firm.runs()?);
+        }
+        return out.print(report, as_text(&statement)?);
     };
     let format = match path.extension().and_then(|extension| extension.to_str()) {
         Some("html") => Format::Html,
