@@ -128,6 +128,7 @@ Firms:
 - [An edit hit both sides, or was undone by `watch`](bug-an-edit-hit-too-much-or-was-undone.md)
 - [Columns that were chosen for another file captured the Python module's](bug-chosen-columns-captured-our-format.md)
 - [A credit note was passed over or forgotten](bug-credit-note-passed-over.md)
+- [A credit note was judged harmless once, by a folder that was behind](bug-a-credit-note-was-judged-once.md)
 - [A refused `--booked-through` stayed on the list](bug-a-refused-run-stayed-on-the-list.md)
 - [An unchanged e-invoice was held back again and again](bug-einvoices-held-back-for-ever.md)
 - [A number that came back with another date lost the old setoff](bug-a-number-with-another-date.md)

@@ -23,7 +23,12 @@ const FILE: &str = "amendments.json";
 #[derive(Default, Serialize, Deserialize)]
 pub struct Amendments {
     open: BTreeSet<Amendment>,
-    /// Those that concerned no setoff, or that a person has answered for.
+    /// Those that concern no setoff of the books up to `judged_through`. The folder may have been behind.
+    #[serde(default)]
+    harmless: BTreeSet<Amendment>,
+    #[serde(default)]
+    judged_through: u64,
+    /// Those that concerned no setoff of any book before, or that a person has answered for.
     settled: BTreeSet<Amendment>,
     /// The numbers that any of them has taken back, until a person says that such an e-invoice is open after all.
     /// Only an earlier release kept them in this file.
@@ -78,16 +83,30 @@ impl Amendments {
         Ok(firm.set_amended(&Amended { seen: self.open.iter().map(scope).collect(), ..self.amended })?)
     }
 
+    /// Only a book that is saved from here as the very next shows that the folder knew all. After any other, what
+    /// seemed harmless is open again. Call it before judging any.
+    fn reconsider(&mut self, firm: &Firm) -> Result<()> {
+        let known = firm.last_admitted_sequence()?;
+        if known != self.judged_through && !self.harmless.is_empty() {
+            let knew_all = firm.receipts()?.iter().any(|it| it.admission.sequence == self.judged_through + 1);
+            if knew_all { &mut self.settled } else { &mut self.open }.append(&mut self.harmless);
+        }
+        self.judged_through = known;
+        Ok(())
+    }
+
     /// Adds those that are new to the firm's folder. Each counts for the other side too, unless only its own side has
     /// what it names.
     pub fn remember(firm: &Firm, import: &Import) -> Result<()> {
         let seen = &import.amendments;
         let mut all = Self::of(firm)?;
-        let new =
-            Vec::from_iter(seen.iter().filter(|it| !all.settled.contains(it) && !all.open.contains(it)));
+        let is_new =
+            |it: &&Amendment| [&all.settled, &all.harmless, &all.open].iter().all(|set| !set.contains(it));
+        let new = Vec::from_iter(seen.iter().filter(is_new));
         if new.is_empty() {
             return Ok(());
         }
+        all.reconsider(firm)?;
         Shown::forget_credit_notes(firm, &new.iter().map(|it| FirmTag::of(&it.counterparty)).collect())?;
         let sent = firm.last_setoffs()?;
         let standing: HashSet<_> = import.items.iter().map(|item| identity(&item.invoice)).collect();
@@ -103,7 +122,7 @@ impl Amendments {
                 && named(amendment).all(|invoice| sent.contains_key(&invoice))
                 && !named(&swapped).any(|invoice| sent.contains_key(&invoice));
             all.open.insert(amendment.clone());
-            all.open.extend((!is_plain).then_some(swapped));
+            if is_plain { &mut all.harmless } else { &mut all.open }.insert(swapped);
         }
         all.store(firm)
     }
@@ -138,9 +157,10 @@ impl Amendments {
 
     /// Marks the invoices that may replace one whose setoff their amounts do not show.
     fn mark_replacements(&mut self, firm: &Firm, list: &mut [Listed]) -> Result<()> {
-        if self.open.is_empty() && self.amended.inherited.is_empty() {
+        if self.open.is_empty() && self.harmless.is_empty() && self.amended.inherited.is_empty() {
             return Ok(());
         }
+        self.reconsider(firm)?;
         let (by_invoice, unknown) = (firm.last_setoffs()?, firm.last_unknown_setoff()?);
         let mut by_firm = HashMap::<_, Option<RunId>>::new();
         for (invoice, &run) in &by_invoice {
@@ -162,7 +182,7 @@ impl Amendments {
             let run = of_named.max().unwrap_or(of_any);
             let last = at_stake.entry(scope).or_default();
             *last = run.max(*last);
-            if run.is_some() { &mut self.open } else { &mut self.settled }.insert(amendment);
+            if run.is_some() { &mut self.open } else { &mut self.harmless }.insert(amendment);
         }
         for listed in list {
             let run = scopes(listed).iter().filter_map(|scope| *at_stake.get(scope)?).max();

@@ -266,6 +266,26 @@ fn saying_that_files_are_up_to_date_answers_for_no_credit_note() {
     assert_eq!(held_back(&send(" --as-stated").unwrap()), []);
 }
 
+/// The laptop judges the credit note in a sending that fails, and only then hears of invoice 41.
+#[test]
+fn a_credit_note_that_seemed_harmless_is_judged_again_after_a_book_from_elsewhere() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = workdir.found(Limits { max_book_slots: 64, ..Limits::default() }, &["A"]);
+    workdir.run(&format!("firm init --dir laptop --id A --key A/firm.key {CHARTER}")).unwrap();
+    workdir.issue(TO_A, "C1", 381, 1000, Some("41"));
+    let too_many: String = (0..100).map(|number| format!("payable,c,{number},1.00\n")).collect();
+    workdir.send("laptop", &too_many, " inbox").unwrap_err();
+    assert_eq!(workdir.error_of("firm send --dir laptop"), "over_quota");
+    workdir.discard("C1");
+    workdir.issue(TO_A, "41", 380, 1000, None);
+    workdir.run("firm send --dir A inbox").unwrap();
+    workdir.run("firm recover --dir laptop").unwrap();
+    workdir.discard("41");
+    workdir.issue(TO_A, "44", 380, 900, None);
+    assert_eq!(held_back(&workdir.run("firm send --dir laptop inbox").unwrap()), [("44", "may_replace")]);
+}
+
 #[test]
 fn a_credit_note_counts_although_it_has_the_buyer_as_its_seller() {
     assert!(is_held_back_after_a_credit_note(TO_B, false));

@@ -325,8 +325,14 @@ impl Firm {
     /// The last run in which an invoice may have been set off, or may yet be, although it is in no book here. Servers
     /// show only the newest book until a run is published, and the one in that run may be an earlier one.
     pub fn last_unknown_setoff(&self) -> Result<Option<RunId>, Error> {
-        let unpublished = RunId::after(self.directory.runs()?.pop().max(self.gapless_through()?));
-        Ok(self.history()?.0.lacks_a_standing_book().then_some(unpublished).max(self.incomplete_through()?))
+        let (last, through) = (self.directory.runs()?.pop(), self.gapless_through()?);
+        let lacks_some = last > through || self.history()?.0.lacks_a_standing_book();
+        Ok(lacks_some.then_some(RunId::after(last.max(through))).max(self.incomplete_through()?))
+    }
+
+    /// The sequence number of the last book here that is known to be admitted, or 0.
+    pub fn last_admitted_sequence(&self) -> Result<u64, Error> {
+        Ok(self.history()?.0.last_admitted_sequence())
     }
 
     /// Makes these the whole list, oldest first. Whatever is left out is withdrawn.

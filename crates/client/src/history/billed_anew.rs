@@ -182,6 +182,10 @@ impl History {
         list.iter().zip(&entries).map(judge).collect()
     }
 
+    pub fn last_admitted_sequence(&self) -> u64 {
+        self.listings.admitted
+    }
+
     /// Whether a book may be missing that came after that of the last statement.
     pub fn lacks_a_standing_book(&self) -> bool {
         !self.listings.unseen.is_empty()
