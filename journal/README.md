@@ -129,6 +129,7 @@ Firms:
 - [Columns that were chosen for another file captured the Python module's](bug-chosen-columns-captured-our-format.md)
 - [A credit note was passed over or forgotten](bug-credit-note-passed-over.md)
 - [A credit note was judged harmless once, by a folder that was behind](bug-a-credit-note-was-judged-once.md)
+- [A credit note that names no invoice lapsed after one run](bug-a-credit-note-without-a-number-lapsed.md)
 - [A refused `--booked-through` stayed on the list](bug-a-refused-run-stayed-on-the-list.md)
 - [An unchanged e-invoice was held back again and again](bug-einvoices-held-back-for-ever.md)
 - [A number that came back with another date lost the old setoff](bug-a-number-with-another-date.md)

@@ -30,7 +30,7 @@ pub struct Amendments {
     judged_through: u64,
     /// Those that concerned no setoff of any book before, or that a person has answered for.
     settled: BTreeSet<Amendment>,
-    /// The numbers that any of them has taken back, until a person says that such an e-invoice is open after all.
+    /// What any of them has or may have taken back, until a person says that such an e-invoice is open after all.
     /// Only an earlier release kept them in this file.
     #[serde(default, skip_serializing)]
     taken_back: BTreeSet<Scope>,
@@ -180,6 +180,11 @@ impl Amendments {
             let of_named =
                 named(&amendment).map(|invoice| by_invoice.get(&invoice).copied().unwrap_or(of_any));
             let run = of_named.max().unwrap_or(of_any);
+            // Then any e-invoice may be the credited one itself, also once no setoff is at stake.
+            let may_be_any = run.is_some() && named(&amendment).any(|it| !by_invoice.contains_key(&it));
+            if amendment.amends.is_empty() || may_be_any {
+                self.taken_back.insert(scope);
+            }
             let last = at_stake.entry(scope).or_default();
             *last = run.max(*last);
             if run.is_some() { &mut self.open } else { &mut self.harmless }.insert(amendment);

@@ -167,6 +167,32 @@ fn an_einvoice_that_follows_a_credit_note_waits_for_a_person() {
     assert_eq!(workdir.clear("A", 3)["setoff_cents"], 90_100);
 }
 
+/// Invoice 41 is credited and issued anew as 44. Neither has been set off, but they are one debt.
+fn both_wait_for_a_person_after_a_credit_note(names: Option<&str>) {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = workdir.found(Limits::default(), &["A"]);
+    let send = |flags: &str| workdir.run(&format!("firm send --dir A inbox{flags}")).unwrap();
+    workdir.issue(TO_A, "41", 380, 1000, None);
+    send("");
+    workdir.issue(TO_A, "C1", 381, 1000, names);
+    workdir.issue(TO_A, "44", 380, 900, None);
+    let both = [("44", "may_replace"), ("41", "may_replace")];
+    assert_eq!(held_back(&send("")), both);
+    workdir.clear("A", 1);
+    assert_eq!(held_back(&send("")), both);
+    workdir.discard("41");
+    assert_eq!(held_back(&send(" --as-stated")), []);
+    workdir.issue(TO_A, "45", 380, 1, None);
+    assert_eq!(held_back(&send("")), []);
+}
+
+#[test]
+fn a_credit_note_that_names_no_known_invoice_holds_einvoices_back_until_a_person_answers() {
+    both_wait_for_a_person_after_a_credit_note(None);
+    both_wait_for_a_person_after_a_credit_note(Some("order-7"));
+}
+
 /// The new invoice comes before the credit note, and each file is added on its own.
 #[test]
 fn an_added_credit_note_withdraws_its_invoice_and_holds_back_one_that_was_added_before() {

@@ -59,7 +59,7 @@ impl PayDays {
 pub struct Remembered {
     /// Of those that may only have been hidden.
     pub pay_days: PayDays,
-    /// The numbers that credit notes and corrections have taken back.
+    /// The numbers that credit notes and corrections have taken back, or a whole firm's if it is not known which.
     pub taken_back: BTreeSet<Scope>,
     /// Present if a book was taken over on this day that may lack some of either. An invoice that may be as old is
     /// held back when it comes on the list, until it is confirmed.
