@@ -139,8 +139,8 @@ Firms:
 - [Confirming an amount confirmed a debt that was merged into it](bug-a-confirmed-amount-hid-a-merged-debt.md)
 - [Confirming a list that was never sent confirms a merged debt](bug-an-unsent-list-hid-a-merged-debt.md)
 - [A killed sending had all later new invoices held back](bug-a-killed-sending-held-new-invoices-back.md)
-- [A confirmed amount covers a debt that is merged into it at the cutoff](bug-a-confirmation-outlived-the-cutoff.md) (open)
-- [The question whether a debt is new hides a doubt about its amount](bug-a-new-debt-hid-an-unbooked-amount.md) (open)
+- [A confirmed amount covers a debt that is merged into it at the cutoff](bug-a-confirmation-outlived-the-cutoff.md)
+- [The question whether a debt is new hides a doubt about its amount](bug-a-new-debt-hid-an-unbooked-amount.md)
 - [An invoice was held back without a word](bug-held-back-without-a-word.md)
 - [New invoices waited for setoffs that could not come](bug-new-invoices-waited-for-nothing.md)
 - [`watch` took a payment for a booked setoff](bug-watch-guessed-what-was-booked.md)

@@ -7,3 +7,5 @@
 **Fix.** That question now comes first, and a confirmation looks for it before it accepts an amount. Without the servers it reckons with a run that may have closed.
 
 **Test.** `confirming_an_amount_that_has_grown_does_not_say_that_its_debt_is_new`.
+
+[A later fix](bug-a-confirmation-outlived-the-cutoff.md) has taken the place of this one. The test stays.

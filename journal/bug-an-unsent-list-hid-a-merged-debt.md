@@ -10,3 +10,5 @@ Nothing is held back, and the 1,000.00 are set off twice. With the file and `--a
 **Fix.** It now fetches, and looks for them too, before it takes the confirmation.
 
 **The test** is `confirming_a_list_that_was_never_sent_does_not_say_that_its_debt_is_new`.
+
+[A later fix](bug-a-confirmation-outlived-the-cutoff.md) has taken the place of this one. The test stays.

@@ -14,7 +14,7 @@ use gridlock_client::{Amended, Basis, Firm, Listed, Reason, Scope};
 use gridlock_protocol::RunId;
 use serde::{Deserialize, Serialize};
 
-use crate::shown::Shown;
+use crate::shown;
 use crate::taking_part::identity;
 
 const FILE: &str = "amendments.json";
@@ -107,7 +107,7 @@ impl Amendments {
             return Ok(());
         }
         all.reconsider(firm)?;
-        Shown::forget_credit_notes(firm, &new.iter().map(|it| FirmTag::of(&it.counterparty)).collect())?;
+        shown::forget_credit_notes(firm, &new.iter().map(|it| FirmTag::of(&it.counterparty)).collect())?;
         let sent = firm.last_setoffs()?;
         let standing: HashSet<_> = import.items.iter().map(|item| identity(&item.invoice)).collect();
         for amendment in new {
@@ -127,12 +127,13 @@ impl Amendments {
         all.store(firm)
     }
 
-    /// Takes a person's word for those that were [`Shown`] to hold back something on the firm's list. Of others nobody has been asked.
+    /// Takes a person's word for those that were [`shown`] to hold back something on the firm's list. Of others nobody has been asked.
     pub fn confirm(&mut self, firm: &Firm) -> Result<()> {
         let list = firm.invoices()?;
-        let shown = Shown::of(firm)?;
-        let held_back = list.iter().filter(|listed| {
-            listed.may_replace.is_some() && shown.reason(&listed.invoice) == Some(Reason::MayReplace)
+        let shown = shown::doubts(firm)?.into_iter().filter(|doubt| doubt.reason == Reason::MayReplace);
+        let shown: HashSet<_> = shown.map(|doubt| (identity(&doubt.invoice), doubt.invoice.issued)).collect();
+        let held_back = list.iter().filter(|Listed { invoice, may_replace, .. }| {
+            may_replace.is_some() && shown.contains(&(identity(invoice), invoice.issued.clone()))
         });
         let asked: HashSet<_> = held_back.flat_map(scopes).collect();
         self.settled.extend(self.open.extract_if(.., |it| asked.contains(&scope(it))));

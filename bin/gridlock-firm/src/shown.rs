@@ -1,47 +1,45 @@
-//! What a person was last told is held back. A confirmation answers only for that, and a sending that has failed has
-//! told nobody anything.
+//! The doubts that a person was last told of. A confirmation answers only for those, and a sending that has failed
+//! before it named them has told nobody anything.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 
-use anyhow::{Context, Result};
-use gridlock_book::{Entry, FirmTag, Invoice};
+use anyhow::Result;
+use gridlock_book::FirmTag;
 use gridlock_client::{Doubt, Firm, Reason};
-
-use crate::taking_part::identity;
 
 const FILE: &str = "shown.json";
 
-pub struct Shown(HashMap<Entry, (String, Reason)>);
-
-fn read(firm: &Firm) -> Result<Vec<(Invoice, Reason)>> {
-    let Some(bytes) = firm.read_file(FILE)? else { return Ok(Vec::new()) };
-    serde_json::from_slice(&bytes).with_context(|| format!("{FILE} is damaged"))
+/// If they cannot be read, they are asked again.
+pub fn doubts(firm: &Firm) -> Result<Vec<Doubt>> {
+    Ok(firm.read_file(FILE)?.and_then(|bytes| serde_json::from_slice(&bytes).ok()).unwrap_or_default())
 }
 
-impl Shown {
-    pub fn of(firm: &Firm) -> Result<Self> {
-        let by_number = |(invoice, reason): (Invoice, _)| (identity(&invoice), (invoice.issued, reason));
-        Ok(Self(read(firm)?.into_iter().map(by_number).collect()))
-    }
+/// Call it after telling them.
+pub fn note(firm: &Firm, doubts: &[Doubt]) -> Result<()> {
+    Ok(firm.write_file(FILE, &serde_json::to_vec(doubts)?)?)
+}
 
-    /// Call it after telling them.
-    pub fn note(firm: &Firm, doubts: &[Doubt]) -> Result<()> {
-        let shown = Vec::from_iter(doubts.iter().map(|doubt| (&doubt.invoice, doubt.reason)));
-        Ok(firm.write_file(FILE, &serde_json::to_vec(&shown)?)?)
-    }
+/// The same after a refusal, which leaves the saved book and its questions as they are.
+pub fn note_more(firm: &Firm, more: &[Doubt]) -> Result<()> {
+    let question = |doubt: &Doubt| (crate::taking_part::identity(&doubt.invoice), doubt.reason);
+    let asked_again: HashSet<_> = more.iter().map(question).collect();
+    let mut shown = doubts(firm)?;
+    shown.retain(|doubt| !asked_again.contains(&question(doubt)));
+    note(firm, &[&shown, more].concat())
+}
 
-    /// After a new credit note from or to these firms, an answer to the earlier question would cover that one too.
-    pub fn forget_credit_notes(firm: &Firm, with: &HashSet<FirmTag>) -> Result<()> {
-        let mut shown = read(firm)?;
-        shown.retain(|(invoice, reason)| {
-            *reason != Reason::MayReplace || !with.contains(&invoice.entry().counterparty)
-        });
-        Ok(firm.write_file(FILE, &serde_json::to_vec(&shown)?)?)
-    }
+/// The others will be asked again.
+pub fn forget_all_but(firm: &Firm, kept: &[Doubt]) -> Result<()> {
+    let figures = |it: &Doubt| (it.invoice.entry(), it.invoice.issued.clone(), it.basis, it.run, it.reason);
+    let kept: HashSet<_> = kept.iter().map(figures).collect();
+    let mut shown = doubts(firm)?;
+    shown.retain(|it| kept.contains(&figures(it)));
+    note(firm, &shown)
+}
 
-    /// Why the invoice with this number and date was held back, if it was.
-    pub fn reason(&self, invoice: &Invoice) -> Option<Reason> {
-        let (issued, reason) = self.0.get(&identity(invoice))?;
-        (*issued == invoice.issued).then_some(*reason)
-    }
+/// After a new credit note from or to these firms, an answer to the earlier question would cover that one too.
+pub fn forget_credit_notes(firm: &Firm, with: &HashSet<FirmTag>) -> Result<()> {
+    let mut shown = doubts(firm)?;
+    shown.retain(|it| it.reason != Reason::MayReplace || !with.contains(&it.invoice.entry().counterparty));
+    note(firm, &shown)
 }

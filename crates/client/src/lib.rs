@@ -65,6 +65,6 @@ pub use self::{
     client::{Client, Observer, Options},
     error::{Error, Trouble, Troubles},
     firm::{Amended, BookRef, Fetched, Firm, Members, PayDays, Remembered, Scope, Statement, Verified},
-    history::{Basis, Doubt, Listed, Reason},
+    history::{Answers, Basis, Doubt, Listed, Reason},
     sealed::{Draft, Owner, SealedBook},
 };

@@ -54,7 +54,10 @@ def _run(command, paths, options):
         raise Error("usage", done.stderr.strip())
     report = json.loads(done.stdout)
     if done.returncode:
-        raise Error(**report.pop("error"), report=report)
+        error = report.pop("error")
+        # A confirmation answers for each of these.
+        lines = [error["message"], *(doubt["message"] for doubt in report.get("doubts", []))]
+        raise Error(error["code"], "\n".join(lines), report)
     fields = {**report.get("standing", {}), **report} if isinstance(report, dict) else {}
     for field, text in _WARNINGS.items():
         if fields.get(field):
@@ -89,6 +92,7 @@ class Firm:
         If this replaces a book that was saved from another folder, the result says how they differ, in `replaced_newer_book`.
         It raises `newer_book` rather than bring back what that book withdrew or changed, and `may_undo` if it cannot tell.
         After that, `as_stated=True` confirms that these invoices are up to date.
+        It also confirms the doubts that the last sending has named, in `held_back` or in its error, and no others.
         """
         with tempfile.TemporaryDirectory(dir=self.folder if self.folder.is_dir() else None) as scratch:
             path = Path(scratch, "invoices.csv")

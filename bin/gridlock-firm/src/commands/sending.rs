@@ -17,8 +17,10 @@ use super::count;
 use super::{Output, printable};
 use crate::failure::{Failure, only_unreachable};
 use crate::partner_list::name;
-use crate::session::{BRIEFLY, Booked, Earlier, REPLACES_A_NEWER_BOOK, Session, describe_doubt};
-use crate::shown::Shown;
+use crate::session::{
+    BRIEFLY, Booked, Earlier, REPLACES_A_NEWER_BOOK, Session, describe_doubt, report_doubts,
+};
+use crate::shown;
 use crate::standing::SUSPENDED;
 use crate::taking_part::Sent;
 use crate::unlisted::{self, Unlisted};
@@ -104,8 +106,8 @@ pub struct Send {
     // held back in doubt, a gain that was not measured. Turn it on for one sending, after checking them. See
     // `journal/absences-and-wrong-answers.md`.
     /// The amounts are right and show just those setoffs, even where they look as if they did not.
-    /// They are also up to date, if they were refused for a newer book. Give it only after checking
-    /// the invoices that were held back or refused.
+    /// They are also up to date, if they were refused for a newer book. It answers only the doubts that
+    /// the last sending has named, with their amounts and dates. Give it only after checking those.
     #[arg(long)]
     as_stated: bool,
     // Off by default, since an invoice that cannot be read is then withdrawn from the book. It keeps one bad row
@@ -125,7 +127,7 @@ pub async fn send(session: &Session, args: Send, out: Output) -> Result<()> {
             bail!(Failure::new("no_invoices", "name the files to send"));
         }
         if args.as_stated {
-            session.confirm_list().await?;
+            session.confirm_list()?;
         }
         return save(session, json!({}), out).await;
     }
@@ -168,10 +170,12 @@ async fn list_files(
         bail!(Failure::new("no_invoices", message).with_report(report));
     }
 
-    let account = fetched.as_ref().ok().and_then(|it| it.account.clone());
     let unreachable = only_unreachable(fetched).context("not saved")?;
     let booked = Booked { through: args.booked_through, is_confirmed: args.as_stated };
-    session.list(import.items, booked, earlier, account.as_ref()).await.context("nothing was sent")?;
+    let tell = |doubts: &[Doubt]| {
+        doubts.iter().for_each(|doubt| eprintln!("In doubt: {}.", printable(&describe_doubt(doubt))));
+    };
+    session.list(import.items, booked, earlier, tell).await.context("nothing was sent")?;
     if args.add {
         let closed: HashSet<_> = import.closed.into_iter().collect();
         crate::withdrawn::withdraw(&session.firm, |Invoice { side, counterparty, number, .. }| {
@@ -339,17 +343,16 @@ pub async fn save_showing(
     };
     let warnings: Vec<String> = doubts.iter().map(warn).collect();
     warnings.iter().for_each(|warning| eprintln!("{warning}"));
-    let held_back = |doubt: &Doubt| json!({"invoice": doubt.invoice, "run": doubt.run, "code": doubt.reason, "message": describe_doubt(doubt)});
-    report["held_back"] = doubts.iter().map(held_back).collect();
-    let (run, listed) =
-        (saved.admission.run, count(session.firm.invoices()?.len() - doubts.len(), "invoice"));
+    report["held_back"] = report_doubts(&doubts);
+    let held_back = doubts.chunk_by(|a, b| a.invoice == b.invoice).count();
+    let (run, listed) = (saved.admission.run, count(session.firm.invoices()?.len() - held_back, "invoice"));
     let text =
         format!("Saved for run {run}: {listed}, with receipts from {} of 7 servers.", saved.receipts.len());
     report["saved"] = super::records::describe_saved(&saved);
     let outlook = Sent::of(&session.firm, saved.admission.book)?.outlook(session.firm.today());
     report["outlook"] = json!(outlook);
     out.print(report, [vec![text], outlook.sentences()].concat().join("\n"))?;
-    Shown::note(&session.firm, &doubts)?;
+    shown::note(&session.firm, &doubts)?;
     Ok(warnings)
 }
 

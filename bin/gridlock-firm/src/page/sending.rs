@@ -5,8 +5,8 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 use gridlock_book::{Invoice, Padding};
 use gridlock_bookkeeping::{Differences, Item, Severity};
-use gridlock_client::Choices;
-use gridlock_protocol::{Account, Receipt, RunId, day_of};
+use gridlock_client::{Choices, Doubt};
+use gridlock_protocol::{Receipt, RunId, day_of};
 use jiff::civil::Date;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -14,7 +14,7 @@ use serde_json::Value;
 use super::{App, sentence};
 use crate::failure;
 use crate::session::{Booked, Earlier, REPLACES_A_NEWER_BOOK, describe_doubt};
-use crate::shown::Shown;
+use crate::shown;
 use crate::taking_part::identity;
 use crate::unlisted::{self, Unlisted};
 
@@ -36,8 +36,11 @@ pub struct Progress {
     pub is_sending: bool,
     /// The servers, from 1, whose receipts have come.
     receipts: Vec<u8>,
-    /// Why each invoice that was held back is.
+    /// Each doubt about each invoice that was held back or refused.
     held_back: Vec<String>,
+    /// Those that the page has named last, also if a later sending has failed.
+    #[serde(skip)]
+    named: Vec<Doubt>,
     /// That a newer book is replaced, and how it differs.
     replaced: Option<String>,
     /// Whether confirming the amounts would help.
@@ -121,7 +124,8 @@ impl App {
 
     fn start(self: &Arc<Self>, edit: Edit) -> Result<Value> {
         ensure!(!self.progress.borrow().is_sending, "a book is being sent already");
-        self.progress.send_replace(Progress { is_sending: true, ..Progress::default() });
+        let named = self.progress.borrow().named.clone();
+        self.progress.send_replace(Progress { is_sending: true, named, ..Progress::default() });
         let app = self.clone();
         gridlock_client::runtime::spawn(async move {
             let sent = app.send(edit).await;
@@ -138,15 +142,26 @@ impl App {
         Ok(Value::Null)
     }
 
-    async fn list(&self, items: Vec<Item>, order: Order, account: Option<&Account>) -> Result<()> {
+    async fn list(&self, items: Vec<Item>, order: Order) -> Result<()> {
         let firm = &self.session.firm;
         let is_answered = order.booked_through.is_some() || self.session.runs_to_book(&items)?.is_empty();
         ensure!(is_answered, "a new statement has just come. Say whether you have booked it, and send again");
         firm.set_padding(Padding { hide_partners: order.hide_partners, ..firm.padding()? })?;
+        if order.as_stated {
+            // The tick is not for what `watch` or the command line has named meanwhile.
+            shown::forget_all_but(firm, &self.progress.borrow().named)?;
+        }
         let booked = Booked { through: order.booked_through, is_confirmed: order.as_stated };
-        self.session.list(items, booked, Earlier::Withdraw, account).await?;
+        self.session.list(items, booked, Earlier::Withdraw, |doubts| self.show(doubts)).await?;
         self.draft.lock().await.withdrawn_before.clear();
         Ok(())
+    }
+
+    fn show(&self, doubts: &[Doubt]) {
+        self.progress.send_modify(|progress| {
+            (progress.held_back, progress.named) =
+                (doubts.iter().map(describe_doubt).collect(), doubts.into());
+        });
     }
 
     async fn send(&self, edit: Edit) -> Result<RunId> {
@@ -161,10 +176,8 @@ impl App {
         let unreachable = match edit {
             Edit::Replace(items, order) => {
                 let listing = async {
-                    let fetched = self.session.fetch().await;
-                    let account = fetched.as_ref().ok().and_then(|it| it.account.clone());
-                    let unreachable = failure::only_unreachable(fetched)?;
-                    self.list(items, order, account.as_ref()).await.map(|()| unreachable)
+                    let unreachable = fetch.await?;
+                    self.list(items, order).await.map(|()| unreachable)
                 };
                 Unlisted::whole_book().during(firm, listing).await?
             }
@@ -211,9 +224,8 @@ impl App {
         let saved =
             if is_whole { self.session.send_whole(tell, show).await? } else { firm.send(show).await? };
         let doubts = firm.held_back(saved.admission.book)?;
-        let held_back = doubts.iter().map(describe_doubt).collect();
-        self.progress.send_modify(|progress| progress.held_back = held_back);
-        Shown::note(firm, &doubts)?;
+        self.show(&doubts);
+        shown::note(firm, &doubts)?;
         Ok(saved.admission.run)
     }
 }
@@ -251,6 +263,32 @@ mod tests {
         // A person who gives the file again means it.
         app.add_file("open.csv".into(), file.into()).await.unwrap();
         send().await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn a_tick_confirms_only_what_the_page_has_named() {
+        use gridlock_client::{Answers, Reason};
+
+        let dir = tempfile::tempdir().unwrap();
+        let app = App::new(without_servers(dir.path()));
+        let (firm, list) = (&app.session.firm, app.session.firm.invoices().unwrap());
+        let doubts = Vec::from_iter(list.iter().map(|it| Doubt::new(it, RunId(1), Reason::MayBillAnew)));
+        app.show(&doubts[..1]);
+        shown::note(firm, &doubts).unwrap();
+        let items = list
+            .into_iter()
+            .map(|it| Item { invoice: it.invoice, is_as_issued: false, file: Default::default() })
+            .collect();
+        let order = Order {
+            revision: 0,
+            despite_errors: false,
+            hide_partners: false,
+            booked_through: None,
+            as_stated: true,
+        };
+        app.list(items, order).await.unwrap();
+        let answered = firm.invoices().unwrap().into_iter().map(|it| it.answers != Answers::default());
+        assert_eq!(Vec::from_iter(answered), [true, false]);
     }
 
     #[tokio::test]

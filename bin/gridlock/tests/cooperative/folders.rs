@@ -176,7 +176,9 @@ fn watch_does_not_take_a_thiefs_word_for_what_is_booked() {
     workdir.send("A", unbooked, "").unwrap();
     workdir.clear("A", 1);
     // The thief says that the 100.00 are what the setoff has left.
-    workdir.send("A", unbooked, " --booked-through 1 --as-stated").unwrap();
+    workdir.send("A", unbooked, " --booked-through 1 --as-stated").unwrap_err();
+    let sent = workdir.send("A", unbooked, " --booked-through 1 --as-stated").unwrap();
+    assert_eq!(sent["held_back"], serde_json::json!([]));
 
     let made = workdir.run(&format!("firm init --dir new --id A {CHARTER}")).unwrap();
     workdir.as_operators(&format!("replace-key --id A --firm-key {}", made["key"].as_str().unwrap()));

@@ -434,7 +434,10 @@ fn repeating_a_sending_that_failed_confirms_nothing_that_it_has_not_shown() {
     let mut unseen = std::process::Command::new(crate::BINARY);
     unseen.arg("--json").args(line.split(' ')).current_dir(dir.path()).stdout(full()).stderr(full());
     assert!(!unseen.status().unwrap().success());
-    assert_eq!(held_back(&workdir.run(line).unwrap()), [("44", "may_replace"), ("9", "may_bill_anew")]);
+    assert_eq!(
+        held_back(&workdir.run(line).unwrap()),
+        [("44", "may_replace"), ("1", "unconfirmed"), ("9", "may_bill_anew")]
+    );
     assert_eq!(held_back(&workdir.run(line).unwrap()), []);
 }
 
@@ -449,7 +452,7 @@ fn confirming_an_amount_answers_for_no_number_that_has_merely_been_sent() {
     assert_eq!(held_back(&workdir.send("A", "receivable,b,9,30.00", " --add").unwrap()), []);
     let rows = "payable,b,1,90.00\nreceivable,b,9,30.00";
     let sent = workdir.send("A", rows, " --booked-through 0 --as-stated").unwrap();
-    assert_eq!(held_back(&sent), [("9", "may_bill_anew")]);
+    assert_eq!(held_back(&sent), [("1", "unconfirmed"), ("9", "may_bill_anew")]);
 }
 
 /// No credit note or correction stays in the inbox, and no invoice that they take back was ever set off.
@@ -527,7 +530,9 @@ fn watch_keeps_a_confirmation_until_the_amount_changes() {
     let _cluster = workdir.found(Limits::default(), &["A", "B"]);
     workdir.send_a_circle();
     assert_eq!(workdir.clear("A", 1)["setoff_cents"], 3_000);
-    workdir.send("A", "payable,b,1,100.00", " --booked-through 0 --as-stated").unwrap();
+    for flags in [" --booked-through 0", " --booked-through 0 --as-stated"] {
+        workdir.send("A", "payable,b,1,100.00", flags).unwrap();
+    }
     for (amount, asked) in [("100.00", &[][..]), ("90.00", &[("1", "unconfirmed")])] {
         let rows = format!("side,counterparty,number,amount\npayable,b,1,{amount}");
         fs::write(dir.path().join("open.csv"), rows).unwrap();
@@ -574,7 +579,7 @@ fn confirming_an_amount_that_has_grown_does_not_say_that_its_debt_is_new() {
     assert_eq!(workdir.clear("A", 1)["setoff_cents"], 20_000);
     let rows = "payable,b,42,200.00\nreceivable,b,7,200.00";
     let send = || workdir.send("A", rows, " --booked-through 0 --as-stated").unwrap();
-    assert_eq!(held_back(&send()), [("42", "may_bill_anew")]);
+    assert_eq!(held_back(&send()), [("42", "may_bill_anew"), ("42", "reused"), ("7", "unconfirmed")]);
     assert_eq!(held_back(&send()), []);
 }
 
@@ -614,13 +619,12 @@ fn confirming_a_list_that_was_never_sent_does_not_say_that_its_debt_is_new() {
     list.iter_mut().for_each(|it| it.invoice.amount_cents = 20_000);
     firm.replace_list(list).unwrap();
     let sent = workdir.run("firm send --dir A --as-stated").unwrap();
-    assert_eq!(held_back(&sent), [("42", "may_bill_anew")]);
+    assert_eq!(held_back(&sent), [("42", "may_bill_anew"), ("42", "reused"), ("7", "unconfirmed")]);
     assert_eq!(held_back(&workdir.run("firm send --dir A --as-stated").unwrap()), []);
 }
 
 /// Invoice 42 is back at its amount from before run 1, and invoice 41 has left with a setoff that is not booked.
 #[test]
-#[should_panic(expected = "known bug: nobody is told that an amount looks unbooked")]
 fn the_question_whether_a_debt_is_new_hides_no_doubt_about_its_amount() {
     let dir = tempfile::tempdir().unwrap();
     let workdir = Workdir(dir.path());
@@ -632,8 +636,10 @@ fn the_question_whether_a_debt_is_new_hides_no_doubt_about_its_amount() {
     send("payable,b,41,100.00\npayable,b,42,700.00\nreceivable,b,8,100.00", "");
     workdir.send("B", "receivable,a,41,100.00\npayable,a,8,100.00", " --booked-through 1").unwrap();
     assert_eq!(workdir.clear("A", 2)["setoff_cents"], 10_000);
-    let told = ["", " --as-stated"].map(|flags| send("payable,b,42,1000.00", flags));
-    assert_eq!(held_back(&told[0]).len(), 1);
-    let is_told = told.iter().any(|sent| held_back(sent).contains(&("42", "looks_unbooked")));
-    assert!(is_told, "known bug: nobody is told that an amount looks unbooked");
+    // An answer that comes before the questions, or with another amount, confirms neither.
+    let both = [("42", "may_bill_anew"), ("42", "looks_unbooked")];
+    assert_eq!(held_back(&send("payable,b,42,1000.00", " --as-stated")), both);
+    assert_eq!(held_back(&send("payable,b,42,1100.00", " --as-stated")), [both[0]]);
+    assert_eq!(held_back(&send("payable,b,42,1000.00", " --as-stated")), both);
+    assert_eq!(held_back(&send("payable,b,42,1000.00", " --as-stated")), []);
 }

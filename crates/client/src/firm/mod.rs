@@ -223,7 +223,7 @@ impl Firm {
         let offers = self.history()?.0.review(&list, EVERY_RUN)?;
         let held_back = self.standing_book()?.map(|book| self.held_back(book)).transpose()?;
         let held_back: HashSet<_> = held_back.iter().flatten().map(|it| key(&it.invoice.entry())).collect();
-        let is_certain = |offer: &Offer| offer.doubt.is_none() && !held_back.contains(&key(&offer.entry));
+        let is_certain = |offer: &Offer| offer.doubts.is_empty() && !held_back.contains(&key(&offer.entry));
         let certain = list.into_iter().zip(offers).filter(|(_, offer)| is_certain(offer));
         Ok(certain
             .map(|(listed, offer)| Invoice { amount_cents: offer.entry.amount_cents, ..listed.invoice })
@@ -235,23 +235,27 @@ impl Firm {
         if self.has_unsaved_changes()? || self.newer_book()?.is_some() { Ok(None) } else { self.saved_book() }
     }
 
-    /// What a book that is here offers nothing for. That may differ from [`Self::doubts`], which looks ahead to the
-    /// next sending and has this book to go by.
+    /// Each doubt about each invoice for which a book that is here offers nothing. That may differ from [`Self::doubts`],
+    /// which looks ahead to the next sending and has this book to go by.
     pub fn held_back(&self, book: BookId) -> Result<Vec<Doubt>, Error> {
         let OpenBook { rows, basis, .. } = self.open_book(&self.directory.book(book)?)?;
         let list = Vec::from_iter(rows.iter().map(|row| row.listed.clone()));
         let offers = self.history()?.0.review(&list, EVERY_RUN)?;
         let held_back = rows.into_iter().zip(offers).filter(|(row, _)| row.is_held_back);
         Ok(held_back
-            .map(|(row, offer)| {
+            .flat_map(|(row, Offer { doubts, .. })| {
                 let run = row.set_off.map(|(run, _)| run).or(basis.last_run()).unwrap_or(RunId::FIRST);
-                offer.doubt.unwrap_or(Doubt { invoice: row.listed.invoice, run, reason: Reason::WasInDoubt })
+                if doubts.is_empty() {
+                    vec![Doubt::new(&row.listed, run, Reason::WasInDoubt)]
+                } else {
+                    doubts
+                }
             })
             .collect())
     }
 
-    /// The listed invoices whose amounts do not fit their basis, by the statements fetched so far.
-    /// [`Self::send`] holds them back until they are corrected or [confirmed](Self::confirm_invoices).
+    /// Each doubt about each listed invoice, by the statements fetched so far.
+    /// [`Self::send`] holds them back until they are corrected or [confirmed](Self::confirm).
     pub fn doubts(&self) -> Result<Vec<Doubt>, Error> {
         self.doubts_about(&self.invoices()?)
     }
@@ -259,19 +263,21 @@ impl Firm {
     /// The same for a list that is not the firm's yet.
     pub fn doubts_about(&self, list: &[Listed]) -> Result<Vec<Doubt>, Error> {
         let offers = self.history()?.0.review(list, EVERY_RUN)?;
-        Ok(offers.into_iter().filter_map(|offer| offer.doubt).collect())
+        Ok(offers.into_iter().flat_map(|offer| offer.doubts).collect())
     }
 
-    /// Says that the amount and basis of these listed invoices are right, whatever speaks against them.
-    /// What rests on a book that may be a thief's is confirmed only after a sending has held it back.
-    pub fn confirm_invoices(&self, mut is_right: impl FnMut(&Invoice) -> bool) -> Result<(), Error> {
+    /// Says that the list is right in spite of these doubts, which a person has been shown. It answers for no other:
+    /// see [`Listed::confirm`]. What rests on a book that may be a thief's is confirmed only after a sending has held it back.
+    pub fn confirm(&self, doubts: &[Doubt]) -> Result<(), Error> {
         let _lock = self.directory.lock()?;
         let mut list = self.invoices()?;
-        for listed in list.iter_mut().filter(|listed| is_right(&listed.invoice)) {
-            listed.is_confirmed = true;
-            (listed.may_replace, listed.may_bill_anew) = (None, None);
-        }
+        Listed::confirm(&mut list, doubts);
         self.directory.write_invoices(&list)
+    }
+
+    /// [Confirms](Self::confirm) the [doubts](Self::doubts) that there are now about these invoices.
+    pub fn confirm_invoices(&self, mut is_right: impl FnMut(&Invoice) -> bool) -> Result<(), Error> {
+        self.confirm(&Vec::from_iter(self.doubts()?.into_iter().filter(|doubt| is_right(&doubt.invoice))))
     }
 
     /// Holds back the listed invoices for which this gives a [`Listed::may_replace`].
@@ -473,7 +479,7 @@ impl Firm {
 
     /// The runs in which a book stood that [cannot be opened](Error::FalseEscrow). Their setoffs are not known, so
     /// every invoice that is not dated later is held back. They are no longer listed once the firm has sent a book
-    /// with [confirmed](Self::confirm_invoices) amounts.
+    /// with [confirmed](Self::confirm) amounts.
     pub fn unreadable_runs(&self) -> Result<Vec<RunId>, Error> {
         let is_none = self.directory.unreadable()?.runs.is_empty();
         Ok(if is_none { Vec::new() } else { self.history()?.0.unreadable_runs() })

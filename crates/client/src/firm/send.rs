@@ -7,7 +7,7 @@ use gridlock_protocol::{Account, Admission, BookHeader, Receipt, Refusal, RunId,
 
 use super::{BookRef, Firm};
 use crate::{
-    Amended, Draft, Error, Listed, Reason, SealedBook,
+    Amended, Draft, Error, Listed, SealedBook,
     backup::{self, OpenBook, Row},
     directory::Profile,
     history::{History, Offer, Running, key},
@@ -66,49 +66,25 @@ impl Firm {
         }
     }
 
-    /// Sets [`Listed::may_bill_anew`] as a sending of this whole list would. Without the servers' account it also marks
-    /// what would wait if the next run had closed with any of the books.
-    pub fn mark_billed_anew(&self, list: &mut [Listed], account: Option<&Account>) -> Result<(), Error> {
-        let (history, next) = (self.history()?.0, RunId::after(self.gapless_through()?));
-        let cases = match account {
-            Some(account) => vec![running(account, &self.receipts()?)],
-            None => vec![None, Some(Running { runs: next..=next, books: 0..u64::MAX })],
-        };
-        for running in cases {
-            let marks = history.billed_anew(list, running);
-            list.iter_mut().zip(marks).for_each(|(it, run)| it.may_bill_anew = it.may_bill_anew.max(run));
-        }
-        Ok(())
-    }
-
     /// The list as a book that accounts for every published run, and with what that holds back marked.
     fn next_book(&self, account: &Account) -> Result<(SealedBook, Vec<Listed>), Error> {
         let (mut history, headers) = self.history()?;
         let (mut list, receipts) = (self.invoices()?, self.receipts()?);
         self.note_losses(&mut history, account, &receipts, &headers)?;
 
-        let marks = history.billed_anew(&list, running(account, &receipts));
-        list.iter_mut().zip(marks).for_each(|(listed, run)| listed.may_bill_anew = run);
-
-        let now = account.published.into();
-        let offers = history.review(&list, now)?;
-        // A confirmation that came before its question must not answer it once this book has put it.
-        for (listed, offer) in list.iter_mut().zip(&offers) {
-            let reason = offer.doubt.as_ref().map(|doubt| doubt.reason);
-            listed.is_confirmed &= !matches!(reason, Some(Reason::Redated | Reason::EarlierKey));
-        }
+        let offers = history.decide(&mut list, running(account, &receipts), account.published.into())?;
         let entries: Vec<Entry> = offers.iter().map(|offer| offer.entry).collect();
         let Profile { padding, choices, .. } = self.directory.profile()?;
         let options =
-            list.iter().zip(&offers).map(|(listed, offer)| choices.options(listed, offer.doubt.is_some()));
+            list.iter().zip(&offers).map(|(listed, offer)| choices.options(listed, !offer.doubts.is_empty()));
         let options: Vec<_> = options.collect();
         let usual_slots = self.charter().limits().usual_slots_within(account.max_slots);
         // An invoice that is set off in full or held back keeps its slot, or the shape would tell of the result.
         let Book { shape, bytes, slot_of, .. } =
             Book::lay_out_with(&entries, |place| options[place], padding.or_usual(&entries, usual_slots))?;
         let row = |((listed, offer), slot): ((Listed, Offer), u32)| {
-            let Offer { set_off, shown_cents, reused_after, doubt, .. } = offer;
-            Row { listed, set_off, shown_cents, reused_after, is_held_back: doubt.is_some(), slot }
+            let Offer { set_off, shown_cents, reused_after, doubts, .. } = offer;
+            Row { listed, set_off, shown_cents, reused_after, is_held_back: !doubts.is_empty(), slot }
         };
         let rows: Vec<Row> = list.iter().cloned().zip(offers).zip(slot_of).map(row).collect();
         let Amended { seen, inherited, .. } = self.directory.amended()?;

@@ -5,13 +5,13 @@
 //! while a setoff is stranded, what has come or grown with that firm, on that side, since the old invoice was last in a
 //! run waits for a person.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::ops::{Range, RangeInclusive};
 
 use gridlock_book::{Entry, Line};
 use gridlock_protocol::RunId;
 
-use super::{Basis, EVERY_RUN, History, Key, Listed, Past, key};
+use super::{Basis, EVERY_RUN, History, Key, Listed, Past, Reason, key};
 use crate::backup::OpenBook;
 
 /// The runs that are closed and not published.
@@ -60,9 +60,9 @@ impl Offered {
 struct Trace {
     /// Each amount in turn, with the last book that had it.
     amounts: Vec<(u64, usize)>,
-    /// The largest with which it went ahead on a person's word, or as no ledger's row. That it merely went ahead is
-    /// no answer, since that book may have been admitted too late or never.
-    answered_cents: u64,
+    /// The run up to which a person has said that it is a new debt, since it last came or grew. It is any if it went ahead
+    /// as no ledger's row. That it merely went ahead is no answer, since that book may have been admitted too late or never.
+    answered: Option<RunId>,
     /// The book in which it last came or grew.
     since: usize,
     /// The run for which it was held back by a book whose predecessor is not here. That one may be in the run, or
@@ -95,7 +95,7 @@ impl Listings {
             let (slot, cents) = (&book.slots[row.slot as usize], row.listed.invoice.amount_cents);
             let trace = self.invoices.entry(key(slot)).or_default();
             if trace.is_grown(cents, self.books - 1) {
-                trace.since = self.books;
+                (trace.since, trace.answered) = (self.books, None);
             }
             if row.listed.may_bill_anew.is_none() && is_admitted && !book.may_be_a_thiefs {
                 trace.waits_for = None;
@@ -105,9 +105,10 @@ impl Listings {
             trace.amounts.pop_if(|last| last.0 == cents);
             trace.amounts.push((cents, self.books));
             if !book.may_be_a_thiefs {
-                if !row.is_held_back && (row.listed.is_confirmed || !row.listed.is_from_ledger) {
-                    trace.answered_cents = cents.max(trace.answered_cents);
-                }
+                let as_issued =
+                    EVERY_RUN.last_run().filter(|_| !row.is_held_back && !row.listed.is_from_ledger);
+                trace.answered =
+                    trace.answered.max(as_issued).max(row.listed.answers.run(Reason::MayBillAnew));
                 self.booked = row.listed.basis.last_run().max(self.booked);
             }
         }
@@ -155,14 +156,14 @@ impl History {
             running.as_ref().and_then(|it| standing.iter().find(|book| it.books.contains(&book.sequence)));
         let before_gap = blind.map_or(usize::MAX, |(next, _)| next - 1);
         let in_runs = || cleared.iter().copied().chain(being_cleared.map(|book| book.place.min(before_gap)));
-        // For each side and firm, the first book after which a setoff was stranded, and the last run of such a setoff.
-        let mut stranded = HashMap::new();
+        // For each side and firm, each book after which a setoff was stranded, with the last run of such a setoff.
+        let mut stranded = HashMap::<_, BTreeMap<_, _>>::new();
         for (key, (cents, run)) in at_stake {
             if cents > amounts.get(key).copied().unwrap_or(0) {
                 let book = traces.get(key).map_or(0, |trace| trace.last_with(cents));
                 let book = in_runs().rfind(|&place| place <= book).unwrap_or(book);
-                let (first_book, last_run) = stranded.entry((key.0, key.1)).or_insert((book, run));
-                (*first_book, *last_run) = (book.min(*first_book), run.max(*last_run));
+                let last_run = stranded.entry((key.0, key.1)).or_default().entry(book).or_insert(run);
+                *last_run = run.max(*last_run);
             }
         }
 
@@ -170,14 +171,16 @@ impl History {
         let unknown = Trace::default();
         let judge = |(listed, entry): (&Listed, &Entry)| {
             let trace = traces.get(&key(entry)).unwrap_or(&unknown);
-            let since = if trace.is_grown(entry.amount_cents, *books) { books + 1 } else { trace.since };
-            let stranded = stranded.get(&(entry.side, entry.counterparty)).into_iter().chain(&blind);
-            let stranded = stranded.filter(|&&(book, _)| since > book).map(|&(_, run)| run).max();
+            let is_grown = trace.is_grown(entry.amount_cents, *books);
+            let (since, answered) = if is_grown { (books + 1, None) } else { (trace.since, trace.answered) };
+            let stranded = stranded.get(&(entry.side, entry.counterparty)).into_iter().flatten();
+            let stranded = stranded.map(|(&book, &run)| (book, run)).chain(blind);
+            let stranded = stranded.filter(|&(book, _)| since > book).map(|(_, run)| run).max();
             let awaited =
                 trace.waits_for.filter(|run| running.as_ref().is_some_and(|it| it.runs.contains(run)));
             let forgotten = trace.waits_for.min(erased).filter(|&run| booked < Basis::AfterRun(run));
-            let is_answered = listed.is_confirmed || entry.amount_cents <= trace.answered_cents;
-            stranded.max(awaited).max(forgotten).filter(|_| listed.is_from_ledger && !is_answered)
+            let answered = answered.max(listed.answers.run(Reason::MayBillAnew));
+            stranded.max(awaited).max(forgotten).filter(|&run| listed.is_from_ledger && Some(run) > answered)
         };
         list.iter().zip(&entries).map(judge).collect()
     }

@@ -8,7 +8,7 @@ use std::collections::{HashMap, HashSet};
 use gridlock_book::Day;
 use gridlock_protocol::{RunId, day_of};
 
-use super::{Basis, History, Key, Listed, key};
+use super::{Basis, History, Key, Listed, Reason, key};
 use crate::backup::OpenBook;
 
 /// What such books have left in doubt, and what the firm has said since the last of them.
@@ -41,15 +41,15 @@ impl Questions {
         for (key, row) in rows.filter(|_| self.has_such_book) {
             if row.is_held_back {
                 self.asked.insert(key);
-            } else if row.listed.is_confirmed {
+            } else if row.listed.answers.run(Reason::EarlierKey).is_some() {
                 self.answered.insert(key);
             }
         }
     }
 
-    /// Whether it is confirmed in a way that answers for such books, which it does only once it has been held back.
-    pub(super) fn is_confirmed(&self, key: &Key, listed: &Listed) -> bool {
-        listed.is_confirmed && (!self.has_such_book || self.asked.contains(key))
+    /// The run up to which this question is answered. After such books that counts only once it has been held back.
+    pub(super) fn answered(&self, key: &Key, listed: &Listed, reason: Reason) -> Option<RunId> {
+        listed.answers.run(reason).filter(|_| !self.has_such_book || self.asked.contains(key))
     }
 }
 
@@ -71,7 +71,7 @@ impl History {
     /// The run up to which only such books tell of this invoice's setoffs or pay day, until the firm has answered.
     fn told_only_by_such_books(&self, key: &Key, listed: &Listed) -> Option<RunId> {
         let Questions { has_such_book, erased, with_pay_days, answered, .. } = &self.questions;
-        if !has_such_book || answered.contains(key) || self.questions.is_confirmed(key, listed) {
+        if !has_such_book || answered.contains(key) {
             return None;
         }
         let booked = self.listings.booked.filter(|_| listed.is_from_ledger);
@@ -80,6 +80,7 @@ impl History {
             let is_newer = later.is_some() && issued > later;
             listed.basis.max(booked.into()) < Basis::AfterRun(run) && !is_newer
         };
-        erased.filter(may_hide_a_setoff).map(|(run, _)| run).or(with_pay_days.get(key).copied())
+        let run = erased.filter(may_hide_a_setoff).map(|(run, _)| run).or(with_pay_days.get(key).copied());
+        run.filter(|_| self.questions.answered(key, listed, Reason::EarlierKey).is_none())
     }
 }

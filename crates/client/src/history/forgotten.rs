@@ -8,7 +8,7 @@ use std::collections::HashSet;
 use gridlock_book::Day;
 use gridlock_protocol::{RunId, day_of};
 
-use super::{History, Key, Listed, key};
+use super::{History, Key, Listed, Reason, key};
 use crate::backup::OpenBook;
 
 /// For so long an invoice without a date may be an old one. Without a limit, every new one would wait for ever.
@@ -60,7 +60,7 @@ impl History {
     pub(super) fn may_be_forgotten(&self, key: &Key, listed: &Listed) -> Option<RunId> {
         let Forgotten { vouched_for, asked, .. } = &self.forgotten;
         let is_open = if asked.contains(key) {
-            !listed.is_confirmed
+            listed.answers.run(Reason::EarlierKey).is_none()
         } else {
             !vouched_for.contains(key) && self.forgotten.may_be_old(listed)
         };

@@ -5,10 +5,13 @@
 //! their own night's figure, so the latest statement of a book makes up for any earlier ones missed.
 //! What it shows of those is presented as a statement of its own, so that the firm can book it.
 
+mod answers;
 mod billed_anew;
 mod earlier_key;
 mod forgotten;
 mod review;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
@@ -16,6 +19,7 @@ use gridlock_book::{Day, Entry, FirmTag, Invoice, Line, ReferenceTag, Side, Told
 use gridlock_protocol::RunId;
 use serde::{Deserialize, Serialize};
 
+pub use self::answers::Answers;
 use self::billed_anew::Listings;
 pub use self::billed_anew::Running;
 use self::earlier_key::Questions;
@@ -48,8 +52,8 @@ pub struct Listed {
     pub invoice: Invoice,
     /// What its amount shows.
     pub basis: Basis,
-    /// The firm has answered a [`Doubt`] by saying that amount and basis are right.
-    pub is_confirmed: bool,
+    /// The [`Doubt`]s that the firm has confirmed of it. They do not hold for another amount, date or basis.
+    pub answers: Answers,
     /// When the firm last said that it is open. Putting it on a [`Firm`](crate::Firm)'s list sets this.
     pub listed_on: Day,
     /// When it will be paid, if the firm has said so. Listing it again without one keeps this.
@@ -71,7 +75,7 @@ impl Listed {
         Self {
             invoice,
             basis,
-            is_confirmed: false,
+            answers: Answers::default(),
             listed_on: Day::default(),
             pay_day: None,
             may_replace: None,
@@ -192,9 +196,8 @@ impl History {
         self.questions.add_book(book);
         self.forgotten.add_book(book);
         self.invoices.values_mut().for_each(|past| past.is_withdrawn = true);
-        if book.rows.iter().any(|row| row.listed.is_confirmed) {
-            self.unreadable.retain(|&run, _| Basis::AfterRun(run) > book.basis);
-        }
+        let answered = book.rows.iter().filter_map(|row| row.listed.answers.run(Reason::Unreadable)).max();
+        self.unreadable.retain(|&run, _| Basis::AfterRun(run) > book.basis.min(answered.into()));
         for row in &book.rows {
             let sent = &book.slots[row.slot as usize];
             if let Some((run, cents)) = row.set_off {

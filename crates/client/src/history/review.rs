@@ -12,22 +12,31 @@ use gridlock_book::{Entry, Invoice, Side};
 use gridlock_protocol::{RunId, day_of};
 use serde::{Deserialize, Serialize};
 
-use super::{Basis, History, Listed, Past, key};
+use super::{Basis, History, Listed, Past, Running, key};
 use crate::Error;
 
-/// An invoice whose amount does not fit what it is said to show. It offers nothing, and is in no statement.
-#[derive(Clone, Debug)]
+/// One question about an invoice, which may have several. While any is open it offers nothing, and is in no statement.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Doubt {
     /// As it is listed.
     pub invoice: Invoice,
+    /// Likewise.
+    pub basis: Basis,
     /// The run whose setoff may or may not be in the amount.
     pub run: RunId,
     /// What speaks against it.
     pub reason: Reason,
 }
 
+impl Doubt {
+    /// About an invoice as it is listed.
+    pub fn new(listed: &Listed, run: RunId, reason: Reason) -> Self {
+        Self { invoice: listed.invoice.clone(), basis: listed.basis, run, reason }
+    }
+}
+
 /// Why an amount is doubted.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Reason {
     /// The setoff is said not to be booked. But the amount is just its remainder, or it was said to be before.
@@ -98,8 +107,8 @@ pub struct Offer {
     pub shown_cents: u64,
     /// The last run whose setoffs belong to an earlier invoice with this number.
     pub reused_after: Option<RunId>,
-    /// Why it is held back.
-    pub doubt: Option<Doubt>,
+    /// All that holds it back.
+    pub doubts: Vec<Doubt>,
 }
 
 /// What the invoices that nothing but setoffs has changed say of how far the firm has booked.
@@ -129,58 +138,67 @@ impl Evidence {
 }
 
 impl History {
+    /// [`Self::review`] for a book that is being made. It marks the list with what that holds back.
+    pub fn decide(
+        &self,
+        list: &mut [Listed],
+        running: Option<Running>,
+        now: Basis,
+    ) -> Result<Vec<Offer>, Error> {
+        let marks = self.billed_anew(list, running);
+        list.iter_mut().zip(marks).for_each(|(listed, run)| listed.may_bill_anew = run);
+        let offers = self.review(list, now)?;
+        // A confirmation that came before its question must not answer it once this book has put it.
+        for (listed, offer) in list.iter_mut().zip(&offers) {
+            offer.doubts.iter().for_each(|doubt| listed.answers.forget(doubt.reason));
+        }
+        Ok(offers)
+    }
+
     /// What each invoice of a whole list offers after the runs up to `now`.
     pub fn review(&self, list: &[Listed], now: Basis) -> Result<Vec<Offer>, Error> {
         let mut offers = list.iter().map(|listed| self.offer(listed, now)).collect::<Result<Vec<_>, _>>()?;
         let evidence = self.evidence(list, &offers, now);
         for (listed, offer) in list.iter().zip(&mut offers) {
-            if offer.doubt.is_none()
-                && let Some(past) = self.past_in_question(listed, offer)
+            if offer.doubts.is_empty()
+                && !listed.answers.cover_the_amount()
+                && let Some(past) = self.own_past(offer)
+                && let Some((run, reason)) = past.unconfirmed(listed, now, &evidence[&listed.basis])
             {
-                let doubt = past.unconfirmed(listed, now, &evidence[&listed.basis]);
-                offer.doubt =
-                    doubt.map(|(run, reason)| Doubt { invoice: listed.invoice.clone(), run, reason });
+                offer.doubts.push(Doubt::new(listed, run, reason));
             }
-            // Whether its debt is new is asked first, since one confirmation answers for its amount too.
-            if let Some(run) = listed.may_bill_anew
-                && offer.doubt.as_ref().is_none_or(|doubt| doubt.reason != Reason::Redated)
-            {
-                offer.doubt =
-                    Some(Doubt { invoice: listed.invoice.clone(), run, reason: Reason::MayBillAnew });
-            }
-            if let Some(run) = self.on_an_earlier_keys_word(&key(&offer.entry), listed)
-                && offer.doubt.as_ref().is_none_or(|doubt| doubt.reason != Reason::Redated)
-            {
-                offer.doubt =
-                    Some(Doubt { invoice: listed.invoice.clone(), run, reason: Reason::EarlierKey });
-            }
-            if let Some(run) = listed.may_replace {
-                offer.doubt =
-                    Some(Doubt { invoice: listed.invoice.clone(), run, reason: Reason::MayReplace });
-            }
-            if let Some((&run, &day)) = self.unreadable.last_key_value()
-                && !listed.is_confirmed
-                && !listed.invoice.issued.parse().is_ok_and(|issued| day_of(issued) > day)
-            {
-                offer.doubt =
-                    Some(Doubt { invoice: listed.invoice.clone(), run, reason: Reason::Unreadable });
-            }
-            if offer.doubt.is_some() {
+            let others = [
+                (self.last_unreadable(listed), Reason::Unreadable),
+                (listed.may_replace, Reason::MayReplace),
+                (self.on_an_earlier_keys_word(&key(&offer.entry), listed), Reason::EarlierKey),
+                (listed.may_bill_anew, Reason::MayBillAnew),
+            ];
+            let others =
+                others.into_iter().filter_map(|(run, reason)| Some(Doubt::new(listed, run?, reason)));
+            offer.doubts.splice(..0, others);
+            if !offer.doubts.is_empty() {
                 offer.entry.amount_cents = 0;
             }
         }
         Ok(offers)
     }
 
-    /// The setoffs that an amount may or may not show: none if the invoice is new, or the firm has answered.
-    fn past_in_question(&self, listed: &Listed, offer: &Offer) -> Option<&Past> {
+    /// The last run whose statement cannot be read, unless the invoice is newer or the firm has answered.
+    fn last_unreadable(&self, listed: &Listed) -> Option<RunId> {
+        let (&run, &day) = self.unreadable.last_key_value()?;
+        let is_newer = listed.invoice.issued.parse().is_ok_and(|issued| day_of(issued) > day);
+        (!is_newer && listed.answers.run(Reason::Unreadable) < Some(run)).then_some(run)
+    }
+
+    /// The setoffs that an amount may or may not show: none if the invoice is new.
+    fn own_past(&self, offer: &Offer) -> Option<&Past> {
         let past = self.invoices.get(&key(&offer.entry))?;
-        (!listed.is_confirmed && past.reused_after == offer.reused_after).then_some(past)
+        (past.reused_after == offer.reused_after).then_some(past)
     }
 
     /// One invoice, judged on its own.
     fn offer(&self, listed: &Listed, now: Basis) -> Result<Offer, Error> {
-        let Listed { invoice, basis, is_confirmed, .. } = listed;
+        let Listed { invoice, basis, answers, .. } = listed;
         let entry = invoice.entry();
         if let Basis::AfterRun(run) = *basis
             && *basis > now
@@ -192,27 +210,34 @@ impl History {
             return Err(Error::StatementsLost { counterparty, number, run });
         }
         let Some(past) = self.invoices.get(&key(&entry)) else {
-            return Ok(Offer { entry, set_off: None, shown_cents: 0, reused_after: None, doubt: None });
+            return Ok(Offer {
+                entry,
+                set_off: None,
+                shown_cents: 0,
+                reused_after: None,
+                doubts: Vec::new(),
+            });
         };
         let is_new = past.is_another_invoice(listed, now);
-        let is_answered = self.questions.is_confirmed(&key(&entry), listed);
+        let answered = self.questions.answered(&key(&entry), listed, Reason::Redated);
         // It matters which invoice it is, unless the amount shows every setoff either way.
-        let is_redated =
-            is_new && !is_answered && past.total((*basis).max(past.reused_after.into())) < past.total(now);
+        let is_redated = is_new
+            && answered < past.last_setoff(now)
+            && past.total((*basis).max(past.reused_after.into())) < past.total(now);
         let is_new = is_new && !is_redated;
         let shown_cents = past.total((*basis).max(past.reused_after.into()));
         let said = past.said_reused_after.filter(|&run| shown_cents < past.total(Basis::AfterRun(run)));
-        let reused_after =
-            if is_new { past.last_setoff(now) } else { said.filter(|_| is_answered).or(past.reused_after) };
+        let believed = said.filter(|_| said <= answered);
+        let reused_after = if is_new { past.last_setoff(now) } else { believed.or(past.reused_after) };
         let basis = (*basis).max(reused_after.into());
         let doubt = if is_redated {
             past.last_setoff(now).map(|run| (run, Reason::Redated))
-        } else if let Some(run) = said.filter(|_| !is_new && !is_answered) {
+        } else if let Some(run) = said.filter(|_| !is_new && believed.is_none()) {
             Some((run, Reason::Redated))
-        } else if is_new || *is_confirmed {
+        } else if is_new || answers.cover_the_amount() {
             None
         } else {
-            past.doubt(entry.amount_cents, basis, now)
+            past.doubt(entry.amount_cents, basis, now).filter(|&(run, _)| Some(run) > believed)
         };
         let (total_cents, shown_cents) = (past.total(now), past.total(basis.min(now)));
         Ok(Offer {
@@ -223,7 +248,7 @@ impl History {
             set_off: past.last_setoff(now).map(|run| (run, total_cents)),
             shown_cents,
             reused_after,
-            doubt: doubt.map(|(run, reason)| Doubt { invoice: invoice.clone(), run, reason }),
+            doubts: Vec::from_iter(doubt.map(|(run, reason)| Doubt::new(listed, run, reason))),
         })
     }
 
@@ -234,24 +259,32 @@ impl History {
         }
         let booked = gone.values().filter_map(|past| past.left_by(0)).max();
         let mut evidence = HashMap::new();
-        for (Listed { invoice, basis, .. }, offer, past) in list
-            .iter()
-            .zip(offers)
-            .filter_map(|(listed, offer)| Some((listed, offer, self.past_in_question(listed, offer)?)))
+        for (Listed { invoice, basis, answers, .. }, offer, past) in
+            list.iter().zip(offers).filter_map(|(listed, offer)| Some((listed, offer, self.own_past(offer)?)))
         {
             let of_basis =
                 evidence.entry(*basis).or_insert_with(|| Evidence { booked, ..Evidence::default() });
             let left_by = past.left_by(invoice.amount_cents);
-            of_basis.booked = of_basis.booked.max(left_by);
+            // A confirmed amount no longer speaks against its basis. It still speaks for it, so an answer raises no new doubt.
+            let is_confirmed = answers.cover_the_amount();
+            let first_unbooked = if is_confirmed { RunId::after(basis.last_run()) } else { RunId(0) };
+            let booked = if is_confirmed { left_by.min(basis.last_run()) } else { left_by };
+            of_basis.booked = of_basis.booked.max(booked);
             let shown = Basis::from(left_by.or(past.reused_after));
             if invoice.amount_cents > 0
                 && past.remainder(past.total(shown)) == Some(invoice.amount_cents)
                 && let Some(run) = past.next_setoff(shown, now)
             {
-                of_basis.note_unbooked(invoice.side, run);
+                of_basis.note_unbooked(invoice.side, run.max(first_unbooked));
             }
-            if let Some(Doubt { run, reason: Reason::LooksUnbooked, .. }) = offer.doubt {
-                of_basis.note_unbooked(invoice.side, run);
+            let doubt = match &offer.doubts[..] {
+                [] if is_confirmed => {
+                    past.doubt(invoice.amount_cents, (*basis).max(past.reused_after.into()), now)
+                }
+                doubts => doubts.first().map(|doubt| (doubt.run, doubt.reason)),
+            };
+            if let Some((run, Reason::LooksUnbooked)) = doubt {
+                of_basis.note_unbooked(invoice.side, run.max(first_unbooked));
             }
         }
         evidence

@@ -641,7 +641,6 @@ async fn a_debt_that_is_billed_anew_without_a_credit_note_keeps_its_setoff() {
 
 /// Invoice 3 is merged into invoice 1. The firm is asked only about amounts, and the cutoff passes before it sends.
 #[tokio::test]
-#[should_panic(expected = "known bug: a confirmed amount covers a debt that is merged at the cutoff")]
 async fn an_amount_that_is_confirmed_before_the_cutoff_does_not_say_that_its_debt_is_new() {
     let cooperative = Cooperative::start(Limits::default()).await;
     let [a, _] = two_ledgers(&cooperative).await;
@@ -652,6 +651,5 @@ async fn an_amount_that_is_confirmed_before_the_cutoff_does_not_say_that_its_deb
     a.confirm_invoices(|_| true).unwrap();
     cooperative.close();
     a.send(|_| {}).await.unwrap();
-    let message = "known bug: a confirmed amount covers a debt that is merged at the cutoff";
-    assert_eq!(reasons(&a), [Reason::MayBillAnew], "{message}");
+    assert_eq!(reasons(&a), [Reason::MayBillAnew]);
 }

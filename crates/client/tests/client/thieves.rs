@@ -116,6 +116,7 @@ async fn a_thief_cannot_have_a_setoff_forgotten_as_that_of_an_earlier_invoice() 
     send(&heir, mutual(&heir, 100, 150), Basis::AsIssued).await;
     // The thief's accomplice asks for all 100 again.
     b.replace_invoices(mutual(&b, 100, 120), Basis::AfterRun(RunId(1))).unwrap();
+    b.fetch_statements().await.unwrap();
     b.confirm_invoices(|_| true).unwrap();
     b.send(|_| {}).await.unwrap();
     assert_eq!(cooperative.night(1000), 0);
