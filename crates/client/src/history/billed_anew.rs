@@ -5,7 +5,7 @@
 //! while a setoff is stranded, what has come or grown with that firm, on that side, since the old invoice was last in a
 //! run waits for a person.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ops::{Range, RangeInclusive};
 
 use gridlock_book::{Entry, Line};
@@ -63,6 +63,10 @@ struct Trace {
     /// The run up to which a person has said that it is a new debt, since it last came or grew. It is any if it went ahead
     /// as no ledger's row. That it merely went ahead is no answer, since that book may have been admitted too late or never.
     answered: Option<RunId>,
+    /// The last run that its last amount shows.
+    booked: Option<RunId>,
+    /// Whether the last book that had it asked if it bills a debt anew.
+    was_marked: bool,
     /// The book in which it last came or grew.
     since: usize,
     /// The run for which it was held back by a book whose predecessor is not here. That one may be in the run, or
@@ -71,9 +75,9 @@ struct Trace {
 }
 
 impl Trace {
-    /// Against the book before. One that comes back is as new as any, since a debt may get its earlier number again.
-    fn is_grown(&self, cents: u64, before: usize) -> bool {
-        self.amounts.last().is_none_or(|&(last_cents, book)| cents > last_cents || book < before)
+    /// Its amount, if the last book that had it is this one.
+    fn cents_in(&self, book: usize) -> Option<u64> {
+        self.amounts.last().filter(|last| last.1 == book).map(|&(cents, _)| cents)
     }
 
     /// The last book in which it had at least this amount, or 0.
@@ -83,7 +87,7 @@ impl Trace {
 }
 
 impl Listings {
-    pub(super) fn add_book(&mut self, book: &OpenBook, is_admitted: bool) {
+    pub(super) fn add_book(&mut self, book: &OpenBook, grown: Vec<bool>, is_admitted: bool) {
         self.books += 1;
         let gap = self.admitted.saturating_add(1)..book.sequence;
         if is_admitted {
@@ -91,10 +95,10 @@ impl Listings {
         }
         let follows_a_gap = !gap.is_empty();
         self.unseen.extend(follows_a_gap.then_some((gap, self.books)));
-        for row in &book.rows {
+        for (row, is_grown) in book.rows.iter().zip(grown) {
             let (slot, cents) = (&book.slots[row.slot as usize], row.listed.invoice.amount_cents);
             let trace = self.invoices.entry(key(slot)).or_default();
-            if trace.is_grown(cents, self.books - 1) {
+            if is_grown {
                 (trace.since, trace.answered) = (self.books, None);
             }
             if row.listed.may_bill_anew.is_none() && is_admitted && !book.may_be_a_thiefs {
@@ -102,6 +106,8 @@ impl Listings {
             } else if follows_a_gap {
                 trace.waits_for = row.listed.may_bill_anew.max(trace.waits_for);
             }
+            (trace.booked, trace.was_marked) =
+                (row.listed.basis.last_run(), row.listed.may_bill_anew.is_some());
             trace.amounts.pop_if(|last| last.0 == cents);
             trace.amounts.push((cents, self.books));
             if !book.may_be_a_thiefs {
@@ -125,6 +131,31 @@ impl Listings {
 }
 
 impl History {
+    /// For each invoice of a whole list, whether it may hold more debt than in the last book. One that comes back is as
+    /// new as any, since a debt may get its earlier number again. And one may grow by less than has been booked on it.
+    pub(super) fn grown<'a>(&self, list: impl Iterator<Item = (Key, &'a Listed)> + Clone) -> Vec<bool> {
+        let Listings { books, invoices: traces, booked, .. } = &self.listings;
+        let booked_cents = |past: &Past, after: Option<RunId>, through| {
+            past.total(through).saturating_sub(past.total(after.into()))
+        };
+        // A stranded setoff that is now booked may have been carried over to any row that has waited for it.
+        let through = list.clone().map(|(_, listed)| listed.basis).max().unwrap_or(Basis::AsIssued);
+        let is_carried = |&(key, past): &(&Key, &Past)| {
+            let cents = booked_cents(past, *booked, through);
+            cents > 0 && Some(cents) > traces.get(key).and_then(|trace| trace.cents_in(*books))
+        };
+        let carried: HashSet<_> =
+            self.invoices.iter().filter(is_carried).map(|(key, _)| (key.0, key.1)).collect();
+        let is_grown = |(key, listed): (Key, &Listed)| {
+            let Some(trace) = traces.get(&key) else { return true };
+            let own_cents =
+                self.invoices.get(&key).map_or(0, |it| booked_cents(it, trace.booked, listed.basis));
+            Some(listed.invoice.amount_cents.saturating_add(own_cents)) > trace.cents_in(*books)
+                || (trace.was_marked && carried.contains(&(key.0, key.1)))
+        };
+        list.map(is_grown).collect()
+    }
+
     /// For each invoice of a whole list, its [`Listed::may_bill_anew`].
     pub fn billed_anew(&self, list: &[Listed], running: Option<Running>) -> Vec<Option<RunId>> {
         let Listings { books, invoices: traces, booked, standing, cleared, unseen, .. } = &self.listings;
@@ -169,9 +200,8 @@ impl History {
 
         let erased = self.last_erased();
         let unknown = Trace::default();
-        let judge = |(listed, entry): (&Listed, &Entry)| {
+        let judge = |((listed, entry), is_grown): ((&Listed, &Entry), bool)| {
             let trace = traces.get(&key(entry)).unwrap_or(&unknown);
-            let is_grown = trace.is_grown(entry.amount_cents, *books);
             let (since, answered) = if is_grown { (books + 1, None) } else { (trace.since, trace.answered) };
             let stranded = stranded.get(&(entry.side, entry.counterparty)).into_iter().flatten();
             let stranded = stranded.map(|(&book, &run)| (book, run)).chain(blind);
@@ -182,7 +212,7 @@ impl History {
             let answered = answered.max(listed.answers.run(Reason::MayBillAnew));
             stranded.max(awaited).max(forgotten).filter(|&run| listed.is_from_ledger && Some(run) > answered)
         };
-        list.iter().zip(&entries).map(judge).collect()
+        list.iter().zip(&entries).zip(self.grown(entries.iter().map(key).zip(list))).map(judge).collect()
     }
 
     pub fn last_admitted_sequence(&self) -> u64 {

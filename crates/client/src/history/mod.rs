@@ -192,7 +192,9 @@ impl Basis {
 impl History {
     /// Learns what the firm knew when it sent a book. Add books oldest first, each followed by its statements.
     pub fn add_book(&mut self, book: &OpenBook, is_admitted: bool) {
-        self.listings.add_book(book, is_admitted);
+        let grown =
+            self.grown(book.rows.iter().map(|row| (key(&book.slots[row.slot as usize]), &row.listed)));
+        self.listings.add_book(book, grown, is_admitted);
         self.questions.add_book(book);
         self.forgotten.add_book(book);
         self.invoices.values_mut().for_each(|past| past.is_withdrawn = true);

@@ -14,6 +14,8 @@ struct Debt {
     gross_cents: u64,
     /// The numbers under which it or a part of it has stood, with the present one first.
     numbers: Vec<u32>,
+    /// How often its date of issue has been corrected.
+    dates: u32,
 }
 
 struct Sent {
@@ -79,10 +81,10 @@ impl World {
         self.last_number += 1;
         let old = rng.choice(self.debts.keys().copied()).filter(|_| rng.bool());
         let old = old.and_then(|old| self.debts.remove(&old));
-        let debt = old.unwrap_or(Debt { gross_cents: 100 * rng.u64(1..=4), numbers: Vec::new() });
+        let debt = old.unwrap_or(Debt { gross_cents: 100 * rng.u64(1..=4), numbers: Vec::new(), dates: 0 });
         let to = rng.choice(self.debts.keys().copied()).filter(|_| rng.bool()).unwrap_or(self.last_number);
         self.story.push(format!("{} of {:?} goes to {to}", debt.gross_cents, debt.numbers));
-        let row = self.debts.entry(to).or_insert(Debt { gross_cents: 0, numbers: vec![to] });
+        let row = self.debts.entry(to).or_insert(Debt { gross_cents: 0, numbers: vec![to], dates: 0 });
         row.gross_cents += debt.gross_cents;
         row.numbers.extend(debt.numbers);
     }
@@ -97,7 +99,7 @@ impl World {
                 amount_cents: debt.gross_cents
                     - self.set_off_cents(&debt.numbers, Basis::AsIssued, self.booked),
                 name: String::new(),
-                issued: String::new(),
+                issued: format!("{}-01-01", 2000 + debt.dates),
                 due: String::new(),
             };
             let old = self.list.iter().find(|old| old.invoice == invoice && old.basis == basis(self.booked));
@@ -167,7 +169,10 @@ impl World {
             may_be_a_thiefs: false,
         };
         if is_admitted {
-            let is_unfounded = |it: &&Doubt| it.reason != Reason::MayBillAnew || !self.bills_anew(it);
+            let is_unfounded = |it: &&Doubt| match it.reason {
+                Reason::MayBillAnew => !self.bills_anew(it),
+                reason => reason != Reason::Redated,
+            };
             self.unfounded = doubts.into_iter().filter(is_unfounded).cloned().collect();
         }
         self.sent.push(Sent { book, run: is_admitted.then_some(self.closed + 1), statements: Vec::new() });
@@ -191,7 +196,7 @@ impl World {
         let figures =
             Vec::from_iter(lines.iter().map(|(number, it)| (number, it.open_cents, it.setoff_cents)));
         self.story.push(format!("publish {run}: {figures:?}"));
-        for Debt { gross_cents, numbers } in self.debts.values() {
+        for Debt { gross_cents, numbers, .. } in self.debts.values() {
             let offered = lines.iter().filter(|it| numbers.contains(&it.0)).map(|it| it.1.open_cents);
             let cents = offered.sum::<u64>() + self.set_off_cents(numbers, Basis::AsIssued, run);
             assert!(cents <= *gross_cents, "{numbers:?} can be set off twice: {:#?}", self.story);
@@ -214,7 +219,7 @@ impl World {
     }
 
     fn step(&mut self, rng: &mut Rng) {
-        match rng.u8(0..16) {
+        match rng.u8(0..17) {
             0..3 => self.edit(rng),
             3 => self.booked = rng.u64(self.booked..=self.published),
             4 => self.export(),
@@ -228,6 +233,12 @@ impl World {
                 self.closed += 1;
                 self.story.push(format!("close {}", self.closed));
             }
+            14 => {
+                if let Some(debt) = rng.choice(self.debts.values_mut()) {
+                    debt.dates += 1;
+                    self.story.push(format!("{} gets another date", debt.numbers[0]));
+                }
+            }
             _ if self.published < self.closed => self.publish(rng),
             _ => {}
         }
@@ -236,7 +247,7 @@ impl World {
 
 #[test]
 fn a_firm_that_answers_truly_what_it_is_asked_offers_no_cent_twice() {
-    for seed in 0..1000 {
+    for seed in 0..5000 {
         let (mut world, mut rng) = (World::default(), Rng::with_seed(seed));
         world.story.push(format!("seed {seed}"));
         (0..60).for_each(|_| world.step(&mut rng));
