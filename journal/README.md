@@ -104,6 +104,7 @@ Firms:
 
 - [A firm was told that its book had expired, and it was then set off](bug-an-expired-book-came-back.md)
 - [A credit note with an unknown party was passed over](bug-credit-note-with-an-unknown-party.md)
+- [A credit note with a tax number, or a name that two firms have, was passed over](bug-credit-note-with-another-number.md)
 - [A pay day was lost when the date of issue changed](bug-a-changed-date-cost-a-pay-day.md)
 - [A missed pay day hid the due date](bug-a-missed-pay-day-hid-the-due-date.md)
 - [A choice on a second computer dropped the first one's other choices](bug-a-second-computer-dropped-choices.md)

@@ -26,6 +26,7 @@ impl Reading {
 }
 
 /// One document: usually an invoice.
+#[derive(Clone)]
 pub(crate) struct Record {
     pub line: usize,
     pub kind: Kind,
@@ -42,6 +43,7 @@ pub(crate) struct Record {
     pub amends: Vec<String>,
 }
 
+#[derive(Clone)]
 pub(crate) enum Kind {
     Invoice,
     /// An e-invoice that may replace or include earlier ones.
@@ -51,6 +53,7 @@ pub(crate) enum Kind {
     Excluded(Problem),
 }
 
+#[derive(Clone)]
 pub(crate) enum Parties {
     /// A ledger is kept from its owner's point of view.
     Ledger { side: Side, other: Party },
@@ -58,7 +61,7 @@ pub(crate) enum Parties {
     Document { seller: Party, buyer: Party },
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Party {
     pub name: String,
     /// A VAT number or the like. It may be empty.

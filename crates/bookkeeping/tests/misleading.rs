@@ -461,6 +461,35 @@ fn a_credit_note_with_an_unknown_party_is_an_error_and_still_cancels_what_it_nam
     }
 }
 
+/// A credit note for the invoice in [`UBL`].
+fn credit_note() -> String {
+    let names = "<cac:BillingReference><cac:InvoiceDocumentReference><cbc:ID>P-2026-118</cbc:ID>\
+        </cac:InvoiceDocumentReference></cac:BillingReference><cac:OrderReference>";
+    UBL.replace("P-2026-118", "G-1").replace("<cac:OrderReference>", names).replace(">380<", ">381<")
+}
+
+#[test]
+fn a_credit_note_that_gives_a_party_by_its_tax_number_is_not_passed_over() {
+    let parties = ["DE 855 555 555", "DE800000000"];
+    for (own, numbered) in parties.into_iter().flat_map(|own| parties.map(|numbered| (own, numbered))) {
+        let note = credit_note().replace(numbered, "215/5700/0002");
+        let files = [Source::new("note", note.into()), Source::new("invoice", UBL.into())];
+        let read = |files| import(files, Firm { id: own, ..FIRM }, &Settings::default());
+        assert!(read(&files).items.is_empty(), "{own} sends it without {numbered}");
+        assert_eq!(read(&files[..1]).count(Severity::Error), 1, "{own} is not asked for {numbered}");
+    }
+}
+
+#[test]
+fn a_credit_note_that_gives_only_a_name_counts_for_each_firm_of_that_name() {
+    let seller = "DE 855 555 555";
+    let (note, namesake) = (credit_note().replace(seller, ""), UBL.replace(seller, "DE811111111"));
+    let files =
+        [("a", UBL.to_owned()), ("b", namesake), ("c", note)].map(|(name, it)| Source::new(name, it.into()));
+    let import = import(&files, Firm { id: "DE800000000", ..FIRM }, &Settings::default());
+    assert_eq!((import.items.len(), import.amendments.len()), (0, 2));
+}
+
 #[test]
 fn two_equal_instalments_are_not_taken_for_one() {
     let file = |rows: &[&str]| {
