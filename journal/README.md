@@ -143,6 +143,7 @@ Firms:
 - [A confirmed amount covers a debt that is merged into it at the cutoff](bug-a-confirmation-outlived-the-cutoff.md)
 - [The question whether a debt is new hides a doubt about its amount](bug-a-new-debt-hid-an-unbooked-amount.md)
 - [A booked setoff hid a debt that was merged into its invoice](bug-a-booking-hid-a-merged-debt.md)
+- [A number that got another date during its run took over that setoff unasked](bug-a-number-was-redated-during-its-run.md)
 - [An invoice was held back without a word](bug-held-back-without-a-word.md)
 - [New invoices waited for setoffs that could not come](bug-new-invoices-waited-for-nothing.md)
 - [`watch` took a payment for a booked setoff](bug-watch-guessed-what-was-booked.md)

@@ -238,17 +238,20 @@ impl Firm {
     /// Each doubt about each invoice for which a book that is here offers nothing. That may differ from [`Self::doubts`],
     /// which looks ahead to the next sending and has this book to go by.
     pub fn held_back(&self, book: BookId) -> Result<Vec<Doubt>, Error> {
-        let OpenBook { rows, basis, .. } = self.open_book(&self.directory.book(book)?)?;
+        let OpenBook { rows, basis, sequence, .. } = self.open_book(&self.directory.book(book)?)?;
         let list = Vec::from_iter(rows.iter().map(|row| row.listed.clone()));
-        let offers = self.history()?.0.review(&list, EVERY_RUN)?;
+        let history = self.history()?.0;
+        let offers = history.review(&list, EVERY_RUN)?;
         let held_back = rows.into_iter().zip(offers).filter(|(row, _)| row.is_held_back);
         Ok(held_back
             .flat_map(|(row, Offer { doubts, .. })| {
                 let run = row.set_off.map(|(run, _)| run).or(basis.last_run()).unwrap_or(RunId::FIRST);
-                if doubts.is_empty() {
-                    vec![Doubt::new(&row.listed, run, Reason::WasInDoubt)]
-                } else {
+                if !doubts.is_empty() {
                     doubts
+                } else if history.is_redated_since(&row.listed, &(0..sequence)) {
+                    vec![Doubt::new(&row.listed, RunId::after(basis.last_run()), Reason::RedatedInRun)]
+                } else {
+                    vec![Doubt::new(&row.listed, run, Reason::WasInDoubt)]
                 }
             })
             .collect())

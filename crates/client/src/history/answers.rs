@@ -31,7 +31,8 @@ impl Reason {
             | Self::MayReplace
             | Self::MayBillAnew
             | Self::EarlierKey
-            | Self::WasInDoubt => false,
+            | Self::WasInDoubt
+            | Self::RedatedInRun => false,
         }
     }
 }
@@ -73,7 +74,7 @@ impl Listed {
                 continue;
             }
             match reason {
-                Reason::WasInDoubt => {}
+                Reason::WasInDoubt | Reason::RedatedInRun => {}
                 // The caller has made this mark, and a later one may be for another credit note.
                 Reason::MayReplace => listed.may_replace = listed.may_replace.filter(|&last| last > run),
                 Reason::MayBillAnew => {

@@ -46,12 +46,21 @@ struct Offered {
     /// What the amounts show.
     basis: Basis,
     cents: Vec<(Key, u64)>,
+    /// The dates of issue of those, where they have one.
+    dates: HashMap<Key, String>,
 }
 
 impl Offered {
     fn new(place: usize, book: &OpenBook, basis: Basis, cents: impl Iterator<Item = u64>) -> Self {
-        let cents = book.slots.iter().map(key).zip(cents).filter(|&(_, cents)| cents > 0).collect();
-        Self { place, sequence: book.sequence, basis, cents }
+        let (mut offered, mut dates) = (Vec::new(), HashMap::new());
+        for ((slot, row), cents) in
+            book.slots.iter().zip(book.rows_by_slot()).zip(cents).filter(|it| it.1 > 0)
+        {
+            offered.push((key(slot), cents));
+            let issued = row.map(|row| &row.listed.invoice.issued).filter(|issued| !issued.is_empty());
+            dates.extend(issued.map(|issued| (key(slot), issued.clone())));
+        }
+        Self { place, sequence: book.sequence, basis, cents: offered, dates }
     }
 }
 
@@ -157,7 +166,7 @@ impl History {
     }
 
     /// For each invoice of a whole list, its [`Listed::may_bill_anew`].
-    pub fn billed_anew(&self, list: &[Listed], running: Option<Running>) -> Vec<Option<RunId>> {
+    pub fn billed_anew(&self, list: &[Listed], running: Option<&Running>) -> Vec<Option<RunId>> {
         let Listings { books, invoices: traces, booked, standing, cleared, unseen, .. } = &self.listings;
         let booked = list.iter().map(|listed| listed.basis).fold(Basis::from(*booked), Basis::max);
         let entries = Vec::from_iter(list.iter().map(|listed| listed.invoice.entry()));
@@ -171,20 +180,20 @@ impl History {
                 at_stake.insert(key, (past.total(Basis::AfterRun(last)) - past.total(shown), last));
             }
         }
-        if let Some(Running { runs, books }) = &running {
+        if let Some(Running { runs, books }) = running {
             for (key, more_cents) in self.in_play_cents(books) {
                 let unbooked_cents = at_stake.get(key).map_or(0, |&(cents, _)| cents);
                 at_stake.insert(key, (unbooked_cents.saturating_add(more_cents), *runs.end()));
             }
         }
         // A book that is not here may have any invoice in the run, so a setoff may be stranded with any firm.
-        let blind = running.as_ref().and_then(|Running { runs, books }| {
+        let blind = running.and_then(|Running { runs, books }| {
             let (_, next) = unseen.iter().find(|(gap, _)| gap.start < books.end && books.start < gap.end)?;
             Some((*next, *runs.end()))
         });
         // The new row may be entered before the old one is cancelled, so only a run shows that they are two debts.
         let being_cleared =
-            running.as_ref().and_then(|it| standing.iter().find(|book| it.books.contains(&book.sequence)));
+            running.and_then(|it| standing.iter().find(|book| it.books.contains(&book.sequence)));
         let before_gap = blind.map_or(usize::MAX, |(next, _)| next - 1);
         let in_runs = || cleared.iter().copied().chain(being_cleared.map(|book| book.place.min(before_gap)));
         // For each side and firm, each book after which a setoff was stranded, with the last run of such a setoff.
@@ -206,8 +215,7 @@ impl History {
             let stranded = stranded.get(&(entry.side, entry.counterparty)).into_iter().flatten();
             let stranded = stranded.map(|(&book, &run)| (book, run)).chain(blind);
             let stranded = stranded.filter(|&(book, _)| since > book).map(|(_, run)| run).max();
-            let awaited =
-                trace.waits_for.filter(|run| running.as_ref().is_some_and(|it| it.runs.contains(run)));
+            let awaited = trace.waits_for.filter(|run| running.is_some_and(|it| it.runs.contains(run)));
             let forgotten = trace.waits_for.min(erased).filter(|&run| booked < Basis::AfterRun(run));
             let answered = answered.max(listed.answers.run(Reason::MayBillAnew));
             stranded.max(awaited).max(forgotten).filter(|&run| listed.is_from_ledger && Some(run) > answered)
@@ -217,6 +225,13 @@ impl History {
 
     pub fn last_admitted_sequence(&self) -> u64 {
         self.listings.admitted
+    }
+
+    /// Whether one of these books, which may yet have a statement, offers this number with another date of issue.
+    pub fn is_redated_since(&self, listed: &Listed, books: &Range<u64>) -> bool {
+        let (key, issued) = (key(&listed.invoice.entry()), &listed.invoice.issued);
+        let mut standing = self.listings.standing.iter().filter(|book| books.contains(&book.sequence));
+        !issued.is_empty() && standing.any(|book| book.dates.get(&key).is_some_and(|date| date != issued))
     }
 
     /// Whether a book may be missing that came after that of the last statement.

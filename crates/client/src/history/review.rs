@@ -64,6 +64,8 @@ pub enum Reason {
     EarlierKey,
     /// The saved book holds it back, for a doubt that has gone since. The next sending offers it.
     WasInDoubt,
+    /// The number is in a run that is being cleared, with another date of issue. It waits for that run, and cannot be confirmed.
+    RedatedInRun,
 }
 
 impl fmt::Display for Reason {
@@ -89,6 +91,7 @@ impl fmt::Display for Reason {
             Self::EarlierKey => {
                 "or its pay day or a credit note may be missing from a book that was taken over"
             }
+            Self::RedatedInRun => "is not known yet, and would be made under another date of issue",
             Self::WasInDoubt => "was in doubt when the book was made",
             Self::MayBillAnew => {
                 "may have been made under the number of an invoice that has left the accounts"
@@ -145,9 +148,18 @@ impl History {
         running: Option<Running>,
         now: Basis,
     ) -> Result<Vec<Offer>, Error> {
-        let marks = self.billed_anew(list, running);
+        let marks = self.billed_anew(list, running.as_ref());
         list.iter_mut().zip(marks).for_each(|(listed, run)| listed.may_bill_anew = run);
-        let offers = self.review(list, now)?;
+        let mut offers = self.review(list, now)?;
+        // Servers would take that run's setoff from it, whatever the firm says. So it is asked only afterwards.
+        if let Some(Running { runs, books }) = &running {
+            for (listed, offer) in
+                list.iter().zip(&mut offers).filter(|it| self.is_redated_since(it.0, books))
+            {
+                offer.doubts.push(Doubt::new(listed, *runs.end(), Reason::RedatedInRun));
+                offer.entry.amount_cents = 0;
+            }
+        }
         // A confirmation that came before its question must not answer it once this book has put it.
         for (listed, offer) in list.iter_mut().zip(&offers) {
             offer.doubts.iter().for_each(|doubt| listed.answers.forget(doubt.reason));

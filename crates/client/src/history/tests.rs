@@ -171,7 +171,7 @@ impl World {
         if is_admitted {
             let is_unfounded = |it: &&Doubt| match it.reason {
                 Reason::MayBillAnew => !self.bills_anew(it),
-                reason => reason != Reason::Redated,
+                reason => !matches!(reason, Reason::Redated | Reason::RedatedInRun),
             };
             self.unfounded = doubts.into_iter().filter(is_unfounded).cloned().collect();
         }

@@ -131,6 +131,27 @@ async fn a_number_used_again_does_not_inherit_the_old_setoffs() {
 }
 
 #[tokio::test]
+async fn a_number_that_is_used_again_during_its_run_does_not_inherit_that_setoff_unasked() {
+    let cooperative = Cooperative::start(Limits::default()).await;
+    let ([a, _], _) = two_firms(&cooperative).await;
+    cooperative.close();
+    let mut invoices = mutual(&a, 100, 150);
+    invoices[0].issued = "2028-01-04".into();
+    a.replace_invoices(invoices, Basis::AsIssued).unwrap();
+    let send = async || a.held_back(a.send(|_| {}).await.unwrap().admission.book).unwrap();
+    for _ in 0..2 {
+        let held_back = send().await;
+        assert_eq!(Vec::from_iter(held_back.iter().map(|it| it.reason)), [Reason::RedatedInRun]);
+        a.confirm(&held_back).unwrap();
+    }
+    assert_eq!(cooperative.publish(30), 30);
+    let held_back = send().await;
+    assert_eq!(reasons(&a), [Reason::Redated]);
+    a.confirm(&held_back).unwrap();
+    assert_eq!((send().await, open_amounts(&a)), (vec![], vec![100, 120]));
+}
+
+#[tokio::test]
 async fn a_recovered_book_tells_what_was_booked_and_what_was_not() {
     let cooperative = Cooperative::start(SHORT_MEMORY).await;
     let (firms, [a_key, _]) = two_firms(&cooperative).await;
