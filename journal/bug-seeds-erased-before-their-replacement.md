@@ -7,4 +7,6 @@ before its replacement got its name. A power cut between the two left zeros and 
 
 **The fix.** The two files exchange their names in one step. The old one is then a draft, and is erased at once or at the next start. On a file system that cannot exchange names, the order is as before.
 
-**The test.** `no_power_cut_loses_a_copy_that_is_being_replaced` tries a cut before each sync. `a_copy_that_could_not_be_read_is_overwritten_before_it_is_replaced` still shows that the old copy is overwritten.
+A review of this fix found a gap, on the same model. After a kill just after the exchange, the next start erased the draft before it synced the names, so a power cut in that moment still lost both. A start now syncs first.
+
+**The tests.** `no_power_cut_loses_a_copy_that_is_being_replaced` tries a cut before each sync, and `nor_does_one_in_the_start_after_a_kill_just_after_the_exchange` does so in that start. `a_copy_that_could_not_be_read_is_overwritten_before_it_is_replaced` still shows that the old copy is overwritten.

@@ -43,12 +43,12 @@ impl RunSeedStore {
         for folder in [FILES, DRAFTS] {
             fs::create_dir_all(dir.join(folder))?;
         }
+        // A process may have been killed between a rename and its sync. Until then a draft may have a file's name.
+        File::open(dir.join(FILES))?.sync_all()?;
+        File::open(dir)?.sync_all()?;
         for draft in fs::read_dir(dir.join(DRAFTS))? {
             erase(&draft?.path())?;
         }
-        // A process may have been killed between a rename and its sync.
-        File::open(dir.join(FILES))?.sync_all()?;
-        File::open(dir)?.sync_all()?;
         Ok(Self { dir: dir.into(), drafts: AtomicU64::new(0) })
     }
 
@@ -218,6 +218,23 @@ mod tests {
         let replace = || store.write_after(ErrorKind::Other, &public, &held).unwrap();
         let left = disk.after_each_cut(format!("{FILES}/{}", public.name()), replace);
         assert!(left.len() > 2 && left.iter().all(|left| *left == Some(encode(&held.for_disk()))));
+    }
+
+    /// The draft is then the old copy, and on the disk it may still have the name.
+    #[test]
+    fn nor_does_one_in_the_start_after_a_kill_just_after_the_exchange() {
+        let (disk, seeds) = (gridlock_syncs::Disk::default(), Seeds::deal());
+        let commitments = seeds.commit(b"checkpoints", &RunId::FIRST.0.to_le_bytes());
+        let public = SeedsRef { purpose: Purpose::Checkpoints(RunId::FIRST), commitments };
+        let (store, held) = (RunSeedStore::open(disk.path()).unwrap(), seeds.held_by(ServerId::ALL[0]));
+        store.write(&public, &held).unwrap();
+        let draft = std::mem::ManuallyDrop::new(store.draft(&held).unwrap());
+        draft.file.sync_all().unwrap();
+        renameat_with(CWD, &draft.path, CWD, store.path(&public), RenameFlags::EXCHANGE).unwrap();
+        let start = || drop(RunSeedStore::open(disk.path()).unwrap());
+        let left = disk.after_each_cut(format!("{FILES}/{}", public.name()), start);
+        assert!(left.len() > 2 && left.iter().all(|left| *left == Some(encode(&held.for_disk()))));
+        assert!(!draft.path.exists());
     }
 
     #[test]
