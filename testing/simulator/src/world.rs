@@ -64,6 +64,10 @@ pub struct NetworkFaults {
     pub denied_blocks: BTreeSet<ServerId>,
     /// How long a query for a piece of a snapshot is held up. It stands for a large state.
     pub time_for_a_snapshot: Duration,
+    /// These hear of no entries, and so propose only their own.
+    pub censoring: BTreeSet<ServerId>,
+    /// How long the blocks of all others are held up, and every query for one. It stands for large blocks on thin links.
+    pub time_for_a_block: Duration,
     pub loss_percent: u64,
 }
 
@@ -467,6 +471,13 @@ impl Transport for Wires {
         if (is_withheld || is_denied) && matches!(decode(&message), Ok(Gossip::Block(_))) {
             return;
         }
+        let censoring = world.network_faults.lock().censoring.clone();
+        if censoring.contains(&to) && matches!(decode(&message), Ok(Gossip::Entry(_))) {
+            return;
+        }
+        let delay = Some(world.network_faults.lock().time_for_a_block).filter(|delay| {
+            !delay.is_zero() && !censoring.contains(&from) && matches!(decode(&message), Ok(Gossip::Block(_)))
+        });
         if world.liars.contains(&from) {
             // A liar needs no witnesses. With them, its twins would expose each other and fall silent.
             if let Some(answer) = decode::<Gossip>(&message).unwrap().acknowledgement() {
@@ -482,6 +493,9 @@ impl Transport for Wires {
         }
         let charter = self.charter.clone();
         drop(world.rng.0.clone().spawn(async move {
+            if let Some(delay) = delay {
+                world.rng.0.sleep(delay).await;
+            }
             for _ in 0..1 + u32::from(world.rng.one_in(50)) {
                 if world.travel(from, to).await
                     && !(world.liars.contains(&to) && liar::censors(&message))
@@ -504,6 +518,10 @@ impl Transport for Wires {
                 return None;
             }
             let is_withheld = is_for_blocks && world.network_faults.lock().withholding.contains(&to);
+            let delay = world.network_faults.lock().time_for_a_block;
+            if is_for_blocks && !delay.is_zero() {
+                world.rng.0.sleep(delay).await;
+            }
             let delay = world.network_faults.lock().time_for_a_snapshot;
             if !delay.is_zero() && matches!(decode(&query), Ok(Query::Log(log::Query::Chunk { .. }))) {
                 world.rng.0.sleep(delay).await;
