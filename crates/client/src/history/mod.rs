@@ -120,7 +120,9 @@ struct Past {
     issued: String,
     /// Setoffs up to this run were made against an earlier invoice with the same number.
     reused_after: Option<RunId>,
-    /// The same by the word of a book that may be a thief's. It counts only once the firm has been asked and has confirmed it.
+    /// The date of issue under which it last went ahead without showing those. Only a person's word lets it.
+    new_with: Option<String>,
+    /// `reused_after` by the word of a book that may be a thief's. It counts only once the firm has been asked and has confirmed it.
     said_reused_after: Option<RunId>,
     /// Whether the latest book is without it.
     is_withdrawn: bool,
@@ -159,7 +161,11 @@ impl Past {
             self.said_reused_after = self.said_reused_after.max(row.reused_after);
         } else if self.reused_after < row.reused_after {
             self.reused_after = row.reused_after;
+            self.new_with = None;
             self.gross_cents.clear();
+        }
+        if !book.may_be_a_thiefs && row.listed.basis < row.reused_after.into() {
+            self.new_with = Some(row.listed.invoice.issued.clone());
         }
         let gross_cents = row.listed.invoice.amount_cents.saturating_add(row.shown_cents);
         self.gross_cents.retain(|&earlier| earlier != gross_cents);

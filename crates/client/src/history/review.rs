@@ -246,6 +246,8 @@ impl History {
             past.last_setoff(now).map(|run| (run, Reason::Redated))
         } else if let Some(run) = said.filter(|_| !is_new && believed.is_none()) {
             Some((run, Reason::Redated))
+        } else if let Some(run) = past.may_be_the_earlier(listed).filter(|&run| Some(run) > answered) {
+            Some((run, Reason::Redated))
         } else if is_new || answers.cover_the_amount() {
             None
         } else {
@@ -373,6 +375,13 @@ impl Past {
         let is_unbooked = self.total((*basis).max(self.reused_after.into())) < total_cents;
         let are_dated = !self.issued.is_empty() && !invoice.issued.is_empty();
         are_dated && self.issued != invoice.issued && (has_ended || is_above_booked || is_unbooked)
+    }
+
+    /// The last setoff of an earlier invoice with this number, if the amount does not show it and nobody has said that
+    /// this date is a new debt's. A number changes hands unasked while the amount shows every setoff either way.
+    fn may_be_the_earlier(&self, Listed { invoice, basis, .. }: &Listed) -> Option<RunId> {
+        let is_new = self.new_with.as_ref() == Some(&invoice.issued);
+        self.last_setoff(self.reused_after.into()).filter(|&run| !is_new && *basis < Basis::AfterRun(run))
     }
 
     /// What speaks against `cents` showing the setoffs up to `basis`, and which run it concerns.

@@ -151,6 +151,53 @@ async fn a_number_that_is_used_again_during_its_run_does_not_inherit_that_setoff
     assert_eq!((send().await, open_amounts(&a)), (vec![], vec![100, 120]));
 }
 
+/// Invoice 1 is set off in full. Its number is then listed with another date and that run booked, which asks nobody.
+#[tokio::test]
+async fn an_invoice_keeps_its_setoff_although_its_number_has_had_another_date() {
+    let cooperative = Cooperative::start(Limits::default()).await;
+    let ([a, _], _) = two_firms(&cooperative).await;
+    assert_eq!(cooperative.night(100), 100);
+    let (old, new) = (mutual(&a, 0, 0)[0].issued.clone(), "2028-01-04");
+    let send = async |issued: &str, amount_cents, basis| {
+        let invoice = Invoice { issued: issued.into(), amount_cents, ..mutual(&a, 0, 0)[0].clone() };
+        send(&a, vec![invoice], basis).await;
+        reasons(&a)
+    };
+    assert_eq!(send(new, 40, BOOKED).await, []);
+    for issued in [&old, "", new] {
+        assert_eq!(send(issued, 100, Basis::AsIssued).await, [Reason::Redated], "{issued}");
+    }
+    // The word that it is a new debt lasts, and is for that date alone.
+    a.confirm_invoices(|_| true).unwrap();
+    a.send(|_| {}).await.unwrap();
+    assert_eq!((send(new, 90, Basis::AsIssued).await, open_amounts(&a)), (vec![], vec![90]));
+    assert_eq!(send(&old, 100, Basis::AsIssued).await, [Reason::Redated]);
+}
+
+/// Invoice 9 goes ahead at 100 and is paid down to 20. Then a part of invoice 1, which was set off, is merged into it.
+#[tokio::test]
+async fn an_amount_that_once_went_ahead_covers_no_later_merger() {
+    for is_confirmed in [false, true] {
+        let cooperative = Cooperative::start(Limits::default()).await;
+        let firms = two_ledgers(&cooperative).await;
+        assert_eq!(cooperative.night(100), 100);
+        for firm in &firms {
+            if is_confirmed {
+                send_ledger(firm, bills(firm, &[("9", 100)])[..1].into(), Basis::AsIssued).await;
+                assert_eq!(reasons(firm), [Reason::MayBillAnew]);
+                firm.confirm_invoices(|_| true).unwrap();
+                firm.send(|_| {}).await.unwrap();
+            } else {
+                send(firm, bills(firm, &[("9", 100)]), Basis::AsIssued).await;
+            }
+            send_ledger(firm, bills(firm, &[("9", 20)])[..1].into(), Basis::AsIssued).await;
+            assert_eq!(reasons(firm), []);
+            send_ledger(firm, bills(firm, &[("9", 60)])[..1].into(), Basis::AsIssued).await;
+            assert_eq!(reasons(firm), [Reason::MayBillAnew]);
+        }
+    }
+}
+
 #[tokio::test]
 async fn a_recovered_book_tells_what_was_booked_and_what_was_not() {
     let cooperative = Cooperative::start(SHORT_MEMORY).await;
