@@ -134,6 +134,7 @@ Firms:
 - [A credit note that names no invoice lapsed after one run](bug-a-credit-note-without-a-number-lapsed.md)
 - [Once a number had had another date, the old invoice was offered in full again](bug-a-reused-number-forgot-its-setoffs.md)
 - [An amount that once went ahead covered a later merger](bug-an-old-answer-covered-a-later-merger.md)
+- [An export from before a booking brought back a debt that was billed anew](bug-an-old-export-billed-a-debt-anew.md) (partly open)
 - [A refused `--booked-through` stayed on the list](bug-a-refused-run-stayed-on-the-list.md)
 - [An unchanged e-invoice was held back again and again](bug-einvoices-held-back-for-ever.md)
 - [A number that came back with another date lost the old setoff](bug-a-number-with-another-date.md)

@@ -76,6 +76,9 @@ struct Trace {
     booked: Option<RunId>,
     /// Whether the last book that had it asked if it bills a debt anew.
     was_marked: bool,
+    /// The amounts about which that was asked, unless it has gone ahead with that amount since. Each comes with the
+    /// last run that was booked then, and the run in question.
+    marked: BTreeMap<u64, (Option<RunId>, RunId)>,
     /// The book in which it last came or grew.
     since: usize,
     /// The run for which it was held back by a book whose predecessor is not here. That one may be in the run, or
@@ -117,6 +120,12 @@ impl Listings {
             }
             (trace.booked, trace.was_marked) =
                 (row.listed.basis.last_run(), row.listed.may_bill_anew.is_some());
+            if let Some(run) = row.listed.may_bill_anew {
+                let (_, last) = trace.marked.entry(cents).or_insert((self.booked.max(trace.booked), run));
+                *last = run.max(*last);
+            } else if !row.is_held_back && !book.may_be_a_thiefs {
+                trace.marked.remove(&cents);
+            }
             trace.amounts.pop_if(|last| last.0 == cents);
             trace.amounts.push((cents, self.books));
             if !book.may_be_a_thiefs {
@@ -207,6 +216,19 @@ impl History {
             }
         }
 
+        // That a run is booked says nothing of an export from before, which may be sent again.
+        let stale = |listed: &Listed, entry: &Entry, trace: &Trace| {
+            let &(before, run) = trace.marked.get(&entry.amount_cents).filter(|_| listed.basis < booked)?;
+            let is_stranded = |(key, past): (&Key, &Past)| {
+                let shown_cents = past.total(listed.basis.max(before.max(past.reused_after).into()));
+                past.total(Basis::AfterRun(run)).saturating_sub(shown_cents)
+                    > amounts.get(key).copied().unwrap_or(0)
+            };
+            let mut pasts =
+                self.invoices.iter().filter(|(key, _)| (key.0, key.1) == (entry.side, entry.counterparty));
+            pasts.any(is_stranded).then_some(run)
+        };
+
         let erased = self.last_erased();
         let unknown = Trace::default();
         let judge = |((listed, entry), is_grown): ((&Listed, &Entry), bool)| {
@@ -218,7 +240,12 @@ impl History {
             let awaited = trace.waits_for.filter(|run| running.is_some_and(|it| it.runs.contains(run)));
             let forgotten = trace.waits_for.min(erased).filter(|&run| booked < Basis::AfterRun(run));
             let answered = answered.max(listed.answers.run(Reason::MayBillAnew));
-            stranded.max(awaited).max(forgotten).filter(|&run| listed.is_from_ledger && Some(run) > answered)
+            let stale = stale(listed, entry, trace);
+            stranded
+                .max(awaited)
+                .max(forgotten)
+                .max(stale)
+                .filter(|&run| listed.is_from_ledger && Some(run) > answered)
         };
         list.iter().zip(&entries).zip(self.grown(entries.iter().map(key).zip(list))).map(judge).collect()
     }

@@ -198,6 +198,38 @@ async fn an_amount_that_once_went_ahead_covers_no_later_merger() {
     }
 }
 
+/// Invoice 1 is set off and entered anew as 9. That is booked, and then the export from before is sent again.
+#[tokio::test]
+async fn an_export_from_before_a_booking_does_not_bring_back_a_debt_that_was_billed_anew() {
+    let cooperative = Cooperative::start(Limits::default()).await;
+    let [a, _] = two_ledgers(&cooperative).await;
+    assert_eq!(cooperative.night(30), 30);
+    let send = async |cents, basis| {
+        send_ledger(&a, bills(&a, &[("9", cents)])[..1].into(), basis).await;
+        reasons(&a)
+    };
+    assert_eq!(send(100, Basis::AsIssued).await, [Reason::MayBillAnew]);
+    assert_eq!(send(70, BOOKED).await, []);
+    assert_eq!(send(70, Basis::AsIssued).await, []);
+    for _ in 0..2 {
+        assert_eq!(send(100, Basis::AsIssued).await, [Reason::MayBillAnew]);
+    }
+    assert_eq!(send(100, BOOKED).await, []);
+    assert_eq!(send(100, Basis::AsIssued).await, []);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known bug: an old export bills a debt anew")]
+async fn an_export_that_is_first_sent_after_a_later_one_does_not_bill_a_debt_anew() {
+    let cooperative = Cooperative::start(Limits::default()).await;
+    let [a, _] = two_ledgers(&cooperative).await;
+    assert_eq!(cooperative.night(30), 30);
+    for (cents, basis) in [(70, BOOKED), (100, Basis::AsIssued)] {
+        send_ledger(&a, bills(&a, &[("9", cents)])[..1].into(), basis).await;
+    }
+    assert!(!open_amounts(&a).contains(&100), "known bug: an old export bills a debt anew");
+}
+
 #[tokio::test]
 async fn a_recovered_book_tells_what_was_booked_and_what_was_not() {
     let cooperative = Cooperative::start(SHORT_MEMORY).await;
