@@ -179,6 +179,7 @@ Firms:
 - [In an outage, a closed run was not shown](bug-a-closed-run-was-not-shown.md)
 - [Rows that a workbook's filter hides were sent](bug-hidden-rows-were-sent.md)
 - [The Python module needed five servers for a statement](bug-python-needed-five-servers-for-a-statement.md)
+- [One server saw whether a firm's invoices had changed between two sendings](bug-servers-saw-whether-a-list-had-changed.md) (in part)
 - [Replacing a newer book dropped an unsaved pay day](bug-a-newer-book-dropped-an-unsaved-pay-day.md)
 - [The standalone page could not be built](bug-the-page-did-not-build.md)
 - [The page sent a file that had been deleted](bug-the-page-kept-deleted-files.md)

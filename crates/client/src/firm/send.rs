@@ -15,6 +15,8 @@ use crate::{
 
 /// How many books are made in all, if a run is published, another book saved, a quota cut or an operator replaced while one is on its way.
 const SEND_ATTEMPTS: usize = 3;
+/// One in so many of the books that a firm may send for a run are new whether or not its list has changed.
+const PART_FOR_HIDING: u32 = 4;
 
 impl Firm {
     /// Sends the list as the firm's book, in place of the one before, and shows receipts as they come.
@@ -94,14 +96,20 @@ impl Firm {
         let sequence = account.sequence;
         let draft = Draft { sequence, accounts_for: account.published, shape, slots: bytes, backup };
         let seal = |draft| SealedBook::seal_for(self.charter(), &self.owner, draft, Some(account.open_run));
-        // A book that was saved for the open run is only sent again, unless an attempt since could yet overtake it.
+        // Sending the same book again tells servers that nothing has changed. But each new one counts against the
+        // charter's limit, and a withdrawal must find room. So once a part of that is used, a book that was saved for the
+        // open run is only sent again, unless an attempt since could yet overtake it.
+        let first = receipts.iter().find(|saved| saved.admission.run >= account.open_run);
+        let used = first.map_or(0, |saved| (sequence + 1).saturating_sub(saved.admission.sequence));
+        let is_sparing = used >= u64::from(self.charter().limits().max_books_a_run / PART_FOR_HIDING);
         let again = seal(draft.clone());
         let is_current = |Saved { admission, .. }: &Saved| {
             let runs = account.open_run..account.end_of(self.charter(), admission);
             admission.book == again.id() && runs.contains(&admission.run)
         };
-        let is_retry =
-            receipts.iter().any(is_current) && headers.iter().all(|header| header.sequence <= sequence);
+        let is_retry = is_sparing
+            && receipts.iter().any(is_current)
+            && headers.iter().all(|header| header.sequence <= sequence);
         // An earlier attempt with the same number may win. Then this one is refused, and is made anew.
         Ok((if is_retry { again } else { seal(Draft { sequence: sequence + 1, ..draft }) }, list))
     }

@@ -110,3 +110,27 @@ async fn by_default_servers_see_the_same_shape_whatever_a_firm_lists() {
     let shapes = shapes(Limits::default(), [1, 200]).await;
     assert_eq!(shapes[0], shapes[1], "known bug: a book's shape shows its numbers of invoices and partners");
 }
+
+/// The sequence numbers of a firm that sends one list so often.
+async fn sequences_of_one_list(max_books_a_run: u32, sendings: usize) -> Vec<u64> {
+    let cooperative = Cooperative::start(Limits { max_books_a_run, ..Limits::default() }).await;
+    let firm = cooperative.enrol("A", &SecretKey::generate());
+    firm.replace_invoices(mutual(&firm, 100, 150), Basis::AsIssued).unwrap();
+    let mut sequences = Vec::new();
+    for _ in 0..sendings {
+        sequences.push(firm.send(|_| {}).await.unwrap().admission.sequence);
+    }
+    sequences
+}
+
+#[tokio::test]
+async fn a_list_that_has_not_changed_goes_as_a_new_book_and_leaves_room_for_a_withdrawal() {
+    assert_eq!(sequences_of_one_list(12, 5).await, [1, 2, 3, 3, 3]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known bug: servers see that a list has not changed")]
+async fn servers_cannot_tell_whether_a_list_has_changed_however_often_it_is_sent() {
+    let sequences = sequences_of_one_list(12, 5).await;
+    assert_eq!(sequences, [1, 2, 3, 4, 5], "known bug: servers see that a list has not changed");
+}
