@@ -79,6 +79,8 @@ struct Trace {
     /// The amounts about which that was asked, unless it has gone ahead with that amount since. Each comes with the
     /// last run that was booked then, and the run in question.
     marked: BTreeMap<u64, (Option<RunId>, RunId)>,
+    /// The latest run that any of its amounts was said to show, and the last such amount.
+    newest: Option<(RunId, u64)>,
     /// The book in which it last came or grew.
     since: usize,
     /// The run for which it was held back by a book whose predecessor is not here. That one may be in the run, or
@@ -134,6 +136,9 @@ impl Listings {
                 trace.answered =
                     trace.answered.max(as_issued).max(row.listed.answers.run(Reason::MayBillAnew));
                 self.booked = row.listed.basis.last_run().max(self.booked);
+                if trace.booked >= trace.newest.map(|(run, _)| run) {
+                    trace.newest = trace.booked.map(|run| (run, cents));
+                }
             }
         }
         let cents = book.slots.iter().map(|slot| slot.amount_cents);
@@ -218,7 +223,16 @@ impl History {
 
         // That a run is booked says nothing of an export from before, which may be sent again.
         let stale = |listed: &Listed, entry: &Entry, trace: &Trace| {
-            let &(before, run) = trace.marked.get(&entry.amount_cents).filter(|_| listed.basis < booked)?;
+            // An amount that is older and higher than one that showed a run may lack a setoff that was carried over to it.
+            let is_higher = |&(run, cents): &(RunId, u64)| {
+                let own =
+                    |past: &Past| past.total(Basis::AfterRun(run)).saturating_sub(past.total(listed.basis));
+                entry.amount_cents > cents.saturating_add(self.invoices.get(&key(entry)).map_or(0, own))
+            };
+            let marked = trace.marked.get(&entry.amount_cents).copied();
+            let (before, run) = (marked
+                .or_else(|| trace.newest.filter(is_higher).map(|(run, _)| (None, run))))
+            .filter(|_| listed.basis < booked)?;
             let is_stranded = |(key, past): (&Key, &Past)| {
                 let shown_cents = past.total(listed.basis.max(before.max(past.reused_after).into()));
                 past.total(Basis::AfterRun(run)).saturating_sub(shown_cents)

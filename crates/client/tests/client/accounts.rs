@@ -219,13 +219,28 @@ async fn an_export_from_before_a_booking_does_not_bring_back_a_debt_that_was_bil
 }
 
 #[tokio::test]
-#[should_panic(expected = "known bug: an old export bills a debt anew")]
 async fn an_export_that_is_first_sent_after_a_later_one_does_not_bill_a_debt_anew() {
     let cooperative = Cooperative::start(Limits::default()).await;
     let [a, _] = two_ledgers(&cooperative).await;
     assert_eq!(cooperative.night(30), 30);
     for (cents, basis) in [(70, BOOKED), (100, Basis::AsIssued)] {
         send_ledger(&a, bills(&a, &[("9", cents)])[..1].into(), basis).await;
+    }
+    assert_eq!(reasons(&a), [Reason::MayBillAnew]);
+    a.confirm_invoices(|_| true).unwrap();
+    a.send(|_| {}).await.unwrap();
+    assert_eq!(open_amounts(&a), [100]);
+}
+
+/// All of invoice 1 is set off, so the later export has no row for that debt. New trade gives the same lists.
+#[tokio::test]
+#[should_panic(expected = "known bug: an old export bills a debt anew")]
+async fn nor_does_one_whose_new_row_no_other_export_has_had() {
+    let cooperative = Cooperative::start(Limits::default()).await;
+    let [a, _] = two_ledgers(&cooperative).await;
+    assert_eq!(cooperative.night(100), 100);
+    for (debt, basis) in [(("5", 7), BOOKED), (("9", 100), Basis::AsIssued)] {
+        send_ledger(&a, bills(&a, &[debt])[..1].into(), basis).await;
     }
     assert!(!open_amounts(&a).contains(&100), "known bug: an old export bills a debt anew");
 }
