@@ -22,13 +22,13 @@ On fresh seeds, `dense-band` left `market` and `regions` of 1,000 firms 122% or 
 
 A second person ran six attacks on 1,000 firms, with fresh seeds. In 16 runs of 18 the honest firms kept over 100%. The other two were among the eight of `nightly/drawn-long`: 96%, and 89% where `07b5525` left 23%.
 
-At 400,000 firms, a first version of the fix, which split only after the second solve of the former large schedule, left `market/dense-band` 99.4% where it had 1.4%.
+At 400,000 firms, a first version of the fix, which split only after the second solve of the former large schedule, left `market/dense-band` 99.4% where it had 1.4%. The solver of `640f95c` left it 100.08%.
 
 **What else was tried.** Zeroing the stuck firms and sweeping again left 5%. Draining them first beat the known bands, and lost to new ones, which are now in `tools/attacks.py` (`gated` and three more).
 
 A third person ran [twenty draws of three attacks, and one of 31 others](../docs/quality.md#with-splitting-and-pivots). The worst left 83%. Of their new attacks, [one wins](bug-a-comb-beside-giants.md).
 
-**Not done.** The finished solver at full size, twenty draws of every attack, and removing the screens that may now be needless. The shorter splitting of over 8 million accounts was attacked only once, at 40,000 firms, and colluders with large quotas can bring it about.
+**Not done.** Other attacks at full size, twenty draws of every attack, and removing the screens that may now be needless. The shorter splitting of over 8 million accounts was attacked only once, at 40,000 firms, and colluders with large quotas can bring it about.
 
 **Tests.** `a_dense_band_of_colluders_leaves_honest_firms_four_fifths`, in `crates/clearing/tests/clearing/shortfalls.rs`, cleared 17% before. `splitting.rs` tests that any flow leaves a balanced part.
 

@@ -102,7 +102,7 @@ A pass moves one bit each way, so 1,024 of them take about the layers of ten piv
 - **A longer band of giants.** With 300 + 600 firms it cleared 82%, where `f46d4e0f` cleared 25%. The prices must travel its whole length.
 - **A tangle of accounts over 2⁴⁴ cents** among fewer than 64 firms has only the pivots, and one of 40 firms cleared 78%. With over 8 million accounts, the pivots too see only 44 bits.
 
-Nights of [a weight](../docs/quality.md#which-schedule-a-cooperative-gets) over 2 million have one polish or none, and we ran none of these shapes at that size.
+Nights of [a weight](../docs/quality.md#which-schedule-a-cooperative-gets) over 2 million have one polish or none. Beside a market of 400,000 firms, the first 15 shapes [cleared 99.9% or more](../docs/quality.md#the-solver-of-640f95c). We ran none of the later ones at that size, and no night with peeling has ended on real servers.
 
 **Tests.** In `crates/clearing/tests/clearing/shortfalls.rs`: `a_ring_whose_firms_owe_more_to_a_tax_office_is_cleared` and those after it, and `until_optimal_clears_no_less_than_the_default`.
 Expected to fail are `so_is_one_between_very_long_ones`, `so_are_those_through_a_longer_one` and `so_is_a_larger_one`, and in `crates/clearing/src/run/tests.rs` `a_tangle_of_accounts_beyond_44_bits_is_cleared_in_the_heaviest_nights`.

@@ -21,7 +21,7 @@ Sarafu, a real network of payments among 37,677 holders, lost 1.8e-7, where `07b
 
 Three [polishes](../docs/clearing.md#polishes) came later. In the worse of two draws of 2,000 firms, a plane then lost 8e-5 where `f46d4e0f` lost 5e-4, and a river of 30 invoices a firm 1e-5 where it lost 2e-4.
 
-**What is left.** Larger planes and rivers are likely to lose over 1e-4, above all in nights that have no time for polishes. Ordinary economies at full size, later nights and the padded book were not measured again, and the sweeps' unit is as it was.
+**What is left.** [At `640f95c`](../docs/quality.md#the-solver-of-640f95c) a plane and a river of 10,000 firms lost over 1e-4 even with three polishes, and larger nights have fewer. A market of 400,000 firms lost 5.8e-7. Other ordinary economies and later nights at full size, and the padded book, were not measured again, and the sweeps' unit is as it was.
 
 **Tests.** `deep_supply_chains_come_within_a_ten_thousandth` in `crates/clearing/tests/clearing/shortfalls.rs`. `so_does_a_plane` shows the polishes. `a_plane_comes_within_a_ten_thousandth_in_the_heaviest_nights`, in `crates/clearing/src/run/tests.rs`, is expected to fail.
 No quick test shows the longer descent. `tools/quality.py --economies deep --firms 10000 --seeds 8201 --floor 0.9999` does.
