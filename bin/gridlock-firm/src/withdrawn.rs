@@ -1,19 +1,37 @@
 //! Invoices that a person has withdrawn. The firm's files may go on listing them, and `watch` must not send them again.
+//! Each book carries them, so that they outlast the folder.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 
 use anyhow::{Context, Result};
-use gridlock_book::{Entry, Invoice};
+use gridlock_book::{Entry, Invoice, ReferenceTag};
 use gridlock_bookkeeping::Item;
-use gridlock_client::Firm;
+use gridlock_client::{Firm, Scope};
 
 use crate::taking_part::identity;
 
-const FILE: &str = "withdrawn.json";
+/// Where an earlier release kept them.
+const OLD_FILE: &str = "withdrawn.json";
 
-fn read(firm: &Firm) -> Result<Vec<Invoice>> {
-    let Some(bytes) = firm.read_file(FILE)? else { return Ok(Vec::new()) };
-    serde_json::from_slice(&bytes).with_context(|| format!("{FILE} is damaged"))
+fn scope(invoice: &Invoice) -> Scope {
+    let Entry { side, counterparty, reference, .. } = invoice.entry();
+    (side, counterparty, Some(reference.0))
+}
+
+fn read(firm: &Firm) -> Result<BTreeSet<Scope>> {
+    let old = firm.read_file(OLD_FILE)?.map(|bytes| serde_json::from_slice::<Vec<Invoice>>(&bytes));
+    let old = old.transpose().with_context(|| format!("{OLD_FILE} is damaged"))?.unwrap_or_default();
+    let mut all = firm.remembered()?.withdrawn;
+    all.extend(old.iter().map(scope));
+    Ok(all)
+}
+
+fn store(firm: &Firm, all: &BTreeSet<Scope>) -> Result<()> {
+    firm.remember_withdrawn(all)?;
+    if firm.read_file(OLD_FILE)?.is_some_and(|bytes| bytes != b"[]") {
+        firm.write_file(OLD_FILE, b"[]")?;
+    }
+    Ok(())
 }
 
 fn listed(firm: &Firm) -> Result<HashSet<Entry>> {
@@ -22,9 +40,8 @@ fn listed(firm: &Firm) -> Result<HashSet<Entry>> {
 
 fn note(firm: &Firm, more: impl Iterator<Item = Invoice>) -> Result<()> {
     let mut all = read(firm)?;
-    let mut known: HashSet<_> = all.iter().map(identity).collect();
-    all.extend(more.filter(|invoice| known.insert(identity(invoice))));
-    Ok(firm.write_file(FILE, &serde_json::to_vec(&all)?)?)
+    all.extend(more.map(|invoice| scope(&invoice)));
+    store(firm, &all)
 }
 
 /// `watch` makes its new list from the old one in several steps, and would undo an edit that came between them.
@@ -54,23 +71,33 @@ pub fn note_those_gone(firm: &Firm, before: impl Iterator<Item = Invoice>) -> Re
 
 /// Call it when a person has given the whole list.
 pub fn forget(firm: &Firm) -> Result<()> {
-    Ok(firm.write_file(FILE, b"[]")?)
+    store(firm, &BTreeSet::new())
 }
 
-/// Those that were withdrawn and have not been listed again.
+/// Those that are known to be withdrawn, and have not been listed again.
 pub fn gone(firm: &Firm) -> Result<HashSet<Entry>> {
     let listed = listed(firm)?;
-    Ok(read(firm)?.iter().map(identity).filter(|it| !listed.contains(it)).collect())
+    let entry = |(side, counterparty, number): Scope| {
+        Some(Entry { side, counterparty, reference: ReferenceTag(number?), amount_cents: 0 })
+    };
+    Ok(read(firm)?.into_iter().filter_map(entry).filter(|it| !listed.contains(it)).collect())
 }
 
-/// Takes out those that are [`gone`], and gives a sentence for each.
+/// Takes out those that are or may be [`gone`], and gives a sentence for each.
 pub fn leave_out(firm: &Firm, items: &mut Vec<Item>) -> Result<Vec<String>> {
-    let gone = gone(firm)?;
-    let describe = |Item { invoice: Invoice { number, counterparty, .. }, .. }| {
+    let (withdrawn, listed) = (read(firm)?, listed(firm)?);
+    let may_be_gone = |Item { invoice, .. }: &mut Item| {
+        let it @ (side, counterparty, _) = scope(invoice);
+        !listed.contains(&identity(invoice))
+            && (withdrawn.contains(&it) || withdrawn.contains(&(side, counterparty, None)))
+    };
+    let describe = |Item { invoice, .. }| {
+        let was = if withdrawn.contains(&scope(&invoice)) { "was" } else { "may have been" };
+        let Invoice { number, counterparty, .. } = invoice;
         format!(
-            "invoice {number} with {counterparty} was withdrawn, and is still in your files. If it is open, send them \
+            "invoice {number} with {counterparty} {was} withdrawn, and is still in your files. If it is open, send them \
              yourself"
         )
     };
-    Ok(items.extract_if(.., |item| gone.contains(&identity(&item.invoice))).map(describe).collect())
+    Ok(items.extract_if(.., may_be_gone).map(describe).collect())
 }

@@ -14,7 +14,8 @@
 //! amended.json               where credit notes and corrections are still to be answered for
 //! unlisted-pay-days.json     the pay days of invoices that have left the list
 //! taken-back.json            the numbers that credit notes and corrections have taken back
-//! incomplete.json            when a book was last taken over that may lack some of those two
+//! withdrawals.json           what a person has withdrawn
+//! incomplete.json            when a book was last taken over that may lack some of those three
 //! books/<id>.book            every book sent, with its seeds
 //! receipts/<sequence>.json   five receipts for each book saved
 //! statements/<run>.statement each statement, as certified
@@ -56,6 +57,7 @@ const UNREADABLE: &str = "unreadable.json";
 const AMENDED: &str = "amended.json";
 const PAY_DAYS: &str = "unlisted-pay-days.json";
 const TAKEN_BACK: &str = "taken-back.json";
+const WITHDRAWN: &str = "withdrawals.json";
 const INCOMPLETE: &str = "incomplete.json";
 const MEMBERS: &str = "members.bin";
 const LOCK: &str = "lock";
@@ -306,6 +308,7 @@ impl Directory {
         Ok(Remembered {
             pay_days: self.read_or_default(PAY_DAYS)?,
             taken_back: self.read_or_default(TAKEN_BACK)?,
+            withdrawn: self.read_or_default(WITHDRAWN)?,
             incomplete_on: self.incomplete_on()?,
         })
     }
@@ -320,6 +323,10 @@ impl Directory {
 
     pub fn write_taken_back(&self, taken_back: &BTreeSet<Scope>) -> Result<(), Error> {
         self.write_if_changed(TAKEN_BACK, taken_back)
+    }
+
+    pub fn write_withdrawn(&self, withdrawn: &BTreeSet<Scope>) -> Result<(), Error> {
+        self.write_if_changed(WITHDRAWN, withdrawn)
     }
 
     pub fn write_incomplete_on(&self, day: Option<Day>) -> Result<(), Error> {

@@ -212,3 +212,33 @@ fn watch_does_not_send_again_what_a_person_has_withdrawn_on_either_computer() {
     workdir.send("A", rows, "").unwrap();
     assert_eq!(export_and_watch(), ["1", "2", "3", "4"]);
 }
+
+/// With 3,000 of them, the backup has room only for the firm whose bills they are.
+#[test]
+fn watch_in_a_new_folder_does_not_send_again_what_was_withdrawn() {
+    for (withdrawn, expected) in [(1, &["kept", "new", "other"][..]), (3000, &["kept", "other"])] {
+        let dir = tempfile::tempdir().unwrap();
+        let workdir = Workdir(dir.path());
+        let _cluster = workdir.found(Limits::default(), &["A"]);
+        let bills = String::from_iter((0..withdrawn).map(|i| format!("payable,b,{i},5.00\n")));
+        workdir.send("A", &format!("{bills}receivable,b,sale,1.00"), "").unwrap();
+        workdir.run("firm withdraw --dir A --counterparty b").unwrap();
+        workdir.send("A", "payable,b,kept,1.00", " --add").unwrap();
+        workdir.run(&format!("firm init --dir new --id A --key A/firm.key {CHARTER}")).unwrap();
+        workdir.run("firm recover --dir new").unwrap();
+
+        let rows = "payable,b,0,5.00\npayable,b,kept,1.00\npayable,b,new,1.00\npayable,c,other,1.00";
+        let export_and_watch = |more: &str| {
+            let export = format!("side,counterparty,number,amount\n{rows}\n{more}");
+            fs::write(dir.path().join("open.csv"), export).unwrap();
+            let told = workdir.watch("new", "open.csv")[0]["left_out"].as_array().unwrap().len();
+            let saved = Firm::open(&dir.path().join("new")).unwrap().saved_invoices().unwrap().unwrap();
+            (Vec::from_iter(saved.into_iter().map(|invoice| invoice.number)), told)
+        };
+        let (saved, told) = export_and_watch("");
+        assert_eq!(saved, expected);
+        assert_eq!(told, 4 - expected.len());
+        workdir.send("new", rows, "").unwrap();
+        assert_eq!(export_and_watch("payable,b,later,1.00").1, 0);
+    }
+}

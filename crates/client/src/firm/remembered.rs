@@ -54,14 +54,16 @@ impl PayDays {
     }
 }
 
-/// What matters if an invoice comes back on the list. The caller keeps the first two up to date, and applies them.
+/// What matters if an invoice comes back on the list. The caller keeps the first three up to date, and applies them.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Remembered {
     /// Of those that may only have been hidden.
     pub pay_days: PayDays,
     /// The numbers that credit notes and corrections have taken back, or a whole firm's if it is not known which.
     pub taken_back: BTreeSet<Scope>,
-    /// Present if a book was taken over on this day that may lack some of either. An invoice that may be as old is
+    /// What a person has withdrawn, or a whole firm if the numbers had no room in a book.
+    pub withdrawn: BTreeSet<Scope>,
+    /// Present if a book was taken over on this day that may lack some of those. An invoice that may be as old is
     /// held back when it comes on the list, until it is confirmed.
     pub incomplete_on: Option<Day>,
 }
@@ -90,11 +92,17 @@ impl Firm {
         self.directory.write_taken_back(taken_back)
     }
 
+    /// Sets the [`Remembered::withdrawn`] that the next books carry.
+    pub fn remember_withdrawn(&self, withdrawn: &BTreeSet<Scope>) -> Result<(), Error> {
+        self.directory.write_withdrawn(withdrawn)
+    }
+
     /// On taking over a newer book. One that the servers no longer keep may have had any pay day or credited number.
     pub(super) fn take_over_remembered(&self, newer: BookRef, remembered: &Remembered) -> Result<(), Error> {
         let is_gone = newer.id.is_none();
         self.directory.write_incomplete_on(remembered.incomplete_on.max(is_gone.then(|| self.today())))?;
         self.remember_pay_days(&remembered.pay_days)?;
+        self.remember_withdrawn(&remembered.withdrawn)?;
         self.remember_taken_back(&remembered.taken_back)
     }
 
@@ -117,6 +125,9 @@ impl Firm {
                 OpenBook::of(&self.directory.book(book)?)?;
             ours.pay_days.0.extend(theirs.pay_days.0);
             ours.taken_back.extend(theirs.taken_back);
+            // A whole firm that the newer book lacks has been answered for, and two folders must not hand it back and forth.
+            ours.withdrawn.retain(|(_, _, number)| number.is_some());
+            ours.withdrawn.extend(theirs.withdrawn);
             ours.incomplete_on = ours.incomplete_on.max(theirs.incomplete_on);
             lacks_some = is_cut_short;
         } else {
