@@ -128,7 +128,8 @@ impl Firm {
             // A whole firm that the newer book lacks has been answered for, and two folders must not hand it back and forth.
             ours.withdrawn.retain(|(_, _, number)| number.is_some());
             ours.withdrawn.extend(theirs.withdrawn);
-            ours.incomplete_on = ours.incomplete_on.max(theirs.incomplete_on);
+            // A thief whose key is still in force could name a day that never comes.
+            ours.incomplete_on = ours.incomplete_on.max(theirs.incomplete_on.min(Some(self.today())));
             lacks_some = is_cut_short;
         } else {
             lacks_some = self.may_hide_an_own_book(book)?;

@@ -413,3 +413,25 @@ async fn after_a_book_that_is_no_longer_kept_old_invoices_are_asked_about() {
     firm.supersede(BookRef { sequence: 1, id: None }).unwrap();
     assert_eq!(firm.doubts().unwrap().len(), 2);
 }
+
+fn dated(number: &str, issued: &str) -> Invoice {
+    Invoice { issued: issued.into(), ..invoice(Side::Payable, "B", number, 5) }
+}
+
+/// Has the folder say that it took over an incomplete book on that day.
+pub fn set_incomplete_on(folder: &std::path::Path, Day(day): Day) {
+    fs::write(folder.join("incomplete.json"), format!(r#"{{"version":1,"contents":{day}}}"#)).unwrap();
+}
+
+#[tokio::test]
+async fn a_book_cannot_have_invoices_asked_about_that_are_dated_after_it_is_taken_over() {
+    let cooperative = Cooperative::start(Limits::default()).await;
+    let ([thief, _], [key, _]) = two_firms(&cooperative).await;
+    set_incomplete_on(&cooperative.scratch.path().join("A-0"), Day(u16::MAX));
+    thief.send(|_| {}).await.unwrap();
+    let office = second_computer(&cooperative, &key).await;
+    office
+        .add_invoices(vec![dated("old", "2020-01-01"), dated("new", "2140-01-01")], Basis::AsIssued)
+        .unwrap();
+    assert_eq!(Vec::from_iter(office.doubts().unwrap().into_iter().map(|it| it.invoice.number)), ["old"]);
+}
