@@ -16,7 +16,9 @@ A day that is over a month past, and further than the firm's margin, stops no in
 There may be any number of them. If they do not fit, the credited numbers are left out, and then the days, and the backup says so. A folder that takes such a book over notes the date, and its own books hand that on.
 It holds back each invoice that comes on the list and is not dated later, until a person confirms it (`earlier_key`). From a book under an earlier key it takes none of them, and asks in the same way. So it does if the servers no longer keep the newest book.
 
-**Limits.** An invoice without a date is asked about for 31 days, or every new one would wait for ever. So after a book without room, an undated invoice that comes back later than that is not asked about. Nor is one that was dated ahead.
+**Still open.** An invoice without a date is asked about for 31 days, or every new one would wait for ever. So after a book without room, an undated invoice that comes back later than that is not asked about. Nor is one that was dated ahead.
+To the folder, either looks just like a new invoice. Asking about all of those would stop `watch` for good, so that was not built.
 
 **Tests.** `suppliers::an_invoice_that_a_bad_file_hid_…`, `…_that_another_computers_files_lacked_…` and `…_in_a_new_folder` in `bin/gridlock/tests/cooperative`.
 In the client's `folders.rs`, `a_book_carries_what_is_remembered_…` and `after_a_book_without_room_…`.
+Expected to fail, in its `thieves.rs`: `a_thief_cannot_drop_the_pay_day_of_a_bill_that_is_dated_ahead` and `…_without_a_date`.

@@ -435,3 +435,17 @@ async fn a_book_cannot_have_invoices_asked_about_that_are_dated_after_it_is_take
         .unwrap();
     assert_eq!(Vec::from_iter(office.doubts().unwrap().into_iter().map(|it| it.invoice.number)), ["old"]);
 }
+
+/// One credit note of a supplier can name so many numbers.
+#[tokio::test]
+#[should_panic(expected = "known bug: one partner's credited numbers hold back the others' invoices")]
+async fn one_partners_credited_numbers_do_not_stop_others_whenever_a_book_is_taken_over() {
+    let cooperative = Cooperative::start(Limits::default()).await;
+    let ([office, _], [key, _]) = two_firms(&cooperative).await;
+    office.remember_taken_back(&credited(3000)).unwrap();
+    office.send(|_| {}).await.unwrap();
+    let laptop = second_computer(&cooperative, &key).await;
+    laptop.add_invoices(vec![invoice(Side::Payable, "C", "1", 5)], Basis::AsIssued).unwrap();
+    let is_held_back = !laptop.doubts().unwrap().is_empty();
+    assert!(!is_held_back, "known bug: one partner's credited numbers hold back the others' invoices");
+}

@@ -106,6 +106,7 @@ async fn recovered_with_a_new_key(cooperative: &Cooperative) -> Firm {
     let heir = cooperative.enrol("A", &SecretKey::generate());
     heir.recover().await.unwrap();
     std::fs::remove_file(folder.join("incomplete.json")).ok();
+    assert!(heir.remembered().unwrap().incomplete_on.is_none());
     heir
 }
 
@@ -261,6 +262,7 @@ async fn a_thief_cannot_drop_a_pay_day_a_limit_or_padding_that_has_been_in_a_run
 async fn a_thief_cannot_drop_a_pay_day_that_was_given_since_the_last_run() {
     let cooperative = Cooperative::start(Limits::default()).await;
     let heir = heir_of_a_cautious_firm(&cooperative, false).await;
+    assert!(!open_amounts(&heir).contains(&100));
     send(&heir, crate::old_debts(&heir), Basis::AsIssued).await;
     assert_eq!((open_amounts(&heir), cooperative.night(1000)), (vec![], 0));
     assert!(heir.doubts().unwrap().iter().all(|doubt| doubt.reason == Reason::EarlierKey));
@@ -278,6 +280,42 @@ async fn a_thief_cannot_drop_a_pay_day_that_was_given_since_the_last_run() {
     assert_eq!(open_amounts(&next), [100, 150]);
 }
 
+/// Whether the bill whose pay day the thief dropped is offered, if it comes on the heir's list 32 days later.
+async fn is_offered_a_month_later(issued: &str) -> bool {
+    let cooperative = Cooperative::start(Limits::default()).await;
+    let heir = heir_of_a_cautious_firm(&cooperative, false).await;
+    send(&heir, vec![invoice(Side::Receivable, "B", "3", 5)], Basis::AsIssued).await;
+    heir.confirm_invoices(|_| true).unwrap();
+    heir.send(|_| {}).await.unwrap();
+
+    let Day(taken_over) = heir.remembered().unwrap().incomplete_on.unwrap();
+    crate::folders::set_incomplete_on(&cooperative.scratch.path().join("A-2"), Day(taken_over - 32));
+    let bill = Invoice { issued: issued.into(), ..mutual(&heir, 100, 150).remove(0) };
+    heir.add_invoices(vec![bill], Basis::AsIssued).unwrap();
+    open_amounts(&heir).contains(&100)
+}
+
+#[tokio::test]
+async fn a_thief_cannot_drop_the_pay_day_of_an_old_bill_that_comes_back_a_month_later() {
+    assert!(!is_offered_a_month_later("2020-01-04").await);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known bug: a bill that is dated ahead is not asked about")]
+async fn a_thief_cannot_drop_the_pay_day_of_a_bill_that_is_dated_ahead() {
+    let is_offered = is_offered_a_month_later("2130-01-01").await;
+    assert!(!is_offered, "known bug: a bill that is dated ahead is not asked about");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known bug: a bill without a date is asked about for only 31 days")]
+async fn a_thief_cannot_drop_the_pay_day_of_a_bill_without_a_date() {
+    assert!(
+        !is_offered_a_month_later("").await,
+        "known bug: a bill without a date is asked about for only 31 days"
+    );
+}
+
 #[tokio::test]
 #[should_panic(expected = "known bug: a thief can drop padding that no kept book has")]
 async fn a_thief_cannot_drop_padding_that_was_chosen_since_the_last_run() {
@@ -288,10 +326,11 @@ async fn a_thief_cannot_drop_padding_that_was_chosen_since_the_last_run() {
 
 #[tokio::test]
 async fn a_thief_cannot_drop_a_credit_note_that_has_been_in_a_run() {
-    for recovers in [true, false] {
+    // A missing book puts the whole partner in doubt anyway. Only a number must come from the book that had it.
+    for (recovers, number) in [(true, None), (false, None), (true, Some(7)), (false, Some(7))] {
         let cooperative = Cooperative::start(Limits::default()).await;
         let ([a, b], _) = two_firms(&cooperative).await;
-        let credited = (Side::Payable, b.id().tag(), None);
+        let credited = (Side::Payable, b.id().tag(), number);
         for seen in [[credited].into(), [].into()] {
             a.set_amended(&Amended { seen, ..Amended::default() }).unwrap();
             a.send(|_| {}).await.unwrap();
