@@ -22,6 +22,7 @@ A thief could also label its accomplice's slot as another firm's in the backup, 
 - Servers keep no book that was replaced before any run, or whose statements are erased. A pay day, a limit or a credit note that was only in such a book left no trace, and the bill was set off.
   But the book leaves a gap among the sequence numbers, which no thief can close. After such a gap, a folder that takes over a book under an earlier key holds back every invoice that is not dated later, until a person has checked and confirmed it (`earlier_key`).
   Its own books [hand that on](bug-a-bad-file-costs-a-pay-day.md). It also takes it that there was a credit note with every partner in the kept books, so a later e-invoice of theirs waits for one confirmation too.
+  A review of that fix found at `cb91d9b` that only the credit note was asked about, so a bare `send --as-stated` let a bill be set off on its pay day. [Each doubt is now shown](bug-a-new-debt-hid-an-unbooked-amount.md), as `after_a_theft_the_question_…` checks.
   Nearly every firm has such a gap, so this also stops one that has merely lost its key and its folder. Nothing tells the two cases apart.
 - A backup unpacks to at most eight times its usual length: 512 bytes a slot and 8 KiB.
 

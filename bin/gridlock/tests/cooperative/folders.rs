@@ -242,3 +242,20 @@ fn watch_in_a_new_folder_does_not_send_again_what_was_withdrawn() {
         assert_eq!(export_and_watch("payable,b,later,1.00").1, 0);
     }
 }
+
+#[test]
+fn after_a_theft_the_question_about_credit_notes_does_not_hide_that_about_pay_days() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = workdir.found(Limits::default(), &["A"]);
+    workdir.send("A", "payable,b,1,100.00", "").unwrap();
+    for day in ["2060-01-01", "--forget"] {
+        workdir.run(&format!("firm pay-day --dir A --counterparty b {day}")).unwrap();
+    }
+    let made = workdir.run(&format!("firm init --dir new --id A {CHARTER}")).unwrap();
+    workdir.as_operators(&format!("replace-key --id A --firm-key {}", made["key"].as_str().unwrap()));
+    workdir.run("firm recover --dir new").unwrap();
+    let sent = workdir.send("new", "payable,b,1,100.00", "").unwrap();
+    let codes = Vec::from_iter(sent["held_back"].as_array().unwrap().iter().map(|it| &it["code"]));
+    assert_eq!(codes, ["may_replace", "earlier_key"]);
+}
