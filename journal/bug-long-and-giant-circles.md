@@ -98,7 +98,7 @@ A pass moves one bit each way, so 1,024 of them take about the layers of ten piv
 
 ## What is left
 
-- **A ring between several bands that go on for over 1,024 firms on both sides.** A ring of 150 firms cleared nothing where its eight bands went on in two chains of 1,100. More passes would only raise that number, and a circle that was missed at the far end of each side would stop them. To find every ring is to ask what can be reached in a directed graph, for which we know no method with few layers and little work. A night of a weight over 8 million has no time for any of the 36 pivots, or for peeling.
+- **A ring between several bands that go on for over 1,024 firms on both sides.** A ring of 150 firms cleared nothing where its eight bands went on in two chains of 1,100. More passes would only raise that number, and a circle that was missed at the far end of each side stops them: a review of the fix put three rings of 100 firms in a row, with four narrow bands before, between and after them, and the middle one cleared nothing at `2b54b00`. To find every ring is to ask what can be reached in a directed graph, for which we know no method with few layers and little work. A night of a weight over 8 million has no time for any of the 36 pivots, or for peeling.
 - **A longer band of giants.** With 300 + 600 firms it cleared 82%, where `f46d4e0f` cleared 25%. The prices must travel its whole length.
 - **A tangle of accounts over 2⁴⁴ cents** among fewer than 64 firms has only the pivots, and one of 40 firms cleared 78%. With over 8 million accounts, the pivots too see only 44 bits.
 

@@ -9,8 +9,9 @@
 **Fix.** Every sending makes a new book, until a quarter of that limit is used. By default that is 25 of 100, which covers an hourly export.
 
 **What is left.** After that, an unchanged list is the same book again. Otherwise an export that is rewritten every few minutes would use up the limit, and a paid bill could then not be withdrawn, which is worse.
+A review of the fix found, by reading, that the supplier's attack is only put off: each file that it puts into the watched folder causes a sending, so it can use up the 25 itself.
 Spacing the sendings out instead would let a withdrawal miss the cutoff. The operators can raise the limit.
 A retry of a sending that was not admitted is also the same book if nothing has changed, since servers keep only two such books of a firm.
 
 **Tests.** `a_list_that_has_not_changed_goes_as_a_new_book_and_leaves_room_for_a_withdrawal`. Expected to fail is `servers_cannot_tell_whether_a_list_has_changed_however_often_it_is_sent`.
-`four_receipts_are_not_saved_and_the_retry_is_the_same_book` asserted the leak as right. It is replaced by `…_and_a_retry_changes_nothing`, with the same faults.
+`four_receipts_are_not_saved_and_the_retry_is_the_same_book` asserted the leak as right. It is replaced by `…_and_a_retry_changes_nothing`, with the same faults. That compares the slots and the backups of both books in the clear.

@@ -147,6 +147,12 @@ impl Cooperative {
         self.model().books[&book].seeds.len()
     }
 
+    /// A book's slots and backup, in the clear.
+    pub fn contents(&self, book: BookId) -> (Vec<u8>, Vec<u8>) {
+        let book = &self.model().books[&book];
+        book.deposit.body.unseal(&book.all_seeds())
+    }
+
     pub fn close(&self) {
         self.model().closed += 1;
     }
