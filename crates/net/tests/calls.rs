@@ -526,3 +526,37 @@ async fn a_link_comes_up_although_a_dial_takes_longer_than_any_call_may() {
         tokio::time::sleep(Duration::from_millis(150)).await;
     }
 }
+
+/// A listener says nothing while it reads a long request, and reads nothing else.
+#[tokio::test]
+async fn a_call_that_times_out_behind_another_leaves_the_connection_alone() {
+    let (socket, charter) = socket_and_charter().await;
+    let (arrived, released) = (Arc::new(Semaphore::new(0)), Arc::new(Semaphore::new(0)));
+    let gates = (arrived.clone(), released.clone());
+    let handler = move |_, bytes| {
+        let (arrived, released) = gates.clone();
+        async move {
+            arrived.add_permits(1);
+            drop(released.acquire().await);
+            bytes
+        }
+    };
+    let limits = ListenerLimits { calls_a_connection: 1, first_calls_a_connection: 1, ..without_timeouts() };
+    tokio::spawn(serve(socket, charter.clone(), key(1), Audience::Public, limits, handler));
+    let link = Link::to_api(&charter, FIRST);
+    let short = async {
+        drop(arrived.acquire().await);
+        assert_eq!(link.call(Duration::from_secs(2), vec![2]).await, Err(NetError::TimedOut));
+        released.add_permits(1);
+    };
+    assert_eq!(tokio::join!(link.call(TIMEOUT, vec![1]), short).0, Ok(vec![1]));
+}
+
+#[tokio::test]
+async fn a_silent_connection_is_given_up_although_later_calls_wait() {
+    let silent = async |_, bytes: Vec<u8>| if bytes == [1] { bytes } else { std::future::pending().await };
+    let link = Link::to_api(&start(Audience::Public, without_timeouts(), silent).await, FIRST);
+    call_until_answered(&link).await;
+    let outcomes = tokio::join!(link.call(Duration::from_secs(2), vec![2]), link.call(TIMEOUT, vec![3]));
+    assert_eq!(outcomes, (Err(NetError::TimedOut), Err(NetError::Lost)));
+}

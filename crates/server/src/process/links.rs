@@ -23,7 +23,10 @@ const ASK: u8 = 1;
 /// What may be on its way to one peer. Beyond that, messages are dropped: the log sends them again.
 const UNSENT_BYTES: usize = 32 << 20;
 const MESSAGE_OVERHEAD_BYTES: usize = 8 << 10;
+/// How long a message may take, bulk data aside. A connection that is silent for that long is given up.
 const TELL_TIMEOUT: Duration = Duration::from_secs(4);
+/// The slowest link to a peer on which a long message is not cut off.
+const BYTES_A_SECOND: u64 = 100_000;
 /// Whoever asks sets a shorter limit of its own.
 const ASK_TIMEOUT: Duration = Duration::from_secs(3600);
 /// Queries of one peer that are worked on at once.
@@ -82,7 +85,8 @@ impl Transport for Links {
         let bytes = (message.len() + MESSAGE_OVERHEAD_BYTES) as u32;
         if let Ok(room) = peer.room.clone().try_acquire_many_owned(bytes) {
             self.runtime.spawn(async move {
-                let _ = peer.gossip.call(TELL_TIMEOUT, request).await;
+                let timeout = TELL_TIMEOUT + Duration::from_secs(request.len() as u64 / BYTES_A_SECOND);
+                let _ = peer.gossip.call(timeout, request).await;
                 drop(room);
             });
         }
@@ -167,4 +171,40 @@ pub fn handler(node: &Node) -> Handler<Vec<u8>, Vec<u8>> {
         }
         .boxed()
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use gridlock_protocol::{Operator, Terms};
+
+    use super::*;
+
+    /// The peer is as silent as one that is still reading.
+    #[tokio::test]
+    async fn a_long_message_is_not_cut_off_after_the_time_for_a_short_one() {
+        let socket = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let key = |server: ServerId| SecretKey::from_bytes(&[server.get(); 32]);
+        let operator = |server| {
+            let [address, peer_address, run_address] =
+                [(); 3].map(|()| socket.local_addr().unwrap().to_string());
+            Operator { name: String::new(), key: key(server).public(), address, peer_address, run_address }
+        };
+        let charter = Charter::new(Terms::new("Test", "EUR", ServerId::ALL.map(operator).into())).unwrap();
+        let [peer, me, ..] = ServerId::ALL;
+        let links = Links::new(&Arc::new(charter.clone()), &key(me));
+        let (read, mut has_read) = tokio::sync::mpsc::unbounded_channel();
+        let slow = move |_, _| {
+            let read = read.clone();
+            async move {
+                tokio::time::sleep(TELL_TIMEOUT + Duration::from_millis(500)).await;
+                read.send(()).unwrap();
+                Vec::new()
+            }
+        };
+        let limits = ListenerLimits::default();
+        tokio::spawn(gridlock_net::serve(socket, charter, key(peer), Audience::Peers, limits, slow));
+        links.tell(peer, vec![0; 3 << 20].into());
+        tokio::time::timeout(Duration::from_secs(60), has_read.recv()).await.unwrap();
+        assert!(links.peers[peer.index()].gossip.is_connected());
+    }
 }
