@@ -31,6 +31,6 @@ pub use self::link::{Link, NetError};
 #[cfg(not(target_family = "wasm"))]
 pub use self::{
     bucket::{Rate, Time, TokenBucket},
-    listener::{Caller, ListenerLimits, serve, serve_api},
+    listener::{Caller, ListenerLimits, give_back_place, serve, serve_api},
     names::look_up_by,
 };

@@ -1,6 +1,7 @@
 //! The server's end. Everything that an unauthenticated caller can make it spend has a limit.
 
 use std::{
+    cell::Cell,
     io,
     net::{IpAddr, SocketAddr},
     sync::{
@@ -63,7 +64,7 @@ pub struct ListenerLimits {
     pub proxy: Option<IpAddr>,
     /// One server's connections, once it has proved its key.
     pub connections_a_server: usize,
-    /// Unanswered calls on one connection. Further ones wait in the socket.
+    /// Unanswered calls on one connection, but see [`give_back_place`]. Further ones wait in the socket.
     pub calls_a_connection: usize,
     /// The same at first. It grows by one with each call that an authenticated party pays for, and shrinks
     /// back by one with each other call.
@@ -166,6 +167,22 @@ fn is_paid(response: &Response) -> bool {
                 | Refusal::Abandoned
         ),
         _ => false,
+    }
+}
+
+tokio::task_local! {
+    /// The place on its connection that this task's call still holds.
+    static PLACE: Cell<Option<(Arc<Connection>, ListenerLimits)>>;
+}
+
+/// Lets the connection read on, as if the call that this task is answering had ended and been paid for. It keeps its
+/// memory. Outside a handler this does nothing.
+///
+/// It is for a handler that has charged a party, and now waits for what that party sends to other servers. Or else
+/// each server's places could fill with calls whose counterparts wait unread at the others.
+pub fn give_back_place() {
+    if let Ok(Some((connection, limits))) = PLACE.try_with(Cell::take) {
+        connection.end_call(true, &limits);
     }
 }
 
@@ -482,10 +499,15 @@ where
         request: Result<Vec<u8>, Kind>,
         charge: Charge,
     ) {
-        let answer = match request {
-            Ok(request) => self.answer(connection.caller, request, &charge).await.ok_or(Kind::Busy),
-            Err(kind) => Err(kind),
+        let answering = async {
+            let answer = match request {
+                Ok(request) => self.answer(connection.caller, request, &charge).await.ok_or(Kind::Busy),
+                Err(kind) => Err(kind),
+            };
+            (answer, PLACE.with(Cell::take).is_some())
         };
+        let place = Cell::new(Some((connection.clone(), self.limits)));
+        let (answer, has_place) = PLACE.scope(place, answering).await;
         let is_paid = answer.as_ref().is_ok_and(|answer| answer.is_paid);
         let is_false = answer.as_ref().is_ok_and(|answer| answer.is_false);
         let (kind, payload) = match answer {
@@ -494,9 +516,13 @@ where
             Err(kind) => (kind, Vec::new()),
         };
         let (_held, written) = oneshot::channel();
-        connection.replies.send(Frame { kind, call: head.call, payload, _held }).await.ok();
+        let reply = async {
+            connection.replies.send(Frame { kind, call: head.call, payload, _held }).await.ok();
+            written.await.ok();
+        };
         tokio::select! {
-            _ = written => {}
+            biased;
+            () = reply => {}
             () = charge.pushed_out() => connection.must_close.notify_one(),
         }
         drop(charge);
@@ -509,7 +535,9 @@ where
                 () = connection.replies.closed() => {}
             }
         }
-        connection.end_call(is_paid, &self.limits);
+        if has_place {
+            connection.end_call(is_paid, &self.limits);
+        }
     }
 
     /// `None` if there is no room for the answer, or no longer for the request.

@@ -271,3 +271,33 @@ async fn silent_calls_to_the_run_port_take_no_thread_and_no_more_memory_than_is_
     assert!(figure("Threads:") < threads + CALLS / 2);
     assert!(figure("RssAnon:") < kib + 200 * 1024, "that is what 1,024 may take");
 }
+
+/// After a fault, an agent's books reach each server in another order. None gets a receipt until five have read it.
+#[tokio::test(flavor = "multi_thread")]
+async fn books_that_wait_for_other_servers_do_not_block_their_connection() {
+    let it = Target::start(Limits::default()).await;
+    let book_of_a_new_firm = async |number: usize| {
+        let (owner, _) = it.enrol(&format!("FIRM{number}"), None, 64).await;
+        it.until_all_know(&owner).await;
+        it.book(&owner, 1, None, 4)
+    };
+    let places = gridlock_net::ListenerLimits::public().first_calls_a_connection;
+    let books = join_all((0..2 * places).map(book_of_a_new_firm)).await;
+
+    let server = ServerId::ALL[0];
+    let link = Link::to_api(it.client.charter(), server);
+    let saves = books
+        .iter()
+        .map(|book| Box::pin(link.request(PATIENCE, move |_| Request::Save(book.deposit(server).into()))));
+    let behind_them = async {
+        // More than there are places, since calls that nobody pays for take earned places away.
+        for _ in 0..4 * places {
+            link.request(PATIENCE, |_| Request::Status).await.unwrap();
+        }
+    };
+    tokio::select! {
+        biased;
+        (answer, ..) = futures::future::select_all(saves) => panic!("nothing was read until {answer:?}"),
+        () = behind_them => {}
+    }
+}

@@ -38,6 +38,8 @@ impl Books {
             drop(turn);
             books.await_admission(summary, reply);
         }));
+        // The receipt needs four other servers, which may get this connection's books in another order.
+        gridlock_net::give_back_place();
         let answer = self.core.platform.within(RECEIPT_TIMEOUT, receipt).await.and_then(Result::ok);
         answer.unwrap_or_else(|| {
             self.core.replica.touch([summary.firm]);
