@@ -39,6 +39,8 @@ pub struct Enactment {
     pub open_run: RunId,
     /// The first run whose publication the new terms' keys sign.
     pub first_unpublished: RunId,
+    /// The first run that was neither published nor abandoned.
+    pub first_undecided: RunId,
     /// The view and the hash of the block at whose end it took effect.
     pub block: (u64, Digest),
 }
@@ -160,15 +162,21 @@ impl Charter {
     }
 
     /// The first run for which a book that is not replaced no longer stands. The `abandoned` runs, oldest first,
-    /// use up none of its own. An amended expiry holds for the books that stand then, and revives none.
+    /// use up none of its own. An amended expiry holds for the books that stand then, and revives none: a book
+    /// that only a later abandonment brings back keeps its own.
     pub fn expiry(&self, first_run: RunId, abandoned: &[RunId]) -> RunId {
-        let mut end = self.terms_of(first_run).limits.expiry(first_run, abandoned);
-        for Enactment { amendment, open_run, .. } in self.enactments.iter().map(|it| &it.message) {
-            if first_run < *open_run && *open_run < end {
-                end = amendment.terms.limits.expiry(first_run, abandoned).max(*open_run);
+        let (mut limits, mut earliest) = (&self.terms_of(first_run).limits, first_run);
+        for (enactment, before) in self.enactments.iter().map(|it| &it.message).zip(self.all_terms()) {
+            let amended = &enactment.amendment.terms.limits;
+            let abandoned_then =
+                &abandoned[..abandoned.partition_point(|&run| run < enactment.first_undecided)];
+            let stood =
+                (first_run.next()..limits.expiry(first_run, abandoned_then)).contains(&enactment.open_run);
+            if stood && amended.book_expiry_runs != before.limits.book_expiry_runs {
+                (limits, earliest) = (amended, enactment.open_run);
             }
         }
-        end
+        limits.expiry(first_run, abandoned).max(earliest)
     }
 
     /// The terms whose keys sign the publication of `run`.

@@ -398,7 +398,16 @@ fn replacement(charter: &Charter, signers: impl IntoIterator<Item = u8>) -> Endo
     terms.operators[6].key = key(8).public();
     let amendment = Amendment { replaces: charter.digest(), last_run: RunId(7), terms };
     let block = (1, Digest([0; 32]));
-    endorsed(Enactment { amendment, open_run: RunId(5), first_unpublished: RunId(3), block }, signers)
+    endorsed(
+        Enactment {
+            amendment,
+            open_run: RunId(5),
+            first_unpublished: RunId(3),
+            first_undecided: RunId(3),
+            block,
+        },
+        signers,
+    )
 }
 
 #[test]

@@ -146,7 +146,13 @@ pub fn saved(book: &SealedBook) -> Saved {
 
 fn enactment(charter: &Charter, amendment: Amendment) -> Endorsed<Enactment> {
     let (open_run, first_unpublished) = (RunId(3), RunId(2));
-    let enactment = Enactment { amendment, open_run, first_unpublished, block: (1, Digest([0; 32])) };
+    let enactment = Enactment {
+        amendment,
+        open_run,
+        first_unpublished,
+        first_undecided: first_unpublished,
+        block: (1, Digest([0; 32])),
+    };
     fixtures::endorsed(charter, enactment, &ServerId::ALL[..QUORUM])
 }
 

@@ -63,7 +63,13 @@ impl Stage {
                 Amendment { replaces: charter.digest(), last_run: RunId(7), terms: charter.terms().clone() };
             edit(&mut amendment.terms);
             let (open_run, block) = (RunId(1), (1, Digest([0; 32])));
-            let enactment = Enactment { amendment, open_run, first_unpublished: open_run, block };
+            let enactment = Enactment {
+                amendment,
+                open_run,
+                first_unpublished: open_run,
+                first_undecided: open_run,
+                block,
+            };
             charter.follow(&self.endorsed(enactment, QUORUM)).unwrap()
         })
     }

@@ -107,8 +107,14 @@ impl State {
         if terms.schedule != charter.terms().schedule {
             self.calendar.amend(&terms.schedule);
         }
-        let first_unpublished = RunId::after(self.published());
-        self.amendments.enacted.push(Enactment { amendment, open_run, first_unpublished, block });
+        let (first_unpublished, first_undecided) = (RunId::after(self.published()), self.first_undecided());
+        self.amendments.enacted.push(Enactment {
+            amendment,
+            open_run,
+            first_unpublished,
+            first_undecided,
+            block,
+        });
         let (amended, horizon) = (charter.as_enacted(&self.amendments.enacted), self.horizon());
         self.firms.values_mut().for_each(|firm| firm.end_large_books(amended.limits(), horizon));
         self.set_last_runs(&amended, open_run);

@@ -518,6 +518,23 @@ fn an_amended_expiry_holds_for_standing_books_and_revives_none() {
     }
 }
 
+/// The firm was told that an abandonment gives its book one more run. Clients work the same out from the charter.
+#[test]
+fn a_raised_expiry_holds_only_for_books_that_stood_when_it_was_enacted() {
+    for (is_abandoned_first, last_run) in [(false, 4), (true, 31)] {
+        let mut coop = Cooperative::new();
+        coop.save(0, 1, 0).unwrap();
+        (0..2).for_each(|_| _ = coop.night());
+        coop.close();
+        assert!(!is_abandoned_first || coop.abandon(3));
+        assert!(coop.amend(|terms| terms.limits.book_expiry_runs = 30) && coop.abandon(3));
+        assert_eq!(coop.firm(0).books[0].last_run, RunId(last_run));
+        assert!(coop.amend(|terms| terms.limits.max_books_a_run = 9));
+        assert_eq!(coop.firm(0).books[0].last_run, RunId(last_run));
+        assert_eq!(coop.charter.expiry(RunId::FIRST, &[RunId(3)]), RunId(last_run + 1));
+    }
+}
+
 /// Random sequences of sendings, some of them stale, closes, abandonments, enrolments and cuts.
 #[test]
 fn whatever_happens_the_sums_are_right_and_a_run_fits() {
