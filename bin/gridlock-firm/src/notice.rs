@@ -38,12 +38,12 @@ impl VerifiedNotice {
         Ok(Self {
             invoices: notice.verify(charter)?,
             former_signers: notice.former_signers(charter),
-            cooperative: terms.name.clone(),
+            cooperative: notice.dateline.cooperative.clone(),
             currency: terms.currency.clone(),
             from: notice.from.clone(),
             to: notice.to.clone(),
             run: notice.run,
-            date: notice.date(charter),
+            date: notice.dateline.date,
             proof: encode(notice),
         })
     }

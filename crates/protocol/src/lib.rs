@@ -39,7 +39,7 @@ pub use self::{
     enrolment::{Enrolment, FirmId, Member, MemberPrefix},
     keys::{Endorsed, PublicKey, SecretKey, Signable, Signature},
     merkle::{MerklePath, MerkleTree},
-    notice::{Attestation, Attested, Notice, Opening, ProvedLine, ShareTree},
+    notice::{Attestation, Attested, Dateline, Notice, Opening, ProvedLine, ShareTree},
     publication::{AuditSeeds, AuditShare, Certificate, Publication, SealedAudit, Slice, StatementBundle},
     receipt::{Admission, Receipt, ReceiptRoot, Saved},
     refresh::{Escrow, Refresh},

@@ -11,7 +11,7 @@ use gridlock_book::{
     AMOUNT_BITS, BOOK_SLOT_WORDS, FirmTag, ReferenceTag, STATEMENT_SLOT_WORDS, Shape, Side, normalise_number,
 };
 use gridlock_sharing::{Gf8, HeldSeeds, ServerId};
-use jiff::{Timestamp, civil::Date};
+use jiff::civil::Date;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -30,26 +30,43 @@ const MAX_NUMBER_BYTES: usize = 64;
 /// A share of a line, in three bit-planes.
 type Share = [[u8; LINE_BYTES]; 3];
 
+/// What a notice says of its run. Servers sign it, since the reader's charter may lack an amendment of the name or the
+/// time zone.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Dateline {
+    /// The cooperative's name when the run closed.
+    pub cooperative: String,
+    /// See [`Publication::date`].
+    pub date: Date,
+}
+
+impl Dateline {
+    /// `charter` must have all amendments from before the run's close.
+    pub fn of(charter: &Charter, publication: &Publication) -> Self {
+        Self { cooperative: charter.terms_of(publication.run).name.clone(), date: publication.date(charter) }
+    }
+}
+
 /// What one server signs of one firm's statement.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-pub struct Attestation {
+pub struct Attestation<'a> {
     /// Whose statement.
     pub firm: FirmTag,
     /// Of which run.
     pub run: RunId,
-    /// See [`Publication::cutoff`].
-    pub cutoff: Timestamp,
+    /// Whose run that was, and when.
+    pub dateline: &'a Dateline,
     /// The [epoch](Charter::epoch) in which it signs, which must not have ended before the run was published.
     pub epoch: u32,
     /// That of its [`ShareTree`].
     pub root: Digest,
 }
 
-impl Signable for Attestation {
+impl Signable for Attestation<'_> {
     const NAMESPACE: &'static str = "gridlock v1 attestation";
 }
 
-impl Attestation {
+impl Attestation<'_> {
     /// Checks that `server` signed it.
     pub fn verify(&self, charter: &Charter, server: ServerId, signature: &Signature) -> Result<(), Invalid> {
         let terms = charter.attesters_of(self.run, self.epoch).ok_or(Invalid::NotAnOperator)?;
@@ -160,8 +177,8 @@ pub struct Notice {
     pub to: FirmId,
     /// The run.
     pub run: RunId,
-    /// See [`Publication::cutoff`].
-    pub cutoff: Timestamp,
+    /// Whose run that was, and the date of both firms' statements.
+    pub dateline: Dateline,
     /// The signatures.
     pub attested: Attested,
     /// Each invoice's number, with an opening for each of those servers.
@@ -185,11 +202,6 @@ pub struct ProvedLine {
 }
 
 impl Notice {
-    /// The date of its setoffs, which is that of both firms' statements.
-    pub fn date(&self, charter: &Charter) -> Date {
-        charter.terms_of(self.run).schedule.date_at(self.cutoff)
-    }
-
     /// Checks all of it, offline, and gives its lines. Each has had a setoff, and the giver may have left
     /// some out. Five of the signers must still serve, by this copy of the charter: see [`Self::former_signers`].
     pub fn verify(&self, charter: &Charter) -> Result<Vec<ProvedLine>, Invalid> {
@@ -206,7 +218,7 @@ impl Notice {
         }
         for ((server, signature), &root) in signatures.iter().zip(&roots) {
             let attestation =
-                Attestation { firm: self.from.tag(), run: self.run, cutoff: self.cutoff, epoch, root };
+                Attestation { firm: self.from.tag(), run: self.run, dateline: &self.dateline, epoch, root };
             attestation.verify(charter, *server, signature)?;
         }
         let got = signatures.len() - self.former_signers(charter).len();

@@ -106,10 +106,12 @@ pub fn statement(run: RunId, book: &SealedBook, mut plain: Vec<u8>) -> Statement
 pub fn notice() -> Notice {
     let (book, from) = (book(), fixtures::firm(0, 0).0.id);
     let bundle = statement(RunId::FIRST, &book, vec![0; book.header().shape.statement_bytes()]);
-    let Publication { run, cutoff, .. } = bundle.certificate.message;
+    let Publication { run, .. } = bundle.certificate.message;
+    let dateline = Dateline::of(&COOPERATIVE, &bundle.certificate.message);
     let trees: [_; QUORUM] = std::array::from_fn(|i| book.share_tree(&bundle, ServerId::ALL[i]));
     let signatures: [_; QUORUM] = std::array::from_fn(|i| {
-        let attestation = Attestation { firm: from.tag(), run, cutoff, epoch: 0, root: trees[i].root() };
+        let attestation =
+            Attestation { firm: from.tag(), run, dateline: &dateline, epoch: 0, root: trees[i].root() };
         (ServerId::ALL[i], fixtures::operator_key(ServerId::ALL[i]).sign(COOPERATIVE.id(), &attestation))
     });
     let lines = vec![("1".into(), trees.map(|tree| tree.open(0)).into())];
@@ -117,7 +119,7 @@ pub fn notice() -> Notice {
         to: from.clone(),
         from,
         run,
-        cutoff,
+        dateline,
         attested: Attested { epoch: 0, signatures: signatures.into() },
         lines,
     }
@@ -130,7 +132,7 @@ pub const NOTICE: Target = Target {
         let Ok(notice) = decode::<Notice>(input) else { return };
         round_trip(&notice);
         assert!(notice.verify(&COOPERATIVE).is_err(), "no setoff was ever attested");
-        _ = (notice.date(&COOPERATIVE), notice.former_signers(&COOPERATIVE));
+        _ = notice.former_signers(&COOPERATIVE);
     },
     memory: (2, 64),
 };

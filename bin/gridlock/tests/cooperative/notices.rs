@@ -122,3 +122,28 @@ fn a_statement_has_its_own_notice_after_a_signer_is_replaced() {
         "known bug: a statement has no notice once fewer than five of its signers serve"
     );
 }
+
+/// The stranger's charter is the founding one. At any time one of the two zones has another date than UTC.
+#[test]
+fn a_notice_has_its_date_and_its_cooperative_under_a_charter_from_before_an_amendment() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = Logs(workdir.found(Limits::default(), &["A", "B"]));
+    workdir.send_a_circle();
+    let is_early = jiff::Timestamp::now().as_second() % 86_400 < 11 * 3600;
+    workdir.amend(|terms| {
+        terms.name = "Renamed".into();
+        terms.schedule.time_zone = if is_early { "LOC12" } else { "LOC-14" }.into();
+    });
+    workdir.clear("A", 1);
+    let notice = workdir.notice("A", "b", 1);
+    assert_eq!(notice["cooperative"], "Renamed");
+    assert_eq!(notice["date"], workdir.run("firm statement --dir A --run 1").unwrap()["date"]);
+
+    let date: jiff::civil::Date = notice["date"].as_str().unwrap().parse().unwrap();
+    for other in [date.yesterday(), date.tomorrow()] {
+        let forged = read(dir.path(), "notice.txt").replace(&date.to_string(), &other.unwrap().to_string());
+        std::fs::write(dir.path().join("forged.txt"), forged).unwrap();
+        assert_eq!(workdir.error_of(&format!("firm verify-notice {CHARTER} forged.txt")), "bad_notice");
+    }
+}

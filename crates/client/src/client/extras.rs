@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use gridlock_net::runtime::{Instant, timeout_at};
 use gridlock_protocol::{
-    Attestation, Attested, Invalid, MemberPrefix, Publication, QUORUM, Question, Response, SERVERS, ServerId,
+    Attestation, Attested, Dateline, Invalid, MemberPrefix, QUORUM, Question, Response, SERVERS, ServerId,
     Signature, StatementBundle, WITNESSES,
 };
 
@@ -48,7 +48,7 @@ impl Client {
         book: &SealedBook,
         bundle: &StatementBundle,
     ) -> Result<Attested, Error> {
-        let Publication { run, cutoff, .. } = bundle.certificate.message;
+        let run = bundle.certificate.message.run;
         let mut fanout = self.ask(Recipients::All, &owner.key, Question::Attestation(owner.tag, run));
         let mut roots = [None; SERVERS];
         let mut by_epoch = BTreeMap::<u32, BTreeMap<ServerId, Signature>>::new();
@@ -66,7 +66,8 @@ impl Client {
                 continue;
             };
             let root = *roots[server.index()].get_or_insert_with(|| book.share_tree(bundle, server).root());
-            let attestation = Attestation { firm: owner.tag, run, cutoff, epoch, root };
+            let dateline = &Dateline::of(self.charter(), &bundle.certificate.message);
+            let attestation = Attestation { firm: owner.tag, run, dateline, epoch, root };
             if let Err(invalid) = attestation.verify(self.charter(), server, &signature) {
                 fanout.reject(server, invalid.into());
                 continue;

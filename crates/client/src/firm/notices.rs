@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashSet};
 
 use gridlock_book::normalise_firm_id;
-use gridlock_protocol::{Attested, FirmId, Notice, Publication, Refusal, RunId};
+use gridlock_protocol::{Attested, Dateline, FirmId, Notice, Refusal, RunId};
 
 use super::Firm;
 use crate::{Error, backup::OpenBook, history::key};
@@ -94,9 +94,9 @@ impl Firm {
             let lines = rows.map(|row| {
                 (row.listed.invoice.number, trees.iter().map(|tree| tree.open(row.slot as usize)).collect())
             });
-            let Publication { run: later, cutoff, .. } = bundle.certificate.message;
+            let dateline = Dateline::of(self.charter(), &bundle.certificate.message);
             let (from, to) = (self.id.clone(), to.clone());
-            let notice = Notice { from, to, run: later, cutoff, attested, lines: lines.collect() };
+            let notice = Notice { from, to, run: later, dateline, attested, lines: lines.collect() };
             // A sum of erased statements may have setoffs of earlier books, which this one does not show.
             if notice.verify(self.charter()).is_ok() {
                 return Ok(notice);

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use gridlock_protocol::{Account, Attestation, BookHeader, Invalid, Publication, QUORUM, RunId};
+use gridlock_protocol::{Account, Attestation, BookHeader, Dateline, Invalid, QUORUM, RunId};
 
 use super::{Firm, Verified};
 use crate::{Error, Listed};
@@ -30,12 +30,12 @@ impl Firm {
             return Ok(());
         };
         let bundle = self.directory.statement(self.charter(), run)?;
-        let (book, Publication { cutoff, .. }) =
-            (self.directory.book(bundle.slice.book)?, &bundle.certificate.message);
+        let book = self.directory.book(bundle.slice.book)?;
+        let dateline = &Dateline::of(self.charter(), &bundle.certificate.message);
         let checked = attested.signatures.iter().try_for_each(|(server, signature)| {
             let root = book.share_tree(&bundle, *server).root();
             let attestation =
-                Attestation { firm: self.owner.tag, run, cutoff: *cutoff, epoch: attested.epoch, root };
+                Attestation { firm: self.owner.tag, run, dateline, epoch: attested.epoch, root };
             attestation.verify(self.charter(), *server, signature)
         });
         let is_whole =

@@ -364,8 +364,8 @@ impl Cooperative {
             Question::Attestation(_, run) => {
                 let bundle = statement(run.0).ok_or(Refusal::NotInRun)?;
                 let root = model.books[&bundle.slice.book].root_of_shares(me, bundle);
-                let attestation =
-                    Attestation { firm, run, cutoff: bundle.certificate.message.cutoff, epoch: 0, root };
+                let dateline = &Dateline::of(&self.charter, &bundle.certificate.message);
+                let attestation = Attestation { firm, run, dateline, epoch: 0, root };
                 Response::Attestation {
                     epoch: 0,
                     signature: self.keys[me.index()].sign(self.charter.id(), &attestation),

@@ -8,7 +8,7 @@ use futures::future::BoxFuture;
 use gridlock_book::FirmTag;
 use gridlock_net::Caller;
 use gridlock_protocol::{
-    Admission, Attestation, Deposit, Digest, Receipt, Refusal, Request, Response, RunId, Status,
+    Admission, Attestation, Dateline, Deposit, Digest, Receipt, Refusal, Request, Response, RunId, Status,
 };
 
 use super::{Lie, as_a, flip_a_bit, tapped, victim};
@@ -75,8 +75,9 @@ fn falsify(mut response: Response) -> Response {
         Response::Members(members) => members.truncate(members.len() / 2),
         Response::Attestation { signature, .. } => {
             let (charter, run) = (&node.core.charter, RunId(1));
-            let (firm, cutoff, root) = (FirmTag(0), Default::default(), Digest([0; 32]));
-            let other = Attestation { firm, run, cutoff, epoch: charter.epoch(), root };
+            let (firm, root) = (FirmTag(0), Digest([0; 32]));
+            let dateline = &Dateline { cooperative: String::new(), date: Default::default() };
+            let other = Attestation { firm, run, dateline, epoch: charter.epoch(), root };
             *signature = node.core.key.sign(charter.id(), &other);
         }
         _ => {}

@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use fastrand::Rng;
 use gridlock_book::{Day, Side};
 use gridlock_client::Error;
-use gridlock_protocol::{FirmId, MemberPrefix, Notice, ProvedLine, Refusal, RunId, day_of};
+use gridlock_protocol::{Dateline, FirmId, MemberPrefix, Notice, ProvedLine, Refusal, RunId, day_of};
 use jiff::Timestamp;
 
 use super::Clients;
@@ -67,16 +67,16 @@ pub(super) async fn give_notice(clients: &Clients, firm: Firm, run: Run) -> Resu
             (invoice.number.to_string(), trees.iter().map(|tree| tree.open(slot)).collect())
         });
     let id = |firm: Firm| FirmId::new(&clients.ids[firm]).expect("it was enrolled");
-    let cutoff = bundle.certificate.message.cutoff;
+    let dateline = Dateline::of(client.charter(), &bundle.certificate.message);
     let notice =
-        Notice { from: id(firm), to: id(to), run: RunId(run), cutoff, attested, lines: lines.collect() };
+        Notice { from: id(firm), to: id(to), run: RunId(run), dateline, attested, lines: lines.collect() };
 
     let read = |ProvedLine { side, number, earlier_cents, open_cents, setoff_cents }| {
         let (debtor, creditor) = if side == Side::Payable { (firm, to) } else { (to, firm) };
         let invoice = Invoice { debtor, creditor, number: number.parse().unwrap_or(0) };
         (invoice, [earlier_cents, open_cents.unwrap_or(0), setoff_cents])
     };
-    let day = day_of(notice.date(client.charter()));
+    let day = day_of(notice.dateline.date);
     let proved = notice.verify(client.charter()).map_err(|why| why.to_string());
     let proved = proved.map(|lines| Proved { day, lines: lines.into_iter().map(read).collect() });
     clients.recorder.note_since(from_ms, What::Noticed { firm, run, to, proved });

@@ -11,7 +11,8 @@ use gridlock_book::{FirmTag, Line, Told, read_statement};
 use gridlock_client::{Client, SealedBook};
 use gridlock_net::NetError;
 use gridlock_protocol::{
-    Admission, Attestation, BookId, Digest, Question, Request, Response, ServerId, StatementBundle, day_of,
+    Admission, Attestation, BookId, Dateline, Digest, Question, Request, Response, ServerId, StatementBundle,
+    day_of,
 };
 use gridlock_sharing::Seeds;
 use parking_lot::Mutex;
@@ -167,9 +168,9 @@ impl Recorder {
                 let charter = self.client.charter();
                 let fetched = self.fetched(self.firms[&firm], run.0).filter(|_| epoch <= charter.epoch());
                 let Some((bundle, Reading { sealed, .. })) = fetched else { return Ok(Answer::Granted) };
-                let (cutoff, root) =
-                    (bundle.certificate.message.cutoff, sealed.share_tree(&bundle, server).root());
-                let attestation = Attestation { firm, run, cutoff, epoch, root };
+                let dateline = &Dateline::of(charter, &bundle.certificate.message);
+                let root = sealed.share_tree(&bundle, server).root();
+                let attestation = Attestation { firm, run, dateline, epoch, root };
                 valid(attestation.verify(charter, server, signature)).map(|()| Answer::Granted)
             }
             _ => Err("an answer to another question".into()),
