@@ -25,32 +25,30 @@ impl Modes {
             gives_reasons: charter.terms().gives_reasons,
         }
     }
+
+    /// The mode's name, and what it opens.
+    pub(crate) fn explain(&self, mode: ScheduleMode) -> String {
+        let opened = match mode {
+            ScheduleMode::Fixed => {
+                return "fixed: nobody learns anything of the invoices from how they go.".into();
+            }
+            ScheduleMode::UntilBalanced => format!(
+                "until-balanced: everybody learns after which stage they stopped, with up to {} further blocks of work",
+                self.max_further_blocks
+            ),
+            ScheduleMode::UntilOptimal => format!(
+                "until-optimal: everybody learns how many further blocks of work they took, up to {}",
+                self.max_further_blocks
+            ),
+        };
+        opened + ". That depends on the invoices, so colluding firms can learn a little about others' debts."
+    }
 }
 
 impl fmt::Display for Modes {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         for (runs, mode) in [("Nightly runs", self.nightly), ("Month-end runs", self.month_end)] {
-            match mode {
-                None => {}
-                Some(ScheduleMode::Fixed) => {
-                    writeln!(
-                        f,
-                        "{runs} are fixed: nobody learns anything of the invoices from how they go."
-                    )?;
-                }
-                Some(ScheduleMode::UntilBalanced) => writeln!(
-                    f,
-                    "{runs} are until-balanced: everybody learns after which stage they stopped, with up to {} further \
-                     blocks of work. That depends on the invoices, so colluding firms can learn a little about others' debts.",
-                    self.max_further_blocks
-                )?,
-                Some(ScheduleMode::UntilOptimal) => writeln!(
-                    f,
-                    "{runs} are until-optimal: everybody learns how many further blocks of work they took, up to \
-                     {}. That depends on the invoices, so colluding firms can learn a little about others' debts.",
-                    self.max_further_blocks
-                )?,
-            }
+            mode.iter().try_for_each(|&mode| writeln!(f, "{runs} are {}", self.explain(mode)))?;
         }
         if self.gives_reasons {
             writeln!(

@@ -93,11 +93,11 @@ pub struct Night {
     pub run: RunId,
     /// Its signed date.
     pub cutoff: Timestamp,
-    /// From then until its publication, by this server's clock.
-    pub seconds: u32,
+    /// From then until its publication, by this server's clock, if it saw that.
+    pub seconds: Option<u32>,
     /// Firms enrolled.
     pub firms: u32,
-    /// Those that sent a new book for it.
+    /// Those that sent a new book for it. Like the next, it leaves out suspended firms.
     pub sent: u32,
     /// Those whose earlier book stood.
     pub standing: u32,

@@ -159,7 +159,7 @@ impl History {
         let (runs, work) = (state.runs(), Work { bytes: 1 << 30, layers: 1000, processor_ms: 1000 });
         for (run, published) in runs.published() {
             assert!(before.published().get(run).is_none_or(|earlier| earlier == published));
-            state.night(*run, self.now_ms).unwrap();
+            assert!(state.nights().iter().any(|night| night.run == *run));
         }
         if let Some(active) = runs.active() {
             state.roster(&charter, active.run).unwrap();

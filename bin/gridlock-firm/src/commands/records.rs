@@ -121,9 +121,9 @@ fn as_text(statement: &Statement) -> Result<String> {
 }
 
 pub async fn status(session: &Session, out: Output) -> Result<()> {
-    let (mut cooperative, account) =
-        tokio::join!(CooperativeStatus::of(&session.firm), session.firm.account());
-    let account = account?;
+    // This brings the charter up to date, with which the open run is then compared.
+    let account = session.firm.account().await?;
+    let mut cooperative = CooperativeStatus::of(&session.firm).await;
     // Only the statements themselves tell whether erased ones had setoffs.
     session.fetch().await?;
     let statements = session.firm.runs()?;
@@ -150,6 +150,7 @@ pub async fn status(session: &Session, out: Output) -> Result<()> {
     }
     let modes = Modes::of(session.firm.charter());
     writeln!(text, "{modes}")?;
+    cooperative.earlier_mode.iter().try_for_each(|warning| writeln!(text, "{warning}"))?;
     let has_unsaved_changes = crate::unlisted::has_unsaved_changes(&session.firm)?;
     let newer = session.firm.newer_book()?.map(|newer| format!("Take care: {}.\n", Error::NewerBook(newer)));
     let standing = Standing::of(&session.firm, &account)?;

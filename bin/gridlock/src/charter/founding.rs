@@ -120,14 +120,17 @@ pub fn describe(charter: &Charter) -> Report {
     }));
     lines.push(terms.auditor.map_or("There is no auditor.".into(), |key| format!("Auditor: {key}")));
     lines.push(match next_cutoff.zip(terms.schedule.zone()) {
-        Some((cutoff, zone)) => format!("Next cutoff: {}", cutoff.at.to_zoned(zone).strftime("%F %R %Z")),
-        None => "There are no cutoffs: a run closes when five operators ask.".into(),
+        Some((cutoff, zone)) => format!(
+            "Next cutoff by this schedule: {}. The open run may have another: see `gridlock status`.",
+            cutoff.at.to_zoned(zone).strftime("%F %R %Z")
+        ),
+        None => "This schedule has no cutoffs: a run closes when five operators ask.".into(),
     });
     lines.extend(terms.web.page_sha256.iter().map(|hash| format!("The firm's page has the SHA-256 {hash}.")));
     lines.push(Modes::of(charter).to_string());
     Report {
         text: lines.join("\n"),
-        json: json!({ "id": charter.id(), "digest": charter.digest(), "amendments": charter.amendments(), "terms": terms, "next_cutoff": next_cutoff }),
+        json: json!({ "id": charter.id(), "digest": charter.digest(), "amendments": charter.amendments(), "terms": terms, "next_in_schedule": next_cutoff }),
     }
 }
 

@@ -88,7 +88,7 @@ fn medians(records: &[Vec<Night>]) -> Vec<Night> {
     let median_night = |(run, seen): (RunId, BTreeMap<usize, Night>)| Night {
         run,
         cutoff: median(&seen, |night| night.cutoff),
-        seconds: median(&seen, |night| night.seconds),
+        seconds: median_seconds(&seen),
         firms: median(&seen, |night| night.firms),
         sent: median(&seen, |night| night.sent),
         standing: median(&seen, |night| night.standing),
@@ -98,6 +98,13 @@ fn medians(records: &[Vec<Night>]) -> Vec<Night> {
         }),
     };
     seen.into_iter().filter(|(_, seen)| seen.len() >= WITNESSES).map(median_night).collect()
+}
+
+/// Only servers that saw the publication have timed it.
+fn median_seconds(seen: &BTreeMap<usize, Night>) -> Option<u32> {
+    let mut timed = seen.clone();
+    timed.retain(|_, night| night.seconds.is_some());
+    (timed.len() >= WITNESSES).then(|| median(&timed, |night| night.seconds))?
 }
 
 fn median<T: Ord>(seen: &BTreeMap<usize, Night>, figure: impl Fn(&Night) -> T) -> T {
@@ -115,7 +122,7 @@ mod tests {
         let night = |run, figure: u32| Night {
             run: RunId(run),
             cutoff: jiff::Timestamp::UNIX_EPOCH,
-            seconds: figure,
+            seconds: Some(figure),
             firms: figure,
             sent: figure,
             standing: 0,

@@ -14,10 +14,10 @@ pub fn render(charter: &Charter, figures: &Figures, now: Timestamp) -> String {
     let (name, currency) = (encode_text(&charter.terms().name), encode_text(&charter.terms().currency));
     let body = match figures.nights.last() {
         Some(last) => [
-            format!("<ul class=figures>{}</ul>", headlines(last, figures, &currency)),
-            format!("<div class=charts>{}</div>", charts(figures, &currency)),
+            format!("<ul class=figures>{}</ul>", headlines(charter, last, figures, &currency)),
+            format!("<div class=charts>{}</div>", charts(charter, figures, &currency)),
             servers(charter, figures),
-            nights(figures),
+            nights(charter, figures),
         ]
         .concat(),
         None => format!("<p>No run has been published yet.</p>{}", servers(charter, figures)),
@@ -32,12 +32,17 @@ pub fn render(charter: &Charter, figures: &Figures, now: Timestamp) -> String {
     )
 }
 
-fn minutes(night: &Night) -> f64 {
-    f64::from(night.seconds) / 60.0
+fn minutes(night: &Night) -> Option<f64> {
+    Some(f64::from(night.seconds?) / 60.0)
 }
 
-fn day(night: &Night) -> String {
-    night.cutoff.strftime("%-d %b").to_string()
+fn shown_minutes(night: &Night) -> String {
+    minutes(night).map_or("–".into(), |minutes| format!("{minutes:.1}"))
+}
+
+/// That of the run's statements.
+fn day(charter: &Charter, night: &Night) -> String {
+    charter.terms_of(night.run).schedule.date_at(night.cutoff).strftime("%-d %b").to_string()
 }
 
 fn audit_of<'a>(night: &Night, figures: &'a Figures) -> Option<&'a Audit> {
@@ -50,9 +55,9 @@ fn share_of_bound(audit: &Audit) -> String {
     format!("{}.{:02}%", hundredths / 100, hundredths % 100)
 }
 
-fn headlines(last: &Night, figures: &Figures, currency: &str) -> String {
+fn headlines(charter: &Charter, last: &Night, figures: &Figures, currency: &str) -> String {
     let mut lines = vec![
-        (format!("{:.1} min", minutes(last)), format!("for run {}, on {}", last.run, day(last))),
+        (format!("{} min", shown_minutes(last)), format!("for run {}, on {}", last.run, day(charter, last))),
         (
             grouped((u64::from(last.sent) + u64::from(last.standing)).into()),
             format!("of {} firms took part", grouped(last.firms.into())),
@@ -66,7 +71,7 @@ fn headlines(last: &Night, figures: &Figures, currency: &str) -> String {
     lines.iter().map(|(figure, remark)| format!("<li><strong>{figure}</strong>{remark}")).collect()
 }
 
-fn charts(figures: &Figures, currency: &str) -> String {
+fn charts(charter: &Charter, figures: &Figures, currency: &str) -> String {
     let chart = |title: &str, legend: &[&str], parts: &dyn Fn(&Night) -> Option<Vec<f64>>| {
         let bar = |night| {
             let parts = parts(night)?;
@@ -75,7 +80,11 @@ fn charts(figures: &Figures, currency: &str) -> String {
                 .zip(&parts)
                 .map(|(name, it)| format!("{name}: {}", (10.0 * it).round() / 10.0))
                 .collect();
-            Some(Bar { label: day(night), title: format!("Run {}. {}", night.run, values.join(", ")), parts })
+            Some(Bar {
+                label: day(charter, night),
+                title: format!("Run {}. {}", night.run, values.join(", ")),
+                parts,
+            })
         };
         chart::bars(title, legend, &figures.nights.iter().filter_map(bar).collect::<Vec<_>>())
     };
@@ -91,10 +100,10 @@ fn charts(figures: &Figures, currency: &str) -> String {
     };
     let failures = |night: &Night| Some(vec![f64::from(failed_committees(night))]);
     [
-        chart("Minutes from the cutoff to the results", &["Minutes"], &|night| Some(vec![minutes(night)])),
+        chart("Minutes from the cutoff to the results", &["Minutes"], &|night| Some(vec![minutes(night)?])),
         chart(
             "Firms enrolled",
-            &["Sent a new book", "Earlier book stood", "Gone stale", "Never sent"],
+            &["Sent a new book", "Earlier book stood", "Gone stale", "Never sent, or suspended"],
             &firms,
         ),
         match figures.audits {
@@ -144,14 +153,19 @@ fn servers(charter: &Charter, figures: &Figures) -> String {
     )
 }
 
-fn nights(figures: &Figures) -> String {
+fn nights(charter: &Charter, figures: &Figures) -> String {
     let row = |night: &Night| {
         let counts = [night.firms, night.sent, night.standing, night.stale, failed_committees(night)];
         let counts: String = counts.map(|count| format!("<td>{}", grouped(count.into()))).concat();
         let value = audit_of(night, figures).map_or("<td>–<td>–".into(), |audit| {
             format!("<td>{}<td>{}", money(audit.total_cents), money(audit.upper_bound_cents))
         });
-        format!("<tr><th scope=row>{}<td>{}<td>{:.1}{counts}{value}", night.run, day(night), minutes(night))
+        format!(
+            "<tr><th scope=row>{}<td>{}<td>{}{counts}{value}",
+            night.run,
+            day(charter, night),
+            shown_minutes(night)
+        )
     };
     let heads = [
         "Run",

@@ -15,14 +15,14 @@ mod roster;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use crate::run::{RunEntry, RunState};
 use gridlock_book::FirmTag;
 use gridlock_clearing::Outline;
 use gridlock_protocol::{
     Abandonment, Amendment, Charter, Cutoff, Digest, EarlyClose, Endorsed, Enrolment, Member, MemberPrefix,
-    QUORUM, Refresh, Refusal, Rescheduling, RunId, ServerId,
+    Night, QUORUM, Refresh, Refusal, Rescheduling, RunId, ServerId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -95,6 +95,7 @@ pub struct State {
     abandoned: BTreeSet<RunId>,
     refreshes: refresh::Refreshes,
     runs: RunState,
+    nights: VecDeque<Night>,
 }
 
 /// What a run's close fixes, besides its books.
@@ -120,6 +121,7 @@ impl Default for State {
             abandoned: BTreeSet::new(),
             refreshes: Default::default(),
             runs: RunState::default(),
+            nights: VecDeque::new(),
         }
     }
 }
@@ -181,6 +183,7 @@ impl State {
             Command::Fingerprint(..) => Changed::Firms(Vec::new()),
             Command::Run(entry) => match self.runs.apply(charter, author, &entry) {
                 Some(published) => {
+                    self.note_night(published);
                     self.erase_old_runs(charter, published);
                     self.count_open_run(charter);
                     self.begin_next_run(charter);

@@ -1,19 +1,28 @@
 //! The figures of a published run that the cooperative's manager is shown.
 
+use std::collections::VecDeque;
+
 use gridlock_protocol::{Night, RunId, ServerId};
 
 use super::State;
 
 impl State {
-    /// For a run that was published at `now_ms`, and is still kept.
-    pub fn night(&self, run: RunId, now_ms: i64) -> Option<Night> {
-        let published = self.runs.published().get(&run)?;
+    /// The last [`Night::KEPT`] runs that were published, oldest first. The state has no clock, so they lack their seconds.
+    pub fn nights(&self) -> &VecDeque<Night> {
+        &self.nights
+    }
+
+    /// For a run that has just been published.
+    pub(super) fn note_night(&mut self, run: RunId) {
+        let Some((published, closed)) = self.runs.published().get(&run).zip(self.closed.get(&run)) else {
+            return;
+        };
         let (cutoff, setbacks) = (published.outcome.publication.cutoff, &published.setbacks);
         let failed = || setbacks.aborts.iter().map(|it| it.committee).chain(setbacks.slow_committees.clone());
         let mut night = Night {
             run,
             cutoff,
-            seconds: ((now_ms - cutoff.as_millisecond()) / 1000).clamp(0, u32::MAX.into()) as u32,
+            seconds: None,
             firms: self.firms.len() as u32,
             sent: 0,
             standing: 0,
@@ -21,13 +30,17 @@ impl State {
             failed_committees: ServerId::ALL
                 .map(|it| failed().filter(|five| five.contains(it)).count() as u16),
         };
-        for firm in self.firms.values() {
+        for (tag, firm) in &self.firms {
             match firm.book_in(run) {
+                Some(_) if closed.suspended.contains(tag) => {}
                 Some(book) if book.first_run == run => night.sent += 1,
                 Some(_) => night.standing += 1,
                 None => night.stale += u32::from(firm.last_run_before(run).is_some()),
             }
         }
-        Some(night)
+        if self.nights.len() == Night::KEPT {
+            self.nights.pop_front();
+        }
+        self.nights.push_back(night);
     }
 }

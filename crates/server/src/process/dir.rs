@@ -31,7 +31,7 @@ pub(super) enum Data {
     Books,
     /// Checkpoints and results.
     Runs,
-    /// What it has seen of past nights.
+    /// How long past nights took, by its clock.
     Nights,
     /// The id of the charter under which the rest was written.
     CharterId,

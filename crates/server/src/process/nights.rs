@@ -1,17 +1,18 @@
-//! This server's own record of the nights that it has seen. No decision rests on it, so it is neither
-//! synced nor repaired, and the manager's page takes the median of what the servers say.
+//! How long the nights took that this server has seen. No decision rests on that, and no peer has this clock, so it is
+//! neither synced nor repaired. The manager's page takes the median of what the servers say.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::PathBuf;
 
-use gridlock_protocol::{Night, decode, encode};
+use gridlock_protocol::{Night, RunId, decode, encode};
 use parking_lot::Mutex;
 
 use crate::node::Node;
 
 pub struct Nights {
     path: PathBuf,
-    kept: Mutex<Vec<Night>>,
+    kept: Mutex<BTreeMap<RunId, u32>>,
 }
 
 impl Nights {
@@ -20,7 +21,7 @@ impl Nights {
         Self { path, kept: Mutex::new(kept.unwrap_or_default()) }
     }
 
-    pub fn list(&self) -> Vec<Night> {
+    pub fn seconds(&self) -> BTreeMap<RunId, u32> {
         self.kept.lock().clone()
     }
 
@@ -36,16 +37,18 @@ impl Nights {
                 .until(|runs| runs.published().keys().next_back().copied().filter(|&run| Some(run) > last))
                 .await
                 .into();
-            let night = last.and_then(|run| core.replica.state.read().night(run, core.platform.unix_ms()));
-            night.into_iter().for_each(|night| self.note(night));
+            let night = core.replica.state.read().nights().iter().rfind(|it| Some(it.run) == last).copied();
+            night.into_iter().for_each(|night| self.note(night, core.platform.unix_ms()));
         }
     }
 
-    fn note(&self, night: Night) {
+    fn note(&self, night: Night, now_ms: i64) {
+        let seconds = ((now_ms - night.cutoff.as_millisecond()) / 1000).clamp(0, u32::MAX.into()) as u32;
         let mut kept = self.kept.lock();
-        kept.push(night);
-        let excess = kept.len().saturating_sub(Night::KEPT);
-        kept.drain(..excess);
+        kept.insert(night.run, seconds);
+        if kept.len() > Night::KEPT {
+            kept.pop_first();
+        }
         let draft = self.path.with_extension("new");
         if let Err(error) = fs::write(&draft, encode(&*kept)).and_then(|()| fs::rename(&draft, &self.path)) {
             tracing::warn!(%error, "cannot store the record of nights");

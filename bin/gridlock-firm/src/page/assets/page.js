@@ -82,7 +82,7 @@ function timeLeft(until) {
   return minutes >= 2880 ? plural(Math.floor(minutes / 1440), "day") : `${Math.floor(minutes / 60)} h ${minutes % 60} min`;
 }
 
-function cutoffView({ servers_up, open_run, next_cutoff, running }) {
+function cutoffView({ servers_up, open_run, next_cutoff, earlier_mode, running }) {
   if (open_run === null) return el("p", { className: "bad" }, servers_up === 0 ? "The servers cannot be reached. Still trying." : `${servers_up} of 7 servers answer, and no three agree on the cutoff. Still trying.`);
   const at = next_cutoff && new Date(next_cutoff);
   const format = { weekday: "short", day: "numeric", month: "short", hour: "2-digit", minute: "2-digit", timeZoneName: "short" };
@@ -90,6 +90,7 @@ function cutoffView({ servers_up, open_run, next_cutoff, running }) {
     el("p", { className: "figure" }, at ? at.toLocaleString("en-GB", format) : "On request"),
     quiet(at && at <= Date.now() ? `Run ${open_run} is about to close. A book sent now is for the next.`
       : at ? `Run ${open_run} closes in ${timeLeft(at)}.` : `The operators decide when run ${open_run} closes.`),
+    earlier_mode && quiet(earlier_mode),
     quiet(`${servers_up} of 7 servers answer.`, servers_up < 5 && " Saving and clearing wait for five."),
     running && [quiet(`Run ${running.run} is being cleared.`), el("progress", { value: running.progress, ariaLabel: "Progress of the run" })],
   ];

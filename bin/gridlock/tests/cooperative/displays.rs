@@ -1,0 +1,69 @@
+//! What operators, managers and firms are shown is so.
+
+use gridlock_protocol::{CutoffRule, Limits, ScheduleMode, ServerId};
+use jiff::{SignedDuration, Timestamp, civil::Date, tz::TimeZone};
+
+use crate::amendments::Logs;
+use crate::firm::{CHARTER, Workdir};
+use crate::{command, read};
+
+impl Workdir<'_> {
+    /// All that a command tells a person.
+    fn text(&self, line: &str) -> String {
+        let output = command(self.0, line).output().unwrap();
+        String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
+    }
+}
+
+#[test]
+fn an_open_run_that_keeps_its_cutoff_and_its_mode_is_not_shown_with_the_amended_ones() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = Logs(workdir.found(Limits::default(), &["A"]));
+    let rule = |hours, mode| {
+        let at =
+            Timestamp::from_second(Timestamp::now().as_second()).unwrap() + SignedDuration::from_hours(hours);
+        Some(CutoffRule { cutoff: at.to_zoned(TimeZone::UTC).time(), mode })
+    };
+    workdir.amend(|terms| terms.schedule.nightly = rule(6, ScheduleMode::UntilOptimal));
+    workdir.until(7, |status| status["next_cutoff"].is_object());
+    assert!(!workdir.text("firm status --dir A").contains("keeps its mode"));
+    workdir.amend(|terms| terms.schedule.nightly = rule(7, ScheduleMode::Fixed));
+
+    let [status, charter] =
+        ["firm status --dir A", "charter update --charter new.toml"].map(|it| workdir.text(it));
+    let is_true = [
+        status.contains(
+            "Run 1 keeps its mode from before an amendment. It is one of those that are until-optimal",
+        ),
+        charter.contains("The open run may have another"),
+    ];
+    assert_eq!(is_true, [true; 2], "{status}{charter}");
+}
+
+/// At any time one of the two zones has another date than UTC.
+#[test]
+fn the_managers_page_has_the_statements_date_and_outlasts_five_disks() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let Logs(cluster) = &Logs(workdir.found(Limits::default(), &["A", "B"]));
+    workdir.send_a_circle();
+    let is_early = Timestamp::now().as_second() % 86_400 < 11 * 3600;
+    workdir.amend(|terms| terms.schedule.time_zone = if is_early { "LOC12" } else { "LOC-14" }.into());
+    workdir.clear("A", 1);
+    let date = workdir.run("firm statement --dir A --run 1").unwrap()["date"].take();
+    let day = date.as_str().unwrap().parse::<Date>().unwrap().strftime("for run 1, on %-d %b").to_string();
+
+    let mut has_the_night = Vec::new();
+    for server in [None].into_iter().chain(ServerId::ALL[..5].iter().copied().map(Some)) {
+        if let Some(server) = server {
+            cluster.wipe(server).unwrap();
+            cluster.start(server).unwrap();
+        }
+        workdir.until(7, |status| status["health"] == "Serving" && status["published"] == 1);
+        workdir.run(&format!("report {CHARTER}")).unwrap();
+        let page = read(dir.path(), "report.html");
+        has_the_night.push((page.contains("for run 1, on"), page.contains(&day)));
+    }
+    assert_eq!(has_the_night, [(true, true); 6]);
+}
