@@ -134,18 +134,25 @@ pub fn describe(charter: &Charter, amendment: &Amendment) -> String {
         return "This amendment has been enacted.".into();
     }
     let mut values = BTreeMap::new();
-    for (side, terms) in
-        [enacted_terms(charter).unwrap_or(charter.terms()), &amendment.terms].into_iter().enumerate()
-    {
+    let enacted = enacted_terms(charter).unwrap_or(charter.terms());
+    for (side, terms) in [enacted, &amendment.terms, charter.terms()].into_iter().enumerate() {
         flatten("", &json!(terms), &mut |path, value| {
-            values.entry(path).or_insert([const { None }; 2])[side] = Some(value)
+            values.entry(path).or_insert([const { None }; 3])[side] = Some(value)
         });
     }
     let shown = |value: &Option<String>| value.as_deref().unwrap_or("none").to_owned();
-    let changes = values.iter().filter(|(_, [old, new])| old != new);
     let mut lines = vec!["AMEND the charter:".to_owned()];
-    lines
-        .extend(changes.map(|(path, [old, new])| format!("  {path}: from {} to {}", shown(old), shown(new))));
+    for (path, [old, new, own]) in &values {
+        if old != new {
+            lines.push(format!("  {path}: from {} to {}", shown(old), shown(new)));
+        } else if own != new {
+            lines.push(format!(
+                "  {path}: from {}, as corrected in your copy, to {}",
+                shown(own),
+                shown(new)
+            ));
+        }
+    }
     if enacted_terms(charter).is_none() {
         lines.push(
             "Operators' other names and addresses become those in your own copy, for everybody.".into(),

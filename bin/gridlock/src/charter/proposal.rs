@@ -123,6 +123,16 @@ pub async fn sign(args: Sign) -> anyhow::Result<Report> {
     Ok(report)
 }
 
+/// A server that got the proposal passes it to the log when it can.
+fn explain_silence(error: anyhow::Error) -> anyhow::Error {
+    match error.downcast_ref() {
+        Some(gridlock_client::Error::NoQuorum(_)) => error.context(
+            "it is not confirmed, but MAY STILL TAKE EFFECT once five servers are up, and cannot be taken back",
+        ),
+        _ => error,
+    }
+}
+
 impl Proposal {
     /// Signs, writes, and submits if nothing is missing.
     async fn advance(
@@ -151,7 +161,7 @@ impl Proposal {
         }
         let code = self.code(charter);
         let outcome = if missing == 0 {
-            self.submit(client).await?;
+            self.submit(client).await.map_err(explain_silence)?;
             "Done: five servers confirm it.".into()
         } else {
             let own = code.as_ref().map_or("--firms FILE".into(), |code| format!("--shown {code}"));
@@ -352,5 +362,20 @@ impl Proposal {
                 records.into_iter().map(line).collect::<Vec<_>>().join("\n")
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn operators_are_told_that_a_proposal_which_too_few_confirmed_may_take_effect() {
+        let told = |error: gridlock_client::Error| format!("{:#}", explain_silence(error.into()));
+        assert!(
+            told(gridlock_client::Error::NoQuorum(gridlock_client::Troubles(Vec::new())))
+                .contains("MAY STILL")
+        );
+        assert!(!told(gridlock_client::Error::Refused(Refusal::CannotAbandon)).contains("MAY STILL"));
     }
 }

@@ -67,3 +67,54 @@ fn the_managers_page_has_the_statements_date_and_outlasts_five_disks() {
     }
     assert_eq!(has_the_night, [(true, true); 6]);
 }
+
+/// The book is within `max_book_slots`, and its firm has only a share.
+#[test]
+fn a_book_for_which_no_room_is_spare_counts_for_the_alert() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let limits = Limits { max_run_slots: 400, usual_slots_a_side: 4, ..Limits::default() };
+    let Logs(cluster) = &Logs(workdir.found(limits, &["A"]));
+    let key = workdir.run(&format!("firm init --dir B --id B {CHARTER}")).unwrap()["key"].take();
+    workdir.as_operators(&format!("enrol --id B --firm-key {} --max-slots 100", key.as_str().unwrap()));
+    let (server, address) = (ServerId::ALL[0], gridlock_cluster::free_address().unwrap());
+    cluster.kill(&[server]);
+    std::fs::write(cluster.server_dir(server).join("server.toml"), format!("monitor = \"{address}\""))
+        .unwrap();
+    cluster.start(server).unwrap();
+    workdir.until(7, |status| status["health"] == "Serving");
+
+    let rows: String = (0..500).map(|number| format!("payable,c,{number},1.00\n")).collect();
+    let has_counted = |reason| {
+        let (metrics, series) = (crate::get(address, "/metrics"), format!("{{reason=\"{reason}\"}} "));
+        metrics.lines().any(|line| line.contains(&series) && !line.ends_with(" 0"))
+    };
+    // A client may stop at three refusals, before this server has been asked.
+    let refuse = |firm, is_counted: &dyn Fn() -> bool| {
+        let send = |_: &_| assert!(workdir.send(firm, &rows, "").unwrap_err().contains("quota"));
+        assert!((0..20).inspect(send).any(|_| is_counted()), "{firm}");
+    };
+    refuse("B", &|| has_counted("quota"));
+    assert!(!has_counted("run_full"));
+    refuse("A", &|| has_counted("run_full"));
+}
+
+/// The servers would go back to the wrong address.
+#[test]
+fn a_signer_is_shown_that_an_amendment_would_undo_a_correction_in_its_copy() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = Logs(workdir.found(Limits::default(), &[]));
+    workdir.amend(|terms| terms.limits.max_books_a_run = 98);
+    let own = dir.path().join("own.toml");
+    std::fs::copy(dir.path().join("new.toml"), &own).unwrap();
+    gridlock_cluster::edit_charter(&own, |terms| terms.operators[2].run_address = "127.0.0.1:9".into())
+        .unwrap();
+    workdir.edit_a_copy(|terms| terms.limits.max_books_a_run = 99);
+    workdir.run(&format!("charter amend {CHARTER} --to new.toml --out proposal.json")).unwrap();
+    let shown = workdir.text("charter sign proposal.json --charter own.toml");
+    assert!(
+        shown.contains("operator.3.run_address: from \"127.0.0.1:9\", as corrected in your copy, to"),
+        "{shown}"
+    );
+}

@@ -19,7 +19,7 @@ use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use gridlock_net::ListenerLimits;
-use gridlock_protocol::{Charter, Request, Response, SecretKey, ServerId};
+use gridlock_protocol::{Charter, Refusal, Request, Response, SecretKey, ServerId};
 use gridlock_runner::Runner;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::TcpListener;
@@ -247,9 +247,21 @@ fn api_handler(api: Api, metrics: Arc<Metrics>) -> Handler<Request, Response> {
     Arc::new(move |caller: gridlock_net::Caller, request| {
         let (api, metrics) = (api.clone(), metrics.clone());
         let (kind, began) = (metrics::kind_of(&request), Instant::now());
-        async move { api.handle(caller.session, request).await }
-            .inspect(move |answer| metrics.count(kind, answer, began.elapsed()))
-            .boxed()
+        let sender =
+            if let Request::Save(deposit) = &request { Some(deposit.signed.header.firm) } else { None };
+        async move {
+            let answer = api.handle(caller.session, request).await;
+            match (&answer, sender) {
+                (&Response::Refused(Refusal::OverQuota { slots, .. }), Some(firm))
+                    if api.would_allow_with_room(firm, slots) =>
+                {
+                    metrics.count(kind, &Refusal::RunFull.into(), began.elapsed());
+                }
+                _ => metrics.count(kind, &answer, began.elapsed()),
+            }
+            answer
+        }
+        .boxed()
     })
 }
 
