@@ -178,6 +178,11 @@ Firms:
 - [The page undid a withdrawal, or a choice that was made elsewhere](bug-the-page-sent-what-it-had-shown.md)
 - [A row that says "paid" left its invoice in the book](bug-a-paid-row-left-its-invoice-in.md)
 - [`watch` took a file that had not changed for news](bug-watch-took-an-old-file-for-news.md)
+- [`watch` still took old files for news, and missed new ones](bug-watch-still-took-old-files-for-news.md)
+- [A payment or a credit without a minus sign left its invoice in the book](bug-a-payment-without-a-sign.md)
+- [A choice of columns was passed over without a word](bug-a-choice-of-columns-was-passed-over.md)
+- [The page called a withdrawal saved that had matched nothing](bug-a-withdrawal-that-did-nothing.md)
+- [An edit revives an expired list](bug-an-edit-revives-an-expired-list.md) (open)
 - [A killed sending passed for another computer's book](bug-a-killed-sending-hid-a-newer-book.md)
 - [A rescheduled run used an older book than the one that was saved by its cutoff](bug-a-rescheduled-run-ignored-a-saved-book.md)
 - [Three things that operators were not told](bug-three-things-operators-were-not-told.md)

@@ -69,9 +69,12 @@ pub fn note_those_gone(firm: &Firm, before: impl Iterator<Item = Invoice>) -> Re
     note(firm, before.filter(|invoice| !listed.contains(&identity(invoice))))
 }
 
-/// Call it when a person has given the whole list.
-pub fn forget(firm: &Firm) -> Result<()> {
-    store(firm, &BTreeSet::new())
+/// Call it when a person has given the whole list. What that lacks stays withdrawn, if it is known by its number.
+pub fn forget_listed(firm: &Firm) -> Result<()> {
+    let listed: BTreeSet<_> = firm.invoices()?.iter().map(|it| scope(&it.invoice)).collect();
+    let mut all = read(firm).unwrap_or_default();
+    all.retain(|it| it.2.is_some() && !listed.contains(it));
+    store(firm, &all)
 }
 
 /// Those that are known to be withdrawn, and have not been listed again.

@@ -76,8 +76,8 @@ pub struct Item {
     pub invoice: Invoice,
     /// It comes from an e-invoice, whose amount shows no setoff whatever the firm has booked since.
     pub is_as_issued: bool,
-    /// Its place among the sources.
-    pub file: usize,
+    /// The places among the sources of the files that have it.
+    pub files: Vec<usize>,
 }
 
 /// How one file was understood.

@@ -87,6 +87,32 @@ fn a_row_that_a_filter_hides_is_not_sent() {
 }
 
 #[test]
+fn no_choice_of_columns_is_passed_over_without_a_word() {
+    let bills = |choices: [(&str, &str); 2], file: &str| {
+        let mut settings = settings();
+        for (amount, header) in choices {
+            let columns = [(Field::Name, "Name"), (Field::Number, "Number"), (Field::Amount, amount)];
+            let columns = columns.map(|(field, header)| (field, header.to_owned())).into();
+            let header = header.split_terminator(',').map(str::to_owned).collect();
+            settings.add_mapping(Mapping { columns, header, ..Mapping::default() }).unwrap();
+        }
+        read_with(&settings, Some(Payable), file)
+    };
+    let header = "Name,Number,Amount,Open";
+    let corrected = bills([("Amount", header), ("Open", "")], &format!("{header}\nMill,1,9.00,1.00"));
+    let widened = bills([("Amount", ""), ("Open", header)], &format!("{header},Memo\nMill,1,9.00,1.00,"));
+    assert_eq!([corrected, widened], ["unknown_columns"; 2]);
+}
+
+#[test]
+fn a_payment_or_a_credit_under_an_invoices_number_counts_with_either_sign() {
+    for row in ["Payment,-1.00", "Payment,1.00", "Credit Note,1.00"] {
+        let read = read(format!("Firm,Ref,Type,Open\nMill,1,Bill,1.00\nMill,1,{row}"));
+        assert!(read.starts_with("contradicted"), "{row}: {read}");
+    }
+}
+
+#[test]
 fn one_answer_does_not_put_bills_and_invoices_on_one_side() {
     let rows = "Transaction Type,Num,Name,Open Balance\nInvoice,1,Mill,1.00\nBill,2,Mill,2.00\n";
     let read = |side, title: &str| read_with(&settings(), side, format!("{title}\n{rows}"));

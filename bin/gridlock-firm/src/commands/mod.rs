@@ -278,6 +278,19 @@ pub(crate) mod tests {
     }
 
     #[tokio::test]
+    async fn an_unsaved_withdrawal_of_the_last_invoice_can_be_sent_again() {
+        use clap::{Args as _, FromArgMatches};
+
+        let dir = tempfile::tempdir().unwrap();
+        let session = without_servers(dir.path());
+        crate::withdrawn::withdraw(&session.firm, |_| true).unwrap();
+        let words = sending::Send::augment_args(clap::Command::new("send")).get_matches_from(["send"]);
+        let args = sending::Send::from_arg_matches(&words).unwrap();
+        let error = sending::send(&session, args, Output::new(true)).await.unwrap_err();
+        assert_eq!(failure::code_of(&error), "servers_unreachable");
+    }
+
+    #[tokio::test]
     async fn no_other_addition_takes_the_place_of_one_that_was_cut_short() {
         use clap::{Args as _, FromArgMatches};
 

@@ -122,7 +122,7 @@ pub struct Send {
 pub async fn send(session: &Session, args: Send, out: Output) -> Result<()> {
     if args.files.is_empty() {
         unlisted::ensure_none(&session.firm)?;
-        if session.firm.invoices()?.is_empty() {
+        if session.firm.invoices()?.is_empty() && !session.firm.has_unsaved_changes()? {
             session.look_for_a_newer_book().await?;
             bail!(Failure::new("no_invoices", "name the files to send"));
         }

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 use super::{App, sentence};
-use crate::failure;
+use crate::failure::{self, Failure};
 use crate::session::{Booked, Earlier, REPLACES_A_NEWER_BOOK, describe_doubt};
 use crate::shown;
 use crate::taking_part::identity;
@@ -172,7 +172,8 @@ impl App {
         if !is_whole {
             self.session.ensure_list_is_current()?;
         }
-        let identity = |it: &Invoice| (it.side, it.counterparty.clone(), it.number.clone());
+        let missing =
+            Failure::new("no_such_invoice", "nothing was changed, since that invoice is no longer listed");
         let unreachable = match edit {
             Edit::Replace(items, order) => {
                 let listing = async {
@@ -182,9 +183,12 @@ impl App {
                 Unlisted::whole_book().during(firm, listing).await?
             }
             Edit::Withdraw(which) => {
-                crate::withdrawn::withdraw(firm, |it| {
+                let count = crate::withdrawn::withdraw(firm, |it| {
                     which.as_ref().is_none_or(|which| identity(which) == identity(it))
                 })?;
+                // A withdrawal that has failed may be repeated.
+                let gone = crate::withdrawn::gone(firm)?;
+                ensure!(count > 0 || which.is_none_or(|it| gone.contains(&identity(&it))), missing);
                 if is_whole {
                     unlisted::forget(firm)?;
                 }
@@ -193,7 +197,8 @@ impl App {
             Edit::PayDay(which, date) => {
                 {
                     let _lock = crate::withdrawn::lock_edits(firm)?;
-                    firm.set_pay_day(|it| identity(it) == identity(&which), date.map(day_of))?;
+                    let count = firm.set_pay_day(|it| identity(it) == identity(&which), date.map(day_of))?;
+                    ensure!(count > 0, missing);
                 }
                 fetch.await?
             }
@@ -247,6 +252,23 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn an_edit_finds_its_invoice_under_another_spelling_or_says_that_it_has_not() {
+        let dir = tempfile::tempdir().unwrap();
+        let app = App::new(without_servers(dir.path()));
+        let listed = app.session.firm.invoices().unwrap().remove(0).invoice;
+        let shown = |number: &str| Invoice { number: number.into(), ..listed.clone() };
+        for edit in [Edit::Withdraw(Some(shown("3"))), Edit::PayDay(shown("3"), None)] {
+            assert_eq!(failure::code_of(&app.send(edit).await.unwrap_err()), "no_such_invoice");
+        }
+        // The second time, it is only sent again.
+        for _ in 0..2 {
+            let error = app.send(Edit::Withdraw(Some(shown("INV-001")))).await.unwrap_err();
+            assert_eq!(failure::code_of(&error), "servers_unreachable");
+            assert_eq!(numbers(&app.session), ["2"]);
+        }
+    }
+
+    #[tokio::test]
     async fn files_that_are_still_on_the_page_do_not_undo_a_withdrawal() {
         let dir = tempfile::tempdir().unwrap();
         let app = App::new(without_servers(dir.path()));
@@ -277,7 +299,7 @@ mod tests {
         shown::note(firm, &doubts).unwrap();
         let items = list
             .into_iter()
-            .map(|it| Item { invoice: it.invoice, is_as_issued: false, file: Default::default() })
+            .map(|it| Item { invoice: it.invoice, is_as_issued: false, files: Vec::new() })
             .collect();
         let order = Order {
             revision: 0,

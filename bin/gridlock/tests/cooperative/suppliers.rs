@@ -310,6 +310,76 @@ fn watch_takes_no_news_from_a_file_that_has_not_changed() {
     assert_eq!(list_of(dir.path())[..2], [("1".into(), 100), ("2".into(), 200)]);
 }
 
+fn export(dir: &std::path::Path, name: &str, rows: &str) {
+    fs::write(dir.join(name), format!("side,counterparty,number,amount\n{rows}")).unwrap()
+}
+
+#[test]
+fn an_export_that_watch_reads_late_undoes_no_later_sending() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = workdir.found(Limits::default(), &["A"]);
+    export(dir.path(), "bills.csv", "payable,B,1,1.00\npayable,B,2,2.00\npayable,B,3,0.30");
+    let export = fs::File::options().write(true).open(dir.path().join("bills.csv")).unwrap();
+    export.set_modified(std::time::UNIX_EPOCH).unwrap();
+    workdir.send("A", "payable,B,2,0.50\npayable,B,3,3.00", "").unwrap();
+    workdir.watch("A", "bills.csv");
+    assert_eq!(list_of(dir.path()), [("2".into(), 50), ("3".into(), 30)]);
+}
+
+#[test]
+fn an_old_file_brings_back_no_invoice_that_another_once_showed_as_paid() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = workdir.found(Limits::default(), &["A"]);
+    export(dir.path(), "old.csv", "payable,B,1,1.00");
+    for rows in ["payable,B,2,2.00", "payable,B,1,0.00\npayable,B,2,2.00", "payable,B,2,2.00"] {
+        export(dir.path(), "new.csv", rows);
+        workdir.watch("A", "old.csv new.csv");
+    }
+    assert_eq!(list_of(dir.path()), [("2".into(), 200)]);
+}
+
+#[test]
+fn an_old_file_does_not_hide_that_a_new_one_has_the_same_invoice() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = workdir.found(Limits::default(), &["A"]);
+    export(dir.path(), "old.csv", "payable,B,1,1.00");
+    export(dir.path(), "new.csv", "payable,B,1,1.00");
+    workdir.watch("A", "old.csv new.csv");
+    workdir.send("A", "payable,B,2,2.00", "").unwrap();
+    export(dir.path(), "new.csv", "payable,B,1,1.00\n");
+    workdir.watch("A", "old.csv new.csv");
+    assert_eq!(list_of(dir.path()), [("1".into(), 100)]);
+}
+
+#[test]
+fn an_old_file_does_not_make_good_a_sending_that_was_cut_short() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = workdir.found(Limits::default(), &["A"]);
+    export(dir.path(), "bills.csv", "payable,B,1,1.00");
+    workdir.watch("A", "bills.csv");
+    fs::write(dir.path().join("A/unlisted.json"), r#"{"is_whole_book": true, "additions": {}}"#).unwrap();
+    export(dir.path(), "sales.csv", "receivable,B,7,7.00");
+    assert_eq!(workdir.watch("A", "bills.csv sales.csv")[0]["has_unsaved_changes"], true);
+}
+
+#[test]
+fn a_withdrawal_outlasts_a_whole_sending_that_lacks_its_invoice() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = workdir.found(Limits::default(), &["A"]);
+    let rows = "payable,B,1,1.00\npayable,B,2,2.00";
+    workdir.send("A", rows, "").unwrap();
+    workdir.run("firm withdraw --dir A --counterparty b --number 1").unwrap();
+    workdir.send("A", "payable,B,2,2.00", "").unwrap();
+    export(dir.path(), "bills.csv", rows);
+    workdir.watch("A", "bills.csv");
+    assert_eq!(list_of(dir.path()), [("2".into(), 200)]);
+}
+
 /// A date after the pay day makes it another invoice, for as long as the files say so.
 #[test]
 fn an_invoice_that_was_misdated_once_has_its_pay_day_again() {

@@ -115,6 +115,21 @@ fn a_firm_is_told_once_that_its_run_was_abandoned_its_book_has_expired_or_it_is_
 }
 
 #[test]
+#[should_panic(expected = "known bug: an edit revives an expired list")]
+fn withdrawing_one_invoice_of_an_expired_book_brings_no_other_back() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = workdir.found(Limits { book_expiry_runs: 1, ..Limits::default() }, &["A"]);
+    let has_expired = || workdir.run("firm status --dir A").unwrap()["standing"]["has_expired"] == true;
+    workdir.send("A", "payable,b,1,1.00\npayable,b,2,2.00", "").unwrap();
+    workdir.clear("A", 1);
+    workdir.until(7, |status| status["published"] == 1);
+    assert!(has_expired());
+    workdir.run("firm withdraw --dir A --counterparty b --number 1").ok();
+    assert!(has_expired(), "known bug: an edit revives an expired list");
+}
+
+#[test]
 fn a_book_is_not_called_expired_while_an_abandonment_could_bring_it_back() {
     let dir = tempfile::tempdir().unwrap();
     let workdir = Workdir(dir.path());

@@ -209,7 +209,7 @@ impl Layout {
     /// might have been meant for another file, and take a total for what is open, or miss a due date.
     fn choose(mappings: &[Mapping], preset: Option<Self>, header: &[String]) -> Option<Self> {
         let is_named = |name: &String| !name.is_empty();
-        let is_for_it = |it: &&Mapping| {
+        let is_for_it = |it: &Mapping| {
             !it.header.is_empty()
                 && it
                     .header
@@ -218,16 +218,24 @@ impl Layout {
                     .filter(is_named)
                     .eq(header.iter().filter(|it| is_named(it)).cloned())
         };
-        if let Some(chosen) = mappings.iter().filter(is_for_it).find_map(|it| Self::of_mapping(it, header)) {
-            return Some(chosen);
+        let fitting = mappings.iter().filter_map(|it| Some((it, Self::of_mapping(it, header)?)));
+        let (mut all, mut rivals) = (Vec::new(), Vec::new());
+        for (mapping, layout) in fitting {
+            if is_for_it(mapping) {
+                // The newest come first. A later choice for all files may have been meant to correct this one.
+                let is_one_of_several = !all.iter().all(|later| layout.reads_all_of(later));
+                return Some(Self { is_one_of_several, ..layout });
+            }
+            // One for another header does not apply. But this may be its file, with a column more or less.
+            if mapping.header.is_empty() { &mut all } else { &mut rivals }.push(layout);
         }
-        let general = mappings.iter().filter(|it| it.header.is_empty());
-        let all = Vec::from_iter(general.filter_map(|it| Self::of_mapping(it, header)).chain(preset));
-        let reads_all = |it: &Self| {
-            all.iter().flat_map(|other| &other.columns).all(|(field, at)| it.columns.get(field) == Some(at))
-        };
-        let best = all.iter().position(reads_all);
+        all.extend(preset);
+        let best = all.iter().position(|it| all.iter().chain(&rivals).all(|other| it.reads_all_of(other)));
         Some(Self { is_one_of_several: best.is_none(), ..all.into_iter().nth(best.unwrap_or(0))? })
+    }
+
+    fn reads_all_of(&self, other: &Self) -> bool {
+        other.columns.iter().all(|(field, at)| self.columns.get(field) == Some(at))
     }
 
     fn of_mapping(mapping: &Mapping, header: &[String]) -> Option<Self> {
