@@ -347,7 +347,8 @@ where
     ) -> io::Result<()> {
         let deadline = Instant::now() + self.limits.handshake;
         let is_due = async {
-            stream.readable().await?;
+            // Not `readable`, which can say so of a socket on which nothing has come.
+            stream.peek(&mut [0]).await?;
             if charge.is_part_of_a_flood() {
                 self.flooding_handshakes.take(1).await;
             }

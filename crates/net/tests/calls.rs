@@ -488,6 +488,21 @@ async fn connections_are_accepted_and_pushed_out_while_the_workers_are_busy() {
 }
 
 #[tokio::test]
+async fn a_connection_that_has_said_nothing_is_kept_from_the_workers() {
+    let limits = ListenerLimits { connections: 1, ..without_timeouts() };
+    let (socket, charter) = socket_and_charter().await;
+    let address = socket.local_addr().unwrap();
+    tokio::spawn(serve(socket, charter, key(1), Audience::Public, limits, echo));
+    tokio::task::yield_now().await;
+    // From here the only worker is blocked. The pause gives the listener time to pass the connection on to it.
+    let mut first = std::net::TcpStream::connect(address).unwrap();
+    std::thread::sleep(Duration::from_millis(200));
+    let _second = std::net::TcpStream::connect(address).unwrap();
+    first.set_read_timeout(Some(TIMEOUT)).unwrap();
+    assert_eq!(std::io::Read::read(&mut first, &mut [0]).unwrap(), 0);
+}
+
+#[tokio::test]
 async fn a_long_answer_to_a_plain_request_is_not_read() {
     let long = |_, _| async { vec![0; Request::MAX_PLAIN_BYTES + 1] };
     let link = Link::to_api(&start(Audience::Public, ListenerLimits::default(), long).await, FIRST);
