@@ -129,7 +129,7 @@ pub async fn send(session: &Session, args: Send, out: Output) -> Result<()> {
         if args.as_stated {
             session.confirm_list()?;
         }
-        return save(session, json!({}), out).await;
+        return save_as(session, Sending::Edit, json!({}), out).await;
     }
     let sources = args.files.read()?.unwrap_or_default();
     let given = if args.add { Unlisted::additions(&sources) } else { Unlisted::whole_book() };
@@ -138,7 +138,11 @@ pub async fn send(session: &Session, args: Send, out: Output) -> Result<()> {
     if let Some(error) = unreachable {
         return Err(error).context("not saved");
     }
-    save_as(session, if args.add { Sending::Edit } else { Sending::Whole }, report, out).await
+    if args.add {
+        save(session, report, out).await
+    } else {
+        save_as(session, Sending::Whole, report, out).await
+    }
 }
 
 /// Gives the report, and the error if no server could be reached.
@@ -219,8 +223,12 @@ pub async fn withdraw(session: &Session, args: Withdraw, out: Output) -> Result<
     if args.all {
         unlisted::forget(&session.firm)?;
     }
-    let sending = if args.all { Sending::Whole } else { Sending::Edit };
-    save_as(session, sending, json!({"withdrawn": withdrawn}), out).await
+    let report = json!({"withdrawn": withdrawn});
+    if args.all {
+        save_as(session, Sending::Whole, report, out).await
+    } else {
+        save(session, report, out).await
+    }
 }
 
 #[derive(clap::Args)]
@@ -294,6 +302,7 @@ pub enum Sending {
 
 /// Sends the list after an edit, and prints `report` with the receipts added.
 pub async fn save(session: &Session, report: Value, out: Output) -> Result<()> {
+    session.ensure_book_has_not_expired().await.context("not saved")?;
     save_as(session, Sending::Edit, report, out).await
 }
 

@@ -61,7 +61,9 @@ enum Edit {
     /// One invoice, or all.
     Withdraw(Option<Invoice>),
     PayDay(Invoice, Option<Date>),
-    /// It has changed already, or only the firm's choices have.
+    /// Only the firm's choices have changed.
+    Choices,
+    /// It is sent again as it stands.
     Keep,
 }
 
@@ -117,7 +119,7 @@ impl App {
         self.session.firm.set_choices(choices)?;
         let has_a_book = !self.session.firm.invoices()?.is_empty();
         if has_a_book {
-            self.start(Edit::Keep)?;
+            self.start(Edit::Choices)?;
         }
         Ok(has_a_book.into())
     }
@@ -172,6 +174,7 @@ impl App {
         if !is_whole {
             self.session.ensure_list_is_current()?;
         }
+        let may_renew = is_whole || matches!(edit, Edit::Keep);
         let missing =
             Failure::new("no_such_invoice", "nothing was changed, since that invoice is no longer listed");
         let unreachable = match edit {
@@ -202,13 +205,16 @@ impl App {
                 }
                 fetch.await?
             }
-            Edit::Keep => fetch.await?,
+            Edit::Choices | Edit::Keep => fetch.await?,
         };
         if let Some(error) = unreachable {
             return Err(error.into());
         }
         if !is_whole {
             self.session.ensure_list_is_current()?;
+        }
+        if !may_renew {
+            self.session.ensure_book_has_not_expired().await?;
         }
         let show = |receipt: &Receipt| {
             self.progress.send_modify(|progress| {

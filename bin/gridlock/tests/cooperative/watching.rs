@@ -115,7 +115,6 @@ fn a_firm_is_told_once_that_its_run_was_abandoned_its_book_has_expired_or_it_is_
 }
 
 #[test]
-#[should_panic(expected = "known bug: an edit revives an expired list")]
 fn withdrawing_one_invoice_of_an_expired_book_brings_no_other_back() {
     let dir = tempfile::tempdir().unwrap();
     let workdir = Workdir(dir.path());
@@ -126,7 +125,13 @@ fn withdrawing_one_invoice_of_an_expired_book_brings_no_other_back() {
     workdir.until(7, |status| status["published"] == 1);
     assert!(has_expired());
     workdir.run("firm withdraw --dir A --counterparty b --number 1").ok();
-    assert!(has_expired(), "known bug: an edit revives an expired list");
+    assert!(has_expired());
+    for edit in ["pay-day --counterparty b 2099-01-01", "choose --drop-out-days 3", "send --add open.csv"] {
+        workdir.run(&format!("firm {edit} --dir A")).unwrap_err();
+        assert!(has_expired(), "{edit}");
+    }
+    workdir.run("firm send --dir A").unwrap();
+    assert!(!has_expired());
 }
 
 #[test]
