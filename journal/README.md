@@ -109,6 +109,7 @@ Firms:
 - [A firm was told that its book had expired, and it was then set off](bug-an-expired-book-came-back.md)
 - [A credit note with an unknown party was passed over](bug-credit-note-with-an-unknown-party.md)
 - [A credit note with a tax number, or a name that two firms have, was passed over](bug-credit-note-with-another-number.md)
+- [A credit note under another VAT id is passed over](bug-a-credit-note-under-another-vat-id.md) (open)
 - [A pay day was lost when the date of issue changed](bug-a-changed-date-cost-a-pay-day.md)
 - [A missed pay day hid the due date](bug-a-missed-pay-day-hid-the-due-date.md)
 - [A choice on a second computer dropped the first one's other choices](bug-a-second-computer-dropped-choices.md)
@@ -151,6 +152,9 @@ Firms:
 - [A confirmed amount covers a debt that is merged into it at the cutoff](bug-a-confirmation-outlived-the-cutoff.md)
 - [The question whether a debt is new hides a doubt about its amount](bug-a-new-debt-hid-an-unbooked-amount.md)
 - [A booked setoff hid a debt that was merged into its invoice](bug-a-booking-hid-a-merged-debt.md)
+- [A payment hides a debt that is merged into its invoice](bug-a-payment-hides-a-merged-debt.md) (open)
+- [A confirmation covered what only `watch` had named](bug-a-confirmation-covered-what-watch-named.md)
+- [An answer covered a credit note that another computer saw later](bug-an-answer-covered-another-computers-credit-note.md)
 - [A number that got another date during its run took over that setoff unasked](bug-a-number-was-redated-during-its-run.md)
 - [An invoice was held back without a word](bug-held-back-without-a-word.md)
 - [New invoices waited for setoffs that could not come](bug-new-invoices-waited-for-nothing.md)

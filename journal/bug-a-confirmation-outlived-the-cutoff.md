@@ -15,7 +15,7 @@ A row keeps the doubts that were confirmed (`Answers`), and each book is judged 
 The answer that a debt is new lapses when its row grows. A confirmed amount still speaks for its basis, so that one answer does not raise the next doubt. This also mends [the mirror image](bug-a-new-debt-hid-an-unbooked-amount.md).
 
 The doubts about an amount all ask one thing, whether it shows just the setoffs of its basis, so one answer serves while amount, date and basis stay. An unreadable run is one question about all invoices, whose amounts the firm is told to correct before it answers.
-The command line cannot know who has read what: it takes what `watch` has named as shown.
+The command line took what `watch` had named as shown, which [was a bug](bug-a-confirmation-covered-what-watch-named.md).
 
 **Tests.** `an_amount_that_is_confirmed_before_the_cutoff_does_not_say_that_its_debt_is_new`, `a_tick_confirms_only_what_the_page_has_named`, and `a_firm_that_answers_truly_what_it_is_asked_offers_no_cent_twice`.
 The last draws histories in which debts are added, raised, merged and renumbered, with cutoffs, bookings and failed sendings at any point, and compares each run's offers with the true debts. It fails with either bug put back.

@@ -72,6 +72,9 @@ impl Amendments {
     pub fn of(firm: &Firm) -> Result<Self> {
         let stored = firm.read_file(FILE)?.map(|bytes| serde_json::from_slice(&bytes)).transpose();
         let stored: Option<Self> = stored.with_context(|| format!("{FILE} is damaged"))?;
+        if firm.newer_book()?.is_some() {
+            shown::forget_all_credit_notes(firm)?;
+        }
         let mut all = Self { amended: firm.amended()?, ..stored.unwrap_or_default() };
         all.taken_back.extend(firm.remembered()?.taken_back);
         Ok(all)

@@ -1,5 +1,5 @@
 //! The doubts that a person was last told of. A confirmation answers only for those, and a sending that has failed
-//! before it named them has told nobody anything.
+//! before it named them has told nobody anything. Nor has `watch`, since nobody need have read it yet.
 
 use std::collections::HashSet;
 
@@ -42,4 +42,9 @@ pub fn forget_credit_notes(firm: &Firm, with: &HashSet<FirmTag>) -> Result<()> {
     let mut shown = doubts(firm)?;
     shown.retain(|it| it.reason != Reason::MayReplace || !with.contains(&it.invoice.entry().counterparty));
     note(firm, &shown)
+}
+
+/// Likewise for all firms, since a book from elsewhere may carry any credit note.
+pub fn forget_all_credit_notes(firm: &Firm) -> Result<()> {
+    forget_credit_notes(firm, &doubts(firm)?.iter().map(|it| it.invoice.entry().counterparty).collect())
 }

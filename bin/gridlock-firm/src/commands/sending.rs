@@ -296,8 +296,10 @@ fn named(
 pub enum Sending {
     /// It may unless it undoes that book's changes, and says so: the whole list has just been given.
     Whole,
-    /// It may not: it builds on the list here, or nobody is there to be told.
+    /// It may not: it builds on the list here.
     Edit,
+    /// It may not, since nobody is there to be told. Nor is anybody asked about what it holds back.
+    Unattended,
 }
 
 /// Sends the list after an edit, and prints `report` with the receipts added.
@@ -330,7 +332,7 @@ pub async fn save_showing(
     };
     let saved = match sending {
         Sending::Whole => session.send_whole(tell, show).await.context("not saved")?,
-        Sending::Edit => session.firm.send(show).await.context("not saved")?,
+        Sending::Edit | Sending::Unattended => session.firm.send(show).await.context("not saved")?,
     };
     session.firm.client().linger(LINGER).await;
     let account = session.firm.clone().with_timeout(BRIEFLY).account().await.ok();
@@ -344,12 +346,13 @@ pub async fn save_showing(
     lacking.iter().for_each(|what| eprintln!("This book is not up to date, since {}.", printable(what)));
     report["has_unsaved_changes"] = json!(lacking.is_some());
     let doubts = session.firm.held_back(saved.admission.book)?;
-    let warn = |doubt| {
-        format!(
-            "Held back: {}. Send with the --booked-through that is true, and to confirm add --as-stated.",
-            printable(&describe_doubt(doubt))
-        )
+    let is_unattended = matches!(sending, Sending::Unattended);
+    let advice = if is_unattended {
+        "Send the files yourself with the --booked-through that is true, and to confirm do it again with --as-stated."
+    } else {
+        "Send with the --booked-through that is true, and to confirm add --as-stated."
     };
+    let warn = |doubt| format!("Held back: {}. {advice}", printable(&describe_doubt(doubt)));
     let warnings: Vec<String> = doubts.iter().map(warn).collect();
     warnings.iter().for_each(|warning| eprintln!("{warning}"));
     report["held_back"] = report_doubts(&doubts);
@@ -361,7 +364,11 @@ pub async fn save_showing(
     let outlook = Sent::of(&session.firm, saved.admission.book)?.outlook(session.firm.today());
     report["outlook"] = json!(outlook);
     out.print(report, [vec![text], outlook.sentences()].concat().join("\n"))?;
-    shown::note(&session.firm, &doubts)?;
+    if is_unattended {
+        shown::forget_all_but(&session.firm, &doubts)?;
+    } else {
+        shown::note(&session.firm, &doubts)?;
+    }
     Ok(warnings)
 }
 

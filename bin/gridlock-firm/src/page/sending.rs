@@ -150,7 +150,7 @@ impl App {
         ensure!(is_answered, "a new statement has just come. Say whether you have booked it, and send again");
         firm.set_padding(Padding { hide_partners: order.hide_partners, ..firm.padding()? })?;
         if order.as_stated {
-            // The tick is not for what `watch` or the command line has named meanwhile.
+            // The tick is not for what the command line has named meanwhile.
             shown::forget_all_but(firm, &self.progress.borrow().named)?;
         }
         let booked = Booked { through: order.booked_through, is_confirmed: order.as_stated };

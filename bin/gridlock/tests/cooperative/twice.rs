@@ -160,6 +160,7 @@ fn an_einvoice_that_follows_a_credit_note_waits_for_a_person() {
     assert_eq!(workdir.watch_the_inbox(), ["44"]);
 
     for firm in ["A", "B"] {
+        assert_ne!(held_back(&workdir.run(&format!("firm send --dir {firm}")).unwrap()), []);
         workdir.run(&format!("firm send --dir {firm} --as-stated")).unwrap();
     }
     workdir.issue(TO_A, "45", 380, 1, None);
@@ -378,6 +379,7 @@ fn watch_does_not_take_a_payment_for_a_booked_setoff() {
     assert_eq!(sent["held_back"], json!([]));
 
     // Confirming the amounts answers for no new number of which nobody has been asked.
+    assert_eq!(workdir.run("firm send --dir A").unwrap()["held_back"], saved[0]["held_back"]);
     for unasked in [&[("4", "may_bill_anew")][..], &[]] {
         let rows = "payable,b,1,500.00\nreceivable,b,3,800.00\nreceivable,b,4,500.00";
         assert_eq!(held_back(&workdir.send("A", rows, " --booked-through 0 --as-stated").unwrap()), unasked);
@@ -642,4 +644,87 @@ fn the_question_whether_a_debt_is_new_hides_no_doubt_about_its_amount() {
     assert_eq!(held_back(&send("payable,b,42,1100.00", " --as-stated")), [both[0]]);
     assert_eq!(held_back(&send("payable,b,42,1000.00", " --as-stated")), both);
     assert_eq!(held_back(&send("payable,b,42,1000.00", " --as-stated")), []);
+}
+
+/// A person is asked about an amount. Before the answer, invoice 2 is entered anew as 9, and `watch` sends that.
+#[test]
+fn a_confirmation_answers_for_nothing_that_only_watch_has_named() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = workdir.found(Limits::default(), &["A", "B"]);
+    workdir.send_a_circle();
+    assert_eq!(workdir.clear("A", 1)["setoff_cents"], 3_000);
+    let sent = workdir.send("A", "payable,b,1,90.00\nreceivable,b,2,25.00", " --booked-through 0").unwrap();
+    assert_eq!(held_back(&sent), [("1", "unconfirmed"), ("2", "reused")]);
+
+    let rows = "side,counterparty,number,amount\npayable,b,1,90.00\nreceivable,b,9,25.00";
+    fs::write(dir.path().join("open.csv"), rows).unwrap();
+    assert!(held_back(&workdir.watch("A", "open.csv")[0]).contains(&("9", "may_bill_anew")));
+    let confirm = || workdir.run("firm send --dir A open.csv --booked-through 0 --as-stated").unwrap();
+    assert_eq!(held_back(&confirm()), [("9", "may_bill_anew")]);
+    assert_eq!(held_back(&confirm()), []);
+}
+
+/// The question is about credit note C1. Only the laptop sees C2, which takes back the debt that 51 bills again.
+#[test]
+fn a_confirmation_answers_for_no_credit_note_that_another_computer_has_seen_since_the_question() {
+    for recovers in [true, false] {
+        let dir = tempfile::tempdir().unwrap();
+        let workdir = Workdir(dir.path());
+        let _cluster = workdir.found(Limits::default(), &["A"]);
+        let send = |words: &str| workdir.run(&format!("firm send inbox --dir {words}"));
+        ["41", "50", "60"].iter().for_each(|number| workdir.issue(TO_A, number, 380, 1000, None));
+        send("A").unwrap();
+        workdir.issue(TO_A, "C1", 381, 1000, Some("41"));
+        assert_eq!(held_back(&send("A").unwrap()).len(), 2);
+
+        workdir.run(&format!("firm init --dir laptop --id A --key A/firm.key {CHARTER}")).unwrap();
+        workdir.run("firm recover --dir laptop").unwrap();
+        workdir.issue(TO_A, "C2", 381, 1000, Some("50"));
+        send("laptop").unwrap();
+        ["50", "C2"].iter().for_each(|number| workdir.discard(number));
+        workdir.issue(TO_A, "51", 380, 1000, None);
+        if recovers {
+            workdir.run("firm recover --dir A").unwrap();
+        }
+        let sent = send("A --as-stated").or_else(|_| send("A --as-stated")).unwrap();
+        assert!(held_back(&sent).contains(&("51", "may_replace")), "after `recover`: {recovers}");
+        assert_eq!(held_back(&send("A --as-stated").unwrap()), []);
+    }
+}
+
+/// The seller has a second VAT id, and only its credit note gives that. The inbox holds one file at a time.
+#[test]
+#[should_panic(expected = "known bug: a credit note under another VAT id is passed over")]
+fn a_credit_note_under_the_sellers_other_vat_id_holds_back_what_may_replace() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = workdir.found(Limits::default(), &["A"]);
+    let files = [("B", "41", 380, None), ("ATU12345675", "C1", 381, Some("41")), ("B", "44", 380, None)];
+    let [.., sent] = files.map(|(seller, number, code, names)| {
+        workdir.issue([seller, "A"], number, code, 1000, names);
+        let path = dir.path().join(format!("inbox/{number}.xml"));
+        let name =
+            "<PartyLegalEntity><RegistrationName>Mill Ltd</RegistrationName></PartyLegalEntity></Party>";
+        fs::write(&path, fs::read_to_string(&path).unwrap().replacen("</Party>", name, 1)).unwrap();
+        let sent = workdir.run("firm send --dir A --add inbox").unwrap();
+        workdir.discard(number);
+        sent
+    });
+    let is_held_back = held_back(&sent).contains(&("44", "may_replace"));
+    assert!(is_held_back, "known bug: a credit note under another VAT id is passed over");
+}
+
+/// Invoice 2 is set off in full and merged into invoice 9, of which just as much is paid before the next export.
+#[test]
+#[should_panic(expected = "known bug: a payment hides a merged debt")]
+fn a_payment_does_not_hide_a_debt_that_is_merged_into_its_invoice() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = workdir.found(Limits::default(), &["A", "B"]);
+    workdir.send_a_circle();
+    workdir.send("A", "receivable,b,9,50.00", " --add").unwrap();
+    assert_eq!(workdir.clear("A", 1)["setoff_cents"], 3_000);
+    let sent = workdir.send("A", "payable,b,1,100.00\nreceivable,b,9,50.00", " --booked-through 0").unwrap();
+    assert!(held_back(&sent).contains(&("9", "may_bill_anew")), "known bug: a payment hides a merged debt");
 }
