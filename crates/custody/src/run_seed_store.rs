@@ -78,7 +78,8 @@ impl RunSeedStore {
         let written = self.draft(seeds)?;
         written.file.sync_all()?;
         // An unreadable copy would outlive the erasure of this one. If its sector is bad, erasing may fail too.
-        if !matches!(failed_read, ErrorKind::NotFound | ErrorKind::InvalidData) {
+        // A directory is no copy, and among the drafts it would fail every start.
+        if !matches!(failed_read, ErrorKind::NotFound | ErrorKind::InvalidData | ErrorKind::IsADirectory) {
             // It may be good, so it takes the draft's place, and is erased only once the new one has its name.
             if renameat_with(CWD, &written.path, CWD, self.path(public), RenameFlags::EXCHANGE).is_ok() {
                 return File::open(self.dir.join(FILES))?.sync_all();
@@ -235,6 +236,18 @@ mod tests {
         let left = disk.after_each_cut(format!("{FILES}/{}", public.name()), start);
         assert!(left.len() > 2 && left.iter().all(|left| *left == Some(encode(&held.for_disk()))));
         assert!(!draft.path.exists());
+    }
+
+    #[test]
+    fn a_directory_under_the_name_of_seeds_blocks_no_start() {
+        let (dir, seeds) = (tempfile::tempdir().unwrap(), Seeds::deal());
+        let commitments = seeds.commit(b"checkpoints", &RunId::FIRST.0.to_le_bytes());
+        let public = SeedsRef { purpose: Purpose::Checkpoints(RunId::FIRST), commitments };
+        let store = RunSeedStore::open(dir.path()).unwrap();
+        fs::create_dir(store.path(&public)).unwrap();
+        let written = store.write(&public, &seeds.held_by(ServerId::ALL[0]));
+        RunSeedStore::open(dir.path()).unwrap();
+        assert_eq!(written.unwrap_err().kind(), ErrorKind::IsADirectory);
     }
 
     #[test]
