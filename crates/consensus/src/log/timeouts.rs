@@ -4,17 +4,21 @@
 //! and the log stands still. The library's timeouts are fixed, so we restart it with longer ones when
 //! view after view fails among enough servers, and with the shortest once blocks come quickly again.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use gridlock_protocol::QUORUM;
+use gridlock_protocol::{QUORUM, WITNESSES};
 
 use super::env::Env;
 use super::progress::{Finality, Progress};
 use super::rollback::vote_log::VoteLog;
+use super::simplex::leader_of;
 
 const MAX_FACTOR: u32 = 32;
 /// So many views must have ended since the last final block before timeouts are stretched.
 const FAILED_VIEWS: u64 = 2;
+/// If so many final blocks in a row are from two leaders, those may be liars, and the honest ones too slow.
+const BLOCKS_OF_TWO: usize = 8;
 /// So many quick blocks show that the slow spell is over.
 const QUICK_BLOCKS: u32 = 8;
 
@@ -49,7 +53,7 @@ impl Timeouts {
     /// Resolves when other timeouts would serve better than these, and gives them.
     pub(super) async fn better(self, env: &Env, progress: &Progress, votes: &VoteLog) -> Self {
         let has_quorum = || env.peers.reachable().len() + 1 >= QUORUM;
-        let mut quick_blocks = 0;
+        let (mut quick_blocks, mut leaders) = (0, Vec::new());
         loop {
             let (since, had_quorum) = (env.platform.now(), has_quorum());
             let view = Finality::view(&progress.finality.read());
@@ -60,6 +64,16 @@ impl Timeouts {
                 quick_blocks += u32::from(env.platform.since(since) < Timeouts::SHORTEST.leader());
                 if self != Timeouts::SHORTEST && quick_blocks >= QUICK_BLOCKS {
                     return Timeouts::SHORTEST;
+                }
+                leaders.push(leader_of(Finality::view(&progress.finality.read())));
+                if BTreeSet::from_iter(&leaders).len() >= WITNESSES {
+                    leaders.clear();
+                } else if leaders.len() >= BLOCKS_OF_TWO && self.0 < MAX_FACTOR {
+                    tracing::warn!(
+                        factor = 2 * self.0,
+                        "only two leaders succeed, so timeouts are stretched"
+                    );
+                    return Timeouts(2 * self.0);
                 }
             } else if had_quorum && has_quorum() && views_fail() && self.0 < MAX_FACTOR {
                 tracing::warn!(factor = 2 * self.0, "the log has stalled, so its timeouts are stretched");
