@@ -198,6 +198,7 @@ Firms:
 - [Rows that a workbook's filter hides were sent](bug-hidden-rows-were-sent.md)
 - [The Python module needed five servers for a statement](bug-python-needed-five-servers-for-a-statement.md)
 - [One server saw whether a firm's invoices had changed between two sendings](bug-servers-saw-whether-a-list-had-changed.md) (in part)
+- [A test of stalled callers fails now and then on starved cores](bug-a-busy-flood-pushes-out-a-larger-call.md) (open)
 - [Replacing a newer book dropped an unsaved pay day](bug-a-newer-book-dropped-an-unsaved-pay-day.md)
 - [The standalone page could not be built](bug-the-page-did-not-build.md)
 - [The page sent a file that had been deleted](bug-the-page-kept-deleted-files.md)
