@@ -28,7 +28,7 @@ fn store(firm: &Firm, known: &PayDays) -> Result<()> {
     Ok(())
 }
 
-/// Keeps those of a list that is about to give way to another computer's, or of that computer's.
+/// Keeps those of invoices that are about to be withdrawn or to give way to another computer's list, or of that list.
 pub fn keep(firm: &Firm, list: Vec<Listed>) -> Result<()> {
     store(firm, &known(firm, list)?)
 }

@@ -8,7 +8,7 @@ use gridlock_book::{Entry, Invoice, ReferenceTag};
 use gridlock_bookkeeping::Item;
 use gridlock_client::{Firm, Scope};
 
-use crate::taking_part::identity;
+use crate::{pay_days, taking_part::identity};
 
 /// Where an earlier release kept them.
 const OLD_FILE: &str = "withdrawn.json";
@@ -56,10 +56,15 @@ pub fn lock_edits(_: &Firm) -> Result<()> {
     Ok(())
 }
 
-/// Takes invoices off the list, and says how many.
+/// Takes invoices off the list, and says how many. Their pay days are kept, since files may list them again.
 pub fn withdraw(firm: &Firm, is_unwanted: impl Fn(&Invoice) -> bool) -> Result<usize> {
     let _lock = lock_edits(firm)?;
-    note(firm, firm.invoices()?.into_iter().map(|listed| listed.invoice).filter(&is_unwanted))?;
+    let mut leaving = firm.invoices()?;
+    leaving.retain(|listed| is_unwanted(&listed.invoice));
+    note(firm, leaving.iter().map(|listed| listed.invoice.clone()))?;
+    if !leaving.is_empty() {
+        pay_days::keep(firm, leaving)?;
+    }
     Ok(firm.withdraw_invoices(is_unwanted)?)
 }
 

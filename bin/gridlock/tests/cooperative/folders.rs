@@ -259,3 +259,56 @@ fn after_a_theft_the_question_about_credit_notes_does_not_hide_that_about_pay_da
     let codes = Vec::from_iter(sent["held_back"].as_array().unwrap().iter().map(|it| &it["code"]));
     assert_eq!(codes, ["may_replace", "earlier_key"]);
 }
+
+/// That of the first invoice on the folder's list.
+fn first_pay_day(workdir: &Workdir, folder: &str) -> Option<gridlock_book::Day> {
+    Firm::open(&workdir.0.join(folder)).unwrap().invoices().unwrap()[0].pay_day
+}
+
+#[test]
+fn a_withdrawn_bill_comes_back_with_its_pay_day() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = workdir.found(Limits::default(), &["A"]);
+    let bill = "payable,b,1,100.00";
+    workdir.send("A", bill, "").unwrap();
+    workdir.run("firm pay-day --dir A --counterparty b 2060-01-01").unwrap();
+    let given = first_pay_day(&workdir, "A");
+    assert!(given.is_some());
+
+    workdir.run("firm withdraw --dir A --counterparty b").unwrap();
+    workdir.send("A", bill, "").unwrap();
+    assert_eq!(first_pay_day(&workdir, "A"), given);
+
+    workdir.run("firm withdraw --dir A --counterparty b").unwrap();
+    workdir.run(&format!("firm init --dir new --id A --key A/firm.key {CHARTER}")).unwrap();
+    workdir.run("firm recover --dir new").unwrap();
+    workdir.send("new", bill, " --add").unwrap();
+    assert_eq!(first_pay_day(&workdir, "new"), given);
+}
+
+#[test]
+#[should_panic(expected = "known bug: a thief's pay day outlasts the stolen key")]
+fn a_pay_day_that_a_thief_has_moved_does_not_outlast_the_stolen_key() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = workdir.found(Limits::default(), &["A"]);
+    let bill = "payable,b,1,100.00";
+    workdir.send("A", bill, "").unwrap();
+    workdir.run("firm pay-day --dir A --counterparty b 2060-01-01").unwrap();
+    let given = first_pay_day(&workdir, "A");
+    workdir.run(&format!("firm init --dir thief --id A --key A/firm.key {CHARTER}")).unwrap();
+    workdir.run("firm recover --dir thief").unwrap();
+    workdir.run("firm pay-day --dir thief --counterparty b 2070-01-01").unwrap();
+    workdir.send("A", bill, "").unwrap();
+
+    let made = workdir.run(&format!("firm init --dir new --id A {CHARTER}")).unwrap();
+    workdir.as_operators(&format!("replace-key --id A --firm-key {}", made["key"].as_str().unwrap()));
+    fs::copy(dir.path().join("new/firm.key"), dir.path().join("A/firm.key")).unwrap();
+    let sent = workdir.send("A", bill, "").unwrap();
+    let is_asked = sent["held_back"].as_array().is_some_and(|all| !all.is_empty());
+    assert!(
+        is_asked || first_pay_day(&workdir, "A") == given,
+        "known bug: a thief's pay day outlasts the stolen key"
+    );
+}
