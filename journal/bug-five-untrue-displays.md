@@ -10,6 +10,6 @@
 | It counted suspended firms as taking part | It counted books | It leaves them out |
 | After five disks were replaced in turn, it said that no run had been published | Each server had its own record of nights, which nothing repaired | The figures are in the replicated state |
 
-A night's minutes are each server's own measurement, and still go with its disk. The page shows a dash once fewer than three have them.
+A night's minutes are each server's own measurement, and still go with its disk. The page shows a dash once fewer than three have them. That is open, and `so_do_the_minutes_of_its_nights` is expected to fail.
 
 **The tests** are the first two in `cooperative/displays.rs`, and `a_suspension_holds_for_the_runs_that_close_under_it_and_voids_no_book`.

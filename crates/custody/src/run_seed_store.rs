@@ -71,7 +71,11 @@ impl RunSeedStore {
 
     /// Returns once `seeds` would survive a power cut.
     pub fn write(&self, public: &SeedsRef, seeds: &HeldSeeds) -> io::Result<()> {
-        self.read(public).map(drop).or_else(|error| self.write_after(error.kind(), public, seeds))
+        match self.read(public) {
+            // The write that gave it its name may have failed at this last step, or not be there yet.
+            Ok(_) => File::open(self.dir.join(FILES))?.sync_all(),
+            Err(error) => self.write_after(error.kind(), public, seeds),
+        }
     }
 
     fn write_after(&self, failed_read: ErrorKind, public: &SeedsRef, seeds: &HeldSeeds) -> io::Result<()> {
@@ -236,6 +240,20 @@ mod tests {
         let left = disk.after_each_cut(format!("{FILES}/{}", public.name()), start);
         assert!(left.len() > 2 && left.iter().all(|left| *left == Some(encode(&held.for_disk()))));
         assert!(!draft.path.exists());
+    }
+
+    #[test]
+    fn a_write_that_is_repeated_syncs_the_name_that_the_first_did_not() {
+        let (disk, seeds) = (gridlock_syncs::Disk::default(), Seeds::deal());
+        let commitments = seeds.commit(b"checkpoints", &RunId::FIRST.0.to_le_bytes());
+        let public = SeedsRef { purpose: Purpose::Checkpoints(RunId::FIRST), commitments };
+        let (store, held) = (RunSeedStore::open(disk.path()).unwrap(), seeds.held_by(ServerId::ALL[0]));
+        let draft = store.draft(&held).unwrap();
+        draft.file.sync_all().unwrap();
+        fs::rename(&draft.path, store.path(&public)).unwrap();
+        drop(draft);
+        store.write(&public, &held).unwrap();
+        assert_eq!(disk.after_a_cut(format!("{FILES}/{}", public.name())), Some(encode(&held.for_disk())));
     }
 
     #[test]

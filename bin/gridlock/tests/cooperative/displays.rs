@@ -68,6 +68,27 @@ fn the_managers_page_has_the_statements_date_and_outlasts_five_disks() {
     assert_eq!(has_the_night, [(true, true); 6]);
 }
 
+#[test]
+#[should_panic(expected = "known bug: a night's minutes go with the disks")]
+fn so_do_the_minutes_of_its_nights() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let cluster = workdir.found(Limits::default(), &["A", "B"]);
+    workdir.send_a_circle();
+    workdir.clear("A", 1);
+    for &server in &ServerId::ALL[..5] {
+        workdir.until(7, |status| status["health"] == "Serving" && status["published"] == 1);
+        cluster.wipe(server).unwrap();
+        cluster.start(server).unwrap();
+    }
+    workdir.until(7, |status| status["health"] == "Serving" && status["published"] == 1);
+    workdir.run(&format!("report {CHARTER}")).unwrap();
+    assert!(
+        !read(dir.path(), "report.html").contains("– min"),
+        "known bug: a night's minutes go with the disks"
+    );
+}
+
 /// The book is within `max_book_slots`, and its firm has only a share.
 #[test]
 fn a_book_for_which_no_room_is_spare_counts_for_the_alert() {
