@@ -35,6 +35,8 @@ pub struct Import {
     pub amendments: Vec<Amendment>,
     /// The side, firm and number of each invoice that a row shows as paid, cancelled or reduced. None of them is an item.
     pub closed: Vec<(Side, String, String)>,
+    /// Those of them that a file has as open nonetheless, once for each such row.
+    pub contradicted: Vec<Item>,
 }
 
 /// An e-invoice that takes back all or part of earlier ones, whose debt may return under another number.

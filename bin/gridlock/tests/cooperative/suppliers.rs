@@ -341,6 +341,19 @@ fn an_old_file_brings_back_no_invoice_that_another_once_showed_as_paid() {
 }
 
 #[test]
+fn nor_does_a_file_whose_invoice_was_paid_when_it_was_first_read() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = workdir.found(Limits::default(), &["A"]);
+    export(dir.path(), "old.csv", "payable,B,1,1.00");
+    for rows in ["payable,B,1,0.00\npayable,B,2,2.00", "payable,B,2,2.00"] {
+        export(dir.path(), "new.csv", rows);
+        workdir.watch("A", "old.csv new.csv");
+    }
+    assert_eq!(list_of(dir.path()), [("2".into(), 200)]);
+}
+
+#[test]
 fn an_old_file_does_not_hide_that_a_new_one_has_the_same_invoice() {
     let dir = tempfile::tempdir().unwrap();
     let workdir = Workdir(dir.path());
