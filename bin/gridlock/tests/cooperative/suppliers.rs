@@ -368,6 +368,21 @@ fn an_old_file_does_not_hide_that_a_new_one_has_the_same_invoice() {
 }
 
 #[test]
+fn an_old_file_is_no_news_under_another_path() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = workdir.found(Limits::default(), &["A"]);
+    export(dir.path(), "old.csv", "payable,B,1,1.00");
+    export(dir.path(), "new.csv", "payable,B,2,2.00");
+    workdir.watch("A", "old.csv new.csv");
+    export(dir.path(), "new.csv", "payable,B,1,0.00\npayable,B,2,2.00");
+    workdir.watch("A", "old.csv new.csv");
+    export(dir.path(), "new.csv", "payable,B,2,2.00");
+    workdir.watch("A", "./old.csv ./new.csv");
+    assert_eq!(list_of(dir.path()), [("2".into(), 200)]);
+}
+
+#[test]
 fn an_old_file_does_not_make_good_a_sending_that_was_cut_short() {
     let dir = tempfile::tempdir().unwrap();
     let workdir = Workdir(dir.path());
