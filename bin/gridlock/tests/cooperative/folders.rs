@@ -312,3 +312,23 @@ fn a_pay_day_that_a_thief_has_moved_does_not_outlast_the_stolen_key() {
         "known bug: a thief's pay day outlasts the stolen key"
     );
 }
+
+#[test]
+#[should_panic(expected = "known bug: old withdrawals keep new invoices out")]
+fn withdrawals_from_before_a_whole_sending_keep_no_new_invoice_from_watch() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = workdir.found(Limits::default(), &["A"]);
+    let bills = String::from_iter((0..3000).map(|i| format!("payable,b,{i},5.00\n")));
+    workdir.send("A", &bills, "").unwrap();
+    workdir.run("firm withdraw --dir A --all").unwrap();
+    workdir.send("A", "payable,b,kept,1.00", "").unwrap();
+    workdir.run(&format!("firm init --dir new --id A --key A/firm.key {CHARTER}")).unwrap();
+    workdir.run("firm recover --dir new").unwrap();
+
+    let export = "side,counterparty,number,amount\npayable,b,kept,1.00\npayable,b,new,1.00";
+    fs::write(dir.path().join("open.csv"), export).unwrap();
+    let events = workdir.watch("new", "open.csv");
+    let left_out = events[0]["left_out"].as_array().unwrap();
+    assert!(left_out.is_empty(), "known bug: old withdrawals keep new invoices out");
+}
