@@ -135,6 +135,27 @@ fn withdrawing_one_invoice_of_an_expired_book_brings_no_other_back() {
 }
 
 #[test]
+#[should_panic(expected = "known bug: watch revives an expired list")]
+fn one_new_file_brings_back_no_expired_invoice_of_an_old_one() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = workdir.found(Limits { book_expiry_runs: 1, ..Limits::default() }, &["A"]);
+    let export = |name: &str, row: &str| {
+        std::fs::write(dir.path().join(name), format!("side,counterparty,number,amount\n{row}")).unwrap()
+    };
+    export("old.csv", "payable,b,1,1.00");
+    workdir.watch("A", "old.csv");
+    workdir.clear("A", 1);
+    workdir.until(7, |status| status["published"] == 1);
+    assert_eq!(workdir.run("firm status --dir A").unwrap()["standing"]["has_expired"], true);
+    export("new.csv", "payable,b,2,2.00");
+    workdir.watch("A", "old.csv new.csv");
+    let firm = gridlock_client::Firm::open(&dir.path().join("A")).unwrap();
+    let is_back = firm.saved_invoices().unwrap().unwrap().iter().any(|invoice| invoice.number == "1");
+    assert!(!is_back, "known bug: watch revives an expired list");
+}
+
+#[test]
 fn a_book_is_not_called_expired_while_an_abandonment_could_bring_it_back() {
     let dir = tempfile::tempdir().unwrap();
     let workdir = Workdir(dir.path());
