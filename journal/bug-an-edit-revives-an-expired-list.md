@@ -10,3 +10,5 @@
 Until then an edit is sent, since the book is in a run or may yet be. Like any sending, it starts the book's runs anew. `--book-stands-days` is the limit that an edit does not renew.
 
 **The test** is `withdrawing_one_invoice_of_an_expired_book_brings_no_other_back`.
+
+A review of this fix found that `status` then said that the earlier book might be used, and advised sending again, which revives the list. It now asks only for the open invoices (`status_does_not_advise_sending_an_expired_list_again_after_an_edit`). By its code, the page still shows that advice.

@@ -135,6 +135,19 @@ fn withdrawing_one_invoice_of_an_expired_book_brings_no_other_back() {
 }
 
 #[test]
+fn status_does_not_advise_sending_an_expired_list_again_after_an_edit() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = workdir.found(Limits { book_expiry_runs: 1, ..Limits::default() }, &["A"]);
+    workdir.send("A", "payable,b,1,1.00\npayable,b,2,2.00", "").unwrap();
+    workdir.clear("A", 1);
+    workdir.until(7, |status| status["published"] == 1);
+    workdir.run("firm withdraw --dir A --counterparty b --number 1").unwrap_err();
+    let status = crate::gridlock(dir.path(), "firm status --dir A");
+    assert!(status.contains("NOT saved") && !status.contains("earlier book"), "{status}");
+}
+
+#[test]
 #[should_panic(expected = "known bug: watch revives an expired list")]
 fn one_new_file_brings_back_no_expired_invoice_of_an_old_one() {
     let dir = tempfile::tempdir().unwrap();
