@@ -8,3 +8,5 @@ It never stood still, and its result was right. [The record](../docs/promise-lis
 **Open.** The limit is unchanged. On `159a2bf8`, with 16 scenes on 32 otherwise idle cores, the scene passed once. On `f46d4e0f`, with another seed and three cores to itself, its longest night took 74 s. That points to the crowding, and does not prove it.
 
 **Test.** Only that scene, which needs root and is not part of CI. A test of elapsed time would not fail reliably, so none is marked as expected to fail.
+
+**Again at `8dbce6d`.** With 77 scenes at once on 17 cores, 43 of 80 missed a run's limit. `a-run-under-faults-equals-its-rehearsal` had three cores of its own, and was at 83% and advancing after its 600 s. It took 421 s at `640f95c`. Whether the crowding or a fix in between is the cause is not known.
