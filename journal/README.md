@@ -169,7 +169,7 @@ Firms:
 - [A lying server could make a firm read 512 MiB for any answer](bug-liar-sent-long-answers.md)
 - [A thief of the key could lock a firm out, or falsify its statement](bug-thief-locked-a-firm-out.md)
 - [A thief could have every later invoice held back, for good](bug-a-thief-had-every-invoice-asked-about.md)
-- [A thief's pay day outlasts the stolen key](bug-a-thiefs-pay-day-outlasts-the-key.md) (open)
+- [A thief's pay day outlasts the stolen key](bug-a-thiefs-pay-day-outlasts-the-key.md)
 - [A withdrawn bill came back without its pay day](bug-withdraw-forgot-a-pay-day.md)
 - [Altered and damaged files in a firm's folder](bug-altered-files-in-a-firms-folder.md)
 - [The length of a backup told of a book's numbers](bug-backup-length.md)

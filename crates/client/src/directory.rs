@@ -16,6 +16,7 @@
 //! taken-back.json            the numbers that credit notes and corrections have taken back
 //! withdrawals.json           what a person has withdrawn
 //! incomplete.json            when a book was last taken over that may lack some of those three
+//! trusted.json               the key under which a book was last taken over, and the choices from before
 //! books/<id>.book            every book sent, with its seeds
 //! receipts/<sequence>.json   five receipts for each book saved
 //! statements/<run>.statement each statement, as certified
@@ -33,8 +34,8 @@ use std::{
 
 use gridlock_book::{Day, FirmTag, Padding};
 use gridlock_protocol::{
-    Attested, BookId, Charter, CharterId, Digest, FirmId, Invalid, MemberPrefix, RunId, Saved, SecretKey,
-    StatementBundle, VERSION, decode, encode, version_of,
+    Attested, BookId, Charter, CharterId, Digest, FirmId, Invalid, MemberPrefix, PublicKey, RunId, Saved,
+    SecretKey, StatementBundle, VERSION, decode, encode, version_of,
 };
 use serde::{
     Deserialize, Serialize,
@@ -59,6 +60,7 @@ const PAY_DAYS: &str = "unlisted-pay-days.json";
 const TAKEN_BACK: &str = "taken-back.json";
 const WITHDRAWN: &str = "withdrawals.json";
 const INCOMPLETE: &str = "incomplete.json";
+const TRUSTED: &str = "trusted.json";
 const MEMBERS: &str = "members.bin";
 const LOCK: &str = "lock";
 const BOOKS: &str = "books";
@@ -73,6 +75,15 @@ pub struct Profile {
     /// The cooperative that it joined.
     pub charter: CharterId,
     pub padding: Padding,
+    pub choices: Choices,
+}
+
+/// The directory has taken over books from elsewhere, which may turn out to be a thief's.
+#[derive(PartialEq, Eq, Serialize, Deserialize)]
+pub struct Trusted {
+    /// The firm's key at the time.
+    pub key: PublicKey,
+    /// The strictest that any of them has replaced, unless a person has changed those here since.
     pub choices: Choices,
 }
 
@@ -331,6 +342,14 @@ impl Directory {
 
     pub fn write_incomplete_on(&self, day: Option<Day>) -> Result<(), Error> {
         self.write_if_changed(INCOMPLETE, &day)
+    }
+
+    pub fn trusted(&self) -> Result<Option<Trusted>, Error> {
+        self.read_or_default(TRUSTED)
+    }
+
+    pub fn write_trusted(&self, trusted: Option<Trusted>) -> Result<(), Error> {
+        self.write_if_changed(TRUSTED, &trusted)
     }
 
     fn read_or_default<T: DeserializeOwned + Default>(&self, name: &str) -> Result<T, Error> {

@@ -288,7 +288,6 @@ fn a_withdrawn_bill_comes_back_with_its_pay_day() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: a thief's pay day outlasts the stolen key")]
 fn a_pay_day_that_a_thief_has_moved_does_not_outlast_the_stolen_key() {
     let dir = tempfile::tempdir().unwrap();
     let workdir = Workdir(dir.path());
@@ -296,7 +295,6 @@ fn a_pay_day_that_a_thief_has_moved_does_not_outlast_the_stolen_key() {
     let bill = "payable,b,1,100.00";
     workdir.send("A", bill, "").unwrap();
     workdir.run("firm pay-day --dir A --counterparty b 2060-01-01").unwrap();
-    let given = first_pay_day(&workdir, "A");
     workdir.run(&format!("firm init --dir thief --id A --key A/firm.key {CHARTER}")).unwrap();
     workdir.run("firm recover --dir thief").unwrap();
     workdir.run("firm pay-day --dir thief --counterparty b 2070-01-01").unwrap();
@@ -305,12 +303,13 @@ fn a_pay_day_that_a_thief_has_moved_does_not_outlast_the_stolen_key() {
     let made = workdir.run(&format!("firm init --dir new --id A {CHARTER}")).unwrap();
     workdir.as_operators(&format!("replace-key --id A --firm-key {}", made["key"].as_str().unwrap()));
     fs::copy(dir.path().join("new/firm.key"), dir.path().join("A/firm.key")).unwrap();
-    let sent = workdir.send("A", bill, "").unwrap();
-    let is_asked = sent["held_back"].as_array().is_some_and(|all| !all.is_empty());
-    assert!(
-        is_asked || first_pay_day(&workdir, "A") == given,
-        "known bug: a thief's pay day outlasts the stolen key"
-    );
+    let codes = |flags| {
+        let sent = workdir.send("A", bill, flags).unwrap();
+        Vec::from_iter(sent["held_back"].as_array().into_iter().flatten().map(|it| it["code"].clone()))
+    };
+    // A confirmation counts only after the question, and then it lasts.
+    assert_eq!(codes(" --as-stated"), ["may_replace", "earlier_key"]);
+    assert!(codes(" --as-stated").is_empty() && codes("").is_empty());
 }
 
 #[test]

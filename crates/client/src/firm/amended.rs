@@ -32,13 +32,15 @@ impl Firm {
         self.amended_before(self.newer_book()?.and_then(|newer| newer.id))
     }
 
-    /// For a list that is to replace this book. A folder that has saved books needs no word from an earlier key.
+    /// For a list that is to replace this book. A folder that has saved books takes no word from an earlier key, but
+    /// that book may have been a second computer's, or may hide one.
     pub(super) fn amended_before(&self, newer: Option<BookId>) -> Result<Amended, Error> {
         match newer {
             Some(id) if self.is_under_present_key(id)? || self.receipts()?.is_empty() => {
                 self.amended_with(id)
             }
-            _ => self.directory.amended(),
+            Some(_) => self.amended_with_listed_partners(),
+            None => self.directory.amended(),
         }
     }
 

@@ -106,6 +106,7 @@ impl Firm {
         self.mend(&account).await?;
         let follows = [BookRef::newest_in(&account)];
         if self.is_behind(&account) {
+            self.note_takeover()?;
             let last_run =
                 self.directory.runs()?.pop().map(|run| self.directory.statement(self.charter(), run));
             let (here, last_in_a_run) =
@@ -149,6 +150,7 @@ impl Firm {
     /// Fetches whatever an agreed account mentions and the directory lacks.
     pub(super) async fn catch_up(&self, account: &Account) -> Result<(), Error> {
         self.note_charter_in_force()?;
+        self.doubt_earlier_takeovers()?;
         self.note_newest(account)?;
         let newest = account.book.as_ref();
         let client = newest.map_or_else(|| self.client.clone(), |newest| self.client.expecting(newest));

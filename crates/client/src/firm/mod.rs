@@ -4,6 +4,7 @@ mod amended;
 mod charter;
 mod fetch;
 mod members;
+mod new_key;
 mod newer;
 mod notices;
 mod remembered;
@@ -174,6 +175,7 @@ impl Firm {
         if choices != self.choices()? && !self.invoices()?.is_empty() {
             self.directory.write_unsaved(true)?;
         }
+        self.note_own_choices(choices)?;
         self.directory.write_profile(&Profile { choices, ..self.directory.profile()? })
     }
 
@@ -501,7 +503,8 @@ impl Firm {
     /// A book under an earlier key may be a thief's, unless it was saved from here.
     fn open_book(&self, sealed: &SealedBook) -> Result<OpenBook, Error> {
         let mut book = OpenBook::of(sealed)?;
-        let is_own = sealed.is_under(&self.owner)
+        book.is_under_an_earlier_key = !sealed.is_under(&self.owner);
+        let is_own = !book.is_under_an_earlier_key
             || self.receipts()?.iter().any(|saved| saved.admission.book == sealed.id());
         if !is_own {
             book.distrust(self.incomplete_through()?);

@@ -65,6 +65,7 @@ impl Firm {
     pub fn supersede(&self, newer: BookRef) -> Result<(), Error> {
         let _lock = self.directory.lock()?;
         let mut list = self.invoices()?;
+        self.note_takeover()?;
         if let Some(id) = newer.id
             && self.is_under_present_key(id)?
         {

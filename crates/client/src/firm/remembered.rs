@@ -106,14 +106,9 @@ impl Firm {
         self.remember_taken_back(&remembered.taken_back)
     }
 
-    /// For a list that is to replace this book. A folder that has saved books needs no word from an earlier key.
+    /// For a list that is to replace this book.
     pub(super) fn remembered_before(&self, newer: Option<BookId>) -> Result<Remembered, Error> {
-        match newer {
-            Some(id) if self.is_under_present_key(id)? || self.receipts()?.is_empty() => {
-                self.remembered_with(id)
-            }
-            _ => self.directory.remembered(),
-        }
+        newer.map_or_else(|| self.directory.remembered(), |id| self.remembered_with(id))
     }
 
     /// A book under an earlier key may be a thief's, so nothing is taken from it but that the firm must be asked.

@@ -21,6 +21,7 @@ impl Firm {
         self.directory.coverage()?;
         self.directory.amended()?;
         self.directory.remembered()?;
+        self.directory.trusted()?;
         Ok(Verified { saved_books: receipts.len(), statements })
     }
 

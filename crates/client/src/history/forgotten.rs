@@ -17,7 +17,7 @@ const UNDATED_DAYS: u16 = 31;
 #[derive(Default)]
 pub(super) struct Forgotten {
     incomplete_on: Option<Day>,
-    /// Those of the last book that have gone ahead in one of the firm's own.
+    /// Those of the last book that have gone ahead in one under the present key.
     vouched_for: HashSet<Key>,
     has_vouched_for_any: bool,
     /// Those of the last book that it held back, and that were in question.
@@ -27,7 +27,7 @@ pub(super) struct Forgotten {
 impl Forgotten {
     pub(super) fn add_book(&mut self, book: &OpenBook) {
         let mut next = Self { incomplete_on: self.incomplete_on, ..Self::default() };
-        if self.incomplete_on.is_some() && !book.may_be_a_thiefs {
+        if self.incomplete_on.is_some() && !book.is_under_an_earlier_key {
             for row in &book.rows {
                 let key = key(&book.slots[row.slot as usize]);
                 if !row.is_held_back || (self.vouched_for.contains(&key) && row.listed.may_replace.is_none())

@@ -60,7 +60,8 @@ pub enum Reason {
     /// See [`Listed::may_bill_anew`].
     MayBillAnew,
     /// Its pay day, or what erased statements set off, is known only from a book that may be a thief's. Or a book
-    /// that was taken over [may lack](crate::Remembered::incomplete_on) its pay day or a credit note for it.
+    /// that was taken over [may lack](crate::Remembered::incomplete_on) its pay day or a credit note for it, or may have
+    /// been a thief's.
     EarlierKey,
     /// The saved book holds it back, for a doubt that has gone since. The next sending offers it.
     WasInDoubt,

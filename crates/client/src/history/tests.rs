@@ -167,6 +167,7 @@ impl World {
             remembered: Default::default(),
             is_cut_short: false,
             may_be_a_thiefs: false,
+            is_under_an_earlier_key: false,
         };
         if is_admitted {
             let is_unfounded = |it: &&Doubt| match it.reason {

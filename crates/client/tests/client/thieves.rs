@@ -173,8 +173,85 @@ async fn a_firm_that_keeps_its_folder_takes_nothing_from_a_thiefs_backup() {
     supersede(&heir).await;
     heir.send(|_| {}).await.unwrap();
     assert_eq!((heir.invoices().unwrap(), heir.padding().unwrap()), (list, Padding::default()));
+    // That book may as well have been a second computer's.
+    assert!(open_amounts(&heir).is_empty());
+    heir.confirm_invoices(|_| true).unwrap();
+    heir.send(|_| {}).await.unwrap();
     assert_eq!((open_amounts(&heir), cooperative.night(1000)), (vec![70, 120], 70));
     heir.verify().unwrap();
+}
+
+/// The folder with this name, once A's key has been replaced and the new one put into it.
+async fn with_a_new_key(cooperative: &Cooperative, folder: &str) -> Firm {
+    let (key, folder) = (SecretKey::generate(), cooperative.scratch.path().join(folder));
+    cooperative.enrol("A", &key);
+    std::fs::write(folder.join("firm.key"), key.to_text().as_bytes()).unwrap();
+    let heir = Firm::open(&folder).unwrap();
+    supersede(&heir).await;
+    heir
+}
+
+/// Both debts are held back until they are confirmed, and then no more.
+async fn is_asked_once(heir: &Firm) {
+    send(heir, mutual(heir, 100, 150), Basis::AsIssued).await;
+    assert!(open_amounts(heir).is_empty());
+    assert!(heir.amended().unwrap().inherited.iter().any(|scope| scope.2.is_none()));
+    heir.confirm_invoices(|_| true).unwrap();
+    heir.send(|_| {}).await.unwrap();
+    send(heir, mutual(heir, 100, 150), Basis::AsIssued).await;
+    assert_eq!(open_amounts(heir), [100, 150]);
+}
+
+#[tokio::test]
+async fn what_was_taken_over_under_a_stolen_key_is_doubted_under_the_next() {
+    for (recovers, sends) in [(false, true), (true, true), (true, false)] {
+        let cooperative = Cooperative::start(Limits::default()).await;
+        let ([a, _], [key, _]) = two_firms(&cooperative).await;
+        a.set_pay_day(|_| true, Some(Day(60_000))).unwrap();
+        a.set_choices(STRICT).unwrap();
+        a.send(|_| {}).await.unwrap();
+        let thief = cooperative.enrol("A", &key);
+        thief.recover().await.unwrap();
+        thief.set_pay_day(|_| true, None).unwrap();
+        thief.set_choices(Choices { tells_partners: true, ..Choices::default() }).unwrap();
+        thief.send(|_| {}).await.unwrap();
+        if recovers {
+            a.recover().await.unwrap();
+        } else {
+            supersede(&a).await;
+        }
+        // The firm's own change stands.
+        a.set_choices(Choices { stands_days: Some(9), ..a.choices().unwrap() }).unwrap();
+        if sends {
+            a.send(|_| {}).await.unwrap();
+        }
+
+        let heir = with_a_new_key(&cooperative, "A-0").await;
+        assert_eq!(heir.choices().unwrap(), Choices { stands_days: Some(9), ..STRICT });
+        assert!(heir.has_unsaved_changes().unwrap());
+        heir.verify().unwrap();
+        is_asked_once(&heir).await;
+    }
+}
+
+#[tokio::test]
+async fn a_stale_folder_that_is_given_a_new_key_asks_about_what_it_has_missed() {
+    let cooperative = Cooperative::start(Limits::default()).await;
+    let (_, [key, _]) = two_firms(&cooperative).await;
+    let laptop = cooperative.enrol("A", &key);
+    laptop.recover().await.unwrap();
+    laptop.set_pay_day(|_| true, Some(Day(60_000))).unwrap();
+    laptop.send(|_| {}).await.unwrap();
+    is_asked_once(&with_a_new_key(&cooperative, "A-0").await).await;
+}
+
+#[tokio::test]
+async fn a_folder_that_has_sent_every_book_asks_nothing_under_a_new_key() {
+    let cooperative = Cooperative::start(Limits::default()).await;
+    two_firms(&cooperative).await;
+    let heir = with_a_new_key(&cooperative, "A-0").await;
+    heir.send(|_| {}).await.unwrap();
+    assert_eq!(open_amounts(&heir), [100, 150]);
 }
 
 #[tokio::test]
