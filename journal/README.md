@@ -193,7 +193,7 @@ Firms:
 - [The page called a withdrawal saved that had matched nothing](bug-a-withdrawal-that-did-nothing.md)
 - [Old withdrawals fill the backup, and keep new invoices from `watch`](bug-old-withdrawals-fill-the-backup.md) (open)
 - [An edit revives an expired list](bug-an-edit-revives-an-expired-list.md)
-- [`watch` revives an expired list](bug-watch-revives-an-expired-list.md) (open)
+- [`watch` revives an expired list](bug-watch-revives-an-expired-list.md)
 - [A killed sending passed for another computer's book](bug-a-killed-sending-hid-a-newer-book.md)
 - [A rescheduled run used an older book than the one that was saved by its cutoff](bug-a-rescheduled-run-ignored-a-saved-book.md)
 - [Three things that operators were not told](bug-three-things-operators-were-not-told.md)

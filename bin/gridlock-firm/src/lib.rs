@@ -27,6 +27,7 @@ mod shown;
 mod standing;
 mod taking_part;
 mod unlisted;
+mod unsent;
 mod withdrawn;
 
 #[cfg(not(target_family = "wasm"))]

@@ -53,6 +53,11 @@ impl Standing {
         })
     }
 
+    /// Whether the newest book is left out of the open run, as things stand.
+    pub fn has_lapsed(&self) -> bool {
+        self.has_expired || self.is_ending || self.was_ended
+    }
+
     /// Each with a code for programs.
     pub fn sentences(&self) -> Vec<(&'static str, String)> {
         let mut sentences = Vec::new();

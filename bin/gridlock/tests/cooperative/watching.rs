@@ -148,14 +148,11 @@ fn status_does_not_advise_sending_an_expired_list_again_after_an_edit() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: watch revives an expired list")]
 fn one_new_file_brings_back_no_expired_invoice_of_an_old_one() {
     let dir = tempfile::tempdir().unwrap();
     let workdir = Workdir(dir.path());
     let _cluster = workdir.found(Limits { book_expiry_runs: 1, ..Limits::default() }, &["A"]);
-    let export = |name: &str, row: &str| {
-        std::fs::write(dir.path().join(name), format!("side,counterparty,number,amount\n{row}")).unwrap()
-    };
+    let export = |name, row| export(&workdir, name, row);
     export("old.csv", "payable,b,1,1.00");
     workdir.watch("A", "old.csv");
     workdir.clear("A", 1);
@@ -165,7 +162,55 @@ fn one_new_file_brings_back_no_expired_invoice_of_an_old_one() {
     workdir.watch("A", "old.csv new.csv");
     let firm = gridlock_client::Firm::open(&dir.path().join("A")).unwrap();
     let is_back = firm.saved_invoices().unwrap().unwrap().iter().any(|invoice| invoice.number == "1");
-    assert!(!is_back, "known bug: watch revives an expired list");
+    assert!(!is_back, "watch revives an expired list");
+
+    // Nor does the next new file bring it back, but its own does.
+    export("new.csv", "payable,b,3,3.00");
+    assert_eq!(workdir.watch("A", "old.csv new.csv")[0]["left_out"].as_array().unwrap().len(), 1);
+    assert_eq!(saved_numbers(&workdir, "A"), ["3"]);
+    export("old.csv", "payable,b,1,1.00");
+    workdir.watch("A", "old.csv new.csv");
+    assert_eq!(saved_numbers(&workdir, "A"), ["1", "3"]);
+}
+
+fn saved_numbers(workdir: &Workdir, firm: &str) -> Vec<String> {
+    let firm = gridlock_client::Firm::open(&workdir.0.join(firm)).unwrap();
+    let mut numbers = Vec::from_iter(firm.saved_invoices().unwrap().unwrap().into_iter().map(|it| it.number));
+    numbers.sort();
+    numbers
+}
+
+fn export(workdir: &Workdir, name: &str, rows: &str) {
+    fs::write(workdir.0.join(name), format!("side,counterparty,number,amount\n{rows}")).unwrap();
+}
+
+#[test]
+fn a_fresh_export_whose_sending_failed_does_not_expire_with_the_book_before() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let limits = Limits { book_expiry_runs: 1, max_book_slots: 64, ..Limits::default() };
+    let _cluster = workdir.found(limits, &["A"]);
+    let watch = "firm watch --once --dir A old.csv fresh.csv many.csv";
+    export(&workdir, "old.csv", "payable,b,1,1.00");
+    export(&workdir, "fresh.csv", "payable,b,2,2.00");
+    workdir.watch("A", "old.csv fresh.csv");
+    export(&workdir, "fresh.csv", "payable,b,2,2.00\npayable,b,3,3.00");
+    export(&workdir, "many.csv", &String::from_iter((100..200).map(|it| format!("payable,b,{it},1.00\n"))));
+    assert_eq!(workdir.error_of(watch), "over_quota");
+    workdir.clear("A", 1);
+    workdir.until(7, |status| status["published"] == 1);
+    export(&workdir, "many.csv", "payable,b,4,4.00");
+    workdir.watch("A", "old.csv fresh.csv many.csv");
+    assert_eq!(saved_numbers(&workdir, "A"), ["2", "3", "4"]);
+
+    // Once they have been in a book, they expire with it. So they do in a folder that never read those files.
+    workdir.clear("A", 2);
+    workdir.until(7, |status| status["published"] == 2);
+    workdir.run(&format!("firm init --dir new --id A --key A/firm.key {}", crate::firm::CHARTER)).unwrap();
+    workdir.run("firm recover --dir new").unwrap();
+    export(&workdir, "many.csv", "payable,b,5,5.00");
+    workdir.watch("new", "fresh.csv many.csv");
+    assert_eq!(saved_numbers(&workdir, "new"), ["5"]);
 }
 
 #[test]
