@@ -206,6 +206,7 @@ Firms:
 - [One server saw whether a firm's invoices had changed between two sendings](bug-servers-saw-whether-a-list-had-changed.md) (in part)
 - [A test of stalled callers fails now and then on starved cores](bug-a-busy-flood-pushes-out-a-larger-call.md) (open)
 - [A repeated write of a run's seeds was called durable before its name was synced](bug-a-repeated-write-of-seeds-did-not-sync.md)
+- [Seeds that a server was erasing were called damaged](bug-erased-seeds-were-called-damaged.md)
 - [Two firms that should look alike sent different numbers of bytes](bug-twins-sent-different-amounts.md) (open)
 - [Replacing a newer book dropped an unsaved pay day](bug-a-newer-book-dropped-an-unsaved-pay-day.md)
 - [The standalone page could not be built](bug-the-page-did-not-build.md)

@@ -64,6 +64,11 @@ impl RunSeedStore {
         if let Some(seeds) = seeds.filter(|seeds| public.admits_all(seeds)) {
             return Ok(seeds);
         }
+        // It is being erased, or a power cut has undone its removal. The first reading may have seen half of that.
+        let bytes = Zeroizing::new(fs::read(&path)?);
+        if !bytes.is_empty() && bytes.iter().all(|&byte| byte == 0) {
+            return Err(io::Error::new(ErrorKind::NotFound, format!("{} was erased", path.display())));
+        }
         tracing::warn!(path = %path.display(), "a file of a run is damaged, and will be fetched again");
         erase(&path)?;
         Err(io::Error::new(ErrorKind::InvalidData, format!("{} was damaged", path.display())))
@@ -254,6 +259,29 @@ mod tests {
         drop(draft);
         store.write(&public, &held).unwrap();
         assert_eq!(disk.after_a_cut(format!("{FILES}/{}", public.name())), Some(encode(&held.for_disk())));
+    }
+
+    /// A peer that is behind may ask for them at any moment, also after a power cut has undone the removal.
+    #[test]
+    fn seeds_that_are_overwritten_and_not_yet_removed_are_missing_and_not_damaged() {
+        let (disk, seeds) = (gridlock_syncs::Disk::default(), Seeds::deal());
+        let commitments = seeds.commit(b"checkpoints", &RunId::FIRST.0.to_le_bytes());
+        let public = SeedsRef { purpose: Purpose::Checkpoints(RunId::FIRST), commitments };
+        let (store, held) = (RunSeedStore::open(disk.path()).unwrap(), seeds.held_by(ServerId::ALL[0]));
+        let read_from = |bytes: &[u8]| {
+            fs::write(store.path(&public), bytes).unwrap();
+            store.read(&public).err().map(|error| error.kind())
+        };
+        store.write(&public, &held).unwrap();
+        store.retain(|_| false).unwrap();
+        let left = disk.after_a_cut(format!("{FILES}/{}", public.name())).expect("its name is still synced");
+
+        assert_eq!(read_from(&left), Some(ErrorKind::NotFound));
+        store.write(&public, &held).unwrap();
+        store.read(&public).unwrap();
+        // What a missing sync leaves, and what a bad disk does.
+        assert_eq!(read_from(&[]), Some(ErrorKind::InvalidData));
+        assert_eq!(read_from(&[&left[1..], &[1]].concat()), Some(ErrorKind::InvalidData));
     }
 
     #[test]
