@@ -204,7 +204,7 @@ Firms:
 - [Rows that a workbook's filter hides were sent](bug-hidden-rows-were-sent.md)
 - [The Python module needed five servers for a statement](bug-python-needed-five-servers-for-a-statement.md)
 - [One server saw whether a firm's invoices had changed between two sendings](bug-servers-saw-whether-a-list-had-changed.md) (in part)
-- [A test of stalled callers fails now and then on starved cores](bug-a-busy-flood-pushes-out-a-larger-call.md) (open)
+- [A flood pushes out a call from its own address](bug-a-busy-flood-pushes-out-a-larger-call.md) (open)
 - [A repeated write of a run's seeds was called durable before its name was synced](bug-a-repeated-write-of-seeds-did-not-sync.md)
 - [Seeds that a server was erasing were called damaged](bug-erased-seeds-were-called-damaged.md)
 - [Two firms that should look alike sent different numbers of bytes](bug-twins-sent-different-amounts.md) (open)

@@ -20,7 +20,7 @@ Reading found more than the review had:
 | A least rate for uploads | It must admit a link of 100 kB/s, at which a few thousand connections hold the memory for minutes |
 | Authenticate a book by its first bytes, and charge the firm | Every server has the signed header, so a liar could spend an honest firm's share |
 | The firm's key in the TLS handshake | Clean, but one connection could no longer carry many firms, as `simulate` and any agent's software need |
-| **Push-out**, as in a switch's shared buffer | Holding on gains nothing. To displace a call, an attacker must send a whole share's worth while that call lasts |
+| **Push-out**, as in a switch's shared buffer | Holding on gains nothing. To displace a call, an attacker must take more memory while that call lasts, [which can be done](bug-a-busy-flood-pushes-out-a-larger-call.md) |
 
 The victim is the largest product of size and age, at the address that holds most. Age alone would end an honest 6 kB book that waits for the log before a
 younger upload of 300 MB. Push-out needs a save that can be dropped at any point, so the write and the word to the log became a task of their own.

@@ -1,12 +1,18 @@
-# A test of stalled callers fails now and then on starved cores
+# A flood pushes out a call from its own address, and a test of stalled callers met one by chance
 
-**Open.** Found by the developer of [the fix for slow uploads](bug-a-short-call-cut-a-long-upload.md), while repeating the network's tests. It is older than that fix.
+**The test is replaced, and the flood is open.** Found by the developer of [the fix for slow uploads](bug-a-short-call-cut-a-long-upload.md), while repeating the network's tests. It is older than that fix.
 
-**How it shows.** `stalled_uploads_unread_answers_and_waiting_calls_give_way_to_others_at_their_address` has sixteen hostile connections fill one address's memory, and then makes one honest call from there. That call is sometimes answered `Busy`.
-With dozens of copies on two cores, at `159debf` and just before, that happened in 1 of 1,200 runs in one trial, and in 4 of 100 in another. No run of CI has shown it. A real client tries again after `Busy`, so nothing is lost.
+**How it showed.** `stalled_uploads_unread_answers_and_waiting_calls_give_way_to_others_at_their_address` has sixteen hostile connections fill one address's memory, and then makes one honest call from there.
+That call was sometimes answered `Busy`, or lost its connection. With eight copies on two cores, at `c01a30e`, that happened in 59 of about 1,660 runs.
 
-**The cause,** as far as we know. Memory goes to the newcomer, and whatever has held most for longest gives way. While the hostile calls are still being read, they are as new as the honest one, which is the largest.
+**Why the test failed.** It meant to call once the hostile connections only held on, but did not wait for that. In its second case each of them sends 640 bytes just after the handshake.
+Its own kernel held those back for about 40 ms, waiting for an acknowledgement that the other side delayed (Nagle's algorithm). On idle cores the listener had seen none of the 1,024 hostile calls when the honest one ended, so that case tested nothing.
+On busy cores they came while it was under way, as they did in all 59 failures. An earlier attempt made 128 round trips first, which only moved that moment, and still failed once in 900 runs.
 
-**What was tried.** We let the test make 128 round trips first, so that the listener would have read everything. It still failed once in 900 runs, so that is not the whole cause, and the test is unchanged.
+**Its replacement** has the same name, limits, calls and assertion, and waits until the listener has read the hostile calls. A burst of unread answers pushes out its own connection and then holds nothing,
+so a fourth case leaves one answer unread on each connection, with sockets too small to take it. With a listener that pushes nothing out for the honest call, the three cases that hold on each fail.
 
-**Test.** Only that one. A failure so rare cannot be marked as expected.
+**What is open.** Memory goes to the newcomer, and whatever has held most for longest gives way. So a flood that arrives while an honest call from the same address is under way can push it out, and its firm must try again, as the client does. Nothing is lost.
+We changed nothing here. Until a request has been read and checked, the listener cannot tell it from hostile ones of the same size and address, so some must give way. Refusing the newcomer instead would let an attacker shut the address out just by holding on. [The other options](bounding-requests.md#callers-who-have-proved-nothing) were weighed before.
+
+**Test.** `a_call_under_way_outlasts_a_flood_from_its_address` is expected to fail.

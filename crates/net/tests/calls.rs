@@ -27,15 +27,19 @@ fn key(number: u8) -> SecretKey {
     SecretKey::from_bytes(&[number; 32])
 }
 
-/// A charter whose seven servers are all at one socket. Server `n` has `key(n)`.
 async fn socket_and_charter() -> (TcpListener, Charter) {
     let socket = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let charter = charter_at(&socket);
+    (socket, charter)
+}
+
+/// A charter whose seven servers are all at one socket. Server `n` has `key(n)`.
+fn charter_at(socket: &TcpListener) -> Charter {
     let operator = |server: ServerId| {
         let [address, peer_address, run_address] = [(); 3].map(|()| socket.local_addr().unwrap().to_string());
         Operator { name: String::new(), key: key(server.get()).public(), address, peer_address, run_address }
     };
-    let charter = Charter::new(Terms::new("Test", "EUR", ServerId::ALL.map(operator).into())).unwrap();
-    (socket, charter)
+    Charter::new(Terms::new("Test", "EUR", ServerId::ALL.map(operator).into())).unwrap()
 }
 
 async fn start<Answer: Future<Output = Vec<u8>> + Send + 'static>(
@@ -319,27 +323,95 @@ async fn memory_is_bounded_past_the_grace_by_ending_the_older_large_request() {
     assert_eq!(Link::to_api(&charter, FIRST).call(TIMEOUT, vec![0; 2 << 20]).await, Ok(Vec::new()));
 }
 
+/// The honest call is made once the listener has read the hostile ones, which then only hold on.
 #[tokio::test]
 async fn stalled_uploads_unread_answers_and_waiting_calls_give_way_to_others_at_their_address() {
     const KIB: u32 = 1 << 10;
-    for (announced, sent, kind) in [(128 * KIB, 65 * KIB, 0), (1, 1, 1), (128 * KIB, 128 * KIB, 2)] {
-        let handler = async |_, bytes: Vec<u8>| match bytes[0] {
-            1 => vec![0; 128 << 10],
-            2 => std::future::pending().await,
-            _ => Vec::new(),
+    // A burst of unread answers pushes its own connection out, and a single one stays.
+    let cases = [(128 * KIB, 65 * KIB, 0, 1), (1, 1, 1, 64), (1, 1, 1, 1), (128 * KIB, 128 * KIB, 2, 1)];
+    for (announced, sent, kind, calls) in cases {
+        let taken_up = Arc::new(Semaphore::new(0));
+        let handler = {
+            let taken_up = taken_up.clone();
+            move |_, bytes: Vec<u8>| {
+                taken_up.add_permits(1);
+                async move {
+                    match bytes[0] {
+                        1 => vec![0; 128 << 10],
+                        2 => std::future::pending().await,
+                        _ => Vec::new(),
+                    }
+                }
+            }
         };
+        // The sockets' buffers are small, or else the kernel would hold the unread answers, and not the listener.
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.set_send_buffer_size(4 * KIB).unwrap();
+        socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let (address, socket) = (socket.local_addr().unwrap(), socket.listen(64).unwrap());
+        let charter = charter_at(&socket);
         let limits = ListenerLimits { memory_bytes_an_address: 1 << 20, ..without_timeouts() };
-        let charter = start(Audience::Public, limits, handler).await;
+        tokio::spawn(serve(socket, charter.clone(), key(1), Audience::Public, limits, handler));
+        let connector = tokio_rustls::TlsConnector::from(tls::client_config(&charter, FIRST, None));
         let call = [frame_head(announced), vec![kind; sent as usize]].concat();
         let mut hostile = Vec::new();
         for _ in 0..16 {
-            let mut stream = dial(&charter).await;
-            stream.write_all(&call.repeat(if kind == 1 { 64 } else { 1 })).await.ok();
+            let socket = TcpSocket::new_v4().unwrap();
+            socket.set_recv_buffer_size(4 * KIB).and(socket.set_nodelay(true)).unwrap();
+            let stream = socket.connect(address).await.unwrap();
+            let mut stream = connector.connect(tls::server_name(), stream).await.unwrap();
+            stream.write_all(&call.repeat(calls as usize)).await.ok();
             stream.flush().await.ok();
             hostile.push(stream);
+            let is_read = async {
+                if kind == 1 {
+                    taken_up.acquire_many(calls).await.unwrap().forget();
+                } else if hostile.len() == 8 {
+                    // Each takes 130 KiB in all, so one gives way just as the last of eight takes its last piece.
+                    let ends = hostile.iter_mut().map(|stream| Box::pin(stream.read_u8()));
+                    let (_, loser, _) = futures::future::select_all(ends).await;
+                    hostile.remove(loser);
+                }
+            };
+            tokio::time::timeout(TIMEOUT, is_read).await.unwrap();
         }
         assert_eq!(Link::to_api(&charter, FIRST).call(TIMEOUT, vec![0; 200 << 10]).await, Ok(Vec::new()));
     }
+}
+
+#[tokio::test]
+#[should_panic(expected = "known bug: a flood pushes out a call from its own address")]
+async fn a_call_under_way_outlasts_a_flood_from_its_address() {
+    let (taken_up, flood_is_over) = (Arc::new(Semaphore::new(0)), Arc::new(Semaphore::new(0)));
+    let handler = {
+        let gates = (taken_up.clone(), flood_is_over.clone());
+        move |_, bytes: Vec<u8>| {
+            let (taken_up, flood_is_over) = gates.clone();
+            taken_up.add_permits(1);
+            async move {
+                if bytes[0] == 0 {
+                    drop(flood_is_over.acquire().await);
+                }
+                vec![0; if bytes[0] == 1 { 128 << 10 } else { 0 }]
+            }
+        }
+    };
+    let limits = ListenerLimits { memory_bytes_an_address: 1 << 20, ..without_timeouts() };
+    let charter = start(Audience::Public, limits, handler).await;
+    let link = Link::to_api(&charter, FIRST);
+    let flood = async {
+        taken_up.acquire().await.unwrap().forget();
+        let mut hostile = dial(&charter).await;
+        hostile.write_all(&[frame_head(1), vec![1]].concat().repeat(64)).await.unwrap();
+        hostile.flush().await.unwrap();
+        taken_up.acquire_many(64).await.unwrap().forget();
+        // By this answer, a call that was pushed out has been ended.
+        link.call(TIMEOUT, vec![2]).await.unwrap();
+        flood_is_over.add_permits(1);
+    };
+    let both = futures::future::join(link.call(TIMEOUT, vec![0; 200 << 10]), flood);
+    let (answer, ()) = tokio::time::timeout(TIMEOUT, both).await.unwrap();
+    assert_eq!(answer, Ok(Vec::new()), "known bug: a flood pushes out a call from its own address");
 }
 
 #[tokio::test]
