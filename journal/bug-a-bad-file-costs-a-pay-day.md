@@ -16,9 +16,15 @@ A day that is over a month past, and further than the firm's margin, stops no in
 There may be any number of them. If they do not fit, the credited numbers are left out, and then the days, and the backup says so. A folder that takes such a book over notes the date, and its own books hand that on.
 It holds back each invoice that comes on the list and is not dated later, until a person confirms it (`earlier_key`). From a book under an earlier key it takes none of them, and asks in the same way. So it does if the servers no longer keep the newest book.
 
-**Still open.** An invoice without a date is asked about for 31 days, or every new one would wait for ever. So after a book without room, an undated invoice that comes back later than that is not asked about. Nor is one that was dated ahead.
-To the folder, either looks just like a new invoice. Asking about all of those would stop `watch` for good, so that was not built.
+**Undated, or dated ahead.** At first an invoice without a date was asked about for only 31 days, and one that was dated ahead not at all, even if the folder had seen it in the thief's book.
+Now the folder also asks, without a limit of time, about each invoice that any of its books had by the day of the takeover, and about each that comes on the list with a pay day. A number that is back with a later date, which is not ahead, is a new invoice.
+For those 31 days, and until the first invoice has gone ahead, it also asks about any that is dated ahead when it is listed.
+
+**Still open.** That leaves a bill which is in no kept book, if it has no date and comes back after those 31 days, or if it was dated ahead and comes back after that date or those days.
+No folder can find it. Take a firm that listed it only in the book that the thief replaced, and another to which it is new. Their kept books, statements and files are the same bytes.
+So asking the first means asking about every new invoice of the second, for ever: about all without a date, and about all with one, since any date may once have been ahead. That would stop `watch` for good, and was not built.
 
 **Tests.** `suppliers::an_invoice_that_a_bad_file_hid_…`, `…_that_another_computers_files_lacked_…` and `…_in_a_new_folder` in `bin/gridlock/tests/cooperative`.
 In the client's `folders.rs`, `a_book_carries_what_is_remembered_…` and `after_a_book_without_room_…`.
-Expected to fail, in its `thieves.rs`: `a_thief_cannot_drop_the_pay_day_of_a_bill_that_is_dated_ahead` and `…_without_a_date`.
+In its `thieves.rs`, `a_thief_cannot_drop_the_pay_day_of_a_bill_that_is_dated_ahead`, `…_without_a_date` and `a_pay_day_that_a_thief_has_left_for_a_later_bill_is_asked_about`.
+Expected to fail: `a_thief_cannot_drop_the_pay_day_of_a_bill_that_no_kept_book_has_and_no_date_shows_as_old`.

@@ -37,7 +37,7 @@ A fix is possible if the refresh reads, seals and writes in slices. It would add
 
 Padding that the firm chose only in a book that is not kept is still lost, and `recover` tells the firm to check it. Holding invoices back does not help, since they keep their slots, and a sending that waited for an answer would leave the thief's book standing.
 The folder cannot tell how much was chosen, and the most that a book may have is refused when no room is spare. A thief can in any case show servers the firm's size, by sending its list unpadded. What the firm loses is the hiding of later changes.
-The question about old invoices has [two limits](bug-a-bad-file-costs-a-pay-day.md), for those that have no date or are dated ahead.
+The question about old invoices has [two limits](bug-a-bad-file-costs-a-pay-day.md), for those that are in no kept book and have no date or were dated ahead.
 A thief can also leave the limits stricter or the padding larger than they were, which `choose` and `padding` undo.
 
 **Tests.** `crates/client/tests/client/thieves.rs`, `a_firm_ends_a_thiefs_book_that_has_a_false_escrow` and `watch_does_not_take_a_thiefs_word_for_what_is_booked`.

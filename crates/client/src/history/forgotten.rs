@@ -1,17 +1,17 @@
 //! Finds the invoices that may have a pay day or a credit note of which this directory knows nothing.
 //!
 //! That is so once it has taken over a book that [may lack some](crate::Remembered::incomplete_on). An invoice that is
-//! dated later is not concerned. Any other is asked about when it comes on the list, and then not while it stays.
+//! dated later is not concerned, unless something else shows that it may be old. Any other is asked about when it comes on the list, and then not while it stays.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use gridlock_book::Day;
 use gridlock_protocol::{RunId, day_of};
 
 use super::{History, Key, Listed, Reason, key};
-use crate::backup::OpenBook;
+use crate::backup::{OpenBook, Row};
 
-/// For so long an invoice without a date may be an old one. Without a limit, every new one would wait for ever.
+/// For so long an invoice without a date, or dated ahead, may be an old one. Without a limit, every new one would wait for ever.
 const UNDATED_DAYS: u16 = 31;
 
 #[derive(Default)]
@@ -22,31 +22,47 @@ pub(super) struct Forgotten {
     has_vouched_for_any: bool,
     /// Those of the last book that it held back, and that were in question.
     asked: HashSet<Key>,
+    /// Those of all books that were or may have been listed by that day, each with its latest date of issue.
+    old: HashMap<Key, Day>,
+}
+
+fn issued(listed: &Listed) -> Option<Day> {
+    listed.invoice.issued.parse().ok().map(day_of)
 }
 
 impl Forgotten {
     pub(super) fn add_book(&mut self, book: &OpenBook) {
-        let mut next = Self { incomplete_on: self.incomplete_on, ..Self::default() };
-        if self.incomplete_on.is_some() && !book.is_under_an_earlier_key {
-            for row in &book.rows {
-                let key = key(&book.slots[row.slot as usize]);
-                if !row.is_held_back || (self.vouched_for.contains(&key) && row.listed.may_replace.is_none())
-                {
-                    next.vouched_for.insert(key);
-                } else if self.asked.contains(&key) || self.may_be_old(&row.listed) {
-                    next.asked.insert(key);
+        let Some(day) = self.incomplete_on else { return };
+        let (mut vouched_for, mut asked) = (HashSet::new(), HashSet::new());
+        for Row { listed, is_held_back, slot, .. } in &book.rows {
+            let key = key(&book.slots[*slot as usize]);
+            if !book.is_under_an_earlier_key {
+                if !is_held_back || (self.vouched_for.contains(&key) && listed.may_replace.is_none()) {
+                    vouched_for.insert(key);
+                } else if self.asked.contains(&key) || self.may_be_old(&key, listed) {
+                    asked.insert(key);
                 }
             }
-            next.has_vouched_for_any = self.has_vouched_for_any || !next.vouched_for.is_empty();
+            if book.may_be_a_thiefs || listed.listed_on <= day || asked.contains(&key) {
+                let latest = self.old.entry(key).or_default();
+                *latest = issued(listed).unwrap_or(Day::LAST).max(*latest);
+            }
         }
-        *self = next;
+        self.has_vouched_for_any &= !book.is_under_an_earlier_key;
+        self.has_vouched_for_any |= !vouched_for.is_empty();
+        (self.vouched_for, self.asked) = (vouched_for, asked);
     }
 
-    fn may_be_old(&self, listed: &Listed) -> bool {
-        self.incomplete_on.is_some_and(|day| match listed.invoice.issued.parse() {
-            Ok(issued) => day_of(issued) <= day,
-            Err(_) => !self.has_vouched_for_any || listed.listed_on.0 <= day.0.saturating_add(UNDATED_DAYS),
-        })
+    fn may_be_old(&self, key: &Key, listed: &Listed) -> bool {
+        let Some(day) = self.incomplete_on else { return false };
+        let issued = issued(listed);
+        // What is not on the firm's list yet has no day of listing.
+        let is_ahead = listed.listed_on > Day::default() && issued > Some(listed.listed_on);
+        let was_listed = self.old.get(key).is_some_and(|&latest| issued <= Some(latest) || is_ahead);
+        // A new invoice comes without a pay day.
+        let is_known = was_listed || listed.pay_day.is_some();
+        let is_soon = !self.has_vouched_for_any || listed.listed_on.0 <= day.0.saturating_add(UNDATED_DAYS);
+        is_known || issued.map_or(is_soon, |issued| issued <= day || (is_soon && is_ahead))
     }
 }
 
@@ -62,7 +78,7 @@ impl History {
         let is_open = if asked.contains(key) {
             listed.answers.run(Reason::EarlierKey).is_none()
         } else {
-            !vouched_for.contains(key) && self.forgotten.may_be_old(listed)
+            !vouched_for.contains(key) && self.forgotten.may_be_old(key, listed)
         };
         is_open.then(|| RunId::after(self.runs.last().copied()))
     }

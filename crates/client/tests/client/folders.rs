@@ -3,8 +3,8 @@
 use std::{collections::BTreeSet, fs};
 
 use gridlock_book::{Day, FirmTag, Invoice, Padding, Side};
-use gridlock_client::{Amended, Basis, BookRef, Choices, Error, Firm, PayDays, Scope};
-use gridlock_protocol::{Limits, Refusal, Response, RunId, SecretKey};
+use gridlock_client::{Amended, Basis, BookRef, Choices, Error, Firm, Listed, PayDays, Scope};
+use gridlock_protocol::{Limits, Refusal, Response, RunId, SecretKey, date_of};
 
 use crate::{
     cooperative::{
@@ -392,11 +392,13 @@ async fn after_a_book_without_room_an_old_invoice_that_comes_on_the_list_is_aske
         issued: issued.into(),
         ..invoice(Side::Payable, "B", number, 5)
     };
-    let more = [("old", "2020-01-01"), ("undated", ""), ("new", "2140-01-01")].map(dated);
+    let more = [("old", "2020-01-01"), ("undated", ""), ("ahead", "2140-01-01")].map(dated);
+    let tomorrow = Day(third.today().0 + 1);
+    assert!(third.doubts_about(&[issued_and_listed_on(tomorrow)]).unwrap().is_empty());
     let asked = || Vec::from_iter(third.doubts().unwrap().into_iter().map(|it| it.invoice.number));
     third.add_invoices(more.to_vec(), Basis::AsIssued).unwrap();
     for _ in 0..2 {
-        assert_eq!(asked(), ["old", "undated"]);
+        assert_eq!(asked(), ["old", "undated", "ahead"]);
         third.confirm_invoices(|_| true).unwrap();
         third.send(|_| {}).await.unwrap();
     }
@@ -418,6 +420,10 @@ fn dated(number: &str, issued: &str) -> Invoice {
     Invoice { issued: issued.into(), ..invoice(Side::Payable, "B", number, 5) }
 }
 
+fn issued_and_listed_on(day: Day) -> Listed {
+    Listed { listed_on: day, ..Listed::new(dated("new", &date_of(day).to_string()), Basis::AsIssued) }
+}
+
 /// Has the folder say that it took over an incomplete book on that day.
 pub fn set_incomplete_on(folder: &std::path::Path, Day(day): Day) {
     fs::write(folder.join("incomplete.json"), format!(r#"{{"version":1,"contents":{day}}}"#)).unwrap();
@@ -430,10 +436,9 @@ async fn a_book_cannot_have_invoices_asked_about_that_are_dated_after_it_is_take
     set_incomplete_on(&cooperative.scratch.path().join("A-0"), Day(u16::MAX));
     thief.send(|_| {}).await.unwrap();
     let office = second_computer(&cooperative, &key).await;
-    office
-        .add_invoices(vec![dated("old", "2020-01-01"), dated("new", "2140-01-01")], Basis::AsIssued)
-        .unwrap();
-    assert_eq!(Vec::from_iter(office.doubts().unwrap().into_iter().map(|it| it.invoice.number)), ["old"]);
+    let old = Listed::new(dated("old", "2020-01-01"), Basis::AsIssued);
+    let doubts = office.doubts_about(&[old, issued_and_listed_on(Day(office.today().0 + 1))]).unwrap();
+    assert_eq!(Vec::from_iter(doubts.into_iter().map(|it| it.invoice.number)), ["old"]);
 }
 
 /// One credit note of a supplier can name so many numbers.

@@ -2,7 +2,7 @@
 
 use gridlock_book::{Book, Day, Invoice, Padding, Side};
 use gridlock_client::{Amended, Basis, Choices, Draft, Firm, Listed, Owner, Reason, Scope, SealedBook};
-use gridlock_protocol::{Limits, RunId, SecretKey, decode, encode};
+use gridlock_protocol::{Limits, RunId, SecretKey, date_of, decode, encode};
 use miniz_oxide::{deflate::compress_to_vec, inflate::decompress_to_vec};
 
 use crate::{
@@ -357,8 +357,9 @@ async fn a_thief_cannot_drop_a_pay_day_that_was_given_since_the_last_run() {
     assert_eq!(open_amounts(&next), [100, 150]);
 }
 
-/// Whether the bill whose pay day the thief dropped is offered, if it comes on the heir's list 32 days later.
-async fn is_offered_a_month_later(issued: &str) -> bool {
+/// Whether a bill of B's is offered, if it comes on the heir's list so many days after the takeover. The thief has
+/// dropped the pay day of number 1. Any other may have been in the book that the thief replaced.
+async fn is_offered_after(days: u16, number: &str, issued: impl Fn(Day) -> String) -> bool {
     let cooperative = Cooperative::start(Limits::default()).await;
     let heir = heir_of_a_cautious_firm(&cooperative, false).await;
     send(&heir, vec![invoice(Side::Receivable, "B", "3", 5)], Basis::AsIssued).await;
@@ -366,31 +367,62 @@ async fn is_offered_a_month_later(issued: &str) -> bool {
     heir.send(|_| {}).await.unwrap();
 
     let Day(taken_over) = heir.remembered().unwrap().incomplete_on.unwrap();
-    crate::folders::set_incomplete_on(&cooperative.scratch.path().join("A-2"), Day(taken_over - 32));
-    let bill = Invoice { issued: issued.into(), ..mutual(&heir, 100, 150).remove(0) };
+    crate::folders::set_incomplete_on(&cooperative.scratch.path().join("A-2"), Day(taken_over - days));
+    let bill = Invoice { issued: issued(Day(taken_over)), ..invoice(Side::Payable, "B", number, 100) };
     heir.add_invoices(vec![bill], Basis::AsIssued).unwrap();
     open_amounts(&heir).contains(&100)
 }
 
+fn ahead(_: Day) -> String {
+    "2130-01-01".into()
+}
+
+fn undated(_: Day) -> String {
+    String::new()
+}
+
+fn that_day(day: Day) -> String {
+    date_of(day).to_string()
+}
+
 #[tokio::test]
 async fn a_thief_cannot_drop_the_pay_day_of_an_old_bill_that_comes_back_a_month_later() {
-    assert!(!is_offered_a_month_later("2020-01-04").await);
+    for number in ["1", "unseen"] {
+        assert!(!is_offered_after(32, number, |_| "2020-01-04".into()).await);
+    }
 }
 
 #[tokio::test]
-#[should_panic(expected = "known bug: a bill that is dated ahead is not asked about")]
 async fn a_thief_cannot_drop_the_pay_day_of_a_bill_that_is_dated_ahead() {
-    let is_offered = is_offered_a_month_later("2130-01-01").await;
-    assert!(!is_offered, "known bug: a bill that is dated ahead is not asked about");
+    assert!(!is_offered_after(32, "1", ahead).await);
+    assert!(!is_offered_after(2, "unseen", ahead).await);
+    assert!(is_offered_after(2, "new", that_day).await);
 }
 
 #[tokio::test]
-#[should_panic(expected = "known bug: a bill without a date is asked about for only 31 days")]
 async fn a_thief_cannot_drop_the_pay_day_of_a_bill_without_a_date() {
-    assert!(
-        !is_offered_a_month_later("").await,
-        "known bug: a bill without a date is asked about for only 31 days"
-    );
+    assert!(!is_offered_after(32, "1", undated).await);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known bug: a bill that no kept book has is taken for a new one")]
+async fn a_thief_cannot_drop_the_pay_day_of_a_bill_that_no_kept_book_has_and_no_date_shows_as_old() {
+    let is_offered =
+        is_offered_after(32, "unseen", undated).await || is_offered_after(32, "unseen", ahead).await;
+    assert!(!is_offered, "known bug: a bill that no kept book has is taken for a new one");
+}
+
+#[tokio::test]
+async fn a_pay_day_that_a_thief_has_left_for_a_later_bill_is_asked_about() {
+    let cooperative = Cooperative::start(Limits::default()).await;
+    let ([a, _], _) = two_firms(&cooperative).await;
+    let today = a.today();
+    crate::folders::set_incomplete_on(&cooperative.scratch.path().join("A-0"), Day(today.0 - 2));
+    let bill = Invoice { issued: that_day(today), ..invoice(Side::Payable, "B", "later", 5) };
+    for pay_day in [None, Some(Day(60_000))] {
+        a.extend_list(vec![Listed { pay_day, ..Listed::new(bill.clone(), Basis::AsIssued) }]).unwrap();
+        assert_eq!(a.doubts().unwrap().len(), pay_day.iter().len());
+    }
 }
 
 #[tokio::test]
