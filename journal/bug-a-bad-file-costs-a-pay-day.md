@@ -13,7 +13,7 @@ A review of that fix found that the day was still lost if it was another compute
 Now each book's backup carries them, and [the credited numbers](bug-a-credited-einvoice-came-back.md), in the room that its rows leave. So its length is what it was. `recover` and a whole export take them over.
 A day that is over a month past, and further than the firm's margin, stops no invoice and is not carried.
 
-There may be any number of them. If they do not fit, the credited numbers are left out, and then the days, and the backup says so. A folder that takes such a book over notes the date, and its own books hand that on.
+There may be any number of them. If they do not fit, the credited numbers are left out, [firm by firm](bug-one-credit-note-fills-the-backup.md), and then the days, and the backup says so. A folder that takes such a book over notes the date, and its own books hand that on.
 It holds back each invoice that comes on the list and is not dated later, until a person confirms it (`earlier_key`). From a book under an earlier key it takes none of them, and asks in the same way. So it does if the servers no longer keep the newest book.
 
 **Undated, or dated ahead.** At first an invoice without a date was asked about for only 31 days, and one that was dated ahead not at all, even if the folder had seen it in the thief's book.

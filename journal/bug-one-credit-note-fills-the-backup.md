@@ -6,7 +6,10 @@ After each of three `recover`s, that day's new bill from another supplier was he
 **Cause.** The folder keeps each credited number until an e-invoice with that number is confirmed, which for made-up numbers is never. So all its books are cut short, and each takeover starts the question about old invoices anew.
 The usual book has room for about 900 numbers, by calculation.
 
-**Still open.** The backup could name the supplier in place of its numbers, as it does [for withdrawals](bug-watch-sent-a-withdrawn-invoice-again.md). We worked that through and did not build it.
-One confirmation would then answer for all of that supplier's numbers, and a credited e-invoice that came back later would be sent unasked. That is worse than a question.
+**Fix.** If the numbers do not fit, the backup leaves out those of each firm and side that has over 256, or else over 16, or else any, and names that firm. The other firms' numbers stay.
+A folder that takes the book over asks its question about old invoices only of the firms that are named, and its books hand that on.
+It asks for each invoice. A single mark for the whole supplier would have let one confirmation answer for all its numbers.
 
-**Test.** `one_partners_credited_numbers_do_not_stop_others_whenever_a_book_is_taken_over`, which is expected to fail.
+That supplier's own invoices are still asked about after each takeover, unless they are dated later. A backup of a fixed length cannot tell any number of credited invoices from new ones.
+
+**Tests.** `one_partners_credited_numbers_do_not_stop_others_whenever_a_book_is_taken_over` and `after_a_book_without_room_…`, in the client's `folders.rs`.

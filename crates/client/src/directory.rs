@@ -16,6 +16,7 @@
 //! taken-back.json            the numbers that credit notes and corrections have taken back
 //! withdrawals.json           what a person has withdrawn
 //! incomplete.json            when a book was last taken over that may lack some of those three
+//! incomplete-with.json       the same for single firms
 //! trusted.json               the key under which a book was last taken over, and the choices from before
 //! books/<id>.book            every book sent, with its seeds
 //! receipts/<sequence>.json   five receipts for each book saved
@@ -43,7 +44,9 @@ use serde::{
 };
 use zeroize::Zeroizing;
 
-use crate::{Amended, BookRef, Choices, Error, Listed, PayDays, Remembered, Scope, SealedBook, files};
+use crate::{
+    Amended, BookRef, Choices, Error, Listed, PartnerDays, PayDays, Remembered, Scope, SealedBook, files,
+};
 
 const CHARTER: &str = "charter.toml";
 const CONFIRMED: &str = "confirmed.json";
@@ -60,6 +63,7 @@ const PAY_DAYS: &str = "unlisted-pay-days.json";
 const TAKEN_BACK: &str = "taken-back.json";
 const WITHDRAWN: &str = "withdrawals.json";
 const INCOMPLETE: &str = "incomplete.json";
+const INCOMPLETE_WITH: &str = "incomplete-with.json";
 const TRUSTED: &str = "trusted.json";
 const MEMBERS: &str = "members.bin";
 const LOCK: &str = "lock";
@@ -321,6 +325,7 @@ impl Directory {
             taken_back: self.read_or_default(TAKEN_BACK)?,
             withdrawn: self.read_or_default(WITHDRAWN)?,
             incomplete_on: self.incomplete_on()?,
+            incomplete_with: self.incomplete_with()?,
         })
     }
 
@@ -342,6 +347,14 @@ impl Directory {
 
     pub fn write_incomplete_on(&self, day: Option<Day>) -> Result<(), Error> {
         self.write_if_changed(INCOMPLETE, &day)
+    }
+
+    pub fn incomplete_with(&self) -> Result<PartnerDays, Error> {
+        self.read_or_default(INCOMPLETE_WITH)
+    }
+
+    pub fn write_incomplete_with(&self, days: &PartnerDays) -> Result<(), Error> {
+        self.write_if_changed(INCOMPLETE_WITH, days)
     }
 
     pub fn trusted(&self) -> Result<Option<Trusted>, Error> {

@@ -64,7 +64,10 @@ pub use self::{
     choices::{Choices, keeps_pay_day},
     client::{Client, Observer, Options},
     error::{Error, Trouble, Troubles},
-    firm::{Amended, BookRef, Fetched, Firm, Members, PayDays, Remembered, Scope, Statement, Verified},
+    firm::{
+        Amended, BookRef, Fetched, Firm, Members, PartnerDays, PayDays, Remembered, Scope, Statement,
+        Verified,
+    },
     history::{Answers, Basis, Doubt, Listed, Reason},
     sealed::{Draft, Owner, SealedBook},
 };

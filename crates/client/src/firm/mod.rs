@@ -29,7 +29,7 @@ pub use self::{
     fetch::Fetched,
     members::Members,
     newer::BookRef,
-    remembered::{PayDays, Remembered},
+    remembered::{PartnerDays, PayDays, Remembered},
 };
 use crate::{
     Basis, Choices, Client, Doubt, Error, Listed, Owner, Reason, SealedBook,
@@ -538,7 +538,7 @@ impl Firm {
         }
 
         let mut history = History::default();
-        history.set_incomplete_on(self.incomplete_on()?);
+        history.set_incomplete(self.incomplete()?);
         self.directory.unreadable()?.runs.into_iter().for_each(|(run, day)| history.add_unreadable(run, day));
         if let Some(run) = self.incomplete_through()? {
             let later = self.directory.runs()?.into_iter().find(|&later| later > run);

@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use gridlock_book::{Day, Invoice};
+use gridlock_book::{Day, FirmTag, Invoice, Side};
 use gridlock_protocol::BookId;
 use serde::{Deserialize, Serialize};
 
@@ -54,6 +54,40 @@ impl PayDays {
     }
 }
 
+/// A day for some firms and sides.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Vec<(Side, FirmTag, Day)>", into = "Vec<(Side, FirmTag, Day)>")]
+pub struct PartnerDays(BTreeMap<(Side, FirmTag), Day>);
+
+impl From<Vec<(Side, FirmTag, Day)>> for PartnerDays {
+    fn from(all: Vec<(Side, FirmTag, Day)>) -> Self {
+        Self(all.into_iter().map(|(side, firm, day)| ((side, firm), day)).collect())
+    }
+}
+
+impl From<PartnerDays> for Vec<(Side, FirmTag, Day)> {
+    fn from(all: PartnerDays) -> Self {
+        all.0.into_iter().map(|((side, firm), day)| (side, firm, day)).collect()
+    }
+}
+
+impl PartnerDays {
+    /// That of this firm and side.
+    pub fn of(&self, side: Side, firm: FirmTag) -> Option<Day> {
+        self.0.get(&(side, firm)).copied()
+    }
+
+    /// The later day holds.
+    pub fn raise(&mut self, side: Side, firm: FirmTag, day: Day) {
+        let kept = self.0.entry((side, firm)).or_insert(day);
+        *kept = day.max(*kept);
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+}
+
 /// What matters if an invoice comes back on the list. The caller keeps the first three up to date, and applies them.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Remembered {
@@ -66,6 +100,8 @@ pub struct Remembered {
     /// Present if a book was taken over on this day that may lack some of those. An invoice that may be as old is
     /// held back when it comes on the list, until it is confirmed.
     pub incomplete_on: Option<Day>,
+    /// The same for single firms, whose numbers that were taken back had no room in such a book.
+    pub incomplete_with: PartnerDays,
 }
 
 impl Firm {
@@ -74,11 +110,11 @@ impl Firm {
         self.remembered_before(self.newer_book()?.and_then(|newer| newer.id))
     }
 
-    pub(super) fn incomplete_on(&self) -> Result<Option<Day>, Error> {
+    pub(super) fn incomplete(&self) -> Result<(Option<Day>, PartnerDays), Error> {
         // A list that cannot be read does not keep the statements from being read.
         match self.newer_book().ok().flatten() {
-            Some(newer) => Ok(self.remembered_before(newer.id)?.incomplete_on),
-            None => self.directory.incomplete_on(),
+            Some(newer) => self.remembered_before(newer.id).map(|it| (it.incomplete_on, it.incomplete_with)),
+            None => Ok((self.directory.incomplete_on()?, self.directory.incomplete_with()?)),
         }
     }
 
@@ -101,6 +137,7 @@ impl Firm {
     pub(super) fn take_over_remembered(&self, newer: BookRef, remembered: &Remembered) -> Result<(), Error> {
         let is_gone = newer.id.is_none();
         self.directory.write_incomplete_on(remembered.incomplete_on.max(is_gone.then(|| self.today())))?;
+        self.directory.write_incomplete_with(&remembered.incomplete_with)?;
         self.remember_pay_days(&remembered.pay_days)?;
         self.remember_withdrawn(&remembered.withdrawn)?;
         self.remember_taken_back(&remembered.taken_back)
@@ -125,6 +162,9 @@ impl Firm {
             ours.withdrawn.extend(theirs.withdrawn);
             // A thief whose key is still in force could name a day that never comes.
             ours.incomplete_on = ours.incomplete_on.max(theirs.incomplete_on.min(Some(self.today())));
+            for ((side, firm), day) in theirs.incomplete_with.0 {
+                ours.incomplete_with.raise(side, firm, day.min(self.today()));
+            }
             lacks_some = is_cut_short;
         } else {
             lacks_some = self.may_hide_an_own_book(book)?;

@@ -9,7 +9,10 @@ use gridlock_book::Day;
 use gridlock_protocol::{RunId, day_of};
 
 use super::{History, Key, Listed, Reason, key};
-use crate::backup::{OpenBook, Row};
+use crate::{
+    PartnerDays,
+    backup::{OpenBook, Row},
+};
 
 /// For so long an invoice without a date, or dated ahead, may be an old one. Without a limit, every new one would wait for ever.
 const UNDATED_DAYS: u16 = 31;
@@ -17,6 +20,7 @@ const UNDATED_DAYS: u16 = 31;
 #[derive(Default)]
 pub(super) struct Forgotten {
     incomplete_on: Option<Day>,
+    incomplete_with: PartnerDays,
     /// Those of the last book that have gone ahead in one under the present key.
     vouched_for: HashSet<Key>,
     has_vouched_for_any: bool,
@@ -31,8 +35,15 @@ fn issued(listed: &Listed) -> Option<Day> {
 }
 
 impl Forgotten {
+    /// When a book was last taken over that may lack something of this invoice.
+    fn day(&self, &(side, firm, _): &Key) -> Option<Day> {
+        self.incomplete_on.max(self.incomplete_with.of(side, firm))
+    }
+
     pub(super) fn add_book(&mut self, book: &OpenBook) {
-        let Some(day) = self.incomplete_on else { return };
+        if self.incomplete_on.is_none() && self.incomplete_with.is_empty() {
+            return;
+        }
         let (mut vouched_for, mut asked) = (HashSet::new(), HashSet::new());
         for Row { listed, is_held_back, slot, .. } in &book.rows {
             let key = key(&book.slots[*slot as usize]);
@@ -43,7 +54,7 @@ impl Forgotten {
                     asked.insert(key);
                 }
             }
-            if book.may_be_a_thiefs || listed.listed_on <= day || asked.contains(&key) {
+            if book.may_be_a_thiefs || Some(listed.listed_on) <= self.day(&key) || asked.contains(&key) {
                 let latest = self.old.entry(key).or_default();
                 *latest = issued(listed).unwrap_or(Day::LAST).max(*latest);
             }
@@ -54,7 +65,7 @@ impl Forgotten {
     }
 
     fn may_be_old(&self, key: &Key, listed: &Listed) -> bool {
-        let Some(day) = self.incomplete_on else { return false };
+        let Some(day) = self.day(key) else { return false };
         let issued = issued(listed);
         // What is not on the firm's list yet has no day of listing.
         let is_ahead = listed.listed_on > Day::default() && issued > Some(listed.listed_on);
@@ -67,9 +78,10 @@ impl Forgotten {
 }
 
 impl History {
-    /// Sets [`Remembered::incomplete_on`](crate::Remembered::incomplete_on). Do so before any book is added.
-    pub fn set_incomplete_on(&mut self, day: Option<Day>) {
-        self.forgotten.incomplete_on = day;
+    /// Sets [`Remembered::incomplete_on`](crate::Remembered::incomplete_on) and the same for single firms. Do so
+    /// before any book is added.
+    pub fn set_incomplete(&mut self, days: (Option<Day>, PartnerDays)) {
+        (self.forgotten.incomplete_on, self.forgotten.incomplete_with) = days;
     }
 
     /// The next run, if the firm has yet to answer for this invoice. It can only once a book has held it back.

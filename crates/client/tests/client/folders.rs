@@ -373,16 +373,25 @@ async fn a_book_carries_what_is_remembered_to_other_folders_and_keeps_its_length
         for theirs in [recovered, behind].map(|firm| firm.remembered().unwrap()) {
             assert_eq!(theirs.pay_days == pay_days, days == 100);
             assert_eq!(theirs.taken_back == credited(300), numbers == 300);
-            assert_eq!(theirs.incomplete_on.is_none(), numbers == 300);
+            assert_eq!(theirs.incomplete_on.is_none(), days == 100);
+            assert_eq!(theirs.incomplete_with.of(Side::Payable, FirmTag::of("B")).is_some(), numbers == 3000);
         }
     }
 }
 
 #[tokio::test]
 async fn after_a_book_without_room_an_old_invoice_that_comes_on_the_list_is_asked_about() {
+    asks_after_a_book_without_room(3000, 0).await;
+    asks_after_a_book_without_room(0, 3000).await;
+}
+
+async fn asks_after_a_book_without_room(numbers: u32, days: u32) {
     let cooperative = Cooperative::start(Limits::default()).await;
     let ([office, _], [key, _]) = two_firms(&cooperative).await;
-    office.remember_taken_back(&credited(3000)).unwrap();
+    let mut pay_days = PayDays::default();
+    (0..days).for_each(|i| pay_days.set(&dated(&format!("D{i}"), ""), Some(Day(60_000))));
+    office.remember_pay_days(&pay_days).unwrap();
+    office.remember_taken_back(&credited(numbers)).unwrap();
     office.send(|_| {}).await.unwrap();
     second_computer(&cooperative, &key).await.send(|_| {}).await.unwrap();
 
@@ -443,14 +452,25 @@ async fn a_book_cannot_have_invoices_asked_about_that_are_dated_after_it_is_take
 
 /// One credit note of a supplier can name so many numbers.
 #[tokio::test]
-#[should_panic(expected = "known bug: one partner's credited numbers hold back the others' invoices")]
 async fn one_partners_credited_numbers_do_not_stop_others_whenever_a_book_is_taken_over() {
     let cooperative = Cooperative::start(Limits::default()).await;
     let ([office, _], [key, _]) = two_firms(&cooperative).await;
-    office.remember_taken_back(&credited(3000)).unwrap();
+    let of_c = BTreeSet::from([(Side::Payable, FirmTag::of("C"), Some(7))]);
+    office.remember_taken_back(&(&credited(3000) | &of_c)).unwrap();
     office.send(|_| {}).await.unwrap();
     let laptop = second_computer(&cooperative, &key).await;
     laptop.add_invoices(vec![invoice(Side::Payable, "C", "1", 5)], Basis::AsIssued).unwrap();
-    let is_held_back = !laptop.doubts().unwrap().is_empty();
-    assert!(!is_held_back, "known bug: one partner's credited numbers hold back the others' invoices");
+    assert!(laptop.doubts().unwrap().is_empty() && laptop.remembered().unwrap().taken_back == of_c);
+
+    // One answer does not cover that partner's other invoices.
+    for number in ["N1", "N2"] {
+        laptop.add_invoices(vec![dated(number, "2020-01-01")], Basis::AsIssued).unwrap();
+        laptop.send(|_| {}).await.unwrap();
+        assert_eq!(
+            Vec::from_iter(laptop.doubts().unwrap().into_iter().map(|it| it.invoice.number)),
+            [number]
+        );
+        laptop.confirm_invoices(|_| true).unwrap();
+        laptop.send(|_| {}).await.unwrap();
+    }
 }
