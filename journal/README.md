@@ -191,7 +191,7 @@ Firms:
 - [A payment or a credit without a minus sign left its invoice in the book](bug-a-payment-without-a-sign.md)
 - [A choice of columns was passed over without a word](bug-a-choice-of-columns-was-passed-over.md)
 - [The page called a withdrawal saved that had matched nothing](bug-a-withdrawal-that-did-nothing.md)
-- [Old withdrawals fill the backup, and keep new invoices from `watch`](bug-old-withdrawals-fill-the-backup.md) (open)
+- [Old withdrawals fill the backup, and keep new invoices from `watch`](bug-old-withdrawals-fill-the-backup.md) (partly open)
 - [An edit revives an expired list](bug-an-edit-revives-an-expired-list.md)
 - [`watch` revives an expired list](bug-watch-revives-an-expired-list.md)
 - [A killed sending passed for another computer's book](bug-a-killed-sending-hid-a-newer-book.md)

@@ -15,7 +15,8 @@
 //! unlisted-pay-days.json     the pay days of invoices that have left the list
 //! taken-back.json            the numbers that credit notes and corrections have taken back
 //! withdrawals.json           what a person has withdrawn
-//! incomplete.json            when a book was last taken over that may lack some of those three
+//! withdrawn-through.json     for each firm, a day after which none of that is dated
+//! incomplete.json            when a book was last taken over that may lack some of those four
 //! incomplete-with.json       the same for single firms
 //! trusted.json               the key under which a book was last taken over, and the choices from before
 //! books/<id>.book            every book sent, with its seeds
@@ -62,6 +63,7 @@ const AMENDED: &str = "amended.json";
 const PAY_DAYS: &str = "unlisted-pay-days.json";
 const TAKEN_BACK: &str = "taken-back.json";
 const WITHDRAWN: &str = "withdrawals.json";
+const WITHDRAWN_THROUGH: &str = "withdrawn-through.json";
 const INCOMPLETE: &str = "incomplete.json";
 const INCOMPLETE_WITH: &str = "incomplete-with.json";
 const TRUSTED: &str = "trusted.json";
@@ -324,6 +326,7 @@ impl Directory {
             pay_days: self.read_or_default(PAY_DAYS)?,
             taken_back: self.read_or_default(TAKEN_BACK)?,
             withdrawn: self.read_or_default(WITHDRAWN)?,
+            withdrawn_through: self.read_or_default(WITHDRAWN_THROUGH)?,
             incomplete_on: self.incomplete_on()?,
             incomplete_with: self.incomplete_with()?,
         })
@@ -343,6 +346,10 @@ impl Directory {
 
     pub fn write_withdrawn(&self, withdrawn: &BTreeSet<Scope>) -> Result<(), Error> {
         self.write_if_changed(WITHDRAWN, withdrawn)
+    }
+
+    pub fn write_withdrawn_through(&self, days: &PartnerDays) -> Result<(), Error> {
+        self.write_if_changed(WITHDRAWN_THROUGH, days)
     }
 
     pub fn write_incomplete_on(&self, day: Option<Day>) -> Result<(), Error> {

@@ -313,6 +313,28 @@ fn a_pay_day_that_a_thief_has_moved_does_not_outlast_the_stolen_key() {
 }
 
 #[test]
+fn withdrawals_without_room_keep_no_invoice_from_watch_that_is_dated_later() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = workdir.found(Limits::default(), &["A"]);
+    let export = |rows: &str| {
+        fs::write(dir.path().join("open.csv"), format!("side,counterparty,number,amount,issued\n{rows}"))
+            .unwrap();
+    };
+    let ahead = "payable,b,ahead,5.00,2060-01-01\n";
+    export(&(String::from_iter((0..3000).map(|i| format!("payable,b,{i},5.00,2020-01-01\n"))) + ahead));
+    workdir.run("firm send --dir A open.csv").unwrap();
+    workdir.run("firm withdraw --dir A --all").unwrap();
+    workdir.run(&format!("firm init --dir new --id A --key A/firm.key {CHARTER}")).unwrap();
+    workdir.run("firm recover --dir new").unwrap();
+
+    export(&format!("{ahead}payable,b,0,5.00,2020-01-01\npayable,b,1,5.00,\npayable,b,new,1.00,2060-01-02"));
+    assert_eq!(workdir.watch("new", "open.csv")[0]["left_out"].as_array().unwrap().len(), 3);
+    let open = Firm::open(&dir.path().join("new")).unwrap().open_invoices().unwrap();
+    assert_eq!(Vec::from_iter(open.into_iter().map(|invoice| invoice.number)), ["new"]);
+}
+
+#[test]
 #[should_panic(expected = "known bug: old withdrawals keep new invoices out")]
 fn withdrawals_from_before_a_whole_sending_keep_no_new_invoice_from_watch() {
     let dir = tempfile::tempdir().unwrap();
