@@ -179,6 +179,27 @@ No limit, timing, load or seed changed in the fault schedules, the simulator or 
 | `oblivious.rs` carries a parcel through the post; `a_plan_moves_rows_there_and_back` moved; three tests and some fields were renamed | The same notes, sizes, seeds and bounds. As strict |
 | `tools/optimum.py` pairs an invoice's two sides when they stand in two rows | It now follows [the file's rules](../docs/economies.md#the-file). Where each invoice has one row, it counts what it did |
 
+## The tests that changed since 07b5525
+
+A sixth checker, who wrote none of them, compared the tests and harnesses of c01a30e with 07b5525, by their diffs. None that ran by default is now ignored. The tests of room and `cutoff.rs` had been checked by others.
+
+| Change | Verdict |
+|---|---|
+| `DAY_MS` in the rules' tests | Two local constants became one, with the same value. As strict |
+| `debts_that_carry_nothing_do_not_bring_a_chain_in` | The same three seeds and bound, now with two amounts. Stricter |
+| The fuzzer's bounds on workbooks | 64 MiB and 300 bytes a byte, where it was 2,000. It has more seeds and a limit on time. Stricter |
+| `nor_can_they_with_two_books_under_way` | It was ignored before, and only the reason's words changed. The model follows the new dating, keeps its properties and has one more |
+| `MOST_IN_ORDER` in the checker of promises | It excused accounts of over 64 invoices, and is gone. Stricter |
+| ed47cdc: two tests in `twice.rs` send once more before they confirm | What only `watch` has named can no longer be confirmed. The new sending is itself checked, and every old assertion stays. As strict |
+| `so_is_one_between_several_dead_ends` no longer asks for 99% *or* a night that is not settled | It is no longer expected to fail, and asks for 99%, which implies that. Stricter |
+| 61dd4b3: [flooders send no false certificates during a rebuild](bug-liars-tests-had-three-faults.md) | Three faults were too many. But it was **weaker**: no test was left of a rebuild under that flood. |
+| `two_leaders_in_a_row_stall_the_log_only_once` was replaced, and the tests of bans went with the bans | **Weaker, and the old assertion cannot hold** without [the bans that let two liars take over](bug-two-liars-take-over-the-log.md). Its 2 s live on in [a test that is expected to fail](bug-stalling-leaders-slow-saves.md) |
+| b889827: the tests of the forecast's warning and of the alert for a late run expect eight hours, not 40 minutes | **Looser**, with the thresholds that they test. It is [an open bug](bug-nights-over-forty-minutes.md) |
+| `floods.rs` and the benchmark `abuse` have more room | Quotas are now reserved, so the same hostile firms need it to enrol. Their loads and limits are the same |
+| A PDF with a stream that is compressed twice is opened, unless that stream holds objects | Such a stream is not unpacked. Those with objects are still refused, in four spellings |
+| `a_lying_server_cannot_fill_a_firms_memory_with_a_list` asks for a statement | A plain request no longer takes so long an answer, which a new test shows. As strict |
+| `an_author_that_replays_enrolments…` counts a full incarnation as 200, not 0; a save at a cutoff may wait for the fourth clock, not the fifth | Stricter |
+
 ## An operator's command gave up on servers that were starting
 
 On ba2e3b9 the refresh test failed: it starts five servers and at once runs `charter refresh`, which said that fewer than three answer. That command, `close` and `reschedule` asked for
