@@ -6,6 +6,7 @@
 //! That store also notes which record each book has, so nothing is read at a start or kept in memory for a book.
 //! The note is only a hint, since a crash or damage can part the two: a record names the book that it belongs to.
 
+use std::collections::HashSet;
 use std::fs::File;
 use std::io::{self, BufWriter, ErrorKind, Read};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
@@ -30,6 +31,8 @@ pub struct BookSeedFile {
     /// How many records it had when it was opened.
     inherited: Record,
     spare: Mutex<Spare>,
+    /// The records that were erased since then, until the others have been reclaimed.
+    erased_meanwhile: Mutex<Option<HashSet<Record>>>,
 }
 
 struct Spare {
@@ -44,7 +47,8 @@ impl BookSeedFile {
             File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)?;
         path.parent().map_or(Ok(()), |dir| File::open(dir)?.sync_all())?;
         let inherited = file.metadata()?.len() / RECORD_BYTES as u64;
-        Ok(Self { file, inherited, spare: Mutex::new(Spare { free: Vec::new(), end: inherited }) })
+        let spare = Mutex::new(Spare { free: Vec::new(), end: inherited });
+        Ok(Self { file, inherited, spare, erased_meanwhile: Mutex::new(Some(HashSet::new())) })
     }
 
     /// Overwrites all of a file that is no longer used, if there is one.
@@ -56,12 +60,23 @@ impl BookSeedFile {
         writer.into_inner()?.sync_data()
     }
 
-    /// Erases what a crash has left in records other than those that were `taken` when the file was opened, and
-    /// frees them. It may be called once, beside reads and writes.
-    pub fn reclaim(&self, taken: impl Iterator<Item = io::Result<Record>>) -> io::Result<()> {
+    /// Erases and frees all records but those that held a key's seeds, as its note said, when the file was opened.
+    /// A crash or a restored backup can leave others. It may be called once, beside reads and writes.
+    pub fn reclaim<K: AsRef<[u8]>>(
+        &self,
+        notes: impl Iterator<Item = io::Result<(K, Record)>>,
+    ) -> io::Result<()> {
         let mut is_taken = vec![false; self.inherited as usize];
-        for record in taken {
-            is_taken.get_mut(record? as usize).into_iter().for_each(|is_taken| *is_taken = true);
+        for note in notes {
+            let (key, record) = note?;
+            if let Some(is_taken) = is_taken.get_mut(record as usize) {
+                // One that cannot be read is left to whoever needs it.
+                *is_taken |= !matches!(self.own(key.as_ref(), Some(record)), Ok(None));
+            }
+        }
+        // These were their keys' at the start, and may be others' by now.
+        for record in self.erased_meanwhile.lock().take().into_iter().flatten() {
+            is_taken.get_mut(record as usize).into_iter().for_each(|is_taken| *is_taken = true);
         }
         let free: Vec<_> = (0..self.inherited).filter(|&record| !is_taken[record as usize]).collect();
         for &record in &free {
@@ -89,6 +104,7 @@ impl BookSeedFile {
     /// Overwrites the key's seeds, and gives their record, if `record` has them.
     pub fn erase(&self, key: &[u8], record: Option<Record>) -> io::Result<Option<Record>> {
         let Some(record) = self.own(key, record)? else { return Ok(None) };
+        self.erased_meanwhile.lock().iter_mut().for_each(|erased| _ = erased.insert(record));
         self.file.write_all_at(&EMPTY, offset(record)).map(|()| Some(record))
     }
 
@@ -175,8 +191,35 @@ mod tests {
         assert_eq!(disk.after_a_cut("seeds").unwrap().len(), 3 * RECORD_BYTES);
 
         let file = open();
-        file.reclaim([Ok(0), Ok(2), Ok(9)].into_iter()).unwrap();
+        file.reclaim([Ok(([1], 0)), Ok(([3], 2)), Ok(([9], 9))].into_iter()).unwrap();
         assert_eq!([1, 2, 3].map(|key| disk.has_a_trace_of(&[key; SEEDS_BYTES])), [true, false, true]);
         assert_eq!([4, 5].map(|key| file.write(&[key], None, &[key; SEEDS_BYTES]).unwrap()), [1, 3]);
+    }
+
+    /// The notes and the file were copied at different moments, and a record was used again in between.
+    #[test]
+    fn a_start_erases_seeds_in_a_record_that_only_another_keys_note_names() {
+        let disk = Disk::default();
+        let open = || BookSeedFile::open(&disk.path().join("seeds")).unwrap();
+        let file = open();
+        (1..3).for_each(|key| _ = file.write(&[key], None, &[key; SEEDS_BYTES]).unwrap());
+        file.sync().unwrap();
+
+        open().reclaim([([7], 0), ([8], 1), ([2], 1), ([9], 1)].map(Ok).into_iter()).unwrap();
+        assert_eq!([1, 2].map(|key| disk.has_a_trace_of(&[key; SEEDS_BYTES])), [false, true]);
+    }
+
+    #[test]
+    fn but_not_in_one_that_has_passed_to_another_key_since_the_start() {
+        let disk = Disk::default();
+        let open = || BookSeedFile::open(&disk.path().join("seeds")).unwrap();
+        open().write(&[1], None, &[1; SEEDS_BYTES]).unwrap();
+
+        let file = open();
+        file.release(file.erase(&[1], Some(0)).unwrap().into_iter().collect());
+        assert_eq!(file.write(&[2], None, &[2; SEEDS_BYTES]).unwrap(), 0);
+        file.reclaim([Ok(([1], 0))].into_iter()).unwrap();
+        assert_eq!(file.write(&[3], None, &[3; SEEDS_BYTES]).unwrap(), 1);
+        assert_eq!(file.get(&[2], 0).unwrap(), Some(vec![2; SEEDS_BYTES]));
     }
 }

@@ -50,7 +50,7 @@ pub const TARGET: Target = Target {
         runner.audit(RunId::FIRST).into_iter().for_each(|share| share.verify(&COOPERATIVE).unwrap());
         let seeds_of_books = BookSeedFile::open(&dir.path().join("book-seeds")).unwrap();
         seeds_of_books.get(b"key", 0).unwrap();
-        seeds_of_books.reclaim([Ok(1)].into_iter()).unwrap();
+        seeds_of_books.reclaim([Ok((b"key", 1))].into_iter()).unwrap();
     },
     memory: (4, 400),
 };
