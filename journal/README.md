@@ -207,6 +207,7 @@ Firms:
 - [A flood pushes out a call from its own address](bug-a-busy-flood-pushes-out-a-larger-call.md) (open)
 - [A repeated write of a run's seeds was called durable before its name was synced](bug-a-repeated-write-of-seeds-did-not-sync.md)
 - [Seeds that a server was erasing were called damaged](bug-erased-seeds-were-called-damaged.md)
+- [One file that could not be erased kept a server from erasing the others](bug-one-file-stopped-all-erasure.md)
 - [After a restore from a backup, a book's seeds could outlive every refresh](bug-restored-seeds-outlived-a-refresh.md)
 - [Two firms that should look alike sent different numbers of bytes](bug-twins-sent-different-amounts.md) (open)
 - [Replacing a newer book dropped an unsaved pay day](bug-a-newer-book-dropped-an-unsaved-pay-day.md)

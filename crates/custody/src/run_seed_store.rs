@@ -118,14 +118,16 @@ impl RunSeedStore {
 
     /// Erases all seeds but those whose [`SeedsRef::name`] is still needed.
     pub fn retain(&self, is_needed: impl Fn(Digest) -> bool) -> io::Result<()> {
+        let mut outcome = Ok(());
         for file in fs::read_dir(self.dir.join(FILES))? {
             let path = file?.path();
             let name = path.file_name().and_then(|name| name.to_str()?.parse().ok());
             if name.is_some_and(|name| !is_needed(name)) {
-                erase(&path)?;
+                // One that fails must not spare the others.
+                outcome = outcome.and(if path.is_dir() { fs::remove_dir(&path) } else { erase(&path) });
             }
         }
-        Ok(())
+        outcome
     }
 
     fn draft(&self, seeds: &HeldSeeds) -> io::Result<Draft> {
@@ -294,6 +296,21 @@ mod tests {
         let written = store.write(&public, &seeds.held_by(ServerId::ALL[0]));
         RunSeedStore::open(dir.path()).unwrap();
         assert_eq!(written.unwrap_err().kind(), ErrorKind::IsADirectory);
+    }
+
+    #[test]
+    fn a_file_that_cannot_be_erased_spares_no_other_and_an_empty_directory_goes() {
+        let dir = tempfile::tempdir().unwrap();
+        let store = RunSeedStore::open(dir.path()).unwrap();
+        let path = |number: u8| dir.path().join(FILES).join(Digest([number; 32]).to_string());
+        (0..10).for_each(|number| fs::create_dir_all(path(number).join("somebody else's")).unwrap());
+        (10..20).for_each(|number| fs::write(path(number), b"seeds").unwrap());
+        assert!(store.retain(|_| false).is_err());
+        assert!((0..20).all(|number| path(number).exists() == (number < 10)));
+
+        (0..10).for_each(|number| fs::remove_dir(path(number).join("somebody else's")).unwrap());
+        store.retain(|_| false).unwrap();
+        assert!((0..20).all(|number| !path(number).exists()));
     }
 
     #[test]
