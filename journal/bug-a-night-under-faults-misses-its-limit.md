@@ -9,4 +9,19 @@ It never stood still, and its result was right. [The record](../docs/promise-lis
 
 **Test.** Only that scene, which needs root and is not part of CI. A test of elapsed time would not fail reliably, so none is marked as expected to fail.
 
-**Again at `8dbce6d`.** With 77 scenes at once on 17 cores, 43 of 80 missed a run's limit. `a-run-under-faults-equals-its-rehearsal` had three cores of its own, and was at 83% and advancing after its 600 s. It took 421 s at `640f95c`. Whether the crowding or a fix in between is the cause is not known.
+**Again at `8dbce6d`.** With 77 scenes at once on 17 cores, 43 of 80 missed a run's limit. `a-run-under-faults-equals-its-rehearsal` had three cores of its own, and was at 83% and advancing after its 600 s. It took 421 s at `640f95c`.
+
+**At `c01a30e`** that scene was played once more with the same seed, on four cores of its own, and passed. So did all others that have a limit. The servers' logs give these seconds:
+
+| | `640f95c`, seed 6310 | `8dbce6d`, seed 7412 | `c01a30e`, seed 7412 |
+|---|---|---|---|
+| The night | 421 | 83% in 600 | 481 |
+| Committees | 31 | 51 | 38 |
+| Work that ended in a checkpoint | 248 | 301 | 263 |
+| Of that, until 80% | 208 | 288 | 213 |
+| Choosing committees | 113 | 205 | 143 |
+| Work that faults undid, and noticing them | 60 | 94 | 75 |
+| The median time to seal a checkpoint | 0.010 | 0.015 | 0.010 |
+
+The same work takes as long as at `640f95c`, and choosing a committee 3.6 to 4.0 s in all three. So the code has not become slower. At `8dbce6d` both the work and the sealing took about 40% longer, on three cores of an overloaded machine, and a longer night meets more faults.
+The limit is still missed on such cores, so this stays open.
