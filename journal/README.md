@@ -133,6 +133,7 @@ Firms:
 - [The receipts of a late book hid the book that replaced it](bug-receipts-of-a-replaced-late-book.md)
 - [A newer book's credit notes and padding were dropped](bug-a-newer-book-dropped-credit-notes.md)
 - [An edit hit both sides, or was undone by `watch`](bug-an-edit-hit-too-much-or-was-undone.md)
+- [A sending or a takeover raced `watch`](bug-a-sending-raced-watch.md)
 - [Columns that were chosen for another file captured the Python module's](bug-chosen-columns-captured-our-format.md)
 - [A credit note was passed over or forgotten](bug-credit-note-passed-over.md)
 - [A credit note was judged harmless once, by a folder that was behind](bug-a-credit-note-was-judged-once.md)

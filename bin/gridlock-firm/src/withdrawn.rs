@@ -55,7 +55,7 @@ fn note(firm: &Firm, more: impl Iterator<Item = Invoice>) -> Result<()> {
     store(firm, &all)
 }
 
-/// `watch` makes its new list from the old one in several steps, and would undo an edit that came between them.
+/// A new list is made from the old one in several steps, and would undo whatever came between them.
 #[cfg(not(target_family = "wasm"))]
 pub fn lock_edits(firm: &Firm) -> Result<gridlock_client::Lock> {
     Ok(firm.lock_file("edits.lock")?)

@@ -87,6 +87,59 @@ fn abandon_run_1_after(workdir: &Workdir, cluster: &Cluster, while_closed: impl 
 }
 
 #[test]
+fn a_sending_of_files_neither_undoes_another_command_nor_is_undone_by_watch() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = workdir.found(Limits::default(), &["A"]);
+    let are_refused = |lines: &[&str]| {
+        for line in lines {
+            assert!(workdir.run(line).is_err_and(|it| it.contains("another program is using")), "{line}");
+        }
+    };
+    export(&workdir, "open.csv", "payable,b,1,1.00\npayable,b,2,2.00");
+    export(&workdir, "later.csv", "payable,b,2,2.00");
+    workdir.while_listing("A", "firm watch --once --dir A open.csv", || {
+        are_refused(&[
+            "firm send --dir A later.csv",
+            "firm send --dir A --add later.csv",
+            "firm recover --dir A",
+        ]);
+    });
+    workdir.while_listing("A", "firm send --dir A open.csv", || {
+        are_refused(&["firm withdraw --dir A --counterparty b --number 1"]);
+    });
+}
+
+#[test]
+fn watch_does_not_undo_a_book_that_is_taken_over_while_it_reads_its_files() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = workdir.found(Limits::default(), &["A"]);
+    workdir.send("A", "payable,b,1,9.00", "").unwrap();
+    workdir.run(&format!("firm init --dir laptop --id A --key A/firm.key {}", crate::firm::CHARTER)).unwrap();
+    workdir.run("firm recover --dir laptop").unwrap();
+    export(&workdir, "watched.csv", "payable,b,1,9.00");
+
+    // It is held up by its settings, which are a pipe.
+    workdir.run("firm contact --dir A Mill M").unwrap();
+    let (path, settings) = (dir.path().join("A/import.json"), read(dir.path(), "A/import.json"));
+    fs::remove_file(&path).unwrap();
+    assert!(std::process::Command::new("mkfifo").arg(&path).status().unwrap().success());
+    let mut watch = command(dir.path(), "firm watch --once --dir A watched.csv").spawn().unwrap();
+    let (name, (opened, pipe)) = (path.clone(), std::sync::mpsc::channel());
+    std::thread::spawn(move || opened.send(fs::File::create(name).unwrap()));
+    let mut pipe = pipe.recv_timeout(PATIENCE).unwrap();
+    fs::remove_file(path).unwrap();
+    workdir.send("laptop", "payable,b,1,4.00", "").unwrap();
+    workdir.run("firm recover --dir A").unwrap();
+    std::io::Write::write_all(&mut pipe, settings.as_bytes()).unwrap();
+    drop(pipe);
+    watch.wait().unwrap();
+    let firm = gridlock_client::Firm::open(&dir.path().join("A")).unwrap();
+    assert_eq!(firm.saved_invoices().unwrap().unwrap()[0].amount_cents, 400);
+}
+
+#[test]
 fn a_firm_is_told_once_that_its_run_was_abandoned_its_book_has_expired_or_it_is_suspended() {
     let dir = tempfile::tempdir().unwrap();
     let workdir = Workdir(dir.path());
