@@ -195,6 +195,7 @@ Firms:
 - [Old withdrawals fill the backup, and keep new invoices from `watch`](bug-old-withdrawals-fill-the-backup.md) (partly open)
 - [An edit revives an expired list](bug-an-edit-revives-an-expired-list.md)
 - [`watch` revives an expired list](bug-watch-revives-an-expired-list.md)
+- [An edit revived a book that a cut in its quota had ended](bug-an-edit-revived-an-ended-book.md)
 - [A killed sending passed for another computer's book](bug-a-killed-sending-hid-a-newer-book.md)
 - [A rescheduled run used an older book than the one that was saved by its cutoff](bug-a-rescheduled-run-ignored-a-saved-book.md)
 - [Three things that operators were not told](bug-three-things-operators-were-not-told.md)

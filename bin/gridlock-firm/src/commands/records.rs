@@ -158,7 +158,9 @@ pub async fn status(session: &Session, out: Output) -> Result<()> {
         _ if let Some(newer) = &newer => newer,
         (Some(_), false) if standing.has_expired || standing.is_ending || standing.was_ended => "",
         (Some(_), false) => "The servers hold your book.\n",
-        (Some(_), true) if standing.has_expired => "Your last changes were NOT saved.\n",
+        (Some(_), true) if standing.has_expired || standing.was_ended => {
+            "Your last changes were NOT saved.\n"
+        }
         (Some(_), true) => {
             "Your last changes were NOT saved: the servers may use your earlier book. Send again.\n"
         }

@@ -315,6 +315,30 @@ fn a_book_that_a_cut_quota_ended_is_called_neither_expired_nor_about_to() {
 }
 
 #[test]
+fn neither_an_edit_nor_watch_brings_back_a_book_that_a_cut_quota_ended() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = workdir.found(Limits::default(), &[]);
+    let key =
+        workdir.run(&format!("firm init --dir A --id A {}", crate::firm::CHARTER)).unwrap()["key"].take();
+    let set_quota = |verb: &str, slots: u32| {
+        workdir
+            .as_operators(&format!("{verb} --id A --firm-key {} --max-slots {slots}", key.as_str().unwrap()))
+    };
+    set_quota("enrol", 100);
+    workdir.send("A", "payable,b,1,1.00\npayable,b,2,2.00", "").unwrap();
+    set_quota("replace-key", 0);
+    set_quota("replace-key", 100);
+    assert_eq!(workdir.error_of("firm withdraw --dir A --counterparty b --number 1"), "book_ended");
+    let status = crate::gridlock(dir.path(), "firm status --dir A");
+    assert!(status.contains("quota") && !status.contains("earlier book"), "{status}");
+
+    export(&workdir, "new.csv", "payable,b,3,3.00");
+    workdir.watch("A", "open.csv new.csv");
+    assert_eq!(saved_numbers(&workdir, "A"), ["3"]);
+}
+
+#[test]
 fn watch_waits_for_a_fifth_server_that_is_slow() {
     let dir = tempfile::tempdir().unwrap();
     let workdir = Workdir(dir.path());
