@@ -6,9 +6,9 @@
 
 **Cause.** Each edit sends the whole list as a new book, which stands for as many runs as any.
 
-**Fix.** Once the book has expired, a withdrawal, a pay day, a choice or an addition is kept in the folder and not sent. It fails with `book_expired`, and asks for all open invoices. Sending the list again as it stands is still possible, since that is asked for in so many words.
+**Fix.** Once the book has expired, a withdrawal, a pay day, a choice or an addition is kept in the folder and not sent. It fails with `book_expired`, and asks for all open invoices. Sending the list again as it stands is still possible on the command line, since that is asked for in so many words.
 Until then an edit is sent, since the book is in a run or may yet be. Like any sending, it starts the book's runs anew. `--book-stands-days` is the limit that an edit does not renew.
 
 **The test** is `withdrawing_one_invoice_of_an_expired_book_brings_no_other_back`.
 
-A review of this fix found that `status` then said that the earlier book might be used, and advised sending again, which revives the list. It now asks only for the open invoices (`status_does_not_advise_sending_an_expired_list_again_after_an_edit`). By its code, the page still shows that advice.
+A review of this fix found that `status` then said that the earlier book might be used, and advised sending again, which revives the list. It now asks only for the open invoices (`status_does_not_advise_sending_an_expired_list_again_after_an_edit`). The page went on offering it, with a button that did so. It now asks for the open invoices too, and never sends an expired or ended list again (`the_page_does_not_offer_to_send_an_expired_list_again_after_an_edit`).

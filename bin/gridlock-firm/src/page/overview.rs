@@ -103,8 +103,11 @@ impl App {
         overview["trouble"] = json!(trouble.into_iter().chain(standing).reduce(|a, b| format!("{a} {b}")));
         overview["has_newer_book"] = json!(has_newer_book);
         overview["is_from_elsewhere"] = json!(book.is_none() && newest.is_some());
+        // That offers to send the list again, which would bring back a book that is out.
         overview["is_unsaved"] = json!(
             !has_newer_book
+                && !fetched.standing.has_expired
+                && !fetched.standing.was_ended
                 && !self.progress.borrow().is_sending
                 && crate::unlisted::has_unsaved_changes(firm)?
         );

@@ -61,9 +61,7 @@ enum Edit {
     /// One invoice, or all.
     Withdraw(Option<Invoice>),
     PayDay(Invoice, Option<Date>),
-    /// Only the firm's choices have changed.
-    Choices,
-    /// It is sent again as it stands.
+    /// It has changed already, or only the firm's choices have.
     Keep,
 }
 
@@ -119,7 +117,7 @@ impl App {
         self.session.firm.set_choices(choices)?;
         let has_a_book = !self.session.firm.invoices()?.is_empty();
         if has_a_book {
-            self.start(Edit::Choices)?;
+            self.start(Edit::Keep)?;
         }
         Ok(has_a_book.into())
     }
@@ -174,7 +172,6 @@ impl App {
         if !is_whole {
             self.session.ensure_list_is_current()?;
         }
-        let may_renew = is_whole || matches!(edit, Edit::Keep);
         let missing =
             Failure::new("no_such_invoice", "nothing was changed, since that invoice is no longer listed");
         let unreachable = match edit {
@@ -205,15 +202,13 @@ impl App {
                 }
                 fetch.await?
             }
-            Edit::Choices | Edit::Keep => fetch.await?,
+            Edit::Keep => fetch.await?,
         };
         if let Some(error) = unreachable {
             return Err(error.into());
         }
         if !is_whole {
             self.session.ensure_list_is_current()?;
-        }
-        if !may_renew {
             self.session.ensure_book_has_not_expired().await?;
         }
         let show = |receipt: &Receipt| {

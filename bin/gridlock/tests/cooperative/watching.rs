@@ -201,6 +201,34 @@ fn status_does_not_advise_sending_an_expired_list_again_after_an_edit() {
 }
 
 #[test]
+fn the_page_does_not_offer_to_send_an_expired_list_again_after_an_edit() {
+    use gridlock_firm::page::{Call, Program};
+
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = workdir.found(Limits { book_expiry_runs: 1, ..Limits::default() }, &["A"]);
+    workdir.send("A", "payable,b,1,1.00\npayable,b,2,2.00", "").unwrap();
+    workdir.clear("A", 1);
+    workdir.until(7, |status| status["published"] == 1);
+    workdir.run("firm withdraw --dir A --counterparty b --number 1").unwrap_err();
+    let (runtime, page) =
+        (tokio::runtime::Runtime::new().unwrap(), Program::open(dir.path().join("A")).unwrap());
+    let call = |method, path| {
+        runtime.block_on(page.answer(Call { method, path, name: String::new(), body: Vec::new() })).unwrap()
+    };
+    let once = |path, is_ready: fn(&Value) -> bool| {
+        let pause = |_: &_| std::thread::sleep(std::time::Duration::from_millis(100));
+        (0..1200).inspect(pause).map(|_| call("GET", path)).find(is_ready).unwrap()
+    };
+    assert_eq!(once("overview", |it| it["book"]["has_expired"] == true)["is_unsaved"], false);
+
+    // The offer may still be on the screen from before.
+    call("POST", "send-again");
+    let outcome = once("progress", |it| !it["outcome"].is_null())["outcome"].take();
+    assert!(outcome["failed"].as_str().is_some_and(|it| it.contains("expired")), "{outcome}");
+}
+
+#[test]
 fn one_new_file_brings_back_no_expired_invoice_of_an_old_one() {
     let dir = tempfile::tempdir().unwrap();
     let workdir = Workdir(dir.path());
