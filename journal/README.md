@@ -193,6 +193,8 @@ Firms:
 - [A choice of columns was passed over without a word](bug-a-choice-of-columns-was-passed-over.md)
 - [The page called a withdrawal saved that had matched nothing](bug-a-withdrawal-that-did-nothing.md)
 - [Old withdrawals fill the backup, and keep new invoices from `watch`](bug-old-withdrawals-fill-the-backup.md) (partly open)
+- [An addition did not list what it withdrew](bug-an-addition-did-not-list-what-it-dropped.md)
+- [Old withdrawals fill the backup, and keep new invoices from `watch`](bug-old-withdrawals-fill-the-backup.md) (open)
 - [An edit revives an expired list](bug-an-edit-revives-an-expired-list.md)
 - [`watch` revives an expired list](bug-watch-revives-an-expired-list.md)
 - [An edit revived a book that a cut in its quota had ended](bug-an-edit-revived-an-ended-book.md)

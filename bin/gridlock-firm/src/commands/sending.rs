@@ -22,7 +22,7 @@ use crate::session::{
 };
 use crate::shown;
 use crate::standing::SUSPENDED;
-use crate::taking_part::Sent;
+use crate::taking_part::{Sent, identity};
 use crate::unlisted::{self, Unlisted};
 
 /// How long the two slowest servers get after the book is saved.
@@ -75,7 +75,7 @@ pub async fn check(session: &Session, files: &Files, out: Output) -> Result<()> 
     let import = files.import(session).await?.context("name the files to check")?;
     let newer = session.look_for_a_newer_book().await.err();
     newer.iter().for_each(|error| eprintln!("Take care: {error}."));
-    let changes = session.changes(&import.items, Earlier::Withdraw)?;
+    let changes = session.changes(&import.items)?;
     let mut report = summary(&import, changes.as_ref());
     report["has_newer_book"] = json!(matches!(newer, Some(Error::NewerBook(_))));
     report["invoices"] = json!(import.items.iter().map(|item| &item.invoice).collect::<Vec<_>>());
@@ -159,7 +159,15 @@ async fn list_files(
     if args.add {
         session.ensure_list_is_current().context("nothing was sent")?;
     }
-    let changes = session.changes(&import.items, earlier)?;
+    let closed: HashSet<_> = import.closed.iter().cloned().collect();
+    let is_closed = |Invoice { side, counterparty, number, .. }: &Invoice| {
+        closed.contains(&(*side, normalise_firm_id(counterparty), normalise_number(number)))
+    };
+    let mut changes = session.changes(&import.items)?;
+    if let Some(changes) = changes.as_mut().filter(|_| args.add) {
+        let named = session.named_by(&import.amendments)?;
+        changes.dropped.retain(|old| is_closed(old) || named.contains(&identity(old)));
+    }
     let report = summary(&import, changes.as_ref());
     if !out.json {
         out.print(&report, describe(&import, changes.as_ref(), session.currency())?)?;
@@ -181,10 +189,7 @@ async fn list_files(
     };
     session.list(import.items, booked, earlier, tell).await.context("nothing was sent")?;
     if args.add {
-        let closed: HashSet<_> = import.closed.into_iter().collect();
-        crate::withdrawn::withdraw(&session.firm, |Invoice { side, counterparty, number, .. }| {
-            closed.contains(&(*side, normalise_firm_id(counterparty), normalise_number(number)))
-        })?;
+        crate::withdrawn::withdraw(&session.firm, is_closed)?;
         session.amend_list(&import.amendments)?;
     }
     Ok((report, unreachable))

@@ -131,6 +131,21 @@ fn a_credit_note_in_a_book_that_is_saved_during_a_sending_holds_back_what_may_re
 }
 
 #[test]
+fn an_addition_lists_what_it_withdraws_as_dropped() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = workdir.found(Limits::default(), &["A"]);
+    workdir.send("A", "payable,b,1,1.00\npayable,b,2,2.00\npayable,b,3,3.00", "").unwrap();
+    let dropped = |sent: Value| {
+        Vec::from_iter(sent["changes"]["dropped"].as_array().unwrap().iter().map(|it| it["number"].clone()))
+    };
+    assert_eq!(dropped(workdir.send("A", "payable,b,1,0.00\npayable,b,4,4.00", " --add").unwrap()), ["1"]);
+    workdir.issue(TO_A, "C1", 381, 2, Some("2"));
+    assert_eq!(dropped(workdir.run("firm send --dir A --add inbox").unwrap()), ["2"]);
+    assert_eq!(Firm::open(&dir.path().join("A")).unwrap().saved_invoices().unwrap().unwrap().len(), 2);
+}
+
+#[test]
 fn an_einvoice_that_follows_a_credit_note_waits_for_a_person() {
     let dir = tempfile::tempdir().unwrap();
     let workdir = Workdir(dir.path());
