@@ -206,6 +206,7 @@ Firms:
 - [A raised expiry and an abandonment revived a book](bug-a-raised-expiry-revived-a-book.md)
 - [In an outage, a closed run was not shown](bug-a-closed-run-was-not-shown.md)
 - [Rows that a workbook's filter hides were sent](bug-hidden-rows-were-sent.md)
+- [A hidden row in a hidden sheet refused a workbook](bug-a-hidden-sheet-refused-a-workbook.md)
 - [The Python module needed five servers for a statement](bug-python-needed-five-servers-for-a-statement.md)
 - [One server saw whether a firm's invoices had changed between two sendings](bug-servers-saw-whether-a-list-had-changed.md) (in part)
 - [A flood pushes out a call from its own address](bug-a-busy-flood-pushes-out-a-larger-call.md) (open)

@@ -6,6 +6,6 @@
 
 **Cause.** Hidden sheets were skipped, but nothing looked at hidden rows.
 
-**Fix.** A workbook that has a value in a hidden row is an error, which asks to show or delete those rows. They may as well be a folded group of open invoices, so the program does not guess.
+**Fix.** A workbook that has a value in a hidden row of a visible sheet is an error, which asks to show or delete those rows. They may as well be a folded group of open invoices, so the program does not guess.
 
 **The test** is `a_row_that_a_filter_hides_is_not_sent`.

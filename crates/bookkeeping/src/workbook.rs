@@ -32,7 +32,7 @@ struct Cell {
 
 /// The name and the rows of each visible sheet that is not empty.
 pub(crate) fn sheets(bytes: &[u8]) -> Result<Vec<(String, Vec<Row>)>, Problem> {
-    let unpacked = unpack(bytes)?;
+    let (unpacked, has_hidden_rows) = unpack(bytes)?;
     let mut workbook = Xlsx::new(Metered::new(&unpacked)).map_err(unreadable)?;
     // A shared string may be named by any number of cells.
     let mut text_room = Room::to_unpack(bytes);
@@ -43,7 +43,8 @@ pub(crate) fn sheets(bytes: &[u8]) -> Result<Vec<(String, Vec<Row>)>, Problem> {
         if sheet.typ != SheetType::WorkSheet || sheet.visible != SheetVisible::Visible {
             continue;
         }
-        let mut reader = workbook.worksheet_cells_reader(&sheet.name).map_err(unreadable)?;
+        let missing = |_| if has_hidden_rows { Problem::HiddenRows } else { Problem::Spreadsheet };
+        let mut reader = workbook.worksheet_cells_reader(&sheet.name).map_err(missing)?;
         let formats: &Vec<_> = formats.get_or_insert_with(|| {
             let formats = reader.styles().iter().map(|style| style.number_format.as_ref());
             formats.map(|format| Format::of(format.map_or("", |it| &it.format_code))).collect()
@@ -92,22 +93,30 @@ fn unreadable(_: impl std::error::Error) -> Problem {
 }
 
 /// The same archive without compression, so that the library's work can be metered by the bytes that it reads.
-fn unpack(bytes: &[u8]) -> Result<Vec<u8>, Problem> {
+/// A part with hidden rows is left out, so that only a sheet which is read fails for them. Says whether any was.
+fn unpack(bytes: &[u8]) -> Result<(Vec<u8>, bool), Problem> {
     let mut archive = ZipArchive::new(Metered::new(bytes)).map_err(unreadable)?;
     Room(MAX_PARTS).take(archive.len())?;
     let mut room = Room::to_unpack(bytes);
     let mut unpacked = ZipWriter::new(Cursor::new(Vec::new()));
     let stored = SimpleFileOptions::DEFAULT.compression_method(CompressionMethod::Stored);
+    let mut has_hidden_rows = false;
     for index in 0..archive.len() {
         let part = archive.by_index(index).map_err(unreadable)?;
         let (name, mut content) = (String::from_utf8_lossy(part.name_raw()).into_owned(), Vec::new());
         part.take(room.0 as u64 + 1).read_to_end(&mut content).map_err(unreadable)?;
         room.take(content.len())?;
-        check_what_is_copied(&content, bytes.len())?;
+        match check_what_is_copied(&content, bytes.len()) {
+            Err(Problem::HiddenRows) => {
+                has_hidden_rows = true;
+                continue;
+            }
+            checked => checked?,
+        }
         unpacked.start_file(name, stored).map_err(unreadable)?;
         unpacked.write_all(&content).map_err(unreadable)?;
     }
-    Ok(unpacked.finish().map_err(unreadable)?.into_inner())
+    Ok((unpacked.finish().map_err(unreadable)?.into_inner(), has_hidden_rows))
 }
 
 /// It reads a part as the library does, which therefore stops at the same fault, if there is one.

@@ -87,6 +87,35 @@ fn a_row_that_a_filter_hides_is_not_sent() {
 }
 
 #[test]
+fn a_hidden_row_counts_only_in_a_sheet_that_is_read() {
+    let sheet = |hidden, number| {
+        let cell = |it| format!("<c t='inlineStr'><is><t>{it}</t></is></c>");
+        let [header, row] =
+            [["Firm", "Ref", "Open"], ["Mill", number, "1.00"]].map(|it| it.map(cell).concat());
+        format!(
+            "<worksheet><sheetData><row>{header}</row><row hidden='{hidden}'>{row}</row></sheetData></worksheet>"
+        )
+    };
+    let link =
+        |id, kind, to| format!("<Relationship Id='{id}' Type='a/relationships/{kind}' Target='{to}'/>");
+    let links = |all: String| format!("<Relationships>{all}</Relationships>");
+    let read_with_second = |state| {
+        let sheets = format!("<sheet name='a' r:id='a'/><sheet name='b' r:id='b' state='{state}'/>");
+        read(writers::archive([
+            ("_rels/.rels", links(link("r", "officeDocument", "xl/workbook.xml"))),
+            ("xl/workbook.xml", format!("<workbook><sheets>{sheets}</sheets></workbook>")),
+            (
+                "xl/_rels/workbook.xml.rels",
+                links(link("a", "worksheet", "a.xml") + &link("b", "worksheet", "b.xml")),
+            ),
+            ("xl/a.xml", sheet(0, "1")),
+            ("xl/b.xml", sheet(1, "2")),
+        ]))
+    };
+    assert_eq!(["hidden", "visible"].map(read_with_second), ["Payable 1 100", "unsupported_file"]);
+}
+
+#[test]
 fn no_choice_of_columns_is_passed_over_without_a_word() {
     let bills = |choices: [(&str, &str); 2], file: &str| {
         let mut settings = settings();

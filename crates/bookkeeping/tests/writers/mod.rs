@@ -45,15 +45,20 @@ pub fn with_sheets(names: &[impl Display], rows: &str, strings: &str, styles: &s
         )
     };
     let sheets = String::from_iter(names.iter().map(|name| format!("<sheet name='{name}' r:id='r'/>")));
-    let mut zip = ZipWriter::new(Cursor::new(Vec::new()));
-    for (name, xml) in [
+    archive([
         ("_rels/.rels", link("officeDocument", "xl/workbook.xml")),
         ("xl/workbook.xml", format!("<workbook><sheets>{sheets}</sheets></workbook>")),
         ("xl/_rels/workbook.xml.rels", link("worksheet", "s.xml")),
         ("xl/s.xml", format!("<worksheet><sheetData>{rows}</sheetData></worksheet>")),
         ("xl/sharedStrings.xml", format!("<sst>{strings}</sst>")),
         ("xl/styles.xml", format!("<styleSheet>{styles}</styleSheet>")),
-    ] {
+    ])
+}
+
+/// Each part with its name.
+pub fn archive(parts: impl IntoIterator<Item = (&'static str, String)>) -> Vec<u8> {
+    let mut zip = ZipWriter::new(Cursor::new(Vec::new()));
+    for (name, xml) in parts {
         zip.start_file(name, SimpleFileOptions::DEFAULT).unwrap();
         zip.write_all(xml.as_bytes()).unwrap();
     }
