@@ -24,6 +24,7 @@ Servers:
 - [A cutoff was skipped after cutoffs were amended away and back](bug-a-cutoff-was-skipped-after-amendments.md)
 - [A short call that timed out cut off a long upload](bug-a-short-call-cut-a-long-upload.md)
 - [Saves through one shared client blocked each other after a fault](bug-saves-blocked-a-shared-connection.md)
+- [Large books timed out behind each other on one client](bug-large-books-timed-out-behind-each-other.md)
 - [Connections that had said nothing reached the workers](bug-silent-connections-reached-the-workers.md)
 - [A request for a refresh was confirmed and dropped](bug-an-overtaken-refresh-was-confirmed.md)
 - [An old copy of the charter undid later amendments](bug-an-old-copy-undid-an-amendment.md)

@@ -15,7 +15,7 @@ given up leaves the connection to those under way.
 would not do: between servers there always is one. And a message to a peer gets a further second for each 100 kB (`server/src/process/links.rs`).
 The firm above now saves in 10 s, over one connection to each server.
 
-A call's time still includes its wait in the queue. So if more is queued than a link carries in that time, calls time out, and the connection can be made anew.
+A call's time still includes its wait in the queue. So if more is queued than a link carries in that time, calls time out, and the connection can be made anew. A client now [allows for the large books in that queue](bug-large-books-timed-out-behind-each-other.md).
 
 **Tests.** `a_call_that_times_out_behind_another_leaves_the_connection_alone` in `crates/net/tests/calls.rs`, and
 `a_long_message_is_not_cut_off_after_the_time_for_a_short_one` in `links.rs`. Both fail without the fix. They use a listener that keeps silent, and no slow link.

@@ -2,7 +2,10 @@
 //! backoff, hedges (asks another server when one is slow), and decides when to give up.
 
 use std::{
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -47,6 +50,9 @@ pub struct Fanout<'a> {
     build: Arc<Build>,
     /// Time allowed on top of the usual, for bulk data.
     extra: Duration,
+    /// The same for the requests that were under way before it, behind which it may have to wait.
+    ahead: Duration,
+    _bulk: Bulk<'a>,
     pub started: Instant,
     deadline: Instant,
     /// Each has the server, the key that it was asked under, and its answer.
@@ -58,6 +64,15 @@ pub struct Fanout<'a> {
     /// When a refusal that three have given becomes final.
     refusal_final_at: Option<Instant>,
     recipients: Recipients,
+}
+
+/// One request's part of a client's time for bulk data, while it is under way.
+struct Bulk<'a>(&'a AtomicU64, u64);
+
+impl Drop for Bulk<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(self.1, Relaxed);
+    }
 }
 
 #[derive(Clone, Default)]
@@ -77,6 +92,8 @@ impl<'a> Fanout<'a> {
     ) -> Self {
         let rest = client.rest();
         let (now, extra) = (Instant::now() + rest, Duration::from_secs(bulk_bytes as u64 / BYTES_A_SECOND));
+        let bulk_s = &client.shared().bulk_s;
+        let ahead = Duration::from_secs(bulk_s.fetch_add(extra.as_secs(), Relaxed));
         let mut unasked = ServerId::ALL.to_vec();
         if let Recipients::OneByOne(spread) = recipients {
             unasked.rotate_left((spread % SERVERS as u64) as usize);
@@ -86,8 +103,10 @@ impl<'a> Fanout<'a> {
             client,
             build: Arc::new(build),
             extra,
+            ahead,
+            _bulk: Bulk(bulk_s, extra.as_secs()),
             started: now,
-            deadline: now + client.options.timeout + extra,
+            deadline: now + client.options.timeout + extra + ahead,
             attempts: JoinSet::new(),
             unasked,
             hedge_at: now,
@@ -185,7 +204,8 @@ impl<'a> Fanout<'a> {
         self.servers[server.index()].asked += 1;
         let shared = self.client.shared();
         let key = shared.charter.operator(server).key;
-        let (link, build, timeout) = (shared.link(server), self.build.clone(), ATTEMPT + self.extra);
+        let (link, build, timeout) =
+            (shared.link(server), self.build.clone(), ATTEMPT + self.extra + self.ahead);
         let observer = self.client.observer.clone();
         self.attempts.spawn(async move {
             if !pause.is_zero() {

@@ -11,7 +11,7 @@ use std::{
     net::IpAddr,
     sync::{
         Arc, Mutex, MutexGuard, OnceLock, PoisonError,
-        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -84,6 +84,8 @@ struct Shared {
     links: [Vec<Arc<Link>>; SERVERS],
     /// Counts requests, so that a server's connections take turns.
     turn: [AtomicUsize; SERVERS],
+    /// The seconds that are allowed for the bulk data of all requests under way.
+    bulk_s: AtomicU64,
     /// Whether a server failed or kept silent when last asked.
     suspect: [AtomicBool; SERVERS],
     /// A permit is held for each saved book that is still on its way to a slow server.
@@ -107,6 +109,7 @@ impl Shared {
             source,
             links,
             turn: Default::default(),
+            bulk_s: AtomicU64::new(0),
             suspect: Default::default(),
             lingering: Arc::new(Semaphore::new(MAX_LINGERING as usize)),
             verified: Mutex::default(),

@@ -24,6 +24,10 @@ struct Stage {
 
 impl Stage {
     async fn new() -> Self {
+        Self::with_limits(ListenerLimits::default()).await
+    }
+
+    async fn with_limits(limits: ListenerLimits) -> Self {
         let (charter, keys, sockets) = Cooperative::found(Limits::default()).await;
         let script = Arc::new(Mutex::new(Arc::new(|_, _| None) as Arc<Script>));
         for (index, socket) in sockets.into_iter().enumerate() {
@@ -33,7 +37,7 @@ impl Stage {
                 async move { if let Some(answer) = answer { answer } else { std::future::pending().await } }
             };
             let (charter, key) = (charter.clone(), keys[index].clone());
-            tokio::spawn(serve_api(socket, charter, key, ListenerLimits::default(), handler));
+            tokio::spawn(serve_api(socket, charter, key, limits, handler));
         }
         Self { charter, keys, script }
     }
@@ -118,6 +122,25 @@ async fn an_operator_believes_five_servers_and_not_four() {
         let [ours, theirs] = [&record, &other].map(|it| Response::Member(it.clone().into()));
         let stated = stage.split(count, ours, Some(theirs)).member(record.id.tag(), &stage.keys[0]).await;
         assert_eq!(stated.ok(), (count == QUORUM).then(|| record.clone()));
+    }
+}
+
+/// The first 256 KiB of each are not throttled, so the link is faster than the slowest that is allowed for. Only a book
+/// that has arrived is refused.
+#[tokio::test]
+async fn large_books_that_share_a_slow_link_get_time_for_those_before_them() {
+    let stage =
+        Stage::with_limits(ListenerLimits { bytes_a_second: Some(50_000), ..Default::default() }).await;
+    let client = stage.play(|_, request| match request {
+        Request::Save(_) => Some(Refusal::TooManyBooks.into()),
+        _ => Some(Response::Enactments(Vec::new())),
+    });
+    let client = client.with_timeout(std::time::Duration::from_secs(10));
+    let owner = Owner { tag: FirmTag::of("A"), key: SecretKey::generate() };
+    let draft = Draft { backup: vec![0; 400_000], ..Draft::blank(1, None, 4).unwrap() };
+    let book = SealedBook::seal(&stage.charter, &owner, draft);
+    for saved in futures::future::join_all([(); 6].map(|()| client.save(&book))).await {
+        assert!(matches!(saved, Err(Error::Refused(Refusal::TooManyBooks))), "{:?}", saved.err());
     }
 }
 
