@@ -85,11 +85,14 @@ pub fn note_those_gone(firm: &Firm, before: impl Iterator<Item = Invoice>) -> Re
     note(firm, before.filter(|invoice| !listed.contains(&identity(invoice))))
 }
 
-/// Call it when a person has given the whole list. What that lacks stays withdrawn, if it is known by its number.
+/// Call it when a person has given the whole list. What that lacks stays withdrawn. Where only the firm is known, the
+/// list answers for that firm and side by having any invoice of theirs.
 pub fn forget_listed(firm: &Firm) -> Result<()> {
     let listed: BTreeSet<_> = firm.invoices()?.iter().map(|it| scope(&it.invoice)).collect();
+    let firms: BTreeSet<Scope> =
+        listed.iter().map(|&(side, counterparty, _)| (side, counterparty, None)).collect();
     let mut all = read(firm).unwrap_or_default();
-    all.retain(|it| it.2.is_some() && !listed.contains(it));
+    all.retain(|it| !listed.contains(it) && !firms.contains(it));
     store(firm, &all)
 }
 

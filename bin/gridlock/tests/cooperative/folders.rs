@@ -334,6 +334,37 @@ fn withdrawals_without_room_keep_no_invoice_from_watch_that_is_dated_later() {
     assert_eq!(Vec::from_iter(open.into_iter().map(|invoice| invoice.number)), ["new"]);
 }
 
+/// Whether `watch` leaves out one of 3,000 bills that were withdrawn on another computer, after a person has sent these
+/// rows there. The book has room only for the firm of those bills.
+fn stays_withdrawn_after_sending(rows: &str) -> bool {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = workdir.found(Limits::default(), &["A"]);
+    let bills = String::from_iter((0..3000).map(|i| format!("payable,b,{i},5.00\n")));
+    workdir.send("A", &format!("{bills}payable,c,kept,1.00"), "").unwrap();
+    workdir.run("firm withdraw --dir A --counterparty b").unwrap();
+    workdir.run(&format!("firm init --dir new --id A --key A/firm.key {CHARTER}")).unwrap();
+    workdir.run("firm recover --dir new").unwrap();
+    workdir.send("new", rows, "").unwrap();
+    let export = format!("side,counterparty,number,amount\n{rows}\npayable,b,7,5.00");
+    fs::write(dir.path().join("open.csv"), export).unwrap();
+    workdir.watch("new", "open.csv");
+    let saved = Firm::open(&dir.path().join("new")).unwrap().saved_invoices().unwrap().unwrap();
+    saved.iter().all(|invoice| invoice.number != "7")
+}
+
+#[test]
+fn a_whole_sending_without_a_firms_bills_does_not_forget_that_they_were_withdrawn() {
+    assert!(stays_withdrawn_after_sending("payable,c,kept,1.00"));
+}
+
+#[test]
+#[should_panic(expected = "known bug: a whole sending forgets withdrawals")]
+fn nor_does_one_with_another_bill_of_that_firm() {
+    let stays = stays_withdrawn_after_sending("payable,b,new,1.00");
+    assert!(stays, "known bug: a whole sending forgets withdrawals");
+}
+
 #[test]
 #[should_panic(expected = "known bug: old withdrawals keep new invoices out")]
 fn withdrawals_from_before_a_whole_sending_keep_no_new_invoice_from_watch() {
