@@ -16,6 +16,9 @@ A day that is over a month past, and further than the firm's margin, stops no in
 There may be any number of them. If they do not fit, the credited numbers are left out, [firm by firm](bug-one-credit-note-fills-the-backup.md), and then the days, and the backup says so. A folder that takes such a book over notes the date, and its own books hand that on.
 It holds back each invoice that comes on the list and is not dated later, until a person confirms it (`earlier_key`). From a book under an earlier key it takes none of them, and asks in the same way. So it does if the servers no longer keep the newest book.
 
+In that last case a stale folder did not ask about the invoices that its own earlier books had, although the lost book may have given them a pay day. The developer of [another fix](bug-a-thiefs-pay-day-outlasts-the-key.md) found that by reading.
+Now only later books count for an invoice having gone ahead (`a_stale_folder_asks_about_its_own_invoices_too_…`).
+
 **Undated, or dated ahead.** At first an invoice without a date was asked about for only 31 days, and one that was dated ahead not at all, even if the folder had seen it in the thief's book.
 Now the folder also asks, without a limit of time, about each invoice that any of its books had by the day of the takeover, and about each that comes on the list with a pay day. A number that is back with a later date, which is not ahead, is a new invoice.
 For those 31 days, and until the first invoice has gone ahead, it also asks about any that is dated ahead when it is listed.

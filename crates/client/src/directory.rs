@@ -18,6 +18,7 @@
 //! withdrawn-through.json     for each firm, a day after which none of that is dated
 //! incomplete.json            when a book was last taken over that may lack some of those four
 //! incomplete-with.json       the same for single firms
+//! gone.json                  the sequence number of the last that servers no longer kept when it was taken over
 //! trusted.json               the key under which a book was last taken over, and the choices from before
 //! books/<id>.book            every book sent, with its seeds
 //! receipts/<sequence>.json   five receipts for each book saved
@@ -66,6 +67,7 @@ const WITHDRAWN: &str = "withdrawals.json";
 const WITHDRAWN_THROUGH: &str = "withdrawn-through.json";
 const INCOMPLETE: &str = "incomplete.json";
 const INCOMPLETE_WITH: &str = "incomplete-with.json";
+const GONE: &str = "gone.json";
 const TRUSTED: &str = "trusted.json";
 const MEMBERS: &str = "members.bin";
 const LOCK: &str = "lock";
@@ -362,6 +364,14 @@ impl Directory {
 
     pub fn write_incomplete_with(&self, days: &PartnerDays) -> Result<(), Error> {
         self.write_if_changed(INCOMPLETE_WITH, days)
+    }
+
+    pub fn gone(&self) -> Result<u64, Error> {
+        self.read_or_default(GONE)
+    }
+
+    pub fn write_gone(&self, sequence: u64) -> Result<(), Error> {
+        self.write_if_changed(GONE, &sequence)
     }
 
     pub fn trusted(&self) -> Result<Option<Trusted>, Error> {

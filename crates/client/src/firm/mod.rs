@@ -538,7 +538,7 @@ impl Firm {
         }
 
         let mut history = History::default();
-        history.set_incomplete(self.incomplete()?);
+        history.set_incomplete(self.incomplete()?, self.directory.gone()?);
         self.directory.unreadable()?.runs.into_iter().for_each(|(run, day)| history.add_unreadable(run, day));
         if let Some(run) = self.incomplete_through()? {
             let later = self.directory.runs()?.into_iter().find(|&later| later > run);

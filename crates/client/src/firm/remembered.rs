@@ -150,6 +150,9 @@ impl Firm {
     pub(super) fn take_over_remembered(&self, newer: BookRef, remembered: &Remembered) -> Result<(), Error> {
         let is_gone = newer.id.is_none();
         self.directory.write_incomplete_on(remembered.incomplete_on.max(is_gone.then(|| self.today())))?;
+        if is_gone {
+            self.directory.write_gone(newer.sequence)?;
+        }
         self.directory.write_incomplete_with(&remembered.incomplete_with)?;
         self.remember_pay_days(&remembered.pay_days)?;
         self.remember_withdrawn_through(&remembered.withdrawn_through)?;

@@ -21,6 +21,8 @@ const UNDATED_DAYS: u16 = 31;
 pub(super) struct Forgotten {
     incomplete_on: Option<Day>,
     incomplete_with: PartnerDays,
+    /// The sequence number of a book that was gone when it was taken over. It may have changed what any earlier one says.
+    gone: u64,
     /// Those of the last book that have gone ahead in one under the present key.
     vouched_for: HashSet<Key>,
     has_vouched_for_any: bool,
@@ -44,10 +46,11 @@ impl Forgotten {
         if self.incomplete_on.is_none() && self.incomplete_with.is_empty() {
             return;
         }
+        let can_vouch = !book.is_under_an_earlier_key && book.sequence > self.gone;
         let (mut vouched_for, mut asked) = (HashSet::new(), HashSet::new());
         for Row { listed, is_held_back, slot, .. } in &book.rows {
             let key = key(&book.slots[*slot as usize]);
-            if !book.is_under_an_earlier_key {
+            if can_vouch {
                 if !is_held_back || (self.vouched_for.contains(&key) && listed.may_replace.is_none()) {
                     vouched_for.insert(key);
                 } else if self.asked.contains(&key) || self.may_be_old(&key, listed) {
@@ -59,7 +62,7 @@ impl Forgotten {
                 *latest = issued(listed).unwrap_or(Day::LAST).max(*latest);
             }
         }
-        self.has_vouched_for_any &= !book.is_under_an_earlier_key;
+        self.has_vouched_for_any &= can_vouch;
         self.has_vouched_for_any |= !vouched_for.is_empty();
         (self.vouched_for, self.asked) = (vouched_for, asked);
     }
@@ -78,9 +81,10 @@ impl Forgotten {
 }
 
 impl History {
-    /// Sets [`Remembered::incomplete_on`](crate::Remembered::incomplete_on) and the same for single firms. Do so
-    /// before any book is added.
-    pub fn set_incomplete(&mut self, days: (Option<Day>, PartnerDays)) {
+    /// Sets [`Remembered::incomplete_on`](crate::Remembered::incomplete_on) and the same for single firms, and the
+    /// last book that was gone when it was taken over. Do so before any book is added.
+    pub fn set_incomplete(&mut self, days: (Option<Day>, PartnerDays), gone: u64) {
+        self.forgotten.gone = gone;
         (self.forgotten.incomplete_on, self.forgotten.incomplete_with) = days;
     }
 

@@ -425,6 +425,22 @@ async fn after_a_book_that_is_no_longer_kept_old_invoices_are_asked_about() {
     assert_eq!(firm.doubts().unwrap().len(), 2);
 }
 
+#[tokio::test]
+async fn a_stale_folder_asks_about_its_own_invoices_too_after_a_book_that_is_no_longer_kept() {
+    let cooperative = Cooperative::start(Limits::default()).await;
+    let ([office, _], _) = two_firms(&cooperative).await;
+    office.replace_invoices(crate::old_debts(&office), Basis::AsIssued).unwrap();
+    office.supersede(BookRef { sequence: 1, id: None }).unwrap();
+    // The model's servers do keep it, and the list must follow it to be sent.
+    crate::supersede(&office).await;
+    for _ in 0..2 {
+        assert_eq!(office.doubts().unwrap().len(), 2);
+        office.confirm_invoices(|_| true).unwrap();
+        office.send(|_| {}).await.unwrap();
+    }
+    assert!(office.doubts().unwrap().is_empty());
+}
+
 fn dated(number: &str, issued: &str) -> Invoice {
     Invoice { issued: issued.into(), ..invoice(Side::Payable, "B", number, 5) }
 }
