@@ -154,7 +154,7 @@ Firms:
 - [A confirmed amount covers a debt that is merged into it at the cutoff](bug-a-confirmation-outlived-the-cutoff.md)
 - [The question whether a debt is new hides a doubt about its amount](bug-a-new-debt-hid-an-unbooked-amount.md)
 - [A booked setoff hid a debt that was merged into its invoice](bug-a-booking-hid-a-merged-debt.md)
-- [A payment hides a debt that is merged into its invoice](bug-a-payment-hides-a-merged-debt.md) (open)
+- [A payment hides a debt that is merged into its invoice](bug-a-payment-hides-a-merged-debt.md) (fixed, but for an equal payment during a run)
 - [A confirmation covered what only `watch` had named](bug-a-confirmation-covered-what-watch-named.md)
 - [An answer covered a credit note that another computer saw later](bug-an-answer-covered-another-computers-credit-note.md)
 - [A number that got another date during its run took over that setoff unasked](bug-a-number-was-redated-during-its-run.md)

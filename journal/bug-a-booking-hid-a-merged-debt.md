@@ -6,6 +6,6 @@ Run 3 sets off the rest of 5. Nobody is asked, and those 100.00 can be set off a
 **Cause.** A row was asked about only if its amount had risen. But booking lowers it in the same export, by its own setoff or by one that is carried over to it.
 
 **Fix.** A row has also grown if it has fallen by less than its own newly booked setoffs. And one that was waiting as a debt that may be billed anew counts as grown when a stranded setoff with that firm is booked.
-A *payment* that is as large as the merged debt, in the same export, [still hides it](bug-a-payment-hides-a-merged-debt.md): those accounts are just those of a firm whose other invoice was paid.
+A *payment* could hide it too, which has [its own page](bug-a-payment-hides-a-merged-debt.md).
 
 **Test.** `a_firm_that_answers_truly_what_it_is_asked_offers_no_cent_twice`, which fails without either half.

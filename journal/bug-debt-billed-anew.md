@@ -7,7 +7,7 @@ The same happened if only a part was moved to the new number, or if the run was 
 
 **Fix.** A setoff is *stranded* if it is not said to be booked, and its invoice has gone or shrunk below it. All that a closed and unpublished run may set off counts too.
 Each sending holds back the rows of a ledger with that firm and side that have come or grown since, until a person says that the run is booked or confirms the rows. This is worked out from the books and statements alone, so it also holds after `recover`, and a book that may be a thief's gives no such answer.
-A row does not wait for an invoice with which it has been in a run, or a firm that always sends during the run would never offer a new one.
+A row does not wait for an invoice with which it has been in a run, or a firm that always sends during the run would never offer a new one. [A later fix](bug-a-payment-hides-a-merged-debt.md) keeps that only for an unchanged row, and only until the run is published.
 
 **At the cutoff.** A sending learns which runs are closed before it makes its book. If the cutoff passed before that book was admitted, the old invoice was in a run that it had not reckoned with.
 At first `send` saved a second book whenever its receipts named a later run than it expected. But if the sending broke off between the two at both firms, the late books stood.

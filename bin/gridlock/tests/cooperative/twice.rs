@@ -732,7 +732,6 @@ fn a_credit_note_under_the_sellers_other_vat_id_holds_back_what_may_replace() {
 
 /// Invoice 2 is set off in full and merged into invoice 9, of which just as much is paid before the next export.
 #[test]
-#[should_panic(expected = "known bug: a payment hides a merged debt")]
 fn a_payment_does_not_hide_a_debt_that_is_merged_into_its_invoice() {
     let dir = tempfile::tempdir().unwrap();
     let workdir = Workdir(dir.path());
@@ -741,5 +740,5 @@ fn a_payment_does_not_hide_a_debt_that_is_merged_into_its_invoice() {
     workdir.send("A", "receivable,b,9,50.00", " --add").unwrap();
     assert_eq!(workdir.clear("A", 1)["setoff_cents"], 3_000);
     let sent = workdir.send("A", "payable,b,1,100.00\nreceivable,b,9,50.00", " --booked-through 0").unwrap();
-    assert!(held_back(&sent).contains(&("9", "may_bill_anew")), "known bug: a payment hides a merged debt");
+    assert!(held_back(&sent).contains(&("9", "may_bill_anew")));
 }

@@ -1,9 +1,12 @@
 //! Finds the rows of a ledger that may bill a debt again under another number.
 //!
 //! If an invoice is cancelled and entered anew before its setoff is booked, that setoff is left without an invoice to
-//! be taken from. Both firms' ledgers then look just as if the one had been paid and the other were new trade. So
-//! while a setoff is stranded, what has come or grown with that firm, on that side, since the old invoice was last in a
-//! run waits for a person.
+//! be taken from. Both firms' ledgers then look just as if the one had been paid and the other were new trade. And
+//! if the debt is merged into another row, a payment can hide that this has grown. So while a setoff is stranded, all
+//! rows with that firm and side wait for a person.
+//!
+//! While it is only feared, from a run that is being cleared, just those wait that have come or changed since the old
+//! invoice was last in a run. Otherwise a firm that pays one invoice during each run would never offer the others.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ops::{Range, RangeInclusive};
@@ -64,13 +67,27 @@ impl Offered {
     }
 }
 
+/// The setoffs with one firm, on one side, that are or may be left without an invoice.
+#[derive(Default)]
+struct Stranded<'a> {
+    /// The invoices that they belong to.
+    invoices: HashSet<&'a Key>,
+    /// Each book after which one was stranded, with the last run of such a setoff.
+    after: BTreeMap<usize, RunId>,
+    /// The last run of those that are published.
+    published: Option<RunId>,
+    /// The first run of those whose invoices have gone or shrunk since the last book. No answer has been about that.
+    unasked: Option<RunId>,
+}
+
 /// How one invoice was listed.
 #[derive(Default)]
 struct Trace {
     /// Each amount in turn, with the last book that had it.
     amounts: Vec<(u64, usize)>,
-    /// The run up to which a person has said that it is a new debt, since it last came or grew. It is any if it went ahead
-    /// as no ledger's row. That it merely went ahead is no answer, since that book may have been admitted too late or never.
+    /// The run up to which a person has said that it is a new debt, since it last came, grew or was asked about. It is any
+    /// if it went ahead as no ledger's row. That it merely went ahead is no answer, since that book may have been
+    /// admitted too late or never.
     answered: Option<RunId>,
     /// The last run that its last amount shows.
     booked: Option<RunId>,
@@ -94,6 +111,11 @@ impl Trace {
         self.amounts.last().filter(|last| last.1 == book).map(|&(cents, _)| cents)
     }
 
+    /// Whether it has had another amount than this one in that book or since.
+    fn has_changed(&self, book: usize, to_cents: u64) -> bool {
+        self.amounts.iter().any(|&(cents, last)| last >= book && cents != to_cents)
+    }
+
     /// The last book in which it had at least this amount, or 0.
     fn last_with(&self, least_cents: u64) -> usize {
         self.amounts.iter().rfind(|&&(cents, _)| cents >= least_cents).map_or(0, |&(_, book)| book)
@@ -114,6 +136,11 @@ impl Listings {
             let trace = self.invoices.entry(key(slot)).or_default();
             if is_grown {
                 (trace.since, trace.answered) = (self.books, None);
+            }
+            if row.listed.may_bill_anew.is_some() {
+                trace.answered = None;
+            } else if row.listed.is_from_ledger && trace.answered == EVERY_RUN.last_run() {
+                trace.answered = book.basis.last_run();
             }
             if row.listed.may_bill_anew.is_none() && is_admitted && !book.may_be_a_thiefs {
                 trace.waits_for = None;
@@ -194,6 +221,7 @@ impl History {
                 at_stake.insert(key, (past.total(Basis::AfterRun(last)) - past.total(shown), last));
             }
         }
+        let unbooked = at_stake.clone();
         if let Some(Running { runs, books }) = running {
             for (key, more_cents) in self.in_play_cents(books) {
                 let unbooked_cents = at_stake.get(key).map_or(0, |&(cents, _)| cents);
@@ -210,14 +238,28 @@ impl History {
             running.and_then(|it| standing.iter().find(|book| it.books.contains(&book.sequence)));
         let before_gap = blind.map_or(usize::MAX, |(next, _)| next - 1);
         let in_runs = || cleared.iter().copied().chain(being_cleared.map(|book| book.place.min(before_gap)));
-        // For each side and firm, each book after which a setoff was stranded, with the last run of such a setoff.
-        let mut stranded = HashMap::<_, BTreeMap<_, _>>::new();
+        let mut stranded = HashMap::<_, Stranded>::new();
         for (key, (cents, run)) in at_stake {
-            if cents > amounts.get(key).copied().unwrap_or(0) {
+            let left_cents = amounts.get(key).copied().unwrap_or(0);
+            if cents > left_cents {
                 let book = traces.get(key).map_or(0, |trace| trace.last_with(cents));
                 let book = in_runs().rfind(|&place| place <= book).unwrap_or(book);
-                let last_run = stranded.entry((key.0, key.1)).or_default().entry(book).or_insert(run);
+                let stranded = stranded.entry((key.0, key.1)).or_default();
+                stranded.invoices.insert(key);
+                let last_run = stranded.after.entry(book).or_insert(run);
                 *last_run = run.max(*last_run);
+                let published = unbooked.get(key).filter(|it| it.0 > left_cents).map(|&(_, run)| run);
+                stranded.published = stranded.published.max(published);
+                if traces.get(key).and_then(|trace| trace.cents_in(*books)) > Some(left_cents) {
+                    stranded.unasked = stranded.unasked.into_iter().chain([published.unwrap_or(run)]).min();
+                }
+            }
+        }
+
+        // A row that was held back may have handed any of those debts on.
+        for (key, trace) in traces.iter().filter(|(_, trace)| trace.was_marked) {
+            if trace.cents_in(*books) > Some(amounts.get(key).copied().unwrap_or(0)) {
+                stranded.entry((key.0, key.1)).or_default().unasked = Some(RunId(0));
             }
         }
 
@@ -244,16 +286,23 @@ impl History {
         };
 
         let erased = self.last_erased();
-        let unknown = Trace::default();
+        let (unknown, nothing) = (Trace::default(), Stranded::default());
         let judge = |((listed, entry), is_grown): ((&Listed, &Entry), bool)| {
             let trace = traces.get(&key(entry)).unwrap_or(&unknown);
             let (since, answered) = if is_grown { (books + 1, None) } else { (trace.since, trace.answered) };
-            let stranded = stranded.get(&(entry.side, entry.counterparty)).into_iter().flatten();
-            let stranded = stranded.map(|(&book, &run)| (book, run)).chain(blind);
-            let stranded = stranded.filter(|&(book, _)| since > book).map(|(_, run)| run).max();
+            let Stranded { invoices, after, published, unasked } =
+                stranded.get(&(entry.side, entry.counterparty)).unwrap_or(&nothing);
+            // A row holds no debt of its own anew, and one that its own setoffs use up offers nothing.
+            let may_hide = invoices.iter().any(|&other| *other != key(entry))
+                && entry.amount_cents > unbooked.get(&key(entry)).map_or(0, |&(cents, _)| cents);
+            let may_hold = |book| since > book || (may_hide && trace.has_changed(book, entry.amount_cents));
+            let stranded = after.iter().filter(|&(&book, _)| may_hold(book)).map(|(_, &run)| run).max();
+            let stranded = stranded.max(published.filter(|_| may_hide));
+            let stranded = stranded.max(blind.filter(|&(book, _)| since > book).map(|(_, run)| run));
             let awaited = trace.waits_for.filter(|run| running.is_some_and(|it| it.runs.contains(run)));
             let forgotten = trace.waits_for.min(erased).filter(|&run| booked < Basis::AfterRun(run));
             let answered = answered.max(listed.answers.run(Reason::MayBillAnew));
+            let answered = answered.filter(|&run| !may_hide || unasked.is_none_or(|first| first > run));
             let stale = stale(listed, entry, trace);
             stranded
                 .max(awaited)

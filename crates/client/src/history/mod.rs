@@ -64,8 +64,9 @@ pub struct Listed {
     /// It is a row of accounts in which invoices may be cancelled and entered anew under other numbers. Set this only
     /// if the basis will also be given truly for invoices that have had no setoff.
     pub is_from_ledger: bool,
-    /// Present if it is such a row, and has come or grown since an invoice with that firm and side went or shrank
-    /// whose setoff in this run is not booked, or not yet known. It is then held back. Each sending sets this.
+    /// Present if it is such a row, and an invoice with that firm and side has gone or shrunk whose setoff in this run is
+    /// not booked. If that is not yet known, the row must also have come or changed since. It is then held back. Each
+    /// sending sets this.
     pub may_bill_anew: Option<RunId>,
 }
 

@@ -89,6 +89,18 @@ impl World {
         row.numbers.extend(debt.numbers);
     }
 
+    /// Pays a part of what is open on a debt, and sends that at once. What is paid during its run may be set off anyway.
+    fn pay(&mut self, rng: &mut Rng) {
+        let Some(number) = rng.choice(self.debts.keys().copied()) else { return };
+        let Debt { gross_cents, numbers, .. } = &self.debts[&number];
+        let open_cents = gross_cents - self.set_off_cents(numbers, Basis::AsIssued, self.published);
+        let cents = open_cents.min(100 * rng.u64(1..=4));
+        self.debts.entry(number).and_modify(|debt| debt.gross_cents -= cents);
+        self.story.push(format!("{cents} of {number} are paid"));
+        self.export();
+        self.send(true);
+    }
+
     /// A row that has not changed keeps its answers.
     fn export(&mut self) {
         let row = |(number, debt): (&u32, &Debt)| {
@@ -248,10 +260,27 @@ impl World {
 
 #[test]
 fn a_firm_that_answers_truly_what_it_is_asked_offers_no_cent_twice() {
+    play(World::step);
+}
+
+#[test]
+fn nor_does_one_that_also_pays_between_runs() {
+    play(
+        |world, rng| {
+            if world.published == world.closed && rng.u8(0..5) == 0 {
+                world.pay(rng)
+            } else {
+                world.step(rng)
+            }
+        },
+    );
+}
+
+fn play(step: impl Fn(&mut World, &mut Rng)) {
     for seed in 0..5000 {
         let (mut world, mut rng) = (World::default(), Rng::with_seed(seed));
         world.story.push(format!("seed {seed}"));
-        (0..60).for_each(|_| world.step(&mut rng));
+        (0..60).for_each(|_| step(&mut world, &mut rng));
 
         // Nor does anything wait for good, once all is booked and each doubt is confirmed.
         (world.published..world.closed).for_each(|_| world.publish(&mut rng));

@@ -198,6 +198,78 @@ async fn an_amount_that_once_went_ahead_covers_no_later_merger() {
     }
 }
 
+/// A firm whose ledger is in run 1, which is closed.
+async fn in_a_run(cooperative: &Cooperative, debts: &[(&str, u64)]) -> Firm {
+    let [a, b] = two_ledgers(cooperative).await;
+    for firm in [&a, &b] {
+        send_ledger(firm, bills(firm, debts), Basis::AsIssued).await;
+    }
+    cooperative.close();
+    a
+}
+
+/// Sends these debts, and gives the numbers of those that may bill another anew.
+async fn asked_about(firm: &Firm, debts: &[(&str, u64)], basis: Basis) -> Vec<String> {
+    send_ledger(firm, bills(firm, debts), basis).await;
+    let doubts = firm.doubts().unwrap().into_iter().filter(|doubt| doubt.reason == Reason::MayBillAnew);
+    doubts.map(|doubt| doubt.invoice.number).collect()
+}
+
+/// Both others are set off in full. Either may be merged into invoice 9, of which as much is paid.
+#[tokio::test]
+async fn a_row_that_stands_as_before_is_asked_about_whenever_a_setoff_is_stranded() {
+    let cooperative = Cooperative::start(Limits::default()).await;
+    let [a, b] = two_ledgers(&cooperative).await;
+    assert_eq!(cooperative.night(100), 100);
+    let debts = [("3", 100), ("1", 100), ("9", 200)];
+    send_ledger(&b, bills(&b, &debts[..2]), Basis::AsIssued).await;
+    for cents in [100, 0] {
+        assert!(asked_about(&a, &debts, Basis::AsIssued).await.is_empty());
+        assert_eq!(cooperative.night(100), cents);
+    }
+    for debts in [&debts[1..], &debts[2..]] {
+        for _ in 0..2 {
+            assert_eq!(asked_about(&a, debts, Basis::AsIssued).await, ["9"]);
+        }
+        a.confirm_invoices(|_| true).unwrap();
+        a.send(|_| {}).await.unwrap();
+        assert!(asked_about(&a, debts, Basis::AsIssued).await.is_empty());
+    }
+}
+
+/// Each day the firm books its statement and says so, pays an invoice, pays a part of another, and gets a new one.
+#[tokio::test]
+async fn a_firm_that_books_and_pays_between_runs_is_never_asked_whether_a_debt_is_new() {
+    let cooperative = Cooperative::start(Limits::default()).await;
+    let [a, _] = two_ledgers(&cooperative).await;
+    asked_about(&a, &[("1", 100), ("3", 100), ("4", 100), ("5", 100)], Basis::AsIssued).await;
+    assert_eq!(cooperative.night(100), 100);
+    assert!(asked_about(&a, &[("4", 60), ("5", 100), ("6", 100)], BOOKED).await.is_empty());
+    cooperative.night(0);
+    assert!(asked_about(&a, &[("5", 30), ("6", 100), ("7", 100)], BOOKED).await.is_empty());
+}
+
+/// Invoice 1 may have been merged into invoice 3, of which more was paid.
+#[tokio::test]
+async fn a_row_that_falls_during_a_run_waits_for_it_only_if_another_has_gone_or_shrunk() {
+    let cooperative = Cooperative::start(Limits::default()).await;
+    let a = in_a_run(&cooperative, &[("1", 100), ("3", 200), ("4", 200)]).await;
+    assert!(asked_about(&a, &[("1", 100), ("3", 150), ("4", 200)], Basis::AsIssued).await.is_empty());
+    assert_eq!(asked_about(&a, &[("3", 150), ("4", 200)], Basis::AsIssued).await, ["3"]);
+    cooperative.publish(0);
+    assert!(asked_about(&a, &[("3", 150), ("4", 200)], Basis::AsIssued).await.is_empty());
+}
+
+/// Invoice 1 is merged into invoice 9 during its run, and just as much is paid. So it is if invoice 1 itself is paid.
+#[tokio::test]
+#[should_panic(expected = "known bug: a payment during a run hides a merged debt")]
+async fn a_payment_during_a_run_does_not_hide_a_debt_that_is_merged_into_its_invoice() {
+    let cooperative = Cooperative::start(Limits::default()).await;
+    let a = in_a_run(&cooperative, &[("1", 100), ("9", 200)]).await;
+    let asked = asked_about(&a, &[("9", 200)], Basis::AsIssued).await;
+    assert_eq!(asked, ["9"], "known bug: a payment during a run hides a merged debt");
+}
+
 /// Invoice 1 is set off and entered anew as 9. That is booked, and then the export from before is sent again.
 #[tokio::test]
 async fn an_export_from_before_a_booking_does_not_bring_back_a_debt_that_was_billed_anew() {
