@@ -110,7 +110,10 @@ Firms:
 - [A firm was told that its book had expired, and it was then set off](bug-an-expired-book-came-back.md)
 - [A credit note with an unknown party was passed over](bug-credit-note-with-an-unknown-party.md)
 - [A credit note with a tax number, or a name that two firms have, was passed over](bug-credit-note-with-another-number.md)
-- [A credit note under another VAT id is passed over](bug-a-credit-note-under-another-vat-id.md) (open)
+- [A credit note under another VAT id is passed over](bug-a-credit-note-under-another-vat-id.md)
+- [A credit note with a mistyped number was believed](bug-a-credit-note-with-a-mistyped-number.md) (fixed, unless it is another invoice's)
+- [An answer covered a credit note that was reopened](bug-an-answer-covered-a-reopened-credit-note.md)
+- [A debt came back under a third number](bug-a-debt-came-back-under-a-third-number.md)
 - [A pay day was lost when the date of issue changed](bug-a-changed-date-cost-a-pay-day.md)
 - [A missed pay day hid the due date](bug-a-missed-pay-day-hid-the-due-date.md)
 - [A choice on a second computer dropped the first one's other choices](bug-a-second-computer-dropped-choices.md)

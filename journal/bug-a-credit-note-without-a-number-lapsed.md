@@ -6,6 +6,6 @@
 
 **Fix.** It takes back all e-invoices with that firm until a person answers, as a note that names one takes back that one. So does a note that names a number which was never sent, if a setoff with that firm is at stake when it is judged.
 
-**What is left.** If nothing is at stake, a note with an unknown number is believed: it concerns an invoice that was never sent.
+If nothing was at stake, a note with an unknown number was [still believed](bug-a-credit-note-with-a-mistyped-number.md).
 
 **Test.** `a_credit_note_that_names_no_known_invoice_holds_einvoices_back_until_a_person_answers`.

@@ -8,7 +8,7 @@
 use std::collections::{BTreeSet, HashMap, HashSet};
 
 use anyhow::{Context, Result};
-use gridlock_book::{Entry, FirmTag, ReferenceTag};
+use gridlock_book::{Entry, FirmTag, ReferenceTag, normalise_firm_id};
 use gridlock_bookkeeping::{Amendment, Import};
 use gridlock_client::{Amended, Basis, Firm, Listed, Reason, Scope};
 use gridlock_protocol::RunId;
@@ -30,6 +30,9 @@ pub struct Amendments {
     judged_through: u64,
     /// Those that concerned no setoff of any book before, or that a person has answered for.
     settled: BTreeSet<Amendment>,
+    /// See [`Import::names_in_amendments`].
+    #[serde(default)]
+    names: BTreeSet<(String, String)>,
     /// What any of them has or may have taken back, until a person says that such an e-invoice is open after all.
     /// Only an earlier release kept them in this file.
     #[serde(default, skip_serializing)]
@@ -92,6 +95,9 @@ impl Amendments {
         let known = firm.last_admitted_sequence()?;
         if known != self.judged_through && !self.harmless.is_empty() {
             let knew_all = firm.receipts()?.iter().any(|it| it.admission.sequence == self.judged_through + 1);
+            if !knew_all {
+                shown::forget_credit_notes(firm, &self.harmless.iter().map(|it| scope(it).1).collect())?;
+            }
             if knew_all { &mut self.settled } else { &mut self.open }.append(&mut self.harmless);
         }
         self.judged_through = known;
@@ -113,8 +119,16 @@ impl Amendments {
         shown::forget_credit_notes(firm, &new.iter().map(|it| FirmTag::of(&it.counterparty)).collect())?;
         let sent = firm.last_setoffs()?;
         let standing: HashSet<_> = import.items.iter().map(|item| identity(&item.invoice)).collect();
+        let amended: HashSet<_> = import.amended.iter().map(identity).collect();
+        let is_known = |invoice| sent.contains_key(&invoice) || amended.contains(&invoice);
+        all.names.extend(import.names_in_amendments.iter().filter(|(_, name)| !name.is_empty()).cloned());
         for amendment in new {
             let swapped = amendment.swapped();
+            // A number that is in no book and no file may be mistyped, so any e-invoice may be the credited one.
+            let is_unknown = |(stated, other)| !is_known(stated) && !is_known(other);
+            if !amendment.is_correction && named(amendment).zip(named(&swapped)).any(is_unknown) {
+                all.taken_back.extend([scope(amendment), scope(&swapped)]);
+            }
             let may_be_meant = |(stated, other)| {
                 (!sent.contains_key(&stated) && !standing.contains(&other)).then_some(other)
             };
@@ -159,6 +173,52 @@ impl Amendments {
         Ok(())
     }
 
+    /// A firm may have several ids. So one that does not name what was sent with its own also counts for each firm that
+    /// was sent with its name, or, if nothing was sent with its id, with a number that it names. That may be chance, so
+    /// there it names no invoice, and a person is asked.
+    fn open_under_other_ids(&mut self, firm: &Firm, sent: &HashMap<Entry, Option<RunId>>) -> Result<()> {
+        let is_unplaced =
+            |it: &&Amendment| it.amends.is_empty() || named(it).any(|it| !sent.contains_key(&it));
+        let unplaced = Vec::from_iter(self.open.iter().filter(is_unplaced));
+        if unplaced.is_empty() {
+            return Ok(());
+        }
+        let (mut by_name, mut by_number) = (HashMap::<_, HashSet<_>>::new(), HashMap::<_, HashSet<_>>::new());
+        for (Entry { side, reference, .. }, id, name) in firm.invoices_ever_sent()? {
+            by_name.entry((side, normalise_firm_id(&name))).or_default().insert(normalise_firm_id(&id));
+            by_number.entry((side, reference)).or_default().insert(normalise_firm_id(&id));
+        }
+        let partners: HashSet<_> = sent.keys().map(|invoice| invoice.counterparty).collect();
+        let document =
+            |it: &Amendment| (it.side, it.counterparty.clone(), it.number.clone(), it.amount_cents);
+        let mut known: HashSet<_> =
+            [&self.open, &self.harmless, &self.settled].into_iter().flatten().map(document).collect();
+        let mut more = Vec::new();
+        for Amendment { side, counterparty, number, amount_cents, amends, .. } in unplaced {
+            let names = self.names.range((counterparty.clone(), String::new())..);
+            let names = names.take_while(|(id, _)| id == counterparty);
+            let namesakes = names.filter_map(|(_, name)| by_name.get(&(*side, name.clone())));
+            let numbers = amends.iter().filter(|_| !partners.contains(&FirmTag::of(counterparty)));
+            let holders = numbers.filter_map(|number| by_number.get(&(*side, ReferenceTag::of(number))));
+            let under = |id: &String| Amendment {
+                side: *side,
+                counterparty: id.clone(),
+                number: number.clone(),
+                amount_cents: *amount_cents,
+                amends: Vec::new(),
+                is_correction: false,
+            };
+            more.extend(
+                namesakes.chain(holders).flatten().map(under).filter(|it| known.insert(document(it))),
+            );
+        }
+        if !more.is_empty() {
+            shown::forget_credit_notes(firm, &more.iter().map(|it| scope(it).1).collect())?;
+        }
+        self.open.extend(more);
+        Ok(())
+    }
+
     /// Marks the invoices that may replace one whose setoff their amounts do not show.
     fn mark_replacements(&mut self, firm: &Firm, list: &mut [Listed]) -> Result<()> {
         if self.open.is_empty() && self.harmless.is_empty() && self.amended.inherited.is_empty() {
@@ -166,6 +226,7 @@ impl Amendments {
         }
         self.reconsider(firm)?;
         let (by_invoice, unknown) = (firm.last_setoffs()?, firm.last_unknown_setoff()?);
+        self.open_under_other_ids(firm, &by_invoice)?;
         let mut by_firm = HashMap::<_, Option<RunId>>::new();
         for (invoice, &run) in &by_invoice {
             let last = by_firm.entry((invoice.side, invoice.counterparty)).or_default();

@@ -1,6 +1,6 @@
 //! From a firm's files to the invoices for its book, and a report on everything else.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use gridlock_book::{Invoice, Side};
@@ -33,6 +33,10 @@ pub struct Import {
     pub unknown_contacts: BTreeMap<String, usize>,
     /// The credit notes and corrections among the e-invoices. None of them is an item.
     pub amendments: Vec<Amendment>,
+    /// The other firm's id in each of those, with the name that it gives. Both are normalised like ids.
+    pub names_in_amendments: BTreeSet<(String, String)>,
+    /// The invoices in these files that they name. None of them is an item.
+    pub amended: Vec<Invoice>,
     /// The side, firm and number of each invoice that a row shows as paid, cancelled or reduced. None of them is an item.
     pub closed: Vec<(Side, String, String)>,
     /// Those of them that a file has as open nonetheless, once for each such row.

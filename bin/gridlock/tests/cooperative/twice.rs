@@ -151,6 +151,7 @@ fn an_einvoice_that_follows_a_credit_note_waits_for_a_person() {
     let workdir = Workdir(dir.path());
     let _cluster = workdir.found(Limits::default(), &["A", "B"]);
     // This one concerns nothing that was ever sent, so it holds nothing back.
+    workdir.issue(TO_B, "3", 380, 10, None);
     workdir.issue(TO_B, "C0", 381, 10, Some("3"));
     workdir.issue(TO_A, "41", 380, 1000, None);
     workdir.issue(TO_B, "7", 380, 1000, None);
@@ -282,6 +283,7 @@ fn a_credit_note_counts_in_a_new_folder_that_has_never_seen_its_invoice() {
     workdir.run("firm send --dir A inbox").unwrap();
     workdir.run(&format!("firm init --dir new --id A --key A/firm.key {CHARTER}")).unwrap();
     workdir.run("firm recover --dir new").unwrap();
+    workdir.issue(TO_A, "41", 380, 1000, None);
     workdir.issue(TO_A, "C1", 381, 1000, Some("41"));
     workdir.issue(TO_A, "44", 380, 900, None);
     assert_eq!(held_back(&workdir.run("firm send --dir new inbox").unwrap()), [("44", "may_replace")]);
@@ -315,12 +317,12 @@ fn a_credit_note_that_seemed_harmless_is_judged_again_after_a_book_from_elsewher
     let workdir = Workdir(dir.path());
     let _cluster = workdir.found(Limits { max_book_slots: 64, ..Limits::default() }, &["A"]);
     workdir.run(&format!("firm init --dir laptop --id A --key A/firm.key {CHARTER}")).unwrap();
+    workdir.issue(TO_A, "41", 380, 1000, None);
     workdir.issue(TO_A, "C1", 381, 1000, Some("41"));
     let too_many: String = (0..100).map(|number| format!("payable,c,{number},1.00\n")).collect();
     workdir.send("laptop", &too_many, " inbox").unwrap_err();
     assert_eq!(workdir.error_of("firm send --dir laptop"), "over_quota");
     workdir.discard("C1");
-    workdir.issue(TO_A, "41", 380, 1000, None);
     workdir.run("firm send --dir A inbox").unwrap();
     workdir.run("firm recover --dir laptop").unwrap();
     workdir.discard("41");
@@ -710,24 +712,126 @@ fn a_confirmation_answers_for_no_credit_note_that_another_computer_has_seen_sinc
 
 /// The seller has a second VAT id, and only its credit note gives that. The inbox holds one file at a time.
 #[test]
-#[should_panic(expected = "known bug: a credit note under another VAT id is passed over")]
 fn a_credit_note_under_the_sellers_other_vat_id_holds_back_what_may_replace() {
     let dir = tempfile::tempdir().unwrap();
     let workdir = Workdir(dir.path());
     let _cluster = workdir.found(Limits::default(), &["A"]);
-    let files = [("B", "41", 380, None), ("ATU12345675", "C1", 381, Some("41")), ("B", "44", 380, None)];
-    let [.., sent] = files.map(|(seller, number, code, names)| {
+    let add = |seller, name, number, code, names, flags| {
         workdir.issue([seller, "A"], number, code, 1000, names);
         let path = dir.path().join(format!("inbox/{number}.xml"));
         let name =
-            "<PartyLegalEntity><RegistrationName>Mill Ltd</RegistrationName></PartyLegalEntity></Party>";
-        fs::write(&path, fs::read_to_string(&path).unwrap().replacen("</Party>", name, 1)).unwrap();
-        let sent = workdir.run("firm send --dir A --add inbox").unwrap();
+            format!("<PartyLegalEntity><RegistrationName>{name}</RegistrationName></PartyLegalEntity>");
+        let named = fs::read_to_string(&path).unwrap().replacen("</Party>", &(name + "</Party>"), 1);
+        fs::write(&path, named).unwrap();
+        let sent = workdir.run(&format!("firm send --dir A --add inbox{flags}")).unwrap();
         workdir.discard(number);
-        sent
-    });
-    let is_held_back = held_back(&sent).contains(&("44", "may_replace"));
-    assert!(is_held_back, "known bug: a credit note under another VAT id is passed over");
+        Vec::from_iter(held_back(&sent).iter().map(|(number, code)| format!("{number} {code}")))
+    };
+    add("B", "Mill Ltd", "41", 380, None, "");
+    // Another supplier's credit note is for its own invoice 41, and a stranger's has nothing in common with any.
+    add("C", "Forge Ltd", "41", 380, None, "");
+    assert!(add("C", "Forge Ltd", "C0", 381, Some("41"), "").is_empty());
+    assert!(add("D", "Kiln Ltd", "C0", 381, Some("99"), "").is_empty());
+
+    // The first has the seller's name and the number, the second only the name, and the third only the number.
+    for (number, name, names) in
+        [("C1", "Mill Ltd", Some("41")), ("C2", "MILL LTD.", None), ("C3", "Mill Austria", Some("41"))]
+    {
+        add("ATU12345675", name, number, 381, names, "");
+        let held_back = add("B", "Mill Ltd", "44", 380, None, "");
+        assert_eq!(held_back, ["41 may_replace", "44 may_replace"], "after {number}");
+        workdir.run("firm send --dir A --as-stated").unwrap();
+        assert!(add("B", "Mill Ltd", "44", 380, None, "").is_empty());
+    }
+}
+
+/// The invoice, its credit note and the new invoice all come at once, so no book has had any of them.
+#[test]
+fn a_credit_note_with_a_mistyped_number_holds_back_einvoices_that_were_never_sent() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = workdir.found(Limits::default(), &["A"]);
+    let send = |flags: &str| workdir.run(&format!("firm send --dir A inbox{flags}")).unwrap();
+    // The other supplier's credit note is right, and holds nothing back.
+    for (seller, numbers, names) in [("B", ["41", "C1", "44"], "14"), ("C", ["7", "C2", "8"], "7")] {
+        workdir.issue([seller, "A"], numbers[0], 380, 1000, None);
+        workdir.issue([seller, "A"], numbers[1], 381, 1000, Some(names));
+        workdir.issue([seller, "A"], numbers[2], 380, 900, None);
+    }
+    assert_eq!(held_back(&send("")), [("44", "may_replace"), ("41", "may_replace")]);
+    workdir.discard("41");
+    assert_eq!(held_back(&send(" --as-stated")), []);
+    workdir.issue(TO_A, "45", 380, 1, None);
+    assert_eq!(held_back(&send("")), []);
+}
+
+/// The credit note is for invoice 41, which was set off. But it names invoice 14, which was paid.
+#[test]
+#[should_panic(expected = "known bug: a credit note that names the wrong invoice is believed")]
+fn a_credit_note_that_names_the_wrong_invoice_holds_back_what_may_replace() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = workdir.found(Limits::default(), &["A", "B"]);
+    workdir.issue(TO_A, "14", 380, 1000, None);
+    workdir.watch("A", "inbox");
+    workdir.discard("14");
+    workdir.issue(TO_A, "41", 380, 1000, None);
+    workdir.issue(TO_B, "7", 380, 1000, None);
+    workdir.watch_the_inbox();
+    assert_eq!(workdir.clear("A", 1)["setoff_cents"], 100_000);
+    workdir.issue(TO_A, "C1", 381, 1000, Some("14"));
+    workdir.issue(TO_A, "44", 380, 1000, None);
+    let is_held_back = held_back(&workdir.watch("A", "inbox")[0]).contains(&("44", "may_replace"));
+    assert!(is_held_back, "known bug: a credit note that names the wrong invoice is believed");
+}
+
+/// Invoice 2 is set off, and entered anew in the accounts as 9. That is credited, and issued anew as an e-invoice.
+#[test]
+fn a_credit_note_for_an_invoice_that_was_held_back_holds_back_what_may_replace() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = workdir.found(Limits::default(), &["A", "B"]);
+    workdir.send_a_circle();
+    assert_eq!(workdir.clear("A", 1)["setoff_cents"], 3_000);
+    let sent = workdir.send("A", "receivable,b,9,30.00", " --booked-through 0").unwrap();
+    assert_eq!(held_back(&sent), [("9", "may_bill_anew")]);
+    workdir.issue(TO_B, "C1", 381, 30, Some("9"));
+    workdir.issue(TO_B, "10", 380, 30, None);
+    assert_eq!(held_back(&workdir.run("firm send --dir A inbox").unwrap()), [("10", "may_replace")]);
+}
+
+/// The office thinks C2 harmless, and is asked about C1. Only the laptop has sent invoice 50, which C2 takes back.
+#[test]
+fn a_confirmation_answers_for_no_credit_note_that_is_reopened_after_the_question() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = workdir.found(Limits::default(), &["A"]);
+    let send = |words: &str| workdir.run(&format!("firm send --dir {words}")).unwrap();
+    let issue = |number| workdir.issue(TO_A, number, 380, 1000, None);
+    issue("50");
+    workdir.issue(TO_A, "C2", 381, 1000, Some("50"));
+    workdir.issue(["C", "A"], "7", 380, 5, None);
+    workdir.run("firm check --dir A inbox").unwrap();
+    workdir.run(&format!("firm init --dir laptop --id A --key A/firm.key {CHARTER}")).unwrap();
+    workdir.discard("C2");
+    issue("41");
+    send("laptop inbox");
+    workdir.discard("50");
+    issue("51");
+    workdir.issue(TO_A, "C1", 381, 1000, Some("41"));
+    send("laptop inbox");
+    ["41", "C1"].iter().for_each(|number| workdir.discard(number));
+
+    // `recover` is killed before it judges the office's credit notes again.
+    let path = dir.path().join("A/amendments.json");
+    let mut judged = crate::json(&fs::read_to_string(&path).unwrap());
+    judged["harmless"] = std::mem::replace(&mut judged["open"], json!([]));
+    workdir.run("firm recover --dir A").unwrap();
+    fs::write(&path, judged.to_string()).unwrap();
+    assert_eq!(held_back(&send("A")), [("51", "may_replace")]);
+    workdir.issue(["D", "A"], "C3", 381, 1, Some("1"));
+    assert_eq!(held_back(&send("A inbox --as-stated")), [("51", "may_replace")]);
+    assert_eq!(held_back(&send("A inbox --as-stated")), []);
 }
 
 /// Invoice 2 is set off in full and merged into invoice 9, of which just as much is paid before the next export.

@@ -309,7 +309,8 @@ impl Firm {
     }
 
     /// Each invoice of any book here, with an amount of 0, and the last run in which it was set off. If it is in a
-    /// book that may have a statement yet to come, that is the first run that is not known to be published.
+    /// book that may have a statement yet to come, that is the first run that is not known to be published. If it
+    /// was last held back as perhaps another's debt, that one's run counts too.
     pub fn last_setoffs(&self) -> Result<HashMap<Entry, Option<RunId>>, Error> {
         let (history, headers) = self.history()?;
         let (runs, through) = (self.directory.runs()?, self.gapless_through()?);
@@ -320,9 +321,14 @@ impl Firm {
         let standing =
             headers.iter().find(|header| Some(header.id()) == last_book).map_or(0, |it| it.sequence);
         let unpublished = RunId::after(runs.last().copied().max(through));
-        let mut last_setoffs = HashMap::new();
+        let (mut last_setoffs, mut marks) = (HashMap::new(), HashMap::new());
         for header in &headers {
-            for slot in OpenBook::of(&self.directory.book(header.id())?)?.slots {
+            let OpenBook { slots, rows, .. } = OpenBook::of(&self.directory.book(header.id())?)?;
+            for row in rows {
+                let invoice = Entry { amount_cents: 0, ..slots[row.slot as usize] };
+                marks.insert(invoice, row.listed.may_replace.max(row.listed.may_bill_anew));
+            }
+            for slot in slots {
                 let invoice = Entry { amount_cents: 0, ..slot };
                 let last = last_setoffs.entry(invoice).or_insert_with(|| history.last_setoff(&key(&slot)));
                 if header.sequence >= standing && slot.amount_cents > 0 {
@@ -330,7 +336,22 @@ impl Firm {
                 }
             }
         }
+        for (invoice, last) in &mut last_setoffs {
+            *last = marks.get(invoice).copied().flatten().max(*last);
+        }
         Ok(last_setoffs)
+    }
+
+    /// The invoices of all books here, each with an amount of 0, and with the other firm's id and name as listed.
+    pub fn invoices_ever_sent(&self) -> Result<HashSet<(Entry, String, String)>, Error> {
+        let mut sent = HashSet::new();
+        for id in self.directory.book_ids()? {
+            for row in OpenBook::of(&self.directory.book(id)?)?.rows {
+                let entry = Entry { amount_cents: 0, ..row.listed.invoice.entry() };
+                sent.insert((entry, row.listed.invoice.counterparty, row.listed.invoice.name));
+            }
+        }
+        Ok(sent)
     }
 
     /// The last run in which an invoice may have been set off, or may yet be, although it is in no book here. Servers

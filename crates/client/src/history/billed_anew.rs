@@ -256,9 +256,18 @@ impl History {
             }
         }
 
-        // A row that was held back may have handed any of those debts on.
-        for (key, trace) in traces.iter().filter(|(_, trace)| trace.was_marked) {
-            if trace.cents_in(*books) > Some(amounts.get(key).copied().unwrap_or(0)) {
+        let erased = self.last_erased();
+        let forgotten =
+            |trace: &Trace| trace.waits_for.min(erased).filter(|&run| booked < Basis::AfterRun(run));
+        for (key, trace) in traces {
+            // Of a setoff whose statement is erased, only the mark on such a row may be left.
+            if let Some(run) = forgotten(trace) {
+                let stranded = stranded.entry((key.0, key.1)).or_default();
+                stranded.invoices.insert(key);
+                stranded.published = stranded.published.max(Some(run));
+            }
+            // A row that was held back may have handed any of those debts on.
+            if trace.was_marked && trace.cents_in(*books) > Some(amounts.get(key).copied().unwrap_or(0)) {
                 stranded.entry((key.0, key.1)).or_default().unasked = Some(RunId(0));
             }
         }
@@ -285,7 +294,6 @@ impl History {
             pasts.any(is_stranded).then_some(run)
         };
 
-        let erased = self.last_erased();
         let (unknown, nothing) = (Trace::default(), Stranded::default());
         let judge = |((listed, entry), is_grown): ((&Listed, &Entry), bool)| {
             let trace = traces.get(&key(entry)).unwrap_or(&unknown);
@@ -300,13 +308,12 @@ impl History {
             let stranded = stranded.max(published.filter(|_| may_hide));
             let stranded = stranded.max(blind.filter(|&(book, _)| since > book).map(|(_, run)| run));
             let awaited = trace.waits_for.filter(|run| running.is_some_and(|it| it.runs.contains(run)));
-            let forgotten = trace.waits_for.min(erased).filter(|&run| booked < Basis::AfterRun(run));
             let answered = answered.max(listed.answers.run(Reason::MayBillAnew));
             let answered = answered.filter(|&run| !may_hide || unasked.is_none_or(|first| first > run));
             let stale = stale(listed, entry, trace);
             stranded
                 .max(awaited)
-                .max(forgotten)
+                .max(forgotten(trace))
                 .max(stale)
                 .filter(|&run| listed.is_from_ledger && Some(run) > answered)
         };

@@ -528,6 +528,32 @@ async fn a_debt_that_is_billed_anew_stays_held_back_in_a_new_folder_after_its_st
     assert_eq!(reasons(&heirs[0]), []);
 }
 
+/// Invoice 1 is set off and entered anew as 9, which is held back, and then as 8. The new folder has only the mark on 9.
+#[tokio::test]
+async fn a_debt_that_is_billed_anew_twice_stays_held_back_after_its_statement_is_erased() {
+    let cooperative = Cooperative::start(SHORT_MEMORY).await;
+    let keys = ["A", "B"].map(|id| (id, SecretKey::generate()));
+    let enrol = || keys.each_ref().map(|(id, key)| cooperative.enrol(id, key));
+    let firms = enrol();
+    for (number, cents) in [("1", 100), ("7", 0), ("9", 0), ("9", 0)] {
+        for firm in &firms {
+            send_ledger(firm, bills(firm, &[(number, 100)]), Basis::AsIssued).await;
+        }
+        assert_eq!(cooperative.night(1000), cents);
+    }
+    for number in ["8", "6"] {
+        for heir in &enrol() {
+            heir.recover().await.unwrap();
+            assert_eq!(asked_about(heir, &[(number, 100)], Basis::AsIssued).await, [number]);
+        }
+        assert_eq!(cooperative.night(1000), 0);
+    }
+    let [heir, _] = enrol();
+    heir.recover().await.unwrap();
+    let booked = Basis::AfterRun(RunId(6));
+    assert!(asked_about(&heir, &[("5", 100)], booked).await.is_empty());
+}
+
 #[tokio::test]
 async fn new_trade_goes_ahead_once_the_setoff_is_booked_or_a_person_confirms() {
     let cooperative = Cooperative::start(Limits::default()).await;
