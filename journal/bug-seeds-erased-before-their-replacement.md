@@ -10,6 +10,6 @@ before its replacement got its name. A power cut between the two left zeros and 
 A review of this fix found a gap, on the same model. After a kill just after the exchange, the next start erased the draft before it synced the names, so a power cut in that moment still lost both. A start now syncs first.
 
 A second review showed on real servers that a directory under such a file's name became a draft too, which no start could erase, so that every start failed. It now stays where it is, and the write fails.
-If the sync after the exchange fails, the old copy is still erased. A power cut may then cost that one server's copy, as any failing disk may. Keeping it would leave seeds behind until the next start.
+If the sync after the exchange fails, [the old copy is kept until one succeeds](bug-a-repeated-write-of-seeds-did-not-sync.md#two-more-cases).
 
 **The tests.** `no_power_cut_loses_a_copy_that_is_being_replaced` tries a cut before each sync, and `nor_does_one_in_the_start_after_a_kill_just_after_the_exchange` does so in that start. `a_copy_that_could_not_be_read_is_overwritten_before_it_is_replaced` still shows that the old copy is overwritten. `a_directory_under_the_name_of_seeds_blocks_no_start` is the second review's.

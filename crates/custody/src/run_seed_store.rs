@@ -14,6 +14,7 @@ use std::{
 
 use gridlock_protocol::{Digest, Publication, RunId, SealedAudit, decode, encode};
 use gridlock_sharing::{HeldSeeds, Pair, ServerId, outgoing::ForPeer};
+use parking_lot::Mutex;
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use zeroize::Zeroizing;
 
@@ -29,6 +30,8 @@ const MAX_FILE_BYTES: u64 = 4096;
 pub struct RunSeedStore {
     dir: PathBuf,
     drafts: AtomicU64,
+    /// Old copies among the drafts, each with a name that it may still have on the disk, since a sync has failed.
+    replaced: Mutex<Vec<(Digest, PathBuf)>>,
 }
 
 /// A file being written. Unless it is renamed, it is erased.
@@ -49,7 +52,7 @@ impl RunSeedStore {
         for draft in fs::read_dir(dir.join(DRAFTS))? {
             erase(&draft?.path())?;
         }
-        Ok(Self { dir: dir.into(), drafts: AtomicU64::new(0) })
+        Ok(Self { dir: dir.into(), drafts: AtomicU64::new(0), replaced: Mutex::default() })
     }
 
     /// Erases all seeds of a store in `dir` that is no longer used.
@@ -78,25 +81,35 @@ impl RunSeedStore {
     pub fn write(&self, public: &SeedsRef, seeds: &HeldSeeds) -> io::Result<()> {
         match self.read(public) {
             // The write that gave it its name may have failed at this last step, or not be there yet.
-            Ok(_) => File::open(self.dir.join(FILES))?.sync_all(),
+            Ok(_) => self.sync_names(),
             Err(error) => self.write_after(error.kind(), public, seeds),
         }
     }
 
     fn write_after(&self, failed_read: ErrorKind, public: &SeedsRef, seeds: &HeldSeeds) -> io::Result<()> {
-        let written = self.draft(seeds)?;
+        let mut written = self.draft(seeds)?;
         written.file.sync_all()?;
         // An unreadable copy would outlive the erasure of this one. If its sector is bad, erasing may fail too.
         // A directory is no copy, and among the drafts it would fail every start.
         if !matches!(failed_read, ErrorKind::NotFound | ErrorKind::InvalidData | ErrorKind::IsADirectory) {
             // It may be good, so it takes the draft's place, and is erased only once the new one has its name.
             if renameat_with(CWD, &written.path, CWD, self.path(public), RenameFlags::EXCHANGE).is_ok() {
-                return File::open(self.dir.join(FILES))?.sync_all();
+                let synced = self.sync_names();
+                if synced.is_err() {
+                    // Without its path, the draft erases nothing.
+                    self.replaced.lock().push((public.name(), std::mem::take(&mut written.path)));
+                }
+                return synced;
             }
             // Not every file system can do that.
             erase(&self.path(public)).ok();
         }
         fs::rename(&written.path, self.path(public))?;
+        self.sync_names()
+    }
+
+    /// Returns once all seeds that can be read would survive a power cut.
+    pub fn sync_names(&self) -> io::Result<()> {
         File::open(self.dir.join(FILES))?.sync_all()
     }
 
@@ -116,8 +129,11 @@ impl RunSeedStore {
         self.read(&SeedsRef { purpose: Purpose::Audit(run), commitments: audit.commitments.clone() })
     }
 
-    /// Erases all seeds but those whose [`SeedsRef::name`] is still needed.
+    /// Erases all seeds but those whose [`SeedsRef::name`] is still needed, and old copies that are safely replaced.
     pub fn retain(&self, is_needed: impl Fn(Digest) -> bool) -> io::Result<()> {
+        let may_go = |(name, _): &mut (Digest, PathBuf)| !is_needed(*name) || self.sync_names().is_ok();
+        // As with any draft, the next start tries again if this fails.
+        self.replaced.lock().extract_if(.., may_go).for_each(|(_, path)| _ = erase(&path));
         let mut outcome = Ok(());
         for file in fs::read_dir(self.dir.join(FILES))? {
             let path = file?.path();
@@ -247,6 +263,38 @@ mod tests {
         let left = disk.after_each_cut(format!("{FILES}/{}", public.name()), start);
         assert!(left.len() > 2 && left.iter().all(|left| *left == Some(encode(&held.for_disk()))));
         assert!(!draft.path.exists());
+    }
+
+    #[test]
+    fn an_old_copy_outlasts_a_failed_sync_until_one_succeeds_or_its_seeds_are_not_needed() {
+        let ends: [fn(&gridlock_syncs::Disk, RunSeedStore); 3] = [
+            |_, store| store.retain(|_| true).unwrap(),
+            |disk, store| disk.with_failing_folders(|| store.retain(|_| false).unwrap()),
+            |disk, store| {
+                drop(store);
+                RunSeedStore::open(disk.path()).unwrap();
+            },
+        ];
+        for (end, is_needed) in ends.into_iter().zip([true, false, true]) {
+            let (disk, seeds) = (gridlock_syncs::Disk::default(), Seeds::deal());
+            let commitments = seeds.commit(b"checkpoints", &RunId::FIRST.0.to_le_bytes());
+            let public = SeedsRef { purpose: Purpose::Checkpoints(RunId::FIRST), commitments };
+            let (store, held) = (RunSeedStore::open(disk.path()).unwrap(), seeds.held_by(ServerId::ALL[0]));
+            let (file, bytes) = (format!("{FILES}/{}", public.name()), encode(&held.for_disk()));
+            store.write(&public, &held).unwrap();
+            let old_copy = disk.path().join("witness");
+            fs::hard_link(store.path(&public), &old_copy).unwrap();
+            disk.with_failing_folders(|| {
+                store.write_after(ErrorKind::Other, &public, &held).unwrap_err();
+                store.retain(|_| true).unwrap();
+            });
+            assert_eq!(disk.after_a_cut(&file).as_ref(), Some(&bytes));
+
+            let left = disk.after_each_cut(&file, || end(&disk, store));
+            assert!(!is_needed || left.iter().all(|left| left.as_ref() == Some(&bytes)));
+            assert_eq!(fs::read(old_copy).unwrap(), vec![0; bytes.len()]);
+            assert_eq!(fs::read_dir(disk.path().join(DRAFTS)).unwrap().count(), 0);
+        }
     }
 
     #[test]

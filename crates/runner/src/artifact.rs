@@ -15,7 +15,7 @@ pub(crate) trait OnDisk {
     /// The names of its manifest and of all its files.
     fn names(&self, store: &RunStore) -> io::Result<BTreeSet<Digest>>;
 
-    /// Whether all of it is on disk.
+    /// Whether all of it is on disk, and would survive a power cut.
     fn is_complete(&self, store: &RunStore) -> bool;
 }
 
@@ -26,6 +26,7 @@ impl OnDisk for Artifact {
 
     fn is_complete(&self, store: &RunStore) -> bool {
         self.files(store).is_ok_and(|files| files.iter().all(|file| has(store, file)))
+            && store.sync_names().is_ok()
     }
 
     fn files(&self, store: &RunStore) -> io::Result<Vec<Wanted>> {

@@ -243,7 +243,7 @@ fn collect_seeds(
 ) -> io::Result<bool> {
     seeds.add(offered, |pair, seed| keys.admits(pair, seed));
     match seeds.complete() {
-        Some(held) => cx.store.seeds.write(keys, &held).map(|()| true),
+        Some(held) => cx.store.keep_seeds(keys, &held).map(|()| true),
         None => Ok(false),
     }
 }

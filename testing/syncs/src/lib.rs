@@ -3,7 +3,7 @@
 //! A test that links this crate gets its `fsync` and `fdatasync` in place of the C library's. They note what each
 //! file and directory held when it was last synced. Whole servers have their power cut in `bin/gridlock/tests`.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
 use std::ffi::{OsString, c_int};
 use std::os::fd::BorrowedFd;
@@ -22,6 +22,7 @@ thread_local! {
     static SYNCED: RefCell<Option<HashMap<u64, Synced>>> = const { RefCell::new(None) };
     /// What that was before each sync, while a test wants to know.
     static EARLIER: RefCell<Option<Vec<HashMap<u64, Synced>>>> = const { RefCell::new(None) };
+    static FOLDERS_FAIL: Cell<bool> = const { Cell::new(false) };
 }
 
 /// An empty directory, in which the syncs of this thread are noted.
@@ -69,6 +70,14 @@ impl Disk {
         EARLIER.take().into_iter().flatten().chain(SYNCED.take()).map(after_a_cut).collect()
     }
 
+    /// Does `work`, in which each sync of a folder fails and makes nothing durable.
+    pub fn with_failing_folders<T>(&self, work: impl FnOnce() -> T) -> T {
+        FOLDERS_FAIL.set(true);
+        let outcome = work();
+        FOLDERS_FAIL.set(false);
+        outcome
+    }
+
     /// Whether these bytes would be in any file's blocks, even those of one that was removed.
     pub fn has_a_trace_of(&self, bytes: &[u8]) -> bool {
         let has_them =
@@ -92,6 +101,10 @@ fn note(path: &Path, synced: &mut HashMap<u64, Synced>) -> io::Result<()> {
 #[unsafe(no_mangle)]
 extern "C" fn fsync(descriptor: c_int) -> c_int {
     let path = format!("/proc/self/fd/{descriptor}");
+    if FOLDERS_FAIL.get() && Path::new(&path).is_dir() {
+        // The C library sets `errno` as this fails.
+        return fs::metadata("").map_or(-1, |_| 0);
+    }
     EARLIER
         .with_borrow_mut(|all| all.iter_mut().for_each(|all| all.extend(SYNCED.with_borrow(Clone::clone))));
     SYNCED
