@@ -1,7 +1,7 @@
 //! Proposals that amend the charter, and bringing a copy of it up to date.
 
 use std::collections::BTreeMap;
-use std::fs;
+use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 
@@ -106,10 +106,17 @@ async fn follow_through_a_restart(client: &Client) -> usize {
     }
 }
 
+/// It may be a server's own copy, without which that does not start.
 fn write(path: &Path, charter: &Charter) -> anyhow::Result<()> {
     let partial = path.with_extension("partial");
-    let written = fs::write(&partial, charter.to_toml()).and_then(|()| fs::rename(&partial, path));
-    written.with_context(|| format!("cannot write {}", path.display()))
+    let folder = path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."));
+    let write = || {
+        fs::write(&partial, charter.to_toml())?;
+        File::open(&partial)?.sync_all()?;
+        fs::rename(&partial, path)?;
+        File::open(folder)?.sync_all()
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
 }
 
 /// Fails unless `amendment` is of `charter`, or is among its own. Otherwise [`describe`] would mislead.
@@ -179,5 +186,25 @@ fn flatten(path: &str, value: &Value, show: &mut impl FnMut(String, String)) {
         Value::Null => {}
         Value::String(text) => show(path[1..].into(), format!("{text:?}")),
         _ => show(path[1..].into(), value.to_string()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use gridlock_protocol::{Operator, SecretKey, ServerId};
+
+    use super::*;
+
+    #[test]
+    fn a_copy_that_was_brought_up_to_date_survives_a_power_cut() {
+        let operator = |server: ServerId| {
+            let [address, peer_address, run_address] = [1, 2, 3].map(|port| format!("host{server}:{port}"));
+            let key = SecretKey::from_bytes(&[server.get(); 32]).public();
+            Operator { name: String::new(), key, address, peer_address, run_address }
+        };
+        let charter = Charter::new(Terms::new("Test", "EUR", ServerId::ALL.map(operator).into())).unwrap();
+        let disk = gridlock_syncs::Disk::default();
+        write(&disk.path().join("charter.toml"), &charter).unwrap();
+        assert_eq!(disk.after_a_cut("charter.toml"), Some(charter.to_toml().into_bytes()));
     }
 }
