@@ -206,6 +206,7 @@ Firms:
 - [A killed sending passed for another computer's book](bug-a-killed-sending-hid-a-newer-book.md)
 - [A rescheduled run used an older book than the one that was saved by its cutoff](bug-a-rescheduled-run-ignored-a-saved-book.md)
 - [Three things that operators were not told](bug-three-things-operators-were-not-told.md)
+- [An amendment undoes an address that was corrected only in a copy](bug-an-amendment-undoes-a-corrected-address.md) (open)
 - [Five things that operators, managers and firms were shown were not so](bug-five-untrue-displays.md)
 - [A charter from before an amendment misdated a notice](bug-an-old-charter-misdated-a-notice.md)
 - [A raised expiry and an abandonment revived a book](bug-a-raised-expiry-revived-a-book.md)

@@ -446,6 +446,20 @@ fn an_amended_charter_survives_writing_and_a_move_but_no_other_edit() {
 }
 
 #[test]
+#[should_panic(expected = "known bug: an amendment undoes a corrected address")]
+fn an_amendment_of_something_else_keeps_an_address_that_was_corrected_in_a_copy() {
+    let once = charter().follow(&replacement(&charter(), 1..=5)).unwrap();
+    let is_kept = [charter(), once].map(|enacted| {
+        let corrected = enacted.to_toml().replacen("one.example", "elsewhere.example", 1);
+        let corrected = Charter::from_toml(&corrected).unwrap();
+        let mut enactment = replacement(&enacted, []).message;
+        enactment.amendment.terms = Terms { name: "Renamed".into(), ..enacted.terms().clone() };
+        corrected.follow(&endorsed(enactment, 1..=5)).unwrap().has_the_seats_of(&corrected)
+    });
+    assert_eq!(is_kept, [true; 2], "known bug: an amendment undoes a corrected address");
+}
+
+#[test]
 fn terms_seats_and_retention_follow_the_amendments() {
     let (founded, certified) = (charter(), replacement(&charter(), 1..=5));
     let amended = founded.follow(&certified).unwrap();
