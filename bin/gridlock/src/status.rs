@@ -122,6 +122,7 @@ fn summarise(serving: usize, mut statuses: Vec<&Status>) -> Vec<String> {
     };
 
     if let Some(run) = &status.run {
+        let run = &RunStatus { phase: agreed_phase(run.run, &statuses), ..run.clone() };
         lines.extend(describe_run(run, status.published >= Some(run.run), seconds_taken(run.run, &statuses)));
     }
     if let Some(run) = status.abandoned.filter(|&run| Some(run) > status.published) {
@@ -151,7 +152,12 @@ fn summarise(serving: usize, mut statuses: Vec<&Status>) -> Vec<String> {
     if let Some(open) = status.open_run {
         let closes =
             status.next_cutoff.map_or("when five operators ask".into(), |cutoff| format!("at {}", cutoff.at));
-        lines.push(format!("Run {open} is open, has {} books, and closes {closes}.", status.books));
+        // The third highest, so that two servers cannot raise it, nor lower it while five others answer.
+        let mut books =
+            Vec::from_iter(statuses.iter().filter(|it| it.open_run == Some(open)).map(|it| it.books));
+        books.sort_unstable();
+        let books = books[books.len() - WITNESSES];
+        lines.push(format!("Run {open} is open, has {books} books, and closes {closes}."));
     }
     lines
 }
@@ -174,6 +180,14 @@ fn agree(one: &Status, other: &Status) -> bool {
         )
     }
     decided(one) == decided(other)
+}
+
+/// The phase that three servers name. Of two such, it is the later.
+fn agreed_phase(run: RunId, by_progress: &[&Status]) -> String {
+    let views = by_progress.iter().filter_map(|it| it.run.as_ref()).filter(|view| view.run == run);
+    let phases = Vec::from_iter(views.map(|view| &view.phase));
+    let is_agreed = |phase: &&&String| phases.iter().filter(|other| other == phase).count() >= WITNESSES;
+    phases.iter().rfind(is_agreed).map_or("between two phases".into(), |&phase| phase.clone())
 }
 
 /// The median, since a server that lost its disk during the run saw only the end of it.
@@ -303,6 +317,21 @@ mod tests {
             assert_eq!(summarise(7, statuses).last().unwrap(), "  the truth");
         }
         assert!(!summarise(3, vec![&truth, &lie, &lie]).concat().contains("a lie"));
+    }
+
+    #[test]
+    fn nor_the_number_of_books_or_the_phase() {
+        let saying = |books, phase: &str| {
+            let run = RunStatus { phase: phase.into(), ..RunStatus::new(RunId::FIRST) };
+            Status { run: Some(run), open_run: Some(RunId(2)), books, ..Status::default() }
+        };
+        let truth = saying(6, "descent");
+        for (first_malicious, books) in (0..6).flat_map(|first| [(first, 3), (first, 9)]) {
+            let (mut statuses, lie) = (vec![&truth; 7], saying(books, "a lie"));
+            statuses[first_malicious..][..2].fill(&lie);
+            let summary = summarise(7, statuses).concat();
+            assert!(summary.contains("has 6 books") && summary.contains("done: descent."), "{summary}");
+        }
     }
 
     #[test]

@@ -27,11 +27,15 @@ pub struct Amend {
 pub async fn amend(Amend { to, signing }: Amend) -> anyhow::Result<Report> {
     let (client, name) = (Client::new(signing.charter.load()?), || to.display().to_string());
     let (mut terms, copied_after) = Terms::load_with_amendments(&to).with_context(name)?;
-    follow_through_a_restart(&client).await;
+    let answered = follow_through_a_restart(&client).await;
     let charter = client.charter();
     terms.schedule.spell_out_zone(jiff::Timestamp::now());
     charter.check_successor(&terms).with_context(name)?;
     let report = if enacted_terms(charter) == Some(&terms) {
+        ensure!(
+            answered >= WITNESSES,
+            "these terms were once in force, and too few servers answer to say whether they still are: see `gridlock status`"
+        );
         let text = "These terms are in force already.".into();
         Report { text, json: json!({ "submitted": true, "signatures_missing": 0 }) }
     } else {

@@ -195,6 +195,21 @@ fn corrected_addresses_can_be_enacted_and_an_old_copy_undoes_nothing() {
 }
 
 #[test]
+fn terms_are_not_called_in_force_on_the_word_of_an_old_copy() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let Logs(cluster) = &Logs(workdir.found(Limits::default(), &[]));
+    workdir.amend(|terms| terms.operators[0].name = "first".into());
+    fs::copy(dir.path().join("new.toml"), dir.path().join("old.toml")).unwrap();
+    workdir.amend(|terms| terms.operators[0].name = "second".into());
+    cluster.kill(&ServerId::ALL);
+
+    let outcome =
+        workdir.run("charter amend --charter old.toml --to old.toml --key coop/server-1/identity.key");
+    assert!(outcome.unwrap_err().contains("too few servers answer"));
+}
+
+#[test]
 fn servers_restart_after_their_program_was_replaced_and_one_that_moved_finds_its_address_on_a_new_disk() {
     let dir = tempfile::tempdir().unwrap();
     let workdir = Workdir(dir.path());
