@@ -151,6 +151,11 @@ pub enum Problem {
     )]
     Contradicted { number: String, by: Place },
     #[error(
+        "{by} shows an invoice {number} as paid, cancelled or reduced, and its firm is not known. If it is another, give \
+         that firm's id or say that it is not a member, and send again"
+    )]
+    MayBePaid { number: String, by: Place },
+    #[error(
         "invoice {0} corrects or follows an earlier one, which may have been set off already. Book your statements, \
          and take what is still open from your accounts instead"
     )]
@@ -234,7 +239,7 @@ impl Problem {
             Self::Conflict { .. } => ("conflict", Error),
             Self::Credit { .. } => ("credit_note", LeftOut),
             Self::Amended { .. } => ("amended", LeftOut),
-            Self::Contradicted { .. } => ("contradicted", LeftOut),
+            Self::Contradicted { .. } | Self::MayBePaid { .. } => ("contradicted", LeftOut),
             Self::Correction(_) => ("correction", LeftOut),
             Self::OtherCurrency { .. } | Self::OtherUnit(_) => ("other_currency", LeftOut),
             Self::Assigned { .. } => ("assigned", LeftOut),

@@ -1,13 +1,15 @@
 //! From a firm's files to the invoices for its book, and a report on everything else.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
 
-use gridlock_book::{Invoice, Side};
+use gridlock_book::{Invoice, Side, normalise_firm_id, normalise_number};
 use serde::{Deserialize, Serialize};
 
 use crate::record::{Parties, Reading};
 use crate::review::Review;
+use crate::settings::key;
+use crate::strangers::Strangers;
 use crate::{Finding, Place, Preview, Problem, Question, Settings, Severity, Source};
 
 /// Whose invoices are being read.
@@ -41,6 +43,7 @@ pub struct Import {
     pub closed: Vec<(Side, String, String)>,
     /// Those of them that a file has as open nonetheless, once for each such row.
     pub contradicted: Vec<Item>,
+    pub(crate) strangers: Strangers,
 }
 
 /// An e-invoice that takes back all or part of earlier ones, whose debt may return under another number.
@@ -112,6 +115,29 @@ pub struct Total {
 }
 
 impl Import {
+    /// For files that only add to these invoices. One that the files lack counts as [closed](Self::closed) if a row of
+    /// an unknown contact may show it as paid. That is an error too, unless their names agree.
+    pub fn check_against<'a>(&mut self, listed: impl IntoIterator<Item = &'a Invoice>) {
+        let identity =
+            |it: &Invoice| (it.side, normalise_firm_id(&it.counterparty), normalise_number(&it.number));
+        let mut decided: HashSet<_> = self.items.iter().map(|it| identity(&it.invoice)).collect();
+        decided.extend(self.closed.iter().cloned());
+        for invoice in listed.into_iter().filter(|it| !decided.contains(&identity(it))) {
+            let Some(row) = self.strangers.closing(invoice, |_| false) else { continue };
+            self.closed.push(identity(invoice));
+            let problem = if row.is_named_on(invoice) {
+                continue;
+            } else if key(&row.name).is_empty() {
+                Problem::Missing("other firm")
+            } else {
+                *self.unknown_contacts.entry(row.name.clone()).or_default() += 1;
+                Problem::UnknownContact(row.name.clone())
+            };
+            self.findings.push(Finding { place: row.closing.place.clone(), problem });
+        }
+        self.findings.sort_by(|a, b| (a.problem.severity(), &a.place).cmp(&(b.problem.severity(), &b.place)));
+    }
+
     /// Sums the invoices on one side.
     pub fn total(&self, side: Side) -> Total {
         let on_side = self.items.iter().filter(|item| item.invoice.side == side);

@@ -34,6 +34,7 @@ mod review;
 mod settings;
 mod source;
 mod statement;
+mod strangers;
 mod table;
 mod vat;
 mod workbook;

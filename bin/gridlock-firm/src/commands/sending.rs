@@ -152,12 +152,13 @@ async fn list_files(
     args: &Send,
     out: Output,
 ) -> Result<(Value, Option<Error>)> {
-    let import = session.import(sources).await?;
+    let mut import = session.import(sources).await?;
     let earlier = if args.add { Earlier::Keep } else { Earlier::Withdraw };
     // The changes are shown against the servers' newest book.
     let fetched = session.fetch().await;
     if args.add {
         session.ensure_list_is_current().context("nothing was sent")?;
+        import.check_against(session.firm.invoices()?.iter().map(|listed| &listed.invoice));
     }
     let closed: HashSet<_> = import.closed.iter().cloned().collect();
     let is_closed = |Invoice { side, counterparty, number, .. }: &Invoice| {

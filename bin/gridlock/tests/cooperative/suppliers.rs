@@ -278,6 +278,51 @@ fn a_row_that_shows_an_invoice_as_paid_takes_it_out() {
 }
 
 #[test]
+fn a_paid_row_counts_though_its_contact_is_not_known() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = workdir.found(Limits::default(), &["A"]);
+    let export = |rows: &str| {
+        let header = "ContactName,InvoiceNumber,InvoiceAmountDue,Status";
+        fs::write(dir.path().join("bills.csv"), format!("{header}\nDairy,5,9.00,Awaiting Payment\n{rows}"))
+            .unwrap()
+    };
+    let send = |words: &str| workdir.run(&format!("firm send --dir A {words} --payables bills.csv"));
+    let has_bill = || list_of(dir.path()).contains(&("41".into(), 10_000));
+    workdir.run("firm contact --dir A Dairy D").unwrap();
+    fs::write(dir.path().join("41.xml"), bill("B", "Mill", "41")).unwrap();
+
+    // No error, so that no supplier can stop `watch` by the choice of a number.
+    for (name, asked) in [("Mill", json!({})), ("Mill & Co", json!({"Mill & Co": 1}))] {
+        export(&format!("{name},41,0.00,Paid\nKiosk,6,0.00,Paid"));
+        assert_eq!((send("41.xml").unwrap()["unknown_contacts"].clone(), has_bill()), (asked, false));
+    }
+    workdir.run("firm send --dir A 41.xml").unwrap();
+    assert!(format!("{:?}", send("--add").unwrap_err()).contains("nothing was sent"));
+    assert!(has_bill());
+    send("--add --despite-errors").unwrap();
+    assert!(!has_bill());
+
+    workdir.run("firm send --dir A 41.xml").unwrap();
+    export("Mill,41,0.00,Paid");
+    send("--add").unwrap();
+    assert!(!has_bill());
+
+    // An export that has the bill as open means another by its paid row. So does a contact who is no member.
+    workdir.run("firm contact --dir A Mill B").unwrap();
+    export("Mill,41,100.00,Awaiting Payment\nKiosk,41,0.00,Paid");
+    for words in ["41.xml", "--add"] {
+        assert_eq!((send(words).unwrap()["unknown_contacts"].clone(), has_bill()), (json!({}), true));
+    }
+    workdir.run("firm contact --dir A Kiosk --not-a-member").unwrap();
+    export("Kiosk,41,0.00,Paid");
+    for words in ["41.xml", "--add"] {
+        send(words).unwrap();
+        assert!(has_bill());
+    }
+}
+
+#[test]
 fn watch_takes_no_news_from_a_file_that_has_not_changed() {
     let dir = tempfile::tempdir().unwrap();
     let workdir = Workdir(dir.path());

@@ -1,0 +1,56 @@
+//! Rows that show an invoice as paid, cancelled or reduced, and whose firm is not known.
+//!
+//! Most are of firms that are no members, and nobody is asked for those. One matters only if an open invoice has its
+//! side and number.
+
+use std::collections::{BTreeMap, HashMap};
+
+use gridlock_book::{Invoice, Side, normalise_number};
+
+use crate::review::Closing;
+use crate::settings::key;
+
+/// Such a row.
+pub(crate) struct Stranger {
+    /// The contact's name, which may be empty.
+    pub name: String,
+    pub closing: Closing,
+}
+
+impl Stranger {
+    /// Whether it has the name that the invoice has, which leaves nothing to ask.
+    pub fn is_named_on(&self, invoice: &Invoice) -> bool {
+        let name = key(&self.name);
+        !name.is_empty() && name == key(&invoice.name)
+    }
+}
+
+/// Those of one file with one side and number, by the key of the name.
+type Rows = BTreeMap<String, Stranger>;
+
+/// By side and number, and then by file.
+#[derive(Default)]
+pub(crate) struct Strangers(HashMap<(Side, String), BTreeMap<usize, Rows>>);
+
+impl Strangers {
+    pub fn note(&mut self, side: Side, number: String, row: Stranger) {
+        let rows = self.0.entry((side, number)).or_default().entry(row.closing.file).or_default();
+        let name = key(&row.name);
+        if row.closing.is_deduction || !rows.contains_key(&name) {
+            rows.insert(name, row);
+        }
+    }
+
+    /// A row that may be of this invoice. A file that has the invoice as open means another firm by another name.
+    pub fn closing(&self, invoice: &Invoice, is_open_in: impl Fn(usize) -> bool) -> Option<&Stranger> {
+        let files = self.0.get(&(invoice.side, normalise_number(&invoice.number)))?;
+        files.iter().find_map(|(&file, rows)| {
+            let named = rows.get(&key(&invoice.name)).filter(|row| row.is_named_on(invoice));
+            if is_open_in(file) {
+                named.filter(|row| row.closing.is_deduction)
+            } else {
+                named.or(rows.values().next())
+            }
+        })
+    }
+}
