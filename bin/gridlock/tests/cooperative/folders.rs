@@ -266,6 +266,25 @@ fn first_pay_day(workdir: &Workdir, folder: &str) -> Option<gridlock_book::Day> 
 }
 
 #[test]
+fn a_pay_day_that_was_moved_does_not_come_back_from_another_computer() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = workdir.found(Limits::default(), &["A"]);
+    let (both, one) = ("payable,b,1,1.00\npayable,b,2,2.00", "payable,b,2,2.00");
+    workdir.send("A", &format!("{both}\npayable,b,3,3.00"), "").unwrap();
+    workdir.run(&format!("firm init --dir laptop --id A --key A/firm.key {CHARTER}")).unwrap();
+    for day in ["2099-01-01", "2060-01-01"] {
+        workdir.run(&format!("firm pay-day --dir A --counterparty B --number 1 {day}")).unwrap();
+        workdir.run("firm recover --dir laptop").unwrap();
+    }
+    let moved = first_pay_day(&workdir, "A");
+    workdir.run("firm withdraw --dir laptop --counterparty B --number 3").unwrap();
+    workdir.send("A", one, "").unwrap();
+    workdir.send("A", both, "").unwrap();
+    assert_eq!(first_pay_day(&workdir, "A"), moved);
+}
+
+#[test]
 fn a_withdrawn_bill_comes_back_with_its_pay_day() {
     let dir = tempfile::tempdir().unwrap();
     let workdir = Workdir(dir.path());

@@ -8,7 +8,7 @@ use gridlock_protocol::BookId;
 use serde::{Deserialize, Serialize};
 
 use super::{BookRef, Firm, Scope};
-use crate::{Error, backup::OpenBook, choices::keeps_pay_day_of};
+use crate::{Error, Listed, backup::OpenBook, choices::keeps_pay_day_of};
 
 /// The pay days of invoices that have left the list, each with the date of issue for which it was given.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -170,8 +170,14 @@ impl Firm {
         let mut ours = self.directory.remembered()?;
         let mut lacks_some;
         if self.is_under_present_key(book)? {
-            let OpenBook { remembered: theirs, is_cut_short, .. } =
+            let OpenBook { remembered: mut theirs, is_cut_short, rows, .. } =
                 OpenBook::of(&self.directory.book(book)?)?;
+            // Beside a row, a book may still carry a day that its invoice had earlier.
+            for Listed { invoice, pay_day, .. } in rows.iter().map(|row| &row.listed) {
+                if pay_day.or(theirs.pay_days.of(invoice)).is_some() {
+                    theirs.pay_days.0.remove(&scope(invoice));
+                }
+            }
             ours.pay_days.0.extend(theirs.pay_days.0);
             ours.taken_back.extend(theirs.taken_back);
             // A whole firm that the newer book lacks has been answered for, and two folders must not hand it back and forth.
