@@ -212,6 +212,7 @@ pub fn verify(session: &Session, out: Output) -> Result<()> {
 }
 
 pub async fn recover(session: &Session, out: Output) -> Result<()> {
+    let was_unsaved = session.firm.has_unsaved_changes().unwrap_or(true);
     session.recover().await?;
     let (invoices, runs) = (session.firm.invoices()?, session.firm.runs()?);
     // No contact is learnt from the book: its names may come from suppliers' e-invoices, or from a thief of the key.
@@ -222,6 +223,13 @@ pub async fn recover(session: &Session, out: Output) -> Result<()> {
     let mut report = json!({"invoices": invoices.len(), "statements": runs});
     if !standing.sentences().is_empty() {
         report["standing"] = json!(standing);
+    }
+    if was_unsaved && !session.firm.has_unsaved_changes()? {
+        eprintln!(
+            "Take care: this folder had changes that were not known to be saved, and the servers' book has replaced \
+             them. Repeat each withdrawal, pay day, choice or sending that failed."
+        );
+        report["dropped_unsaved_changes"] = json!(true);
     }
     if let Some(book) = session.firm.saved_book()?
         && !session.firm.is_under_present_key(book)?

@@ -307,6 +307,22 @@ fn a_withdrawn_bill_comes_back_with_its_pay_day() {
 }
 
 #[test]
+fn recover_says_that_it_has_dropped_a_change_that_was_not_saved() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = workdir.found(Limits::default(), &["A"]);
+    let has_dropped = |folder| {
+        workdir.run(&format!("firm recover --dir {folder}")).unwrap()["dropped_unsaved_changes"] == true
+    };
+    workdir.send("A", "payable,b,1,1.00\npayable,b,2,2.00", "").unwrap();
+    workdir.run(&format!("firm init --dir laptop --id A --key A/firm.key {CHARTER}")).unwrap();
+    assert!(!has_dropped("laptop"));
+    workdir.run("firm withdraw --dir laptop --counterparty B --number 2").unwrap();
+    workdir.run("firm withdraw --dir A --counterparty B --number 1").unwrap_err();
+    assert_eq!(["A", "A"].map(has_dropped), [true, false]);
+}
+
+#[test]
 fn a_pay_day_that_a_thief_has_moved_does_not_outlast_the_stolen_key() {
     let dir = tempfile::tempdir().unwrap();
     let workdir = Workdir(dir.path());
