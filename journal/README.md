@@ -189,6 +189,7 @@ Firms:
 - [Columns that were chosen for one file took over another](bug-chosen-columns-captured-other-files.md)
 - [The page undid a withdrawal, or a choice that was made elsewhere](bug-the-page-sent-what-it-had-shown.md)
 - [A row that says "paid" left its invoice in the book](bug-a-paid-row-left-its-invoice-in.md)
+- [Python's `watch` lost what an unread saving had left out](bug-python-lost-what-watch-left-out.md)
 - [`recover` dropped an unsaved withdrawal without a word](bug-recover-dropped-an-edit-silently.md)
 - [A pay day that was moved went back, between two computers](bug-a-moved-pay-day-went-back.md)
 - [A paid row was passed over if its contact was not known](bug-a-paid-row-of-an-unknown-contact.md)

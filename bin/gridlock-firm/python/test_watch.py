@@ -40,3 +40,12 @@ class Watch(unittest.TestCase):
             firsts = [next(firm.watch(once=True), None) for _ in range(3)]
             warning = dict(event="problem", error=dict(code="held_back", message="bill 1"), held_back=left[1]["held_back"])
             self.assertEqual(firsts, [warning, left[2], None])
+
+    def test_an_unread_saving_still_tells_what_it_left_out(self):
+        with tempfile.TemporaryDirectory() as folder, patch("gridlock._program", return_value="true"):
+            outbox = Path(folder, "outbox")
+            outbox.mkdir()
+            for number, held_back in enumerate([[], [dict(message="bill 1")]]):
+                (outbox / f"{number}.json").write_text(json.dumps(dict(event="saved", held_back=held_back, left_out=["bill 2"])))
+            errors = [event["error"] for event in gridlock.Firm(folder).watch(once=True)]
+            self.assertEqual(errors, [dict(code="left_out", message="bill 2"), dict(code="held_back", message="bill 1\nbill 2")])

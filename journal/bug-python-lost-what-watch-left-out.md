@@ -1,0 +1,11 @@
+# Python's `watch` lost what an unread saving had left out
+
+**Fixed.** Found by a tester of the clients who read the code, and then shown by the test.
+
+**How it showed.** A loop ended before it had read a "saved" event with `left_out`. The next loop dropped that event, so nobody learnt that those invoices were not in the book.
+
+**Cause.** An old "saved" event came again as a "problem" only for its `held_back`.
+
+**Fix.** It does so for `left_out` too.
+
+**The test** is `test_an_unread_saving_still_tells_what_it_left_out`, in `bin/gridlock-firm/python/test_watch.py`.
