@@ -192,7 +192,7 @@ A sixth checker, who wrote none of them, compared the tests and harnesses of c01
 | `MOST_IN_ORDER` in the checker of promises | It excused accounts of over 64 invoices, and is gone. Stricter |
 | ed47cdc: two tests in `twice.rs` send once more before they confirm | What only `watch` has named can no longer be confirmed. The new sending is itself checked, and every old assertion stays. As strict |
 | `so_is_one_between_several_dead_ends` no longer asks for 99% *or* a night that is not settled | It is no longer expected to fail, and asks for 99%, which implies that. Stricter |
-| 61dd4b3: [flooders send no false certificates during a rebuild](bug-liars-tests-had-three-faults.md) | Three faults were too many. But it was **weaker**: no test was left of a rebuild under that flood. |
+| 61dd4b3: [flooders send no false certificates during a rebuild](bug-liars-tests-had-three-faults.md) | Three faults were too many. But it was **weaker**: no test was left of a rebuild under that flood. **Restored** with one flooder, by `servers_are_rebuilt_under_a_flood_of_false_certificates` |
 | `two_leaders_in_a_row_stall_the_log_only_once` was replaced, and the tests of bans went with the bans | **Weaker, and the old assertion cannot hold** without [the bans that let two liars take over](bug-two-liars-take-over-the-log.md). Its 2 s live on in [a test that is expected to fail](bug-stalling-leaders-slow-saves.md) |
 | b889827: the tests of the forecast's warning and of the alert for a late run expect eight hours, not 40 minutes | **Looser**, with the thresholds that they test. It is [an open bug](bug-nights-over-forty-minutes.md) |
 | `floods.rs` and the benchmark `abuse` have more room | Quotas are now reserved, so the same hostile firms need it to enrol. Their loads and limits are the same |

@@ -14,7 +14,7 @@ use gridlock_adversary::TRUCE_FILE;
 use gridlock_adversary::liar::Lie;
 use gridlock_promises::record::{Load, Recording};
 use gridlock_promises::{check, history};
-use gridlock_protocol::{Health, RunStatus};
+use gridlock_protocol::{Health, RunStatus, ServerId};
 use gridlock_server::ServerDir;
 
 use self::trial::{Trial, corrupt_cluster};
@@ -27,8 +27,14 @@ fn assert_says(status: &RunStatus, reason: &str) {
     assert!(status.strikes.iter().any(|strike| strike.contains(reason)), "{:#?}", status.strikes);
 }
 
-/// One honest server loses its disk, and then another comes back with the disk it had before the run.
+/// A server without its disk is a third fault, so the log needs the liars' help, and cannot have it while they are muted.
 async fn night_and_recovery(trial: &mut Trial) {
+    let liars = trial.liars;
+    night_and_recovery_with_a_truce_of(&liars, trial).await;
+}
+
+/// One honest server loses its disk, and then another comes back with the disk it had before the run.
+async fn night_and_recovery_with_a_truce_of(liars: &[ServerId], trial: &mut Trial) {
     let (wiped, rolled_back) = (trial.honest[0], trial.honest[1]);
     let data = ServerDir::new(trial.cluster.server_dir(rolled_back)).data_path();
     let backup = data.with_extension("old");
@@ -38,8 +44,7 @@ async fn night_and_recovery(trial: &mut Trial) {
     trial.until_all(|status| status.health == Health::Serving).await;
     trial.night().await;
 
-    // A server without its disk is a third fault, so the log needs the liars' help, and cannot have it while they are muted.
-    trial.liars.iter().for_each(|&it| fs::write(trial.cluster.server_dir(it).join(TRUCE_FILE), "").unwrap());
+    liars.iter().for_each(|&it| fs::write(trial.cluster.server_dir(it).join(TRUCE_FILE), "").unwrap());
     for server in [wiped, rolled_back] {
         let began = Instant::now();
         trial.cluster.wipe(server).unwrap();
@@ -177,6 +182,13 @@ async fn poisoners_drip_their_poison() {
 #[ignore = "part of the long campaign"]
 async fn flooders() {
     night_and_recovery(&mut Trial::of("flooder,framer").await).await;
+}
+
+/// One flooder and one lost disk are only two faults, so there is no truce. The other corrupt server only snoops.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "part of the long campaign"]
+async fn servers_are_rebuilt_under_a_flood_of_false_certificates() {
+    night_and_recovery_with_a_truce_of(&[], &mut Trial::with([(1, "flooder"), (4, "snoop")]).await).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
