@@ -222,6 +222,7 @@ Firms:
 - [A flood pushes out a call from its own address](bug-a-busy-flood-pushes-out-a-larger-call.md) (open)
 - [A repeated write of a run's seeds was called durable before its name was synced](bug-a-repeated-write-of-seeds-did-not-sync.md)
 - [Seeds that a server was erasing were called damaged](bug-erased-seeds-were-called-damaged.md)
+- [After a key was replaced, each sending from the old folder took minutes](bug-sendings-took-minutes-after-a-new-key.md)
 - [Two of the operators' commands said something false on too few servers' word](bug-operators-were-told-on-too-few-words.md)
 - [One file that could not be erased kept a server from erasing the others](bug-one-file-stopped-all-erasure.md)
 - [After a restore from a backup, a book's seeds could outlive every refresh](bug-restored-seeds-outlived-a-refresh.md)

@@ -413,14 +413,22 @@ impl Directory {
 
     /// All receipts, verified, oldest first.
     pub fn receipts(&self, charter: &Charter, firm: FirmTag) -> Result<Vec<Saved>, Error> {
-        let read = |sequence: u64| {
-            let name = receipts_file(sequence);
-            let saved: Saved = self.read_json(&name)?;
-            let is_it = (saved.admission.firm, saved.admission.sequence) == (firm, sequence);
-            let checked = if is_it { saved.verify(charter) } else { Err(Invalid::Mismatch) };
-            at(&self.0.join(name), checked.map(|()| saved).map_err(damaged))
-        };
-        self.list(RECEIPTS)?.into_iter().map(read).collect()
+        self.list(RECEIPTS)?.into_iter().map(|sequence| self.read_receipts(charter, firm, sequence)).collect()
+    }
+
+    /// Whether this book's receipts are here, and verify.
+    pub fn has_receipts(&self, charter: &Charter, firm: FirmTag, book: &SealedBook) -> Result<bool, Error> {
+        let sequence = book.header().sequence;
+        Ok(files::exists(&self.0.join(receipts_file(sequence)))
+            && self.read_receipts(charter, firm, sequence)?.admission.book == book.id())
+    }
+
+    fn read_receipts(&self, charter: &Charter, firm: FirmTag, sequence: u64) -> Result<Saved, Error> {
+        let name = receipts_file(sequence);
+        let saved: Saved = self.read_json(&name)?;
+        let is_it = (saved.admission.firm, saved.admission.sequence) == (firm, sequence);
+        let checked = if is_it { saved.verify(charter) } else { Err(Invalid::Mismatch) };
+        at(&self.0.join(name), checked.map(|()| saved).map_err(damaged))
     }
 
     pub fn write_receipts(&self, saved: &Saved) -> Result<(), Error> {

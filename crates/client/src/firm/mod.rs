@@ -526,7 +526,7 @@ impl Firm {
         let mut book = OpenBook::of(sealed)?;
         book.is_under_an_earlier_key = !sealed.is_under(&self.owner);
         let is_own = !book.is_under_an_earlier_key
-            || self.receipts()?.iter().any(|saved| saved.admission.book == sealed.id());
+            || self.directory.has_receipts(self.charter(), self.owner.tag, sealed)?;
         if !is_own {
             book.distrust(self.incomplete_through()?);
         }

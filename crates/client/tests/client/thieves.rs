@@ -254,6 +254,17 @@ async fn a_folder_that_has_sent_every_book_asks_nothing_under_a_new_key() {
     assert_eq!(open_amounts(&heir), [100, 150]);
 }
 
+/// Verifying all receipts for each book takes hours after years. A file that is not read cannot fail, which shows that.
+#[tokio::test]
+async fn a_book_under_an_earlier_key_is_judged_by_its_own_receipts_alone() {
+    let cooperative = Cooperative::start(Limits::default()).await;
+    two_firms(&cooperative).await;
+    let heir = with_a_new_key(&cooperative, "A-0").await;
+    std::fs::write(cooperative.scratch.path().join("A-0/receipts/999.json"), "junk").unwrap();
+    assert!(heir.receipts().is_err());
+    assert!(!heir.may_hold_a_thiefs_book().unwrap());
+}
+
 #[tokio::test]
 async fn a_new_folder_does_not_forget_an_old_setoff_that_a_thief_leaves_out() {
     let (cooperative, _) = theft(SHORT_MEMORY, |row| row.1 = None).await;
