@@ -41,7 +41,8 @@ pub struct Import {
     pub amended: Vec<Invoice>,
     /// The side, firm and number of each invoice that a row shows as paid, cancelled or reduced. None of them is an item.
     pub closed: Vec<(Side, String, String)>,
-    /// Those of them that a file has as open nonetheless, once for each such row.
+    /// Each row that has an invoice as open although it is [closed](Self::closed), and each of a ledger that an
+    /// amendment names.
     pub contradicted: Vec<Item>,
     pub(crate) strangers: Strangers,
 }

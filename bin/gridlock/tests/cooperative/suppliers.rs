@@ -427,6 +427,115 @@ fn an_old_file_is_no_news_under_another_path() {
     assert_eq!(list_of(dir.path()), [("2".into(), 200)]);
 }
 
+/// Runs `case` for a firm whose folder `in` has the e-invoice 1, and checks that one more export brings it back or not.
+fn after_an_einvoice(comes_back: bool, case: impl FnOnce(&Workdir, &dyn Fn())) {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = workdir.found(Limits::default(), &["A"]);
+    fs::create_dir(dir.path().join("in")).unwrap();
+    fs::write(dir.path().join("in/1.xml"), bill("B", "Mill", "1")).unwrap();
+    export(dir.path(), "open.csv", "payable,B,2,2.00");
+    // Such a round may fail.
+    case(&workdir, &|| {
+        drop(crate::command(dir.path(), "firm watch --once --dir A in open.csv").output().unwrap())
+    });
+    export(dir.path(), "open.csv", "payable,B,3,3.00");
+    workdir.watch("A", "in open.csv");
+    let mut numbers = Vec::from_iter(list_of(dir.path()).into_iter().map(|it| it.0));
+    numbers.sort();
+    assert_eq!(numbers, ["1", "3"][usize::from(!comes_back)..]);
+}
+
+#[test]
+fn an_invoice_comes_back_with_a_file_that_was_away() {
+    after_an_einvoice(true, |workdir, watch| {
+        watch();
+        workdir.watch("A", "open.csv");
+    });
+}
+
+#[test]
+fn a_file_that_was_away_brings_back_no_invoice_that_was_paid_before() {
+    after_an_einvoice(false, |workdir, watch| {
+        export(workdir.0, "open.csv", "payable,B,1,0.00\npayable,B,2,2.00");
+        watch();
+        export(workdir.0, "open.csv", "payable,B,2,2.00");
+        workdir.watch("A", "open.csv");
+    });
+}
+
+#[test]
+fn a_file_that_was_away_brings_back_no_invoice_that_a_person_left_out_meanwhile() {
+    after_an_einvoice(false, |workdir, watch| {
+        watch();
+        workdir.watch("A", "open.csv");
+        workdir.run("firm send --dir A open.csv").unwrap();
+    });
+}
+
+#[test]
+fn a_rival_that_has_gone_brings_no_paid_invoice_back() {
+    after_an_einvoice(false, |workdir, watch| {
+        watch();
+        workdir.run("firm send --dir A open.csv").unwrap();
+        fs::write(workdir.0.join("in/again.xml"), bill("B", "Mill", "1").replace("100.00", "105.00"))
+            .unwrap();
+        watch();
+        fs::remove_file(workdir.0.join("in/again.xml")).unwrap();
+    });
+}
+
+#[test]
+fn a_credit_note_that_has_gone_brings_no_invoice_back() {
+    after_an_einvoice(false, |workdir, watch| {
+        fs::remove_file(workdir.0.join("in/1.xml")).unwrap();
+        export(workdir.0, "in/week.csv", "payable,B,1,100.00");
+        let names = "<cac:BillingReference><cac:InvoiceDocumentReference><cbc:ID>1</cbc:ID>\
+            </cac:InvoiceDocumentReference></cac:BillingReference><cac:AccountingSupplierParty>";
+        let note =
+            bill("B", "Mill", "C").replace(">380<", ">381<").replace("<cac:AccountingSupplierParty>", names);
+        fs::write(workdir.0.join("in/credit.xml"), note).unwrap();
+        watch();
+        fs::remove_file(workdir.0.join("in/credit.xml")).unwrap();
+    });
+}
+
+#[test]
+fn a_payment_counts_although_its_export_has_an_error() {
+    for was_listed in [false, true] {
+        after_an_einvoice(false, |workdir, watch| {
+            if was_listed {
+                watch();
+            }
+            export(workdir.0, "open.csv", "payable,B,1,0.00\npayable,B,2,abc");
+            watch();
+        });
+    }
+}
+
+#[test]
+fn an_old_file_is_no_news_when_its_side_is_no_longer_given() {
+    after_an_einvoice(false, |workdir, _| {
+        export(workdir.0, "open.csv", "payable,B,1,0.00\npayable,B,2,2.00");
+        workdir.watch("A", "--payables in open.csv");
+    });
+}
+
+#[test]
+fn an_old_file_is_no_news_after_an_upgrade() {
+    use gridlock_book::Side;
+    use gridlock_protocol::Digest;
+
+    after_an_einvoice(false, |workdir, _| {
+        let path = workdir.0.join("in/1.xml");
+        let time = format!("{:?}", fs::metadata(&path).unwrap().modified().ok());
+        let file = ("in/1.xml", None::<Side>, Digest::of_bytes(&fs::read(path).unwrap()), time);
+        let name = Digest::of("gridlock v1 watched row", &(Side::Payable, "B", "1"));
+        let done = json!({"read": [[Digest::of("gridlock v1 watched files", &vec![file]), name, 10_000]]});
+        fs::write(workdir.0.join("A/watch.json"), done.to_string()).unwrap();
+    });
+}
+
 #[test]
 fn an_old_file_does_not_make_good_a_sending_that_was_cut_short() {
     let dir = tempfile::tempdir().unwrap();
