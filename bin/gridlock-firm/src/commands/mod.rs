@@ -290,6 +290,16 @@ pub(crate) mod tests {
         assert_eq!(failure::code_of(&error), "servers_unreachable");
     }
 
+    /// Every sending takes the folder's lock before its first question. One that came earlier would find no server.
+    #[tokio::test]
+    async fn an_edit_asks_the_servers_nothing_before_its_sending() {
+        let dir = tempfile::tempdir().unwrap();
+        let session = without_servers(dir.path());
+        let _lock = session.firm.lock_file("lock").unwrap();
+        let error = sending::save(&session, serde_json::json!({}), Output::new(true)).await.unwrap_err();
+        assert_eq!(failure::code_of(&error), "in_use");
+    }
+
     #[tokio::test]
     async fn no_other_addition_takes_the_place_of_one_that_was_cut_short() {
         use clap::{Args as _, FromArgMatches};

@@ -129,7 +129,7 @@ pub async fn send(session: &Session, args: Send, out: Output) -> Result<()> {
         if args.as_stated {
             session.confirm_list()?;
         }
-        return save_as(session, Sending::Edit, json!({}), out).await;
+        return save_as(session, Sending::Again, json!({}), out).await;
     }
     let sources = args.files.read()?.unwrap_or_default();
     let given = if args.add { Unlisted::additions(&sources) } else { Unlisted::whole_book() };
@@ -304,13 +304,14 @@ pub enum Sending {
     Whole,
     /// It may not: it builds on the list here.
     Edit,
+    /// Likewise, but it renews a book that has expired or ended, since that is asked for in so many words.
+    Again,
     /// It may not, since nobody is there to be told. Nor is anybody asked about what it holds back.
     Unattended,
 }
 
 /// Sends the list after an edit, and prints `report` with the receipts added.
 pub async fn save(session: &Session, report: Value, out: Output) -> Result<()> {
-    session.ensure_book_has_not_expired().await.context("not saved")?;
     save_as(session, Sending::Edit, report, out).await
 }
 
@@ -338,7 +339,8 @@ pub async fn save_showing(
     };
     let saved = match sending {
         Sending::Whole => session.send_whole(tell, show).await.context("not saved")?,
-        Sending::Edit | Sending::Unattended => session.firm.send(show).await.context("not saved")?,
+        Sending::Edit => session.send_edit(show).await.context("not saved")?,
+        Sending::Again | Sending::Unattended => session.firm.send(show).await.context("not saved")?,
     };
     session.firm.client().linger(LINGER).await;
     let account = session.firm.clone().with_timeout(BRIEFLY).account().await.ok();

@@ -209,7 +209,6 @@ impl App {
         }
         if !is_whole {
             self.session.ensure_list_is_current()?;
-            self.session.ensure_book_has_not_expired().await?;
         }
         let show = |receipt: &Receipt| {
             self.progress.send_modify(|progress| {
@@ -227,8 +226,11 @@ impl App {
             self.progress.send_modify(|progress| progress.replaced = Some(text));
             Ok(())
         };
-        let saved =
-            if is_whole { self.session.send_whole(tell, show).await? } else { firm.send(show).await? };
+        let saved = if is_whole {
+            self.session.send_whole(tell, show).await?
+        } else {
+            self.session.send_edit(show).await?
+        };
         let doubts = firm.held_back(saved.admission.book)?;
         self.show(&doubts);
         shown::note(firm, &doubts)?;

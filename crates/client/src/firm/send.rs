@@ -29,7 +29,17 @@ impl Firm {
     ///
     /// If a cutoff passes meanwhile, the book before is in a run that this one did not reckon with. So servers refuse
     /// it, and it is made anew. That is so whatever it holds, or they would learn that one invoice has replaced another.
-    pub async fn send(&self, mut watch: impl FnMut(&Receipt)) -> Result<Saved, Error> {
+    pub async fn send(&self, watch: impl FnMut(&Receipt)) -> Result<Saved, Error> {
+        self.send_if(|_| Ok(()), watch).await
+    }
+
+    /// Like [`Self::send`], but it fails if `check` does for the firm's account. Asking for the account beforehand
+    /// would let servers tell such a sending from others.
+    pub async fn send_if<E: From<Error>>(
+        &self,
+        check: impl Fn(&Account) -> Result<(), E>,
+        mut watch: impl FnMut(&Receipt),
+    ) -> Result<Saved, E> {
         let _lock = self.directory.lock()?;
         self.directory.write_unsaved(true)?;
         let mut attempts = 1..SEND_ATTEMPTS;
@@ -37,12 +47,13 @@ impl Firm {
         loop {
             self.check_trusting_period()?;
             let mut account = self.client.account(&self.owner).await?;
+            check(&account)?;
             account.open_run = account.open_run.max(open_run);
             self.catch_up(&account).await?;
             self.mend(&account).await?;
             let (newest, mut followed) = (BookRef::newest_in(&account), self.directory.followed()?);
             if !newest.is_known_to(&followed) {
-                return Err(Error::NewerBook(newest));
+                return Err(Error::NewerBook(newest).into());
             }
             let (book, list) = self.next_book(&account)?;
             self.directory.write_book(&book)?;
@@ -54,7 +65,8 @@ impl Firm {
                 Ok(saved) => {
                     self.store_charter()?;
                     self.directory.write_receipts(&saved)?;
-                    return self.directory.write_unsaved(false).map(|()| saved);
+                    self.directory.write_unsaved(false)?;
+                    return Ok(saved);
                 }
                 Err(Error::Refused(Refusal::Late { run })) if run > account.open_run => open_run = run,
                 Err(Error::Refused(
@@ -63,7 +75,7 @@ impl Firm {
                 // It may have been padded for the earlier quota.
                 Err(Error::Refused(Refusal::OverQuota { max_slots, .. }))
                     if max_slots < account.max_slots && attempts.next().is_some() => {}
-                Err(error) => return Err(error),
+                Err(error) => return Err(error.into()),
             }
         }
     }
