@@ -198,6 +198,7 @@ Firms:
 - [A bill that was already paid when `watch` first read it came back](bug-a-row-that-was-paid-when-first-read.md)
 - [Another path to the same folder made its old files new](bug-another-path-made-old-files-new.md)
 - [`watch` forgot what it had read](bug-watch-forgot-what-it-had-read.md)
+- [A sending that met `watch` was forgotten](bug-a-sending-that-met-watch-was-forgotten.md)
 - [A server could tell an edit from another sending](bug-a-server-could-tell-an-edit.md)
 - [A payment or a credit without a minus sign left its invoice in the book](bug-a-payment-without-a-sign.md)
 - [A choice of columns was passed over without a word](bug-a-choice-of-columns-was-passed-over.md)

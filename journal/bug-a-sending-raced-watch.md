@@ -12,3 +12,5 @@
 **Fix.** Listing files, confirming the list and `recover` take it too, on the command line and in `ui`. Whoever comes second is refused with `in_use`, and `watch` tries again in its next round. Under the lock, `watch` compares again if a book has been taken over meanwhile.
 
 **The tests** are `a_sending_of_files_neither_undoes_another_command_nor_is_undone_by_watch` and `watch_does_not_undo_a_book_that_is_taken_over_while_it_reads_its_files`.
+
+A tester of the clients showed the first case on real processes too, where 1,000.00 was set off, and found that [a refusal was forgotten](bug-a-sending-that-met-watch-was-forgotten.md).

@@ -55,7 +55,7 @@ impl Unlisted {
         // Another command may have noted its files meanwhile.
         let mut noted = Self::of(firm)?;
         match &listed {
-            Err(error) if code_of(error) == "servers_unreachable" => {}
+            Err(error) if matches!(code_of(error), "servers_unreachable" | "in_use") => {}
             Ok(_) if self.is_whole_book => noted = Self::default(),
             Err(_) if self.is_whole_book => noted.is_whole_book &= was_whole_book,
             // Files that are refused have had their answer, and will come back with other contents.

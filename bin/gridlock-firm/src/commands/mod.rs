@@ -301,6 +301,21 @@ pub(crate) mod tests {
     }
 
     #[tokio::test]
+    async fn files_that_met_another_command_are_still_asked_for() {
+        use clap::{Args as _, FromArgMatches};
+
+        let dir = tempfile::tempdir().unwrap();
+        let (session, file) = (without_servers(dir.path()), dir.path().join("open.csv"));
+        std::fs::write(&file, "side,counterparty,number,amount\npayable,B,2,1.00").unwrap();
+        let command = sending::Send::augment_args(clap::Command::new("send"));
+        let args = sending::Send::from_arg_matches(&command.get_matches_from([Path::new("send"), &file]));
+        let _lock = crate::withdrawn::lock_edits(&session.firm).unwrap();
+        let error = sending::send(&session, args.unwrap(), Output::new(true)).await.unwrap_err();
+        assert_eq!(failure::code_of(&error), "in_use");
+        assert!(crate::unlisted::ensure_none(&session.firm).is_err());
+    }
+
+    #[tokio::test]
     async fn no_other_addition_takes_the_place_of_one_that_was_cut_short() {
         use clap::{Args as _, FromArgMatches};
 
