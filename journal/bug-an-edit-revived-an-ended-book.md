@@ -9,3 +9,5 @@
 **Fix.** It is kept back from both, here with `book_ended`, and `status` does not say that the ended book may be used.
 
 **The test** is `neither_an_edit_nor_watch_brings_back_a_book_that_a_cut_quota_ended`.
+
+A tester of the clients showed it on real processes too, where a paid bill of 1,000.00 was set off.

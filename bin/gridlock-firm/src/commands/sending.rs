@@ -219,11 +219,16 @@ pub async fn withdraw(session: &Session, args: Withdraw, out: Output) -> Result<
         named(session, args.counterparty.as_deref(), args.number.as_deref(), args.side)?,
     )?;
     let missing = format!(
-        "no such invoice is listed. If withdrawing it failed before, run `{} send`",
+        "no such invoice is listed. If withdrawing it failed before, `{} status` says what to do",
         crate::program()
     );
     if withdrawn == 0 && !args.all {
         session.look_for_a_newer_book().await?;
+        if session.firm.has_unsaved_changes()?
+            && let Ok(account) = session.firm.clone().with_timeout(BRIEFLY).account().await
+        {
+            session.ensure_book_has_not_expired(&account).context("no such invoice is listed")?;
+        }
         bail!(Failure::new("no_such_invoice", missing));
     }
     if args.all {

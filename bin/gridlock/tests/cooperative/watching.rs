@@ -201,6 +201,23 @@ fn status_does_not_advise_sending_an_expired_list_again_after_an_edit() {
 }
 
 #[test]
+fn a_repeated_withdrawal_does_not_advise_sending_an_expired_list_again() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = workdir.found(Limits { book_expiry_runs: 1, ..Limits::default() }, &["A"]);
+    workdir.send("A", "payable,b,1,1.00\npayable,b,2,2.00", "").unwrap();
+    workdir.clear("A", 1);
+    workdir.until(7, |status| status["published"] == 1);
+    for _ in 0..2 {
+        let error = workdir.run("firm withdraw --dir A --counterparty b --number 1").unwrap_err();
+        assert!(
+            !error.contains(" send`") && (error.contains("expired") || error.contains(" status`")),
+            "{error}"
+        );
+    }
+}
+
+#[test]
 fn the_page_does_not_offer_to_send_an_expired_list_again_after_an_edit() {
     use gridlock_firm::page::{Call, Program};
 
