@@ -96,11 +96,41 @@ A pass moves one bit each way, so 1,024 of them take about the layers of ten piv
 | Between four narrow bands on each side, which end in two markets | 30% | 100% |
 | The same without markets, where the ring is itself a band | 99.98% | 99.98% |
 
+## A tangle without a polish
+
+**Open.** We tried more pivots, wider ones and a polish, each added to the schedule of `a3ab5733`. Each firm owes three others from 10 to 80 of the largest invoices, as in `so_is_a_larger_one`. The ranges are of five draws.
+
+**The heaviest nights.** We gave 200 such firms their own solves, and then what a night of over 12.5 million accounts has: 48 pivots that see 44 bits, and no polish.
+The costs are calculated by [the formula](../docs/size-a-server.md), for `payments` with 400,000 firms and the default padding, between far servers.
+
+| | Cleared | Million million gates | Layers | Hours |
+|---|---|---|---|---|
+| As it is | 39 to 42% | 11.8 | 309,000 | 7.9 |
+| The pivots see whole accounts | 58 to 67% | 12.0 | 309,000 | 8.0 |
+| That, and 30 more pivots | 65 to 73% | 13.4 | 359,000 | 9.0 |
+| Whole accounts, and one polish | 100.00% | 18.1 | 446,000 | 12.0 |
+
+Whole accounts alone still lose a third, and use up all the time that is left. A pivot fills only the narrowest arc of each cycle, so a larger tangle needs ever more of them.
+Only the polish works, and it does not fit in eight hours. By calculation nor does one of 297 iterations without splitting, at 8.7. So none of these went in.
+Such a short one might fit up to a weight of 8 million. We did not try that, or letting only the solves in cells see whole accounts.
+
+**Under 64 firms.** The layers are counted, for 40 firms.
+
+| Cleared | 8 firms | 40 firms | 63 firms | Layers |
+|---|---|---|---|---|
+| As it is | 92 to 100% | 67 to 85% | 67 to 73% | 52,000 |
+| 30 more pivots | 100.00% | 92 to 99% | 84 to 89% | 78,000 |
+| 72 more | 100.00% | 100.00% | 94 to 99.9% | 114,000 |
+| The first polish of a larger night | 100.00% | 100.00% | 100.00% | 104,000 |
+| A polish as short as the first solve | 100.00% | 100.00% | 100.00% | 77,000 |
+
+The last row works. It changes the circuit of every small night, and is not in the schedule, since nobody has yet tried to break it.
+
 ## What is left
 
 - **A ring between several bands that go on for over 1,024 firms on both sides.** A ring of 150 firms cleared nothing where its eight bands went on in two chains of 1,100. More passes would only raise that number, and a circle that was missed at the far end of each side stops them: a review of the fix put three rings of 100 firms in a row, with four narrow bands before, between and after them, and the middle one cleared nothing at `2b54b00`. To find every ring is to ask what can be reached in a directed graph, for which we know no method with few layers and little work. A night of a weight over 8 million has no time for any of the 36 pivots, or for peeling.
 - **A longer band of giants.** With 300 + 600 firms it cleared 82%, where `f46d4e0f` cleared 25%. The prices must travel its whole length.
-- **A tangle of accounts over 2⁴⁴ cents** among fewer than 64 firms has only the pivots, and one of 40 firms cleared 78%. With over 8 million accounts, the pivots too see only 44 bits.
+- **A tangle of accounts over 2⁴⁴ cents** among fewer than 64 firms has only the pivots, and one of 40 firms cleared 78%. With over 8 million accounts, the pivots too see only 44 bits. [What we tried](#a-tangle-without-a-polish).
 
 Nights of [a weight](../docs/quality.md#which-schedule-a-cooperative-gets) over 2 million have one polish or none. Beside a market of 400,000 firms, the first 15 shapes [cleared 99.9% or more](../docs/quality.md#the-solver-of-640f95c). We ran none of the later ones at that size, and no night with peeling has ended on real servers.
 
