@@ -24,3 +24,5 @@ Now it is kept until a sweep finds that the folder can be synced or that those s
 The test is `an_old_copy_outlasts_a_failed_sync_until_one_succeeds_or_its_seeds_are_not_needed`.
 
 All three tests fail without these fixes. We trust a sync of a folder that succeeds after one that failed.
+
+A tester failed 95 syncs of these folders on two real servers during a night, and then cut the power. Five servers, those two among them, came back with no sign of loss and gave the right statements.

@@ -9,3 +9,5 @@
 **Fix.** The file is synced before the rename, and its folder after it.
 
 **Test.** `a_copy_that_was_brought_up_to_date_survives_a_power_cut` fails without that.
+
+A tester read it, and amended and updated copies beside real servers, with and without a folder in the path, but cut no power. It held.

@@ -9,3 +9,5 @@
 **Fix.** The sweep goes on, and reports the first failure at its end. An empty directory is removed. One that holds somebody's files stays, and the server logs that it cannot erase, and does not say "erased", until its operator removes it.
 
 **The test** is `a_file_that_cannot_be_erased_spares_no_other_and_an_empty_directory_goes`.
+
+A tester gave one real server eight such directories with contents, and another an empty one. Through nine nights with power cuts both kept no more files than their peers, but for those eight.

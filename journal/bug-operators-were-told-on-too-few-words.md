@@ -10,3 +10,5 @@ And with one honest server cut off, `gridlock status` said that the open run had
 **Fix.** `amend` says so only if three servers have answered, and fails otherwise. `status` gives the third highest number of books, and a phase that three servers name.
 
 **The tests** are `terms_are_not_called_in_force_on_the_word_of_an_old_copy` and `nor_the_number_of_books_or_the_phase`.
+
+A tester tried both commands with seven, three and two real servers, and `status` with five during a run. They held. What liars can do was only read.

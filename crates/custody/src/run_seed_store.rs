@@ -63,12 +63,15 @@ impl RunSeedStore {
     /// The seeds that `public` fixes. A file that fails the check is erased, so that it is repaired.
     pub fn read(&self, public: &SeedsRef) -> io::Result<HeldSeeds> {
         let path = self.path(public);
-        let seeds = decode(&Zeroizing::new(fs::read(&path)?)).ok();
-        if let Some(seeds) = seeds.filter(|seeds| public.admits_all(seeds)) {
-            return Ok(seeds);
+        let mut bytes = Zeroizing::default();
+        // The first reading may see half of an erasure, or zeros that are just being replaced.
+        for _ in 0..2 {
+            bytes = Zeroizing::new(fs::read(&path)?);
+            if let Some(seeds) = decode(&bytes).ok().filter(|seeds| public.admits_all(seeds)) {
+                return Ok(seeds);
+            }
         }
-        // It is being erased, or a power cut has undone its removal. The first reading may have seen half of that.
-        let bytes = Zeroizing::new(fs::read(&path)?);
+        // It is being erased, or a power cut has undone its removal.
         if !bytes.is_empty() && bytes.iter().all(|&byte| byte == 0) {
             return Err(io::Error::new(ErrorKind::NotFound, format!("{} was erased", path.display())));
         }
@@ -332,6 +335,25 @@ mod tests {
         // What a missing sync leaves, and what a bad disk does.
         assert_eq!(read_from(&[]), Some(ErrorKind::InvalidData));
         assert_eq!(read_from(&[&left[1..], &[1]].concat()), Some(ErrorKind::InvalidData));
+    }
+
+    /// A pipe stands for the zeros, so that the first reading ends only once they have been replaced.
+    #[test]
+    fn nor_are_those_that_replace_the_zeros_between_two_readings() {
+        let (dir, seeds) = (tempfile::tempdir().unwrap(), Seeds::deal());
+        let commitments = seeds.commit(b"checkpoints", &RunId::FIRST.0.to_le_bytes());
+        let public = SeedsRef { purpose: Purpose::Checkpoints(RunId::FIRST), commitments };
+        let (store, held) = (RunSeedStore::open(dir.path()).unwrap(), seeds.held_by(ServerId::ALL[0]));
+        rustix::fs::mkfifoat(CWD, store.path(&public), rustix::fs::Mode::RWXU).unwrap();
+        std::thread::scope(|scope| {
+            scope.spawn(|| {
+                let mut zeros = File::options().write(true).open(store.path(&public)).unwrap();
+                zeros.write_all(&[0; 100]).unwrap();
+                store.write_after(ErrorKind::NotFound, &public, &held).unwrap();
+            });
+            store.read(&public).unwrap();
+        });
+        store.read(&public).unwrap();
     }
 
     #[test]
