@@ -203,7 +203,6 @@ Firms:
 - [A payment or a credit without a minus sign left its invoice in the book](bug-a-payment-without-a-sign.md)
 - [A choice of columns was passed over without a word](bug-a-choice-of-columns-was-passed-over.md)
 - [The page called a withdrawal saved that had matched nothing](bug-a-withdrawal-that-did-nothing.md)
-- [Old withdrawals fill the backup, and keep new invoices from `watch`](bug-old-withdrawals-fill-the-backup.md) (partly open)
 - [A whole sending forgets withdrawals that are known only by their firm](bug-a-whole-sending-forgets-withdrawals.md) (partly open)
 - [An addition did not list what it withdrew](bug-an-addition-did-not-list-what-it-dropped.md)
 - [Old withdrawals fill the backup, and keep new invoices from `watch`](bug-old-withdrawals-fill-the-backup.md) (open)

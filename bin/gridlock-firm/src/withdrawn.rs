@@ -4,10 +4,9 @@
 use std::collections::{BTreeSet, HashSet};
 
 use anyhow::{Context, Result};
-use gridlock_book::{Day, Entry, Invoice, ReferenceTag};
+use gridlock_book::{Entry, Invoice, ReferenceTag};
 use gridlock_bookkeeping::Item;
 use gridlock_client::{Firm, Scope};
-use gridlock_protocol::day_of;
 
 use crate::{pay_days, taking_part::identity};
 
@@ -17,10 +16,6 @@ const OLD_FILE: &str = "withdrawn.json";
 fn scope(invoice: &Invoice) -> Scope {
     let Entry { side, counterparty, reference, .. } = invoice.entry();
     (side, counterparty, Some(reference.0))
-}
-
-fn issued(invoice: &Invoice) -> Option<Day> {
-    invoice.issued.parse().ok().map(day_of)
 }
 
 fn read(firm: &Firm) -> Result<BTreeSet<Scope>> {
@@ -44,14 +39,8 @@ fn listed(firm: &Firm) -> Result<HashSet<Entry>> {
 }
 
 fn note(firm: &Firm, more: impl Iterator<Item = Invoice>) -> Result<()> {
-    let (mut all, mut through, today) = (read(firm)?, firm.remembered()?.withdrawn_through, firm.today());
-    for invoice in more {
-        let it @ (side, counterparty, _) = scope(&invoice);
-        // It may come back with a date that was lacking or is corrected.
-        through.raise(side, counterparty, issued(&invoice).map_or(today, |day| day.max(today)));
-        all.insert(it);
-    }
-    firm.remember_withdrawn_through(&through)?;
+    let mut all = read(firm)?;
+    all.extend(more.map(|invoice| scope(&invoice)));
     store(firm, &all)
 }
 
@@ -107,12 +96,11 @@ pub fn gone(firm: &Firm) -> Result<HashSet<Entry>> {
 
 /// Takes out those that are or may be [`gone`], and gives a sentence for each.
 pub fn leave_out(firm: &Firm, items: &mut Vec<Item>) -> Result<Vec<String>> {
-    let (withdrawn, listed, through) = (read(firm)?, listed(firm)?, firm.remembered()?.withdrawn_through);
+    let (withdrawn, listed) = (read(firm)?, listed(firm)?);
     let may_be_gone = |Item { invoice, .. }: &mut Item| {
         let it @ (side, counterparty, _) = scope(invoice);
-        let is_newer = through.of(side, counterparty).is_some_and(|day| issued(invoice) > Some(day));
         !listed.contains(&identity(invoice))
-            && (withdrawn.contains(&it) || (withdrawn.contains(&(side, counterparty, None)) && !is_newer))
+            && (withdrawn.contains(&it) || withdrawn.contains(&(side, counterparty, None)))
     };
     let describe = |Item { invoice, .. }| {
         let was = if withdrawn.contains(&scope(&invoice)) { "was" } else { "may have been" };

@@ -15,8 +15,7 @@
 //! unlisted-pay-days.json     the pay days of invoices that have left the list
 //! taken-back.json            the numbers that credit notes and corrections have taken back
 //! withdrawals.json           what a person has withdrawn
-//! withdrawn-through.json     for each firm, a day after which none of that is dated
-//! incomplete.json            when a book was last taken over that may lack some of those four
+//! incomplete.json            when a book was last taken over that may lack some of those three
 //! incomplete-with.json       the same for single firms
 //! gone.json                  the sequence number of the last that servers no longer kept when it was taken over
 //! trusted.json               the key under which a book was last taken over, and the choices from before
@@ -64,7 +63,6 @@ const AMENDED: &str = "amended.json";
 const PAY_DAYS: &str = "unlisted-pay-days.json";
 const TAKEN_BACK: &str = "taken-back.json";
 const WITHDRAWN: &str = "withdrawals.json";
-const WITHDRAWN_THROUGH: &str = "withdrawn-through.json";
 const INCOMPLETE: &str = "incomplete.json";
 const INCOMPLETE_WITH: &str = "incomplete-with.json";
 const GONE: &str = "gone.json";
@@ -328,7 +326,6 @@ impl Directory {
             pay_days: self.read_or_default(PAY_DAYS)?,
             taken_back: self.read_or_default(TAKEN_BACK)?,
             withdrawn: self.read_or_default(WITHDRAWN)?,
-            withdrawn_through: self.read_or_default(WITHDRAWN_THROUGH)?,
             incomplete_on: self.incomplete_on()?,
             incomplete_with: self.incomplete_with()?,
         })
@@ -348,10 +345,6 @@ impl Directory {
 
     pub fn write_withdrawn(&self, withdrawn: &BTreeSet<Scope>) -> Result<(), Error> {
         self.write_if_changed(WITHDRAWN, withdrawn)
-    }
-
-    pub fn write_withdrawn_through(&self, days: &PartnerDays) -> Result<(), Error> {
-        self.write_if_changed(WITHDRAWN_THROUGH, days)
     }
 
     pub fn write_incomplete_on(&self, day: Option<Day>) -> Result<(), Error> {

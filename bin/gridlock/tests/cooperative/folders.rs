@@ -348,7 +348,7 @@ fn a_pay_day_that_a_thief_has_moved_does_not_outlast_the_stolen_key() {
 }
 
 #[test]
-fn withdrawals_without_room_keep_no_invoice_from_watch_that_is_dated_later() {
+fn a_withdrawn_bill_without_room_stays_out_of_watch_under_a_later_date() {
     let dir = tempfile::tempdir().unwrap();
     let workdir = Workdir(dir.path());
     let _cluster = workdir.found(Limits::default(), &["A"]);
@@ -363,10 +363,9 @@ fn withdrawals_without_room_keep_no_invoice_from_watch_that_is_dated_later() {
     workdir.run(&format!("firm init --dir new --id A --key A/firm.key {CHARTER}")).unwrap();
     workdir.run("firm recover --dir new").unwrap();
 
-    export(&format!("{ahead}payable,b,0,5.00,2020-01-01\npayable,b,1,5.00,\npayable,b,new,1.00,2060-01-02"));
-    assert_eq!(workdir.watch("new", "open.csv")[0]["left_out"].as_array().unwrap().len(), 3);
-    let open = Firm::open(&dir.path().join("new")).unwrap().open_invoices().unwrap();
-    assert_eq!(Vec::from_iter(open.into_iter().map(|invoice| invoice.number)), ["new"]);
+    export(&format!("{ahead}payable,b,0,5.00,2020-01-01\npayable,b,1,5.00,\npayable,b,2,5.00,2060-01-02"));
+    assert_eq!(workdir.watch("new", "open.csv")[0]["left_out"].as_array().unwrap().len(), 4);
+    assert!(Firm::open(&dir.path().join("new")).unwrap().invoices().unwrap().is_empty());
 }
 
 /// Whether `watch` leaves out one of 3,000 bills that were withdrawn on another computer, after a person has sent these

@@ -83,18 +83,12 @@ impl PartnerDays {
         *kept = day.max(*kept);
     }
 
-    /// Forgets those of all other firms and sides.
-    pub(crate) fn keep_those_of(&mut self, scopes: &BTreeSet<Scope>) {
-        let kept = BTreeSet::from_iter(scopes.iter().map(|&(side, firm, _)| (side, firm)));
-        self.0.retain(|partner, _| kept.contains(partner));
-    }
-
     pub(crate) fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
 }
 
-/// What matters if an invoice comes back on the list. The caller keeps the first four up to date, and applies them.
+/// What matters if an invoice comes back on the list. The caller keeps the first three up to date, and applies them.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Remembered {
     /// Of those that may only have been hidden.
@@ -103,8 +97,6 @@ pub struct Remembered {
     pub taken_back: BTreeSet<Scope>,
     /// What a person has withdrawn, or a whole firm if the numbers had no room in a book.
     pub withdrawn: BTreeSet<Scope>,
-    /// Nothing that is withdrawn of such a firm is dated later.
-    pub withdrawn_through: PartnerDays,
     /// Present if a book was taken over on this day that may lack some of those. An invoice that may be as old is
     /// held back when it comes on the list, until it is confirmed.
     pub incomplete_on: Option<Day>,
@@ -141,11 +133,6 @@ impl Firm {
         self.directory.write_withdrawn(withdrawn)
     }
 
-    /// Sets the [`Remembered::withdrawn_through`] that the next books carry.
-    pub fn remember_withdrawn_through(&self, days: &PartnerDays) -> Result<(), Error> {
-        self.directory.write_withdrawn_through(days)
-    }
-
     /// On taking over a newer book. One that the servers no longer keep may have had any pay day or credited number.
     pub(super) fn take_over_remembered(&self, newer: BookRef, remembered: &Remembered) -> Result<(), Error> {
         let is_gone = newer.id.is_none();
@@ -155,7 +142,6 @@ impl Firm {
         }
         self.directory.write_incomplete_with(&remembered.incomplete_with)?;
         self.remember_pay_days(&remembered.pay_days)?;
-        self.remember_withdrawn_through(&remembered.withdrawn_through)?;
         self.remember_withdrawn(&remembered.withdrawn)?;
         self.remember_taken_back(&remembered.taken_back)
     }
@@ -183,9 +169,6 @@ impl Firm {
             // A whole firm that the newer book lacks has been answered for, and two folders must not hand it back and forth.
             ours.withdrawn.retain(|(_, _, number)| number.is_some());
             ours.withdrawn.extend(theirs.withdrawn);
-            for ((side, firm), day) in theirs.withdrawn_through.0 {
-                ours.withdrawn_through.raise(side, firm, day);
-            }
             // A thief whose key is still in force could name a day that never comes.
             ours.incomplete_on = ours.incomplete_on.max(theirs.incomplete_on.min(Some(self.today())));
             for ((side, firm), day) in theirs.incomplete_with.0 {
