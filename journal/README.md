@@ -128,6 +128,7 @@ Firms:
 - [Empty blocks in a PDF hung the importer](bug-empty-blocks-hang-the-importer.md)
 - [A bad file cost an invoice its pay day](bug-a-bad-file-costs-a-pay-day.md)
 - [One credit note fills the backup's room for credited numbers](bug-one-credit-note-fills-the-backup.md)
+- [A takeover dropped an older format's pay days, a doubt and stricter choices](bug-a-takeover-dropped-three-things.md)
 - [A stale folder silently undid a saved book](bug-stale-folder-undid-a-saved-book.md)
 - [`watch` sent a withdrawn invoice again](bug-watch-sent-a-withdrawn-invoice-again.md)
 - [A long list of contacts took minutes](bug-a-long-list-of-contacts-takes-minutes.md)

@@ -61,7 +61,8 @@ impl Firm {
     ///
     /// What the list does not say is taken over, if the book was sealed under the present key: at least its padding,
     /// and each pay day and choice unless it was changed here. So is what is [amended](Self::amended) or
-    /// [remembered](Self::remembered). Of two new pay days the earlier holds.
+    /// [remembered](Self::remembered). Of two new pay days the earlier holds. From a book under an earlier key only
+    /// stricter choices of days are taken.
     pub fn supersede(&self, newer: BookRef) -> Result<(), Error> {
         let _lock = self.directory.lock()?;
         let mut list = self.invoices()?;
@@ -100,6 +101,13 @@ impl Firm {
             let choices = profile.choices.merged_with(choices, choices_before);
             let padding = hiding_more(profile.padding, &OpenBook::of(&self.directory.book(id)?)?);
             self.directory.write_profile(&Profile { choices, padding, ..profile })?;
+        } else if let Some(id) = newer.id
+            && self.directory.book_ids()?.contains(&id)
+        {
+            // It may have been a second computer's, and a thief's stricter limits set nothing off.
+            let profile = self.directory.profile()?;
+            let choices = profile.choices.at_least_as_strict_as(self.sent_as(id)?.1);
+            self.directory.write_profile(&Profile { choices, ..profile })?;
         }
         self.set_amended(&self.amended_before(newer.id)?)?;
         self.take_over_remembered(newer, &self.remembered_before(newer.id)?)?;

@@ -26,6 +26,8 @@ pub(super) struct Forgotten {
     /// Those of the last book that have gone ahead in one under the present key.
     vouched_for: HashSet<Key>,
     has_vouched_for_any: bool,
+    /// The last book's [`Remembered::incomplete_on`](crate::Remembered::incomplete_on).
+    last_said: Option<Day>,
     /// Those of the last book that it held back, and that were in question.
     asked: HashSet<Key>,
     /// Those of all books that were or may have been listed by that day, each with its latest date of issue.
@@ -47,6 +49,11 @@ impl Forgotten {
             return;
         }
         let can_vouch = !book.is_under_an_earlier_key && book.sequence > self.gone;
+        // Its folder has come to doubt earlier books, so those do not answer for what it holds back.
+        if book.remembered.incomplete_on > self.last_said {
+            self.vouched_for.clear();
+        }
+        self.last_said = book.remembered.incomplete_on;
         let (mut vouched_for, mut asked) = (HashSet::new(), HashSet::new());
         for Row { listed, is_held_back, slot, .. } in &book.rows {
             let key = key(&book.slots[*slot as usize]);

@@ -3,7 +3,9 @@
 use std::{collections::BTreeSet, fs};
 
 use gridlock_book::{Day, FirmTag, Invoice, Padding, Side};
-use gridlock_client::{Amended, Basis, BookRef, Choices, Error, Firm, Listed, PayDays, Scope};
+use gridlock_client::{
+    Amended, Basis, BookRef, Choices, Error, Firm, Listed, Owner, PayDays, Scope, SealedBook,
+};
 use gridlock_protocol::{Limits, Refusal, Response, RunId, SecretKey, date_of};
 
 use crate::{
@@ -439,6 +441,45 @@ async fn a_stale_folder_asks_about_its_own_invoices_too_after_a_book_that_is_no_
         office.send(|_| {}).await.unwrap();
     }
     assert!(office.doubts().unwrap().is_empty());
+}
+
+#[tokio::test]
+async fn the_doubt_about_a_book_that_is_no_longer_kept_reaches_another_stale_folder() {
+    let cooperative = Cooperative::start(Limits::default()).await;
+    let ([office, _], [key, _]) = two_firms(&cooperative).await;
+    let laptop = second_computer(&cooperative, &key).await;
+    office.supersede(BookRef { sequence: 1, id: None }).unwrap();
+    crate::supersede(&office).await;
+    office.send(|_| {}).await.unwrap();
+    assert_eq!(office.doubts().unwrap().len(), 2);
+
+    crate::supersede(&laptop).await;
+    laptop.send(|_| {}).await.unwrap();
+    assert_eq!(laptop.doubts().unwrap().len(), 2);
+    laptop.confirm_invoices(|_| true).unwrap();
+    laptop.send(|_| {}).await.unwrap();
+    office.recover().await.unwrap();
+    assert!(laptop.doubts().unwrap().is_empty() && office.doubts().unwrap().is_empty());
+}
+
+#[tokio::test]
+async fn after_a_book_whose_second_part_has_another_format_old_invoices_are_asked_about() {
+    let cooperative = Cooperative::start(Limits::default()).await;
+    let ([office, _], [key, _]) = two_firms(&cooperative).await;
+    let laptop = cooperative.enrol("A", &key);
+    let owner = Owner { tag: office.id().tag(), key };
+    let first = office.receipts().unwrap()[0].admission.book;
+    let mut draft = office.client().book(&owner, first).await.unwrap().unseal();
+    draft.sequence = 2;
+    // Four empty fields and a flag, as before there was one for single firms.
+    let end = miniz_oxide::deflate::compress_to_vec(&[0; 5], 4);
+    draft.backup.truncate(draft.backup.len() - end.len() - 4);
+    draft.backup.extend([&end[..], &(end.len() as u32).to_le_bytes()].concat());
+    office.client().save(&SealedBook::seal(office.charter(), &owner, draft)).await.unwrap();
+
+    laptop.recover().await.unwrap();
+    laptop.add_invoices(vec![dated("old", "2020-01-01")], Basis::AsIssued).unwrap();
+    assert_eq!(Vec::from_iter(laptop.doubts().unwrap().into_iter().map(|it| it.invoice.number)), ["old"]);
 }
 
 fn dated(number: &str, issued: &str) -> Invoice {

@@ -175,6 +175,7 @@ async fn a_firm_that_keeps_its_folder_takes_nothing_from_a_thiefs_backup() {
     assert_eq!((heir.invoices().unwrap(), heir.padding().unwrap()), (list, Padding::default()));
     // That book may as well have been a second computer's.
     assert!(open_amounts(&heir).is_empty());
+    assert!(heir.doubts().unwrap().iter().all(|doubt| doubt.reason == Reason::EarlierKey));
     heir.confirm_invoices(|_| true).unwrap();
     heir.send(|_| {}).await.unwrap();
     assert_eq!((open_amounts(&heir), cooperative.night(1000)), (vec![70, 120], 70));
@@ -243,6 +244,19 @@ async fn a_stale_folder_that_is_given_a_new_key_asks_about_what_it_has_missed() 
     laptop.set_pay_day(|_| true, Some(Day(60_000))).unwrap();
     laptop.send(|_| {}).await.unwrap();
     is_asked_once(&with_a_new_key(&cooperative, "A-0").await).await;
+}
+
+#[tokio::test]
+async fn a_stale_folder_that_is_given_a_new_key_gets_the_stricter_choices_that_it_has_missed() {
+    let cooperative = Cooperative::start(Limits::default()).await;
+    let ([office, _], [key, _]) = two_firms(&cooperative).await;
+    office.set_choices(Choices { stands_days: Some(5), ..Choices::default() }).unwrap();
+    let laptop = cooperative.enrol("A", &key);
+    laptop.recover().await.unwrap();
+    laptop.set_choices(Choices { tells_partners: true, ..STRICT }).unwrap();
+    laptop.send(|_| {}).await.unwrap();
+    let heir = with_a_new_key(&cooperative, "A-0").await;
+    assert_eq!(heir.choices().unwrap(), Choices { stands_days: Some(5), ..STRICT });
 }
 
 #[tokio::test]

@@ -1,0 +1,15 @@
+# A takeover dropped an older format's pay days, a doubt and stricter choices
+
+Found by a tester of the fixes for [pay days](bug-a-bad-file-costs-a-pay-day.md) and [a new key](bug-a-thiefs-pay-day-outlasts-the-key.md), at `cb1e896`. Their developer had suspected the last two.
+
+**A second part in another format.** [One fix](bug-one-credit-note-fills-the-backup.md) gave the backup's second part another field. A part that could not be decoded passed for an empty one.
+On real servers, the program of `c01a30e` sent a book that remembered a pay day. The newer one recovered it, asked nothing, and the bill was set off on that day. With the newer program on both sides it was not.
+Now such a part counts as cut short, so the folder asks about old invoices. A program from before that field still takes a newer book's part for empty, so upgrade all of a firm's computers together.
+
+**The doubt about a book that is gone.** The folder that replaced such a book held its invoices back. Another stale folder then sent them unasked, since they had gone ahead in its own earlier book. This was shown only on the model of the servers.
+Now earlier books do not answer for an invoice that is held back by a book whose folder has come to doubt them.
+
+**Stricter choices of days.** On real servers, a second computer chose to drop bills seven days before they are due. The first was then given a new key and sent its files, and that choice was gone. Only old invoices were asked about.
+Now the stricter days of the book that is replaced hold, as they do after `recover`. So a thief can leave an old folder's limits stricter too, which `choose` undoes.
+
+**Tests.** In the client's `folders.rs`, `after_a_book_whose_second_part_has_another_format_…` and `the_doubt_about_a_book_that_is_no_longer_kept_reaches_another_stale_folder`. In its `thieves.rs`, `a_stale_folder_that_is_given_a_new_key_gets_the_stricter_choices_…`.
