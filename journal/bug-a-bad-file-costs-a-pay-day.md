@@ -31,3 +31,5 @@ So asking the first means asking about every new invoice of the second, for ever
 In the client's `folders.rs`, `a_book_carries_what_is_remembered_…` and `after_a_book_without_room_…`.
 In its `thieves.rs`, `a_thief_cannot_drop_the_pay_day_of_a_bill_that_is_dated_ahead`, `…_without_a_date` and `a_pay_day_that_a_thief_has_left_for_a_later_bill_is_asked_about`.
 Expected to fail: `a_thief_cannot_drop_the_pay_day_of_a_bill_that_no_kept_book_has_and_no_date_shows_as_old`.
+
+A tester attacked the question on real servers with an undated and a postdated bill that a thief had withdrawn, and it held. On the model, the doubt about a book that is gone [did not reach another stale folder](bug-a-takeover-dropped-three-things.md), which is fixed.

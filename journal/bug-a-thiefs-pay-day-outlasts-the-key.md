@@ -24,3 +24,5 @@ The question has [limits](bug-a-bad-file-costs-a-pay-day.md).
 
 **Tests.** `a_pay_day_that_a_thief_has_moved_does_not_outlast_the_stolen_key`, on real servers. In the client's `thieves.rs`, `what_was_taken_over_under_a_stolen_key_is_doubted_under_the_next`,
 `a_stale_folder_that_is_given_a_new_key_asks_about_what_it_has_missed` and `a_folder_that_has_sent_every_book_asks_nothing_under_a_new_key`.
+
+A tester attacked the fix on real servers with two thefts in a row, an early confirmation, `watch` and loosened choices. It held, but a stale folder [missed another computer's stricter choices](bug-a-takeover-dropped-three-things.md), which is fixed.
