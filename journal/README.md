@@ -25,6 +25,7 @@ Servers:
 - [A short call that timed out cut off a long upload](bug-a-short-call-cut-a-long-upload.md)
 - [Saves through one shared client blocked each other after a fault](bug-saves-blocked-a-shared-connection.md)
 - [Large books timed out behind each other on one client](bug-large-books-timed-out-behind-each-other.md)
+- [Small books time out behind each other on one client](bug-small-books-time-out-behind-each-other.md) (open)
 - [Connections that had said nothing reached the workers](bug-silent-connections-reached-the-workers.md)
 - [A request for a refresh was confirmed and dropped](bug-an-overtaken-refresh-was-confirmed.md)
 - [An old copy of the charter undid later amendments](bug-an-old-copy-undid-an-amendment.md)
@@ -209,6 +210,7 @@ Firms:
 - [Old withdrawals fill the backup, and keep new invoices from `watch`](bug-old-withdrawals-fill-the-backup.md) (open)
 - [An edit revives an expired list](bug-an-edit-revives-an-expired-list.md)
 - [`watch` revives an expired list](bug-watch-revives-an-expired-list.md)
+- [`watch` still revived expired invoices in two cases](bug-watch-still-revived-expired-invoices.md)
 - [An edit revived a book that a cut in its quota had ended](bug-an-edit-revived-an-ended-book.md)
 - [A killed sending passed for another computer's book](bug-a-killed-sending-hid-a-newer-book.md)
 - [A rescheduled run used an older book than the one that was saved by its cutoff](bug-a-rescheduled-run-ignored-a-saved-book.md)

@@ -9,3 +9,5 @@
 **Fix.** Such a part is kept from the library that reads the workbook. The error comes only if a visible sheet then cannot be opened.
 
 **The test** is `a_hidden_row_counts_only_in_a_sheet_that_is_read`.
+
+A tester gave the program six workbooks from another writer, with hidden rows in hidden, very hidden and visible sheets, in either order. Just those with one in a visible sheet were refused.

@@ -12,3 +12,5 @@ The sending that itself replaces a newer book does not do this, since it takes t
 **What was tried for the rest.** We kept all such firms for good. The withdrawn bill then stayed out, but so did every new invoice of those firms, and nothing that a person could do ended that. `watch_in_a_new_folder_does_not_send_again_what_was_withdrawn` failed, since it asks for that way out. A thief of the key could also have stopped `watch` for good by naming every supplier. So it was undone. The folder does not have the numbers, and cannot tell the two kinds apart.
 
 **Tests.** `a_whole_sending_without_a_firms_bills_does_not_forget_that_they_were_withdrawn`. Expected to fail is `nor_does_one_with_another_bill_of_that_firm`.
+
+A tester repeated the case on real servers. The withdrawn bill and a new one without a date stayed out and were named. A later bill, an invoice to that firm and another firm's bill were not left out.

@@ -6,6 +6,8 @@
 
 **Cause.** A request got a further second for each 100 kB of its own, but none for what was queued before it on the same connections.
 
-**Fix.** It also gets the further seconds of all requests that are under way when it begins. Books of under 100 kB have none, so very many of those can still fill a slow link for longer than the timeout.
+**Fix.** It also gets the further seconds of all requests that are under way when it begins. Books of under 100 kB have none.
 
 **The test** is `large_books_that_share_a_slow_link_get_time_for_those_before_them`.
+
+A tester read this fix and tried smaller books over a slow link, which [still time out](bug-small-books-time-out-behind-each-other.md).

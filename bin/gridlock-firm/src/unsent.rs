@@ -39,6 +39,11 @@ impl Unsent {
         self.invoices.contains(&scope(invoice))
     }
 
+    /// Call it when the list has been saved. That may only have repeated the last book, under its old number.
+    pub fn forget(firm: &Firm) -> Result<()> {
+        Ok(firm.write_file(FILE, &serde_json::to_vec(&Self::default())?)?)
+    }
+
     /// Call it when the listed invoices for which this is true have just been given.
     pub fn note(firm: &Firm, is_given: impl Fn(&Invoice) -> bool) -> Result<()> {
         let mut unsent = Self::after(firm, firm.last_admitted_sequence()?)?;

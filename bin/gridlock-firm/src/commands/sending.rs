@@ -24,6 +24,7 @@ use crate::shown;
 use crate::standing::SUSPENDED;
 use crate::taking_part::{Sent, identity};
 use crate::unlisted::{self, Unlisted};
+use crate::unsent::Unsent;
 
 /// How long the two slowest servers get after the book is saved.
 const LINGER: Duration = Duration::from_millis(250);
@@ -347,6 +348,7 @@ pub async fn save_showing(
         Sending::Edit => session.send_edit(show).await.context("not saved")?,
         Sending::Again | Sending::Unattended => session.firm.send(show).await.context("not saved")?,
     };
+    Unsent::forget(&session.firm)?;
     session.firm.client().linger(LINGER).await;
     let account = session.firm.clone().with_timeout(BRIEFLY).account().await.ok();
     let is_suspended = account.map(|account| account.is_suspended);

@@ -17,6 +17,7 @@ use crate::session::{Booked, Earlier, REPLACES_A_NEWER_BOOK, describe_doubt};
 use crate::shown;
 use crate::taking_part::identity;
 use crate::unlisted::{self, Unlisted};
+use crate::unsent::Unsent;
 
 #[derive(Deserialize)]
 pub struct Order {
@@ -231,6 +232,7 @@ impl App {
         } else {
             self.session.send_edit(show).await?
         };
+        Unsent::forget(firm)?;
         let doubts = firm.held_back(saved.admission.book)?;
         self.show(&doubts);
         shown::note(firm, &doubts)?;

@@ -271,6 +271,36 @@ fn one_new_file_brings_back_no_expired_invoice_of_an_old_one() {
     assert_eq!(saved_numbers(&workdir, "A"), ["1", "3"]);
 }
 
+/// With so few books for a run, the second sending only repeats the first book.
+#[test]
+fn files_whose_sending_repeated_a_book_expire_with_it() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let limits = Limits { book_expiry_runs: 1, max_books_a_run: 4, ..Limits::default() };
+    let _cluster = workdir.found(limits, &["A"]);
+    let saved = [(); 2].map(|()| workdir.send("A", "payable,b,1,1.00", "").unwrap()["saved"]["book"].take());
+    assert!(saved[0].is_string() && saved[0] == saved[1], "{saved:?}");
+    workdir.clear("A", 1);
+    workdir.until(7, |status| status["published"] == 1);
+    export(&workdir, "new.csv", "payable,b,2,2.00");
+    workdir.watch("A", "open.csv new.csv");
+    assert_eq!(saved_numbers(&workdir, "A"), ["2"]);
+}
+
+#[test]
+fn a_lower_amount_in_a_file_from_before_an_expired_book_does_not_bring_it_back() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = workdir.found(Limits { book_expiry_runs: 1, ..Limits::default() }, &["A"]);
+    export(&workdir, "old.csv", "payable,b,1,0.90");
+    workdir.send("A", "payable,b,1,1.00\npayable,b,2,2.00", "").unwrap();
+    workdir.clear("A", 1);
+    workdir.until(7, |status| status["published"] == 1);
+    export(&workdir, "new.csv", "payable,b,2,1.50");
+    workdir.watch("A", "old.csv new.csv");
+    assert_eq!(saved_numbers(&workdir, "A"), ["2"]);
+}
+
 fn saved_numbers(workdir: &Workdir, firm: &str) -> Vec<String> {
     let firm = gridlock_client::Firm::open(&workdir.0.join(firm)).unwrap();
     let mut numbers = Vec::from_iter(firm.saved_invoices().unwrap().unwrap().into_iter().map(|it| it.number));

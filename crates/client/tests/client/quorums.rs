@@ -10,6 +10,8 @@ use gridlock_client::{Client, Draft, Error, Firm, Owner, SealedBook};
 use gridlock_net::{ListenerLimits, serve_api};
 use gridlock_protocol::*;
 use gridlock_sharing::Seeds;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
 
 use crate::{cooperative::Cooperative, liars::BRIEFLY};
 
@@ -28,9 +30,15 @@ impl Stage {
     }
 
     async fn with_limits(limits: ListenerLimits) -> Self {
+        Self::behind(limits, async |socket| socket).await
+    }
+
+    /// `link` is given each socket of the charter, and gives the one at which its server listens.
+    async fn behind(limits: ListenerLimits, link: impl AsyncFn(TcpListener) -> TcpListener) -> Self {
         let (charter, keys, sockets) = Cooperative::found(Limits::default()).await;
         let script = Arc::new(Mutex::new(Arc::new(|_, _| None) as Arc<Script>));
         for (index, socket) in sockets.into_iter().enumerate() {
+            let socket = link(socket).await;
             let script = script.clone();
             let handler = move |_, request| {
                 let answer = script.lock().unwrap()(index, request);
@@ -141,6 +149,46 @@ async fn large_books_that_share_a_slow_link_get_time_for_those_before_them() {
     let book = SealedBook::seal(&stage.charter, &owner, draft);
     for saved in futures::future::join_all([(); 6].map(|()| client.save(&book))).await {
         assert!(matches!(saved, Err(Error::Refused(Refusal::TooManyBooks))), "{:?}", saved.err());
+    }
+}
+
+/// It carries at most 140 kB a second to the server.
+async fn slow_link(front: TcpListener) -> TcpListener {
+    let back = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = back.local_addr().unwrap();
+    tokio::spawn(async move {
+        while let Ok((client, _)) = front.accept().await {
+            let (mut from_client, mut to_client) = client.into_split();
+            let (mut from_server, mut to_server) = TcpStream::connect(address).await.unwrap().into_split();
+            tokio::spawn(async move { tokio::io::copy(&mut from_server, &mut to_client).await });
+            tokio::spawn(async move {
+                let mut bytes = [0; 14_000];
+                while let Ok(count @ 1..) = from_client.read(&mut bytes).await
+                    && to_server.write_all(&bytes[..count]).await.is_ok()
+                {
+                    tokio::time::sleep(std::time::Duration::from_secs_f64(count as f64 / 140e3)).await;
+                }
+            });
+        }
+    });
+    back
+}
+
+#[tokio::test]
+#[should_panic(expected = "known bug: small books time out behind each other")]
+async fn small_books_that_share_a_slow_link_get_time_for_those_before_them() {
+    let stage = Stage::behind(ListenerLimits::default(), slow_link).await;
+    let client = stage.play(|_, request| match request {
+        Request::Save(_) => Some(Refusal::TooManyBooks.into()),
+        _ => Some(Response::Enactments(Vec::new())),
+    });
+    let client = client.with_timeout(std::time::Duration::from_secs(3));
+    let owner = Owner { tag: FirmTag::of("A"), key: SecretKey::generate() };
+    let draft = Draft { backup: vec![0; 60_000], ..Draft::blank(1, None, 4).unwrap() };
+    let book = SealedBook::seal(&stage.charter, &owner, draft);
+    for saved in futures::future::join_all([(); 20].map(|()| client.save(&book))).await {
+        let has_arrived = matches!(saved, Err(Error::Refused(Refusal::TooManyBooks)));
+        assert!(has_arrived, "known bug: small books time out behind each other: {:?}", saved.err());
     }
 }
 
