@@ -11,3 +11,5 @@ That may be chance, so nothing is withdrawn: it counts there as a note that name
 The buyer's program is enough, since an invoice is set off only if both firms offer it. The seller's reports the error `not_ours` until it is told that the second id is its own.
 
 **Test.** `a_credit_note_under_the_sellers_other_vat_id_holds_back_what_may_replace`. It also shows that a known supplier's credit note for its own invoice 41 holds back no other's.
+
+A tester read the fix for questions that never end and ran its test, and found nothing.

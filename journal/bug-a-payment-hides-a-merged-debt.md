@@ -17,3 +17,5 @@ We tried holding back every row then too. A firm that sends during each run, and
 
 **Tests.** `a_payment_does_not_hide_a_debt_that_is_merged_into_its_invoice`, the random histories of `nor_does_one_that_also_pays_between_runs`, and in `crates/client/tests/client/accounts.rs` `a_row_that_stands_as_before_is_asked_about_whenever_a_setoff_is_stranded` and the three after it.
 The last, `a_payment_during_a_run_does_not_hide_a_debt_that_is_merged_into_its_invoice`, is expected to fail.
+
+A tester attacked the fix on real servers with a hidden merger, with booking and paying between runs, and with `watch` after a confirmation that had lapsed: it held, and saying what is booked released every row.

@@ -785,6 +785,21 @@ fn a_credit_note_that_names_the_wrong_invoice_holds_back_what_may_replace() {
     assert!(is_held_back, "known bug: a credit note that names the wrong invoice is believed");
 }
 
+/// Invoice 41 is corrected to a lower amount, but the correction names "14".
+#[test]
+#[should_panic(expected = "known bug: a correction with a mistyped number leaves its invoice offered")]
+fn a_correction_with_a_mistyped_number_holds_back_the_invoice_that_it_may_correct() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = workdir.found(Limits::default(), &["A"]);
+    workdir.issue(TO_A, "41", 380, 1000, None);
+    workdir.run("firm send --dir A inbox").unwrap();
+    workdir.issue(TO_A, "41-K", 384, 900, Some("14"));
+    let sent = workdir.run("firm send --dir A inbox").unwrap();
+    let is_held_back = held_back(&sent).contains(&("41", "may_replace"));
+    assert!(is_held_back, "known bug: a correction with a mistyped number leaves its invoice offered");
+}
+
 /// Invoice 2 is set off, and entered anew in the accounts as 9. That is credited, and issued anew as an e-invoice.
 #[test]
 fn a_credit_note_for_an_invoice_that_was_held_back_holds_back_what_may_replace() {

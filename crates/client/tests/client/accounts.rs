@@ -554,6 +554,30 @@ async fn a_debt_that_is_billed_anew_twice_stays_held_back_after_its_statement_is
     assert!(asked_about(&heir, &[("5", 100)], booked).await.is_empty());
 }
 
+/// Invoice 1 is set off and cancelled, which leaves no row to mark. It is entered anew only in the new folder.
+#[tokio::test]
+#[should_panic(expected = "known bug: a new folder knows nothing of an erased setoff whose invoice had gone")]
+async fn a_debt_that_is_first_billed_anew_after_its_statement_is_erased_is_held_back_in_a_new_folder() {
+    let cooperative = Cooperative::start(SHORT_MEMORY).await;
+    let keys = ["A", "B"].map(|id| (id, SecretKey::generate()));
+    let enrol = || keys.each_ref().map(|(id, key)| cooperative.enrol(id, key));
+    let firms = enrol();
+    for (debts, cents) in [(&[("1", 100)][..], 100), (&[], 0), (&[], 0), (&[], 0)] {
+        for firm in &firms {
+            send_ledger(firm, bills(firm, debts), Basis::AsIssued).await;
+        }
+        assert_eq!(cooperative.night(1000), cents);
+    }
+    let [heir, _] = enrol();
+    heir.recover().await.unwrap();
+    let asked = asked_about(&heir, &[("9", 100)], Basis::AsIssued).await;
+    assert_eq!(
+        asked,
+        ["9"],
+        "known bug: a new folder knows nothing of an erased setoff whose invoice had gone"
+    );
+}
+
 #[tokio::test]
 async fn new_trade_goes_ahead_once_the_setoff_is_booked_or_a_person_confirms() {
     let cooperative = Cooperative::start(Limits::default()).await;
