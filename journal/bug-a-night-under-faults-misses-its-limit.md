@@ -25,3 +25,7 @@ It never stood still, and its result was right. [The record](../docs/promise-lis
 
 The same work takes as long as at `640f95c`, and choosing a committee 3.6 to 4.0 s in all three. So the code has not become slower. At `8dbce6d` both the work and the sealing took about 40% longer, on three cores of an overloaded machine, and a longer night meets more faults.
 The limit is still missed on such cores, so this stays open.
+
+**Fault schedule 7,000,201,** with refreshes, had missed its 300 s for a run at `07b5525`, on overloaded cores. It was played once more at `97ec2dd8`, with `--refresh-every-runs 1 --until-balanced --firms 80`, in the tests' profile and on five cores of its own, and missed them again.
+Nothing stood still. Its first night had 117,000 layers and took 131 s, which is 1.1 ms a layer while the same cores saved about 60 books a second. The second did not balance at once, went on to polishes, and was at 76% after 300 s, of which the fault cost 37.
+So the cause is now the length of the circuit, which grew when we chose to clear more. No answer in that history was wrong. The limit is unchanged, and the schedule was not played again.
