@@ -197,6 +197,7 @@ Firms:
 - [`recover` dropped an unsaved withdrawal without a word](bug-recover-dropped-an-edit-silently.md)
 - [A pay day that was moved went back, between two computers](bug-a-moved-pay-day-went-back.md)
 - [A paid row was passed over if its contact was not known](bug-a-paid-row-of-an-unknown-contact.md)
+- [So was one that gave another id of the same firm](bug-a-paid-row-under-another-id.md)
 - [`watch` took a file that had not changed for news](bug-watch-took-an-old-file-for-news.md)
 - [`watch` still took old files for news, and missed new ones](bug-watch-still-took-old-files-for-news.md)
 - [A bill that was already paid when `watch` first read it came back](bug-a-row-that-was-paid-when-first-read.md)

@@ -142,6 +142,25 @@ fn a_payment_or_a_credit_under_an_invoices_number_counts_with_either_sign() {
 }
 
 #[test]
+fn a_paid_row_counts_under_another_id_of_the_same_name() {
+    let rows = |rows: &[&str]| {
+        let file = |rows| Source::new("file", format!("side,counterparty,name,number,amount\n{rows}").into());
+        import(&Vec::from_iter(rows.iter().map(file)), FIRM, &settings())
+    };
+    let open = "payable,DE1,Mill,41,1.00";
+    let listed = rows(&[open]).items.remove(0).invoice;
+    for (name, is_paid) in [("Mill", true), ("Kiosk", false), ("", false)] {
+        let paid = format!("payable,AT2,{name},41,0.00");
+        assert_eq!(rows(&[open, &paid]).items.is_empty(), is_paid, "{name}");
+        let mut added = rows(&[&paid]);
+        added.check_against([&listed]);
+        assert_eq!(added.closed.contains(&(Payable, "DE1".into(), "41".into())), is_paid, "{name}");
+    }
+    // One file that has both means two firms.
+    assert_eq!(rows(&[&format!("{open}\npayable,AT2,Mill,41,-1.00")]).items.len(), 1);
+}
+
+#[test]
 fn one_answer_does_not_put_bills_and_invoices_on_one_side() {
     let rows = "Transaction Type,Num,Name,Open Balance\nInvoice,1,Mill,1.00\nBill,2,Mill,2.00\n";
     let read = |side, title: &str| read_with(&settings(), side, format!("{title}\n{rows}"));
