@@ -9,3 +9,5 @@
 **Fix.** A remembered day is not taken from a book whose row speaks for that invoice.
 
 **The test** is `a_pay_day_that_was_moved_does_not_come_back_from_another_computer`.
+
+A tester attacked the fix on real servers with a day that was forgotten or put off, a third computer and a second takeover, and it held.

@@ -10,3 +10,5 @@
 This is no error, since a supplier could then stop `watch` by the choice of a number. With `--add`, an invoice of the list is withdrawn if the names agree. If they do not, that is the error `unknown_contact`, and `--despite-errors` withdraws it.
 
 **The test** is `a_paid_row_counts_though_its_contact_is_not_known`.
+
+A tester attacked the fix on real servers with rows that have no name, with `watch`, with the page and with numbers that agree by chance, and it held, but [a row with another id](bug-a-paid-row-under-another-id.md) was still passed over.

@@ -9,3 +9,5 @@
 **Fix.** It does so for `left_out` too.
 
 **The test** is `test_an_unread_saving_still_tells_what_it_left_out`, in `bin/gridlock-firm/python/test_watch.py`.
+
+A tester read the fix and ran its test, and it held, though an invoice that a paid row or a credit note took out is only among the event's `findings`, which do not come again.

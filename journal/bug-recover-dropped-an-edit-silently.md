@@ -9,3 +9,5 @@
 **Fix.** The command says that it has dropped them, and that they must be repeated (`dropped_unsaved_changes`). The page is unchanged: it offers to recover only beside the message about a newer book, which says to repeat the change.
 
 **The test** is `recover_says_that_it_has_dropped_a_change_that_was_not_saved`.
+
+A tester attacked the fix on real servers, with a refused withdrawal and one that was killed, and it held, but the Python module hid the warning and now gives it (`test_a_script_is_told_that_recover_has_dropped_a_change`).

@@ -9,3 +9,5 @@
 **Fix.** Only that book's receipts are read.
 
 **The test** is `a_book_under_an_earlier_key_is_judged_by_its_own_receipts_alone`.
+
+A tester attacked the fix on real servers, where a thief's book under the earlier key was still doubted and the folder's own was not.

@@ -30,3 +30,8 @@ class Statements(unittest.TestCase):
         for standing in {"has_expired": True}, {"was_ended": True}, {"is_suspended": True}, {"abandoned": [6]}, {"incomplete_through": 5}:
             with self.subTest(standing), self.assertWarns(UserWarning):
                 statements(0, standing)
+
+    def test_a_script_is_told_that_recover_has_dropped_a_change(self):
+        printed = SimpleNamespace(stdout=json.dumps({"dropped_unsaved_changes": True}), returncode=0)
+        with patch("gridlock._program"), patch("subprocess.run", return_value=printed), self.assertWarns(UserWarning):
+            gridlock.Firm("firm").run("recover")

@@ -18,6 +18,7 @@ _COLUMNS = ["side", "counterparty", "number", "amount", "name", "issued", "due"]
 _WARNINGS = {
     "has_newer_book": "the servers hold a newer book than this folder",
     "replaced_newer_book": "a newer book than this folder's was replaced",
+    "dropped_unsaved_changes": "changes that were not saved were dropped, and must be repeated",
     "unreadable_runs": "a thief's book has made some statements unreadable",
     "held_back": "some invoices were held back",
     "is_suspended": "the operators have suspended this firm",
