@@ -11,3 +11,4 @@
 **The test** is `recover_says_that_it_has_dropped_a_change_that_was_not_saved`.
 
 A tester attacked the fix on real servers, with a refused withdrawal and one that was killed, and it held, but the Python module hid the warning and now gives it (`test_a_script_is_told_that_recover_has_dropped_a_change`).
+A second tester tried that warning on real servers: it came after a refused withdrawal, and not with the next `recover`.

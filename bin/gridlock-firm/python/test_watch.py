@@ -49,3 +49,13 @@ class Watch(unittest.TestCase):
                 (outbox / f"{number}.json").write_text(json.dumps(dict(event="saved", held_back=held_back, left_out=["bill 2"])))
             errors = [event["error"] for event in gridlock.Firm(folder).watch(once=True)]
             self.assertEqual(errors, [dict(code="left_out", message="bill 2"), dict(code="held_back", message="bill 1\nbill 2")])
+
+    def test_an_unread_saving_still_tells_what_a_paid_row_or_a_credit_note_took_out(self):
+        with tempfile.TemporaryDirectory() as folder, patch("gridlock._program", return_value="true"):
+            outbox = Path(folder, "outbox")
+            outbox.mkdir()
+            for number, codes in enumerate([["settled"], ["contradicted", "amended", "correction", "settled"]]):
+                findings = [dict(code=code, message=code) for code in codes]
+                (outbox / f"{number}.json").write_text(json.dumps(dict(event="saved", held_back=[], left_out=[], findings=findings)))
+            errors = [event["error"] for event in gridlock.Firm(folder).watch(once=True)]
+            self.assertEqual(errors, [dict(code="left_out", message="contradicted\namended\ncorrection")])

@@ -151,7 +151,9 @@ class Firm:
         for event in _events_in(outbox):
             if event["event"] != "saved":
                 yield event
-            elif lacking := {name: event[name] for name in ("held_back", "left_out") if event.get(name)}:
+                continue
+            event.setdefault("left_out", []).extend(it["message"] for it in event.get("findings", []) if it["code"] in ("amended", "contradicted", "correction"))
+            if lacking := {name: event[name] for name in ("held_back", "left_out") if event.get(name)}:
                 message = "\n".join([it["message"] for it in event["held_back"]] + event.get("left_out", []))
                 yield dict(event="problem", error=dict(code=next(iter(lacking)), message=message), **lacking)
         with subprocess.Popen(_line("watch", files, dict(dir=self.folder, outbox=outbox, **options)), stdout=subprocess.PIPE, encoding="utf-8") as watcher:
