@@ -198,6 +198,7 @@ Firms:
 - [A pay day that was moved went back, between two computers](bug-a-moved-pay-day-went-back.md)
 - [A paid row was passed over if its contact was not known](bug-a-paid-row-of-an-unknown-contact.md)
 - [So was one that gave another id of the same firm](bug-a-paid-row-under-another-id.md)
+- [A row under another id can still be taken for another firm's](bug-a-row-under-another-id-is-another-firms.md) (open)
 - [`watch` took a file that had not changed for news](bug-watch-took-an-old-file-for-news.md)
 - [`watch` still took old files for news, and missed new ones](bug-watch-still-took-old-files-for-news.md)
 - [A bill that was already paid when `watch` first read it came back](bug-a-row-that-was-paid-when-first-read.md)

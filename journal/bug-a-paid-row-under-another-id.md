@@ -6,6 +6,8 @@
 
 **Cause.** A row with an id counted only for that id, though a firm has several.
 
-**Fix.** It also counts for an invoice with its name, side and number, unless its own file has that invoice as open. If both the id and the name differ, nothing connects the two, and the row is taken for another firm's.
+**Fix.** It also counts for an invoice with its name, side and number, unless its own file has that invoice as open. If both the id and the name differ, nothing connects the two, and the row is [taken for another firm's](bug-a-row-under-another-id-is-another-firms.md).
 
 **The test** is `a_paid_row_counts_under_another_id_of_the_same_name`.
+
+A tester attacked the fix on real servers with `--add`, `watch`, a corrected id, numbers that agree by chance and a supplier that takes another's name: it held, at its recorded cost that the other's bill is left out once the buyer's own accounts show the impostor's as paid under that name and number.

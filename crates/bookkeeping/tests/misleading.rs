@@ -160,6 +160,28 @@ fn a_paid_row_counts_under_another_id_of_the_same_name() {
     assert_eq!(rows(&[&format!("{open}\npayable,AT2,Mill,41,-1.00")]).items.len(), 1);
 }
 
+/// Whether the Mill's bill 41 is still offered in full after these rows of another file.
+fn is_offered_despite(rows: &str) -> bool {
+    let file = |rows| Source::new("file", format!("side,counterparty,name,number,amount\n{rows}").into());
+    let items = import(&[file("payable,DE1,Mill,41,10.00"), file(rows)], FIRM, &settings()).items;
+    items.iter().any(|it| it.invoice.amount_cents == 1000)
+}
+
+#[test]
+#[should_panic(expected = "known bug: a paid row with another id and name leaves its bill offered")]
+fn a_paid_row_counts_under_another_id_and_another_name() {
+    assert!(!is_offered_despite("payable,AT2,Mill,41,0.00"));
+    let is_offered = is_offered_despite("payable,AT2,Old Flour Works,41,0.00");
+    assert!(!is_offered, "known bug: a paid row with another id and name leaves its bill offered");
+}
+
+#[test]
+#[should_panic(expected = "known bug: a part payment under another id leaves the whole bill offered")]
+fn a_partly_paid_row_counts_under_another_id_of_the_same_name() {
+    let is_offered = is_offered_despite("payable,AT2,Mill,41,4.00");
+    assert!(!is_offered, "known bug: a part payment under another id leaves the whole bill offered");
+}
+
 #[test]
 fn one_answer_does_not_put_bills_and_invoices_on_one_side() {
     let rows = "Transaction Type,Num,Name,Open Balance\nInvoice,1,Mill,1.00\nBill,2,Mill,2.00\n";
