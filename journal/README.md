@@ -215,6 +215,7 @@ Firms:
 - [An edit revives an expired list](bug-an-edit-revives-an-expired-list.md)
 - [`watch` revives an expired list](bug-watch-revives-an-expired-list.md)
 - [`watch` still revived expired invoices in two cases](bug-watch-still-revived-expired-invoices.md)
+- [After a failed or killed sending, `watch` can still revive expired invoices](bug-a-failed-sending-lets-watch-revive-invoices.md) (open)
 - [An edit revived a book that a cut in its quota had ended](bug-an-edit-revived-an-ended-book.md)
 - [A killed sending passed for another computer's book](bug-a-killed-sending-hid-a-newer-book.md)
 - [A rescheduled run used an older book than the one that was saved by its cutoff](bug-a-rescheduled-run-ignored-a-saved-book.md)

@@ -11,3 +11,5 @@
 **Fix.** A sending that succeeds ends the note too, which takes one more synced write. Once five servers say that the book has lapsed, its invoices in older files are left out whatever their amounts, which hides no payment either.
 
 **The tests** are `files_whose_sending_repeated_a_book_expire_with_it` and `a_lower_amount_in_a_file_from_before_an_expired_book_does_not_bring_it_back`.
+
+Another tester ran both cases through their last night on real servers. Nothing expired was set off, and a fresh export was. Each [comes back with one more fault](bug-a-failed-sending-lets-watch-revive-invoices.md): a kill just after the save, or a round with three servers down.

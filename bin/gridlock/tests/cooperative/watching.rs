@@ -287,6 +287,30 @@ fn files_whose_sending_repeated_a_book_expire_with_it() {
     assert_eq!(saved_numbers(&workdir, "A"), ["2"]);
 }
 
+/// A kill just after the save leaves the note of what is unsent. Here a failed sending writes it, and it is put back.
+#[test]
+#[should_panic(expected = "known bug: a kill after a repeated book revives its invoices")]
+fn so_do_they_if_that_sending_is_killed_after_its_save() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let limits = Limits { book_expiry_runs: 1, max_books_a_run: 4, max_book_slots: 64, ..Limits::default() };
+    let _cluster = workdir.found(limits, &["A"]);
+    let send = || workdir.send("A", "payable,b,1,1.00", "").unwrap()["saved"]["book"].take();
+    let many = String::from_iter((1..100).map(|it| format!("payable,b,{it},1.00\n")));
+    workdir.send("A", &many, "").unwrap_err();
+    let firm = gridlock_client::Firm::open(&dir.path().join("A")).unwrap();
+    let mut note: Value = serde_json::from_slice(&firm.read_file("unsent.json").unwrap().unwrap()).unwrap();
+    assert_eq!(send(), send());
+    note["after"] = firm.last_admitted_sequence().unwrap().into();
+    firm.write_file("unsent.json", note.to_string().as_bytes()).unwrap();
+    workdir.clear("A", 1);
+    workdir.until(7, |status| status["published"] == 1);
+    export(&workdir, "new.csv", "payable,b,2,2.00");
+    workdir.watch("A", "open.csv new.csv");
+    let saved = saved_numbers(&workdir, "A");
+    assert_eq!(saved, ["2"], "known bug: a kill after a repeated book revives its invoices");
+}
+
 #[test]
 fn a_lower_amount_in_a_file_from_before_an_expired_book_does_not_bring_it_back() {
     let dir = tempfile::tempdir().unwrap();
@@ -299,6 +323,26 @@ fn a_lower_amount_in_a_file_from_before_an_expired_book_does_not_bring_it_back()
     export(&workdir, "new.csv", "payable,b,2,1.50");
     workdir.watch("A", "old.csv new.csv");
     assert_eq!(saved_numbers(&workdir, "A"), ["2"]);
+}
+
+/// Too few servers make the first round fail just as well, but only after two minutes.
+#[test]
+#[should_panic(expected = "known bug: a failed round makes an old file pass for fresh")]
+fn nor_does_it_after_a_round_whose_sending_failed() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let limits = Limits { book_expiry_runs: 1, max_book_slots: 64, ..Limits::default() };
+    let _cluster = workdir.found(limits, &["A"]);
+    export(&workdir, "old.csv", "payable,b,1,0.90");
+    workdir.send("A", "payable,b,1,1.00", "").unwrap();
+    export(&workdir, "new.csv", &String::from_iter((100..200).map(|it| format!("payable,b,{it},1.00\n"))));
+    assert_eq!(workdir.error_of("firm watch --once --dir A old.csv new.csv"), "over_quota");
+    workdir.clear("A", 1);
+    workdir.until(7, |status| status["published"] == 1);
+    export(&workdir, "new.csv", "payable,b,2,2.00");
+    workdir.watch("A", "old.csv new.csv");
+    let saved = saved_numbers(&workdir, "A");
+    assert_eq!(saved, ["2"], "known bug: a failed round makes an old file pass for fresh");
 }
 
 fn saved_numbers(workdir: &Workdir, firm: &str) -> Vec<String> {
