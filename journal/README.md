@@ -237,7 +237,6 @@ Firms:
 - [One file that could not be erased kept a server from erasing the others](bug-one-file-stopped-all-erasure.md)
 - [After a restore from a backup, a book's seeds could outlive every refresh](bug-restored-seeds-outlived-a-refresh.md)
 - [A power cut could empty a charter that had just been updated](bug-an-updated-charter-was-not-synced.md)
-- [Two firms that should look alike sent different numbers of bytes](bug-twins-sent-different-amounts.md) (open)
 - [Two firms that should look alike sent different numbers of bytes](bug-twins-sent-different-amounts.md) (no leak)
 - [Replacing a newer book dropped an unsaved pay day](bug-a-newer-book-dropped-an-unsaved-pay-day.md)
 - [The standalone page could not be built](bug-the-page-did-not-build.md)
