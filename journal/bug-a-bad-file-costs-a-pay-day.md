@@ -33,3 +33,4 @@ In its `thieves.rs`, `a_thief_cannot_drop_the_pay_day_of_a_bill_that_is_dated_ah
 Expected to fail: `a_thief_cannot_drop_the_pay_day_of_a_bill_that_no_kept_book_has_and_no_date_shows_as_old`.
 
 A tester attacked the question on real servers with an undated and a postdated bill that a thief had withdrawn, and it held. On the model, the doubt about a book that is gone [did not reach another stale folder](bug-a-takeover-dropped-three-things.md), which is fixed.
+Another tester tried to bring that case about on real servers, and could not: they keep a firm's newest book for good. Three runs after it had expired, with statements kept for one, a stale folder still got its pay day and its choices.

@@ -13,3 +13,5 @@ No fix is possible while the backup's length tells servers nothing. A firm can w
 A folder that has only the backup must leave out both, or send a paid bill again, which is worse. Forgetting numbers at a whole sending or with age does the latter. Shorter tags would only move the limit, and were not built.
 
 **Tests.** `a_withdrawn_bill_without_room_stays_out_of_watch_under_a_later_date` guards against that attempt. Expected to fail is `withdrawals_from_before_a_whole_sending_keep_no_new_invoice_from_watch`.
+
+Another tester checked the undoing: nothing of the attempt is left, and on real servers the redated bill is left out again.

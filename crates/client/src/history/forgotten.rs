@@ -28,6 +28,8 @@ pub(super) struct Forgotten {
     has_vouched_for_any: bool,
     /// The last book's [`Remembered::incomplete_on`](crate::Remembered::incomplete_on).
     last_said: Option<Day>,
+    /// The sequence number of the last book that is known to be admitted.
+    last_admitted: u64,
     /// Those of the last book that it held back, and that were in question.
     asked: HashSet<Key>,
     /// Those of all books that were or may have been listed by that day, each with its latest date of issue.
@@ -44,14 +46,20 @@ impl Forgotten {
         self.incomplete_on.max(self.incomplete_with.of(side, firm))
     }
 
-    pub(super) fn add_book(&mut self, book: &OpenBook) {
+    pub(super) fn add_book(&mut self, book: &OpenBook, is_admitted: bool) {
         if self.incomplete_on.is_none() && self.incomplete_with.is_empty() {
             return;
         }
         let can_vouch = !book.is_under_an_earlier_key && book.sequence > self.gone;
-        // Its folder has come to doubt earlier books, so those do not answer for what it holds back.
-        if book.remembered.incomplete_on > self.last_said {
+        // Its folder has come to doubt earlier books, so those do not answer for what it holds back. Nor do they
+        // across a book that was never here, which may have lacked the invoice and had no room to say why.
+        if book.remembered.incomplete_on > self.last_said
+            || book.sequence > self.last_admitted.saturating_add(1)
+        {
             self.vouched_for.clear();
+        }
+        if is_admitted {
+            self.last_admitted = book.sequence;
         }
         self.last_said = book.remembered.incomplete_on;
         let (mut vouched_for, mut asked) = (HashSet::new(), HashSet::new());

@@ -203,7 +203,7 @@ impl History {
             self.grown(book.rows.iter().map(|row| (key(&book.slots[row.slot as usize]), &row.listed)));
         self.listings.add_book(book, grown, is_admitted);
         self.questions.add_book(book);
-        self.forgotten.add_book(book);
+        self.forgotten.add_book(book, is_admitted);
         self.invoices.values_mut().for_each(|past| past.is_withdrawn = true);
         let answered = book.rows.iter().filter_map(|row| row.listed.answers.run(Reason::Unreadable)).max();
         self.unreadable.retain(|&run, _| Basis::AfterRun(run) > book.basis.min(answered.into()));

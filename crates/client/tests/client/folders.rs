@@ -463,6 +463,38 @@ async fn the_doubt_about_a_book_that_is_no_longer_kept_reaches_another_stale_fol
 }
 
 #[tokio::test]
+async fn a_doubt_about_one_firm_or_a_second_on_one_day_reaches_another_stale_folder() {
+    for (numbers, days) in [(3000, 0), (0, 3000)] {
+        let cooperative = Cooperative::start(Limits::default()).await;
+        let ([office, _], [key, _]) = two_firms(&cooperative).await;
+        let bill = || vec![dated("old", "2020-01-01")];
+        let mut pay_days = PayDays::default();
+        (0..days).for_each(|i| pay_days.set(&dated(&format!("D{i}"), ""), Some(Day(60_000))));
+        office.remember_pay_days(&pay_days).unwrap();
+        office.remember_taken_back(&credited(numbers)).unwrap();
+        send(&office, bill(), Basis::AsIssued).await;
+        let laptop = second_computer(&cooperative, &key).await;
+        laptop.send(|_| {}).await.unwrap();
+        assert!(laptop.doubts().unwrap().is_empty());
+
+        // The laptop never sees the book that lacks the bill, and has no room to say why.
+        office.recover().await.unwrap();
+        withdraw(&office, "old").await.unwrap();
+        let third = second_computer(&cooperative, &key).await;
+        third.add_invoices(bill(), Basis::AsIssued).unwrap();
+        third.send(|_| {}).await.unwrap();
+        assert_eq!(third.doubts().unwrap().len(), 1);
+
+        laptop.recover().await.unwrap();
+        assert_eq!(laptop.doubts().unwrap().len(), 1, "{numbers} numbers, {days} days");
+        laptop.confirm_invoices(|_| true).unwrap();
+        laptop.send(|_| {}).await.unwrap();
+        third.recover().await.unwrap();
+        assert!(laptop.doubts().unwrap().is_empty() && third.doubts().unwrap().is_empty());
+    }
+}
+
+#[tokio::test]
 async fn after_a_book_whose_second_part_has_another_format_old_invoices_are_asked_about() {
     let cooperative = Cooperative::start(Limits::default()).await;
     let ([office, _], [key, _]) = two_firms(&cooperative).await;
