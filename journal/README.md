@@ -205,6 +205,8 @@ Firms:
 - [Another path to the same folder made its old files new](bug-another-path-made-old-files-new.md)
 - [`watch` forgot what it had read](bug-watch-forgot-what-it-had-read.md)
 - [A sending that met `watch` was forgotten](bug-a-sending-that-met-watch-was-forgotten.md)
+- [A file that was away is news, whatever happened meanwhile](bug-a-file-that-was-away-is-news.md) (open)
+- [An earlier export makes good a sending that failed](bug-an-earlier-export-makes-good-a-sending.md) (open)
 - [A server could tell an edit from another sending](bug-a-server-could-tell-an-edit.md)
 - [A payment or a credit without a minus sign left its invoice in the book](bug-a-payment-without-a-sign.md)
 - [A choice of columns was passed over without a word](bug-a-choice-of-columns-was-passed-over.md)

@@ -9,3 +9,5 @@
 **Fix.** They stay noted after `in_use` too, so `status` and `watch` ask for them again. Until they are sent, the earlier book stands.
 
 **The test** is `files_that_met_another_command_are_still_asked_for`.
+
+Another tester saw it fail without the fix, and paused `watch` under its lock on real processes: the fix held, [unless `watch` was listing a new export](bug-an-earlier-export-makes-good-a-sending.md).

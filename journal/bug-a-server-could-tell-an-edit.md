@@ -9,3 +9,5 @@
 **Fix.** That question is gone. The edit is judged by the account that every sending fetches (`Firm::send_if`). An edit that is refused sends no book.
 
 **The test** is `an_edit_asks_the_servers_nothing_before_its_sending`. It shows that no question comes first, and counts no bytes.
+
+Another tester saw it fail with the question put back, and counted again at a relay on real processes: a withdrawal and an unchanged list both had 1,645 bytes before the book, or now and then 1,537.

@@ -16,3 +16,5 @@ A review of this fix found that `status` then said that the earlier book might b
 A tester of the clients showed the page's offer on real processes and in a browser, where 1,000.00 was set off. The same followed from repeating the failed `withdraw`, which no longer found its invoice and advised a bare `send`. It now fails as it did the first time, or points to `status` if the servers do not answer (`a_repeated_withdrawal_does_not_advise_sending_an_expired_list_again`). The first fix also let [a server tell an edit](bug-a-server-could-tell-an-edit.md).
 
 After the fix, another tester opened the page in a browser after a pay day was kept back from an expired book. It asked for the open invoices, and had no button to send the list again.
+
+Another tester read the change for a repeated withdrawal, saw its test fail without it and pass with it, and found nothing.

@@ -17,3 +17,5 @@ With syncs of seed files slowed to 200 ms, the fourth night at `c01a30e` showed 
 Now it is checked like the first. `nor_are_those_that_replace_the_zeros_between_two_readings` fails without that.
 
 That tester found no other way for a sound server to log a sign of loss: by reading each such line, in 34 power cuts at random moments, in nine nights with slow syncs of seeds and a cut after each sealing, and in nine runs of the test.
+
+Another tester attacked the second fix by reading alone, and found nothing that it makes worse.

@@ -20,3 +20,5 @@
 - Rows that are paid or amended are noted before any error is looked at, and the next listing leaves them out unless a new file has them as open. An amended e-invoice is held back when it returns, as before.
 - An e-invoice that `watch` saw before a person last sent is older than that sending, as an export is by its time.
 - A file's side is no part of its digest, and the earlier digests are recognised.
+
+Another tester saw each test in the table fail without the fix, attacked it on real processes with files that were away, credited and written again, and found no new wrong answer, but [two older cases](bug-a-file-that-was-away-is-news.md).

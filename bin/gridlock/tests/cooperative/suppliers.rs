@@ -473,6 +473,42 @@ fn a_file_that_was_away_brings_back_no_invoice_that_a_person_left_out_meanwhile(
     });
 }
 
+/// Whether the e-invoice 1 is listed again when its folder is back, after `meanwhile`.
+fn comes_back_after(limits: Limits, meanwhile: impl FnOnce(&Workdir)) -> bool {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = workdir.found(limits, &["A"]);
+    fs::create_dir(dir.path().join("in")).unwrap();
+    fs::write(dir.path().join("in/1.xml"), bill("B", "Mill", "1")).unwrap();
+    export(dir.path(), "open.csv", "payable,B,2,2.00");
+    workdir.watch("A", "in open.csv");
+    workdir.watch("A", "open.csv");
+    meanwhile(&workdir);
+    export(dir.path(), "open.csv", "payable,B,3,3.00");
+    workdir.watch("A", "in open.csv");
+    list_of(dir.path()).iter().any(|it| it.0 == "1")
+}
+
+#[test]
+#[should_panic(expected = "known bug: an invoice that was paid while its file was away comes back")]
+fn a_file_that_was_away_brings_back_no_invoice_that_was_paid_meanwhile() {
+    let is_back = comes_back_after(Limits::default(), |workdir| {
+        export(workdir.0, "open.csv", "payable,B,1,0.00\npayable,B,2,2.00");
+        workdir.watch("A", "open.csv");
+    });
+    assert!(!is_back, "known bug: an invoice that was paid while its file was away comes back");
+}
+
+#[test]
+#[should_panic(expected = "known bug: a file that was away outlasts the book")]
+fn a_file_that_was_away_does_not_outlast_the_book() {
+    let is_back = comes_back_after(Limits { book_expiry_runs: 1, ..Limits::default() }, |workdir| {
+        workdir.clear("A", 1);
+        workdir.until(7, |status| status["published"] == 1);
+    });
+    assert!(!is_back, "known bug: a file that was away outlasts the book");
+}
+
 #[test]
 fn a_rival_that_has_gone_brings_no_paid_invoice_back() {
     after_an_einvoice(false, |workdir, watch| {
@@ -546,6 +582,20 @@ fn an_old_file_does_not_make_good_a_sending_that_was_cut_short() {
     fs::write(dir.path().join("A/unlisted.json"), r#"{"is_whole_book": true, "additions": {}}"#).unwrap();
     export(dir.path(), "sales.csv", "receivable,B,7,7.00");
     assert_eq!(workdir.watch("A", "bills.csv sales.csv")[0]["has_unsaved_changes"], true);
+}
+
+#[test]
+#[should_panic(expected = "known bug: an earlier export makes good a sending that failed")]
+fn nor_does_an_earlier_export_that_watch_reads_only_afterwards() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = workdir.found(Limits::default(), &["A"]);
+    export(dir.path(), "bills.csv", "payable,B,1,1.00\npayable,B,2,2.00");
+    let earlier = fs::File::options().write(true).open(dir.path().join("bills.csv")).unwrap();
+    earlier.set_modified(std::time::UNIX_EPOCH).unwrap();
+    fs::write(dir.path().join("A/unlisted.json"), r#"{"is_whole_book": true, "additions": {}}"#).unwrap();
+    let is_asked_for = workdir.watch("A", "bills.csv")[0]["has_unsaved_changes"] == true;
+    assert!(is_asked_for, "known bug: an earlier export makes good a sending that failed");
 }
 
 #[test]
