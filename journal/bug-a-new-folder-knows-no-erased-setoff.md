@@ -1,11 +1,12 @@
 # A new folder knows nothing of an erased setoff whose invoice had gone
 
-**Open.** Named as a lead by the author of [the fix for third numbers](bug-a-debt-came-back-under-a-third-number.md), and shown by a tester of that fix on real servers, with the client of `cb1e896`.
+Named as a lead by the author of [the fix for third numbers](bug-a-debt-came-back-under-a-third-number.md), and shown by a tester of that fix on real servers, with the client of `cb1e896`.
 
-**How it shows.** Invoice 1 is set off, and both firms cancel it without booking that. They go on sending until the statement is erased, 35 runs later, and both recover into new folders. Only then do they enter the debt anew as 9. It is not held back, and can be set off again. `status` only says that older setoffs may be missing.
+**How it showed.** Invoice 1 is set off, and both firms cancel it without booking that. They go on sending until the statement is erased, 35 runs later, and both recover into new folders. Only then do they enter the debt anew as 9. It was not held back, and could be set off again. `status` only said that older setoffs may be missing.
 
-**Cause.** A book tells of old setoffs only in its rows, and no row was left to carry a mark.
+**Cause.** A book told of old setoffs only in its rows, and no row was left to carry a mark.
 
-**What a fix would take.** Books could carry the partners with stranded setoffs, which changes their format. Or a recovered folder could hold back every new row until the erased runs are said to be booked, also at firms that never had a setoff. Neither was tried, for lack of time.
+**Fix.** Each book's backup now carries the firms and sides with which a setoff is stranded, and the last run of that. A folder that lacks erased statements holds back the ledger's rows with those firms, as the old folder would, until that run is booked or a person confirms. Its own books hand the list on.
+The backup's length is the same. If the list has no room, the book says that it was cut short, as for all else that it remembers. Books from before this fix are still read, but tell of no such setoff.
 
-**The test** is `a_debt_that_is_first_billed_anew_after_its_statement_is_erased_is_held_back_in_a_new_folder`, which is expected to fail.
+**The test** is `a_debt_that_is_first_billed_anew_after_its_statement_is_erased_is_held_back_in_a_new_folder`. It failed without the fix. Nobody but its author has tried to break the fix.

@@ -102,8 +102,8 @@ impl Firm {
         };
         let rows: Vec<Row> = list.iter().cloned().zip(offers).zip(slot_of).map(row).collect();
         let Amended { seen, inherited, .. } = self.directory.amended()?;
-        let backup =
-            backup::pack(shape, choices, padding, rows, &seen | &inherited, self.directory.remembered()?)?;
+        let (remembered, stranded) = (self.directory.remembered()?, history.stranded_with(&list));
+        let backup = backup::pack(shape, choices, padding, rows, &seen | &inherited, remembered, stranded)?;
 
         let sequence = account.sequence;
         let draft = Draft { sequence, accounts_for: account.published, shape, slots: bytes, backup };

@@ -11,7 +11,7 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ops::{Range, RangeInclusive};
 
-use gridlock_book::{Entry, Line};
+use gridlock_book::{Entry, FirmTag, Line, Side};
 use gridlock_protocol::RunId;
 
 use super::{Basis, EVERY_RUN, History, Key, Listed, Past, Reason, key};
@@ -24,6 +24,10 @@ pub struct Running {
     /// The sequence numbers of the books that may be in one of them.
     pub books: Range<u64>,
 }
+
+/// For each side and firm, the last run with a setoff that is not booked and is left without an invoice. Each book
+/// carries this, since a new folder may get neither that statement nor a row that tells of it.
+pub type StrandedWith = BTreeMap<(Side, FirmTag), RunId>;
 
 /// What the books have listed. A book is named by its place among them, from 1.
 #[derive(Default)]
@@ -40,6 +44,8 @@ pub(super) struct Listings {
     admitted: u64,
     /// The sequence numbers after that statement's whose books may not be here, each with the next that is.
     unseen: Vec<(Range<u64>, usize)>,
+    /// By the last book that is admitted and the firm's own, and by any after it.
+    stranded: StrandedWith,
 }
 
 /// What one book offers.
@@ -72,6 +78,8 @@ impl Offered {
 struct Stranded<'a> {
     /// The invoices that they belong to.
     invoices: HashSet<&'a Key>,
+    /// Whether one may belong to an invoice that is in no book here.
+    is_nameless: bool,
     /// Each book after which one was stranded, with the last run of such a setoff.
     after: BTreeMap<usize, RunId>,
     /// The last run of those that are published.
@@ -105,6 +113,11 @@ struct Trace {
     waits_for: Option<RunId>,
 }
 
+fn raise(stranded: &mut StrandedWith, partner: (Side, FirmTag), run: RunId) {
+    let last = stranded.entry(partner).or_insert(run);
+    *last = run.max(*last);
+}
+
 impl Trace {
     /// Its amount, if the last book that had it is this one.
     fn cents_in(&self, book: usize) -> Option<u64> {
@@ -129,6 +142,10 @@ impl Listings {
         if is_admitted {
             self.admitted = book.sequence;
         }
+        if is_admitted && !book.may_be_a_thiefs {
+            self.stranded.clear();
+        }
+        book.stranded.iter().for_each(|(&partner, &run)| raise(&mut self.stranded, partner, run));
         let follows_a_gap = !gap.is_empty();
         self.unseen.extend(follows_a_gap.then_some((gap, self.books)));
         for (row, is_grown) in book.rows.iter().zip(grown) {
@@ -206,6 +223,40 @@ impl History {
         list.map(is_grown).collect()
     }
 
+    /// What a book of this whole list is to carry.
+    pub fn stranded_with(&self, list: &[Listed]) -> StrandedWith {
+        let booked = list.iter().map(|listed| listed.basis).fold(self.listings.booked.into(), Basis::max);
+        let amounts: HashMap<_, _> =
+            list.iter().map(|it| (key(&it.invoice.entry()), it.invoice.amount_cents)).collect();
+        let mut stranded = StrandedWith::from_iter(self.erased_and_stranded(booked));
+        for (key, (cents, run)) in self.unbooked(booked) {
+            if cents > amounts.get(key).copied().unwrap_or(0) {
+                raise(&mut stranded, (key.0, key.1), run);
+            }
+        }
+        stranded
+    }
+
+    /// What the books say is stranded, as far as it may be from a run whose statement is not here.
+    fn erased_and_stranded(&self, booked: Basis) -> impl Iterator<Item = ((Side, FirmTag), RunId)> {
+        let erased = self.last_erased();
+        let runs =
+            self.listings.stranded.iter().filter_map(move |(&with, &run)| Some((with, run.min(erased?))));
+        runs.filter(move |&(_, run)| booked < Basis::AfterRun(run))
+    }
+
+    /// What has been set off against each invoice and is not booked, and the last run of that.
+    fn unbooked(&self, booked: Basis) -> HashMap<&Key, (u64, RunId)> {
+        let mut unbooked = HashMap::new();
+        for (key, past) in &self.invoices {
+            if let Some(last) = self.last_setoff(key) {
+                let shown = booked.max(past.reused_after.into());
+                unbooked.insert(key, (past.total(Basis::AfterRun(last)) - past.total(shown), last));
+            }
+        }
+        unbooked
+    }
+
     /// For each invoice of a whole list, its [`Listed::may_bill_anew`].
     pub fn billed_anew(&self, list: &[Listed], running: Option<&Running>) -> Vec<Option<RunId>> {
         let Listings { books, invoices: traces, booked, standing, cleared, unseen, .. } = &self.listings;
@@ -214,13 +265,7 @@ impl History {
         let amounts: HashMap<_, _> = entries.iter().map(|entry| (key(entry), entry.amount_cents)).collect();
 
         // What has been or may be set off against each invoice and is not booked, and the last run of that.
-        let mut at_stake = HashMap::new();
-        for (key, past) in &self.invoices {
-            if let Some(last) = self.last_setoff(key) {
-                let shown = booked.max(past.reused_after.into());
-                at_stake.insert(key, (past.total(Basis::AfterRun(last)) - past.total(shown), last));
-            }
-        }
+        let mut at_stake = self.unbooked(booked);
         let unbooked = at_stake.clone();
         if let Some(Running { runs, books }) = running {
             for (key, more_cents) in self.in_play_cents(books) {
@@ -256,6 +301,11 @@ impl History {
             }
         }
 
+        for (partner, run) in self.erased_and_stranded(booked) {
+            let stranded = stranded.entry(partner).or_default();
+            stranded.is_nameless = true;
+            stranded.published = stranded.published.max(Some(run));
+        }
         let erased = self.last_erased();
         let forgotten =
             |trace: &Trace| trace.waits_for.min(erased).filter(|&run| booked < Basis::AfterRun(run));
@@ -298,10 +348,10 @@ impl History {
         let judge = |((listed, entry), is_grown): ((&Listed, &Entry), bool)| {
             let trace = traces.get(&key(entry)).unwrap_or(&unknown);
             let (since, answered) = if is_grown { (books + 1, None) } else { (trace.since, trace.answered) };
-            let Stranded { invoices, after, published, unasked } =
+            let Stranded { invoices, is_nameless, after, published, unasked } =
                 stranded.get(&(entry.side, entry.counterparty)).unwrap_or(&nothing);
             // A row holds no debt of its own anew, and one that its own setoffs use up offers nothing.
-            let may_hide = invoices.iter().any(|&other| *other != key(entry))
+            let may_hide = (*is_nameless || invoices.iter().any(|&other| *other != key(entry)))
                 && entry.amount_cents > unbooked.get(&key(entry)).map_or(0, |&(cents, _)| cents);
             let may_hold = |book| since > book || (may_hide && trace.has_changed(book, entry.amount_cents));
             let stranded = after.iter().filter(|&(&book, _)| may_hold(book)).map(|(_, &run)| run).max();

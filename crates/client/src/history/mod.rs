@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::answers::Answers;
 use self::billed_anew::Listings;
-pub use self::billed_anew::Running;
+pub use self::billed_anew::{Running, StrandedWith};
 use self::earlier_key::Questions;
 use self::forgotten::Forgotten;
 pub use self::review::{Doubt, Offer, Reason};

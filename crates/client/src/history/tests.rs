@@ -177,6 +177,7 @@ impl World {
             padding: Default::default(),
             amended: None,
             remembered: Default::default(),
+            stranded: StrandedWith::new(),
             is_cut_short: false,
             may_be_a_thiefs: false,
             is_under_an_earlier_key: false,
