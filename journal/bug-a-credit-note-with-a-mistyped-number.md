@@ -5,7 +5,7 @@
 **Cause.** A note that named an unknown number was doubted only if a setoff with that firm was at stake. Otherwise it was taken for that of an invoice which was never sent.
 
 **Fix.** A credit note whose number is in no book and in none of the files counts as one that names no invoice. The e-invoices with that firm wait for one confirmation. A note that comes with its invoice holds nothing back, as before.
-Corrections are not treated so. They are left out themselves, so they bill nothing twice, but [the old invoice stays offered](bug-a-correction-with-a-mistyped-number.md).
+Corrections are not treated so. They are left out themselves, so they bill nothing twice, but [the old invoice can stay offered](bug-a-correction-with-a-mistyped-number.md).
 
 **No fix if the number is another invoice's.** If the note names an invoice that was sent, left the book and had no setoff, it is believed, and the credited debt can be billed anew and set off again. A true note for that invoice, followed by new trade, gives the very same files.
 The only check would be to ask a person after every credit note of a firm with which anything was ever set off.

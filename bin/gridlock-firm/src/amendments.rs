@@ -122,12 +122,26 @@ impl Amendments {
         let amended: HashSet<_> = import.amended.iter().map(identity).collect();
         let is_known = |invoice| sent.contains_key(&invoice) || amended.contains(&invoice);
         all.names.extend(import.names_in_amendments.iter().filter(|(_, name)| !name.is_empty()).cloned());
+        let documents = [&all.settled, &all.harmless, &all.open].into_iter().flatten().chain(seen);
+        let corrections: HashSet<_> = documents.filter_map(overwritten).collect();
+        let dates: HashMap<_, _> =
+            import.items.iter().map(|it| (identity(&it.invoice), &it.invoice.issued)).collect();
+        let mut listed = firm.invoices()?;
+        listed.retain(|it| dates.get(&identity(&it.invoice)).is_none_or(|&date| *date == it.invoice.issued));
         for amendment in new {
             let swapped = amendment.swapped();
             // A number that is in no book and no file may be mistyped, so any e-invoice may be the credited one.
             let is_unknown = |(stated, other)| !is_known(stated) && !is_known(other);
             if !amendment.is_correction && named(amendment).zip(named(&swapped)).any(is_unknown) {
                 all.taken_back.extend([scope(amendment), scope(&swapped)]);
+            }
+            // So may a correction's, unless it names an earlier correction. But the last of a chain may come alone, and
+            // new trade is not to wait for that. So only those are doubted that are on the list and not issued anew.
+            let is_astray = |(stated, other)| is_unknown((stated, other)) && !corrections.contains(&stated);
+            if amendment.is_correction && named(amendment).zip(named(&swapped)).any(is_astray) {
+                let firm = FirmTag::of(&amendment.counterparty);
+                let open = listed.iter().map(|it| identity(&it.invoice)).filter(|it| it.counterparty == firm);
+                all.taken_back.extend(open.map(|it| (it.side, firm, Some(it.reference.0))));
             }
             let may_be_meant = |(stated, other)| {
                 (!sent.contains_key(&stated) && !standing.contains(&other)).then_some(other)

@@ -787,13 +787,37 @@ fn a_credit_note_that_names_the_wrong_invoice_holds_back_what_may_replace() {
 
 /// Invoice 41 is corrected to a lower amount, but the correction names "14".
 #[test]
-#[should_panic(expected = "known bug: a correction with a mistyped number leaves its invoice offered")]
 fn a_correction_with_a_mistyped_number_holds_back_the_invoice_that_it_may_correct() {
     let dir = tempfile::tempdir().unwrap();
     let workdir = Workdir(dir.path());
     let _cluster = workdir.found(Limits::default(), &["A"]);
     workdir.issue(TO_A, "41", 380, 1000, None);
     workdir.run("firm send --dir A inbox").unwrap();
+    let send = || workdir.run("firm send --dir A inbox").unwrap();
+    // A chain whose links were all seen holds nothing back, also once their files are gone.
+    workdir.issue(TO_A, "30", 380, 50, None);
+    workdir.issue(TO_A, "30-K1", 384, 40, Some("30"));
+    assert_eq!(held_back(&send()), []);
+    ["30", "30-K1"].iter().for_each(|number| workdir.discard(number));
+    workdir.issue(TO_A, "30-K2", 384, 30, Some("30-K1"));
+    assert_eq!(held_back(&send()), []);
+
+    workdir.issue(TO_A, "41-K", 384, 900, Some("14"));
+    workdir.issue(TO_A, "60", 380, 5, None);
+    assert_eq!(held_back(&send()), [("41", "may_replace")]);
+    assert_eq!(held_back(&send()), [("41", "may_replace")]);
+    assert_eq!(held_back(&workdir.run("firm send --dir A --as-stated inbox").unwrap()), []);
+    assert_eq!(held_back(&send()), []);
+}
+
+/// The same, but 41 was not sent before its correction came.
+#[test]
+#[should_panic(expected = "known bug: a correction with a mistyped number leaves its invoice offered")]
+fn a_correction_with_a_mistyped_number_holds_back_an_invoice_that_was_never_sent() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = workdir.found(Limits::default(), &["A"]);
+    workdir.issue(TO_A, "41", 380, 1000, None);
     workdir.issue(TO_A, "41-K", 384, 900, Some("14"));
     let sent = workdir.run("firm send --dir A inbox").unwrap();
     let is_held_back = held_back(&sent).contains(&("41", "may_replace"));
