@@ -15,7 +15,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 
 ## Bugs
 
-One entry for each bug found since `07b5525`: how it showed, what caused it, how it was fixed, and which test shows it.
+One entry for each bug found since `07b5525`: how it showed, what caused it, how it was fixed, and which test shows it. What is open is also among [the known issues](../README.md#known-issues).
 
 Servers:
 
@@ -26,6 +26,7 @@ Servers:
 - [Saves through one shared client blocked each other after a fault](bug-saves-blocked-a-shared-connection.md)
 - [Large books timed out behind each other on one client](bug-large-books-timed-out-behind-each-other.md)
 - [Small books time out behind each other on one client](bug-small-books-time-out-behind-each-other.md) (open)
+- [A client's timeouts grow with the large books that are waiting](bug-timeouts-grow-with-waiting-books.md) (open)
 - [Connections that had said nothing reached the workers](bug-silent-connections-reached-the-workers.md)
 - [A request for a refresh was confirmed and dropped](bug-an-overtaken-refresh-was-confirmed.md)
 - [An old copy of the charter undid later amendments](bug-an-old-copy-undid-an-amendment.md)
@@ -34,7 +35,7 @@ Servers:
 - [A server that had moved could not start on a new disk](bug-a-moved-server-could-not-recover.md)
 - [`server recover` left a new disk to root](bug-recover-left-the-disk-to-root.md)
 - [`server recover` failed if only root could reach the program](bug-recover-could-not-reach-its-program.md)
-- [Servers see a larger book's rough numbers of invoices and partners](bug-shape-shows-the-size-of-a-book.md)
+- [Servers see a larger book's rough numbers of invoices and partners](bug-shape-shows-the-size-of-a-book.md) (partly open)
 - [A cut quota ended small books for their padding](bug-padding-ended-small-books.md) (partly open)
 - [A book that a cut in its quota had ended was called expired](bug-an-ended-book-was-called-expired.md)
 - [Padding hid a thin economy from the solver](bug-padding-hid-a-thin-economy.md)
@@ -43,7 +44,7 @@ Servers:
 - [An interrupted demo left a folder that the next refused](bug-interrupted-demo-blocks-its-folder.md)
 - [A release with newer time zones forked the state, and nothing noticed](bug-time-zones-fork-the-state.md)
 - [An amended expiry skipped standing books](bug-amended-expiry-skips-standing-books.md)
-- [Books could overfill a run for good, and shut out honest ones](bug-books-that-do-not-fit.md)
+- [Books could overfill a run for good, and shut out honest ones](bug-books-that-do-not-fit.md) (partly open)
 - [Reserved quotas refused honest firms while the run had room](bug-default-quotas-refused-honest-firms.md) (partly open)
 - [Books got into the wrong run while a close was late](bug-books-in-the-wrong-run.md)
 - [A runner's thread that panicked was gone for good](bug-a-runners-thread-is-gone-for-good.md)
@@ -53,7 +54,7 @@ Servers:
 - [One flood through an operator's web server held up all firms that use a browser](bug-flood-through-the-proxy.md)
 - [`charter update` failed while the servers restarted](bug-charter-update-during-a-restart.md)
 - [A small night under constant faults missed the check's limit](bug-a-night-under-faults-misses-its-limit.md) (open)
-- [One liar turned a minute's outage into an hour's standstill](bug-hoarded-timeout.md)
+- [One liar turned a minute's outage into an hour's standstill](bug-hoarded-timeout.md) (partly open)
 - [One fault of an honest server gave known liars their twenty committees again](bug-known-liars-got-their-committees-back.md)
 - [A healthy committee was judged by a night with another schedule](bug-judged-by-another-schedule.md)
 - [A new operator inherited the suspicions against the one that it replaced](bug-newcomer-inherited-the-blame.md)
@@ -77,7 +78,7 @@ Servers:
 - [A third lost key cannot be replaced within a year](bug-a-third-operator-waits-a-year.md) (open)
 - [A firm receives more than its own setoffs](bug-firms-are-told-who-is-a-member.md) (open)
 - [Some nights take over 40 minutes](bug-nights-over-forty-minutes.md) (open)
-- [A book that is saved during a refresh keeps its seeds](bug-books-saved-during-a-refresh.md)
+- [A book that is saved during a refresh keeps its seeds](bug-books-saved-during-a-refresh.md) (partly open)
 - [Servers said `serving` without all their books and seeds](bug-serving-too-soon.md)
 - [A proposal that was made during a restart had lapsed at once](bug-a-proposal-had-lapsed-at-once.md)
 - [A proposal that had lapsed was signed if the servers were slow](bug-a-lapsed-proposal-was-signed-among-slow-servers.md)
@@ -105,13 +106,23 @@ Servers:
 - [A server that fetched a snapshot could stall, or keep blocks that it did not need](bug-collecting-blocks-after-a-snapshot.md)
 - [A voter that was far behind kept every block](bug-a-voter-kept-every-block.md)
 - [The log's timeouts grew while it was votes that were missing](bug-timeouts-grew-while-votes-were-missing.md)
+- [A rescheduled run used an older book than the one that was saved by its cutoff](bug-a-rescheduled-run-ignored-a-saved-book.md)
+- [Three things that operators were not told](bug-three-things-operators-were-not-told.md)
+- [An amendment undoes an address that was corrected only in a copy](bug-an-amendment-undoes-a-corrected-address.md) (open)
+- [A flood pushes out a call from its own address](bug-a-busy-flood-pushes-out-a-larger-call.md) (open)
+- [A repeated write of a run's seeds was called durable before its name was synced](bug-a-repeated-write-of-seeds-did-not-sync.md)
+- [Seeds that a server was erasing were called damaged](bug-erased-seeds-were-called-damaged.md)
+- [Two of the operators' commands said something false on too few servers' word](bug-operators-were-told-on-too-few-words.md)
+- [One file that could not be erased kept a server from erasing the others](bug-one-file-stopped-all-erasure.md)
+- [After a restore from a backup, a book's seeds could outlive every refresh](bug-restored-seeds-outlived-a-refresh.md)
+- [A power cut could empty a charter that had just been updated](bug-an-updated-charter-was-not-synced.md)
 
 Firms:
 
 - [A firm was told that its book had expired, and it was then set off](bug-an-expired-book-came-back.md)
 - [A credit note with an unknown party was passed over](bug-credit-note-with-an-unknown-party.md)
 - [A credit note with a tax number, or a name that two firms have, was passed over](bug-credit-note-with-another-number.md)
-- [A credit note under another VAT id is passed over](bug-a-credit-note-under-another-vat-id.md)
+- [A credit note under another VAT id was passed over](bug-a-credit-note-under-another-vat-id.md)
 - [A credit note with a mistyped number was believed](bug-a-credit-note-with-a-mistyped-number.md) (fixed, unless it is another invoice's)
 - [An answer covered a credit note that was reopened](bug-an-answer-covered-a-reopened-credit-note.md)
 - [A debt came back under a third number](bug-a-debt-came-back-under-a-third-number.md)
@@ -123,21 +134,23 @@ Firms:
 - [Two equal instalments were counted once](bug-equal-instalments-counted-once.md)
 - [An answer about negative amounts turned the signs of other layouts](bug-an-answer-about-signs-spread.md)
 - [`verify` passed a book with an altered signature](bug-verify-passed-an-altered-signature.md)
-- [A title's own words were not understood](bug-a-titles-own-words-are-not-understood.md)
+- [A title's own words were not understood](bug-a-titles-own-words-are-not-understood.md) (partly open)
 - [A supplier wrote whole lines into a message](bug-a-supplier-writes-lines-into-a-message.md)
 - [Files were imported wrongly without a word](bug-files-are-imported-wrongly-without-a-word.md)
 - [A small file hung the importer, or took all memory](bug-a-small-file-hangs-the-importer.md)
 - [A PDF was read otherwise than a viewer shows it](bug-a-pdf-is-read-otherwise-than-it-is-shown.md)
 - [Empty blocks in a PDF hung the importer](bug-empty-blocks-hang-the-importer.md)
-- [A bad file cost an invoice its pay day](bug-a-bad-file-costs-a-pay-day.md)
+- [A bad file cost an invoice its pay day](bug-a-bad-file-costs-a-pay-day.md) (partly open)
 - [One credit note fills the backup's room for credited numbers](bug-one-credit-note-fills-the-backup.md)
 - [A takeover dropped an older format's pay days, a doubt and stricter choices](bug-a-takeover-dropped-three-things.md)
+- [A part of a backup that cannot be read passes for empty](bug-an-unreadable-backup-passes-for-empty.md) (open)
+- [A thief's book can hide another computer's stricter choices from an old folder](bug-a-thief-hides-stricter-choices.md) (open)
 - [A stale folder silently undid a saved book](bug-stale-folder-undid-a-saved-book.md)
 - [`watch` sent a withdrawn invoice again](bug-watch-sent-a-withdrawn-invoice-again.md)
 - [A long list of contacts took minutes](bug-a-long-list-of-contacts-takes-minutes.md)
 - [A supplier's file rewrote the contacts](bug-a-suppliers-file-rewrites-the-contacts.md)
 - [A corrected or credited e-invoice was set off twice](bug-corrected-einvoice-set-off-twice.md)
-- [A debt that was billed anew under another number was set off again](bug-debt-billed-anew.md)
+- [A debt that was billed anew under another number was set off again](bug-debt-billed-anew.md) (partly open)
 - [The receipts of a late book hid the book that replaced it](bug-receipts-of-a-replaced-late-book.md)
 - [A newer book's credit notes and padding were dropped](bug-a-newer-book-dropped-credit-notes.md)
 - [An edit hit both sides, or was undone by `watch`](bug-an-edit-hit-too-much-or-was-undone.md)
@@ -171,12 +184,12 @@ Firms:
 - [With a gap in its statements, a firm booked a setoff twice or never](bug-gap-in-the-statements.md)
 - [`watch` failed if the fifth server was slow](bug-watch-failed-on-a-slow-server.md)
 - [One server set the cutoff that firms were shown](bug-one-server-set-the-cutoff.md)
-- [Two liars and a former operator could forge a notice](bug-former-operator-forged-a-notice.md)
-- [The giver of a notice could change a number's letters](bug-notice-binds-a-number-weakly.md)
-- [A statement that is first fetched after a refresh has no notice](bug-no-notice-after-a-refresh.md)
+- [Two liars and a former operator could forge a notice](bug-former-operator-forged-a-notice.md) (partly open)
+- [The giver of a notice could change a number's letters](bug-notice-binds-a-number-weakly.md) (partly open)
+- [A statement that is first fetched after a refresh has no notice](bug-no-notice-after-a-refresh.md) (open)
 - [Beyond 64 invoices of a pair, the longest overdue was not set off first](bug-order-beyond-64-invoices.md)
 - [A lying server could make a firm read 512 MiB for any answer](bug-liar-sent-long-answers.md)
-- [A thief of the key could lock a firm out, or falsify its statement](bug-thief-locked-a-firm-out.md)
+- [A thief of the key could lock a firm out, or falsify its statement](bug-thief-locked-a-firm-out.md) (partly open)
 - [A thief could have every later invoice held back, for good](bug-a-thief-had-every-invoice-asked-about.md)
 - [A thief's pay day outlasts the stolen key](bug-a-thiefs-pay-day-outlasts-the-key.md)
 - [A withdrawn bill came back without its pay day](bug-withdraw-forgot-a-pay-day.md)
@@ -184,7 +197,7 @@ Firms:
 - [The length of a backup told of a book's numbers](bug-backup-length.md)
 - [What is paid can be set off, if both firms misstate it](bug-two-wrong-answers-settle-twice.md) (open)
 - [A credit that only an unknown column marks is read as a debt](bug-an-unmarked-credit-is-a-debt.md) (open)
-- [A slow command for telling stopped `watch`, and its pauses told of setoffs](bug-notify-command-stopped-watch.md)
+- [A slow command for telling stopped `watch`, and its pauses told of setoffs](bug-notify-command-stopped-watch.md) (partly open)
 - [`watch` lost a setoff in Python, or a warning when it was killed](bug-watch-lost-events.md)
 - [Python's `watch` said "saved" of files that it had not sent](bug-an-old-saving-was-told-again.md)
 - [A sending that reached no server was forgotten](bug-a-failed-sending-was-forgotten.md)
@@ -197,7 +210,7 @@ Firms:
 - [`recover` dropped an unsaved withdrawal without a word](bug-recover-dropped-an-edit-silently.md)
 - [A pay day that was moved went back, between two computers](bug-a-moved-pay-day-went-back.md)
 - [A paid row was passed over if its contact was not known](bug-a-paid-row-of-an-unknown-contact.md)
-- [So was one that gave another id of the same firm](bug-a-paid-row-under-another-id.md)
+- [A paid row was passed over if it gave another id of the same firm](bug-a-paid-row-under-another-id.md)
 - [A row under another id can still be taken for another firm's](bug-a-row-under-another-id-is-another-firms.md) (open)
 - [`watch` took a file that had not changed for news](bug-watch-took-an-old-file-for-news.md)
 - [`watch` still took old files for news, and missed new ones](bug-watch-still-took-old-files-for-news.md)
@@ -220,25 +233,15 @@ Firms:
 - [After a failed or killed sending, `watch` can still revive expired invoices](bug-a-failed-sending-lets-watch-revive-invoices.md) (open)
 - [An edit revived a book that a cut in its quota had ended](bug-an-edit-revived-an-ended-book.md)
 - [A killed sending passed for another computer's book](bug-a-killed-sending-hid-a-newer-book.md)
-- [A rescheduled run used an older book than the one that was saved by its cutoff](bug-a-rescheduled-run-ignored-a-saved-book.md)
-- [Three things that operators were not told](bug-three-things-operators-were-not-told.md)
-- [An amendment undoes an address that was corrected only in a copy](bug-an-amendment-undoes-a-corrected-address.md) (open)
-- [Five things that operators, managers and firms were shown were not so](bug-five-untrue-displays.md)
+- [Five things that operators, managers and firms were shown were not so](bug-five-untrue-displays.md) (partly open)
 - [A charter from before an amendment misdated a notice](bug-an-old-charter-misdated-a-notice.md)
 - [A raised expiry and an abandonment revived a book](bug-a-raised-expiry-revived-a-book.md)
 - [In an outage, a closed run was not shown](bug-a-closed-run-was-not-shown.md)
 - [Rows that a workbook's filter hides were sent](bug-hidden-rows-were-sent.md)
 - [A hidden row in a hidden sheet refused a workbook](bug-a-hidden-sheet-refused-a-workbook.md)
 - [The Python module needed five servers for a statement](bug-python-needed-five-servers-for-a-statement.md)
-- [One server saw whether a firm's invoices had changed between two sendings](bug-servers-saw-whether-a-list-had-changed.md) (in part)
-- [A flood pushes out a call from its own address](bug-a-busy-flood-pushes-out-a-larger-call.md) (open)
-- [A repeated write of a run's seeds was called durable before its name was synced](bug-a-repeated-write-of-seeds-did-not-sync.md)
-- [Seeds that a server was erasing were called damaged](bug-erased-seeds-were-called-damaged.md)
+- [One server saw whether a firm's invoices had changed between two sendings](bug-servers-saw-whether-a-list-had-changed.md) (partly open)
 - [After a key was replaced, each sending from the old folder took minutes](bug-sendings-took-minutes-after-a-new-key.md)
-- [Two of the operators' commands said something false on too few servers' word](bug-operators-were-told-on-too-few-words.md)
-- [One file that could not be erased kept a server from erasing the others](bug-one-file-stopped-all-erasure.md)
-- [After a restore from a backup, a book's seeds could outlive every refresh](bug-restored-seeds-outlived-a-refresh.md)
-- [A power cut could empty a charter that had just been updated](bug-an-updated-charter-was-not-synced.md)
 - [Two firms that should look alike sent different numbers of bytes](bug-twins-sent-different-amounts.md) (no leak)
 - [Replacing a newer book dropped an unsaved pay day](bug-a-newer-book-dropped-an-unsaved-pay-day.md)
 - [The standalone page could not be built](bug-the-page-did-not-build.md)
@@ -246,7 +249,7 @@ Firms:
 - [A firm was not told that its book had expired, its run was abandoned or it was suspended](bug-firm-not-told-its-standing.md)
 - [Another local page could guess the password, or put back single files](bug-another-local-page.md)
 - [Outside a firm's folder, a charter of any age was trusted](bug-old-charter-outside-a-firms-folder.md)
-- [On Windows a firm's folder is neither synced nor restricted](bug-files-on-windows.md)
+- [On Windows a firm's folder is neither synced nor restricted](bug-files-on-windows.md) (open)
 - [A whole export dropped an invoice that another computer had added](bug-a-whole-export-is-only-warned-of.md)
 - [A new member was called an outsider](bug-an-old-list-of-members.md)
 
@@ -255,12 +258,12 @@ Clearing:
 - [One receivable slot cut each flow to a bit, and the run was certified](bug-one-slot-cuts-the-flow.md)
 - [Dense bands of colluders take nearly all of a night's clearing](bug-dense-bands.md)
 - [A comb beside groups of giants takes much of a later night's clearing](bug-a-comb-beside-giants.md) (open at full size)
-- [Long circles and giant circles are missed](bug-long-and-giant-circles.md)
+- [Long circles and giant circles are missed](bug-long-and-giant-circles.md) (partly open)
 - [Pivots on whole accounts could clear less than pair netting](bug-pivots-broke-the-floor.md)
 - [A night that lost much counts as settled](bug-settled-but-short.md)
 - [A rehearsal was called settled without a bound](bug-settled-without-a-bound.md)
-- [Ordinary economies miss the stated figures](bug-ordinary-economies-fall-short.md)
-- [Colluders read the typical debt from their own setoffs](bug-setoffs-show-the-scale.md)
+- [Ordinary economies miss the stated figures](bug-ordinary-economies-fall-short.md) (partly open)
+- [Colluders read the typical debt from their own setoffs](bug-setoffs-show-the-scale.md) (open)
 - [A firm's own setoffs show it something of debts between others](bug-setoffs-show-debts-between-others.md) (open)
 
 Tests:

@@ -1,4 +1,4 @@
-# A credit note under another VAT id is passed over
+# A credit note under another VAT id was passed over
 
 Named as a limit by [the fix for tax numbers](bug-credit-note-with-another-number.md), and shown by a tester of that fix on real servers at `37a3999`.
 

@@ -7,6 +7,6 @@ Named as a lead by the author of [the fix for third numbers](bug-a-debt-came-bac
 **Cause.** A book told of old setoffs only in its rows, and no row was left to carry a mark.
 
 **Fix.** Each book's backup now carries the firms and sides with which a setoff is stranded, and the last run of that. A folder that lacks erased statements holds back the ledger's rows with those firms, as the old folder would, until that run is booked or a person confirms. Its own books hand the list on.
-The backup's length is the same. If the list has no room, the book says that it was cut short, as for all else that it remembers. Books from before this fix are still read, but tell of no such setoff.
+The backup's length is the same. If the list has no room, the book says that it was cut short, as for all else that it remembers. A backup that lacks only this field is still read, but tells of no such setoff. One of `c01a30e` lacks another too, and [counts as cut short](bug-a-takeover-dropped-three-things.md).
 
 **The test** is `a_debt_that_is_first_billed_anew_after_its_statement_is_erased_is_held_back_in_a_new_folder`. It failed without the fix. Nobody but its author has tried to break the fix.

@@ -11,7 +11,7 @@
 **Fix.** If the newest book is under an earlier key, the credit notes of all such books that are kept count, in a folder that recovers or has saved no book. A list is marked again when a sending meets a book that was not known.
 Replacing a book keeps at least its padding.
 
-**Still open.** A thief can drop a credit note that is in no book which servers still keep, [as it can a pay day](bug-thief-locked-a-firm-out.md).
+**A later fix.** A thief could still drop a credit note that was in no book which servers keep. Such a book leaves a gap among the sequence numbers, and the folder then [asks about every partner](bug-thief-locked-a-firm-out.md) in the kept books.
 
 **Tests.** `a_thief_cannot_drop_a_credit_note_that_has_been_in_a_run`, `a_credit_note_in_a_book_that_is_saved_during_a_sending_holds_back_what_may_replace` and `a_book_that_replaces_a_newer_one_hides_as_much`.
-Expected to fail: `a_thief_cannot_drop_a_credit_note_that_came_since_the_last_run`.
+`a_thief_cannot_drop_a_credit_note_that_came_since_the_last_run` shows the later fix.

@@ -13,8 +13,8 @@ A tester of that fix found that it went by the day of the doubt, so it missed a 
 Now earlier books also do not answer for a held-back invoice across a book that this folder has never had.
 
 **Stricter choices of days.** On real servers, a second computer chose to drop bills seven days before they are due. The first was then given a new key and sent its files, and that choice was gone. Only old invoices were asked about.
-Now the stricter days of the book that is replaced hold, as they do after `recover`. So a thief can leave an old folder's limits stricter too, which `choose` undoes.
+Now the stricter days of the book that is replaced hold. Unlike `recover`, that [looks at no earlier book](bug-a-thief-hides-stricter-choices.md). So a thief can leave an old folder's limits stricter too, which `choose` undoes.
 
 **Tests.** In the client's `folders.rs`, `after_a_book_whose_second_part_has_another_format_…`, `a_doubt_about_one_firm_or_a_second_on_one_day_…` and `the_doubt_about_a_book_that_is_no_longer_kept_reaches_another_stale_folder`. In its `thieves.rs`, `a_stale_folder_that_is_given_a_new_key_gets_the_stricter_choices_…`.
 
-That tester also attacked the other two fixes on real servers, with books from the program of `c01a30e` and with stricter choices before a new key, and they held. By reading, a second part is noticed only if it can be inflated. One that cannot still passes for empty, as none at all does, so a later format must keep that packing.
+That tester also attacked the other two fixes on real servers, with books from the program of `c01a30e` and with stricter choices before a new key, and they held. By reading, a second part is noticed only if it can be inflated. One that cannot [still passes for empty](bug-an-unreadable-backup-passes-for-empty.md), as none at all does, so a later format must keep that packing.

@@ -6,7 +6,7 @@
 
 **Cause.** A request got a further second for each 100 kB of its own, but none for what was queued before it on the same connections.
 
-**Fix.** It also gets the further seconds of all requests that are under way when it begins. Books of under 100 kB have none.
+**Fix.** It also gets the further seconds of all requests that are under way when it begins. Books of under 100 kB have none. That [lets timeouts grow during an outage](bug-timeouts-grow-with-waiting-books.md).
 
 **The test** is `large_books_that_share_a_slow_link_get_time_for_those_before_them`.
 

@@ -6,6 +6,6 @@
 
 **Cause.** A request gets a further second for each whole 100 kB of a book before it, so none for smaller ones.
 
-**What was tried.** We counted that time in milliseconds, and the test passed. But while servers are silent, each waiting save then lengthens the timeouts of all later ones. If more than 100 kB of books begin in a second, those grow without limit, by calculation, so that a busy client would hardly report an outage. That is so already for large books, and would then be so for ordinary ones. So it was undone. A client that measured what its connections carry could tell the two cases apart.
+**What was tried.** We counted that time in milliseconds, and the test passed. But while servers are silent, each waiting save then lengthens the timeouts of all later ones. If more than 100 kB of books begin in a second, those grow without limit, by calculation, so that a busy client would hardly report an outage. That is [so already for large books](bug-timeouts-grow-with-waiting-books.md), and would then be so for ordinary ones. So it was undone. A client that measured what its connections carry could tell the two cases apart.
 
 **The test** is `small_books_that_share_a_slow_link_get_time_for_those_before_them`, which is expected to fail.

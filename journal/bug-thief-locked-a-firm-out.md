@@ -18,7 +18,7 @@ A thief could also label its accomplice's slot as another firm's in the backup, 
   The same bytes are true after a key was merely lost, so they cannot be dropped. Now an invoice is held back (`earlier_key`) if its amount is not said to show those runs and it is not dated later, or if any book under an earlier key gave it a pay day.
   Choices of days and padding are the most cautious of all such books that servers keep, which include the firm's own that were in a run.
 - A confirmation (`--as-stated`) in the very first sending accepted the thief's claim that a number was used again. What rests on an earlier key is now confirmed only after a book has held it back.
-- A firm that puts its new key into its old folder, and sends from there, takes nothing from the thief's backup. It is [asked about its old invoices](bug-a-thiefs-pay-day-outlasts-the-key.md).
+- A firm that puts its new key into its old folder, and sends from there, takes nothing from the thief's backup but [stricter choices of days](bug-a-takeover-dropped-three-things.md). It is [asked about its old invoices](bug-a-thiefs-pay-day-outlasts-the-key.md).
 - Servers keep no book that was replaced before any run, or whose statements are erased. A pay day, a limit or a credit note that was only in such a book left no trace, and the bill was set off.
   But the book leaves a gap among the sequence numbers, which no thief can close. After such a gap, a folder that takes over a book under an earlier key holds back every invoice that is not dated later, until a person has checked and confirmed it (`earlier_key`).
   Its own books [hand that on](bug-a-bad-file-costs-a-pay-day.md). It also takes it that there was a credit note with every partner in the kept books, so a later e-invoice of theirs waits for one confirmation too.

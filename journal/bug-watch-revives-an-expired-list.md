@@ -2,7 +2,7 @@
 
 **Fixed.** Found by a review of the fix for [edits](bug-an-edit-revives-an-expired-list.md), on real servers. That fix did not touch `watch`.
 
-**How it shows.** `watch` told a firm that its book had expired. Then one small export was written again. The invoices of another, untouched file took part again, and 60.00 was set off. Without the new export nothing was.
+**How it showed.** `watch` told a firm that its book had expired. Then one small export was written again. The invoices of another, untouched file took part again, and 60.00 was set off. Without the new export nothing was.
 
 **Cause.** Whenever any file is new, `watch` carried over the invoices of the old ones, and sent them all as a new book.
 

@@ -1,0 +1,16 @@
+# A part of a backup that cannot be read passes for empty
+
+**Open.** Found by reading: the second part by a tester of [the fix for other formats](bug-a-takeover-dropped-three-things.md), and the first in a review of the documents. Nobody has shown either on servers.
+
+**How it would show.** A folder takes over a book that another release or another client has made, under the firm's present key. Nobody is asked anything if:
+
+- the backup's first part cannot be inflated or decoded. The book then seems to have no invoices, pay days or credit notes, and the default choices, so `recover` gives an empty list.
+- its second part cannot be inflated. The book then seems to remember no pay day of an unlisted invoice, and no credited or withdrawn number.
+
+When the firm sends its files again, a bill can be set off on its pay day, or although it was withdrawn. A second part that inflates and cannot be decoded is noticed, but not by the program of `c01a30e`, which takes today's for empty.
+
+**Cause.** A backup has no version, and a book need not have one at all. `OpenBook::of` treats one that it cannot read like none, so that [a thief's cannot lock the firm out](bug-thief-locked-a-firm-out.md).
+
+**No fix was tried.** A backup that is present and unreadable could count as cut short, so that the folder asks about old invoices. Until then, use one release on all of a firm's computers, and check pay days and choices after recovering a book from another.
+
+**It has no test.**
