@@ -71,6 +71,7 @@ Servers:
 - [Snapshots piled up in memory before a slow disk](bug-snapshots-pile-up.md)
 - [A server that is far behind may find no snapshot, and fill its disk meanwhile](bug-no-snapshot-that-three-list.md) (open)
 - [Stalling leaders make saves slow](bug-stalling-leaders-slow-saves.md) (open)
+- [A sending times out when all disks suddenly become slow](bug-suddenly-slow-disks-fail-a-sending.md) (open)
 - [Two censors can keep the log's timeouts too short for honest leaders](bug-censors-keep-timeouts-short.md)
 - [Three faults at once can lose a book](bug-more-than-two-faults.md) (open)
 - [Two liars can open a result before it is published](bug-liars-open-a-result-early.md) (open)

@@ -13,4 +13,4 @@
 **Is there a fix?** In the first case, none that tells right from wrong: a second supplier's paid bill 41 gives the very same files. One could hold back every open invoice whose number any other firm's paid row has, until a person answers. Small numbers agree all the time, so that would take many true debts out, and there is no way yet to answer that two ids are two firms.
 The other two could be mended by going by the name there too, at the cost of two firms that share a name and a number. That was not tried, for lack of time.
 
-**The tests** are `a_paid_row_counts_under_another_id_and_another_name` and `a_partly_paid_row_counts_under_another_id_of_the_same_name`, which are expected to fail. The third case has none of its own: `a_paid_row_counts_under_another_id_of_the_same_name` asserts that such a file means two firms.
+**The tests** are `a_paid_row_counts_under_another_id_and_another_name`, `a_partly_paid_row_counts_under_another_id_of_the_same_name` and `a_payment_counts_under_another_id_in_the_bills_own_file`, which are expected to fail. A fix for the third case must also replace the last assertion of `a_paid_row_counts_under_another_id_of_the_same_name`, which takes such a file to mean two firms.

@@ -182,6 +182,20 @@ fn a_partly_paid_row_counts_under_another_id_of_the_same_name() {
     assert!(!is_offered, "known bug: a part payment under another id leaves the whole bill offered");
 }
 
+/// A fix must also replace the last assertion of `a_paid_row_counts_under_another_id_of_the_same_name`.
+#[test]
+#[should_panic(expected = "known bug: a payment under another id in the bill's own file leaves it offered")]
+fn a_payment_counts_under_another_id_in_the_bills_own_file() {
+    let is_offered_beside = |id| {
+        let rows = format!("payable,DE1,Mill,41,10.00\npayable,{id},Mill,41,-10.00");
+        let file = Source::new("file", format!("side,counterparty,name,number,amount\n{rows}").into());
+        import(&[file], FIRM, &settings()).items.iter().any(|it| it.invoice.amount_cents == 1000)
+    };
+    assert!(!is_offered_beside("DE1") && !is_offered_despite("payable,AT2,Mill,41,-10.00"));
+    let is_offered = is_offered_beside("AT2");
+    assert!(!is_offered, "known bug: a payment under another id in the bill's own file leaves it offered");
+}
+
 #[test]
 fn one_answer_does_not_put_bills_and_invoices_on_one_side() {
     let rows = "Transaction Type,Num,Name,Open Balance\nInvoice,1,Mill,1.00\nBill,2,Mill,2.00\n";

@@ -263,3 +263,32 @@ impl<'a> Fanout<'a> {
         Troubles(ServerId::ALL.into_iter().zip(&self.servers).filter_map(trouble).collect())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use gridlock_protocol::{Charter, Operator, SecretKey, Terms};
+
+    use super::*;
+
+    /// It never yields, so no connection is made and none carries anything. It reads the deadlines, and waits for none.
+    #[tokio::test]
+    #[should_panic(expected = "known bug: timeouts grow with the books that wait")]
+    async fn timeouts_stop_growing_while_nothing_is_carried() {
+        let operators = ServerId::ALL.map(|server| {
+            let address = format!("127.0.0.1:{}", server.index() + 1);
+            let (peer_address, run_address) = (address.clone(), address.clone());
+            let key = SecretKey::generate().public();
+            Operator { name: String::new(), key, address, peer_address, run_address }
+        });
+        let client = Client::new(Charter::new(Terms::new("Silent", "EUR", operators.to_vec())).unwrap());
+        let start = |_| Fanout::start(&client, Recipients::All, 1_000_000, |_, _| Request::Enactments(0));
+        let waiting = Vec::from_iter((0..1000).map(start));
+        let [first, middle, last] =
+            [0, 499, 999].map(|i| (waiting[i].deadline - waiting[i].started).as_secs());
+        assert_eq!(first, 70);
+        assert!(
+            last <= middle,
+            "known bug: timeouts grow with the books that wait: {middle} s, then {last} s"
+        );
+    }
+}

@@ -514,6 +514,57 @@ async fn after_a_book_whose_second_part_has_another_format_old_invoices_are_aske
     assert_eq!(Vec::from_iter(laptop.doubts().unwrap().into_iter().map(|it| it.invoice.number)), ["old"]);
 }
 
+/// Whether a new folder knows an old bill's pay day, or else asks about that bill, if the backup was so altered.
+/// The day is in the backup's first part if the bill is listed, and otherwise in its second.
+async fn heeds_a_pay_day(is_listed: bool, alter: fn(&mut [u8])) -> bool {
+    let cooperative = Cooperative::start(Limits::default()).await;
+    let ([office, _], [key, _]) = two_firms(&cooperative).await;
+    let (bill, day) = (dated("old", "2020-01-01"), Some(Day(60_000)));
+    if is_listed {
+        office.add_invoices(vec![bill.clone()], Basis::AsIssued).unwrap();
+        office.set_pay_day(|it| it.number == "old", day).unwrap();
+    } else {
+        let mut pay_days = PayDays::default();
+        pay_days.set(&bill, day);
+        office.remember_pay_days(&pay_days).unwrap();
+    }
+    let book = office.send(|_| {}).await.unwrap().admission.book;
+    let laptop = cooperative.enrol("A", &key);
+    let owner = Owner { tag: office.id().tag(), key };
+    let mut draft = office.client().book(&owner, book).await.unwrap().unseal();
+    draft.sequence += 1;
+    alter(&mut draft.backup);
+    office.client().save(&SealedBook::seal(office.charter(), &owner, draft)).await.unwrap();
+
+    laptop.recover().await.unwrap();
+    let is_known = laptop.invoices().unwrap().iter().any(|it| it.pay_day == day)
+        || laptop.remembered().unwrap().pay_days.of(&bill) == day;
+    laptop.add_invoices(vec![bill], Basis::AsIssued).unwrap();
+    is_known || laptop.doubts().unwrap().iter().any(|it| it.invoice.number == "old")
+}
+
+/// No deflated stream begins with this byte.
+const NOT_DEFLATED: u8 = 0xff;
+
+#[tokio::test]
+#[should_panic(expected = "known bug: an unreadable first part passes for empty")]
+async fn after_a_book_whose_first_part_cannot_be_inflated_old_invoices_are_asked_about() {
+    assert!(heeds_a_pay_day(true, |_| {}).await);
+    let is_heeded = heeds_a_pay_day(true, |backup| backup[0] = NOT_DEFLATED).await;
+    assert!(is_heeded, "known bug: an unreadable first part passes for empty");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known bug: an unreadable second part passes for empty")]
+async fn after_a_book_whose_second_part_cannot_be_inflated_old_invoices_are_asked_about() {
+    assert!(heeds_a_pay_day(false, |_| {}).await);
+    let is_heeded = heeds_a_pay_day(false, |backup| {
+        let (rest, length) = backup.split_last_chunk_mut().unwrap();
+        rest[rest.len() - u32::from_le_bytes(*length) as usize] = NOT_DEFLATED;
+    });
+    assert!(is_heeded.await, "known bug: an unreadable second part passes for empty");
+}
+
 fn dated(number: &str, issued: &str) -> Invoice {
     Invoice { issued: issued.into(), ..invoice(Side::Payable, "B", number, 5) }
 }

@@ -260,6 +260,30 @@ async fn a_stale_folder_that_is_given_a_new_key_gets_the_stricter_choices_that_i
 }
 
 #[tokio::test]
+#[should_panic(expected = "known bug: a thief's book hides stricter choices from an old folder")]
+async fn a_thief_cannot_hide_from_a_stale_folder_stricter_choices_that_have_been_in_a_run() {
+    let cooperative = Cooperative::start(Limits::default()).await;
+    let (_, [key, _]) = two_firms(&cooperative).await;
+    // A second computer, and then the thief.
+    for choices in [STRICT, Choices::default()] {
+        let other = cooperative.enrol("A", &key);
+        other.recover().await.unwrap();
+        other.set_choices(choices).unwrap();
+        other.send(|_| {}).await.unwrap();
+        cooperative.night(0);
+    }
+    // Servers still keep them, since a new folder finds them.
+    let new = cooperative.enrol("A", &SecretKey::generate());
+    new.recover().await.unwrap();
+    assert_eq!(new.choices().unwrap(), STRICT);
+
+    let heir = with_a_new_key(&cooperative, "A-0").await;
+    send(&heir, mutual(&heir, 100, 150), Basis::AsIssued).await;
+    let choices = heir.choices().unwrap();
+    assert_eq!(choices, STRICT, "known bug: a thief's book hides stricter choices from an old folder");
+}
+
+#[tokio::test]
 async fn a_folder_that_has_sent_every_book_asks_nothing_under_a_new_key() {
     let cooperative = Cooperative::start(Limits::default()).await;
     two_firms(&cooperative).await;
