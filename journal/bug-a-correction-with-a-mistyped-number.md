@@ -14,4 +14,6 @@ So it was undone. A chain whose earlier link was seen here can be told from a mi
 
 **Still open.** An invoice that first comes with or after its mistyped correction looks like new trade, and is offered. So is one whose correction names another known invoice.
 
-**Tests.** `a_correction_with_a_mistyped_number_holds_back_the_invoice_that_it_may_correct`, which failed without the fix, and `a_correction_with_a_mistyped_number_holds_back_an_invoice_that_was_never_sent`, which is expected to fail. Nobody but its author has tried to break the fix.
+**Tests.** `a_correction_with_a_mistyped_number_holds_back_the_invoice_that_it_may_correct`, which failed without the fix, and `a_correction_with_a_mistyped_number_holds_back_an_invoice_that_was_never_sent`, which is expected to fail.
+
+A tester reran the case on real servers at `0471bbe`, and nothing was set off. It also held with `watch`, with `--add` and in a new folder. A true correction held back nothing else, and one confirmation was enough. The firm's own e-invoices to that partner wait too. The changed test is as strict.

@@ -9,4 +9,7 @@ Named as a lead by the author of [the fix for third numbers](bug-a-debt-came-bac
 **Fix.** Each book's backup now carries the firms and sides with which a setoff is stranded, and the last run of that. A folder that lacks erased statements holds back the ledger's rows with those firms, as the old folder would, until that run is booked or a person confirms. Its own books hand the list on.
 The backup's length is the same. If the list has no room, the book says that it was cut short, as for all else that it remembers. A backup that lacks only this field is still read, but tells of no such setoff. One of `c01a30e` lacks another too, and [counts as cut short](bug-a-takeover-dropped-three-things.md).
 
-**The test** is `a_debt_that_is_first_billed_anew_after_its_statement_is_erased_is_held_back_in_a_new_folder`. It failed without the fix. Nobody but its author has tried to break the fix.
+**The test** is `a_debt_that_is_first_billed_anew_after_its_statement_is_erased_is_held_back_in_a_new_folder`. It failed without the fix.
+
+A tester reran the case on real servers at `0471bbe`, and it held, also with `watch`, after a new key and in a third folder. With the client of `c01a30e` the debt was set off twice. New trade went ahead once the run was booked or a person had confirmed. The changed test is as strict.
+By reading, the backup's length does not depend on the list. But the list is lost with a book that has no room for it, or that a thief has replaced. A new folder then asks only about invoices that may be old, so a debt that is entered anew with a later date can still pass. No test shows that.

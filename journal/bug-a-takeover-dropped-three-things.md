@@ -18,3 +18,4 @@ Now the stricter days of the book that is replaced hold. Unlike `recover`, that 
 **Tests.** In the client's `folders.rs`, `after_a_book_whose_second_part_has_another_format_…`, `a_doubt_about_one_firm_or_a_second_on_one_day_…` and `the_doubt_about_a_book_that_is_no_longer_kept_reaches_another_stale_folder`. In its `thieves.rs`, `a_stale_folder_that_is_given_a_new_key_gets_the_stricter_choices_…`.
 
 That tester also attacked the other two fixes on real servers, with books from the program of `c01a30e` and with stricter choices before a new key, and they held. By reading, a second part is noticed only if it can be inflated. One that cannot [still passes for empty](bug-an-unreadable-backup-passes-for-empty.md), as none at all does, so a later format must keep that packing.
+A third tester reran the second doubt on one day on real servers at `0471bbe`: the stale folder held the bill back, and nothing was set off.

@@ -12,3 +12,4 @@
 
 A tester read the fix and ran its test, and it held, though an invoice that a paid row or a credit note took out was only among the event's `findings`, which did not come again.
 A second tester showed that on real servers. Those are now added to `left_out` (`test_an_unread_saving_still_tells_what_a_paid_row_or_a_credit_note_took_out`).
+A third tester tried that on real servers at `0471bbe`, with a paid row, a credit note and a correction: each was told, and only once.
