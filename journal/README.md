@@ -128,7 +128,7 @@ Firms:
 - [An answer covered a credit note that was reopened](bug-an-answer-covered-a-reopened-credit-note.md)
 - [A debt came back under a third number](bug-a-debt-came-back-under-a-third-number.md)
 - [A correction with a mistyped number leaves its invoice offered](bug-a-correction-with-a-mistyped-number.md) (fixed for invoices that were sent, otherwise open)
-- [A new folder knows nothing of an erased setoff whose invoice had gone](bug-a-new-folder-knows-no-erased-setoff.md)
+- [A new folder knows nothing of an erased setoff whose invoice had gone](bug-a-new-folder-knows-no-erased-setoff.md) (in part)
 - [A pay day was lost when the date of issue changed](bug-a-changed-date-cost-a-pay-day.md)
 - [A missed pay day hid the due date](bug-a-missed-pay-day-hid-the-due-date.md)
 - [A choice on a second computer dropped the first one's other choices](bug-a-second-computer-dropped-choices.md)
