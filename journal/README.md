@@ -113,6 +113,7 @@ Servers:
 - [A flood pushes out a call from its own address](bug-a-busy-flood-pushes-out-a-larger-call.md) (open)
 - [A repeated write of a run's seeds was called durable before its name was synced](bug-a-repeated-write-of-seeds-did-not-sync.md)
 - [Seeds that a server was erasing were called damaged](bug-erased-seeds-were-called-damaged.md)
+- [A Python loop over `watch` was told of one setoff twice](bug-a-python-loop-was-told-twice.md) (in part)
 - [Two of the operators' commands said something false on too few servers' word](bug-operators-were-told-on-too-few-words.md)
 - [One file that could not be erased kept a server from erasing the others](bug-one-file-stopped-all-erasure.md)
 - [After a restore from a backup, a book's seeds could outlive every refresh](bug-restored-seeds-outlived-a-refresh.md)

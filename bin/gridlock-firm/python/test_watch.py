@@ -30,6 +30,27 @@ class Watch(unittest.TestCase):
                     break
             self.assertEqual([[event["run"] for event in firm.watch(once=True)] for _ in range(2)], [[10, 11], []])
 
+    def after_a_program_that_was_ended_before_it_noted_run_9(self, loops):
+        with tempfile.TemporaryDirectory() as folder, patch("gridlock._program", return_value=Path(folder, "program")) as program:
+            program().write_text(f"#!{sys.executable}{PROGRAM}".replace("mkdir()", "mkdir(exist_ok=True)"))
+            program().chmod(0o700)
+            Path(folder, "outbox").mkdir()
+            Path(folder, "outbox", "1.json").write_text(json.dumps(dict(event="setoff", run=9)))
+            return loops(gridlock.Firm(folder))
+
+    def test_a_loop_gets_a_setoff_once_although_the_program_tells_it_again(self):
+        runs = self.after_a_program_that_was_ended_before_it_noted_run_9(lambda firm: [it["run"] for it in firm.watch(once=True)])
+        self.assertEqual(runs, [9, 10, 11])
+
+    @unittest.expectedFailure  # known bug: a setoff that a loop has gone past can come again in a later one
+    def test_nor_does_a_later_loop_if_the_program_did_not_start_in_between(self):
+        def loops(firm):
+            with patch("gridlock._program", return_value="true"):
+                first = list(firm.watch(once=True))
+            return [it["run"] for it in first + list(firm.watch(once=True))]
+
+        self.assertEqual(self.after_a_program_that_was_ended_before_it_noted_run_9(loops), [9, 10, 11])
+
     def test_no_old_event_passes_for_a_new_saving_or_ends_every_loop(self):
         with tempfile.TemporaryDirectory() as folder, patch("gridlock._program", return_value="true"):
             outbox, firm = Path(folder, "outbox"), gridlock.Firm(folder)

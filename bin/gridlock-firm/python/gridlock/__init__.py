@@ -147,8 +147,8 @@ class Firm:
         A setoff counts as handled once the loop asks for the next event. So the one at which it is left comes again, and
         nothing is sent until a loop has gone past it. Other events come once, and "saved" is always of this call.
         """
-        outbox = self.folder / "outbox"
-        for event in _events_in(outbox):
+        outbox, handled = self.folder / "outbox", set()
+        for event in _events_in(outbox, handled):
             if event["event"] != "saved":
                 yield event
                 continue
@@ -159,7 +159,7 @@ class Firm:
         with subprocess.Popen(_line("watch", files, dict(dir=self.folder, outbox=outbox, **options)), stdout=subprocess.PIPE, encoding="utf-8") as watcher:
             try:
                 for report in map(json.loads, watcher.stdout):
-                    yield from _events_in(outbox)
+                    yield from _events_in(outbox, handled)
                     if "event" not in report:
                         raise Error(**report.pop("error"), report=report)
                 if watcher.wait():
@@ -168,11 +168,14 @@ class Firm:
                 watcher.terminate()
 
 
-def _events_in(outbox):
+def _events_in(outbox, handled):
     for path in sorted(outbox.glob("*.json"), key=lambda path: int(path.stem)):
         event = json.loads(path.read_bytes())
         if event["event"] == "setoff":
-            yield event
+            # A program that was ended just after it told of a run tells of it again.
+            if event["run"] not in handled:
+                yield event
+            handled.add(event["run"])
             path.unlink()
         else:
             path.unlink()

@@ -1,0 +1,13 @@
+# A Python loop over `watch` was told of one setoff twice
+
+**Fixed in part.** Found by the check of the promises at `0471bbe3`, once, in the scene `a-python-loop-that-ends-at-a-setoff`.
+
+**How it showed.** After two loops had been left at a setoff, a third got it twice. Nothing was set off twice, but a program that books each event, and not each `run`, would book it twice.
+
+**Cause,** by reading. `watch` puts the event into the outbox, and only then notes that it has told of the run. Python ends the program when the loop is left. If that falls in between, a later loop gets the outbox's copy, and then another from the new program. The other order could lose the event.
+
+**Fix.** Within one loop, the module passes over a run that this loop has already gone past.
+
+**What is left.** If that loop ends before the new program has told of the run, the next loop gets it again. A note of handled runs in the folder should close that, and we had no time to try it. Book each `run` only once.
+
+**The tests** are `test_a_loop_gets_a_setoff_once_although_the_program_tells_it_again`, and `test_nor_does_a_later_loop_if_the_program_did_not_start_in_between`, which is expected to fail. Both use a stand-in for the program.
