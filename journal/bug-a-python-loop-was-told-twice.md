@@ -11,3 +11,5 @@
 **What is left.** If that loop ends before the new program has told of the run, the next loop gets it again. A note of handled runs in the folder should close that, and we had no time to try it. Book each `run` only once.
 
 **The tests** are `test_a_loop_gets_a_setoff_once_although_the_program_tells_it_again`, and `test_nor_does_a_later_loop_if_the_program_did_not_start_in_between`, which is expected to fail. Both use a stand-in for the program.
+
+**A tester attacked the fix,** and played the scene once more, which passed. With events made by hand, a run that was told again with a larger amount was passed over in silence. That would take a sum of erased statements that grows between two tellings, as after `recover` with an outbox left over. It was neither shown on real programs nor ruled out, and has no test. Comparing the amounts too would expose it.

@@ -13,3 +13,5 @@
 **The tests** are `a_start_erases_seeds_in_a_record_that_only_another_keys_note_names` and, for the race, `but_not_in_one_that_has_passed_to_another_key_since_the_start`.
 
 A tester read it for races with writes and for crashes, and killed two real servers 87 times in all while firms saved 100 books. No seeds of a standing book were erased or moved, and no orphan was left.
+
+**The fix made a fuzzer narrower,** as a second checker found too late to mend it. The target in `testing/fuzz/src/run_files.rs` now passes a note for record 1, and its seed has that key only in record 0. So it still reaches the erasing of a record, but rarely the keeping of one, which the unit tests cover. Passing `(b"key", 0)` too would restore that.
