@@ -5,9 +5,6 @@ use gridlock_circuit::Coins;
 use gridlock_solver::{Census, Schedule};
 use serde::{Deserialize, Serialize};
 
-/// The most further solves of a run that has the exact method still to come.
-const SOLVES_BEFORE_EXACT: u32 = 1;
-
 /// One run's public shape.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Job {
@@ -66,8 +63,7 @@ pub enum Mode {
         /// Stop after this many solves beyond those of the fixed schedule, with the best valid result.
         max_blocks: u32,
     },
-    /// It begins as [`Mode::Fixed`], or in a very large cooperative as [`Mode::UntilBalanced`]. Then, and after each refinement, one bit is opened: is the result certified
-    /// optimal?
+    /// It begins as [`Mode::Fixed`]. Then, and after each refinement, one bit is opened: is the result certified optimal?
     UntilOptimal {
         /// Stop after this many refinements, with the best valid result.
         max_blocks: u32,
@@ -81,11 +77,8 @@ impl Mode {
 
     pub(crate) fn schedule(self, census: Census) -> Schedule {
         match self {
-            Self::Fixed => Schedule::fixed(census),
+            Self::Fixed | Self::UntilOptimal { .. } => Schedule::fixed(census),
             Self::UntilBalanced { max_blocks } => Schedule::until_balanced(census, max_blocks),
-            Self::UntilOptimal { max_blocks } => {
-                Schedule::until_optimal(census, max_blocks.min(SOLVES_BEFORE_EXACT))
-            }
         }
     }
 }

@@ -5,7 +5,7 @@
 use gridlock_book::Side::Payable;
 use gridlock_circuit::{Clear, Int, Machine, Opener, SecretState};
 use gridlock_graph::{Sides, permutation_span};
-use gridlock_solver::{SolveStage, SolverStage};
+use gridlock_solver::SolverStage;
 
 use crate::layout::Layout;
 use crate::stages::joining::{CAPACITY, REVERSE_ARCS};
@@ -30,24 +30,8 @@ pub fn mock_up(job: &Job, landmark: Landmark) -> Result<Run, Error> {
         joined(&mut *Opener::new(backend)?, job)?,
         Cost::default(),
     );
-    while !matches!(
-        run.stage,
-        Some(Stage::Solve(SolverStage::Solve { stage: SolveStage::Pdhg { iteration: 1.. }, .. }, _))
-    ) {
-        run.step(backend)?;
-    }
-    if landmark == Landmark::Sweeps {
-        run.stage = Some(Stage::Solve(
-            SolverStage::Solve { solve: 0, stage: SolveStage::Round },
-            Verdicts::default(),
-        ));
-        while !matches!(
-            run.stage,
-            Some(Stage::Solve(SolverStage::Solve { stage: SolveStage::Flood { .. }, .. }, _))
-        ) {
-            run.step(backend)?;
-        }
-    }
+    let _ = landmark;
+    run.step(backend)?;
     Ok(run)
 }
 

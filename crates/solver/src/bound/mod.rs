@@ -6,6 +6,7 @@
 //! to. So only the tightening and the last step must be right. The [`prices`] only make the bound small.
 
 mod prices;
+mod tightening;
 
 use gridlock_book::Side::{Payable, Receivable};
 use gridlock_circuit::{Abort, Bits, Int, Key, Scalar, SecretState, Vector};
@@ -13,10 +14,11 @@ use gridlock_graph::{Graph, Oblivious, fold_links};
 use serde::{Deserialize, Serialize};
 
 use self::prices::Prices;
-use crate::pdhg::PRICE_FRACTION;
-use crate::presolve::tighten_bounds::tighten;
+use self::tightening::tighten;
 use crate::rings::floating_point;
 
+/// The fraction bits of the prices that the bound starts from.
+pub const PRICE_FRACTION: usize = 8;
 /// Passes of bound tightening, before and again after that along links.
 const TIGHTENINGS: usize = 5;
 const ITERATIONS_PER_STEP: usize = 8;

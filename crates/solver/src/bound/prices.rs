@@ -1,6 +1,6 @@
 //! Prices that fit a nearly optimal flow, by plain PDHG from that flow (Pock and Chambolle, 2011).
 //!
-//! The solver's own PDHG shrinks its strides to make the *flow* exact, and its prices then stop travelling. Here
+//! The descent's own prices only have to make the *flow* exact, and give a loose bound. Here
 //! the flow is thrown away. Each account keeps a stride of a sixteenth to an eighth of its own capacity, in a
 //! unit of its own, so accounts of all sizes take part at once. The result is a moving average of the prices.
 
@@ -8,8 +8,10 @@ use gridlock_book::Side::{self, Payable, Receivable};
 use gridlock_circuit::{Abort, Bits, Int, Key, Machine, SecretState, Vector, width_of};
 use gridlock_graph::{Graph, Sides};
 
-use crate::pdhg::{FULL_REWARD, GAIN_FRACTION, PRICE_FRACTION, gain};
+use super::PRICE_FRACTION;
 
+/// The fraction bits of a gain.
+const GAIN_FRACTION: usize = 5;
 /// An account's *size* is the power of two above its capacity. Its stride is that over 2 to this power.
 const STRIDE_SHIFT: usize = 4;
 /// So in the account's unit, a flow has this many bits, and moves by its gain.
@@ -121,8 +123,7 @@ impl Prices {
         has_shift: &Sides<Vec<Bits>>,
         most: usize,
     ) -> Result<(), Abort> {
-        let gain =
-            gain(machine, graph, &self.price, &Int::constant(&graph.firms, FULL_REWARD))?.saturate(GAIN_BITS);
+        let gain = gain(machine, graph, &self.price)?.saturate(GAIN_BITS);
         let wanted = &self.flow + &gain;
         let is_below_top = wanted.is_below(top);
         let is_free = &is_below_top ^ wanted.is_negative();
@@ -156,4 +157,11 @@ impl Prices {
         state
             .put(machine, &[FLOW.with(flow), OUTFLOW.with(outflow), PRICE.with(price), AVERAGE.with(average)])
     }
+}
+
+/// Each payable's gain, with [`GAIN_FRACTION`] fraction bits.
+fn gain(machine: &mut Machine, graph: &Graph, price: &Int) -> Result<Int, Abort> {
+    let price = price >> (PRICE_FRACTION - GAIN_FRACTION);
+    let creditors = graph.of_creditors(machine, &price)?;
+    Ok(creditors - graph.accounts(Payable).spread(&price.plus(-1 << GAIN_FRACTION)))
 }

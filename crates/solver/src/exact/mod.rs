@@ -11,8 +11,8 @@ use gridlock_graph::Graph;
 
 use self::certificate::LEVEL_BITS;
 use self::relaxation::{PRICE_BITS, Solution};
+use crate::bound::PRICE_FRACTION;
 use crate::labels::Direction;
-use crate::pdhg::PRICE_FRACTION;
 
 /// The weight starts as 2 to this power…
 const FIRST_WEIGHT_LOG: usize = 5;
@@ -83,7 +83,7 @@ impl Exact {
         certificate::certify(machine, graph, flow, &levels, passes)
     }
 
-    /// Its prices, as PDHG would have them.
+    /// Its prices, as the bound takes them.
     pub fn price(&self) -> Int {
         self.over_weight(&(&self.solution.price << PRICE_FRACTION))
     }

@@ -1,6 +1,6 @@
 //! Lowering capacities to what could ever be used.
 //!
-//! PDHG's strides follow the capacities, so a large account at a dead end would be all noise.
+//! The strides of the search for prices follow the capacities, so a large account at a dead end would be all noise.
 
 use gridlock_book::Side::{Payable, Receivable};
 use gridlock_circuit::{Abort, Int, Machine};
