@@ -6,6 +6,7 @@ use gridlock_kernels::transpose::to_planes;
 use rayon::prelude::*;
 
 use crate::bits::by_value;
+use crate::shallow::{carry_increment, is_short};
 use crate::{Bits, Column, Selection, Span};
 
 /// A vector of secret integers, with public bounds on their values.
@@ -274,8 +275,11 @@ impl Int {
     }
 }
 
-/// A ripple-carry adder, at one AND for each bit (Boyar, Peralta and Pochuev, 2000).
+/// A ripple-carry adder, at one AND for each bit (Boyar, Peralta and Pochuev, 2000). Short vectors spend gates to save layers.
 fn ripple(range: RangeInclusive<i128>, left: impl Fn(usize) -> Bits, right: &Int, mut carry: Bits) -> Int {
+    if is_short(right.span()) {
+        return carry_increment(range, left, right, carry);
+    }
     Int::from_fn(range, |i| {
         let (left, right) = (left(i), right.bit(i));
         let partial = &left ^ &carry;

@@ -5,7 +5,12 @@
 
 use std::ops::RangeInclusive;
 
-use crate::{Bits, Int, width_of};
+use crate::{Bits, Int, Span, width_of};
+
+/// Whether a vector is so short that its gates take less time than their layers.
+pub(crate) fn is_short(span: &Span) -> bool {
+    span.len() <= 1 << 16
+}
 
 impl Int {
     /// Where it is less than `other`.
@@ -34,7 +39,10 @@ impl Int {
                 outcome: if is_signed && i + 1 == width { !outcome } else { outcome },
             }
         };
-        let places = Vec::from_iter((0..width).map(place));
+        let mut places = Vec::from_iter((0..width).map(place));
+        if is_short(self.span()) {
+            places = paired(paired(paired(places)));
+        }
 
         let (mut is_below, mut rest) = (Bits::constant(self.span(), false), &places[..]);
         let mut blocks_differ = Vec::new();
@@ -98,11 +106,61 @@ impl Int {
     }
 }
 
-/// One bit of a comparison.
+/// One bit of a comparison, or several. In a sum, a place *is equal* if it passes the carry on.
+#[derive(Clone)]
 struct Place {
     is_equal: Bits,
     /// The outcome, if this is the highest place that is not equal.
     outcome: Bits,
+}
+
+impl Place {
+    fn depth(&self) -> u32 {
+        self.is_equal.depth().max(self.outcome.depth())
+    }
+
+    fn above(&self, lower: &Self) -> Self {
+        Self {
+            is_equal: &self.is_equal & &lower.is_equal,
+            outcome: self.is_equal.choose(&lower.outcome, &self.outcome),
+        }
+    }
+}
+
+/// Halves the number of places, if many are there at once.
+fn paired(places: Vec<Place>) -> Vec<Place> {
+    let last = places.iter().map(Place::depth).max().unwrap_or(0);
+    if places.iter().filter(|place| place.depth() == last).count() < 12 {
+        return places;
+    }
+    places.chunks(2).map(|pair| pair.get(1).map_or(pair[0].clone(), |high| high.above(&pair[0]))).collect()
+}
+
+/// An adder that is never deeper than a ripple, and is one where its bits come one a layer. Bits that wait for their carry
+/// form a block meanwhile, for two more gates each (Tyagi, 1993). So `n` that are there at once take `√(2n)` layers.
+pub(crate) fn carry_increment(
+    range: RangeInclusive<i128>,
+    left: impl Fn(usize) -> Bits,
+    right: &Int,
+    mut carry: Bits,
+) -> Int {
+    let mut last: Option<(Place, Bits)> = None;
+    Int::from_fn(range, |i| {
+        let (left, right) = (left(i), right.bit(i));
+        let is_equal = &left ^ &right;
+        let sum = &is_equal ^ &carry;
+        let place = Place { is_equal, outcome: if left.as_constant().is_some() { left } else { right } };
+        let is_sooner = |(block, into): &(Place, Bits)| {
+            into.depth().max(1 + block.depth().max(place.depth())) < carry.depth()
+        };
+        let (block, into) = match last.take().filter(is_sooner) {
+            Some((block, into)) => (place.above(&block), into),
+            None => (place, carry.clone()),
+        };
+        carry = block.is_equal.choose(&into, &block.outcome);
+        last = Some((block, into));
+        sum
+    })
 }
 
 /// The outcome of a block of places, or `lower` where all are equal; and where they are. It costs one gate

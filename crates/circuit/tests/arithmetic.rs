@@ -105,6 +105,33 @@ fn chained_adders_overlap_and_unused_gates_never_run() {
     assert!(machine.tally().gates <= 41 * 1024);
 }
 
+/// Long vectors have other circuits than short ones. The operands of the second sum come at different times.
+#[test]
+fn short_vectors_buy_layers_with_gates_and_get_the_same_results() {
+    let [short, long] = [1000, 70_000].map(|len| {
+        let mut backend = Clear::new(1);
+        let (machine, span) = (&mut Opener::new(&mut backend).unwrap(), Span::even(1, len));
+        let scrambled = |i: i64| i.wrapping_mul(0x5851_F42D_4C95_7F2D) >> (6 + i % 5 * 11);
+        let xs = Vec::from_iter((0..len as i64).map(scrambled));
+        // Some carries must run all the way, and some comparisons turn on the lowest bits.
+        let ys = Vec::from_iter(
+            xs.iter().zip(0..).map(|(x, i)| [i % 4 - x, x ^ 1, scrambled(*x & 0xFFFF)][i as usize % 3]),
+        );
+        let [x, y] = [&xs, &ys].map(|values| secret(machine, &span, 1 << 58, values));
+        let sum = &x + &y;
+        machine.evaluate(sum.bits()).unwrap();
+        let cost = machine.tally();
+        let mut check = |got: Int, want: fn(i64, i64) -> i64| {
+            assert!(reveal(machine, &got) == Vec::from_iter(xs.iter().zip(&ys).map(|(&x, &y)| want(x, y))));
+        };
+        check(sum, |x, y| x + y);
+        check(&x - &y - (&x >> 7) + &y, |x, _| x - (x >> 7));
+        check(x.min(&y), i64::min);
+        (cost.layers, cost.gates / len as u64)
+    });
+    assert!(short.0 <= 13 && long.1 <= 60, "{short:?} {long:?}");
+}
+
 #[test]
 fn a_route_must_be_a_permutation() {
     let mut backend = Clear::new(2);
