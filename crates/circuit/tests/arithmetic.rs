@@ -97,12 +97,14 @@ proptest! {
 fn chained_adders_overlap_and_unused_gates_never_run() {
     let mut backend = Clear::new(1);
     let machine = &mut Opener::new(&mut backend).unwrap();
-    let firm = Segments::new(vec![vec![1024]]);
-    let amounts = secret(machine, firm.inner(), (1 << 40) - 1, &[7; 1024]);
+    // So many that no level of the sums is a short vector.
+    let firms = Segments::new(vec![vec![16; 70_000]]);
+    let accounts = firms.inner().len();
+    let amounts = secret(machine, firms.inner(), (1 << 40) - 1, &vec![7; accounts]);
     let _unused = amounts.times(&amounts);
-    machine.evaluate(firm.sum(&amounts).bits()).unwrap();
-    assert!(machine.tally().layers <= 40 + 10, "ten levels of 40-bit adders share their layers");
-    assert!(machine.tally().gates <= 41 * 1024);
+    machine.evaluate(firms.sum(&amounts).bits()).unwrap();
+    assert!(machine.tally().layers <= 40 + 4, "four levels of 40-bit adders share their layers");
+    assert!(machine.tally().gates <= 41 * accounts as u64);
 }
 
 /// Long vectors have other circuits than short ones. The operands of the second sum come at different times.
