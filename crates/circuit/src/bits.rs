@@ -68,6 +68,7 @@ pub(crate) enum Unary {
     Expand(Selection),
     Spread(Selection),
     Parity(Selection),
+    EarlierParity,
     Fill(Span),
     /// One column of a batch, once it has arrived.
     Unpack(u32, Span),
@@ -156,6 +157,14 @@ impl Bits {
         match self.as_constant() {
             Some(true) => Self::marking(&Selection::from_fn(self.span(), |_| true)).parity(starts),
             _ => self.copy_to(starts.chosen(), Unary::Parity(starts.clone())),
+        }
+    }
+
+    /// For each position, the XOR of the bits before it in its lane.
+    pub(crate) fn earlier_parity(&self) -> Self {
+        match self.as_constant() {
+            Some(true) => Self::marking(&Selection::from_fn(self.span(), |_| true)).earlier_parity(),
+            _ => self.copy_to(self.span(), Unary::EarlierParity),
         }
     }
 

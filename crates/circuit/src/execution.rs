@@ -202,6 +202,9 @@ impl Registers<'_> {
             Gate::Unary(Unary::Parity(ref by), only) => {
                 self.moved(only, by.chosen().pieces()[lane], |from| select::parity(from, by.mask(lane)))
             }
+            Gate::Unary(Unary::EarlierParity, only) => {
+                self.moved(only, self.read(only).len(), select::earlier_parities)
+            }
             Gate::Unary(Unary::Fill(ref span), only) => {
                 let len = span.pieces()[lane];
                 let fill = |plane: &&[u64]| repeat_n(plane[0].wrapping_neg(), len.div_ceil(64));

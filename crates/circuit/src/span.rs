@@ -80,6 +80,14 @@ impl Selection {
         Self::from_masks(span.ranges().into_par_iter().map(|positions| mask(positions).collect()).collect())
     }
 
+    /// The first position of each lane that has any.
+    pub(crate) fn first_of_each_lane(span: &Span) -> Self {
+        let first = |&len: &usize| {
+            Column::from_words(1, len, (0..len.div_ceil(64)).map(|word| u64::from(word == 0)).collect())
+        };
+        Self::from_masks(span.pieces().iter().map(first).collect())
+    }
+
     /// The positions set in each lane's one-plane mask.
     pub(crate) fn from_masks(mask: Vec<Column>) -> Self {
         let ones = |mask: &Column| mask.words().iter().map(|word| word.count_ones() as usize).sum();

@@ -6,8 +6,9 @@
 use std::cell::RefCell;
 
 use gridlock_book::Side::{self, Payable, Receivable};
-use gridlock_circuit::{Abort, Bits, Groups, Int, Machine, OneHot, Route, Segments, Span};
+use gridlock_circuit::{Abort, Bits, Groups, Int, Machine, OneHot, Opener, Relay, Route, Segments, Span};
 
+use crate::forest::ForestCache;
 use crate::partition::PartitionCache;
 use crate::sides::Sides;
 
@@ -26,14 +27,21 @@ pub struct Graph {
     to_reverse: Sides<Route>,
     /// Each account's [`codes`].
     codes: Sides<Int>,
+    pub(crate) relay: Option<Relay>,
+    pub(crate) forests: RefCell<ForestCache>,
     pub(crate) partitions: RefCell<PartitionCache>,
 }
 
 impl Graph {
     /// Each firm has a segment of `accounts` on each side. `to_reverse` takes the
     /// accounts of one side to their reverse arcs on the other.
-    pub fn new(accounts: Sides<Segments>, capacity: Sides<Int>, to_reverse: Sides<Route>) -> Self {
-        Self {
+    pub fn new(
+        opener: &mut Opener,
+        accounts: Sides<Segments>,
+        capacity: Sides<Int>,
+        to_reverse: Sides<Route>,
+    ) -> Result<Self, Abort> {
+        Ok(Self {
             firms: accounts[Payable].outer().clone(),
             groups: Sides::from_fn(|side| Groups::new(&accounts[side], GROUP_ACCOUNTS)),
             pairs: Sides::from_fn(|side| Groups::new(&accounts[side], 2)),
@@ -41,12 +49,16 @@ impl Graph {
             accounts,
             capacity,
             to_reverse,
+            relay: Relay::new(opener)?,
+            forests: RefCell::default(),
             partitions: RefCell::default(),
-        }
+        })
     }
 
     /// Frees the routes.
     pub fn forget(self, machine: &mut Machine) -> Result<(), Abort> {
+        self.forests.into_inner().forget(machine)?;
+        self.relay.map_or(Ok(()), |relay| relay.forget(machine))?;
         self.partitions.into_inner().forget(machine)?;
         self.to_reverse.0.into_iter().try_for_each(|route| machine.forget(route))
     }

@@ -65,6 +65,21 @@ pub fn parity(sparse: &[&[u64]], mask: Mask) -> Vec<u64> {
     dense
 }
 
+/// For each bit of each plane, the XOR of the bits before it.
+pub fn earlier_parities(planes: &[&[u64]]) -> Vec<u64> {
+    let within_word =
+        |&word: &u64| [1, 2, 4, 8, 16, 32].iter().fold(word, |word, shift| word ^ word << shift);
+    let mut parities = Vec::with_capacity(planes.iter().map(|plane| plane.len()).sum());
+    for plane in planes {
+        let (start, mut earlier) = (parities.len(), 0);
+        parities.extend(plane.iter().map(within_word));
+        for word in &mut parities[start..] {
+            (*word, earlier) = (*word << 1 ^ earlier, (*word >> 63).wrapping_neg() ^ earlier);
+        }
+    }
+    parities
+}
+
 fn suffix_parities(plane: &[u64]) -> Vec<u64> {
     let within_word =
         |&word: &u64| [1, 2, 4, 8, 16, 32].iter().fold(word, |word, shift| word ^ word >> shift);

@@ -1,0 +1,85 @@
+//! The guard, which makes a forest of any candidates and heights, and the places of that forest's stops.
+
+use gridlock_book::Side::{Payable, Receivable};
+use gridlock_circuit::{Abort, Bits, Int, Machine, OneHot};
+
+use super::tour::Places;
+use crate::graph::{GROUP_ACCOUNTS, GROUP_BITS};
+use crate::{Graph, Sides};
+
+/// Each firm's account to its parent. There is no cycle.
+pub struct Parents {
+    /// Exactly one of a firm's accounts is marked if it `has_parent`, and otherwise none.
+    pub marks: Sides<OneHot>,
+    pub has_parent: Bits,
+    /// The reverse arcs of the marked accounts.
+    pub to_child: Sides<Bits>,
+}
+
+impl Parents {
+    /// Heights rise strictly along the marks that this keeps.
+    pub fn guarded(
+        machine: &mut Machine,
+        graph: &Graph,
+        candidates: &Sides<Bits>,
+        height: &Int,
+    ) -> Result<Self, Abort> {
+        // The bounds of an `Int` are the caller's claim, so only its bits are used.
+        let height = Int::unsigned(height.bits());
+        let first = graph.first(candidates);
+        // A firm without a mark reads zero, and so does one whose reverse arc is a row of padding. Zero is
+        // above no height.
+        let heard = graph.neighbours(machine, height.bits())?;
+        let has_parent =
+            height.is_below(&graph.read(&first, &Sides::from_fn(|side| Int::unsigned(&heard[side]))));
+        let marks = Sides::from_fn(|side| {
+            first[side].when(&graph.groups(side).by_segment().spread_bits(&has_parent))
+        });
+        let marked = Sides::from_fn(|side| vec![graph.groups(side).marked(&marks[side])]);
+        let arrived = graph.swap(machine, &marked)?;
+        Ok(Self { marks, has_parent, to_child: Sides::from_fn(|side| arrived[side][0].clone()) })
+    }
+
+    pub fn places(&self, machine: &mut Machine, graph: &Graph) -> Result<Places, Abort> {
+        let Self { marks, has_parent, to_child } = self;
+        let last_place = 2 * graph.firms.len() as i128 - 1;
+        let place = |value: &Int| value.assume_range(0..=last_place);
+        let to_child = Sides::from_fn(|side| graph.groups(side).split(&Int::from(&to_child[side])));
+        let in_groups = Sides::from_fn(|side| {
+            to_child[side][1..].iter().fold(to_child[side][0].clone(), |sum, one| sum + one)
+        });
+        let groups = |side| graph.groups(side).by_segment();
+        let on_payables = groups(Payable).sum(&in_groups[Payable]);
+        let children = &on_payables + groups(Receivable).sum(&in_groups[Receivable]);
+
+        let is_root = !has_parent;
+        let always = Bits::constant(&graph.firms, true);
+        let exit = place(&machine.running_sums(&place(&children), &always)?.plus(-1));
+        let first = place(&(&exit - children));
+        let roots = machine.running_sums(&place(&Int::constant(&graph.firms, 0)), &is_root)?;
+        let as_root = place(&(Int::constant(&graph.firms, last_place + 1) - &roots));
+
+        // A parent tells each of its accounts the place that a child there would have. To spare most of an adder
+        // for each account, the carry out of the lowest bits travels as a bit of its own, and the child adds it.
+        let starts = Sides([first.clone(), place(&(&first + on_payables))]);
+        let told = Sides::from_fn(|side| {
+            let start = place(&groups(side).prefix_sums(&starts[side], &in_groups[side]).0);
+            let mut low = vec![Int::unsigned(&start.low_bits(GROUP_BITS))];
+            for is_child in &to_child[side][..GROUP_ACCOUNTS - 1] {
+                low.push(&low[low.len() - 1] + is_child);
+            }
+            let groups = graph.groups(side);
+            let high = groups.join(&vec![&start >> GROUP_BITS; GROUP_ACCOUNTS]);
+            [groups.join(&low).bits(), high.bits()].concat()
+        });
+        let heard = graph.swap(machine, &told)?;
+        let heard = graph.read(marks, &Sides::from_fn(|side| Int::unsigned(&heard[side])));
+        let as_child =
+            heard.assume_range(0..=(2 << GROUP_BITS) - 1) + (&(&heard >> (GROUP_BITS + 1)) << GROUP_BITS);
+        Ok(Places {
+            entry: Int::choose(&is_root, &as_root, &place(&as_child)),
+            exit,
+            is_first_root: is_root & !(&roots >> 1).is_nonzero(),
+        })
+    }
+}

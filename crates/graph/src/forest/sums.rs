@@ -1,0 +1,55 @@
+//! Sums over subtrees and over paths to the root, in a number of layers that does not depend on the forest's depth.
+//!
+//! Each is a running sum along the walk. They only record gates, and their adders ripple on from the caller's.
+
+use gridlock_circuit::{Abort, Bits, Int, Machine};
+
+use super::Forest;
+
+impl Forest<'_> {
+    /// For each firm, the sum over itself and all firms below it, wrapped around to the range of `values`.
+    pub fn subtree_sums(&self, machine: &mut Machine, values: &Int) -> Result<Int, Abort> {
+        let walked = self.to_walk(machine, &Int::constant(values.span(), 0), values)?;
+        self.sums_between_stops(machine, &walked.assume_range(values.range()))
+    }
+
+    /// The same without the firm itself.
+    pub fn descendant_sums(&self, machine: &mut Machine, values: &Int) -> Result<Int, Abort> {
+        let walked = self.to_walk(machine, values, &Int::constant(values.span(), 0))?;
+        self.sums_between_stops(machine, &walked.assume_range(values.range()))
+    }
+
+    /// For each firm, the sum from after its entry up to and including its exit.
+    fn sums_between_stops(&self, machine: &mut Machine, walked: &Int) -> Result<Int, Abort> {
+        let sums = machine.running_sums(walked, &Bits::constant(walked.span(), false))?;
+        let [at_entry, at_exit] = self.from_walk(machine, &sums)?;
+        Ok((at_exit - at_entry).assume_range(walked.range()))
+    }
+
+    /// For each firm, the sum over itself and all firms above it, wrapped around to the range of `values`.
+    pub fn ancestor_sums(&self, machine: &mut Machine, values: &Int) -> Result<Int, Abort> {
+        // An exit takes back what its entry added: it adds the complement, and one.
+        let is_exit = &self.shape.tour.is_exit;
+        let walked = self.to_walk(machine, values, values)?;
+        let walked = Int::from_fn(values.range(), |i| walked.bit(i) ^ is_exit);
+        let sums = machine.running_sums(&walked, is_exit)?;
+        let [at_entry, _] = self.from_walk(machine, &sums)?;
+        Ok(at_entry.assume_range(values.range()))
+    }
+
+    /// For each firm, the bitwise XOR over itself and all firms below it.
+    pub fn subtree_xors(&self, machine: &mut Machine, values: &Int) -> Result<Int, Abort> {
+        let walked = self.to_walk(machine, &Int::constant(values.span(), 0), values)?;
+        let xors = machine.running_xors(&walked)?;
+        let [at_entry, at_exit] = self.from_walk(machine, &xors)?;
+        Ok(at_exit.xor(&at_entry))
+    }
+
+    /// For each firm, the bitwise XOR over itself and all firms above it.
+    pub fn ancestor_xors(&self, machine: &mut Machine, values: &Int) -> Result<Int, Abort> {
+        let walked = self.to_walk(machine, values, values)?;
+        let xors = machine.running_xors(&walked)?;
+        let [at_entry, _] = self.from_walk(machine, &xors)?;
+        Ok(at_entry)
+    }
+}

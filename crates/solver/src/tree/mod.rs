@@ -1,0 +1,51 @@
+//! A spanning forest of nearly the greatest weight, along which prices and excess cross any distance at once.
+
+use std::ops::Deref;
+
+use gridlock_book::Side::Payable;
+use gridlock_circuit::{Abort, Bits, Int, Key, Machine, SecretState, Vector};
+use gridlock_graph::{Forest, Oblivious, Sides};
+
+const IN_USE: Key<Vector> = Key::new("tree");
+
+/// The solver's forest. It is kept from step to step.
+pub struct Tree<'a>(Forest<'a>);
+
+impl<'a> Tree<'a> {
+    /// Stores the tree that has no links.
+    pub fn plant(machine: &mut Oblivious, state: &mut SecretState) -> Result<(), Abort> {
+        let graph = machine.graph();
+        let none = Sides::from_fn(|side| Bits::constant(graph.accounts(side).inner(), false));
+        Forest::new(machine, &none, &Int::constant(&graph.firms, 0))?.store(machine, state, IN_USE)
+    }
+
+    /// The tree in use. This is free, except that a run that was resumed makes one tour.
+    pub fn load(machine: &mut Oblivious<'a, '_>, state: &mut SecretState) -> Result<Self, Abort> {
+        Forest::load(machine, state, IN_USE).map(Self)
+    }
+
+    /// Drops it from the state.
+    pub fn remove(machine: &Oblivious, state: &mut SecretState) {
+        Forest::remove(machine, state, IN_USE);
+    }
+
+    /// For each firm, the number of the payable that is its link, or zero.
+    pub fn read_links(&self, machine: &mut Machine, payables: &Int) -> Result<Int, Abort> {
+        Ok(self.at_parent_arc(&self.graph().copy_to_reverse_arcs(machine, payables)?))
+    }
+
+    /// For each payable, the number of the firm whose link it is, or zero.
+    pub fn write_links(&self, machine: &mut Machine, firms: &Int) -> Result<Int, Abort> {
+        let of_debtors = self.graph().accounts(Payable).spread(firms);
+        let of_creditors = self.graph().of_creditors(machine, firms)?;
+        Ok(Int::select([(&self.to_parent(Payable), of_debtors), (self.to_child(Payable), of_creditors)]))
+    }
+}
+
+impl<'a> Deref for Tree<'a> {
+    type Target = Forest<'a>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.0
+    }
+}
