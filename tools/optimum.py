@@ -52,20 +52,34 @@ def net_debts(debtors, creditors, cents):
     return net
 
 
-def optimum(invoices):
+def cheapest_setoffs(pairs: pd.DataFrame, costs: np.ndarray) -> np.ndarray:
     """The debt that remains is a cheapest flow from net debtors to net creditors."""
-    pairs = invoices[invoices.cents > 0].groupby(["debtor", "creditor"], as_index=False).cents.sum()
-    if pairs.empty:
-        return 0
     debtors, creditors, cents = (pairs[column].to_numpy() for column in ("debtor", "creditor", "cents"))
     net = net_debts(debtors, creditors, cents)
     solver = SimpleMinCostFlow()
-    arcs = solver.add_arcs_with_capacity_and_unit_cost(debtors, creditors, cents, np.ones_like(cents))
+    arcs = solver.add_arcs_with_capacity_and_unit_cost(debtors, creditors, cents, costs)
     solver.set_nodes_supplies(np.arange(len(net)), net)
     status = solver.solve()
     if status != solver.OPTIMAL:
         sys.exit(f"OR-Tools ended with {status}. Are the sums too large for 64 bits?")
-    return sum((cents - solver.flows(arcs)).tolist())
+    return cents - solver.flows(arcs)
+
+
+def optimum(invoices):
+    pairs = invoices[invoices.cents > 0].groupby(["debtor", "creditor"], as_index=False).cents.sum()
+    return 0 if pairs.empty else sum(cheapest_setoffs(pairs, np.ones(len(pairs), np.int64)).tolist())
+
+
+def left_to_honest_firms(invoices: pd.DataFrame, is_honest: np.ndarray) -> int:
+    """The least that any optimum sets off on the marked invoices.
+
+    A circle has fewer debts than there are firms, so a cent more in all outweighs every tie-break.
+    """
+    marked = invoices.assign(honest=is_honest)[invoices.cents > 0]
+    pairs = marked.groupby(["debtor", "creditor", "honest"], as_index=False).cents.sum()
+    honest = pairs.honest.to_numpy(bool)
+    firms = 1 + max(pairs.debtor.max(), pairs.creditor.max())
+    return sum(cheapest_setoffs(pairs, firms + 1 - honest.astype(np.int64))[honest].tolist())
 
 
 def checked_setoffs(invoices, setoffs_path):

@@ -6,11 +6,11 @@
     tools/quality.py --economies regions:60 --nights 30
     tools/quality.py --files my-economy.csv --mode until-optimal --max-blocks 20
 
-An economy is a kind of `gridlock generate`. After `:` may come its invoices a firm (30 otherwise), after
+An economy is a shape of shapes.py, or a kind of `gridlock generate`. After `:` may come its invoices a firm (30 otherwise), after
 each `+` a flag, and after `/` an attack of attacks.py. A seed names the economy and the solver's coins.
 
 Each result is checked here, and compared with the optimum from OR-Tools. Under an attack only invoices
-between honest firms count, and their optimum is that without the colluders, so a share may exceed 100%.
+between honest firms count, against the least that any exact optimum leaves them, so a share may exceed 100%.
 Needs a release build and `pip install ortools pandas`.
 """
 import argparse
@@ -27,7 +27,8 @@ import numpy as np
 import pandas as pd
 
 from attacks import ATTACKS, write_attacked
-from optimum import checked_setoffs, optimum, read_economy
+from optimum import checked_setoffs, left_to_honest_firms, optimum, read_economy
+from shapes import SHAPES, write_shape
 
 ROOT = Path(__file__).resolve().parent.parent
 COLUMNS = ["economy", "invoices", "share of optimum", "lost", "ANDs an invoice", "layers", "notes"]
@@ -35,6 +36,7 @@ SUITES = {
     "ordinary": ["market", "tiers", "regions", "nightly"],
     "real": ["payments:15", "wild-payments:15", "spot"],
     "thin": "line:15 river:15 plane:12 plane:3 plane:6+any-size uniform:1.5 uniform:4+any-size circle deep".split(),
+    "shapes": list(SHAPES),
     "attacks": [f"{kind}/{attack}" for kind in ("market", "nightly", "regions") for attack in ATTACKS],
 }
 
@@ -53,6 +55,8 @@ def generate(options, economy, firms, seed):
     base, _, attack = economy.partition("/")
     if attack:
         return cached(path, lambda out: write_attacked(attack, generate(options, base, firms, seed), out, seed))
+    if base in SHAPES:
+        return cached(path, lambda out: write_shape(base, firms, seed, out))
     kind, *variations = base.split("+")
     kind, _, invoices_a_firm = kind.partition(":")
     command = [options.binary, "generate", f"--economy={kind}", f"--firms={firms}", f"--seed={seed}"]
@@ -60,11 +64,15 @@ def generate(options, economy, firms, seed):
     return cached(path, lambda out: subprocess.run([*command, f"--out={out}"], check=True, stdout=subprocess.DEVNULL))
 
 
-def best_total(options, path, invoices):
-    """The optimum, remembered beside the economies that the cache holds."""
+def best_total(options, path, invoices, is_honest):
+    """The optimum, or what it leaves honest firms, remembered beside the economies that the cache holds."""
+
+    def solve():
+        return optimum(invoices) if is_honest.all() else left_to_honest_firms(invoices, is_honest)
+
     if path.parent != options.cache:
-        return optimum(invoices)
-    return int(cached(path.with_suffix(".opt"), lambda out: out.write_text(f"{optimum(invoices)}\n")).read_text())
+        return solve()
+    return int(cached(path.with_suffix(".opt"), lambda out: out.write_text(f"{solve()}\n")).read_text())
 
 
 def rehearse(options, path, seed, invoices):
@@ -106,8 +114,8 @@ def measure(options, path, seed):
     invoices = read_economy(path)
     setoffs, report = rehearse(options, path, seed, invoices)
     marks = pd.read_csv(path, usecols=lambda column: column == "honest")
-    counts = marks.honest.to_numpy(bool) if "honest" in marks else slice(None)
-    total, best = sum(setoffs[counts].tolist()), best_total(options, path, invoices[counts])
+    counts = marks.honest.to_numpy(bool) if "honest" in marks else np.ones(len(invoices), bool)
+    total, best = sum(setoffs[counts].tolist()), best_total(options, path, invoices, counts)
     share = total / best if best else 1
     notes = ["fell back"] * (report["fell_back"] is True) + ["not certified"] * (report["certified"] is False)
     notes += [f"{report['blocks']} more blocks"] * (report["blocks"] > 0)
