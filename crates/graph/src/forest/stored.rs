@@ -45,7 +45,9 @@ impl<'a> Forest<'a> {
         let [payables, receivables] =
             [Payable, Receivable].map(|side| marks_key(key, side).with(&marks[side]));
         let height = self.seniority(machine)?;
-        state.put(machine, &[payables, receivables, key.with(&height)])
+        state.put(machine, &[payables, receivables, key.with(&height)])?;
+        self.shape.seniority.get_or_init(|| height);
+        Ok(())
     }
 
     /// Undoes [`Forest::store`]. This is free, except that a run that was resumed makes the same tour again.

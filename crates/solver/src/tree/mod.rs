@@ -1,4 +1,14 @@
 //! A spanning forest of nearly the greatest weight, along which prices and excess cross any distance at once.
+//!
+//! [`Mend`] keeps it so as the weights change, and [`Tree::probe`] says how stiff each subtree is. Neither opens anything
+//! but the tours of forests, which `docs/forest.md` shows to be uniform.
+
+mod mend;
+mod probe;
+mod rounds;
+#[cfg(test)]
+mod tests;
+mod weak_links;
 
 use std::ops::Deref;
 
@@ -6,7 +16,20 @@ use gridlock_book::Side::Payable;
 use gridlock_circuit::{Abort, Bits, Int, Key, Machine, SecretState, Vector};
 use gridlock_graph::{Forest, Oblivious, Sides};
 
+pub use self::mend::{MEND_WEIGHTS, Mend, MendStage, Mending};
+pub use self::probe::Probe;
+
+/// A weight is a logarithm to base 2 of so many bits.
+const WEIGHT_BITS: usize = 6;
+
 const IN_USE: Key<Vector> = Key::new("tree");
+const MENDED: Key<Vector> = Key::new("mended tree");
+
+/// The arguments of the next forest.
+struct Proposal {
+    candidates: Sides<Bits>,
+    height: Int,
+}
 
 /// The solver's forest. It is kept from step to step.
 pub struct Tree<'a>(Forest<'a>);
@@ -24,9 +47,18 @@ impl<'a> Tree<'a> {
         Forest::load(machine, state, IN_USE).map(Self)
     }
 
-    /// Drops it from the state.
+    /// Puts the result of a [`Mend`] that has ended in the place of the tree in use.
+    pub fn adopt_mended(machine: &mut Oblivious, state: &mut SecretState) -> Result<(), Abort> {
+        Forest::load(machine, state, MENDED)?.store(machine, state, IN_USE)?;
+        Forest::remove(machine, state, MENDED);
+        Ok(())
+    }
+
+    /// Drops it from the state, with any mend that is under way.
     pub fn remove(machine: &Oblivious, state: &mut SecretState) {
         Forest::remove(machine, state, IN_USE);
+        Forest::remove(machine, state, MENDED);
+        state.remove(MEND_WEIGHTS);
     }
 
     /// For each firm, the number of the payable that is its link, or zero.

@@ -1,0 +1,53 @@
+//! Finds the links that a heavier account bypasses, by the XOR sketch of a cut (Kapron, King and Mountjoy, 2013).
+//!
+//! Each account has a random word whose length is its weight. In the XOR over a subtree, the words of the accounts
+//! inside it cancel. So the length of what is left is never more than the weight of the heaviest account that leaves
+//! the subtree. It is that weight, unless an even number of accounts have it.
+
+use gridlock_book::Side::Payable;
+use gridlock_circuit::{Abort, Bits, Coins, Groups, Int, Machine};
+use gridlock_graph::{Forest, Sides};
+
+use super::{Proposal, WEIGHT_BITS};
+
+/// The random bits after a word's leading one. The others are zero.
+pub(super) const RANDOM_BITS: usize = 5;
+pub(super) const WORDS: &str = "words of the cuts";
+/// A word is shifted by the low bits of its weight for each account, and by the others once for each group.
+const FINE_BITS: usize = 3;
+
+/// The same forest without the links of weight 0, and without those whose rival weighs at least `weak` more.
+pub(super) fn cut(
+    machine: &mut Machine,
+    forest: &Forest,
+    weights: &Int,
+    weak: u32,
+    coins: Coins,
+    number: usize,
+) -> Result<Proposal, Abort> {
+    let graph = forest.graph();
+    let random = coins.draw(WORDS, number, graph.accounts(Payable).inner(), RANDOM_BITS);
+    let (weights, random) = graph.copy_to_reverse_arcs_with(machine, weights, random.bits())?;
+    let words = graph.lone(|side| words(graph.groups(side), &weights[side], &random[side]));
+    let rival = forest.subtree_xors(machine, &words)?.bit_length();
+
+    let own = forest.at_parent_arc(&weights);
+    let stays = rival.is_below(&own.plus(weak.into())) & own.is_nonzero();
+    Ok(Proposal {
+        candidates: Sides::from_fn(|side| forest.to_parent(side) & graph.accounts(side).spread_bits(&stays)),
+        height: forest.seniority(machine)?,
+    })
+}
+
+/// The XOR of the words of each firm's accounts on one side.
+fn words(groups: &Groups, weight: &Int, random: &[Bits]) -> Int {
+    let always = Bits::constant(weight.span(), true);
+    let leading = Int::unsigned(&[random, std::slice::from_ref(&always)].concat());
+    let fine = groups.split(&leading.shifted_left(&Int::unsigned(&weight.low_bits(FINE_BITS))));
+    let coarse = groups.split(&Int::unsigned(&(weight >> FINE_BITS).one_hot(&always)));
+    let cases = fine.iter().zip(&coarse).flat_map(|(fine, coarse)| {
+        coarse.bits().iter().enumerate().map(move |(digit, is)| (is, fine << (digit << FINE_BITS)))
+    });
+    let word = &Int::select(cases) >> (RANDOM_BITS + 1);
+    groups.by_segment().xor(&Int::unsigned(&word.low_bits((1 << WEIGHT_BITS) - 1)))
+}
