@@ -1,0 +1,105 @@
+//! The arithmetic that the descent's parts share: logarithms, shifts by secret amounts, and maxima by firm.
+
+use gridlock_book::Side;
+use gridlock_circuit::{Bits, Int};
+use gridlock_graph::Graph;
+
+/// A vector this long is bound by its gates, and a shorter one by its layers.
+const LONG_VECTOR: usize = 1 << 19;
+
+/// The lowest bits, read as a number from zero up.
+pub fn low(value: &Int, width: usize) -> Int {
+    Int::unsigned(&value.low_bits(width))
+}
+
+/// The lowest bits, read in two's complement.
+pub fn wrapped(value: &Int, width: usize) -> Int {
+    value.assume_range(-(1 << (width - 1))..=(1 << (width - 1)) - 1)
+}
+
+/// Every bit flipped where `condition` is set, which gives `-1 - value`. This is free.
+pub fn complemented_when(value: &Int, condition: &Bits) -> Int {
+    let most = *value.range().end().max(&!value.range().start());
+    Int::from_fn(!most..=most, |i| value.bit(i) ^ condition)
+}
+
+pub fn plus(value: &Int, constant: i32) -> Int {
+    value.plus(constant.into())
+}
+
+pub fn at_least(value: &Int, least: i32) -> Int {
+    value.max(&Int::constant(value.span(), least.into()))
+}
+
+pub fn at_most(value: &Int, most: i32) -> Int {
+    value.min(&Int::constant(value.span(), most.into()))
+}
+
+/// Vector `k` says where the number is `k`.
+pub fn one_hot(value: &Int) -> Vec<Bits> {
+    value.one_hot(&Bits::constant(value.span(), true))
+}
+
+/// Bit `k` says where the number exceeds `k`, so it is `2^value - 1`.
+pub fn mask(value: &Int) -> Int {
+    let cases = one_hot(value);
+    let mut bits = cases[1..].to_vec();
+    (1..bits.len()).rev().for_each(|i| bits[i - 1] = &bits[i - 1] ^ &bits[i]);
+    Int::unsigned(&bits)
+}
+
+/// The logarithm in quarters of a bit: the place of the highest one, and the two bits after it. That of zero is zero.
+pub fn log(value: &Int) -> Int {
+    let ones = value.shallow_thermometer();
+    let after_highest = |distance: usize| {
+        let case = |i: usize| (ones.bit(i) ^ ones.bit(i + 1)) & value.bit(i - distance);
+        Bits::parity_of(value.span(), (distance..value.bits().len()).map(case))
+    };
+    let place = Int::reading(&ones.bits()[1..]);
+    let bits = [&[after_highest(2), after_highest(1)], place.bits()].concat();
+    Int::unsigned(&bits).assume_range(0..=4 * place.range().end() + 3)
+}
+
+/// Each firm's largest number on one side. None is negative.
+pub fn largest(graph: &Graph, side: Side, values: &Int) -> Int {
+    graph.accounts(side).reduce(values, |left, right| match left.span().len() > LONG_VECTOR {
+        true => left.max(right),
+        false => left.pipelined_max(right),
+    })
+}
+
+/// A secret amount to shift by, as two one-hot digits. They are decoded once, and then a shift takes two layers.
+pub struct Shifter {
+    pub coarse: Vec<Bits>,
+    pub fine: Vec<Bits>,
+}
+
+impl Shifter {
+    pub fn new(amount: &Int, fine_bits: usize) -> Self {
+        Self { coarse: one_hot(&(amount >> fine_bits)), fine: one_hot(&low(amount, fine_bits)) }
+    }
+
+    /// The lowest `width` bits of `value / 2^amount`, and where it has more. No value is negative.
+    pub fn right(&self, value: &Int, width: usize) -> (Int, Bits) {
+        let stride = self.fine.len();
+        let (value, overflows) = select_shift(value, &self.coarse, stride, width + stride - 1);
+        let (value, overflows_narrowly) = select_shift(&value, &self.fine, 1, width);
+        (value, overflows | overflows_narrowly)
+    }
+}
+
+/// A shift by `stride` times the number of the case that is set.
+fn select_shift(value: &Int, cases: &[Bits], stride: usize, width: usize) -> (Int, Bits) {
+    let span = value.span();
+    let above = value.bits().get(width..).unwrap_or_default();
+    let blocks = Vec::from_iter(above.chunks(stride).map(|block| Bits::any(span, block)));
+    let overflows = match blocks.is_empty() {
+        true => Bits::constant(span, false),
+        false => {
+            let any_from = Int::unsigned(&blocks).shallow_thermometer();
+            Bits::parity_of(span, cases.iter().zip(any_from.bits()).map(|(is, any)| is & any))
+        }
+    };
+    let shifts = cases.iter().enumerate().map(|(case, is)| (is, low(&(value >> (case * stride)), width)));
+    (low(&Int::select(shifts), width), overflows)
+}

@@ -1,0 +1,139 @@
+//! The point that the descent has reached, between two Newton steps.
+
+use gridlock_book::Side::{Payable, Receivable};
+use gridlock_circuit::{Abort, Bits, Int, Key, Machine, SecretState, Vector};
+use gridlock_graph::Graph;
+
+use super::numbers::{at_least, at_most, largest, log, low, one_hot, plus};
+use super::schedule::{
+    CAPACITY_BITS, DIGIT_BITS, DescentSchedule, FLOW_FRACTION, PRICE_FRACTION, TRIAL_BITS,
+};
+
+/// For each payable, where its flow is. Logarithms are in quarters of a bit.
+pub struct Point {
+    /// Whether its nearer bound is its capacity, and not zero.
+    pub is_full: Bits,
+    /// Its distance from that bound is `room * 2^(DIGIT_BITS * unit)`.
+    pub room: Int,
+    pub unit: Int,
+    /// The logarithm of the amount that its barrier is in proportion to.
+    pub scale: Int,
+    /// The logarithm of its dual slack, before the floors of the next step.
+    pub slack: Int,
+    /// The place of the highest bit of its gain.
+    pub gain_bits: Int,
+}
+
+/// The accounts' capacities, as the descent sees them.
+pub struct Capacities {
+    /// In units of flow.
+    pub amount: Int,
+    /// Their logarithm, which is zero only where they are.
+    pub size: Int,
+}
+
+const SIZE: Key<Vector> = Key::new("descent: sizes");
+const POINT: [Key<Vector>; 6] = [
+    Key::new("descent: nearer bounds"),
+    Key::new("descent: rooms"),
+    Key::new("descent: units"),
+    Key::new("descent: scales"),
+    Key::new("descent: slacks"),
+    Key::new("descent: lengths of gains"),
+];
+
+/// One side's capacities in cents, up to [`CAPACITY_BITS`].
+pub fn clipped_capacity(graph: &Graph, side: gridlock_book::Side) -> Int {
+    graph.capacity(side).saturate(CAPACITY_BITS)
+}
+
+impl Capacities {
+    pub fn new(graph: &Graph) -> Self {
+        let amount = &clipped_capacity(graph, Payable) << FLOW_FRACTION;
+        Self { size: log(&low(&amount, amount.bits().len().max(2))), amount }
+    }
+
+    pub fn store(&self, machine: &mut Machine, state: &mut SecretState) -> Result<(), Abort> {
+        state.put(machine, &[SIZE.with(&self.size)])
+    }
+
+    pub fn load(state: &mut SecretState, graph: &Graph) -> Self {
+        let amount = &clipped_capacity(graph, Payable) << FLOW_FRACTION;
+        Self { size: state.get(SIZE, amount.span()), amount }
+    }
+
+    pub fn remove(state: &mut SecretState) {
+        state.remove(SIZE);
+    }
+}
+
+impl Point {
+    /// Every flow starts at a power of two, well below a bound on what circles can pass through its account.
+    pub fn start(
+        machine: &mut Machine,
+        graph: &Graph,
+        schedule: &DescentSchedule,
+        size: &Int,
+    ) -> Result<Self, Abort> {
+        let start = schedule.start();
+        let mut bound = size.clone();
+        for _ in 0..schedule.tightenings {
+            bound = tighten(machine, graph, &bound)?;
+        }
+        let beyond_knee = plus(&bound, -start.knee).positive_part();
+        let scale = at_most(&bound, start.knee) + (&beyond_knee >> 2);
+        let bits = at_least(&(&plus(&scale, 2 - start.below_bound) >> 2), 0);
+        let room = low(&bits, DIGIT_BITS.ilog2() as usize).one_hot(&size.is_nonzero());
+        let span = size.span();
+        Ok(Self {
+            is_full: Bits::constant(span, false),
+            room: low(&Int::unsigned(&room), TRIAL_BITS),
+            unit: &bits >> DIGIT_BITS.ilog2() as usize,
+            scale,
+            slack: Int::constant(span, start.slack.into()),
+            gain_bits: Int::constant(span, PRICE_FRACTION as i128),
+        })
+    }
+
+    /// The logarithm of each room, in units of flow.
+    pub fn log_of_room(&self) -> Int {
+        let place = self.unit.when(&self.room.is_nonzero());
+        log(&self.room) + (&place << (2 + DIGIT_BITS.ilog2() as usize))
+    }
+
+    /// Each flow, rounded to the nearest cent.
+    pub fn flow(&self, graph: &Graph) -> Int {
+        let capacity = clipped_capacity(graph, Payable);
+        let room = widen(&self.room, &one_hot(&self.unit), capacity.bits().len() + FLOW_FRACTION);
+        let room = Int::constant(room.span(), 0).plus_rounded(&room, FLOW_FRACTION);
+        Int::choose(&self.is_full, &(&capacity - &room), &room).assume_range(0..=*capacity.range().end())
+    }
+
+    pub fn parts(&self) -> Vec<(Key<Vector>, Int)> {
+        let Self { is_full, room, unit, scale, slack, gain_bits } = self;
+        POINT
+            .into_iter()
+            .zip([&Int::from(is_full), room, unit, scale, slack, gain_bits].map(Int::clone))
+            .collect()
+    }
+
+    pub fn take(state: &mut SecretState, graph: &Graph) -> Self {
+        let [is_full, room, unit, scale, slack, gain_bits] =
+            POINT.map(|key| state.take(key, graph.accounts(Payable).inner()));
+        Self { is_full: is_full.bit(0), room, unit, scale, slack, gain_bits }
+    }
+}
+
+/// The lowest `width` bits of a number in units of flow, from one in a one-hot `unit`.
+pub fn widen(value: &Int, unit: &[Bits], width: usize) -> Int {
+    let cases = unit.iter().enumerate().map(|(digit, is)| (is, low(&(value << (DIGIT_BITS * digit)), width)));
+    low(&Int::select(cases), width)
+}
+
+/// No account's bound stays above the largest of its debtor's receivables, or of its creditor's payables.
+fn tighten(machine: &mut Machine, graph: &Graph, bound: &Int) -> Result<Int, Abort> {
+    let both = graph.copy_to_reverse_arcs(machine, bound)?;
+    let before = graph.accounts(Payable).spread(&largest(graph, Receivable, &both[Receivable]));
+    let after = graph.of_creditors(machine, &largest(graph, Payable, bound))?;
+    Ok(bound.min(&before).min(&after))
+}

@@ -1,0 +1,279 @@
+//! The public counts of a descent, and the constants of each of its steps.
+//!
+//! Everything is an integer, so that all servers compute the same circuit. `journal/the-descent.md` says how the
+//! numbers were found.
+
+use crate::Census;
+
+/// Fraction bits of a flow. The unit is public, so that no book can change another firm's.
+pub const FLOW_FRACTION: usize = 8;
+/// An account counts up to this many bits of cents, which is 8,192 of the largest invoices.
+pub const CAPACITY_BITS: usize = 53;
+/// Fraction bits of a price or a gain.
+pub const PRICE_FRACTION: usize = 12;
+/// The bits of a price or a gain, its sign included. Prices wrap around, so only their differences mean anything.
+pub const PRICE_BITS: usize = 28;
+/// A weight of `w` moves 2^(`w` − this) units of flow for a gain of 1.
+pub const WEIGHT_FRACTION: usize = 8;
+/// The greatest weight. Only an account with no capacity has weight 0.
+pub const HEAVIEST: i32 = 63;
+/// The bits of a trial room, in its account's unit.
+pub const TRIAL_BITS: usize = 13;
+/// An account's unit is 2 to a multiple of this.
+pub const DIGIT_BITS: usize = 4;
+/// The bits of a step of a price, without its sign.
+pub const STEP_BITS: usize = PRICE_FRACTION + 7;
+/// The limit on a subtree's step has at least this many bits.
+pub const LEAST_STEP_BITS: usize = 2;
+/// A firm's total weight leaves out accounts that are this many bits lighter than its heaviest.
+pub const SUMMED_WEIGHTS: usize = 16;
+
+/// How long a descent runs.
+#[derive(Clone, Debug)]
+pub struct DescentSchedule {
+    /// Newton steps. There are at least two.
+    pub steps: usize,
+    /// Iterations in the first step, after a third and two thirds of the steps, and in the last.
+    pub iterations: [usize; 4],
+    /// The most iterations between two checkpoints.
+    pub iterations_a_stage: usize,
+    /// The next step's tree is mended beside this many last iterations, from the weights that they predict.
+    pub iterations_beside_mend: usize,
+    /// Rounds of Borůvka's method for the first tree.
+    pub first_rounds: usize,
+    /// The same for each later one.
+    pub rounds: usize,
+    /// The random sums from which a subtree's stiffness is estimated.
+    pub samples: usize,
+    /// Passes that bound each account by the largest ones before and after it, for the starting point.
+    pub tightenings: usize,
+    pub(super) tuning: Tuning,
+}
+
+/// A quantity in hundredths, in the first step, after a third and two thirds of the steps, and in the last.
+pub type Curve = [i32; 4];
+
+/// The constants of [`Start`] and [`Rule`], in hundredths. Logarithms are in bits.
+#[derive(Clone, Debug)]
+pub struct Tuning {
+    pub knee: i32,
+    pub below_bound: i32,
+    pub first_slack: i32,
+    pub barrier: Curve,
+    pub least_scale: Curve,
+    pub scale_fall: Curve,
+    pub scale_over: Curve,
+    pub least_slack: Curve,
+    pub slack_fall: Curve,
+    pub inward: Curve,
+    pub boost: Curve,
+    pub most_pull: Curve,
+    pub pull_over_slack: Curve,
+    pub keep: Curve,
+    pub firm_gain: Curve,
+    pub subtree_gain: Curve,
+    pub limit: Curve,
+    pub momentum: Curve,
+    pub ramp: Curve,
+    pub firm_momentum: Curve,
+    pub lead: Curve,
+    pub weak: Curve,
+}
+
+const TUNING: Tuning = Tuning {
+    knee: 1550,
+    below_bound: 437,
+    first_slack: -320,
+    barrier: [302, -761, -1090, -2260],
+    least_scale: [375; 4],
+    scale_fall: [528; 4],
+    scale_over: [11; 4],
+    least_slack: [-918, -53, -340, 200],
+    slack_fall: [150; 4],
+    inward: [270; 4],
+    boost: [35; 4],
+    most_pull: [243, 62, -119, -300],
+    pull_over_slack: [65; 4],
+    keep: [-73, 32, 137, 242],
+    firm_gain: [18, 36, 54, 72],
+    subtree_gain: [67, 122, 176, 231],
+    limit: [-152, -179, -207, -234],
+    momentum: [57, 52, 46, 41],
+    ramp: [79; 4],
+    firm_momentum: [17; 4],
+    lead: [138, 98, 59, 19],
+    weak: [200; 4],
+};
+
+/// The constants of the starting point. All are logarithms in quarters of a bit.
+pub struct Start {
+    /// A bound beyond this counts for a quarter of its excess, so that giant debts start far from full.
+    pub knee: i32,
+    /// How far a flow starts below its bound.
+    pub below_bound: i32,
+    /// Every account's slack.
+    pub slack: i32,
+}
+
+/// The constants of one Newton step. Logarithms are in quarters of a bit, unless they are said to be in bits.
+pub struct Rule {
+    pub iterations: usize,
+    /// The barrier parameter μ, over an account's scale.
+    pub barrier: i32,
+    /// A scale is at least this, falls by at most that, and is this far over the rooms at its firms.
+    pub least_scale: i32,
+    pub scale_fall: i32,
+    pub scale_over: i32,
+    /// A slack is at least this, and falls by at most that.
+    pub least_slack: i32,
+    pub slack_fall: i32,
+    /// A gain that leads away from the nearer bound counts for this much less slack.
+    pub inward: i32,
+    /// A weight is this much more than room over slack.
+    pub boost: i32,
+    /// The barrier's pull is at most this, and at most that over the slack.
+    pub most_pull: i32,
+    pub pull_over_slack: i32,
+    /// In bits, how far a room may shrink, and how far it may grow.
+    pub keep: usize,
+    pub growth: usize,
+    /// How much longer than a Jacobi step a firm's step is, and a subtree's.
+    pub firm_gain: i32,
+    pub subtree_gain: i32,
+    /// In bits, a subtree's longest step over its link's gain.
+    pub limit: i32,
+    /// The step begins by repeating this many eighths of the last one's change of prices.
+    pub lead: i32,
+    /// In bits, how much heavier an account must be to replace a link.
+    pub weak: u32,
+    momentum: i32,
+    ramp: i32,
+    firm_momentum: i32,
+}
+
+/// How the prices of firms, or of subtrees, move in one iteration.
+#[derive(Clone, Copy)]
+pub struct Pace {
+    /// The eighths of the last move that are repeated.
+    pub momentum: i32,
+    pub is_first: bool,
+    /// Whether the step counts half.
+    pub is_gentle: bool,
+    pub may_double: bool,
+}
+
+impl DescentSchedule {
+    /// The schedule for a night of this size.
+    pub fn for_census(_: Census) -> Self {
+        Self {
+            steps: 28,
+            iterations: [9, 9, 10, 11],
+            iterations_a_stage: 2,
+            iterations_beside_mend: 3,
+            first_rounds: 9,
+            rounds: 2,
+            samples: 4,
+            tightenings: 4,
+            tuning: TUNING,
+        }
+    }
+
+    /// The iterations of all steps together.
+    pub fn total_iterations(&self) -> usize {
+        self.iterations_before(self.steps)
+    }
+
+    pub(super) fn iterations_before(&self, step: usize) -> usize {
+        (0..step).map(|step| self.rule(step).iterations).sum()
+    }
+
+    /// After how many of its iterations a step predicts the next one's weights.
+    pub(super) fn prediction(&self, step: usize) -> Option<usize> {
+        let beside = self.iterations_beside_mend;
+        (step + 1 < self.steps).then(|| self.rule(step).iterations.saturating_sub(beside).max(1))
+    }
+
+    pub(super) fn start(&self) -> Start {
+        Start {
+            knee: quarters(self.tuning.knee) + 4 * FLOW_FRACTION as i32,
+            below_bound: quarters(self.tuning.below_bound),
+            slack: quarters(self.tuning.first_slack),
+        }
+    }
+
+    pub(super) fn rule(&self, step: usize) -> Rule {
+        let tuning = &self.tuning;
+        let at = |curve: Curve| self.interpolate(curve, step);
+        let steps_left = self.steps - 1 - step;
+        // The golden ratio spreads the steps that round up evenly among those that round down.
+        let dither = (step * 618 % 1000) as i32 / 10 - 50;
+        Rule {
+            iterations: whole(at(self.iterations.map(|count| 100 * count as i32))).max(2) as usize,
+            barrier: quarters(at(tuning.barrier)),
+            least_scale: quarters(at(tuning.least_scale)),
+            scale_fall: quarters(at(tuning.scale_fall)),
+            scale_over: quarters(at(tuning.scale_over)),
+            least_slack: quarters(at(tuning.least_slack)),
+            slack_fall: quarters(at(tuning.slack_fall)),
+            inward: quarters(at(tuning.inward)),
+            boost: quarters(at(tuning.boost)),
+            most_pull: quarters(at(tuning.most_pull)),
+            pull_over_slack: quarters(at(tuning.pull_over_slack)),
+            // The last step goes all the way to the bounds, and the last three trade growth for precision.
+            keep: if steps_left == 0 { 20 } else { whole(at(tuning.keep) + dither).max(1) as usize },
+            growth: 2 + steps_left.min(3),
+            firm_gain: quarters(at(tuning.firm_gain)),
+            subtree_gain: quarters(at(tuning.subtree_gain)),
+            limit: whole(at(tuning.limit)),
+            lead: whole(at(tuning.lead)).max(0),
+            weak: whole(at(tuning.weak)).max(1) as u32,
+            momentum: at(tuning.momentum),
+            ramp: at(tuning.ramp),
+            firm_momentum: at(tuning.firm_momentum),
+        }
+    }
+
+    fn interpolate(&self, curve: Curve, step: usize) -> i32 {
+        let last = self.steps - 1;
+        let corner = (3 * step / last).min(2);
+        let beyond = (3 * step - corner * last) as i32;
+        curve[corner] + (curve[corner + 1] - curve[corner]) * beyond / last as i32
+    }
+}
+
+impl Rule {
+    /// No account's gain is shifted right by less than this to give its move.
+    pub fn least_shift(&self) -> i32 {
+        let most_room_bits = (TRIAL_BITS - self.growth) as i32;
+        PRICE_FRACTION as i32 - most_room_bits - (self.boost - self.least_slack + 3).div_euclid(4)
+    }
+
+    pub fn of_firms(&self, iteration: usize) -> Pace {
+        let is_first = iteration == 0;
+        let momentum = self.momentum(iteration, self.firm_momentum);
+        Pace { momentum, is_first, is_gentle: is_first, may_double: false }
+    }
+
+    pub fn of_subtrees(&self, iteration: usize) -> Pace {
+        let momentum = self.momentum(iteration, 0);
+        Pace {
+            momentum,
+            is_first: iteration == 0,
+            is_gentle: false,
+            may_double: iteration + 2 < self.iterations,
+        }
+    }
+
+    fn momentum(&self, iteration: usize, extra: i32) -> i32 {
+        let ramp = self.ramp * iteration as i32 / (self.iterations as i32 - 1) - self.ramp / 2;
+        whole(8 * (self.momentum + ramp + extra)).clamp(0, 7)
+    }
+}
+
+fn whole(hundredths: i32) -> i32 {
+    (hundredths + 50).div_euclid(100)
+}
+
+fn quarters(hundredths: i32) -> i32 {
+    whole(4 * hundredths)
+}

@@ -1,0 +1,351 @@
+//! The descent on plain integers. Given the same trees it has the circuit's result, bit for bit.
+
+use super::super::schedule::*;
+
+/// The accounts of some firms.
+pub struct Network {
+    pub firms: usize,
+    pub debtor: Vec<u32>,
+    pub creditor: Vec<u32>,
+    pub capacity: Vec<i64>,
+}
+
+/// A forest: its firms with each after its parent, and for each firm its parent and its account to it.
+#[derive(Clone, Default)]
+pub struct PlainTree {
+    pub order: Vec<u32>,
+    pub link: Vec<Option<(u32, u32)>>,
+}
+
+/// Where the model gets its trees from.
+pub trait Trees {
+    /// The tree for a step, made from the last one.
+    fn mend(&mut self, step: usize, weights: &[i32]) -> PlainTree;
+    /// The divisors of that tree's subtrees.
+    fn probe(&mut self, step: usize, weights: &[i32]) -> Vec<i32>;
+}
+
+/// What a descent leaves.
+pub struct Outcome {
+    pub flow: Vec<i64>,
+    pub prices: Vec<i32>,
+    pub tree: PlainTree,
+}
+
+impl Network {
+    pub fn ends(&self) -> impl Iterator<Item = (usize, usize)> + '_ {
+        self.debtor.iter().zip(&self.creditor).map(|(&from, &to)| (from as usize, to as usize))
+    }
+
+    /// What each firm's payables carry beyond its receivables.
+    pub fn imbalance(&self, flow: impl Iterator<Item = i64>) -> Vec<i64> {
+        let mut sums = vec![0_i64; self.firms];
+        for ((from, to), flow) in self.ends().zip(flow) {
+            sums[from] = sums[from].wrapping_add(flow);
+            sums[to] = sums[to].wrapping_sub(flow);
+        }
+        sums
+    }
+
+    /// Each firm's largest number on its payables, and on its receivables.
+    fn largest(&self, values: &[i32]) -> Vec<[i32; 2]> {
+        let mut largest = vec![[0; 2]; self.firms];
+        for ((from, to), &value) in self.ends().zip(values) {
+            largest[from][0] = value.max(largest[from][0]);
+            largest[to][1] = value.max(largest[to][1]);
+        }
+        largest
+    }
+
+    fn gains<'a>(&'a self, prices: &'a [i32]) -> impl Iterator<Item = i32> + 'a {
+        self.ends().map(|(from, to)| wrap_price(prices[to] - prices[from] + (1 << PRICE_FRACTION)))
+    }
+}
+
+impl PlainTree {
+    pub fn up<T: Copy>(&self, mut values: Vec<T>, join: impl Fn(T, T) -> T) -> Vec<T> {
+        for &firm in self.order.iter().rev() {
+            if let Some((parent, _)) = self.link[firm as usize] {
+                values[parent as usize] = join(values[parent as usize], values[firm as usize]);
+            }
+        }
+        values
+    }
+
+    pub fn down<T: Copy>(&self, mut values: Vec<T>, join: impl Fn(T, T) -> T) -> Vec<T> {
+        for &firm in &self.order {
+            if let Some((parent, _)) = self.link[firm as usize] {
+                values[firm as usize] = join(values[parent as usize], values[firm as usize]);
+            }
+        }
+        values
+    }
+}
+
+pub fn top(value: i64) -> i32 {
+    (value | 1).ilog2() as i32
+}
+
+pub fn log(value: i64) -> i32 {
+    4 * top(value) + ((value as u64) << (63 - top(value)) >> 61 & 3) as i32
+}
+
+fn wrap_price(price: i32) -> i32 {
+    price << (32 - PRICE_BITS) >> (32 - PRICE_BITS)
+}
+
+fn magnitude(value: i64) -> i64 {
+    value ^ value >> 63
+}
+
+/// One account, between steps. Its room is in units of flow.
+#[derive(Clone, Copy)]
+struct Point {
+    capacity: i64,
+    room: i64,
+    is_full: bool,
+    scale: i32,
+    slack: i32,
+    gain_bits: i32,
+}
+
+/// One account, within a step.
+#[derive(Clone, Copy)]
+struct Window {
+    centre: i16,
+    most: i16,
+    shift: i8,
+    unit_bits: u8,
+    is_full: bool,
+}
+
+impl Point {
+    fn floored_slack(&self, rule: &Rule) -> i32 {
+        self.slack.max(rule.least_slack).max(self.scale - log(self.capacity) + rule.barrier + 4)
+    }
+
+    fn weight(&self, rule: &Rule) -> i32 {
+        let bits = (log(self.room) - self.floored_slack(rule) + rule.boost + 2) >> 2;
+        if self.capacity == 0 { 0 } else { (bits + WEIGHT_FRACTION as i32).clamp(1, HEAVIEST) }
+    }
+
+    fn rescale(&mut self, rule: &Rule, at_debtor: i32, at_creditor: i32) {
+        let between = at_debtor.min(at_creditor) + (magnitude((at_debtor - at_creditor).into()) >> 2) as i32;
+        let least = rule.least_scale.max(self.scale - rule.scale_fall);
+        self.scale = least.max(between + rule.scale_over).min(log(self.capacity));
+        self.slack = self.floored_slack(rule);
+    }
+
+    fn window(&self, rule: &Rule) -> Window {
+        let room = log(self.room);
+        let reach = ((room + 2) >> 2) + rule.growth as i32;
+        let unit_bits = (reach + DIGIT_BITS as i32 - 1 - TRIAL_BITS as i32).max(0) & -(DIGIT_BITS as i32);
+        let per_gain = self.weight(rule) - WEIGHT_FRACTION as i32 - unit_bits;
+        let pull =
+            (self.scale + rule.barrier - room).min(rule.most_pull).min(self.slack + rule.pull_over_slack);
+        let pull = pull + 4 * per_gain;
+        let pull = match pull >> 2 {
+            _ if log(self.capacity) - room < 8 => 0,
+            ..-1 => 0,
+            -1 => 1,
+            place => (9 + 2 * (pull & 3)) << place.min(TRIAL_BITS as i32 - 2) >> 3,
+        };
+        Window {
+            centre: (self.room >> unit_bits) as i16 + pull as i16,
+            most: ((1 << (reach - unit_bits)) - 1).min(self.capacity >> unit_bits) as i16,
+            shift: (PRICE_FRACTION as i32 - per_gain).clamp(rule.least_shift(), rule.least_shift() + 31)
+                as i8,
+            unit_bits: unit_bits as u8,
+            is_full: self.is_full,
+        }
+    }
+
+    fn moved(&self, rule: &Rule, window: &Window, gain: i32) -> Self {
+        let capacity = self.capacity >> window.unit_bits;
+        let was = self.room >> window.unit_bits;
+        let room = window.trial(gain).max(was >> rule.keep).min(capacity - ((capacity - was) >> rule.keep));
+        let is_full = self.is_full ^ (2 * room > capacity);
+        let size = log(magnitude(gain.into()));
+        let inward = if (gain < 0) == is_full { rule.inward } else { 0 };
+        Self {
+            room: room.min(capacity - room) << window.unit_bits,
+            is_full,
+            slack: (size - 4 * PRICE_FRACTION as i32 - inward).max(self.slack - rule.slack_fall),
+            gain_bits: size >> 2,
+            ..*self
+        }
+    }
+}
+
+impl Window {
+    fn trial(&self, gain: i32) -> i64 {
+        let length = (magnitude(i64::from(gain) << 21) >> (20 + self.shift) as u32) + 1;
+        let moved = if (gain < 0) == self.is_full { length >> 1 } else { -(length >> 1) };
+        (i64::from(self.centre) + moved).max(0).min(self.most.into())
+    }
+
+    /// The flow, less the capacity of a full account.
+    fn change(&self, gain: i32) -> i64 {
+        let room = self.trial(gain) << self.unit_bits;
+        if self.is_full { -room } else { room }
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Stepper {
+    divisor: i32,
+    limit: i32,
+    longest: i32,
+    fell: bool,
+    may_double: bool,
+    velocity: i32,
+}
+
+impl Stepper {
+    fn new(divisor: i32, limit_bits: i32) -> Self {
+        Self { divisor, limit: (1 << limit_bits) - 1, longest: 0, fell: false, may_double: true, velocity: 0 }
+    }
+
+    fn step(&mut self, pace: Pace, imbalance: i64) -> i32 {
+        let falls = imbalance < 0;
+        let scaled = i128::from(imbalance) << (PRICE_FRACTION + WEIGHT_FRACTION);
+        let mut length = ((scaled ^ scaled >> 127) >> self.divisor).min(self.limit.into()) as i32;
+        let halves = self.longest > 0 && falls != self.fell && length >= self.longest;
+        let may_double = pace.may_double && self.may_double && self.divisor > 0;
+        let doubles = may_double && self.longest > 0 && falls == self.fell && 2 * length >= self.longest;
+        self.longest = self.longest.max(length);
+        self.velocity = self.velocity * pace.momentum / 8;
+        if halves {
+            self.divisor += 1;
+            self.longest >>= 1;
+            self.velocity >>= 1;
+            length >>= 1;
+        } else if doubles {
+            self.divisor -= 1;
+            self.longest *= 2;
+            length = self.limit.min(2 * length);
+        }
+        length >>= i32::from(pace.is_gentle);
+        self.velocity += if falls { -length } else { length };
+        self.fell = falls;
+        self.may_double = pace.is_first || doubles;
+        self.velocity
+    }
+}
+
+fn start(network: &Network, schedule: &DescentSchedule) -> Vec<Point> {
+    let start = schedule.start();
+    let capacity = |cents: &i64| *cents.min(&((1 << CAPACITY_BITS) - 1)) << FLOW_FRACTION;
+    let capacities = Vec::from_iter(network.capacity.iter().map(capacity));
+    let mut bounds = Vec::from_iter(capacities.iter().copied().map(log));
+    for _ in 0..schedule.tightenings {
+        let largest = network.largest(&bounds);
+        for ((from, to), bound) in network.ends().zip(&mut bounds) {
+            *bound = largest[from][1].min(largest[to][0]).min(*bound);
+        }
+    }
+    let point = |(capacity, bound): (i64, i32)| {
+        let scale = bound.min(start.knee) + ((bound - start.knee).max(0) >> 2);
+        let room = i64::from(capacity > 0) << ((scale + 2 - start.below_bound) >> 2).max(0);
+        Point { capacity, room, is_full: false, scale, slack: start.slack, gain_bits: PRICE_FRACTION as i32 }
+    };
+    capacities.into_iter().zip(bounds).map(point).collect()
+}
+
+fn firm_steppers(network: &Network, rule: &Rule, weights: &[i32]) -> Vec<Stepper> {
+    let heaviest = Vec::from_iter(network.largest(weights).into_iter().map(|[one, other]| one.max(other)));
+    let mut totals = vec![0; network.firms];
+    for ((from, to), weight) in network.ends().zip(weights) {
+        for firm in [from, to] {
+            totals[firm] += 1_i64 << (SUMMED_WEIGHTS - 1) >> (heaviest[firm] - weight);
+        }
+    }
+    let stepper = |(total, heaviest): (i64, i32)| {
+        let quarters = log(total) + 4 * (heaviest + 1 - SUMMED_WEIGHTS as i32) + 2 - rule.firm_gain;
+        Stepper::new((quarters >> 2).max(0), STEP_BITS as i32)
+    };
+    totals.into_iter().zip(heaviest).map(stepper).collect()
+}
+
+/// Imbalances wrap around at `sum_bits`.
+pub fn descend(
+    network: &Network,
+    schedule: &DescentSchedule,
+    sum_bits: usize,
+    trees: &mut impl Trees,
+) -> Outcome {
+    let wrap = |sum: i64| sum << (64 - sum_bits) >> (64 - sum_bits);
+    let mut points = start(network, schedule);
+    let mut prices = vec![0; network.firms];
+    let mut earlier = prices.clone();
+    let mut tree = PlainTree::default();
+    for step in 0..schedule.steps {
+        let rule = &schedule.rule(step);
+        let widest = network.largest(&Vec::from_iter(points.iter().map(|point| log(point.room))));
+        for ((from, to), point) in network.ends().zip(&mut points) {
+            point.rescale(rule, widest[from][0].max(widest[from][1]), widest[to][0].max(widest[to][1]));
+        }
+        let weights = Vec::from_iter(points.iter().map(|point| point.weight(rule)));
+        let windows = Vec::from_iter(points.iter().map(|point| point.window(rule)));
+        let base = network.imbalance(points.iter().map(|point| point.capacity * i64::from(point.is_full)));
+        let moved = |prices: &[i32]| -> Vec<Point> {
+            let all = points.iter().zip(&windows).zip(network.gains(prices));
+            all.map(|((point, window), gain)| point.moved(rule, window, gain)).collect()
+        };
+
+        if step == 0 {
+            tree = trees.mend(0, &weights);
+        }
+        let mut next_tree = None;
+        let mut firms = firm_steppers(network, rule, &weights);
+        let stepper = |(divisor, link): (i32, &Option<(u32, u32)>)| {
+            let gain_bits = link.map_or(0, |(_, account)| points[account as usize].gain_bits);
+            Stepper::new(divisor, (gain_bits + rule.limit).clamp(LEAST_STEP_BITS as i32, STEP_BITS as i32))
+        };
+        let mut subtrees =
+            Vec::from_iter(trees.probe(step, &weights).into_iter().zip(&tree.link).map(stepper));
+        for (price, earlier) in prices.iter_mut().zip(&mut earlier) {
+            let change = wrap_price(*price - std::mem::replace(earlier, *price));
+            *price = wrap_price(*price + ((change * rule.lead) >> 3));
+        }
+
+        for iteration in 0..rule.iterations {
+            let changes =
+                windows.iter().zip(network.gains(&prices)).map(|(window, gain)| window.change(gain));
+            let mut own = network.imbalance(changes);
+            own.iter_mut().zip(&base).for_each(|(sum, base)| *sum = wrap(sum.wrapping_add(*base)));
+            let below = tree.up(own.clone(), i64::wrapping_add);
+            let pace = rule.of_subtrees(iteration);
+            let moves = subtrees.iter_mut().zip(below).map(|(stepper, sum)| stepper.step(pace, wrap(sum)));
+            let from_above = tree.down(moves.collect(), |above, own| wrap_price(above + own));
+            let pace = rule.of_firms(iteration);
+            for firm in 0..network.firms {
+                prices[firm] =
+                    wrap_price(prices[firm] + from_above[firm] + firms[firm].step(pace, own[firm]));
+            }
+            if schedule.prediction(step) == Some(iteration + 1) {
+                let next = &schedule.rule(step + 1);
+                let predicted = Vec::from_iter(moved(&prices).iter().map(|point| point.weight(next)));
+                next_tree = Some(trees.mend(step + 1, &predicted));
+            }
+        }
+        points = moved(&prices);
+        tree = next_tree.unwrap_or(tree);
+    }
+    let cents = |point: &Point| {
+        let room = ((point.room >> (FLOW_FRACTION - 1)) + 1) >> 1;
+        if point.is_full { (point.capacity >> FLOW_FRACTION) - room } else { room }
+    };
+    Outcome { flow: points.iter().map(cents).collect(), prices, tree }
+}
+
+/// Each link carries its subtree's imbalance, as far as it can.
+pub fn settle(network: &Network, Outcome { flow, tree, .. }: &mut Outcome) {
+    let below = tree.up(network.imbalance(flow.iter().copied()), i64::wrapping_add);
+    for (firm, (link, imbalance)) in (0..).zip(tree.link.iter().zip(below)) {
+        if let Some(account) = link.map(|(_, account)| account as usize) {
+            let change = if network.debtor[account] == firm { -imbalance } else { imbalance };
+            flow[account] = (flow[account] + change).clamp(0, network.capacity[account]);
+        }
+    }
+}

@@ -1,0 +1,144 @@
+//! Trees like those of the circuit, by union-find and with other coins, so that the model can run at full size.
+
+use super::super::schedule::{DescentSchedule, HEAVIEST};
+use super::model::{Network, PlainTree, Trees, log, top};
+
+pub struct PlainTrees<'a> {
+    network: &'a Network,
+    schedule: &'a DescentSchedule,
+    random: fastrand::Rng,
+    tree: PlainTree,
+}
+
+/// The pieces of a forest. Each is named by its firms' first place in the old tree's order.
+struct Pieces(Vec<u32>);
+
+impl Pieces {
+    fn name(&mut self, mut place: u32) -> u32 {
+        while self.0[place as usize] != place {
+            self.0[place as usize] = self.0[self.0[place as usize] as usize];
+            place = self.0[place as usize];
+        }
+        place
+    }
+
+    fn join(&mut self, one: u32, other: u32) -> bool {
+        let [one, other] = [one, other].map(|place| self.name(place));
+        self.0[one.max(other) as usize] = one.min(other);
+        one != other
+    }
+}
+
+impl<'a> PlainTrees<'a> {
+    pub fn new(network: &'a Network, schedule: &'a DescentSchedule, seed: u64) -> Self {
+        let tree = PlainTree { order: (0..network.firms as u32).collect(), link: vec![None; network.firms] };
+        Self { network, schedule, random: fastrand::Rng::with_seed(seed), tree }
+    }
+
+    /// The links that no much heavier account bypasses.
+    fn strong_links(&mut self, weak: i32, weights: &[i32]) -> Vec<u32> {
+        let mut words = vec![0; self.network.firms];
+        for ((from, to), weight) in self.network.ends().zip(weights) {
+            let word = ((32 + self.random.u128(..32)) << weight >> 6) as i64;
+            words[from] ^= word;
+            words[to] ^= word;
+        }
+        let words = self.tree.up(words, |left, right| left ^ right);
+        let strong = |(link, word): (&Option<(u32, u32)>, i64)| {
+            link.map(|(_, account)| account)
+                .filter(|&account| top(word) + 1 < weights[account as usize] + weak)
+        };
+        self.tree.link.iter().zip(words).filter_map(strong).collect()
+    }
+
+    /// Hangs each tree from a random one of its firms.
+    fn hang(&mut self, links: &[u32]) {
+        let Network { firms, debtor, creditor, .. } = self.network;
+        let mut around = vec![Vec::new(); *firms];
+        for &account in links {
+            let ends = [debtor[account as usize], creditor[account as usize]];
+            around[ends[0] as usize].push((ends[1], account));
+            around[ends[1] as usize].push((ends[0], account));
+        }
+        let mut roots = std::mem::take(&mut self.tree.order);
+        self.random.shuffle(&mut roots);
+        let mut is_seen = vec![false; *firms];
+        for root in roots {
+            let mut stack = vec![(root, None)];
+            while let Some((firm, link)) = stack.pop() {
+                if !std::mem::replace(&mut is_seen[firm as usize], true) {
+                    self.tree.order.push(firm);
+                    self.tree.link[firm as usize] = link;
+                    stack.extend(
+                        around[firm as usize].iter().map(|&(far, account)| (far, Some((firm, account)))),
+                    );
+                }
+            }
+        }
+    }
+}
+
+impl Trees for PlainTrees<'_> {
+    fn mend(&mut self, step: usize, weights: &[i32]) -> PlainTree {
+        let network = self.network;
+        let mut place = vec![0; network.firms];
+        self.tree.order.iter().zip(0..).for_each(|(&firm, number)| place[firm as usize] = number);
+        let ends = |account: u32| {
+            [&network.debtor, &network.creditor].map(|firms| place[firms[account as usize] as usize])
+        };
+        let mut pieces = Pieces((0..network.firms as u32).collect());
+        let mut links = self.strong_links(self.schedule.rule(step).weak as i32, weights);
+        links.retain(|&account| pieces.join(ends(account)[0], ends(account)[1]));
+
+        let live = (0..weights.len() as u32).filter(|&account| weights[account as usize] > 0);
+        let mut between = Vec::from_iter(live.map(|account| (ends(account), account)));
+        let rounds = if step == 0 { self.schedule.first_rounds } else { self.schedule.rounds };
+        for round in 0..rounds {
+            between.iter_mut().for_each(|(ends, _)| *ends = ends.map(|end| pieces.name(end)));
+            between.retain(|([one, other], _)| one != other);
+            let is_last = round + 1 == rounds;
+            let tags =
+                Vec::from_iter((0..network.firms).map(|_| if is_last { 0 } else { self.random.u8(..64) }));
+            let mut best = vec![None; network.firms];
+            for &([one, other], account) in &between {
+                for [own, far] in [[one, other], [other, one]].map(|ends| ends.map(|end| end as usize)) {
+                    if !is_last || far < own {
+                        best[own] = best[own].max(Some((weights[account as usize], tags[far], account)));
+                    }
+                }
+            }
+            let chosen = best.into_iter().flatten().map(|(_, _, account)| account);
+            links.extend(chosen.filter(|&account| pieces.join(ends(account)[0], ends(account)[1])));
+        }
+        self.hang(&links);
+        self.tree.clone()
+    }
+
+    fn probe(&mut self, step: usize, weights: &[i32]) -> Vec<i32> {
+        let Self { network, schedule, random, tree } = self;
+        let own =
+            Vec::from_iter(tree.link.iter().map(|link| link.map(|(_, account)| weights[account as usize])));
+        let length = |weight: Option<i32>| weight.map_or(0, |weight| (HEAVIEST - weight) / 4);
+        let heights = own.iter().map(|&weight| (2 * random.i64(0..4) - 3) << length(weight));
+        let heights = tree.down(heights.collect(), i64::wrapping_add);
+        let size = |((from, to), &weight): ((usize, usize), &i32)| {
+            i64::from(weight > 0) << (top((heights[from] - heights[to]).abs()) + weight / 2 - 14).clamp(0, 25)
+        };
+        let mut sizes = Vec::from_iter(network.ends().zip(weights).map(size));
+        tree.link.iter().flatten().for_each(|&(_, account)| sizes[account as usize] = 0);
+
+        let mut sums = vec![0; network.firms];
+        for _ in 0..schedule.samples {
+            let crossing =
+                network.imbalance(sizes.iter().map(|size| size * (2 * i64::from(random.bool()) - 1)));
+            let crossing = tree.up(crossing, i64::wrapping_add);
+            sums.iter_mut().zip(crossing).for_each(|(sum, crossing)| *sum += crossing.abs());
+        }
+        let offset = 99 + 16 - 2 * log(schedule.samples as i64) - schedule.rule(step).subtree_gain;
+        let divisor = |(sum, own): (i64, Option<i32>)| match sum {
+            0 => own.unwrap_or(HEAVIEST),
+            _ => ((2 * log(sum) - 8 * length(own) + offset) >> 2).clamp(own.unwrap_or(0), HEAVIEST),
+        };
+        sums.into_iter().zip(own).map(divisor).collect()
+    }
+}

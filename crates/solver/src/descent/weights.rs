@@ -1,0 +1,70 @@
+//! The scaling of a Newton step, in logarithms: each account's barrier, dual slack and weight.
+//!
+//! A primal-dual method gives an account the weight room / slack, and pulls it off its bound by μ / room. We depart
+//! from it in that μ is each account's own, in proportion to the largest rooms at its two firms. So no size is
+//! shared by the whole economy.
+
+use gridlock_book::Side::{Payable, Receivable};
+use gridlock_circuit::{Abort, Bits, Int, Machine};
+use gridlock_graph::{Graph, Sides};
+
+use super::numbers::{at_least, at_most, largest, log, low, plus};
+use super::schedule::{HEAVIEST, PRICE_FRACTION, Rule, SUMMED_WEIGHTS, WEIGHT_FRACTION};
+
+/// Each payable's new scale. `room` and both scales are logarithms.
+pub fn rescale(
+    machine: &mut Machine,
+    graph: &Graph,
+    rule: &Rule,
+    size: &Int,
+    scale: &Int,
+    room: &Sides<Int>,
+) -> Result<Int, Abort> {
+    let widest = Sides::from_fn(|side| largest(graph, side, &room[side]));
+    let widest = widest[Payable].pipelined_max(&widest[Receivable]);
+    let at_debtor = graph.accounts(Payable).spread(&widest);
+    let at_creditor = graph.of_creditors(machine, &widest)?;
+    let apart = &at_debtor - &at_creditor;
+    let narrower = Int::choose(&apart.is_negative(), &at_debtor, &at_creditor);
+    let between = (narrower + (&apart.magnitude() >> 2)).assume_range(widest.range());
+    let least = at_least(&plus(scale, -rule.scale_fall), rule.least_scale);
+    Ok(plus(&between, rule.scale_over).max(&least).min(size).assume_range(0..=*size.range().end()))
+}
+
+/// The slack follows the size of the gain, but falls slowly. Also returns the place of the gain's highest bit.
+pub fn follow_gain(rule: &Rule, slack: &Int, gain: &Int, is_full: &Bits) -> (Int, Int) {
+    let size = log(&gain.magnitude());
+    let leads_inward = !(gain.is_negative() ^ is_full);
+    let outward = Int::constant(gain.span(), -4 * PRICE_FRACTION as i128);
+    let offset = Int::choose(&leads_inward, &plus(&outward, -rule.inward), &outward);
+    ((&size + offset).max(&plus(slack, -rule.slack_fall)), &size >> 2)
+}
+
+/// The slack is at least the step's floor, and twice what the barrier is at the far bound.
+pub fn floor_slack(rule: &Rule, slack: &Int, scale: &Int, size: &Int) -> Int {
+    let below_size = (scale - size).assume_range(-size.range().end()..=0);
+    plus(&below_size, rule.barrier + 4).max(&at_least(slack, rule.least_slack))
+}
+
+/// In bits, room over slack. It is zero only where `size` is.
+pub fn weight(rule: &Rule, room: &Int, slack: &Int, size: &Int) -> Int {
+    let bits = &(plus(room, rule.boost + 2 + 4 * WEIGHT_FRACTION as i32) - slack) >> 2;
+    at_most(&at_least(&bits, 1), HEAVIEST).when(&size.is_nonzero())
+}
+
+/// In bits, each firm's total weight over its gain: the diagonal of the Laplacian, as a Jacobi step divides by it.
+pub fn firm_divisor(graph: &Graph, rule: &Rule, weight: &Sides<Int>) -> Int {
+    let heaviest = Sides::from_fn(|side| largest(graph, side, &weight[side]));
+    let heaviest = heaviest[Payable].pipelined_max(&heaviest[Receivable]);
+    let gap_bits = SUMMED_WEIGHTS.ilog2() as usize;
+    let totals = Sides::from_fn(|side| {
+        let gap = graph.accounts(side).spread(&heaviest) - &weight[side];
+        let gap = gap.assume_range(0..=HEAVIEST.into());
+        let mut power = low(&gap, gap_bits).one_hot(&!gap.overflows(gap_bits));
+        power.reverse();
+        graph.accounts(side).sum(&Int::unsigned(&power).assume_range(0..=1 << (SUMMED_WEIGHTS - 1)))
+    });
+    let total = log(&(&totals[Payable] + &totals[Receivable]));
+    let offset = 2 - rule.firm_gain - 4 * (SUMMED_WEIGHTS as i32 - 1);
+    (&(total + plus(&(&heaviest << 2), offset)) >> 2).positive_part()
+}
