@@ -13,6 +13,7 @@ mod schedule;
 mod stage;
 #[cfg(test)]
 mod tests;
+mod tuning;
 mod weights;
 mod window;
 

@@ -6,7 +6,7 @@ use gridlock_graph::Graph;
 
 use super::numbers::{at_least, at_most, largest, log, low, one_hot, plus};
 use super::schedule::{
-    CAPACITY_BITS, DIGIT_BITS, DescentSchedule, FLOW_FRACTION, PRICE_FRACTION, TRIAL_BITS,
+    CAPACITY_BITS, DIGIT_BITS, DescentSchedule, FLOW_FRACTION, PRICE_FRACTION, Snap, TRIAL_BITS,
 };
 
 /// For each payable, where its flow is. Logarithms are in quarters of a bit.
@@ -99,6 +99,15 @@ impl Point {
     pub fn log_of_room(&self) -> Int {
         let place = self.unit.when(&self.room.is_nonzero());
         log(&self.room) + (&place << (2 + DIGIT_BITS.ilog2() as usize))
+    }
+
+    /// The same, with no room left where the gain and the room both show that the optimum has none. Like a crossover,
+    /// this makes the result exact, where the barrier alone would leave a little on every account.
+    pub fn snapped(self, snap: Snap, gain: &Int) -> Self {
+        let least_gain = Int::constant(gain.span(), 1 << snap.gain_bits);
+        let is_pressed = (gain.is_negative() ^ &self.is_full) & !gain.magnitude().is_below(&least_gain);
+        let is_near = !self.scale.is_below(&plus(&self.log_of_room(), snap.room));
+        Self { room: self.room.when(&!(is_pressed & is_near)), ..self }
     }
 
     /// Each flow, rounded to the nearest cent.

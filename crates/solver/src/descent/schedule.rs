@@ -1,12 +1,12 @@
 //! The public counts of a descent, and the constants of each of its steps.
 //!
-//! Everything is an integer, so that all servers compute the same circuit. `journal/the-descent.md` says how the
-//! numbers were found.
+//! Everything is an integer, so that all servers compute the same circuit.
 
+use super::tuning::{Curve, LARGE, SMALL, Tuning};
 use crate::Census;
 
 /// Fraction bits of a flow. The unit is public, so that no book can change another firm's.
-pub const FLOW_FRACTION: usize = 8;
+pub const FLOW_FRACTION: usize = 4;
 /// An account counts up to this many bits of cents, which is 8,192 of the largest invoices.
 pub const CAPACITY_BITS: usize = 53;
 /// Fraction bits of a price or a gain.
@@ -27,6 +27,11 @@ pub const STEP_BITS: usize = PRICE_FRACTION + 7;
 pub const LEAST_STEP_BITS: usize = 2;
 /// A firm's total weight leaves out accounts that are this many bits lighter than its heaviest.
 pub const SUMMED_WEIGHTS: usize = 16;
+
+/// In an iteration, a firm costs as many gates as this many accounts.
+const ACCOUNTS_A_FIRM: usize = 5;
+/// A stage has about this many iterations of an account, which is 3e9 gates, and at least one of all.
+const WORK_OF_A_STAGE: usize = 8_000_000;
 
 /// How long a descent runs.
 #[derive(Clone, Debug)]
@@ -49,61 +54,6 @@ pub struct DescentSchedule {
     pub tightenings: usize,
     pub(super) tuning: Tuning,
 }
-
-/// A quantity in hundredths, in the first step, after a third and two thirds of the steps, and in the last.
-pub type Curve = [i32; 4];
-
-/// The constants of [`Start`] and [`Rule`], in hundredths. Logarithms are in bits.
-#[derive(Clone, Debug)]
-pub struct Tuning {
-    pub knee: i32,
-    pub below_bound: i32,
-    pub first_slack: i32,
-    pub barrier: Curve,
-    pub least_scale: Curve,
-    pub scale_fall: Curve,
-    pub scale_over: Curve,
-    pub least_slack: Curve,
-    pub slack_fall: Curve,
-    pub inward: Curve,
-    pub boost: Curve,
-    pub most_pull: Curve,
-    pub pull_over_slack: Curve,
-    pub keep: Curve,
-    pub firm_gain: Curve,
-    pub subtree_gain: Curve,
-    pub limit: Curve,
-    pub momentum: Curve,
-    pub ramp: Curve,
-    pub firm_momentum: Curve,
-    pub lead: Curve,
-    pub weak: Curve,
-}
-
-const TUNING: Tuning = Tuning {
-    knee: 1550,
-    below_bound: 437,
-    first_slack: -320,
-    barrier: [302, -761, -1090, -2260],
-    least_scale: [375; 4],
-    scale_fall: [528; 4],
-    scale_over: [11; 4],
-    least_slack: [-918, -53, -340, 200],
-    slack_fall: [150; 4],
-    inward: [270; 4],
-    boost: [35; 4],
-    most_pull: [243, 62, -119, -300],
-    pull_over_slack: [65; 4],
-    keep: [-73, 32, 137, 242],
-    firm_gain: [18, 36, 54, 72],
-    subtree_gain: [67, 122, 176, 231],
-    limit: [-152, -179, -207, -234],
-    momentum: [57, 52, 46, 41],
-    ramp: [79; 4],
-    firm_momentum: [17; 4],
-    lead: [138, 98, 59, 19],
-    weak: [200; 4],
-};
 
 /// The constants of the starting point. All are logarithms in quarters of a bit.
 pub struct Start {
@@ -137,6 +87,7 @@ pub struct Rule {
     /// In bits, how far a room may shrink, and how far it may grow.
     pub keep: usize,
     pub growth: usize,
+    pub snap: Option<Snap>,
     /// How much longer than a Jacobi step a firm's step is, and a subtree's.
     pub firm_gain: i32,
     pub subtree_gain: i32,
@@ -151,6 +102,15 @@ pub struct Rule {
     firm_momentum: i32,
 }
 
+/// In the last steps an account goes right to its bound, if it is clear that it belongs there.
+#[derive(Clone, Copy)]
+pub struct Snap {
+    /// Its gain leads there, and its highest bit has at least this place.
+    pub gain_bits: usize,
+    /// Its room is at least this far below its scale.
+    pub room: i32,
+}
+
 /// How the prices of firms, or of subtrees, move in one iteration.
 #[derive(Clone, Copy)]
 pub struct Pace {
@@ -163,18 +123,25 @@ pub struct Pace {
 }
 
 impl DescentSchedule {
-    /// The schedule for a night of this size.
-    pub fn for_census(_: Census) -> Self {
+    /// The schedule for a night of this size. No count falls as the night grows.
+    pub fn for_census(census: Census) -> Self {
+        let (steps, iterations, tuning) = match census.firms {
+            0..=16 => (14, [5; 4], SMALL),
+            17..=128 => (16, [6; 4], SMALL),
+            129..=4096 => (24, [8; 4], LARGE),
+            _ => (28, [9, 9, 10, 11], LARGE),
+        };
+        let weight = census.accounts + ACCOUNTS_A_FIRM * census.firms;
         Self {
-            steps: 28,
-            iterations: [9, 9, 10, 11],
-            iterations_a_stage: 2,
+            steps,
+            iterations,
+            iterations_a_stage: (WORK_OF_A_STAGE / weight.max(1)).max(1),
             iterations_beside_mend: 3,
-            first_rounds: 9,
+            first_rounds: census.firms.max(8).ilog2().min(9) as usize,
             rounds: 2,
             samples: 4,
             tightenings: 4,
-            tuning: TUNING,
+            tuning,
         }
     }
 
@@ -221,7 +188,11 @@ impl DescentSchedule {
             pull_over_slack: quarters(at(tuning.pull_over_slack)),
             // The last step goes all the way to the bounds, and the last three trade growth for precision.
             keep: if steps_left == 0 { 20 } else { whole(at(tuning.keep) + dither).max(1) as usize },
-            growth: 2 + steps_left.min(3),
+            growth: (whole(at(tuning.growth) + dither).clamp(2, 7) as usize).min(2 + steps_left),
+            snap: (tuning.snap_room.get(steps_left)).map(|&room| Snap {
+                gain_bits: (PRICE_FRACTION as i32 + whole(tuning.snap_gain)) as usize,
+                room: quarters(room),
+            }),
             firm_gain: quarters(at(tuning.firm_gain)),
             subtree_gain: quarters(at(tuning.subtree_gain)),
             limit: whole(at(tuning.limit)),

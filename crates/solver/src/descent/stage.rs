@@ -63,7 +63,7 @@ impl DescentStage {
         let count = match self.mend {
             None => schedule.iterations_a_stage,
             Some(MendStage::Cut) => 1,
-            Some(_) => schedule.iterations_a_stage.min(2),
+            Some(_) => 2,
         };
         let prediction = schedule.prediction(step).filter(|&prediction| prediction > done);
         (done + count.max(1)).min(prediction.unwrap_or(schedule.rule(step).iterations))

@@ -122,15 +122,18 @@ impl Window {
         let crosses = rest.is_below(&room);
         let is_full = &self.is_full[Payable] ^ &crosses;
         let (slack, gain_bits) = weights::follow_gain(rule, &self.slack, gain, &is_full);
-        let unit = &self.unit[Payable];
         let number = |(number, is)| (is, Int::constant(gain.span(), number as i128));
-        Point {
+        let point = Point {
             is_full,
             room: low(&Int::choose(&crosses, &rest, &room), TRIAL_BITS),
-            unit: Int::select(unit.iter().enumerate().map(number)),
+            unit: Int::select(self.unit[Payable].iter().enumerate().map(number)),
             scale: self.scale.clone(),
             slack,
             gain_bits,
+        };
+        match rule.snap {
+            Some(snap) => point.snapped(snap, gain),
+            None => point,
         }
     }
 

@@ -1,8 +1,8 @@
 //! The circuit against a model on plain integers, and what the descent leaves against the optimum.
 
+mod measurements;
 mod model;
 mod plain_trees;
-mod tuning;
 
 use gridlock_book::Side::Payable;
 use gridlock_circuit::{Clear, Coins, Int, Opener, SecretState, Tally};

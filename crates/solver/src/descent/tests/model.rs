@@ -167,8 +167,13 @@ impl Point {
         let is_full = self.is_full ^ (2 * room > capacity);
         let size = log(magnitude(gain.into()));
         let inward = if (gain < 0) == is_full { rule.inward } else { 0 };
+        let room = room.min(capacity - room) << window.unit_bits;
+        let snaps = rule.snap.is_some_and(|snap| {
+            let is_pressed = (gain < 0) != is_full && size >> 2 >= snap.gain_bits as i32;
+            is_pressed && log(room) + snap.room <= self.scale
+        });
         Self {
-            room: room.min(capacity - room) << window.unit_bits,
+            room: if snaps { 0 } else { room },
             is_full,
             slack: (size - 4 * PRICE_FRACTION as i32 - inward).max(self.slack - rule.slack_fall),
             gain_bits: size >> 2,
