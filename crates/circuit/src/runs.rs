@@ -87,7 +87,9 @@ impl Runs {
             if self.has_several_lanes() {
                 let [head, tail] = roots;
                 let ends = [machine.copy_to_all_lanes(&head)?.0, machine.copy_to_all_lanes(&tail)?.0];
-                let (top, middles) = self.across_lanes.up(ends, |left, right| how.shallow(left, right));
+                // Deferred work crosses the lanes bit by bit, with no evaluation to wait for.
+                let combine = if machine.is_deferring { Reduction::pipelined } else { Reduction::shallow };
+                let (top, middles) = self.across_lanes.up(ends, |left, right| combine(*how, left, right));
                 totals = self.across_lanes.down(top, &middles).map(|total| total.compress(&self.own_root));
             }
             let [_, totals] = self.within_lanes.down(totals, &middles);

@@ -1,4 +1,4 @@
-//! The guard, which makes a forest of any candidates and heights, and the places of that forest's stops.
+//! The comparison on which both guards rest, and the places of a forest's stops.
 
 use gridlock_book::Side::{Payable, Receivable};
 use gridlock_circuit::{Abort, Bits, Int, Machine, OneHot};
@@ -16,25 +16,22 @@ pub struct Parents {
     pub to_child: Sides<Bits>,
 }
 
+/// The accounts that lead to a firm of greater height. One whose reverse arc is a row of padding never does.
+pub fn leads_up(machine: &mut Machine, graph: &Graph, height: &Int) -> Result<Sides<Bits>, Abort> {
+    // The bounds of an `Int` are the caller's claim, so only its bits are used.
+    let height = Int::unsigned(height.bits());
+    // Padding sends zeros: a height that is above none, and no for an answer.
+    let of_creditors = graph.of_creditors(machine, &height)?;
+    let (rises, is_level) = graph.accounts(Payable).spread(&height).compare(&of_creditors);
+    let Sides([_, falls]) = graph.copy_to_reverse_arcs(machine, &Int::from(&!(&rises ^ is_level)))?;
+    Ok(Sides([rises, falls.bit(0)]))
+}
+
 impl Parents {
-    /// Heights rise strictly along the marks that this keeps.
-    pub fn guarded(
-        machine: &mut Machine,
-        graph: &Graph,
-        candidates: &Sides<Bits>,
-        height: &Int,
-    ) -> Result<Self, Abort> {
-        // The bounds of an `Int` are the caller's claim, so only its bits are used.
-        let height = Int::unsigned(height.bits());
-        let first = graph.first(candidates);
-        // A firm without a mark reads zero, and so does one whose reverse arc is a row of padding. Zero is
-        // above no height.
-        let heard = graph.neighbours(machine, height.bits())?;
+    /// The `marks` must have passed a guard.
+    pub fn new(machine: &mut Machine, graph: &Graph, marks: Sides<OneHot>) -> Result<Self, Abort> {
         let has_parent =
-            height.is_below(&graph.read(&first, &Sides::from_fn(|side| Int::unsigned(&heard[side]))));
-        let marks = Sides::from_fn(|side| {
-            first[side].when(&graph.groups(side).by_segment().spread_bits(&has_parent))
-        });
+            graph.lone(|side| graph.groups(side).by_segment().xor(&Int::from(&marks[side].groups()))).bit(0);
         let marked = Sides::from_fn(|side| vec![graph.groups(side).marked(&marks[side])]);
         let arrived = graph.swap(machine, &marked)?;
         Ok(Self { marks, has_parent, to_child: Sides::from_fn(|side| arrived[side][0].clone()) })

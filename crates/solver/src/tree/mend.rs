@@ -7,7 +7,7 @@ use gridlock_circuit::{Abort, Coins, Key, SecretState, Vector};
 use gridlock_graph::{Forest, Oblivious, PlannedForest};
 use serde::{Deserialize, Serialize};
 
-use super::{IN_USE, MENDED, Proposal, WEIGHT_BITS, rounds, weak_links};
+use super::{IN_USE, MENDED, WEIGHT_BITS, rounds, weak_links};
 
 /// Each payable's weight, from 0 to 63. One of weight 0 does not become a link. The caller of a [`Mend`] stores these,
 /// and its last stage removes them.
@@ -80,7 +80,7 @@ impl Mend {
             MendStage::Round(round) => (round + 1 < self.rounds).then_some(MendStage::Round(round + 1)),
         };
 
-        let Proposal { candidates, height } = machine.defer(|machine| match (stage, next) {
+        let planned = machine.defer(|machine| match (stage, next) {
             (MendStage::Cut, _) => weak_links::cut(machine, &old, &weights, self.weak, coins, self.number),
             (MendStage::Round(round), Some(_)) => {
                 let names = coins.draw(
@@ -96,7 +96,7 @@ impl Mend {
                 rounds::join_seniors(machine, &pieces, &weights, &seniority)
             }
         })?;
-        Ok(Mending { planned: PlannedForest::new(machine, &candidates, &height)?, next })
+        Ok(Mending { planned, next })
     }
 }
 

@@ -25,12 +25,6 @@ const WEIGHT_BITS: usize = 6;
 const IN_USE: Key<Vector> = Key::new("tree");
 const MENDED: Key<Vector> = Key::new("mended tree");
 
-/// The arguments of the next forest.
-struct Proposal {
-    candidates: Sides<Bits>,
-    height: Int,
-}
-
 /// The solver's forest. It is kept from step to step.
 pub struct Tree<'a>(Forest<'a>);
 

@@ -1,14 +1,14 @@
 //! One round of Borůvka's method. Each *piece*, a tree of the forest so far, chooses an account that leaves it.
 //!
 //! The firm that has that account is the piece's *winner*. It becomes the piece's root, so the links on the *path* from
-//! it to the old root turn round. Heights rise towards the winner within a piece, and from a piece to the one that it
-//! chose. Where they do not, as for one of two pieces that chose each other, the forest's guard drops the new link.
+//! it to the old root turn round. Ranks rise from a piece to the one that it chose. Where they do not, as for one
+//! of two pieces that chose each other, the forest's guard drops the new link.
 
 use gridlock_book::Side::{Payable, Receivable};
 use gridlock_circuit::{Abort, Bits, Int, Machine, Reduction, Runs};
-use gridlock_graph::{Forest, Graph, Sides};
+use gridlock_graph::{Forest, Graph, PlannedForest, Ranking, Sides};
 
-use super::{Proposal, WEIGHT_BITS};
+use super::WEIGHT_BITS;
 
 /// Two pieces that draw the same name do not see each other in that round.
 pub(super) const NAME_BITS: usize = 12;
@@ -19,12 +19,12 @@ pub(super) const TAG_BITS: usize = 6;
 ///
 /// If A chooses B, then B's choice is at least as good for it as A. So the weight rises, or the sum of the two tags, or
 /// B has chosen A's tag. Then the piece with the lower tag joins the other.
-pub(super) fn join_any(
+pub(super) fn join_any<'a>(
     machine: &mut Machine,
-    pieces: &Forest,
+    pieces: &Forest<'a>,
     weights: &Int,
     names: &Int,
-) -> Result<Proposal, Abort> {
+) -> Result<PlannedForest<'a>, Abort> {
     let graph = pieces.graph();
     let name = pieces.ancestor_xors(machine, &names.when(&!pieces.has_parent()))?;
     let tag = Int::unsigned(&name.low_bits(TAG_BITS));
@@ -37,34 +37,31 @@ pub(super) fn join_any(
     let keys = Sides([key(&of_creditors), of_receivables]);
 
     let runs = runs(machine, pieces)?;
-    let Choice { candidates, key, height } = choose(machine, pieces, &runs, &keys)?;
+    let Choice { candidates, key } = choose(machine, pieces, &runs, &keys)?;
     let far = Int::unsigned(&key.low_bits(TAG_BITS));
     let rank = [&[far.is_below(&tag)], (&far + &tag).bits(), &key.bits()[TAG_BITS..]].concat();
-    Ok(Proposal { candidates, height: Int::unsigned(&[height, rank].concat()) })
+    Ranking::new(machine, pieces, &Int::unsigned(&rank))?.plan(machine, &candidates)
 }
 
 /// Each piece chooses its heaviest account to a piece of greater seniority. A piece has that of its most senior firm.
 ///
 /// That firm's link in the old forest is such an account, so no old tree stays in pieces.
-pub(super) fn join_seniors(
+pub(super) fn join_seniors<'a>(
     machine: &mut Machine,
-    pieces: &Forest,
+    pieces: &Forest<'a>,
     weights: &Int,
     seniority: &Int,
-) -> Result<Proposal, Abort> {
+) -> Result<PlannedForest<'a>, Abort> {
     let graph = pieces.graph();
     let runs = runs(machine, pieces)?;
     let walked = pieces.to_walk(machine, seniority, &Int::constant(&graph.firms, 0))?;
     let greatest = runs.reduce(machine, &[(Reduction::Max, walked)])?.remove(0);
     let [seniority, _] = pieces.from_walk(machine, &greatest)?;
-    let of_creditors = graph.of_creditors(machine, &seniority)?;
-    let (is_junior, is_inside) = graph.accounts(Payable).spread(&seniority).compare(&of_creditors);
-    let Sides([_, of_receivables]) =
-        graph.copy_to_reverse_arcs(machine, &weights.when(&!(&is_junior ^ is_inside)))?;
-    let keys = Sides([weights.when(&is_junior), of_receivables]);
-
-    let Choice { candidates, height, .. } = choose(machine, pieces, &runs, &keys)?;
-    Ok(Proposal { candidates, height: Int::unsigned(&[&height, seniority.bits()].concat()) })
+    let ranking = Ranking::new(machine, pieces, &seniority)?;
+    let weights = graph.copy_to_reverse_arcs(machine, weights)?;
+    let keys = Sides::from_fn(|side| weights[side].when(&ranking.leads_up()[side]));
+    let Choice { candidates, .. } = choose(machine, pieces, &runs, &keys)?;
+    ranking.plan(machine, &candidates)
 }
 
 /// The pieces, as runs of the walk.
@@ -78,8 +75,6 @@ struct Choice {
     candidates: Sides<Bits>,
     /// The greatest in each firm's piece.
     key: Int,
-    /// It rises towards the winner, or towards the root of a piece that has none.
-    height: Vec<Bits>,
 }
 
 /// Each piece chooses an account with its greatest key, unless the weight in the key's top bits is zero.
@@ -103,17 +98,16 @@ fn choose(machine: &mut Machine, pieces: &Forest, runs: &Runs, keys: &Sides<Int>
     let [at_entry, at_exit] = pieces.from_walk(machine, &Int::unsigned(&[winners_so_far, wins]))?;
     let is_on_path = at_entry.bit(0) ^ at_exit.bit(0);
     let is_winner = at_exit.bit(1);
-    let far_is_on_path = graph.neighbours(machine, std::slice::from_ref(&is_on_path))?;
+    let passes_on = &is_on_path ^ &is_winner;
+    // The others on the path mark all their children. The guard leaves them the one that has let go of its link.
     let candidates = Sides::from_fn(|side| {
         let of_firm = |bits: &Bits| graph.accounts(side).spread_bits(bits);
         let is_best = !Bits::differ(keys[side].bits(), graph.accounts(side).spread(&of_firms).bits());
         (of_firm(&is_winner) & is_best)
-            ^ (pieces.to_child(side) & &far_is_on_path[side][0])
-            ^ (pieces.to_parent(side) & of_firm(&!&is_on_path))
+            ^ (of_firm(&passes_on) & pieces.to_child(side))
+            ^ (of_firm(&!&is_on_path) & pieces.to_parent(side))
     });
-    let mut height = Vec::from_iter(pieces.seniority(machine)?.bits().iter().map(|bit| bit ^ &is_on_path));
-    height.push(is_on_path);
-    Ok(Choice { candidates, key, height })
+    Ok(Choice { candidates, key })
 }
 
 /// The greatest key among each firm's accounts. The first levels hold most of the gates, and the others most of the layers.

@@ -6,9 +6,9 @@
 
 use gridlock_book::Side::Payable;
 use gridlock_circuit::{Abort, Bits, Coins, Groups, Int, Machine};
-use gridlock_graph::{Forest, Sides};
+use gridlock_graph::{Forest, PlannedForest, Ranking, Sides};
 
-use super::{Proposal, WEIGHT_BITS};
+use super::WEIGHT_BITS;
 
 /// The random bits after a word's leading one. The others are zero.
 pub(super) const RANDOM_BITS: usize = 5;
@@ -17,14 +17,14 @@ pub(super) const WORDS: &str = "words of the cuts";
 const FINE_BITS: usize = 3;
 
 /// The same forest without the links of weight 0, and without those whose rival weighs at least `weak` more.
-pub(super) fn cut(
+pub(super) fn cut<'a>(
     machine: &mut Machine,
-    forest: &Forest,
+    forest: &Forest<'a>,
     weights: &Int,
     weak: u32,
     coins: Coins,
     number: usize,
-) -> Result<Proposal, Abort> {
+) -> Result<PlannedForest<'a>, Abort> {
     let graph = forest.graph();
     let random = coins.draw(WORDS, number, graph.accounts(Payable).inner(), RANDOM_BITS);
     let (weights, random) = graph.copy_to_reverse_arcs_with(machine, weights, random.bits())?;
@@ -33,10 +33,8 @@ pub(super) fn cut(
 
     let own = forest.at_parent_arc(&weights);
     let stays = rival.is_below(&own.plus(weak.into())) & own.is_nonzero();
-    Ok(Proposal {
-        candidates: Sides::from_fn(|side| forest.to_parent(side) & graph.accounts(side).spread_bits(&stays)),
-        height: forest.seniority(machine)?,
-    })
+    let kept = Sides::from_fn(|side| forest.to_parent(side) & graph.accounts(side).spread_bits(&stays));
+    Ranking::level(forest).plan(machine, &kept)
 }
 
 /// The XOR of the words of each firm's accounts on one side.
