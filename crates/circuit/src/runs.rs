@@ -47,9 +47,8 @@ impl Reduction {
 pub struct Runs {
     starts: Bits,
     within_lanes: Tree,
-    across_lanes: Tree,
-    /// Each lane's own root, in its copy of all roots.
-    own_root: Selection,
+    /// If a run can reach from one lane into the next. With each lane's own root, in its copy of all roots.
+    across_lanes: Option<(Tree, Selection)>,
 }
 
 struct Tree {
@@ -65,12 +64,23 @@ impl Runs {
     /// `starts` marks the first position of each run.
     pub fn new(machine: &mut Machine, starts: &Bits) -> Result<Self, Abort> {
         let (within_lanes, roots) = Tree::new(Segments::lanes(starts.span()), starts);
+        if roots.span().len() <= 1 {
+            return Ok(Self { starts: starts.clone(), within_lanes, across_lanes: None });
+        }
         let lanes = roots.span().ranges();
         let (roots, copies) = machine.copy_to_all_lanes(&Int::from(&roots))?;
         let count = copies.longest();
         let own_root = Selection::from_fn(copies.inner(), |i| lanes[i / count].contains(&(i % count)));
         let (across_lanes, _) = Tree::new(copies, &roots.bit(0));
-        Ok(Self { starts: starts.clone(), within_lanes, across_lanes, own_root })
+        Ok(Self { starts: starts.clone(), within_lanes, across_lanes: Some((across_lanes, own_root)) })
+    }
+
+    /// The same in fewer layers, if a run starts every `len` positions of each lane.
+    pub fn in_blocks(starts: &Bits, len: usize) -> Self {
+        let blocks = |&piece: &usize| (0..piece).step_by(len).map(|start| len.min(piece - start)).collect();
+        let (within_lanes, _) =
+            Tree::new(Segments::new(starts.span().pieces().iter().map(blocks).collect()), starts);
+        Self { starts: starts.clone(), within_lanes, across_lanes: None }
     }
 
     /// Gives each position the reduction of its whole run, for several vectors at the same time.
@@ -84,13 +94,13 @@ impl Runs {
 
         let down = |((roots, middles), (how, _)): ((Ends, Vec<Int>), &(Reduction, Int))| {
             let mut totals = roots.clone();
-            if self.has_several_lanes() {
+            if let Some((across_lanes, own_root)) = &self.across_lanes {
                 let [head, tail] = roots;
                 let ends = [machine.copy_to_all_lanes(&head)?.0, machine.copy_to_all_lanes(&tail)?.0];
                 // Deferred work crosses the lanes bit by bit, with no evaluation to wait for.
                 let combine = if machine.is_deferring { Reduction::pipelined } else { Reduction::shallow };
-                let (top, middles) = self.across_lanes.up(ends, |left, right| combine(*how, left, right));
-                totals = self.across_lanes.down(top, &middles).map(|total| total.compress(&self.own_root));
+                let (top, middles) = across_lanes.up(ends, |left, right| combine(*how, left, right));
+                totals = across_lanes.down(top, &middles).map(|total| total.compress(own_root));
             }
             let [_, totals] = self.within_lanes.down(totals, &middles);
             Ok(totals)
@@ -103,17 +113,31 @@ impl Runs {
         let pipelined = |left: &Int, right: &Int| how.pipelined(left, right);
         let (roots, lefts) = self.within_lanes.tails(values, pipelined);
         let mut before = Int::constant(roots.span(), 0);
-        if self.has_several_lanes() {
+        if let Some((across_lanes, own_root)) = &self.across_lanes {
             let shallow = |left: &Int, right: &Int| how.shallow(left, right);
-            let (top, lefts) = self.across_lanes.tails(&machine.copy_to_all_lanes(&roots)?.0, shallow);
+            let (top, lefts) = across_lanes.tails(&machine.copy_to_all_lanes(&roots)?.0, shallow);
             let zero = Int::constant(top.span(), 0);
-            before = self.across_lanes.earlier(zero, &lefts, shallow).compress(&self.own_root);
+            before = across_lanes.earlier(zero, &lefts, shallow).compress(own_root);
         }
         Ok(self.within_lanes.earlier(before, &lefts, pipelined).when(&!&self.starts))
     }
 
-    fn has_several_lanes(&self) -> bool {
-        self.across_lanes.segments.longest() > 1
+    /// [`Runs::scan`] for the sums of several vectors at the same time, each wrapped around to its own range.
+    pub fn wrapping_sums(&self, machine: &mut Machine, vectors: &[Int]) -> Result<Vec<Int>, Abort> {
+        let add = |left: &Int, right: &Int| (left + right).assume_range(right.range());
+        let climbed = Vec::from_iter(vectors.iter().map(|values| self.within_lanes.tails(values, add)));
+        if self.across_lanes.is_some() {
+            climbed.iter().for_each(|(roots, _)| machine.schedule_early(roots.bits()));
+        }
+        let down = |(roots, lefts): (Int, Vec<Int>)| {
+            let mut before = Int::constant(roots.span(), 0);
+            if let Some((across_lanes, own_root)) = &self.across_lanes {
+                let (top, lefts) = across_lanes.tails(&machine.copy_to_all_lanes(&roots)?.0, add);
+                before = across_lanes.earlier(Int::constant(top.span(), 0), &lefts, add).compress(own_root);
+            }
+            Ok(self.within_lanes.earlier(before, &lefts, add).when(&!&self.starts))
+        };
+        climbed.into_iter().map(down).collect()
     }
 }
 

@@ -78,6 +78,22 @@ impl Int {
         Self::reading(self.shallow_thermometer().bits())
     }
 
+    /// [`Int::bit_length`] for the output of an adder, at about one gate a bit. It finds the highest octet that is not
+    /// zero, and then the highest one in that.
+    pub fn prompt_bit_length(&self) -> Self {
+        let marked = [&[Bits::constant(self.span(), true)], self.bits()].concat();
+        let is_used = Vec::from_iter(marked.chunks(8).skip(1).map(|octet| Bits::any(self.span(), octet)));
+        if is_used.is_empty() {
+            return self.bit_length();
+        }
+        let reached = Self::unsigned(&is_used).prompt_thermometer();
+        let is_highest = reached.readings(&Bits::constant(self.span(), true));
+        let highest = Self::select(is_highest.iter().zip(marked.chunks(8).map(Self::unsigned)));
+        let digits =
+            [(&highest >> 1).bit_length().low_bits(3), Self::reading(reached.bits()).bits().to_vec()];
+        Self::unsigned(&digits.concat()).assume_range(0..=self.bits().len() as i128)
+    }
+
     /// `self * 2^amount`.
     pub fn shifted_left(&self, amount: &Self) -> Self {
         let (most, (min, max)) = (*amount.range().end(), self.range().into_inner());

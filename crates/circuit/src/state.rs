@@ -197,6 +197,11 @@ impl SecretState {
         rows
     }
 
+    /// Whether a part is there. That is public.
+    pub fn has<K>(&self, key: Key<K>) -> bool {
+        self.parts.contains_key(&key.name())
+    }
+
     /// Drops a part, if it is there.
     pub fn remove<K>(&mut self, key: Key<K>) {
         self.parts.remove(&key.name());

@@ -40,6 +40,7 @@ proptest! {
         check(x.max(&y), &|x, y| x.max(y));
         check(x.abs().bit_length(), &|x, _| 64 - i64::from(x.abs().leading_zeros()));
         check(Int::reading(x.abs().thermometer().bits()), &|x, _| 64 - i64::from(x.abs().leading_zeros()));
+        check(x.abs().prompt_bit_length(), &|x, _| 64 - i64::from(x.abs().leading_zeros()));
         check(x.shifted_left(&y.abs()), &|x, y| x << y.abs());
         check(x.shifted_right(&y.abs(), 4), &|x, y| if signed { (x >> y.abs()).clamp(-8, 7) } else { (x >> y.abs()).min(15) });
         check(x.plus_rounded(&y, 2), &|x, y| x + ((y + 2) >> 2));
@@ -129,6 +130,7 @@ fn short_vectors_buy_layers_with_gates_and_get_the_same_results() {
         check(sum, |x, y| x + y);
         check(&x - &y - (&x >> 7) + &y, |x, _| x - (x >> 7));
         check(x.min(&y), i64::min);
+        check(x.abs().prompt_bit_length(), |x, _| 64 - i64::from(x.abs().leading_zeros()));
         (cost.layers, cost.gates / len as u64)
     });
     assert!(short.0 <= 13 && long.1 <= 60, "{short:?} {long:?}");

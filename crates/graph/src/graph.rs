@@ -4,12 +4,13 @@
 //! creditor, and as a receivable account of the creditor, which is the reverse arc.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 
 use gridlock_book::Side::{self, Payable, Receivable};
 use gridlock_circuit::{Abort, Bits, Groups, Int, Machine, OneHot, Opener, Relay, Route, Segments, Span};
 
 use crate::forest::ForestCache;
-use crate::partition::PartitionCache;
+use crate::rows::Order;
 use crate::sides::Sides;
 
 /// The accounts in a group.
@@ -29,7 +30,8 @@ pub struct Graph {
     codes: Sides<Int>,
     pub(crate) relay: Option<Relay>,
     pub(crate) forests: RefCell<ForestCache>,
-    pub(crate) partitions: RefCell<PartitionCache>,
+    /// The stored orders, by their keys. A checkpoint holds none of this.
+    pub(crate) orders: RefCell<BTreeMap<String, Order>>,
 }
 
 impl Graph {
@@ -51,7 +53,7 @@ impl Graph {
             to_reverse,
             relay: Relay::new(opener)?,
             forests: RefCell::default(),
-            partitions: RefCell::default(),
+            orders: RefCell::default(),
         })
     }
 
@@ -59,7 +61,6 @@ impl Graph {
     pub fn forget(self, machine: &mut Machine) -> Result<(), Abort> {
         self.forests.into_inner().forget(machine)?;
         self.relay.map_or(Ok(()), |relay| relay.forget(machine))?;
-        self.partitions.into_inner().forget(machine)?;
         self.to_reverse.0.into_iter().try_for_each(|route| machine.forget(route))
     }
 

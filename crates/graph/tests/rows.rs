@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use gridlock_circuit::{Clear, Opener, Span};
-use gridlock_graph::{Oblivious, sort_rows};
+use gridlock_circuit::{Clear, Int, Key, Opener, SecretState, Span, Vector};
+use gridlock_graph::{Oblivious, Order};
 
 mod common;
 mod eavesdropper;
@@ -17,8 +17,9 @@ fn sorted(keys: &[i64], lanes: usize, seed: u64) -> ([Vec<i64>; 2], Vec<Vec<u64>
     let (graph, span) = (graph(opener, 1, &[]), Span::even(lanes, keys.len()));
     let [keys, rows] =
         [keys, &Vec::from_iter(0..keys.len() as i64)].map(|values| secret(opener, &span, values));
-    let (bits, [rows]) = sort_rows(&mut Oblivious::new(opener, &graph), keys.bits(), [rows]).unwrap();
-    let result = [keys.with_bits(&bits), rows].map(|values| read(opener, &values));
+    let (_, bits, moved) =
+        Order::by_key(&mut Oblivious::new(opener, &graph), keys.bits(), rows.bits()).unwrap();
+    let result = [keys.with_bits(&bits), rows.with_bits(&moved)].map(|values| read(opener, &values));
     backend.opened.truncate(backend.opened.len() - 2);
     (result, backend.opened)
 }
@@ -43,5 +44,35 @@ fn the_outcomes_are_those_of_a_random_order() {
         (0..600).for_each(|seed| *seen.entry(sorted(&keys, 1, seed).1).or_insert(0.0) += 1.0);
         let chi_squared: f64 = seen.values().map(|count: &f64| (count - 100.0).powi(2) / 100.0).sum();
         assert!(seen.len() == 6 && chi_squared < 25.0, "{keys:?}: {seen:?}");
+    }
+}
+
+/// The backend refuses a route that is no permutation. An order that is stored without the graph is one after a resumption.
+#[test]
+fn any_bits_pack_rows_in_an_order_that_can_be_undone() {
+    const KEY: Key<Vector> = Key::new("order");
+    let mut random = fastrand::Rng::with_seed(1);
+    for case in 0..200 {
+        let (rows, mut backend) = (random.usize(2..200), Clear::new(1 + case % 3));
+        let (len, opener) = (random.usize(1..=rows), &mut Opener::new(&mut backend).unwrap());
+        let [span, front] = [rows, len].map(|len| Span::even(opener.lanes(), len));
+        let flags = Vec::from_iter((0..rows).map(|row| if row == 0 { 3 } else { random.i64(0..4) }));
+        let (bits, state) = (secret(opener, &span, &flags), &mut SecretState::default());
+        let graphs = [(); 2].map(|()| graph(opener, 1, &[]));
+
+        let machine = &mut Oblivious::new(opener, &graphs[0]);
+        let (order, is_packed) = Order::packing(machine, &bits.bit(0), &bits.bit(1), len).unwrap();
+        let packed = order.apply(machine, &Int::positions(&span).plus(1).when(&is_packed), &front).unwrap();
+        order.store(machine, state, KEY).unwrap();
+        let machine = &mut Oblivious::new(opener, &graphs[case % 2]);
+        let back =
+            Order::take_packing(machine, state, KEY, &span).unwrap().undo(machine, &packed, &span).unwrap();
+
+        let (mut expected, mut free) = ([vec![0; len], vec![0; rows]], 0..len);
+        for row in (0..rows).filter(|&row| flags[row] & 1 == 1).take(len) {
+            let place = if flags[row] == 3 { free.next_back() } else { free.next() };
+            (expected[0][place.unwrap()], expected[1][row]) = (row as i64 + 1, row as i64 + 1);
+        }
+        assert_eq!([packed, back].map(|values| read(opener, &values)), expected);
     }
 }

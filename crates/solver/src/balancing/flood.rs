@@ -1,0 +1,144 @@
+//! Shortest paths to the *sinks*, the firms whose excess is negative, by a synchronous search that sends one bit along
+//! each arc in each *pass* (after Dial, 1969).
+//!
+//! An arc hears whether its far end has been reached, and *fires* as many passes later as it is long. A firm
+//! is reached when one of its arcs fires, and that arc leads to its parent. An arc of a later class is longer, and
+//! does not fire at all in the first passes.
+
+use std::ops::Range;
+
+use gridlock_book::Side::{self, Payable, Receivable};
+use gridlock_circuit::{Abort, Bits, Coins, Int, Key, Machine, SecretState, Vector};
+use gridlock_graph::{Graph, Sides};
+
+use super::lengths::CLASSES;
+use super::schedule::Sweep;
+
+/// The length of each class's arcs.
+pub const LENGTHS: [usize; CLASSES] = [1, 1, 2, 2, 3, 3, 4];
+const LONGEST: usize = LENGTHS[CLASSES - 1];
+/// The bits of an arc's code in one pass. With what a firm already knows, their OR takes two layers.
+const CODE_BITS: usize = 3;
+/// Each pass takes its codes from these many coins of each arc.
+const COINS: usize = 16;
+
+const REACHED: Key<Vector> = Key::new("flood: reached");
+const HEIGHT: Key<Vector> = Key::new("flood: heights");
+const CANDIDATES: Sides<Key<Vector>> =
+    Sides([Key::new("flood: candidate payables"), Key::new("flood: candidate receivables")]);
+const HEARD: Sides<Key<Vector>> =
+    Sides([Key::new("flood: heard by payables"), Key::new("flood: heard by receivables")]);
+
+/// A flood between two passes.
+pub struct Flood<'a> {
+    graph: &'a Graph,
+    sweep: &'a Sweep,
+    reached: Bits,
+    /// One more than the passes that were left when a firm was reached, or zero.
+    height: Int,
+    /// What the arcs heard in the last few passes, latest first.
+    heard: Sides<Vec<Bits>>,
+    /// The arcs that had fired when their firm was reached.
+    candidates: Sides<Bits>,
+}
+
+impl<'a> Flood<'a> {
+    pub fn new(graph: &'a Graph, sweep: &'a Sweep, sinks: &Bits) -> Self {
+        let candidates = Sides::from_fn(|side| Bits::constant(graph.accounts(side).inner(), false));
+        let heard = Sides::from_fn(|side| vec![candidates[side].clone(); LONGEST]);
+        let height = Int::constant(&graph.firms, sweep.passes as i128 + 1).when(sinks);
+        Self { graph, sweep, reached: sinks.clone(), height, heard, candidates }
+    }
+
+    /// Runs some passes.
+    pub fn advance(
+        &mut self,
+        machine: &mut Machine,
+        classes: &Sides<Vec<Bits>>,
+        codes: &Codes,
+        passes: Range<usize>,
+    ) -> Result<(), Abort> {
+        let graph = self.graph;
+        // The classes would otherwise wait for the first news.
+        classes.0.iter().for_each(|classes| machine.schedule_early(classes));
+        for pass in passes {
+            let news = graph.neighbours(machine, std::slice::from_ref(&self.reached))?;
+            let fires = Sides::from_fn(|side| self.fire(side, &classes[side], &news[side][0], pass));
+
+            // A firm asks whether the XOR of the codes of its arcs that fire is not zero (Razborov, 1987).
+            // That misses several arcs one time in six, and then it hears them in a later pass.
+            let sum = |side| graph.accounts(side).xor(&codes.of(side, pass).when(&fires[side]));
+            let signs =
+                [sum(Payable).xor(&sum(Receivable)).bits(), std::slice::from_ref(&self.reached)].concat();
+            let reached = Bits::any(&graph.firms, &signs);
+            let is_new = &reached ^ &self.reached;
+            let height = Int::constant(&graph.firms, (self.sweep.passes - pass) as i128).when(&is_new);
+            self.reached = reached;
+            self.height = self.height.xor(&height).assume_range(self.height.range());
+            for side in Side::BOTH {
+                let chosen = graph.accounts(side).spread_bits(&is_new) & &fires[side];
+                self.candidates[side] = &self.candidates[side] ^ chosen;
+            }
+            machine.schedule_early(&self.candidates.0);
+        }
+        Ok(())
+    }
+
+    /// Takes in the news, and returns the arcs that have fired by the end of this pass.
+    fn fire(&mut self, side: Side, classes: &[Bits], news: &Bits, pass: usize) -> Bits {
+        let heard = &mut self.heard[side];
+        heard.pop();
+        heard.insert(0, news.clone());
+        let usable = (0..CLASSES).filter(|class| class * self.sweep.wait <= pass);
+        let of_length = |length: usize| {
+            let arcs =
+                usable.clone().filter(|&class| LENGTHS[class] == length).map(|class| classes[class].clone());
+            Bits::parity_of(news.span(), arcs) & &heard[length - 1]
+        };
+        Bits::parity_of(news.span(), (1..=LONGEST).map(of_length))
+    }
+
+    /// Keeps what is needed after so many passes.
+    pub fn store(&self, machine: &mut Machine, state: &mut SecretState, passes: usize) -> Result<(), Abort> {
+        let mut parts = vec![(HEIGHT, self.height.clone())];
+        parts.extend(Side::BOTH.map(|side| (CANDIDATES[side], Int::from(&self.candidates[side]))));
+        if passes < self.sweep.passes {
+            parts.push((REACHED, Int::from(&self.reached)));
+            parts.extend(Side::BOTH.map(|side| (HEARD[side], Int::unsigned(&self.heard[side]))));
+        }
+        state.put(machine, &Vec::from_iter(parts.iter().map(|(key, value)| key.with(value))))
+    }
+
+    /// Takes a flood that is under way out of the state.
+    pub fn take(state: &mut SecretState, graph: &'a Graph, sweep: &'a Sweep) -> Self {
+        let (candidates, height) = Self::take_paths(state, graph);
+        let heard =
+            Sides::from_fn(|side| state.take(HEARD[side], graph.accounts(side).inner()).bits().to_vec());
+        Self { graph, sweep, reached: state.take(REACHED, &graph.firms).bit(0), height, heard, candidates }
+    }
+
+    /// Takes a finished flood out of the state: the arcs that may lead to a parent, and the firms' heights.
+    pub fn take_paths(state: &mut SecretState, graph: &Graph) -> (Sides<Bits>, Int) {
+        let candidates =
+            Sides::from_fn(|side| state.take(CANDIDATES[side], graph.accounts(side).inner()).bit(0));
+        (candidates, state.take(HEIGHT, &graph.firms))
+    }
+}
+
+/// The arcs' codes in one sweep. They are public and never zero.
+pub struct Codes(Sides<Int>);
+
+impl Codes {
+    pub fn draw(coins: Coins, graph: &Graph, sweep: usize) -> Self {
+        let draw =
+            |side| coins.draw("flood: codes", 2 * sweep + side as usize, graph.accounts(side).inner(), COINS);
+        Self(Sides::from_fn(draw))
+    }
+
+    pub fn of(&self, side: Side, pass: usize) -> Int {
+        let coins = &self.0[side];
+        let mut bits = Vec::from_iter((0..CODE_BITS).map(|i| coins.bit((CODE_BITS * pass + i) % COINS)));
+        bits[0] = &bits[0] ^ !Bits::any(coins.span(), &bits);
+        Int::unsigned(&bits)
+    }
+}

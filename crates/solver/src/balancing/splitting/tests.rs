@@ -1,0 +1,79 @@
+use std::collections::BTreeMap;
+
+use gridlock_circuit::{Clear, Opener};
+
+use super::*;
+use crate::test_graphs::{graph, read};
+
+type Flow = BTreeMap<(usize, usize), i64>;
+
+/// What is kept of the flow on each `(debtor, creditor)`.
+fn circles(firms: usize, flow: &Flow, rows: &[usize], lanes: usize) -> Vec<i64> {
+    let mut backend = Clear::new(lanes);
+    let opener = &mut Opener::new(&mut backend).unwrap();
+    let graph = &graph(opener, firms, &Vec::from_iter(flow.iter().map(|(&(u, v), &cents)| (u, v, cents))));
+    let (machine, state) = (&mut Oblivious::new(opener, graph), &mut SecretState::default());
+    let mut splitting = Splitting { machine, state, graph, rows };
+    let all = Sides::from_fn(|side| graph.capacity(side).clone());
+    let mut stage = Some(splitting.begin(&all, Coins::default()).unwrap());
+    while let Some(next) = stage {
+        stage = splitting.step(next).unwrap();
+    }
+    let dropped = splitting.take_dropped();
+    assert!(state.ids().is_empty());
+    let dropped = read(opener, &dropped);
+    // Each earlier firm has one account of padding.
+    flow.iter().enumerate().map(|(i, (&(debtor, _), cents))| cents - dropped[i + debtor]).collect()
+}
+
+#[test]
+fn any_flow_leaves_a_balanced_part_in_any_tables() {
+    let mut random = fastrand::Rng::with_seed(1);
+    for _ in 0..150 {
+        let (firms, bits) = (random.usize(2..30), random.u32(1..56));
+        let mut flow = Flow::new();
+        for _ in 0..random.usize(..200) {
+            let cents = random.i64(0..1 << bits) >> random.u32(..bits).min(random.u32(..bits));
+            flow.insert((random.usize(..firms), random.usize(..firms)), cents);
+        }
+        flow.retain(|(debtor, creditor), _| debtor != creditor);
+        let rows = Vec::from_iter((0..random.usize(..9)).map(|_| random.usize(1..300)));
+        let mut net = vec![0; firms];
+        for ((&(debtor, creditor), &cents), kept) in
+            flow.iter().zip(circles(firms, &flow, &rows, random.usize(1..4)))
+        {
+            assert!((0..=cents).contains(&kept));
+            net[debtor] += kept;
+            net[creditor] -= kept;
+        }
+        assert_eq!(net, vec![0; firms]);
+    }
+}
+
+/// Random circles among some firms, each of so many cents at most.
+fn add_circles(flow: &mut Flow, firms: std::ops::Range<usize>, most: i64, random: &mut fastrand::Rng) {
+    for _ in 0..firms.len() {
+        let mut circle = random.choose_multiple(firms.clone(), 5);
+        random.shuffle(&mut circle);
+        let cents = random.i64(1..=most);
+        (0..5).for_each(|i| *flow.entry((circle[i], circle[(i + 1) % 5])).or_default() += cents);
+    }
+}
+
+#[test]
+fn small_circles_are_kept_to_the_cent_beside_giants_that_do_not_balance() {
+    let (mut flow, random) = (Flow::new(), &mut fastrand::Rng::with_seed(2));
+    add_circles(&mut flow, 0..200, 999, random);
+    let honest = Vec::from_iter(flow.values().copied());
+    add_circles(&mut flow, 200..220, 1 << 55, random);
+    flow.insert((220, 200), 1 << 58);
+    assert!(circles(221, &flow, &[1500; 16], 2)[..honest.len()] == honest);
+}
+
+/// A round takes out the firms that rank below both their neighbours, so a bare ring needs about three times the
+/// logarithm of its length.
+#[test]
+fn a_long_uneven_ring_keeps_its_least_flow() {
+    let flow = (0..1000).map(|firm| ((firm, (firm + 1) % 1000), 500 + firm as i64)).collect();
+    assert!(circles(1000, &flow, &[1000; 48], 2) == [500; 1000]);
+}
