@@ -26,7 +26,7 @@ pub fn mock_up(job: &Job, landmark: Landmark) -> Result<Run, Error> {
     let backend = &mut Clear::new(std::thread::available_parallelism().map_or(1, usize::from).min(8));
     let mut run = Run::at(
         job,
-        Some(Stage::Solve(SolverStage::Begin, Verdicts::default())),
+        Some(Stage::Solve(SolverStage::FIRST, Verdicts::default())),
         joined(&mut *Opener::new(backend)?, job)?,
         Cost::default(),
     );

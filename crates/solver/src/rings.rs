@@ -1,34 +1,23 @@
 //! Clears rings of any length and any size, where their debts are the largest that their firms have left.
 //!
-//! The iterative methods move information one arc a step, so they cannot see round a long ring. They also
-//! clip giant debts, and so can tell which of a ring is the smallest only once the ring has been cleared.
+//! The descent's prices cannot carry a flow round a ring of many tens of thousands of firms.
 
+use gridlock_book::Side::Payable;
 use gridlock_circuit::{Abort, Bits, Int};
 use gridlock_graph::{Graph, Oblivious, fold_links};
 
-/// How many of its largest payables and receivables a firm offers in the round before the solves…
-pub const FIRST_PORTS: usize = 2;
-/// …and in the round after them.
-///
-/// Two rings through one firm may be entered on one and left on the other. The first round then clears the
-/// smaller amount on both, and the second what is left of the larger.
-pub const LAST_PORTS: usize = 1;
-
+/// How many of its largest payables and receivables a firm offers.
+const PORTS: usize = 1;
 /// Debts are ranked by their length and this many further bits, so to within 2%.
 const MANTISSA_BITS: usize = 6;
 
 /// Adds to a valid flow the most that each ring can still carry.
-pub fn clear(
-    machine: &mut Oblivious,
-    graph: &Graph,
-    capacity: &Int,
-    flow: &Int,
-    ports: usize,
-) -> Result<Int, Abort> {
+pub fn clear(machine: &mut Oblivious, graph: &Graph, flow: &Int) -> Result<Int, Abort> {
+    let capacity = graph.capacity(Payable);
     let residual = (capacity - flow).assume_range(capacity.range());
     let priority = graph.copy_to_reverse_arcs(machine, &floating_point(&residual))?;
     let lesser = |[one]: &[Int; 1], [other]: &[Int; 1]| [Int::choose(&one.is_below(other), one, other)];
-    let [least] = fold_links(machine, ports, &priority, &[residual], lesser)?;
+    let [least] = fold_links(machine, PORTS, &priority, &[residual], lesser)?;
     Ok((flow + least).assume_range(capacity.range()))
 }
 

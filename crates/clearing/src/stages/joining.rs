@@ -170,7 +170,7 @@ impl<'a> StepContext<'a, '_> {
         let links = self.state.take(LINKS, accounts[Payable].chosen());
         let reverse_arcs = complete_permutation(self.machine, &is_linked, &links)?;
         self.state.put(self.machine, &[REVERSE_ARCS.with(&reverse_arcs)])?;
-        Ok(Stage::Solve(SolverStage::Begin, Verdicts::default()))
+        Ok(Stage::Solve(SolverStage::FIRST, Verdicts::default()))
     }
 
     /// Sets up the route between each account and its reverse arc, and sends the capacities along it.
