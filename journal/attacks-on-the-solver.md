@@ -16,7 +16,7 @@ and the seeds of the attack and of the coins run from 1 to 6. Pair netting alone
 
 ## Getting a long structure into the main cell
 
-A cell is kept or dropped whole. So it is enough to make the first attempt fail, which a chain of 500 firms does, and to get one structure that cannot balance past [the three walks](../docs/clustering.md).
+A cell is kept or dropped whole. So it is enough to make the first attempt fail, which a chain of 500 firms does, and to get one structure that cannot balance past [the three walks](cells-as-they-were.md).
 The walks ask whether a firm is tied to the market in both directions. They do not ask how much debt the ties can carry together, or whether they survive the cut.
 
 - **`comb`** is a band of small debts. Each member owes two honest firms, who have no reason to refuse, and is owed by one colluding hub. Four honest firms owe the hub a little.

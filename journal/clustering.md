@@ -1,6 +1,6 @@
 # Finding the cells
 
-**The problem.** [Attempts in cells](failures-stay-local.md) need a partition in which the market is one cell, everything long is in short pieces, and little debt is cut. [How it works now](../docs/clustering.md).
+**The problem.** [Attempts in cells](failures-stay-local.md) need a partition in which the market is one cell, everything long is in short pieces, and little debt is cut. [How it works now](cells-as-they-were.md).
 The walks along capacities and the leaves, which this page arrives at, have since given way to [tolls](tolls.md).
 
 ## Where we started

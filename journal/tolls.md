@@ -1,7 +1,7 @@
 # Tolls in place of cuts
 
 **The problem.** 2,000 colluders [left a market 1 to 2.5% of its optimum](attacks-on-the-solver.md), in every mode and whatever the coins. One cent of imbalance discards the main cell, and each filter in front of that cell had fallen
-to the next structure within minutes. We wanted a mechanism that does not have to foresee the structure. [How it works now](../docs/clustering.md#the-main-cell).
+to the next structure within minutes. We wanted a mechanism that does not have to foresee the structure. [How it works now](cells-as-they-were.md#the-main-cell).
 
 Figures are from the circuit itself, in the clear, on the seeds that we tuned on. Unless we say otherwise they are for 10,000 honest firms and *one* solve in cells with the counts of the large schedule, which is the hardest case.
 [How much it clears](../docs/quality.md) has fresh seeds.

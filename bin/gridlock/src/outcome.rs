@@ -166,7 +166,7 @@ impl Outcome {
                 ""
             };
             eprintln!(
-                "warning: the solver fell back: some part of the economy did not balance or has a giant account, \
+                "warning: the solver fell back: some part of the economy did not balance, \
                  or the bound is over 1% above the total. The result is valid, but may be well short of the optimum.{advice}"
             );
         }

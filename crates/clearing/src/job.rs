@@ -142,8 +142,8 @@ pub struct Audit {
     pub total_cents: u128,
     /// No valid result has a larger total. Where the two are equal, the run is proved optimal.
     pub upper_bound_cents: u128,
-    /// Whether the solver may have given much up: some account was never seen in full inside a cell that settled, or
-    /// the total is over a hundredth below the bound. The second is asked only if the job is [audited](Job::audited).
+    /// Whether the solver may have given much up: the sweeps did not balance every firm, netting the pairs alone cleared
+    /// more, or the total is over a hundredth below the bound. The last is asked only if the job is [audited](Job::audited).
     pub fell_back: bool,
 }
 

@@ -287,7 +287,7 @@ async fn audit(args: AuditArgs) -> anyhow::Result<Report> {
         money(total_cents),
         money(upper_bound_cents),
         if fell_back {
-            "fell back: some part of the economy did not balance or has a giant account, or the bound is over 1% above the total"
+            "fell back: some part of the economy did not balance, or the bound is over 1% above the total"
         } else {
             "did not fall back"
         },

@@ -1,7 +1,9 @@
 # Finding the cells
 
-A [solve in cells](clearing.md#cells) needs a partition of the firms (a *cut*) in which every cell can be solved by a short schedule, and which leaves little debt between cells. `crates/solver/src/clustering` computes one obliviously.
-It opens nothing but what [sorting the firms by cell](graph.md) opens, and any partition gives a valid result. Only the value that is cleared depends on it.
+This described the clustering of `f74d5809`, which [the interior-point solver](the-interior-point-solver.md) replaced.
+
+A [solve in cells](../docs/clearing.md#cells) needs a partition of the firms (a *cut*) in which every cell can be solved by a short schedule, and which leaves little debt between cells. `crates/solver/src/clustering` computes one obliviously.
+It opens nothing but what [sorting the firms by cell](../docs/graph.md) opens, and any partition gives a valid result. Only the value that is cleared depends on it.
 
 A set of firms is hard to solve if imbalance must cross many accounts to get out of it. To measure that, each account gets a *weight*, which grows with its size. The *volume* of a set of firms is the weight of all their accounts, and its *border* is the weight of those that leave it.
 Volume over border, the inverse of conductance, is the number of steps for which a random walk stays inside. Colluders can raise their volume at will, but their border with honest firms needs honest confirmations.
@@ -20,7 +22,7 @@ and colluders' structures should stay out of it. That cell is the *main cell*.
 
 `ClusterSchedule` has the counts. Small cooperatives have fewer levels.
 
-**Merging** cuts a line, a plane or a colluders' structure into pieces of some dozens to a few thousand firms. Four rules let a cell decline to move. Each answers [a failure that we saw](../journal/clustering.md).
+**Merging** cuts a line, a plane or a colluders' structure into pieces of some dozens to a few thousand firms. Four rules let a cell decline to move. Each answers [a failure that we saw](clustering.md).
 
 - It ignores its accounts with cells whose firms have, on average, over 6 times the volume of its own firms.
 - A cell A waits if its target B is tied to B's own target 16 times as heavily as A is tied to B.
@@ -42,7 +44,7 @@ A firm is *warm* in a walk if it lags behind the median by no more than the medi
 | Neither | | Left in the cell that merging gave it |
 
 PDHG normally earns 1 for each cent of flow. On the payables of a firm with a **toll** it earns between 0 and −2. PDHG still sends flow through the firm where a circle of others gains by it. But it leaves a long structure of such firms empty, and an empty structure is balanced.
-We do not cut these firms off, because a firm that is warm in both walks may be so only through them. That is how [the attack `stranded-comb`](../journal/tolls.md) beat an earlier design.
+We do not cut these firms off, because a firm that is warm in both walks may be so only through them. That is how [the attack `stranded-comb`](tolls.md) beat an earlier design.
 
 **The walks vouch only for the flow that they followed.** Debts that the first descent left alone could still swing far more than their firms' ties can make up for.
 So in the main cell each flow has a *reach*: it may change by a few times its own weight, and rise by a few times the mean weight of an account at the lighter of its two firms. All of a firm's accounts together then get only a few times its volume.
@@ -74,7 +76,7 @@ The reach then keeps the solve near that flow.
 
 ## What is not proved
 
-- **A cell may not balance in time.** A bound on volume is no bound on the solver's work. [A dense band meets it, and still takes more sweeps than there are](../journal/tolls.md#what-still-fails). That is [an open attack](../journal/more-attacks.md).
+- **A cell may not balance in time.** A bound on volume is no bound on the solver's work. [A dense band meets it, and still takes more sweeps than there are](tolls.md#what-still-fails). That is [an open attack](more-attacks.md).
 - **The second statement has gaps.** It says nothing of a firm that is barely warm, and a firm that was warm at some step may not be so at the last.
 - **Colluders whose flow outweighs the market's** make the walks faint or unmixed, and then little holds. That takes a small economy in which little can be cleared.
 - **A source may be dishonest,** if colluders are in the largest cell. It has at most 16 times the weight of the median firm on any account, which limits what it can warm.
