@@ -15,10 +15,20 @@ use crate::{Cost, Error, Job, Run};
 /// Where a [`mock_up`] stands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Landmark {
-    /// After PDHG's first step.
-    Pdhg,
+    /// At the descent's first Newton step.
+    Descent,
     /// At the first sweep.
     Sweeps,
+}
+
+impl Landmark {
+    fn is_at(self, stage: &Stage) -> bool {
+        match (self, stage) {
+            (Self::Descent, Stage::Solve(stage, _)) => stage.is_iterating(),
+            (Self::Sweeps, Stage::Solve(SolverStage::Balance { stage, .. }, _)) => stage.sweeps_done().is_some(),
+            _ => false,
+        }
+    }
 }
 
 /// A run in the clear whose next steps cost what a real one's would. Its result means nothing.
@@ -30,8 +40,12 @@ pub fn mock_up(job: &Job, landmark: Landmark) -> Result<Run, Error> {
         joined(&mut *Opener::new(backend)?, job)?,
         Cost::default(),
     );
-    let _ = landmark;
-    run.step(backend)?;
+    // The steps before a landmark only have to fill the state.
+    run.schedule.descent.steps = 2;
+    while !run.stage.as_ref().is_some_and(|stage| landmark.is_at(stage)) {
+        run.step(backend)?;
+    }
+    run.schedule = job.schedule();
     Ok(run)
 }
 

@@ -53,7 +53,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let Some(me) = args.member.take()? else { return Ok(()) };
     let job = job(args.firms);
     let mut trials = Vec::new();
-    for (part, steps) in [(Landmark::Pdhg, args.descent), (Landmark::Sweeps, args.settlement)] {
+    for (part, steps) in [(Landmark::Descent, args.descent), (Landmark::Sweeps, args.settlement)] {
         if steps > 0 {
             trials.push((part, steps, start(&args, &job, part)?));
         }

@@ -3,7 +3,7 @@
 use gridlock_book::{Book, Entry, FirmTag, Padding, ReferenceTag, Side};
 use gridlock_economies::generate::{Kind, Recipe, Variations};
 use gridlock_economies::optimum;
-use gridlock_solver::{Census, Peeling, Schedule, SolveStage, SolverStage, StepLimits, Sweep};
+use gridlock_solver::{BalanceStage, Census, Schedule, SolverStage};
 
 use super::*;
 use crate::sizes::Sizes;
@@ -11,16 +11,20 @@ use crate::{Coins, History, Participant};
 
 const FIRMS: u64 = 40;
 
-/// One batch, and whole stints and floods.
-const FEWEST_STEPS: (Sizes, StepLimits) = (
-    Sizes { batch_records: usize::MAX, ..Sizes::USUAL },
-    StepLimits { flood_passes: usize::MAX, ..StepLimits::USUAL },
-);
+/// Where a run cuts its work into steps.
+#[derive(Clone, Copy)]
+struct Cuts {
+    sizes: Sizes,
+    iterations: usize,
+    passes: usize,
+}
+
+/// One batch, and whole Newton steps and floods.
+const FEWEST_STEPS: Cuts =
+    Cuts { sizes: Sizes { batch_records: usize::MAX, ..Sizes::USUAL }, iterations: 1000, passes: 1000 };
 /// Several batches, wide levels of the sort, single iterations and single passes.
-const MOST_STEPS: (Sizes, StepLimits) = (
-    Sizes { batch_records: 0, finishing_pairs: 0, narrow_pairs: 0 },
-    StepLimits { step_work: 1, flood_passes: 1 },
-);
+const MOST_STEPS: Cuts =
+    Cuts { sizes: Sizes { batch_records: 0, finishing_pairs: 0, narrow_pairs: 0 }, iterations: 1, passes: 1 };
 
 /// Each firm owes three others. Its book has missed up to two runs, which each set off a share.
 fn night() -> (Job, Vec<u8>) {
@@ -63,13 +67,13 @@ fn night() -> (Job, Vec<u8>) {
 #[derive(Default)]
 struct Trace {
     stages: Vec<Stage>,
-    /// All secrets after the catch-up, the join, PDHG, the sweeps and the last step.
+    /// All secrets after the catch-up, the join, the descent, the settlement and the last step.
     secrets: Vec<Vec<(String, Column)>>,
 }
 
 impl Trace {
     /// Given `lanes`, it resumes from a checkpoint before every step, on each number of lanes in turn.
-    fn of(alter: fn(&mut Schedule), sizes: (Sizes, StepLimits), lanes: &[usize]) -> Self {
+    fn of(alter: fn(&mut Schedule), cuts: Cuts, lanes: &[usize]) -> Self {
         let ((job, input), mut trace) = (night(), Self::default());
         let (mut run, mut backend) = (Run::start(&job, Column::from_bytes(&input)).unwrap(), Clear::new(1));
         let mut lanes = lanes.iter().cycle();
@@ -79,20 +83,20 @@ impl Trace {
                 run = Run::resume(&job, &run.cursor(), parts).unwrap();
                 backend = Clear::with_seed(lanes, run.state.step.into());
             }
-            run.sizes = sizes.0;
-            run.schedule.solves.iter_mut().for_each(|solve| solve.sizes = sizes.1);
+            run.sizes = cuts.sizes;
+            run.schedule.descent.iterations_a_stage = cuts.iterations;
+            run.schedule.balancing.passes_a_step = cuts.passes;
             alter(&mut run.schedule);
+            let was_joining = run.phase() == "join";
             run.step(&mut backend).unwrap();
             let stage = run.stage.clone().unwrap();
-            if let Stage::CheckOrder
-            | Stage::Solve(
-                SolverStage::Begin
-                | SolverStage::Solve { stage: SolveStage::Round, .. }
-                | SolverStage::Conclude { .. },
-                _,
-            )
-            | Stage::Done(_) = stage
-            {
+            let is_landmark = match stage {
+                Stage::CheckOrder | Stage::Done(_) => true,
+                Stage::Solve(SolverStage::BeginBalancing { .. } | SolverStage::NetPairs { .. }, _) => true,
+                Stage::Solve(..) => was_joining,
+                _ => false,
+            };
+            if is_landmark {
                 trace.secrets.push(run.parts().iter().map(|id| (id.name.clone(), run.part(id))).collect());
             }
             trace.stages.push(stage);
@@ -100,23 +104,16 @@ impl Trace {
         trace
     }
 
-    /// The steps that began with a further batch, within a stint, and within a flood.
+    /// The steps that began with a further batch, those of the descent, and those that began within a flood.
     fn boundaries(&self) -> [usize; 3] {
-        let census = Census { firms: FIRMS as usize, small_books: 0, accounts: 0 };
-        let schedule = Schedule::fixed(census).solves.remove(0);
-        let is_first =
-            |iteration: usize| schedule.stints.iter().any(|stint| stint.iterations.start == iteration);
-        let count =
-            |is_one: &dyn Fn(&Stage) -> bool| self.stages.iter().filter(|stage| is_one(stage)).count();
+        let count = |is_one: fn(&Stage) -> bool| self.stages.iter().filter(|stage| is_one(stage)).count();
         [
-            count(&|stage| matches!(stage, Stage::CatchUp { batch: 1.., sort_join: None })),
-            count(
-                &|stage| matches!(stage, Stage::Solve(SolverStage::Solve { stage: SolveStage::Pdhg { iteration }, .. }, _) if !is_first(*iteration)),
-            ),
-            count(&|stage| {
+            count(|stage| matches!(stage, Stage::CatchUp { batch: 1.., sort_join: None })),
+            count(|stage| matches!(stage, Stage::Solve(SolverStage::Descend { .. }, _))),
+            count(|stage| {
                 matches!(
                     stage,
-                    Stage::Solve(SolverStage::Solve { stage: SolveStage::Flood { pass: 1.., .. }, .. }, _)
+                    Stage::Solve(SolverStage::Balance { stage: BalanceStage::Flood { pass: 1.., .. }, .. }, _)
                 )
             }),
         ]
@@ -130,8 +127,9 @@ impl Trace {
 
 fn assert_no_secret_depends_on_the_steps(alter: fn(&mut Schedule)) {
     let (whole, cut_up) = (Trace::of(alter, FEWEST_STEPS, &[]), Trace::of(alter, MOST_STEPS, &[]));
-    let [batches, iterations, passes] = cut_up.boundaries();
-    assert!(whole.boundaries() == [0; 3] && batches >= 2 && iterations >= 30 && passes >= 30);
+    let [batches, descents, passes] = cut_up.boundaries();
+    assert!(batches >= 2 && passes >= 30);
+    assert!(matches!(whole.boundaries(), [0, fewer, 0] if fewer + 10 <= descents));
     assert!(whole.secrets.len() == 5 && cut_up.secrets == whole.secrets);
     assert!(Trace::of(alter, MOST_STEPS, &[1]).secrets == whole.secrets);
     assert!(Trace::of(alter, MOST_STEPS, &[2, 1, 3]).vectors() == whole.vectors());
@@ -145,29 +143,7 @@ fn no_secret_depends_on_where_the_steps_end() {
 /// On its own schedule so small an economy has all but settled before the last sweeps.
 #[test]
 fn nor_when_the_sweeps_have_much_to_do() {
-    assert_no_secret_depends_on_the_steps(|schedule| {
-        schedule.solves[0].stints.truncate(2);
-        schedule.solves[0].sweeps = Sweep::series(4, &[8, 4, 2], 2, FIRMS as usize);
-    });
-}
-
-/// Only larger economies have such a schedule.
-#[test]
-fn nor_when_a_preconditioner_serves_for_several_steps() {
-    assert_no_secret_depends_on_the_steps(|schedule| {
-        schedule.solves[0] = schedule.solves[0].clone().measuring_once_a_period();
-        schedule.solves[0].stints.truncate(2);
-    });
-}
-
-/// Only larger economies are peeled.
-#[test]
-fn nor_when_dead_ends_are_peeled_off() {
-    assert_no_secret_depends_on_the_steps(|schedule| {
-        schedule.solves[0].stints.truncate(2);
-        schedule.pivots = vec![schedule.pivots[0]; 2];
-        schedule.peeling = Peeling { after_pivots: 1, steps: 2 };
-    });
+    assert_no_secret_depends_on_the_steps(|schedule| schedule.descent.steps = 4);
 }
 
 /// Sealing a part takes three times its size, and the input of such a night is larger than all else.
@@ -208,17 +184,18 @@ fn finished(mut run: Run, clear: &mut Clear) -> (Audit, Output) {
     (Audit::from_bytes(&output.audit.to_bytes().try_into().unwrap()), output)
 }
 
-/// Each of 100 firms in a circle owes the next two. The solves balance such a night without seeing round it, and here
-/// no pivots make up for that.
+/// Each of 100 firms in a circle owes the next two. A descent that is cut short balances such a night without filling it.
 #[test]
 fn a_night_that_balanced_far_below_its_optimum_is_not_settled_and_uses_its_blocks() {
     let mut random = fastrand::Rng::with_seed(2);
     let debt = |i: u64| (i / 2, (i / 2 + 1 + i % 2) % 100, (1e4 * 1e3f64.powf(random.f64())) as u64);
     let invoices = Vec::from_iter((0..200).map(debt));
-    let clear = |mode, has_pivots: bool| {
+    let clear = |mode, is_whole: bool| {
         let (job, input) = first_night(100, &invoices, mode);
         let mut run = Run::start(&job, Column::from_bytes(&input)).unwrap();
-        run.schedule.pivots.retain(|_| has_pivots);
+        if !is_whole {
+            run.schedule.descent.steps = 2;
+        }
         finished(run, &mut Clear::new(1))
     };
     let attainable = clear(Mode::Fixed, true).0.total_cents;
@@ -229,25 +206,21 @@ fn a_night_that_balanced_far_below_its_optimum_is_not_settled_and_uses_its_block
     }
 }
 
-/// A small night, which sees as much of an account as one with twelve million pairs of firms would.
+/// A small night, on the schedule of one with twelve million pairs of firms.
 #[test]
-#[should_panic(expected = "known bug: accounts beyond")]
 fn a_tangle_of_accounts_beyond_44_bits_is_cleared_in_the_heaviest_nights() {
     let links = (2..6).flat_map(|between| [(1, between), (between, 0)]).chain([(0, 1); 4]);
     let invoices = Vec::from_iter(links.flat_map(|(from, to)| [(from, to, 1 << 39); 96]));
     let (job, input) = first_night(6, &invoices, Mode::Fixed);
     let mut run = Run::start(&job, Column::from_bytes(&input)).unwrap();
-    let census = Census { firms: 400_000, small_books: 0, accounts: 12_000_000 };
-    run.schedule.capacity_bits = Schedule::fixed(census).capacity_bits;
+    run.schedule = Schedule::fixed(Census { firms: 400_000, accounts: 12_000_000 });
     let (audit, _) = finished(run, &mut Clear::new(1));
     let share = audit.total_cents as f64 / (invoices.len() << 39) as f64;
-    assert_eq!(audit.fell_back, share < 0.99, "the auditor must be told");
-    assert!(share >= 0.99, "known bug: accounts beyond 44 bits clear {share}");
+    assert!(share >= 0.9999 && !audit.fell_back, "{share}");
 }
 
-/// A small night, with the polishes of a market of 400,000 firms.
+/// A small night, on the schedule of a market of 400,000 firms.
 #[test]
-#[should_panic(expected = "known bug: a plane")]
 fn a_plane_comes_within_a_ten_thousandth_in_the_heaviest_nights() {
     let variations = Variations { any_size: true, ..Variations::default() };
     let economy = Recipe { variations, ..Recipe::plain(Kind::Plane, 2000, 12_000, 8102) }.generate();
@@ -255,11 +228,10 @@ fn a_plane_comes_within_a_ten_thousandth_in_the_heaviest_nights() {
         economy.rows().iter().map(|row| (row.debtor.into(), row.creditor.into(), row.amount_cents));
     let (job, input) = first_night(2000, &Vec::from_iter(invoices), Mode::Fixed);
     let mut run = Run::start(&job, Column::from_bytes(&input)).unwrap();
-    let census = Census { firms: 400_000, small_books: 0, accounts: 5_400_000 };
-    run.schedule.polishes.reaches = Schedule::fixed(census).polishes.reaches;
+    run.schedule = Schedule::fixed(Census { firms: 400_000, accounts: 5_400_000 });
     let best = optimum::setoffs(economy.rows()).into_iter().sum::<u64>();
     let share = finished(run, &mut Clear::new(1)).0.total_cents as f64 / best as f64;
-    assert!(share >= 0.9999, "known bug: a plane clears {share}");
+    assert!(share >= 0.9999, "{share}");
 }
 
 /// A run until it is optimal, up to the end of its distribution. Firm 0 owes firm 1 two `debts`, and is owed `back`.

@@ -1,4 +1,4 @@
-//! Economies on which a run has fallen far short of the largest setoff. Those that still do are expected to fail.
+//! Economies on which a run has fallen far short of the largest setoff.
 
 use fastrand::Rng;
 use gridlock_book::MAX_AMOUNT_CENTS;
@@ -16,7 +16,7 @@ fn share(rows: Vec<Row>, mode: Mode) -> (f64, bool) {
 }
 
 /// A market, and colluders in layers, each of whom owes all in the next layer and trades with two honest firms.
-/// A chain of further colluders makes the first solve fail. Returns what the honest firms keep of their optimum.
+/// A chain of further colluders hinders balancing. Returns what the honest firms keep of their optimum.
 fn share_beside_a_dense_band(firms: u32, depth: u32, width: u32, seed: u64) -> f64 {
     const TIE: u64 = 150_000;
     const CHAIN: u32 = 300;
@@ -64,9 +64,9 @@ fn band(firms: u32, seed: u64) -> Vec<Row> {
 }
 
 #[test]
-fn a_dense_band_of_colluders_leaves_honest_firms_four_fifths() {
+fn a_dense_band_of_colluders_leaves_honest_firms_99_per_cent() {
     let share = share_beside_a_dense_band(1000, 17, 100, 1);
-    assert!(share >= 0.8, "{share}");
+    assert!(share >= 0.99, "{share}");
 }
 
 #[test]
@@ -74,7 +74,7 @@ fn a_ring_whose_firms_owe_more_to_a_tax_office_is_cleared() {
     let ring = (0..100).map(|i| Row::new(i, (i + 1) % 100, 100_000 + u64::from(i * 7919 % 20_000)));
     let taxes = (0..300).map(|i| Row::new(i / 3, 100 + i % 3, 500_000));
     let (share, _) = share(ring.chain(taxes).collect(), Mode::Fixed);
-    assert!(share >= 0.99, "{share}");
+    assert!(share >= 0.999, "{share}");
 }
 
 #[test]
@@ -95,14 +95,14 @@ fn so_is_a_circle_of_giants_that_owe_still_more_elsewhere() {
     let links = (0..8).flat_map(|i| [(i / 2, 4 + i % 2), (6 + i % 2, i / 2)]);
     let larger = links.map(|(from, to)| Row::new(from, to, 900_000_000_000));
     let (share, _) = share(small.chain(circle).chain(larger).collect(), Mode::Fixed);
-    assert!(share >= 0.99, "{share}");
+    assert!(share >= 0.999, "{share}");
 }
 
-/// Its optimum is made of many long circles through the same firms. Pivots alone would find too few of them.
+/// Its optimum is made of many long circles through the same firms.
 #[test]
 fn so_is_a_band() {
     let (share, _) = share(band(500, 1), Mode::Fixed);
-    assert!(share >= 0.99, "{share}");
+    assert!(share >= 0.999, "{share}");
 }
 
 /// A ring between dead ends. Each of its firms owes more to one that leads `out`, and is owed more from one that leads
@@ -134,45 +134,40 @@ fn ring_beside(len: u32, dead_ends: &[(bool, u32, u32)]) -> Vec<Row> {
     debts.into_iter().map(row).collect()
 }
 
-/// Pivots that follow the longest path leave the chain one firm at a time.
 #[test]
 fn so_is_a_ring_beside_a_chain() {
     let (share, _) = share(ring_beside_dead_ends(200, 1, 0, 1), Mode::Fixed);
-    assert!(share >= 0.99, "{share}");
+    assert!(share >= 0.999, "{share}");
 }
 
-/// It is no help to follow the debts backwards.
 #[test]
 fn so_is_one_between_chains() {
     let (share, _) = share(ring_beside_dead_ends(250, 3, 3, 1), Mode::Fixed);
-    assert!(share >= 0.99, "{share}");
+    assert!(share >= 0.999, "{share}");
 }
 
-/// It is no help to shun one path through the band.
 #[test]
 fn so_is_one_beside_a_wide_band() {
     let (share, _) = share(ring_beside_dead_ends(300, 4, 0, 2), Mode::Fixed);
-    assert!(share >= 0.99, "{share}");
+    assert!(share >= 0.999, "{share}");
 }
 
-/// Neither helps here. The pivots must keep upstream of a whole band.
 #[test]
 fn so_is_one_between_two_bands() {
     let (share, _) = share(ring_beside_dead_ends(200, 2, 2, 2), Mode::Fixed);
-    assert!(share >= 0.99, "{share}");
+    assert!(share >= 0.999, "{share}");
 }
 
-/// Four bands lead out of it, and four into it. The pivots keep upstream of only one, so they must be peeled off.
+/// Four bands lead out of it, and four into it.
 #[test]
 fn so_is_one_between_several_dead_ends() {
     let dead_ends = [[(true, 2, 2); 4], [(false, 2, 2); 4]].concat();
     let (share, _) = share(ring_beside(200, &dead_ends), Mode::Fixed);
-    assert!(share >= 0.99, "{share}");
+    assert!(share >= 0.999, "{share}");
 }
 
-/// The same, but the bands on each side go on in one chain, which is too long to be peeled off.
+/// The same, but the bands on each side go on in one chain of 1,100 firms.
 #[test]
-#[should_panic(expected = "known bug: a ring between very long dead ends")]
 fn so_is_one_between_very_long_ones() {
     const LEN: u32 = 150;
     const TAIL: u32 = 1100;
@@ -189,9 +184,8 @@ fn so_is_one_between_very_long_ones() {
     }
     let links = [out, into].into_iter().flat_map(|first| first..first + TAIL - 1);
     rows.extend(links.map(|firm| Row::new(firm, firm + 1, 400_000)));
-    let (share, is_settled) = share(rows, Mode::Fixed);
-    assert!(share >= 0.99 || !is_settled);
-    assert!(share >= 0.99, "known bug: a ring between very long dead ends clears {share}");
+    let (share, _) = share(rows, Mode::Fixed);
+    assert!(share >= 0.999, "{share}");
 }
 
 /// A market, and twice as many firms in a band. Their giant debts all point one way, so each circle through them also
@@ -212,15 +206,13 @@ fn band_of_giants(honest: u32) -> Vec<Row> {
 #[test]
 fn so_are_the_circles_through_a_band_of_giants_of_any_size() {
     let (share, _) = share(band_of_giants(42), Mode::Fixed);
-    assert!(share >= 0.99, "{share}");
+    assert!(share >= 0.999, "{share}");
 }
 
 #[test]
-#[should_panic(expected = "known bug: a longer band of giants")]
 fn so_are_those_through_a_longer_one() {
-    let (share, is_settled) = share(band_of_giants(300), Mode::Fixed);
-    assert!(share >= 0.99 || !is_settled);
-    assert!(share >= 0.99, "known bug: a longer band of giants clears {share}");
+    let (share, _) = share(band_of_giants(300), Mode::Fixed);
+    assert!(share >= 0.999, "{share}");
 }
 
 #[test]
@@ -228,24 +220,21 @@ fn so_is_a_tangle_of_accounts_beyond_44_bits() {
     let links = (2..6).flat_map(|between| [(1, between), (between, 0)]).chain([(0, 1); 4]);
     let rows = links.flat_map(|(from, to)| [Row::new(from, to, MAX_AMOUNT_CENTS); 48]);
     let (share, _) = share(rows.collect(), Mode::Fixed);
-    assert!(share >= 0.99, "{share}");
+    assert!(share >= 0.999, "{share}");
 }
 
-/// Forty firms, each of which owes three others from 10 to 80 of the largest invoices. So few firms get no polish.
+/// Forty firms, each of which owes three others from 10 to 80 of the largest invoices.
 #[test]
-#[should_panic(expected = "known bug: a larger tangle")]
 fn so_is_a_larger_one() {
     let (mut random, mut rows) = (Rng::with_seed(1), Vec::new());
     for from in (0..40).flat_map(|firm| [firm; 3]) {
         let row = Row::new(from, (from + random.u32(1..40)) % 40, MAX_AMOUNT_CENTS);
         rows.extend(vec![row; random.usize(10..=80)]);
     }
-    let (share, is_settled) = share(rows, Mode::Fixed);
-    assert!(share >= 0.99 || !is_settled);
-    assert!(share >= 0.99, "known bug: a larger tangle of accounts beyond 44 bits clears {share}");
+    let (share, _) = share(rows, Mode::Fixed);
+    assert!(share >= 0.999, "{share}");
 }
 
-/// A run that stopped once this night is settled would skip the polishes.
 #[test]
 fn until_optimal_clears_no_less_than_the_default() {
     let variations = Variations { any_size: true, ..Variations::default() };

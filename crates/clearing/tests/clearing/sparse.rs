@@ -42,7 +42,6 @@ fn small_sparse_economies_come_within_a_thousandth() {
     }
 }
 
-/// With seven stints of three periods, these lost from 2e-5 to 5e-4.
 #[test]
 fn the_short_descent_of_eight_firms_loses_no_more_than_a_long_one() {
     for seed in [192, 645, 1181] {
@@ -50,8 +49,7 @@ fn the_short_descent_of_eight_firms_loses_no_more_than_a_long_one() {
     }
 }
 
-/// Most of the optimum of these lies on one circle of a few debts, which is no ring. The first five lost 5 to 94% while a
-/// small cooperative was clipped at 14 bits, and the last lost 6% because the scale fell before its flows had arrived.
+/// Most of the optimum of these lies on one circle of a few debts, which is no ring.
 #[test]
 fn a_small_cooperative_clears_a_circle_of_debts_far_above_the_typical_one() {
     let cases =
