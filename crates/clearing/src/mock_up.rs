@@ -25,7 +25,9 @@ impl Landmark {
     fn is_at(self, stage: &Stage) -> bool {
         match (self, stage) {
             (Self::Descent, Stage::Solve(stage, _)) => stage.is_iterating(),
-            (Self::Sweeps, Stage::Solve(SolverStage::Balance { stage, .. }, _)) => stage.sweeps_done().is_some(),
+            (Self::Sweeps, Stage::Solve(SolverStage::Balance { stage, .. }, _)) => {
+                stage.sweeps_done().is_some()
+            }
             _ => false,
         }
     }

@@ -113,7 +113,10 @@ impl Trace {
             count(|stage| {
                 matches!(
                     stage,
-                    Stage::Solve(SolverStage::Balance { stage: BalanceStage::Flood { pass: 1.., .. }, .. }, _)
+                    Stage::Solve(
+                        SolverStage::Balance { stage: BalanceStage::Flood { pass: 1.., .. }, .. },
+                        _
+                    )
                 )
             }),
         ]
