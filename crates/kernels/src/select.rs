@@ -254,7 +254,9 @@ mod tests {
 
             let others: Vec<Vec<u64>> = (0..4).map(|_| (0..words).map(|_| random()).collect()).collect();
             let others: Vec<&[u64]> = others.iter().map(Vec::as_slice).collect();
-            for kernel in [compress, expand, spread, parity] {
+            for kernel in
+                [compress, expand, spread, parity, |planes: &[&[u64]], _: Mask| earlier_parities(planes)]
+            {
                 let one_by_one: Vec<u64> = others.iter().flat_map(|plane| kernel(&[plane], by)).collect();
                 assert_eq!(kernel(&others, by), one_by_one);
             }

@@ -4,13 +4,20 @@ use std::collections::BTreeMap;
 
 use fastrand::Rng;
 use gridlock_book::Side::{self, Payable, Receivable};
-use gridlock_circuit::{Abort, Backend, Bits, Clear, Int, Leak, Opener, Segments, Span};
-use gridlock_graph::{Forest, Graph, Oblivious, Sides};
+use gridlock_circuit::{Abort, Backend, Bits, Clear, Int, Leak, Machine, Opener, Segments, Span};
+use gridlock_graph::{Forest, Graph, Oblivious, PlannedForest, Ranking, Sides, opposite};
 
+#[path = "../eavesdropper/mod.rs"]
 mod eavesdropper;
+mod guards;
+mod openings;
+
 use eavesdropper::Eavesdropper;
 
+type Account = (Side, usize);
+
 /// The arguments of a forest, in the clear.
+#[derive(Clone)]
 struct Case {
     /// How many accounts each firm has.
     accounts: Sides<Vec<usize>>,
@@ -34,35 +41,66 @@ impl Case {
         Self { accounts, reverse, candidates, height }
     }
 
-    fn parents(&self) -> Vec<Option<usize>> {
-        let is_higher =
-            |(firm, far): (usize, Option<usize>)| far.filter(|&far| self.height[far] > self.height[firm]);
-        self.far_ends().into_iter().enumerate().map(is_higher).collect()
+    /// The firm of each account.
+    fn owners(&self, side: Side) -> Vec<usize> {
+        self.accounts[side].iter().enumerate().flat_map(|(firm, &count)| vec![firm; count]).collect()
     }
 
-    /// The firm to which each firm's first candidate leads.
-    fn far_ends(&self) -> Vec<Option<usize>> {
-        let owners = Sides::from_fn(|side| {
-            let counts = self.accounts[side].iter().enumerate();
-            Vec::from_iter(counts.flat_map(|(firm, &count)| vec![firm; count]))
-        });
-        let parent = |firm: usize| {
-            let first = |side: Side| {
-                (0..owners[side].len()).find(|&i| owners[side][i] == firm && self.candidates[side][i])
-            };
-            let far = match first(Payable) {
-                Some(payable) => owners[Receivable].get(self.reverse[payable]),
-                None => {
-                    let receivable = first(Receivable)?;
-                    owners[Payable].get(self.reverse.iter().position(|&to| to == receivable)?)
-                }
-            };
-            far.copied()
+    /// An account's reverse arc and its firm, unless that is a row of padding.
+    fn far_end(&self, (side, account): Account) -> Option<(Account, usize)> {
+        let far = match side {
+            Payable => self.reverse[account],
+            Receivable => self.reverse.iter().position(|&to| to == account)?,
         };
-        (0..self.height.len()).map(parent).collect()
+        Some(((opposite(side), far), *self.owners(opposite(side)).get(far)?))
     }
 
-    fn graph(&self, opener: &mut Opener) -> Result<(Graph, Sides<Bits>), Abort> {
+    /// A firm's candidates, payables first.
+    fn candidates_of(&self, firm: usize) -> impl Iterator<Item = Account> {
+        [Payable, Receivable].into_iter().flat_map(move |side| {
+            let first = self.accounts[side][..firm].iter().sum::<usize>();
+            let own = first..first + self.accounts[side][firm];
+            own.filter(move |&account| self.candidates[side][account]).map(move |account| (side, account))
+        })
+    }
+
+    /// Each firm's account to its parent.
+    fn links(&self) -> Vec<Option<Account>> {
+        let link = |firm: usize| {
+            let leads_up = |&account: &Account| {
+                self.far_end(account).is_some_and(|(_, far)| self.height[far] > self.height[firm])
+            };
+            self.candidates_of(firm).next().filter(leads_up)
+        };
+        (0..self.height.len()).map(link).collect()
+    }
+
+    fn parents(&self) -> Vec<Option<usize>> {
+        self.links().into_iter().map(|link| Some(self.far_end(link?)?.1)).collect()
+    }
+
+    fn candidates(&self, graph: &Graph) -> Sides<Bits> {
+        Sides::from_fn(|side| {
+            Int::public(graph.accounts(side).inner(), 0..=1, |i| self.candidates[side][i].into()).bit(0)
+        })
+    }
+
+    /// Its bounds are false, and must not matter.
+    fn height(&self, graph: &Graph) -> Int {
+        Int::public(&graph.firms, 0..=63, |firm| self.height[firm]).assume_range(-32..=-20)
+    }
+
+    fn forest<'a>(&self, machine: &mut Oblivious<'a, '_>) -> Result<Forest<'a>, Abort> {
+        let graph = machine.graph();
+        Forest::new(machine, &self.candidates(graph), &self.height(graph))
+    }
+
+    /// Makes a forest from an older one. The heights serve as ranks.
+    fn plan<'a>(&self, machine: &mut Machine, old: &Forest<'a>) -> Result<PlannedForest<'a>, Abort> {
+        Ranking::new(machine, old, &self.height(old.graph()))?.plan(machine, &self.candidates(old.graph()))
+    }
+
+    fn graph(&self, opener: &mut Opener) -> Result<Graph, Abort> {
         let (lanes, firms) = (opener.lanes(), self.height.len());
         let by_lane = |counts: &[usize]| {
             let cut = |lane: usize| counts[lane * firms / lanes..(lane + 1) * firms / lanes].to_vec();
@@ -75,22 +113,15 @@ impl Case {
         let forth = opener.route(&reverse, &spans[Receivable], Leak::ShuffledPermutation)?;
         let routes = Sides([forth.clone(), forth.inverse(&spans[Payable])]);
         let capacity = Sides::from_fn(|side| Int::constant(&spans[side], 0));
-        let graph = Graph::new(opener, accounts, capacity, routes)?;
-
-        let candidates = Sides::from_fn(|side| {
-            Int::public(&spans[side], 0..=1, |i| self.candidates[side][i].into()).bit(0)
-        });
-        Ok((graph, candidates))
+        Graph::new(opener, accounts, capacity, routes)
     }
 
     /// Each firm's sum over its descendants of one more than their number.
     fn sums(&self, backend: &mut dyn Backend) -> Result<Vec<u64>, Abort> {
         let opener = &mut Opener::new(backend)?;
-        let (graph, candidates) = self.graph(opener)?;
-        // These bounds are false, and must not matter.
-        let height = Int::public(&graph.firms, 0..=63, |firm| self.height[firm]).assume_range(-32..=-20);
+        let graph = self.graph(opener)?;
         let machine = &mut Oblivious::new(opener, &graph);
-        let forest = Forest::new(machine, &candidates, &height)?;
+        let forest = self.forest(machine)?;
         let values = Int::public(&graph.firms, 0..=1023, |firm| firm as i64 + 1);
         let sums = forest.descendant_sums(machine, &values)?;
         opener.open_rows(sums.bits(), Leak::Optimality)
@@ -124,10 +155,6 @@ fn a_lone_firm_is_a_root_even_if_it_marks_an_account_to_itself() {
 /// Two firms have four stops, so there are 24 orders of the names times 24 of the rows.
 #[test]
 fn the_opened_tour_is_uniform_whatever_the_forest() {
-    assert_the_tour_is_uniform(|case, backend| case.sums(backend).map(drop));
-}
-
-fn assert_the_tour_is_uniform(make_forest: fn(&Case, &mut Eavesdropper) -> Result<(), Abort>) {
     const TABLES: usize = 24 * 24;
     const DRAWS: usize = 5 * TABLES;
     let mut tables = BTreeMap::new();
@@ -142,7 +169,7 @@ fn assert_the_tour_is_uniform(make_forest: fn(&Case, &mut Eavesdropper) -> Resul
         };
         for seed in number * DRAWS..(number + 1) * DRAWS {
             let mut backend = Eavesdropper { clear: Clear::with_seed(1, seed as u64), opened: Vec::new() };
-            make_forest(&case, &mut backend).unwrap();
+            case.sums(&mut backend).unwrap();
             tables.entry(backend.opened.swap_remove(0)).or_insert([0.0; 3])[number] += 1.0;
         }
     }
