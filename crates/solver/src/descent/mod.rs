@@ -6,7 +6,6 @@
 //!
 //! It ends with a flow in cents that keeps to the capacities and nearly balances, with prices, and with the last tree.
 
-mod numbers;
 mod point;
 mod prices;
 mod schedule;
@@ -20,7 +19,6 @@ use gridlock_book::Side::Payable;
 use gridlock_circuit::{Abort, Coins, Int, Key, SecretState, Vector};
 use gridlock_graph::{Graph, Oblivious};
 
-use self::numbers::wrapped;
 use self::point::{Capacities, Point};
 use self::prices::Stepper;
 pub use self::prices::gains;
@@ -29,6 +27,7 @@ pub use self::schedule::{DescentSchedule, PRICE_BITS, PRICE_FRACTION};
 pub use self::stage::DescentStage;
 use self::stage::Work;
 use self::window::Window;
+use crate::numbers::wrapped;
 use crate::tree::{MEND_WEIGHTS, Probe, Tree};
 
 const FLOW: Key<Vector> = Key::new("descent: flows");

@@ -4,10 +4,10 @@ use gridlock_book::Side::{Payable, Receivable};
 use gridlock_circuit::{Abort, Bits, Int, Key, Machine, SecretState, Vector};
 use gridlock_graph::Graph;
 
-use super::numbers::{at_least, at_most, largest, log, low, one_hot, plus};
 use super::schedule::{
     CAPACITY_BITS, DIGIT_BITS, DescentSchedule, FLOW_FRACTION, PRICE_FRACTION, TRIAL_BITS,
 };
+use crate::numbers::{at_least, at_most, largest, log, low, one_hot, plus};
 
 /// For each payable, where its flow is. Logarithms are in quarters of a bit.
 pub struct Point {

@@ -8,8 +8,8 @@ use gridlock_book::Side::Payable;
 use gridlock_circuit::{Abort, Bits, Int, Key, Machine, SecretState, Span, Vector};
 use gridlock_graph::Graph;
 
-use super::numbers::{Shifter, at_least, at_most, complemented_when, low, mask, plus, wrapped};
 use super::schedule::{LEAST_STEP_BITS, PRICE_BITS, PRICE_FRACTION, Pace, Rule, STEP_BITS, WEIGHT_FRACTION};
+use crate::numbers::{Shifter, at_least, at_most, complemented_when, low, mask, plus, wrapped};
 
 /// A divisor is below 2 to this power. It starts below 90, and rises by at most one in an iteration.
 const DIVISOR_BITS: usize = 7;

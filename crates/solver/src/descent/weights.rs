@@ -8,8 +8,8 @@ use gridlock_book::Side::{Payable, Receivable};
 use gridlock_circuit::{Abort, Bits, Int, Machine};
 use gridlock_graph::{Graph, Sides};
 
-use super::numbers::{at_least, at_most, largest, log, low, plus};
 use super::schedule::{HEAVIEST, PRICE_FRACTION, Rule, SUMMED_WEIGHTS, WEIGHT_FRACTION};
+use crate::numbers::{at_least, at_most, largest, log, low, plus};
 
 /// Each payable's new scale. `room` and both scales are logarithms.
 pub fn rescale(

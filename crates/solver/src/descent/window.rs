@@ -7,10 +7,10 @@ use gridlock_book::Side::{self, Payable};
 use gridlock_circuit::{Abort, Bits, Int, Key, Machine, SecretState, Vector};
 use gridlock_graph::{Graph, Sides};
 
-use super::numbers::{Shifter, at_least, at_most, complemented_when, low, mask, one_hot, plus, wrapped};
 use super::point::{Capacities, Point, clipped_capacity, widen};
 use super::schedule::{DIGIT_BITS, FLOW_FRACTION, PRICE_FRACTION, Rule, TRIAL_BITS, WEIGHT_FRACTION};
 use super::weights;
+use crate::numbers::{Shifter, at_least, at_most, complemented_when, low, mask, one_hot, plus, wrapped};
 
 /// The bits of the amount by which a gain is shifted, and of its lower digit.
 const SHIFT_BITS: usize = 5;

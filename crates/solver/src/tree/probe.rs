@@ -5,10 +5,11 @@
 //! random length near the root of its resistance, so an account's two ends lie about the root of its path's apart.
 
 use gridlock_book::Side::Payable;
-use gridlock_circuit::{Abort, Bits, Coins, Int, Machine};
+use gridlock_circuit::{Abort, Coins, Int, Machine};
 use gridlock_graph::Sides;
 
 use super::{Tree, WEIGHT_BITS};
+use crate::numbers::{log, low, one_hot, wrapped};
 
 /// Sums of lengths wrap around at this width. It takes a path of 10,000 of the lightest links to get there.
 pub(super) const HEIGHT_BITS: usize = 24;
@@ -45,17 +46,17 @@ impl Tree<'_> {
         coins: Coins,
     ) -> Result<Int, Abort> {
         let graph = self.graph();
-        let weights = Sides::from_fn(|side| Int::unsigned(&weights[side].low_bits(WEIGHT_BITS)));
+        let weights = Sides::from_fn(|side| low(&weights[side], WEIGHT_BITS));
         let own = self.at_parent_arc(&weights);
         let length =
             Int::unsigned(&Vec::from_iter((2..WEIGHT_BITS).map(|i| !own.bit(i) & self.has_parent())));
         let steps = (&coins.draw(LENGTHS, probe.number, &graph.firms, 2) << 1).plus(-3);
-        let height = self.ancestor_sums(machine, &signed(&steps.shifted_left(&length), HEIGHT_BITS))?;
+        let height = self.ancestor_sums(machine, &wrapped(&steps.shifted_left(&length), HEIGHT_BITS))?;
 
         let size = self.sizes(machine, &height, &weights[Payable])?;
         let signs = coins.draw(SIGNS, probe.number, size.span(), probe.samples);
         let (size, signs) = graph.copy_to_reverse_arcs_with(machine, &size, signs.bits())?;
-        let size = Sides::from_fn(|side| size[side].one_hot(&Bits::constant(size[side].span(), true)));
+        let size = Sides::from_fn(|side| one_hot(&size[side]));
         let samples = (0..probe.samples).map(|sample| {
             let sign = Sides::from_fn(|side| Int::from(&signs[side][sample]));
             let complemented = Sides::from_fn(|side| {
@@ -64,7 +65,7 @@ impl Tree<'_> {
                     size.bit(i) ^ sign[side].bit(0)
                 })
             });
-            signed(&(graph.imbalance(&complemented) + graph.imbalance(&sign)), SUM_BITS)
+            wrapped(&(graph.imbalance(&complemented) + graph.imbalance(&sign)), SUM_BITS)
         });
         let mut terms = Vec::new();
         for sample in samples {
@@ -75,14 +76,14 @@ impl Tree<'_> {
 
         let fewer = (8.0 * (probe.samples as f64 / 4.0).log2()).round() as i128;
         let offset = (&length << 3).complement().plus(1 + DIVISOR_OFFSET - i128::from(probe.gain) - fewer);
-        let estimate = (&((&quarters(&sum) << 1) + offset) >> 2).positive_part().saturate(WEIGHT_BITS);
+        let estimate = (&((&log(&sum) << 1) + offset) >> 2).positive_part().saturate(WEIGHT_BITS);
         let heaviest = Int::constant(&graph.firms, (1 << WEIGHT_BITS) - 1);
         Ok(Int::choose(&sum.is_nonzero(), &estimate.max(&own), &own.xor(&heaviest.when(&!self.has_parent()))))
     }
 
     /// One more than the exponent of each payable's size. Links and accounts of weight 0 get zero.
     fn sizes(&self, machine: &mut Machine, height: &Int, weights: &Int) -> Result<Int, Abort> {
-        let apart = signed(&self.graph().difference(machine, height)?, HEIGHT_BITS).magnitude();
+        let apart = wrapped(&self.graph().difference(machine, height)?, HEIGHT_BITS).magnitude();
         let top = Int::reading(&apart.prompt_thermometer().bits()[1..]);
         let size = top + (weights >> 1).plus(1 - SIZE_OFFSET);
         let [least, most] = [1, LARGEST_SIZE + 1].map(|bound| Int::constant(size.span(), bound));
@@ -92,19 +93,4 @@ impl Tree<'_> {
         Ok(Int::select([(&is_under, least), (&is_over, most), (&is_within, size)])
             .assume_range(0..=LARGEST_SIZE + 1))
     }
-}
-
-/// Wraps around to so many bits with a sign.
-fn signed(value: &Int, width: usize) -> Int {
-    value.assume_range(-(1 << (width - 1))..=(1 << (width - 1)) - 1)
-}
-
-/// The logarithm in quarters of a bit: the place of the leading one, and the two bits after it.
-fn quarters(value: &Int) -> Int {
-    let ones = value.shallow_thermometer();
-    let after_leading = |by: usize| {
-        let cases = (by..value.bits().len()).map(|i| (ones.bit(i) ^ ones.bit(i + 1)) & value.bit(i - by));
-        Bits::parity_of(value.span(), cases)
-    };
-    Int::unsigned(&[&[after_leading(2), after_leading(1)], Int::reading(&ones.bits()[1..]).bits()].concat())
 }

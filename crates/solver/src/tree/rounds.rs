@@ -6,14 +6,15 @@
 
 use gridlock_book::Side::{Payable, Receivable};
 use gridlock_circuit::{Abort, Bits, Int, Machine, Reduction, Runs};
-use gridlock_graph::{Forest, Graph, PlannedForest, Ranking, Sides};
+use gridlock_graph::{Forest, PlannedForest, Ranking, Sides};
 
 use super::WEIGHT_BITS;
+use crate::numbers::{largest, low};
 
 /// Two pieces that draw the same name do not see each other in that round.
 pub(super) const NAME_BITS: usize = 12;
 /// So many bits of a name, its *tag*, decide between accounts of equal weight.
-pub(super) const TAG_BITS: usize = 6;
+const TAG_BITS: usize = 6;
 
 /// Each piece chooses its heaviest account, and of those one to the highest tag. A piece has its root's name.
 ///
@@ -27,7 +28,7 @@ pub(super) fn join_any<'a>(
 ) -> Result<PlannedForest<'a>, Abort> {
     let graph = pieces.graph();
     let name = pieces.ancestor_xors(machine, &names.when(&!pieces.has_parent()))?;
-    let tag = Int::unsigned(&name.low_bits(TAG_BITS));
+    let tag = low(&name, TAG_BITS);
     let of_creditors = graph.of_creditors(machine, &name)?;
     let leaves = Bits::differ(of_creditors.bits(), graph.accounts(Payable).spread(&name).bits());
     let weights = weights.when(&leaves);
@@ -38,7 +39,7 @@ pub(super) fn join_any<'a>(
 
     let runs = runs(machine, pieces)?;
     let Choice { candidates, key } = choose(machine, pieces, &runs, &keys)?;
-    let far = Int::unsigned(&key.low_bits(TAG_BITS));
+    let far = low(&key, TAG_BITS);
     let rank = [&[far.is_below(&tag)], (&far + &tag).bits(), &key.bits()[TAG_BITS..]].concat();
     Ranking::new(machine, pieces, &Int::unsigned(&rank))?.plan(machine, &candidates)
 }
@@ -80,7 +81,8 @@ struct Choice {
 /// Each piece chooses an account with its greatest key, unless the weight in the key's top bits is zero.
 fn choose(machine: &mut Machine, pieces: &Forest, runs: &Runs, keys: &Sides<Int>) -> Result<Choice, Abort> {
     let graph = pieces.graph();
-    let of_firms = greatest(graph, keys);
+    let of_side = |side| largest(graph, side, &keys[side]);
+    let of_firms = of_side(Payable).pipelined_max(&of_side(Receivable));
     let key_bits = of_firms.bits().len();
 
     // Of firms with equal keys, the last to be left wins.
@@ -108,16 +110,4 @@ fn choose(machine: &mut Machine, pieces: &Forest, runs: &Runs, keys: &Sides<Int>
             ^ (of_firm(&!&is_on_path) & pieces.to_parent(side))
     });
     Ok(Choice { candidates, key })
-}
-
-/// The greatest key among each firm's accounts. The first levels hold most of the gates, and the others most of the layers.
-fn greatest(graph: &Graph, keys: &Sides<Int>) -> Int {
-    let of_side = Sides::from_fn(|side| {
-        let many = (keys[side].span().len() / 6).max(1 << 16);
-        let max = |left: &Int, right: &Int| {
-            if left.span().len() > many { left.max(right) } else { left.pipelined_max(right) }
-        };
-        graph.accounts(side).reduce(&keys[side], max)
-    });
-    of_side[Payable].pipelined_max(&of_side[Receivable])
 }

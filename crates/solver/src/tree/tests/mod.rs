@@ -1,12 +1,13 @@
 //! The tree against plain computations.
 
+mod committee;
 mod costs;
 mod mend;
 mod probe;
 
 use fastrand::Rng;
 use gridlock_book::Side::Payable;
-use gridlock_circuit::{Backend, Clear, Coins, Int, Opener, SecretState, Span};
+use gridlock_circuit::{Clear, Coins, Int, Opener, SecretState, Span};
 use gridlock_graph::{Graph, Oblivious};
 
 use super::{MEND_WEIGHTS, Mend, MendStage, Tree};
@@ -61,6 +62,12 @@ impl Economy {
         ]
     }
 
+    fn graph(&self, opener: &mut Opener) -> Graph {
+        let real = self.ends.iter().zip(&self.is_padding).filter(|(_, is_padding)| !**is_padding);
+        let debts = Vec::from_iter(real.map(|(&[debtor, creditor], _)| (debtor, creditor, 1)));
+        test_graphs::graph(opener, self.firms, &debts)
+    }
+
     /// A weight for each payable. Padding has none.
     fn weights(&self, mut weight: impl FnMut() -> i64) -> Vec<i64> {
         self.is_padding.iter().map(|&is_padding| if is_padding { 0 } else { weight() }).collect()
@@ -104,29 +111,27 @@ fn subtree_totals(parents: &Parents, values: &[i64], join: fn(i64, i64) -> i64) 
 }
 
 /// A run in the clear that has a tree. Each of its steps has a machine of its own.
-struct Night<B: Backend = Clear> {
+struct Night {
     economy: Economy,
-    backend: B,
+    backend: Clear,
     graph: Graph,
     state: SecretState,
 }
 
-impl<B: Backend> Night<B> {
-    fn new(economy: &Economy, backend: B) -> Self {
+impl Night {
+    fn new(economy: &Economy, backend: Clear) -> Self {
         let mut night = Self::resumed(economy, backend, SecretState::default());
         night.step(|machine, state| Tree::plant(machine, state).unwrap());
         night
     }
 
-    fn resumed(economy: &Economy, mut backend: B, state: SecretState) -> Self {
-        let real = economy.ends.iter().zip(&economy.is_padding).filter(|(_, is_padding)| !**is_padding);
-        let debts = Vec::from_iter(real.map(|(&[debtor, creditor], _)| (debtor, creditor, 1)));
-        let graph = test_graphs::graph(&mut Opener::new(&mut backend).unwrap(), economy.firms, &debts);
+    fn resumed(economy: &Economy, mut backend: Clear, state: SecretState) -> Self {
+        let graph = economy.graph(&mut Opener::new(&mut backend).unwrap());
         Self { economy: economy.clone(), backend, graph, state }
     }
 
     /// Goes on from a checkpoint, on another backend.
-    fn resume(&mut self, backend: B) {
+    fn resume(&mut self, backend: Clear) {
         let parts =
             Vec::from_iter(self.state.ids().into_iter().map(|id| (id.clone(), self.state.export(&id))));
         let state = SecretState::import(self.state.step, self.state.catalogue(), parts).unwrap();
@@ -229,6 +234,10 @@ fn sums_and_links_are_those_of_the_plain_tree_on_any_lanes() {
         assert_eq!(night.read(|machine, tree| tree.ancestor_sums(machine, &signed).unwrap()), above);
         let xors = subtree_totals(&parents, &plain, |a, b| a ^ b);
         assert_eq!(night.read(|machine, tree| tree.subtree_xors(machine, &values).unwrap()), xors);
+
+        // So the order of two trees on the walk depends on no third.
+        let seniority = night.read(|machine, tree| tree.seniority(machine).unwrap());
+        assert!(seniority.iter().zip(&parents).filter(|(_, parent)| parent.is_none()).is_sorted());
 
         let of_payables = night.secret(&night.payables(), &weights);
         let at_links =

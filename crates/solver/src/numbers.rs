@@ -1,4 +1,4 @@
-//! The arithmetic that the descent's parts share: logarithms, shifts by secret amounts, and maxima by firm.
+//! The arithmetic that the descent and the tree share: logarithms, shifts by secret amounts, and maxima by firm.
 
 use gridlock_book::Side;
 use gridlock_circuit::{Bits, Int};
