@@ -50,17 +50,6 @@ impl Mend {
         if self.is_first { MendStage::Round(0) } else { MendStage::Cut }
     }
 
-    /// Does one stage, and returns the next.
-    pub fn step(
-        &self,
-        machine: &mut Oblivious,
-        state: &mut SecretState,
-        coins: Coins,
-        stage: MendStage,
-    ) -> Result<Option<MendStage>, Abort> {
-        self.record(machine, state, coins, stage)?.finish(machine, state)
-    }
-
     /// Records the gates of one stage. Whatever is evaluated before [`Mending::finish`] takes some of them along.
     pub fn record<'a>(
         &self,

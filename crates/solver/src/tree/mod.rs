@@ -12,11 +12,10 @@ mod weak_links;
 
 use std::ops::Deref;
 
-use gridlock_book::Side::Payable;
 use gridlock_circuit::{Abort, Bits, Int, Key, Machine, SecretState, Vector};
 use gridlock_graph::{Forest, Oblivious, Sides};
 
-pub use self::mend::{MEND_WEIGHTS, Mend, MendStage, Mending};
+pub use self::mend::{MEND_WEIGHTS, Mend, MendStage};
 pub use self::probe::Probe;
 
 /// A weight is a logarithm to base 2 of so many bits.
@@ -58,13 +57,6 @@ impl<'a> Tree<'a> {
     /// For each firm, the number of the payable that is its link, or zero.
     pub fn read_links(&self, machine: &mut Machine, payables: &Int) -> Result<Int, Abort> {
         Ok(self.at_parent_arc(&self.graph().copy_to_reverse_arcs(machine, payables)?))
-    }
-
-    /// For each payable, the number of the firm whose link it is, or zero.
-    pub fn write_links(&self, machine: &mut Machine, firms: &Int) -> Result<Int, Abort> {
-        let of_debtors = self.graph().accounts(Payable).spread(firms);
-        let of_creditors = self.graph().of_creditors(machine, firms)?;
-        Ok(Int::select([(&self.to_parent(Payable), of_debtors), (self.to_child(Payable), of_creditors)]))
     }
 }
 

@@ -7,13 +7,26 @@ mod probe;
 
 use fastrand::Rng;
 use gridlock_book::Side::Payable;
-use gridlock_circuit::{Clear, Coins, Int, Opener, SecretState, Span};
+use gridlock_circuit::{Abort, Clear, Coins, Int, Opener, SecretState, Span};
 use gridlock_graph::{Graph, Oblivious};
 
 use super::{MEND_WEIGHTS, Mend, MendStage, Tree};
 use crate::test_graphs::{self, read, secret};
 
 const COINS: Coins = Coins { seed: [7; 32] };
+
+impl Mend {
+    /// Does one stage with nothing beside it, and returns the next.
+    pub fn step(
+        &self,
+        machine: &mut Oblivious,
+        state: &mut SecretState,
+        coins: Coins,
+        stage: MendStage,
+    ) -> Result<Option<MendStage>, Abort> {
+        self.record(machine, state, coins, stage)?.finish(machine, state)
+    }
+}
 
 /// A graph in the clear. Each firm also gets two accounts of padding.
 #[derive(Clone)]
@@ -243,15 +256,12 @@ fn sums_and_links_are_those_of_the_plain_tree_on_any_lanes() {
         let at_links =
             Vec::from_iter(parents.iter().map(|parent| parent.map_or(0, |(_, link)| weights[link])));
         assert_eq!(night.read(|machine, tree| tree.read_links(machine, &of_payables).unwrap()), at_links);
-        let mut written = vec![0; weights.len()];
         let mut is_debtor = vec![0; economy.firms];
         for (firm, parent) in parents.iter().enumerate() {
             if let Some((_, link)) = *parent {
-                written[link] = plain[firm];
                 is_debtor[firm] = i64::from(economy.ends[link][0] == firm);
             }
         }
-        assert_eq!(night.read(|machine, tree| tree.write_links(machine, &values).unwrap()), written);
         assert_eq!(night.read(|_, tree| Int::from(&tree.link_is_payable())), is_debtor);
     }
 }
