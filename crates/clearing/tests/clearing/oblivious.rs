@@ -126,12 +126,12 @@ impl Backend for Recorder {
     }
 }
 
-/// Very different economies of one shape: no invoices, a ring, one pair many times over, a market, and
-/// small debts beside a tangle of giant ones.
+/// Very different economies of one shape: no invoices, a ring, one pair many times over, a market,
+/// small debts beside a tangle of giant ones, and a small circle beside giant debts that all lead one way.
 fn economies() -> Vec<(Job, Vec<u8>)> {
     let firms = FIRMS as u64;
     let market = Recipe::plain(Kind::Wild, FIRMS as u32, 100, 1).generate();
-    let invoices: [Vec<(u64, u64, u64)>; 5] = [
+    let invoices: [Vec<(u64, u64, u64)>; 6] = [
         Vec::new(),
         (0..firms).map(|firm| (firm, (firm + 1) % firms, 1 << 39)).collect(),
         (0..60).map(|i| (i % 2, 1 - i % 2, 5)).collect(),
@@ -145,6 +145,11 @@ fn economies() -> Vec<(Job, Vec<u8>)> {
                     .map(|(from, to)| (from, to, 1 << 39)),
             )
             .collect(),
+        (0..firms)
+            .flat_map(|firm| [1, 2].map(|step| (firm, firm + step, 1 << (39 - firm * step * 7 % 20))))
+            .filter(|&(_, creditor, _)| creditor < firms)
+            .chain([(firms - 1, 0, 5)])
+            .collect(),
     ];
     let padding = Padding { min_slots_a_side: 48, hide_partners: true };
     let books = |invoices: &Vec<_>| {
@@ -156,13 +161,19 @@ fn economies() -> Vec<(Job, Vec<u8>)> {
     invoices.iter().map(|invoices| first_night(&books(invoices), Mode::Fixed)).collect()
 }
 
-/// The calls of each step that is no level of the join's sort, and the verdicts that were opened.
+/// Leaves out the comparisons of a sort in several levels, whose numbers follow from the shuffle.
+fn without_levels(calls: Vec<Call>) -> Vec<Call> {
+    let first = calls.iter().position(|call| call.0 == "shuffle").expect("a sort begins with a shuffle");
+    let last = calls.iter().rposition(|call| call.0 == "open").expect("it opens outcomes");
+    assert!(calls[first + 1..last].iter().all(|call| matches!(call.0, "and" | "open")));
+    [&calls[..=first], &calls[last + 1..]].concat()
+}
+
+/// The calls of each step but for the levels of long sorts, and the verdicts that were opened.
 fn record(job: &Job, input: &[u8]) -> (Vec<Vec<Call>>, Vec<bool>) {
     let (mut recorder, mut run) = (Recorder::new(0), Run::start(job, Column::from_bytes(input)).unwrap());
     let (mut steps, mut verdicts, mut tours) = (Vec::new(), Vec::new(), 0);
     let firms = job.firms.len();
-    let payables = job.firms.iter().map(|firm| firm.shape.accounts_on(Side::Payable)).sum::<usize>();
-    let pairs = |rows: usize| rows * (rows - 1) / 2;
     while !run.is_done() {
         let phase = run.phase();
         run.step(&mut recorder).unwrap();
@@ -171,15 +182,19 @@ fn record(job: &Job, input: &[u8]) -> (Vec<Vec<Call>>, Vec<bool>) {
             continue;
         }
         // Nothing else may be opened but single bits, the tours of forests, and the sorts of firms and of accounts.
+        if phase == "splitting" && opened.len() > 1 {
+            steps.push(without_levels(calls));
+            continue;
+        }
         for (call, opened) in calls.iter().filter(|call| call.0 == "open").zip(opened) {
             match call.1[0] {
                 1 => verdicts.push(opened[0] & 1 == 1),
                 _ if is_tour(&opened, firms) => tours += 1,
-                len if len == pairs(firms) => assert!(is_total_order(&opened, firms), "{phase}"),
-                len if len == pairs(payables) && phase == "splitting" => {
-                    assert!(is_total_order(&opened, payables))
+                len => {
+                    let rows = (2 * len).isqrt() + 1;
+                    assert!(matches!(phase, "settlement" | "splitting"), "{phase} opened {len} bits");
+                    assert!(len == rows * (rows - 1) / 2 && is_total_order(&opened, rows), "{len} bits");
                 }
-                len => panic!("{phase} opened {len} bits"),
             }
         }
         steps.push(calls);
@@ -196,9 +211,9 @@ fn economies_of_one_shape_make_the_same_calls() {
     assert!(records.iter().all(|record| *record == records[0]));
 }
 
-/// The smallest cooperative whose schedule has splitting, with so few accounts that each sort compares all pairs. It has
+/// A cooperative with so few accounts that each sort of the splitting compares all pairs. It has
 /// no invoices, long circles of all sizes, or pairs that owe each other.
-fn economies_that_reach_the_splitting() -> [(Job, Vec<u8>); 3] {
+fn economies_with_short_sorts() -> [(Job, Vec<u8>); 3] {
     const FIRMS: u64 = 129;
     let circles =
         (0..2 * FIRMS).map(|i| (i / 2, (i / 2 + 1 + i % 2) % FIRMS, (1000 + i * 7919 % 1009) << (i % 29)));
@@ -215,15 +230,19 @@ fn economies_that_reach_the_splitting() -> [(Job, Vec<u8>); 3] {
 }
 
 #[test]
-fn so_they_do_where_the_schedule_has_splitting() {
-    let records = economies_that_reach_the_splitting().map(|(job, input)| (record(&job, &input), job));
+fn so_they_do_in_every_comparison_of_the_splitting() {
+    let records = economies_with_short_sorts().map(|(job, input)| (record(&job, &input), job));
     let ((steps, verdicts), _) = &records[0];
-    let sorts_of_accounts = steps.iter().flatten().filter(|&call| *call == ("open", vec![258 * 257 / 2]));
-    assert!(sorts_of_accounts.count() > 100 && verdicts.is_empty());
+    let count = |name| steps.iter().flatten().filter(|call| call.0 == name).count();
+    let shuffles_alone = steps.iter().filter(|calls| {
+        calls.iter().any(|call| call.0 == "shuffle") && calls.iter().all(|call| call.0 != "open")
+    });
+    assert!(count("open") > 30 && verdicts.is_empty());
+    assert_eq!(shuffles_alone.count(), 1, "only the join may have had levels left out");
     assert!(records.iter().all(|record| *record == records[0]));
 }
 
-/// The last economy has giant debts, which the first solve sees only in part.
+/// The last economy is never settled, since its bound is loose.
 #[test]
 fn until_balanced_shows_only_the_stage_at_which_it_stopped() {
     let mut by_verdicts = BTreeMap::new();
@@ -337,20 +356,13 @@ fn a_new_backend_after_every_step_gives_the_same_result() {
 
 /// So a liar who aborts a step learns no other verdict when it is done again.
 #[test]
-fn so_it_does_for_solves_in_cells() {
-    assert_backends_do_not_matter(economies().remove(4), Mode::UntilBalanced { max_blocks: 2 });
-}
-
-/// From 64 firms on, the fixed schedule looks for cells in the same steps in which it descends.
-#[test]
-fn so_it_does_while_the_clustering_runs_beside_an_solve() {
-    let line = Recipe::plain(Kind::Line, 70, 400, 1).generate();
-    assert_backends_do_not_matter(Books::of(&line).job(Mode::Fixed, false).unwrap(), Mode::Fixed);
+fn so_it_does_for_further_solves() {
+    assert_backends_do_not_matter(economies().remove(5), Mode::UntilBalanced { max_blocks: 2 });
 }
 
 #[test]
 fn so_it_does_for_the_splitting() {
-    let [_, circles, _] = economies_that_reach_the_splitting();
+    let [_, circles, _] = economies_with_short_sorts();
     assert_backends_do_not_matter(circles, Mode::Fixed);
 }
 
@@ -373,9 +385,10 @@ fn assert_backends_do_not_matter((job, input): (Job, Vec<u8>), mode: Mode) {
     assert_eq!((output.statements.to_bytes(), output.blocks), (rehearsal.statements, rehearsal.blocks));
 }
 
-/// Counted work can differ between two runs of one job in two ways only.
+/// Counted work can differ between two runs of one job in two ways only. After a takeover, the graph and the stored
+/// forests and orders are set up again.
 #[test]
-fn only_the_sort_and_setting_up_the_graph_again_change_the_cost() {
+fn only_the_sorts_and_setting_up_again_change_the_cost() {
     let (job, input) = economies().remove(3);
     let steps = |seed, is_taken_over: bool| {
         let (mut run, mut clear) =
@@ -388,7 +401,7 @@ fn only_the_sort_and_setting_up_the_graph_again_change_the_cost() {
             }
             let (phase, before) = (run.phase(), run.cost().and_gates());
             run.step(&mut clear).unwrap();
-            steps.extend((phase != "join").then(|| run.cost().and_gates() - before));
+            steps.extend((phase != "join" && phase != "splitting").then(|| run.cost().and_gates() - before));
         }
         steps
     };
@@ -396,6 +409,8 @@ fn only_the_sort_and_setting_up_the_graph_again_change_the_cost() {
     assert_eq!(usual, steps(2, false));
 
     // The first step has no graph, and the one after the join builds it in any case.
-    let extra: Vec<u64> = steps(3, true).iter().zip(usual).map(|(cost, usual)| cost - usual).collect();
-    assert!(extra[..2] == [0, 0] && extra[2..].iter().all(|&cost| cost == extra[2]), "{extra:?}");
+    let taken_over = steps(3, true);
+    assert_eq!(taken_over, steps(4, true));
+    let extra: Vec<u64> = taken_over.iter().zip(usual).map(|(cost, usual)| cost - usual).collect();
+    assert!(extra[..2] == [0, 0] && extra[2..].iter().all(|&cost| cost > 0), "{extra:?}");
 }

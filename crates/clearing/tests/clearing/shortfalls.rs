@@ -4,7 +4,7 @@ use fastrand::Rng;
 use gridlock_book::MAX_AMOUNT_CENTS;
 use gridlock_clearing::Mode;
 use gridlock_economies::generate::{Kind, Recipe, Variations};
-use gridlock_economies::{Economy, Row};
+use gridlock_economies::{Economy, Row, optimum};
 
 use crate::common::*;
 
@@ -16,7 +16,7 @@ fn share(rows: Vec<Row>, mode: Mode) -> (f64, bool) {
 }
 
 /// A market, and colluders in layers, each of whom owes all in the next layer and trades with two honest firms.
-/// A chain of further colluders hinders balancing. Returns what the honest firms keep of their optimum.
+/// A chain of further colluders hinders balancing. Returns what the honest firms keep of what an optimum leaves them.
 fn share_beside_a_dense_band(firms: u32, depth: u32, width: u32, seed: u64) -> f64 {
     const TIE: u64 = 150_000;
     const CHAIN: u32 = 300;
@@ -37,9 +37,10 @@ fn share_beside_a_dense_band(firms: u32, depth: u32, width: u32, seed: u64) -> f
     }
     let uneven =
         |(from, to, cents): (u32, u32, u64)| Row::new(from, to, random.u64(cents / 2..3 * cents / 2));
-    let rows = honest.iter().copied().chain(debts.into_iter().map(uneven)).collect();
-    let setoffs = clear(&Economy::numbered(rows), Mode::Fixed).setoffs;
-    setoffs[..honest.len()].iter().sum::<u64>() as f64 / best_total(honest) as f64
+    let rows = Vec::from_iter(honest.iter().copied().chain(debts.into_iter().map(uneven)));
+    let of_honest = |setoffs: Vec<u64>| setoffs[..honest.len()].iter().sum::<u64>() as f64;
+    let best = of_honest(optimum::setoffs(&rows));
+    of_honest(clear(&Economy::numbered(rows), Mode::Fixed).setoffs) / best
 }
 
 /// Firms in a circle, each of which owes the next two between 100.00 and 100,000.00.

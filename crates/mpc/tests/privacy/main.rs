@@ -19,7 +19,7 @@ use std::thread;
 use distinguisher::{Clue, in_blobs, in_messages};
 use gridlock_mpc::{Committee, Tag, Topic};
 use gridlock_sharing::{Pair, Prg, ServerId};
-use nights::{PAYABLES_OF_MANY, SLOTS, night, splitting_and_pivot, squares};
+use nights::{PAYABLES_OF_MANY, SLOTS, night, squares, tree_and_splitting};
 use world::{Keyring, Kind, World};
 
 /// The allocator of the program itself. Building circuits is mostly small allocations.
@@ -121,10 +121,10 @@ fn no_two_servers_can_tell_two_economies_apart() {
     assert_is_chance(NIGHT.every_pair_guesses(0), 21);
 }
 
-/// Those nights are too small for splitting, and their pivots are worked out in the clear.
+/// In those nights, nearly all of the solver is worked out in the clear.
 #[test]
-fn nor_can_they_by_a_round_of_splitting_or_a_pivot() {
-    let script = |is_busy, keyring| splitting_and_pivot(is_busy, keyring, [[1, 2], [3, 4]].map(without));
+fn nor_can_they_by_the_growing_tree_or_a_round_of_splitting() {
+    let script = |is_busy, keyring| tree_and_splitting(is_busy, keyring, [[1, 2], [3, 4]].map(without));
     let game = Game { sorted_rows: PAYABLES_OF_MANY, ..Game::new(script) };
     assert_is_chance(game.every_pair_guesses(0), 21);
     let clue = game.play(&servers([5, 7]), Some(Kind::Hop), 1).best();

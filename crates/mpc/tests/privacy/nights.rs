@@ -1,4 +1,4 @@
-//! What is run: the real clearing circuit on two economies, small or with splitting, and a bare layer of gates.
+//! What is run: the real clearing circuit on two economies, small or of many firms, and a bare layer of gates.
 
 use std::sync::LazyLock;
 
@@ -16,7 +16,7 @@ const SLOTS_A_SIDE: u64 = 16;
 /// Few enough that the sort compares all pairs at once, so that its lengths too follow from the shape.
 pub const SLOTS: usize = (2 * FIRMS * SLOTS_A_SIDE) as usize;
 
-/// The fewest firms whose schedule has splitting. Each has two slots a side.
+/// Enough firms for trees and paths of some depth. Each has two slots a side.
 const MANY_FIRMS: u64 = 129;
 /// These too are few enough for a sort to compare all pairs at once.
 pub const PAYABLES_OF_MANY: usize = 2 * MANY_FIRMS as usize;
@@ -135,7 +135,7 @@ fn after_the_solver(world: &mut World, job: &Job, input: &[u8]) -> Checkpoint {
 /// The job of many firms, and its cursor and state in the clear before the first step of some phases.
 type Starts = (Job, [(Vec<u8>, Vec<(PartId, Column)>); 2]);
 
-fn starts_of_splitting_and_pivots(is_busy: bool) -> Starts {
+fn starts_of_descent_and_splitting(is_busy: bool) -> Starts {
     let mut books = books(MANY_FIRMS, is_busy, 2);
     // Our client pads each side to four slots.
     for book in &mut books {
@@ -144,7 +144,7 @@ fn starts_of_splitting_and_pivots(is_busy: bool) -> Starts {
     }
     let (job, input) = first_night(&books);
     let (mut run, mut clear) = (Run::start(&job, Column::from_bytes(&input)).unwrap(), Clear::new(1));
-    let starts = ["splitting", "pivots"].map(|phase| {
+    let starts = ["descent", "splitting"].map(|phase| {
         while run.phase() != phase {
             run.step(&mut clear).unwrap();
         }
@@ -153,12 +153,12 @@ fn starts_of_splitting_and_pivots(is_busy: bool) -> Starts {
     (job, starts)
 }
 
-/// One committee does a round of splitting, which is two steps, and the other a pivot. Each seals what it has made.
-pub fn splitting_and_pivot(is_busy: bool, keyring: Keyring, committees: [Committee; 2]) -> World {
+/// One committee begins a descent and grows its tree, and the other does a round of splitting. Each seals what it has made.
+pub fn tree_and_splitting(is_busy: bool, keyring: Keyring, committees: [Committee; 2]) -> World {
     static STARTS: LazyLock<[Starts; 2]> =
-        LazyLock::new(|| [false, true].map(starts_of_splitting_and_pivots));
+        LazyLock::new(|| [false, true].map(starts_of_descent_and_splitting));
     let ((job, starts), mut world) = (&STARTS[usize::from(is_busy)], World::new(keyring));
-    for (((cursor, parts), committee), steps) in starts.iter().zip(committees).zip([2, 1]) {
+    for (((cursor, parts), committee), steps) in starts.iter().zip(committees).zip([4, 3]) {
         let mut harness = Harness::new(1);
         (harness.committee, harness.tuning.workers) = (committee, 1);
         let deposit =
