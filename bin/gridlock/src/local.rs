@@ -44,7 +44,7 @@ pub fn run(Args { dir, stop, audit, hosts, first_port }: Args, json: bool) -> an
     if Cluster::exists(&dir) {
         ensure!(!audit && !is_elsewhere, "{} has a charter already. Give --dir a new folder", dir.display());
     } else if !stop {
-        Cluster::found(&dir, &Founding { hosts, audited: audit, ..Founding::default() })?;
+        Cluster::found(&dir, &Founding { hosts, audited: audit, ..Founding::on_all_cores() })?;
     }
 
     let cluster = Cluster::open(&std::env::current_exe()?, &dir, Lifetime::Detached)?;

@@ -80,7 +80,7 @@ pub fn run(Args { invoices, mut options, dir }: Args, json: bool) -> anyhow::Res
         max_kept_megabytes: u32::MAX,
         ..Limits::default()
     };
-    Cluster::found(dir, &Founding { audited: options.audit, limits, ..Founding::default() })?;
+    Cluster::found(dir, &Founding { audited: options.audit, limits, ..Founding::on_all_cores() })?;
     write_progress(dir, 0.0)?;
     fs::remove_file(dir.join(FOUNDING))?;
     let cluster = Cluster::open(&std::env::current_exe()?, dir, Lifetime::WithUs)?;

@@ -102,7 +102,7 @@ impl Witness {
         let cluster = &self.cooperative.cluster;
         for server in ServerId::ALL.into_iter().filter(|&server| !cluster.is_running(server)) {
             let (monitor, dir) = (Some(self.monitors[server.index()]), cluster.server_dir(server));
-            let settings = Settings { monitor, ..Settings::default() };
+            let settings = Settings { monitor, threads: Some(2), ..Settings::default() };
             self.cooperative.server_dir(server).write_settings(&settings).unwrap();
             let mut run = command(&dir, "server run --exit-with-stdin --dir .");
             let log = File::options().append(true).open(dir.join("log")).unwrap();

@@ -13,7 +13,6 @@ mod nights;
 mod world;
 
 use std::collections::BTreeSet;
-use std::sync::LazyLock;
 use std::thread;
 
 use gridlock_book::read_statement;
@@ -27,14 +26,29 @@ use self::nights::{Nights, server};
 use self::world::{Place, World, marks};
 
 /// A reference world of each economy, and the world that is to be guessed.
-static WORLDS: LazyLock<[World; 3]> = LazyLock::new(|| {
+type Worlds = [World; 3];
+
+/// The worlds are costly, so one test makes all checks of them. Each has a thread, and so fails on its own.
+#[test]
+fn what_servers_see_of_three_worlds() {
     let play = |economy| {
         thread::spawn(move || {
             world_of(async { Nights::found(economy, false).until_the_rebuild().await.until_the_end().await })
         })
     };
-    [Economy::Circles, Economy::Quarrels, Economy::Circles].map(play).map(|world| world.join().unwrap())
-});
+    let playing = [Economy::Circles, Economy::Quarrels, Economy::Circles].map(play);
+    let worlds = &playing.map(|world| world.join().unwrap());
+    let checks = [
+        the_taps_miss_nothing_that_a_server_should_have,
+        no_server_ever_has_a_seed_that_it_must_lack_or_a_figure_in_the_clear,
+        the_keys_of_a_committee_are_fresh_and_stay_with_their_holders,
+        kinds_and_sizes_follow_from_the_shape,
+        no_two_servers_can_unseal_anything_or_tell_the_economies_apart,
+        any_three_can,
+        an_opening_that_follows_the_economy_is_found,
+    ];
+    thread::scope(|scope| checks.into_iter().for_each(|check| _ = scope.spawn(move || check(worlds))));
+}
 
 fn world_of(script: impl Future<Output = Nights>) -> World {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
@@ -67,9 +81,8 @@ fn strayed_seeds(world: &World) -> BTreeSet<(ServerId, &str)> {
 }
 
 /// Otherwise the other tests would pass for want of evidence.
-#[test]
-fn the_taps_miss_nothing_that_a_server_should_have() {
-    for world in &*WORLDS {
+fn the_taps_miss_nothing_that_a_server_should_have(worlds: &Worlds) {
+    for world in worlds {
         let times = |name: &str| world.sealed.iter().filter(|sealed| sealed.name.starts_with(name)).count();
         println!("{} bytes, {} sealed values", world.searched_bytes, world.sealed.len());
         assert!(times("part") > 0 && times("audit 1") >= 2 && times("statement 2") >= FIRMS);
@@ -92,21 +105,19 @@ fn the_taps_miss_nothing_that_a_server_should_have() {
         assert!(!world.memberships[0].last().unwrap().opened.is_empty());
         assert!(world.released.iter().all(|&mark| world.holders(mark) == Servers::ALL));
     }
-    assert!(WORLDS[0].cleared_cents[0] > 1 << 44 && WORLDS[1].cleared_cents == [0, 0]);
+    assert!(worlds[0].cleared_cents[0] > 1 << 44 && worlds[1].cleared_cents == [0, 0]);
 }
 
-#[test]
-fn no_server_ever_has_a_seed_that_it_must_lack_or_a_figure_in_the_clear() {
-    for world in &*WORLDS {
+fn no_server_ever_has_a_seed_that_it_must_lack_or_a_figure_in_the_clear(worlds: &Worlds) {
+    for world in worlds {
         assert_eq!(strayed_seeds(world), BTreeSet::new());
         assert!(world.figures.iter().all(|&figure| world.holders(figure).is_empty()));
     }
 }
 
 /// Every two, three and four members have a key to which one of them gave something that nobody else ever had.
-#[test]
-fn the_keys_of_a_committee_are_fresh_and_stay_with_their_holders() {
-    for world in &*WORLDS {
+fn the_keys_of_a_committee_are_fresh_and_stay_with_their_holders(worlds: &Worlds) {
+    for world in worlds {
         let holders = |from, mark| world.holders(mark).iter().chain([from]).collect::<Servers>();
         for (member, memberships) in ServerId::ALL.into_iter().zip(&world.memberships) {
             let (mut given, mut known) =
@@ -124,9 +135,8 @@ fn the_keys_of_a_committee_are_fresh_and_stay_with_their_holders() {
 }
 
 /// The second run has no checkpoints, so nothing in it depends on a clock.
-#[test]
-fn kinds_and_sizes_follow_from_the_shape() {
-    let [first, others @ ..] = &*WORLDS;
+fn kinds_and_sizes_follow_from_the_shape(worlds: &Worlds) {
+    let [first, others @ ..] = worlds;
     for other in others {
         assert_eq!(first.deposit_bytes, other.deposit_bytes);
         for member in [1, 2, 3, 6, 7].map(server) {
@@ -142,14 +152,13 @@ fn kinds_and_sizes_follow_from_the_shape() {
     }
 }
 
-#[test]
-fn no_two_servers_can_unseal_anything_or_tell_the_economies_apart() {
+fn no_two_servers_can_unseal_anything_or_tell_the_economies_apart(worlds: &Worlds) {
     let mut best = 0_f64;
     for pair in pairs() {
-        for world in &*WORLDS {
+        for world in worlds {
             assert_eq!(View::new(world, pair).findings(), BTreeSet::new(), "servers {pair}");
         }
-        for (exhibit, score) in clues(pair, WORLDS.each_ref()) {
+        for (exhibit, score) in clues(pair, worlds.each_ref()) {
             assert!(score.abs() < PROOF, "servers {pair} can tell from {exhibit}: {score:.1}");
             best = best.max(score.abs());
         }
@@ -157,11 +166,10 @@ fn no_two_servers_can_unseal_anything_or_tell_the_economies_apart() {
     println!("the best clue of any pair scored {best:.1}");
 }
 
-#[test]
-fn any_three_can() {
-    let (world, shape) = (&WORLDS[0], Economy::Circles.book(0).shape);
+fn any_three_can(worlds: &Worlds) {
+    let (world, shape) = (&worlds[0], Economy::Circles.book(0).shape);
     for trio in trios() {
-        let (view, clues) = (View::new(world, trio), clues(trio, WORLDS.each_ref()));
+        let (view, clues) = (View::new(world, trio), clues(trio, worlds.each_ref()));
         for kind in ["book", "statement 1", "statement 2"] {
             let mut of_kind = clues.iter().filter(|(exhibit, _)| exhibit.starts_with(kind));
             assert!(of_kind.any(|(_, &score)| score > PROOF), "servers {trio} learn nothing from a {kind}");
@@ -172,11 +180,10 @@ fn any_three_can() {
             statements.take(FIRMS).flat_map(|sealed| read_statement(shape, &view.residue(sealed)).unwrap());
         assert_eq!(lines.map(|line| line.setoff_cents).sum::<u64>(), 2 * world.cleared_cents[1]);
     }
-    let clues = clues(Servers::ALL, WORLDS.each_ref());
+    let clues = clues(Servers::ALL, worlds.each_ref());
     assert!(clues.iter().any(|(exhibit, &score)| exhibit.starts_with("part") && score > PROOF));
 }
 
-/// Its name sorts first, so that even with two threads it plays beside the [`WORLDS`] and not after them.
 #[test]
 fn a_careless_repair_and_a_mask_that_is_used_again_are_found() {
     let mut world = world_of(Nights::found(Economy::Circles, true).until_the_rebuild());
@@ -194,9 +201,8 @@ fn a_careless_repair_and_a_mask_that_is_used_again_are_found() {
 }
 
 /// As if a sort had not been shuffled first: its outcomes would be the same whenever the economy is.
-#[test]
-fn an_opening_that_follows_the_economy_is_found() {
-    let [first, second, _] = &*WORLDS;
+fn an_opening_that_follows_the_economy_is_found(worlds: &Worlds) {
+    let [first, second, _] = worlds;
     let clues = clues(pairs().next().unwrap(), [first, second, first]);
     assert!(clues.iter().any(|(exhibit, &score)| exhibit.starts_with("opening") && score > PROOF));
 }

@@ -3,6 +3,7 @@
 mod ports;
 mod process;
 
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
@@ -37,7 +38,7 @@ where
 }
 
 /// What a test cooperative is to be like.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 pub struct Founding {
     /// Seven machines, if the servers are not to run on this one.
     pub hosts: Option<Hosts>,
@@ -49,8 +50,28 @@ pub struct Founding {
     pub schedule: Option<Schedule>,
     /// The charter's limits.
     pub limits: Limits,
-    /// What each operator chooses.
+    /// What each operator chooses. By default that is two threads, so that many cooperatives fit on one machine.
     pub settings: Settings,
+}
+
+impl Default for Founding {
+    fn default() -> Self {
+        Self {
+            hosts: None,
+            audited: false,
+            gives_reasons: false,
+            schedule: None,
+            limits: Limits::default(),
+            settings: Settings { threads: Some(2), ..Settings::default() },
+        }
+    }
+}
+
+impl Founding {
+    /// A cooperative that has its machine, or its machines, to itself.
+    pub fn on_all_cores() -> Self {
+        Self { settings: Settings::default(), ..Self::default() }
+    }
 }
 
 /// Where the servers of a cooperative on several machines listen.
@@ -65,7 +86,7 @@ pub struct Hosts {
 impl Hosts {
     /// This machine, on ports that are free.
     pub fn loopback() -> io::Result<Self> {
-        let first_port = ports::free_block(SERVERS as u16 * PORTS_A_SERVER)?;
+        let first_port = ports::free_block()?;
         Ok(Self { names: ServerId::ALL.map(|_| "127.0.0.1".into()), first_port })
     }
 }
@@ -77,6 +98,7 @@ pub struct Cluster {
     dir: PathBuf,
     lifetime: Lifetime,
     operators: Operators,
+    _ports: Option<ports::Claim>,
 }
 
 impl Cluster {
@@ -114,7 +136,10 @@ impl Cluster {
     /// servers, also those that somebody else restarted.
     pub fn open(binary: &Path, dir: &Path, lifetime: Lifetime) -> Result<Self, ClusterError> {
         let dir = attempt("find", dir, std::path::absolute(dir))?;
-        Ok(Self { binary: binary.into(), operators: read_operators(&dir)?, dir, lifetime })
+        let operators = read_operators(&dir)?;
+        let first_address = operators.charter().operator(ServerId::ALL[0]).address.parse::<SocketAddr>();
+        let _ports = first_address.ok().and_then(|address| ports::Claim::take(address.port()));
+        Ok(Self { binary: binary.into(), dir, lifetime, operators, _ports })
     }
 
     /// The charter, and the keys of all who signed it.

@@ -41,7 +41,6 @@ pub async fn play(
 ) -> anyhow::Result<Verdict> {
     let mut founding = Founding { audited: load.seed.is_multiple_of(2), limits, ..Founding::default() };
     founding.gives_reasons = load.extras && !load.seed.is_multiple_of(5);
-    founding.settings.threads = Some(2);
     Cluster::found(dir, &founding)?;
     let cluster = Cluster::open(binary, dir, Lifetime::WithUs)?;
     let needs_relays = episodes.iter().any(|episode| episode.fault.needs_relays());
