@@ -12,7 +12,7 @@ told, outbox = pathlib.Path(options["dir"], "told"), pathlib.Path(options["dir"]
 if not told.exists():
     told.touch()
     outbox.mkdir()
-    events = {run: json.dumps({"event": "setoff", "run": run}) for run in (9, 10, 11)}
+    events = {run: json.dumps({"event": "setoff", "run": run, "payables": {"setoff_cents": 100}}) for run in (9, 10, 11)}
     for run, event in events.items():
         (outbox / f"{run}.json").write_text(event)
     print(*events.values(), sep="\\n")
@@ -30,19 +30,18 @@ class Watch(unittest.TestCase):
                     break
             self.assertEqual([[event["run"] for event in firm.watch(once=True)] for _ in range(2)], [[10, 11], []])
 
-    def after_a_program_that_was_ended_before_it_noted_run_9(self, loops):
+    def after_a_program_that_was_ended_before_it_noted_run_9(self, loops, cents=100):
         with tempfile.TemporaryDirectory() as folder, patch("gridlock._program", return_value=Path(folder, "program")) as program:
             program().write_text(f"#!{sys.executable}{PROGRAM}".replace("mkdir()", "mkdir(exist_ok=True)"))
             program().chmod(0o700)
             Path(folder, "outbox").mkdir()
-            Path(folder, "outbox", "1.json").write_text(json.dumps(dict(event="setoff", run=9)))
+            Path(folder, "outbox", "1.json").write_text(json.dumps(dict(event="setoff", run=9, payables=dict(setoff_cents=cents))))
             return loops(gridlock.Firm(folder))
 
     def test_a_loop_gets_a_setoff_once_although_the_program_tells_it_again(self):
         runs = self.after_a_program_that_was_ended_before_it_noted_run_9(lambda firm: [it["run"] for it in firm.watch(once=True)])
         self.assertEqual(runs, [9, 10, 11])
 
-    @unittest.expectedFailure  # known bug: a setoff that a loop has gone past can come again in a later one
     def test_nor_does_a_later_loop_if_the_program_did_not_start_in_between(self):
         def loops(firm):
             with patch("gridlock._program", return_value="true"):
@@ -50,6 +49,11 @@ class Watch(unittest.TestCase):
             return [it["run"] for it in first + list(firm.watch(once=True))]
 
         self.assertEqual(self.after_a_program_that_was_ended_before_it_noted_run_9(loops), [9, 10, 11])
+
+    def test_a_run_that_is_told_again_with_another_sum_is_a_problem(self):
+        events = self.after_a_program_that_was_ended_before_it_noted_run_9(lambda firm: list(firm.watch(once=True)), cents=40)
+        self.assertEqual([it.get("run") or it["error"]["code"] for it in events], [9, "partly_booked", 10, 11])
+        self.assertEqual(events[1]["statement"]["payables"]["setoff_cents"], 100)
 
     def test_no_old_event_passes_for_a_new_saving_or_ends_every_loop(self):
         with tempfile.TemporaryDirectory() as folder, patch("gridlock._program", return_value="true"):

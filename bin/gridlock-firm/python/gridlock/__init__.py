@@ -6,9 +6,11 @@ Results are that program's JSON, as dicts. Amounts are whole cents.
 
 import csv
 import json
+import os
 import subprocess
 import tempfile
 import warnings
+from collections.abc import Iterator
 from importlib import metadata
 from pathlib import Path
 
@@ -146,8 +148,9 @@ class Firm:
 
         A setoff counts as handled once the loop asks for the next event. So the one at which it is left comes again, and
         nothing is sent until a loop has gone past it. Other events come once, and "saved" is always of this call.
+        A sum of erased statements that covers a handled run, and is not the same again, is the problem `partly_booked`, with the `statement`.
         """
-        outbox, handled = self.folder / "outbox", set()
+        outbox, handled = self.folder / "outbox", self.folder / "handled.json"
         for event in _events_in(outbox, handled):
             if event["event"] != "saved":
                 yield event
@@ -172,14 +175,29 @@ def _events_in(outbox, handled):
     for path in sorted(outbox.glob("*.json"), key=lambda path: int(path.stem)):
         event = json.loads(path.read_bytes())
         if event["event"] == "setoff":
-            # A program that was ended just after it told of a run tells of it again.
-            if event["run"] not in handled:
-                yield event
-            handled.add(event["run"])
+            yield from _unless_handled(event, handled)
             path.unlink()
         else:
             path.unlink()
             yield event
+
+
+def _unless_handled(setoff: dict, note: Path) -> Iterator[dict]:
+    """A program that was ended just after it told of a run tells of it again. So the last run handled is noted, with its sum."""
+    last = json.loads(note.read_bytes()) if note.exists() else dict(run=0, setoff_cents=0)
+    this = dict(run=setoff["run"], setoff_cents=setoff["payables"]["setoff_cents"])
+    if this == last or this["run"] < last["run"]:
+        return
+    if (setoff.get("summed_from") or this["run"]) <= last["run"]:
+        message = f"the statement of run {this['run']} covers setoffs that you have handled. Book what brings each invoice to its remainder"
+        yield dict(event="problem", error=dict(code="partly_booked", message=message), statement=setoff)
+    else:
+        yield setoff
+    with note.with_suffix(".partial").open("w") as file:
+        json.dump(this, file)
+        file.flush()
+        os.fsync(file.fileno())
+    os.replace(file.name, note)
 
 
 def _row(invoice):
