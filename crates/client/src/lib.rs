@@ -62,7 +62,7 @@ pub use self::files::Lock;
 pub use self::{
     backup::usual_backup_bytes,
     choices::{Choices, keeps_pay_day},
-    client::{Client, Observer, Options},
+    client::{BuildRequest, Client, Host, Observer, Options, System, Transport},
     error::{Error, Trouble, Troubles},
     firm::{
         Amended, BookRef, Fetched, Firm, Members, PartnerDays, PayDays, Remembered, Scope, Statement,

@@ -95,7 +95,7 @@ impl Client {
     async fn follow_amendments_of(self, server: ServerId) -> bool {
         loop {
             let known = self.charter().amendments();
-            let answer = self.link(server).request(TIMEOUT, |_| Request::Enactments(known)).await;
+            let answer = self.link(server).request(TIMEOUT, &|_| Request::Enactments(known)).await;
             let Ok(Response::Enactments(enactments)) = answer else { return false };
             self.follow(&enactments);
             if self.charter().amendments() == known {
@@ -109,7 +109,8 @@ impl Client {
         for enactment in enactments.iter().take(Enactment::MAX_AN_ANSWER) {
             let shared = self.shared();
             if let Ok(charter) = shared.charter.follow(enactment) {
-                shared.amended.get_or_init(|| Arc::new(Shared::new(charter, self.options, shared.source)));
+                let amended = || Shared::new(shared.host.clone(), charter, self.options, shared.source);
+                shared.amended.get_or_init(|| Arc::new(amended()));
             }
         }
     }

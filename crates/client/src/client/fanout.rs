@@ -2,10 +2,7 @@
 //! backoff, hedges (asks another server when one is slow), and decides when to give up.
 
 use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
@@ -15,7 +12,7 @@ use gridlock_protocol::{
     PublicKey, QUORUM, Refusal, Request, Response, SERVERS, ServerId, Session, WITNESSES,
 };
 
-use super::Client;
+use super::{Client, backlog::Place};
 use crate::{Error, Trouble, Troubles};
 
 /// How long one attempt may take, bulk data aside. Servers hold a request for 20 s at most.
@@ -50,10 +47,9 @@ pub struct Fanout<'a> {
     build: Arc<Build>,
     /// Time allowed on top of the usual, for bulk data.
     extra: Duration,
-    /// The same for the requests that were under way before it, behind which it may have to wait.
-    ahead: Duration,
-    _bulk: Bulk<'a>,
+    place: Place<'a>,
     pub started: Instant,
+    /// When to look whether the time is up. Earlier requests may have moved that: see [`Self::latest_deadline`].
     deadline: Instant,
     /// Each has the server, the key that it was asked under, and its answer.
     attempts: JoinSet<(ServerId, PublicKey, Result<Response, NetError>)>,
@@ -64,15 +60,6 @@ pub struct Fanout<'a> {
     /// When a refusal that three have given becomes final.
     refusal_final_at: Option<Instant>,
     recipients: Recipients,
-}
-
-/// One request's part of a client's time for bulk data, while it is under way.
-struct Bulk<'a>(&'a AtomicU64, u64);
-
-impl Drop for Bulk<'_> {
-    fn drop(&mut self) {
-        self.0.fetch_sub(self.1, Relaxed);
-    }
 }
 
 #[derive(Clone, Default)]
@@ -91,9 +78,8 @@ impl<'a> Fanout<'a> {
         build: impl Fn(ServerId, Session) -> Request + Send + Sync + 'static,
     ) -> Self {
         let rest = client.rest();
-        let (now, extra) = (Instant::now() + rest, Duration::from_secs(bulk_bytes as u64 / BYTES_A_SECOND));
-        let bulk_s = &client.shared().bulk_s;
-        let ahead = Duration::from_secs(bulk_s.fetch_add(extra.as_secs(), Relaxed));
+        let now = Instant::now() + rest;
+        let extra = Duration::from_micros(bulk_bytes as u64 * (1_000_000 / BYTES_A_SECOND));
         let mut unasked = ServerId::ALL.to_vec();
         if let Recipients::OneByOne(spread) = recipients {
             unasked.rotate_left((spread % SERVERS as u64) as usize);
@@ -103,10 +89,9 @@ impl<'a> Fanout<'a> {
             client,
             build: Arc::new(build),
             extra,
-            ahead,
-            _bulk: Bulk(bulk_s, extra.as_secs()),
+            place: client.shared().backlog.join(extra),
             started: now,
-            deadline: now + client.options.timeout + extra + ahead,
+            deadline: now + client.options.timeout + extra,
             attempts: JoinSet::new(),
             unasked,
             hedge_at: now,
@@ -122,6 +107,7 @@ impl<'a> Fanout<'a> {
     /// The next answer that is not a refusal. Servers that fail or refuse are asked again meanwhile.
     pub async fn next(&mut self) -> Result<(ServerId, Response), Error> {
         let answer = self.next_answer().await;
+        self.place.is_answered = !matches!(answer, Err(Error::NoQuorum(_)));
         self.client.pace.iter().for_each(|pace| pace.restart());
         answer
     }
@@ -151,7 +137,10 @@ impl<'a> Fanout<'a> {
                 }
                 () = sleep_until(wake_at) => {
                     if wake_at == self.deadline {
-                        return Err(Error::NoQuorum(self.troubles()));
+                        self.deadline = self.latest_deadline();
+                        if self.deadline <= Instant::now() {
+                            return Err(Error::NoQuorum(self.troubles()));
+                        }
                     }
                     if Some(wake_at) == hedge_at {
                         self.suspect_the_silent();
@@ -160,6 +149,10 @@ impl<'a> Fanout<'a> {
                 }
             }
         }
+    }
+
+    fn latest_deadline(&self) -> Instant {
+        self.place.clock_starts(self.started) + self.client.options.timeout + self.extra
     }
 
     /// Notes that a server's answer will not do, and asks it again after a pause.
@@ -204,15 +197,16 @@ impl<'a> Fanout<'a> {
         self.servers[server.index()].asked += 1;
         let shared = self.client.shared();
         let key = shared.charter.operator(server).key;
-        let (link, build, timeout) =
-            (shared.link(server), self.build.clone(), ATTEMPT + self.extra + self.ahead);
+        let link = shared.link(server);
+        let build = self.build.clone();
+        let timeout = ATTEMPT + self.extra + self.place.ahead;
         let observer = self.client.observer.clone();
         self.attempts.spawn(async move {
             if !pause.is_zero() {
                 sleep(pause).await;
             }
             let asked_at = Instant::now();
-            let answer = link.request(timeout, |session| build(server, session)).await;
+            let answer = link.request(timeout, &|session| build(server, session)).await;
             if let Some(observer) = observer {
                 observer(server, &build(server, Session([0; 32])), asked_at.elapsed(), &answer);
             }
@@ -272,7 +266,6 @@ mod tests {
 
     /// It never yields, so no connection is made and none carries anything. It reads the deadlines, and waits for none.
     #[tokio::test]
-    #[should_panic(expected = "known bug: timeouts grow with the books that wait")]
     async fn timeouts_stop_growing_while_nothing_is_carried() {
         let operators = ServerId::ALL.map(|server| {
             let address = format!("127.0.0.1:{}", server.index() + 1);
@@ -283,12 +276,7 @@ mod tests {
         let client = Client::new(Charter::new(Terms::new("Silent", "EUR", operators.to_vec())).unwrap());
         let start = |_| Fanout::start(&client, Recipients::All, 1_000_000, |_, _| Request::Enactments(0));
         let waiting = Vec::from_iter((0..1000).map(start));
-        let [first, middle, last] =
-            [0, 499, 999].map(|i| (waiting[i].deadline - waiting[i].started).as_secs());
-        assert_eq!(first, 70);
-        assert!(
-            last <= middle,
-            "known bug: timeouts grow with the books that wait: {middle} s, then {last} s"
-        );
+        let timeouts = [0, 499, 999].map(|i| (waiting[i].latest_deadline() - waiting[i].started).as_secs());
+        assert_eq!(timeouts, [70, 80, 80]);
     }
 }

@@ -1,8 +1,10 @@
 //! The protocol, from the outside: how many servers must say what before it is believed.
 
 mod amendments;
+mod backlog;
 mod extras;
 mod fanout;
+mod host;
 mod operator;
 mod pace;
 
@@ -11,22 +13,25 @@ use std::{
     net::IpAddr,
     sync::{
         Arc, Mutex, MutexGuard, OnceLock, PoisonError,
-        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
 
+use gridlock_net::NetError;
 use gridlock_net::runtime::{Instant, sleep, timeout, timeout_at};
-use gridlock_net::{Link, NetError};
 use gridlock_protocol::{
     Account, Admission, BookHeader, BookId, Charter, Deposit, Digest, Escrow, Invalid, QUORUM, Question,
     Receipt, Refusal, Request, Response, RunId, SERVERS, Saved, SecretKey, ServerId, SignedQuestion,
     StatementBundle, WITNESSES,
 };
 use gridlock_sharing::Seeds;
+use jiff::Timestamp;
 use tokio::sync::Semaphore;
 
+use self::backlog::Backlog;
 use self::fanout::{Fanout, REFUSAL_GRACE, Recipients};
+pub use self::host::{BuildRequest, Host, System, Transport};
 use self::pace::Pace;
 use crate::{Error, Owner, SealedBook, Trouble, sealed::seeds_from};
 
@@ -38,7 +43,8 @@ const MAX_REMEMBERED: usize = 1 << 16;
 /// How a [`Client`] behaves.
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
-    /// How long an operation is tried before it fails. A large book gets longer.
+    /// How long an operation is tried before it fails. A large book gets longer, and so does one that waits behind
+    /// others for as long as those are being answered.
     pub timeout: Duration,
     /// Connections to each server. One is enough for one firm.
     pub connections: usize,
@@ -79,13 +85,13 @@ struct Shared {
     confirmed_at: Mutex<Option<Instant>>,
     /// When the servers were last asked for it in the background.
     searched_at: Mutex<Option<Instant>>,
+    host: Arc<dyn Host>,
     /// The address of this machine from which it calls.
     source: Option<IpAddr>,
-    links: [Vec<Arc<Link>>; SERVERS],
+    links: [Vec<Arc<dyn Transport>>; SERVERS],
     /// Counts requests, so that a server's connections take turns.
     turn: [AtomicUsize; SERVERS],
-    /// The seconds that are allowed for the bulk data of all requests under way.
-    bulk_s: AtomicU64,
+    backlog: Backlog,
     /// Whether a server failed or kept silent when last asked.
     suspect: [AtomicBool; SERVERS],
     /// A permit is held for each saved book that is still on its way to a slow server.
@@ -95,21 +101,20 @@ struct Shared {
 }
 
 impl Shared {
-    fn new(charter: Charter, options: Options, source: Option<IpAddr>) -> Self {
+    fn new(host: Arc<dyn Host>, charter: Charter, options: Options, source: Option<IpAddr>) -> Self {
         let links = ServerId::ALL.map(|server| {
-            (0..options.connections.max(1))
-                .map(|_| Arc::new(Link::to_api(&charter, server).with_source(source)))
-                .collect()
+            (0..options.connections.max(1)).map(|_| host.link(&charter, server, source)).collect()
         });
         Self {
             charter,
             amended: OnceLock::new(),
             confirmed_at: Mutex::default(),
             searched_at: Mutex::default(),
+            host,
             source,
             links,
             turn: Default::default(),
-            bulk_s: AtomicU64::new(0),
+            backlog: Backlog::default(),
             suspect: Default::default(),
             lingering: Arc::new(Semaphore::new(MAX_LINGERING as usize)),
             verified: Mutex::default(),
@@ -120,7 +125,7 @@ impl Shared {
         self.confirmed_at.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    fn link(&self, server: ServerId) -> Arc<Link> {
+    fn link(&self, server: ServerId) -> Arc<dyn Transport> {
         let links = &self.links[server.index()];
         links[self.turn[server.index()].fetch_add(1, Relaxed) % links.len()].clone()
     }
@@ -143,12 +148,17 @@ impl Client {
 
     /// A client with other options.
     pub fn with_options(charter: Charter, options: Options) -> Self {
-        Self::with_source(charter, options, None)
+        Self::with_source(Arc::new(System), charter, options, None)
     }
 
-    fn with_source(charter: Charter, options: Options, source: Option<IpAddr>) -> Self {
+    /// A client with the usual options, on another clock and network than this machine's.
+    pub fn on(host: Arc<dyn Host>, charter: Charter) -> Self {
+        Self::with_source(host, charter, Options::default(), None)
+    }
+
+    fn with_source(host: Arc<dyn Host>, charter: Charter, options: Options, source: Option<IpAddr>) -> Self {
         Self {
-            first: Arc::new(Shared::new(charter, options, source)),
+            first: Arc::new(Shared::new(host, charter, options, source)),
             options,
             download_bytes: 0,
             observer: None,
@@ -160,6 +170,16 @@ impl Client {
     /// For the newest charter that it knows.
     fn shared(&self) -> &Shared {
         std::iter::successors(Some(&self.first), |shared| shared.amended.get()).last().unwrap_or(&self.first)
+    }
+
+    /// The time of day, by its [`Host`]'s clock.
+    pub fn now(&self) -> Timestamp {
+        self.first.host.now()
+    }
+
+    /// Pauses for so long, by its [`Host`]'s clock.
+    pub async fn wait(&self, length: Duration) {
+        sleep(self.first.host.pause(length)).await;
     }
 
     /// The same connections with another timeout.
@@ -176,7 +196,7 @@ impl Client {
     /// The same connections, with each pause between an answer and the next request made up to `step`, or to a power of
     /// two of steps. Work on a firm's files takes longer after setoffs, and a server could time it.
     pub fn paced(&self, step: Duration) -> Self {
-        Self { pace: Some(Arc::new(Pace::new(step))), ..self.clone() }
+        Self { pace: Some(Arc::new(Pace::new(self.first.host.pause(step)))), ..self.clone() }
     }
 
     /// The same connections, settling for fewer than five accounts only when the timeout is over.
@@ -218,8 +238,8 @@ impl Client {
 
     fn reconnected(&self, source: Option<IpAddr>) -> Self {
         let shared = self.shared();
-        let client =
-            Self::with_source(shared.charter.clone(), Options { connections: 1, ..self.options }, source);
+        let options = Options { connections: 1, ..self.options };
+        let client = Self::with_source(shared.host.clone(), shared.charter.clone(), options, source);
         *client.first.confirmed_at() = *shared.confirmed_at();
         client
     }
@@ -408,7 +428,7 @@ impl Client {
         })
     }
 
-    fn link(&self, server: ServerId) -> Arc<Link> {
+    fn link(&self, server: ServerId) -> Arc<dyn Transport> {
         self.shared().link(server)
     }
 

@@ -125,7 +125,7 @@ impl Client {
 
     /// Asks one server how it is, once.
     pub async fn status(&self, server: ServerId, timeout: Duration) -> Result<Status, Trouble> {
-        match self.link(server).request(timeout, |_| Request::Status).await? {
+        match self.link(server).request(timeout, &|_| Request::Status).await? {
             Response::Status(status) => Ok(*status),
             Response::Refused(refusal) => Err(Trouble::Refused(refusal)),
             _ => Err(Invalid::Mismatch.into()),
@@ -134,7 +134,7 @@ impl Client {
 
     /// Asks one server what it has seen of past runs, once.
     pub async fn nights(&self, server: ServerId, timeout: Duration) -> Result<Vec<Night>, Trouble> {
-        match self.link(server).request(timeout, |_| Request::Nights).await? {
+        match self.link(server).request(timeout, &|_| Request::Nights).await? {
             Response::Nights(nights) if nights.len() <= Night::KEPT => Ok(nights),
             Response::Refused(refusal) => Err(Trouble::Refused(refusal)),
             _ => Err(Invalid::Mismatch.into()),

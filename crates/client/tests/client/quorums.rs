@@ -175,7 +175,6 @@ async fn slow_link(front: TcpListener) -> TcpListener {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known bug: small books time out behind each other")]
 async fn small_books_that_share_a_slow_link_get_time_for_those_before_them() {
     let stage = Stage::behind(ListenerLimits::default(), slow_link).await;
     let client = stage.play(|_, request| match request {
@@ -188,7 +187,7 @@ async fn small_books_that_share_a_slow_link_get_time_for_those_before_them() {
     let book = SealedBook::seal(&stage.charter, &owner, draft);
     for saved in futures::future::join_all([(); 20].map(|()| client.save(&book))).await {
         let has_arrived = matches!(saved, Err(Error::Refused(Refusal::TooManyBooks)));
-        assert!(has_arrived, "known bug: small books time out behind each other: {:?}", saved.err());
+        assert!(has_arrived, "{:?}", saved.err());
     }
 }
 
