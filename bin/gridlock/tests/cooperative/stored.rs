@@ -1,0 +1,173 @@
+//! This build takes over what release f74d5809 stored. `testing/stored/README.md` says what that is.
+
+use std::fs;
+
+use gridlock_cluster::{Cluster, Hosts, Lifetime};
+use gridlock_protocol::{SERVERS, ServerId};
+use gridlock_stored::Moment;
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+use crate::amendments::Logs;
+use crate::firm::{CHARTER, Workdir};
+use crate::{BINARY, json, read};
+
+const BAKERY: &str = "DE800000000";
+const MILL: &str = "DE811111111";
+
+/// The old release's folders, with free ports for the servers.
+struct Old {
+    servers: Logs,
+    dir: TempDir,
+}
+
+impl Old {
+    fn unpack(moment: Moment) -> Self {
+        let dir = TempDir::new().unwrap();
+        let coop = dir.path().join("coop");
+        gridlock_stored::unpack(moment, dir.path()).unwrap();
+        gridlock_stored::move_servers(&coop, Hosts::loopback().unwrap().first_port).unwrap();
+        Self { servers: Logs(Cluster::open(BINARY.as_ref(), &coop, Lifetime::WithUs).unwrap()), dir }
+    }
+
+    fn start(moment: Moment) -> Self {
+        let old = Self::unpack(moment);
+        old.servers.0.start_all().unwrap();
+        old.until_all_serve();
+        gridlock_stored::decrypt_the_browsers_files(old.dir.path()).unwrap();
+        for firm in ["bakery", "mill", "hotel", "packer", "dairy"] {
+            old.firm(firm, "renew-charter coop/charter.toml");
+        }
+        old
+    }
+
+    fn workdir(&self) -> Workdir<'_> {
+        Workdir(self.dir.path())
+    }
+
+    fn until_all_serve(&self) {
+        self.workdir().until(SERVERS, |status| status["health"] == "Serving");
+    }
+
+    fn firm(&self, firm: &str, line: &str) -> Value {
+        self.workdir().run(&format!("firm --dir firms/{firm} {line}")).unwrap()
+    }
+
+    /// What the old release printed.
+    fn said(&self, name: &str) -> Value {
+        json(&read(self.dir.path(), &format!("said/{name}.json")))
+    }
+
+    /// The invoices with a setoff in a firm's statement: each one's number, open amount and setoff.
+    fn setoffs(&self, firm: &str, run: u64) -> Value {
+        let statement = self.firm(firm, &format!("statement --run {run}"));
+        let invoices = statement["invoices"].as_array().unwrap().iter().filter(|it| it["setoff_cents"] != 0);
+        let mut rows: Vec<_> =
+            invoices.map(|it| json!([it["number"], it["open_cents"], it["setoff_cents"]])).collect();
+        rows.sort_by_key(Value::to_string);
+        rows.into()
+    }
+
+    /// The mill's and the hotel's last books close a circle with what is left of the bakery's, which stands.
+    fn check_run_3(&self) {
+        self.workdir().until(SERVERS, |status| status["published"] == 3 && status["open_run"] == 4);
+        assert_eq!(self.setoffs("bakery", 3), json!([["B-1", 10_000, 5000], ["M-1", 30_000, 5000]]));
+        assert_eq!(self.setoffs("mill", 3), json!([["H-3", 5000, 5000], ["M-1", 30_000, 5000]]));
+        assert_eq!(self.setoffs("hotel", 3), json!([["B-1", 10_000, 5000], ["H-3", 5000, 5000]]));
+        assert_eq!(self.setoffs("dairy", 3), json!([]));
+    }
+
+    fn logs(&self) -> String {
+        self.servers.0.last_words(usize::MAX)
+    }
+}
+
+/// A later release may print more.
+fn says_all_of(new: &Value, old: &Value) -> bool {
+    match (new, old) {
+        (Value::Object(new), Value::Object(old)) => {
+            old.iter().all(|(key, old)| new.get(key).is_some_and(|new| says_all_of(new, old)))
+        }
+        (Value::Array(new), Value::Array(old)) => {
+            new.len() == old.len() && new.iter().zip(old).all(|(new, old)| says_all_of(new, old))
+        }
+        _ => new == old,
+    }
+}
+
+#[test]
+fn old_statements_receipts_and_notices_are_read_offline() {
+    let old = Old::unpack(Moment::BetweenRuns);
+    let check = |firm, line: &str, name: String| {
+        let (now, then) = (old.firm(firm, line), old.said(&name));
+        assert!(says_all_of(&now, &then), "{name} was {then:#}, and is {now:#}");
+    };
+    for firm in ["bakery", "mill", "hotel"] {
+        old.firm(firm, "renew-charter coop/charter.toml");
+        old.firm(firm, "verify");
+        check(firm, "receipts", format!("{firm}-receipts"));
+        for run in [1, 2] {
+            check(firm, &format!("statement --offline --run {run}"), format!("{firm}-statement-{run}"));
+        }
+    }
+    check("mill", &format!("verify-notice {CHARTER} files/notice.txt"), "notice".into());
+    old.firm("bakery", &format!("notice --counterparty {MILL} --run 1 --out again.txt"));
+    check("mill", "verify-notice again.txt", "notice".into());
+}
+
+#[test]
+fn old_servers_hand_out_old_statements_and_clear_further_nights() {
+    let old = Old::start(Moment::BetweenRuns);
+    let workdir = old.workdir();
+    assert_eq!(old.setoffs("packer", 1), json!([["B-2", 2000, 2000], ["P-2026-119", 64_790, 2000]]));
+    assert_eq!(old.setoffs("dairy", 1), json!([["D-1", 7000, 4000], ["M-4", 4000, 4000]]));
+    old.firm("heir", &format!("init {CHARTER} --id {BAKERY} --key firms/bakery/firm.key"));
+    old.firm("heir", "recover");
+    for run in [1, 2] {
+        assert_eq!(old.setoffs("heir", run), old.setoffs("bakery", run));
+    }
+    let audit = workdir.run(&format!("charter audit {CHARTER} --key coop/auditor.key --run 1")).unwrap();
+    assert_eq!(audit["total_cents"], 3 * 60_000 + 2 * 4000 + 2 * 2000);
+
+    workdir.as_operators("close");
+    old.check_run_3();
+    for sign_of_a_loss in ["damaged", "empty or old", "took over the peers' snapshot"] {
+        assert!(!old.logs().contains(sign_of_a_loss), "{}", old.logs());
+    }
+
+    // The bakery's files still have the bill that it withdrew, and the one that a credit note took back.
+    let circles = format!("receivable,{MILL},B-3,2000.00\nreceivable,DE855555555,B-4,2000.00\n");
+    fs::write(old.dir.path().join("files/bakery.csv"), read(old.dir.path(), "files/bakery.csv") + &circles)
+        .unwrap();
+    let watch =
+        "firm --dir firms/bakery watch --once files/bakery.csv files/invoices --statements files/to-book";
+    let told = crate::command(old.dir.path(), watch).output().unwrap();
+    let list = old.firm("bakery", &format!("list-for --counterparty {MILL} --out list.json"));
+    let listed = read(old.dir.path(), "list.json");
+    assert!(listed.contains("B-3") && !listed.contains("M-2"), "{list} {listed} {told:?}");
+    old.firm("bakery", "list-for --counterparty DE855555555 --out list.json");
+    assert!(!read(old.dir.path(), "list.json").contains("P-2026-118"));
+
+    // This night needs two servers that have copied the old release's files from their peers.
+    for server in &ServerId::ALL[..2] {
+        old.servers.0.wipe(*server).unwrap();
+    }
+    old.servers.0.start_all().unwrap();
+    old.until_all_serve();
+    old.servers.0.kill(&ServerId::ALL[5..]);
+    fs::write(old.dir.path().join("mill.csv"), format!("side,counterparty,number,amount\npayable,{BAKERY},B-3,2000.00\nreceivable,{BAKERY},M-1,250.00\nreceivable,{BAKERY},M-2,500.00\n")).unwrap();
+    old.firm("mill", "send mill.csv --booked-through 3");
+    assert_eq!(workdir.clear("firms/mill", 4)["setoff_cents"], 25_000);
+}
+
+#[test]
+fn a_run_that_was_half_computed_gets_one_result() {
+    Old::start(Moment::HalfComputed).check_run_3();
+}
+
+#[test]
+fn a_result_that_was_fixed_is_published_and_not_computed_again() {
+    let old = Old::start(Moment::ResultFixed);
+    old.check_run_3();
+    assert!(!old.logs().contains("selected"), "{}", old.logs());
+}
