@@ -10,6 +10,10 @@ use rustls::{
 
 pub use rustls::crypto::ring::cipher_suite;
 
+pub mod kx_group {
+    pub static X25519MLKEM768: &dyn super::SupportedKxGroup = &super::Hybrid;
+}
+
 const X25519_BYTES: usize = 32;
 
 #[expect(deprecated, reason = "it lacks a post-quantum exchange, which this module adds")]

@@ -97,7 +97,9 @@ pub fn session<Side>(connection: &ConnectionCommon<Side>) -> std::io::Result<Ses
 fn provider() -> Arc<CryptoProvider> {
     use library::cipher_suite::{TLS13_AES_128_GCM_SHA256, TLS13_CHACHA20_POLY1305_SHA256};
     let cipher_suites = vec![TLS13_AES_128_GCM_SHA256, TLS13_CHACHA20_POLY1305_SHA256];
-    Arc::new(CryptoProvider { cipher_suites, ..library::default_provider() })
+    // By default the library also takes exchanges that a quantum computer could break from a recording.
+    let kx_groups = vec![library::kx_group::X25519MLKEM768];
+    Arc::new(CryptoProvider { cipher_suites, kx_groups, ..library::default_provider() })
 }
 
 fn raw(key: &SecretKey) -> Arc<CertifiedKey> {

@@ -43,10 +43,17 @@ pub async fn accept(
     socket: tokio::net::TcpStream,
     forwarded_for: &mut Option<std::net::IpAddr>,
 ) -> io::Result<(DuplexStream, impl Future<Output = ()> + use<>)> {
+    use std::time::Instant;
+
     use futures::{TryStreamExt, future::ready};
     use tokio_tungstenite::tungstenite::{
         Error, Message, handshake::server::Request, protocol::WebSocketConfig,
     };
+
+    use crate::{Rate, TokenBucket};
+
+    /// Pings and pongs, which browsers and proxies may send at any time (RFC 6455, section 5.5).
+    const KEEP_ALIVES: Rate = Rate::with_burst_seconds(2, 8);
 
     let limits = WebSocketConfig::default()
         .read_buffer_size(MESSAGE_BYTES / 4)
@@ -61,10 +68,14 @@ pub async fn accept(
     };
     let socket = tokio_tungstenite::accept_hdr_async_with_config(socket, read_header, Some(limits)).await;
     let (outgoing, incoming) = socket.map_err(io::Error::other)?.split();
-    // Anything but data ends the stream, so a caller cannot keep us busy with pings or empty messages.
-    let incoming = incoming.and_then(|message| match message {
-        Message::Binary(bytes) if !bytes.is_empty() => ready(Ok(bytes)),
-        _ => ready(Err(Error::ConnectionClosed)),
+    // The library answers pings itself. All else but data ends the stream, so that a caller cannot keep us busy.
+    let mut keep_alives = TokenBucket::new(KEEP_ALIVES);
+    let incoming = incoming.try_filter_map(move |message| {
+        ready(match message {
+            Message::Binary(bytes) if !bytes.is_empty() => Ok(Some(bytes)),
+            Message::Ping(_) | Message::Pong(_) if keep_alives.try_take(1, Instant::now()) => Ok(None),
+            _ => Err(Error::ConnectionClosed),
+        })
     });
     Ok(as_bytes(incoming, outgoing.with(|bytes: Vec<u8>| ready(Ok(Message::binary(bytes))))))
 }

@@ -204,6 +204,47 @@ async fn a_websocket_carries_the_same_tls_in_short_messages() {
     }
 }
 
+#[tokio::test]
+async fn a_websocket_bears_pings_and_pongs_but_no_flood_of_them() {
+    use futures::{SinkExt, StreamExt};
+    use tokio_tungstenite::tungstenite::Message;
+
+    let charter = start(Audience::Public, without_timeouts(), echo).await;
+    let mut browser = Browser::open(&charter, "192.0.2.1").await;
+    browser.socket.send(Message::Pong("unasked".into())).await.unwrap();
+    browser.socket.send(Message::Ping("there?".into())).await.unwrap();
+    assert_eq!(browser.socket.next().await.unwrap().unwrap(), Message::Pong("there?".into()));
+    assert!(browser.is_answered().await);
+
+    for _ in 0..1000 {
+        browser.socket.send(Message::Pong("".into())).await.ok();
+    }
+    assert!(!browser.is_answered().await);
+}
+
+#[tokio::test]
+async fn a_caller_without_a_post_quantum_key_exchange_is_refused() {
+    use rustls::crypto::{CryptoProvider, aws_lc_rs};
+
+    let (_, charter) = socket_and_charter().await;
+    let classical =
+        CryptoProvider { kx_groups: vec![aws_lc_rs::kx_group::X25519], ..aws_lc_rs::default_provider() };
+    let config = rustls::ClientConfig::builder_with_provider(classical.into())
+        .with_safe_default_protocol_versions()
+        .unwrap()
+        .with_root_certificates(rustls::RootCertStore::empty())
+        .with_no_client_auth();
+    let mut hello = Vec::new();
+    let mut caller = rustls::ClientConnection::new(config.into(), tls::server_name()).unwrap();
+    caller.write_tls(&mut hello).unwrap();
+    let mut server = rustls::server::Acceptor::default();
+    server.read_tls(&mut &hello[..]).unwrap();
+    let accepted = server.accept().unwrap().unwrap();
+    let (refusal, _) =
+        accepted.into_connection(tls::server_config(&charter, &key(1), Audience::Public)).unwrap_err();
+    assert_eq!(refusal, rustls::PeerIncompatible::NoKxGroupsInCommon.into());
+}
+
 /// TLS in a WebSocket.
 struct Browser {
     socket: tokio_tungstenite::WebSocketStream<TcpStream>,

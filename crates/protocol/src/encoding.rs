@@ -13,7 +13,10 @@ fn append<T: Serialize>(message: &T, head: Vec<u8>) -> Vec<u8> {
     postcard::to_extend(message, head).expect("our messages can all be serialised")
 }
 
-/// Reads what [`encode`] wrote, in this release or an earlier one, and nothing else.
+/// Reads what [`encode`] wrote, in this release or an earlier one.
+///
+/// A value has other spellings too, such as numbers with needless bytes. That is harmless, since [`Digest::of`] and
+/// signatures cover the value as encoded anew. Never refuse more than a release did: its log must apply as it did then.
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
     decode_up_to(VERSION, bytes)
 }
@@ -114,5 +117,17 @@ impl Digest {
         // No namespace is empty, so the bytes of the first version never begin with zero.
         let head = |version| if version == FIRST { Vec::new() } else { vec![0, version] };
         Self::of_bytes(&in_lowest_version(|version| append(&(namespace, value), head(version))))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_number_with_a_needless_byte_is_the_same_value_with_the_same_hash() {
+        let overlong: u64 = decode(&[FIRST, 0x87, 0]).unwrap();
+        assert_eq!(encode(&overlong), [FIRST, 7]);
+        assert_eq!(Digest::of("test", &overlong), Digest::of("test", &7u64));
     }
 }

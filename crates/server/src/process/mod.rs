@@ -303,6 +303,12 @@ pub fn allow_many_connections() {
 
 /// One would hold seeds and shares, and outlive their erasure.
 fn forbid_core_dumps() {
+    // Linux ignores the limit on their size if it pipes them to a crash collector: see core(5).
+    #[cfg(target_os = "linux")]
+    if let Err(error) = rustix::process::set_dumpable_behavior(rustix::process::DumpableBehavior::NotDumpable)
+    {
+        tracing::warn!(%error, "cannot keep this process from being dumped");
+    }
     if let Err(error) = setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) }) {
         tracing::warn!(%error, "cannot switch core dumps off");
     }
