@@ -4,9 +4,9 @@ use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::iter::{Zip, repeat_n};
 use std::slice::Iter;
-use std::sync::mpsc::{Receiver, channel};
 
 use gridlock_kernels::select;
+use gridlock_platform::sync::channel::{Receiver, channel};
 
 use crate::bits::Unary;
 use crate::program::{Gate, Program};

@@ -2,8 +2,8 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::mpsc::{Receiver, Sender, channel};
 
+use gridlock_platform::sync::channel::{Receiver, Sender, channel};
 use rayon::prelude::*;
 
 use crate::evaluated::{columns_per_task, joined};

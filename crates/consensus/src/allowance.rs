@@ -3,10 +3,9 @@
 use std::time::{Duration, SystemTime};
 
 use gridlock_net::{Rate, TokenBucket};
+use gridlock_platform::Platform;
+use gridlock_platform::sync::Mutex;
 use gridlock_protocol::{SERVERS, ServerId};
-use parking_lot::Mutex;
-
-use crate::platform::Platform;
 
 /// The tokens are bytes. A bucket that is not empty pays for anything, and may so be overdrawn once.
 pub struct Allowances {

@@ -2,10 +2,9 @@
 
 use std::sync::Arc;
 
+use gridlock_platform::disk::StoreError;
+use gridlock_platform::sync::Watched;
 use gridlock_protocol::{CharterId, VERSION};
-
-use crate::store::StoreError;
-use crate::watched::Watched;
 
 /// Why a server stopped.
 #[derive(Clone, Debug, thiserror::Error)]

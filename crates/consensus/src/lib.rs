@@ -5,14 +5,16 @@
 //! disk as ROTE does (Matetic et al., 2017). Nothing in the log is secret.
 //! This is the only product crate that names commonware.
 //!
-//! The log reaches the clock through [`platform`], the disk through [`store`] and the network through
-//! [`peers`], so the simulator runs the same code as a real server.
+//! The log reaches clock, disk and network through [`gridlock_platform`], so the simulator runs the same code as a
+//! real server.
+
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
 pub mod allowance;
 pub mod halt;
 pub mod log;
+mod on_threads;
 pub mod peers;
-pub mod platform;
-mod steady;
-pub mod store;
-pub mod watched;
+pub mod runtime;
+
+pub use self::on_threads::run_on_threads;

@@ -4,17 +4,17 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use futures::future::BoxFuture;
 use gridlock_book::FirmTag;
 use gridlock_net::Rate;
+use gridlock_platform::Platform;
+use gridlock_platform::network::Transport;
+use gridlock_platform::sync::Mutex;
 use gridlock_protocol::{BookId, Enactment, Endorsed, SERVERS, ServerId, decode, encode, list_len};
-use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::allowance::Allowances;
 use crate::log;
-use crate::platform::Platform;
 
 /// A peer that has been silent for this long counts as unreachable. That decides whom we ask first,
 /// what the status says, whether timeouts are stretched, and never what is agreed.
@@ -28,15 +28,6 @@ const MESSAGE_RATE: Rate = Rate::with_burst_seconds(16 << 20, 1);
 const MESSAGE_COST: usize = 2 << 10;
 /// What one peer is sent of blocks and snapshots. The time taken to read them counts too, at the same rate.
 const ANSWER_RATE: Rate = Rate::with_burst_seconds(8 << 20, 4);
-
-/// Authenticated, private links to the other servers. They may lose, delay and reorder anything.
-pub trait Transport: Send + Sync {
-    /// Sends a message that needs no answer.
-    fn tell(&self, to: ServerId, message: Bytes);
-
-    /// Sends a query. The answer may never come.
-    fn ask(&self, to: ServerId, query: Bytes) -> BoxFuture<'static, Option<Bytes>>;
-}
 
 /// What one server asks another. Every answer can be checked, so none has to be believed.
 #[derive(Serialize, Deserialize)]
@@ -82,7 +73,7 @@ impl Query {
 /// A [`Transport`] that speaks our messages and remembers who answers.
 pub struct Peers {
     me: ServerId,
-    transport: Arc<dyn Transport>,
+    transport: Arc<dyn Transport<ServerId>>,
     platform: Platform,
     answered_at: Mutex<[Option<SystemTime>; SERVERS]>,
     /// How long each has kept us waiting for data, in all. A query under way counts with its limit.
@@ -93,7 +84,7 @@ pub struct Peers {
 
 impl Peers {
     /// The peers of `me`.
-    pub fn new(me: ServerId, transport: Arc<dyn Transport>, platform: Platform) -> Self {
+    pub fn new(me: ServerId, transport: Arc<dyn Transport<ServerId>>, platform: Platform) -> Self {
         Self {
             me,
             transport,

@@ -12,9 +12,10 @@ use std::io::{self, BufWriter, ErrorKind, Read};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 
+use gridlock_platform::disk;
+use gridlock_platform::sync::Mutex;
 use gridlock_protocol::Digest;
 use gridlock_sharing::HeldSeeds;
-use parking_lot::Mutex;
 
 /// The length of the 15 seeds with which the stored record of them ends.
 pub const SEEDS_BYTES: usize = HeldSeeds::COUNT * 32;
@@ -45,7 +46,7 @@ impl BookSeedFile {
     pub fn open(path: &Path) -> io::Result<Self> {
         let file =
             File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)?;
-        path.parent().map_or(Ok(()), |dir| File::open(dir)?.sync_all())?;
+        path.parent().map_or(Ok(()), disk::sync_folder)?;
         let inherited = file.metadata()?.len() / RECORD_BYTES as u64;
         let spare = Mutex::new(Spare { free: Vec::new(), end: inherited });
         Ok(Self { file, inherited, spare, erased_meanwhile: Mutex::new(Some(HashSet::new())) })
@@ -57,7 +58,7 @@ impl BookSeedFile {
         let mut zeros = io::repeat(0).take(file.metadata()?.len());
         let mut writer = BufWriter::with_capacity(1 << 20, file);
         io::copy(&mut zeros, &mut writer)?;
-        writer.into_inner()?.sync_data()
+        disk::sync_data(&writer.into_inner()?)
     }
 
     /// Erases and frees all records but those that held a key's seeds, as its note said, when the file was opened.
@@ -84,7 +85,7 @@ impl BookSeedFile {
                 self.file.write_all_at(&EMPTY, offset(record))?;
             }
         }
-        self.file.sync_data()?;
+        disk::sync_data(&self.file)?;
         self.release(free);
         Ok(())
     }
@@ -110,7 +111,7 @@ impl BookSeedFile {
 
     /// Makes all writes and erasures so far survive a power cut.
     pub fn sync(&self) -> io::Result<()> {
-        self.file.sync_data()
+        disk::sync_data(&self.file)
     }
 
     /// Lets erased records be used again, once no synced note refers to them.

@@ -66,6 +66,8 @@
 //! The types catch omissions. They cannot stop code that names the wrong recipient, so callers must take the
 //! peer from an authenticated connection, and tests check what each peer is really sent.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
+
 mod book_seed_file;
 mod dealing;
 mod repair;

@@ -12,9 +12,10 @@ use std::{
     sync::atomic::{AtomicU64, Ordering},
 };
 
+use gridlock_platform::disk;
+use gridlock_platform::sync::Mutex;
 use gridlock_protocol::{Digest, Publication, RunId, SealedAudit, decode, encode};
 use gridlock_sharing::{HeldSeeds, Pair, ServerId, outgoing::ForPeer};
-use parking_lot::Mutex;
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use zeroize::Zeroizing;
 
@@ -47,8 +48,8 @@ impl RunSeedStore {
             fs::create_dir_all(dir.join(folder))?;
         }
         // A process may have been killed between a rename and its sync. Until then a draft may have a file's name.
-        File::open(dir.join(FILES))?.sync_all()?;
-        File::open(dir)?.sync_all()?;
+        disk::sync_folder(dir.join(FILES))?;
+        disk::sync_folder(dir)?;
         for draft in fs::read_dir(dir.join(DRAFTS))? {
             erase(&draft?.path())?;
         }
@@ -91,7 +92,7 @@ impl RunSeedStore {
 
     fn write_after(&self, failed_read: ErrorKind, public: &SeedsRef, seeds: &HeldSeeds) -> io::Result<()> {
         let mut written = self.draft(seeds)?;
-        written.file.sync_all()?;
+        disk::sync_all(&written.file)?;
         // An unreadable copy would outlive the erasure of this one. If its sector is bad, erasing may fail too.
         // A directory is no copy, and among the drafts it would fail every start.
         if !matches!(failed_read, ErrorKind::NotFound | ErrorKind::InvalidData | ErrorKind::IsADirectory) {
@@ -113,7 +114,7 @@ impl RunSeedStore {
 
     /// Returns once all seeds that can be read would survive a power cut.
     pub fn sync_names(&self) -> io::Result<()> {
-        File::open(self.dir.join(FILES))?.sync_all()
+        disk::sync_folder(self.dir.join(FILES))
     }
 
     /// The answer to a request for a repair. `peer` must be who the handshake proved the caller to be.
@@ -183,7 +184,7 @@ fn overwrite(path: &Path) -> io::Result<()> {
         return Ok(());
     }
     file.write_all(&vec![0; bytes as usize])?;
-    file.sync_data()
+    disk::sync_data(&file)
 }
 
 #[cfg(test)]

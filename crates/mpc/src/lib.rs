@@ -14,6 +14,8 @@
 //!
 //! The crate has no sockets, disks or clocks. All traffic goes through a [`Transport`].
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
+
 mod committee;
 mod fault;
 mod member;

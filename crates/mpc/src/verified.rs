@@ -1,10 +1,10 @@
 //! The only way from shares of a secret to public bits.
 
 use std::panic::resume_unwind;
-use std::thread;
 
 use gridlock_circuit::Column;
 use gridlock_kernels::gf64::dot;
+use gridlock_platform::thread;
 use gridlock_sharing::Prg;
 use rayon::prelude::*;
 

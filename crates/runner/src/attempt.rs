@@ -3,13 +3,13 @@
 
 use std::{
     panic::{AssertUnwindSafe, catch_unwind},
-    sync::{Arc, mpsc},
-    thread,
-    time::Instant,
+    sync::Arc,
 };
 
+use gridlock_platform::sync::Mutex;
+use gridlock_platform::sync::channel::rendezvous;
+use gridlock_platform::{clock, thread};
 use gridlock_rules::run::{ActiveRun, Attempt, Complaint, RunFault};
-use parking_lot::Mutex;
 
 use crate::{
     checkpoint::SealedPart,
@@ -44,7 +44,7 @@ pub(crate) fn serve(
         active,
         attempt,
         books,
-        selected_at: Instant::now(),
+        selected_at: clock::now(),
         meter,
         watchdog: Mutex::new(Watchdog::new(active.timeout(), active.tolerance(estimate))),
         estimate,
@@ -53,7 +53,7 @@ pub(crate) fn serve(
     };
     // The timeout may fall while we wait.
     let has_time_to_connect =
-        |now: &ActiveRun| context.selected_at.elapsed() < now.timeout() * CONNECT_TIMEOUTS;
+        |now: &ActiveRun| clock::since(context.selected_at) < now.timeout() * CONNECT_TIMEOUTS;
     let plan = Plan {
         attempt: attempt.id,
         members: attempt.members(),
@@ -67,12 +67,12 @@ pub(crate) fn serve(
             Ok(links) => links,
             Err(failure) => return complain(cx, active, failure.complaint),
         };
-    tracing::info!(took = ?context.selected_at.elapsed(), "connected");
+    tracing::info!(took = ?clock::since(context.selected_at), "connected");
     // The timetable runs from the selection, so a liar gains nothing by connecting late.
-    context.watchdog.lock().spend(context.selected_at.elapsed());
+    context.watchdog.lock().spend(clock::since(context.selected_at));
 
     let already_sealed = sealed.iter().map(|part| part.id.clone()).collect();
-    let (work, queue) = mpsc::sync_channel(0);
+    let (work, queue) = rendezvous();
     thread::scope(|scope| {
         scope.spawn(|| context.watch(heartbeats));
         scope.spawn(|| context.halt_unless(|| CheckpointWriter::new(&context, sealed).run(queue)));
@@ -91,13 +91,13 @@ impl MemberContext<'_> {
     /// Sends heartbeats and heeds the watchdog, until the log ends the attempt. Members that have not been
     /// heard yet may still be connecting, and get the time for that.
     fn watch(&self, mut heartbeats: Heartbeats) {
-        let (mut last, mut connecting) = (Instant::now(), self.attempt.members().without(self.cx.me));
-        let cores = thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
+        let (mut last, mut connecting) = (clock::now(), self.attempt.members().without(self.cx.me));
+        let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
         let mut used = self.cx.middleware.processor_time();
         while let Some((now, _)) = computing(self.cx, self.active) {
             self.watchdog.lock().timeout =
                 now.timeout() * if connecting.is_empty() { 1 } else { CONNECT_TIMEOUTS };
-            let tick = std::mem::replace(&mut last, Instant::now()).elapsed().min(LONGEST_TICK);
+            let tick = clock::since(std::mem::replace(&mut last, clock::now())).min(LONGEST_TICK);
             let used_before = std::mem::replace(&mut used, self.cx.middleware.processor_time());
             self.meter.count_processors(tick, used.saturating_sub(used_before) / cores);
             let kept_waiting = self.watchdog.lock().kept_waiting();

@@ -3,13 +3,11 @@
 //! That overlap is safe. What is sealed has been verified, and work that runs ahead of a checkpoint
 //! which never commits is dropped like any other failed interval.
 
-use std::{
-    io,
-    sync::mpsc::Receiver,
-    time::{Duration, Instant},
-};
+use std::{io, time::Duration};
 
 use gridlock_custody::SealingSeeds;
+use gridlock_platform::clock;
+use gridlock_platform::sync::channel::Receiver;
 use gridlock_protocol::encode;
 use gridlock_rules::run::{Checkpoint, Complaint, Timing, Vote};
 
@@ -42,14 +40,14 @@ impl<'a> CheckpointWriter<'a> {
 
     pub fn run(mut self, queue: Receiver<Work>) -> Result<(), Complaint> {
         for work in queue {
-            let (began, mut pin) = (Instant::now(), self.context.cx.store.pin());
+            let (began, mut pin) = (clock::now(), self.context.cx.store.pin());
             let vote = self.write(work, &mut pin).map_err(|error| {
                 tracing::error!(%error, "cannot store what the committee has sealed");
                 self.context.local_fault()
             })?;
-            let stored_in = began.elapsed();
+            let stored_in = clock::since(began);
             self.attest(vote, stored_in);
-            tracing::debug!(?stored_in, logged_in = ?began.elapsed(), "attested");
+            tracing::debug!(?stored_in, logged_in = ?clock::since(began), "attested");
             self.next_number += 1;
         }
         Ok(())
@@ -96,8 +94,8 @@ impl<'a> CheckpointWriter<'a> {
                 ballot.cast();
             } else {
                 // The timeout may fall while we wait.
-                let from_now = Instant::now() + stored_in + self.context.time_to_attest(now.timeout());
-                if Instant::now() > *deadline.insert(deadline.map_or(from_now, |it| from_now.min(it))) {
+                let from_now = clock::now() + stored_in + self.context.time_to_attest(now.timeout());
+                if clock::now() > *deadline.insert(deadline.map_or(from_now, |it| from_now.min(it))) {
                     self.context.meter.halt(attempt.complaint_of_delay());
                 }
             }

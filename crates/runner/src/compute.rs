@@ -3,14 +3,16 @@
 
 use std::{
     collections::BTreeSet,
-    sync::{Arc, atomic::Ordering, mpsc::SyncSender},
-    time::{Duration, Instant},
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
 };
 
 use gridlock_clearing::{Coins, Job, PartId, lanes_for, open_coins};
 use gridlock_custody::{Purpose, SealingSeeds, deal};
 use gridlock_kernels::memory::KeepFreedPages;
 use gridlock_mpc::{self as committee, Committee, Member, Tuning};
+use gridlock_platform::clock;
+use gridlock_platform::sync::channel::RendezvousSender;
 use gridlock_protocol::WITNESSES;
 use gridlock_rules::run::{Complaint, LinkSpeed, RunFault, Servers};
 
@@ -62,7 +64,7 @@ pub(crate) fn compute(
     lanes: TlsTransport,
     start: Start,
     sealed: BTreeSet<PartId>,
-    writer: SyncSender<Work>,
+    writer: RendezvousSender<Work>,
 ) -> Result<(), Complaint> {
     let MemberContext { cx, active, attempt, books, .. } = context;
     let job = &books.roster.job;
@@ -88,7 +90,8 @@ pub(crate) fn compute(
         // The step comes first, so that every checkpoint is further on than the one before.
         evaluator.step(&mut *run)?;
         cx.report.set_step(active.attempt_number, &*run);
-        let is_in_favour = interval.began.elapsed() >= evaluator.interval() && evaluator.is_log_up_to_date();
+        let is_in_favour =
+            clock::since(interval.began) >= evaluator.interval() && evaluator.is_log_up_to_date();
         let is_over = !run.is_done() && agree(&mut evaluator.control, is_in_favour)?;
         let checkpoint = is_over.then(|| evaluator.seal_checkpoint(&*run, &keys)).transpose()?;
         context.watchdog.lock().begin_step(&context.meter);
@@ -125,16 +128,16 @@ impl Evaluator<'_> {
         let (slots, aborts) = (books.roster.job.slots(), active.setbacks.intervals_redone);
         let sealing = self.sealing_time / self.sealings.max(1);
         cx.interval.unwrap_or_else(|| {
-            intervals::length(slots, sealing, active.attempt_number, aborts, selected_at.elapsed())
+            intervals::length(slots, sealing, active.attempt_number, aborts, clock::since(*selected_at))
         })
     }
 
     /// One step of the circuit. `tools/timeline.py` adds up what this logs.
     fn step(&mut self, run: &mut dyn Circuit) -> Result<(), Complaint> {
-        let (phase, began) = (run.phase(), Instant::now());
+        let (phase, began) = (run.phase(), clock::now());
         self.context.cx.middleware.step(run, &mut self.member).map_err(|error| self.blame(&error))?;
         let (and_gates, layers) = (run.cost().and_gates(), run.cost().layers());
-        let (seconds, bytes_sent) = (began.elapsed().as_secs_f64(), self.context.meter.bytes_sent());
+        let (seconds, bytes_sent) = (clock::since(began).as_secs_f64(), self.context.meter.bytes_sent());
         let (processor_ms, credit) =
             (self.context.meter.work().processor_ms, self.context.watchdog.lock().credit());
         tracing::debug!(phase, seconds, and_gates, layers, bytes_sent, processor_ms, ?credit, "stepped");
@@ -153,7 +156,7 @@ impl Evaluator<'_> {
         run: &dyn Circuit,
         keys: &SealingSeeds,
     ) -> Result<checkpoint::Sealed, Complaint> {
-        let began = Instant::now();
+        let began = clock::now();
         // The cursor follows from opened values alone, and each was verified when it was opened.
         let parts: BTreeSet<PartId> = run.parts().into_iter().collect();
         self.sealings += 1;
@@ -162,9 +165,9 @@ impl Evaluator<'_> {
             .map_err(|fault| complaint_of(&fault))?;
         let kept = parts.intersection(&self.sealed).cloned().collect();
         self.sealed = parts;
-        self.sealing_time += began.elapsed();
+        self.sealing_time += clock::since(began);
         let bytes: usize = fresh.iter().map(|(.., blob)| blob.len()).sum();
-        tracing::info!(phase = run.phase(), progress = run.progress(), bytes, took = ?began.elapsed(), "sealed a checkpoint");
+        tracing::info!(phase = run.phase(), progress = run.progress(), bytes, took = ?clock::since(began), "sealed a checkpoint");
         Ok(checkpoint::Sealed {
             cursor: run.cursor(),
             sealing: self.sealings,
@@ -206,10 +209,10 @@ impl Evaluator<'_> {
         let Some((secrets, kept)) = books.to_reseal.as_ref().zip(books.roster.to_refresh.as_ref()) else {
             return Ok(None);
         };
-        let (began, seeds) = (Instant::now(), deal(&mut self.control, cx.me, Purpose::Refresh(active.run))?);
+        let (began, seeds) = (clock::now(), deal(&mut self.control, cx.me, Purpose::Refresh(active.run))?);
         let sealed = secrets.seal(&mut self.member, seeds, attempt.id, kept, &books.present);
         let sealed = sealed.map_err(|fault| complaint_of(&fault))?;
-        tracing::info!(books = kept.len(), took = ?began.elapsed(), "sealed all that is kept under new seeds");
+        tracing::info!(books = kept.len(), took = ?clock::since(began), "sealed all that is kept under new seeds");
         Ok(Some(sealed))
     }
 

@@ -1,9 +1,10 @@
 //! All that a runner needs from the server around it.
 
-use std::{io, sync::Arc, thread, time::Duration};
+use std::{io, sync::Arc, time::Duration};
 
 use gridlock_book::FirmTag;
 use gridlock_clearing::{Mode, Outline};
+use gridlock_platform::thread;
 use gridlock_protocol::{BookId, RunId};
 use gridlock_rules::run::{Roster, RunEntry, RunState};
 use gridlock_sharing::HeldSeeds;

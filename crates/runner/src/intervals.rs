@@ -5,6 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use gridlock_platform::clock;
 use gridlock_rules::run::{Timing, Work};
 
 use crate::member::MemberContext;
@@ -50,7 +51,7 @@ impl Interval {
     pub fn end(&mut self, context: &MemberContext<'_>) -> Timing {
         let (total, links) = (context.meter.work(), *context.cx.links.lock());
         let work = total - mem::replace(&mut self.work_before, total);
-        let took = mem::replace(&mut self.began, Instant::now()).elapsed();
+        let took = clock::since(mem::replace(&mut self.began, clock::now()));
         context.timetable.timing(took, work, context.progress_ppm(), links)
     }
 }

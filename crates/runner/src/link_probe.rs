@@ -6,17 +6,17 @@
 
 use std::{
     sync::atomic::Ordering,
-    thread,
     time::{Duration, Instant},
 };
 
 use gridlock_net::{Rate, TokenBucket};
+use gridlock_platform::{clock, thread};
 use gridlock_rules::run::{ActiveRun, RunStage, Servers, Vote};
 use gridlock_sharing::ServerId;
 
 use crate::{
     context::Context,
-    links::{Hello, LONGEST_PROBE_BYTES, PROBE_BYTES_A_PEER, PROBE_PIECE_BYTES},
+    links::{Hello, LONGEST_PROBE_BYTES, Messages, PROBE_BYTES_A_PEER, PROBE_PIECE_BYTES},
 };
 
 /// The shortest of so many calls counts, since every server is busy at that moment.
@@ -68,7 +68,7 @@ struct Probe<'a> {
 }
 
 pub(crate) fn run(cx: &Context) {
-    let open_run = (0, Instant::now());
+    let open_run = (0, clock::now());
     let burst = PROBE_BYTES_A_PEER.burst - 2 * u64::from(LONGEST_PROBE_BYTES);
     let allowance = TokenBucket::new(Rate { burst, ..PROBE_BYTES_A_PEER });
     let mut probe = Probe {
@@ -115,20 +115,20 @@ impl Probe<'_> {
     fn between_runs(&mut self) {
         let slots = self.cx.host.outlook().0.slots;
         if slots != self.open_run.0 {
-            self.open_run = (slots, Instant::now());
+            self.open_run = (slots, clock::now());
         }
         let (bytes, before) = (probe_bytes(slots), *self.cx.links.lock());
-        let is_due = self.round_trips_at.is_none_or(|at| at.elapsed() > ROUND_TRIPS_EVERY);
+        let is_due = self.round_trips_at.is_none_or(|at| clock::since(at) > ROUND_TRIPS_EVERY);
         if bytes == 0 || is_due && self.measure_round_trips().is_none() {
             return;
         }
         let have_moved = !before.is_about(*self.cx.links.lock());
         let is_stale =
-            |(at, earlier): (Instant, usize)| bytes >= GROWTH * earlier || at.elapsed() > RATES_EVERY;
-        let is_lull = self.open_run.1.elapsed() > LULL;
+            |(at, earlier): (Instant, usize)| bytes >= GROWTH * earlier || clock::since(at) > RATES_EVERY;
+        let is_lull = clock::since(self.open_run.1) > LULL;
         self.is_rate_due |=
             have_moved || self.rates.is_none_or(is_stale) || self.were_books_arriving && is_lull;
-        if self.is_rate_due && self.allowance.try_take(bytes as u64, Instant::now()) {
+        if self.is_rate_due && self.allowance.try_take(bytes as u64, clock::now()) {
             if let Some(rate) = self.measure_rate(bytes) {
                 self.cx.links.lock().kilobytes_a_second = rate;
             }
@@ -146,13 +146,13 @@ impl Probe<'_> {
         };
         *self.cx.round_trip.lock() = usual;
         self.cx.links.lock().round_trip_us = needed(round_trips)?.as_micros().try_into().unwrap_or(u32::MAX);
-        self.round_trips_at = Some(Instant::now());
+        self.round_trips_at = Some(clock::now());
         Some(far)
     }
 
     /// In kilobytes a second.
     fn measure_rate(&mut self, bytes: usize) -> Option<u32> {
-        self.rates = Some((Instant::now(), bytes));
+        self.rates = Some((clock::now(), bytes));
         bytes_a_second(&arrivals(self.cx, bytes)).map(|rate| (rate / 1e3) as u32)
     }
 }
@@ -169,12 +169,12 @@ fn needed(mut figures: Vec<Figure>) -> Option<Duration> {
 
 /// For each peer that answers, when its pieces arrived. All send at once, as they do in a run.
 fn arrivals(cx: &Context, bytes: usize) -> Vec<Vec<Arrival>> {
-    let began = Instant::now();
+    let began = clock::now();
     let download = |peer| {
         let mut wire = cx.port.dial(peer, began + RATE_TIME).ok()?;
         let mut piece = vec![0; PROBE_PIECE_BYTES];
         wire.send(&Hello::Probe { bytes: bytes as u32 }, began + RATE_TIME).ok()?;
-        let now = |()| (began.elapsed(), cx.port.pieces_sent.load(Ordering::Relaxed));
+        let now = |()| (clock::since(began), cx.port.pieces_sent.load(Ordering::Relaxed));
         let arrive = |_| wire.recv_bytes(&mut piece, began + RATE_TIME).ok().map(now);
         Some(Vec::from_iter((0..bytes / PROBE_PIECE_BYTES).map_while(arrive)))
             .filter(|times| !times.is_empty())
@@ -204,8 +204,8 @@ fn bytes_a_second(arrivals: &[Vec<Arrival>]) -> Option<f64> {
 
 fn round_trip(cx: &Context, peer: ServerId) -> Option<Duration> {
     let call = |_| {
-        let began = Instant::now();
-        cx.port.dial(peer, began + CALL_TIME).ok().map(|_| began.elapsed() / ROUND_TRIPS_A_CALL)
+        let began = clock::now();
+        cx.port.dial(peer, began + CALL_TIME).ok().map(|_| clock::since(began) / ROUND_TRIPS_A_CALL)
     };
     (0..CALLS).map_while(call).min()
 }

@@ -8,10 +8,10 @@ use std::{
     time::{Duration, Instant},
 };
 
+use gridlock_platform::sync::Mutex;
 use gridlock_rules::run::{
     ActiveRun, Attempt, Complaint, FIRST_TIMEOUT, RunFault, RunStage, Timetable, Vote, Work,
 };
-use parking_lot::Mutex;
 
 use crate::{context::Context, input::Books, links::Meter, watchdog::Watchdog};
 

@@ -4,12 +4,13 @@ use std::{io, sync::Arc, time::Duration};
 
 use gridlock_clearing::{Error, Job};
 use gridlock_mpc::{Member, Transport};
+use gridlock_platform::network::Connection;
 use gridlock_sharing::ServerId;
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::{
     circuit::{Circuit, Start},
-    links::{Connection, Session, Wanted},
+    links::{Session, Wanted},
 };
 
 /// Answers an authenticated peer's request for a file.

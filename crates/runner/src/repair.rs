@@ -9,21 +9,22 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     io::{self, ErrorKind, Read, Write},
     sync::atomic::Ordering,
-    thread,
     time::{Duration, Instant},
 };
 
 use gridlock_custody::{Repair, SeedsRef};
 use gridlock_net::{Rate, TokenBucket};
+use gridlock_platform::network::Connection;
+use gridlock_platform::sync::Mutex;
+use gridlock_platform::{clock, thread};
 use gridlock_protocol::Digest;
 use gridlock_rules::run::{BlobRef, LinkSpeed, Servers};
 use gridlock_sharing::{ServerId, outgoing::ForPeer};
-use parking_lot::Mutex;
 
 use crate::{
     artifact::OnDisk,
     context::Context,
-    links::{Connection, Hello, Wanted},
+    links::{Hello, Messages, Wanted},
 };
 
 const PIECE_BYTES: usize = 128 << 10;
@@ -86,7 +87,7 @@ impl Source {
     ) -> io::Result<()> {
         let _busy =
             self.busy[peer.index()].iter().find_map(Mutex::try_lock).ok_or(ErrorKind::ResourceBusy)?;
-        let deadline = || Instant::now() + ANSWER_TIME + PIECE_TIME * MAX_STRETCH;
+        let deadline = || clock::now() + ANSWER_TIME + PIECE_TIME * MAX_STRETCH;
         match wanted {
             Wanted::Seeds(keys) => wire.send(&cx.store.seeds.for_peer(&keys, peer)?, deadline()),
             Wanted::Blob(blob) => {
@@ -103,9 +104,9 @@ impl Source {
                     if count == 0 || cx.is_stopping() {
                         return Ok(());
                     }
-                    let wait = allowance.lock().charge(blob, count as u64, Instant::now());
+                    let wait = allowance.lock().charge(blob, count as u64, clock::now());
                     let for_a_gap =
-                        uplink.wait_for_a_gap(cx.bytes_sent.load(Ordering::Relaxed), Instant::now());
+                        uplink.wait_for_a_gap(cx.bytes_sent.load(Ordering::Relaxed), clock::now());
                     let gives_way =
                         cx.host.state().is_some_and(|state| state.is_in_a_settled_committee(cx.me));
                     thread::sleep(if gives_way { wait.max(for_a_gap) } else { wait });
@@ -169,14 +170,14 @@ impl Fetcher {
         let mut peers: Vec<_> = Servers::ALL.without(cx.me).iter().collect();
         peers.rotate_left(cx.me.index() % (ServerId::COUNT - 1));
         let is_demoted =
-            |peer: &ServerId| self.timed_out_at[peer.index()].is_some_and(|at| at.elapsed() < DEMOTION);
+            |peer: &ServerId| self.timed_out_at[peer.index()].is_some_and(|at| clock::since(at) < DEMOTION);
         peers.sort_by_cached_key(|peer| (is_demoted(peer), self.waited[peer.index()]));
 
         let (mut seeds, mut too_slow) = (Repair::new(cx.me), false);
         for peer in peers.into_iter().take_while(|_| !cx.is_stopping()) {
-            let began = Instant::now();
+            let began = clock::now();
             let outcome = self.ask(cx, peer, wanted, &mut seeds);
-            self.waited[peer.index()] += began.elapsed();
+            self.waited[peer.index()] += clock::since(began);
             match outcome {
                 Ok(true) => {
                     self.stretch /= 2;
@@ -186,7 +187,7 @@ impl Fetcher {
                 Err(error) => {
                     tracing::debug!(%peer, %error, "a peer did not deliver a file");
                     if error.kind() == ErrorKind::TimedOut {
-                        (too_slow, self.timed_out_at[peer.index()]) = (true, Some(Instant::now()));
+                        (too_slow, self.timed_out_at[peer.index()]) = (true, Some(clock::now()));
                     }
                 }
             }
@@ -199,7 +200,7 @@ impl Fetcher {
 
     /// Says whether the file is now on disk. Seeds take several peers, and gather in `seeds`.
     fn ask(&self, cx: &Context, peer: ServerId, wanted: &Wanted, seeds: &mut Repair) -> io::Result<bool> {
-        let deadline = Instant::now() + ANSWER_TIME * (1 + self.stretch.min(MAX_STRETCH_OF_AN_ANSWER));
+        let deadline = clock::now() + ANSWER_TIME * (1 + self.stretch.min(MAX_STRETCH_OF_AN_ANSWER));
         let mut wire = cx.port.dial(peer, deadline)?;
         wire.send(&Hello::Fetch(wanted.clone()), deadline)?;
         match wanted {
@@ -220,12 +221,12 @@ impl Fetcher {
         for offset in (0..blob.bytes).step_by(PIECE_BYTES).take_while(|_| !cx.is_stopping()) {
             let piece = &mut piece[..(blob.bytes - offset).min(PIECE_BYTES as u64) as usize];
             // A fast start buys no long silence later.
-            due = due.min(Instant::now() + ANSWER_TIME) + PIECE_TIME * (1 + self.stretch);
+            due = due.min(clock::now() + ANSWER_TIME) + PIECE_TIME * (1 + self.stretch);
             wire.recv_bytes(piece, due)?;
-            let received = Instant::now();
+            let received = clock::now();
             hasher.update(piece);
             draft.write_all(piece)?;
-            due += received.elapsed();
+            due += clock::since(received);
         }
         if hasher.finalize() != blob.digest.0 {
             return Err(io::Error::new(ErrorKind::InvalidData, "the blob does not match its hash"));

@@ -5,6 +5,8 @@
 
 use std::time::{Duration, Instant};
 
+use gridlock_platform::clock;
+
 use crate::context::Context;
 
 /// It also runs after each start.
@@ -15,8 +17,8 @@ pub(crate) fn run(cx: &Context) {
     let (mut unchecked, mut listed_at) = (Vec::new(), None::<Instant>);
     let is_idle = || !cx.is_stopping() && cx.host.state().is_some_and(|state| state.active().is_none());
     for _ in cx.states() {
-        if listed_at.is_none_or(|at| at.elapsed() > EVERY) {
-            (unchecked, listed_at) = (cx.store.blobs().unwrap_or_default(), Some(Instant::now()));
+        if listed_at.is_none_or(|at| clock::since(at) > EVERY) {
+            (unchecked, listed_at) = (cx.store.blobs().unwrap_or_default(), Some(clock::now()));
         }
         while let Some(name) = unchecked.pop_if(|_| is_idle()) {
             // A damaged one is discarded and fetched again. Any other may have been erased since it was listed.

@@ -10,13 +10,14 @@ use std::{
 
 use gridlock_book::FirmTag;
 use gridlock_custody::{Purpose, SeedsRef};
+use gridlock_platform::network::Network;
 use gridlock_protocol::{BookId, Publication, RunId};
 use gridlock_rules::run::{Roster, RunEntry, RunState};
 use gridlock_sharing::{Pair, Seeds, ServerId};
 
 use crate::{
-    Config, HeldBook, Host, Runner,
-    links::{Hello, Network, TlsNetwork, Wanted},
+    Config, HeldBook, Host, Messages, Runner,
+    links::{Hello, TlsNetwork, Wanted},
     testing,
 };
 

@@ -7,11 +7,11 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering},
     },
-    thread,
     time::Duration,
 };
 
 use gridlock_mpc::{Member, Tuning};
+use gridlock_platform::thread;
 use gridlock_protocol::{Charter, Digest, SecretKey};
 
 use crate::{

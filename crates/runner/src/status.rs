@@ -2,10 +2,11 @@
 
 use std::io;
 
+use gridlock_platform::clock;
+use gridlock_platform::sync::Mutex;
 use gridlock_protocol::{RunId, RunStatus};
 use gridlock_rules::run::{ActiveRun, MEMBERS, RunStage, RunState, Setbacks, Suspects};
 use jiff::Timestamp;
-use parking_lot::Mutex;
 
 use crate::circuit::Circuit;
 
@@ -34,20 +35,24 @@ struct StepReport {
     layers: u64,
 }
 
+fn now() -> Timestamp {
+    clock::date().try_into().unwrap_or_default()
+}
+
 impl Report {
     /// Notes when a run begins and ends.
     pub fn follow(&self, state: &RunState, bytes_sent: u64) {
         let mut local = self.0.lock();
         let Some(ActiveRun { run, .. }) = state.active() else {
             if let Some(local) = local.as_mut().filter(|local| state.published().contains_key(&local.run)) {
-                local.published_at.get_or_insert_with(Timestamp::now);
+                local.published_at.get_or_insert_with(now);
             }
             return;
         };
         local.take_if(|local| local.run < *run);
         local.get_or_insert_with(|| Local {
             run: *run,
-            closed_at: Timestamp::now(),
+            closed_at: now(),
             published_at: None,
             bytes_sent_before: bytes_sent,
             step: None,

@@ -11,7 +11,8 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use gridlock_consensus::halt::Halted;
 use gridlock_consensus::peers::Query;
-use gridlock_consensus::watched::Watched;
+use gridlock_platform::sync::Mutex;
+use gridlock_platform::sync::Watched;
 use gridlock_protocol::{Charter, CharterId, Enactment, Endorsed, ServerId, Signature, WITNESSES, encode};
 use serde::{Deserialize, Serialize};
 
@@ -38,7 +39,7 @@ pub struct Amendments {
     /// The newest charter for which it has all certificates.
     pub certified: Watched<Arc<Charter>>,
     /// Valid signatures on the enactment that follows it.
-    signatures: parking_lot::Mutex<BTreeMap<ServerId, Signature>>,
+    signatures: Mutex<BTreeMap<ServerId, Signature>>,
 }
 
 impl Amendments {

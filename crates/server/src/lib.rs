@@ -6,14 +6,18 @@
 //! traits. [`run`] gives it real ones and a runner for the computation. `testing/simulator` gives it seeded,
 //! faulty ones.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
+
 pub mod amendments;
 pub mod api;
 pub mod books;
 mod fingerprints;
 pub mod node;
+#[allow(clippy::disallowed_methods, reason = "it is the real machine beneath the platform")]
 mod process;
 pub mod rate_limit;
 pub mod replica;
+#[allow(clippy::disallowed_methods, reason = "it is the real disk beneath the platform")]
 pub mod store;
 
 pub use gridlock_consensus::halt::Halted;

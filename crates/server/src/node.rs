@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, select_all};
+use gridlock_platform::network::Transport;
 use gridlock_protocol::{Charter, SecretKey, ServerId, encode};
 
 use crate::amendments::Amendments;
@@ -13,8 +14,8 @@ use crate::replica::Replica;
 use crate::store::{Store, StoreError};
 use gridlock_consensus::halt::{Halt, Halted};
 use gridlock_consensus::log::{self, Engine, Log, Ticket};
-use gridlock_consensus::peers::{Peers, Query, Transport};
-use gridlock_consensus::platform::Platform;
+use gridlock_consensus::peers::{Peers, Query};
+use gridlock_platform::Platform;
 use gridlock_rules::state::Command;
 
 /// Named tasks that are meant to run for ever.
@@ -31,7 +32,7 @@ pub struct Parts {
     /// Time, tasks and randomness.
     pub platform: Platform,
     /// The way to the other six.
-    pub transport: Arc<dyn Transport>,
+    pub transport: Arc<dyn Transport<ServerId>>,
     /// For the log. It is apart from the books, so that votes do not queue behind those.
     pub log_store: Arc<dyn Store>,
     /// For the books.

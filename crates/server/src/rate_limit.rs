@@ -7,11 +7,11 @@ use std::time::SystemTime;
 
 use gridlock_book::FirmTag;
 use gridlock_net::{Rate, TokenBucket};
+use gridlock_platform::sync::Mutex;
 use gridlock_protocol::{Digest, Refusal, ServerId};
-use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use gridlock_consensus::platform::Platform;
+use gridlock_platform::Platform;
 use gridlock_rules::state::SMALL_BOOK_BYTES;
 
 /// Requests of one firm, of any kind.

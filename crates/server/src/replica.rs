@@ -5,14 +5,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gridlock_book::FirmTag;
+use gridlock_platform::clock;
+use gridlock_platform::sync::{Condvar, Mutex};
 use gridlock_protocol::{Charter, DecodeError, Digest, ServerId, decode, decode_up_to, encode};
 use gridlock_rules::run::RunState;
-use parking_lot::{Condvar, Mutex};
 
 use gridlock_consensus::halt::Halted;
 use gridlock_consensus::log::Machine;
 use gridlock_consensus::log::blocks::BlockId;
-use gridlock_consensus::watched::Watched;
+use gridlock_platform::sync::Watched;
 use gridlock_rules::state::{Changed, Command, State};
 
 use crate::fingerprints::Fingerprints;
@@ -58,7 +59,11 @@ impl Replica {
     /// Blocks this thread until [`Self::runs`] is no longer `seen`, or for `limit` at most.
     pub fn wait_for_other_runs(&self, seen: &Arc<RunState>, limit: Duration) {
         let (lock, changed) = &self.runs_changed;
-        changed.wait_while_for(&mut lock.lock(), |()| Arc::ptr_eq(&self.runs.read(), seen), limit);
+        let mut lock = lock.lock();
+        let deadline = clock::now() + limit;
+        while Arc::ptr_eq(&self.runs.read(), seen) && clock::now() < deadline {
+            changed.wait_until(&mut lock, deadline);
+        }
     }
 
     /// Has these firms looked at again.

@@ -22,6 +22,8 @@
 //! assert_eq!(&blob, b"a secret");
 //! ```
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
+
 mod gf8;
 pub mod outgoing;
 mod pool;

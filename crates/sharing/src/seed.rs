@@ -25,7 +25,7 @@ impl Seed {
     /// If the operating system has no randomness to give, since nothing safe can be done then.
     pub fn random() -> Self {
         let mut seed = Self([0; 32]);
-        getrandom::fill(&mut seed.0).expect("the operating system provides randomness");
+        gridlock_platform::fill_random(&mut seed.0);
         seed
     }
 

@@ -8,7 +8,9 @@ use bytes::Bytes;
 use commonware_runtime::{Runner as _, Supervisor as _, deterministic};
 use futures::future::{BoxFuture, FutureExt, ready};
 use gridlock_book::FirmTag;
-use gridlock_consensus::{log, peers::Transport, platform::Platform};
+use gridlock_consensus::log;
+use gridlock_consensus::runtime::platform_on;
+use gridlock_platform::network::Transport;
 use gridlock_protocol::*;
 use gridlock_rules::state::Command;
 use gridlock_server::api::{Api, Runs};
@@ -128,14 +130,14 @@ fn record() -> Vec<(u8, Vec<u8>)> {
 fn open(
     context: &deterministic::Context,
     me: ServerId,
-    transport: Arc<dyn Transport>,
+    transport: Arc<dyn Transport<ServerId>>,
     [log_store, book_store]: &[Arc<Memory>; 2],
 ) -> Option<Node> {
     let parts = Parts {
         charter: Arc::new(COOPERATIVE.clone()),
         me,
         key: gridlock_fixtures::operator_key(me),
-        platform: Platform::new(context.child("node")),
+        platform: platform_on(context.child("node")),
         transport,
         log_store: log_store.clone(),
         book_store: book_store.clone(),
@@ -224,7 +226,7 @@ impl Cooperative {
 /// From one server to the others.
 struct Wire(Weak<Cooperative>, ServerId);
 
-impl Transport for Wire {
+impl Transport<ServerId> for Wire {
     fn tell(&self, to: ServerId, message: Bytes) {
         let (Some(cooperative), from) = (self.0.upgrade(), self.1) else { return };
         let platform = cooperative.node(from).core.platform.clone();
@@ -256,7 +258,7 @@ fn kind_of(query: &[u8]) -> u8 {
 /// Peers that all give the same answers.
 struct Scripted(Vec<Vec<u8>>);
 
-impl Transport for Scripted {
+impl Transport<ServerId> for Scripted {
     fn tell(&self, _: ServerId, _: Bytes) {}
 
     fn ask(&self, _: ServerId, query: Bytes) -> BoxFuture<'static, Option<Bytes>> {

@@ -103,7 +103,7 @@ fn trial(seed: u64) {
 
 #[test]
 fn a_few_seeds() {
-    play("amendments", 0..4);
+    play(trial, 0..4);
 }
 
 /// This is the first seed whose liar has that seat.

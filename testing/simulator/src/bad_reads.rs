@@ -6,8 +6,8 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use gridlock_consensus::log::{Query, Report};
-use gridlock_consensus::peers::Transport;
 use gridlock_fixtures::operator_key;
+use gridlock_platform::network::Transport;
 use gridlock_protocol::{ServerId, decode};
 use gridlock_server::node::{Node, OpenError, Parts};
 use gridlock_server::store::StoreError;
@@ -20,7 +20,7 @@ const SERVER: ServerId = ServerId::ALL[0];
 
 struct Unplugged;
 
-impl Transport for Unplugged {
+impl Transport<ServerId> for Unplugged {
     fn tell(&self, _: ServerId, _: Bytes) {}
 
     fn ask(&self, _: ServerId, _: Bytes) -> BoxFuture<'static, Option<Bytes>> {

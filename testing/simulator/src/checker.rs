@@ -6,6 +6,7 @@ use bytes::Bytes;
 use gridlock_book::FirmTag;
 use gridlock_clearing::{Coins, History, Job, Mode};
 use gridlock_client::SealedBook;
+use gridlock_platform::sync::Mutex;
 use gridlock_protocol::{
     Admission, BookId, Charter, Deposit, Digest, Escrow, PublicKey, Publication, Receipt, RunId, ServerId,
     SignedHeader, StatementBundle, decode,
@@ -13,7 +14,6 @@ use gridlock_protocol::{
 use gridlock_rules::run::Roster;
 use gridlock_server::books;
 use gridlock_sharing::{HeldSeeds, Pair, Seeds};
-use parking_lot::Mutex;
 
 use super::runner::circuit;
 use super::world::World;

@@ -7,12 +7,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use gridlock_platform::sync::Mutex;
 use gridlock_protocol::Digest;
-use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 
 use super::Rng;
-use gridlock_consensus::platform::Platform;
+use gridlock_platform::Platform;
 use gridlock_server::store::{Batch, Failure, Store, StoreError};
 
 /// What survives a crash.

@@ -8,9 +8,10 @@
 //! ```
 //!
 //! Sockets, TLS, fjall and the clearing's circuit are not in it; tests on real processes cover those.
-//! It stands in for parts of the C library, so it has tests only for glibc on x86-64 Linux.
+//! The runner's files are in `/dev/shm`, so it has tests only on Linux.
 
-#![cfg(all(test, target_os = "linux", target_arch = "x86_64", target_env = "gnu"))]
+#![cfg(all(test, target_os = "linux"))]
+#![deny(clippy::disallowed_methods)]
 
 mod amendments;
 mod bad_reads;
@@ -41,8 +42,8 @@ use gridlock_protocol::{Charter, CutoffRule, Limits, Schedule, ScheduleMode, Ser
 use jiff::civil::Time;
 
 use self::world::World;
-use gridlock_consensus::platform::Platform;
 use gridlock_fixtures as fixtures;
+use gridlock_platform::Platform;
 use gridlock_server::node::Node;
 
 /// Twenty seconds before a midnight, which is the charter's cutoff.

@@ -137,13 +137,13 @@ fn damage_to_a_file_that_nobody_reads_is_found() {
 
 #[test]
 fn a_few_nights() {
-    play("nights", 0..4);
+    play(trial, 0..4);
 }
 
 /// In this seed a member stalls just before it votes, and meanwhile the run ends.
 #[test]
 fn a_member_holds_the_older_parts_of_a_checkpoint_when_it_votes() {
-    play("nights", 4378..4379);
+    play(trial, 4378..4379);
 }
 
 #[test]

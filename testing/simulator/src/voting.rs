@@ -10,6 +10,7 @@ use gridlock_consensus::log::Log;
 use gridlock_consensus::log::rollback::counters::Counter;
 use gridlock_consensus::log::rollback::vote_log::Ballot;
 use gridlock_fixtures as fixtures;
+use gridlock_platform::sync::Mutex;
 use gridlock_protocol::{Health, Schedule, ServerId, decode};
 
 use super::amendments::replace;
@@ -292,12 +293,12 @@ fn a_server_whose_downloads_fail_keeps_the_blocks_that_it_voted_for() {
 
 #[test]
 fn blocks_do_not_pile_up_at_a_voting_server_whose_downloads_fail() {
-    let counts = parking_lot::Mutex::new([0; 2]);
+    let counts = Mutex::new([0; 2]);
     behind_a_growing_log(false, TOO_SLOW, async |world, behind, _| {
         let junk = junk_while_downloads_fail(world, behind).await;
         *counts.lock() = junk.map(|blocks| blocks.len());
     });
-    let [first, third] = counts.into_inner();
+    let [first, third] = *counts.lock();
     assert!(third <= first, "blocks pile up: {third}, and {first} at first");
 }
 
@@ -352,7 +353,7 @@ fn a_server_catches_up_among_two_liars_although_two_peers_store_snapshots_slowly
 #[test]
 #[should_panic(expected = "known bug: fetched blocks pile up")]
 fn blocks_do_not_pile_up_at_a_server_that_finds_no_snapshot() {
-    let counts = parking_lot::Mutex::new([0; 2]);
+    let counts = Mutex::new([0; 2]);
     behind_a_growing_log(false, TOO_SLOW, async |world, behind, _| {
         let store_snapshots_in = |seconds: [u64; 6]| {
             for (&peer, seconds) in ServerId::ALL[1..].iter().zip(seconds) {
@@ -365,6 +366,6 @@ fn blocks_do_not_pile_up_at_a_server_that_finds_no_snapshot() {
         *counts.lock() = junk.map(|blocks| blocks.len());
         store_snapshots_in([0; 6]);
     });
-    let [first, later] = counts.into_inner();
+    let [first, later] = *counts.lock();
     assert!(later < first * 3 / 2, "known bug: fetched blocks pile up: {later}, and {first} at first");
 }

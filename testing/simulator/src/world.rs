@@ -10,8 +10,10 @@ use commonware_runtime::deterministic::Context;
 use commonware_runtime::{Blob, Handle, Spawner, Storage, Supervisor, WriteOptions};
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use gridlock_consensus::runtime::platform_on;
+use gridlock_platform::network::Transport;
+use gridlock_platform::sync::Mutex;
 use gridlock_protocol::{Charter, Request, Response, SERVERS, SecretKey, ServerId, Session, decode, encode};
-use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use super::checker::Checker;
@@ -20,8 +22,7 @@ use super::runner::{Lie, Process};
 use super::{Rng, liar};
 use gridlock_consensus::halt::Halted;
 use gridlock_consensus::log::{self, Gossip};
-use gridlock_consensus::peers::{Query, Transport};
-use gridlock_consensus::platform::Platform;
+use gridlock_consensus::peers::Query;
 use gridlock_fixtures::operator_key;
 use gridlock_server::api::Api;
 use gridlock_server::node::{Node, OpenError, Parts};
@@ -135,7 +136,7 @@ impl Image {
 impl World {
     /// Founds the servers, and starts none.
     pub async fn new(context: Context, seed: u64, charter: Charter, liars: Vec<ServerId>) -> Arc<Self> {
-        let rng = Rng(Platform::new(context.child("world")));
+        let rng = Rng(platform_on(context.child("world")));
         let (charter, mut machines) = (Arc::new(charter), Vec::new());
         for server in ServerId::ALL.into_iter().chain(liars.clone()) {
             let disks: [Disk; 3] = Default::default();
@@ -267,7 +268,7 @@ impl World {
             .child("server")
             .with_attribute("incarnation", format!("{place}_{}", machine.incarnations));
         machine.process = Some(context.spawn(move |context| async move {
-            let platform = Platform::new(context.child("node")).with_skew(skew_s);
+            let platform = platform_on(context.child("node")).with_skew(skew_s);
             let open = || {
                 Node::open(Parts {
                     charter: charter.clone(),
@@ -460,7 +461,7 @@ pub fn connects(from: ServerId, charter: &Charter, peer: &Node) -> bool {
     [from, peer.core.me].iter().all(|&it| charter.operator(it).key == peer.core.charter.operator(it).key)
 }
 
-impl Transport for Wires {
+impl Transport<ServerId> for Wires {
     fn tell(&self, to: ServerId, mut message: Bytes) {
         let (Some(world), place, from) = (self.world.upgrade(), self.place, self.me) else { return };
         if world.network_faults.lock().unheard.contains(&from) {

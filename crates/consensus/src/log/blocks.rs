@@ -9,6 +9,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::stream::{FuturesUnordered, StreamExt};
+use gridlock_platform::disk::Batch;
+use gridlock_platform::sync::Watched;
 use gridlock_protocol::{Digest, SERVERS, ServerId, decode, encode};
 use serde::{Deserialize, Serialize};
 
@@ -16,8 +18,6 @@ use super::Query;
 use super::entry::Entry;
 use super::env::Env;
 use crate::peers;
-use crate::store::Batch;
-use crate::watched::Watched;
 
 /// The most that a block's entries may [cost](Entry::cost), which bounds its length too.
 pub(super) const MAX_BLOCK_COST: usize = 2 << 20;

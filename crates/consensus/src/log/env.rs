@@ -3,12 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use gridlock_platform::Platform;
+use gridlock_platform::disk::{Batch, Store};
 use gridlock_protocol::{Charter, SecretKey, ServerId};
 
 use crate::halt::Halt;
 use crate::peers::Peers;
-use crate::platform::Platform;
-use crate::store::{Batch, Store};
 
 const SLOW_SYNC: Duration = Duration::from_secs(10);
 

@@ -5,6 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use gridlock_platform::disk::{Batch, StoreError};
+use gridlock_platform::sync::Watched;
 use gridlock_protocol::{decode, encode};
 use tokio::sync::oneshot;
 
@@ -17,8 +19,6 @@ use super::progress::{Finality, Position, Progress};
 use super::reports::Reports;
 use super::snapshot::{self, Manifest, Snapshots};
 use crate::halt::Halted;
-use crate::store::{Batch, StoreError};
-use crate::watched::Watched;
 
 const FINALITY_KEY: &[u8] = b"finality";
 const RETRY_AFTER: Duration = Duration::from_millis(200);

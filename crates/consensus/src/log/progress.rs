@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use parking_lot::Mutex;
+use gridlock_platform::sync::Mutex;
+use gridlock_platform::sync::Watched;
 use serde::{Deserialize, Serialize};
 
 use super::blocks::BlockId;
@@ -12,7 +13,6 @@ use super::entry::Cursors;
 use super::env::Env;
 use super::epoch;
 use super::simplex::Keys;
-use crate::watched::Watched;
 
 /// How much of the log has been applied. The same on all servers after the same block.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

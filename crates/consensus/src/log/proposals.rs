@@ -7,8 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gridlock_net::Rate;
+use gridlock_platform::sync::Mutex;
 use gridlock_protocol::{Digest, QUORUM, SERVERS, ServerId};
-use parking_lot::Mutex;
 
 use super::blocks::{Block, BlockId, BlockStore, MAX_BLOCK_COST};
 use super::entry::{Cursors, Entry};

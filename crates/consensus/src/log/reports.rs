@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use gridlock_platform::sync::Watched;
 use gridlock_protocol::{SERVERS, ServerId};
 use serde::{Deserialize, Serialize};
 
@@ -13,7 +14,6 @@ use super::progress::Progress;
 use super::rollback::counters::SignedCounter;
 use super::snapshot::{self, Manifest};
 use crate::peers;
-use crate::watched::Watched;
 
 const PROBE_LIMIT: Duration = Duration::from_secs(3);
 const PROBE_EVERY: Duration = Duration::from_secs(1);

@@ -11,8 +11,9 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use futures::future::join_all;
+use gridlock_platform::disk::{Batch, StoreError};
+use gridlock_platform::sync::Mutex;
 use gridlock_protocol::{DecodeError, Digest, SERVERS, ServerId, WITNESSES, decode, encode};
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::blocks::BlockStore;
@@ -22,7 +23,6 @@ use super::reports::Reports;
 use super::{Machine, Query, epoch};
 use crate::halt::Halted;
 use crate::peers;
-use crate::store::{Batch, StoreError};
 
 const CHUNK_BYTES: usize = 2 << 20;
 const CHUNK_LIMIT: Duration = Duration::from_secs(10);

@@ -4,10 +4,9 @@
 //! apart fill the gaps. Each shuffle worker has a thread, and a check worker works on the check behind them.
 //! Which shuffle worker takes a pass, and where a batch ends, depends only on the order and sizes of the passes.
 
-use std::sync::mpsc::{Receiver, SyncSender, channel, sync_channel};
-use std::thread;
-
 use gridlock_circuit::Recipient;
+use gridlock_platform::sync::channel::{Receiver, RendezvousSender, channel, rendezvous};
+use gridlock_platform::thread;
 
 use super::check::ShuffleClaims;
 use super::hops::Hops;
@@ -45,7 +44,7 @@ pub fn carry<'a>(
     thread::scope(|scope| {
         let start = |worker| {
             // With no room for traces, a shuffle worker cannot pile them up faster than they are folded.
-            let ((queue, jobs), (report, traces)) = (channel(), sync_channel(0));
+            let ((queue, jobs), (report, traces)) = (channel(), rendezvous());
             scope.spawn(move || run_jobs(worker, jobs, report));
             (queue, traces)
         };
@@ -70,7 +69,7 @@ pub fn carry<'a>(
 
 /// The output goes on before its trace is in a claim accumulator. That is safe, because a check needs the
 /// shuffle workers and the claim accumulators, which [`carry`] holds until then.
-fn run_jobs(worker: &mut ShuffleWorker, jobs: Receiver<Job>, report: SyncSender<Result<Trace, Fault>>) {
+fn run_jobs(worker: &mut ShuffleWorker, jobs: Receiver<Job>, report: RendezvousSender<Result<Trace, Fault>>) {
     for Job { pass, recipient, .. } in jobs {
         let trace = pass.run(worker, recipient);
         let failed = trace.is_err();

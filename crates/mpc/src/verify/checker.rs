@@ -1,7 +1,7 @@
 //! The thread that checks one lane's gates while the lane goes on.
 
-use std::sync::mpsc::{Receiver, Sender, channel};
-use std::thread;
+use gridlock_platform::sync::channel::{Receiver, Sender, channel};
+use gridlock_platform::thread;
 
 use super::batch::Batch;
 use super::claim::{BlindClaim, Claim};
@@ -43,7 +43,7 @@ impl Checker {
                 let _ = return_claim.send(Err(fault));
             }
         };
-        thread::Builder::new().name("and-checker".into()).spawn(body).expect("a thread can be started");
+        thread::spawn("and-checker", body).expect("a thread can be started");
         Self { requests, checked, unchecked: 0, spare: Vec::new(), claims }
     }
 
@@ -63,7 +63,7 @@ impl Checker {
         loop {
             let checked = match self.unchecked > batches {
                 true => Some(self.checked.recv().expect("the checker reports its end")),
-                false => self.checked.try_recv().ok(),
+                false => self.checked.try_recv().ok().flatten(),
             };
             let Some(checked) = checked else { return Ok(()) };
             self.spare.push(checked?);

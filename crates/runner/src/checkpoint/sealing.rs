@@ -3,11 +3,13 @@
 //! Each opening costs trips, and leaves the links idle before and after. So the parts are laid end to end and
 //! opened in a few large pieces. One thread prepares the next piece while another opens the last.
 
-use std::{ops::Range, panic::resume_unwind, sync::mpsc::sync_channel, thread};
+use std::{ops::Range, panic::resume_unwind};
 
 use gridlock_circuit::Column;
 use gridlock_clearing::PartId;
 use gridlock_mpc::{Fault, Member};
+use gridlock_platform::sync::channel::rendezvous;
+use gridlock_platform::thread;
 use gridlock_protocol::encode;
 use gridlock_sharing::{HeldSeeds, Label};
 use rayon::prelude::*;
@@ -38,10 +40,10 @@ pub(crate) fn seal(
     parts: impl Iterator<Item = (PartId, Column)>,
 ) -> Result<Vec<(PartId, usize, Vec<u8>)>, Fault> {
     thread::scope(|scope| {
-        let (submit, prepared) = sync_channel(0);
+        let (submit, prepared) = rendezvous();
         let opener = scope.spawn(move || {
             member.check()?;
-            prepared.into_iter().map(|masked| member.seal_masked(masked)).collect::<Result<Vec<_>, _>>()
+            prepared.map(|masked| member.seal_masked(masked)).collect::<Result<Vec<_>, _>>()
         });
         let parts = Vec::from_iter(parts.map(|(id, part)| (label(&id, sealing), id, part)));
         let tasks = Vec::from_iter(parts.iter().flat_map(|(label, _, part)| tasks(part, label)));

@@ -9,6 +9,7 @@ use std::{
 };
 
 use gridlock_circuit::Urgency;
+use gridlock_platform::clock;
 use gridlock_rules::run::{Complaint, RunFault};
 use gridlock_sharing::ServerId;
 
@@ -108,7 +109,7 @@ impl TlsChannel {
         if let Some(outcome) = attempt(&mut state.streams[peer.index()]) {
             return Ok(outcome);
         }
-        let (_waiting, began) = (meter.waiting(), Instant::now());
+        let (_waiting, began) = (meter.waiting(), clock::now());
         loop {
             if state.streams[peer.index()].has_ended {
                 return Err(meter.halt(RunFault::Disconnected.by(peer)));
@@ -120,7 +121,7 @@ impl TlsChannel {
             if let Some(outcome) = attempt(&mut state.streams[peer.index()]) {
                 let others =
                     peers.without(peer).iter().filter_map(|it| state.streams[it.index()].last_arrival);
-                meter.count_lateness(peer, others.fold(began, Instant::max).elapsed());
+                meter.count_lateness(peer, clock::since(others.fold(began, Instant::max)));
                 return Ok(outcome);
             }
         }

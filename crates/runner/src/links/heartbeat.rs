@@ -3,10 +3,9 @@
 
 use std::{io::IoSlice, time::Duration};
 
+use gridlock_platform::network::Connection;
 use gridlock_rules::run::{Complaint, RunFault};
 use gridlock_sharing::ServerId;
-
-use super::network::Connection;
 
 pub(crate) struct Heartbeats {
     /// Each with how long it has been silent.

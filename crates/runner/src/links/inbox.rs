@@ -3,8 +3,9 @@
 use std::{collections::VecDeque, time::Instant};
 
 use gridlock_mpc::MAX_UNREAD_BYTES;
+use gridlock_platform::clock;
+use gridlock_platform::sync::{Condvar, Mutex};
 use gridlock_sharing::ServerId;
-use parking_lot::{Condvar, Mutex};
 
 use super::frame::charge;
 
@@ -57,7 +58,7 @@ impl Stream {
     /// False if the peer has exceeded its credit.
     pub fn put(&mut self, topic: u32, message: Vec<u8>) -> bool {
         self.arrived += charge(message.len());
-        self.last_arrival = Some(Instant::now());
+        self.last_arrival = Some(clock::now());
         self.unread.push_back((topic, message));
         self.arrived <= self.credited + WINDOW_BYTES
     }

@@ -8,9 +8,9 @@ use std::{
     time::Duration,
 };
 
+use gridlock_platform::sync::Mutex;
 use gridlock_rules::run::{Complaint, RunFault, Work};
 use gridlock_sharing::ServerId;
-use parking_lot::Mutex;
 
 /// How soon a waiting thread notices that the attempt is over.
 pub(super) const HALT_LATENCY: Duration = Duration::from_millis(50);

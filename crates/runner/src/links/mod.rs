@@ -9,9 +9,9 @@ mod channel;
 mod frame;
 mod heartbeat;
 mod inbox;
+mod messages;
 mod meter;
 mod multiplexer;
-mod network;
 mod outbox;
 mod pacer;
 mod port;
@@ -24,10 +24,11 @@ mod transport;
 use std::{
     io::ErrorKind,
     sync::{Arc, OnceLock},
-    thread,
     time::{Duration, Instant},
 };
 
+use gridlock_platform::network::{Connection, Hold};
+use gridlock_platform::{clock, thread};
 use gridlock_protocol::Digest;
 use gridlock_rules::run::{Complaint, RunFault, Servers};
 use gridlock_sharing::ServerId;
@@ -43,7 +44,7 @@ pub(crate) use self::{
     transport::TlsTransport,
 };
 pub use self::{
-    network::{Answer, Connection, Event, Hello, Hold, Network, Stream, Wanted},
+    messages::{Hello, Messages, Wanted},
     tls_stream::Session,
 };
 
@@ -108,7 +109,7 @@ pub(crate) struct NotConnected {
 impl Links {
     /// Every member dials every other, so that all learn at once of one that is down. The first failure ends the wait.
     pub fn connect(port: &Port, plan: &Plan<'_>, meter: &Arc<Meter>) -> Result<Self, NotConnected> {
-        let deadline = Instant::now() + plan.timeout;
+        let deadline = clock::now() + plan.timeout;
         let failure = OnceLock::new();
         let plan = &Plan { is_wanted: &|| failure.get().is_none() && (plan.is_wanted)(), ..*plan };
         let link = |peer: ServerId, index, dials| {
@@ -143,7 +144,7 @@ impl Links {
                 (_, false) => incoming.push((peer, wire)),
             }
         }
-        let pacer = plan.least_rate.map(|rate| Arc::new(Pacer::new(rate, Instant::now())));
+        let pacer = plan.least_rate.map(|rate| Arc::new(Pacer::new(rate, clock::now())));
         let connections =
             Connections::start(outgoing, incoming, holds.clone(), 1 + plan.channels, pacer, meter.clone())
                 .map_err(|_| give_up(local_fault))?;
@@ -160,14 +161,14 @@ impl Links {
 /// Makes connection `index` to `peer`, unless the time runs out or the attempt ends.
 fn dial(port: &Port, plan: &Plan<'_>, peer: ServerId, index: usize, deadline: Instant) -> Option<Connection> {
     loop {
-        let due = deadline.min(Instant::now() + ONE_CALL);
+        let due = deadline.min(clock::now() + ONE_CALL);
         let hello = Hello::Link { attempt: plan.attempt, index };
         let error = match port.dial(peer, due).and_then(|mut wire| wire.send(&hello, due).map(|()| wire)) {
             Ok(wire) => return Some(wire),
             Err(error) => error,
         };
         // A flooded port also resets calls. Only a refusal means that nobody is there.
-        if error.kind() == ErrorKind::ConnectionRefused || Instant::now() >= deadline || !(plan.is_wanted)() {
+        if error.kind() == ErrorKind::ConnectionRefused || clock::now() >= deadline || !(plan.is_wanted)() {
             tracing::warn!(%peer, %error, "cannot call a member");
             return None;
         }
@@ -185,7 +186,7 @@ fn claim(
 ) -> Option<Connection> {
     loop {
         let wire = port.claim(peer, plan.attempt, index);
-        if wire.is_some() || Instant::now() > deadline || !(plan.is_wanted)() {
+        if wire.is_some() || clock::now() > deadline || !(plan.is_wanted)() {
             return wire;
         }
     }

@@ -7,11 +7,13 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
-    thread::{self, JoinHandle},
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use gridlock_mpc::MAX_MESSAGE_BYTES;
+use gridlock_platform::network::{Connection, Event, Hold, READ_BYTES};
+use gridlock_platform::thread::JoinHandle;
+use gridlock_platform::{clock, thread};
 use gridlock_rules::run::{Complaint, RunFault, Servers};
 use gridlock_sharing::ServerId;
 
@@ -19,7 +21,6 @@ use super::{
     frame::Header,
     inbox::Inbox,
     meter::{HALT_LATENCY, Meter},
-    network::{Connection, Event, Hold, READ_BYTES},
     outbox::Outbox,
     pacer::Pacer,
 };
@@ -42,8 +43,8 @@ pub(super) struct Multiplexer {
 /// Keeps the threads running and every connection open.
 pub(crate) struct Connections {
     multiplexer: Arc<Multiplexer>,
-    senders: Vec<JoinHandle<()>>,
-    receivers: Vec<JoinHandle<()>>,
+    senders: Vec<JoinHandle<'static, ()>>,
+    receivers: Vec<JoinHandle<'static, ()>>,
     holds: Vec<Hold>,
 }
 
@@ -85,7 +86,7 @@ impl Connections {
     /// Gives the kernel what is still queued, unless the attempt has failed, and hangs up.
     pub(super) fn close(&mut self) {
         let linger = if self.multiplexer.meter.verdict().is_ok() { LINGER } else { Duration::ZERO };
-        self.multiplexer.outboxes.iter().flatten().for_each(|outbox| outbox.close(Instant::now() + linger));
+        self.multiplexer.outboxes.iter().flatten().for_each(|outbox| outbox.close(clock::now() + linger));
         // Until the senders are done we go on reading, or two who close could wait for each other.
         self.senders.drain(..).for_each(|thread| drop(thread.join()));
         self.multiplexer.is_stopped.store(true, Relaxed);
@@ -97,9 +98,9 @@ impl Connections {
         &self,
         name: &str,
         body: impl FnOnce(&Multiplexer) + Send + 'static,
-    ) -> io::Result<JoinHandle<()>> {
+    ) -> io::Result<JoinHandle<'static, ()>> {
         let multiplexer = self.multiplexer.clone();
-        thread::Builder::new().name(name.into()).spawn(move || body(&multiplexer))
+        thread::spawn(name, move || body(&multiplexer))
     }
 }
 
@@ -160,7 +161,7 @@ impl Multiplexer {
                 Header::Message { channel, topic, length } => {
                     let mut message = vec![0; length as usize];
                     wire.take(&mut message);
-                    self.pacer.iter().for_each(|pacer| pacer.count_arrival(message.len(), Instant::now()));
+                    self.pacer.iter().for_each(|pacer| pacer.count_arrival(message.len(), clock::now()));
                     if !inbox(channel)?.update(peer, |stream| stream.put(topic, message)) {
                         return Err(malformed);
                     }

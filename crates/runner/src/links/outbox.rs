@@ -13,13 +13,14 @@ use std::{
 };
 
 use gridlock_circuit::Urgency;
+use gridlock_platform::clock;
+use gridlock_platform::network::{Connection, Event};
+use gridlock_platform::sync::{Condvar, Mutex, MutexGuard, unlocked};
 use gridlock_sharing::ServerId;
-use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use super::{
     frame::{Header, charge},
     meter::HALT_LATENCY,
-    network::{Connection, Event},
     pacer::Pacer,
 };
 
@@ -73,7 +74,7 @@ impl Outbox {
         wire.stream.keep_send_queue_short();
         let queue = Queue::new(channels);
         let state = State { queue, wire: Some(wire), is_full: false, is_broken: false, closing_at: None };
-        Self { state: state.into(), has_work: Condvar::new(), peer, pacer }
+        Self { state: state.into(), has_work: Condvar::default(), peer, pacer }
     }
 
     /// Queues a whole frame, and never waits for the peer. False if the connection has failed.
@@ -104,10 +105,10 @@ impl Outbox {
     /// Writes what no other thread does, and then hangs up.
     pub fn run(&self) {
         let mut state = self.state.lock();
-        while !state.is_broken && state.closing_at.is_none_or(|deadline| Instant::now() < deadline) {
+        while !state.is_broken && state.closing_at.is_none_or(|deadline| clock::now() < deadline) {
             match (state.wire.is_some(), state.has_work()) {
                 (true, true) => match self.not_before(&state) {
-                    Some(turn) => drop(self.has_work.wait_until(&mut state, turn)),
+                    Some(turn) => self.has_work.wait_until(&mut state, turn),
                     None => state = self.write(state),
                 },
                 (true, false) if state.closing_at.is_some() => break,
@@ -141,7 +142,7 @@ impl Outbox {
     fn not_before(&self, state: &State) -> Option<Instant> {
         let pacer = self.pacer.as_ref().filter(|_| !state.is_full)?;
         let rank = state.queue.first().filter(|rank| !rank.is_short)?;
-        pacer.not_before(self.peer, rank.urgency, Instant::now())
+        pacer.not_before(self.peer, rank.urgency, clock::now())
     }
 
     /// Makes one write, or waits a moment for room to finish the last. Others may queue meanwhile.
@@ -149,9 +150,9 @@ impl Outbox {
         let mut wire = state.wire.take().expect("nobody else is writing");
         let frames = (!state.is_full).then(|| state.queue.take());
         if let Some((pacer, frames)) = self.pacer.as_ref().zip(frames.as_ref()) {
-            pacer.count_departure(frames.iter().map(Vec::len).sum(), Instant::now());
+            pacer.count_departure(frames.iter().map(Vec::len).sum(), clock::now());
         }
-        let flushed: io::Result<bool> = MutexGuard::unlocked(&mut state, || {
+        let flushed: io::Result<bool> = unlocked(&mut state, || {
             match frames {
                 Some(frames) => {
                     wire.stream.queue(&Vec::from_iter(frames.iter().map(|frame| IoSlice::new(frame))))?

@@ -12,8 +12,8 @@
 use std::time::{Duration, Instant};
 
 use gridlock_circuit::Urgency;
+use gridlock_platform::sync::Mutex;
 use gridlock_sharing::ServerId;
-use parking_lot::Mutex;
 
 /// Arrivals are averaged over this long, since after a lost packet much is delivered at once.
 const SAMPLE: Duration = Duration::from_millis(500);

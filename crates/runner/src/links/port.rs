@@ -8,11 +8,13 @@ use std::{
 };
 
 use gridlock_net::{Rate, TokenBucket};
+use gridlock_platform::clock;
+use gridlock_platform::network::{Connection, Network};
+use gridlock_platform::sync::{Condvar, Mutex};
 use gridlock_protocol::{Charter, Digest, SecretKey};
 use gridlock_sharing::ServerId;
-use parking_lot::{Condvar, Mutex};
 
-use super::network::{Connection, Hello, Network, Wanted};
+use super::messages::{Hello, Wanted};
 
 /// The most that one measurement of a link takes, and the pieces in which that is sent.
 pub(crate) const LONGEST_PROBE_BYTES: u32 = 48 << 20;
@@ -26,7 +28,7 @@ const POLL: Duration = Duration::from_millis(50);
 
 pub(crate) struct Port {
     pub me: ServerId,
-    network: Box<dyn Network>,
+    network: Box<dyn Network<ServerId, Hello>>,
     probes: Mutex<[TokenBucket; ServerId::COUNT]>,
     /// In answer to probes, since the start.
     pub pieces_sent: AtomicUsize,
@@ -36,7 +38,11 @@ pub(crate) struct Port {
 }
 
 impl Port {
-    pub fn new(charter: &Charter, key: &SecretKey, network: Box<dyn Network>) -> io::Result<Self> {
+    pub fn new(
+        charter: &Charter,
+        key: &SecretKey,
+        network: Box<dyn Network<ServerId, Hello>>,
+    ) -> io::Result<Self> {
         let me = charter.server_with(&key.public());
         Ok(Self {
             me: me.ok_or_else(|| io::Error::other("the charter does not list this server's key"))?,
@@ -44,7 +50,7 @@ impl Port {
             probes: Mutex::new(ServerId::ALL.map(|_| TokenBucket::new(PROBE_BYTES_A_PEER))),
             pieces_sent: AtomicUsize::new(0),
             unclaimed: Mutex::default(),
-            arrival: Condvar::new(),
+            arrival: Condvar::default(),
         })
     }
 
@@ -70,7 +76,7 @@ impl Port {
     }
 
     fn answer_probe(&self, peer: ServerId, bytes: u32, mut wire: Connection) -> io::Result<()> {
-        let (now, bytes) = (Instant::now(), bytes.min(LONGEST_PROBE_BYTES));
+        let (now, bytes) = (clock::now(), bytes.min(LONGEST_PROBE_BYTES));
         if !self.probes.lock()[peer.index()].try_take(bytes.into(), now) {
             return Err(ErrorKind::ResourceBusy.into());
         }

@@ -11,6 +11,7 @@ use gridlock_circuit::Urgency;
 use gridlock_custody::{Purpose, deal};
 use gridlock_mpc::{MAX_MESSAGE_BYTES, MAX_UNREAD_BYTES, Topic, Transport};
 use gridlock_net::tls;
+use gridlock_platform::network::Network;
 use gridlock_protocol::SecretKey;
 
 use super::{frame::Header, inbox::WINDOW_BYTES, tls_stream::TlsStream, *};

@@ -1,5 +1,7 @@
 //! The [`Network`] of a real server: mutual TLS on its run port. Only the charter's servers get past the handshake.
 
+#![allow(clippy::disallowed_methods, reason = "it is the real network beneath the platform")]
+
 use std::{
     collections::VecDeque,
     io::{self, ErrorKind, Read, Write},
@@ -18,9 +20,10 @@ use gridlock_net::{
     Rate, TokenBucket,
     tls::{self, Audience},
 };
+use gridlock_platform::network::{Answer, Connection, Network, Stream};
+use gridlock_platform::sync::Mutex;
 use gridlock_protocol::{Charter, SecretKey};
 use gridlock_sharing::ServerId;
-use parking_lot::Mutex;
 use rustix::{
     event::{PollFd, PollFlags},
     net::Shutdown,
@@ -28,7 +31,7 @@ use rustix::{
 use rustls::{ClientConfig, ClientConnection, ServerConfig, ServerConnection};
 
 use super::{
-    network::{Answer, Connection, Hello, MAX_MESSAGE_BYTES, Network, Stream},
+    messages::{Hello, MAX_MESSAGE_BYTES, Messages},
     tls_stream::{Session, TlsStream, wait_for_any},
 };
 
@@ -94,7 +97,7 @@ pub(crate) struct TlsNetwork {
     wrap_session: WrapSession,
 }
 
-impl Network for TlsNetwork {
+impl Network<ServerId, Hello> for TlsNetwork {
     fn dial(&self, peer: ServerId, deadline: Instant) -> io::Result<Connection> {
         let mut socket = Err(ErrorKind::AddrNotAvailable.into());
         for address in gridlock_net::look_up_by(&self.charter.operator(peer).run_address, deadline)? {
@@ -109,7 +112,7 @@ impl Network for TlsNetwork {
         .map(Connection::erased)
     }
 
-    fn listen(&self, is_open: &(dyn Fn() -> bool + Sync), answer: Answer<'_>) {
+    fn listen(&self, is_open: &(dyn Fn() -> bool + Sync), answer: Answer<'_, ServerId, Hello>) {
         thread::scope(|scope| {
             (0..ACCEPT_THREADS).for_each(|_| _ = scope.spawn(|| self.take_calls(is_open, answer)));
             while is_open() {
@@ -140,7 +143,7 @@ impl TlsNetwork {
         Self { wrap_session, ..self }
     }
 
-    fn take_calls(&self, is_open: impl Fn() -> bool, answer: Answer<'_>) {
+    fn take_calls(&self, is_open: impl Fn() -> bool, answer: Answer<'_, ServerId, Hello>) {
         let (arrive, arrivals) = mpsc::sync_channel(MAX_ARRIVALS);
         let (mut ring, bell) = loop {
             match UnixStream::pair().and_then(|pair| pair.0.set_nonblocking(true).map(|()| pair)) {
@@ -198,7 +201,12 @@ impl TlsNetwork {
 
     /// Hears out the `arrivals` until there are no more. They all share this thread, since the allocator gives every thread
     /// 2 MiB. A byte comes through `bell` with each.
-    fn greet(&self, arrivals: Receiver<Arc<TcpStream>>, mut bell: UnixStream, answer: Answer<'_>) {
+    fn greet(
+        &self,
+        arrivals: Receiver<Arc<TcpStream>>,
+        mut bell: UnixStream,
+        answer: Answer<'_, ServerId, Hello>,
+    ) {
         let (mut greetings, mut scratch) = (Vec::new(), vec![0; MAX_MESSAGE_BYTES]);
         thread::scope(|scope| {
             loop {

@@ -8,9 +8,8 @@ use std::{
     time::{Duration, Instant},
 };
 
+use gridlock_platform::network::{Connection, Event, Hold, Stream};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-
-use super::network::{Connection, Event, Hold, Stream};
 
 /// The TLS state of one connection, apart from its socket.
 pub trait Session: Send + Sync {

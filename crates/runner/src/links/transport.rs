@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use gridlock_circuit::Urgency;
 use gridlock_mpc::{LinkError, Tag, Transport};
+use gridlock_platform::sync::Mutex;
 use gridlock_rules::run::{Complaint, RunFault};
 use gridlock_sharing::ServerId;
-use parking_lot::Mutex;
 
 use super::{channel::TlsChannel, meter::Meter};
 

@@ -16,10 +16,10 @@ use std::{
 use gridlock_book::FirmTag;
 use gridlock_mpc::Transport;
 use gridlock_mpc_harness::{Tamper, tampered};
+use gridlock_platform::sync::Mutex;
 use gridlock_protocol::{BookId, Charter, QUORUM, RunId, ServerId};
 use gridlock_rules::run::{ActiveRun, Published, Roster, RunEntry, RunStage, RunState, Servers};
 use gridlock_runner::{Config, HeldBook, Host, Middleware, Runner};
-use parking_lot::Mutex;
 
 use crate::night::{Night, StoredBook};
 use crate::testing;

@@ -23,15 +23,15 @@ use std::time::{Duration, SystemTime};
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use gridlock_book::FirmTag;
+use gridlock_platform::sync::Mutex;
 use gridlock_protocol::{BookHeader, BookId, Deposit, Receipt, Refusal, RunId, ServerId};
-use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 pub use self::records::Record;
 use crate::node::Core;
 use crate::store::{Batch, Store, StoreError};
 use gridlock_consensus::halt::Halted;
-use gridlock_consensus::watched::Watched;
+use gridlock_platform::sync::Watched;
 use gridlock_rules::state::{BookKey, SMALL_BOOK_BYTES, State, Summary};
 use gridlock_sharing::HeldSeeds;
 

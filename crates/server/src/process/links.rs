@@ -8,6 +8,8 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use gridlock_net::tls::Audience;
 use gridlock_net::{Caller, Link, ListenerLimits};
+use gridlock_platform::network::Transport;
+use gridlock_platform::sync::Mutex;
 use gridlock_protocol::{Charter, SERVERS, SecretKey, ServerId};
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
@@ -15,7 +17,7 @@ use tokio::sync::Semaphore;
 
 use super::Handler;
 use crate::node::Node;
-use gridlock_consensus::peers::{Query, Transport};
+use gridlock_consensus::peers::Query;
 
 /// The first byte of a call says whether it wants an answer.
 pub const TELL: u8 = 0;
@@ -51,7 +53,7 @@ struct PeerLinks {
 }
 
 struct Redialled {
-    current: parking_lot::Mutex<Arc<Link>>,
+    current: Mutex<Arc<Link>>,
     dial: Box<dyn Fn() -> Link + Send + Sync>,
 }
 
@@ -78,7 +80,7 @@ impl Links {
     }
 }
 
-impl Transport for Links {
+impl Transport<ServerId> for Links {
     fn tell(&self, to: ServerId, message: Bytes) {
         let peer = self.peers[to.index()].clone();
         let Err(request) = peer.gossip.try_notify([&[TELL], &message[..]].concat()) else { return };

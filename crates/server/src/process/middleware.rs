@@ -5,11 +5,12 @@ use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use gridlock_net::Caller;
+use gridlock_platform::network::Transport;
+use gridlock_protocol::ServerId;
 use gridlock_protocol::{Request, Response};
 use gridlock_runner::{Config, Runner};
 
 use crate::node::{Node, Tasks};
-use gridlock_consensus::peers::Transport;
 
 /// Answers the calls on one port.
 pub type Handler<Call, Answer> = Arc<dyn Fn(Caller, Call) -> BoxFuture<'static, Answer> + Send + Sync>;
@@ -18,7 +19,7 @@ pub type Handler<Call, Answer> = Arc<dyn Fn(Caller, Call) -> BoxFuture<'static, 
 /// is the edge itself, and so it is for `()`, which the operators' program passes.
 pub trait Middleware {
     /// The way to the other servers.
-    fn transport(&self, links: Arc<dyn Transport>) -> Arc<dyn Transport> {
+    fn transport(&self, links: Arc<dyn Transport<ServerId>>) -> Arc<dyn Transport<ServerId>> {
         links
     }
 

@@ -37,7 +37,8 @@ use crate::books::Books;
 use crate::node::{Node, OpenError, Parts};
 use crate::store::{BySize, FjallStore, StoreError};
 use gridlock_consensus::halt::Halted;
-use gridlock_consensus::platform::{Platform, run_on_threads};
+use gridlock_consensus::run_on_threads;
+use gridlock_platform::Platform;
 use gridlock_rules::state::SMALL_BOOK_BYTES;
 
 const SNAPSHOT_EVERY_BYTES: u64 = 4 << 20;

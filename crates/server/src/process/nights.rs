@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::PathBuf;
 
+use gridlock_platform::sync::Mutex;
 use gridlock_protocol::{Night, RunId, decode, encode};
-use parking_lot::Mutex;
 
 use crate::node::Node;
 

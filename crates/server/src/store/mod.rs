@@ -6,7 +6,7 @@ mod journal;
 mod on_fjall;
 mod values;
 
-pub use gridlock_consensus::store::{Batch, Failure, Store, StoreError};
+pub use gridlock_platform::disk::{Batch, Failure, Store, StoreError};
 
 pub use self::by_size::BySize;
 pub use self::on_fjall::FjallStore;

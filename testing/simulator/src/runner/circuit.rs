@@ -4,10 +4,9 @@
 //! comes out right only if every book, earlier statement and checkpoint was unsealed rightly, and no step was left out or
 //! done twice. That is linear and takes no message. A third of the steps also have a layer of gates and a shuffle.
 
-use std::thread;
-
 use gridlock_circuit::{Abort, Backend, Clear, Column, Opener, Rows, Span, Tally};
 use gridlock_clearing::{Audit, Cost, Error, Job, Output, PartId};
+use gridlock_platform::thread;
 use gridlock_runner::{Circuit, Start};
 
 use crate::os;

@@ -2,13 +2,14 @@
 //! [`Disk`], by path, and the next incarnation's folder is made from that. So all else is lost in a power cut.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::os::fd::RawFd;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{DirEntryExt, MetadataExt};
 use std::path::Path;
-use std::{fs, io, thread};
+use std::{fs, io};
 
 use bytes::Bytes;
-use parking_lot::Mutex;
+use gridlock_platform::sync::Mutex;
+use gridlock_platform::thread;
 use tempfile::TempDir;
 
 use crate::disk::Disk;
@@ -63,13 +64,13 @@ impl Files {
     }
 
     /// Takes the place of `fsync`.
-    pub fn sync(&self, file: RawFd) -> io::Result<()> {
+    pub fn sync(&self, file: &fs::File) -> io::Result<()> {
         let delay_ms = self.disk.lock().as_ref().map_or(0, |disk| disk.lock().delay_ms);
         thread::sleep(os::millis(delay_ms + 1..delay_ms + if os::one_in(100) { 300 } else { 6 }));
         if self.disk.lock().as_ref().is_none_or(|disk| disk.lock().is_full) {
-            return Err(io::Error::from_raw_os_error(libc::ENOSPC));
+            return Err(io::ErrorKind::StorageFull.into());
         }
-        let file = format!("/proc/self/fd/{file}");
+        let file = format!("/proc/self/fd/{}", file.as_raw_fd());
         let (metadata, path) = (fs::metadata(&file)?, fs::read_link(&file)?);
         if metadata.is_file() {
             self.synced.lock().contents.insert(metadata.ino(), fs::read(&file)?.into());

@@ -2,9 +2,9 @@
 //! both liars know.
 
 use std::sync::Arc;
-use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use gridlock_platform::{clock, thread};
 use gridlock_protocol::{Digest, RunId};
 use gridlock_rules::run::{RunEntry, RunFault, RunStage, Vote};
 use gridlock_runner::{Host, Wanted};
@@ -72,7 +72,7 @@ pub fn submit(liar: &Arc<Process>, mut entry: RunEntry) {
         }
         (Lie::AttestLate, Vote::Checkpoint { .. } | Vote::Finish(_)) => {
             let liar = liar.clone();
-            return drop(thread::spawn(move || attest_late(&liar, entry)));
+            return drop(thread::spawn("liar", move || attest_late(&liar, entry)));
         }
         (Lie::AttestLate, Vote::Complain(_)) => return,
         _ => {}
@@ -82,8 +82,7 @@ pub fn submit(liar: &Arc<Process>, mut entry: RunEntry) {
 
 /// A member that has restarted has lost its pins. The vote races with its complaint.
 fn attest_late(liar: &Process, entry: RunEntry) {
-    let (began, patience) =
-        (Instant::now(), if os::one_in(16) { LONGEST_HOLD } else { os::millis(0..2_000) });
+    let (began, patience) = (clock::now(), if os::one_in(16) { LONGEST_HOLD } else { os::millis(0..2_000) });
     let is_time = || {
         let runs = liar.node.core.replica.runs.read().clone();
         let Some(RunStage::Computing(attempt)) = runs.active().map(|active| &active.stage) else {
@@ -93,9 +92,9 @@ fn attest_late(liar: &Process, entry: RunEntry) {
         let is_back = |runner: &Arc<Process>| runner.started_at > began && runner.node.state().is_some();
         let is_up =
             |runner: &Option<Arc<Process>>| runner.as_ref().is_some_and(|it| it.node.state().is_some());
-        runners.iter().flatten().any(is_back) || runners.iter().all(is_up) && began.elapsed() > patience
+        runners.iter().flatten().any(is_back) || runners.iter().all(is_up) && clock::since(began) > patience
     };
-    while liar.is_alive() && began.elapsed() < LONGEST_HOLD && !is_time() {
+    while liar.is_alive() && clock::since(began) < LONGEST_HOLD && !is_time() {
         thread::sleep(os::millis(20..60));
     }
     if liar.is_alive() {

@@ -7,15 +7,16 @@ mod files;
 mod liar;
 mod network;
 
+use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
-use std::{io, thread};
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 use gridlock_book::{FirmTag, Shape};
 use gridlock_clearing::{Error, Job, Mode, Outline};
+use gridlock_platform::{clock, thread};
 use gridlock_protocol::{
     AuditShare, BookId, Charter, Digest, Escrow, Refusal, RunId, RunStatus, ServerId, StatementBundle,
 };
@@ -61,13 +62,13 @@ impl Process {
             files: Arc::new(Files::mount(&disk)),
             disk,
             backlog: Backlog::default(),
-            started_at: Instant::now(),
+            started_at: clock::now(),
             silence: OnceLock::new(),
             runner: OnceLock::new(),
             has_caught_up: AtomicBool::new(false),
         });
         let main = process.clone();
-        thread::spawn(move || main.run());
+        thread::spawn("process", move || main.run()).unwrap();
         process
     }
 

@@ -4,12 +4,13 @@
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind, IoSlice};
 use std::sync::{Arc, OnceLock};
-use std::thread;
 use std::time::{Duration, Instant};
 
+use gridlock_platform::network::{Answer, Connection, Event, Hold, Network, Stream};
+use gridlock_platform::sync::{Condvar, Mutex};
+use gridlock_platform::{clock, thread};
 use gridlock_protocol::ServerId;
-use gridlock_runner::{Answer, Connection, Event, Hello, Hold, Network, Stream, Wanted};
-use parking_lot::{Condvar, Mutex};
+use gridlock_runner::{Hello, Messages, Wanted};
 
 use super::{Process, liar};
 use crate::os;
@@ -64,11 +65,11 @@ fn is_cut(world: &World, one: ServerId, other: ServerId) -> bool {
     cuts.contains(&(one, other)) || cuts.contains(&(other, one))
 }
 
-impl Network for Port {
+impl Network<ServerId, Hello> for Port {
     fn dial(&self, peer: ServerId, deadline: Instant) -> io::Result<Connection> {
         let (caller, world) = (&self.0, &self.0.world);
         loop {
-            let left = deadline.checked_duration_since(Instant::now()).ok_or(ErrorKind::TimedOut)?;
+            let left = deadline.checked_duration_since(clock::now()).ok_or(ErrorKind::TimedOut)?;
             let handshake = 2 * (delay(world, caller.me, peer) + delay(world, peer, caller.me));
             let is_blocked = is_cut(world, caller.me, peer);
             thread::sleep(left.min(if is_blocked { RETRANSMISSION } else { handshake }));
@@ -92,7 +93,7 @@ impl Network for Port {
         Ok(Connection::new(Box::new(end(caller, peer, &back, &there))))
     }
 
-    fn listen(&self, is_open: &(dyn Fn() -> bool + Sync), answer: Answer<'_>) {
+    fn listen(&self, is_open: &(dyn Fn() -> bool + Sync), answer: Answer<'_, ServerId, Hello>) {
         let Backlog { calls, changed } = &self.0.backlog;
         thread::scope(|scope| {
             let mut calls = calls.lock();
@@ -100,7 +101,7 @@ impl Network for Port {
                 for end in calls.drain(..) {
                     scope.spawn(move || {
                         let mut wire = Connection::new(Box::new(end.clone()) as Box<dyn Stream>);
-                        let hello = wire.recv(Instant::now() + GREETING_TIME)?;
+                        let hello = wire.recv(clock::now() + GREETING_TIME)?;
                         if let Hello::Fetch(wanted) = &hello {
                             end.0.wanted.get_or_init(|| wanted.clone());
                         }
@@ -124,7 +125,7 @@ impl Backlog {
 
 impl Pipe {
     fn push(&self, delay: Duration, message: Option<Vec<u8>>) {
-        self.messages.lock().push_back((Instant::now() + delay, message));
+        self.messages.lock().push_back((clock::now() + delay, message));
         self.changed.notify_all();
     }
 }
@@ -173,7 +174,7 @@ impl Stream for End {
         self.0.check()?;
         let (mut messages, before) = (self.0.incoming.messages.lock(), inbox.len());
         while let Some((_, message)) =
-            messages.front().filter(|(at, _)| *at <= Instant::now() && !self.0.is_cut())
+            messages.front().filter(|(at, _)| *at <= clock::now() && !self.0.is_cut())
         {
             match message {
                 Some(message) => inbox.extend(message),
@@ -189,7 +190,7 @@ impl Stream for End {
         self.0.check()?;
         let Pipe { messages, changed } = &*self.0.incoming;
         let (mut messages, timeout) = (messages.lock(), timeout.min(RETRANSMISSION));
-        let arrival = messages.front().map(|(at, _)| at.saturating_duration_since(Instant::now()));
+        let arrival = messages.front().map(|(at, _)| at.saturating_duration_since(clock::now()));
         let time = match event {
             Event::Writable => Duration::ZERO,
             Event::Readable => arrival.filter(|_| !self.0.is_cut()).unwrap_or(timeout),

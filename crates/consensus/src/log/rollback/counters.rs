@@ -8,14 +8,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use gridlock_platform::disk::{Batch, StoreError};
+use gridlock_platform::sync::Mutex;
+use gridlock_platform::sync::Watched;
 use gridlock_protocol::{QUORUM, SERVERS, ServerId, Signable, Signature, decode, encode};
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::log::Gossip;
 use crate::log::env::Env;
-use crate::store::{Batch, StoreError};
-use crate::watched::Watched;
 
 const KEY_PREFIX: &[u8] = b"stamp-";
 const RESEND_AFTER: Duration = Duration::from_millis(150);

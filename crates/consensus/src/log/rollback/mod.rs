@@ -18,8 +18,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
+use gridlock_platform::disk::{Batch, Store, StoreError};
+use gridlock_platform::sync::Mutex;
+use gridlock_platform::sync::Watched;
 use gridlock_protocol::{QUORUM, SERVERS};
-use parking_lot::Mutex;
 
 use self::counters::{Counter, Counters};
 use self::vote_log::{Version, VoteLog};
@@ -27,8 +29,6 @@ use super::env::Env;
 use super::progress::Progress;
 use super::reports::Reports;
 use crate::halt::Halted;
-use crate::store::{Batch, Store, StoreError};
-use crate::watched::Watched;
 
 const WAIVER_KEY: &[u8] = b"waiver";
 /// Five reports include three honest ones even with two liars. But two peers may be dead, so after four

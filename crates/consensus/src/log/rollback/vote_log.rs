@@ -10,16 +10,16 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
+use gridlock_platform::disk::{Batch, Store, StoreError};
+use gridlock_platform::sync::Mutex;
+use gridlock_platform::sync::Watched;
 use gridlock_protocol::{Digest, decode, encode};
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::WAIVER_KEY;
 use super::counters::{Counter, Counters};
 use crate::log::env::Env;
 use crate::log::progress::Finality;
-use crate::store::{Batch, Store, StoreError};
-use crate::watched::Watched;
 
 const KEY: &[u8] = b"record";
 

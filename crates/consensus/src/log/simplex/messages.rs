@@ -10,12 +10,13 @@ use commonware_actor::{Feedback, Unreliable};
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_p2p::{CheckedSender, LimitedSender, Receiver, Recipients};
 use commonware_runtime::{IoBuf, IoBufs};
+use gridlock_platform::Platform;
+use gridlock_platform::sync::Mutex;
 use gridlock_protocol::{SERVERS, ServerId};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
 use super::Voter;
 use super::{Channel, Output, QUEUE, ballot_of};
-use crate::platform::Platform;
 
 const MAX_MESSAGE_BYTES: usize = 16 << 10;
 /// How long nothing but votes is taken from a server that has broken the rules.
@@ -24,10 +25,10 @@ const MUTE: Duration = Duration::from_secs(5);
 /// Where peers' messages go while this server votes.
 pub struct Inboxes {
     platform: Platform,
-    pub(super) queues: parking_lot::Mutex<Vec<mpsc::Sender<Received>>>,
+    pub(super) queues: Mutex<Vec<mpsc::Sender<Received>>>,
     /// Each peer's share of the queues, so that none can crowd out another.
     room: [Arc<Semaphore>; SERVERS],
-    pub(super) muted_at: parking_lot::Mutex<[Option<SystemTime>; SERVERS]>,
+    pub(super) muted_at: Mutex<[Option<SystemTime>; SERVERS]>,
 }
 
 pub type Received = (ServerId, Bytes, OwnedSemaphorePermit);

@@ -1,7 +1,9 @@
 //! A runtime whose clock never steps.
 //!
 //! The library's own runtime reads the wall clock, and the library measures its timeouts by that. So does all that
-//! uses [`Platform::now`](crate::platform::Platform::now). Everything here but the clock is passed through.
+//! uses [`Platform::now`](gridlock_platform::Platform::now). Everything here but the clock is passed through.
+
+#![allow(clippy::disallowed_methods, reason = "it is the real clock beneath the platform")]
 
 use std::fmt::Display;
 use std::ops::RangeInclusive;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 
-use crate::watched::Watched;
+use crate::sync::Watched;
 
 /// An ordered map on disk.
 pub trait Store: Send + Sync {

@@ -1,0 +1,32 @@
+//! How a real server starts the consensus library's runtime.
+
+use std::path::Path;
+
+use commonware_runtime::{Runner as _, Supervisor as _, tokio as threaded};
+use gridlock_platform::Platform;
+
+use crate::log::Engine;
+use crate::runtime::{Steady, platform_on};
+
+/// Runs `main` on a tokio runtime of `threads` threads, with the library's journal in `journal_dir`.
+pub fn run_on_threads<T>(
+    threads: usize,
+    journal_dir: &Path,
+    main: impl AsyncFnOnce(Platform, Engine) -> T,
+) -> T {
+    // The library panics when its journal fails. The log then finds out whether it can carry on.
+    let config = threaded::Config::new()
+        .with_worker_threads(threads)
+        .with_catch_panics(true)
+        .with_storage_directory(journal_dir);
+    threaded::Runner::new(config).start(async |runtime| {
+        let (platform, engine) = erase(&Steady::new(runtime));
+        main(platform, engine).await
+    })
+}
+
+/// Neither generic nor inlined, so that the library is compiled in this crate and not in the caller's.
+#[inline(never)]
+fn erase(runtime: &Steady) -> (Platform, Engine) {
+    (platform_on(runtime.child("node")).with_wall_clock(), Engine::new(runtime.child("log")))
+}

@@ -1,0 +1,48 @@
+//! The consensus library's runtime, which also runs a server's own tasks.
+
+mod steady;
+
+use std::time::{Duration, SystemTime};
+
+use commonware_runtime::{Clock, Metrics, Spawner, Storage};
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use gridlock_platform::sync::Mutex;
+use gridlock_platform::{Executor, Platform};
+use rand_chacha::rand_core::CryptoRng;
+
+pub(crate) use self::steady::Steady;
+
+/// commonware's tokio runtime or its deterministic one. Its clock must never step.
+pub trait Runtime: Clock + Spawner + Storage + Metrics + CryptoRng {}
+
+impl<R: Clock + Spawner + Storage + Metrics + CryptoRng> Runtime for R {}
+
+/// Tasks that are spawned through it end when the task that owns `runtime` does.
+pub fn platform_on(runtime: impl Runtime) -> Platform {
+    let random = Mutex::new(runtime.child("random"));
+    Platform::new(OnRuntime { runtime, random })
+}
+
+struct OnRuntime<R> {
+    runtime: R,
+    random: Mutex<R>,
+}
+
+impl<R: Runtime> Executor for OnRuntime<R> {
+    fn now(&self) -> SystemTime {
+        self.runtime.current()
+    }
+
+    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        self.runtime.sleep(duration).boxed()
+    }
+
+    fn spawn(&self, task: BoxFuture<'static, ()>) -> BoxFuture<'static, ()> {
+        self.runtime.child("task").spawn(|_| task).map(drop).boxed()
+    }
+
+    fn fill(&self, bytes: &mut [u8]) {
+        self.random.lock().fill_bytes(bytes);
+    }
+}
