@@ -14,7 +14,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::allowance::Allowances;
-use crate::log;
+use crate::log::messages::{self, BLOCKS_AN_ANSWER, Gossip};
 
 /// A peer that has been silent for this long counts as unreachable. That decides whom we ask first,
 /// what the status says, whether timeouts are stretched, and never what is agreed.
@@ -33,7 +33,7 @@ const ANSWER_RATE: Rate = Rate::with_burst_seconds(8 << 20, 4);
 #[derive(Serialize, Deserialize)]
 pub enum Query {
     /// About the log.
-    Log(log::Query),
+    Log(messages::Query),
     /// Copies of these books, for a repair.
     Books {
         /// Which books.
@@ -52,7 +52,7 @@ pub enum Query {
 
 impl Query {
     /// What an encoded query asks about the log, if it does.
-    pub fn about_the_log(query: &[u8]) -> Option<log::Query> {
+    pub fn about_the_log(query: &[u8]) -> Option<messages::Query> {
         match (query.len() <= MAX_LOG_QUERY_BYTES).then(|| decode(query))? {
             Ok(Self::Log(query)) => Some(query),
             _ => None,
@@ -63,7 +63,7 @@ impl Query {
     fn read_answer<T: DeserializeOwned>(&self, answer: &[u8]) -> Option<T> {
         let is_in_proportion = match self {
             Self::Books { keys, .. } => list_len(answer)? <= keys.len(),
-            Self::Log(log::Query::Blocks { .. }) => list_len(answer)? <= log::BLOCKS_AN_ANSWER,
+            Self::Log(messages::Query::Blocks { .. }) => list_len(answer)? <= BLOCKS_AN_ANSWER,
             Self::Log(_) | Self::Amendments { .. } => answer.len() <= MAX_PLAIN_ANSWER_BYTES,
         };
         is_in_proportion.then(|| decode(answer).ok())?
@@ -97,8 +97,8 @@ impl Peers {
     }
 
     /// Decodes a peer's message, if its allowance pays for it.
-    pub fn read_gossip(&self, from: ServerId, message: &[u8]) -> Option<log::Gossip> {
-        let gossip: log::Gossip = self.read(from, message)?;
+    pub fn read_gossip(&self, from: ServerId, message: &[u8]) -> Option<Gossip> {
+        let gossip: Gossip = self.read(from, message)?;
         self.for_messages.charge(from, gossip.surcharge());
         Some(gossip)
     }
@@ -115,8 +115,10 @@ impl Peers {
     /// Charges a peer for blocks or a piece of a snapshot, which took `work` to read, and gives how long to
     /// hold them back. Reports are small, and books have a limit of their own.
     pub fn delay_of_answer(&self, to: ServerId, query: &[u8], answer: &[u8], work: Duration) -> Duration {
-        if !matches!(Query::about_the_log(query), Some(log::Query::Blocks { .. } | log::Query::Chunk { .. }))
-        {
+        if !matches!(
+            Query::about_the_log(query),
+            Some(messages::Query::Blocks { .. } | messages::Query::Chunk { .. })
+        ) {
             return Duration::ZERO;
         }
         self.for_answers.charge(to, answer.len() + self.for_answers.bytes_in(work))
@@ -145,7 +147,7 @@ impl Peers {
     }
 
     /// Sends `gossip` to each of `to`.
-    pub fn tell(&self, to: impl IntoIterator<Item = ServerId>, gossip: &log::Gossip) {
+    pub fn tell(&self, to: impl IntoIterator<Item = ServerId>, gossip: &Gossip) {
         let message = Bytes::from(encode(gossip));
         for peer in to {
             self.transport.tell(peer, message.clone());

@@ -51,8 +51,8 @@ impl Fingerprints {
 
 #[cfg(test)]
 mod tests {
+    use gridlock_consensus::log::BlockId;
     use gridlock_consensus::log::Machine;
-    use gridlock_consensus::log::blocks::BlockId;
     use gridlock_protocol::{Limits, Schedule, encode};
     use gridlock_rules::state::Command;
 

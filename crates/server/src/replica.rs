@@ -5,14 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gridlock_book::FirmTag;
+use gridlock_consensus::log::{BlockId, Machine};
 use gridlock_platform::clock;
 use gridlock_platform::sync::{Condvar, Mutex};
 use gridlock_protocol::{Charter, DecodeError, Digest, ServerId, decode, decode_up_to, encode};
 use gridlock_rules::run::RunState;
 
 use gridlock_consensus::halt::Halted;
-use gridlock_consensus::log::Machine;
-use gridlock_consensus::log::blocks::BlockId;
 use gridlock_platform::sync::Watched;
 use gridlock_rules::state::{Changed, Command, State};
 

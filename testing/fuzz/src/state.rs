@@ -1,6 +1,6 @@
 //! The replicated state. A panic here would stop all seven servers at the same entry, and again at every start.
 
-use gridlock_consensus::log::{Machine, blocks::BlockId};
+use gridlock_consensus::log::{BlockId, Machine};
 use gridlock_fixtures as fixtures;
 use gridlock_protocol::*;
 use gridlock_rules::run::*;

@@ -6,9 +6,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use commonware_runtime::deterministic::Config;
-use gridlock_consensus::log::Log;
-use gridlock_consensus::log::rollback::counters::Counter;
 use gridlock_consensus::log::rollback::vote_log::Ballot;
+use gridlock_consensus::log::{Counter, Log};
 use gridlock_fixtures as fixtures;
 use gridlock_platform::sync::Mutex;
 use gridlock_protocol::{Health, Schedule, ServerId, decode};

@@ -12,19 +12,16 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use gridlock_platform::disk::Batch;
 use gridlock_platform::sync::Watched;
 use gridlock_protocol::{Digest, SERVERS, ServerId, decode, encode};
-use serde::{Deserialize, Serialize};
 
-use super::Query;
 use super::entry::Entry;
 use super::env::Env;
+use super::messages::{BLOCKS_AN_ANSWER, BlockId, Query};
 use crate::peers;
 
 /// The most that a block's entries may [cost](Entry::cost), which bounds its length too.
 pub(super) const MAX_BLOCK_COST: usize = 2 << 20;
-/// One answer to a server that is catching up stops growing here.
+/// One answer to a server that is catching up stops growing here, or at [`BLOCKS_AN_ANSWER`].
 const ANSWER_BYTES: usize = 4 << 20;
-/// Or here.
-pub const BLOCKS_AN_ANSWER: usize = 4096;
 const FETCH_LIMIT: Duration = Duration::from_secs(5);
 /// How long one peer has to itself before the next is asked too. A member that learns of its place a
 /// timeout late fails its committee, so liars must not be able to sit on a block that long.
@@ -33,15 +30,6 @@ const HEDGE: Duration = Duration::from_millis(400);
 const PUSH_GRACE: Duration = Duration::from_millis(100);
 const PUSHED_A_PEER: usize = 4;
 const KEY_PREFIX: &[u8] = b"block/";
-
-/// Names a block: the view in which it was proposed, and its hash.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct BlockId {
-    /// The turn of the leader that proposed it.
-    pub view: u64,
-    /// The hash of its bytes.
-    pub digest: Digest,
-}
 
 impl BlockId {
     fn key(&self) -> Vec<u8> {

@@ -7,10 +7,11 @@
 use std::time::Duration;
 
 use futures::stream::{FuturesUnordered, StreamExt};
-use gridlock_protocol::{Charter, Digest, QUORUM};
+use gridlock_protocol::{Charter, Digest, QUORUM, SERVERS, ServerId};
 
-use super::blocks::{Block, BlockId};
-use super::{Query, env::Env};
+use super::blocks::Block;
+use super::env::Env;
+use super::messages::{BlockId, Query};
 use crate::peers;
 
 /// At a thousand views a second, an epoch could last for 34 years.
@@ -20,6 +21,11 @@ const PEER_TIMEOUT: Duration = Duration::from_secs(10);
 /// Our number for the library's `view` of `epoch`.
 pub(super) fn view(epoch: u64, view: u64) -> u64 {
     epoch << VIEW_BITS | view
+}
+
+/// Whose turn `view` is.
+pub fn leader_of(view: u64) -> ServerId {
+    ServerId::ALL[(view % SERVERS as u64) as usize]
 }
 
 /// Each epoch has a journal of votes of its own. The library does not look at the epoch of what it replays, and

@@ -10,14 +10,17 @@ use gridlock_platform::sync::Watched;
 use gridlock_protocol::{decode, encode};
 use tokio::sync::oneshot;
 
-use super::Machine;
-use super::blocks::{Block, BlockId, BlockStore};
+use super::blocks::{Block, BlockStore};
 use super::env::Env;
 use super::epoch;
+use super::finality::Finality;
+use super::machine::Machine;
+use super::manifest::{KEPT, Manifest};
 use super::mempool::Mempool;
-use super::progress::{Finality, Position, Progress};
+use super::messages::BlockId;
+use super::progress::{Position, Progress};
 use super::reports::Reports;
-use super::snapshot::{self, Manifest, Snapshots};
+use super::snapshot::{self, Snapshots};
 use crate::halt::Halted;
 
 const FINALITY_KEY: &[u8] = b"finality";
@@ -60,7 +63,7 @@ impl Follower {
             let goal = self.final_after(tip.view).await;
             // With two snapshots ahead of us, the peers have pruned the blocks that we need, unless we have collected them.
             let snapshots = snapshot::attested_after(&self.reports.read(), tip.view);
-            let may_have_blocks = snapshots.len() < snapshot::KEPT || collector.is_some();
+            let may_have_blocks = snapshots.len() < KEPT || collector.is_some();
             let chain = if may_have_blocks { self.chain(tip, goal.block).await } else { None };
             let Some(chain) = chain else {
                 if let Some(newest) = snapshots.last() {
@@ -171,7 +174,7 @@ impl Follower {
             position.bytes_to_snapshot.saturating_sub(block.bytes.len() as u64 + BLOCK_OVERHEAD_BYTES);
         if position.bytes_to_snapshot == 0 {
             let later = snapshot::attested_after(&self.reports.read(), block.id.view);
-            self.snapshots.take(&mut position, later.len() >= snapshot::KEPT);
+            self.snapshots.take(&mut position, later.len() >= KEPT);
         }
         self.move_to(position);
         Ok(())

@@ -1,13 +1,13 @@
 //! All that servers say to each other about the log.
 
 use bytes::Bytes;
-use gridlock_protocol::Digest;
+use gridlock_protocol::{Digest, ServerId, Signable, Signature};
 use serde::{Deserialize, Serialize};
 
-use super::blocks::BlockId;
 use super::entry::{ENTRY_COST, Entry};
-use super::rollback::counters::{Counter, SignedCounter};
-use super::simplex::Channel;
+
+/// The most blocks in one answer to [`Query::Blocks`].
+pub const BLOCKS_AN_ANSWER: usize = 4096;
 
 /// What servers tell each other unasked.
 #[derive(Serialize, Deserialize)]
@@ -33,6 +33,12 @@ impl Gossip {
             Self::Consensus(_, Channel::Backfill, _) => 4 * ENTRY_COST,
             _ => 0,
         }
+    }
+
+    /// What a peer answers once it has synced this, if it is a counter.
+    pub fn acknowledgement(&self) -> Option<Self> {
+        let Self::Counter(signed) = self else { return None };
+        Some(Self::Witnessed(signed.counter))
     }
 }
 
@@ -64,16 +70,53 @@ pub enum Query {
     },
 }
 
-impl Gossip {
-    /// The view and the bytes of the vote that this is, if it is one.
-    pub fn vote(self) -> Option<(u64, Bytes)> {
-        let Self::Consensus(_, Channel::Votes, vote) = self else { return None };
-        Some((super::simplex::ballot_of(&vote)?.0, vote))
-    }
+/// Names a block: the view in which it was proposed, and its hash.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct BlockId {
+    /// The turn of the leader that proposed it.
+    pub view: u64,
+    /// The hash of its bytes.
+    pub digest: Digest,
+}
 
-    /// What a peer answers once it has synced this, if it is a counter.
-    pub fn acknowledgement(&self) -> Option<Self> {
-        let Self::Counter(signed) = self else { return None };
-        Some(Self::Witnessed(signed.counter))
+/// The consensus library's three streams of messages.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Channel {
+    /// Single votes.
+    Votes,
+    /// Five votes together.
+    Certificates,
+    /// Requests for missing certificates, and their answers.
+    Backfill,
+}
+
+/// Orders the versions of one server's vote log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Counter {
+    /// The view in which it last recovered from losing its vote log, which spares it knowing the count before
+    /// that.
+    pub recovered_in_view: u64,
+    /// Versions since then.
+    pub count: u64,
+}
+
+impl Counter {
+    /// That of the next version.
+    pub fn next(self) -> Self {
+        Self { count: self.count.saturating_add(1), ..self }
     }
+}
+
+impl Signable for Counter {
+    const NAMESPACE: &'static str = "gridlock v1 stamp";
+}
+
+/// A counter as it travels. Only its owner ever checks the signature.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct SignedCounter {
+    /// Whose it is.
+    pub owner: ServerId,
+    /// What was signed.
+    pub counter: Counter,
+    pub(super) signature: Signature,
 }

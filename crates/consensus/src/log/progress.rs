@@ -8,11 +8,12 @@ use gridlock_platform::sync::Mutex;
 use gridlock_platform::sync::Watched;
 use serde::{Deserialize, Serialize};
 
-use super::blocks::BlockId;
 use super::entry::Cursors;
 use super::env::Env;
 use super::epoch;
-use super::simplex::Keys;
+use super::finality::Finality;
+use super::messages::BlockId;
+use super::simplex::keys::Keys;
 
 /// How much of the log has been applied. The same on all servers after the same block.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,22 +26,6 @@ pub struct Position {
     pub cursors: Cursors,
     /// By how much the log grows until the next snapshot.
     pub bytes_to_snapshot: u64,
-}
-
-/// A final block, and the five votes that prove it.
-#[derive(Clone)]
-pub struct Finality {
-    /// The block.
-    pub block: BlockId,
-    /// The votes, as the library encodes them. There are none for the first block of an epoch.
-    pub certificate: Bytes,
-}
-
-impl Finality {
-    /// Before the first final block, that is view 0.
-    pub(super) fn view(newest: &Option<Self>) -> u64 {
-        newest.as_ref().map_or(0, |finality| finality.block.view)
-    }
 }
 
 /// The two marks that every other part of the log waits on. Both only move forward.

@@ -10,13 +10,15 @@ use gridlock_net::Rate;
 use gridlock_platform::sync::Mutex;
 use gridlock_protocol::{Digest, QUORUM, SERVERS, ServerId};
 
-use super::blocks::{Block, BlockId, BlockStore, MAX_BLOCK_COST};
+use super::blocks::{Block, BlockStore, MAX_BLOCK_COST};
 use super::entry::{Cursors, Entry};
 use super::env::Env;
+use super::epoch;
+use super::finality::Finality;
 use super::mempool::{Mempool, Pending};
+use super::messages::{BlockId, Gossip};
 use super::pace::{FULL_BYTES, Pace};
-use super::progress::{Finality, Progress};
-use super::{Gossip, simplex};
+use super::progress::Progress;
 use crate::allowance::Allowances;
 
 /// What one leader proposes of one author's entries.
@@ -150,7 +152,7 @@ impl Proposals {
         let is_valid = block.parent == parent
             && cost <= MAX_BLOCK_COST
             && block.is_within_backlogs()
-            && self.as_leader.try_charge(simplex::leader_of(id.view), cost)
+            && self.as_leader.try_charge(epoch::leader_of(id.view), cost)
             && block.entries.iter().all(|entry| entry.is_genuine(&self.env.charter));
         if is_valid {
             // Only now is it stored: one that may get our vote must stay until we have a snapshot after it.

@@ -8,11 +8,10 @@ use gridlock_platform::sync::Watched;
 use gridlock_protocol::{SERVERS, ServerId};
 use serde::{Deserialize, Serialize};
 
-use super::Query;
 use super::env::Env;
+use super::manifest::{KEPT, Manifest};
+use super::messages::{Query, SignedCounter};
 use super::progress::Progress;
-use super::rollback::counters::SignedCounter;
-use super::snapshot::{self, Manifest};
 use crate::peers;
 
 const PROBE_LIMIT: Duration = Duration::from_secs(3);
@@ -47,7 +46,7 @@ pub(super) async fn probe(
             if let Some(certificate) = &report.certificate {
                 progress.hear_certificate(certificate);
             }
-            report.snapshots.truncate(snapshot::KEPT);
+            report.snapshots.truncate(KEPT);
             reports.update(|reports| reports[peer.index()] = Some(report));
         }
         env.platform.sleep(if is_settled() { PROBE_EVERY } else { PROBE_EVERY_WHILE_STARTING }).await;

@@ -14,13 +14,15 @@ use futures::future::join_all;
 use gridlock_platform::disk::{Batch, StoreError};
 use gridlock_platform::sync::Mutex;
 use gridlock_protocol::{DecodeError, Digest, SERVERS, ServerId, WITNESSES, decode, encode};
-use serde::{Deserialize, Serialize};
 
 use super::blocks::BlockStore;
 use super::env::Env;
+use super::epoch;
+use super::machine::Machine;
+use super::manifest::{KEPT, Manifest};
+use super::messages::Query;
 use super::progress::Position;
 use super::reports::Reports;
-use super::{Machine, Query, epoch};
 use crate::halt::Halted;
 use crate::peers;
 
@@ -29,27 +31,11 @@ const CHUNK_LIMIT: Duration = Duration::from_secs(10);
 /// A server that starts applies at most this much of the log again. It is about one day's, for 400,000 firms.
 /// All seven must agree on it.
 const MAX_REPLAY_BYTES: u64 = 192 << 20;
-pub(super) const KEPT: usize = 2;
 /// For how long a snapshot is held after a peer has last asked for that.
 const HOLD: Duration = Duration::from_secs(60);
 const HOLD_AGAIN_AFTER: Duration = Duration::from_secs(5);
 const MANIFESTS_KEY: &[u8] = b"snapshots";
 const CHUNK_PREFIX: &[u8] = b"chunk/";
-
-/// Describes a snapshot well enough to check each piece of it.
-#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Manifest {
-    /// Where the log was.
-    pub position: Position,
-    /// The hashes of its pieces.
-    pub chunks: Vec<Digest>,
-}
-
-impl Manifest {
-    fn view(&self) -> u64 {
-        self.position.tip.view
-    }
-}
 
 fn chunk_prefix(view: u64) -> Vec<u8> {
     [CHUNK_PREFIX, &view.to_be_bytes()].concat()

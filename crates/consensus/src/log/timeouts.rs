@@ -10,9 +10,10 @@ use std::time::Duration;
 use gridlock_protocol::{QUORUM, WITNESSES};
 
 use super::env::Env;
-use super::progress::{Finality, Progress};
+use super::epoch::leader_of;
+use super::finality::Finality;
+use super::progress::Progress;
 use super::rollback::vote_log::VoteLog;
-use super::simplex::leader_of;
 
 const MAX_FACTOR: u32 = 32;
 /// So many views must have ended since the last final block before timeouts are stretched.

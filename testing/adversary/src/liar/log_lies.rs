@@ -7,14 +7,12 @@ use commonware_codec::{Decode, DecodeExt, Encode};
 use commonware_consensus::simplex::types::{Certificate, Finalize, Notarize, Proposal};
 use commonware_consensus::types::{Epoch, Round, View};
 use commonware_cryptography::blake3::Digest as Payload;
+use gridlock_consensus::log::{BlockId, Channel, Gossip, Manifest, Query, Report};
 use gridlock_protocol::{Digest, SERVERS, ServerId, decode, encode};
 use parking_lot::Mutex;
 
-use gridlock_consensus::log::blocks::BlockId;
 use gridlock_consensus::log::entry::{Entry, Incarnation};
-use gridlock_consensus::log::simplex::{Channel, Finalization, Keys, Vote};
-use gridlock_consensus::log::snapshot::Manifest;
-use gridlock_consensus::log::{Gossip, Query, Report};
+use gridlock_consensus::log::simplex::{Finalization, Keys, Vote};
 use gridlock_server::node::Core;
 
 /// How far ahead of the truth a false certificate or snapshot claims to be.

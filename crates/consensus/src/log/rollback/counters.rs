@@ -11,45 +11,13 @@ use std::time::Duration;
 use gridlock_platform::disk::{Batch, StoreError};
 use gridlock_platform::sync::Mutex;
 use gridlock_platform::sync::Watched;
-use gridlock_protocol::{QUORUM, SERVERS, ServerId, Signable, Signature, decode, encode};
-use serde::{Deserialize, Serialize};
+use gridlock_protocol::{QUORUM, SERVERS, ServerId, decode, encode};
 
-use crate::log::Gossip;
 use crate::log::env::Env;
+use crate::log::messages::{Counter, Gossip, SignedCounter};
 
 const KEY_PREFIX: &[u8] = b"stamp-";
 const RESEND_AFTER: Duration = Duration::from_millis(150);
-
-/// Orders the versions of one server's vote log.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Counter {
-    /// The view in which it last recovered from losing its vote log, which spares it knowing the count before
-    /// that.
-    pub recovered_in_view: u64,
-    /// Versions since then.
-    pub count: u64,
-}
-
-impl Counter {
-    /// That of the next version.
-    pub fn next(self) -> Self {
-        Self { count: self.count.saturating_add(1), ..self }
-    }
-}
-
-impl Signable for Counter {
-    const NAMESPACE: &'static str = "gridlock v1 stamp";
-}
-
-/// A counter as it travels. Only its owner ever checks the signature.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct SignedCounter {
-    /// Whose it is.
-    pub owner: ServerId,
-    /// What was signed.
-    pub counter: Counter,
-    signature: Signature,
-}
 
 /// This server's newest counter, and who has synced it.
 #[derive(Default)]

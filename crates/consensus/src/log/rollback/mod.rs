@@ -23,14 +23,14 @@ use gridlock_platform::sync::Mutex;
 use gridlock_platform::sync::Watched;
 use gridlock_protocol::{QUORUM, SERVERS};
 
-use self::counters::{Counter, Counters};
-use self::vote_log::{Version, VoteLog};
+use self::counters::Counters;
+use self::vote_log::{Version, VoteLog, WAIVER_KEY};
 use super::env::Env;
+use super::messages::Counter;
 use super::progress::Progress;
 use super::reports::Reports;
 use crate::halt::Halted;
 
-const WAIVER_KEY: &[u8] = b"waiver";
 /// Five reports include three honest ones even with two liars. But two peers may be dead, so after four
 /// the fifth gets only this long. No rule can do better: see `journal/amnesia.md`.
 const FIFTH_REPORT_GRACE: Duration = Duration::from_secs(3);

@@ -16,12 +16,14 @@ use gridlock_platform::sync::Watched;
 use gridlock_protocol::{Digest, decode, encode};
 use serde::{Deserialize, Serialize};
 
-use super::WAIVER_KEY;
-use super::counters::{Counter, Counters};
+use super::counters::Counters;
 use crate::log::env::Env;
-use crate::log::progress::Finality;
+use crate::log::finality::Finality;
+use crate::log::messages::Counter;
 
 const KEY: &[u8] = b"record";
+/// See [`waive_readmission`](super::waive_readmission).
+pub(super) const WAIVER_KEY: &[u8] = b"waiver";
 
 /// What a server can say of a view.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

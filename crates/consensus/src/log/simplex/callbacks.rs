@@ -17,10 +17,12 @@ use commonware_utils::channel::ring;
 use gridlock_protocol::ServerId;
 use tokio::sync::{mpsc, oneshot};
 
-use super::Voter;
-use super::{Output, Vote, ballot, block_id, finality, view_of};
-use crate::log::blocks::BlockId;
+use super::keys::{block_id, finality, view_of};
+use super::messages::Output;
+use super::voter::Voter;
+use super::votes::{Vote, ballot};
 use crate::log::epoch;
+use crate::log::messages::BlockId;
 
 type Context = types::Context<Payload, PublicKey>;
 

@@ -10,9 +10,10 @@ use commonware_consensus::simplex::scheme::ed25519::Scheme;
 use commonware_consensus::types::{Participant, Round};
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_utils::ordered::Set;
-use gridlock_protocol::{SERVERS, ServerId};
 
-use super::{Voter, view_of};
+use super::keys::view_of;
+use super::voter::Voter;
+use crate::log::epoch::leader_of;
 
 #[derive(Clone)]
 pub(super) struct InTurn(pub Arc<Voter>);
@@ -39,9 +40,4 @@ impl Elector<Scheme> for InTurn {
         let key = &servers[leader_of(view_of(&round)).index()];
         Participant::new(servers.iter().filter(|other| *other < key).count() as u32)
     }
-}
-
-/// Whose turn `view` is.
-pub fn leader_of(view: u64) -> ServerId {
-    ServerId::ALL[(view % SERVERS as u64) as usize]
 }

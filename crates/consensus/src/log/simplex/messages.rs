@@ -3,61 +3,26 @@
 use std::convert::Infallible;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use bytes::Bytes;
 use commonware_actor::{Feedback, Unreliable};
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_p2p::{CheckedSender, LimitedSender, Receiver, Recipients};
 use commonware_runtime::{IoBuf, IoBufs};
-use gridlock_platform::Platform;
-use gridlock_platform::sync::Mutex;
-use gridlock_protocol::{SERVERS, ServerId};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use gridlock_protocol::ServerId;
+use tokio::sync::mpsc;
 
-use super::Voter;
-use super::{Channel, Output, QUEUE, ballot_of};
+use super::inboxes::{QUEUE, Received};
+use super::voter::Voter;
+use super::votes::ballot_of;
+use crate::log::finality::Finality;
+use crate::log::messages::Channel;
 
-const MAX_MESSAGE_BYTES: usize = 16 << 10;
-/// How long nothing but votes is taken from a server that has broken the rules.
-const MUTE: Duration = Duration::from_secs(5);
-
-/// Where peers' messages go while this server votes.
-pub struct Inboxes {
-    platform: Platform,
-    pub(super) queues: Mutex<Vec<mpsc::Sender<Received>>>,
-    /// Each peer's share of the queues, so that none can crowd out another.
-    room: [Arc<Semaphore>; SERVERS],
-    pub(super) muted_at: Mutex<[Option<SystemTime>; SERVERS]>,
-}
-
-pub type Received = (ServerId, Bytes, OwnedSemaphorePermit);
-
-impl Inboxes {
-    pub(super) fn new(platform: &Platform) -> Self {
-        let room = ServerId::ALL.map(|_| Arc::new(Semaphore::new(QUEUE.get() / SERVERS)));
-        Self { platform: platform.clone(), queues: Default::default(), room, muted_at: Default::default() }
-    }
-
-    /// Hands a message to the library, or drops it.
-    pub(in crate::log) fn deliver(&self, from: ServerId, channel: Channel, message: Bytes) {
-        if message.len() <= MAX_MESSAGE_BYTES
-            && self.listens_to(from, channel)
-            && let Ok(room) = self.room[from.index()].clone().try_acquire_owned()
-            && let Some(inbox) = self.queues.lock().get(channel as usize)
-        {
-            let _ = inbox.try_send((from, message, room));
-        }
-    }
-
-    /// Votes are cheap to refute, and a faulty server's good ones may be needed.
-    fn listens_to(&self, server: ServerId, channel: Channel) -> bool {
-        channel == Channel::Votes || !self.is_muted(server)
-    }
-
-    pub(super) fn is_muted(&self, server: ServerId) -> bool {
-        self.muted_at.lock()[server.index()].is_some_and(|then| self.platform.since(then) < MUTE)
-    }
+/// What the library says or concludes. Any of it may hold a vote of ours.
+pub(super) enum Output {
+    Message(Channel, Vec<ServerId>, Bytes),
+    Final(Finality),
 }
 
 #[derive(Clone)]
