@@ -20,7 +20,6 @@ const STILL_ENTANGLED: &[&str] = &[
     "crates/circuit",
     "crates/clearing",
     "crates/client",
-    "crates/consensus",
     "crates/custody",
     "crates/graph",
     "crates/kernels",
@@ -96,7 +95,7 @@ fn expand<'a>(mut path: Module, text: &'a str, paths: &mut Vec<Module>) -> &'a s
 fn dependencies<'a>(module: &Module, sources: &'a Sources) -> BTreeSet<&'a Module> {
     let (text, mut paths) = (&sources[module], Vec::new());
     for (at, _) in text.match_indices("crate::").chain(text.match_indices("super::")) {
-        if !text[..at].ends_with("::") {
+        if !text[..at].ends_with("::") && !text[..at].ends_with("pub(in ") {
             expand(module.clone(), &text[at..], &mut paths);
         }
     }
