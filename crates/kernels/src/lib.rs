@@ -1,5 +1,6 @@
 //! SIMD kernels for bit-sliced computation: bit-matrix transposition, permutation networks and carry-less
-//! multiplication in GF(2⁶⁴). Part of the trusted core, and the only crate that may use `unsafe`.
+//! multiplication in GF(2⁶⁴). Part of the trusted core. Of the product, only this crate and one line of the
+//! platform may use `unsafe`.
 //!
 //! Each kernel picks its instructions at run time and is tested against a portable version.
 #![allow(unsafe_code)]
