@@ -4,7 +4,8 @@
 
 **Cause.** `files/on_disk.rs` syncs a folder, and it and `SecretKey::save` restrict a file, only on Unix.
 
-**Open.** The fix is to flush the folder's handle and to set an access list. It was not tried, since nothing here could show that it works. If the list alone comes back older than a saved book,
-[the folder now says so](bug-stale-folder-undid-a-saved-book.md). Keep the folder in your own profile.
+**Fixed,** in `files/windows.rs`. Each file of a firm's folder, the key included, is created with an access list that inherits nothing and names only the system, the administrators and its owner. It is renamed with `MOVEFILE_WRITE_THROUGH`. Flushing the folder's handle was the first idea, but Microsoft documents write-through for just this, and no such flush.
 
-**Test,** expected to fail: `a_file_that_is_written_as_on_windows_survives_a_power_cut`, which takes the same steps on Linux. The permissions have none, since CI has no Windows.
+**Test:** `a_file_is_replaced_whole_and_other_users_cannot_read_it` reads the access list back. It passed under Wine 8, and `tools/night-under-wine` runs it. CI has no Windows.
+
+**Not shown.** No power was cut on Windows, so that part rests on Microsoft's documentation. The old test took Windows's steps on Linux, where there is no such flag, and is gone. `SecretKey::save`, which only operators use, still restricts a file only on Unix.

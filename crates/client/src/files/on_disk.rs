@@ -6,6 +6,8 @@ use std::{
 
 pub use std::fs::{create_dir_all, read};
 
+use super::system::{create_private, rename_durably};
+
 /// Held while a directory is being changed.
 pub struct Lock(File);
 
@@ -26,18 +28,16 @@ pub fn list(folder: &Path) -> io::Result<Vec<String>> {
     fs::read_dir(folder)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
 }
 
-/// Replaces a file whole, and syncs it. On Unix only its owner can read it.
+/// Replaces a file whole, and syncs it. Only its owner can read it.
 pub fn write(path: &Path, bytes: &[u8]) -> io::Result<()> {
-    write_on(cfg!(unix), path, bytes)
-}
-
-fn write_on(is_unix: bool, path: &Path, bytes: &[u8]) -> io::Result<()> {
     let folder = path.parent().ok_or(io::ErrorKind::InvalidInput)?;
-    let mut file = tempfile::NamedTempFile::new_in(folder)?;
+    let (mut file, mut draft) = tempfile::Builder::new().make_in(folder, create_private)?.into_parts();
     file.write_all(bytes)?;
-    file.as_file().sync_all()?;
-    file.persist(path)?;
-    if is_unix { File::open(folder)?.sync_all() } else { Ok(()) }
+    file.sync_all()?;
+    drop(file);
+    rename_durably(&draft, path)?;
+    draft.disable_cleanup(true);
+    Ok(())
 }
 
 /// Locks a file, unless somebody else has.
@@ -53,7 +53,7 @@ pub fn try_lock(path: &Path) -> io::Result<Option<Lock>> {
 /// Waits until all that was written would outlive this program, as it already would.
 pub async fn kept() {}
 
-#[cfg(test)]
+#[cfg(all(test, unix))]
 mod tests {
     #[test]
     fn a_lock_ends_although_its_descriptor_was_copied() {
@@ -72,15 +72,13 @@ mod tests {
         assert_eq!(disk.after_a_cut("receipts").unwrap(), b"five");
     }
 
-    /// It takes the steps that are taken on Windows, on a disk that keeps only what was synced.
     #[test]
-    #[should_panic(expected = "known bug: on Windows a file's renaming is not synced")]
-    fn a_file_that_is_written_as_on_windows_survives_a_power_cut() {
-        let disk = gridlock_syncs::Disk::default();
-        super::write_on(false, &disk.path().join("receipts"), b"five").unwrap();
-        assert!(
-            disk.after_a_cut("receipts").is_some_and(|bytes| bytes == b"five"),
-            "known bug: on Windows a file's renaming is not synced"
-        );
+    fn other_users_cannot_read_a_written_file() {
+        use std::os::unix::fs::PermissionsExt;
+
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("firm.key");
+        super::write(&path, b"secret").unwrap();
+        assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o600);
     }
 }
