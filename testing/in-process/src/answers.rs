@@ -1,0 +1,161 @@
+//! What a server answers a firm.
+
+use std::time::Duration;
+
+use gridlock_book::FirmTag;
+use gridlock_fixtures::operator_key;
+use gridlock_protocol::{
+    Account, Admission, Attestation, Dateline, Deposit, Health, Question, Receipt, Refusal, Request,
+    Response, RunId, ServerId, SignedQuestion, StatementBundle, Status,
+};
+use gridlock_rules::state::Summary;
+use tokio::time::sleep;
+
+use crate::{Conduct, Cooperative, Servers, books::Stored, host::SESSION};
+
+const POLL: Duration = Duration::from_millis(1);
+
+impl Cooperative {
+    pub(crate) async fn answer(&self, me: ServerId, request: Request) -> Response {
+        let conduct = self.faults().conduct[me.index()];
+        let truth = match request {
+            Request::Save(deposit) => self.save(me, *deposit).await.map(|admission| {
+                let is_wrong = matches!(conduct, Conduct::WrongRun);
+                let batch = [Admission {
+                    run: if is_wrong { admission.run.next() } else { admission.run },
+                    ..admission
+                }];
+                Response::Receipt(
+                    Receipt::sign_batch(self.charter().id(), me, &operator_key(me), &batch).remove(0).into(),
+                )
+            }),
+            Request::Ask(asked) => self.servers().ask(me, &asked),
+            Request::Enactments(_) => Ok(Response::Enactments(Vec::new())),
+            Request::Status => Ok(Response::Status(self.servers().status().into())),
+            _ => Err(Refusal::Malformed),
+        };
+        match (conduct, truth.unwrap_or_else(Response::from)) {
+            (Conduct::Mute, _) => std::future::pending().await,
+            (Conduct::Liar(lie), truth) => lie(truth),
+            (_, truth) => truth,
+        }
+    }
+
+    async fn save(&self, me: ServerId, deposit: Deposit) -> Result<Admission, Refusal> {
+        let id = deposit.signed.header.id();
+        {
+            let faults = &mut *self.faults();
+            if std::mem::take(&mut faults.holds_the_next_book) {
+                faults.held = Some(id);
+            }
+        }
+        while self.faults().held == Some(id) {
+            sleep(POLL).await;
+        }
+        if self.faults().lost == Some(id) {
+            return Err(Refusal::Malformed);
+        }
+        if !(self.faults().takes_books_of)(&deposit.signed.header) {
+            return Err(Refusal::Busy);
+        }
+        deposit.check(me)?;
+        let summary = self.servers().store(deposit)?;
+        loop {
+            {
+                let servers = &mut *self.servers();
+                if let Some(admission) = servers.log.store(me, summary, servers.now)? {
+                    return Ok(admission);
+                }
+            }
+            sleep(POLL).await;
+        }
+    }
+}
+
+impl Servers {
+    fn store(&mut self, deposit: Deposit) -> Result<Summary, Refusal> {
+        let firm = self.log.state.firm(deposit.signed.header.firm)?;
+        deposit.signed.verify(self.log.charter.id(), &firm.member.key).map_err(|_| Refusal::Unauthorised)?;
+        let summary = Summary::of(&deposit.signed.header, firm.generation);
+        let seeds = deposit.seeds.clone();
+        self.books.entry(summary.id).or_insert(Stored::new(deposit)).add_holder(seeds);
+        Ok(summary)
+    }
+
+    fn ask(&self, me: ServerId, asked: &SignedQuestion) -> Result<Response, Refusal> {
+        let charter = &self.log.charter;
+        let tag = asked.question.firm().ok_or(Refusal::Unauthorised)?;
+        let firm = self.log.state.firm(tag)?;
+        asked.verify(charter.id(), me, SESSION, &firm.member.key).map_err(|_| Refusal::Unauthorised)?;
+        Ok(match asked.question {
+            Question::Account(_) => Response::Account(self.account(tag)?.into()),
+            Question::Book(_, id) => {
+                firm.book(id).ok_or(Refusal::NotKept)?;
+                Response::Book(self.books[&id].deposit_at(me).into())
+            }
+            Question::Statement(_, run) => Response::Statement(self.statement(tag, run)?.clone().into()),
+            Question::Members(_, known) => Response::Members(self.log.state.enrolled_after(known).into()),
+            Question::Attestation(_, run) => {
+                self.check_published(run)?;
+                let bundle = self.statement(tag, run)?;
+                let root = self.books[&bundle.slice.book].root_of_shares(me, bundle);
+                let dateline = &Dateline::of(charter, &bundle.certificate.message);
+                let attestation = Attestation { firm: tag, run, dateline, epoch: 0, root };
+                Response::Attestation {
+                    epoch: 0,
+                    signature: operator_key(me).sign(charter.id(), &attestation),
+                }
+            }
+            Question::Escrow(..) => Refusal::NotYet.into(),
+            Question::Audit(_) => Refusal::Unauthorised.into(),
+        })
+    }
+
+    pub(crate) fn account(&self, tag: FirmTag) -> Result<Account, Refusal> {
+        let state = &self.log.state;
+        let firm = state.firm(tag)?;
+        Ok(Account {
+            amendments: 0,
+            generation: firm.generation,
+            max_slots: state.quota(self.log.charter.limits(), firm),
+            is_suspended: firm.member.is_suspended,
+            sequence: firm.sequence,
+            book: firm.books.last().map(|book| self.books[&book.summary.id].header().clone()),
+            last_run: firm.books.last().map(|book| book.last_run),
+            open_run: state.open_run(),
+            published: state.published(),
+            statements: state.statements_of(firm),
+            abandoned: state.abandoned().iter().copied().collect(),
+            ended: firm.ended.clone(),
+        })
+    }
+
+    fn statement(&self, tag: FirmTag, run: RunId) -> Result<&StatementBundle, Refusal> {
+        if self.log.state.statements_of(self.log.state.firm(tag)?).contains(&run) {
+            return Ok(&self.statements[&(tag, run)]);
+        }
+        self.check_published(run).and(Err(Refusal::NotInRun))
+    }
+
+    fn check_published(&self, run: RunId) -> Result<(), Refusal> {
+        let state = &self.log.state;
+        match state.runs().published().contains_key(&run) {
+            true => Ok(()),
+            false if state.abandoned().contains(&run) => Err(Refusal::Abandoned),
+            false if Some(run) > state.published() => Err(Refusal::NotPublished),
+            false => Err(Refusal::NotKept),
+        }
+    }
+
+    fn status(&self) -> Status {
+        let state = &self.log.state;
+        Status {
+            health: Health::Serving,
+            firms: state.firms().len() as u64,
+            open_run: Some(state.open_run()),
+            published: state.published(),
+            abandoned: state.abandoned().last().copied(),
+            ..Status::default()
+        }
+    }
+}
