@@ -19,7 +19,7 @@ use gridlock_sharing::{HeldSeeds, Pair, ServerId, outgoing::ForPeer};
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use zeroize::Zeroizing;
 
-use crate::{Purpose, SeedsRef};
+use crate::dealing::{Purpose, SeedsRef};
 
 const FILES: &str = "keys";
 const DRAFTS: &str = "key-drafts";

@@ -18,7 +18,9 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize, Serializer};
 
-use crate::{HeldSeeds, Pair, Seed, Seeds, ServerId};
+use crate::sealed::{HeldSeeds, Seeds};
+use crate::seed::Seed;
+use crate::server::{Pair, ServerId};
 
 /// One seed, on its way to a server that is meant to hold it. Only [`Seed::for_peer`] and decoding make one.
 #[derive(Deserialize)]

@@ -4,7 +4,9 @@
 //! value that is shared without any message (Cramer, Damgård and Ishai, TCC 2005). It is fixed once the objects
 //! are, and a pair of servers cannot predict it if it lacks its seed of even one of them.
 
-use crate::{HeldSeeds, Label, Pair, Seed, Seeds, ServerId};
+use crate::sealed::{HeldSeeds, Seeds};
+use crate::seed::{Label, Seed};
+use crate::server::{Pair, ServerId};
 
 impl Seeds {
     /// The 32 bytes that the seeds of these objects, in this order, fix under `label`.

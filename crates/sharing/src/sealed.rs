@@ -5,7 +5,8 @@ use std::ops::Range;
 use serde::Deserialize;
 
 use crate::prg::{STRIDE_BYTES, xor};
-use crate::{Commitments, Label, Pair, Seed, ServerId};
+use crate::seed::{Commitments, Label, Seed};
+use crate::server::{Pair, ServerId};
 
 /// The same range of bytes in each of the three planes of a share.
 pub type Planes<'a> = [&'a mut [u8]; 3];

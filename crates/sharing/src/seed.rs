@@ -3,7 +3,8 @@
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroize;
 
-use crate::{Pair, Prg};
+use crate::prg::Prg;
+use crate::server::Pair;
 
 /// 256 secret bits. It is zeroed when dropped, has no `Debug`, and is encoded only in the forms of
 /// [`outgoing`](crate::outgoing).

@@ -20,7 +20,6 @@ const STILL_ENTANGLED: &[&str] = &[
     "crates/circuit",
     "crates/clearing",
     "crates/client",
-    "crates/custody",
     "crates/graph",
     "crates/kernels",
     "crates/mpc",
@@ -28,7 +27,6 @@ const STILL_ENTANGLED: &[&str] = &[
     "crates/protocol",
     "crates/rules",
     "crates/server",
-    "crates/sharing",
     "crates/solver",
 ];
 

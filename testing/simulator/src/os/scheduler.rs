@@ -63,7 +63,10 @@ fn with<T>(change: impl FnOnce(&mut Scheduler) -> T) -> T {
 }
 
 /// Makes the caller the first thread of a simulation, whose clock reads `start`.
-#[allow(clippy::disallowed_methods, reason = "there is no other way to make an instant")]
+#[allow(
+    clippy::disallowed_methods,
+    reason = "it enters the simulation, and there is no other way to make an instant"
+)]
 pub fn begin(seed: u64, start: Duration) {
     SCHEDULER.set(Some(Scheduler {
         now: start,
