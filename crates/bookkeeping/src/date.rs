@@ -3,8 +3,32 @@
 use jiff::civil::Date;
 use serde::{Deserialize, Serialize};
 
-const MONTHS: [&str; 12] =
-    ["jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec"];
+use crate::settings::key;
+use crate::words::WordList;
+
+/// By [`key`]. `Listopad` is missing, since it is October in Croatian and November in Polish and Czech.
+const MONTHS: [&str; 12] = [
+    "JANUARY JANUARI JANUARJA JANNER JANVIER JANEIRO ENERO GENNAIO STYCZEN STYCZNIA LEDEN LEDNA",
+    "FEBRUARY FEBRUARI FEBRUARJA FEVRIER FEVEREIRO FEBRERO FEBBRAIO LUTY LUTEGO UNORA",
+    "MARCH MARZO MAERZ MRZ MARS MARTS MARCO MARCA MAREC MARZEC MARCIUS MAART MRT BREZEN BREZNA",
+    "APRILE APRILA APRILIS AVRIL ABRIL KWIECIEN KWIETNIA DUBEN DUBNA",
+    "MAYO MAIO MAJA MAJUS MEI MAGGIO KVETEN KVETNA",
+    "JUNE JUNIO JUNIJA JUNIUS JUNHO JUIN GIUGNO CZERWIEC CZERWCA",
+    "JULY JULIO JULIJA JULIUS JULHO JUILLET LUGLIO LIPIEC LIPCA",
+    "AUGUSTUS AUGUSTI AUGUSZTUS AVGUSTA AOUT AGOSTO SIERPIEN SIERPNIA",
+    "SEPTEMBER SEPTEMBRE SEPTEMBRA SEPTIEMBRE SETTEMBRE SETEMBRO SZEPTEMBER WRZESIEN WRZESNIA",
+    "OCTOBER OCTOBRE OCTUBRE OKTOBER OKTOBRA OTTOBRE OUTUBRO PAZDZIERNIKA RIJEN RIJNA",
+    "NOVEMBER NOVEMBRE NOVEMBRO NOVEMBRA NOVIEMBRE",
+    "DECEMBER DECEMBRE DECEMBRA DESEMBER DEZEMBER DEZEMBRO DICEMBRE DICIEMBRE GRUDZIEN GRUDNIA PROSINEC PROSINCE",
+];
+static WEEKDAYS: WordList = WordList::new(
+    "MONDAY TUESDAY WEDNESDAY THURSDAY FRIDAY SATURDAY SUNDAY MON TUE TUES WED THU THUR THURS FRI SAT SUN \
+     MONTAG DIENSTAG MITTWOCH DONNERSTAG FREITAG SAMSTAG SONNTAG MO DI MI DO FR SA SO \
+     LUNDI MARDI MERCREDI JEUDI VENDREDI SAMEDI DIMANCHE LUNES MARTES MIERCOLES JUEVES VIERNES SABADO DOMINGO \
+     LUNEDI MARTEDI MERCOLEDI GIOVEDI VENERDI SABATO DOMENICA",
+);
+/// As in `1st of May`, `1er mai` and `1 de mayo`.
+static LINKS: WordList = WordList::new("ST ND RD TH ER O OF DE DEL DEN LE");
 
 /// How to read `03/04/2027`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,35 +70,79 @@ pub(crate) fn may_have_year_first(text: &str) -> bool {
         && parse_date(&format!("20{text}"), DateOrder::DayFirst).is_some()
 }
 
-/// Reads `2027-01-04`, `20270104`, `4.1.27`, `01/04/2027`, `4 Jan 2027` and `January 4, 2027`. A time or a zone may follow.
+/// Reads `2027-01-04`, `20270104`, `4.1.27`, `01/04/2027`, `4. März 2027` and `Monday, January 4th, 2027`.
+/// A time or a zone may follow.
 pub(crate) fn parse_date(text: &str, order: DateOrder) -> Option<Date> {
-    let mut parts = text.split(|c: char| !c.is_ascii_alphanumeric()).filter(|part| !part.is_empty());
-    let is_name = |part: &str| part.starts_with(char::is_alphabetic);
-    let first = parts.next()?;
-    let compact = without_time(first);
-    let (year, month, day) = match (first, parts.next(), parts.next().map(without_time)) {
-        _ if compact.len() == 8 && !is_name(compact) => (&compact[..4], &compact[4..6], &compact[6..]),
-        (a, Some(b), Some(c)) if is_name(a) => (c, a, b),
-        (a, Some(b), Some(c)) if a.len() == 4 => (a, b, c),
-        (a, Some(b), Some(c)) if is_name(b) || order == DateOrder::DayFirst => (c, b, a),
-        (a, Some(b), Some(c)) => (c, a, b),
+    date_of(&Vec::from_iter(parts(text).take(3)), order)
+}
+
+/// Each date within a text, as it reads with the day first and with the month first. One of the two may be none.
+pub(crate) fn dates_in(text: &str) -> impl Iterator<Item = [Option<Date>; 2]> {
+    let parts = Vec::from_iter(parts(text));
+    let has_time = text.split(':').skip(1).any(|it| it.starts_with(char::is_numeric));
+    let mut at = 0;
+    std::iter::from_fn(move || {
+        while at + 3 <= parts.len() {
+            let three = &parts[at..at + 3];
+            let dates = [DateOrder::DayFirst, DateOrder::MonthFirst].map(|order| date_of(three, order));
+            // Otherwise it may be a time, or somebody's number.
+            let is_whole = three.iter().any(|part| part.len() == 4) || !has_time;
+            let is_compact = three[0].len() == 8 && three[0].starts_with(char::is_numeric);
+            if is_whole && !is_compact && dates != [None; 2] {
+                at += 3;
+                return Some(dates);
+            }
+            at += 1;
+        }
+        None
+    })
+}
+
+/// Whether it is the name of a month or a weekday, or short for one.
+pub(crate) fn is_date_word(word: &str) -> bool {
+    WEEKDAYS.has(word) || month_named(word).is_some()
+}
+
+/// Its words and numbers that can be a day, a month or a year.
+fn parts(text: &str) -> impl Iterator<Item = &str> {
+    let runs = text.split(|c: char| !c.is_alphanumeric()).flat_map(|mut rest| {
+        std::iter::from_fn(move || {
+            let is_number = rest.chars().next()?.is_numeric();
+            let run;
+            (run, rest) =
+                rest.split_at(rest.find(|c: char| c.is_numeric() != is_number).unwrap_or(rest.len()));
+            Some(run)
+        })
+    });
+    runs.filter(|run| run.starts_with(char::is_numeric) || !(WEEKDAYS.has(run) || LINKS.has(run)))
+}
+
+fn date_of(parts: &[&str], order: DateOrder) -> Option<Date> {
+    let is_name = |part: &str| !part.starts_with(|c: char| c.is_ascii_digit());
+    let (year, month, day) = match *parts {
+        [compact, ..] if compact.len() == 8 && compact.is_ascii() && !is_name(compact) => {
+            (&compact[..4], &compact[4..6], &compact[6..])
+        }
+        [a, b, c] if is_name(a) => (c, a, b),
+        [a, b, c] if a.len() == 4 => (a, b, c),
+        [a, b, c] if is_name(b) || order == DateOrder::DayFirst => (c, b, a),
+        [a, b, c] => (c, a, b),
         _ => return None,
     };
-    let name = month.to_lowercase();
-    // Marraskuu is November.
-    let named = || (1..).zip(MONTHS).find(|(_, start)| name.starts_with(start) && !name.starts_with("marr"));
-    let month = month.parse().ok().or_else(|| named().map(|(number, _)| number))?;
     let year = match (year.len(), year.parse::<i16>().ok()?) {
         (2, year) => 2000 + year,
         (4, year @ 1950..) => year,
         _ => return None,
     };
-    Date::new(year, month, day.parse().ok()?).ok()
+    Date::new(year, month.parse().ok().or_else(|| month_named(month))?, day.parse().ok()?).ok()
 }
 
-/// The `04` of `04T09` or `04Z`.
-fn without_time(part: &str) -> &str {
-    part.split(['T', 'Z']).next().unwrap_or(part)
+/// Three letters are enough, if no other month begins with them.
+fn month_named(word: &str) -> Option<i8> {
+    let word = key(word);
+    let begins = |names: &str| word.len() >= 3 && names.split(' ').any(|name| name.starts_with(&word));
+    let mut months = (1..).zip(MONTHS).filter(|(_, names)| begins(names));
+    months.next().filter(|_| months.next().is_none()).map(|(number, _)| number)
 }
 
 #[cfg(test)]

@@ -29,6 +29,12 @@ pub(crate) fn decode<'a>(bytes: &'a [u8], settings: &Settings) -> Result<Cow<'a,
     Err((line, Problem::UnknownEncoding { western, central }))
 }
 
+/// Pictures and the like have control characters within their first bytes. So has UTF-16, which a mark announces.
+pub(crate) fn is_text(bytes: &[u8]) -> bool {
+    let controls = bytes.iter().take(1024).filter(|&&byte| byte < 9 || (14..26).contains(&byte));
+    Encoding::for_bom(bytes).is_some() || controls.count() < 4
+}
+
 fn readings(bytes: &[u8]) -> [String; 2] {
     [WINDOWS_1252, WINDOWS_1250].map(|encoding| encoding.decode_without_bom_handling(bytes).0.into_owned())
 }

@@ -58,6 +58,8 @@ pub enum Problem {
         "this file is too large, or unpacks to too much, to be read safely. If it is your own, split it or save it as CSV"
     )]
     TooBig,
+    #[error("this file is a picture, or something else that is no list of invoices. Take it out")]
+    NotText,
     #[error("this file is not the PDF or XML that its name says, or it is damaged")]
     Damaged,
     #[error(
@@ -106,12 +108,18 @@ pub enum Problem {
     BadAmount(String),
     #[error("\"{0}\" could be in thousands or have decimals. Write it with two decimals")]
     AmbiguousAmount(String),
+    #[error(
+        "\"{0}\" has a formula that was never worked out. Open the workbook in a spreadsheet, and save it again or as CSV"
+    )]
+    Uncalculated(String),
     #[error("{0} is more than one invoice may be")]
     TooLarge(Money),
     #[error(
         "the invoice number \"{0}\" was changed by a spreadsheet. Export the file again, or enter the number as text"
     )]
     DamagedNumber(String),
+    #[error("the id \"{0}\" was changed by a spreadsheet. Export the file again, or enter the id as text")]
+    DamagedId(String),
     #[error("the {0} is too long to be one")]
     TooLong(&'static str),
     #[error("the file's total is {stated}, but its rows add up to {summed}. Was it cut or edited?")]
@@ -130,6 +138,17 @@ pub enum Problem {
     )]
     UnknownUnit(Question),
     #[error(
+        "several rows have this number and amount, and differ in \"{value}\". Say once whether such rows are parts that \
+         add up (`gridlock firm meaning {} repeated \"{value}\" debt`) or each repeat the whole invoice (`no-debt`), or \
+         say so on the page. Until then this is left out",
+        .0.among, value = .0.value
+    )]
+    UnknownRepeat(Question),
+    #[error(
+        "invoice {0} is in several rows, and the file's total counts them all. List it once, with all that is open"
+    )]
+    CountedTwice(String),
+    #[error(
         "neither the seller \"{seller}\" nor the buyer \"{buyer}\" has your id. If one is you, give it your id"
     )]
     NotOurs { seller: String, buyer: String },
@@ -137,6 +156,11 @@ pub enum Problem {
     OwnId,
     #[error("invoice {number} is also at {other} with another amount or date, so neither is used")]
     Conflict { number: String, other: Place },
+    #[error(
+        "{by} has this name and number under the id {id}. Say which firm that id is, on the page or with \
+         `gridlock firm contact {id} ID`: this one if they are one firm, or else {id} itself"
+    )]
+    TwoIds { id: String, by: Place },
 
     #[error(
         "{number} is a credit of {amount}. Allocate it to an invoice in your accounts, then export again"
@@ -164,6 +188,10 @@ pub enum Problem {
     OtherCurrency { number: String, currency: String },
     #[error("you have said that amounts under \"{0}\" are not to be taken as they stand")]
     OtherUnit(String),
+    #[error(
+        "the amount of invoice {0} was converted from another currency. Export it with the column for its own amount"
+    )]
+    Converted(String),
     #[error("invoice {number} is to be paid to {payee}, not to the seller")]
     Assigned { number: String, payee: String },
     #[error("this is a \"{0}\", not an invoice")]
@@ -179,6 +207,10 @@ pub enum Problem {
     Repeated { number: String, first: Place },
     #[error("\"{0}\" is not a date. The invoice is used without it")]
     BadDate(String),
+    #[error(
+        "the dates under \"{0}\" are not read. If they are due dates, head that column \"due\" and write them as 2027-01-31"
+    )]
+    UnreadDates(String),
     #[error("the id {0} has no country letters, unlike yours. It is used as it is")]
     NoCountry(String),
     #[error("{0} is not a valid VAT id, so its invoices will probably not match. It is used as it is")]
@@ -206,6 +238,16 @@ impl Problem {
         self.class().1
     }
 
+    /// What the firm must answer, if it is that.
+    pub fn question(&self) -> Option<&Question> {
+        match self {
+            Self::UnknownMeaning(question) | Self::UnknownUnit(question) | Self::UnknownRepeat(question) => {
+                Some(question)
+            }
+            _ => None,
+        }
+    }
+
     fn class(&self) -> (&'static str, Severity) {
         use Severity::{Error, LeftOut, Note, Warning};
         match self {
@@ -214,6 +256,7 @@ impl Problem {
             | Self::Pdf
             | Self::TwoInvoices
             | Self::Damaged
+            | Self::NotText
             | Self::NotAnEInvoice => ("unsupported_file", Error),
             Self::TooBig => ("too_big", Error),
             Self::MixedSides(_) => ("mixed_sides", Error),
@@ -229,19 +272,24 @@ impl Problem {
             Self::BadAmount(_) | Self::AmbiguousAmount(_) | Self::SplitAmount(_) | Self::TooLarge(_) => {
                 ("bad_amount", Error)
             }
+            Self::Uncalculated(_) => ("bad_row", Error),
             Self::TooLong(_) => ("too_long", Error),
-            Self::DamagedNumber(_) => ("damaged_number", Error),
+            Self::DamagedNumber(_) | Self::DamagedId(_) => ("damaged_number", Error),
             Self::WrongTotal { .. } => ("wrong_total", Error),
-            Self::UnknownContact(_) => ("unknown_contact", Error),
-            Self::UnknownMeaning(_) | Self::UnknownUnit(_) => ("unknown_meaning", Error),
+            Self::UnknownContact(_) | Self::TwoIds { .. } => ("unknown_contact", Error),
+            Self::UnknownMeaning(_) | Self::UnknownUnit(_) | Self::UnknownRepeat(_) => {
+                ("unknown_meaning", Error)
+            }
             Self::NotOurs { .. } => ("not_ours", Error),
             Self::OwnId => ("own_id", Error),
-            Self::Conflict { .. } => ("conflict", Error),
+            Self::Conflict { .. } | Self::CountedTwice(_) => ("conflict", Error),
             Self::Credit { .. } => ("credit_note", LeftOut),
             Self::Amended { .. } => ("amended", LeftOut),
             Self::Contradicted { .. } | Self::MayBePaid { .. } => ("contradicted", LeftOut),
             Self::Correction(_) => ("correction", LeftOut),
-            Self::OtherCurrency { .. } | Self::OtherUnit(_) => ("other_currency", LeftOut),
+            Self::OtherCurrency { .. } | Self::OtherUnit(_) | Self::Converted(_) => {
+                ("other_currency", LeftOut)
+            }
             Self::Assigned { .. } => ("assigned", LeftOut),
             Self::NotAnInvoice(_) => ("not_an_invoice", LeftOut),
             Self::NotApproved { .. } => ("not_approved", LeftOut),
@@ -249,6 +297,7 @@ impl Problem {
             Self::NotAMember(_) => ("not_a_member", Note),
             Self::Repeated { .. } => ("duplicate", Note),
             Self::BadDate(_) => ("bad_date", Note),
+            Self::UnreadDates(_) => ("unread_column", Warning),
             Self::NoCountry(_) => ("no_country", Warning),
             Self::MistypedId(_) => ("bad_vat_id", Warning),
             Self::NotEnrolled(_) => ("partner_not_enrolled", Warning),

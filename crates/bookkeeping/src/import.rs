@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
 
 use gridlock_book::{Invoice, Side, normalise_firm_id, normalise_number};
+use jiff::civil::Date;
 use serde::{Deserialize, Serialize};
 
 use crate::record::{Parties, Reading};
@@ -104,6 +105,9 @@ pub struct FileSummary {
     /// The top of the table, if it is one.
     #[serde(skip)]
     pub preview: Option<Preview>,
+    /// The day that a table's titles or footnotes say it is of, or was printed on. Of several, the earliest.
+    #[serde(skip)]
+    pub printed: Option<Date>,
 }
 
 /// One side of a book in sum.
@@ -151,10 +155,8 @@ impl Import {
     /// The types, statuses and signs that need an answer, and how many documents wait for each.
     pub fn questions(&self) -> Vec<(&Question, usize)> {
         let mut counts = BTreeMap::new();
-        for finding in &self.findings {
-            if let Problem::UnknownMeaning(question) | Problem::UnknownUnit(question) = &finding.problem {
-                *counts.entry(question).or_default() += 1;
-            }
+        for question in self.findings.iter().filter_map(|it| it.problem.question()) {
+            *counts.entry(question).or_default() += 1;
         }
         counts.into_iter().collect()
     }
@@ -173,7 +175,9 @@ pub fn import(sources: &[Source], firm: Firm, settings: &Settings) -> Import {
     let mut first_einvoice = None;
     for (file, source) in sources.iter().enumerate() {
         let mut summary: Option<FileSummary> = None;
-        for (name, reading) in source.read(settings) {
+        let mut printed = None;
+        for (name, reading) in source.read(firm.currency, settings) {
+            printed = printed.into_iter().chain(reading.printed).min();
             let name: Arc<str> = name.into();
             let at = |line| Place { file: name.clone(), line };
             let needs_columns =
@@ -186,9 +190,7 @@ pub fn import(sources: &[Source], firm: Firm, settings: &Settings) -> Import {
                 if matches!(record.parties, Parties::Document { .. }) {
                     first_einvoice.get_or_insert_with(|| place.clone());
                 }
-                if let Err(problem) = review.consider(record, file, &place) {
-                    review.report(place, problem);
-                }
+                review.consider(record, file, &place);
             }
             // A workbook is described by its first sheet, or by one whose columns must be chosen.
             if summary.is_none() || needs_columns {
@@ -199,10 +201,11 @@ pub fn import(sources: &[Source], firm: Firm, settings: &Settings) -> Import {
                     invoices: 0,
                     other_lines,
                     preview,
+                    printed: None,
                 });
             }
         }
-        files.extend(summary);
+        files.extend(summary.map(|summary| FileSummary { printed, ..summary }));
     }
     if let Some(place) = first_einvoice {
         review.report(place, Problem::PaymentsUnknown);

@@ -67,11 +67,14 @@ const UNOWED_STATUSES: [&str; 10] = [
     "PAID",
 ];
 /// Of code list UNTDID 1001: invoices and debit notes that are owed to the seller.
-const INVOICE_CODES: [&str; 17] = [
-    "80", "82", "84", "218", "219", "326", "380", "383", "384", "386", "388", "389", "575", "780", "875",
-    "876", "877",
+const INVOICE_CODES: [&str; 16] = [
+    "80", "82", "84", "218", "219", "326", "380", "383", "386", "388", "389", "575", "780", "875", "876",
+    "877",
 ];
-const CREDIT_CODES: [&str; 11] = ["81", "83", "261", "262", "296", "308", "381", "396", "420", "458", "532"];
+const CREDIT_CODES: [&str; 13] =
+    ["81", "83", "261", "262", "296", "308", "381", "396", "420", "458", "502", "503", "532"];
+/// Corrections: plain, self-billed, factored, and both.
+pub(crate) const CORRECTION_CODES: [&str; 4] = ["384", "471", "472", "473"];
 
 /// What a type or a status says of a document.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -161,6 +164,10 @@ impl Question {
     pub const TYPE_CODE: &str = "type";
     /// The column that stands for text about the amounts, such as a title. They are debts if they are as they stand.
     pub const NOTE: &str = "note";
+
+    /// The column that stands for rows with one number and one amount. The value is the header of a column in which they
+    /// differ. They are debts if each is a part of the invoice, and none if each repeats the whole.
+    pub const REPEATED: &str = "repeated";
 
     pub(crate) fn new(among: impl Into<Scope>, column: &str, value: &str) -> Self {
         Self { among: among.into(), column: column.to_owned(), value: value.to_owned() }

@@ -1,22 +1,45 @@
-//! Amounts, from text to whole cents and back. No float is involved, and nothing is rounded.
+//! Amounts, from text to whole cents and back. No float is involved, and no fraction of a cent is rounded away.
 
+use std::borrow::Cow;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
 /// Signs that stand for a currency, with the currencies that use each.
-const SYMBOLS: [(&str, &[&str]); 10] = [
+const SYMBOLS: [(&str, &[&str]); 28] = [
     ("€", &["EUR"]),
     ("EURO", &["EUR"]),
+    ("EUROS", &["EUR"]),
+    ("978", &["EUR"]),
     ("£", &["GBP"]),
     ("$", &["USD", "CAD", "AUD", "NZD", "SGD", "HKD", "MXN"]),
+    ("US$", &["USD"]),
+    ("C$", &["CAD"]),
+    ("CA$", &["CAD"]),
+    ("A$", &["AUD"]),
+    ("AU$", &["AUD"]),
+    ("NZ$", &["NZD"]),
+    ("S$", &["SGD"]),
+    ("HK$", &["HKD"]),
+    ("R$", &["BRL"]),
     ("¥", &["JPY", "CNY"]),
     ("₹", &["INR"]),
+    ("₺", &["TRY"]),
+    ("₴", &["UAH"]),
     ("KR", &["SEK", "NOK", "DKK", "ISK"]),
     ("ZŁ", &["PLN"]),
+    ("ZL", &["PLN"]),
     ("KČ", &["CZK"]),
     ("FT", &["HUF"]),
+    ("FR", &["CHF"]),
+    ("SFR", &["CHF"]),
+    ("LEI", &["RON"]),
+    ("ЛВ", &["BGN"]),
 ];
+/// Beside an amount, these stand for a minus. Alone, they stand for zero.
+const DASHES: [char; 4] = ['-', '\u{2212}', '\u{2013}', '\u{2014}'];
+/// So many digits after the cents, all 0 or all 9, are the noise of a binary fraction: `90.4000000000001`.
+const NOISE_DIGITS: usize = 5;
 
 /// Codes and signs that are taken for a currency where they stand among words. None is a common word itself.
 const CURRENCY_WORDS: [&str; 33] = [
@@ -39,7 +62,8 @@ impl DecimalMark {
     /// The mark that a file's amounts prove, if some prove one and none proves the other.
     pub(crate) fn infer<'a>(amounts: impl Iterator<Item = &'a str>) -> Option<Self> {
         let mut proofs = amounts.filter_map(|text| {
-            let digits = Written::split(text)?.digits;
+            let written = Written::split(text)?;
+            let digits = &*written.digits;
             match (cents(digits, Self::Point), cents(digits, Self::Comma)) {
                 // `12.345` is not a whole number of cents with a point, but that proves no comma.
                 _ if is_ambiguous(digits) => None,
@@ -72,9 +96,9 @@ pub(crate) enum AmountError {
 pub(crate) fn parse_amount(text: &str, mark: Option<DecimalMark>) -> Result<Amount, AmountError> {
     let Written { digits, is_negative, currency } = Written::split(text).ok_or(AmountError::Unreadable)?;
     let cents = match mark {
-        Some(mark) => cents(digits, mark),
-        None if is_ambiguous(digits) => return Err(AmountError::Ambiguous),
-        None => cents(digits, DecimalMark::Point).or_else(|| cents(digits, DecimalMark::Comma)),
+        Some(mark) => cents(&digits, mark),
+        None if is_ambiguous(&digits) => return Err(AmountError::Ambiguous),
+        None => cents(&digits, DecimalMark::Point).or_else(|| cents(&digits, DecimalMark::Comma)),
     };
     let cents = cents.ok_or(AmountError::Unreadable)?;
     Ok(Amount { cents: if is_negative { -cents } else { cents }, currency })
@@ -91,35 +115,72 @@ pub(crate) fn currency_named_in(text: &str) -> Option<&'static str> {
     let text = text.to_uppercase();
     let words = Vec::from_iter(text.split(|c: char| !c.is_alphabetic()).filter(|word| !word.is_empty()));
     let is_word = |code: &&str| words.contains(code);
-    let mut signs = SYMBOLS.iter().map(|(sign, _)| *sign).filter(|sign| !sign.contains(char::is_alphabetic));
+    let mut signs = ["€", "£", "$", "¥", "₹"].into_iter();
     CURRENCY_WORDS.into_iter().find(is_word).or_else(|| signs.find(|sign| text.contains(sign)))
+}
+
+/// The currency signs of Unicode.
+pub(crate) fn is_sign(c: char) -> bool {
+    matches!(c, '$' | '¢'..='¥' | '֏' | '\u{60b}' | '৲' | '৳' | '૱' | '௹' | '฿' | '៛' | '\u{20a0}'..='\u{20cf}')
+        || matches!(c, '\u{fdfc}' | '﹩' | '＄' | '￠' | '￡' | '￥' | '￦')
 }
 
 /// An amount taken apart.
 struct Written<'a> {
-    digits: &'a str,
+    digits: Cow<'a, str>,
     is_negative: bool,
     currency: String,
 }
 
 impl<'a> Written<'a> {
     fn split(text: &'a str) -> Option<Self> {
-        let is_digit = |c: char| c.is_ascii_digit();
-        let (first, last) = (text.find(is_digit)?, text.rfind(is_digit)?);
-        let first = first - usize::from(text[..first].ends_with(['.', ',']));
-        let around = text[..first].chars().chain(text[last + 1..].chars()).filter(|c| !c.is_whitespace());
-        let (signs, currency): (String, String) = around.partition(|c| "()+-\u{2212}".contains(*c));
-        let is_negative = match signs.as_str() {
+        let (before, digits, after) = around_digits(text)?;
+        let is_visible = |c: &char| !c.is_whitespace() && !matches!(c, '\u{200b}'..='\u{200f}' | '\u{feff}');
+        let around = before.chars().chain(after.chars()).filter(is_visible);
+        let (signs, currency): (String, String) =
+            around.partition(|c| "()+".contains(*c) || DASHES.contains(c));
+        let is_negative = match signs.replace(DASHES, "-").as_str() {
             "" | "+" => false,
-            "-" | "\u{2212}" | "()" => true,
+            "-" | "()" => true,
             _ => return None,
         };
         // Anything else, such as the `CR` of `12.00 CR` or the `k` of `5k`, would change the amount.
+        let short = currency.strip_suffix('.').filter(|it| !it.is_empty()).unwrap_or(&currency);
         let is_currency = currency.is_empty()
             || (currency.len() == 3 && currency.bytes().all(|byte| byte.is_ascii_uppercase()))
-            || SYMBOLS.iter().any(|(sign, _)| *sign == currency.to_uppercase());
-        is_currency.then_some(Self { digits: &text[first..=last], is_negative, currency })
+            || (currency.chars().count() == 1 && currency.starts_with(is_sign))
+            || CURRENCY_WORDS.contains(&&*currency.to_uppercase())
+            || SYMBOLS.iter().any(|(sign, _)| *sign == short.to_uppercase());
+        is_currency.then(|| Self { digits, is_negative, currency: short.to_owned() })
     }
+}
+
+/// What stands before an amount's digits, those, and what stands after them. A dash may stand for all of them, as in
+/// `- €`, or for the cents, as in `12,-`.
+fn around_digits(text: &str) -> Option<(&str, Cow<'_, str>, &str)> {
+    let is_digit = |c: char| c.is_ascii_digit();
+    let (Some(first), Some(last)) = (text.find(is_digit), text.rfind(is_digit)) else {
+        let (before, after) = text.split_once(DASHES)?;
+        return Some((before, "0".into(), after.trim_start_matches(DASHES)));
+    };
+    // The full stop of `Fr.12` is no decimal mark.
+    let has_mark =
+        text[..first].strip_suffix(['.', ',']).is_some_and(|it| !it.ends_with(char::is_alphabetic));
+    let first = first - usize::from(has_mark);
+    let (before, digits, after) = (&text[..first], &text[first..=last], &text[last + 1..]);
+    if let Some(dashes) = after.strip_prefix(['.', ',']).filter(|it| it.starts_with(DASHES)) {
+        return Some((
+            before,
+            format!("{digits}{}00", &after[..1]).into(),
+            dashes.trim_start_matches(DASHES),
+        ));
+    }
+    // What a spreadsheet leaves of a paid bill: `1.13686837721616E-13`.
+    let is_noise = digits.split_once("E-").or(digits.split_once("e-")).is_some_and(|(mantissa, exponent)| {
+        mantissa.replace(',', ".").parse::<f64>().is_ok_and(|it| it < 10.0)
+            && exponent.parse().is_ok_and(|it: usize| it > 2 + NOISE_DIGITS)
+    });
+    Some((before, if is_noise { "0" } else { digits }.into(), after))
 }
 
 /// `1,234` and `12.500`: one mark, with three digits after it.
@@ -147,12 +208,18 @@ fn cents(digits: &str, mark: DecimalMark) -> Option<i64> {
             return None;
         }
     }
-    if fraction.bytes().skip(2).any(|byte| byte != b'0') {
+    let beyond_cents = fraction.as_bytes().get(2..).unwrap_or_default();
+    let is_noise = |digit| {
+        beyond_cents.starts_with(&[digit; NOISE_DIGITS]) && beyond_cents.iter().all(u8::is_ascii_digit)
+    };
+    if !(beyond_cents.iter().all(|&byte| byte == b'0') || is_noise(b'0') || is_noise(b'9')) {
         return None;
     }
     let hundredths = fraction.chars().chain(['0'; 2]).take(2);
     let mut digits = groups.iter().flat_map(|group| group.chars()).chain(hundredths);
-    digits.try_fold(0i64, |cents, digit| cents.checked_mul(10)?.checked_add(digit.to_digit(10)?.into()))
+    let cents =
+        digits.try_fold(0i64, |cents, digit| cents.checked_mul(10)?.checked_add(digit.to_digit(10)?.into()));
+    cents?.checked_add(is_noise(b'9').into())
 }
 
 /// Shows cents as `1,234.50`, or with `{:#}` as `1234.50` for programs.
@@ -225,7 +292,7 @@ mod tests {
     #[test]
     fn refuses_rather_than_guesses() {
         for text in
-            ["", "-", "1.2E+5", "12.00 CR", "5k", "1,2,3", "1234.567", "(5", "--5", "1 2", &"9".repeat(30)]
+            ["", "-x", "1.2E+5", "12.00 CR", "5k", "1,2,3", "1234.567", "(5", "--5", "1 2", &"9".repeat(30)]
         {
             assert_eq!(read(text, None), Err(AmountError::Unreadable), "{text}");
         }

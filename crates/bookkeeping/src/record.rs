@@ -17,6 +17,8 @@ pub(crate) struct Reading {
     pub other_lines: Vec<usize>,
     /// The top of a table, for choosing its columns.
     pub preview: Option<Preview>,
+    /// The day that its titles say it is of.
+    pub printed: Option<Date>,
 }
 
 impl Reading {
@@ -35,15 +37,15 @@ pub(crate) struct Record {
     pub amount_cents: i64,
     /// A code or a sign. Empty means the cooperative's own.
     pub currency: String,
-    /// Why its amount may be in another currency all the same, or in thousands.
-    pub doubt_of_unit: Option<Box<Problem>>,
+    /// What keeps it out even if it is a debt to a known firm. Most are questions, and all are told at once.
+    pub doubts: Vec<Problem>,
     pub issued: Option<Date>,
     pub due: Option<Date>,
     /// The numbers of earlier invoices that this document corrects or credits.
     pub amends: Vec<String>,
 }
 
-#[derive(Clone)]
+#[derive(Clone, PartialEq)]
 pub(crate) enum Kind {
     Invoice,
     /// An e-invoice that may replace or include earlier ones.

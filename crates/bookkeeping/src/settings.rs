@@ -6,7 +6,7 @@ use gridlock_book::normalise_firm_id;
 use serde::{Deserialize, Serialize};
 
 use crate::meaning::Meaning;
-use crate::{DateOrder, DecimalMark, Question};
+use crate::{DateOrder, DecimalMark, Question, Scope};
 
 /// A firm's contacts, column mappings and answers. They never leave its machine.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -133,6 +133,15 @@ impl Settings {
     pub(crate) fn meaning(&self, question: &Question) -> Option<Meaning> {
         let &(_, is_debt) = self.meanings.iter().find(|(answered, _)| answered.is_same_as(question))?;
         Some(if is_debt { Meaning::Debt } else { Meaning::NoDebt })
+    }
+
+    /// Its answers about text around the amounts.
+    pub(crate) fn notes(&self, among: Scope) -> impl Iterator<Item = (&Question, Meaning)> {
+        let notes = self
+            .meanings
+            .iter()
+            .filter(move |(it, _)| it.among == among && key(&it.column) == key(Question::NOTE));
+        notes.map(|(question, is_debt)| (question, if *is_debt { Meaning::Debt } else { Meaning::NoDebt }))
     }
 
     /// Remembers the encoding of files that do not show theirs.

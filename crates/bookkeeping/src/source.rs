@@ -12,6 +12,35 @@ use crate::record::Reading;
 use crate::table::Row;
 use crate::{MAX_FILE_BYTES, Problem, Settings, einvoice, encoding, one_line, pdf, table, workbook};
 
+const HIDDEN_NAMES: [&str; 12] = [
+    "desktop.ini",
+    "thumbs.db",
+    "thumbs.db:encryptable",
+    "ehthumbs.db",
+    "ehthumbs_vista.db",
+    "$recycle.bin",
+    "system volume information",
+    "__macosx",
+    "icon\r",
+    "@eadir",
+    "#recycle",
+    "lost+found",
+];
+const HIDDEN_ENDINGS: [&str; 12] = [
+    "~",
+    ".tmp",
+    ".temp",
+    ".swp",
+    ".lock",
+    ".part",
+    ".partial",
+    ".crdownload",
+    ".download",
+    ".lnk",
+    ".url",
+    "zone.identifier",
+];
+
 /// A file to read invoices from. Its content decides how it is read, but what is named as an e-invoice is never read
 /// as a table.
 #[derive(Clone)]
@@ -29,7 +58,8 @@ pub(crate) enum Content<'a> {
     Table(Cow<'a, str>),
     /// Each sheet's name and rows.
     Workbook(Vec<(String, Vec<Row>)>),
-    Xml(String),
+    /// One e-invoice. A PDF may have it in several versions.
+    Xml(Vec<String>),
 }
 
 /// A file or folder could not be opened.
@@ -51,6 +81,15 @@ impl Source {
         [".pdf", ".xml"].iter().any(|it| name.to_lowercase().ends_with(it))
     }
 
+    /// Whether a file or a folder of this name is one that a system or a program keeps for itself, or has not finished
+    /// writing. Within a folder, those are passed over.
+    pub fn is_hidden(name: &str) -> bool {
+        let name = name.to_lowercase();
+        HIDDEN_NAMES.contains(&name.as_str())
+            || name.starts_with(['.', '~'])
+            || HIDDEN_ENDINGS.iter().any(|it| name.ends_with(it))
+    }
+
     /// A file, or every file in a folder and below it that is not hidden, in order of name.
     pub fn gather(path: &Path) -> Result<Vec<Self>, SourceError> {
         let failed = |source| SourceError { path: path.to_owned(), source };
@@ -63,7 +102,7 @@ impl Source {
         }
         let mut entries =
             fs::read_dir(path).and_then(Iterator::collect::<io::Result<Vec<_>>>).map_err(failed)?;
-        entries.retain(|entry| !entry.file_name().as_encoded_bytes().starts_with(b"."));
+        entries.retain(|entry| !Self::is_hidden(&entry.file_name().to_string_lossy()));
         entries.sort_by_key(fs::DirEntry::file_name);
         let mut sources = Vec::new();
         for entry in entries {
@@ -78,24 +117,26 @@ impl Source {
     }
 
     /// Each part of the file, with the name for its findings. Only a workbook has several.
-    pub(crate) fn read(&self, settings: &Settings) -> Vec<(String, Reading)> {
-        // A library that panics over one file must not end a program that runs unattended.
-        catch_unwind(|| self.read_parts(settings))
+    pub(crate) fn read(&self, currency: &str, settings: &Settings) -> Vec<(String, Reading)> {
+        // A library that panics over one file must not end a program that runs unattended. WebAssembly cannot unwind,
+        // so the page starts its program anew instead.
+        catch_unwind(|| self.read_parts(currency, settings))
             .unwrap_or_else(|_| vec![(self.name.clone(), Reading::failed(1, Problem::Damaged))])
     }
 
-    fn read_parts(&self, settings: &Settings) -> Vec<(String, Reading)> {
+    fn read_parts(&self, currency: &str, settings: &Settings) -> Vec<(String, Reading)> {
+        let reader = table::Reader { side: self.side, currency, settings };
         let reading = match self.content(settings) {
-            Ok(Content::Table(text)) => table::read_text(&text, self.side, settings),
+            Ok(Content::Table(text)) => reader.text(&text),
             Ok(Content::Workbook(sheets)) => {
                 let read = |(sheet, rows): &(String, Vec<Row>)| {
                     let name =
                         if sheets.len() > 1 { format!("{}[{sheet}]", self.name) } else { self.name.clone() };
-                    (name, table::read_sheet(sheet, rows, self.side, settings))
+                    (name, reader.sheet(sheet, rows))
                 };
                 return sheets.iter().map(read).collect();
             }
-            Ok(Content::Xml(text)) => einvoice::read(&text, settings),
+            Ok(Content::Xml(versions)) => einvoice::read(&versions, settings),
             Err((line, problem)) => Reading::failed(line, problem),
         };
         vec![(self.name.clone(), reading)]
@@ -112,11 +153,15 @@ impl Source {
             }
             [0xd0, 0xcf, 0x11, 0xe0, ..] => Err((1, Problem::Spreadsheet)),
             bytes if pdf::is_one(bytes) => {
-                let xml = pdf::einvoice(bytes).map_err(|problem| (1, problem))?;
-                Ok(Content::Xml(encoding::decode(&xml, settings)?.into_owned()))
+                let versions = pdf::einvoices(bytes).map_err(|problem| (1, problem))?;
+                let texts = versions.iter().map(|xml| Ok(encoding::decode(xml, settings)?.into_owned()));
+                texts.collect::<Result<_, _>>().map(Content::Xml)
+            }
+            bytes if !encoding::is_text(bytes) => {
+                Err((1, if is_named_as_einvoice { Problem::Damaged } else { Problem::NotText }))
             }
             bytes => match encoding::decode(bytes, settings)? {
-                text if text.trim_start().starts_with('<') => Ok(Content::Xml(text.into_owned())),
+                text if text.trim_start().starts_with('<') => Ok(Content::Xml(vec![text.into_owned()])),
                 _ if is_named_as_einvoice => Err((1, Problem::Damaged)),
                 text => Ok(Content::Table(text)),
             },

@@ -1,5 +1,6 @@
 //! Files as accounting packages write them, and as people damage them.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 
 use gridlock_book::Side;
@@ -84,9 +85,11 @@ fn quickbooks_reports() {
     assert_eq!(findings(&payables), "8 not_a_member, 11 credit_note, 12 not_an_invoice");
 
     let receivables = read(&text("quickbooks-open-invoices.csv"));
-    assert_eq!(invoices(&receivables), ["Receivable DE833333333 318 381500 2026-12-02"]);
-    assert_eq!(findings(&receivables), "7 unknown_contact, 10 not_an_invoice");
-    assert_eq!(receivables.unknown_contacts.keys().collect::<Vec<_>>(), ["Terrace"]);
+    assert_eq!(
+        invoices(&receivables),
+        ["Receivable DE833333333 318 381500 2026-12-02", "Receivable DE833333333 1042 20000 2026-12-14"]
+    );
+    assert_eq!(findings(&receivables), "10 not_an_invoice");
 }
 
 #[test]
@@ -282,8 +285,9 @@ proptest! {
         }
         let file = chars.concat();
         let import = read(&file);
-        let is_about_a_row = |code| !["bad_date", "wrong_total", "no_country"].contains(&code);
-        let reported = import.findings.iter().filter(|finding| is_about_a_row(finding.problem.code())).count();
+        let is_about_a_row = |code| !["bad_date", "wrong_total", "no_country", "unread_column"].contains(&code);
+        let reported = import.findings.iter().filter(|finding| is_about_a_row(finding.problem.code()));
+        let reported = BTreeSet::from_iter(reported.map(|finding| finding.place.line)).len();
         let filled = file.split(['\r', '\n']).filter(|line| !line.trim_matches([',', ' ']).is_empty()).count();
         let accounted = import.items.len() + reported + import.files[0].other_lines.len();
         // These two are reported once for the whole file.

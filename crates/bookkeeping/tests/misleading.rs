@@ -156,8 +156,6 @@ fn a_paid_row_counts_under_another_id_of_the_same_name() {
         added.check_against([&listed]);
         assert_eq!(added.closed.contains(&(Payable, "DE1".into(), "41".into())), is_paid, "{name}");
     }
-    // One file that has both means two firms.
-    assert_eq!(rows(&[&format!("{open}\npayable,AT2,Mill,41,-1.00")]).items.len(), 1);
 }
 
 /// Whether the Mill's bill 41 is still offered in full after these rows of another file.
@@ -176,24 +174,19 @@ fn a_paid_row_counts_under_another_id_and_another_name() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: a part payment under another id leaves the whole bill offered")]
 fn a_partly_paid_row_counts_under_another_id_of_the_same_name() {
-    let is_offered = is_offered_despite("payable,AT2,Mill,41,4.00");
-    assert!(!is_offered, "known bug: a part payment under another id leaves the whole bill offered");
+    assert!(!is_offered_despite("payable,AT2,Mill,41,4.00"));
 }
 
-/// A fix must also replace the last assertion of `a_paid_row_counts_under_another_id_of_the_same_name`.
 #[test]
-#[should_panic(expected = "known bug: a payment under another id in the bill's own file leaves it offered")]
-fn a_payment_counts_under_another_id_in_the_bills_own_file() {
-    let is_offered_beside = |id| {
-        let rows = format!("payable,DE1,Mill,41,10.00\npayable,{id},Mill,41,-10.00");
-        let file = Source::new("file", format!("side,counterparty,name,number,amount\n{rows}").into());
-        import(&[file], FIRM, &settings()).items.iter().any(|it| it.invoice.amount_cents == 1000)
-    };
-    assert!(!is_offered_beside("DE1") && !is_offered_despite("payable,AT2,Mill,41,-10.00"));
-    let is_offered = is_offered_beside("AT2");
-    assert!(!is_offered, "known bug: a payment under another id in the bill's own file leaves it offered");
+fn one_name_and_number_under_two_ids_wait_until_the_firm_says_whether_they_are_one_firm() {
+    let file = "side,counterparty,name,number,amount\npayable,DE1,Mill,41,10.00\npayable,AT2,Mill,41,-10.00";
+    let mut settings = settings();
+    assert_eq!(read_with(&settings, None, file), "unknown_contact, credit_note");
+    settings.set_contact("AT2", Some("DE1")).unwrap();
+    assert_eq!(read_with(&settings, None, file), "contradicted, credit_note");
+    settings.set_contact("AT2", Some("AT2")).unwrap();
+    assert_eq!(read_with(&settings, None, file), "Payable 41 1000, credit_note");
 }
 
 #[test]
@@ -511,16 +504,22 @@ fn a_unit_is_seen_in_a_known_report_a_header_a_heading_a_column_and_a_sheets_nam
 
 #[test]
 fn a_title_is_asked_about_once_whatever_its_date() {
-    let file = |title: &str| format!("Baker Ltd\n{title}\nFirm,Ref,Open\nMill,1,1.00");
-    let source = Source { side: Some(Payable), ..Source::new("file", file("Open on 5 January 2027").into()) };
+    let file = |title: &str| format!("Baker\n{title}\nFirm,Ref,Open\nMill,1,1.00");
+    let source =
+        Source { side: Some(Payable), ..Source::new("file", file("Unsettled on 5 January 2027").into()) };
     let mut settings = settings();
     let question = import(&[source], FIRM, &settings).questions()[0].0.clone();
-    assert_eq!(question.value, "Baker Ltd / Open on");
+    assert_eq!(question.value, "Baker / Unsettled on");
     for (is_debt, expected) in [(false, "other_currency"), (true, "Payable 1 100")] {
         settings.set_meaning(question.clone(), Some(is_debt));
-        assert_eq!(read_with(&settings, Some(Payable), file("Open on Monday 15 February 2027")), expected);
+        assert_eq!(
+            read_with(&settings, Some(Payable), file("Unsettled on Monday 15 February 2027")),
+            expected
+        );
     }
-    for changed in ["Open on 5 January 2027 (Tsd.)", "Open on 5 January 2027 £", "Open on 5.1.2027 /1000"] {
+    for changed in
+        ["Unsettled on 5 January 2027 (Tsd.)", "Unsettled on 5 January 2027 £", "Unsettled on 5.1.2027 /1000"]
+    {
         assert_eq!(read_with(&settings, Some(Payable), file(changed)), "unknown_meaning", "{changed}");
     }
 }

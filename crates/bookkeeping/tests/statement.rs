@@ -58,3 +58,32 @@ fn json_has_equal_totals_and_untouched_text() {
     assert_eq!(json["receivables"]["setoff_cents"], 189_040);
     assert_eq!((&json["run"], &json["invoices"][1]["number"]), (&7.into(), &"-7".into()));
 }
+
+fn last_csv_row(summed_from: Option<u64>) -> String {
+    let [cooperative, firm, currency, date] = ["Rhine", "1", "EUR", "2027-01-04"].map(String::from);
+    let lines = Side::BOTH.map(|side| {
+        let [counterparty, name, number, issued, due] = ["007", "1e5", "0042", "", ""].map(String::from);
+        let invoice = Invoice { side, counterparty, number, amount_cents: 5, name, issued, due };
+        (invoice, Line { open_cents: 5, setoff_cents: 5, told: gridlock_book::Told::Nothing })
+    });
+    let heading = Heading { cooperative, firm, currency, run: 5, summed_from, incomplete: false, date };
+    let mut csv = Vec::new();
+    Statement::new(heading, lines, |_, _| None).unwrap().write_csv(&mut csv).unwrap();
+    String::from_utf8(csv).unwrap().lines().last().unwrap().to_owned()
+}
+
+#[test]
+fn csv_has_ids_names_and_numbers_as_text_although_they_look_like_quantities() {
+    assert_eq!(
+        last_csv_row(None),
+        r#""2027-01-04","receivable","007","1e5","0042","EUR",0.05,0.05,0.00,"Gridlock run 5""#
+    );
+}
+
+#[test]
+fn csv_of_a_sum_names_its_runs_and_warns_of_what_was_booked() {
+    assert!(
+        last_csv_row(Some(2))
+            .ends_with(r#","Gridlock runs 2 to 5 (sum: leave out what you have booked of it already)""#)
+    );
+}

@@ -37,8 +37,8 @@ pub(crate) fn is_one(bytes: &[u8]) -> bool {
     find(&bytes[..bytes.len().min(1028)], b"%PDF").is_some()
 }
 
-/// The XML, if the PDF has exactly one such attachment.
-pub(crate) fn einvoice(bytes: &[u8]) -> Result<Vec<u8>, Problem> {
+/// The XML of each such attachment. Some PDFs have their invoice in two versions of the standard.
+pub(crate) fn einvoices(bytes: &[u8]) -> Result<Vec<Vec<u8>>, Problem> {
     let room = Room::to_unpack(bytes).0;
     let budget = || Budget {
         packed: Room(2 * bytes.len() + SPARE_PACKED_BYTES),
@@ -47,7 +47,7 @@ pub(crate) fn einvoice(bytes: &[u8]) -> Result<Vec<u8>, Problem> {
     };
     let shown = LazyCell::new(|| shown::read(bytes, budget()));
     let found = scan(bytes, |object| shown.as_ref().ok()?.numbers.get(&object).copied(), budget())?;
-    if found == shown.as_ref().map_err(Problem::clone)?.invoice {
+    if found == shown.as_ref().map_err(Problem::clone)?.invoices {
         Ok(found)
     } else {
         Err(Problem::TwoInvoices)
@@ -59,7 +59,7 @@ fn scan(
     bytes: &[u8],
     length_in: impl Fn(u32) -> Option<usize>,
     mut budget: Budget,
-) -> Result<Vec<u8>, Problem> {
+) -> Result<Vec<Vec<u8>>, Problem> {
     let (mut plain, mut streams) = (Vec::new(), Vec::new());
     // What follows the last stream. The objects of a PDF that is attached inside one are not this file's.
     let mut rest = bytes.len();
@@ -95,7 +95,7 @@ fn scan(
         let object = search.budget.object(text)?.0;
         search.look_in(&object, MAX_DEPTH)?;
     }
-    search.the_invoice()
+    search.invoices()
 }
 
 /// By its number, each version of an object, with whatever follows it.
@@ -240,7 +240,7 @@ impl<'a> Search<'a> {
         if texts.len() > MAX_VERSIONS { Err(Problem::TooBig) } else { Ok(texts) }
     }
 
-    fn the_invoice(mut self) -> Result<Vec<u8>, Problem> {
+    fn invoices(mut self) -> Result<Vec<Vec<u8>>, Problem> {
         let mut found = BTreeSet::new();
         for number in std::mem::take(&mut self.attachments) {
             for text in self.texts(number)? {
@@ -249,7 +249,7 @@ impl<'a> Search<'a> {
                 }
             }
         }
-        the_only(found)
+        versions(found)
     }
 }
 
@@ -260,9 +260,12 @@ fn is_known_name(name: &Object) -> bool {
     NAMES.iter().any(|known| ascii.eq_ignore_ascii_case(known.as_bytes()))
 }
 
-fn the_only(mut invoices: BTreeSet<Cow<[u8]>>) -> Result<Vec<u8>, Problem> {
-    let invoice = invoices.pop_first().ok_or(Problem::Pdf)?;
-    if invoices.is_empty() { Ok(invoice.into_owned()) } else { Err(Problem::TwoInvoices) }
+fn versions(found: BTreeSet<Cow<[u8]>>) -> Result<Vec<Vec<u8>>, Problem> {
+    match found.len() {
+        0 => Err(Problem::Pdf),
+        count if count > NAMES.len() => Err(Problem::TwoInvoices),
+        _ => Ok(found.into_iter().map(Cow::into_owned).collect()),
+    }
 }
 
 fn number(dictionary: &Dict, key: &str) -> Option<usize> {

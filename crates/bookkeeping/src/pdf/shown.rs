@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use hayro_syntax::object::{Dict, MaybeRef, Name, Object, ObjectIdentifier};
 use hayro_syntax::reader::{Reader, ReaderExt};
 
-use super::{Budget, MAX_OBJECTS, as_number, find, is_known_name, number, packed_objects, the_only};
+use super::{Budget, MAX_OBJECTS, as_number, find, is_known_name, number, packed_objects, versions};
 use crate::Problem;
 use crate::bounds::Room;
 
@@ -23,7 +23,7 @@ enum Place {
 }
 
 pub(super) struct Shown {
-    pub invoice: Vec<u8>,
+    pub invoices: Vec<Vec<u8>>,
     /// The objects in force that are whole numbers.
     pub numbers: HashMap<u32, usize>,
 }
@@ -62,7 +62,7 @@ pub(super) fn read(bytes: &[u8], budget: Budget) -> Result<Shown, Problem> {
     }
     let value = |text: &[u8]| next_number(&mut Reader::new(&text[..text.len().min(MAX_HEADER_BYTES)])).ok();
     let numbers = texts.iter().filter_map(|(&object, text)| Some((object, value(text)?))).collect();
-    Ok(Shown { invoice: Document { texts, budget }.invoice(&trailer)?, numbers })
+    Ok(Shown { invoices: Document { texts, budget }.invoices(&trailer)?, numbers })
 }
 
 /// Its number, and whatever follows its `obj`.
@@ -226,7 +226,7 @@ struct Document<'a> {
 }
 
 impl<'a> Document<'a> {
-    fn invoice(mut self, trailer: &Dict<'a>) -> Result<Vec<u8>, Problem> {
+    fn invoices(mut self, trailer: &Dict<'a>) -> Result<Vec<Vec<u8>>, Problem> {
         let catalogue = self.dictionary(trailer, "Root")?;
         let names = self.dictionary(&catalogue, "Names")?;
         let (mut nodes, mut room) = (vec![self.dictionary(&names, "EmbeddedFiles")?], Room(MAX_NODES));
@@ -244,7 +244,7 @@ impl<'a> Document<'a> {
             let (object, after) = self.budget.object(self.texts.get(&stream).ok_or(Problem::Pdf)?)?;
             found.extend(self.budget.stream(&object.into_dict().ok_or(Problem::Pdf)?, after)?);
         }
-        the_only(found)
+        versions(found)
     }
 
     /// Of the files in a list.

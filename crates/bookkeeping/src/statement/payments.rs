@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::io;
 
-use super::{Statement, side_name};
+use super::{Heading, Statement, side_name};
 use crate::Money;
 
 const HEADER: [&str; 10] = [
@@ -25,30 +25,47 @@ impl Statement {
     pub fn write_csv(&self, mut out: impl io::Write) -> io::Result<()> {
         // Without a byte order mark, Excel garbles every name with an accent.
         out.write_all("\u{feff}".as_bytes())?;
-        let mut csv = csv::WriterBuilder::new().quote_style(csv::QuoteStyle::NonNumeric).from_writer(out);
-        csv.write_record(HEADER)?;
-        let caveat = if self.heading.incomplete { " (incomplete sum)" } else { "" };
-        let reference = format!("Gridlock run {}{caveat}", self.heading.run);
+        let mut csv = csv::WriterBuilder::new().quote_style(csv::QuoteStyle::Never).from_writer(out);
+        csv.write_record(HEADER.map(text))?;
+        let reference = text(&self.reference());
         for row in self.invoices.iter().filter(|row| row.sums.setoff_cents > 0) {
-            let [open, setoff, remainder] =
-                [row.sums.open_cents, row.sums.setoff_cents, row.sums.remainder_cents]
-                    .map(|cents| format!("{:#}", Money::cents(cents)));
-            let cells = [
-                &self.heading.date,
-                side_name(row.side),
-                &row.counterparty,
-                &row.name,
-                &row.number,
-                &self.heading.currency,
-                &open,
-                &setoff,
-                &remainder,
-                &reference,
-            ];
-            csv.write_record(cells.map(|cell| inert(cell).into_owned()))?;
+            let amount = |cents: u64| format!("{:#}", Money::cents(cents));
+            csv.write_record([
+                text(&self.heading.date),
+                text(side_name(row.side)),
+                text(&row.counterparty),
+                text(&row.name),
+                text(&row.number),
+                text(&self.heading.currency),
+                amount(row.sums.open_cents),
+                amount(row.sums.setoff_cents),
+                amount(row.sums.remainder_cents),
+                reference.clone(),
+            ])?;
         }
         csv.flush()
     }
+
+    /// A sum of erased statements may repeat setoffs that were booked, so it must not pass for its last run.
+    fn reference(&self) -> String {
+        let Heading { run, summed_from, incomplete, .. } = self.heading;
+        let runs = match summed_from.filter(|&first| first < run) {
+            Some(first) => format!("runs {first} to {run}"),
+            None => format!("run {run}"),
+        };
+        match summed_from {
+            None => format!("Gridlock {runs}"),
+            Some(_) if incomplete => {
+                format!("Gridlock {runs} (incomplete sum: book only down to the remainder)")
+            }
+            Some(_) => format!("Gridlock {runs} (sum: leave out what you have booked of it already)"),
+        }
+    }
+}
+
+/// In quotation marks, also if it has only digits: invoice `0042` is not the number 42.
+fn text(cell: &str) -> String {
+    format!("\"{}\"", inert(cell).replace('"', "\"\""))
 }
 
 /// A supplier chooses the name and number on its e-invoice, and a spreadsheet would run one that

@@ -1,14 +1,17 @@
 //! Which column holds what: the layouts that are built in, and the user's own.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use gridlock_book::Side;
 
 use super::rows::Row;
-use super::units::{is_currency_label, is_unit};
+use super::sides::side_named;
 use crate::Field::{self, Amount, Counterparty, Currency, Due, Issued, Name, Number, Status, Type};
-use crate::money::currency_named_in;
+use crate::date::parse_date;
+use crate::meaning::Meaning;
+use crate::money::parse_amount;
 use crate::settings::key;
+use crate::words::WordList;
 use crate::{DateOrder, DecimalMark, Mapping};
 
 /// How a file is built around its invoices.
@@ -139,6 +142,19 @@ const ALWAYS_READ: [(Field, &[&str]); 4] = [
     ),
 ];
 
+/// Parts of the header of due dates. Without those, a bill cannot drop out before it is paid.
+static DUE_WORDS: WordList = WordList::new(
+    "DUE PAYBY PAYABLEBY MATURITY DEADLINE FALLIG FAELLIG ZAHLBAR ZAHLUNGSZIEL ECHEANCE VENCIM SCADENZ VERVAL \
+     FORFALL FORFALD ZAPAD DOSPIJ SPLATN TERMINPL",
+);
+/// Parts of other headers that have one of those.
+static OTHER_DUE_WORDS: WordList =
+    WordList::new("DISC SKONTO ESCOMPTE OVERDUE PASTDUE DAYS AMOUNT BALANCE UBERFALLIG");
+static ISSUED_HEADERS: WordList = WordList::new(
+    "ISSUE ISSUEDATE ISSUEDON ISSUEDDATE DATEOFISSUE DATEISSUED INVOICEDATE BILLDATE DOCUMENTDATE TRANSACTIONDATE \
+     DATE DATUM RECHNUNGSDATUM BELEGDATUM",
+);
+
 /// A layout, fitted to one file.
 pub(super) struct Layout {
     pub format: &'static str,
@@ -154,10 +170,8 @@ pub(super) struct Layout {
     pub date_order: Option<DateOrder>,
     /// What the title or the header says that the file holds.
     pub side: Option<Side>,
-    /// What the amount's header or a title says that amounts are in, or nothing.
-    pub currency: &'static str,
-    /// Columns that hold currencies, though nobody has said that they are the amount's.
-    pub more_currencies: Vec<usize>,
+    /// Whether the layout itself names the column of the amount's currency.
+    pub is_currency_chosen: bool,
     /// Another layout fits too, and would read other columns. So a person must choose.
     pub is_one_of_several: bool,
 }
@@ -174,35 +188,68 @@ impl Layout {
             let mut layout =
                 Self::choose(mappings, presets.find_map(|it| Self::of_preset(it, header)), header)?;
             layout.title_rows = at;
-            let (below, is_currency_chosen) = (&rows[at + 1..], layout.columns.contains_key(&Currency));
-            for (field, names) in ALWAYS_READ {
-                let is_free = |found: &usize| !layout.columns.values().any(|used| used == found);
-                // In German books, `Valuta` is a date.
-                let fits = |found: &usize| field != Currency || !cells(below, *found).any(is_date_or_amount);
-                let mut found = names.iter().filter_map(|name| column(header, name));
-                if let Some(found) = found.find(|it| is_free(it) && fits(it)) {
-                    layout.columns.entry(field).or_insert(found);
-                }
-            }
-            if !is_currency_chosen {
-                let is_free = |found: &usize| !layout.columns.values().any(|used| used == found);
-                layout.more_currencies =
-                    (0..header.len()).filter(|it| is_free(it) && holds_currencies(below, *it)).collect();
-            }
             let name_header = layout.columns.get(&Name).map(|&column| &header[column]);
-            let is_preset = layout.is_sign_known;
-            let names_one_side =
-                |key: &&String| !SIDE_WORDS.iter().all(|words| words.iter().any(|it| key.contains(it)));
-            let (name_header, titles) =
-                (name_header.filter(names_one_side), titles.iter().filter(names_one_side));
-            layout.side = side_named_in(name_header.into_iter(), [&["VENDOR", "SUPPLIER"], &["CUSTOMER"]])
-                .or_else(|| side_named_in(titles.clone(), TITLES))
-                .or_else(|| side_named_in(titles, QUICKBOOKS_TITLES).filter(|_| is_preset));
-            layout.currency = currency_named_in(layout.cell(&rows[at], Amount))
-                .or_else(|| rows[..at].iter().find_map(currency_of_title))
-                .unwrap_or_default();
+            layout.side = side_named(name_header, &titles, layout.is_sign_known);
             Some(layout)
         })
+    }
+
+    /// Those that would be dangerous to pass over, by their header or else by what they hold.
+    pub fn add_columns(&mut self, header: &Row, below: &[Row]) {
+        let header = &Vec::from_iter(header.cells.iter().map(key));
+        self.is_currency_chosen = self.columns.contains_key(&Currency);
+        for (field, names) in ALWAYS_READ {
+            // In German books, `Valuta` is a date. `Curr` may be what is not yet due.
+            let fits = |&found: &usize| field != Currency || !cells(below, found).any(is_date_or_amount);
+            let mut found = names.iter().filter_map(|name| column(header, name));
+            if let Some(found) = found.find(|it| !self.is_read(*it) && fits(it)) {
+                self.columns.entry(field).or_insert(found);
+            }
+        }
+        let is_preset = self.is_sign_known;
+        let holds = |column: usize, meaning: fn(&str) -> Option<Meaning>| {
+            cells(below, column).any(|cell| meaning(cell).is_some_and(|it| it != Meaning::Debt))
+        };
+        let is_side = |cell: &str| ["PAYABLE", "RECEIVABLE"].contains(&key(cell).trim_end_matches('S'));
+        for (column, name) in header.iter().enumerate() {
+            let is_dated = || !OTHER_DUE_WORDS.is_within(name) && holds_dates(below, column);
+            let field = if self.is_read(column) || cells(below, column).next().is_none() {
+                continue;
+            } else if DUE_WORDS.is_within(name) && is_dated() {
+                Due
+            } else if is_preset && ISSUED_HEADERS.has_exactly(name) && is_dated() {
+                Issued
+            } else if cells(below, column).all(is_side) {
+                Field::Side
+            } else if name.contains("STAT") && holds(column, Meaning::of_status) {
+                Status
+            } else if name.contains("TYP") && !name.contains("PAY") && holds(column, Meaning::of_type) {
+                Type
+            } else {
+                continue;
+            };
+            self.columns.entry(field).or_insert(column);
+        }
+    }
+
+    pub fn is_read(&self, column: usize) -> bool {
+        self.columns.values().any(|&read| read == column)
+    }
+
+    /// If no due dates are read: a column that may have them, under a header or in a spelling that is not understood.
+    pub fn unread_dates(&self, header: &Row, body: &[Row]) -> Option<usize> {
+        let is_no_amount = |cell: &str| {
+            cell.len() > 7 && cell.contains(char::is_numeric) && parse_amount(cell, None).is_err()
+        };
+        let may_be_due = |&column: &usize| {
+            let name = &header.cells[column];
+            let is_named_so = DUE_WORDS.is_within(name) && !OTHER_DUE_WORDS.is_within(name);
+            let has_days = || cells(body, column).any(|it| is_no_amount(it) || key(name).contains("DAT"));
+            (self.style == Style::List && holds_dates(body, column)) || (is_named_so && has_days())
+        };
+        (0..header.cells.len())
+            .filter(|&it| !self.columns.contains_key(&Due) && !self.is_read(it))
+            .find(may_be_due)
     }
 
     /// What was chosen for this very header, or else the one that reads all that the others would. Any other choice
@@ -249,10 +296,9 @@ impl Layout {
             columns: mapping.columns.iter().map(locate).collect::<Option<_>>()?,
             decimal_mark: mapping.decimal_mark,
             date_order: mapping.date_order,
-            more_currencies: Vec::new(),
+            is_currency_chosen: false,
             is_one_of_several: false,
             side: None,
-            currency: "",
         })
     }
 
@@ -271,10 +317,9 @@ impl Layout {
             columns,
             decimal_mark: None,
             date_order: None,
-            more_currencies: Vec::new(),
+            is_currency_chosen: false,
             is_one_of_several: false,
             side: None,
-            currency: "",
         })
     }
 
@@ -285,35 +330,9 @@ impl Layout {
         fields.map(|field| self.cell(header, field)).find(is_doubled)
     }
 
-    /// The columns that are not read, and have nothing but single words for a currency or a scale, or rare codes.
-    pub fn unit_columns(&self, width: usize, body: &[Row]) -> Vec<usize> {
-        let is_read =
-            |column: &usize| self.columns.values().chain(&self.more_currencies).any(|it| it == column);
-        let is_word = |cell: &str| cell.len() > 1 && cell.chars().all(char::is_alphabetic);
-        let has_units = |&column: &usize| {
-            let mut distinct = BTreeSet::new();
-            cells(body, column).all(|cell| !distinct.insert(cell) || (is_word(cell) && is_unit(cell)))
-                && !distinct.is_empty()
-        };
-        (0..width).filter(|column| !is_read(column) && has_units(column)).collect()
-    }
-
     /// Whether a column says who the other firm is. Otherwise the headings do.
     pub fn names_contacts(&self) -> bool {
         [Name, Counterparty].iter().any(|field| self.columns.contains_key(field))
-    }
-
-    /// Of a heading such as `Currency: USD`, or `USD` where that cannot be a firm's name.
-    pub fn currency_of_heading(&self, heading: &str) -> Option<&'static str> {
-        let (label, code) = heading.rsplit_once([' ', ':']).unwrap_or(("", heading));
-        let is_labelled = is_currency_label(label);
-        as_currency(code).filter(|_| is_labelled || (label.is_empty() && self.names_contacts()))
-    }
-
-    /// If a workbook's cell is not text: the currency that its format shows, or nothing.
-    pub fn number_in(&self, row: &Row, field: Field) -> Option<&'static str> {
-        let column = self.columns.get(&field)?;
-        row.numbers.iter().find(|(at, _)| at == column).map(|&(_, currency)| currency)
     }
 
     /// A row's cell for a field, or nothing if there is no such column.
@@ -333,52 +352,12 @@ fn cells(rows: &[Row], column: usize) -> impl Iterator<Item = &str> {
 
 /// And not a currency's number, such as 978.
 fn is_date_or_amount(cell: &str) -> bool {
-    cell.len() > 3 && cell.starts_with(|c: char| c.is_ascii_digit())
+    (cell.len() != 3 && cell.starts_with(|c: char| c.is_ascii_digit())) || cell == "-"
 }
 
-/// Whatever its header is.
-fn holds_currencies(rows: &[Row], column: usize) -> bool {
-    let is_code = |cell: &str| cell.len() == 3 && cell.bytes().all(|byte| byte.is_ascii_uppercase());
-    let known = || cells(rows, column).filter_map(as_currency).count();
-    cells(rows, column).all(|cell| is_code(cell) || as_currency(cell).is_some())
-        && 2 * known() >= cells(rows, column).count().max(1)
-}
-
-/// If that is the whole text. On their own, `FT` and `KR` are types of invoices.
-pub(super) fn as_currency(text: &str) -> Option<&'static str> {
-    let is_known = |known: &&str| *known == text && !["FT", "KR"].contains(known);
-    (text.len() <= 3).then(|| currency_named_in(text).filter(is_known))?
-}
-
-/// As in `Amounts in USD` or `Currency: USD`.
-fn currency_of_title(row: &Row) -> Option<&'static str> {
-    let words = || row.filled().flat_map(|cell| cell.split([' ', ':'])).filter(|word| !word.is_empty());
-    let introduces = |word: &str| ["IN", "EN", "CURRENCY", "WAHRUNG", "VALUTA"].contains(&key(word).as_str());
-    let mut pairs = words().zip(words().skip(1));
-    pairs.find_map(|(before, word)| {
-        currency_named_in(word).filter(|_| introduces(before) || word.starts_with('('))
-    })
-}
-
-/// How the titles of payables start, and those of receivables.
-const TITLES: [&[&str]; 2] = [
-    &["AGEDPAYABLES", "APAGING", "APAGEING", "VENDORBALANCE", "SUPPLIERBALANCE"],
-    &["AGEDRECEIVABLES", "ARAGING", "ARAGEING", "CUSTOMERBALANCE"],
-];
-/// A header or a title with a word for each side, such as `Customer/Vendor`, names neither.
-const SIDE_WORDS: [&[&str]; 2] = [&["VENDOR", "SUPPLIER", "PAYABLE"], &["CUSTOMER", "RECEIVABLE"]];
-/// Elsewhere, open invoices may be on either side.
-const QUICKBOOKS_TITLES: [&[&str]; 2] = [&["UNPAIDBILLS"], &["OPENINVOICES"]];
-
-/// Looks only at how a text starts, since a title also holds the firm's name, which may be anything.
-fn side_named_in<'a>(
-    keys: impl Iterator<Item = &'a String> + Clone,
-    [payables, receivables]: [&[&str]; 2],
-) -> Option<Side> {
-    let names = |starts: &[&str]| keys.clone().any(|key| starts.iter().any(|start| key.starts_with(start)));
-    match (names(payables), names(receivables)) {
-        (true, false) => Some(Side::Payable),
-        (false, true) => Some(Side::Receivable),
-        _ => None,
-    }
+/// Others of its cells may be such as `On receipt`.
+fn holds_dates(rows: &[Row], column: usize) -> bool {
+    let is_date =
+        |cell| [DateOrder::DayFirst, DateOrder::MonthFirst].iter().any(|&it| parse_date(cell, it).is_some());
+    cells(rows, column).any(is_date)
 }

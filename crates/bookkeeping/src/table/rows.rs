@@ -4,7 +4,7 @@ use super::TOP_ROWS;
 use crate::bounds::{MAX_CELLS, Room, TooBig, value};
 
 /// What may separate cells. Excel uses a semicolon wherever the decimal mark is a comma.
-pub(super) const DELIMITERS: [u8; 3] = [b',', b';', b'\t'];
+pub(super) const DELIMITERS: [u8; 4] = [b',', b';', b'\t', b'|'];
 /// So much of a file is searched for its header.
 const TOP_BYTES: usize = 64 << 10;
 const MAX_COLUMNS: usize = 1024;
@@ -23,6 +23,16 @@ pub(crate) struct Row {
 impl Row {
     pub fn filled(&self) -> impl Iterator<Item = &str> {
         self.cells.iter().filter(|cell| !cell.is_empty())
+    }
+
+    /// If a workbook's cell is not text: the currency that its format shows, or nothing.
+    pub fn number_in(&self, column: usize) -> Option<&'static str> {
+        self.numbers.binary_search_by_key(&column, |&(at, _)| at).ok().map(|found| self.numbers[found].1)
+    }
+
+    /// Its first cell that is not empty.
+    pub fn label(&self) -> &str {
+        self.filled().next().unwrap_or_default()
     }
 }
 

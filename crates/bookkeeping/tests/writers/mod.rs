@@ -10,20 +10,28 @@ use zip::write::SimpleFileOptions;
 
 pub const UBL: &str = include_str!("../fixtures/einvoices/ubl.xml");
 
-/// Cells are parted by `|`. One like `=12.5` or `=12.5:FORMAT` is a number.
+/// Cells are parted by `|`. One like `=12.5` or `=12.5:FORMAT` is a number, and `=C2-D2>0` is a formula with its stored result.
 pub fn workbook(rows: &[&str]) -> Vec<u8> {
     let (mut sheet, mut formats, mut styles, mut count) =
         (String::new(), String::new(), "<xf/>".to_owned(), 0);
     for row in rows {
         sheet += "<row>";
         for cell in row.split('|') {
-            sheet += &match cell.strip_prefix('=').map(|it| it.split_once(':').unwrap_or((it, "0.00"))) {
+            sheet += &match cell.strip_prefix('=').map(|it| {
+                it.split_once(':').filter(|(number, _)| !number.contains('(')).unwrap_or((it, "0.00"))
+            }) {
                 None => format!("<c t='inlineStr'><is><t>{cell}</t></is></c>"),
                 Some((number, format)) => {
                     count += 1;
                     formats += &format!("<numFmt numFmtId='{}' formatCode='{format}'/>", 200 + count);
                     styles += &format!("<xf numFmtId='{}'/>", 200 + count);
-                    format!("<c s='{count}'><v>{number}</v></c>")
+                    match number.split_once('>') {
+                        Some((formula, "")) => format!("<c s='{count}'><f>{formula}</f><v/></c>"),
+                        Some((formula, result)) => {
+                            format!("<c s='{count}'><f>{formula}</f><v>{result}</v></c>")
+                        }
+                        None => format!("<c s='{count}'><v>{number}</v></c>"),
+                    }
                 }
             };
         }

@@ -1,12 +1,17 @@
 //! Excel workbooks (XLSX). Each sheet becomes the rows of a table.
 
-use std::io::{self, Cursor, Read, Seek, SeekFrom, Write};
+mod formula;
 
-use calamine::{DataRef, Reader, SheetType, SheetVisible, Xlsx};
+use std::collections::{BTreeMap, HashMap};
+use std::io::{self, Cursor, Read, Seek, SeekFrom, Write};
+use std::rc::Rc;
+
+use calamine::{DataRef, Reader, SheetType, SheetVisible, Xlsx, XlsxFormulaMetadata};
 use quick_xml::events::Event;
 use zip::write::SimpleFileOptions;
 use zip::{CompressionMethod, ZipArchive, ZipWriter};
 
+use self::formula::{Calculator, Position, Value};
 use crate::Problem;
 use crate::bounds::{MAX_CELLS, Room, value};
 use crate::money::currency_named_in;
@@ -21,6 +26,19 @@ const MAX_RELATIONSHIP_BYTES: usize = 16 << 10;
 const MAX_STYLE_BYTES: usize = 512;
 /// Excel keeps no more digits than this.
 const SIGNIFICANT_DIGITS: usize = 15;
+/// What a cell has for its text if it has a formula whose result is not known.
+pub(crate) const UNCALCULATED: &str = "#UNCALCULATED";
+
+/// What a workbook's parts show of it, and the library does not.
+#[derive(Default)]
+struct Traits {
+    has_hidden_rows: bool,
+    has_formulas: bool,
+    /// It asks a spreadsheet to work all formulas out on opening, so their stored results mean nothing.
+    asks_to_be_calculated: bool,
+    /// Excel keeps the order in which it has worked them out.
+    has_calculation_chain: bool,
+}
 
 struct Cell {
     row: u32,
@@ -32,18 +50,28 @@ struct Cell {
 
 /// The name and the rows of each visible sheet that is not empty.
 pub(crate) fn sheets(bytes: &[u8]) -> Result<Vec<(String, Vec<Row>)>, Problem> {
-    let (unpacked, has_hidden_rows) = unpack(bytes)?;
+    let (unpacked, traits) = unpack(bytes)?;
     let mut workbook = Xlsx::new(Metered::new(&unpacked)).map_err(unreadable)?;
     // A shared string may be named by any number of cells.
     let mut text_room = Room::to_unpack(bytes);
     let (mut row_room, mut cell_room) = (Room::for_rows(bytes.len()), Room(MAX_CELLS.min(text_room.0 / 8)));
     let mut filled_room = room_for_values(bytes.len());
+    let mut work = Room(16 * filled_room.0);
     let (mut sheets, mut formats) = (Vec::new(), None);
     for sheet in workbook.sheets_metadata().to_vec() {
         if sheet.typ != SheetType::WorkSheet || sheet.visible != SheetVisible::Visible {
             continue;
         }
-        let missing = |_| if has_hidden_rows { Problem::HiddenRows } else { Problem::Spreadsheet };
+        let missing = |_| if traits.has_hidden_rows { Problem::HiddenRows } else { Problem::Spreadsheet };
+        let mut results = HashMap::new();
+        if traits.has_formulas {
+            let mut reader = workbook.worksheet_cells_reader(&sheet.name).map_err(missing)?;
+            let next = || reader.next_cell_with_formula_metadata().transpose();
+            let cells =
+                std::iter::from_fn(next).map(|cell| cell.map(|it| (it.pos, stored(&it.value), it.formula)));
+            results =
+                missing_results(cells.map(|it| it.map_err(unreadable)), &traits, bytes.len(), &mut work)?;
+        }
         let mut reader = workbook.worksheet_cells_reader(&sheet.name).map_err(missing)?;
         let formats: &Vec<_> = formats.get_or_insert_with(|| {
             let formats = reader.styles().iter().map(|style| style.number_format.as_ref());
@@ -51,7 +79,12 @@ pub(crate) fn sheets(bytes: &[u8]) -> Result<Vec<(String, Vec<Row>)>, Problem> {
         });
         let mut cells = Vec::new();
         while let Some((cell, style)) = reader.next_cell_with_style_id().map_err(unreadable)? {
-            let ((row, column), content) = (cell.get_position(), cell.get_value());
+            let (row, column) = cell.get_position();
+            let result = results.get(&(row, column)).map(|result| match (*result, cell.get_value()) {
+                (None, _) | (_, DataRef::DateTime(_)) => DataRef::SharedString(UNCALCULATED),
+                (Some(number), _) => DataRef::Float(number),
+            });
+            let content = result.as_ref().unwrap_or(cell.get_value());
             let (mut whole, format) = (text_of(content), formats.get(style));
             // That is then no amount and no invoice's number.
             if let (DataRef::Int(_) | DataRef::Float(_), Some(Format::Adding(code))) = (content, format) {
@@ -83,6 +116,65 @@ pub(crate) fn sheets(bytes: &[u8]) -> Result<Vec<(String, Vec<Row>)>, Problem> {
     if sheets.is_empty() { Err(Problem::Spreadsheet) } else { Ok(sheets) }
 }
 
+/// A cell's stored value, as a formula sees it. An empty cell has none.
+fn stored(content: &DataRef) -> Option<Value> {
+    match content {
+        DataRef::Int(number) => Some(Value::Number(*number as f64)),
+        DataRef::Float(number) => Some(Value::Number(*number)),
+        DataRef::DateTime(time) if time.as_f64() == 0.0 => Some(Value::Number(0.0)),
+        DataRef::String(_) | DataRef::SharedString(_) => {
+            (!text_of(content).is_empty()).then_some(Value::Text)
+        }
+        DataRef::Empty => None,
+        _ => Some(Value::Unknown),
+    }
+}
+
+/// The result of each formula in a sheet whose stored one cannot be trusted, if it can be worked out.
+fn missing_results(
+    all: impl Iterator<Item = Result<(Position, Option<Value>, Option<XlsxFormulaMetadata>), Problem>>,
+    traits: &Traits,
+    file_bytes: usize,
+    work: &mut Room,
+) -> Result<HashMap<Position, Option<f64>>, Problem> {
+    let mut cells = BTreeMap::new();
+    let mut shared = HashMap::new();
+    // The formulas to work out, each with whether its stored result is 0 or missing.
+    let mut doubted = Vec::new();
+    let mut was_calculated = traits.has_calculation_chain;
+    let mut room = room_for_values(file_bytes);
+    for cell in all {
+        let (at, mut value, formula) = cell?;
+        if let Some(formula) = formula {
+            let written = |text: String| Value::Formula { text: Rc::from(text), origin: at };
+            let formula = match formula {
+                XlsxFormulaMetadata::Normal { formula } => written(formula),
+                XlsxFormulaMetadata::Shared { shared_index, formula, .. } => {
+                    shared.entry(shared_index).insert_entry(written(formula)).get().clone()
+                }
+                other => {
+                    other.shared_index().and_then(|it| shared.get(&it).cloned()).unwrap_or(Value::Unknown)
+                }
+            };
+            let is_blank = matches!(value, None | Some(Value::Number(0.0)));
+            was_calculated |= !is_blank;
+            if is_blank || (traits.asks_to_be_calculated && matches!(value, Some(Value::Number(_)))) {
+                doubted.push((at, is_blank));
+                value = Some(formula);
+            }
+        }
+        if let Some(value) = value {
+            room.take(1)?;
+            cells.insert(at, value);
+        }
+    }
+    let is_zero_true = was_calculated && !traits.asks_to_be_calculated;
+    let mut calculator = Calculator { cells, work };
+    let results = doubted.into_iter().map(|(at, is_blank)| (at, calculator.result(at), is_blank));
+    let wanted = results.filter(|&(_, result, is_blank)| result.is_some() || (is_blank && !is_zero_true));
+    Ok(wanted.map(|(at, result, _)| (at, result)).collect())
+}
+
 /// For the cells that are not empty, or for the shared strings. A real one takes about five bytes of the file.
 fn room_for_values(file_bytes: usize) -> Room {
     Room(200_000 + file_bytes / 2)
@@ -93,22 +185,22 @@ fn unreadable(_: impl std::error::Error) -> Problem {
 }
 
 /// The same archive without compression, so that the library's work can be metered by the bytes that it reads.
-/// A part with hidden rows is left out, so that only a sheet which is read fails for them. Says whether any was.
-fn unpack(bytes: &[u8]) -> Result<(Vec<u8>, bool), Problem> {
+/// A part with hidden rows is left out, so that only a sheet which is read fails for them.
+fn unpack(bytes: &[u8]) -> Result<(Vec<u8>, Traits), Problem> {
     let mut archive = ZipArchive::new(Metered::new(bytes)).map_err(unreadable)?;
     Room(MAX_PARTS).take(archive.len())?;
     let mut room = Room::to_unpack(bytes);
     let mut unpacked = ZipWriter::new(Cursor::new(Vec::new()));
     let stored = SimpleFileOptions::DEFAULT.compression_method(CompressionMethod::Stored);
-    let mut has_hidden_rows = false;
+    let mut traits = Traits::default();
     for index in 0..archive.len() {
         let part = archive.by_index(index).map_err(unreadable)?;
         let (name, mut content) = (String::from_utf8_lossy(part.name_raw()).into_owned(), Vec::new());
         part.take(room.0 as u64 + 1).read_to_end(&mut content).map_err(unreadable)?;
         room.take(content.len())?;
-        match check_what_is_copied(&content, bytes.len()) {
+        match check_what_is_copied(&content, bytes.len(), &mut traits) {
             Err(Problem::HiddenRows) => {
-                has_hidden_rows = true;
+                traits.has_hidden_rows = true;
                 continue;
             }
             checked => checked?,
@@ -116,11 +208,11 @@ fn unpack(bytes: &[u8]) -> Result<(Vec<u8>, bool), Problem> {
         unpacked.start_file(name, stored).map_err(unreadable)?;
         unpacked.write_all(&content).map_err(unreadable)?;
     }
-    Ok((unpacked.finish().map_err(unreadable)?.into_inner(), has_hidden_rows))
+    Ok((unpacked.finish().map_err(unreadable)?.into_inner(), traits))
 }
 
 /// It reads a part as the library does, which therefore stops at the same fault, if there is one.
-fn check_what_is_copied(part: &[u8], file_bytes: usize) -> Result<(), Problem> {
+fn check_what_is_copied(part: &[u8], file_bytes: usize, traits: &mut Traits) -> Result<(), Problem> {
     let (mut reader, mut buffer) = (quick_xml::Reader::from_reader(part), Vec::new());
     reader.config_mut().check_end_names = false;
     // A style takes as much memory as a row.
@@ -139,14 +231,17 @@ fn check_what_is_copied(part: &[u8], file_bytes: usize) -> Result<(), Problem> {
             Ok(Event::Eof) | Err(_) => return Ok(()),
             Ok(_) => continue,
         };
+        let is_set = |name: &str| {
+            let flag = tag.attributes().with_checks(false).flatten().find(|it| it.key.as_ref() == name);
+            flag.is_some_and(|it| !["0", "false"].contains(&it.value.trim()))
+        };
         match tag.local_name().as_ref() {
             // The library does not say which rows a filter hides, and those may be the paid bills.
-            "row" => {
-                let hidden =
-                    tag.attributes().with_checks(false).flatten().find(|it| it.key.as_ref() == "hidden");
-                is_row_hidden = hidden.is_some_and(|it| !["0", "false"].contains(&it.value.trim()));
-            }
-            "v" | "is" if is_row_hidden => return Err(Problem::HiddenRows),
+            "row" => is_row_hidden = is_set("hidden"),
+            "v" | "is" | "f" if is_row_hidden => return Err(Problem::HiddenRows),
+            "f" => traits.has_formulas = true,
+            "calcPr" => traits.asks_to_be_calculated = is_set("fullCalcOnLoad"),
+            "calcChain" => traits.has_calculation_chain = true,
             "sheet" => sheets.take(1)?,
             "si" => strings.take(1)?,
             "Relationship" => Room(MAX_RELATIONSHIP_BYTES).take(tag.len())?,
@@ -165,7 +260,7 @@ struct Metered<'a> {
 
 impl<'a> Metered<'a> {
     fn new(bytes: &'a [u8]) -> Self {
-        Self { bytes: Cursor::new(bytes), room: Room(2 * bytes.len() + (1 << 20)) }
+        Self { bytes: Cursor::new(bytes), room: Room(3 * bytes.len() + (1 << 20)) }
     }
 }
 

@@ -1,0 +1,431 @@
+//! What a row's amount is in, by all the evidence that its file has.
+//!
+//! What says so of the amount itself leaves the row out, if it is not the cooperative's currency. What only stands
+//! nearby is asked about.
+
+use std::collections::{HashMap, HashSet};
+
+use gridlock_book::Side;
+
+use super::outline::{Role, rest_of_label};
+use super::sums::{Sum, spread};
+use super::wording::{self, CODES, currency_alone_in, is_plain, is_scale, is_unit, may_name_unit, wording};
+use super::{Row, Table};
+use crate::meaning::Meaning;
+use crate::money::{Amount, currency_named_in, denotes, is_sign, parse_amount};
+use crate::settings::key;
+use crate::words::{WordList, words};
+use crate::{Field, Problem, Question};
+
+/// Parts of the header of a column of currencies.
+static CURRENCY_HEADERS: WordList = WordList::new("CUR CCY WAHR WAEHR VALUT DEVIS DIVIS MONED UNIT EINHEIT");
+/// Words in the header of a column whose values may look like currencies, and are none.
+static OTHER_HEADERS: WordList = WordList::new(
+    "TERM TERMS CONDITION CONDITIONS INCOTERM INCOTERMS METHOD ZAHLUNGSBEDINGUNG ZAHLUNGSBEDINGUNGEN ZAHLUNGSART \
+     CITY POCITY SACITY TOWN ORT STADT VILLE CIUDAD CITTA COUNTRY POCOUNTRY SACOUNTRY LAND PAYS REGION POREGION \
+     SAREGION ADDRESS STREET LOCATION BRANCH SITE DEPARTMENT DEPT ABTEILUNG CENTRE CENTER KOSTENSTELLE PROJECT \
+     PROJEKT SALESPERSON REP USER CLERK BUYER BY INITIALS CONTACT SACHBEARBEITER CHECK CHECKED APPROVAL",
+);
+/// How a header says that its amounts are in the invoice's own currency, by [`key`] and longest first.
+const FOREIGN: [&str; 15] = [
+    "TRANSACTION CURRENCY",
+    "DOCUMENT CURRENCY",
+    "ORIGINAL CURRENCY",
+    "INVOICE CURRENCY",
+    "FOREIGN CURRENCY",
+    "SOURCE CURRENCY",
+    "DOC CURR",
+    "FREMDWAHRUNG",
+    "BELEGWAHRUNG",
+    "IN CURRENCY",
+    "FOREIGN",
+    "SOURCE",
+    "FCY",
+    "FC",
+    "FW",
+];
+/// How it says that they are in the currency of the firm's accounts.
+const HOME: [&str; 12] = [
+    "COMPANY CURRENCY",
+    "LOCAL CURRENCY",
+    "HOME CURRENCY",
+    "BASE CURRENCY",
+    "LOC CURR",
+    "HAUSWAHRUNG",
+    "LOCAL",
+    "HOME",
+    "BASE",
+    "LCY",
+    "LC",
+    "HW",
+];
+static RATE_HEADERS: WordList =
+    WordList::new("EXCHANGE EXCHRATE FXRATE CURRENCYRATE CONVERSIONRATE KURS DECHANGE CAMBIO TECAJ KOERS");
+/// They say on which side of an account a sum stands.
+static SIDE_MARKS: WordList = WordList::new("CR DR S H C D");
+/// Each row that waits has a copy of each question.
+const MAX_QUESTIONS: usize = 2;
+const MAX_TWINS: usize = 16;
+
+/// What a file shows of its currencies.
+#[derive(Default)]
+pub(super) struct Currencies {
+    /// What the titles, the sheet's name and the amount's header say.
+    of_file: Vec<String>,
+    /// For each row, what the last heading that names one says.
+    of_heading: Vec<Option<String>>,
+    /// For each row, what the first sum that counts it shows.
+    of_sum: Vec<Option<String>>,
+    /// Columns that hold the row's currency.
+    code_columns: Vec<usize>,
+    /// Columns that hold what may be currencies or scales.
+    unit_columns: Vec<usize>,
+    /// Each column with amounts in the invoice's own currency, and the one with the same in that of the accounts.
+    twins: Vec<(usize, usize)>,
+    rate: Option<usize>,
+    /// The amount's column is the one in the invoice's own currency.
+    is_amount_unconverted: bool,
+    /// The other columns that have a sign on some amount, and are not known to be in another currency.
+    signed_columns: Vec<usize>,
+    /// For each side, why the text around the table keeps its rows out.
+    doubts: [Option<Problem>; 2],
+    /// The same, for the rows whose currency nothing else shows.
+    doubts_of_unshown: [Option<Problem>; 2],
+}
+
+/// A row's amount, with what is known of its unit.
+pub(super) struct Priced {
+    pub cents: i64,
+    /// One that is not the cooperative's, or nothing.
+    pub currency: String,
+    pub doubts: Vec<Problem>,
+}
+
+impl Table<'_> {
+    pub(super) fn find_currencies(&self, sheet: &str, titles: &[Row], sums: &[Sum]) -> Currencies {
+        let mut found = Currencies::default();
+        self.find_twins(&mut found);
+        self.find_unit_columns(&mut found);
+
+        let amount_header = self.layout.cell(self.header, Field::Amount);
+        let title_lines = titles.iter().map(|row| Vec::from_iter(row.filled()).join(" "));
+        let title_cells = titles.iter().flat_map(Row::filled);
+        found.of_file.extend(currency_named_in(amount_header).map(str::to_owned));
+        found.of_file.extend(title_lines.filter_map(|line| currency_alone_in(&line)));
+        found.of_file.extend(title_cells.chain([sheet]).filter_map(currency_alone_in));
+        found.of_file.sort();
+        found.of_file.dedup();
+
+        let mut last = None;
+        for role in &self.outline.roles {
+            if let Role::Heading(heading) = role {
+                last = self.currency_of_heading(heading).or(last);
+            }
+            found.of_heading.push(last.clone());
+        }
+        let shown = sums.iter().filter_map(|sum| sum.counts.clone().zip(self.currency_of_sum(sum.at)));
+        found.of_sum = spread(self.body.len(), shown);
+
+        let (doubtful, all) = self.wordings(sheet, titles, sums, &found);
+        let nearby = self.signs_nearby(sums, &found);
+        for side in Side::BOTH {
+            let doubt = |doubtful, all| wording::doubt(doubtful, all, side.into(), self.reader.settings);
+            found.doubts[side as usize] = doubt(&doubtful, &all);
+            found.doubts_of_unshown[side as usize] = doubt(&nearby, &nearby);
+        }
+        found
+    }
+
+    /// The amount of the row at this place, in the invoice's own currency where the file has that.
+    pub(super) fn price(&self, at: usize, side: Side, number: &str) -> Result<Priced, Problem> {
+        let row = &self.body[at];
+        let found = &self.currencies;
+        let amount_column = self.layout.columns[&Field::Amount];
+        let code = self.layout.cell(row, Field::Currency);
+        let codes = found.code_columns.iter().filter_map(|&column| row.cells.get(column)).chain([code]);
+        let mut claims = Vec::from_iter(codes.filter(|it| !it.is_empty()));
+        let mut doubts = Vec::from_iter(found.doubts[side as usize].clone());
+
+        let home = self.amount_in(row, amount_column)?;
+        let differs = |&(foreign, home): &(usize, usize)| {
+            let [foreign, home] =
+                [foreign, home].map(|column| self.amount_in(row, column).map_or(0, |it| it.cents.abs()));
+            foreign != 0 && foreign != home
+        };
+        let is_converted = found.twins.iter().any(differs);
+        let has_rate = found.rate.and_then(|column| row.cells.get(column)).is_some_and(is_other_than_one);
+        let twin = found.twins.iter().find(|it| it.1 == amount_column && differs(it));
+        let amount = match twin {
+            Some(&(foreign, _)) => self.amount_in(row, foreign)?,
+            None => home,
+        };
+        let Amount { cents, currency: sign } = amount;
+        claims.extend(Some(&*sign).filter(|it| !it.is_empty()));
+        if twin.is_none() {
+            claims.extend(found.of_file.iter().map(String::as_str));
+            claims.extend(found.of_heading[at].as_deref());
+            claims.extend(found.of_sum[at].as_deref().filter(|_| sign.is_empty()));
+        }
+
+        let is_own_amount = twin.is_some() || found.is_amount_unconverted;
+        if twin.is_some() && claims.is_empty()
+            || !is_own_amount && (is_converted || has_rate && self.layout.is_known_report)
+        {
+            doubts.push(Problem::Converted(number.to_owned()));
+        } else if let Some(rate) = found.rate.filter(|_| has_rate && (!is_own_amount || claims.is_empty())) {
+            let text = format!("{} beside {}", &self.header.cells[amount_column], &self.header.cells[rate]);
+            doubts.extend(self.doubt(side, &wording(&text)));
+        }
+        if claims.is_empty() {
+            doubts.extend(found.doubts_of_unshown[side as usize].clone());
+            let signs = found.signed_columns.iter().filter_map(|&column| self.other_sign_in(row, column));
+            doubts.extend(signs.filter_map(|it| self.doubt(side, &it)).take(1));
+        }
+        let units = found.unit_columns.iter().filter_map(|&column| row.cells.get(column));
+        let units = units.filter(|it| {
+            self.is_other_unit(it) && (code.is_empty() || words(it).iter().any(|it| is_scale(it)))
+        });
+        doubts.extend(units.filter_map(|it| self.doubt(side, it)).take(MAX_QUESTIONS));
+        doubts.dedup();
+
+        let other = claims.into_iter().find(|it| !denotes(it, self.reader.currency));
+        Ok(Priced { cents, currency: other.unwrap_or_default().to_owned(), doubts })
+    }
+
+    /// Unless the firm has said that amounts with this text are as they stand.
+    fn doubt(&self, side: Side, text: &str) -> Option<Problem> {
+        let question = Question::new(side, Question::NOTE, text);
+        match self.reader.settings.meaning(&question) {
+            Some(Meaning::Debt) => None,
+            Some(_) => Some(Problem::OtherUnit(question.value)),
+            None => Some(Problem::UnknownUnit(question)),
+        }
+    }
+
+    /// Of a heading such as `Currency: USD`, or `USD` unless that is a contact.
+    fn currency_of_heading(&self, heading: &str) -> Option<String> {
+        currency_alone_in(heading).filter(|_| !self.headings.is_contact(heading))
+    }
+
+    /// By its amount, its label, or a cell of its own.
+    fn currency_of_sum(&self, at: usize) -> Option<String> {
+        let row = &self.body[at];
+        let of_amount = self.amount_in(row, self.layout.columns[&Field::Amount]).ok().map(|it| it.currency);
+        let label = (!self.outline.named.contains_key(&at)).then(|| rest_of_label(row.label()));
+        let texts = label
+            .as_deref()
+            .into_iter()
+            .chain(row.filled().skip(1).filter(|it| !it.contains(char::is_numeric)));
+        let all = Vec::from_iter(
+            of_amount.filter(|it| !it.is_empty()).into_iter().chain(texts.filter_map(currency_alone_in)),
+        );
+        all.iter().find(|it| !denotes(it, self.reader.currency)).or(all.first()).cloned()
+    }
+
+    /// Those of the titles, headings, footnotes and names that may say what the amounts are in, and those of all.
+    fn wordings(
+        &self,
+        sheet: &str,
+        titles: &[Row],
+        sums: &[Sum],
+        found: &Currencies,
+    ) -> (Vec<String>, Vec<String>) {
+        let own = self.reader.currency;
+        let is_unknown = |text: &str| !(self.layout.is_known_report || is_plain(text, own));
+        let amount_header = self.layout.cell(self.header, Field::Amount);
+        let (_, amounts_are) = marked(amount_header);
+        let is_conversion_shown = found.rate.is_some() || !found.twins.is_empty();
+
+        // Each text, with whether it is doubtful for another reason than its units.
+        let mut texts =
+            Vec::from_iter(titles.iter().flat_map(Row::filled).map(|it| (it.to_owned(), is_unknown(it))));
+        texts.push((sheet.to_owned(), false));
+        match amounts_are {
+            Some(Mark::Home) if is_conversion_shown => {}
+            Some(Mark::Foreign) if self.layout.columns.contains_key(&Field::Currency) => {}
+            _ => texts.push((amount_header.to_owned(), amounts_are.is_some() && found.of_file.is_empty())),
+        }
+        let footnotes =
+            self.outline.roles.iter().rposition(|role| *role == Role::Entry).unwrap_or(self.body.len());
+        // A workbook can repeat one long text in every row for a few bytes.
+        let mut seen = HashSet::new();
+        for group in self.outline.groups.iter().filter(|it| seen.insert((it.heading, it.start > footnotes))) {
+            let is_footnote = group.start > footnotes;
+            if !self.headings.is_contact(group.heading)
+                && (is_footnote || self.currency_of_heading(group.heading).is_none())
+            {
+                texts.push((group.heading.to_owned(), is_footnote && is_unknown(group.heading)));
+            }
+        }
+        for sum in sums.iter().filter(|sum| !self.outline.named.contains_key(&sum.at)) {
+            let label = rest_of_label(self.body[sum.at].label());
+            if seen.insert((self.body[sum.at].label(), false))
+                && currency_alone_in(&label).is_none()
+                && !self.headings.is_contact(&label)
+            {
+                texts.push((label, false));
+            }
+        }
+        let doubtful = texts.iter().filter(|(text, is_doubtful)| *is_doubtful || may_name_unit(text, own));
+        (
+            doubtful.map(|(text, _)| wording(text)).collect(),
+            texts.iter().map(|(text, _)| wording(text)).collect(),
+        )
+    }
+
+    /// Other currencies that are shown where they may or may not be meant for every amount: in another header, on the
+    /// first amount alone, or on a sum that could not be checked.
+    fn signs_nearby(&self, sums: &[Sum], found: &Currencies) -> Vec<String> {
+        let amount_column = self.layout.columns[&Field::Amount];
+        let is_other = |it: &String| !denotes(it, self.reader.currency);
+        let headers = self.unread_columns().filter(|&column| self.may_share_currency(column, found));
+        let headers = headers.filter(|&column| self.entries().any(|row| self.amount_in(row, column).is_ok()));
+        let headers = headers
+            .map(|column| &self.header.cells[column])
+            .filter(|it| may_name_unit(it, self.reader.currency));
+        let mut signs = Vec::from_iter(headers.map(wording));
+        signs.extend(self.entries().next().and_then(|row| self.other_sign_in(row, amount_column)));
+        for sum in sums.iter().filter(|sum| sum.counts.is_none() || self.currency_of_sum(sum.at).is_none()) {
+            let row = &self.body[sum.at];
+            signs.extend(self.currency_of_sum(sum.at).filter(is_other));
+            signs.extend(
+                found.signed_columns.iter().filter_map(|&column| self.other_sign_in(row, column)).take(1),
+            );
+            let text = self.layout.cell(row, Field::Amount);
+            if text.contains(char::is_numeric) && self.amount_in(row, amount_column).is_err() {
+                let is_said = words(text).iter().any(|it| !SIDE_MARKS.has(it) && is_other(it));
+                signs.extend(
+                    (is_said || text.contains(is_sign)).then(|| wording(&text.replace(char::is_numeric, ""))),
+                );
+            }
+            signs.dedup();
+        }
+        signs
+    }
+
+    fn other_sign_in(&self, row: &Row, column: usize) -> Option<String> {
+        let sign = self.amount_in(row, column).ok()?.currency;
+        let is_currency = !sign.is_empty() && (sign.contains(is_sign) || currency_named_in(&sign).is_some());
+        // `CAD 30` is a term of payment, and `KR 4711` a document.
+        let has_cents = row.number_in(column).is_some() || row.cells[column].contains(['.', ',']);
+        (is_currency && (has_cents || sign.contains(is_sign)) && !denotes(&sign, self.reader.currency))
+            .then_some(sign)
+    }
+
+    fn may_share_currency(&self, column: usize, found: &Currencies) -> bool {
+        let header = &self.header.cells[column];
+        marked(header).1.is_none()
+            && found.rate != Some(column)
+            && !found.twins.iter().any(|&(foreign, home)| column == foreign || column == home)
+            && !words(header).iter().any(|it| OTHER_HEADERS.has(it))
+    }
+
+    /// Such as `Open balance` and `Foreign open balance`, or `Remaining amt. (LCY)` and `Remaining amount`.
+    fn find_twins(&self, found: &mut Currencies) {
+        let amount_column = self.layout.columns[&Field::Amount];
+        let has_currencies = self.layout.columns.contains_key(&Field::Currency);
+        let is_rate = |column: &usize| {
+            let header = &self.header.cells[*column];
+            RATE_HEADERS.is_within(header) || (has_currencies && key(header) == "RATE")
+        };
+        let rate = self.unread_columns().find(is_rate);
+        found.rate = rate;
+
+        let marks = Vec::from_iter(self.header.cells.iter().map(marked));
+        let is_numeric = |&column: &usize| self.entries().any(|row| self.amount_in(row, column).is_ok());
+        for column in
+            (0..marks.len()).filter(|&it| marks[it].1.is_some() && rate != Some(it)).filter(is_numeric)
+        {
+            let (stem, mark) = &marks[column];
+            let twin = (0..marks.len()).find(|&other| marks[other].0 == *stem && marks[other].1 != *mark);
+            match (mark, twin) {
+                (Some(Mark::Foreign), Some(home)) => found.twins.push((column, home)),
+                (Some(Mark::Home), Some(foreign)) => found.twins.push((foreign, column)),
+                // `Foreign amount` beside `Open` cannot be read in its place, but raises the doubt that a rate does.
+                (Some(Mark::Foreign), None) if column != amount_column && stem.contains("AMOUNT") => {
+                    found.rate.get_or_insert(column);
+                }
+                _ => {}
+            }
+        }
+        found.twins.truncate(MAX_TWINS);
+        found.is_amount_unconverted = marks[amount_column].1 == Some(Mark::Foreign)
+            || found.twins.iter().any(|it| it.0 == amount_column);
+    }
+
+    fn find_unit_columns(&self, found: &mut Currencies) {
+        for column in self.unread_columns() {
+            let header = &self.header.cells[column];
+            if words(header).iter().any(|word| OTHER_HEADERS.has(word)) && !key(header).contains("CURR") {
+                continue;
+            }
+            let mut counts = HashMap::<_, usize>::new();
+            for cell in self.entries().filter_map(|row| row.cells.get(column)).filter(|it| !it.is_empty()) {
+                *counts.entry(cell).or_default() += 1;
+            }
+            let is_own = |cell: &str| denotes(cell, self.reader.currency) && !cell.contains(char::is_numeric);
+            let is_code = |cell: &&str| {
+                CODES.has_exactly(cell)
+                    || is_own(cell)
+                    || (cell.chars().count() == 1 && cell.contains(is_sign))
+            };
+            let has_own = counts.keys().any(|cell| is_own(cell));
+            // There are fewer currencies than that, so a column of names or amounts is not searched.
+            let units = counts.iter().take(256).filter(|(cell, _)| is_own(cell) || self.is_other_unit(cell));
+            let units: usize = units.map(|(_, count)| count).sum();
+            let are_common = counts.keys().all(|cell| currency_named_in(cell).is_some());
+            if counts.keys().all(is_code) && (has_own || (are_common && CURRENCY_HEADERS.is_within(header))) {
+                // The firm has chosen which of them is the amount's.
+                found.code_columns.extend((!self.layout.is_currency_chosen).then_some(column));
+            } else if units > 0 && (has_own || units == counts.values().sum::<usize>()) {
+                found.unit_columns.push(column);
+            }
+        }
+        found.signed_columns =
+            (self.unread_columns().filter(|&column| self.may_share_currency(column, found)))
+                .filter(|&column| self.body.iter().any(|row| self.other_sign_in(row, column).is_some()))
+                .collect();
+    }
+
+    /// Whether a cell has nothing but a currency that is not the cooperative's, or a scale.
+    fn is_other_unit(&self, cell: &str) -> bool {
+        let is_sign_alone = cell.chars().count() <= 3 && cell.ends_with(is_sign);
+        let names_unit = || {
+            let words = words(cell);
+            words.len() <= 3
+                && words.iter().any(|it| it.len() > 1 && is_unit(it))
+                && (words.len() == 1 || may_name_unit(cell, self.reader.currency))
+        };
+        !cell.contains(char::is_numeric)
+            && !denotes(cell, self.reader.currency)
+            && (is_sign_alone || names_unit())
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Mark {
+    Foreign,
+    Home,
+}
+
+/// A header without what it says of its currency, and that.
+fn marked(header: &str) -> (String, Option<Mark>) {
+    let spelt = |word: String| if key(&word) == "AMT" { "AMOUNT".to_owned() } else { key(&word) };
+    let text = format!(" {} ", Vec::from_iter(words(header).into_iter().map(spelt)).join(" "));
+    let phrases = FOREIGN.map(|it| (it, Mark::Foreign)).into_iter().chain(HOME.map(|it| (it, Mark::Home)));
+    let mut found = phrases
+        .map(|(phrase, mark)| (format!(" {phrase} "), mark))
+        .filter(|(phrase, _)| text.contains(phrase));
+    let (stem, mark) = match found.next() {
+        Some((phrase, mark)) => (text.replace(&phrase, " "), Some(mark)),
+        None => (text, None),
+    };
+    (key(&stem.replace(" IN ", " ")), mark)
+}
+
+/// Of a rate of exchange. An empty one or a zero says nothing.
+fn is_other_than_one(rate: &str) -> bool {
+    let number = rate.replace(',', ".").parse::<f64>().ok();
+    let number = number.or_else(|| parse_amount(rate, None).ok().map(|it| it.cents as f64 / 100.0));
+    number.is_some_and(|it| it != 0.0 && it != 1.0)
+}

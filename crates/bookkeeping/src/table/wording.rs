@@ -1,0 +1,275 @@
+//! Text around a table that may put its amounts in another currency, or in thousands.
+//!
+//! No list has all words for that. So the titles and footnotes of a layout that is not a known report are asked
+//! about, once for each wording, unless they are plain. The lists of units are for places where most text is a name.
+
+use std::collections::HashSet;
+
+use crate::date::{dates_in, is_date_word};
+use crate::meaning::Meaning;
+use crate::money::{currency_named_in, denotes, is_sign};
+use crate::settings::key;
+use crate::words::{WordList, firm_name_length, may_be_in_a_name, words};
+use crate::{Problem, Question, Scope, Settings};
+
+/// Of ISO 4217. Some are also words, so they count only in upper case.
+pub(super) static CODES: WordList = WordList::new(
+    "AED AFN ALL AMD ANG AOA ARS AUD AWG AZN BAM BBD BDT BGN BHD BIF BMD BND BOB BOV BRL BSD BTN BWP BYN \
+     BZD CAD CDF CHE CHF CHW CLF CLP CNY COP COU CRC CUC CUP CVE CZK DJF DKK DOP DZD EGP ERN ETB EUR FJD \
+     FKP GBP GEL GHS GIP GMD GNF GTQ GYD HKD HNL HRK HTG HUF IDR ILS INR IQD IRR ISK JMD JOD JPY KES KGS \
+     KHR KMF KPW KRW KWD KYD KZT LAK LBP LKR LRD LSL LYD MAD MDL MGA MKD MMK MNT MOP MRU MUR MVR MWK MXN \
+     MXV MYR MZN NAD NGN NIO NOK NPR NZD OMR PAB PEN PGK PHP PKR PLN PYG QAR RON RSD RUB RWF SAR SBD SCR \
+     SDG SEK SGD SHP SLE SLL SOS SRD SSP STN SVC SYP SZL THB TJS TMT TND TOP TRY TTD TWD TZS UAH UGX USD \
+     USN UYI UYU UYW UZS VED VES VND VUV WST XAF XCD XCG XOF XPF YER ZAR ZMW ZWG ZWL",
+);
+/// Units that nobody is called by.
+static UNMISTAKABLE: WordList = WordList::new(
+    "EUR USD GBP CHF HUF PLN CZK DKK BGN RSD HRK MKD UAH AUD NZD SGD HKD MXN JPY CNY INR ZAR BRL TSD TAUSEND",
+);
+/// How words for a currency begin.
+static CURRENCY_STEMS: WordList = WordList::new(
+    "DOLLAR DOLAR EURO POUND PFUND STERLING FRANC FRANK FORINT ZLOT ZŁOT KORUN KRON KROON CROWN COURONNE \
+     CORONA CORONE DINAR DENAR HRYVN RUBLE ROUBLE RUBEL RUPEE RUPIA YUAN RENMINBI PESO DIRHAM RIYAL \
+     SHEKEL RINGGIT NAIRA SHILLING REAIS LIVRE LIBRA CURRENC WAHRUNG VALUTA DEVISE",
+);
+static SCALE_STEMS: WordList = WordList::new(
+    "THOUSAND MILLION BILLION HUNDRED TAUSEND HUNDERT MILLIER MILIAR MILHAR MIGLIAIA MILION MILJO MILLON \
+     MILHO DUIZEND TUSEN TUSIND TUHAN TYSI TISIC TISOC TISUC HILJAD LAKH CRORE CENTIME",
+);
+const LONGEST_STEM: usize = 8;
+/// What may follow a stem in a word with a capital. With more, it is a name such as Frankfurt.
+static ENDINGS: WordList =
+    WordList::new(" S E ES EN ER A I Y IES OR OS AH IH OV ICH YCH ACACH AMA BAN NER NEN EM");
+/// They have such an ending all the same.
+static NAMES: WordList = WordList::new("FRANCE FRANCES FRANCA FRANK FRANKE FRANKA EUROPA");
+/// Those that are too short for their beginning to tell.
+static CURRENCY_WORDS: WordList = WordList::new("YEN LEI LEU LEV LEVA LIRA LIRE KUNA KUNE RAND WON BAHT SFR");
+static SCALE_WORDS: WordList =
+    WordList::new("CENT CENTS PENCE RAPPEN K M MN BN MIO MRD MLN TSD TYS TIS MIL MILES EZER THS");
+/// A text with one of these speaks of the amounts.
+static AMOUNT_WORDS: WordList = WordList::new(
+    "AMOUNT AMOUNTS VALUES FIGURES BALANCES BETRAG BETRAGE WERTE ANGABEN MONTANT MONTANTS IMPORTE IMPORTES \
+     IMPORTO IMPORTI BEDRAG BEDRAGEN ZNESKI CURRENCY WAHRUNG VALUTA DEVISE",
+);
+/// They say nothing alone, but stand beside a currency.
+static LINKING_WORDS: WordList = WordList::new(
+    "IN EN X ARE SHOWN ALLE ACCOUNT KONTO KONTEN BALANCE TOTAL SUMME US SWISS SCHWEIZER BRITISH CANADIAN \
+     AUSTRALIAN SWEDISH DANISH NORWEGIAN CZECH POLISH HUNGARIAN",
+);
+/// A title of only these words needs no question.
+static PLAIN_WORDS: WordList = WordList::new(
+    "ACCOUNTS AGED AGEING AGING ALL AND AP AR AS AT BILLS BY CREATED CREDITORS CURRENT CUSTOMER CUSTOMERS DATE \
+     DATES DAYS DEBTORS DETAIL DETAILS DUE END EXPORT EXPORTED FOR FROM GENERATED INVOICES ITEMS LIST OF ON OPEN \
+     OUTSTANDING OVER OVERDUE PAGE PAST PAYABLE PAYABLES PRINTED RECEIVABLE RECEIVABLES REPORT RUN SUPPLIER \
+     SUPPLIERS TIME TO UNPAID VENDOR VENDORS BIS DATUM DEBITOREN DEN DRUCKDATUM ERSTELLT GEDRUCKT KREDITOREN \
+     KUNDEN LIEFERANTEN LISTE OFFENE OP PER POSTEN RECHNUNGEN SEITE STAND STICHTAG UM VOM VON ZUM AU IMPRIME LE",
+);
+/// They change with the time of day or of year.
+static TIME_WORDS: WordList = WordList::new(
+    "AM PM UHR VORM NACHM GMT UTC CET CEST MEZ MESZ BST EET EEST EST EDT CST CDT PST PDT AEST AEDT",
+);
+/// Wordings are asked about together up to this length. Each row that waits has a copy of the question.
+const MAX_JOINED_BYTES: usize = 200;
+const JOINT: &str = " / ";
+
+/// Whether it may name a scale, or a currency other than `own`.
+pub(super) fn may_name_unit(text: &str, own: &str) -> bool {
+    let is_letterhead = is_letterhead(text);
+    signs(text).any(|sign| !denotes(sign, own))
+        || pieces(text).any(|piece| piece_may_name_unit(piece, own, is_letterhead))
+}
+
+fn piece_may_name_unit(piece: &str, own: &str, is_in_letterhead: bool) -> bool {
+    let all = words(piece);
+    let is_of_amounts = all.iter().any(|word| AMOUNT_WORDS.has(word));
+    let is_in = |word: &String| word.eq_ignore_ascii_case("in");
+    let name_length = if is_of_amounts || all.iter().any(is_in) { 0 } else { firm_name_length(&all) };
+    let rest = &all[name_length..];
+
+    // `Currency: EUR` leaves no doubt.
+    let names_own = rest.iter().any(|word| denotes(word, own)) || signs(piece).next().is_some();
+    let is_understood = |word: &str| denotes(word, own) || (names_own && is_currency_label(word));
+    let is_other_unit = |word: &str| is_unit(word) && !is_understood(word);
+    let is_no_name = |word: &String| is_other_unit(word) || is_understood(word) || is_filler(word);
+    let is_sure = |(at, word): (usize, &String)| {
+        let is_code = CODES.has_exactly(word) && at > 0;
+        let is_common_noun = word.chars().count() > 1 && word.starts_with(char::is_lowercase);
+        let is_plural = word.ends_with(['s', 'S']) && word.len() > 5;
+        is_code || is_common_noun || is_plural || is_scaled_code(word) || UNMISTAKABLE.has(word)
+    };
+    let is_introduced = |pair: &[String]| {
+        let is_unknown = !is_understood(&pair[1]) && !is_filler(&pair[1]);
+        let is_noun = is_of_amounts || pair[1].starts_with(char::is_lowercase);
+        is_in(&pair[0]) && (is_other_unit(&pair[1]) || (is_unknown && is_noun))
+    };
+    let mut units =
+        rest.iter().enumerate().filter(|(_, it)| is_other_unit(it) && !PLAIN_WORDS.has(it)).peekable();
+    // Beside a firm's name, `Sterling` is a town.
+    let is_no_town = |word: &String| is_short_unit(word) || is_filler(word);
+    let is_unit_alone =
+        if is_in_letterhead { rest.iter().all(is_no_town) } else { rest.iter().all(is_no_name) };
+    let is_address = name_length > 0 || (is_in_letterhead && rest.iter().any(|it| !is_no_name(it)));
+    (units.peek().is_some() && (is_of_amounts || is_unit_alone))
+        || units.any(is_sure)
+        || rest.windows(2).any(is_introduced)
+        || (!is_address && scales(piece).any(|digits| digits != "100"))
+}
+
+/// A code or an abbreviation, which is no town.
+fn is_short_unit(word: &str) -> bool {
+    CODES.has_exactly(word) || is_scale(word)
+}
+
+fn is_filler(word: &str) -> bool {
+    [&PLAIN_WORDS, &AMOUNT_WORDS, &LINKING_WORDS, &TIME_WORDS].iter().any(|it| it.has(word))
+        || is_date_word(word)
+}
+
+/// The currency of a title or a name that says nothing else, such as `All amounts in USD`.
+pub(super) fn currency_alone_in(text: &str) -> Option<String> {
+    let words = words(text);
+    let mut others = words.iter().map(String::as_str).filter(|word| !is_filler(word)).chain(signs(text));
+    let is_currency =
+        |it: &&str| CODES.has_exactly(it) || (it.starts_with(is_sign) && currency_named_in(it).is_some());
+    let currency = others.next().filter(is_currency).filter(|_| others.next().is_none())?;
+    // Without more, `CAD` may be a department.
+    let is_labelled = words.iter().any(|word| AMOUNT_WORDS.has(word) || word.eq_ignore_ascii_case("in"));
+    (is_labelled || UNMISTAKABLE.has(currency) || currency.starts_with(is_sign)).then(|| currency.to_owned())
+}
+
+/// Whether all of it is understood, and says nothing of the amounts. `sep=;` is for Excel.
+pub(super) fn is_plain(text: &str, own: &str) -> bool {
+    let is_letterhead = is_letterhead(text);
+    let is_plain = |piece: &str| {
+        let words = words(piece);
+        let rest = &words[firm_name_length(&words)..];
+        let names_own = rest.iter().any(|word| denotes(word, own)) || signs(piece).next().is_some();
+        let is_known = |word: &String| {
+            PLAIN_WORDS.has(word)
+                || changes_with_time(word, text)
+                || (names_own && (denotes(word, own) || is_filler(word)))
+        };
+        (is_letterhead
+            && !rest.is_empty()
+            && rest.iter().all(|word| may_be_in_a_name(word) && !AMOUNT_WORDS.has(word)))
+            || (rest.iter().all(is_known) && (rest.len() < words.len() || scales(piece).next().is_none()))
+    };
+    text.starts_with("sep=") || (pieces(text).all(is_plain) && !may_name_unit(text, own))
+}
+
+/// Such as the heading `31 - 60 days past due`, which is nobody's name.
+pub(super) fn is_only_plain_words(text: &str) -> bool {
+    let words = words(text);
+    currency_alone_in(text).is_some() || (!words.is_empty() && words.iter().all(|word| PLAIN_WORDS.has(word)))
+}
+
+/// Whether its other words are a street or a town: it has a firm's name, a postal code, or a place before a date.
+fn is_letterhead(text: &str) -> bool {
+    let has_postal_code = |piece: &str| {
+        let (code, town) = piece.trim().split_once(' ').unwrap_or_default();
+        let code = code.trim_start_matches(|c: char| c.is_ascii_uppercase() || c == '-');
+        let town = words(town);
+        (4..=5).contains(&code.len())
+            && code.bytes().all(|byte| byte.is_ascii_digit())
+            && town
+                .first()
+                .is_some_and(|it| it.starts_with(char::is_uppercase) && !is_unit(it) && !is_filler(it))
+    };
+    let is_dated = text.split_once(", ").is_some_and(|(place, date)| {
+        let is_name = |word: &String| may_be_in_a_name(word) && !is_unit(word);
+        dates_in(date).next().is_some()
+            && words(date).iter().all(|word| is_filler(word))
+            && words(place).iter().all(is_name)
+    });
+    is_dated || pieces(text).any(|piece| firm_name_length(&words(piece)) > 0 || has_postal_code(piece))
+}
+
+/// The parts between brackets, commas and dashes.
+fn pieces(text: &str) -> impl Iterator<Item = &str> {
+    let pieces = text.split(['(', ')', '[', ']', '|', ';', '·', '–', '—']);
+    pieces.flat_map(|it| it.split(", ")).flat_map(|it| it.split(" - ")).flat_map(|it| it.split(JOINT))
+}
+
+/// A word for a currency or a scale, or a code such as `TRY`.
+pub(super) fn is_unit(word: &str) -> bool {
+    CODES.has_exactly(word) || CURRENCY_WORDS.has(word) || has_stem(word, &CURRENCY_STEMS) || is_scale(word)
+}
+
+pub(super) fn is_scale(word: &str) -> bool {
+    is_scaled_code(word) || SCALE_WORDS.has(word) || has_stem(word, &SCALE_STEMS)
+}
+
+/// Such as `TEUR`, for thousands of euros.
+fn is_scaled_code(word: &str) -> bool {
+    word.strip_prefix(['T', 'k', 'K', 'm', 'M'])
+        .is_some_and(|code| UNMISTAKABLE.has_exactly(code) || ["SEK", "NOK", "CAD", "RON"].contains(&code))
+}
+
+fn has_stem(word: &str, stems: &WordList) -> bool {
+    let plain = key(word);
+    let mut splits = (1..=plain.len().min(LONGEST_STEM)).filter_map(|end| plain.split_at_checked(end));
+    let takes_any_ending = word.starts_with(char::is_lowercase);
+    !NAMES.has_exactly(&plain)
+        && splits.any(|(stem, ending)| {
+            stems.has_exactly(stem) && (takes_any_ending || ENDINGS.has_exactly(ending))
+        })
+}
+
+fn is_currency_label(word: &str) -> bool {
+    ["CURRENCY", "WAHRUNG", "VALUTA", "DEVISE"].contains(&key(word).as_str())
+}
+
+/// The digits of each number that could be a scale, as in `'000` and `x 1,000`. The time `10.00` cannot.
+fn scales(text: &str) -> impl Iterator<Item = String> {
+    let is_mark = |c: char| ",.'".contains(c);
+    let numbers = text.split(move |c: char| !(c.is_ascii_digit() || is_mark(c)));
+    let is_grouped = move |number: &&str| number.split(is_mark).skip(1).all(|it| it.len().is_multiple_of(3));
+    let digits = numbers.filter(is_grouped).map(move |number| number.replace(is_mark, ""));
+    digits.filter(|digits| ["100", "000", "1000", "000000", "1000000"].contains(&digits.as_str()))
+}
+
+fn signs(text: &str) -> impl Iterator<Item = &str> {
+    text.matches(is_sign)
+}
+
+fn changes_with_time(word: &str, text: &str) -> bool {
+    TIME_WORDS.has(word) || (text.contains(char::is_numeric) && is_date_word(word) && !is_unit(word))
+}
+
+/// What is asked about a text: its words, without the dates and times that change from one export to the next.
+pub(super) fn wording(text: &str) -> String {
+    let words = words(text).into_iter().filter(|word| !changes_with_time(word, text));
+    Vec::from_iter(words.chain(signs(text).map(str::to_owned)).chain(scales(text))).join(" ")
+}
+
+/// What keeps a table's rows out, if anything. `doubtful` are those of `all` wordings around it that need an answer.
+///
+/// An answer may be for several wordings together. A yes holds for each of them, and a no where all of them are.
+pub(super) fn doubt(
+    doubtful: &[String],
+    all: &[String],
+    among: Scope,
+    settings: &Settings,
+) -> Option<Problem> {
+    let spelt = |text: &str| wording(text).replace(' ', "").to_uppercase();
+    let present = HashSet::<_>::from_iter(all.iter().map(|it| spelt(it)));
+    let mut understood = HashSet::new();
+    for (question, meaning) in settings.notes(among) {
+        let mut parts = question.value.split(JOINT).map(spelt);
+        match meaning {
+            Meaning::Debt => understood.extend(parts),
+            _ if parts.all(|it| !it.is_empty() && present.contains(&it)) => {
+                return Some(Problem::OtherUnit(question.value.clone()));
+            }
+            _ => {}
+        }
+    }
+    let mut value = String::new();
+    for wording in doubtful.iter().filter(|it| !it.is_empty() && understood.insert(spelt(it))) {
+        if !value.is_empty() && value.len() + wording.len() > MAX_JOINED_BYTES {
+            break;
+        }
+        value = if value.is_empty() { wording.clone() } else { value + JOINT + wording };
+    }
+    (!value.is_empty()).then(|| Problem::UnknownUnit(Question::new(among, Question::NOTE, &value)))
+}
