@@ -36,6 +36,13 @@ impl Allowances {
         self.buckets.lock()[server.index()].try_overdraw(bytes as u64, self.platform.now())
     }
 
+    /// Takes `bytes` out as soon as the bucket is not overdrawn.
+    pub async fn charge_when_able(&self, server: ServerId, bytes: usize) {
+        while !self.try_charge(server, bytes) {
+            self.platform.sleep(self.charge(server, 0)).await;
+        }
+    }
+
     /// What a bucket gains in `time`.
     pub fn bytes_in(&self, time: Duration) -> usize {
         self.rate.tokens_in(time) as usize

@@ -27,7 +27,7 @@ pub const AUTHOR_RATE: Rate = Rate::with_burst_seconds(384 << 10, 2);
 /// So however slowly entries are applied, others wait behind little of a liar's.
 pub const AUTHOR_BACKLOG_COST: usize = 256 << 10;
 /// What a server approves of one leader's blocks: all seven authors' allowances, their overdrafts, and
-/// some to spare, so that no honest leader is refused.
+/// some to spare, so that no honest leader is held up.
 pub const LEADER_RATE: Rate = Rate::with_burst_seconds((SERVERS as u64 + 1) * AUTHOR_RATE.a_second, 6);
 /// A server whose state is more views than this behind the log neither proposes entries nor votes for any.
 const MAX_UNAPPLIED_VIEWS: u64 = 12;
@@ -146,21 +146,24 @@ impl Proposals {
 
     /// Whether to vote for a proposal. It depends on what the entries cost, never on what they say:
     /// those that make no sense are ignored later, by all alike.
+    ///
+    /// The library needs all honest servers to give the same answer. So it is `false` only for what is in the block, and
+    /// whatever depends on this server makes it wait.
     pub async fn approve(&self, id: BlockId, parent: BlockId) -> bool {
         let block = self.blocks.obtain(id).await;
         let cost = block.entries.iter().map(Entry::cost).sum();
-        let is_valid = block.parent == parent
-            && cost <= MAX_BLOCK_COST
-            && block.is_within_backlogs()
-            && self.as_leader.try_charge(epoch::leader_of(id.view), cost)
-            && block.entries.iter().all(|entry| entry.is_genuine(&self.env.charter));
-        if is_valid {
-            // Only now is it stored: one that may get our vote must stay until we have a snapshot after it.
-            if cost > 0 {
-                self.caught_up().await;
-            }
-            self.blocks.keep(&block).await;
+        if block.parent != parent || cost > MAX_BLOCK_COST || !block.is_within_backlogs() {
+            return false;
         }
-        is_valid
+        self.as_leader.charge_when_able(epoch::leader_of(id.view), cost).await;
+        if !block.entries.iter().all(|entry| entry.is_genuine(&self.env.charter)) {
+            return false;
+        }
+        if cost > 0 {
+            self.caught_up().await;
+        }
+        // Only now is it stored: one that may get our vote must stay until we have a snapshot after it.
+        self.blocks.keep(&block).await;
+        true
     }
 }

@@ -12,9 +12,6 @@ use commonware_cryptography::blake3::Digest as Payload;
 use commonware_cryptography::certificate::Scheme as _;
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_p2p::{BlockedSubscription, Blocker};
-use commonware_utils::NZUsize;
-use commonware_utils::channel::ring;
-use gridlock_protocol::ServerId;
 use tokio::sync::{mpsc, oneshot};
 
 use super::keys::{block_id, finality, view_of};
@@ -133,16 +130,11 @@ impl Blocker for Callbacks {
     type PublicKey = PublicKey;
 
     fn block(&mut self, peer: PublicKey) -> Feedback {
-        let server =
-            ServerId::ALL.into_iter().find(|server| self.0.progress.keys.servers[server.index()] == peer);
-        if let Some(server) = server.filter(|&server| !self.0.inboxes.is_muted(server)) {
-            tracing::warn!(server = server.get(), "a server broke the rules of the log");
-            self.0.inboxes.muted_at.lock()[server.index()] = Some(self.0.env.platform.now());
-        }
+        self.0.inboxes.muted.mute(&peer);
         Feedback::Ok
     }
 
     fn blocked(&mut self) -> BlockedSubscription<PublicKey> {
-        ring::channel(NZUsize!(1)).1
+        self.0.inboxes.muted.subscribe()
     }
 }

@@ -2,38 +2,34 @@
 
 use std::num::NonZeroUsize;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use commonware_utils::NZUsize;
-use gridlock_platform::Platform;
 use gridlock_platform::sync::Mutex;
 use gridlock_protocol::{SERVERS, ServerId};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
+use super::muted::Muted;
 use crate::log::messages::Channel;
 
 /// Messages queued from one channel. More are dropped, and the protocol sends them again.
 pub(super) const QUEUE: NonZeroUsize = NZUsize!(4096);
 const MAX_MESSAGE_BYTES: usize = 16 << 10;
-/// How long nothing but votes is taken from a server that has broken the rules.
-const MUTE: Duration = Duration::from_secs(5);
 
 /// Where peers' messages go while this server votes.
 pub struct Inboxes {
-    platform: Platform,
     pub(super) queues: Mutex<Vec<mpsc::Sender<Received>>>,
     /// Each peer's share of the queues, so that none can crowd out another.
     room: [Arc<Semaphore>; SERVERS],
-    pub(super) muted_at: Mutex<[Option<SystemTime>; SERVERS]>,
+    pub(super) muted: Arc<Muted>,
 }
 
 pub type Received = (ServerId, Bytes, OwnedSemaphorePermit);
 
 impl Inboxes {
-    pub(super) fn new(platform: &Platform) -> Self {
+    pub(super) fn new(muted: Muted) -> Self {
         let room = ServerId::ALL.map(|_| Arc::new(Semaphore::new(QUEUE.get() / SERVERS)));
-        Self { platform: platform.clone(), queues: Default::default(), room, muted_at: Default::default() }
+        Self { queues: Default::default(), room, muted: Arc::new(muted) }
     }
 
     /// Hands a message to the library, or drops it.
@@ -49,10 +45,6 @@ impl Inboxes {
 
     /// Votes are cheap to refute, and a faulty server's good ones may be needed.
     pub(super) fn listens_to(&self, server: ServerId, channel: Channel) -> bool {
-        channel == Channel::Votes || !self.is_muted(server)
-    }
-
-    pub(super) fn is_muted(&self, server: ServerId) -> bool {
-        self.muted_at.lock()[server.index()].is_some_and(|then| self.platform.since(then) < MUTE)
+        channel == Channel::Votes || !self.muted.contains(server)
     }
 }

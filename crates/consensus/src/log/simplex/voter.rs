@@ -5,6 +5,7 @@ use std::sync::Arc;
 use gridlock_protocol::ServerId;
 
 use super::inboxes::Inboxes;
+use super::muted::Muted;
 use crate::log::blocks::BlockStore;
 use crate::log::env::Env;
 use crate::log::epoch;
@@ -47,7 +48,7 @@ impl Voter {
             former_journals: (0..env.charter.epoch())
                 .map(|former| epoch::journal_of_epoch(&journal, former))
                 .collect(),
-            inboxes: Inboxes::new(&env.platform),
+            inboxes: Inboxes::new(Muted::new(&env.platform, progress.keys.servers.clone())),
         }
     }
 
@@ -61,6 +62,6 @@ impl Voter {
 
     /// Whether `server` has lately broken the rules of the log.
     pub fn is_muted(&self, server: ServerId) -> bool {
-        self.inboxes.is_muted(server)
+        self.inboxes.muted.contains(server)
     }
 }
