@@ -50,8 +50,8 @@ pub enum Error {
     },
     /// There is no proof for a notice.
     #[error(
-        "five of the present operators have not signed for the statement of run {0}. If it is recent, try again. If they have \
-         renewed their keys since that run, they no longer can, but the other firm's own statement shows the same"
+        "five of the present operators have not signed for the statement of run {0}. If it is recent, try again. If they no \
+         longer keep it, they cannot, but the other firm's own statement shows the same"
     )]
     NotAttested(RunId),
     /// An invoice may have been set off in a run whose statement is gone.

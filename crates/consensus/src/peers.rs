@@ -48,6 +48,8 @@ pub enum Query {
         /// Its last enactment, for a peer that lacks it and would not know where to ask.
         newest: Option<Box<Endorsed<Enactment>>>,
     },
+    /// Which [circuit](gridlock_protocol::CIRCUIT) it computes.
+    Circuit,
 }
 
 impl Query {
@@ -64,7 +66,7 @@ impl Query {
         let is_in_proportion = match self {
             Self::Books { keys, .. } => list_len(answer)? <= keys.len(),
             Self::Log(messages::Query::Blocks { .. }) => list_len(answer)? <= BLOCKS_AN_ANSWER,
-            Self::Log(_) | Self::Amendments { .. } => answer.len() <= MAX_PLAIN_ANSWER_BYTES,
+            Self::Log(_) | Self::Amendments { .. } | Self::Circuit => answer.len() <= MAX_PLAIN_ANSWER_BYTES,
         };
         is_in_proportion.then(|| decode(answer).ok())?
     }
@@ -173,9 +175,14 @@ impl Peers {
         query: &Query,
         limit: Duration,
     ) -> Option<T> {
+        query.read_answer(&self.ask_for_bytes(peer, query, limit).await?)
+    }
+
+    /// The same, for a caller that must tell the two apart.
+    pub async fn ask_for_bytes(&self, peer: ServerId, query: &Query, limit: Duration) -> Option<Bytes> {
         let answer = self.platform.within(limit, self.transport.ask(peer, encode(query).into())).await??;
         self.answered_at.lock()[peer.index()] = Some(self.platform.now());
-        query.read_answer(&answer)
+        Some(answer)
     }
 }
 

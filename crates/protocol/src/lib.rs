@@ -45,7 +45,7 @@ pub use self::{
     refresh::{Escrow, Refresh},
     schedule::{Cutoff, CutoffRule, Rescheduling, RunId, Schedule, ScheduleMode, date_of, day_of},
     status::{Forecast, Health, Night, RunStatus, Status},
-    version::{Since, VERSION, VariantSince, version_of},
+    version::{CIRCUIT, Since, VERSION, VariantSince, version_of},
 };
 
 /// How many servers there are.

@@ -10,6 +10,9 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 /// The newest version that this release reads. It reads all earlier ones too.
 pub const VERSION: u8 = 1;
+/// Names the circuits of this release. Servers compute together, and resume each other's checkpoints, only if theirs is
+/// the same. A release that can still compute as the last one did keeps it: see `docs/upgrade.md`.
+pub const CIRCUIT: u32 = 2;
 /// The version of whatever has nothing in any [`Since`] field.
 pub(crate) const FIRST: u8 = 1;
 

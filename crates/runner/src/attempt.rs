@@ -9,6 +9,7 @@ use std::{
 use gridlock_platform::sync::Mutex;
 use gridlock_platform::sync::channel::rendezvous;
 use gridlock_platform::{clock, thread};
+use gridlock_protocol::{CIRCUIT, Digest};
 use gridlock_rules::run::{ActiveRun, Attempt, Complaint, RunFault};
 
 use crate::{
@@ -39,6 +40,7 @@ pub(crate) fn serve(
     tracing::info!(run = %active.run, attempt_number = active.attempt_number, committee = ?attempt.members(), "selected");
     let meter = Arc::new(Meter::new(cx.bytes_sent.clone()));
     let estimate = books.roster.job.estimate().into();
+    let is_resumed = matches!(start, Start::Checkpoint { .. });
     let context = MemberContext {
         cx,
         active,
@@ -49,13 +51,14 @@ pub(crate) fn serve(
         watchdog: Mutex::new(Watchdog::new(active.timeout(), active.tolerance(estimate))),
         estimate,
         timetable: cx.host.state().unwrap_or_default().timetable(estimate),
-        progress_ppm: active.checkpoint.map_or(0, |last| last.progress_ppm).into(),
+        progress_ppm: active.checkpoint.filter(|_| is_resumed).map_or(0, |last| last.progress_ppm).into(),
     };
     // The timeout may fall while we wait.
     let has_time_to_connect =
         |now: &ActiveRun| clock::since(context.selected_at) < now.timeout() * CONNECT_TIMEOUTS;
     let plan = Plan {
-        attempt: attempt.id,
+        // A member with another circuit is then unreachable. It would otherwise fail a check, and pass for a liar.
+        attempt: Digest::of("gridlock v1 links of an attempt", &(attempt.id, CIRCUIT)),
         members: attempt.members(),
         channels: compute::tuning(&books.roster.job).channels(),
         least_rate: compute::least_rate(cx),

@@ -2,7 +2,7 @@
 
 use std::{io, sync::Arc, time::Duration};
 
-use gridlock_book::FirmTag;
+use gridlock_book::{FirmTag, Shape};
 use gridlock_clearing::{Mode, Outline};
 use gridlock_platform::thread;
 use gridlock_protocol::{BookId, RunId};
@@ -29,6 +29,11 @@ pub trait Host: Send + Sync {
     /// until it sees the effect.
     fn submit(&self, entry: RunEntry);
 
+    /// Fails while so many servers have another circuit that this one could be in no committee.
+    fn check_releases(&self) -> io::Result<()> {
+        Ok(())
+    }
+
     /// What the open run would be if it closed now, and the slots that its books count for.
     fn outlook(&self) -> (Outline, Mode, u64) {
         (Outline::default(), Mode::Fixed, 0)
@@ -36,6 +41,11 @@ pub trait Host: Send + Sync {
 
     /// Who is in the run in progress.
     fn roster(&self, run: RunId) -> io::Result<Roster>;
+
+    /// The shape of the book that `firm` had in a published run, as long as that statement is kept.
+    fn shape_of_statement(&self, _run: RunId, _firm: FirmTag) -> Option<Shape> {
+        None
+    }
 
     /// A book that the roster names, checked against its header. No refresh has covered it.
     fn book(&self, firm: FirmTag, book: BookId) -> io::Result<HeldBook>;

@@ -6,11 +6,11 @@ use std::{
     io::{self, ErrorKind},
 };
 
-use gridlock_book::{FirmTag, Shape};
+use gridlock_book::Shape;
 use gridlock_circuit::Column;
 use gridlock_clearing::{History, Participant};
-use gridlock_protocol::{Digest, Publication, RunId, ShareTree, Slice};
-use gridlock_rules::run::{Published, Roster, RunState, Sources};
+use gridlock_protocol::{Publication, RunId, Slice};
+use gridlock_rules::run::{Roster, RunState, Sources};
 use gridlock_sharing::{HeldSeeds, Planes, Seeds, planes_of};
 use rayon::prelude::*;
 
@@ -163,7 +163,7 @@ fn share_of_firm(
 }
 
 /// XORs this server's share of a published statement into `planes`.
-fn add_statement(
+pub(crate) fn add_statement(
     book: &SealedBook<'_>,
     Slice { firm, mut sealed, .. }: Slice,
     shape: Shape,
@@ -180,27 +180,6 @@ fn add_statement(
     release.unseal(&Publication::release_label(attempt, firm), &mut sealed);
     book.seeds.add_share(&Publication::statement_label(attempt), &sealed, planes);
     Ok(())
-}
-
-/// For an attestation. The shares are those with which a standing book would enter the next run.
-pub(crate) fn root_of_shares(
-    cx: &Context,
-    state: &RunState,
-    published: &Published,
-    firm: FirmTag,
-    shape: Shape,
-) -> io::Result<Digest> {
-    let slice = OpenResult::open(&cx.store, &published.outcome)?.slice(firm)?;
-    let slice = slice.ok_or_else(|| misfit("a run that the firm was not in"))?;
-    let (id, has_links) = (slice.book, slice.sealed.len() > shape.statement_bytes());
-    let kept = KeptBooks::open_one(&*cx.host, &cx.store, state, (firm, id), has_links)?;
-    let (book, publication) = (kept.get(firm, id)?, &published.outcome.publication);
-
-    let mut share = [(); 3].map(|()| vec![0; shape.book_bytes() + shape.statement_bytes()]);
-    let mut planes = share.each_mut().map(Vec::as_mut_slice);
-    book.add_slots(cut(&mut planes, shape.book_bytes()))?;
-    add_statement(&book, slice, shape, &publication.attempt, &published.release(), planes)?;
-    Ok(ShareTree::new(publication, id, shape, &book.seeds, share.each_ref().map(Vec::as_slice)).root())
 }
 
 fn misfit(what: &str) -> io::Error {

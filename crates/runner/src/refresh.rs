@@ -64,12 +64,23 @@ fn not_covered() -> io::Error {
     io::Error::new(ErrorKind::NotFound, "the last refresh does not cover that")
 }
 
-/// One book's record, and this server's seeds of the refresh.
-fn record_of(store: &RunStore, state: &RunState, key: (FirmTag, BookId)) -> io::Result<(Record, HeldSeeds)> {
+/// The records of some books, which are in order, and this server's seeds of the refresh.
+fn records_of(
+    store: &RunStore,
+    state: &RunState,
+    mut keys: &[(FirmTag, BookId)],
+) -> io::Result<(HashMap<BookId, Record>, HeldSeeds)> {
     let (manifest, seeds) = open(store, state)?;
-    let &(_, part) = manifest.parts.iter().find(|(last, _)| key <= *last).ok_or_else(not_covered)?;
-    let records: Vec<Record> = store.read_value(part)?;
-    Ok((records.into_iter().find(|record| record.book == key.1).ok_or_else(not_covered)?, seeds))
+    let mut found = HashMap::new();
+    while let Some(first) = keys.first() {
+        let &(last, part) = manifest.parts.iter().find(|(last, _)| first <= last).ok_or_else(not_covered)?;
+        let records: Vec<Record> = store.read_value(part)?;
+        let mut records = records.into_iter();
+        for &(_, book) in keys.split_off(..keys.partition_point(|&key| key <= last)).unwrap_or_default() {
+            found.insert(book, records.find(|record| record.book == book).ok_or_else(not_covered)?);
+        }
+    }
+    Ok((found, seeds))
 }
 
 /// This server's part of a refreshed book's escrow.
@@ -78,9 +89,9 @@ pub(crate) fn escrow_of_book(
     state: &RunState,
     key: (FirmTag, BookId),
 ) -> io::Result<Escrow> {
-    let (record, seeds) = record_of(store, state, key)?;
+    let (records, seeds) = records_of(store, state, &[key])?;
     Ok(Escrow {
-        sealed: record.sealed[..ESCROW_BYTES].into(),
+        sealed: records[&key.1].sealed[..ESCROW_BYTES].into(),
         seeds: seeds.derive(&Refresh::book_label(key.1)),
     })
 }
@@ -129,16 +140,15 @@ impl<'a> KeptBooks<'a> {
         Ok(Self { host, refreshed: Some((records, seeds)) })
     }
 
-    /// For a reader of one book.
-    pub fn open_one(
+    /// For a reader of a few books. Of those, the last refresh covers these, which are in order.
+    pub fn open_some(
         host: &'a dyn Host,
         store: &RunStore,
         state: &RunState,
-        key: (FirmTag, BookId),
-        is_refreshed: bool,
+        refreshed: &[(FirmTag, BookId)],
     ) -> io::Result<Self> {
-        let refreshed = is_refreshed.then(|| record_of(store, state, key)).transpose()?;
-        Ok(Self { host, refreshed: refreshed.map(|(record, seeds)| ([(key.1, record)].into(), seeds)) })
+        let refreshed = (!refreshed.is_empty()).then(|| records_of(store, state, refreshed)).transpose()?;
+        Ok(Self { host, refreshed })
     }
 
     pub fn get(&self, firm: FirmTag, book: BookId) -> io::Result<SealedBook<'_>> {

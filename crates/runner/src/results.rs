@@ -207,6 +207,11 @@ impl<'a> OpenResult<'a> {
         result.index.load_tags().map(|()| result)
     }
 
+    /// All firms in the run, in order of tag.
+    pub fn firms(&self) -> io::Result<Vec<FirmTag>> {
+        (0..self.index.rows()).map(|place| Ok(self.index.checked_row(place)?.firm)).collect()
+    }
+
     /// A firm's slice, unless the firm was not in the run.
     pub fn slice(&self, firm: FirmTag) -> io::Result<Option<Slice>> {
         self.index.find(firm)?.map(|(_, row)| self.read_slice(&row)).transpose()

@@ -11,6 +11,7 @@
 pub mod amendments;
 pub mod api;
 pub mod books;
+pub mod circuits;
 mod fingerprints;
 pub mod node;
 #[allow(clippy::disallowed_methods, reason = "it is the real machine beneath the platform")]

@@ -9,6 +9,7 @@ use gridlock_protocol::{Charter, SecretKey, ServerId, encode};
 
 use crate::amendments::Amendments;
 use crate::books::Books;
+use crate::circuits::Circuits;
 use crate::rate_limit::RateLimits;
 use crate::replica::Replica;
 use crate::store::{Store, StoreError};
@@ -143,6 +144,8 @@ pub struct Node {
     pub books: Arc<Books>,
     /// The certificates of the charter's amendments.
     pub amendments: Arc<Amendments>,
+    /// Which peers it can compute with.
+    pub circuits: Arc<Circuits>,
     log_store: Arc<dyn Store>,
     book_store: Arc<dyn Store>,
 }
@@ -180,7 +183,9 @@ impl Node {
         let rate_limits = RateLimits::new(platform.clone());
         let core = Arc::new(Core { charter, me, key, platform, peers, replica, log, halt, rate_limits });
         let books = Books::open(core.clone(), book_store.clone());
-        Ok(Self { amendments: Arc::new(Amendments::new(core.clone())), core, books, log_store, book_store })
+        let amendments = Arc::new(Amendments::new(core.clone()));
+        let circuits = Arc::new(Circuits::new(core.peers.clone(), core.platform.clone()));
+        Ok(Self { amendments, circuits, core, books, log_store, book_store })
     }
 
     /// Runs the server until it cannot go on.
@@ -227,6 +232,7 @@ impl Node {
             Some(Query::Books { .. }) if self.core.has_a_former_peer() => Vec::new(),
             Some(Query::Books { keys, contents }) => self.books.copies_for(from, &keys, contents),
             Some(Query::Amendments { known, newest }) => self.amendments.answer(known, newest.as_deref()),
+            Some(Query::Circuit) => Circuits::answer(),
             None => Vec::new(),
         }
     }

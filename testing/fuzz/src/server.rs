@@ -303,12 +303,7 @@ impl Runs for NoRuns {
         ready(Err(Refusal::NotYet)).boxed()
     }
 
-    fn root_of_shares(
-        &self,
-        _: RunId,
-        _: FirmTag,
-        _: gridlock_book::Shape,
-    ) -> BoxFuture<'static, Result<Digest, Refusal>> {
+    fn root_of_shares(&self, _: RunId, _: FirmTag) -> BoxFuture<'static, Result<Digest, Refusal>> {
         ready(Err(Refusal::NotYet)).boxed()
     }
 

@@ -49,39 +49,62 @@ fn a_notice_verifies_from_the_charter_alone_and_shows_no_other_line() {
         assert_eq!(workdir.error_of(&format!("firm verify-notice {CHARTER} forged.txt")), "bad_notice");
     }
 
-    // The cafe first looks when the seeds of run 1 are gone, so its notice has that setoff as an earlier one.
+    // The cafe first looks when the seeds of run 1 are gone, and gets that run's notice all the same.
     workdir.clear("A", 2);
     workdir.until(5, |status| status["refreshed"] == 2);
     assert_eq!(workdir.error_of("firm notice --dir A --counterparty b --run 2 --out none.txt"), "no_setoff");
     let late = workdir.notice("CAFE", "b", 1);
-    assert_eq!((&late["run"], &late["invoices"]), (&json!(2), &line("Receivable", "3", 3000, None, 0)));
+    assert_eq!((&late["run"], &late["invoices"]), (&json!(1), &line("Receivable", "3", 0, Some(5000), 3000)));
     cluster.kill(&ServerId::ALL);
     assert_eq!(workdir.notice("A", "b", 1), of_a);
 }
 
-/// Run 2 ends with a refresh. B then gets only that run's notice, with the setoff as an earlier one.
+/// Runs 2 and 4 end with a refresh, and all servers are restarted. B has sent another book, and then loses its folder.
 #[test]
-#[should_panic(
-    expected = "known bug: there is no notice of a statement that is first fetched after a refresh"
-)]
-fn a_statement_that_is_first_fetched_after_a_refresh_has_a_notice() {
+fn a_statement_that_is_first_fetched_or_recovered_after_refreshes_has_its_own_notice() {
     let dir = tempfile::tempdir().unwrap();
     let workdir = Workdir(dir.path());
-    let _cluster = workdir.found(Limits { refresh_every_runs: 2, ..Limits::default() }, &["A", "B"]);
-    workdir.send("A", "payable,b,1,100.00\nreceivable,b,2,30.00", "").unwrap();
-    workdir.send("B", "receivable,a,1,100.00\npayable,a,2,30.00", "").unwrap();
-    workdir.clear("A", 1);
-    workdir.clear("A", 2);
-    workdir.until(7, |status| status["refreshed"] == 2);
-    let notice = workdir.notice("B", "a", 1);
-    assert_eq!(
-        notice["run"], 1,
-        "known bug: there is no notice of a statement that is first fetched after a refresh"
-    );
+    let Logs(cluster) = &Logs(workdir.found(Limits { refresh_every_runs: 2, ..Limits::default() }, &["A", "B", "C"]));
+    workdir.send_a_circle();
+    workdir.send("C", "payable,d,1,1.00", "").unwrap();
+    workdir.clear("C", 1);
+    workdir.send("B", "receivable,a,1,70.00\npayable,a,9,1.00", " --booked-through 1").unwrap();
+    (2..=4).for_each(|run| _ = workdir.clear("C", run));
+    workdir.until(7, |status| status["refreshed"] == 4 && status["has_erased_old_seeds"] == true);
+    cluster.kill(&ServerId::ALL);
+    ServerId::ALL[2..].iter().for_each(|&server| cluster.start(server).unwrap());
+
+    workdir.run(&format!("firm init --dir heir --id B --key B/firm.key {CHARTER}")).unwrap();
+    workdir.run("firm recover --dir heir").unwrap();
+    for notice in [workdir.notice("A", "b", 1), workdir.notice("heir", "a", 1)] {
+        assert_eq!((&notice["run"], &notice["invoices"][0]["setoff_cents"]), (&json!(1), &json!(3000)));
+    }
 }
 
-/// A's notice of run 1, which only five servers attested, after one of those has been replaced and run 2 is published.
-fn notice_after_a_signer_is_replaced() -> Value {
+/// The books of A and B are in run 1 alone, whose result is then erased but for their statements.
+#[test]
+fn a_statement_that_outlives_its_run_has_a_notice() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let limits = Limits { book_expiry_runs: 1, statement_retention_runs: 1, ..Limits::default() };
+    let Logs(cluster) = &Logs(workdir.found(limits, &["A", "B", "C"]));
+    workdir.send_a_circle();
+    for run in 1..=3 {
+        workdir.send("C", "payable,d,1,1.00", "").unwrap();
+        workdir.clear("C", run);
+    }
+    let notice = workdir.notice("A", "b", 1);
+    assert_eq!((&notice["run"], &notice["invoices"][0]["setoff_cents"]), (&json!(1), &json!(3000)));
+
+    let roots = cluster.server_dir(ServerId::ALL[0]).join("data/runs/roots");
+    let rows = |run: &str| std::fs::metadata(roots.join(run)).map_or(0, |file| file.len() / 40);
+    let pause = |_: &_| std::thread::sleep(Duration::from_millis(100));
+    assert!((0..600).inspect(pause).any(|_| ["1", "2", "3"].map(rows) == [2, 0, 1]), "erased statements keep roots");
+}
+
+/// Only five servers attested run 1, and one of those is replaced.
+#[test]
+fn a_statement_has_its_own_notice_after_a_signer_is_replaced() {
     let dir = tempfile::tempdir().unwrap();
     let workdir = Workdir(dir.path());
     let Logs(cluster) = &Logs(workdir.found(Limits::default(), &["A", "B"]));
@@ -104,23 +127,7 @@ fn notice_after_a_signer_is_replaced() -> Value {
     let notice = workdir.notice("A", "b", 1);
     let by_the_old = workdir.run("firm verify-notice --charter old.toml notice.txt");
     assert!(by_the_old.unwrap_err().contains("Try a current one"));
-    notice
-}
-
-#[test]
-fn a_notice_that_has_lost_a_signer_is_given_again_from_a_later_run() {
-    let line = &notice_after_a_signer_is_replaced()["invoices"][0];
-    assert_eq!(line["earlier_cents"].as_u64().unwrap() + line["setoff_cents"].as_u64().unwrap(), 3000);
-}
-
-#[test]
-#[should_panic(expected = "known bug: a statement has no notice once fewer than five of its signers serve")]
-fn a_statement_has_its_own_notice_after_a_signer_is_replaced() {
-    assert_eq!(
-        notice_after_a_signer_is_replaced()["run"],
-        1,
-        "known bug: a statement has no notice once fewer than five of its signers serve"
-    );
+    assert_eq!((&notice["run"], &notice["invoices"][0]["setoff_cents"]), (&json!(1), &json!(3000)));
 }
 
 /// The stranger's charter is the founding one. At any time one of the two zones has another date than UTC.

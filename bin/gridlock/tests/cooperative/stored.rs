@@ -1,16 +1,17 @@
 //! This build takes over what release f74d5809 stored. `testing/stored/README.md` says what that is.
 
+use std::collections::BTreeMap;
 use std::fs;
 
 use gridlock_cluster::{Cluster, Hosts, Lifetime};
-use gridlock_protocol::{SERVERS, ServerId};
+use gridlock_protocol::{Digest, SERVERS, ServerId};
 use gridlock_stored::Moment;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
 use crate::amendments::Logs;
 use crate::firm::{CHARTER, Workdir};
-use crate::{BINARY, json, read};
+use crate::{BINARY, command, files_under, json, read};
 
 const BAKERY: &str = "DE800000000";
 const MILL: &str = "DE811111111";
@@ -126,6 +127,10 @@ fn old_servers_hand_out_old_statements_and_clear_further_nights() {
     for run in [1, 2] {
         assert_eq!(old.setoffs("heir", run), old.setoffs("bakery", run));
     }
+    // That release's refresh erased the seeds of run 1, so this notice has its setoff as an earlier one.
+    old.firm("packer", &format!("notice --counterparty {BAKERY} --run 1 --out late.txt"));
+    let late = old.firm("mill", "verify-notice late.txt");
+    assert_eq!((&late["run"], &late["invoices"][0]["earlier_cents"]), (&json!(2), &json!(2000)));
     let audit = workdir.run(&format!("charter audit {CHARTER} --key coop/auditor.key --run 1")).unwrap();
     assert_eq!(audit["total_cents"], 3 * 60_000 + 2 * 4000 + 2 * 2000);
 
@@ -141,7 +146,7 @@ fn old_servers_hand_out_old_statements_and_clear_further_nights() {
         .unwrap();
     let watch =
         "firm --dir firms/bakery watch --once files/bakery.csv files/invoices --statements files/to-book";
-    let told = crate::command(old.dir.path(), watch).output().unwrap();
+    let told = command(old.dir.path(), watch).output().unwrap();
     let list = old.firm("bakery", &format!("list-for --counterparty {MILL} --out list.json"));
     let listed = read(old.dir.path(), "list.json");
     assert!(listed.contains("B-3") && !listed.contains("M-2"), "{list} {listed} {told:?}");
@@ -162,7 +167,10 @@ fn old_servers_hand_out_old_statements_and_clear_further_nights() {
 
 #[test]
 fn a_run_that_was_half_computed_gets_one_result() {
-    Old::start(Moment::HalfComputed).check_run_3();
+    let old = Old::start(Moment::HalfComputed);
+    old.check_run_3();
+    let logs = old.logs();
+    assert!(logs.contains("another circuit's") && !logs.contains("cannot go on"), "{logs}");
 }
 
 #[test]
@@ -170,4 +178,43 @@ fn a_result_that_was_fixed_is_published_and_not_computed_again() {
     let old = Old::start(Moment::ResultFixed);
     old.check_run_3();
     assert!(!old.logs().contains("selected"), "{}", old.logs());
+}
+
+#[test]
+fn data_of_a_later_release_stops_the_server_and_is_left_as_it_is() {
+    let old = Old::unpack(Moment::BetweenRuns);
+    let later_charter = "version = 2\nnew_term = true\n".to_owned() + &read(old.dir.path(), "coop/charter.toml").replacen("version = 1\n", "", 1);
+    let marks: [(&str, &[u8]); 5] = [
+        ("format-2", b""),
+        ("log/version", b"FJL\x04"),
+        ("books/version", b"FJL\x04"),
+        ("books/large/version", b"FJL\x09"),
+        ("charter.toml", later_charter.as_bytes()),
+    ];
+    for ((file, bytes), server) in marks.into_iter().zip(ServerId::ALL) {
+        let dir = old.servers.0.server_dir(server);
+        fs::write(dir.join("data").join(file), bytes).unwrap();
+        let contents = || {
+            let files = files_under(&dir.join("data")).into_iter();
+            BTreeMap::from_iter(files.map(|path| (path.clone(), Digest::of_bytes(&fs::read(path).unwrap()))))
+        };
+        let before = contents();
+        let refusal = Workdir(&dir).run("server run --dir .").unwrap_err();
+        assert!(refusal.contains("only a later release reads"), "{file}: {refusal}");
+        assert!(contents() == before, "{file}");
+    }
+    let first = old.servers.0.server_dir(ServerId::ALL[0]);
+    assert!(Workdir(&first).run("server recover --dir .").unwrap_err().contains("only a later release reads"));
+}
+
+#[test]
+fn a_version_with_a_wrong_bit_is_damage_and_is_mended() {
+    let old = Old::unpack(Moment::BetweenRuns);
+    let damaged = [("log/version", b"FJL\x07"), ("books/version", b"FKL\x03")];
+    for ((file, bytes), server) in damaged.into_iter().zip(ServerId::ALL) {
+        fs::write(old.servers.0.server_dir(server).join("data").join(file), bytes).unwrap();
+    }
+    old.servers.0.start_all().unwrap();
+    old.until_all_serve();
+    assert_eq!(old.logs().matches("rebuilding a damaged store").count(), 2);
 }

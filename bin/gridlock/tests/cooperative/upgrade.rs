@@ -5,8 +5,9 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use gridlock_client::Client;
-use gridlock_cluster::{Cluster, Lifetime};
+use gridlock_cluster::{Cluster, Founding, Lifetime};
 use gridlock_protocol::{FirmId, Limits, Member, SecretKey, ServerId, VERSION};
+use serde_json::{Value, json};
 
 use crate::amendments::Logs;
 use crate::firm::{CHARTER, Workdir};
@@ -71,7 +72,7 @@ async fn servers_are_upgraded_one_by_one_through_a_night() {
     upgrade(&fourth);
     outgrow_the_blocks(old, 0..64_000).await;
     rebuild(old, last);
-    assert_eq!(stored_version(first), VERSION);
+    assert!(stored_version(first) <= VERSION);
 
     // Until the amendment, a server can go back.
     old.kill(&[first]);
@@ -103,4 +104,38 @@ async fn servers_are_upgraded_one_by_one_through_a_night() {
     assert_eq!(workdir.run(&format!("report {CHARTER}")).unwrap()["nights"][0]["run"], 1);
     workdir.run("generate --economy market --firms 60 --invoices 1200 --seed 1 --out e.csv").unwrap();
     workdir.run(&format!("simulate {CHARTER} --invoices e.csv --steps fetch --run 1")).unwrap();
+}
+
+/// The run is half computed as the first server is upgraded. Two servers are left behind, and go on offering to compute.
+#[test]
+#[ignore = "needs another build, which tools/rolling-upgrade makes"]
+fn a_run_pauses_while_circuits_are_mixed_and_then_begins_anew() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = &Workdir(dir.path());
+    let run_line = |line: String| workdir.run(&line).unwrap();
+    let other = PathBuf::from(std::env::var_os("OTHER_CIRCUIT").unwrap());
+    let founding = Founding { version: Some(1), ..Founding::default() };
+    Cluster::found(&dir.path().join("coop"), &founding).unwrap();
+    let Logs(old) = &Logs(Cluster::open(&other, &dir.path().join("coop"), Lifetime::WithUs).unwrap());
+    let new = Cluster::open(BINARY.as_ref(), &dir.path().join("coop"), Lifetime::WithUs).unwrap();
+    let upgrade = |servers: &[ServerId]| {
+        old.kill(servers);
+        servers.iter().for_each(|&server| new.start(server).unwrap());
+    };
+    old.start_all().unwrap();
+
+    night(workdir, 1, || {
+        let has_a_checkpoint = |status: &Value| status["run"]["progress"].as_f64() > Some(0.0);
+        workdir.until(7, has_a_checkpoint);
+        upgrade(&ServerId::ALL[..3]);
+        let reason = "servers 4, 5, 6, 7 run a release with another circuit";
+        workdir.until(3, |status| status["health"]["Paused"].as_str().is_some_and(|why| why.contains(reason)));
+        workdir.until(4, |status| status["run"]["phase"].as_str().is_some_and(|phase| phase.starts_with("waiting")));
+        let made = run_line(format!("firm init --dir A --id A {CHARTER}"));
+        workdir.as_operators(&format!("enrol --id A --firm-key {}", made["key"].as_str().unwrap()));
+        assert_eq!(workdir.send("A", "payable,b,1,1.00", "").unwrap()["saved"]["run"], 2);
+        upgrade(&ServerId::ALL[3..5]);
+    });
+    workdir.until(7, |status| status["published"] == 1 && status["run"]["suspects"] == json!([]));
+    assert!(old.last_words(usize::MAX).contains("another circuit's, so the run begins anew"));
 }

@@ -41,7 +41,7 @@ impl Client {
     }
 
     /// At least five servers' attestations of a statement that has been [read](SealedBook::read). Servers give them
-    /// until the next refresh of the seeds. It waits a little for all seven, since a notice needs five who still serve.
+    /// for as long as they keep it. It waits a little for all seven, since a notice needs five who still serve.
     pub async fn attestations(
         &self,
         owner: &Owner,

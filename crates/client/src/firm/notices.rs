@@ -9,30 +9,41 @@ use super::Firm;
 use crate::{Error, backup::OpenBook, history::key};
 
 impl Firm {
-    /// Has the servers attest the statements here, where they have not and still can. Call it after every fetch: the
-    /// next refresh of the seeds ends the chance, and asking only after a setoff would tell the servers of it.
+    /// Has the servers attest the statements here, where they have not and still can. Call it after every fetch, since
+    /// asking only after a setoff would tell the servers of it.
     pub async fn fetch_attestations(&self) -> Result<(), Error> {
         self.check_trusting_period()?;
-        let (mut is_too_late, mut newest) = (false, None);
+        let mut newest = None;
         for run in self.directory.runs()?.into_iter().rev() {
             if self.directory.attestations(run).is_ok() {
                 continue;
             }
-            let mut attested = None;
-            if !is_too_late {
-                match self.attestations(run).await {
-                    Err(Error::Refused(Refusal::NotKept)) => is_too_late = true,
-                    outcome => attested = Some(outcome?),
-                }
-                self.store_charter()?;
-            }
+            let attested = match self.attestations(run).await {
+                Err(Error::Refused(Refusal::NotKept)) => None,
+                outcome => Some(outcome?),
+            };
+            self.store_charter()?;
             newest = newest.or(attested.clone());
             self.directory.write_attestations(run, attested)?;
         }
+        self.renew_attestations().await?;
         match newest {
             Some(newest) => self.complete_attestations(&newest).await,
             None => Ok(()),
         }
+    }
+
+    /// A former operator's signature does not count. So after a replacement the present ones are asked, back to the
+    /// first statement that they no longer attest.
+    async fn renew_attestations(&self) -> Result<(), Error> {
+        for run in self.directory.runs()?.into_iter().rev() {
+            if self.directory.attestations(run)?.is_some_and(|old| old.epoch < self.charter().epoch()) {
+                let Ok(renewed) = self.attestations(run).await else { break };
+                self.store_charter()?;
+                self.directory.write_attestations(run, Some(renewed))?;
+            }
+        }
+        Ok(())
     }
 
     /// A notice outlasts one replacement for each signer beyond five. So those who have just attested are asked for the
@@ -65,7 +76,7 @@ impl Firm {
 
     /// A notice of what `run` set off with one other firm. It needs no network.
     ///
-    /// If that statement was not attested in time by five who still serve, it is a notice of the next that was, which
+    /// If that statement was not attested by five who still serve, it is a notice of the next that was, which
     /// has the sum of the earlier setoffs of its book.
     pub fn notice(&self, run: RunId, counterparty: &str) -> Result<Notice, Error> {
         let to = FirmId::new(normalise_firm_id(counterparty))?;

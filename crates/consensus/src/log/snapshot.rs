@@ -144,18 +144,19 @@ impl Snapshots {
     pub(super) fn load(&self) -> Result<Option<Position>, StoreError> {
         let damaged = || StoreError::Damaged("a snapshot of the state cannot be read".into());
         let Some(bytes) = self.env.store.get(MANIFESTS_KEY)? else { return Ok(None) };
-        let kept: Vec<Manifest> = decode(&bytes).map_err(|_| damaged())?;
-        let newest = kept.last().ok_or_else(damaged)?;
-        let chunks =
-            newest.chunks.iter().map(|&digest| self.stored_chunk(newest.view(), digest)?.ok_or_else(damaged));
-        let state = chunks.collect::<Result<Vec<_>, _>>()?.concat();
-        self.machine.restore(&state).map_err(|error| match error {
-            // Its hashes are right, so it is not to be set aside.
+        let unreadable = |error| match error {
+            // Its checksums are right, so it is not to be set aside.
             DecodeError::Version(_) => {
                 StoreError::Failed(format!("the state is from a later release: {error}"))
             }
             DecodeError::Malformed => damaged(),
-        })?;
+        };
+        let kept: Vec<Manifest> = decode(&bytes).map_err(unreadable)?;
+        let newest = kept.last().ok_or_else(damaged)?;
+        let chunks =
+            newest.chunks.iter().map(|&digest| self.stored_chunk(newest.view(), digest)?.ok_or_else(damaged));
+        let state = chunks.collect::<Result<Vec<_>, _>>()?.concat();
+        self.machine.restore(&state).map_err(unreadable)?;
         let position = newest.position;
         *self.kept.lock() = kept;
         Ok(Some(position))

@@ -265,6 +265,13 @@ impl State {
         last.map(|(_, run)| run).chain(retained).collect::<BTreeSet<_>>().into_iter().collect()
     }
 
+    /// The book that `firm` had in `run`, as long as that statement can be fetched.
+    pub fn book_of_statement(&self, run: RunId, firm: FirmTag) -> Option<&Admitted> {
+        let firm = self.firms.get(&firm)?;
+        let is_kept = self.runs.published().contains_key(&run) || self.statements_of(firm).contains(&run);
+        firm.book_in(run).filter(|_| is_kept)
+    }
+
     /// The newest of `firm`'s books, and those that a run which is not published yet may read. Its older ones
     /// are kept only for its statements, and in case a later book leaves out their runs.
     pub fn books_in_use<'a>(&self, firm: &'a Firm) -> &'a [Admitted] {

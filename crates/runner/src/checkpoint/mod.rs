@@ -10,6 +10,7 @@ use std::io::{self, ErrorKind};
 use gridlock_circuit::Column;
 use gridlock_clearing::PartId;
 use gridlock_custody::{SealingSeeds, SeedsRef};
+use gridlock_protocol::CIRCUIT;
 use gridlock_rules::run::BlobRef;
 use gridlock_sharing::Label;
 use rayon::prelude::*;
@@ -57,6 +58,12 @@ pub(crate) struct Sealed {
     pub fresh: Vec<(PartId, usize, Vec<u8>)>,
 }
 
+/// Names the circuit in a stored cursor. The first circuit's had no head, and began with a number in postcard, which
+/// these five bytes cannot be. So neither circuit takes the other's for its own.
+fn cursor_head() -> Vec<u8> {
+    [&[0xff; 5][..], &CIRCUIT.to_le_bytes()].concat()
+}
+
 fn in_pieces(bits: usize, fill: impl Fn(usize, gridlock_sharing::Planes<'_>) + Sync) -> Column {
     let mut column = shares::zeros(bits);
     let bytes = bits.div_ceil(8);
@@ -81,7 +88,7 @@ impl Sealed {
             let blob = pin.write_blob(&blob)?;
             parts.push(SealedPart { id, bits, blob, keys: keys.public.clone(), sealing: self.sealing });
         }
-        Ok(CheckpointManifest { cursor: pin.write_blob(&self.cursor)?, parts })
+        Ok(CheckpointManifest { cursor: pin.write_blob(&[cursor_head(), self.cursor].concat())?, parts })
     }
 }
 
@@ -95,13 +102,12 @@ impl CheckpointManifest {
         files
     }
 
-    /// The cursor, and this server's shares of the parts.
-    pub(crate) fn unseal(&self, store: &RunStore) -> io::Result<Start> {
+    /// The cursor, and this server's shares of the parts, unless another [circuit](CIRCUIT) made them.
+    pub(crate) fn unseal(&self, store: &RunStore) -> io::Result<Option<Start>> {
+        let stored = store.read_blob(self.cursor)?;
+        let Some(cursor) = stored.strip_prefix(&cursor_head()[..]) else { return Ok(None) };
         let parts = self.parts.par_iter().map(|part| Ok((part.id.clone(), part.unseal(store)?)));
-        Ok(Start::Checkpoint {
-            cursor: store.read_blob(self.cursor)?,
-            parts: parts.collect::<io::Result<_>>()?,
-        })
+        Ok(Some(Start::Checkpoint { cursor: cursor.into(), parts: parts.collect::<io::Result<_>>()? }))
     }
 }
 

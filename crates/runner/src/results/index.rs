@@ -118,7 +118,7 @@ impl<'a> Index<'a> {
         }
     }
 
-    fn checked_row(&self, place: usize) -> io::Result<Row> {
+    pub fn checked_row(&self, place: usize) -> io::Result<Row> {
         let bytes: [u8; ROW_BYTES] = self.blob.read_array((place * ROW_BYTES) as u64)?;
         let (fields, sum) = bytes.split_at(FIELD_BYTES);
         Row::from_bytes(fields).filter(|_| sum == checksum(place, fields)).ok_or_else(|| self.blob.discard())

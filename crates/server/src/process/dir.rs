@@ -14,11 +14,14 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use gridlock_custody::RunSeedStore;
-use gridlock_protocol::{Charter, CharterId, Digest, Operator, SecretKey};
+use gridlock_protocol::{Charter, CharterError, CharterId, Digest, Operator, SecretKey};
 
-use super::{ServerError, Settings};
+use super::{ServerError, Settings, format};
 use crate::store::FjallStore;
 use gridlock_consensus::log;
+
+/// The store of large books, inside that of the others.
+pub(super) const LARGE_BOOKS: &str = "large";
 
 /// The parts of `data/`.
 #[derive(Clone, Copy)]
@@ -118,6 +121,7 @@ impl ServerDir {
         self.key()?;
         let _lock = self.lock()?;
         self.make_data_dir()?;
+        self.check_format_of_the_folder()?;
         [Data::Log, Data::Votes, Data::Books, Data::Runs, Data::CharterId]
             .into_iter()
             .try_for_each(|part| self.set_aside(part))
@@ -144,7 +148,12 @@ impl ServerDir {
             .map_err(|source| ServerError::Charter { path, source: Box::new(source) })?;
         let is_later =
             |stored: &Charter| stored.id() == given.id() && stored.amendments() > given.amendments();
-        Ok(Charter::load_of_any_age(&self.data(Data::Charter)).ok().filter(is_later).unwrap_or(given))
+        match Charter::load_of_any_age(&self.data(Data::Charter)) {
+            Err(CharterError::Version(version)) => {
+                Err(ServerError::LaterRelease { path: self.data(Data::Charter), version })
+            }
+            stored => Ok(stored.ok().filter(is_later).unwrap_or(given)),
+        }
     }
 
     /// Syncs an amended charter, for the next start.
@@ -195,6 +204,25 @@ impl ServerDir {
             }
         }
         Err(ServerError::AlreadyRunning(self.0.clone()))
+    }
+
+    /// Refuses data of a later release, before anything is opened that would take it for damage.
+    pub(super) fn check_formats(&self) -> Result<(), ServerError> {
+        self.check_format_of_the_folder()?;
+        for path in [self.data(Data::Log), self.data(Data::Books), self.data(Data::Books).join(LARGE_BOOKS)] {
+            if let Some(version) = FjallStore::later_version(&path) {
+                return Err(ServerError::LaterRelease { path, version: version.into() });
+            }
+        }
+        format::note(&self.data_path()).map_err(at(&self.data_path()))
+    }
+
+    fn check_format_of_the_folder(&self) -> Result<(), ServerError> {
+        let path = self.data_path();
+        match format::later_version(&path).map_err(at(&path))? {
+            Some(version) => Err(ServerError::LaterRelease { path, version: version.into() }),
+            None => Ok(()),
+        }
     }
 
     /// Refuses a charter other than the one that the data belongs to. A note that is missing or damaged

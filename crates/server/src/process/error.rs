@@ -59,6 +59,17 @@ pub enum ServerError {
         /// The id that the data was written under.
         expected: CharterId,
     },
+    /// A later release has written what this one would take for damage.
+    #[error(
+        "{} has format version {version}, which only a later release reads: upgrade this program. Nothing was changed",
+        path.display()
+    )]
+    LaterRelease {
+        /// The file or folder.
+        path: PathBuf,
+        /// What it names.
+        version: i64,
+    },
     /// There is no data directory.
     #[error("{} is missing; mount its disk, or start afresh with `gridlock server recover`", .0.display())]
     NoData(PathBuf),

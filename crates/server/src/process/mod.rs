@@ -3,6 +3,7 @@
 mod bad_sector;
 mod dir;
 mod error;
+mod format;
 mod links;
 mod metrics;
 mod middleware;
@@ -24,7 +25,7 @@ use gridlock_runner::Runner;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::TcpListener;
 
-use self::dir::Data;
+use self::dir::{Data, LARGE_BOOKS};
 pub use self::dir::ServerDir;
 pub use self::error::ServerError;
 pub use self::links::TELL;
@@ -69,6 +70,7 @@ pub fn run_with(dir: &ServerDir, middleware: &impl Middleware) -> Result<Infalli
         return Err(ServerError::NoData(dir.data_path()));
     }
     let _claim = dir.claim()?;
+    dir.check_formats()?;
     dir.check_charter(charter.id())?;
     allow_many_connections();
     forbid_core_dumps();
@@ -123,6 +125,7 @@ pub fn run_with(dir: &ServerDir, middleware: &impl Middleware) -> Result<Infalli
             let (noting, followed) = (runs.clone(), node.clone());
             tokio::spawn(async move { noting.nights.follow(&followed).await });
             tokio::spawn(runs.clone().watch_results());
+            tokio::spawn(node.circuits.clone().keep_up());
             let (own_dir, charter_id, books) = (dir.clone(), charter.id(), node.books.clone());
             tokio::spawn(async move {
                 runs.catch_up().await;
@@ -222,7 +225,7 @@ fn open_node(
 fn open_book_store(dir: &Path) -> Result<BySize<FjallStore>, StoreError> {
     Ok(BySize {
         small: FjallStore::open_for_books(dir)?,
-        large: FjallStore::open_for_large_books(&dir.join("large"))?,
+        large: FjallStore::open_for_large_books(&dir.join(LARGE_BOOKS))?,
         small_bytes: SMALL_BOOK_BYTES as usize,
     })
 }

@@ -174,6 +174,10 @@ impl Host for Log {
         self.0.node.outlook()
     }
 
+    fn shape_of_statement(&self, run: RunId, firm: FirmTag) -> Option<Shape> {
+        self.0.node.shape_of_statement(run, firm)
+    }
+
     fn roster(&self, run: RunId) -> io::Result<Roster> {
         let roster = self.0.node.roster(run)?;
         self.0.world.checker.saw_roster(run, &roster);
@@ -195,13 +199,8 @@ impl Runs for Process {
         self.ask(|runner| runner.statement(run, firm))
     }
 
-    fn root_of_shares(
-        &self,
-        run: RunId,
-        firm: FirmTag,
-        shape: Shape,
-    ) -> BoxFuture<'static, Result<Digest, Refusal>> {
-        self.ask(|runner| runner.root_of_shares(run, firm, shape))
+    fn root_of_shares(&self, run: RunId, firm: FirmTag) -> BoxFuture<'static, Result<Digest, Refusal>> {
+        self.ask(|runner| runner.root_of_shares(run, firm))
     }
 
     fn audit(&self, run: RunId) -> BoxFuture<'static, Result<AuditShare, Refusal>> {

@@ -70,7 +70,7 @@ mod tests {
     #[test]
     fn the_library_is_told_when_a_server_is_muted_and_when_that_ends() {
         deterministic::Runner::default().start(async |runtime| {
-            let platform = Platform::new(runtime);
+            let platform = crate::runtime::platform_on(runtime);
             let keys = ServerId::ALL.map(|server| PrivateKey::from_seed(server.get().into()).public_key());
             let muted = Arc::new(Muted::new(&platform, keys.clone()));
             let mut told = muted.subscribe();
