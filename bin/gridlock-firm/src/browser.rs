@@ -61,6 +61,8 @@ pub fn describe_charter(text: &str) -> Result<String, JsError> {
 #[wasm_bindgen]
 pub fn verify_notice(charter: &str, notice: &[u8]) -> Result<String, JsError> {
     let charter = for_the_page(Charter::from_toml(charter).context("this is not a charter"))?;
+    let now_s = jiff::Timestamp::now().as_second().unsigned_abs();
+    for_the_page(charter.confirmed_at_s(now_s).map_err(Into::into))?;
     Ok(for_the_page(VerifiedNotice::read(&charter, notice))?.describe())
 }
 
@@ -83,8 +85,10 @@ pub async fn set_up(charter: String, id: String, recovery_code: Option<String>) 
         };
         let id = normalise_firm_id(&id);
         ensure!(!id.is_empty(), "give your firm's id");
+        let charter = Charter::from_toml(&charter)?;
+        charter.check_page()?;
         files::clear();
-        let firm = Firm::create(Path::new(FOLDER), &Charter::from_toml(&charter)?, FirmId::new(id)?, &key)?;
+        let firm = Firm::create(Path::new(FOLDER), &charter, FirmId::new(id)?, &key)?;
         if recovery_code.is_some() {
             firm.recover().await?;
         }

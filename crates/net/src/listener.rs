@@ -138,7 +138,10 @@ pub async fn serve_api<Answer: Future<Output = Response> + Send + 'static>(
                 Ok(answer) => answer.await,
                 Err(refusal) => refusal.into(),
             };
-            let is_false = matches!(response, Response::Refused(Refusal::Unauthorised | Refusal::Invalid(_)));
+            let is_false = matches!(
+                response,
+                Response::Refused(Refusal::UnknownFirm | Refusal::Unauthorised | Refusal::Invalid(_))
+            );
             Answered { payload: encode(&response), is_paid: is_paid(&response), is_false }
         }
     })

@@ -457,7 +457,9 @@ async fn a_call_under_way_outlasts_a_flood_from_its_address() {
 
 #[tokio::test]
 async fn a_connection_gets_more_calls_at_once_only_for_those_that_are_paid_for() {
-    for (refusal, grows) in [(Refusal::Unauthorised, false), (Refusal::NotInRun, true)] {
+    for (refusal, grows) in
+        [(Refusal::Unauthorised, false), (Refusal::UnknownFirm, false), (Refusal::NotInRun, true)]
+    {
         let (socket, charter) = socket_and_charter().await;
         let (under_way, most) = (Arc::new(()), Arc::new(AtomicUsize::new(0)));
         let handler = {

@@ -55,6 +55,24 @@ impl Signable for Enactment {
 }
 
 impl Terms {
+    /// A three-way merge of all that a copy's holder may edit. These terms follow the `agreed` ones.
+    fn keep_corrections(&mut self, agreed: &Self, corrected: &Self) {
+        fn keep<T: Clone + PartialEq>(amended: &mut T, agreed: &T, corrected: &T) {
+            if amended == agreed {
+                amended.clone_from(corrected);
+            }
+        }
+        keep(&mut self.web.urls, &agreed.web.urls, &corrected.web.urls);
+        let seats = self.operators.iter_mut().zip(&agreed.operators).zip(&corrected.operators);
+        for ((amended, agreed), corrected) in seats.filter(|((amended, agreed), _)| amended.key == agreed.key)
+        {
+            keep(&mut amended.name, &agreed.name, &corrected.name);
+            keep(&mut amended.address, &agreed.address, &corrected.address);
+            keep(&mut amended.peer_address, &agreed.peer_address, &corrected.peer_address);
+            keep(&mut amended.run_address, &agreed.run_address, &corrected.run_address);
+        }
+    }
+
     /// The seats that have another key than in `other`.
     fn seats_changed_from(&self, other: &Self) -> impl Iterator<Item = ServerId> {
         let seats = ServerId::ALL.into_iter().zip(self.operators.iter().zip(&other.operators));
@@ -133,14 +151,22 @@ impl Charter {
         }
     }
 
-    /// The charter that follows this one, if five of this one's servers certify it.
+    /// The terms of the last amendment or the founding, without this copy's corrections of names and addresses.
+    pub fn agreed_terms(&self) -> &Terms {
+        self.terms_after(|_| true)
+    }
+
+    /// The charter that follows this one, if five of this one's servers certify it. A name or an address that was
+    /// corrected in this copy stays, unless the amendment changes that very one.
     pub fn follow(&self, certified: &Endorsed<Enactment>) -> Result<Self, Invalid> {
         if certified.message.amendment.replaces != self.digest() {
             return Err(Invalid::Mismatch);
         }
         self.check_successor(&certified.verify(self, QUORUM)?.amendment.terms)
             .map_err(|_| Invalid::Contents)?;
-        Ok(self.clone().extended(certified.clone()))
+        let mut next = self.clone().extended(certified.clone());
+        next.terms.keep_corrections(self.agreed_terms(), self.terms());
+        Ok(next)
     }
 
     /// The charter of a replica of the log, which has `enactments` from there and needs no certificates. It

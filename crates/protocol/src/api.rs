@@ -305,10 +305,14 @@ pub enum Refusal {
     /// The request does not hold together.
     #[error("the request is invalid: {0}")]
     Invalid(#[from] Invalid),
-    /// Nobody has this tag.
-    #[error("the firm is not enrolled: ask the operators to enrol it")]
+    /// No firm with this tag signed the request for this server and connection. Whether one is enrolled under
+    /// another key is not said, or anybody could find out who is a member.
+    #[error(
+        "the firm is not enrolled, or the request is not signed by the enrolled key: ask the operators to enrol it, or \
+         to replace its key"
+    )]
     UnknownFirm,
-    /// The signature is not the right party's, or was made for another server or connection.
+    /// The signature is not the auditor's or an operator's, or is by a firm's key that has been replaced.
     #[error(
         "the request is not signed by the enrolled key, or is for another charter: if the key was replaced, use the \
          new one, and otherwise compare your charter with the cooperative's"

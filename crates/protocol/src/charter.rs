@@ -1,13 +1,14 @@
 //! The charter: the one public file on which operators and firms agree beforehand.
 
-use std::{fs, io, path::Path};
+use std::{fs, io, net::SocketAddr, path::Path};
 
 use gridlock_sharing::ServerId;
+use jiff::civil::Date;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Amendment, Digest, Enactment, Endorsed, PublicKey, RunId, SERVERS, Schedule, VERSION, WITNESSES, decode,
-    encode, encoding::fixed_bytes, version_of,
+    Digest, Enactment, Endorsed, PublicKey, RunId, SERVERS, Schedule, Since, VERSION, WITNESSES,
+    encoding::fixed_bytes, version_of,
 };
 
 fixed_bytes! {
@@ -42,6 +43,12 @@ pub struct Terms {
     /// setoffs, so it is off unless the founders or an amendment choose it.
     #[serde(default)]
     pub gives_reasons: bool,
+    // Off by default. It keeps from each firm who else is a member. It is off because a mistyped id then goes
+    // unnoticed, and its invoices are never set off; how often was not measured. Turn it on if membership is to be
+    // secret. See `journal/safer-defaults.md`.
+    /// Whether firms are given no list of the members.
+    #[serde(default)]
+    pub hides_members: Since<2, bool>,
     /// When runs close.
     pub schedule: Schedule,
     /// What is kept, and what is allowed.
@@ -59,9 +66,8 @@ pub struct Terms {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
 pub struct Web {
-    // Off by default, since only the operators can say which build they vouch for. It lets a firm check its copy of
-    // the page, a gain that has no measure. Turn it on before firms use the page. See
-    // `journal/a-client-in-the-browser.md`.
+    // Off by default, since only the operators can say which build they vouch for. No firm can join in a browser
+    // without it, so turn it on before any is to. See `journal/safer-defaults.md`.
     /// The SHA-256 of the one file of the firm's page that the operators vouch for, in hexadecimal.
     pub page_sha256: Option<String>,
     // Off by default, since each operator must then run a web server. It lets browsers through that may only call
@@ -212,6 +218,7 @@ impl Terms {
             currency: currency.into(),
             auditor: None,
             gives_reasons: false,
+            hides_members: Since::default(),
             schedule: Schedule::on_request(),
             limits: Limits::default(),
             web: Web::default(),
@@ -219,24 +226,35 @@ impl Terms {
         }
     }
 
-    /// Reads the terms of a charter's file that may have been edited, and leaves its history unchecked.
-    pub fn load(path: &Path) -> Result<Self, CharterError> {
-        Ok(Self::load_with_amendments(path)?.0)
-    }
-
-    /// The same, with the number of amendments in that history.
-    pub fn load_with_amendments(path: &Path) -> Result<(Self, u32), CharterError> {
-        let (terms, history) = parse(&fs::read_to_string(path)?)?;
-        Ok((terms, history.map_or(0, |history| history.enactments.len() as u32)))
-    }
-
     /// Covers all but operators' names and addresses, which each holder of a charter may correct for itself.
-    fn digest(&self) -> Digest {
-        let Self { version, name, currency, auditor, gives_reasons, schedule, limits, web, operators } = self;
+    pub(crate) fn digest(&self) -> Digest {
+        let Self {
+            version,
+            name,
+            currency,
+            auditor,
+            gives_reasons,
+            hides_members,
+            schedule,
+            limits,
+            web,
+            operators,
+        } = self;
         let keys: Vec<_> = operators.iter().map(|operator| operator.key).collect();
         Digest::of(
             "gridlock v1 charter",
-            &(version, name, currency, auditor, gives_reasons, schedule, limits, &web.page_sha256, keys),
+            &(
+                version,
+                name,
+                currency,
+                auditor,
+                gives_reasons,
+                hides_members,
+                schedule,
+                limits,
+                &web.page_sha256,
+                keys,
+            ),
         )
     }
 
@@ -280,27 +298,6 @@ impl Terms {
     }
 }
 
-/// How an amended charter came to its terms. The parts are encoded, so that editing the terms leaves them alone.
-#[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-struct History {
-    founding: String,
-    enactments: Vec<String>,
-}
-
-fn parse(text: &str) -> Result<(Terms, Option<History>), CharterError> {
-    let mut table: toml::Table = toml::from_str(text)?;
-    Ok(match table.remove("history") {
-        Some(history) => (table.try_into()?, Some(history.try_into()?)),
-        // From the text, an error names its line.
-        None => (toml::from_str(text)?, None),
-    })
-}
-
-fn from_hex<T: serde::de::DeserializeOwned>(text: &str) -> Result<T, CharterError> {
-    hex::decode(text).ok().and_then(|bytes| decode(&bytes).ok()).ok_or(CharterError::History)
-}
-
 /// Terms that have been checked, and the amendments that led to them.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Charter {
@@ -308,70 +305,15 @@ pub struct Charter {
     pub(crate) founding: Terms,
     pub(crate) enactments: Vec<Endorsed<Enactment>>,
     pub(crate) terms: Terms,
+    pub(crate) in_force_on: Option<Date>,
 }
 
 impl Charter {
     /// Checks the terms, as those of a new cooperative.
     pub fn new(terms: Terms) -> Result<Self, CharterError> {
         terms.check()?;
-        Ok(Self { id: CharterId(terms.digest().0), founding: terms.clone(), enactments: Vec::new(), terms })
-    }
-
-    /// Reads a charter's text.
-    pub fn from_toml(text: &str) -> Result<Self, CharterError> {
-        Self::from_readable_toml(text).map_err(|error| {
-            let version =
-                toml::from_str::<toml::Table>(text).ok().and_then(|it| it.get("version")?.as_integer());
-            let is_unreadable = matches!(error, CharterError::Syntax(_) | CharterError::History);
-            let later = version.filter(|&version| is_unreadable && version > VERSION.into());
-            later.map_or(error, CharterError::Version)
-        })
-    }
-
-    fn from_readable_toml(text: &str) -> Result<Self, CharterError> {
-        let (terms, history) = parse(text)?;
-        let Some(History { founding, enactments }) = history else { return Self::new(terms) };
-        let mut charter = Self::new(from_hex(&founding)?)?;
-        for enactment in enactments {
-            charter = charter.follow(&from_hex(&enactment)?).map_err(|_| CharterError::History)?;
-        }
-        terms.check()?;
-        if terms.digest() == charter.terms.digest() {
-            Ok(Self { terms, ..charter })
-        } else {
-            Err(CharterError::Edited)
-        }
-    }
-
-    /// Reads a charter's file, unless that was last modified more than the [`Amendment::TRUSTING_PERIOD`] ago. So many
-    /// of its operators may have been replaced since then that they could pose as the cooperative.
-    pub fn load(path: &Path) -> Result<Self, CharterError> {
-        let age = fs::metadata(path)?.modified()?.elapsed().unwrap_or_default();
-        if age > Amendment::TRUSTING_PERIOD.unsigned_abs() {
-            return Err(CharterError::TooOld);
-        }
-        Self::load_of_any_age(path)
-    }
-
-    /// For a server, which the log keeps up to date, and for a copy that has just come from the operators.
-    pub fn load_of_any_age(path: &Path) -> Result<Self, CharterError> {
-        Self::from_toml(&fs::read_to_string(path)?)
-    }
-
-    /// The text of its file.
-    pub fn to_toml(&self) -> String {
-        let terms = toml::to_string(&self.terms).expect("terms are plain tables");
-        if self.enactments.is_empty() {
-            return terms;
-        }
-        let history = History {
-            founding: hex::encode(encode(&self.founding)),
-            enactments: self.enactments.iter().map(|enactment| hex::encode(encode(enactment))).collect(),
-        };
-        let history = toml::to_string_pretty(&history).expect("a history is a plain table");
-        format!(
-            "{terms}\n# The founding terms and the servers' certificates of each amendment. Do not edit.\n[history]\n{history}"
-        )
+        let id = CharterId(terms.digest().0);
+        Ok(Self { id, founding: terms.clone(), enactments: Vec::new(), terms, in_force_on: None })
     }
 
     /// What every signature in this cooperative is bound to.
@@ -394,6 +336,11 @@ impl Charter {
         &self.terms.limits
     }
 
+    /// See [`Terms::hides_members`].
+    pub fn hides_members(&self) -> bool {
+        self.terms.hides_members.0 == Some(true)
+    }
+
     /// Who runs a server, and where.
     pub fn operator(&self, server: ServerId) -> &Operator {
         &self.terms.operators[server.index()]
@@ -403,6 +350,21 @@ impl Charter {
     pub fn web_url(&self, server: ServerId) -> String {
         let listed = self.terms().web.urls.get(server.index()).cloned();
         listed.unwrap_or_else(|| format!("ws://{}", self.operator(server).address))
+    }
+
+    /// Whether all seven are on this machine, as in a trial. Nothing then rests on their being apart.
+    pub fn is_a_trial(&self) -> bool {
+        let is_loopback = |address: &String| {
+            address.starts_with("localhost:")
+                || address.parse::<SocketAddr>().is_ok_and(|it| it.ip().is_loopback())
+        };
+        self.terms.operators.iter().flat_map(Operator::addresses).all(is_loopback)
+    }
+
+    /// Fails unless a firm that is to join in a browser has a hash to compare its page with.
+    pub fn check_page(&self) -> Result<(), CharterError> {
+        let can_be_compared = self.terms.web.page_sha256.is_some() || self.is_a_trial();
+        if can_be_compared { Ok(()) } else { Err(CharterError::NoPage) }
     }
 
     /// The server that has this identity.
@@ -425,9 +387,18 @@ pub enum CharterError {
     /// See [`Charter::load`].
     #[error(
         "this copy is over 300 days old, and its operators may have been replaced. Get it from the operators again. If \
-         you know that it is current, renew the file's date"
+         you know that it is current, renew the date in its first line, or the file's if it has none"
     )]
     TooOld,
+    /// Its date cannot be read.
+    #[error("the date on which it was last known to be in force must be written as 2027-01-31")]
+    Date,
+    /// See [`Charter::check_page`].
+    #[error(
+        "this charter names no page, so you cannot tell whether this one is genuine. Ask the operators to add \
+         `page_sha256` to it, or use the program gridlock-firm"
+    )]
+    NoPage,
     /// It is not TOML, or lacks something. The message names the line.
     #[error(transparent)]
     Syntax(#[from] toml::de::Error),

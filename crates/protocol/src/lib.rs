@@ -11,6 +11,7 @@
 mod amendment;
 mod api;
 mod charter;
+mod charter_file;
 mod deposit;
 mod encoding;
 mod enrolment;

@@ -446,17 +446,63 @@ fn an_amended_charter_survives_writing_and_a_move_but_no_other_edit() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: an amendment undoes a corrected address")]
-fn an_amendment_of_something_else_keeps_an_address_that_was_corrected_in_a_copy() {
+fn an_amendment_keeps_an_address_that_was_corrected_in_a_copy_unless_it_changes_that_one() {
     let once = charter().follow(&replacement(&charter(), 1..=5)).unwrap();
-    let is_kept = [charter(), once].map(|enacted| {
+    for enacted in [charter(), once] {
         let corrected = enacted.to_toml().replacen("one.example", "elsewhere.example", 1);
         let corrected = Charter::from_toml(&corrected).unwrap();
-        let mut enactment = replacement(&enacted, []).message;
-        enactment.amendment.terms = Terms { name: "Renamed".into(), ..enacted.terms().clone() };
-        corrected.follow(&endorsed(enactment, 1..=5)).unwrap().has_the_seats_of(&corrected)
-    });
-    assert_eq!(is_kept, [true; 2], "known bug: an amendment undoes a corrected address");
+        let addresses_after = |edit: fn(&mut Terms)| {
+            let mut enactment = replacement(&enacted, []).message;
+            enactment.amendment.terms = enacted.terms().clone();
+            edit(&mut enactment.amendment.terms);
+            let amended = corrected.follow(&endorsed(enactment, 1..=5)).unwrap();
+            let Operator { address, run_address, .. } =
+                Charter::from_toml(&amended.to_toml()).unwrap().operator(ServerId::ALL[0]).clone();
+            [address, run_address]
+        };
+        assert_eq!(
+            addresses_after(|terms| terms.name = "Renamed".into()),
+            ["elsewhere.example:7400", "one.example:7402"]
+        );
+        assert_eq!(
+            addresses_after(|terms| terms.operators[0].run_address = "moved.example:1".into()),
+            ["elsewhere.example:7400", "moved.example:1"]
+        );
+        assert_eq!(
+            addresses_after(|terms| terms.operators[0].address = "moved.example:1".into())[0],
+            "moved.example:1"
+        );
+    }
+}
+
+#[test]
+fn a_copy_expires_by_the_date_inside_it() {
+    const DAY_S: u64 = 86_400;
+    let founded: jiff::Timestamp = "2020-01-01T00:00:00Z".parse().unwrap();
+    let after = |days| founded.as_second() as u64 + days * DAY_S;
+    let text = charter().in_force_at(founded).to_toml().replace('\n', "\r\n");
+    let copy = Charter::from_toml(&text).unwrap();
+    assert_eq!(copy.confirmed_at_s(after(300)).unwrap(), after(0));
+    assert!(matches!(copy.confirmed_at_s(after(301)), Err(CharterError::TooOld)));
+    assert!(matches!(Charter::from_toml(&text.replace("2020-01-01", "soon")), Err(CharterError::Date)));
+
+    let renewed = Charter::redate(&text, "2020-12-31T09:00:00Z".parse().unwrap()).unwrap();
+    assert_eq!(renewed, text.replace("2020-01-01", "2020-12-31"));
+    assert_eq!(Charter::from_toml(&renewed).unwrap().confirmed_at_s(after(400)).unwrap(), after(365));
+}
+
+#[test]
+fn a_browser_needs_a_charter_that_names_its_page_but_for_a_trial() {
+    assert!(matches!(charter().check_page(), Err(CharterError::NoPage)));
+    let mut terms = charter().terms().clone();
+    terms.web.page_sha256 = Some("ab".repeat(32));
+    assert!(Charter::new(terms).unwrap().check_page().is_ok());
+    let mut terms = charter().terms().clone();
+    for operator in &mut terms.operators {
+        [operator.address, operator.peer_address, operator.run_address] =
+            ["127.0.0.1:1", "[::1]:2", "localhost:3"].map(String::from);
+    }
+    assert!(Charter::new(terms).unwrap().check_page().is_ok());
 }
 
 #[test]

@@ -12,7 +12,8 @@ use gridlock_rules::run::{Published, RunState};
 use rayon::prelude::*;
 
 use crate::{
-    context::Context, input::add_statement, refresh::KeptBooks, results::OpenResult, root_store::Row, shares::cut,
+    context::Context, input::add_statement, refresh::KeptBooks, results::OpenResult, root_store::Row,
+    shares::cut,
 };
 
 /// Their slices and refreshed books are in memory together.
@@ -43,7 +44,8 @@ pub(crate) fn root(cx: &Context, run: RunId, firm: FirmTag) -> Result<Digest, Re
     let Some((_, published)) = under_held_seeds(&state).find(|&(other, _)| other == run) else {
         return cx.store.roots.get(run, firm).ok().flatten().ok_or(Refusal::NotKept);
     };
-    let work_out = || roots(cx, &state, published, &OpenResult::open(&cx.store, &published.outcome)?, &[firm]);
+    let work_out =
+        || roots(cx, &state, published, &OpenResult::open(&cx.store, &published.outcome)?, &[firm]);
     let rows = work_out().map_err(|error| {
         tracing::debug!(%run, %error, "cannot attest a statement");
         Refusal::Unavailable("it is still copying that result from its peers".into())
@@ -57,16 +59,23 @@ pub(crate) fn store_missing_roots(cx: &Context) -> bool {
     let Some(state) = cx.host.state() else { return false };
     let mut has_all = true;
     for (run, published) in under_held_seeds(&state).filter(|&(run, _)| !cx.store.roots.has(run)) {
-        if let Err(error) = all_roots(cx, &state, published).and_then(|rows| cx.store.roots.write(run, &rows)) {
+        let began = Instant::now();
+        if let Err(error) = all_roots(cx, &state, published).and_then(|rows| cx.store.roots.write(run, &rows))
+        {
             tracing::debug!(%run, %error, "cannot store the roots of a run yet");
             has_all = false;
+        } else {
+            tracing::debug!(%run, took = ?began.elapsed(), "stored the roots of a run");
         }
     }
     has_all
 }
 
 fn under_held_seeds(state: &RunState) -> impl Iterator<Item = (RunId, &Published)> {
-    state.published().range(state.refreshed().unwrap_or(RunId::FIRST)..).map(|(&run, published)| (run, published))
+    state
+        .published()
+        .range(state.refreshed().unwrap_or(RunId::FIRST)..)
+        .map(|(&run, published)| (run, published))
 }
 
 /// Of a run that is no longer kept, only the roots of archived statements stay.

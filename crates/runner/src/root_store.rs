@@ -92,7 +92,10 @@ impl RootStore {
         let mut version = [0];
         file.read_exact_at(&mut version, 0)?;
         if version != [FORMAT] {
-            return Err(io::Error::new(ErrorKind::InvalidData, format!("the roots of run {run} have another version")));
+            return Err(io::Error::new(
+                ErrorKind::InvalidData,
+                format!("the roots of run {run} have another version"),
+            ));
         }
         let rows = (file.metadata()?.len() as usize - 1) / ROW_BYTES;
         Ok((file, rows))

@@ -62,7 +62,8 @@ impl Circuits {
 
 /// Two liars cannot make this fail while the five others are up.
 fn check(reachable: &[ServerId], is_ours: &BTreeMap<ServerId, bool>) -> Result<(), MixedReleases> {
-    let others: Servers = reachable.iter().copied().filter(|peer| is_ours.get(peer) == Some(&false)).collect();
+    let others: Servers =
+        reachable.iter().copied().filter(|peer| is_ours.get(peer) == Some(&false)).collect();
     let alike = 1 + reachable.len() - others.len();
     if alike >= QUORUM || others.is_empty() { Ok(()) } else { Err(MixedReleases(others)) }
 }

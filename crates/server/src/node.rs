@@ -5,7 +5,8 @@ use std::sync::Arc;
 use futures::FutureExt;
 use futures::future::{BoxFuture, select_all};
 use gridlock_platform::network::Transport;
-use gridlock_protocol::{Charter, SecretKey, ServerId, encode};
+use gridlock_book::FirmTag;
+use gridlock_protocol::{Charter, Invalid, PublicKey, Refusal, SecretKey, ServerId, encode};
 
 use crate::amendments::Amendments;
 use crate::books::Books;
@@ -70,6 +71,19 @@ impl Core {
     /// The charter as the replicated state has amended it. The two match while the state's lock is held.
     pub fn enacted(&self) -> Arc<Charter> {
         self.replica.charter.read().clone()
+    }
+
+    /// Has `verify` check a signature against a firm's key, and gives that key's generation. A stranger gets the same
+    /// refusal after the same work, whether or not the firm is enrolled.
+    pub fn authenticate(
+        &self,
+        firm: FirmTag,
+        verify: impl FnOnce(&PublicKey) -> Result<(), Invalid>,
+    ) -> Result<u32, Refusal> {
+        let enrolled =
+            self.replica.state.read().firm(firm).ok().map(|firm| (firm.member.key, firm.generation));
+        let is_signed = verify(&enrolled.map_or(self.charter.operator(self.me).key, |(key, _)| key)).is_ok();
+        enrolled.filter(|_| is_signed).map(|(_, generation)| generation).ok_or(Refusal::UnknownFirm)
     }
 
     /// Whether the state has replaced an operator whom this process still takes for a peer.

@@ -26,9 +26,10 @@ fn a_question_is_answered_only_to_its_own_firm_or_to_the_auditor() {
         let sign = |server, session, question, key| {
             SignedQuestion::new(world.charter.id(), server, Session([session; 32]), question, key)
         };
-        let is_unauthorised = async |signed| {
+        let is_unauthorised = async |signed: SignedQuestion| {
+            let expected = signed.question.firm().map_or(Refusal::Unauthorised, |_| Refusal::UnknownFirm);
             let response = world.call(me, Request::Ask(signed)).await.unwrap();
-            matches!(response, Response::Refused(Refusal::Unauthorised))
+            matches!(response, Response::Refused(refusal) if refusal == expected)
         };
         let operator = fixtures::operator_key(other);
         for (question, asker) in [

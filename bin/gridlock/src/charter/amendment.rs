@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use gridlock_client::Client;
 use gridlock_protocol::{Amendment, Charter, Endorsed, QUORUM, SERVERS, Terms, WITNESSES};
+use jiff::Timestamp;
 use serde_json::{Value, json};
 
 use super::{CharterFile, Proposal, Report, Signing, founding, last_run_of_proposal};
@@ -29,7 +30,7 @@ pub async fn amend(Amend { to, signing }: Amend) -> anyhow::Result<Report> {
     let (mut terms, copied_after) = Terms::load_with_amendments(&to).with_context(name)?;
     let answered = follow_through_a_restart(&client).await;
     let charter = client.charter();
-    terms.schedule.spell_out_zone(jiff::Timestamp::now());
+    terms.schedule.spell_out_zone(Timestamp::now());
     charter.check_successor(&terms).with_context(name)?;
     let report = if enacted_terms(charter) == Some(&terms) {
         ensure!(
@@ -52,13 +53,13 @@ pub async fn amend(Amend { to, signing }: Amend) -> anyhow::Result<Report> {
         signing.begin(&client, Proposal::Amend(wish.into())).await?
     };
     if enacted_terms(client.charter()) == Some(&terms) {
-        write(&to, client.charter())?;
+        write(&to, &client.charter().clone().in_force_at(Timestamp::now()))?;
     }
     Ok(report)
 }
 
-/// The terms of the last amendment. A copy's own may have corrected names and addresses, and before the first amendment
-/// nothing says which those were at the founding.
+/// The terms of the last amendment. A copy's own may have corrected names and addresses, and nothing certifies which those
+/// were at the founding.
 fn enacted_terms(charter: &Charter) -> Option<&Terms> {
     charter.enactments().last().map(|last| &last.message.amendment.terms)
 }
@@ -86,13 +87,16 @@ pub async fn update(file: CharterFile) -> anyhow::Result<Report> {
     let is_amended = client.charter().amendments() > known;
     ensure!(answered > 0 || is_amended, "no server is ready to answer: see `gridlock status`");
     // Former operators can tell of old amendments, so it takes five servers to make the copy any younger.
-    let date =
-        if answered >= QUORUM { SystemTime::now() } else { fs::metadata(&file.charter)?.modified()? };
-    if is_amended {
-        write(&file.charter, client.charter())?;
-    }
-    if let Err(error) = super::set_date(&file.charter, date) {
-        eprintln!("Warning: cannot set the date of {}: {error}.", file.charter.display());
+    if answered < QUORUM {
+        if is_amended {
+            let date = fs::metadata(&file.charter)?.modified()?;
+            write(&file.charter, client.charter())?;
+            File::open(&file.charter)?.set_modified(date)?;
+        }
+    } else if is_amended || client.charter().in_force_on().is_none() {
+        write(&file.charter, &client.charter().clone().in_force_at(Timestamp::now()))?;
+    } else if let Err(error) = super::renew_date(&file.charter) {
+        eprintln!("Warning: cannot renew the date of {}: {error}.", file.charter.display());
     }
     Ok(founding::describe(client.charter()))
 }
@@ -145,8 +149,7 @@ pub fn describe(charter: &Charter, amendment: &Amendment) -> String {
         return "This amendment has been enacted.".into();
     }
     let mut values = BTreeMap::new();
-    let enacted = enacted_terms(charter).unwrap_or(charter.terms());
-    for (side, terms) in [enacted, &amendment.terms, charter.terms()].into_iter().enumerate() {
+    for (side, terms) in [charter.agreed_terms(), &amendment.terms, charter.terms()].into_iter().enumerate() {
         flatten("", &json!(terms), &mut |path, value| {
             values.entry(path).or_insert([const { None }; 3])[side] = Some(value)
         });
@@ -157,16 +160,16 @@ pub fn describe(charter: &Charter, amendment: &Amendment) -> String {
         if old != new {
             lines.push(format!("  {path}: from {} to {}", shown(old), shown(new)));
         } else if own != new {
-            lines.push(format!(
-                "  {path}: from {}, as corrected in your copy, to {}",
-                shown(own),
-                shown(new)
-            ));
+            lines.push(format!("  {path}: stays {}, but for {} in your copy", shown(new), shown(own)));
         }
     }
     if enacted_terms(charter).is_none() {
+        lines.push("Operators' other names and addresses are as your copy was founded with.".into());
+    }
+    if charter.agreed_terms().web.urls.is_empty() && !amendment.terms.web.urls.is_empty() {
         lines.push(
-            "Operators' other names and addresses become those in your own copy, for everybody.".into(),
+            "Before you sign, name your web server as `proxy` in server.toml, and restart your server."
+                .into(),
         );
     }
     if let Ok(Some(seat)) = charter.check_successor(&amendment.terms) {

@@ -91,7 +91,7 @@ pub fn assemble(args: Assemble) -> anyhow::Result<Report> {
         gives_reasons: args.gives_reasons,
         ..Terms::new(&args.name, &args.currency, operators)
     };
-    let charter = Charter::new(terms)?;
+    let charter = Charter::new(terms)?.in_force_at(Timestamp::now());
     File::create_new(&args.out)
         .and_then(|mut file| file.write_all(charter.to_toml().as_bytes()))
         .with_context(|| format!("cannot create {}", args.out.display()))?;

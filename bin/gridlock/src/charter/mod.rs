@@ -7,6 +7,7 @@ mod founding;
 mod proposal;
 mod suspension;
 
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 
@@ -96,13 +97,17 @@ pub async fn follow_amendments(client: &Client, file: &Path) {
     let known = client.charter().amendments();
     if client.follow_amendments().await >= QUORUM && client.charter().amendments() == known {
         // The file may be somebody else's.
-        set_date(file, SystemTime::now()).ok();
+        renew_date(file).ok();
     }
 }
 
-/// That by which [`Charter::load`] goes.
-fn set_date(file: &Path, date: SystemTime) -> std::io::Result<()> {
-    std::fs::File::options().write(true).open(file)?.set_modified(date)
+/// Renews both dates by which [`Charter::load`] goes. The text keeps its length, so it is written in place.
+fn renew_date(path: &Path) -> std::io::Result<()> {
+    let mut file = std::fs::File::options().read(true).write(true).open(path)?;
+    if let Some(text) = Charter::redate(&std::io::read_to_string(&mut file)?, jiff::Timestamp::now()) {
+        file.write_all_at(text.as_bytes(), 0)?;
+    }
+    file.set_modified(SystemTime::now())
 }
 
 #[derive(clap::Args)]

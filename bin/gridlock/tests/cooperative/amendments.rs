@@ -241,3 +241,96 @@ fn servers_restart_after_their_program_was_replaced_and_one_that_moved_finds_its
     cluster.start(last).unwrap();
     workdir.until(7, |status| status["health"] == "Serving");
 }
+
+#[test]
+fn copying_a_charter_does_not_renew_it_and_five_servers_word_does() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = Logs(workdir.found(Limits::default(), &["A"]));
+    workdir.until(7, |status| status["health"] == "Serving");
+    let copy_from = |days: i64| {
+        let then = jiff::Timestamp::now() - jiff::SignedDuration::from_hours(24 * days);
+        let text = Charter::redate(&read(dir.path(), "coop/charter.toml"), then).unwrap();
+        fs::write(dir.path().join("copy.toml"), &text).unwrap();
+        text
+    };
+    copy_from(302);
+    for command in ["status --charter", "charter update --charter", "firm verify-notice notice.txt --charter"]
+    {
+        assert!(
+            workdir.run(&format!("{command} copy.toml")).unwrap_err().contains("over 300 days old"),
+            "{command}"
+        );
+    }
+    for command in ["firm init --dir B --id B --charter", "firm renew-charter --dir A"] {
+        assert_eq!(workdir.error_of(&format!("{command} copy.toml")), "charter_too_old");
+    }
+
+    let old = copy_from(290);
+    workdir.run("charter update --charter copy.toml").unwrap();
+    let renewed = read(dir.path(), "copy.toml");
+    assert!(renewed.lines().next() > old.lines().next() && renewed.lines().skip(1).eq(old.lines().skip(1)));
+}
+
+/// Server 3 moves, and its new addresses are entered only in the copies. Two others are down, so the run needs it.
+#[test]
+fn addresses_that_were_corrected_in_every_copy_outlast_an_amendment_without_them() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let Logs(cluster) = &Logs(workdir.found(Limits::default(), &["A", "B"]));
+    let founded = read(dir.path(), "coop/charter.toml");
+    fs::write(dir.path().join("new.toml"), founded.replace("max_books_a_run = 100", "max_books_a_run = 99"))
+        .unwrap();
+    let Operator { address, peer_address, run_address, .. } =
+        cluster.operators().charter().operator(ServerId::ALL[2]);
+    let ports = Hosts::loopback().unwrap().first_port..;
+    let correct = |text: String, (old, port)| text.replace(old, &format!("127.0.0.1:{port}"));
+    let corrected = [address, peer_address, run_address].into_iter().zip(ports).fold(founded, correct);
+    cluster.kill(&ServerId::ALL);
+    let folders = ServerId::ALL.map(|server| cluster.server_dir(server)).into_iter();
+    for folder in folders.chain(["coop", "A", "B"].map(|name| dir.path().join(name))) {
+        fs::write(folder.join("charter.toml"), &corrected).unwrap();
+    }
+    ServerId::ALL[..5].iter().for_each(|&server| cluster.start(server).unwrap());
+
+    workdir.as_operators("amend --to new.toml");
+    workdir.send_a_circle();
+    assert_eq!(workdir.clear("A", 1)["setoff_cents"], 3000);
+}
+
+#[test]
+fn a_charter_can_keep_from_firms_who_else_is_a_member() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = Logs(workdir.found(Limits::default(), &["A", "B"]));
+    workdir.amend(|terms| terms.hides_members.0 = Some(true));
+    workdir.until(7, |status| status["health"] == "Serving");
+    for partner in ["b", "c"] {
+        let sent = workdir.send("A", &format!("payable,{partner},1,1.00"), "").unwrap();
+        assert_eq!(sent["findings"], serde_json::json!([]));
+    }
+    workdir.amend(|terms| terms.hides_members.0 = None);
+    let is_warned =
+        |_| workdir.send("A", "payable,c,1,1.00", "").unwrap()["findings"] != serde_json::json!([]);
+    assert!((0..20).any(is_warned));
+}
+
+/// With the old key, one server would do.
+#[test]
+fn a_firm_with_a_new_key_is_told_that_too_few_servers_answer_and_its_old_folder_of_the_key() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let Logs(cluster) = &Logs(workdir.found(Limits::default(), &["A", "B"]));
+    workdir.send_a_circle();
+    workdir.clear("B", 1);
+    let made = workdir.run(&format!("firm init --dir new --id A {CHARTER}")).unwrap();
+    workdir.as_operators(&format!("replace-key --id A --firm-key {}", made["key"].as_str().unwrap()));
+    assert_eq!(workdir.error_of("firm status --dir A"), "wrong_key");
+    workdir.until(7, |status| status["health"] == "Serving" && status["published"] == 1);
+
+    cluster.kill(&ServerId::ALL[3..]);
+    cluster.pause(ServerId::ALL[2]);
+    assert_eq!(workdir.error_of("firm statement --dir new"), "servers_unreachable");
+    cluster.resume(ServerId::ALL[2]);
+    assert_eq!(workdir.run("firm statement --dir new").unwrap()["payables"]["setoff_cents"], 3000);
+}

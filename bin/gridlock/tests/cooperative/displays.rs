@@ -120,9 +120,9 @@ fn a_book_for_which_no_room_is_spare_counts_for_the_alert() {
     refuse("A", &|| has_counted("run_full"));
 }
 
-/// The servers would go back to the wrong address.
+/// Everybody else would keep the wrong address.
 #[test]
-fn a_signer_is_shown_that_an_amendment_would_undo_a_correction_in_its_copy() {
+fn a_signer_is_shown_that_an_amendment_lacks_a_correction_in_its_copy() {
     let dir = tempfile::tempdir().unwrap();
     let workdir = Workdir(dir.path());
     let _cluster = Logs(workdir.found(Limits::default(), &[]));
@@ -135,7 +135,8 @@ fn a_signer_is_shown_that_an_amendment_would_undo_a_correction_in_its_copy() {
     workdir.run(&format!("charter amend {CHARTER} --to new.toml --out proposal.json")).unwrap();
     let shown = workdir.text("charter sign proposal.json --charter own.toml");
     assert!(
-        shown.contains("operator.3.run_address: from \"127.0.0.1:9\", as corrected in your copy, to"),
+        shown.contains("operator.3.run_address: stays")
+            && shown.contains("but for \"127.0.0.1:9\" in your copy"),
         "{shown}"
     );
 }

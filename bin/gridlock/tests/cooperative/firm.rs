@@ -186,6 +186,8 @@ fn mistakes_are_shown_before_a_run_and_errors_have_codes() {
     workdir.run(&format!("firm init --dir C --id C {CHARTER}")).unwrap();
     assert_eq!(workdir.error_of("firm status --dir C"), "not_enrolled");
     workdir.run(&format!("firm init --dir not-A --id A {CHARTER}")).unwrap();
-    assert_eq!(workdir.error_of("firm status --dir not-A"), "wrong_key");
+    // A stranger cannot tell that A is a member. Only a folder that the servers once knew is told of its key.
+    assert_eq!(workdir.run("firm status --dir not-A"), workdir.run("firm status --dir C"));
+    assert_eq!(workdir.error_of("firm status --dir not-A"), "not_enrolled");
     assert_eq!(workdir.error_of("firm check --dir A list.json"), "findings");
 }

@@ -150,11 +150,11 @@ async fn bad_requests_are_refused_and_change_nothing() {
     it.all_refuse_book(Refusal::Superseded { newest: 2 }, &old).await;
     it.all_refuse(Invalid::Seed, |server, _| Request::Save(next.deposit(neighbour(server)).into())).await;
     let book = Question::Book(victim.tag, current.id());
-    it.all_refuse(Refusal::Unauthorised, |server, session| {
+    it.all_refuse(Refusal::UnknownFirm, |server, session| {
         it.ask(neighbour(server), session, book, &victim.key)
     })
     .await;
-    it.all_refuse(Refusal::Unauthorised, |server, _| it.ask(server, Session([0; 32]), book, &victim.key))
+    it.all_refuse(Refusal::UnknownFirm, |server, _| it.ask(server, Session([0; 32]), book, &victim.key))
         .await;
     assert_eq!(
         it.client
@@ -171,7 +171,7 @@ async fn bad_requests_are_refused_and_change_nothing() {
         it.client.save(&it.book(&stranger, 1, None, 4)).await,
         Err(Error::Refused(Refusal::UnknownFirm))
     ));
-    it.all_refuse_book(Refusal::Unauthorised, &it.book(&thief, 3, None, 4)).await;
+    it.all_refuse_book(Refusal::UnknownFirm, &it.book(&thief, 3, None, 4)).await;
     let two = it.endorse(
         Enrolment { last_run: RunId(u64::MAX), members: vec![in_force.successor(stolen.key, 64)] },
         2,
@@ -201,7 +201,8 @@ async fn bad_requests_are_refused_and_change_nothing() {
         questions.into_iter().flat_map(|question| [(question, &thief.key), (question, &other.key)]);
     let it = &it;
     join_all(attempts.map(|(question, key)| {
-        it.all_refuse(Refusal::Unauthorised, move |server, session| it.ask(server, session, question, key))
+        let refusal = question.firm().map_or(Refusal::Unauthorised, |_| Refusal::UnknownFirm);
+        it.all_refuse(refusal, move |server, session| it.ask(server, session, question, key))
     }))
     .await;
     let as_its_own = Question::Book(other.tag, current.id());

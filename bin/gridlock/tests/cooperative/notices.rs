@@ -64,7 +64,8 @@ fn a_notice_verifies_from_the_charter_alone_and_shows_no_other_line() {
 fn a_statement_that_is_first_fetched_or_recovered_after_refreshes_has_its_own_notice() {
     let dir = tempfile::tempdir().unwrap();
     let workdir = Workdir(dir.path());
-    let Logs(cluster) = &Logs(workdir.found(Limits { refresh_every_runs: 2, ..Limits::default() }, &["A", "B", "C"]));
+    let Logs(cluster) =
+        &Logs(workdir.found(Limits { refresh_every_runs: 2, ..Limits::default() }, &["A", "B", "C"]));
     workdir.send_a_circle();
     workdir.send("C", "payable,d,1,1.00", "").unwrap();
     workdir.clear("C", 1);
@@ -79,6 +80,23 @@ fn a_statement_that_is_first_fetched_or_recovered_after_refreshes_has_its_own_no
     for notice in [workdir.notice("A", "b", 1), workdir.notice("heir", "a", 1)] {
         assert_eq!((&notice["run"], &notice["invoices"][0]["setoff_cents"]), (&json!(1), &json!(3000)));
     }
+}
+
+/// No more than one server is without its disk at a time. B gets run 2's notice, with the setoff as an earlier one.
+#[test]
+#[should_panic(expected = "known bug: a server's roots go with its disk")]
+fn a_statement_has_its_own_notice_after_a_refresh_and_three_new_disks() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let cluster = workdir.found(Limits { refresh_every_runs: 2, ..Limits::default() }, &["A", "B"]);
+    workdir.send_a_circle();
+    (1..=2).for_each(|run| _ = workdir.clear("A", run));
+    for &server in &ServerId::ALL[..3] {
+        cluster.wipe(server).unwrap();
+        cluster.start(server).unwrap();
+        workdir.until(7, |status| status["health"] == "Serving" && status["refreshed"] == 2);
+    }
+    assert_eq!(workdir.notice("B", "a", 1)["run"], 1, "known bug: a server's roots go with its disk");
 }
 
 /// The books of A and B are in run 1 alone, whose result is then erased but for their statements.
@@ -99,7 +117,10 @@ fn a_statement_that_outlives_its_run_has_a_notice() {
     let roots = cluster.server_dir(ServerId::ALL[0]).join("data/runs/roots");
     let rows = |run: &str| std::fs::metadata(roots.join(run)).map_or(0, |file| file.len() / 40);
     let pause = |_: &_| std::thread::sleep(Duration::from_millis(100));
-    assert!((0..600).inspect(pause).any(|_| ["1", "2", "3"].map(rows) == [2, 0, 1]), "erased statements keep roots");
+    assert!(
+        (0..600).inspect(pause).any(|_| ["1", "2", "3"].map(rows) == [2, 0, 1]),
+        "erased statements keep roots"
+    );
 }
 
 /// Only five servers attested run 1, and one of those is replaced.

@@ -183,7 +183,8 @@ fn a_result_that_was_fixed_is_published_and_not_computed_again() {
 #[test]
 fn data_of_a_later_release_stops_the_server_and_is_left_as_it_is() {
     let old = Old::unpack(Moment::BetweenRuns);
-    let later_charter = "version = 2\nnew_term = true\n".to_owned() + &read(old.dir.path(), "coop/charter.toml").replacen("version = 1\n", "", 1);
+    let later_charter = "version = 200\nnew_term = true\n".to_owned()
+        + &read(old.dir.path(), "coop/charter.toml").replacen("version = 1\n", "", 1);
     let marks: [(&str, &[u8]); 5] = [
         ("format-2", b""),
         ("log/version", b"FJL\x04"),
@@ -204,7 +205,9 @@ fn data_of_a_later_release_stops_the_server_and_is_left_as_it_is() {
         assert!(contents() == before, "{file}");
     }
     let first = old.servers.0.server_dir(ServerId::ALL[0]);
-    assert!(Workdir(&first).run("server recover --dir .").unwrap_err().contains("only a later release reads"));
+    assert!(
+        Workdir(&first).run("server recover --dir .").unwrap_err().contains("only a later release reads")
+    );
 }
 
 #[test]

@@ -129,8 +129,11 @@ fn a_run_pauses_while_circuits_are_mixed_and_then_begins_anew() {
         workdir.until(7, has_a_checkpoint);
         upgrade(&ServerId::ALL[..3]);
         let reason = "servers 4, 5, 6, 7 run a release with another circuit";
-        workdir.until(3, |status| status["health"]["Paused"].as_str().is_some_and(|why| why.contains(reason)));
-        workdir.until(4, |status| status["run"]["phase"].as_str().is_some_and(|phase| phase.starts_with("waiting")));
+        workdir
+            .until(3, |status| status["health"]["Paused"].as_str().is_some_and(|why| why.contains(reason)));
+        workdir.until(4, |status| {
+            status["run"]["phase"].as_str().is_some_and(|phase| phase.starts_with("waiting"))
+        });
         let made = run_line(format!("firm init --dir A --id A {CHARTER}"));
         workdir.as_operators(&format!("enrol --id A --firm-key {}", made["key"].as_str().unwrap()));
         assert_eq!(workdir.send("A", "payable,b,1,1.00", "").unwrap()["saved"]["run"], 2);

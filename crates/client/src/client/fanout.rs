@@ -115,7 +115,8 @@ impl<'a> Fanout<'a> {
     async fn next_answer(&mut self) -> Result<(ServerId, Response), Error> {
         loop {
             if let Some(refusal) = self.final_refusal() {
-                return Err(Error::Refused(refusal));
+                let is_replaced = refusal == Refusal::UnknownFirm && self.client.was_a_member;
+                return Err(Error::Refused(if is_replaced { Refusal::Unauthorised } else { refusal }));
             }
             let hedge_at = Some(self.hedge_at).filter(|_| !self.unasked.is_empty());
             let wake_at = hedge_at.into_iter().chain(self.refusal_final_at).fold(self.deadline, Instant::min);

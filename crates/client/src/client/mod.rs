@@ -74,6 +74,8 @@ pub struct Client {
     pace: Option<Arc<Pace>>,
     /// How long after the first account it waits for five alike, if it can do without them.
     patience: Duration,
+    /// See [`Self::for_a_member`].
+    was_a_member: bool,
 }
 
 /// What clones have in common, under one version of the charter.
@@ -164,6 +166,7 @@ impl Client {
             observer: None,
             pace: None,
             patience: REFUSAL_GRACE,
+            was_a_member: false,
         }
     }
 
@@ -202,6 +205,12 @@ impl Client {
     /// The same connections, settling for fewer than five accounts only when the timeout is over.
     pub(crate) fn patient(&self) -> Self {
         Self { patience: self.options.timeout, ..self.clone() }
+    }
+
+    /// Servers tell a stranger only that no firm has that id and that key. No firm is ever struck off, so if they have
+    /// once known this one, it is its key that they no longer take.
+    pub(crate) fn for_a_member(self, was_a_member: bool) -> Self {
+        Self { was_a_member, ..self }
     }
 
     /// Waits as a [paced](Self::paced) request would. Call it before hanging up.

@@ -3,12 +3,18 @@
 use gridlock_net::runtime::unix_seconds;
 
 use gridlock_protocol::{Amendment, Charter, Invalid};
+use jiff::Timestamp;
 
 use super::Firm;
 use crate::Error;
 
 /// The time of the last confirmation is written at most this often.
 const DAY_S: u64 = 86_400;
+
+/// When a copy that has just come from the operators was last known to be in force. Copying it does not renew that.
+pub(super) fn confirmed_at_s(copy: &Charter) -> Result<u64, Error> {
+    copy.confirmed_at_s(unix_seconds()).map_err(|_| Error::CharterTooOld)
+}
 
 impl Firm {
     /// Takes a copy of the charter that the firm has just had from the operators, as it did when it joined. Open
@@ -20,8 +26,9 @@ impl Firm {
         if fresh.amendments() < self.charter().amendments() {
             return Err(Error::OlderCharter);
         }
+        let confirmed_at_s = confirmed_at_s(fresh)?;
         self.directory.write_charter(fresh)?;
-        self.directory.write_confirmed_at_s(unix_seconds())
+        self.directory.write_confirmed_at_s(confirmed_at_s)
     }
 
     /// Fails if so many of the charter's operators may have been replaced that they could pose as the cooperative.
@@ -35,6 +42,8 @@ impl Firm {
     pub(super) fn note_charter_in_force(&self) -> Result<(), Error> {
         self.store_charter()?;
         if self.unconfirmed_for_s()?.is_none_or(|age_s| age_s > DAY_S) {
+            let now = Timestamp::from_second(unix_seconds() as i64).unwrap_or_default();
+            self.directory.write_charter(&self.directory.charter()?.in_force_at(now))?;
             self.directory.write_confirmed_at_s(unix_seconds())?;
         }
         Ok(())

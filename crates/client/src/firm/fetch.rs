@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use gridlock_book::{Padding, Side};
-use gridlock_protocol::{Account, BookId, Refusal, RunId, day_of};
+use gridlock_protocol::{Account, BookId, Refusal, RunId, StatementBundle, day_of};
 use serde::Serialize;
 
 use super::{BookRef, Firm};
@@ -173,30 +173,32 @@ impl Firm {
         let kept =
             MOST_BEYOND_RETENTION.saturating_add(self.charter().limits().statement_retention_runs as usize);
         let mentioned = accounts.iter().flat_map(|account| account.statements.iter().rev().take(kept));
-        let fetch = |run| {
-            let firm = self.clone().with_timeout(UNCONFIRMED_TIMEOUT.min(self.client.timeout()));
-            async move { firm.fetch_statement(run).await }
+        let firm = self.clone().with_timeout(UNCONFIRMED_TIMEOUT.min(self.client.timeout()));
+        let fetch = async |run| match firm.client.statement(&firm.owner, run).await {
+            Ok(Some(bundle)) => firm.keep_statement(&bundle).await,
+            Ok(None) | Err(Error::Refused(_) | Error::NoQuorum(_)) => Ok(()),
+            Err(error) => Err(error),
         };
         let wanted: BTreeSet<RunId> =
             mentioned.copied().filter(|&run| Some(run) > agreed && !here.contains(&run)).collect();
-        let outcomes = futures::future::join_all(wanted.into_iter().map(fetch)).await;
-        outcomes.into_iter().try_for_each(|outcome| match outcome {
-            Err(Error::Refused(_) | Error::NoQuorum(_)) => Ok(()),
-            outcome => outcome,
-        })
+        futures::future::join_all(wanted.into_iter().map(fetch)).await.into_iter().collect()
     }
 
-    /// The book is written first, so that no statement is ever here without it.
     pub(super) async fn fetch_statement(&self, run: RunId) -> Result<(), Error> {
         let bundle =
             self.client.statement(&self.owner, run).await?.ok_or(Error::Refused(Refusal::NotInRun))?;
+        self.keep_statement(&bundle).await
+    }
+
+    /// The book is written first, so that no statement is ever here without it.
+    async fn keep_statement(&self, bundle: &StatementBundle) -> Result<(), Error> {
         let is_readable = self.fetch_book(bundle.slice.book).await?;
         self.store_charter()?;
         if is_readable {
-            return self.directory.write_statement(&bundle);
+            return self.directory.write_statement(bundle);
         }
         let day = day_of(bundle.certificate.message.date(self.charter()));
-        self.directory.change_unreadable(|unreadable| _ = unreadable.runs.insert(run, day))
+        self.directory.change_unreadable(|unreadable| _ = unreadable.runs.insert(bundle.run(), day))
     }
 
     /// Says whether it can be opened.

@@ -33,10 +33,10 @@ impl Firm {
         }
     }
 
-    /// The members, unless none has been fetched. It needs no network.
+    /// The members, unless none has been fetched or the charter now hides them. It needs no network.
     pub fn members(&self) -> Result<Option<Members>, Error> {
         let mut members = self.directory.members()?;
         members.sort_unstable();
-        Ok((!members.is_empty()).then_some(Members(members)))
+        Ok((!members.is_empty() && !self.charter().hides_members()).then_some(Members(members)))
     }
 }

@@ -81,7 +81,7 @@ impl Firm {
     pub fn create(path: &Path, charter: &Charter, id: FirmId, key: &SecretKey) -> Result<Self, Error> {
         let profile =
             Profile { id, charter: charter.id(), padding: Padding::default(), choices: Choices::default() };
-        Directory(path.into()).create(charter, gridlock_net::runtime::unix_seconds(), &profile, key)?;
+        Directory(path.into()).create(charter, charter::confirmed_at_s(charter)?, &profile, key)?;
         Self::open(path)
     }
 
@@ -98,7 +98,8 @@ impl Firm {
             return Err(Error::OtherCharter);
         }
         let owner = Owner { tag: id.tag(), key: directory.key()? };
-        Ok(Self { client: Client::new(charter), directory, id, owner })
+        let client = Client::new(charter).for_a_member(directory.newest().is_ok_and(|it| it.is_some()));
+        Ok(Self { client, directory, id, owner })
     }
 
     /// Sets how long the servers are tried before an operation fails.

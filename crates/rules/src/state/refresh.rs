@@ -14,7 +14,7 @@ use crate::run::KeptBook;
 pub(super) struct Refreshes {
     /// The earliest run whose refresh would cover what the operators' request, or a replacement, is about.
     wanted_from: Option<RunId>,
-    /// The same for the books that were saved while that one was awaited, and for later runs. A further request in that
+    /// The same for the books that were saved for later runs while that one, or a scheduled one, was awaited. A further request in that
     /// time cannot be told from a repeat of the first, and may have been about them.
     follows_from: Option<RunId>,
     /// Whether the run in progress ends with one.
@@ -57,7 +57,8 @@ impl State {
     /// Once no run is in progress: notes what the last has achieved, and decides for the `next`, if that has closed.
     pub(super) fn plan_refresh(&mut self, charter: &Charter, next: RunId) {
         let is_covered = |from: &mut RunId| Some(*from) <= self.runs.refreshed();
-        if self.refreshes.wanted_from.take_if(is_covered).is_some() {
+        let was_wanted = self.refreshes.wanted_from.take_if(is_covered).is_some();
+        if was_wanted || self.has_just_refreshed_by_schedule(charter, next) {
             self.refreshes.follows_from = self.run_of_the_newest_book();
         }
         self.refreshes.follows_from.take_if(is_covered);
@@ -71,6 +72,13 @@ impl State {
         };
         self.refreshes.is_under_way =
             next < self.open && (is_wanted || self.is_scheduled(charter, next)) && !needs_an_earlier_run();
+    }
+
+    /// Under version 1 such a refresh had no second. A second has no third, or books would never let them end.
+    fn has_just_refreshed_by_schedule(&self, charter: &Charter, next: RunId) -> bool {
+        let Refreshes { follows_from, is_under_way, .. } = self.refreshes;
+        let has_refreshed = is_under_way && self.runs.refreshed().map(RunId::next) == Some(next);
+        has_refreshed && follows_from.is_none() && charter.terms().version >= 2
     }
 
     /// The first run that the refreshes let a new book leave out.

@@ -66,15 +66,11 @@ impl Books {
     /// Refuses all that can be refused without reading the slots and the backup, and charges the firm.
     fn precheck(&self, deposit: &Deposit) -> Result<Summary, Refusal> {
         let (core, header) = (&self.core, &deposit.signed.header);
-        let (key, generation) = {
-            let state = core.replica.state.read();
-            let firm = state.firm(header.firm)?;
-            (firm.member.key, firm.generation)
-        };
         if self.unlogged.read().len() >= MAX_UNLOGGED {
             return Err(Refusal::Busy);
         }
-        deposit.signed.verify(core.charter.id(), &key).map_err(|_| Refusal::Unauthorised)?;
+        let generation =
+            core.authenticate(header.firm, |key| deposit.signed.verify(core.charter.id(), key))?;
         header.check()?;
         // Every server has the signature. Only the firm has our seeds, so only it can use up its rate limits.
         deposit.check_seeds(core.me)?;

@@ -143,9 +143,7 @@ impl ServerDir {
     /// The operator's copy of the charter, or the stored one if that has later amendments. One that is lost or
     /// damaged is learnt again from the peers.
     pub fn charter(&self) -> Result<Charter, ServerError> {
-        let path = self.charter_path();
-        let given = Charter::load_of_any_age(&path)
-            .map_err(|source| ServerError::Charter { path, source: Box::new(source) })?;
+        let given = self.given_charter()?;
         let is_later =
             |stored: &Charter| stored.id() == given.id() && stored.amendments() > given.amendments();
         match Charter::load_of_any_age(&self.data(Data::Charter)) {
@@ -154,6 +152,13 @@ impl ServerDir {
             }
             stored => Ok(stored.ok().filter(is_later).unwrap_or(given)),
         }
+    }
+
+    /// The operator's own copy.
+    pub(super) fn given_charter(&self) -> Result<Charter, ServerError> {
+        let path = self.charter_path();
+        Charter::load_of_any_age(&path)
+            .map_err(|source| ServerError::Charter { path, source: Box::new(source) })
     }
 
     /// Syncs an amended charter, for the next start.

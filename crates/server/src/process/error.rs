@@ -70,6 +70,18 @@ pub enum ServerError {
         /// What it names.
         version: i64,
     },
+    /// Its memory can be swapped out.
+    #[error(
+        "this server's memory can be swapped out, and seeds would then outlive their erasure. Use the systemd unit, or \
+         switch swap off. If the swap device gets a random key at each boot, set `allow_swap = true` in server.toml"
+    )]
+    Swap,
+    /// Browsers come through a web server that the settings do not name.
+    #[error(
+        "the charter's `web.urls` has browsers call through a web server. Name the address from which it calls in \
+         server.toml, as `proxy = \"127.0.0.1\"`, or one flood can shut out all of them"
+    )]
+    NoProxy,
     /// There is no data directory.
     #[error("{} is missing; mount its disk, or start afresh with `gridlock server recover`", .0.display())]
     NoData(PathBuf),

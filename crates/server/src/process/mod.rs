@@ -11,6 +11,7 @@ mod monitor;
 mod nights;
 mod runs;
 mod settings;
+mod swap;
 
 use std::convert::Infallible;
 use std::net::IpAddr;
@@ -25,8 +26,8 @@ use gridlock_runner::Runner;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::TcpListener;
 
-use self::dir::{Data, LARGE_BOOKS};
 pub use self::dir::ServerDir;
+use self::dir::{Data, LARGE_BOOKS};
 pub use self::error::ServerError;
 pub use self::links::TELL;
 use self::metrics::Metrics;
@@ -69,6 +70,7 @@ pub fn run_with(dir: &ServerDir, middleware: &impl Middleware) -> Result<Infalli
     if !dir.data_path().is_dir() {
         return Err(ServerError::NoData(dir.data_path()));
     }
+    settings.check(&dir.given_charter()?, swap::is_possible())?;
     let _claim = dir.claim()?;
     dir.check_formats()?;
     dir.check_charter(charter.id())?;
@@ -96,7 +98,7 @@ pub fn run_with(dir: &ServerDir, middleware: &impl Middleware) -> Result<Infalli
             let public = listen(settings.listen.as_ref().unwrap_or(&operator.address))?;
             let private = listen(settings.listen_peers.as_ref().unwrap_or(&operator.peer_address))?;
             let for_runs = listen(settings.listen_runs.as_ref().unwrap_or(&operator.run_address))?;
-            let monitor = settings.monitor.map(|address| listen(&address.to_string())).transpose()?;
+            let monitor = listen_for_the_monitor(&settings, &charter)?;
 
             let node = open_node(dir, &charter, me, &key, &platform, middleware)?;
             let runner = start_runner(dir, &settings, &node, for_runs, middleware)?;
@@ -135,7 +137,7 @@ pub fn run_with(dir: &ServerDir, middleware: &impl Middleware) -> Result<Infalli
             });
             tokio::select! {
                 reason = node.supervise(middleware.tasks(node.tasks(engine))) => Err(ServerError::Halted(reason)),
-                failure = follow_amendments(dir, &node) => failure,
+                failure = follow_amendments(dir, &settings, &node) => failure,
             }
         },
     );
@@ -171,9 +173,16 @@ async fn erase_set_aside(dir: ServerDir, books: &Books) {
 
 /// Stores each amended charter. Every connection, listener and vote is bound to the seats, so when those change
 /// the process starts afresh, as it would after a crash.
-async fn follow_amendments(dir: &ServerDir, node: &Node) -> Result<Infallible, ServerError> {
+async fn follow_amendments(
+    dir: &ServerDir,
+    settings: &Settings,
+    node: &Node,
+) -> Result<Infallible, ServerError> {
     let mut charter = node.core.charter.clone();
     while charter.has_the_seats_of(&node.core.charter) {
+        if settings.lacks_a_proxy(&charter) {
+            tracing::error!("{}", ServerError::NoProxy);
+        }
         charter = node.amendments.after(&charter).await;
         dir.store_charter(&charter)?;
     }
@@ -291,6 +300,20 @@ fn listen(address: &str) -> Result<std::net::TcpListener, ServerError> {
         Ok(socket)
     };
     bind().map_err(|source| ServerError::Listen { address: address.into(), source })
+}
+
+fn listen_for_the_monitor(
+    settings: &Settings,
+    charter: &Charter,
+) -> Result<Option<std::net::TcpListener>, ServerError> {
+    match settings.monitor {
+        Some(address) => listen(&address.to_string()).map(Some),
+        None if charter.is_a_trial() => Ok(None),
+        None => {
+            let usual = listen(&Settings::USUAL_MONITOR.to_string());
+            Ok(usual.inspect_err(|error| tracing::warn!(%error, "there is no monitor")).ok())
+        }
+    }
 }
 
 fn register(socket: std::net::TcpListener) -> Result<TcpListener, ServerError> {

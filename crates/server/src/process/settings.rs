@@ -1,8 +1,11 @@
 //! What each operator chooses alone, in `server.toml`. All that the seven must agree on is in the charter.
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
+use gridlock_protocol::Charter;
 use serde::{Deserialize, Serialize};
+
+use super::ServerError;
 
 /// One server's settings. Each may be left out.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -14,19 +17,66 @@ pub struct Settings {
     pub listen_peers: Option<String>,
     /// The same for its `run_address`.
     pub listen_runs: Option<String>,
-    // Off by default, since whoever calls from this address is believed about who it forwards. It keeps one flood
+    // It has no default, since whoever calls from this address is believed about who it forwards. It keeps one flood
     // through the web server from holding up all other browsers. A test shows that, but the gain was not measured.
-    // Turn it on if the charter's `web.urls` leads here through a web server. See
-    // `journal/bug-flood-through-the-proxy.md`.
+    // A charter with `web.urls` demands it. See `journal/bug-flood-through-the-proxy.md`.
     /// The address from which the operator's web server forwards browsers' calls. It must set `X-Forwarded-For`.
     pub proxy: Option<IpAddr>,
-    // It gains the alerts and the status page, which has no measure. It is off because the port has no password and
-    // no limits. Turn it on for any server in earnest, on loopback or a private network. See
-    // `journal/packages-and-monitoring.md`.
-    /// Where to serve the status page, the metrics and the health check, over plain HTTP. Off by default.
+    /// Where to serve the status page, the metrics and the health check, over plain HTTP. The port has no password and
+    /// no limits, so it is [`Self::USUAL_MONITOR`] by default.
     pub monitor: Option<SocketAddr>,
+    // Off by default, since seeds that are swapped out outlive their erasure. It lets the server start on a machine
+    // that swaps, which has no measure. Turn it on if the swap device gets a fresh random key at each boot. See
+    // `journal/safer-defaults.md`.
+    /// Whether to run although the server's memory can be swapped out.
+    pub allow_swap: Option<bool>,
     /// How many threads compute. By default, one for each core.
     pub threads: Option<usize>,
     /// The time between a run's checkpoints that this server would like.
     pub segment_ms: Option<u64>,
+}
+
+impl Settings {
+    /// It is left out if that port is taken, and in a trial.
+    pub const USUAL_MONITOR: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 7409);
+
+    /// Refuses what would leak seeds, or let one flood shut out all browsers. It is given the operator's own copy of the
+    /// charter, so that no amendment can keep a server from starting again.
+    pub(super) fn check(&self, charter: &Charter, can_swap: bool) -> Result<(), ServerError> {
+        if charter.is_a_trial() {
+            Ok(())
+        } else if can_swap && self.allow_swap != Some(true) {
+            Err(ServerError::Swap)
+        } else if self.lacks_a_proxy(charter) {
+            Err(ServerError::NoProxy)
+        } else {
+            Ok(())
+        }
+    }
+
+    pub(super) fn lacks_a_proxy(&self, charter: &Charter) -> bool {
+        self.proxy.is_none() && !charter.terms().web.urls.is_empty()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use gridlock_protocol::{Limits, Schedule};
+
+    use super::*;
+
+    #[test]
+    fn a_server_in_earnest_needs_a_proxy_for_browsers_and_no_swap() {
+        let plain = gridlock_fixtures::charter(Schedule::on_request(), Limits::default());
+        let mut terms = plain.terms().clone();
+        terms.web.urls = vec!["wss://example.org/".into(); 7];
+        let with_urls = Charter::new(terms).unwrap();
+        let trial = Charter::from_toml(&with_urls.to_toml().replace("nowhere", "127.0.0.1")).unwrap();
+        let usual = Settings::default();
+        assert!(usual.check(&plain, false).is_ok() && usual.check(&trial, true).is_ok());
+        assert!(matches!(usual.check(&plain, true), Err(ServerError::Swap)));
+        assert!(matches!(usual.check(&with_urls, false), Err(ServerError::NoProxy)));
+        let chosen = Settings { proxy: Some(Ipv4Addr::LOCALHOST.into()), allow_swap: Some(true), ..usual };
+        assert!(chosen.check(&with_urls, true).is_ok());
+    }
 }

@@ -42,6 +42,8 @@ where
 pub struct Founding {
     /// Seven machines, if the servers are not to run on this one.
     pub hosts: Option<Hosts>,
+    /// The charter's version, if not the newest.
+    pub version: Option<u8>,
     /// Whether the charter names an auditor.
     pub audited: bool,
     /// Whether it lets firms be told why an invoice did not match.
@@ -58,6 +60,7 @@ impl Default for Founding {
     fn default() -> Self {
         Self {
             hosts: None,
+            version: None,
             audited: false,
             gives_reasons: false,
             schedule: None,
@@ -110,6 +113,7 @@ impl Cluster {
         let operators = ServerId::ALL.into_iter().map(|server| init_server(dir, server, &hosts, founding));
 
         let mut terms = Terms::new("A test cooperative", "EUR", operators.collect::<Result<_, _>>()?);
+        terms.version = founding.version.unwrap_or(terms.version);
         terms.limits = founding.limits;
         terms.gives_reasons = founding.gives_reasons;
         terms.schedule = founding.schedule.clone().unwrap_or(terms.schedule);
@@ -118,7 +122,9 @@ impl Cluster {
             attempt("write", &path, key.save(&path))?;
             terms.auditor = Some(key.public());
         }
-        let text = attempt("make a charter in", dir, Charter::new(terms))?.to_toml();
+        let text = attempt("make a charter in", dir, Charter::new(terms))?
+            .in_force_at(jiff::Timestamp::now())
+            .to_toml();
         // The topmost copy comes last, so that whoever finds it finds everything.
         for folder in ServerId::ALL.map(|server| server_dir(dir, server)).into_iter().chain([dir.into()]) {
             let (partial, path) = (folder.join("charter.partial"), folder.join(CHARTER));
