@@ -19,7 +19,7 @@ that such a refresh could stop. Even refusing books during a refresh would not r
 **What could still be gained.** Ours begins at the run's cutoff, and could begin as late as the dealing of the new seeds, which is hours later at full size. We have not built the one way to move it, and have tried two ways around it in the rules:
 
 - Fix the list of books at the dealing. A later book's link would have to be kept for its first statement, and its slots sealed again without being in the run. That is a second protocol, and the stretch stays.
-- Follow every scheduled refresh with another, as a requested one is. The test below still failed, since the book keeps its seeds until the second is published, and that has a stretch just as long. It would double the cost, and leave firms one night to have a statement attested.
+- Follow every scheduled refresh with another, as a requested one is. The test below still failed, since the book keeps its seeds until the second is published, and that has a stretch just as long. It would double the cost, and leave firms one night to have a statement attested. We [adopted it later](safer-defaults.md) all the same, once servers kept their roots.
 - Refuse books while a refresh is under way. No book is then left out, but for the hours of that run no firm can save one, not even to withdraw a paid invoice, and a run that pauses stops all saves. We did not keep it.
 
 **The tests.** `a_book_that_is_saved_during_a_requested_refresh_is_covered_by_the_next_run` shows the fix. `a_refresh_covers_every_book_that_was_saved_before_it_was_published` is expected to fail.

@@ -10,7 +10,7 @@ is current. Amendments that fewer servers tell of leave the date as it was. Serv
 
 A review of that fix found that `verify-notice` without `--charter` still took the copy in a firm's folder, however long that had lain, and that a manager who ran only `report` was stopped after 300 days of daily use. Both are mended.
 
-**What it rests on.** A copy that is newly made counts as newly had from the operators, as it does when a firm joins. So copy an old one with its date (`cp -p`). A program that keeps a charter elsewhere than in a file, or
+**What it rested on.** A copy that was newly made counted as newly had from the operators. The date is [now inside it](safer-defaults.md). A program that keeps a charter elsewhere than in a file, or
 in a `Client` that it leaves unused for 300 days, must keep the date itself.
 
 **Test.** `an_operators_command_refuses_a_charter_that_has_lain_for_a_year`.
