@@ -4,9 +4,10 @@
 //! firm's root soon after a run is published, and keeps that for as long as the statement.
 
 use std::io::{self, ErrorKind};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use gridlock_book::{FirmTag, Shape};
+use gridlock_platform::clock;
 use gridlock_protocol::{Digest, Refusal, RunId, ShareTree, Slice};
 use gridlock_rules::run::{Published, RunState};
 use rayon::prelude::*;
@@ -25,15 +26,15 @@ const RETRY: Duration = Duration::from_secs(1);
 pub(crate) fn run(cx: &Context) {
     let mut pruned_at = None;
     for state in cx.states() {
-        let began = Instant::now();
+        let began = clock::now();
         let last = state.published().keys().next_back().copied();
         if pruned_at != last {
             prune(cx, &state).unwrap_or_else(|error| tracing::warn!(%error, "cannot erase old roots"));
             pruned_at = last;
         }
         if !store_missing_roots(cx) {
-            let retry_at = Instant::now() + RETRY.max(began.elapsed());
-            while Instant::now() < retry_at && cx.pause() {}
+            let retry_at = clock::now() + RETRY.max(clock::since(began));
+            while clock::now() < retry_at && cx.pause() {}
         }
     }
 }
@@ -59,13 +60,13 @@ pub(crate) fn store_missing_roots(cx: &Context) -> bool {
     let Some(state) = cx.host.state() else { return false };
     let mut has_all = true;
     for (run, published) in under_held_seeds(&state).filter(|&(run, _)| !cx.store.roots.has(run)) {
-        let began = Instant::now();
+        let began = clock::now();
         if let Err(error) = all_roots(cx, &state, published).and_then(|rows| cx.store.roots.write(run, &rows))
         {
             tracing::debug!(%run, %error, "cannot store the roots of a run yet");
             has_all = false;
         } else {
-            tracing::debug!(%run, took = ?began.elapsed(), "stored the roots of a run");
+            tracing::debug!(%run, took = ?clock::since(began), "stored the roots of a run");
         }
     }
     has_all

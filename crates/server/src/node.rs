@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, select_all};
-use gridlock_platform::network::Transport;
 use gridlock_book::FirmTag;
+use gridlock_platform::network::Transport;
 use gridlock_protocol::{Charter, Invalid, PublicKey, Refusal, SecretKey, ServerId, encode};
 
 use crate::amendments::Amendments;
