@@ -4,17 +4,17 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use futures::future::BoxFuture;
 use gridlock_book::FirmTag;
 use gridlock_net::Rate;
+use gridlock_platform::Platform;
+use gridlock_platform::network::Transport;
+use gridlock_platform::sync::Mutex;
 use gridlock_protocol::{BookId, Enactment, Endorsed, SERVERS, ServerId, decode, encode, list_len};
-use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::allowance::Allowances;
-use crate::log;
-use crate::platform::Platform;
+use crate::log::messages::{self, BLOCKS_AN_ANSWER, Gossip};
 
 /// A peer that has been silent for this long counts as unreachable. That decides whom we ask first,
 /// what the status says, whether timeouts are stretched, and never what is agreed.
@@ -29,20 +29,11 @@ const MESSAGE_COST: usize = 2 << 10;
 /// What one peer is sent of blocks and snapshots. The time taken to read them counts too, at the same rate.
 const ANSWER_RATE: Rate = Rate::with_burst_seconds(8 << 20, 4);
 
-/// Authenticated, private links to the other servers. They may lose, delay and reorder anything.
-pub trait Transport: Send + Sync {
-    /// Sends a message that needs no answer.
-    fn tell(&self, to: ServerId, message: Bytes);
-
-    /// Sends a query. The answer may never come.
-    fn ask(&self, to: ServerId, query: Bytes) -> BoxFuture<'static, Option<Bytes>>;
-}
-
 /// What one server asks another. Every answer can be checked, so none has to be believed.
 #[derive(Serialize, Deserialize)]
 pub enum Query {
     /// About the log.
-    Log(log::Query),
+    Log(messages::Query),
     /// Copies of these books, for a repair.
     Books {
         /// Which books.
@@ -57,11 +48,13 @@ pub enum Query {
         /// Its last enactment, for a peer that lacks it and would not know where to ask.
         newest: Option<Box<Endorsed<Enactment>>>,
     },
+    /// Which [circuit](gridlock_protocol::CIRCUIT) it computes.
+    Circuit,
 }
 
 impl Query {
     /// What an encoded query asks about the log, if it does.
-    pub fn about_the_log(query: &[u8]) -> Option<log::Query> {
+    pub fn about_the_log(query: &[u8]) -> Option<messages::Query> {
         match (query.len() <= MAX_LOG_QUERY_BYTES).then(|| decode(query))? {
             Ok(Self::Log(query)) => Some(query),
             _ => None,
@@ -72,8 +65,8 @@ impl Query {
     fn read_answer<T: DeserializeOwned>(&self, answer: &[u8]) -> Option<T> {
         let is_in_proportion = match self {
             Self::Books { keys, .. } => list_len(answer)? <= keys.len(),
-            Self::Log(log::Query::Blocks { .. }) => list_len(answer)? <= log::BLOCKS_AN_ANSWER,
-            Self::Log(_) | Self::Amendments { .. } => answer.len() <= MAX_PLAIN_ANSWER_BYTES,
+            Self::Log(messages::Query::Blocks { .. }) => list_len(answer)? <= BLOCKS_AN_ANSWER,
+            Self::Log(_) | Self::Amendments { .. } | Self::Circuit => answer.len() <= MAX_PLAIN_ANSWER_BYTES,
         };
         is_in_proportion.then(|| decode(answer).ok())?
     }
@@ -82,7 +75,7 @@ impl Query {
 /// A [`Transport`] that speaks our messages and remembers who answers.
 pub struct Peers {
     me: ServerId,
-    transport: Arc<dyn Transport>,
+    transport: Arc<dyn Transport<ServerId>>,
     platform: Platform,
     answered_at: Mutex<[Option<SystemTime>; SERVERS]>,
     /// How long each has kept us waiting for data, in all. A query under way counts with its limit.
@@ -93,7 +86,7 @@ pub struct Peers {
 
 impl Peers {
     /// The peers of `me`.
-    pub fn new(me: ServerId, transport: Arc<dyn Transport>, platform: Platform) -> Self {
+    pub fn new(me: ServerId, transport: Arc<dyn Transport<ServerId>>, platform: Platform) -> Self {
         Self {
             me,
             transport,
@@ -106,8 +99,8 @@ impl Peers {
     }
 
     /// Decodes a peer's message, if its allowance pays for it.
-    pub fn read_gossip(&self, from: ServerId, message: &[u8]) -> Option<log::Gossip> {
-        let gossip: log::Gossip = self.read(from, message)?;
+    pub fn read_gossip(&self, from: ServerId, message: &[u8]) -> Option<Gossip> {
+        let gossip: Gossip = self.read(from, message)?;
         self.for_messages.charge(from, gossip.surcharge());
         Some(gossip)
     }
@@ -124,8 +117,10 @@ impl Peers {
     /// Charges a peer for blocks or a piece of a snapshot, which took `work` to read, and gives how long to
     /// hold them back. Reports are small, and books have a limit of their own.
     pub fn delay_of_answer(&self, to: ServerId, query: &[u8], answer: &[u8], work: Duration) -> Duration {
-        if !matches!(Query::about_the_log(query), Some(log::Query::Blocks { .. } | log::Query::Chunk { .. }))
-        {
+        if !matches!(
+            Query::about_the_log(query),
+            Some(messages::Query::Blocks { .. } | messages::Query::Chunk { .. })
+        ) {
             return Duration::ZERO;
         }
         self.for_answers.charge(to, answer.len() + self.for_answers.bytes_in(work))
@@ -154,7 +149,7 @@ impl Peers {
     }
 
     /// Sends `gossip` to each of `to`.
-    pub fn tell(&self, to: impl IntoIterator<Item = ServerId>, gossip: &log::Gossip) {
+    pub fn tell(&self, to: impl IntoIterator<Item = ServerId>, gossip: &Gossip) {
         let message = Bytes::from(encode(gossip));
         for peer in to {
             self.transport.tell(peer, message.clone());
@@ -180,9 +175,14 @@ impl Peers {
         query: &Query,
         limit: Duration,
     ) -> Option<T> {
+        query.read_answer(&self.ask_for_bytes(peer, query, limit).await?)
+    }
+
+    /// The same, for a caller that must tell the two apart.
+    pub async fn ask_for_bytes(&self, peer: ServerId, query: &Query, limit: Duration) -> Option<Bytes> {
         let answer = self.platform.within(limit, self.transport.ask(peer, encode(query).into())).await??;
         self.answered_at.lock()[peer.index()] = Some(self.platform.now());
-        query.read_answer(&answer)
+        Some(answer)
     }
 }
 

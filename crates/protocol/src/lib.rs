@@ -11,6 +11,7 @@
 mod amendment;
 mod api;
 mod charter;
+mod charter_file;
 mod deposit;
 mod encoding;
 mod enrolment;
@@ -45,7 +46,7 @@ pub use self::{
     refresh::{Escrow, Refresh},
     schedule::{Cutoff, CutoffRule, Rescheduling, RunId, Schedule, ScheduleMode, date_of, day_of},
     status::{Forecast, Health, Night, RunStatus, Status},
-    version::{Since, VERSION, VariantSince, version_of},
+    version::{CIRCUIT, Since, VERSION, VariantSince, version_of},
 };
 
 /// How many servers there are.

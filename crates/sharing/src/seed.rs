@@ -3,7 +3,8 @@
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroize;
 
-use crate::{Pair, Prg};
+use crate::prg::Prg;
+use crate::server::Pair;
 
 /// 256 secret bits. It is zeroed when dropped, has no `Debug`, and is encoded only in the forms of
 /// [`outgoing`](crate::outgoing).
@@ -25,7 +26,7 @@ impl Seed {
     /// If the operating system has no randomness to give, since nothing safe can be done then.
     pub fn random() -> Self {
         let mut seed = Self([0; 32]);
-        getrandom::fill(&mut seed.0).expect("the operating system provides randomness");
+        gridlock_platform::fill_random(&mut seed.0);
         seed
     }
 

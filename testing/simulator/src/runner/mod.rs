@@ -7,15 +7,16 @@ mod files;
 mod liar;
 mod network;
 
+use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
-use std::{io, thread};
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 use gridlock_book::{FirmTag, Shape};
 use gridlock_clearing::{Error, Job, Mode, Outline};
+use gridlock_platform::{clock, thread};
 use gridlock_protocol::{
     AuditShare, BookId, Charter, Digest, Escrow, Refusal, RunId, RunStatus, ServerId, StatementBundle,
 };
@@ -61,13 +62,13 @@ impl Process {
             files: Arc::new(Files::mount(&disk)),
             disk,
             backlog: Backlog::default(),
-            started_at: Instant::now(),
+            started_at: clock::now(),
             silence: OnceLock::new(),
             runner: OnceLock::new(),
             has_caught_up: AtomicBool::new(false),
         });
         let main = process.clone();
-        thread::spawn(move || main.run());
+        thread::spawn("process", move || main.run()).unwrap();
         process
     }
 
@@ -173,6 +174,10 @@ impl Host for Log {
         self.0.node.outlook()
     }
 
+    fn shape_of_statement(&self, run: RunId, firm: FirmTag) -> Option<Shape> {
+        self.0.node.shape_of_statement(run, firm)
+    }
+
     fn roster(&self, run: RunId) -> io::Result<Roster> {
         let roster = self.0.node.roster(run)?;
         self.0.world.checker.saw_roster(run, &roster);
@@ -194,13 +199,8 @@ impl Runs for Process {
         self.ask(|runner| runner.statement(run, firm))
     }
 
-    fn root_of_shares(
-        &self,
-        run: RunId,
-        firm: FirmTag,
-        shape: Shape,
-    ) -> BoxFuture<'static, Result<Digest, Refusal>> {
-        self.ask(|runner| runner.root_of_shares(run, firm, shape))
+    fn root_of_shares(&self, run: RunId, firm: FirmTag) -> BoxFuture<'static, Result<Digest, Refusal>> {
+        self.ask(|runner| runner.root_of_shares(run, firm))
     }
 
     fn audit(&self, run: RunId) -> BoxFuture<'static, Result<AuditShare, Refusal>> {
