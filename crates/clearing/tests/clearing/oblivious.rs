@@ -4,12 +4,11 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
-use gridlock_book::{Book, Padding, Side, read_book};
+use gridlock_book::{Book, Padding, read_book};
 use gridlock_circuit::{
     Abort, Backend, Clear, Column, ColumnBatch, Lane, PermutationQueue, Product, Recipient, RouteId, Ways,
 };
 use gridlock_clearing::{History, Job, Mode, Run, rehearse};
-use gridlock_economies::Books;
 use gridlock_economies::generate::{Kind, Recipe};
 
 use crate::common::*;

@@ -12,6 +12,9 @@ use gridlock_sharing::ServerId;
 
 use crate::world::{Move, World};
 
+/// A sender, and one bit-plane of what it sent.
+type Plane = (ServerId, Vec<u64>);
+
 /// The best clue in a view.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Clue {
@@ -47,7 +50,11 @@ pub fn in_messages(coalition: &[ServerId], worlds: [&World; 3], sorted_rows: usi
     for place in worlds[0].moves.keys().filter(|(member, ..)| coalition.contains(member)) {
         let logs = worlds.map(|world| &world.moves[place]);
         for moves in (0..logs[0].len()).map(|i| logs.map(|log| &log[i])) {
-            let (topic, planes) = (moves[0].tag.topic, moves.map(planes));
+            let topic = moves[0].tag.topic;
+            let planes = independent(moves.map(|one| planes(one, coalition)));
+            if planes[0].is_empty() {
+                continue;
+            }
             let is_foreign = planes[0].iter().map(|(sender, _)| !coalition.contains(sender));
             let foreign = is_foreign.rfold(0, |set, is_foreign| set << 1 | u32::from(is_foreign));
             let planes = planes.map(|planes| planes.into_iter().map(|(_, plane)| plane).collect::<Vec<_>>());
@@ -64,8 +71,10 @@ pub fn in_messages(coalition: &[ServerId], worlds: [&World; 3], sorted_rows: usi
     best
 }
 
-/// The planes of a move, with their senders. Of five Shamir shares, three say it all.
-fn planes(Move { tag, payloads }: &Move) -> Vec<(ServerId, Vec<u64>)> {
+/// The planes of a move, with their senders. Those of the coalition come first. Of five Shamir shares, three say it all.
+fn planes(Move { tag, payloads }: &Move, coalition: &[ServerId]) -> Vec<Plane> {
+    let mut payloads = Vec::from_iter(payloads);
+    payloads.sort_by_key(|(sender, _)| !coalition.contains(sender));
     let is_opening = matches!(
         tag.topic,
         Topic::OpenShares | Topic::OpenError | Topic::ClaimOpening | Topic::ExchangeVerdict
@@ -73,6 +82,33 @@ fn planes(Move { tag, payloads }: &Move) -> Vec<(ServerId, Vec<u64>)> {
     let (payloads, count) = if is_opening { (&payloads[..3], PLANES) } else { (&payloads[..], 1) };
     let cut = payloads.iter().map(|(sender, payload)| (*sender, payload.chunks(payload.len() / count)));
     cut.flat_map(|(sender, planes)| planes.map(move |plane| (sender, words(plane)))).collect()
+}
+
+/// Leaves out each plane that, in how the runs differ, is an XOR of earlier ones. The XORs of the rest are the same.
+///
+/// Two shares of a bit fix two of the three planes of any other share. Those say only what the coalition holds, and
+/// must not count as foreign: a share of its own may be copied to many positions.
+fn independent(mut worlds: [Vec<Plane>; 3]) -> [Vec<Plane>; 3] {
+    let mut basis: Vec<(usize, u64, Vec<u64>)> = Vec::new();
+    let mut is_kept = Vec::new();
+    for plane in 0..worlds[0].len() {
+        let [first, second, third] = worlds.each_ref().map(|planes| &planes[plane].1);
+        let mut rest =
+            Vec::from_iter(first.iter().chain(third).zip(second.iter().cycle()).map(|(a, b)| a ^ b));
+        for (word, bit, earlier) in &basis {
+            if rest[*word] & bit != 0 {
+                rest.iter_mut().zip(earlier).for_each(|(rest, earlier)| *rest ^= earlier);
+            }
+        }
+        let leading = rest.iter().position(|&word| word != 0);
+        is_kept.push(leading.is_some());
+        basis.extend(leading.map(|word| (word, 1 << rest[word].trailing_zeros(), rest)));
+    }
+    for planes in &mut worlds {
+        let mut is_kept = is_kept.iter();
+        planes.retain(|_| *is_kept.next().unwrap());
+    }
+    worlds
 }
 
 fn words(bytes: &[u8]) -> Vec<u64> {
