@@ -1,5 +1,6 @@
 //! The circuit against a model on plain integers, and what the whole balancing leaves.
 
+mod costs;
 mod model;
 
 use gridlock_book::Side::{self, Payable};
