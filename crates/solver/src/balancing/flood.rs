@@ -3,7 +3,7 @@
 //!
 //! An arc hears whether its far end has been reached, and *fires* as many passes later as it is long. A firm
 //! is reached when one of its arcs fires, and that arc leads to its parent. An arc of a later class is longer, and
-//! does not fire at all in the first passes.
+//! does not fire at all in the first passes. A small sink joins late, so that large amounts do not all end at it.
 
 use std::ops::Range;
 
@@ -11,7 +11,7 @@ use gridlock_book::Side::{self, Payable, Receivable};
 use gridlock_circuit::{Abort, Bits, Coins, Int, Key, Machine, SecretState, Vector};
 use gridlock_graph::{Graph, Sides};
 
-use super::lengths::CLASSES;
+use super::lengths::{CLASSES, SINK_CLASSES};
 use super::schedule::Sweep;
 
 /// The length of each class's arcs.
@@ -43,11 +43,11 @@ pub struct Flood<'a> {
 }
 
 impl<'a> Flood<'a> {
-    pub fn new(graph: &'a Graph, sweep: &'a Sweep, sinks: &Bits) -> Self {
+    pub fn new(graph: &'a Graph, sweep: &'a Sweep) -> Self {
         let candidates = Sides::from_fn(|side| Bits::constant(graph.accounts(side).inner(), false));
         let heard = Sides::from_fn(|side| vec![candidates[side].clone(); LONGEST]);
-        let height = Int::constant(&graph.firms, sweep.passes as i128 + 1).when(sinks);
-        Self { graph, sweep, reached: sinks.clone(), height, heard, candidates }
+        let height = Int::constant(&graph.firms, 0).assume_range(0..=sweep.passes as i128 + 1);
+        Self { graph, sweep, reached: Bits::constant(&graph.firms, false), height, heard, candidates }
     }
 
     /// Runs some passes.
@@ -55,6 +55,7 @@ impl<'a> Flood<'a> {
         &mut self,
         machine: &mut Machine,
         classes: &Sides<Vec<Bits>>,
+        sinks: &[Bits],
         codes: &Codes,
         passes: Range<usize>,
     ) -> Result<(), Abort> {
@@ -62,6 +63,9 @@ impl<'a> Flood<'a> {
         // The classes would otherwise wait for the first news.
         classes.0.iter().for_each(|classes| machine.schedule_early(classes));
         for pass in passes {
+            let joining = (0..SINK_CLASSES).filter(|&class| joins_at(self.sweep, class) == pass);
+            let joining = Bits::parity_of(&graph.firms, joining.map(|class| sinks[class].clone()));
+            self.reach(&self.reached | joining, pass);
             let news = graph.neighbours(machine, std::slice::from_ref(&self.reached))?;
             let fires = Sides::from_fn(|side| self.fire(side, &classes[side], &news[side][0], pass));
 
@@ -70,11 +74,7 @@ impl<'a> Flood<'a> {
             let sum = |side| graph.accounts(side).xor(&codes.of(side, pass).when(&fires[side]));
             let signs =
                 [sum(Payable).xor(&sum(Receivable)).bits(), std::slice::from_ref(&self.reached)].concat();
-            let reached = Bits::any(&graph.firms, &signs);
-            let is_new = &reached ^ &self.reached;
-            let height = Int::constant(&graph.firms, (self.sweep.passes - pass) as i128).when(&is_new);
-            self.reached = reached;
-            self.height = self.height.xor(&height).assume_range(self.height.range());
+            let is_new = self.reach(Bits::any(&graph.firms, &signs), pass + 1);
             for side in Side::BOTH {
                 let chosen = graph.accounts(side).spread_bits(&is_new) & &fires[side];
                 self.candidates[side] = &self.candidates[side] ^ chosen;
@@ -82,6 +82,15 @@ impl<'a> Flood<'a> {
             machine.schedule_early(&self.candidates.0);
         }
         Ok(())
+    }
+
+    /// Notes which firms have been reached after so many passes, and returns those that are new.
+    fn reach(&mut self, reached: Bits, passes: usize) -> Bits {
+        let is_new = &reached ^ &self.reached;
+        let height = Int::constant(is_new.span(), (self.sweep.passes + 1 - passes) as i128).when(&is_new);
+        self.reached = reached;
+        self.height = self.height.xor(&height).assume_range(self.height.range());
+        is_new
     }
 
     /// Takes in the news, and returns the arcs that have fired by the end of this pass.
@@ -123,6 +132,11 @@ impl<'a> Flood<'a> {
             Sides::from_fn(|side| state.take(CANDIDATES[side], graph.accounts(side).inner()).bit(0));
         (candidates, state.take(HEIGHT, &graph.firms))
     }
+}
+
+/// The passes that come before the sinks of a class join.
+pub fn joins_at(sweep: &Sweep, class: usize) -> usize {
+    class * sweep.passes / (2 * SINK_CLASSES)
 }
 
 /// The arcs' codes in one sweep. They are public and never zero.

@@ -1,6 +1,6 @@
 //! The lengths of the arcs, which make a sweep's paths wide and cheap.
 //!
-//! An arc is *wide* if its residual capacity is several times the mean imbalance, or is among the larger flows at its two
+//! An arc is *wide* if its residual capacity is several times the mean imbalance, or as large as the largest flow at its two
 //! firms. The second test keeps giant imbalances elsewhere from making all arcs look alike. Each bit that an arc lacks puts
 //! it in a later *class*, and so does a loss at the descent's prices.
 
@@ -15,18 +15,20 @@ use crate::labels::Direction;
 
 /// The last class has all arcs that lack more.
 pub const CLASSES: usize = 7;
-/// A wide arc has so many bits more than the mean imbalance…
+/// The same for the sinks, by the bits that they lack of the mean imbalance.
+pub const SINK_CLASSES: usize = 5;
+/// A wide arc has so many bits more than the mean imbalance.
 pub const BITS_OVER_MEAN: i128 = 4;
-/// …or at most so many fewer than the largest flow at its two firms.
-pub const BITS_UNDER_LARGEST: i128 = 0;
 /// An arc's toll is twice what a cent loses along it, as far as so many bits can tell.
 const TOLL_BITS: usize = 2;
 
-/// The bits of a wide arc, by the mean imbalance.
-const WIDE_BITS: Key<Scalar> = Key::new("balancing: bits of a wide arc");
-/// The same for each account, by the flows at its two firms.
-const OWN_WIDE_BITS: Sides<Key<Vector>> =
-    Sides([Key::new("balancing: bits of wide payables"), Key::new("balancing: bits of wide receivables")]);
+/// The last result of [`mean_bits`].
+const MEAN_BITS: Key<Scalar> = Key::new("balancing: bits of the mean imbalance");
+/// For each account, the bits of the largest flow that its two firms had at the start.
+const LARGEST_BITS: Sides<Key<Vector>> = Sides([
+    Key::new("balancing: largest beside payables"),
+    Key::new("balancing: largest beside receivables"),
+]);
 /// The bits of each account's residual capacity, in the direction of the next sweep.
 const WIDTH: Sides<Key<Vector>> =
     Sides([Key::new("balancing: payables' widths"), Key::new("balancing: receivables' widths")]);
@@ -36,8 +38,8 @@ const TOLL: Sides<Key<Vector>> =
 
 /// All that the classes of one sweep depend on.
 pub struct Lengths {
-    wide_bits: Int,
-    own_wide_bits: Sides<Int>,
+    mean_bits: Int,
+    largest_bits: Sides<Int>,
     width: Sides<Int>,
     toll: Sides<Int>,
 }
@@ -54,8 +56,7 @@ impl Lengths {
         let union = |left: &Int, right: &Int| Reduction::Union.pipelined(left, right);
         let unions = Sides::from_fn(|side| graph.accounts(side).reduce(&flows.flow[side], union));
         let largest = union(&unions[Payable], &unions[Receivable]).bit_length();
-        let of_firms = largest.plus(-BITS_UNDER_LARGEST).positive_part();
-        let own = graph.accounts(Payable).spread(&of_firms).max(&graph.of_creditors(machine, &of_firms)?);
+        let own = graph.accounts(Payable).spread(&largest).max(&graph.of_creditors(machine, &largest)?);
         let own = graph.copy_to_reverse_arcs(machine, &own)?;
 
         let gain = gains(machine, graph, price)?;
@@ -64,7 +65,7 @@ impl Lengths {
         let toll = Int::unsigned(&[&[gain.is_negative()], toll.bits()].concat());
         let toll = graph.copy_to_reverse_arcs(machine, &toll)?;
         let parts =
-            Side::BOTH.map(|side| [OWN_WIDE_BITS[side].with(&own[side]), TOLL[side].with(&toll[side])]);
+            Side::BOTH.map(|side| [LARGEST_BITS[side].with(&own[side]), TOLL[side].with(&toll[side])]);
         state.put(machine, parts.as_flattened())
     }
 
@@ -74,47 +75,59 @@ impl Lengths {
         state: &mut SecretState,
         flows: &Flows,
         direction: Direction,
-        wide_bits: &Int,
+        mean_bits: &Int,
     ) -> Result<(), Abort> {
         let width = Sides::from_fn(|side| flows.residual(side, direction).prompt_bit_length());
         let [payables, receivables] = Side::BOTH.map(|side| WIDTH[side].with(&width[side]));
-        state.put(machine, &[payables, receivables, WIDE_BITS.with(wide_bits)])
+        state.put(machine, &[payables, receivables, MEAN_BITS.with(mean_bits)])
     }
 
     pub fn load(state: &mut SecretState, graph: &Graph, lanes: usize) -> Self {
-        let [own_wide_bits, width, toll] = [OWN_WIDE_BITS, WIDTH, TOLL]
+        let [largest_bits, width, toll] = [LARGEST_BITS, WIDTH, TOLL]
             .map(|keys| Sides::from_fn(|side| state.get(keys[side], graph.accounts(side).inner())));
-        Self { wide_bits: state.get_scalar(WIDE_BITS, lanes), own_wide_bits, width, toll }
+        Self { mean_bits: state.get_scalar(MEAN_BITS, lanes), largest_bits, width, toll }
     }
 
     pub fn remove(state: &mut SecretState) {
-        state.remove(WIDE_BITS);
-        [OWN_WIDE_BITS, WIDTH, TOLL].into_iter().flat_map(|keys| keys.0).for_each(|key| state.remove(key));
+        state.remove(MEAN_BITS);
+        [LARGEST_BITS, WIDTH, TOLL].into_iter().flat_map(|keys| keys.0).for_each(|key| state.remove(key));
     }
 
     /// For each class, the arcs that are in it. One without residual capacity is in none.
     pub fn classes(&self, sweep: &Sweep, direction: Direction) -> Sides<Vec<Bits>> {
         Sides::from_fn(|side| {
             let (width, toll) = (&self.width[side], &self.toll[side]);
-            let mut lacking = self.own_wide_bits[side].min(&self.wide_bits.fill(width.span())) - width;
+            let mut lacking =
+                self.largest_bits[side].min(&self.mean_bits.plus(BITS_OVER_MEAN).fill(width.span())) - width;
             if sweep.heeds_prices {
                 let loses = toll.bit(0) ^ Bits::constant(width.span(), side == direction.lowering_side());
                 lacking = lacking + (toll >> 1).when(&loses);
             }
-            let mut classes =
-                lacking.positive_part().saturate(CLASSES.ilog2() as usize + 1).one_hot(&width.is_nonzero());
-            let last = Bits::parity_of(width.span(), classes.drain((CLASSES - 1).min(classes.len())..));
-            classes.resize(CLASSES - 1, Bits::constant(width.span(), false));
-            classes.push(last);
-            classes
+            by_class(&lacking, &width.is_nonzero(), CLASSES)
         })
+    }
+
+    /// For each class, the sinks that are in it.
+    pub fn sinks(&self, flows: &Flows, direction: Direction) -> Vec<Bits> {
+        let lacking = self.mean_bits.fill(&flows.graph.firms) - flows.surplus.magnitude().bit_length();
+        by_class(&lacking, &flows.sinks(direction), SINK_CLASSES)
     }
 }
 
-/// A scalar: the bits of a wide arc, by the mean imbalance of the firms that have any.
-pub fn wide_bits(machine: &mut Machine, surplus: &Int) -> Result<Int, Abort> {
+/// Vector `k` is `condition` where `k` bits are `lacking`. The first also has fewer, and the last more.
+fn by_class(lacking: &Int, condition: &Bits, count: usize) -> Vec<Bits> {
+    let never = Bits::constant(lacking.span(), false);
+    let mut classes = lacking.positive_part().saturate(count.ilog2() as usize + 1).one_hot(condition);
+    classes.resize(classes.len().max(count), never);
+    let last = Bits::parity_of(lacking.span(), classes.drain(count - 1..));
+    classes.push(last);
+    classes
+}
+
+/// A scalar: about the bits of the mean imbalance of the firms that have any.
+pub fn mean_bits(machine: &mut Machine, surplus: &Int) -> Result<Int, Abort> {
     let totals = machine.totals(&[surplus.magnitude(), Int::from(&surplus.is_nonzero())])?;
-    let bits = (totals[0].bit_length() - totals[1].bit_length()).positive_part().plus(BITS_OVER_MEAN);
+    let bits = (totals[0].bit_length() - totals[1].bit_length()).positive_part();
     machine.schedule_early(bits.bits());
     Ok(bits)
 }

@@ -1,8 +1,10 @@
 //! Makes a valid flow of one that nearly balances. `docs/balancing.md` has the method and its limits.
 //!
-//! 1. *Settling* has each link of the descent's tree carry its subtree's imbalance, as far as it can.
+//! 1. *Settling* has each link of the spanning tree carry its subtree's imbalance, as far as it can. That leaves
+//!    imbalance only in neighbouring pairs, however far it had to go.
 //! 2. Each *sweep* finds short, wide paths from the firms with one kind of imbalance to those with the other, by a
-//!    [`flood`], and then moves the imbalance along all of them at once, by a [`push`].
+//!    [`flood`], and then moves the imbalance along all of them at once, by a [`push`]. What a few sweeps leave lies
+//!    far apart again. So the tree is then mended by the room that the accounts have, and a new *cycle* begins at 1.
 //! 3. [`splitting`] keeps only the circles of the flow. Its result counts only if the sweeps have failed.
 //!
 //! Amounts have all their bits throughout, so nothing is rounded.
@@ -23,13 +25,16 @@ use gridlock_graph::{Forest, Graph, Oblivious};
 
 use self::flood::{Codes, Flood};
 use self::flows::Flows;
-use self::lengths::{Lengths, wide_bits};
+use self::lengths::{Lengths, mean_bits};
 pub use self::schedule::{BalanceSchedule, Sweep};
 pub use self::splitting::SplitStage;
 use self::splitting::Splitting;
 pub use self::stage::BalanceStage;
 use crate::labels::Direction;
-use crate::tree::Tree;
+use crate::tree::{MEND_WEIGHTS, Mend, MendStage, Tree, WEIGHT_BITS};
+
+/// Mends draw their coins by number, and the descent has those below this.
+const FIRST_MEND: usize = 1 << 16;
 
 /// Whether the sweeps have failed. It is there once the splitting has begun.
 const IS_UNBALANCED: Key<Scalar> = Key::new("balancing: failed");
@@ -70,16 +75,17 @@ impl<'a, 'b> Balancing<'_, 'a, 'b> {
         flows.schedule_early(machine);
         Lengths::prepare(machine, state, &flows, price)?;
         flows.store(machine, state)?;
-        Ok(BalanceStage::Settle)
+        Ok(BalanceStage::Settle { sweep: 0 })
     }
 
     /// Does one stage and returns the next. After the last comes [`Balancing::take`].
     pub fn step(&mut self, stage: BalanceStage) -> Result<Option<BalanceStage>, Abort> {
         Ok(Some(match stage {
-            BalanceStage::Settle => self.settle()?,
-            BalanceStage::Flood { sweep, pass: 0 } if sweep >= self.schedule.sweeps => {
-                self.begin_splitting()?
-            }
+            BalanceStage::Between { sweep } if sweep >= self.schedule.sweeps => self.begin_splitting()?,
+            BalanceStage::Between { sweep } if self.schedule.sweep(sweep).mends => self.begin_mend(sweep)?,
+            BalanceStage::Between { sweep } => self.flood(sweep, 0)?,
+            BalanceStage::Mend { sweep, stage } => self.mend(sweep, stage)?,
+            BalanceStage::Settle { sweep } => self.settle(sweep)?,
             BalanceStage::Flood { sweep, pass } => self.flood(sweep, pass)?,
             BalanceStage::Push { sweep } => self.push(sweep)?,
             BalanceStage::Split(stage) => return self.split(stage),
@@ -110,32 +116,58 @@ impl<'a, 'b> Balancing<'_, 'a, 'b> {
         }
         self.state.remove(IS_UNBALANCED);
         Flows::remove(self.state);
-        Lengths::remove(self.state);
+        self.remove_sweeps();
         balanced
     }
 
-    fn settle(&mut self) -> Result<BalanceStage, Abort> {
+    /// An account weighs by the less of its residual capacities in the two directions.
+    fn begin_mend(&mut self, sweep: usize) -> Result<BalanceStage, Abort> {
+        let flows = Flows::load(self.state, self.graph);
+        let [lowering, raising] = [Direction::Surplus, Direction::Shortfall]
+            .map(|direction| flows.residual(Payable, direction).prompt_bit_length());
+        let is_real = Int::from(&(lowering.is_nonzero() | raising.is_nonzero()));
+        let weights = (lowering.min(&raising) + is_real).saturate(WEIGHT_BITS);
+        self.state.put(self.machine, &[MEND_WEIGHTS.with(&weights)])?;
+        Ok(BalanceStage::Mend { sweep, stage: mend_before(sweep).first_stage() })
+    }
+
+    fn mend(&mut self, sweep: usize, stage: MendStage) -> Result<BalanceStage, Abort> {
+        let mending = mend_before(sweep).record(self.machine, self.state, self.coins, stage)?;
+        Ok(match mending.finish(self.machine, self.state)? {
+            Some(stage) => BalanceStage::Mend { sweep, stage },
+            None => Tree::adopt_mended(self.machine, self.state).map(|()| BalanceStage::Settle { sweep })?,
+        })
+    }
+
+    fn settle(&mut self, sweep: usize) -> Result<BalanceStage, Abort> {
         let tree = Tree::load(self.machine, self.state)?;
         let before = Flows::load(self.state, self.graph);
         let sent = push::subtree_surpluses(self.machine, &tree, &before)?;
         let after = before.after_sending(self.machine, &tree, &sent, Direction::Surplus)?;
-        let wide_bits = self.machine.defer(|machine| wide_bits(machine, &after.surplus))?;
-        let next = self.before_sweep(0, &after, &wide_bits)?;
-        Tree::remove(self.machine, self.state);
-        Ok(next)
+        let mean_bits = self.machine.defer(|machine| mean_bits(machine, &after.surplus))?;
+        self.prepare_sweep(sweep, &after, &mean_bits)?;
+        Ok(if sweep == 0 { BalanceStage::Between { sweep } } else { BalanceStage::Flood { sweep, pass: 0 } })
     }
 
     /// Runs a step's worth of a sweep's flood, from pass `first` on.
     fn flood(&mut self, number: usize, first: usize) -> Result<BalanceStage, Abort> {
         let (sweep, direction) = (self.schedule.sweep(number), Direction::of_phase(number));
-        let classes = Lengths::load(self.state, self.graph, self.machine.lanes()).classes(&sweep, direction);
+        let lengths = Lengths::load(self.state, self.graph, self.machine.lanes());
+        let classes = lengths.classes(&sweep, direction);
+        let sinks = lengths.sinks(&Flows::load(self.state, self.graph), direction);
         let mut flood = match first {
-            0 => Flood::new(self.graph, &sweep, &Flows::load(self.state, self.graph).sinks(direction)),
+            0 => Flood::new(self.graph, &sweep),
             _ => Flood::take(self.state, self.graph, &sweep),
         };
         let steps = sweep.passes.div_ceil(self.schedule.passes_a_step);
         let end = sweep.passes.min(first + sweep.passes.div_ceil(steps));
-        flood.advance(self.machine, &classes, &Codes::draw(self.coins, self.graph, number), first..end)?;
+        flood.advance(
+            self.machine,
+            &classes,
+            &sinks,
+            &Codes::draw(self.coins, self.graph, number),
+            first..end,
+        )?;
         flood.store(self.machine, self.state, end)?;
         Ok(match end < sweep.passes {
             true => BalanceStage::Flood { sweep: number, pass: end },
@@ -147,25 +179,30 @@ impl<'a, 'b> Balancing<'_, 'a, 'b> {
         let (looks, direction) = (self.schedule.sweep(number).looks, Direction::of_phase(number));
         let before = Flows::load(self.state, self.graph);
         // The next sweep goes by the imbalance before this one, which can be measured in layers that are there anyway.
-        let wide_bits = self.machine.defer(|machine| wide_bits(machine, &before.surplus))?;
+        let mean_bits = self.machine.defer(|machine| mean_bits(machine, &before.surplus))?;
         let (candidates, height) = Flood::take_paths(self.state, self.graph);
         let forest = Forest::new(self.machine, &candidates, &height)?;
         let sent = push::amounts(self.machine, &forest, &before, direction, looks)?;
         let after = before.after_sending(self.machine, &forest, &sent, direction)?;
-        self.before_sweep(number + 1, &after, &wide_bits)
+        self.prepare_sweep(number + 1, &after, &mean_bits)?;
+        Ok(BalanceStage::Between { sweep: number + 1 })
     }
 
-    fn before_sweep(&mut self, sweep: usize, flows: &Flows, wide_bits: &Int) -> Result<BalanceStage, Abort> {
+    fn prepare_sweep(&mut self, sweep: usize, flows: &Flows, mean_bits: &Int) -> Result<(), Abort> {
         flows.schedule_early(self.machine);
-        Lengths::measure(self.machine, self.state, flows, Direction::of_phase(sweep), wide_bits)?;
-        flows.store(self.machine, self.state)?;
-        Ok(BalanceStage::Flood { sweep, pass: 0 })
+        Lengths::measure(self.machine, self.state, flows, Direction::of_phase(sweep), mean_bits)?;
+        flows.store(self.machine, self.state)
+    }
+
+    fn remove_sweeps(&mut self) {
+        Lengths::remove(self.state);
+        Tree::remove(self.machine, self.state);
     }
 
     fn begin_splitting(&mut self) -> Result<BalanceStage, Abort> {
         let is_unbalanced = Int::from(&!self.is_balanced()?);
         self.state.put(self.machine, &[IS_UNBALANCED.with(&is_unbalanced)])?;
-        Lengths::remove(self.state);
+        self.remove_sweeps();
         let (flows, coins) = (Flows::load(self.state, self.graph), self.coins);
         self.splitting().begin(&flows.flow, coins).map(BalanceStage::Split)
     }
@@ -182,4 +219,8 @@ impl<'a, 'b> Balancing<'_, 'a, 'b> {
             rows: &self.schedule.split_rows,
         }
     }
+}
+
+fn mend_before(sweep: usize) -> Mend {
+    Mend { rounds: 2, weak: 2, is_first: false, number: FIRST_MEND + sweep }
 }

@@ -12,16 +12,16 @@ const SPARE_ROWS: usize = 1 << 14;
 pub struct BalanceSchedule {
     /// How many sweeps come before the splitting. Nothing else depends on it.
     pub sweeps: usize,
-    /// The passes of the first sweep's flood. Each further one has a quarter more…
+    /// The sweeps of the first cycle, which alone heed the prices.
+    pub first_cycle: usize,
+    /// The sweeps of each further cycle.
+    pub cycle: usize,
+    /// The passes of a cycle's first flood. Each further one has a quarter more.
     pub first_passes: usize,
-    /// …up to so many.
-    pub most_passes: usize,
     /// See [`Sweep::wait`].
     pub wait: usize,
     /// See [`Sweep::looks`].
     pub looks: usize,
-    /// So many sweeps heed the prices. Later ones ignore them, to finish sooner.
-    pub priced_sweeps: usize,
     /// For each round of splitting, the most arcs that go on after its netting. One more netting follows the last.
     pub split_rows: Vec<usize>,
     /// The most passes in one step. No result depends on it.
@@ -31,6 +31,8 @@ pub struct BalanceSchedule {
 /// One move of the imbalance along one forest.
 #[derive(Clone, Copy, Debug)]
 pub struct Sweep {
+    /// Whether a cycle begins with it, other than the first.
+    pub mends: bool,
     /// The passes of its flood.
     pub passes: usize,
     /// For each bit that an arc lacks, the flood waits so many passes before it uses it.
@@ -44,21 +46,21 @@ pub struct Sweep {
 impl BalanceSchedule {
     /// The schedule for a night of this size.
     pub fn for_census(Census { firms, accounts }: Census) -> Self {
-        let (sweeps, wait, most_passes) = match firms {
-            0..=16 => (4, 1, 16),
-            17..=128 => (6, 2, 32),
-            129..=4096 => (12, 3, 96),
-            _ => (16, 4, 200),
+        let (first_cycle, cycle, cycles, wait) = match firms {
+            0..=16 => (2, 2, 1, 1),
+            17..=128 => (4, 3, 1, 2),
+            129..=4096 => (5, 4, 2, 3),
+            _ => (6, 5, 2, 4),
         };
         let rounds = (3 * firms.max(2).ilog2() as usize / 2).min(24);
         let shrinking = successors(Some(accounts * 3 / 4), |rows| Some(rows * 17 / 20));
         Self {
-            sweeps,
+            sweeps: first_cycle + cycles * cycle,
+            first_cycle,
+            cycle,
             first_passes: 8 * wait,
-            most_passes,
             wait,
             looks: 3,
-            priced_sweeps: sweeps / 3,
             split_rows: shrinking.map(|rows| rows.max(SPARE_ROWS)).take(rounds).collect(),
             passes_a_step: 128,
         }
@@ -66,12 +68,13 @@ impl BalanceSchedule {
 
     /// The sweep of this number, which may be beyond the schedule's.
     pub fn sweep(&self, number: usize) -> Sweep {
-        let lengthen = |passes: usize, _| (passes + passes / 4).min(self.most_passes);
+        let later = number.checked_sub(self.first_cycle).map(|later| later % self.cycle);
         Sweep {
-            passes: (0..number).fold(self.first_passes, lengthen),
+            mends: later == Some(0),
+            passes: (0..later.unwrap_or(number)).fold(self.first_passes, |passes, _| passes + passes / 4),
             wait: self.wait,
             looks: self.looks,
-            heeds_prices: number < self.priced_sweeps,
+            heeds_prices: later.is_none(),
         }
     }
 }

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{BalanceSchedule, SplitStage};
+use crate::tree::MendStage;
 
 /// A push takes about as long as so many passes of a flood, and a round of splitting as so many.
 const PASSES_A_PUSH: usize = 100;
@@ -11,9 +12,24 @@ const PASSES_A_ROUND: usize = 170;
 /// What the balancing does next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum BalanceStage {
-    /// Moves the imbalance along the descent's tree.
-    Settle,
-    /// Searches for a sweep's paths. If the schedule has no such sweep, it begins the splitting.
+    /// Begins whatever follows so many sweeps: the next, a mend, or the splitting.
+    Between {
+        /// How many are done.
+        sweep: usize,
+    },
+    /// Mends the tree for a new cycle.
+    Mend {
+        /// The first of that cycle.
+        sweep: usize,
+        /// The place in the mend.
+        stage: MendStage,
+    },
+    /// Moves the imbalance along the tree.
+    Settle {
+        /// The first of this cycle.
+        sweep: usize,
+    },
+    /// Searches for a sweep's paths.
     Flood {
         /// How many came before.
         sweep: usize,
@@ -33,7 +49,7 @@ impl BalanceStage {
     /// If this is between two sweeps, or before the first or after the last, how many are done.
     pub fn sweeps_done(self) -> Option<usize> {
         match self {
-            Self::Flood { sweep, pass: 0 } => Some(sweep),
+            Self::Between { sweep } => Some(sweep),
             _ => None,
         }
     }
@@ -45,7 +61,9 @@ impl BalanceStage {
         let swept = before(schedule.sweeps) as f64;
         let splitting = (PASSES_A_ROUND * (schedule.split_rows.len() + 1)) as f64;
         let done = match self {
-            Self::Settle => 0.0,
+            Self::Between { sweep } | Self::Mend { sweep, .. } | Self::Settle { sweep } => {
+                swept.min(before(sweep) as f64)
+            }
             Self::Flood { sweep, pass } => swept.min((before(sweep) + pass) as f64),
             Self::Push { sweep } => swept.min((before(sweep + 1) - PASSES_A_PUSH) as f64),
             Self::Split(stage) => swept + splitting * stage.progress(schedule.split_rows.len()),

@@ -19,7 +19,7 @@ pub use self::mend::{MEND_WEIGHTS, Mend, MendStage};
 pub use self::probe::Probe;
 
 /// A weight is a logarithm to base 2 of so many bits.
-const WEIGHT_BITS: usize = 6;
+pub const WEIGHT_BITS: usize = 6;
 
 const IN_USE: Key<Vector> = Key::new("tree");
 const MENDED: Key<Vector> = Key::new("mended tree");

@@ -138,30 +138,38 @@ fn settling_and_every_sweep_equal_the_model() {
         let mut case = Case::default();
         case.add_circles(firms, bits, 0.9, random);
         case.add_circles(firms, 10, 0.5, random);
-        let schedule = &BalanceSchedule { sweeps: 5, priced_sweeps: 2, passes_a_step: 11, ..case.schedule() };
+        let schedule =
+            &BalanceSchedule { sweeps: 5, first_cycle: 2, cycle: 2, passes_a_step: 11, ..case.schedule() };
         let (mut backend, mut model) = (Clear::new(lanes), case.model());
         let opener = &mut Opener::new(&mut backend).unwrap();
         let graph = &case.graph(opener);
         let (mut state, mut stage) = case.begin(opener, graph);
-        model.settle(&read_tree(opener, graph, &mut state, &model));
 
         for number in 0..=schedule.sweeps {
-            let machine = &mut Oblivious::new(opener, graph);
-            let mut balancing = Balancing { machine, state: &mut state, graph, schedule, coins: COINS };
             while stage.sweeps_done() != Some(number) {
+                match stage {
+                    BalanceStage::Settle { .. } => {
+                        model.settle(&read_tree(opener, graph, &mut state, &model))
+                    }
+                    BalanceStage::Push { sweep: number } => {
+                        let (sweep, codes) = (schedule.sweep(number), Codes::draw(COINS, graph, number));
+                        let of_pass = |pass| Sides::from_fn(|side| read(opener, &codes.of(side, pass)));
+                        model.sweep(number, &sweep, &Vec::from_iter((0..sweep.passes).map(of_pass)));
+                    }
+                    _ => {}
+                }
+                let machine = &mut Oblivious::new(opener, graph);
+                let mut balancing = Balancing { machine, state: &mut state, graph, schedule, coins: COINS };
                 stage = balancing.step(stage).unwrap().unwrap();
             }
+            let machine = &mut Oblivious::new(opener, graph);
+            let mut balancing = Balancing { machine, state: &mut state, graph, schedule, coins: COINS };
             let (flow, is_balanced) = (balancing.flow(), balancing.is_balanced().unwrap());
             assert!(read(opener, &flow) == model.flow, "{firms} firms, before sweep {number}");
             assert_eq!(
                 read(opener, &Int::from(&is_balanced))[0] == 1,
                 model.surplus().iter().all(|&it| it == 0)
             );
-
-            let (sweep, codes) = (schedule.sweep(number), Codes::draw(COINS, graph, number));
-            let codes =
-                (0..sweep.passes).map(|pass| Sides::from_fn(|side| read(opener, &codes.of(side, pass))));
-            model.sweep(number, &sweep, &Vec::from_iter(codes));
         }
     }
 }
@@ -185,7 +193,7 @@ fn small_firms_beside_giants_balance_without_splitting() {
 fn when_the_sweeps_fail_the_result_is_valid_and_the_same_on_any_lanes_and_after_any_restarts() {
     let (mut case, random) = (Case::default(), &mut fastrand::Rng::with_seed(3));
     case.add_circles(150, 20, 0.5, random);
-    let schedule = &BalanceSchedule { sweeps: 1, passes_a_step: 9, ..case.schedule() };
+    let schedule = &BalanceSchedule { sweeps: 2, first_cycle: 1, passes_a_step: 9, ..case.schedule() };
     let (flow, was_split) = case.balance(schedule, 1, false);
     assert!(was_split && 2 * flow.iter().sum::<i64>() > case.flow.iter().sum());
     assert!(case.balance(schedule, 3, true) == (flow, true));

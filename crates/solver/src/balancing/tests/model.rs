@@ -4,8 +4,8 @@ use gridlock_book::Side::{self, Payable, Receivable};
 use gridlock_graph::Sides;
 
 use crate::balancing::Sweep;
-use crate::balancing::flood::LENGTHS;
-use crate::balancing::lengths::{BITS_OVER_MEAN, BITS_UNDER_LARGEST, CLASSES};
+use crate::balancing::flood::{LENGTHS, joins_at};
+use crate::balancing::lengths::{BITS_OVER_MEAN, CLASSES, SINK_CLASSES};
 
 /// One account as one of its firms sees it.
 #[derive(Clone, Copy)]
@@ -28,7 +28,7 @@ pub struct Model {
     gain: Vec<i64>,
     /// Each firm's largest flow at the start.
     largest: Vec<i64>,
-    wide_bits: i64,
+    mean_bits: i64,
 }
 
 fn bits(value: i64) -> i64 {
@@ -65,7 +65,7 @@ impl Model {
             arcs,
             flow,
             largest,
-            wide_bits: 0,
+            mean_bits: 0,
         }
     }
 
@@ -96,7 +96,7 @@ impl Model {
         let surplus = self.surplus();
         let sum = surplus.iter().map(|&it| it.max(!it)).sum();
         let count = surplus.iter().filter(|&&it| it != 0).count();
-        (bits(sum) - bits(count as i64)).max(0) + BITS_OVER_MEAN as i64
+        (bits(sum) - bits(count as i64)).max(0)
     }
 
     pub fn settle(&mut self, tree: &Parents) {
@@ -106,23 +106,29 @@ impl Model {
             let wish = surplus[link.firm] + below[link.firm];
             self.send(link, 1, wish.clamp(-self.residual(link, -1), self.residual(link, 1)));
         }
-        self.wide_bits = self.measure();
+        self.mean_bits = self.measure();
     }
 
     fn class(&self, arc: Arc, sweep: &Sweep, sign: i64) -> usize {
-        let own = (bits(self.largest[arc.firm] | self.largest[arc.far]) - BITS_UNDER_LARGEST as i64).max(0);
+        let own = bits(self.largest[arc.firm] | self.largest[arc.far]);
         let gain = self.gain[arc.account];
         let loses = sweep.heeds_prices && Self::lowers(arc, sign) != (gain < 0);
         let toll = if loses { ((gain.max(!gain) + 1024) / 2048).min(3) } else { 0 };
-        let lacking = own.min(self.wide_bits) - bits(self.residual(arc, sign)) + toll;
+        let lacking = own.min(self.mean_bits + BITS_OVER_MEAN as i64) - bits(self.residual(arc, sign)) + toll;
         lacking.clamp(0, CLASSES as i64 - 1) as usize
     }
 
     /// `codes[pass]` has the code of each arc.
     fn flood(&self, sweep: &Sweep, sign: i64, codes: &[Sides<Vec<i64>>]) -> Parents {
-        let mut reached = Vec::from_iter(self.surplus().iter().map(|it| (it * sign < 0).then_some(0)));
+        let (surplus, mut reached) = (self.surplus(), vec![None; self.firms]);
         let mut parents: Parents = vec![None; self.firms];
         for (pass, codes) in codes.iter().enumerate() {
+            for (reached, &surplus) in reached.iter_mut().zip(&surplus) {
+                let class = (self.mean_bits - bits(surplus.max(!surplus))).clamp(0, SINK_CLASSES as i64 - 1);
+                if surplus * sign < 0 && joins_at(sweep, class as usize) == pass {
+                    reached.get_or_insert(pass);
+                }
+            }
             let mut sums = vec![0; self.firms];
             let mut first: Parents = vec![None; self.firms];
             for (&arc, code) in
@@ -148,7 +154,7 @@ impl Model {
     pub fn sweep(&mut self, number: usize, sweep: &Sweep, codes: &[Sides<Vec<i64>>]) {
         let sign = if number.is_multiple_of(2) { 1 } else { -1 };
         let forest = self.flood(sweep, sign, codes);
-        self.wide_bits = self.measure();
+        self.mean_bits = self.measure();
         let excess = Vec::from_iter(self.surplus().iter().map(|it| it * sign));
         let most = Vec::from_iter(forest.iter().map(|link| link.map_or(0, |arc| self.residual(arc, sign))));
         let mut inflow = vec![0; self.firms];
