@@ -1,7 +1,6 @@
-//! Netting between pairs of firms, which is the floor under every result.
+//! Netting between pairs of firms. By itself it gives the [floor](crate::floor) under every result.
 //!
-//! It comes after the solves, so that no two firms are left owing each other, and no total is less than that of
-//! netting the pairs alone.
+//! It comes after the solves, so that no two firms are left owing each other.
 //!
 //! A firm's payables and its receivables are each in ascending order of counterparty: the join confirms
 //! nothing on a side of a book that is not. So a merging network (Batcher, 1968) within each firm puts what
@@ -18,24 +17,10 @@ pub fn net(machine: &mut Machine, graph: &Graph, flow: &Int) -> Result<Int, Abor
     Ok((flow + mutual(machine, graph, &residual)?).assume_range(capacity.range()))
 }
 
-/// [`net`], or the netting of pairs alone if that clears more. Also returns a scalar: whether it does.
-pub fn net_with_floor(machine: &mut Machine, graph: &Graph, flow: &Int) -> Result<(Int, Bits), Abort> {
-    let capacities = Sides::from_fn(|side| graph.capacity(side).clone());
-    let capacity = &capacities[Payable];
-    let has_debt = Sides::from_fn(|side| capacities[side].is_nonzero());
-    let pairs = Pairs::new(graph, &keys(machine, graph, Sides::from_fn(|side| &has_debt[side]))?);
-    let floor = pairs.at_payables(&pairs.lesser(&capacities));
-
-    let residual = graph.copy_to_reverse_arcs(machine, &(capacity - flow).assume_range(capacity.range()))?;
-    let netted = (flow + pairs.at_payables(&pairs.lesser(&residual))).assume_range(capacity.range());
-    let is_below_floor = machine.total(&(&netted - &floor))?.is_negative();
-    Ok((Int::choose(&is_below_floor.fill(flow.span()), &floor, &netted), is_below_floor))
-}
-
 /// For each payable, the lesser of its debt and the debt that its creditor owes back. That is a balanced flow.
 ///
 /// No debt may exceed its account's capacity.
-fn mutual(machine: &mut Machine, graph: &Graph, debts: &Int) -> Result<Int, Abort> {
+pub fn mutual(machine: &mut Machine, graph: &Graph, debts: &Int) -> Result<Int, Abort> {
     let (debts, has_debt) = graph.copy_to_reverse_arcs_with(machine, debts, &[debts.is_nonzero()])?;
     let keys = keys(machine, graph, Sides::from_fn(|side| &has_debt[side][0]))?;
     let pairs = Pairs::new(graph, &keys);

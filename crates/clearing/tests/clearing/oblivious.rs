@@ -126,7 +126,7 @@ impl Backend for Recorder {
 }
 
 /// Very different economies of one shape: no invoices, a ring, one pair many times over, a market,
-/// small debts beside a tangle of giant ones, and a small circle beside giant debts that all lead one way.
+/// small debts beside a tangle of giant ones, and small debts against giant ones that all lead one way.
 fn economies() -> Vec<(Job, Vec<u8>)> {
     let firms = FIRMS as u64;
     let market = Recipe::plain(Kind::Wild, FIRMS as u32, 100, 1).generate();
@@ -145,9 +145,9 @@ fn economies() -> Vec<(Job, Vec<u8>)> {
             )
             .collect(),
         (0..firms)
-            .flat_map(|firm| [1, 2].map(|step| (firm, firm + step, 1 << (39 - firm * step * 7 % 20))))
+            .flat_map(|firm| [1, 2, 3].map(|step| (firm, firm + step, 1 << (39 - firm * step * 7 % 20))))
             .filter(|&(_, creditor, _)| creditor < firms)
-            .chain([(firms - 1, 0, 5)])
+            .chain((11..firms).map(|firm| (firm, firm - 11, 5)))
             .collect(),
     ];
     let padding = Padding { min_slots_a_side: 48, hide_partners: true };

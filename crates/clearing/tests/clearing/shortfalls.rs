@@ -70,6 +70,24 @@ fn a_dense_band_of_colluders_leaves_honest_firms_99_per_cent() {
     assert!(share >= 0.99, "{share}");
 }
 
+/// Netting is the colluders' optimum, and the solver's least error on it is more than all honest circles.
+#[test]
+fn giant_mutual_debts_do_not_bring_honest_firms_down_to_pair_netting() {
+    const COLLUDERS: u32 = 3000;
+    let market = Recipe::plain(Kind::Market, 300, 9000, 1).generate();
+    let (mut random, mut rows) = (Rng::with_seed(1), market.rows().to_vec());
+    for one in (0..COLLUDERS).flat_map(|one| [one; 3]) {
+        let other = (one + random.u32(1..COLLUDERS)) % COLLUDERS;
+        let cents = random.u64(MAX_AMOUNT_CENTS / 16..MAX_AMOUNT_CENTS);
+        rows.extend(
+            [Row::new(300 + one, 300 + other, cents), Row::new(300 + other, 300 + one, cents)].repeat(4),
+        );
+    }
+    let setoffs = clear(&Economy::numbered(rows), Mode::Fixed).setoffs;
+    let share = setoffs[..market.rows().len()].iter().sum::<u64>() as f64 / best_total(market.rows()) as f64;
+    assert!(share >= 0.999, "{share}");
+}
+
 #[test]
 fn a_ring_whose_firms_owe_more_to_a_tax_office_is_cleared() {
     let ring = (0..100).map(|i| Row::new(i, (i + 1) % 100, 100_000 + u64::from(i * 7919 % 20_000)));

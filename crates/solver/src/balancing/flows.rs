@@ -1,6 +1,6 @@
 //! The flow that is being balanced, and how it changes when firms send imbalance to their parents.
 
-use gridlock_book::Side::{self, Payable, Receivable};
+use gridlock_book::Side::{self, Payable};
 use gridlock_circuit::{Abort, Bits, Int, Key, Machine, SecretState, Vector};
 use gridlock_graph::{Forest, Graph, Sides};
 
@@ -8,26 +8,42 @@ use crate::labels::Direction;
 
 const FLOW: Sides<Key<Vector>> =
     Sides([Key::new("balancing: payables' flows"), Key::new("balancing: receivables' flows")]);
+const CAPACITY: Sides<Key<Vector>> =
+    Sides([Key::new("balancing: payables' capacities"), Key::new("balancing: receivables' capacities")]);
 const SURPLUS: Key<Vector> = Key::new("balancing: surpluses");
 
 /// A flow within the capacities.
 pub struct Flows<'a> {
     pub graph: &'a Graph,
+    capacity: Sides<Int>,
     pub flow: Sides<Int>,
     /// What each firm's payables carry beyond its receivables.
     pub surplus: Int,
 }
 
 impl<'a> Flows<'a> {
-    pub fn new(machine: &mut Machine, graph: &'a Graph, payables: &Int) -> Result<Self, Abort> {
-        let flow =
-            graph.copy_to_reverse_arcs(machine, &payables.assume_range(graph.capacity(Payable).range()))?;
-        Ok(Self { graph, surplus: graph.imbalance(&flow), flow })
+    /// Stores the payables' `capacity`, which never changes, and returns their first flow.
+    pub fn begin(
+        machine: &mut Machine,
+        state: &mut SecretState,
+        graph: &'a Graph,
+        capacity: &Int,
+        flow: &Int,
+    ) -> Result<Self, Abort> {
+        let capacity = graph.copy_to_reverse_arcs(machine, capacity)?;
+        state.put(machine, &Side::BOTH.map(|side| CAPACITY[side].with(&capacity[side])))?;
+        Self::new(machine, graph, capacity, flow)
+    }
+
+    fn new(machine: &mut Machine, graph: &'a Graph, capacity: Sides<Int>, flow: &Int) -> Result<Self, Abort> {
+        let flow = graph.copy_to_reverse_arcs(machine, &flow.assume_range(capacity[Payable].range()))?;
+        Ok(Self { graph, capacity, surplus: graph.imbalance(&flow), flow })
     }
 
     pub fn load(state: &mut SecretState, graph: &'a Graph) -> Self {
-        let flow = Sides::from_fn(|side| state.get(FLOW[side], graph.accounts(side).inner()));
-        Self { graph, flow, surplus: state.get(SURPLUS, &graph.firms) }
+        let [capacity, flow] = [CAPACITY, FLOW]
+            .map(|keys| Sides::from_fn(|side| state.get(keys[side], graph.accounts(side).inner())));
+        Self { graph, capacity, flow, surplus: state.get(SURPLUS, &graph.firms) }
     }
 
     pub fn schedule_early(&self, machine: &mut Machine) {
@@ -40,7 +56,7 @@ impl<'a> Flows<'a> {
     }
 
     pub fn remove(state: &mut SecretState) {
-        [FLOW[Payable], FLOW[Receivable], SURPLUS].into_iter().for_each(|key| state.remove(key));
+        CAPACITY.0.into_iter().chain(FLOW.0).chain([SURPLUS]).for_each(|key| state.remove(key));
     }
 
     /// Each firm's imbalance, with the sign that makes this `direction`'s kind positive.
@@ -58,14 +74,14 @@ impl<'a> Flows<'a> {
         let flow = &self.flow[side];
         match side == direction.lowering_side() {
             true => flow.clone(),
-            false => (self.graph.capacity(side) - flow).assume_range(flow.range()),
+            false => (&self.capacity[side] - flow).assume_range(flow.range()),
         }
     }
 
     /// How much excess each firm can send to its parent, and how much it can take back. A root can do neither.
     pub fn bounds(&self, forest: &Forest, direction: Direction) -> [Int; 2] {
         let flow = forest.at_parent_arc(&self.flow);
-        let capacity = forest.at_parent_arc(&Sides::from_fn(|side| self.graph.capacity(side).clone()));
+        let capacity = forest.at_parent_arc(&self.capacity);
         let unused = (capacity - &flow).assume_range(flow.range());
         let ahead = Int::choose(&lowers(forest, direction), &flow, &unused);
         let back = ahead.xor(&flow).xor(&unused);
@@ -88,7 +104,7 @@ impl<'a> Flows<'a> {
         let of_creditors = self.graph.of_creditors(machine, &change)?;
         let change =
             Int::select([(&forest.to_parent(Payable), of_debtors), (forest.to_child(Payable), of_creditors)]);
-        Self::new(machine, self.graph, &(flow + change))
+        Self::new(machine, self.graph, self.capacity.clone(), &(flow + change))
     }
 }
 

@@ -62,16 +62,17 @@ pub struct Balanced {
 }
 
 impl<'a, 'b> Balancing<'_, 'a, 'b> {
-    /// Takes the payables' `flow`, which keeps to the capacities, and the descent's prices. The descent's [`Tree`] must
+    /// Takes the payables' `flow`, which keeps to their `capacity`, and the descent's prices. The descent's [`Tree`] must
     /// be in the state, and is removed from it later.
     pub fn begin(
         machine: &mut Oblivious,
         state: &mut SecretState,
+        capacity: &Int,
         flow: &Int,
         price: &Int,
     ) -> Result<BalanceStage, Abort> {
         let graph = machine.graph();
-        let flows = Flows::new(machine, graph, flow)?;
+        let flows = Flows::begin(machine, state, graph, capacity, flow)?;
         flows.schedule_early(machine);
         Lengths::prepare(machine, state, &flows, price)?;
         flows.store(machine, state)?;
