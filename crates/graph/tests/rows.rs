@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use gridlock_circuit::{Clear, Int, Key, Opener, SecretState, Span, Vector};
+use gridlock_circuit::{Bits, Clear, Int, Key, Opener, SecretState, Span, Vector};
 use gridlock_graph::{Oblivious, Order};
 
 mod common;
@@ -74,5 +74,44 @@ fn any_bits_pack_rows_in_an_order_that_can_be_undone() {
             (expected[0][place.unwrap()], expected[1][row]) = (row as i64 + 1, row as i64 + 1);
         }
         assert_eq!([packed, back].map(|values| read(opener, &values)), expected);
+    }
+}
+
+/// The rows in the order of an `order` that covers them all.
+fn moved(machine: &mut Oblivious, order: &Order, span: &Span) -> Int {
+    order.apply(machine, &Int::positions(span), span).unwrap()
+}
+
+fn is_permutation(mut rows: Vec<i64>) -> bool {
+    rows.sort_unstable();
+    rows.iter().copied().eq(0..rows.len() as i64)
+}
+
+/// Lanes may be empty, bits may be public, and the state may hold anything where an order is expected.
+#[test]
+fn odd_spans_and_a_forged_state_still_give_permutations() {
+    const KEY: Key<Vector> = Key::new("order");
+    let mut random = fastrand::Rng::with_seed(2);
+    for case in 0..300 {
+        let mut pieces = Vec::from_iter((0..1 + case % 4).map(|_| [0, 1, 2, 63, 64, 65][random.usize(..6)]));
+        pieces[random.usize(..1 + case % 4)] += 1;
+        let mut backend = Clear::new(pieces.len());
+        let (opener, span) = (&mut Opener::new(&mut backend).unwrap(), &Span::new(pieces));
+        let graph = graph(opener, 1, &[]);
+        let forged = secret(opener, span, &Vec::from_iter((0..span.len()).map(|_| random.i64(0..4))));
+        let [chosen, backwards] = [0, 1].map(|i| match random.usize(..4) {
+            kind @ ..2 => Bits::constant(span, kind == 1),
+            _ => forged.bit(i),
+        });
+
+        let (machine, state) = (&mut Oblivious::new(opener, &graph), &mut SecretState::default());
+        let (packing, _) =
+            Order::packing(machine, &chosen, &backwards, random.usize(1..=span.len())).unwrap();
+        state.put(machine, &[KEY.with(&forged)]).unwrap();
+        let take = [Order::take_packing, Order::take_sorting][random.usize(..2)];
+        let taken = take(machine, state, KEY, span).unwrap();
+        for rows in [packing, taken].map(|order| moved(machine, &order, span)) {
+            assert!(is_permutation(read(opener, &rows)), "case {case}");
+        }
     }
 }

@@ -11,6 +11,7 @@ use gridlock_graph::{Forest, Graph, Oblivious, PlannedForest, Ranking, Sides, op
 mod eavesdropper;
 mod guards;
 mod openings;
+mod sequences;
 
 use eavesdropper::Eavesdropper;
 
