@@ -43,3 +43,19 @@ And the lists have any lengths. Counted from the boundary between the sides, the
 
 Every rehearsal in the clearing tests checks both halves of the promise, so the property tests of hostile books do too. `mutual_debts_of_any_size` has accounts of up to 2⁴⁸ cents.
 The unit test compares with a plain loop.
+
+## With the interior-point solver
+
+That method cannot start from the pairs, so we built the fourth design again, without reading this page. A review found the same attack within minutes: 3,000 colluders without any tie,
+who owed each other equal giant sums, left 300 honest firms 19%. The solver lost 3e-9 of the colluders' debts.
+
+| Option | Honest firms keep, under that attack | |
+|---|---|---|
+| Delete the floor, or allow a tolerance | All | It weakens a promise. |
+| Always net first | 88.6 to 98.7% of five ordinary optima, by OR-Tools | Every night pays that. |
+| Fall back on the circles of what the flow has beyond the pairs | At most 84 to 98%, likewise | |
+| Always net pairs above a fixed size first | All | Honest tangles of giants lose. Not built. |
+| **Net the large pairs for certain, if the descent's lead over the floor is under 1,024 times its imbalance** | **100%,** on three forms of the attack | A night that converges is unchanged. |
+
+The balancing then works on the capacities less those pairs, so it cannot undo them, and colluders' giants add nothing negative to the lead. The comparison of totals stays, as the guarantee.
+To force it, colluders need errors on pairs under 2²⁶ cents that outweigh the honest circles, or a balancing that loses over 1,024 times the imbalance. It costs one more pair netting, and about 100 layers.
