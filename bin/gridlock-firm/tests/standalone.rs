@@ -14,7 +14,8 @@ fn links_no_server_code() {
     let tree = String::from_utf8(output.stdout).unwrap();
     let ours: BTreeSet<&str> =
         tree.lines().filter_map(|line| line.strip_prefix("gridlock-")?.split(' ').next()).collect();
-    let expected = ["book", "bookkeeping", "client", "firm", "kernels", "net", "protocol", "sharing"];
+    let expected =
+        ["book", "bookkeeping", "client", "firm", "kernels", "net", "platform", "protocol", "sharing"];
     assert_eq!(ours, expected.into());
 }
 
