@@ -3,6 +3,7 @@
 
 mod chart;
 mod page;
+mod trouble;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -38,6 +39,10 @@ struct Figures {
     /// Of the runs that are still kept, unless there is no key.
     audits: Option<BTreeMap<RunId, Audit>>,
     statuses: Vec<(ServerId, Result<Status, Trouble>)>,
+    /// Whether enough servers have told of their nights.
+    is_witnessed: bool,
+    /// What has gone wrong since the last of those, as sentences.
+    trouble: Vec<String>,
 }
 
 pub fn run(args: Args, json: bool) -> anyhow::Result<()> {
@@ -50,10 +55,13 @@ pub fn run(args: Args, json: bool) -> anyhow::Result<()> {
     })?;
     let page = page::render(client.charter(), &figures, jiff::Timestamp::now());
     std::fs::write(&args.out, page).with_context(|| format!("cannot write {}", args.out.display()))?;
+    // The page is written all the same, since yesterday's would show that all is well.
+    ensure!(figures.is_witnessed, "fewer than {WITNESSES} servers answer: see `gridlock status`");
     if json {
-        println!("{}", json!({ "page": args.out, "nights": figures.nights }));
+        println!("{}", json!({ "page": args.out, "nights": figures.nights, "trouble": figures.trouble }));
     } else {
         println!("Wrote {}, with {} nights. Open it in a browser.", args.out.display(), figures.nights.len());
+        figures.trouble.iter().for_each(|sentence| println!("{sentence}"));
     }
     Ok(())
 }
@@ -62,7 +70,6 @@ async fn gather(client: &Client, auditor: Option<&SecretKey>) -> anyhow::Result<
     let records = join_all(ServerId::ALL.map(|server| client.nights(server, TIMEOUT)));
     let (records, statuses) = futures::join!(records, client.statuses(TIMEOUT));
     let records: Vec<_> = records.into_iter().flatten().collect();
-    ensure!(records.len() >= WITNESSES, "fewer than {WITNESSES} servers answer: see `gridlock status`");
     let nights = medians(&records);
     let mut audits = auditor.map(|_| BTreeMap::new());
     if let Some((key, audits)) = auditor.zip(audits.as_mut()) {
@@ -75,7 +82,8 @@ async fn gather(client: &Client, auditor: Option<&SecretKey>) -> anyhow::Result<
             }
         }
     }
-    Ok(Figures { nights, audits, statuses })
+    let trouble = trouble::since_last_night(&Vec::from_iter(statuses.iter().flat_map(|(_, status)| status)));
+    Ok(Figures { nights, audits, statuses, is_witnessed: records.len() >= WITNESSES, trouble })
 }
 
 /// The median of each figure, for the nights that three servers have seen. If five have, two liars cannot

@@ -20,13 +20,20 @@ pub fn render(charter: &Charter, figures: &Figures, now: Timestamp) -> String {
             nights(charter, figures),
         ]
         .concat(),
+        None if !figures.is_witnessed => {
+            format!("<p>Too few servers answer to tell of any night.</p>{}", servers(charter, figures))
+        }
         None => format!("<p>No run has been published yet.</p>{}", servers(charter, figures)),
+    };
+    let trouble = match figures.trouble.split_first() {
+        Some((first, rest)) => format!("<section class=trouble><h2>{first}</h2>{}</section>", rest.join(" ")),
+        None => String::new(),
     };
     format!(
         "<!doctype html><html lang=en><meta charset=utf-8><meta name=viewport content='width=device-width'>\
          <meta http-equiv=content-security-policy content=\"default-src 'none'; style-src 'unsafe-inline'\">\
          <title>{name}</title><style>{}</style><main><h1>{name}</h1>\
-         <p class=quiet>As of {} UTC. No figure here is about a single firm.</p>{body}</main>",
+         <p class=quiet>As of {} UTC. No figure here is about a single firm.</p>{trouble}{body}</main>",
         include_str!("page.css"),
         now.strftime("%-d %B %Y, %H:%M"),
     )
@@ -179,7 +186,18 @@ fn nights(charter: &Charter, figures: &Figures) -> String {
         "Cleared",
         "Bound",
     ];
-    let rows: String = figures.nights.iter().rev().map(row).collect();
+    let mut rows = String::new();
+    for (at, night) in figures.nights.iter().enumerate().rev() {
+        rows += &row(night);
+        // Runs are decided in order, so those between two nights were abandoned.
+        let first = figures.nights[..at].last().map_or(night.run, |before| before.run.next());
+        let runs = match night.run.0 - first.0 {
+            0 => continue,
+            1 => first.to_string(),
+            _ => format!("{first} to {}", night.run.0 - 1),
+        };
+        rows += &format!("<tr><th scope=row>{runs}<td colspan={} class=bad>Abandoned", heads.len() - 1);
+    }
     format!("<section><h2>Nights</h2>{}</section>", table("Nights", &heads, &rows))
 }
 

@@ -69,6 +69,40 @@ fn the_managers_page_has_the_statements_date_and_outlasts_five_disks() {
 }
 
 #[test]
+fn the_managers_page_is_headed_by_a_run_that_has_no_results() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let Logs(cluster) = &Logs(workdir.found(Limits::default(), &["A", "B"]));
+    let headline = || {
+        workdir.text(&format!("report {CHARTER}"));
+        let page = read(dir.path(), "report.html");
+        page.split_once("class=trouble><h2>").map(|(_, rest)| rest[..rest.find('<').unwrap()].to_owned())
+    };
+    workdir.send_a_circle();
+    workdir.clear("A", 1);
+    workdir.until(7, |status| status["health"] == "Serving" && status["published"] == 1);
+    assert_eq!(headline(), None);
+
+    // With a file where its drafts should go, no server can store a checkpoint or a result.
+    for server in ServerId::ALL {
+        let drafts = cluster.server_dir(server).join("data/runs/drafts");
+        std::fs::remove_dir_all(&drafts).and_then(|()| std::fs::write(drafts, "")).unwrap();
+    }
+    workdir.as_operators("close");
+    workdir.as_operators("abandon --run 2");
+    workdir.until(7, |status| status["abandoned"] == 2);
+    assert_eq!(headline().unwrap(), "Run 2 was abandoned by the operators, and set nothing off.");
+
+    workdir.as_operators("close");
+    workdir.until(7, |status| status["open_run"] == 4);
+    cluster.kill(&ServerId::ALL[..3]);
+    assert_eq!(headline().unwrap(), "Run 3 is paused, with no results yet.");
+    cluster.kill(&ServerId::ALL[3..5]);
+    assert!(headline().unwrap().starts_with("Only "));
+    assert!(!read(dir.path(), "report.html").contains("for run 1"));
+}
+
+#[test]
 #[should_panic(expected = "known bug: a night's minutes go with the disks")]
 fn so_do_the_minutes_of_its_nights() {
     let dir = tempfile::tempdir().unwrap();
