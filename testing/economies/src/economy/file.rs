@@ -13,6 +13,9 @@ use super::{Economy, Row};
 const REQUIRED: [&str; 4] = ["invoice", "debtor", "creditor", "amount_cents"];
 const CONFIRMS: [&str; 2] = ["debtor_confirms", "creditor_confirms"];
 const CREDITOR_AMOUNT: &str = "creditor_amount_cents";
+const DELIMITERS: [u8; 3] = [b',', b';', b'\t'];
+/// So much of a file is searched for its header.
+const TOP_BYTES: u64 = 4096;
 /// Rows and firms are counted in 32 bits, and a row can bring two new firms.
 const MAX_ROWS: usize = (u32::MAX / 2) as usize;
 
@@ -51,16 +54,26 @@ impl Economy {
     /// Reads `invoice,debtor,creditor,amount_cents`, and if they are there `debtor_confirms`,
     /// `creditor_confirms` and `creditor_amount_cents`. Columns may come in any order.
     pub fn read(path: &Path) -> Result<Self, FileError> {
-        let file = File::open(path).map_err(|cause| FileError::Read { path: path.into(), cause })?;
-        let mut reader = csv::ReaderBuilder::new().buffer_capacity(1 << 20).from_reader(file);
-        let header = reader.headers().map_err(|error| malformed(path, error))?;
-        let columns = Columns::find(header).map_err(|problem| at(path, header.position(), problem))?;
+        let unreadable = |cause| FileError::Read { path: path.into(), cause };
+        let mut file = File::open(path).map_err(unreadable)?;
+        let mut top = Vec::new();
+        file.by_ref().take(TOP_BYTES).read_to_end(&mut top).map_err(unreadable)?;
+        let (delimiter, title_rows) = find_header(&top);
+        let mut records = records(top.chain(file), delimiter);
+        let mut record = StringRecord::new();
+        for _ in 0..=title_rows {
+            records.read_record(&mut record).map_err(|error| malformed(path, error))?;
+        }
+        let columns = Columns::find(&record).map_err(|problem| at(path, record.position(), problem))?;
 
-        let (mut economy, mut firms, mut record) = (Self::default(), HashMap::new(), StringRecord::new());
-        while reader.read_record(&mut record).map_err(|error| malformed(path, error))? {
-            economy
-                .read_row(&record, &columns, &mut firms)
-                .map_err(|problem| at(path, record.position(), problem))?;
+        let mut economy = Self::default();
+        let mut firms = HashMap::new();
+        while records.read_record(&mut record).map_err(|error| malformed(path, error))? {
+            if record.iter().any(|cell| !cell.trim().is_empty()) {
+                economy
+                    .read_row(&record, &columns, &mut firms)
+                    .map_err(|problem| at(path, record.position(), problem))?;
+            }
         }
         Ok(economy)
     }
@@ -73,6 +86,14 @@ impl Economy {
     ) -> Result<(), String> {
         if self.rows.len() == MAX_ROWS {
             return Err(format!("an economy has at most {MAX_ROWS} rows. Split the file"));
+        }
+        if record.len() != columns.count {
+            return Err(format!(
+                "there are {} fields, but the header has {}. \
+                 Fill in every column, and put quotes around text that has a comma",
+                record.len(),
+                columns.count
+            ));
         }
         let cells = columns.required.map(|column| &record[column]);
         if let Some(empty) = cells.iter().position(|cell| cell.is_empty()) {
@@ -144,27 +165,50 @@ impl Economy {
     }
 }
 
+fn records<R: Read>(bytes: R, delimiter: u8) -> csv::Reader<R> {
+    let mut builder = csv::ReaderBuilder::new();
+    builder.buffer_capacity(1 << 20).delimiter(delimiter).has_headers(false).flexible(true).from_reader(bytes)
+}
+
+/// The separator, and how many rows stand above the header. Without one, the first row is blamed.
+fn find_header(top: &[u8]) -> (u8, usize) {
+    let with = |delimiter| {
+        let mut rows = records(top, delimiter).into_records();
+        Some((delimiter, rows.position(|row| row.is_ok_and(|it| Columns::find(&it).is_ok()))?))
+    };
+    DELIMITERS.into_iter().find_map(with).unwrap_or((b',', 0))
+}
+
 /// Where the header puts each column.
 struct Columns {
     required: [usize; 4],
     confirms: [Option<usize>; 2],
     creditor_amount: Option<usize>,
+    count: usize,
 }
 
 impl Columns {
     fn find(header: &StringRecord) -> Result<Self, String> {
-        let find = |name: &str| header.iter().position(|cell| cell.trim() == name);
+        let letters = |text: &str| text.replace(|c: char| !c.is_alphanumeric(), "").to_lowercase();
+        let find = |name: &str| header.iter().position(|cell| letters(cell) == letters(name));
         let mut required = [0; 4];
         for (column, name) in required.iter_mut().zip(REQUIRED) {
             *column = find(name).ok_or_else(|| {
                 format!("there is no column {name}. Begin the file with the header {}", REQUIRED.join(","))
             })?;
         }
-        Ok(Self { required, confirms: CONFIRMS.map(find), creditor_amount: find(CREDITOR_AMOUNT) })
+        Ok(Self {
+            required,
+            confirms: CONFIRMS.map(find),
+            creditor_amount: find(CREDITOR_AMOUNT),
+            count: header.len(),
+        })
     }
 }
 
 fn cents(column: &str, cell: &str) -> Result<u64, String> {
+    // A table tool writes a whole number so once its column has a gap.
+    let cell = cell.strip_suffix(".0").unwrap_or(cell);
     if cell.is_empty() || !cell.bytes().all(|byte| byte.is_ascii_digit()) {
         return Err(format!(
             "{column} is {cell:?}. Write whole cents without a sign, such as 1250 for 12.50"
@@ -177,18 +221,14 @@ fn cents(column: &str, cell: &str) -> Result<u64, String> {
 
 fn flag(column: &str, cell: &str) -> Result<bool, String> {
     match cell {
-        "" | "1" => Ok(true),
-        "0" => Ok(false),
+        "" | "1" | "1.0" => Ok(true),
+        "0" | "0.0" => Ok(false),
         _ => Err(format!("{column} is {cell:?}. Write 1 or 0")),
     }
 }
 
 fn malformed(path: &Path, error: csv::Error) -> FileError {
     let problem = match error.kind() {
-        csv::ErrorKind::UnequalLengths { expected_len, len, .. } => format!(
-            "there are {len} fields, but the header has {expected_len}. \
-             Fill in every column, and put quotes around text that has a comma"
-        ),
         csv::ErrorKind::Utf8 { .. } => "this is not UTF-8 text. Save the file as UTF-8".into(),
         _ => return FileError::Read { path: path.into(), cause: error.into() },
     };
@@ -254,6 +294,17 @@ mod tests {
         let file = tempfile::NamedTempFile::new().unwrap();
         economy.write(file.path()).unwrap();
         assert_eq!(Economy::read(file.path()).unwrap(), economy);
+    }
+
+    #[test]
+    fn a_file_is_read_as_a_spreadsheet_saves_it() {
+        let clean = read(b"invoice,debtor,creditor,amount_cents,debtor_confirms\n1,a,b,5,0").unwrap();
+        for text in [
+            "Invoice;Debtor;Creditor;Amount cents;Debtor Confirms\r\n1;a;b;5;0\r\n;;;;\r\n",
+            "Open invoices\n\ninvoice\tdebtor\tcreditor\tamount_cents\tdebtor_confirms\n  \n1\ta\tb\t5.0\t0.0",
+        ] {
+            assert_eq!(read(text.as_bytes()).unwrap(), clean, "{text}");
+        }
     }
 
     #[test]
