@@ -1,5 +1,8 @@
 //! Dates. They put a firm's oldest invoices first, let a bill drop out before it is due, and are never matched.
 
+use std::collections::{HashMap, HashSet};
+use std::sync::LazyLock;
+
 use jiff::civil::Date;
 use serde::{Deserialize, Serialize};
 
@@ -44,7 +47,8 @@ impl DateOrder {
     /// The orders that a file's dates prove. There are two if a spreadsheet has turned some round.
     pub(crate) fn proven_by<'a>(dates: impl Iterator<Item = &'a str>) -> Vec<Self> {
         let mut proven = Vec::new();
-        for text in dates {
+        let mut seen = HashSet::new();
+        for text in dates.filter(|text| seen.insert(*text)) {
             match (parse_date(text, Self::DayFirst), parse_date(text, Self::MonthFirst)) {
                 (Some(_), None) if !proven.contains(&Self::DayFirst) => proven.push(Self::DayFirst),
                 (None, Some(_)) if !proven.contains(&Self::MonthFirst) => proven.push(Self::MonthFirst),
@@ -57,7 +61,8 @@ impl DateOrder {
 
 /// Whether it is one date with the day first, and another with the month first.
 pub(crate) fn is_ambiguous(text: &str) -> bool {
-    let readings = [DateOrder::DayFirst, DateOrder::MonthFirst].map(|order| parse_date(text, order));
+    let parts = Vec::from_iter(parts(text).take(3));
+    let readings = [DateOrder::DayFirst, DateOrder::MonthFirst].map(|order| date_of(&parts, order));
     matches!(readings, [Some(one), Some(other)] if one != other)
 }
 
@@ -139,10 +144,16 @@ fn date_of(parts: &[&str], order: DateOrder) -> Option<Date> {
 
 /// Three letters are enough, if no other month begins with them.
 fn month_named(word: &str) -> Option<i8> {
-    let word = key(word);
-    let begins = |names: &str| word.len() >= 3 && names.split(' ').any(|name| name.starts_with(&word));
-    let mut months = (1..).zip(MONTHS).filter(|(_, names)| begins(names));
-    months.next().filter(|_| months.next().is_none()).map(|(number, _)| number)
+    static BY_BEGINNING: LazyLock<HashMap<&str, Option<i8>>> = LazyLock::new(|| {
+        let mut months = HashMap::new();
+        for (number, names) in (1..).zip(MONTHS) {
+            for beginning in names.split(' ').flat_map(|name| (3..=name.len()).map(move |end| &name[..end])) {
+                months.entry(beginning).or_insert(Some(number)).take_if(|other| *other != number);
+            }
+        }
+        months
+    });
+    *BY_BEGINNING.get(key(word).as_str())?
 }
 
 #[cfg(test)]

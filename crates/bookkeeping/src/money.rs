@@ -106,7 +106,11 @@ pub(crate) fn parse_amount(text: &str, mark: Option<DecimalMark>) -> Result<Amou
 
 /// Whether a sign or code, as written in a file, can mean the currency with this ISO 4217 code.
 pub(crate) fn denotes(written: &str, code: &str) -> bool {
-    let (written, code) = (written.to_uppercase(), code.to_uppercase());
+    if written.len() > 8 || written == code {
+        return written == code;
+    }
+    let written = written.trim_end_matches('.').to_uppercase();
+    let code = code.to_uppercase();
     written == code || SYMBOLS.iter().any(|(sign, codes)| *sign == written && codes.contains(&code.as_str()))
 }
 
@@ -135,6 +139,10 @@ struct Written<'a> {
 impl<'a> Written<'a> {
     fn split(text: &'a str) -> Option<Self> {
         let (before, digits, after) = around_digits(text)?;
+        // No sign or code is longer, and most cells that are tried for a currency are plain text.
+        if before.split_whitespace().chain(after.split_whitespace()).map(str::len).sum::<usize>() > 16 {
+            return None;
+        }
         let is_visible = |c: &char| !c.is_whitespace() && !matches!(c, '\u{200b}'..='\u{200f}' | '\u{feff}');
         let around = before.chars().chain(after.chars()).filter(is_visible);
         let (signs, currency): (String, String) =

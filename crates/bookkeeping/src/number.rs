@@ -70,6 +70,9 @@ pub(crate) fn is_damaged(number: &str) -> bool {
 }
 
 fn without_label(number: &str) -> &str {
+    if number.starts_with(char::is_numeric) {
+        return number;
+    }
     let mut plain = number;
     let mut rest = number;
     // Other firms choose numbers, so the work must not grow with the square of their length.

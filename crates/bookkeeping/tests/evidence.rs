@@ -72,7 +72,15 @@ fn a_currency_that_only_a_total_shows_holds_for_the_rows_that_it_counts() {
     all_give("other_currency", [workbook(&["Firm|Ref|Open", "Mill|1|=10", "Total||=10:[$£-809]0.00"])]);
     all_give(
         "DE1 1 1000",
-        ["Total,,€10.00,", "Total EUR,,10.00,", "Total,,10.00,EUR", "Total,,10.00 CR,"].map(with),
+        [
+            "Total,,€10.00,",
+            "Total EUR,,10.00,",
+            "Total,,10.00,EUR",
+            "Total,,10.00 CR,",
+            ",,10.00,Total",
+            "Total,,10.00,EUR.",
+        ]
+        .map(with),
     );
     all_give(
         "DE2 2 500, other_currency",

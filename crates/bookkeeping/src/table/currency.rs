@@ -279,11 +279,10 @@ impl Table<'_> {
         let amount_column = self.layout.columns[&Field::Amount];
         let is_other = |it: &String| !denotes(it, self.reader.currency);
         let headers = self.unread_columns().filter(|&column| self.may_share_currency(column, found));
+        let headers =
+            headers.filter(|&column| may_name_unit(&self.header.cells[column], self.reader.currency));
         let headers = headers.filter(|&column| self.entries().any(|row| self.amount_in(row, column).is_ok()));
-        let headers = headers
-            .map(|column| &self.header.cells[column])
-            .filter(|it| may_name_unit(it, self.reader.currency));
-        let mut signs = Vec::from_iter(headers.map(wording));
+        let mut signs = Vec::from_iter(headers.map(|column| wording(&self.header.cells[column])));
         signs.extend(self.entries().next().and_then(|row| self.other_sign_in(row, amount_column)));
         for sum in sums.iter().filter(|sum| sum.counts.is_none() || self.currency_of_sum(sum.at).is_none()) {
             let row = &self.body[sum.at];
@@ -304,10 +303,16 @@ impl Table<'_> {
     }
 
     fn other_sign_in(&self, row: &Row, column: usize) -> Option<String> {
+        let text = row.cells.get(column)?;
+        // Most cells are ruled out without being parsed.
+        let is_bare = text.starts_with(char::is_numeric) && text.ends_with(char::is_numeric);
+        if is_bare && row.number_in(column).is_none() {
+            return None;
+        }
         let sign = self.amount_in(row, column).ok()?.currency;
         let is_currency = !sign.is_empty() && (sign.contains(is_sign) || currency_named_in(&sign).is_some());
         // `CAD 30` is a term of payment, and `KR 4711` a document.
-        let has_cents = row.number_in(column).is_some() || row.cells[column].contains(['.', ',']);
+        let has_cents = row.number_in(column).is_some() || text.contains(['.', ',']);
         (is_currency && (has_cents || sign.contains(is_sign)) && !denotes(&sign, self.reader.currency))
             .then_some(sign)
     }

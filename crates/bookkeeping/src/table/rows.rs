@@ -30,9 +30,12 @@ impl Row {
         self.numbers.binary_search_by_key(&column, |&(at, _)| at).ok().map(|found| self.numbers[found].1)
     }
 
-    /// Its first cell that is not empty.
+    /// Its first cell with a letter, or else its first that is not empty.
     pub fn label(&self) -> &str {
-        self.filled().next().unwrap_or_default()
+        self.filled()
+            .find(|cell| cell.contains(char::is_alphabetic))
+            .or(self.filled().next())
+            .unwrap_or_default()
     }
 }
 
