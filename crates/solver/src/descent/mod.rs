@@ -136,7 +136,8 @@ impl Descent<'_, '_, '_> {
         let probe = Probe { samples: self.schedule.samples, gain: rule.subtree_gain, number: step };
         let divisor = tree.probe(self.machine, &weights, probe, self.coins)?;
         let gain_bits = tree.read_links(self.machine, &self.state.take(GAIN_BITS, payables))?;
-        let subtrees = Stepper::of_subtrees(&rule, &divisor, &gain_bits);
+        let has_child = graph.any(|side| tree.to_child(side).clone());
+        let subtrees = Stepper::of_subtrees(&rule, &divisor, &gain_bits, &has_child);
         let firms = Stepper::of_firms(&weights::firm_divisor(graph, &rule, &weights));
         self.schedule_early(&[firms.parts(FIRM_STEPS), subtrees.parts(SUBTREE_STEPS)].concat());
 

@@ -5,7 +5,7 @@ use gridlock_circuit::{Abort, Bits, Int, Key, Machine, SecretState, Vector};
 use gridlock_graph::Graph;
 
 use super::schedule::{
-    CAPACITY_BITS, DIGIT_BITS, DescentSchedule, FLOW_FRACTION, PRICE_FRACTION, Snap, TRIAL_BITS,
+    CAPACITY_BITS, DIGIT_BITS, DescentSchedule, FLOW_FRACTION, PRICE_FRACTION, SNAPPED_ROOM, Snap, TRIAL_BITS,
 };
 use crate::numbers::{at_least, at_most, largest, log, low, one_hot, plus};
 
@@ -106,7 +106,7 @@ impl Point {
     pub fn snapped(self, snap: Snap, gain: &Int) -> Self {
         let least_gain = Int::constant(gain.span(), 1 << snap.gain_bits);
         let is_pressed = (gain.is_negative() ^ &self.is_full) & !gain.magnitude().is_below(&least_gain);
-        let is_near = !self.scale.is_below(&plus(&self.log_of_room(), snap.room));
+        let is_near = !at_least(&plus(&self.scale, -snap.room), SNAPPED_ROOM).is_below(&self.log_of_room());
         Self { room: self.room.when(&!(is_pressed & is_near)), ..self }
     }
 

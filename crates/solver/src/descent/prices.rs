@@ -2,7 +2,7 @@
 //!
 //! The subtrees' steps are those of a hierarchical basis (Yserentant, 1986) on the spanning tree, so that a price
 //! crosses any distance in one iteration. As in Rprop (Riedmiller and Braun, 1993), a step is halved when the
-//! imbalance changes sign and grows, and a subtree's is doubled for as long as its imbalance hardly shrinks.
+//! imbalance changes sign and grows, and a subtree's is doubled while its imbalance hardly shrinks, until it has been halved.
 
 use gridlock_book::Side::Payable;
 use gridlock_circuit::{Abort, Bits, Int, Key, Machine, SecretState, Span, Vector};
@@ -16,8 +16,8 @@ const DIVISOR_BITS: usize = 7;
 const FINE_SHIFT_BITS: usize = 3;
 /// Momentum is at most seven eighths, so a velocity is at most eight steps, either way.
 const VELOCITY_BITS: usize = STEP_BITS + 4;
-/// The longest step is doubled only while it is at most twice the limit.
-const LONGEST_BITS: usize = STEP_BITS + 2;
+/// The longest step is doubled only while it is at most four times the limit.
+const LONGEST_BITS: usize = STEP_BITS + 3;
 
 /// Each payable's gain: 1, plus its creditor's price, less its debtor's. That is its reduced cost, negated.
 pub fn gains(machine: &mut Machine, graph: &Graph, prices: &Int) -> Result<Int, Abort> {
@@ -53,10 +53,11 @@ impl Stepper {
         Self::new(divisor, Int::constant(divisor.span(), (1 << STEP_BITS) - 1))
     }
 
-    /// A subtree's step is limited by the gain of its link, whose highest bit is at `gain_bits`.
-    pub fn of_subtrees(rule: &Rule, divisor: &Int, gain_bits: &Int) -> Self {
+    /// A subtree's step is limited by the gain of its link, whose highest bit is at `gain_bits`. A leaf takes none,
+    /// since it would repeat the firm's own.
+    pub fn of_subtrees(rule: &Rule, divisor: &Int, gain_bits: &Int, has_child: &Bits) -> Self {
         let bits = at_most(&at_least(&plus(gain_bits, rule.limit), LEAST_STEP_BITS as i32), STEP_BITS as i32);
-        Self::new(divisor, mask(&bits))
+        Self::new(divisor, mask(&bits).when(has_child))
     }
 
     fn new(divisor: &Int, limit: Int) -> Self {
@@ -86,7 +87,7 @@ impl Stepper {
         let doubles = match pace.may_double {
             true => {
                 let may = &self.may_double & has_moved & self.divisor.is_nonzero();
-                may & !has_turned & !(&length << 1).is_below(&self.longest)
+                may & !has_turned & !(&length << 2).is_below(&self.longest)
             }
             false => Bits::constant(span, false),
         };
@@ -97,16 +98,14 @@ impl Stepper {
 
         let doubled = self.limited(&(&length << 1), Bits::constant(span, false));
         let adapted = &adapt(&length, doubled) >> usize::from(pace.is_gentle);
-        let kept = self.kept_velocity(pace);
-        let velocity = Int::choose(&halves, &(&kept >> 1), &kept);
-        let velocity = velocity.add_with_carry(&complemented_when(&adapted, &falls), &falls);
+        let velocity = self.kept_velocity(pace).add_with_carry(&complemented_when(&adapted, &falls), &falls);
         let longest = Int::choose(&is_longest, &length, &self.longest);
         Self {
             divisor: low(&(&self.divisor + Int::from(&halves) - Int::from(&doubles)), DIVISOR_BITS),
             limit: self.limit.clone(),
             longest: low(&adapt(&longest, &longest << 1), LONGEST_BITS),
             fell: falls,
-            may_double: if pace.is_first { self.may_double.clone() } else { doubles },
+            may_double: &self.may_double & !halves,
             velocity: wrapped(&velocity, VELOCITY_BITS),
         }
     }

@@ -28,6 +28,9 @@ pub const LEAST_STEP_BITS: usize = 2;
 /// A firm's total weight leaves out accounts that are this many bits lighter than its heaviest.
 pub const SUMMED_WEIGHTS: usize = 16;
 
+/// The logarithm of a room, just under 4 cents, that is small enough for a [`Snap`] at any scale.
+pub const SNAPPED_ROOM: i32 = 4 * (FLOW_FRACTION as i32 + 2) - 1;
+
 /// In an iteration, a firm costs as many gates as this many accounts.
 const ACCOUNTS_A_FIRM: usize = 5;
 /// A stage has about this many iterations of an account, which is 3e9 gates, and at least one of all.
@@ -116,7 +119,6 @@ pub struct Snap {
 pub struct Pace {
     /// The eighths of the last move that are repeated.
     pub momentum: i32,
-    pub is_first: bool,
     /// Whether the step counts half.
     pub is_gentle: bool,
     pub may_double: bool,
@@ -220,16 +222,14 @@ impl Rule {
     }
 
     pub fn of_firms(&self, iteration: usize) -> Pace {
-        let is_first = iteration == 0;
         let momentum = self.momentum(iteration, self.firm_momentum);
-        Pace { momentum, is_first, is_gentle: is_first, may_double: false }
+        Pace { momentum, is_gentle: iteration == 0, may_double: false }
     }
 
     pub fn of_subtrees(&self, iteration: usize) -> Pace {
         let momentum = self.momentum(iteration, 0);
         Pace {
             momentum,
-            is_first: iteration == 0,
             is_gentle: false,
             may_double: iteration + 2 < self.iterations,
         }

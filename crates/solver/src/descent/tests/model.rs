@@ -170,7 +170,7 @@ impl Point {
         let room = room.min(capacity - room) << window.unit_bits;
         let snaps = rule.snap.is_some_and(|snap| {
             let is_pressed = (gain < 0) != is_full && size >> 2 >= snap.gain_bits as i32;
-            is_pressed && log(room) + snap.room <= self.scale
+            is_pressed && log(room) <= SNAPPED_ROOM.max(self.scale - snap.room)
         });
         Self {
             room: if snaps { 0 } else { room },
@@ -217,13 +217,12 @@ impl Stepper {
         let mut length = ((scaled ^ scaled >> 127) >> self.divisor).min(self.limit.into()) as i32;
         let halves = self.longest > 0 && falls != self.fell && length >= self.longest;
         let may_double = pace.may_double && self.may_double && self.divisor > 0;
-        let doubles = may_double && self.longest > 0 && falls == self.fell && 2 * length >= self.longest;
+        let doubles = may_double && self.longest > 0 && falls == self.fell && 4 * length >= self.longest;
         self.longest = self.longest.max(length);
         self.velocity = self.velocity * pace.momentum / 8;
         if halves {
             self.divisor += 1;
             self.longest >>= 1;
-            self.velocity >>= 1;
             length >>= 1;
         } else if doubles {
             self.divisor -= 1;
@@ -233,7 +232,7 @@ impl Stepper {
         length >>= i32::from(pace.is_gentle);
         self.velocity += if falls { -length } else { length };
         self.fell = falls;
-        self.may_double = pace.is_first || doubles;
+        self.may_double &= !halves;
         self.velocity
     }
 }
@@ -272,6 +271,17 @@ fn firm_steppers(network: &Network, rule: &Rule, weights: &[i32]) -> Vec<Stepper
     totals.into_iter().zip(heaviest).map(stepper).collect()
 }
 
+fn subtree_steppers(rule: &Rule, tree: &PlainTree, divisors: &[i32], points: &[Point]) -> Vec<Stepper> {
+    let mut has_child = vec![false; divisors.len()];
+    tree.link.iter().flatten().for_each(|&(parent, _)| has_child[parent as usize] = true);
+    let stepper = |firm: usize| {
+        let gain_bits = tree.link[firm].map_or(0, |(_, account)| points[account as usize].gain_bits);
+        let limit_bits = (gain_bits + rule.limit).clamp(LEAST_STEP_BITS as i32, STEP_BITS as i32);
+        Stepper::new(divisors[firm], if has_child[firm] { limit_bits } else { 0 })
+    };
+    (0..divisors.len()).map(stepper).collect()
+}
+
 /// Imbalances wrap around at `sum_bits`.
 pub fn descend(
     network: &Network,
@@ -303,12 +313,7 @@ pub fn descend(
         }
         let mut next_tree = None;
         let mut firms = firm_steppers(network, rule, &weights);
-        let stepper = |(divisor, link): (i32, &Option<(u32, u32)>)| {
-            let gain_bits = link.map_or(0, |(_, account)| points[account as usize].gain_bits);
-            Stepper::new(divisor, (gain_bits + rule.limit).clamp(LEAST_STEP_BITS as i32, STEP_BITS as i32))
-        };
-        let mut subtrees =
-            Vec::from_iter(trees.probe(step, &weights).into_iter().zip(&tree.link).map(stepper));
+        let mut subtrees = subtree_steppers(rule, &tree, &trees.probe(step, &weights), &points);
         for (price, earlier) in prices.iter_mut().zip(&mut earlier) {
             let change = wrap_price(*price - std::mem::replace(earlier, *price));
             *price = wrap_price(*price + ((change * rule.lead) >> 3));
