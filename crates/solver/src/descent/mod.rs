@@ -10,6 +10,7 @@ mod point;
 mod prices;
 mod schedule;
 mod stage;
+mod sums;
 #[cfg(test)]
 mod tests;
 mod tuning;
@@ -23,7 +24,6 @@ use gridlock_graph::{Graph, Oblivious};
 use self::point::{Capacities, Point};
 use self::prices::Stepper;
 pub use self::prices::gains;
-use self::schedule::Rule;
 pub use self::schedule::{DescentSchedule, PRICE_BITS, PRICE_FRACTION};
 pub use self::stage::DescentStage;
 use self::stage::Work;
@@ -144,7 +144,7 @@ impl Descent<'_, '_, '_> {
         let latest = prices(self.state, graph);
         let prices = prices::extrapolate(&rule, &latest, &self.state.get(EARLIER_PRICES, &graph.firms));
         let trial = window.trial(&rule, &gains(self.machine, graph, &prices)?);
-        let firm_imbalances = window.imbalance(self.machine, graph, &trial)?;
+        let firm_imbalances = window.sums.imbalance(self.machine, graph, &trial)?;
         let subtree_imbalances = tree.subtree_sums(self.machine, &firm_imbalances)?;
         let iterate = Iterate { prices, firms, subtrees, firm_imbalances, subtree_imbalances };
         Ok([iterate.parts(), vec![(EARLIER_PRICES, latest)]].concat())
@@ -173,7 +173,7 @@ impl Descent<'_, '_, '_> {
                     [parts, window.moved(&rule, &trial, &gain).parts(), vec![(PRICES, prices)]].concat()
                 );
             }
-            let firm_imbalances = window.imbalance(self.machine, graph, &trial)?;
+            let firm_imbalances = window.sums.imbalance(self.machine, graph, &trial)?;
             let subtree_imbalances = tree.subtree_sums(self.machine, &firm_imbalances)?;
             iterate = Iterate { prices, firms, subtrees, firm_imbalances, subtree_imbalances };
         }
@@ -182,7 +182,7 @@ impl Descent<'_, '_, '_> {
 
     /// The weights that the next step would have at this point, but for its new scales.
     fn predict_weights(&mut self, step: usize, point: &Point) -> Int {
-        let rule: Rule = self.schedule.rule(step + 1);
+        let rule = self.schedule.rule(step + 1);
         let size = Capacities::load(self.state, self.graph).size;
         let slack = weights::floor_slack(&rule, &point.slack, &point.scale, &size);
         weights::weight(&rule, &point.log_of_room(), &slack, &size)

@@ -1,6 +1,6 @@
 //! The point that the descent has reached, between two Newton steps.
 
-use gridlock_book::Side::{Payable, Receivable};
+use gridlock_book::Side::{self, Payable, Receivable};
 use gridlock_circuit::{Abort, Bits, Int, Key, Machine, SecretState, Vector};
 use gridlock_graph::Graph;
 
@@ -43,8 +43,13 @@ const POINT: [Key<Vector>; 6] = [
 ];
 
 /// One side's capacities in cents, up to [`CAPACITY_BITS`].
-pub fn clipped_capacity(graph: &Graph, side: gridlock_book::Side) -> Int {
+pub fn clipped_capacity(graph: &Graph, side: Side) -> Int {
     graph.capacity(side).saturate(CAPACITY_BITS)
+}
+
+/// The bits of a capacity, in units of flow.
+pub fn flow_bits(graph: &Graph) -> usize {
+    graph.capacity(Payable).bits().len().min(CAPACITY_BITS) + FLOW_FRACTION
 }
 
 impl Capacities {
@@ -113,7 +118,7 @@ impl Point {
     /// Each flow, rounded to the nearest cent.
     pub fn flow(&self, graph: &Graph) -> Int {
         let capacity = clipped_capacity(graph, Payable);
-        let room = widen(&self.room, &one_hot(&self.unit), capacity.bits().len() + FLOW_FRACTION);
+        let room = widen(&self.room, &one_hot(&self.unit), flow_bits(graph));
         let room = Int::constant(room.span(), 0).plus_rounded(&room, FLOW_FRACTION);
         Int::choose(&self.is_full, &(&capacity - &room), &room).assume_range(0..=*capacity.range().end())
     }

@@ -36,6 +36,14 @@ const ACCOUNTS_A_FIRM: usize = 5;
 /// A stage has about this many iterations of an account, which is 3e9 gates, and at least one of all.
 const WORK_OF_A_STAGE: usize = 8_000_000;
 
+/// The bits of an imbalance, its sign included, if those of a flow hold the whole of the largest book.
+///
+/// So a firm's wraps around only beyond 2^56 cents, and a subtree's at eight times what one book can hold. Then only
+/// that firm's or subtree's own step is wrong, since the sums above it still cancel.
+pub fn sum_bits(flow_bits: usize) -> usize {
+    flow_bits + 4
+}
+
 /// How long a descent runs.
 #[derive(Clone, Debug)]
 pub struct DescentSchedule {
@@ -90,6 +98,8 @@ pub struct Rule {
     /// In bits, how far a room may shrink, and how far it may grow.
     pub keep: usize,
     pub growth: usize,
+    /// In bits, the most that any room can have grown to by the end of the step. Early steps need only narrow sums.
+    pub most_reach: i32,
     pub snap: Option<Snap>,
     /// How much longer than a Jacobi step a firm's step is, and a subtree's.
     pub firm_gain: i32,
@@ -174,8 +184,6 @@ impl DescentSchedule {
         let tuning = &self.tuning;
         let at = |curve: Curve| self.interpolate(curve, step);
         let steps_left = self.steps - 1 - step;
-        // The golden ratio spreads the steps that round up evenly among those that round down.
-        let dither = (step * 618 % 1000) as i32 / 10 - 50;
         Rule {
             iterations: whole(at(self.iterations.map(|count| 100 * count as i32))).max(2) as usize,
             barrier: quarters(at(tuning.barrier)),
@@ -188,9 +196,11 @@ impl DescentSchedule {
             boost: quarters(at(tuning.boost)),
             most_pull: quarters(at(tuning.most_pull)),
             pull_over_slack: quarters(at(tuning.pull_over_slack)),
-            // The last step goes all the way to the bounds, and the last three trade growth for precision.
-            keep: if steps_left == 0 { 20 } else { whole(at(tuning.keep) + dither).max(1) as usize },
-            growth: (whole(at(tuning.growth) + dither).clamp(2, 7) as usize).min(2 + steps_left),
+            // The last step may go all the way to the bounds.
+            keep: if steps_left == 0 { 20 } else { whole(at(tuning.keep) + dither(step)).max(1) as usize },
+            growth: self.growth(step),
+            most_reach: self.start().most_bits()
+                + (0..=step).map(|step| self.growth(step) as i32).sum::<i32>(),
             snap: (tuning.snap_room.get(steps_left)).map(|&room| Snap {
                 gain_bits: (PRICE_FRACTION as i32 + whole(tuning.snap_gain)) as usize,
                 room: quarters(room),
@@ -206,11 +216,25 @@ impl DescentSchedule {
         }
     }
 
+    /// The last steps trade growth for precision.
+    fn growth(&self, step: usize) -> usize {
+        let growth = whole(self.interpolate(self.tuning.growth, step) + dither(step)).clamp(2, 7) as usize;
+        growth.min(self.steps + 1 - step)
+    }
+
     fn interpolate(&self, curve: Curve, step: usize) -> i32 {
         let last = self.steps - 1;
         let corner = (3 * step / last).min(2);
         let beyond = (3 * step - corner * last) as i32;
         curve[corner] + (curve[corner + 1] - curve[corner]) * beyond / last as i32
+    }
+}
+
+impl Start {
+    /// No flow starts above 2 to this power.
+    fn most_bits(&self) -> i32 {
+        let most = 4 * (CAPACITY_BITS + FLOW_FRACTION) as i32;
+        (self.knee + (most - self.knee) / 4 + 2 - self.below_bound) / 4
     }
 }
 
@@ -228,17 +252,18 @@ impl Rule {
 
     pub fn of_subtrees(&self, iteration: usize) -> Pace {
         let momentum = self.momentum(iteration, 0);
-        Pace {
-            momentum,
-            is_gentle: false,
-            may_double: iteration + 2 < self.iterations,
-        }
+        Pace { momentum, is_gentle: false, may_double: iteration + 2 < self.iterations }
     }
 
     fn momentum(&self, iteration: usize, extra: i32) -> i32 {
         let ramp = self.ramp * iteration as i32 / (self.iterations as i32 - 1) - self.ramp / 2;
         whole(8 * (self.momentum + ramp + extra)).clamp(0, 7)
     }
+}
+
+/// From −50 to 49 hundredths. The golden ratio spreads the steps that round up evenly among those that round down.
+fn dither(step: usize) -> i32 {
+    (step * 618 % 1000) as i32 / 10 - 50
 }
 
 fn whole(hundredths: i32) -> i32 {

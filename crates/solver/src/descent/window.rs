@@ -1,31 +1,26 @@
 //! What an account does within one Newton step: it answers each gain with a *trial* room, in a window of a few bits.
 //!
-//! The trial is `room + weight * (pull ± gain)`, within the bounds. Both ends of an account add the same exact number
-//! to their firms' sums, so that whatever lies inside a subtree cancels in its sum, however large it is.
+//! The trial is `room + weight * (pull ± gain)`, within the bounds.
 
-use gridlock_book::Side::{self, Payable};
+use gridlock_book::Side::Payable;
 use gridlock_circuit::{Abort, Bits, Int, Key, Machine, SecretState, Vector};
 use gridlock_graph::{Graph, Sides};
 
-use super::point::{Capacities, Point, clipped_capacity, widen};
-use super::schedule::{DIGIT_BITS, FLOW_FRACTION, PRICE_FRACTION, Rule, TRIAL_BITS, WEIGHT_FRACTION};
+use super::point::{Capacities, Point, flow_bits};
+use super::schedule::{DIGIT_BITS, PRICE_FRACTION, Rule, TRIAL_BITS, WEIGHT_FRACTION};
+use super::sums::Sums;
 use super::weights;
-use crate::numbers::{Shifter, at_least, at_most, complemented_when, low, mask, one_hot, plus, wrapped};
+use crate::numbers::{Shifter, at_least, at_most, complemented_when, low, mask, one_hot, plus};
 
 /// The bits of the amount by which a gain is shifted, and of its lower digit.
 const SHIFT_BITS: usize = 5;
 const FINE_SHIFT_BITS: usize = 2;
 /// The barrier does not pull an account whose room is more than a quarter of its capacity.
 const LEAST_PULLED_GAP: i32 = 8;
-/// A sum of flows has this many bits more than the most that any book can hold.
-const SPARE_SUM_BITS: usize = 4;
-const MOST_SUM_BITS: usize = 64;
 
 /// The constants of all accounts during one step. Amounts are in each account's unit.
 pub struct Window {
-    is_full: Sides<Bits>,
-    /// One-hot.
-    unit: Sides<Vec<Bits>>,
+    unit: Int,
     room: Int,
     /// The trial at a gain of zero, and the greatest trial.
     centre: Int,
@@ -36,14 +31,11 @@ pub struct Window {
     shifter: Shifter,
     scale: Int,
     slack: Int,
-    /// For each firm, the part of its imbalance that no trial changes.
-    base: Int,
+    pub sums: Sums,
 }
 
-const ON_SIDES: Key<Vector> = Key::new("descent: bounds and units");
-const ON_PAYABLES: Key<Vector> = Key::new("descent: windows");
-const PAYABLE_PARTS: usize = 8;
-const BASE: Key<Vector> = Key::new("descent: imbalances at the bounds");
+const WINDOWS: Key<Vector> = Key::new("descent: windows");
+const PARTS: usize = 9;
 
 impl Window {
     /// Also returns the weights.
@@ -64,12 +56,15 @@ impl Window {
         let weight = weights::weight(rule, &log_of_room, &slack, size);
 
         // No trial reaches 2^reach units of flow.
-        let reach = Sides::from_fn(|side| &plus(&logs[side], 2 + 4 * rule.growth as i32) >> 2);
+        let most_reach = rule.most_reach.min(flow_bits(graph) as i32);
+        let reach = Sides::from_fn(|side| {
+            at_most(&(&plus(&logs[side], 2 + 4 * rule.growth as i32) >> 2), most_reach)
+        });
         let units = Sides::from_fn(|side| unit_for(&reach[side]));
-        let unit = Sides::from_fn(|side| one_hot(&units[side]));
-        let unit_bits = &units[Payable] << DIGIT_BITS.ilog2() as usize;
-        let room = in_new_unit(point, &units[Payable]);
-        let capacity = capacity_in(capacities, &unit[Payable], &unit_bits);
+        let unit = units[Payable].clone();
+        let unit_bits = &unit << DIGIT_BITS.ilog2() as usize;
+        let room = in_new_unit(point, &unit);
+        let capacity = capacity_in(capacities, &one_hot(&unit), &unit_bits);
         let reach = (&reach[Payable] - &unit_bits).assume_range(0..=TRIAL_BITS as i128);
         let most = low(&mask(&reach).min(&capacity), TRIAL_BITS);
 
@@ -82,8 +77,8 @@ impl Window {
         let is_pulled = plus(&log_of_room, LEAST_PULLED_GAP - 1).is_below(size);
         let centre = low(&(&room + power(&(pull + (&per_gain << 2)), &is_pulled)), TRIAL_BITS);
 
-        let base = base(graph, &is_full);
-        Ok((Self { is_full, unit, room, centre, most, capacity, shifter, scale, slack, base }, weight))
+        let sums = Sums::new(graph, is_full, &units);
+        Ok((Self { unit, room, centre, most, capacity, shifter, scale, slack, sums }, weight))
     }
 
     /// Each payable's trial room at this gain.
@@ -94,22 +89,11 @@ impl Window {
             Err(_) => gain << (1 - rule.least_shift()) as usize,
         };
         let (length, is_far) = self.shifter.right(&aligned.magnitude(), TRIAL_BITS + 1);
-        let shrinks = gain.is_negative() ^ &self.is_full[Payable];
+        let shrinks = gain.is_negative() ^ &self.sums.is_full[Payable];
         let trial = self.centre.plus_rounded(&complemented_when(&length, &shrinks), 1);
         let is_under = is_far.choose(&shrinks, &trial.is_negative());
         let is_over = is_far.choose(&!shrinks, &self.most.is_below(&trial));
         Int::select([(&is_over, self.most.clone()), (&!(&is_over ^ is_under), low(&trial, TRIAL_BITS))])
-    }
-
-    /// What each firm's payables would carry beyond its receivables, in units of flow.
-    pub fn imbalance(&self, machine: &mut Machine, graph: &Graph, trial: &Int) -> Result<Int, Abort> {
-        let trial = graph.copy_to_reverse_arcs(machine, trial)?;
-        let flow = Sides::from_fn(|side| {
-            let reach = DIGIT_BITS * (self.unit[side].len() - 1) + TRIAL_BITS;
-            let room = widen(&trial[side], &self.unit[side], reach.min(flow_bits(graph)));
-            complemented_when(&room, &self.is_full[side])
-        });
-        Ok(wrapped(&(&self.base + graph.imbalance(&flow)), sum_bits(graph)))
     }
 
     /// The point at these trials. Each account keeps a share of its distance from both bounds.
@@ -120,13 +104,12 @@ impl Window {
         let room = trial.max(&(room >> rule.keep)).min(&most);
         let rest = (capacity - &room).assume_range(capacity.range());
         let crosses = rest.is_below(&room);
-        let is_full = &self.is_full[Payable] ^ &crosses;
+        let is_full = &self.sums.is_full[Payable] ^ &crosses;
         let (slack, gain_bits) = weights::follow_gain(rule, &self.slack, gain, &is_full);
-        let number = |(number, is)| (is, Int::constant(gain.span(), number as i128));
         let point = Point {
             is_full,
             room: low(&Int::choose(&crosses, &rest, &room), TRIAL_BITS),
-            unit: Int::select(self.unit[Payable].iter().enumerate().map(number)),
+            unit: self.unit.clone(),
             scale: self.scale.clone(),
             slack,
             gain_bits,
@@ -138,51 +121,24 @@ impl Window {
     }
 
     pub fn parts(&self) -> Vec<(Key<Vector>, Int)> {
-        let on_side = |side: Side| {
-            let bits = [std::slice::from_ref(&self.is_full[side]), &self.unit[side]].concat();
-            (ON_SIDES.numbered(side as usize), Int::unsigned(&bits))
-        };
-        let Self { room, centre, most, capacity, shifter, scale, slack, .. } = self;
+        let Self { unit, room, centre, most, capacity, shifter, scale, slack, sums } = self;
         let [coarse, fine] = [&shifter.coarse, &shifter.fine].map(|digit| Int::unsigned(digit));
-        let on_payables: [_; PAYABLE_PARTS] = [room, centre, most, capacity, &coarse, &fine, scale, slack];
-        let numbered =
-            on_payables.into_iter().enumerate().map(|(i, part)| (ON_PAYABLES.numbered(i), part.clone()));
-        numbered.chain(Side::BOTH.map(on_side)).chain([(BASE, self.base.clone())]).collect()
+        let parts: [_; PARTS] = [unit, room, centre, most, capacity, &coarse, &fine, scale, slack];
+        let parts = parts.into_iter().enumerate().map(|(i, part)| (WINDOWS.numbered(i), part.clone()));
+        parts.chain(sums.parts()).collect()
     }
 
     pub fn load(state: &mut SecretState, graph: &Graph) -> Self {
-        let on_sides =
-            Sides::from_fn(|side| state.get(ON_SIDES.numbered(side as usize), graph.accounts(side).inner()));
-        let [room, centre, most, capacity, coarse, fine, scale, slack]: [_; PAYABLE_PARTS] =
-            std::array::from_fn(|i| state.get(ON_PAYABLES.numbered(i), graph.accounts(Payable).inner()));
-        Self {
-            is_full: Sides::from_fn(|side| on_sides[side].bit(0)),
-            unit: Sides::from_fn(|side| on_sides[side].bits()[1..].to_vec()),
-            room,
-            centre,
-            most,
-            capacity,
-            shifter: Shifter { coarse: coarse.bits().to_vec(), fine: fine.bits().to_vec() },
-            scale,
-            slack,
-            base: state.get(BASE, &graph.firms),
-        }
+        let [unit, room, centre, most, capacity, coarse, fine, scale, slack]: [_; PARTS] =
+            std::array::from_fn(|i| state.get(WINDOWS.numbered(i), graph.accounts(Payable).inner()));
+        let shifter = Shifter { coarse: coarse.bits().to_vec(), fine: fine.bits().to_vec() };
+        Self { unit, room, centre, most, capacity, shifter, scale, slack, sums: Sums::load(state, graph) }
     }
 
     pub fn remove(state: &mut SecretState) {
-        Side::BOTH.into_iter().for_each(|side| state.remove(ON_SIDES.numbered(side as usize)));
-        (0..PAYABLE_PARTS).for_each(|i| state.remove(ON_PAYABLES.numbered(i)));
-        state.remove(BASE);
+        (0..PARTS).for_each(|i| state.remove(WINDOWS.numbered(i)));
+        Sums::remove(state);
     }
-}
-
-/// The bits of an imbalance, its sign included. Where a subtree's wraps around, only that subtree's step is wrong.
-pub fn sum_bits(graph: &Graph) -> usize {
-    (flow_bits(graph) + SPARE_SUM_BITS).min(MOST_SUM_BITS)
-}
-
-fn flow_bits(graph: &Graph) -> usize {
-    clipped_capacity(graph, Payable).bits().len() + FLOW_FRACTION
 }
 
 /// The finest unit in which [`TRIAL_BITS`] reach so many bits.
@@ -219,14 +175,4 @@ fn power(log: &Int, condition: &Bits) -> Int {
         _ => (is, &(&mantissa << place) >> 4),
     };
     Int::select(cases.iter().enumerate().map(case))
-}
-
-/// A full account's flow is its capacity, plus one, plus the complement of its room.
-fn base(graph: &Graph, is_full: &Sides<Bits>) -> Int {
-    let fixed = Sides::from_fn(|side| {
-        let one = Int::constant(is_full[side].span(), 1);
-        let amount = low(&(&clipped_capacity(graph, side) << FLOW_FRACTION), flow_bits(graph));
-        amount.xor(&one).when(&is_full[side])
-    });
-    wrapped(&graph.imbalance(&fixed), sum_bits(graph))
 }

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use gridlock_circuit::Tally;
 
 use super::super::DescentSchedule;
+use super::super::schedule::{CAPACITY_BITS, FLOW_FRACTION};
 use super::plain_trees::PlainTrees;
 use super::{Debts, descended, model, network, schedule};
 
@@ -30,7 +31,12 @@ fn how_near_the_model_comes() {
     let (firms, debts) = economy();
     let network = &network(firms, &debts);
     let schedule = &schedule(firms, &debts);
-    let mut outcome = model::descend(network, schedule, 64, &mut PlainTrees::new(network, schedule, 0));
+    let mut outcome = model::descend(
+        network,
+        schedule,
+        CAPACITY_BITS + FLOW_FRACTION,
+        &mut PlainTrees::new(network, schedule, 0),
+    );
     model::settle(network, &mut outcome);
     let imbalance = network.imbalance(outcome.flow.iter().copied());
     println!("total: {} cents", outcome.flow.iter().sum::<i64>());
@@ -43,7 +49,9 @@ fn how_near_the_model_comes() {
 #[test]
 #[ignore = "a measurement on the economy that ECONOMY names"]
 fn what_each_stage_costs() {
-    let (firms, debts) = economy();
+    let (firms, mut debts) = economy();
+    // A run's capacities are as wide as its largest book could make them.
+    debts[0].2 = 1 << (CAPACITY_BITS - 1);
     let schedule = DescentSchedule { steps: 3, ..schedule(firms, &debts) };
     println!("{firms} firms, {} accounts", debts.len() + firms);
     for (stage, cost) in descended(firms, &debts, &schedule, 20).stages {

@@ -3,14 +3,15 @@
 mod measurements;
 mod model;
 mod plain_trees;
+mod quality;
 
 use gridlock_book::Side::Payable;
 use gridlock_circuit::{Clear, Coins, Int, Opener, SecretState, Tally};
 use gridlock_graph::{Graph, Oblivious};
 
 use self::model::{Network, Outcome, PlainTree, Trees};
+use super::point::flow_bits;
 use super::stage::mend_for;
-use super::window::sum_bits;
 use super::{Descent, DescentSchedule, DescentStage};
 use crate::Census;
 use crate::test_graphs::{graph, read, secret};
@@ -114,7 +115,7 @@ fn modelled(firms: usize, debts: &Debts, schedule: &DescentSchedule) -> Outcome 
     let graph = &graph(opener, firms, debts);
     let network = &network(firms, debts);
     let mut trees = CircuitTrees { opener, graph, network, schedule, state: SecretState::default() };
-    model::descend(network, schedule, sum_bits(graph), &mut trees)
+    model::descend(network, schedule, flow_bits(graph), &mut trees)
 }
 
 /// What the circuit leaves.

@@ -136,9 +136,9 @@ impl Point {
         self.slack = self.floored_slack(rule);
     }
 
-    fn window(&self, rule: &Rule) -> Window {
+    fn window(&self, rule: &Rule, flow_bits: usize) -> Window {
         let room = log(self.room);
-        let reach = ((room + 2) >> 2) + rule.growth as i32;
+        let reach = (((room + 2) >> 2) + rule.growth as i32).min(flow_bits as i32);
         let unit_bits = (reach + DIGIT_BITS as i32 - 1 - TRIAL_BITS as i32).max(0) & -(DIGIT_BITS as i32);
         let per_gain = self.weight(rule) - WEIGHT_FRACTION as i32 - unit_bits;
         let pull =
@@ -282,14 +282,14 @@ fn subtree_steppers(rule: &Rule, tree: &PlainTree, divisors: &[i32], points: &[P
     (0..divisors.len()).map(stepper).collect()
 }
 
-/// Imbalances wrap around at `sum_bits`.
+/// The circuit's `flow_bits` follow from the largest book.
 pub fn descend(
     network: &Network,
     schedule: &DescentSchedule,
-    sum_bits: usize,
+    flow_bits: usize,
     trees: &mut impl Trees,
 ) -> Outcome {
-    let wrap = |sum: i64| sum << (64 - sum_bits) >> (64 - sum_bits);
+    let wrap = |sum: i64| sum << (64 - sum_bits(flow_bits)) >> (64 - sum_bits(flow_bits));
     let mut points = start(network, schedule);
     let mut prices = vec![0; network.firms];
     let mut earlier = prices.clone();
@@ -301,7 +301,7 @@ pub fn descend(
             point.rescale(rule, widest[from][0].max(widest[from][1]), widest[to][0].max(widest[to][1]));
         }
         let weights = Vec::from_iter(points.iter().map(|point| point.weight(rule)));
-        let windows = Vec::from_iter(points.iter().map(|point| point.window(rule)));
+        let windows = Vec::from_iter(points.iter().map(|point| point.window(rule, flow_bits)));
         let base = network.imbalance(points.iter().map(|point| point.capacity * i64::from(point.is_full)));
         let moved = |prices: &[i32]| -> Vec<Point> {
             let all = points.iter().zip(&windows).zip(network.gains(prices));

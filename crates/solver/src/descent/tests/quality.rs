@@ -1,0 +1,130 @@
+//! What the schedules clear, and that no firm's debts steer those of firms that it has nothing to do with.
+
+use super::super::DescentSchedule;
+use super::super::schedule::{CAPACITY_BITS, FLOW_FRACTION};
+use super::model::{self, Network};
+use super::plain_trees::PlainTrees;
+use super::{Debts, descended, network, random_debts, schedule};
+use crate::Census;
+
+/// The model's flow, once the tree has carried what it can.
+fn settled(network: &Network, schedule: &DescentSchedule, seed: u64) -> Vec<i64> {
+    let trees = &mut PlainTrees::new(network, schedule, seed);
+    let mut outcome = model::descend(network, schedule, CAPACITY_BITS + FLOW_FRACTION, trees);
+    model::settle(network, &mut outcome);
+    outcome.flow
+}
+
+/// A flow is optimal if it balances and no cycle gains, so that longest paths come to rest.
+fn is_optimal(network: &Network, flow: &[i64]) -> bool {
+    let mut gained = vec![0; network.firms];
+    let mut relax = |_| {
+        let before = gained.clone();
+        for ((from, to), (&flow, &capacity)) in network.ends().zip(flow.iter().zip(&network.capacity)) {
+            if flow < capacity {
+                gained[to] = gained[to].max(gained[from] + 1);
+            }
+            if flow > 0 {
+                gained[from] = gained[from].max(gained[to] - 1);
+            }
+        }
+        gained == before
+    };
+    network.imbalance(flow.iter().copied()).iter().all(|&sum| sum == 0) && (0..=network.firms).any(&mut relax)
+}
+
+/// How many of 200 economies of up to `most_firms` are not cleared exactly.
+fn inexact(most_firms: usize, debts: impl Fn(usize, &mut fastrand::Rng) -> Debts) -> usize {
+    let is_inexact = |&seed: &u64| {
+        let random = &mut fastrand::Rng::with_seed(seed);
+        let firms = random.usize(6..=most_firms);
+        let debts = debts(firms, random);
+        let network = &network(firms, &debts);
+        !is_optimal(network, &settled(network, &schedule(firms, &debts), seed))
+    };
+    (0..200).filter(is_inexact).count()
+}
+
+#[test]
+fn small_random_nights_are_exact() {
+    let debts = |firms: usize, random: &mut fastrand::Rng| {
+        random_debts(firms, random.usize(firms..8 * firms), 7..random.u32(8..40), random.u64(..))
+    };
+    assert_eq!([inexact(16, debts), inexact(128, debts)], [0, 0]);
+}
+
+/// A start near the capacities lost up to a fifth of these: the giants took all steps to fall.
+#[test]
+fn small_rings_are_exact_beside_giants_that_lead_nowhere() {
+    let debts = |firms: usize, random: &mut fastrand::Rng| {
+        let mut debts = vec![(firms - 1, 0, random.i64(100..1000))];
+        for debtor in 0..firms - 1 {
+            debts.push((debtor, debtor + 1, random.i64(10_000..1_000_000)));
+            debts.extend((debtor + 3 < firms).then(|| (debtor, debtor + 3, 1 << random.u32(20..47))));
+        }
+        debts.sort();
+        debts
+    };
+    assert_eq!(inexact(128, debts), 0);
+}
+
+/// The firms of `first` and then those of `second`.
+fn side_by_side(first: &Debts, firms: usize, second: &Debts) -> Debts {
+    let second = second.iter().map(|&(debtor, creditor, cents)| (firms + debtor, firms + creditor, cents));
+    first.iter().copied().chain(second).collect()
+}
+
+/// So giants coarsen nobody's unit, and a firm's setoffs do not show the scale of the others.
+#[test]
+fn a_part_descends_alike_whatever_the_others_owe() {
+    // Equal debts have many optima, and the choice among them would show any influence.
+    let tangle =
+        Vec::from_iter(random_debts(20, 80, 0..1, 1).into_iter().map(|(from, to, _)| (from, to, 1 << 52)));
+    let market = random_debts(20, 80, 8..20, 2);
+    let flows = |own: &Debts, shift: u32, is_first: bool| {
+        let other = random_debts(30, 150, 0..8, 3).into_iter();
+        let mut other = Vec::from_iter(other.map(|(from, to, cents)| (from, to, cents << shift)));
+        // The width of the capacities is public, and must be the same.
+        other[0].2 = 1 << 52;
+        let debts = if is_first { side_by_side(own, 20, &other) } else { side_by_side(&other, 30, own) };
+        let flow = descended(50, &debts, &schedule(50, &debts), 1).flow;
+        let accounts = own.len() + 20;
+        if is_first { flow[..accounts].to_vec() } else { flow[flow.len() - accounts..].to_vec() }
+    };
+    assert_eq!(flows(&tangle, 4, true), flows(&tangle, 20, true));
+    assert_eq!(flows(&market, 0, false), flows(&market, 44, false));
+}
+
+/// A hub trades 2^60 cents with its ring, so that its sums may wrap around. All of them owe firms of a market.
+#[test]
+fn sums_that_wrap_around_at_a_giant_firm_do_not_harm_its_neighbours() {
+    let market = random_debts(200, 1500, 10..20, 1);
+    let giant = (1 << CAPACITY_BITS) - 1;
+    let spokes = (1..=256).flat_map(|spoke| match spoke % 2 {
+        0 => [(0, spoke, giant), (spoke, spoke - 1, giant >> (spoke % 5))],
+        _ => [(spoke, 0, giant), (spoke, spoke % 256 + 1, giant >> 9)],
+    });
+    let mut debts = side_by_side(&market, 200, &spokes.collect());
+    debts.extend((200..457).map(|colluder| (colluder, colluder % 200, 100_000)));
+    debts.sort();
+    let [alone, attacked] = [(200, &market), (457, &debts)].map(|(firms, debts)| {
+        let network = &network(firms, debts);
+        let flow = settled(network, &schedule(firms, debts), 0);
+        let imbalance = network.imbalance(flow.iter().copied());
+        assert!(imbalance[..200].iter().all(|&sum| sum == 0));
+        network.ends().zip(flow).filter(|&((debtor, _), _)| debtor < 200).map(|(_, flow)| flow).sum::<i64>()
+    });
+    assert!(attacked >= alone - alone / 100_000, "{attacked} of {alone}");
+}
+
+#[test]
+fn a_larger_night_never_gets_a_shorter_descent() {
+    let counts = |firms: usize| {
+        let schedule = DescentSchedule::for_census(Census { firms, accounts: 30 * firms });
+        let DescentSchedule { steps, first_rounds, rounds, samples, tightenings, .. } = schedule;
+        [[steps, first_rounds, rounds, samples, tightenings].as_slice(), &schedule.iterations].concat()
+    };
+    for firms in (1..5000).chain((13..22).map(|bits| 1 << bits)) {
+        assert!(counts(firms).iter().zip(counts(firms + 1)).all(|(&small, large)| small <= large), "{firms}");
+    }
+}
