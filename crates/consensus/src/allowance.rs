@@ -3,10 +3,9 @@
 use std::time::{Duration, SystemTime};
 
 use gridlock_net::{Rate, TokenBucket};
+use gridlock_platform::Platform;
+use gridlock_platform::sync::Mutex;
 use gridlock_protocol::{SERVERS, ServerId};
-use parking_lot::Mutex;
-
-use crate::platform::Platform;
 
 /// The tokens are bytes. A bucket that is not empty pays for anything, and may so be overdrawn once.
 pub struct Allowances {
@@ -35,6 +34,13 @@ impl Allowances {
     /// Takes `bytes` out unless the bucket is overdrawn, and says whether it did.
     pub fn try_charge(&self, server: ServerId, bytes: usize) -> bool {
         self.buckets.lock()[server.index()].try_overdraw(bytes as u64, self.platform.now())
+    }
+
+    /// Takes `bytes` out as soon as the bucket is not overdrawn.
+    pub async fn charge_when_able(&self, server: ServerId, bytes: usize) {
+        while !self.try_charge(server, bytes) {
+            self.platform.sleep(self.charge(server, 0)).await;
+        }
     }
 
     /// What a bucket gains in `time`.

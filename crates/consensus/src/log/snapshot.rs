@@ -11,45 +11,31 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use futures::future::join_all;
+use gridlock_platform::disk::{Batch, StoreError};
+use gridlock_platform::sync::Mutex;
 use gridlock_protocol::{DecodeError, Digest, SERVERS, ServerId, WITNESSES, decode, encode};
-use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 
 use super::blocks::BlockStore;
 use super::env::Env;
+use super::epoch;
+use super::machine::Machine;
+use super::manifest::{KEPT, Manifest};
+use super::messages::Query;
 use super::progress::Position;
 use super::reports::Reports;
-use super::{Machine, Query, epoch};
 use crate::halt::Halted;
 use crate::peers;
-use crate::store::{Batch, StoreError};
 
 const CHUNK_BYTES: usize = 2 << 20;
 const CHUNK_LIMIT: Duration = Duration::from_secs(10);
 /// A server that starts applies at most this much of the log again. It is about one day's, for 400,000 firms.
 /// All seven must agree on it.
 const MAX_REPLAY_BYTES: u64 = 192 << 20;
-pub(super) const KEPT: usize = 2;
 /// For how long a snapshot is held after a peer has last asked for that.
 const HOLD: Duration = Duration::from_secs(60);
 const HOLD_AGAIN_AFTER: Duration = Duration::from_secs(5);
 const MANIFESTS_KEY: &[u8] = b"snapshots";
 const CHUNK_PREFIX: &[u8] = b"chunk/";
-
-/// Describes a snapshot well enough to check each piece of it.
-#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Manifest {
-    /// Where the log was.
-    pub position: Position,
-    /// The hashes of its pieces.
-    pub chunks: Vec<Digest>,
-}
-
-impl Manifest {
-    fn view(&self) -> u64 {
-        self.position.tip.view
-    }
-}
 
 fn chunk_prefix(view: u64) -> Vec<u8> {
     [CHUNK_PREFIX, &view.to_be_bytes()].concat()
@@ -158,18 +144,19 @@ impl Snapshots {
     pub(super) fn load(&self) -> Result<Option<Position>, StoreError> {
         let damaged = || StoreError::Damaged("a snapshot of the state cannot be read".into());
         let Some(bytes) = self.env.store.get(MANIFESTS_KEY)? else { return Ok(None) };
-        let kept: Vec<Manifest> = decode(&bytes).map_err(|_| damaged())?;
-        let newest = kept.last().ok_or_else(damaged)?;
-        let chunks =
-            newest.chunks.iter().map(|&digest| self.stored_chunk(newest.view(), digest)?.ok_or_else(damaged));
-        let state = chunks.collect::<Result<Vec<_>, _>>()?.concat();
-        self.machine.restore(&state).map_err(|error| match error {
-            // Its hashes are right, so it is not to be set aside.
+        let unreadable = |error| match error {
+            // Its checksums are right, so it is not to be set aside.
             DecodeError::Version(_) => {
                 StoreError::Failed(format!("the state is from a later release: {error}"))
             }
             DecodeError::Malformed => damaged(),
-        })?;
+        };
+        let kept: Vec<Manifest> = decode(&bytes).map_err(unreadable)?;
+        let newest = kept.last().ok_or_else(damaged)?;
+        let chunks =
+            newest.chunks.iter().map(|&digest| self.stored_chunk(newest.view(), digest)?.ok_or_else(damaged));
+        let state = chunks.collect::<Result<Vec<_>, _>>()?.concat();
+        self.machine.restore(&state).map_err(unreadable)?;
         let position = newest.position;
         *self.kept.lock() = kept;
         Ok(Some(position))

@@ -3,6 +3,7 @@
 mod ports;
 mod process;
 
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
@@ -37,10 +38,12 @@ where
 }
 
 /// What a test cooperative is to be like.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 pub struct Founding {
     /// Seven machines, if the servers are not to run on this one.
     pub hosts: Option<Hosts>,
+    /// The charter's version, if not the newest.
+    pub version: Option<u8>,
     /// Whether the charter names an auditor.
     pub audited: bool,
     /// Whether it lets firms be told why an invoice did not match.
@@ -49,8 +52,29 @@ pub struct Founding {
     pub schedule: Option<Schedule>,
     /// The charter's limits.
     pub limits: Limits,
-    /// What each operator chooses.
+    /// What each operator chooses. By default that is two threads, so that many cooperatives fit on one machine.
     pub settings: Settings,
+}
+
+impl Default for Founding {
+    fn default() -> Self {
+        Self {
+            hosts: None,
+            version: None,
+            audited: false,
+            gives_reasons: false,
+            schedule: None,
+            limits: Limits::default(),
+            settings: Settings { threads: Some(2), ..Settings::default() },
+        }
+    }
+}
+
+impl Founding {
+    /// A cooperative that has its machine, or its machines, to itself.
+    pub fn on_all_cores() -> Self {
+        Self { settings: Settings::default(), ..Self::default() }
+    }
 }
 
 /// Where the servers of a cooperative on several machines listen.
@@ -65,7 +89,7 @@ pub struct Hosts {
 impl Hosts {
     /// This machine, on ports that are free.
     pub fn loopback() -> io::Result<Self> {
-        let first_port = ports::free_block(SERVERS as u16 * PORTS_A_SERVER)?;
+        let first_port = ports::free_block()?;
         Ok(Self { names: ServerId::ALL.map(|_| "127.0.0.1".into()), first_port })
     }
 }
@@ -77,6 +101,7 @@ pub struct Cluster {
     dir: PathBuf,
     lifetime: Lifetime,
     operators: Operators,
+    _ports: Option<ports::Claim>,
 }
 
 impl Cluster {
@@ -88,6 +113,7 @@ impl Cluster {
         let operators = ServerId::ALL.into_iter().map(|server| init_server(dir, server, &hosts, founding));
 
         let mut terms = Terms::new("A test cooperative", "EUR", operators.collect::<Result<_, _>>()?);
+        terms.version = founding.version.unwrap_or(terms.version);
         terms.limits = founding.limits;
         terms.gives_reasons = founding.gives_reasons;
         terms.schedule = founding.schedule.clone().unwrap_or(terms.schedule);
@@ -96,7 +122,9 @@ impl Cluster {
             attempt("write", &path, key.save(&path))?;
             terms.auditor = Some(key.public());
         }
-        let text = attempt("make a charter in", dir, Charter::new(terms))?.to_toml();
+        let text = attempt("make a charter in", dir, Charter::new(terms))?
+            .in_force_at(jiff::Timestamp::now())
+            .to_toml();
         // The topmost copy comes last, so that whoever finds it finds everything.
         for folder in ServerId::ALL.map(|server| server_dir(dir, server)).into_iter().chain([dir.into()]) {
             let (partial, path) = (folder.join("charter.partial"), folder.join(CHARTER));
@@ -114,7 +142,10 @@ impl Cluster {
     /// servers, also those that somebody else restarted.
     pub fn open(binary: &Path, dir: &Path, lifetime: Lifetime) -> Result<Self, ClusterError> {
         let dir = attempt("find", dir, std::path::absolute(dir))?;
-        Ok(Self { binary: binary.into(), operators: read_operators(&dir)?, dir, lifetime })
+        let operators = read_operators(&dir)?;
+        let first_address = operators.charter().operator(ServerId::ALL[0]).address.parse::<SocketAddr>();
+        let _ports = first_address.ok().and_then(|address| ports::Claim::take(address.port()));
+        Ok(Self { binary: binary.into(), dir, lifetime, operators, _ports })
     }
 
     /// The charter, and the keys of all who signed it.
