@@ -137,20 +137,20 @@ pub struct Pace {
 impl DescentSchedule {
     /// The schedule for a night of this size. No count falls as the night grows.
     pub fn for_census(census: Census) -> Self {
-        let (steps, iterations, tuning) = match census.firms {
-            0..=16 => (14, [5; 4], SMALL),
-            17..=128 => (16, [6; 4], SMALL),
-            129..=4096 => (24, [8; 4], LARGE),
-            _ => (28, [9, 9, 10, 11], LARGE),
+        let (steps, iterations, rounds, tuning) = match census.firms {
+            0..=16 => (14, [5; 4], 2, SMALL),
+            17..=128 => (17, [6; 4], 2, SMALL),
+            129..=512 => (24, [8; 4], 3, LARGE),
+            _ => (28, [9, 9, 10, 10], 3, LARGE),
         };
         let weight = census.accounts + ACCOUNTS_A_FIRM * census.firms;
         Self {
             steps,
             iterations,
             iterations_a_stage: (WORK_OF_A_STAGE / weight.max(1)).max(1),
-            iterations_beside_mend: 3,
+            iterations_beside_mend: rounds + 1,
             first_rounds: census.firms.max(8).ilog2().min(9) as usize,
-            rounds: 2,
+            rounds,
             samples: 4,
             tightenings: 4,
             tuning,
