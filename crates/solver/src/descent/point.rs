@@ -1,11 +1,11 @@
 //! The point that the descent has reached, between two Newton steps.
 
-use gridlock_book::Side::{Payable, Receivable};
+use gridlock_book::Side::{self, Payable, Receivable};
 use gridlock_circuit::{Abort, Bits, Int, Key, Machine, SecretState, Vector};
 use gridlock_graph::Graph;
 
 use super::schedule::{
-    CAPACITY_BITS, DIGIT_BITS, DescentSchedule, FLOW_FRACTION, PRICE_FRACTION, Snap, TRIAL_BITS,
+    CAPACITY_BITS, DIGIT_BITS, DescentSchedule, FLOW_FRACTION, PRICE_FRACTION, SNAPPED_ROOM, Snap, TRIAL_BITS,
 };
 use crate::numbers::{at_least, at_most, largest, log, low, one_hot, plus};
 
@@ -43,8 +43,13 @@ const POINT: [Key<Vector>; 6] = [
 ];
 
 /// One side's capacities in cents, up to [`CAPACITY_BITS`].
-pub fn clipped_capacity(graph: &Graph, side: gridlock_book::Side) -> Int {
+pub fn clipped_capacity(graph: &Graph, side: Side) -> Int {
     graph.capacity(side).saturate(CAPACITY_BITS)
+}
+
+/// The bits of a capacity, in units of flow.
+pub fn flow_bits(graph: &Graph) -> usize {
+    graph.capacity(Payable).bits().len().min(CAPACITY_BITS) + FLOW_FRACTION
 }
 
 impl Capacities {
@@ -106,14 +111,14 @@ impl Point {
     pub fn snapped(self, snap: Snap, gain: &Int) -> Self {
         let least_gain = Int::constant(gain.span(), 1 << snap.gain_bits);
         let is_pressed = (gain.is_negative() ^ &self.is_full) & !gain.magnitude().is_below(&least_gain);
-        let is_near = !self.scale.is_below(&plus(&self.log_of_room(), snap.room));
+        let is_near = !at_least(&plus(&self.scale, -snap.room), SNAPPED_ROOM).is_below(&self.log_of_room());
         Self { room: self.room.when(&!(is_pressed & is_near)), ..self }
     }
 
     /// Each flow, rounded to the nearest cent.
     pub fn flow(&self, graph: &Graph) -> Int {
         let capacity = clipped_capacity(graph, Payable);
-        let room = widen(&self.room, &one_hot(&self.unit), capacity.bits().len() + FLOW_FRACTION);
+        let room = widen(&self.room, &one_hot(&self.unit), flow_bits(graph));
         let room = Int::constant(room.span(), 0).plus_rounded(&room, FLOW_FRACTION);
         Int::choose(&self.is_full, &(&capacity - &room), &room).assume_range(0..=*capacity.range().end())
     }

@@ -136,9 +136,9 @@ impl Point {
         self.slack = self.floored_slack(rule);
     }
 
-    fn window(&self, rule: &Rule) -> Window {
+    fn window(&self, rule: &Rule, flow_bits: usize) -> Window {
         let room = log(self.room);
-        let reach = ((room + 2) >> 2) + rule.growth as i32;
+        let reach = (((room + 2) >> 2) + rule.growth as i32).min(flow_bits as i32);
         let unit_bits = (reach + DIGIT_BITS as i32 - 1 - TRIAL_BITS as i32).max(0) & -(DIGIT_BITS as i32);
         let per_gain = self.weight(rule) - WEIGHT_FRACTION as i32 - unit_bits;
         let pull =
@@ -170,7 +170,7 @@ impl Point {
         let room = room.min(capacity - room) << window.unit_bits;
         let snaps = rule.snap.is_some_and(|snap| {
             let is_pressed = (gain < 0) != is_full && size >> 2 >= snap.gain_bits as i32;
-            is_pressed && log(room) + snap.room <= self.scale
+            is_pressed && log(room) <= SNAPPED_ROOM.max(self.scale - snap.room)
         });
         Self {
             room: if snaps { 0 } else { room },
@@ -217,13 +217,12 @@ impl Stepper {
         let mut length = ((scaled ^ scaled >> 127) >> self.divisor).min(self.limit.into()) as i32;
         let halves = self.longest > 0 && falls != self.fell && length >= self.longest;
         let may_double = pace.may_double && self.may_double && self.divisor > 0;
-        let doubles = may_double && self.longest > 0 && falls == self.fell && 2 * length >= self.longest;
+        let doubles = may_double && self.longest > 0 && falls == self.fell && 4 * length >= self.longest;
         self.longest = self.longest.max(length);
         self.velocity = self.velocity * pace.momentum / 8;
         if halves {
             self.divisor += 1;
             self.longest >>= 1;
-            self.velocity >>= 1;
             length >>= 1;
         } else if doubles {
             self.divisor -= 1;
@@ -233,7 +232,7 @@ impl Stepper {
         length >>= i32::from(pace.is_gentle);
         self.velocity += if falls { -length } else { length };
         self.fell = falls;
-        self.may_double = pace.is_first || doubles;
+        self.may_double &= !halves;
         self.velocity
     }
 }
@@ -272,14 +271,25 @@ fn firm_steppers(network: &Network, rule: &Rule, weights: &[i32]) -> Vec<Stepper
     totals.into_iter().zip(heaviest).map(stepper).collect()
 }
 
-/// Imbalances wrap around at `sum_bits`.
+fn subtree_steppers(rule: &Rule, tree: &PlainTree, divisors: &[i32], points: &[Point]) -> Vec<Stepper> {
+    let mut has_child = vec![false; divisors.len()];
+    tree.link.iter().flatten().for_each(|&(parent, _)| has_child[parent as usize] = true);
+    let stepper = |firm: usize| {
+        let gain_bits = tree.link[firm].map_or(0, |(_, account)| points[account as usize].gain_bits);
+        let limit_bits = (gain_bits + rule.limit).clamp(LEAST_STEP_BITS as i32, STEP_BITS as i32);
+        Stepper::new(divisors[firm], if has_child[firm] { limit_bits } else { 0 })
+    };
+    (0..divisors.len()).map(stepper).collect()
+}
+
+/// The circuit's `flow_bits` follow from the largest book.
 pub fn descend(
     network: &Network,
     schedule: &DescentSchedule,
-    sum_bits: usize,
+    flow_bits: usize,
     trees: &mut impl Trees,
 ) -> Outcome {
-    let wrap = |sum: i64| sum << (64 - sum_bits) >> (64 - sum_bits);
+    let wrap = |sum: i64| sum << (64 - sum_bits(flow_bits)) >> (64 - sum_bits(flow_bits));
     let mut points = start(network, schedule);
     let mut prices = vec![0; network.firms];
     let mut earlier = prices.clone();
@@ -291,7 +301,7 @@ pub fn descend(
             point.rescale(rule, widest[from][0].max(widest[from][1]), widest[to][0].max(widest[to][1]));
         }
         let weights = Vec::from_iter(points.iter().map(|point| point.weight(rule)));
-        let windows = Vec::from_iter(points.iter().map(|point| point.window(rule)));
+        let windows = Vec::from_iter(points.iter().map(|point| point.window(rule, flow_bits)));
         let base = network.imbalance(points.iter().map(|point| point.capacity * i64::from(point.is_full)));
         let moved = |prices: &[i32]| -> Vec<Point> {
             let all = points.iter().zip(&windows).zip(network.gains(prices));
@@ -303,12 +313,7 @@ pub fn descend(
         }
         let mut next_tree = None;
         let mut firms = firm_steppers(network, rule, &weights);
-        let stepper = |(divisor, link): (i32, &Option<(u32, u32)>)| {
-            let gain_bits = link.map_or(0, |(_, account)| points[account as usize].gain_bits);
-            Stepper::new(divisor, (gain_bits + rule.limit).clamp(LEAST_STEP_BITS as i32, STEP_BITS as i32))
-        };
-        let mut subtrees =
-            Vec::from_iter(trees.probe(step, &weights).into_iter().zip(&tree.link).map(stepper));
+        let mut subtrees = subtree_steppers(rule, &tree, &trees.probe(step, &weights), &points);
         for (price, earlier) in prices.iter_mut().zip(&mut earlier) {
             let change = wrap_price(*price - std::mem::replace(earlier, *price));
             *price = wrap_price(*price + ((change * rule.lead) >> 3));
