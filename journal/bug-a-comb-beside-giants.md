@@ -28,7 +28,7 @@ The comb keeps the market from balancing, and splitting drops a path for each ce
 **What did not win.** One swarm of giants that outnumbers the honest firms, alone or with dense bands, recruits, or layers of ever larger debts; giants that owe each other equal sums; and a majority with debts of a cent. In some 20 runs at 1,000 and 4,000 firms they left 98% or more.
 Among 30 honest firms, where there is only one solve, 30 giants left 94%.
 
-**Fix, in part.** With the three [polishes](../docs/clearing.md#polishes) that came later, the eight draws of the first row left 98.6% or more, and the second row 98%.
+**Fix, in part.** With the three [polishes](the-former-solver.md#polishes) that came later, the eight draws of the first row left 98.6% or more, and the second row 98%.
 But with `drawn-long` in place of the comb, and 5,100 colluders, two draws of four still left 1,000 honest firms **76%** and **77%**. The test does not show that form.
 
 On a build just before those were finished, we forced the schedules of heavier nights. With one polish the worst draw left 82%, and the second row 94%. With none, two like economies left 46% and 75%, as before.

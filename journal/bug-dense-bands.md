@@ -5,7 +5,7 @@
 
 **Cause.** A solve kept a cell's new flow whole or not at all. The band gets into the market's cell and keeps the sweeps from balancing it, and one cent of imbalance discarded the cell.
 
-**Fix.** A cell that has failed keeps the closed circles of its change, which [splitting](../docs/clearing.md#splitting) finds, after the first solve and after the second. That is valid for any flow, and asks nobody who is honest.
+**Fix.** A cell that has failed keeps the closed circles of its change, which [splitting](the-former-solver.md#splitting) finds, after the first solve and after the second. That is valid for any flow, and asks nobody who is honest.
 Closed arcs stay in the table, on lines of their own, so a round leaves only 26 bits an account for the way back. The trusted core gains [a sort of any table](../docs/graph.md#sorting-a-table).
 
 These are the honest firms' setoffs over their optimum without the colluders, one run each, while the fix was being finished. Ties close new circles, so a figure can exceed 100%.
@@ -26,7 +26,7 @@ At 400,000 firms, a first version of the fix, which split only after the second 
 
 **What else was tried.** Zeroing the stuck firms and sweeping again left 5%. Draining them first beat the known bands, and lost to new ones, which are now in `tools/attacks.py` (`gated` and three more).
 
-A third person ran [twenty draws of three attacks, and one of 31 others](../docs/quality.md#with-splitting-and-pivots). The worst left 83%. Of their new attacks, [one wins](bug-a-comb-beside-giants.md).
+A third person ran [twenty draws of three attacks, and one of 31 others](quality-before-the-interior-point-solver.md#with-splitting-and-pivots). The worst left 83%. Of their new attacks, [one wins](bug-a-comb-beside-giants.md).
 
 **Not done.** Other attacks at full size, twenty draws of every attack, and removing the screens that may now be needless. The shorter splitting of over 8 million accounts was attacked only once, at 40,000 firms, and colluders with large quotas can bring it about.
 

@@ -8,8 +8,8 @@ backwards 2%. Eighteen firms with one giant circle cleared 11%. At its default c
 **Cause.** The step for rings follows only each firm's largest debts, and cannot give flow back. A descent and a flood move one arc a pass, so they do not see round a circle of more than about 60 firms, and the cells then cut it.
 Under 64 firms, giant debts are clipped, and no solve in cells follows.
 
-**Fix.** Every run ends with [pivots](../docs/clearing.md#pivots), in every mode, and over 128 firms the first solve keeps its circles by [splitting](../docs/clearing.md#splitting).
-All 15 shapes then cleared 100.00% at seven sizes from 8 to 2,000 firms, on seeds that nothing was tuned on. The trusted core gains [a forest that cuts its cycles](../docs/forest.md#cutting-cycles-in-place-of-the-guard).
+**Fix.** Every run ends with [pivots](the-former-solver.md#pivots), in every mode, and over 128 firms the first solve keeps its circles by [splitting](the-former-solver.md#splitting).
+All 15 shapes then cleared 100.00% at seven sizes from 8 to 2,000 firms, on seeds that nothing was tuned on. The trusted core gains [a forest that cuts its cycles](the-former-solver.md#pivots).
 
 The hardest shape is a *band*, in which each firm on a circle owes two of the next four. Of the optimum of 2,000 such firms, these cleared:
 
@@ -32,7 +32,7 @@ Each figure is one run, unless it says otherwise. None of the three fixes opens 
 **A ring beside a chain.** Each firm of a ring owes four times as much to its neighbour in a chain that leads nowhere. At `f46d4e0f`, rings of 150 and 200 firms cleared under 6%. The descent does not see round the ring, so splitting has nothing to keep.
 In the pivots every firm first follows the chain, and gains by the ring only once its creditor has left the chain too, which is one firm a pivot.
 
-Twenty more [pivots](../docs/clearing.md#pivots) now look past dead ends. We chose them in a plain model, on rings of 500 firms with one of seven kinds of dead end leading out and one leading in: none, a chain, a longer one, three chains, a narrow band, a wide one, and a chain with a market.
+Twenty more [pivots](the-former-solver.md#pivots) now look past dead ends. We chose them in a plain model, on rings of 500 firms with one of seven kinds of dead end leading out and one leading in: none, a chain, a longer one, three chains, a narrow band, a wide one, and a chain with a market.
 
 | After the 96 pivots | Of the 49 rings, cleared |
 |---|---|
@@ -46,7 +46,7 @@ Finding those firms anew in each pivot was worse, and so was a fresh start witho
 **A band of giants of any size.** Each of its firms owes three of the next four between 2²⁰ and 2⁴⁰ cents, and has an ordinary debt to and from a market. With 42 + 84 firms `f46d4e0f` cleared 35%, and with 133 + 267 it cleared 61%.
 The cause is the scale. The giants are most of the accounts, so the descent's steps are far above what the market's ties let through. The same band with debts of 2²⁰ cents cleared whole. Also, prices stopped at ±32, and this optimum needs them as far apart as the band is long.
 
-The fix is three [polishes](../docs/clearing.md#polishes). These are the worst of two to five draws, while it was being built:
+The fix is three [polishes](the-former-solver.md#polishes). These are the worst of two to five draws, while it was being built:
 
 | | 126 firms | 400 firms |
 |---|---|---|
@@ -87,7 +87,7 @@ Passing on the distance from the dead end's last firm was worse than passing on 
 
 **Cause.** The pivots keep upstream of one band, and then follow the next.
 
-**Fix,** by a tester of the solver. Dead ends are [peeled off](../docs/clearing.md#pivots) after all, but last, and by what is still unpaid. A largest flow leaves no circle of unpaid debts, so a pair or a market at the far end no longer stops it.
+**Fix,** by a tester of the solver. Dead ends are [peeled off](the-former-solver.md#pivots) after all, but last, and by what is still unpaid. A largest flow leaves no circle of unpaid debts, so a pair or a market at the far end no longer stops it.
 A pass moves one bit each way, so 1,024 of them take about the layers of ten pivots. Four pivots in each direction follow. They come after everything that the solver did before but its last netting, and never lower the total. Nothing new is opened.
 
 | A ring of 200 firms, one run each | `640f95c` | With peeling |
@@ -132,7 +132,7 @@ The last row works. It is one polish after the last pivot, on whole accounts, wi
 - **A longer band of giants.** With 300 + 600 firms it cleared 82%, where `f46d4e0f` cleared 25%. The prices must travel its whole length.
 - **A tangle of accounts over 2⁴⁴ cents** among fewer than 64 firms has only the pivots, and one of 40 firms cleared 78%. With over 8 million accounts, the pivots too see only 44 bits. [What we tried](#a-tangle-without-a-polish).
 
-Nights of [a weight](../docs/quality.md#which-schedule-a-cooperative-gets) over 2 million have one polish or none. Beside a market of 400,000 firms, the first 15 shapes [cleared 99.9% or more](../docs/quality.md#the-solver-of-640f95c). We ran none of the later ones at that size, and no night with peeling has ended on real servers.
+Nights of [a weight](quality-before-the-interior-point-solver.md#which-schedule-a-cooperative-gets) over 2 million have one polish or none. Beside a market of 400,000 firms, the first 15 shapes [cleared 99.9% or more](quality-before-the-interior-point-solver.md#the-solver-of-640f95c). We ran none of the later ones at that size, and no night with peeling has ended on real servers.
 
 **Tests.** In `crates/clearing/tests/clearing/shortfalls.rs`: `a_ring_whose_firms_owe_more_to_a_tax_office_is_cleared` and those after it, and `until_optimal_clears_no_less_than_the_default`.
 Expected to fail are `so_is_one_between_very_long_ones`, `so_are_those_through_a_longer_one` and `so_is_a_larger_one`, and in `crates/clearing/src/run/tests.rs` `a_tangle_of_accounts_beyond_44_bits_is_cleared_in_the_heaviest_nights`.

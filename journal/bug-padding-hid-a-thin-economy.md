@@ -14,7 +14,7 @@ One with 3 invoices a firm cleared 3.4e-5 less with padding, both before the fix
 **The test** is `a_thin_economy_keeps_its_sweeps_when_its_books_have_the_usual_shape`, in `crates/clearing/src/outline.rs`.
 
 **What else padding does to a night.** These are calculated from generated economies of 10,000 firms, with the solver of `15c3f5e`. Hours are for servers 20 ms apart with 1 Gbit/s. [Later figures](bug-padded-nights-over-eight-hours.md) are higher.
-Padded accounts take time like any others, so they count in [the weight](../docs/quality.md#which-schedule-a-cooperative-gets) that decides the polishes.
+Padded accounts take time like any others, so they count in [the weight](quality-before-the-interior-point-solver.md#which-schedule-a-cooperative-gets) that decides the polishes.
 
 | Economy | Firms | Invoices | Quota | Hours without padding, and with | Polishes without, and with |
 |---|---|---|---|---|---|

@@ -25,6 +25,6 @@ Memory is the forecast's, and was not measured.
 
 So none takes longer than the 7.9 hours of 400,000 firms, or more than the guide's 32 GiB. But a padded night can get a lighter schedule than its unpadded rehearsal.
 In a rehearsal of 100,000 invoices of `spot`, the peak of memory did not rise in the polishes. That was not measured on shares.
-The one padded economy that we measured beyond 8,192 firms [lost as much as without padding](../docs/quality.md#the-solver-of-640f95c). No real run on firms' own books has been compared with a padded rehearsal.
+The one padded economy that we measured beyond 8,192 firms [lost as much as without padding](quality-before-the-interior-point-solver.md#the-solver-of-640f95c). No real run on firms' own books has been compared with a padded rehearsal.
 
 **The tests** are `a_rehearsal_can_pad_books_as_firms_do` in `bin/gridlock/tests/cooperative/commands.rs`, and `so_they_are_among_fewer_firms_with_more_padding` in `crates/clearing/tests/clearing/estimates.rs`.

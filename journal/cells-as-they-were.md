@@ -2,7 +2,7 @@
 
 This described the clustering of `f74d5809`, which [the interior-point solver](the-interior-point-solver.md) replaced.
 
-A [solve in cells](../docs/clearing.md#cells) needs a partition of the firms (a *cut*) in which every cell can be solved by a short schedule, and which leaves little debt between cells. `crates/solver/src/clustering` computes one obliviously.
+A [solve in cells](the-former-solver.md#cells) needs a partition of the firms (a *cut*) in which every cell can be solved by a short schedule, and which leaves little debt between cells. `crates/solver/src/clustering` computes one obliviously.
 It opens nothing but what [sorting the firms by cell](../docs/graph.md) opens, and any partition gives a valid result. Only the value that is cleared depends on it.
 
 A set of firms is hard to solve if imbalance must cross many accounts to get out of it. To measure that, each account gets a *weight*, which grows with its size. The *volume* of a set of firms is the weight of all their accounts, and its *border* is the weight of those that leave it.

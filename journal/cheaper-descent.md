@@ -132,7 +132,7 @@ The worst `circle` is on our limit, and so is its balance. On that `market` the 
 
 ## Against our aims
 
-These remarks go with [the table of losses](../docs/clearing.md#how-much-it-clears), which was measured at 42e7200. The sparse economies were measured at 37e15fd.
+These remarks go with [the table of losses](the-former-solver.md#how-much-it-clears), which was measured at 42e7200. The sparse economies were measured at 37e15fd.
 
 - Our aims were a loss of 1e-5 on the first four and Sarafu, 1e-3 on the others, 90,000 ANDs and 60,000 layers. A [sum of products](sums-of-products.md)
   counts as one AND, as it does on the wire. Counted apart, market has 94,236, which would miss that aim. Sarafu costs more for each invoice because its books are mostly padding.

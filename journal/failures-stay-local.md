@@ -18,7 +18,7 @@ All but the first and the last were plaintext models, with estimated costs.
 | Cut, and mend the flow by pushes alone | | 150 to over 600 rounds |
 | The old solve, cells, and the old solve again | 101,000; 79,000 | 1 of 255 runs under half |
 | The cheaper solve, cells, and one more on what is left | 76,000; 63,000 | 2 of 255 under half; planes keep 85 to 93%, and a large lattice 49% |
-| **One attempt on the whole, and two in cells that each start from the flow so far** | See [the figures](../docs/clearing.md#how-much-it-clears) | |
+| **One attempt on the whole, and two in cells that each start from the flow so far** | See [the figures](the-former-solver.md#how-much-it-clears) | |
 
 ## Why an attempt starts from a flow
 

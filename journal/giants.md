@@ -59,4 +59,4 @@ The schedules for up to 8,192 firms had been tuned on models with 30 invoices a 
 
 We had guessed that the rounds were too few. It was mostly the descent: too few passes where amounts are very uneven, and dead ends that four tightenings leave standing,
 which make the typical account look far larger than any that can be cleared. From 64 firms up there is now one schedule, but for the tightenings. What still fails is
-thousands of firms that trade with their neighbours on a circle, and amounts of about a hundred cents lose 1e-3 to rounding. [The same sweep on fresh graphs](../docs/clearing.md#how-much-it-clears) still has two failures in 660.
+thousands of firms that trade with their neighbours on a circle, and amounts of about a hundred cents lose 1e-3 to rounding. [The same sweep on fresh graphs](the-former-solver.md#how-much-it-clears) still has two failures in 660.
