@@ -82,7 +82,7 @@ impl<'a> Flows<'a> {
     pub fn bounds(&self, forest: &Forest, direction: Direction) -> [Int; 2] {
         let flow = forest.at_parent_arc(&self.flow);
         let capacity = forest.at_parent_arc(&self.capacity);
-        let unused = (capacity - &flow).assume_range(flow.range());
+        let unused = capacity.complement().shallow_add(&flow).complement().assume_range(flow.range());
         let ahead = Int::choose(&lowers(forest, direction), &flow, &unused);
         let back = ahead.xor(&flow).xor(&unused);
         [ahead, back]

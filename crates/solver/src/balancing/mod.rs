@@ -181,9 +181,12 @@ impl<'a, 'b> Balancing<'_, 'a, 'b> {
         let before = Flows::load(self.state, self.graph);
         // The next sweep goes by the imbalance before this one, which can be measured in layers that are there anyway.
         let mean_bits = self.machine.defer(|machine| mean_bits(machine, &before.surplus))?;
+        let excess = before.excess(direction);
+        self.machine.defer(|machine| machine.schedule_early(excess.bits()));
         let (candidates, height) = Flood::take_paths(self.state, self.graph);
         let forest = Forest::new(self.machine, &candidates, &height)?;
-        let sent = push::amounts(self.machine, &forest, &before, direction, looks)?;
+        let [most, _] = before.bounds(&forest, direction);
+        let sent = push::amounts(self.machine, &forest, &excess, &most, looks)?;
         let after = before.after_sending(self.machine, &forest, &sent, direction)?;
         self.prepare_sweep(number + 1, &after, &mean_bits)?;
         Ok(BalanceStage::Between { sweep: number + 1 })
@@ -201,11 +204,12 @@ impl<'a, 'b> Balancing<'_, 'a, 'b> {
     }
 
     fn begin_splitting(&mut self) -> Result<BalanceStage, Abort> {
+        let place = Tree::load(self.machine, self.state)?.seniority(self.machine)?;
         let is_unbalanced = Int::from(&!self.is_balanced()?);
         self.state.put(self.machine, &[IS_UNBALANCED.with(&is_unbalanced)])?;
         self.remove_sweeps();
         let (flows, coins) = (Flows::load(self.state, self.graph), self.coins);
-        self.splitting().begin(&flows.flow, coins).map(BalanceStage::Split)
+        self.splitting().begin(&flows.flow, &place, coins).map(BalanceStage::Split)
     }
 
     fn split(&mut self, stage: SplitStage) -> Result<Option<BalanceStage>, Abort> {

@@ -22,23 +22,22 @@ pub fn subtree_surpluses(machine: &mut Machine, tree: &Forest, flows: &Flows) ->
     Ok(clamp(&wish, &-&back, &ahead))
 }
 
-/// The excess that goes up each link in a sweep. It is within the link's bounds, however wrong the looks are.
+/// The excess that goes up each link in a sweep. It is between zero and `most`, however wrong the looks are.
 pub fn amounts(
     machine: &mut Machine,
     forest: &Forest,
-    flows: &Flows,
-    direction: Direction,
+    excess: &Int,
+    most: &Int,
     looks: usize,
 ) -> Result<Int, Abort> {
-    let [most, _] = flows.bounds(forest, direction);
-    let excess = wrapped(&flows.excess(direction), &most);
+    let excess = wrapped(excess, most);
     let zero = Int::constant(excess.span(), 0);
 
     // What each firm adds to what it gets from its children. The sum of that over its descendants is what it gets.
-    let mut added = clamp(&excess, &zero, &most);
+    let mut added = clamp(&excess, &zero, most);
     for _ in 1..looks {
-        let inflow = forest.descendant_sums(machine, &wrapped(&added, &most))?;
-        let (lowest, highest) = (-&inflow, &most - &inflow);
+        let inflow = forest.descendant_sums(machine, &wrapped(&added, most))?;
+        let (lowest, highest) = (-&inflow, most - &inflow);
         // A negative inflow is an error of the last look, which is not to be made up for. Both cases are worked
         // out side by side, since its sign comes last.
         let is_error = inflow.is_negative();
@@ -49,8 +48,8 @@ pub fn amounts(
             (highest.is_below(&excess), &highest),
         );
     }
-    let wish = forest.descendant_sums(machine, &wrapped(&added, &most))? + &excess;
-    Ok(clamp(&wish, &zero, &most))
+    let wish = forest.descendant_sums(machine, &wrapped(&added, most))? + &excess;
+    Ok(clamp(&wish, &zero, most))
 }
 
 fn wrapped(value: &Int, capacity: &Int) -> Int {

@@ -1,11 +1,12 @@
 //! How long the balancing runs. `journal/balancing.md` says how the counts were found.
 
-use std::iter::successors;
-
 use crate::schedule::Census;
 
 /// So many rows of a splitting cost less than its layers.
-const SPARE_ROWS: usize = 1 << 14;
+const SPARE_ROWS: usize = 1 << 12;
+/// Up to so many accounts, the splitting's table has room for an economy without hubs, which needs the most.
+const ROOMY_ACCOUNTS: usize = 1 << 19;
+const MOST_ROUNDS: usize = 28;
 
 /// The counts for one balancing.
 #[derive(Clone, Debug)]
@@ -52,8 +53,6 @@ impl BalanceSchedule {
             129..=4096 => (5, 4, 2, 3),
             _ => (6, 5, 2, 4),
         };
-        let rounds = (3 * firms.max(2).ilog2() as usize / 2).min(24);
-        let shrinking = successors(Some(accounts * 3 / 4), |rows| Some(rows * 17 / 20));
         Self {
             sweeps: first_cycle + cycles * cycle,
             first_cycle,
@@ -61,7 +60,7 @@ impl BalanceSchedule {
             first_passes: 8 * wait,
             wait,
             looks: 3,
-            split_rows: shrinking.map(|rows| rows.max(SPARE_ROWS)).take(rounds).collect(),
+            split_rows: split_rows(Census { firms, accounts }),
             passes_a_step: 128,
         }
     }
@@ -77,4 +76,18 @@ impl BalanceSchedule {
             heeds_prices: later.is_none(),
         }
     }
+}
+
+/// Arcs cancel only once they have moved up to so few firms that many join the same two. Among hubs they do so from the start.
+fn split_rows(Census { firms, accounts }: Census) -> Vec<usize> {
+    let bits = firms.max(2).ilog2() as usize;
+    let mut without_hubs = accounts.min(ROOMY_ACCOUNTS);
+    let mut with_hubs = accounts;
+    let rows = |round: usize| {
+        let rows = without_hubs.max(with_hubs).max(SPARE_ROWS);
+        without_hubs = if round < 2 * bits / 3 { without_hubs } else { without_hubs * 3 / 4 };
+        with_hubs = with_hubs * 4 / 5;
+        rows
+    };
+    (0..MOST_ROUNDS.min(2 * bits + 1)).map(rows).collect()
 }

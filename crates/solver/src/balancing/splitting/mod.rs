@@ -4,7 +4,7 @@
 //! *splitting off*. Two arcs that come to join the same firms in opposite directions stand for a closed circle. We keep
 //! those and *drop* all else, so every firm balances, however soon we stop.
 //!
-//! The firms are ranked by volume, and an arc belongs to its end of lower rank, its *owner*. A *round* first nets all arcs
+//! The firms are ranked, mostly by volume, and an arc belongs to its end of lower rank, its *owner*. A *round* first nets all arcs
 //! between the same two firms ([`netting`]). Then every firm lays its arcs end to end, on one *line* those that enter and on
 //! another those that leave. Wherever an arc ends, both lines are cut. Each *piece* becomes an arc past the firm, or stays as it
 //! was where one line is longer than the other ([`lines`]). The paths that the arcs stand for grow geometrically, however long or
@@ -28,8 +28,7 @@ use gridlock_circuit::{Abort, Bits, Coins, Int, Key, SecretState, Segments, Span
 use gridlock_graph::{Graph, Oblivious, Order, Sides};
 use serde::{Deserialize, Serialize};
 
-/// Firms whose volumes have as many bits are ranked by so many coins. Else colluders could rank a chain from one end to the
-/// other, and it would lose one firm a round.
+/// Firms of one class are ranked by so many coins, so that nobody can choose their order.
 const RANK_COINS: usize = 16;
 /// No line is longer than so many bits can tell. Each account has an equal share of that at each of its two firms, and what
 /// it carries beyond is dropped at once. So a giant harms only the circles through it.
@@ -82,8 +81,8 @@ pub struct Splitting<'s, 'a, 'b> {
 }
 
 impl Splitting<'_, '_, '_> {
-    /// Makes an arc of each payable's flow, and returns the first stage.
-    pub fn begin(&mut self, flow: &Sides<Int>, coins: Coins) -> Result<SplitStage, Abort> {
+    /// Makes an arc of each payable's flow, and returns the first stage. `place` should count along any chain of firms.
+    pub fn begin(&mut self, flow: &Sides<Int>, place: &Int, coins: Coins) -> Result<SplitStage, Abort> {
         let (graph, size_bits) = (self.graph, self.size_bits());
         let payables = graph.accounts(Payable);
         let shares = Sides::from_fn(|side| shares(graph.accounts(side), size_bits));
@@ -95,9 +94,9 @@ impl Splitting<'_, '_, '_> {
         self.machine.schedule_early(&[size.bits(), beyond.bits()].concat());
 
         let volume = payables.sum(&flow[Payable]) + graph.accounts(Receivable).sum(&flow[Receivable]);
+        let class = volume.bit_length() + trailing_zeros(place);
         let luck = coins.draw("splitting: ranks", 0, &graph.firms, RANK_COINS);
-        let (order, ..) =
-            Order::by_key(self.machine, &[luck.bits(), volume.bit_length().bits()].concat(), &[])?;
+        let (order, ..) = Order::by_key(self.machine, &[luck.bits(), class.bits()].concat(), &[])?;
         let rank = order.undo(self.machine, &Int::positions(&graph.firms), &graph.firms)?;
         let (from, to) = (payables.spread(&rank), graph.of_creditors(self.machine, &rank)?);
         let is_joined = Int::constant(size.span(), 0);
@@ -173,6 +172,13 @@ fn shares(accounts: &Segments, size_bits: usize) -> Int {
     let lengths = Vec::from_iter(accounts.lengths());
     let share = |firm: usize| (1 << (size_bits - bits_to_count(lengths[firm]))) - 1;
     accounts.spread(&Int::public(accounts.outer(), 0..=(1 << size_bits) - 1, share))
+}
+
+/// With this added to the ranks, each round takes out every second firm of a chain. Random ranks need three times the rounds.
+fn trailing_zeros(value: &Int) -> Int {
+    let backwards = Vec::from_iter(value.bits().iter().rev().cloned());
+    let has_one = Int::unsigned(&backwards).shallow_thermometer();
+    Int::reading(&Vec::from_iter(has_one.bits().iter().rev().map(|so_far| !so_far)))
 }
 
 fn bits_to_count(accounts: usize) -> usize {

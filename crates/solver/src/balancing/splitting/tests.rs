@@ -15,7 +15,7 @@ fn circles(firms: usize, flow: &Flow, rows: &[usize], lanes: usize) -> Vec<i64> 
     let (machine, state) = (&mut Oblivious::new(opener, graph), &mut SecretState::default());
     let mut splitting = Splitting { machine, state, graph, rows };
     let all = Sides::from_fn(|side| graph.capacity(side).clone());
-    let mut stage = Some(splitting.begin(&all, Coins::default()).unwrap());
+    let mut stage = Some(splitting.begin(&all, &Int::positions(&graph.firms), Coins::default()).unwrap());
     while let Some(next) = stage {
         stage = splitting.step(next).unwrap();
     }
@@ -70,10 +70,8 @@ fn small_circles_are_kept_to_the_cent_beside_giants_that_do_not_balance() {
     assert!(circles(221, &flow, &[1500; 16], 2)[..honest.len()] == honest);
 }
 
-/// A round takes out the firms that rank below both their neighbours, so a bare ring needs about three times the
-/// logarithm of its length.
 #[test]
-fn a_long_uneven_ring_keeps_its_least_flow() {
+fn a_long_uneven_ring_keeps_its_least_flow_after_logarithmically_many_rounds() {
     let flow = (0..1000).map(|firm| ((firm, (firm + 1) % 1000), 500 + firm as i64)).collect();
-    assert!(circles(1000, &flow, &[1000; 48], 2) == [500; 1000]);
+    assert!(circles(1000, &flow, &[1000; 12], 2) == [500; 1000]);
 }
