@@ -108,6 +108,8 @@ pub struct Catalogue(BTreeMap<String, Description>);
 struct Description {
     step: u32,
     format: Format,
+    /// Whether it was written while the state was [lent](SecretState::lend).
+    is_borrowers: bool,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -152,7 +154,21 @@ impl SecretState {
     }
 
     fn insert(&mut self, name: String, format: Format, secret: Secret) {
-        self.parts.insert(name, (Description { step: self.step, format }, secret));
+        self.parts.insert(name, (Description { step: self.step, format, is_borrowers: false }, secret));
+    }
+
+    /// Lends untrusted code a state that has only the parts that were written in earlier loans. It is a panic if
+    /// that code takes the name of any other part, or changes the count of steps.
+    pub fn lend<T>(&mut self, borrower: impl FnOnce(&mut Self) -> T) -> T {
+        let parts = self.parts.extract_if(.., |_, (description, _)| description.is_borrowers).collect();
+        let mut lent = Self { step: self.step, parts };
+        let result = borrower(&mut lent);
+        assert_eq!(lent.step, self.step, "a borrower changed the count of steps");
+        for (name, (description, secret)) in lent.parts {
+            assert!(!self.parts.contains_key(&name), "a borrower wrote to `{name}`");
+            self.parts.insert(name, (Description { is_borrowers: true, ..description }, secret));
+        }
+        result
     }
 
     /// A vector, cut into the lanes of `span`.
@@ -251,5 +267,41 @@ impl SecretState {
             state.parts.insert(id.name, (description, secret));
         }
         catalogue.is_empty().then_some(state)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Clear, Opener};
+
+    const OWN: Key<Vector> = Key::new("own");
+    const BORROWERS: Key<Vector> = Key::new("borrower's");
+
+    fn write(state: &mut SecretState, key: Key<Vector>) {
+        let value = Int::positions(&Span::even(1, 5));
+        state.put(&mut Opener::new(&mut Clear::new(1)).unwrap(), &[key.with(&value)]).unwrap();
+    }
+
+    #[test]
+    fn a_borrower_has_only_its_own_parts_even_after_a_checkpoint() {
+        let mut state = SecretState::default();
+        write(&mut state, OWN);
+        state.lend(|state| write(state, BORROWERS));
+        let parts = state.ids().into_iter().map(|id| (id.clone(), state.export(&id))).collect();
+        let mut state = SecretState::import(state.step, state.catalogue(), parts).unwrap();
+        state.lend(|state| {
+            assert!(state.has(BORROWERS) && !state.has(OWN));
+            *state = SecretState::default();
+        });
+        assert!(state.has(OWN) && !state.has(BORROWERS));
+    }
+
+    #[test]
+    #[should_panic(expected = "a borrower wrote to `own`")]
+    fn a_borrower_cannot_replace_a_part_of_the_lender() {
+        let mut state = SecretState::default();
+        write(&mut state, OWN);
+        state.lend(|state| write(state, OWN));
     }
 }
