@@ -55,7 +55,8 @@ who owed each other equal giant sums, left 300 honest firms 19%. The solver lost
 | Always net first | 88.6 to 98.7% of five ordinary optima, by OR-Tools | Every night pays that. |
 | Fall back on the circles of what the flow has beyond the pairs | At most 84 to 98%, likewise | |
 | Always net pairs above a fixed size first | All | Honest tangles of giants lose. Not built. |
-| **Net the large pairs for certain, if the descent's lead over the floor is under 1,024 times its imbalance** | **100%,** on three forms of the attack | A night that converges is unchanged. |
+| Net the large pairs for certain, if the descent's lead over the floor is under 1,024 times its imbalance | 100%, on three forms of the attack | We thought that honest nights were never in doubt. But the descent's own imbalance is 1e-4 of the total, and honest neighbours who trade both ways in large sums lost 9 to 15%. |
+| **The same, but ask before the last cycle of sweeps** | **100%** | By then an honest night has next to no imbalance. |
 
 The balancing then works on the capacities less those pairs, so it cannot undo them, and colluders' giants add nothing negative to the lead. The comparison of totals stays, as the guarantee.
 To force it, colluders need errors on pairs under 2²⁶ cents that outweigh the honest circles, or a balancing that loses over 1,024 times the imbalance. It costs one more pair netting, and about 100 layers.

@@ -2,8 +2,8 @@
 //!
 //! A solve that ends below the floor is replaced by it. That choice is for the whole economy, so colluders could force
 //! it: if they owe each other giant sums both ways, the solver's least error on those outweighs all honest circles. So
-//! where the descent's lead over the floor is in doubt, the large pairs are netted for certain, and the balancing works
-//! on the rest. `journal/the-floor.md` has the alternatives.
+//! if the lead over the floor is in doubt before the last cycle of sweeps, the large pairs are netted for certain, and
+//! that cycle works on the rest. `journal/the-floor.md` has the alternatives.
 
 use gridlock_book::Side::Payable;
 use gridlock_circuit::{Abort, Bits, Int, Machine};

@@ -83,9 +83,22 @@ fn giant_mutual_debts_do_not_bring_honest_firms_down_to_pair_netting() {
             [Row::new(300 + one, 300 + other, cents), Row::new(300 + other, 300 + one, cents)].repeat(4),
         );
     }
-    let setoffs = clear(&Economy::numbered(rows), Mode::Fixed).setoffs;
-    let share = setoffs[..market.rows().len()].iter().sum::<u64>() as f64 / best_total(market.rows()) as f64;
-    assert!(share >= 0.999, "{share}");
+    for mode in [Mode::Fixed, Mode::UntilBalanced { max_blocks: 0 }] {
+        let setoffs = clear(&Economy::numbered(rows.clone()), mode).setoffs;
+        let share =
+            setoffs[..market.rows().len()].iter().sum::<u64>() as f64 / best_total(market.rows()) as f64;
+        assert!(share >= 0.999, "{mode:?}: {share}");
+    }
+}
+
+/// Pair netting alone comes near the optimum here, and yet many pairs must not be netted.
+#[test]
+fn neighbours_who_owe_each_other_large_sums_clear_more_than_their_pairs() {
+    let mut random = Rng::with_seed(1);
+    let links = (0..100).flat_map(|firm| [1, 2, 98, 99].map(|step| (firm, (firm + step) % 100)));
+    let rows = links.map(|(from, to)| Row::new(from, to, random.u64(300_000_000..900_000_000)));
+    let (share, _) = share(rows.collect(), Mode::Fixed);
+    assert!(share >= 0.9999, "{share}");
 }
 
 #[test]

@@ -22,7 +22,7 @@ pub struct Flows<'a> {
 }
 
 impl<'a> Flows<'a> {
-    /// Stores the payables' `capacity`, which never changes, and returns their first flow.
+    /// Stores the payables' `capacity`, and returns a flow within it.
     pub fn begin(
         machine: &mut Machine,
         state: &mut SecretState,

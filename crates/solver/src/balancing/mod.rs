@@ -62,17 +62,16 @@ pub struct Balanced {
 }
 
 impl<'a, 'b> Balancing<'_, 'a, 'b> {
-    /// Takes the payables' `flow`, which keeps to their `capacity`, and the descent's prices. The descent's [`Tree`] must
+    /// Takes the payables' `flow`, which keeps to the capacities, and the descent's prices. The descent's [`Tree`] must
     /// be in the state, and is removed from it later.
     pub fn begin(
         machine: &mut Oblivious,
         state: &mut SecretState,
-        capacity: &Int,
         flow: &Int,
         price: &Int,
     ) -> Result<BalanceStage, Abort> {
         let graph = machine.graph();
-        let flows = Flows::begin(machine, state, graph, capacity, flow)?;
+        let flows = Flows::begin(machine, state, graph, graph.capacity(Payable), flow)?;
         flows.schedule_early(machine);
         Lengths::prepare(machine, state, &flows, price)?;
         flows.store(machine, state)?;
@@ -96,6 +95,15 @@ impl<'a, 'b> Balancing<'_, 'a, 'b> {
     /// The payables' flow, [between two sweeps](BalanceStage::sweeps_done).
     pub fn flow(&mut self) -> Int {
         Flows::load(self.state, self.graph).flow[Payable].clone()
+    }
+
+    /// Goes on with the flow and the capacities that lie beyond a `valid` flow, which the caller adds back at the end.
+    /// Only once, and only before a cycle that mends the tree.
+    pub fn set_aside(&mut self, valid: &Int) -> Result<(), Abort> {
+        let capacity = self.graph.capacity(Payable);
+        let capacity = (capacity - valid).assume_range(capacity.range());
+        let flow = (self.flow() - valid).positive_part();
+        Flows::begin(self.machine, self.state, self.graph, &capacity, &flow)?.store(self.machine, self.state)
     }
 
     /// A scalar: whether every firm balances under [`Balancing::flow`].

@@ -11,7 +11,7 @@ const MOST_ROUNDS: usize = 28;
 /// The counts for one balancing.
 #[derive(Clone, Debug)]
 pub struct BalanceSchedule {
-    /// How many sweeps come before the splitting. Nothing else depends on it.
+    /// How many sweeps come before the splitting.
     pub sweeps: usize,
     /// The sweeps of the first cycle, which alone heed the prices.
     pub first_cycle: usize,
@@ -63,6 +63,12 @@ impl BalanceSchedule {
             split_rows: split_rows(Census { firms, accounts }),
             passes_a_step: 128,
         }
+    }
+
+    /// How many sweeps come before the last whole cycle.
+    pub fn last_cycle(&self) -> usize {
+        let later_cycles = self.sweeps.saturating_sub(self.first_cycle) / self.cycle;
+        self.first_cycle + later_cycles.saturating_sub(1) * self.cycle
     }
 
     /// The sweep of this number, which may be beyond the schedule's.

@@ -81,7 +81,7 @@ impl Case {
             next = mend.step(machine, &mut state, COINS, stage).unwrap();
         }
         Tree::adopt_mended(machine, &mut state).unwrap();
-        let stage = Balancing::begin(machine, &mut state, graph.capacity(Payable), &flow, &price).unwrap();
+        let stage = Balancing::begin(machine, &mut state, &flow, &price).unwrap();
         (state, stage)
     }
 
