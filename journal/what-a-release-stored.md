@@ -24,6 +24,6 @@ Postcard records have a version each. The books' seeds, a result's index, tree a
 - **One empty file, `data/format-1`,** has no contents to rot. A later release makes `format-2` before it writes anything new. f74d5809 ignores it, so a server can go back.
 
 fjall's own marker is read too, before its journals are mended. A later version there stops the server, unless it is one bit away from ours. That is damage, and is mended as before.
-A stored charter, a snapshot or a list of snapshots of a later version stops it too. The record of how long nights took is still replaced if it cannot be read: it has no checksum, no decision rests on it, and any release that changes it is stopped by one of the above.
+A stored charter, a snapshot or a list of snapshots of a later version stops it too. The record of how long nights took has no checksum, and no decision rests on it. So a later version there is logged as an error and left alone, and the server goes on.
 
 **Tests.** `bin/gridlock/tests/cooperative/stored.rs`.

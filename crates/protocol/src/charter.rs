@@ -95,7 +95,8 @@ pub struct Operator {
 }
 
 impl Operator {
-    pub(crate) fn addresses(&self) -> [&String; 3] {
+    /// All three.
+    pub fn addresses(&self) -> [&String; 3] {
         [&self.address, &self.peer_address, &self.run_address]
     }
 

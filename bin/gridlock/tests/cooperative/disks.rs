@@ -228,10 +228,14 @@ async fn a_log_whose_damage_shows_only_after_the_start_is_rebuilt() {
     assert!(crate::read(&cluster.server_dir(server), "log").contains("rebuilding a damaged store"));
 }
 
-/// Reading the start of a process's own memory fails as a bad sector does, every time.
+/// Reading the start of a process's own memory fails as a bad sector does, every time. A server cannot be dumped, so
+/// only root's may open that, and for anybody else this shows nothing.
 #[cfg(target_os = "linux")]
 #[tokio::test(flavor = "multi_thread")]
 async fn a_store_with_a_bad_sector_is_rebuilt() {
+    if !rustix::process::geteuid().is_root() {
+        return;
+    }
     let cooperative = Cooperative::start(&Founding::default()).await;
     let (cluster, servers) = (&cooperative.cluster, &ServerId::ALL[..2]);
     cooperative.until_all_seven_serve().await;

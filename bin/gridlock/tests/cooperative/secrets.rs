@@ -209,3 +209,25 @@ async fn no_server_keeps_what_it_must_lack_or_says_what_it_holds() {
         assert!(names(own).len() >= IDS.len() * HeldSeeds::COUNT, "the search misses {server}'s own seeds");
     }
 }
+
+/// Linux gives root the entries in /proc of a process that it will not dump, not even to a crash collector.
+#[cfg(target_os = "linux")]
+#[test]
+fn a_server_cannot_be_dumped() {
+    use std::io::{BufRead, BufReader};
+    use std::os::unix::{fs::MetadataExt, process::CommandExt};
+
+    let dir = tempfile::tempdir().unwrap();
+    gridlock_cluster::Cluster::found(dir.path(), &Founding::default()).unwrap();
+    let mut run = command(dir.path(), "server run --exit-with-stdin --dir server-1");
+    if rustix::process::geteuid().is_root() {
+        run.gid(54_321);
+    }
+    let mut server =
+        run.env("GRIDLOCK_LOG", "info").stdin(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut log = BufReader::new(server.stderr.take().unwrap()).lines();
+    assert!(log.any(|line| line.unwrap().contains("starting")));
+    let entry = fs::metadata(format!("/proc/{}/status", server.id())).unwrap();
+    assert_eq!([entry.uid(), entry.gid()], [0, 0]);
+    server.wait().unwrap();
+}

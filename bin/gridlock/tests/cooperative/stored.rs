@@ -221,3 +221,16 @@ fn a_version_with_a_wrong_bit_is_damage_and_is_mended() {
     old.until_all_serve();
     assert_eq!(old.logs().matches("rebuilding a damaged store").count(), 2);
 }
+
+#[test]
+fn a_record_of_nights_of_a_later_version_is_named_and_left_as_it_is() {
+    let old = Old::unpack(Moment::BetweenRuns);
+    let record = old.servers.0.server_dir(ServerId::ALL[0]).join("data/nights");
+    fs::write(&record, [200, 1, 2]).unwrap();
+    old.servers.0.start_all().unwrap();
+    old.until_all_serve();
+    old.workdir().as_operators("close");
+    old.workdir().until(SERVERS, |status| status["published"] == 3 && status["health"] == "Serving");
+    assert!(old.logs().contains("format version 200"));
+    assert_eq!(fs::read(record).unwrap(), [200, 1, 2]);
+}

@@ -21,7 +21,7 @@ use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use gridlock_net::ListenerLimits;
-use gridlock_protocol::{Charter, Refusal, Request, Response, SecretKey, ServerId};
+use gridlock_protocol::{Charter, Operator, Refusal, Request, Response, SecretKey, ServerId};
 use gridlock_runner::Runner;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::TcpListener;
@@ -306,9 +306,11 @@ fn listen_for_the_monitor(
     settings: &Settings,
     charter: &Charter,
 ) -> Result<Option<std::net::TcpListener>, ServerError> {
+    let mut addresses = charter.terms().operators.iter().flat_map(Operator::addresses);
+    let may_be_a_peers = addresses.any(|it| it.ends_with(&format!(":{}", Settings::USUAL_MONITOR.port())));
     match settings.monitor {
         Some(address) => listen(&address.to_string()).map(Some),
-        None if charter.is_a_trial() => Ok(None),
+        None if charter.is_a_trial() || may_be_a_peers => Ok(None),
         None => {
             let usual = listen(&Settings::USUAL_MONITOR.to_string());
             Ok(usual.inspect_err(|error| tracing::warn!(%error, "there is no monitor")).ok())

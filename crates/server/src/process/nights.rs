@@ -6,7 +6,7 @@ use std::fs;
 use std::path::PathBuf;
 
 use gridlock_platform::sync::Mutex;
-use gridlock_protocol::{Night, RunId, decode, encode};
+use gridlock_protocol::{DecodeError, Night, RunId, decode, encode};
 
 use crate::node::Node;
 
@@ -27,6 +27,9 @@ impl Nights {
 
     /// Notes each run that is published from now on. A server that catches up cannot tell when the others were.
     pub async fn follow(&self, node: &Node) {
+        if let Ok(Err(error @ DecodeError::Version(_))) = fs::read(&self.path).map(|it| decode::<()>(&it)) {
+            return tracing::error!(%error, path = %self.path.display(), "no nights are recorded while this file is there");
+        }
         let core = &node.core;
         core.log.readmitted().await;
         let mut last = core.replica.state.read().published();

@@ -37,7 +37,7 @@ pub struct Settings {
 }
 
 impl Settings {
-    /// It is left out if that port is taken, and in a trial.
+    /// It is left out if that port is taken or is in the charter, and in a trial.
     pub const USUAL_MONITOR: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 7409);
 
     /// Refuses what would leak seeds, or let one flood shut out all browsers. It is given the operator's own copy of the

@@ -277,6 +277,8 @@ fn init_server(
     if founding.hosts.is_some() {
         // On the machine itself, its own name may stand for loopback.
         [settings.listen, settings.listen_peers, settings.listen_runs] = addresses("0.0.0.0").map(Some);
+        // All seven keys have been in one folder, so these seeds are no secret either.
+        settings.allow_swap = Some(true);
     } else {
         // Three members work on each hop of an exchange. More threads would only take turns at spinning.
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
