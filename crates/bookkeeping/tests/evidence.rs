@@ -192,6 +192,7 @@ fn nobody_is_asked_about_a_town_a_legal_form_or_a_time_of_day() {
         ("Place", "Kronach"),
         ("Where", "France"),
         ("Rep", "RON"),
+        ("K7", "1"),
     ];
     all_give(
         "DE1 1 1000",

@@ -279,6 +279,8 @@ impl Table<'_> {
         let amount_column = self.layout.columns[&Field::Amount];
         let is_other = |it: &String| !denotes(it, self.reader.currency);
         let headers = self.unread_columns().filter(|&column| self.may_share_currency(column, found));
+        // The `K` of a field called `K7` is no scale.
+        let headers = headers.filter(|&column| !self.header.cells[column].ends_with(char::is_numeric));
         let headers =
             headers.filter(|&column| may_name_unit(&self.header.cells[column], self.reader.currency));
         let headers = headers.filter(|&column| self.entries().any(|row| self.amount_in(row, column).is_ok()));
