@@ -20,7 +20,7 @@ A clash of two keys' names would have been enough. f74d5809 has the same hole. N
 |---|---|
 | Sort by the stored reverse arcs, as a stored order does | It costs a sort of all accounts at each resumption, and leaves the confirmed amounts open. |
 | A list of the run's keys, checked around each step | The next key would be forgotten. |
-| **`SecretState::lend`: the solver gets only the parts that it wrote** | One flag for each part. To take another part's name is a panic before the step ends. |
+| **`SecretState::lend`: the solver gets only the parts that it wrote** | One flag for each part. To take another part's name is a panic before the step ends. A second model read this mend, and found no fault. |
 
 ## What held
 
@@ -53,4 +53,5 @@ The tests of `crates/clearing` and `crates/mpc/tests/privacy` that changed with 
 - In a sort of several levels, `oblivious.rs` does not look at what is opened. The test on 129 firms does, and asserts that it left out no level. The test of costs leaves out the splitting, which its economy did not reach before.
 - No test has an account beyond what the descent sees, now 2⁵³ cents. One had, at 2⁴⁴.
 - **The distinguisher's change is right.** In an opening, a coalition's two shares and a third span its own six planes and the opened bit. The planes that are now dropped are XORs of its own, so no XOR is lost.
-  Every XOR that includes the opened bit still counts as foreign. What the coalition itself holds is judged by the sign of its score, over 21 pairs, as it was before. A sharing that put the secret into a share would fail that.
+  Every XOR that includes the opened bit still counts as foreign. What the coalition itself holds is judged by the sign of its score, over 21 pairs, as it was before.
+  One case is weaker: if an opened bit were equal to one of its own planes, only that sign would show it. That takes a sharing without randomness, and this game is no longer a proof against one.
