@@ -39,12 +39,12 @@ impl Sent {
     pub fn last_day(&self, invoice: &Invoice) -> Option<Day> {
         self.list
             .get(&identity(invoice))
-            .map(|listed| self.choices.last_day(listed))
+            .map(|listed| self.choices.last_day_of_listed(listed))
             .filter(|&day| day < Day::LAST)
     }
 
     pub fn outlook(&self, today: Day) -> Outlook {
-        let last_days = self.list.values().map(|listed| self.choices.last_day(listed));
+        let last_days = self.list.values().map(|listed| self.choices.last_day_of_listed(listed));
         let (gone, staying): (Vec<_>, Vec<_>) = last_days.partition(|&day| day < today);
         let until = staying.into_iter().max().filter(|&day| day < Day::LAST);
         Outlook { dropped_out: gone.len(), until: until.map(date_of) }

@@ -11,7 +11,7 @@ use crate::Listed;
 
 /// What a firm chooses once. By default its invoices take part for as long as the charter lets a book stand, and
 /// nobody is told anything.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Choices {
     // Off by default, since the invoices of a firm that sends seldom would drop out. It ends what a forgotten book
     // can do. In a model of firms that look weekly, seven days gained nothing: 8.22% of setoffs were paid as well,
@@ -32,9 +32,27 @@ pub struct Choices {
     pub tells_partners: bool,
 }
 
+impl Default for Choices {
+    fn default() -> Self {
+        Self { stands_days: None, days_before_paying: Some(7), tells_partners: false }
+    }
+}
+
 impl Choices {
+    /// The last date of a run in which a row can be set off, unless it waits for newer files.
+    pub fn last_day(&self, row: &crate::rules::Row) -> Option<Day> {
+        let (invoice, Day(dated)) = (row.invoice.as_ref()?, row.dated?);
+        let is_paid_when_due = invoice.side == Side::Payable && self.days_before_paying.is_some();
+        let due = crate::rules::parse_day(&invoice.due).filter(|_| is_paid_when_due);
+        let margin = self.days_before_paying.unwrap_or(0).max(1);
+        // An invoice that is still listed well after its pay day was not paid then.
+        let paid = row.pay_day.into_iter().chain(due).find(|paid| dated <= paid.0.saturating_add(margin));
+        let stands = dated.saturating_add(self.stands_days.unwrap_or(u16::MAX).min(crate::rules::OFFER_DAYS));
+        Some(Day(paid.map_or(stands, |paid| stands.min(paid.0.saturating_sub(margin)))))
+    }
+
     /// The last date of a run in which an invoice can be set off.
-    pub fn last_day(&self, listed: &Listed) -> Day {
+    pub fn last_day_of_listed(&self, listed: &Listed) -> Day {
         let Listed { invoice, listed_on: Day(listed_on), pay_day, .. } = listed;
         let due =
             day(&invoice.due).filter(|_| invoice.side == Side::Payable && self.days_before_paying.is_some());
@@ -66,7 +84,7 @@ impl Choices {
     }
 
     /// With the limits of `other` where those end an invoice's part sooner.
-    pub(crate) fn at_least_as_strict_as(self, other: Self) -> Self {
+    pub(crate) fn with_limits_of(self, other: Self) -> Self {
         Self {
             stands_days: self.stands_days.into_iter().chain(other.stands_days).min(),
             days_before_paying: self.days_before_paying.max(other.days_before_paying),
@@ -80,7 +98,7 @@ impl Choices {
         let due = day(&invoice.due).or(day(&invoice.issued)).filter(|_| invoice.side == Side::Receivable);
         Options {
             due: due.unwrap_or(Day::LAST),
-            last_day: self.last_day(listed),
+            last_day: self.last_day_of_listed(listed),
             consents: self.tells_partners && !is_held_back,
             ..Options::for_number(&normalise_number(&invoice.number))
         }
@@ -125,7 +143,7 @@ mod tests {
                 pay_day: pay_day.map(Day),
                 ..Listed::new(invoice, Basis::AsIssued)
             };
-            Choices { stands_days, days_before_paying, tells_partners: false }.last_day(&listed).0
+            Choices { stands_days, days_before_paying, tells_partners: false }.last_day_of_listed(&listed).0
         };
         assert_eq!(last_day(None, None, Side::Payable, 10, None), Day::LAST.0);
         assert_eq!(last_day(None, None, Side::Receivable, 10, Some(20)), 19);

@@ -53,6 +53,7 @@ pub mod files;
 mod files;
 mod firm;
 mod history;
+pub mod rules;
 mod sealed;
 
 pub use gridlock_net::runtime;

@@ -125,11 +125,11 @@ impl Firm {
             let mut profile = self.directory.profile()?;
             profile.padding = hiding_more(profile.padding, &book);
             if book.may_be_a_thiefs {
-                profile.choices = book.choices.at_least_as_strict_as(profile.choices);
+                profile.choices = book.choices.with_limits_of(profile.choices);
                 for id in self.directory.book_ids()? {
                     let other = self.open_book(&self.directory.book(id)?)?;
                     if other.may_be_a_thiefs {
-                        profile.choices = profile.choices.at_least_as_strict_as(other.choices);
+                        profile.choices = profile.choices.with_limits_of(other.choices);
                         profile.padding = hiding_more(profile.padding, &other);
                     }
                 }

@@ -16,7 +16,7 @@ impl Firm {
     pub(super) fn note_takeover(&self) -> Result<(), Error> {
         self.doubt_earlier_takeovers()?;
         let ours = self.choices()?;
-        let choices = self.directory.trusted()?.map_or(ours, |it| it.choices.at_least_as_strict_as(ours));
+        let choices = self.directory.trusted()?.map_or(ours, |it| it.choices.with_limits_of(ours));
         self.directory.write_trusted(Some(Trusted { key: self.public_key(), choices }))
     }
 
@@ -40,7 +40,7 @@ impl Firm {
         }
         let profile = self.directory.profile()?;
         let tells_partners = profile.choices.tells_partners && trusted.choices.tells_partners;
-        let choices = Choices { tells_partners, ..profile.choices.at_least_as_strict_as(trusted.choices) };
+        let choices = Choices { tells_partners, ..profile.choices.with_limits_of(trusted.choices) };
         self.directory.write_profile(&Profile { choices, ..profile })?;
         self.directory.write_trusted(None)
     }

@@ -106,7 +106,7 @@ impl Firm {
         {
             // It may have been a second computer's, and a thief's stricter limits set nothing off.
             let profile = self.directory.profile()?;
-            let choices = profile.choices.at_least_as_strict_as(self.sent_as(id)?.1);
+            let choices = profile.choices.with_limits_of(self.sent_as(id)?.1);
             self.directory.write_profile(&Profile { choices, ..profile })?;
         }
         self.set_amended(&self.amended_before(newer.id)?)?;

@@ -1,0 +1,249 @@
+//! From one book's sheet to the next.
+
+use std::collections::BTreeSet;
+
+use gridlock_book::{Day, Padding};
+
+use super::{
+    Change, CreditSource, EInvoice, Extent, Facts, Files, Key, Moment, OFFER_DAYS, Outcome, Queued,
+    Rejection, Row, SHAPE_DAYS, Sheet, Which, booked, einvoices, exports,
+};
+use crate::Choices;
+
+/// Applies the queue in order. A change that is rejected leaves the sheet as it was.
+pub fn apply(mut sheet: Sheet, queue: Vec<Queued>, facts: &Facts) -> (Sheet, Vec<Outcome>) {
+    sheet.note_peak(facts.now.day);
+    sheet.end_if_lapsed(facts);
+    let outcomes = queue.into_iter().map(|queued| sheet.change(queued, facts)).collect();
+    booked::pass_runs_without_setoffs(&mut sheet, facts);
+    einvoices::count_setoffs(&mut sheet, facts);
+    sheet.note_peak(facts.now.day);
+    (sheet, outcomes)
+}
+
+/// What stands for a sheet that cannot be read, or is under an earlier key and may be a thief's. It takes only
+/// restrictions from the sheets at hand, and no export from before the firm `noticed`.
+pub fn start_afresh(at_hand: impl IntoIterator<Item = Sheet>, noticed: Moment) -> Sheet {
+    let mut sheet = Sheet {
+        newest_ms: noticed.ms,
+        fresh_start: Some(noticed.day),
+        awaits_files: true,
+        ..Sheet::default()
+    };
+    at_hand.into_iter().for_each(|other| sheet.restrict_by(&other, noticed.day));
+    sheet
+}
+
+impl Sheet {
+    fn change(&mut self, Queued { change, is_overtaken }: Queued, facts: &Facts) -> Outcome {
+        match change {
+            Change::Files(files) => self.read(files, facts),
+            Change::Withdraw(which) => {
+                let keys = self.named(&which, |row| row.invoice.is_some(), Rejection::NoSuchInvoice)?;
+                self.mark(&keys, facts, |row| row.is_withdrawn = true);
+                Ok(keys.len())
+            }
+            Change::Undo(which) => self.undo(&which, is_overtaken, facts),
+            Change::PayDay(which, day) => {
+                let keys = self.named(&which, |row| row.invoice.is_some(), Rejection::NoSuchInvoice)?;
+                let is_later =
+                    |key| self.rows[key].pay_day.is_some_and(|old| day.is_none_or(|day| day > old));
+                if is_overtaken && keys.iter().any(is_later) {
+                    return Err(Rejection::Overtaken);
+                }
+                self.moving_last_days(facts, |sheet| sheet.mark(&keys, facts, |row| row.pay_day = day));
+                Ok(keys.len())
+            }
+            Change::Choose(choosing) => {
+                let choices = choosing.over(self.choices);
+                if is_overtaken && choices != choices.at_least_as_strict_as(self.choices) {
+                    return Err(Rejection::Overtaken);
+                }
+                self.moving_last_days(facts, |sheet| sheet.choices = choices);
+                Ok(0)
+            }
+            Change::Pad(padding) => {
+                self.padding = if is_overtaken { hiding_more(padding, self.padding) } else { padding };
+                Ok(0)
+            }
+            Change::Migrate(old) if is_overtaken => {
+                self.restrict_by(&old, facts.now.day);
+                Ok(0)
+            }
+            Change::Migrate(old) => {
+                *self = Self { peaks: std::mem::take(&mut self.peaks), ..*old };
+                self.end_if_lapsed(facts);
+                Ok(0)
+            }
+        }
+    }
+
+    fn read(&mut self, mut files: Files, facts: &Facts) -> Outcome {
+        exports::check(self, &files, facts)?;
+        let count = files.einvoices.len() + files.exports.iter().map(|it| it.invoices.len()).sum::<usize>();
+        if files.extent == Extent::Damaged {
+            let is_listed = |it: &_| self.rows.get(&Key::of(it)).is_some_and(|row| row.invoice.is_some());
+            files.einvoices.retain(is_listed);
+            files.exports.iter_mut().for_each(|export| export.invoices.retain(is_listed));
+        }
+        let left_the_ledger = exports::read(self, &mut files, facts);
+        einvoices::read(self, &files, &left_the_ledger, facts);
+        if files.extent != Extent::Addition {
+            self.awaits_files = false;
+            self.forget_what_is_spent(files.given.day);
+        }
+        Ok(count)
+    }
+
+    /// A mark ends when files still lack its invoice after any that had it has ceased to count.
+    fn forget_what_is_spent(&mut self, today: Day) {
+        let is_recent = |seen: Day| today.0 <= seen.0.saturating_add(OFFER_DAYS);
+        self.rows.retain(|_, row| {
+            let is_marked = row.is_withdrawn || row.pay_day.is_some() || row.einvoice.is_some();
+            let last_needed = row.seen.max(row.pay_day.unwrap_or_default());
+            row.invoice.is_some() || row.exported.is_some() || (is_marked && is_recent(last_needed))
+        });
+        self.credits.retain(|own, credit| match credit.source {
+            CreditSource::Ledger(_) => true,
+            CreditSource::Note { seen, .. } => {
+                let named = self.rows.get(&Key { number: credit.number, ..*own });
+                is_recent(seen) || named.is_some_and(|row| row.einvoice.is_some())
+            }
+        });
+    }
+
+    /// The rows that a person means, of those that the change can concern.
+    fn named(
+        &self,
+        which: &Which,
+        is_concerned: impl Fn(&Row) -> bool,
+        none: Rejection,
+    ) -> Result<Vec<Key>, Rejection> {
+        let named = self.rows.iter().filter(|(key, row)| which.names(key) && is_concerned(row));
+        let keys = Vec::from_iter(named.map(|(&key, _)| key));
+        match (which, keys.len()) {
+            (Which::With { number: Some(_), .. }, 2..) => Err(Rejection::WhichSide),
+            (Which::With { .. } | Which::These(_), 0) => Err(none),
+            _ => Ok(keys),
+        }
+    }
+
+    fn mark(&mut self, keys: &[Key], facts: &Facts, mark: impl Fn(&mut Row)) {
+        for &key in keys {
+            let row = self.row(key);
+            mark(row);
+            row.seen = row.seen.max(facts.now.day);
+        }
+    }
+
+    fn undo(&mut self, which: &Which, is_overtaken: bool, facts: &Facts) -> Outcome {
+        let is_named_note = |own: &Key, source| {
+            matches!(source, CreditSource::Note { is_in_files: false, .. })
+                && which.is_by_number()
+                && which.names(own)
+        };
+        let notes = BTreeSet::from_iter(
+            self.credits.iter().filter(|it| is_named_note(it.0, it.1.source)).map(|it| *it.0),
+        );
+        let is_out =
+            |row: &Row| row.is_withdrawn || row.einvoice.is_some_and(|it| it.is_closed && !it.is_reopened);
+        let keys = match self.named(which, is_out, Rejection::NothingToUndo) {
+            Err(Rejection::NothingToUndo) if !notes.is_empty() => Vec::new(),
+            keys => keys?,
+        };
+        if is_overtaken {
+            return Err(Rejection::Overtaken);
+        }
+        self.credits.retain(|own, _| !notes.contains(own));
+        self.mark(&keys, facts, |row| {
+            row.is_withdrawn = false;
+            row.einvoice.iter_mut().for_each(|einvoice| einvoice.is_reopened = true);
+        });
+        self.wait_for_newer_files(&keys, facts);
+        Ok(keys.len() + notes.len())
+    }
+
+    /// An invoice whose last day has passed may have been paid, so no change of that day brings it back.
+    fn moving_last_days(&mut self, facts: &Facts, change: impl FnOnce(&mut Self)) {
+        let last_days = self.rows.iter().filter_map(|(&key, row)| Some((key, self.choices.last_day(row)?)));
+        let passed = Vec::from_iter(last_days.filter(|&(_, day)| day < facts.now.day));
+        change(self);
+        let is_moved = |(key, day): &(Key, Day)| self.choices.last_day(&self.rows[key]) > Some(*day);
+        let moved = Vec::from_iter(passed.into_iter().filter(is_moved).map(|(key, _)| key));
+        self.wait_for_newer_files(&moved, facts);
+    }
+
+    fn wait_for_newer_files(&mut self, keys: &[Key], facts: &Facts) {
+        for &key in keys {
+            self.row(key).dated = None;
+            self.newest_ms = self.newest_ms.max(facts.now.ms);
+            self.amended_ms = self.amended_ms.max(facts.now.ms);
+        }
+    }
+
+    fn end_if_lapsed(&mut self, facts: &Facts) {
+        if facts.has_lapsed {
+            self.rows.values_mut().for_each(|row| row.dated = None);
+        }
+    }
+
+    /// Takes from a sheet that is not believed all that can only keep an invoice out. A pay day or a credit note
+    /// becomes a withdrawal, which a person can lift.
+    pub(crate) fn restrict_by(&mut self, other: &Self, today: Day) {
+        self.choices = self.choices.at_least_as_strict_as(other.choices);
+        self.padding = hiding_more(self.padding, other.padding);
+        let is_recent = |day: Day| today.0 <= day.0.saturating_add(OFFER_DAYS);
+        for (&key, theirs) in &other.rows {
+            let ours = self.rows.get(&key).and_then(|row| row.pay_day);
+            let has_a_pay_day =
+                theirs.pay_day.is_some_and(|day| is_recent(day) && ours.is_none_or(|ours| ours > day));
+            let is_closed = theirs.einvoice.is_some_and(|it| it.is_closed && !it.is_reopened);
+            if has_a_pay_day || (theirs.is_withdrawn && (is_recent(theirs.seen) || theirs.invoice.is_some()))
+            {
+                let row = self.row(key);
+                row.is_withdrawn = true;
+                row.seen = today;
+            } else if is_closed && is_recent(theirs.seen) && !self.rows.contains_key(&key) {
+                let row = self.row(key);
+                row.einvoice = Some(EInvoice { is_closed: true, ..EInvoice::default() });
+                row.seen = today;
+            }
+        }
+        for (own, credit) in &other.credits {
+            let named = Key { number: credit.number, ..*own };
+            if matches!(credit.source, CreditSource::Note { .. }) && !self.credits.contains_key(own) {
+                let row = self.row(if other.rows.contains_key(&named) { named } else { named.account() });
+                row.is_withdrawn = true;
+                row.seen = today;
+            }
+        }
+    }
+
+    /// Peaks are kept by the month, so there are few.
+    fn note_peak(&mut self, today: Day) {
+        let need = self.need(today);
+        self.peaks.retain(|peak| peak.day <= today && today.0 <= peak.day.0.saturating_add(SHAPE_DAYS));
+        match self.peaks.last_mut().filter(|peak| peak.day.0 / 30 == today.0 / 30) {
+            Some(peak) => *peak = peak.max(need),
+            None => self.peaks.push(need),
+        }
+    }
+}
+
+fn hiding_more(one: Padding, other: Padding) -> Padding {
+    Padding {
+        min_slots_a_side: one.min_slots_a_side.max(other.min_slots_a_side),
+        hide_partners: one.hide_partners || other.hide_partners,
+    }
+}
+
+impl Choices {
+    /// With the limits of `other` where those end an invoice's part sooner, or tell partners less.
+    fn at_least_as_strict_as(self, other: Self) -> Self {
+        Self {
+            stands_days: self.stands_days.into_iter().chain(other.stands_days).min(),
+            days_before_paying: self.days_before_paying.max(other.days_before_paying),
+            tells_partners: self.tells_partners && other.tells_partners,
+        }
+    }
+}

@@ -1,0 +1,267 @@
+//! What a firm can ask of its sheet, and why that may be rejected.
+
+use gridlock_book::{
+    Day, FirmTag, Invoice, Padding, ReferenceTag, Side, normalise_firm_id, normalise_number,
+};
+use gridlock_protocol::RunId;
+use serde::{Deserialize, Serialize};
+
+use super::{Key, Moment, Sheet};
+use crate::Choices;
+
+/// One command's wish.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Change {
+    /// What the firm's files say.
+    Files(Files),
+    /// Keep these invoices out, whatever files say.
+    Withdraw(Which),
+    /// Lift withdrawals, reopen e-invoices, or forget a credit note that is named by its own number.
+    Undo(Which),
+    /// Say when invoices will be paid, or take that back.
+    PayDay(Which, Option<Day>),
+    /// See [`Choices`].
+    Choose(Choosing),
+    /// See [`Padding`].
+    Pad(Padding),
+    /// All that a folder of release f74d5809 held.
+    Migrate(Box<Sheet>),
+}
+
+/// A change in its turn.
+#[derive(Clone)]
+pub struct Queued {
+    /// The change.
+    pub change: Change,
+    /// Its command has failed, and another computer has saved a book since. Unless it is files, it may then only restrict.
+    pub is_overtaken: bool,
+}
+
+impl From<Change> for Queued {
+    fn from(change: Change) -> Self {
+        Self { change, is_overtaken: false }
+    }
+}
+
+/// How many invoices a change has named, or why it was left out.
+pub type Outcome = Result<usize, Rejection>;
+
+/// Some invoices.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Which {
+    /// Every one.
+    All,
+    /// Those with one firm, as far as they have this number and side. A number must name only one.
+    With {
+        /// The firm.
+        partner: FirmTag,
+        /// See [`Key::number`].
+        number: Option<u64>,
+        /// The side.
+        side: Option<Side>,
+    },
+    /// Just these.
+    These(std::collections::BTreeSet<Key>),
+}
+
+impl Which {
+    /// [`Self::With`], as a person spells it.
+    pub fn with(partner: &str, number: Option<&str>, side: Option<Side>) -> Self {
+        let number = number.map(|number| ReferenceTag::of(&normalise_number(number)).0);
+        Self::With { partner: FirmTag::of(&normalise_firm_id(partner)), number, side }
+    }
+
+    /// One invoice.
+    pub fn only(key: Key) -> Self {
+        Self::These([key].into())
+    }
+
+    pub(super) fn names(&self, key: &Key) -> bool {
+        match self {
+            Self::All => true,
+            Self::With { partner, number, side } => {
+                *partner == key.partner
+                    && number.is_none_or(|it| it == key.number)
+                    && side.is_none_or(|it| it == key.side)
+            }
+            Self::These(keys) => keys.contains(key),
+        }
+    }
+
+    pub(super) fn is_by_number(&self) -> bool {
+        matches!(self, Self::These(_) | Self::With { number: Some(_), .. })
+    }
+}
+
+/// New [`Choices`]. What is `None` stays as it is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Choosing {
+    /// See [`Choices::stands_days`].
+    pub stands_days: Option<Option<u16>>,
+    /// See [`Choices::days_before_paying`].
+    pub days_before_paying: Option<Option<u16>>,
+    /// See [`Choices::tells_partners`].
+    pub tells_partners: Option<bool>,
+}
+
+impl Choosing {
+    /// The choices that result.
+    pub fn over(self, old: Choices) -> Choices {
+        Choices {
+            stands_days: self.stands_days.unwrap_or(old.stands_days),
+            days_before_paying: self.days_before_paying.unwrap_or(old.days_before_paying),
+            tells_partners: self.tells_partners.unwrap_or(old.tells_partners),
+        }
+    }
+}
+
+impl From<Choices> for Choosing {
+    fn from(Choices { stands_days, days_before_paying, tells_partners }: Choices) -> Self {
+        Self {
+            stands_days: Some(stands_days),
+            days_before_paying: Some(days_before_paying),
+            tells_partners: Some(tells_partners),
+        }
+    }
+}
+
+/// The files of one sending, read.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Files {
+    /// Who gave them.
+    pub sender: Sender,
+    /// When.
+    pub given: Moment,
+    /// What they stand for.
+    pub extent: Extent,
+    /// The last run whose setoffs the exports show, if a person or a row says so.
+    pub booked: Option<RunId>,
+    /// A person says that the exports are up to date, so they are dated `given`.
+    pub is_as_stated: bool,
+    /// Lists of open items. No number is in two of them.
+    pub exports: Vec<Export>,
+    /// As issued.
+    pub einvoices: Vec<Invoice>,
+    /// E-invoices that take others back.
+    pub notes: Vec<Note>,
+    /// The invoices that a row shows as paid or cancelled.
+    pub closed: Vec<Key>,
+}
+
+/// Who gives files.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Sender {
+    /// Somebody who says that these invoices are open.
+    #[default]
+    Person,
+    /// A program that finds them in a folder.
+    Watch,
+}
+
+/// What files stand for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Extent {
+    /// All that is open.
+    #[default]
+    Whole,
+    /// The same, but an e-invoice could not be read. It may be a credit note, so no new invoice is taken.
+    Damaged,
+    /// Only their own invoices.
+    Addition,
+}
+
+/// One list of open items.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Export {
+    /// What to call it.
+    pub name: String,
+    /// A hash of its contents and its time. An export with a known one is *untouched*.
+    pub id: u64,
+    /// Its time of writing, or the end of an earlier day that is printed in it.
+    pub written: Moment,
+    /// What is open.
+    pub invoices: Vec<Invoice>,
+    /// Its unallocated credits and payments on account, by their own numbers.
+    pub credits: Vec<(Key, u64)>,
+}
+
+/// An e-invoice that takes back all or part of others.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Note {
+    /// Its own number, on the side of those others.
+    pub key: Key,
+    /// Their [numbers](Key::number), if it gives any.
+    pub names: Vec<u64>,
+    /// What it does.
+    pub kind: NoteKind,
+}
+
+/// What a [`Note`] does.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum NoteKind {
+    /// It lowers the account by so many cents.
+    Credit(u64),
+    /// It was issued on this day in their place, and is not offered itself.
+    Correction(Option<Day>),
+    /// It is among the e-invoices, and may bill their debt again.
+    Replacement,
+}
+
+/// Why a change was left out.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Rejection {
+    /// An export is older than what the sheet knows, is too old to count, or is dated ahead.
+    #[error(
+        "{name} {why}, so it may list invoices that have been paid. Export your open invoices again, or say that it \
+         is up to date (--as-stated)"
+    )]
+    OldFiles {
+        /// The file.
+        name: String,
+        /// What is wrong with its date.
+        why: &'static str,
+    },
+    /// What is booked must be said.
+    #[error(
+        "some of these invoices have been set off, most recently in run {0}. Say up to which run your accounts show \
+         the setoffs: `--booked-through {0}` for all, `--booked-through 0` for none"
+    )]
+    SayWhatIsBooked(RunId),
+    /// What is said to be booked lies ahead.
+    #[error("amounts cannot show the setoffs of run {0}, which has not been published")]
+    NotPublished(RunId),
+    /// An addition needs a whole list that still counts.
+    #[error(
+        "your last whole list no longer counts, so nothing can be added to it. Send all your open invoices again"
+    )]
+    NothingToAddTo,
+    /// No invoice has that name.
+    #[error("no such invoice is listed")]
+    NoSuchInvoice,
+    /// None that has it is withdrawn or closed.
+    #[error("no such invoice is withdrawn or closed")]
+    NothingToUndo,
+    /// A bill and an invoice have it.
+    #[error(
+        "both you and that firm have issued an invoice with this number. Give --side payable or --side receivable"
+    )]
+    WhichSide,
+    /// See [`Queued::is_overtaken`].
+    #[error("another computer has saved a book since this change was made. Repeat it, if you still mean it")]
+    Overtaken,
+}
+
+impl Rejection {
+    /// A name for programs, which stays the same when the message is reworded.
+    pub fn code(&self) -> &'static str {
+        match self {
+            Self::OldFiles { .. } => "old_files",
+            Self::SayWhatIsBooked(_) => "say_what_is_booked",
+            Self::NotPublished(_) => "not_published",
+            Self::NothingToAddTo => "book_expired",
+            Self::NoSuchInvoice | Self::NothingToUndo => "no_such_invoice",
+            Self::WhichSide => "which_side",
+            Self::Overtaken => "overtaken",
+        }
+    }
+}

@@ -1,0 +1,148 @@
+//! E-invoices. They show no setoff and no payment, so their amounts only fall, and one whose file has gone counts as paid.
+
+use std::collections::{BTreeMap, HashSet};
+
+use gridlock_book::Day;
+
+use super::{
+    Credit, CreditSource, EInvoice, Extent, Facts, Files, Key, Note, NoteKind, Sender, Sheet,
+    sheet::parse_day,
+};
+
+pub(super) fn read(sheet: &mut Sheet, files: &Files, left_the_ledger: &HashSet<Key>, facts: &Facts) {
+    let today = files.given.day;
+    let is_whole = files.extent != Extent::Addition;
+    let mut present = HashSet::new();
+    for invoice in &files.einvoices {
+        let key = Key::of(invoice);
+        let fresh_start = sheet.fresh_start;
+        let row = sheet.row(key);
+        let is_new = row.einvoice.is_none();
+        let einvoice =
+            row.einvoice.get_or_insert(EInvoice { cents: invoice.amount_cents, ..EInvoice::default() });
+        if files.sender == Sender::Person && einvoice.is_reopened {
+            *einvoice =
+                EInvoice { cents: invoice.amount_cents, is_closed: false, is_reopened: false, ..*einvoice };
+        }
+        einvoice.cents = einvoice.cents.min(invoice.amount_cents);
+        row.seen = row.seen.max(today);
+        present.insert(key);
+        if row.exported.is_some_and(|it| it.cents > 0) {
+            continue;
+        }
+        row.invoice = Some(invoice.clone());
+        if files.sender == Sender::Person {
+            row.dated = Some(today);
+        } else if is_new {
+            // The issuer's day may begin sooner than the charter's.
+            let is_credible =
+                |&issued: &Day| Some(issued) > fresh_start && issued.0 <= today.0.saturating_add(1);
+            row.dated = parse_day(&invoice.issued).filter(is_credible).map(|issued| issued.min(today));
+        }
+    }
+
+    for credit in sheet.credits.values_mut().filter(|_| is_whole) {
+        if let CreditSource::Note { is_in_files, .. } = &mut credit.source {
+            *is_in_files = false;
+        }
+    }
+    let mut closing = Vec::from_iter(files.closed.iter().chain(left_the_ledger).copied());
+    let corrections = files.notes.iter().filter(|note| matches!(note.kind, NoteKind::Correction(_)));
+    let corrections = HashSet::from_iter(corrections.map(|note| note.key));
+    for note in &files.notes {
+        closing.extend(read_note(sheet, note, &corrections, today));
+    }
+    for (&key, row) in &mut sheet.rows {
+        if is_whole && row.einvoice.is_some() && !present.contains(&key) {
+            closing.push(key);
+            row.invoice.take_if(|_| row.exported.is_none());
+        }
+    }
+    let credits = sheet.credits_by_number(|_, source| matches!(source, CreditSource::Note { .. }));
+    closing.iter().for_each(|key| close(sheet, key, &credits, facts));
+    for key in files.closed.iter().filter(|key| !present.contains(key)) {
+        sheet.rows.entry(*key).and_modify(|row| _ = row.invoice.take_if(|_| row.exported.is_none()));
+    }
+}
+
+/// Gives the e-invoices that it closes.
+fn read_note(sheet: &mut Sheet, note: &Note, corrections: &HashSet<Key>, today: Day) -> Vec<Key> {
+    let named = |own: Key| note.names.iter().map(move |&number| Key { number, ..own });
+    let is_known = |own| named(own).any(|key| sheet.rows.contains_key(&key) || corrections.contains(&key));
+    // A buyer who writes a note may well appear in it as the seller. Only what it names can tell.
+    let swapped = note.key.on_the_other_side();
+    let (sides, is_astray) = match (is_known(note.key), is_known(swapped)) {
+        (true, _) => (vec![note.key], false),
+        (false, true) => (vec![swapped], false),
+        (false, false) => (vec![note.key, swapped], true),
+    };
+    let mut closing = Vec::new();
+    if let NoteKind::Credit(_) = note.kind {
+        let is_a_guess = |it: &Credit| matches!(it.source, CreditSource::Note { is_swapped: true, .. });
+        if sheet.credits.get(&swapped).is_some_and(is_a_guess) {
+            sheet.credits.remove(&swapped);
+        }
+    }
+    for own in sides {
+        match note.kind {
+            NoteKind::Credit(cents) => {
+                let number = if let [only] = note.names[..] { only } else { own.number };
+                let source = CreditSource::Note {
+                    seen: today,
+                    is_in_files: true,
+                    is_swapped: is_astray && own == swapped,
+                };
+                let cents = sheet.credits.get(&own).map_or(cents, |old| old.cents.max(cents));
+                sheet.credits.insert(own, Credit { number, cents, source });
+                sheet.rows.entry(Key { number, ..own }).and_modify(|row| row.seen = row.seen.max(today));
+            }
+            NoteKind::Correction(issued) => {
+                if is_astray && !note.names.is_empty() {
+                    let account = sheet.rows.range(Key { number: 0, ..own }..own.account());
+                    let earlier = account.filter(|(_, row)| issued.is_none() || row.issued() <= issued);
+                    closing.extend(earlier.map(|(&key, _)| key));
+                }
+                for key in named(own).chain([own]) {
+                    mark(sheet, key, today);
+                    closing.push(key);
+                }
+            }
+            NoteKind::Replacement => {
+                // Nothing of them counts as paid, so their setoffs lower the account in which the new one stands.
+                for key in named(own).filter(|&key| key != note.key && own == note.key) {
+                    let einvoice = mark(sheet, key, today);
+                    *einvoice = EInvoice { cents: 0, is_closed: true, is_reopened: false, ..*einvoice };
+                }
+            }
+        }
+    }
+    closing
+}
+
+/// The e-invoice of this number. One that has not come yet is known by then, and can only fall.
+fn mark(sheet: &mut Sheet, key: Key, today: Day) -> &mut EInvoice {
+    let row = sheet.row(key);
+    row.seen = row.seen.max(today);
+    row.einvoice.get_or_insert(EInvoice { cents: u64::MAX, ..EInvoice::default() })
+}
+
+/// What is left counts as paid. So a later setoff or credit takes the line below zero.
+fn close(sheet: &mut Sheet, key: &Key, credits: &BTreeMap<Key, u64>, facts: &Facts) {
+    let Some(einvoice) = sheet.rows.get_mut(key).and_then(|row| row.einvoice.as_mut()) else { return };
+    let set_off = einvoice.set_off_cents.saturating_add(facts.cents_after(einvoice.basis, key));
+    einvoice.cents = einvoice.cents.min(set_off.saturating_add(credits.get(key).copied().unwrap_or(0)));
+    einvoice.is_closed = true;
+}
+
+/// Takes each new setoff into the sheet, so that a later folder needs no old statement.
+pub(super) fn count_setoffs(sheet: &mut Sheet, facts: &Facts) {
+    for (key, row) in &mut sheet.rows {
+        if row.unknown_run(facts).is_none()
+            && let Some(einvoice) = &mut row.einvoice
+        {
+            einvoice.set_off_cents =
+                einvoice.set_off_cents.saturating_add(facts.cents_after(einvoice.basis, key));
+            einvoice.basis = einvoice.basis.max(facts.published);
+        }
+    }
+}

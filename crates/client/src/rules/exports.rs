@@ -1,0 +1,168 @@
+//! Lists of open items. A newer one replaces the last, and no other is taken.
+
+use std::collections::{HashMap, HashSet};
+
+use gridlock_book::Side;
+use gridlock_protocol::RunId;
+
+use super::{
+    Credit, CreditSource, Export, ExportFile, Exported, Extent, Facts, Files, Key, Moment, OFFER_DAYS,
+    Rejection, Sender, Sheet, booked,
+};
+
+/// A file server's clock may be so far ahead of this machine's.
+const CLOCK_SLACK_MS: u64 = 5 * 60 * 1000;
+
+impl Files {
+    fn date_of(&self, export: &Export) -> Moment {
+        if self.is_as_stated { self.given } else { export.written.min(self.given) }
+    }
+}
+
+impl Sheet {
+    fn untouched(&self, export: &Export, files: &Files) -> Option<ExportFile> {
+        let is_whole = files.extent != Extent::Addition;
+        self.exports.iter().copied().find(|file| file.id == export.id && is_whole && !files.is_as_stated)
+    }
+}
+
+/// Whether these files may be read.
+pub(super) fn check(sheet: &Sheet, files: &Files, facts: &Facts) -> Result<(), Rejection> {
+    if let Some(run) = files.booked.filter(|&run| run > facts.published) {
+        return Err(Rejection::NotPublished(run));
+    }
+    let has_run_out = |day: gridlock_book::Day| day.0.saturating_add(OFFER_DAYS) < facts.now.day.0;
+    if files.extent == Extent::Addition
+        && (sheet.awaits_files || sheet.exports.iter().any(|it| has_run_out(it.day)))
+    {
+        return Err(Rejection::NothingToAddTo);
+    }
+    let unattended_from_ms = if files.sender == Sender::Watch { sheet.unattended_from_ms } else { 0 };
+    for export in files.exports.iter().filter(|export| sheet.untouched(export, files).is_none()) {
+        let date = files.date_of(export);
+        let why = if !files.is_as_stated && export.written.ms > files.given.ms + CLOCK_SLACK_MS {
+            "is dated ahead"
+        } else if has_run_out(date.day) {
+            "is over 30 days old"
+        } else if date.ms < sheet.newest_ms.max(unattended_from_ms) {
+            "is older than what your book already knows"
+        } else {
+            continue;
+        };
+        return Err(Rejection::OldFiles { name: export.name.clone(), why });
+    }
+    if files.booked.is_none() && files.sender == Sender::Person && !facts.setoffs.is_empty() {
+        let invoices = files.exports.iter().flat_map(|export| &export.invoices);
+        let last_runs = invoices.filter_map(|it| Some(facts.setoffs.get(&Key::of(it))?.last()?.run));
+        return last_runs.max().map_or(Ok(()), |run| Err(Rejection::SayWhatIsBooked(run)));
+    }
+    Ok(())
+}
+
+/// Takes the exports out of `files` and into the sheet. Gives the numbers that the ledger no longer has.
+pub(super) fn read(sheet: &mut Sheet, files: &mut Files, facts: &Facts) -> HashSet<Key> {
+    let exports = std::mem::take(&mut files.exports);
+    let has_exports = !exports.is_empty();
+    let is_addition = files.extent == Extent::Addition;
+    let stated = files.booked.unwrap_or(sheet.booked);
+    let mut open = HashSet::new();
+    let mut kept = HashSet::new();
+    let mut read = Vec::new();
+    let mut credits = HashMap::<Key, Credit>::new();
+    for export in exports {
+        let date = files.date_of(&export);
+        let untouched = sheet.untouched(&export, files);
+        // An untouched file is no news. But a person may have learnt to read more of it, or may say what it shows.
+        let is_read_again = files.sender == Sender::Person && date.ms >= sheet.amended_ms;
+        if let Some(file) = untouched.filter(|_| !is_read_again) {
+            let is_its_own =
+                |key: &Key| sheet.rows.get(key).and_then(|row| row.exported?.file) == Some(file.id);
+            open.extend(export.invoices.iter().map(Key::of).filter(is_its_own));
+            kept.insert(file.id);
+            read.push(file);
+            continue;
+        }
+        let known = sheet.exports.iter().find(|file| file.id == export.id);
+        let latest_basis =
+            known.filter(|_| !files.is_as_stated).map_or(facts.published, |file| file.latest_basis);
+        let has_side = |side| {
+            export.invoices.iter().any(|it| it.side == side)
+                || export.credits.iter().any(|it| it.0.side == side)
+        };
+        let file = ExportFile {
+            id: export.id,
+            day: untouched.map_or(date.day, |file| file.day),
+            basis: stated.min(latest_basis),
+            latest_basis,
+            sides: Side::BOTH.map(has_side),
+        };
+        let source = (!is_addition).then_some(file.id);
+        for invoice in export.invoices {
+            let key = Key::of(&invoice);
+            let row = sheet.row(key);
+            // What an addition changes stays with the export that had it, so that this does not change it back.
+            let source = source.or(row.exported.and_then(|old| old.file));
+            row.exported = Some(Exported { cents: invoice.amount_cents, basis: file.basis, file: source });
+            row.invoice = Some(invoice);
+            row.dated = Some(file.day);
+            row.seen = row.seen.max(file.day);
+            open.insert(key);
+        }
+        for (key, cents) in export.credits {
+            let none = Credit { number: key.number, cents: 0, source: CreditSource::Ledger(source) };
+            let credit = credits.entry(key).or_insert(none);
+            credit.cents = credit.cents.saturating_add(cents);
+        }
+        if untouched.is_none() {
+            sheet.newest_ms = sheet.newest_ms.max(date.ms);
+        }
+        if is_addition {
+            sheet.amended_ms = sheet.amended_ms.max(files.given.ms);
+        }
+        read.push(file);
+    }
+
+    let mut gone = HashSet::new();
+    if is_addition {
+        close(sheet, &files.closed, stated);
+    } else {
+        for (key, row) in sheet.rows.iter_mut().filter(|(key, _)| !open.contains(key)) {
+            if row.exported.take().is_some() {
+                row.invoice = None;
+                gone.insert(*key);
+            }
+        }
+        sheet.credits.retain(|_, credit| match credit.source {
+            CreditSource::Ledger(file) => file.map_or(!kept.is_empty(), |id| kept.contains(&id)),
+            CreditSource::Note { .. } => true,
+        });
+        sheet.exports = read;
+    }
+    for (key, credit) in credits {
+        // A credit note that the ledger has too counts once, and under the number that it names.
+        let is_a_note =
+            |old: &Credit| matches!(old.source, CreditSource::Note { .. }) && old.cents >= credit.cents;
+        if !(sheet.credits.get(&key).is_some_and(is_a_note) && files.notes.iter().any(|note| note.key == key))
+        {
+            sheet.credits.insert(key, credit);
+        }
+    }
+    if has_exports {
+        sheet.booked = if is_addition { stated.max(sheet.booked) } else { stated };
+        booked::weigh_the_amounts(sheet, facts, files.booked.is_none());
+    } else {
+        // The firm has gone over to e-invoices, which says nothing of payments.
+        gone.clear();
+    }
+    gone
+}
+
+fn close(sheet: &mut Sheet, closed: &[Key], basis: RunId) {
+    for key in closed {
+        let Some(row) = sheet.rows.get_mut(key) else { continue };
+        if let Some(exported) = &mut row.exported {
+            *exported = Exported { cents: 0, basis, ..*exported };
+            row.invoice = None;
+        }
+    }
+}

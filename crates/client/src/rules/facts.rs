@@ -1,0 +1,84 @@
+//! What the servers have signed, as far as one folder has it, and the time.
+
+use std::collections::{BTreeMap, HashMap};
+
+use gridlock_book::Day;
+use gridlock_protocol::RunId;
+use serde::{Deserialize, Serialize};
+
+use super::Key;
+
+/// A point in time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Moment {
+    /// Milliseconds since 1970.
+    pub ms: u64,
+    /// Its date in the charter's time zone.
+    pub day: Day,
+}
+
+/// All that the rules know beside the sheet. Run 0 stands for none.
+#[derive(Clone)]
+pub struct Facts {
+    /// By this machine's clock.
+    pub now: Moment,
+    /// The latest published run.
+    pub published: RunId,
+    /// Each number's setoffs, oldest first. Those up to [`Sheet::needs_runs_after`](super::Sheet::needs_runs_after) may be left out.
+    pub setoffs: BTreeMap<Key, Vec<Setoff>>,
+    /// The last run whose statement is erased or unreadable.
+    pub missing: Option<Missing>,
+    /// The most that the runs in progress can set off on each number, unless one of their books is not here.
+    pub at_stake: Option<HashMap<Key, u64>>,
+    /// The newest book has expired or was ended, so the firm may have paid its invoices without a word.
+    pub has_lapsed: bool,
+}
+
+/// One line of a statement.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Setoff {
+    /// For a sum of erased statements, the last of them.
+    pub run: RunId,
+    /// What was set off.
+    pub cents: u64,
+    /// What that left.
+    pub left_cents: u64,
+    /// The invoice's date of issue at the time.
+    pub issued: Option<Day>,
+}
+
+/// A run that may have set off anything.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Missing {
+    /// The run.
+    pub run: RunId,
+    /// Its date, or a later one.
+    pub day: Day,
+}
+
+impl Facts {
+    /// Those of a firm that has had no setoff, with no run in progress.
+    pub fn at(now: Moment) -> Self {
+        Self {
+            now,
+            published: RunId(0),
+            setoffs: BTreeMap::new(),
+            missing: None,
+            at_stake: Some(HashMap::new()),
+            has_lapsed: false,
+        }
+    }
+
+    pub(super) fn setoffs_after(&self, run: RunId, key: &Key) -> &[Setoff] {
+        let all = self.setoffs.get(key).map_or(&[][..], Vec::as_slice);
+        &all[all.partition_point(|setoff| setoff.run <= run)..]
+    }
+
+    pub(crate) fn cents_after(&self, run: RunId, key: &Key) -> u64 {
+        self.setoffs_after(run, key).iter().fold(0, |sum, setoff| setoff.cents.saturating_add(sum))
+    }
+
+    pub(super) fn missing_after(&self, run: RunId) -> Option<Missing> {
+        self.missing.filter(|missing| missing.run > run)
+    }
+}

@@ -1,0 +1,45 @@
+//! What a firm offers. It does no I/O and reads no clock, and no program has a rule beside these.
+//!
+//! Every sending is:
+//!
+//! ```text
+//! sheet = apply(the newest book's sheet, the queue, facts)
+//! book  = offer(sheet, facts)
+//! ```
+//!
+//! | Invariant | |
+//! |---|---|
+//! | One copy | The firm's whole state, its [`Sheet`], is in its newest book. |
+//! | Time runs forward | An offer counts from its file's date. Only newer files bring an invoice back. |
+//! | The account bounds the offer | For each partner and side, offers and runs in progress never exceed the balance less unbooked setoffs. |
+//! | Marks outlast files | No file lifts a withdrawal. A mark ends [`OFFER_DAYS`] after the last file that had its invoice. |
+//! | Ignorance offers nothing | What cannot be known is left out and explained. |
+//!
+//! `journal/a-book-without-a-list.md` has the reasons.
+
+mod apply;
+mod booked;
+mod change;
+mod einvoices;
+mod exports;
+mod facts;
+mod offer;
+mod sheet;
+
+pub(crate) use self::sheet::parse_day;
+pub use self::{
+    apply::{apply, start_afresh},
+    change::{
+        Change, Choosing, Export, Extent, Files, Note, NoteKind, Outcome, Queued, Rejection, Sender, Which,
+    },
+    facts::{Facts, Missing, Moment, Setoff},
+    offer::{Offer, Offered, Reason, Refund, offer},
+    sheet::{Credit, CreditSource, EInvoice, ExportFile, Exported, Key, Peak, Row, Sheet},
+};
+
+/// For so many days from its date a file counts.
+pub const OFFER_DAYS: u16 = 30;
+/// For so many runs after a setoff an invoice offers no more than that left. Servers keep statements for as long.
+pub const REMAINDER_RUNS: u64 = 35;
+/// For so many days a book's shape has room for all that it once held.
+pub const SHAPE_DAYS: u16 = 90;

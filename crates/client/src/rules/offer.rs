@@ -1,0 +1,269 @@
+//! From a sheet to the amounts of a book, account by account.
+//!
+//! 1. A number's *line* is its amount, less its credits and the setoffs that the amount does not show. A number that
+//!    has left the ledger has amount 0.
+//! 2. Its *spare* is its line, less the most that runs in progress can set off on it.
+//! 3. It offers its line, but no more than its last setoff left, while that is unbooked or recent.
+//! 4. An exported row whose setoff may or may not be booked sits out if its line is below that remainder.
+//! 5. Negative spares add up to the *shortfall*. Whole invoices are left out until their spares cover it.
+//! 6. If the lines add up to less than zero, that is a refund.
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+};
+
+use gridlock_book::{Day, FirmTag, MAX_AMOUNT_CENTS, Side};
+use gridlock_protocol::RunId;
+use serde::{Deserialize, Serialize};
+
+use super::{CreditSource, Facts, Key, REMAINDER_RUNS, Row, Sheet, booked};
+
+/// What a sheet brings to a book.
+#[derive(Clone, Debug, Default)]
+pub struct Offer {
+    /// One for each row that has an invoice.
+    pub invoices: BTreeMap<Key, Offered>,
+    /// The accounts that are below zero. Those that a missing statement may concern are left out.
+    pub refunds: Vec<Refund>,
+}
+
+/// What one invoice brings.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Offered {
+    /// The amount in its slot.
+    pub cents: u64,
+    /// It is in no run with a later date.
+    pub last_day: Day,
+    /// Why it offers less than is open, and the run that this concerns, or 0.
+    pub held_back: Option<(Reason, RunId)>,
+}
+
+/// Why an invoice is held back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Reason {
+    /// A person has withdrawn it, or may have.
+    Withdrawn,
+    /// It is an e-invoice that counts as paid.
+    Closed,
+    /// It may have been paid since its file was written.
+    AwaitsFiles,
+    /// Its amount has fallen, by a payment or by a setoff that is not known to be booked.
+    MayBeBooked,
+    /// Its amount is above what its last setoff left. It offers that remainder.
+    Raised,
+    /// Credits, or setoffs on other numbers, leave too little in its account.
+    Shortfall,
+    /// A statement that is not booked is erased or unreadable.
+    MissingStatement,
+    /// A run is in progress with a book that is not here.
+    MissingBook,
+}
+
+/// More was settled in an account than was owed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Refund {
+    /// Among payables the firm gets it, and among receivables the firm owes it.
+    pub side: Side,
+    /// The other firm.
+    pub partner: FirmTag,
+    /// How much.
+    pub cents: u64,
+    /// The runs that were taken as unbooked. If they are booked after all, the refund is less.
+    pub unbooked_runs: BTreeSet<RunId>,
+}
+
+/// One number of an account.
+struct Line<'a> {
+    key: Key,
+    row: Option<&'a Row>,
+    cents: i128,
+    /// The same without the credit notes that may not be meant, or that the ledger may show already.
+    sure_cents: i128,
+    spare_cents: i128,
+    /// The ledger's basis, if it speaks for this number.
+    basis: Option<RunId>,
+    /// The run whose statement it lacks.
+    missing: Option<RunId>,
+}
+
+/// What the lines of all accounts are made from.
+struct Reckoning<'a> {
+    sheet: &'a Sheet,
+    facts: &'a Facts,
+    has_a_ledger: bool,
+    bases: [RunId; 2],
+    credits: BTreeMap<Key, u64>,
+    sure_credits: BTreeMap<Key, u64>,
+    denied_runs: BTreeSet<RunId>,
+}
+
+/// Decides what is offered.
+pub fn offer(sheet: &Sheet, facts: &Facts) -> Offer {
+    let reckoning = Reckoning::of(sheet, facts);
+    let mut keys = Vec::from_iter(sheet.rows.keys().chain(reckoning.credits.keys()).copied());
+    if reckoning.has_a_ledger {
+        keys.extend(facts.setoffs.keys().chain(facts.at_stake.iter().flat_map(|it| it.keys())));
+    }
+    keys.sort();
+    keys.dedup();
+    let mut offer = Offer::default();
+    for account in keys.chunk_by(|a, b| a.account() == b.account()) {
+        let lines = Vec::from_iter(account.iter().map(|&key| reckoning.line(key)));
+        offer.invoices.extend(reckoning.offer_account(&lines));
+        offer.refunds.extend(reckoning.refund(&lines));
+    }
+    offer
+}
+
+impl<'a> Reckoning<'a> {
+    fn of(sheet: &'a Sheet, facts: &'a Facts) -> Self {
+        let has_a_ledger = sheet.has_a_ledger();
+        // Where the ledger speaks for a number, it does so for credit notes whose files have gone too.
+        let is_the_ledgers = |key: &Key| {
+            let is_an_einvoice = |row: &Row| row.einvoice.is_some() && row.exported.is_none();
+            has_a_ledger && !sheet.rows.get(key).is_some_and(is_an_einvoice)
+        };
+        let has_einvoices = |key: &Key| {
+            let mut account = sheet.rows.range(Key { number: 0, ..*key }..key.account());
+            account.any(|(_, row)| row.invoice.is_some() && row.exported.is_none())
+        };
+        let credits = sheet.credits_by_number(|key, source| match source {
+            CreditSource::Ledger(_) => true,
+            CreditSource::Note { is_in_files, .. } => {
+                is_in_files || !is_the_ledgers(key) || has_einvoices(key)
+            }
+        });
+        let sure_credits = sheet.credits_by_number(|key, source| match source {
+            CreditSource::Ledger(_) => true,
+            CreditSource::Note { is_swapped, .. } => !is_swapped && !is_the_ledgers(key),
+        });
+        Self {
+            sheet,
+            facts,
+            has_a_ledger,
+            bases: Side::BOTH.map(|side| sheet.basis_of(side)),
+            credits,
+            sure_credits,
+            denied_runs: booked::denied_runs(sheet, facts),
+        }
+    }
+
+    fn line(&self, key: Key) -> Line<'a> {
+        let Self { sheet, facts, .. } = self;
+        let row = sheet.rows.get(&key);
+        let less_setoffs = |cents: u64, basis| i128::from(cents) - i128::from(facts.cents_after(basis, &key));
+        let exported = row.and_then(|row| row.exported);
+        // An open row of the ledger takes the place of an e-invoice that has gone.
+        let einvoice = row.and_then(|row| row.einvoice).filter(|it| !it.is_closed || exported.is_none());
+        let absent = (self.has_a_ledger && einvoice.is_none()).then_some((0, self.bases[key.side as usize]));
+        let in_ledger = exported.map(|it| (it.cents, it.basis)).or(absent);
+        let unknown_run = row.filter(|_| einvoice.is_some()).and_then(|row| row.unknown_run(facts));
+
+        let by_ledger = in_ledger.map(|(cents, basis)| less_setoffs(cents, basis));
+        let by_einvoice = einvoice.map(|it| less_setoffs(it.cents, it.basis) - i128::from(it.set_off_cents));
+        let by_einvoice = match unknown_run {
+            Some(_) if by_ledger.is_some() => None,
+            Some(_) => by_einvoice.map(|cents| cents.min(0)),
+            None => by_einvoice,
+        };
+        let gross = by_ledger.into_iter().chain(by_einvoice).min().unwrap_or(0);
+        let credit = |credits: &BTreeMap<Key, u64>| i128::from(credits.get(&key).copied().unwrap_or(0));
+        let at_stake = facts.at_stake.as_ref().and_then(|it| it.get(&key)).copied().unwrap_or(0);
+        let basis = in_ledger.map(|(_, basis)| basis);
+        let missing = match basis {
+            Some(basis) => facts.missing_after(basis.min(self.bases[key.side as usize])),
+            None => unknown_run,
+        };
+        Line {
+            key,
+            row,
+            cents: gross - credit(&self.credits),
+            sure_cents: gross - credit(&self.sure_credits),
+            spare_cents: gross - credit(&self.credits) - i128::from(at_stake),
+            basis,
+            missing: missing.map(|it| it.run),
+        }
+    }
+
+    /// What a number would offer if it were alone in its account.
+    fn offer_line(&self, line: &Line, row: &Row) -> Offered {
+        let facts = self.facts;
+        let last_day = self.sheet.choices.last_day(row);
+        let held_back = |reason, run| Offered { cents: 0, last_day: Day(0), held_back: Some((reason, run)) };
+        let recent = RunId(facts.published.0.saturating_sub(REMAINDER_RUNS));
+        let last =
+            facts.setoffs_after(line.basis.map_or(recent, |basis| basis.min(recent)), &line.key).last();
+        let cents = line.cents.clamp(0, MAX_AMOUNT_CENTS.into()) as u64;
+        let is_in_doubt =
+            |run| line.basis.is_some_and(|basis| run > basis || self.denied_runs.contains(&run));
+
+        if row.is_withdrawn {
+            return held_back(Reason::Withdrawn, RunId(0));
+        }
+        if row.exported.is_none() && row.einvoice.is_some_and(|it| it.is_closed && !it.is_reopened) {
+            return held_back(Reason::Closed, RunId(0));
+        }
+        if let Some(run) = line.missing {
+            return held_back(Reason::MissingStatement, run);
+        }
+        if facts.at_stake.is_none() {
+            return held_back(Reason::MissingBook, facts.published.next());
+        }
+        let Some(last_day) = last_day else { return held_back(Reason::AwaitsFiles, RunId(0)) };
+        match last {
+            Some(last) if cents < last.left_cents && is_in_doubt(last.run) => {
+                held_back(Reason::MayBeBooked, last.run)
+            }
+            Some(last) if cents > last.left_cents => {
+                Offered { cents: last.left_cents, last_day, held_back: Some((Reason::Raised, last.run)) }
+            }
+            _ => Offered { cents, last_day, held_back: None },
+        }
+    }
+
+    fn offer_account(&self, lines: &[Line]) -> Vec<(Key, Offered)> {
+        let listed =
+            lines.iter().filter_map(|line| Some((line, line.row.filter(|row| row.invoice.is_some())?)));
+        let mut offers = Vec::from_iter(listed.map(|(line, row)| (line, row, self.offer_line(line, row))));
+        let short = || lines.iter().filter(|line| line.spare_cents < 0);
+        let mut shortfall: i128 = short().map(|line| -line.spare_cents).sum();
+        if shortfall > 0 {
+            let run = short().map(|line| self.cause(line)).max().unwrap_or_default();
+            // What drops out sooner may then be paid, and would cover nothing.
+            offers.sort_by_cached_key(|(_, row, offered)| Reverse((offered.last_day, row.issued())));
+            for (line, _, offered) in &mut offers {
+                if shortfall > 0 && offered.cents > 0 {
+                    *offered =
+                        Offered { cents: 0, last_day: Day(0), held_back: Some((Reason::Shortfall, run)) };
+                    shortfall -= line.spare_cents.max(0);
+                }
+            }
+        }
+        offers.into_iter().map(|(line, _, offered)| (line.key, offered)).collect()
+    }
+
+    /// The run that leaves a line short, or 0 if only credits do.
+    fn cause(&self, line: &Line) -> RunId {
+        if line.spare_cents < line.cents {
+            return self.facts.published.next();
+        }
+        let unbooked = self.facts.setoffs_after(line.basis.unwrap_or_default(), &line.key);
+        unbooked.last().map(|setoff| setoff.run).unwrap_or_default()
+    }
+
+    fn refund(&self, lines: &[Line]) -> Option<Refund> {
+        let balance: i128 = lines.iter().map(|line| line.sure_cents).sum();
+        if balance >= 0 || lines.iter().any(|line| line.missing.is_some()) {
+            return None;
+        }
+        let unbooked = lines.iter().filter_map(|line| Some(self.facts.setoffs_after(line.basis?, &line.key)));
+        Some(Refund {
+            side: lines[0].key.side,
+            partner: lines[0].key.partner,
+            cents: u64::try_from(-balance).unwrap_or(u64::MAX),
+            unbooked_runs: unbooked.flatten().map(|setoff| setoff.run).collect(),
+        })
+    }
+}

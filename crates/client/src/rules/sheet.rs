@@ -1,0 +1,309 @@
+//! All that a firm has to remember. Each book's backup holds it. Run 0 stands for none.
+
+use std::collections::BTreeMap;
+
+use gridlock_book::{Day, Entry, FirmTag, Invoice, Padding, ReferenceTag, Side};
+use gridlock_protocol::{RunId, day_of};
+use serde::{Deserialize, Serialize};
+
+use super::{Facts, Missing, REMAINDER_RUNS};
+use crate::Choices;
+
+/// So many marks take the room of one slot in a backup.
+const MARKS_A_SLOT: usize = 4;
+
+/// What makes two invoices the same one. The amount is no part of it, since it may be corrected.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Key {
+    /// With the partner, it names the *account*.
+    pub side: Side,
+    /// The other firm.
+    pub partner: FirmTag,
+    /// The [tag](ReferenceTag) of its number.
+    pub number: u64,
+}
+
+impl Key {
+    /// No number has this tag.
+    const NO_NUMBER: u64 = u64::MAX;
+
+    /// That of an invoice.
+    pub fn of(invoice: &Invoice) -> Self {
+        Self::from(&invoice.entry())
+    }
+
+    /// Stands for its whole account. While that is withdrawn, the account's new rows arrive withdrawn.
+    pub fn account(self) -> Self {
+        Self { number: Self::NO_NUMBER, ..self }
+    }
+
+    pub(crate) fn entry(self, amount_cents: u64) -> Entry {
+        Entry {
+            side: self.side,
+            counterparty: self.partner,
+            reference: ReferenceTag(self.number),
+            amount_cents,
+        }
+    }
+
+    pub(super) fn on_the_other_side(self) -> Self {
+        Self { side: if self.side == Side::Payable { Side::Receivable } else { Side::Payable }, ..self }
+    }
+}
+
+impl From<&Entry> for Key {
+    fn from(entry: &Entry) -> Self {
+        Self { side: entry.side, partner: entry.counterparty, number: entry.reference.0 }
+    }
+}
+
+/// A firm's whole state.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sheet {
+    /// See [`Choices`].
+    pub choices: Choices,
+    /// See [`Padding`].
+    pub padding: Padding,
+    /// The ledger is known to show the setoffs up to this run.
+    pub booked: RunId,
+    /// No export from before this time is taken.
+    pub newest_ms: u64,
+    /// Nor one from before this, unless a person sends it.
+    pub unattended_from_ms: u64,
+    /// When a row was last changed other than by a whole export. Exports from before then are not read again.
+    pub amended_ms: u64,
+    /// E-invoices that were issued up to this day may have had marks that are lost, so only a person sends them.
+    pub fresh_start: Option<Day>,
+    /// No whole files have come since a fresh start.
+    pub awaits_files: bool,
+    /// The exports that the rows come from.
+    pub exports: Vec<ExportFile>,
+    /// The most room that the sheet has needed in each of the last months.
+    pub peaks: Vec<Peak>,
+    /// Unallocated credits and credit notes, by their own numbers.
+    pub credits: BTreeMap<Key, Credit>,
+    /// The invoices and the marks.
+    #[serde(with = "without_keys")]
+    pub rows: BTreeMap<Key, Row>,
+}
+
+/// What is known of one number. Without its invoice it is a *mark*, which has no slot.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Row {
+    /// As the latest files have it.
+    pub invoice: Option<Invoice>,
+    /// What the ledger says.
+    pub exported: Option<Exported>,
+    /// What its e-invoice says.
+    pub einvoice: Option<EInvoice>,
+    /// The day from which its offer counts. Without one it waits for newer files.
+    pub dated: Option<Day>,
+    /// When a file last had it, or a person last marked it.
+    pub seen: Day,
+    /// Only a person's [`Change::Undo`](super::Change::Undo) lifts this.
+    pub is_withdrawn: bool,
+    /// When it will be paid, if the firm has said so.
+    pub pay_day: Option<Day>,
+}
+
+/// A row of an export.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Exported {
+    /// What is open.
+    pub cents: u64,
+    /// That shows the setoffs up to this run.
+    pub basis: RunId,
+    /// Its [export](ExportFile::id), unless it was only added.
+    pub file: Option<u64>,
+}
+
+/// An e-invoice shows no setoff and no payment, so the sheet takes those off.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EInvoice {
+    /// As issued, less what counts as paid. It only falls.
+    pub cents: u64,
+    /// All its setoffs up to `basis`.
+    pub set_off_cents: u64,
+    /// The last run that has been counted.
+    pub basis: RunId,
+    /// Its file has gone, or a row or a correction has closed it.
+    pub is_closed: bool,
+    /// A person has undone that, so their next sending reads it anew.
+    pub is_reopened: bool,
+}
+
+/// It lowers its account.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Credit {
+    /// The number that it is taken from, which may be its own.
+    pub number: u64,
+    /// By how much.
+    pub cents: u64,
+    /// Who says so.
+    pub source: CreditSource,
+}
+
+/// Where a credit comes from.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CreditSource {
+    /// A row of this [export](ExportFile::id), or one that was only added.
+    Ledger(Option<u64>),
+    /// A credit note, which outlasts its file.
+    Note {
+        /// When a file last had it.
+        seen: Day,
+        /// Whether the latest files have it.
+        is_in_files: bool,
+        /// The note names the other side. But a buyer who writes one may well appear in it as the seller.
+        is_swapped: bool,
+    },
+}
+
+/// An export that has been read.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ExportFile {
+    /// See [`Export::id`](super::Export::id).
+    pub id: u64,
+    /// Its date.
+    pub day: Day,
+    /// It shows the setoffs up to this run.
+    pub basis: RunId,
+    /// The latest run when it was first read. Whatever anybody says, it shows no later one.
+    pub latest_basis: RunId,
+    /// Whether it has payables, and receivables.
+    pub sides: [bool; 2],
+}
+
+/// The room that a sheet needs, for payables and for receivables.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Peak {
+    /// When it last did.
+    pub day: Day,
+    /// For its invoices and its marks.
+    pub slots: [u32; 2],
+    /// For its partners.
+    pub accounts: [u32; 2],
+}
+
+impl Peak {
+    pub(crate) fn max(self, other: Self) -> Self {
+        Self {
+            day: self.day.max(other.day),
+            slots: [0, 1].map(|side| self.slots[side].max(other.slots[side])),
+            accounts: [0, 1].map(|side| self.accounts[side].max(other.accounts[side])),
+        }
+    }
+}
+
+pub(crate) fn parse_day(date: &str) -> Option<Day> {
+    // Most rows of some exports have none, and an error is slow to make.
+    Some(date).filter(|date| !date.is_empty())?.parse().ok().map(day_of)
+}
+
+impl Row {
+    pub(crate) fn issued(&self) -> Option<Day> {
+        parse_day(&self.invoice.as_ref()?.issued)
+    }
+
+    /// The run that keeps the setoffs of its e-invoice from being known.
+    pub(super) fn unknown_run(&self, facts: &Facts) -> Option<Missing> {
+        let missing = facts.missing_after(self.einvoice?.basis)?;
+        self.issued().is_none_or(|issued| issued <= missing.day || issued > facts.now.day).then_some(missing)
+    }
+}
+
+impl Sheet {
+    /// The rows that have an invoice, oldest first.
+    pub fn listed(&self) -> Vec<(Key, &Invoice, &Row)> {
+        let listed = self.rows.iter().filter_map(|(&key, row)| Some((key, row.invoice.as_ref()?, row)));
+        let mut listed = Vec::from_iter(listed);
+        listed.sort_by_key(|&(_, it, _)| {
+            (it.issued.is_empty(), &it.issued, it.side, &it.counterparty, &it.number)
+        });
+        listed
+    }
+
+    /// The rules look at no setoff up to this run, unless an e-invoice is about to be read.
+    pub fn needs_runs_after(&self, published: RunId) -> RunId {
+        let of_rows = self
+            .rows
+            .values()
+            .flat_map(|row| [row.exported.map(|it| it.basis), row.einvoice.map(|it| it.basis)]);
+        let of_exports = self.exports.iter().map(|file| file.basis);
+        let recent = RunId(published.0.saturating_sub(REMAINDER_RUNS));
+        of_rows.flatten().chain(of_exports).fold(recent, RunId::min)
+    }
+
+    /// Whether the firm's ledger speaks, and not only e-invoices. Only then is it news that a number is absent.
+    pub(super) fn has_a_ledger(&self) -> bool {
+        !self.exports.is_empty() || self.rows.values().any(|row| row.exported.is_some())
+    }
+
+    /// The setoffs that the absence of a number on this side shows.
+    pub(super) fn basis_of(&self, side: Side) -> RunId {
+        let files = self.exports.iter().filter(|file| file.sides[side as usize]);
+        files.map(|file| file.basis).min().unwrap_or(self.booked)
+    }
+
+    /// For each number that has any, the credits of its ledger rows, or else those of its credit notes.
+    pub(super) fn credits_by_number(
+        &self,
+        is_counted: impl Fn(&Key, CreditSource) -> bool,
+    ) -> BTreeMap<Key, u64> {
+        let mut sums = BTreeMap::<Key, u64>::new();
+        for (own, credit) in &self.credits {
+            let key = Key { number: credit.number, ..*own };
+            if is_counted(&key, credit.source) {
+                let sum = sums.entry(key).or_default();
+                *sum = sum.saturating_add(credit.cents);
+            }
+        }
+        sums
+    }
+
+    /// The row of this number, which is made if it is new.
+    pub(super) fn row(&mut self, key: Key) -> &mut Row {
+        let is_withdrawn = self.rows.get(&key.account()).is_some_and(|account| account.is_withdrawn);
+        self.rows.entry(key).or_insert_with(|| Row { is_withdrawn, ..Row::default() })
+    }
+
+    /// The room that it needs now. That depends only on counts, never on setoffs.
+    pub(crate) fn need(&self, day: Day) -> Peak {
+        let mut need = Peak { day, ..Peak::default() };
+        for side in Side::BOTH {
+            let rows = || self.rows.iter().filter(move |(key, _)| key.side == side);
+            let mut partners =
+                Vec::from_iter(rows().filter(|it| it.1.invoice.is_some()).map(|it| it.0.partner));
+            let marks =
+                rows().count() - partners.len() + self.credits.keys().filter(|key| key.side == side).count();
+            need.slots[side as usize] = (partners.len() + marks.div_ceil(MARKS_A_SLOT)) as u32;
+            partners.dedup();
+            need.accounts[side as usize] = partners.len() as u32;
+        }
+        need
+    }
+}
+
+/// Tags do not compress, so a row that has its invoice is stored without them.
+mod without_keys {
+    use serde::{Deserializer, Serializer, de::Error};
+
+    use super::{BTreeMap, Deserialize, Key, Row};
+
+    pub fn serialize<S: Serializer>(rows: &BTreeMap<Key, Row>, to: S) -> Result<S::Ok, S::Error> {
+        to.collect_seq(rows.iter().map(|(key, row)| (row.invoice.is_none().then_some(key), row)))
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<BTreeMap<Key, Row>, D::Error> {
+        let keyed = |(key, row): (Option<Key>, Row)| {
+            let key = row
+                .invoice
+                .as_ref()
+                .map(Key::of)
+                .or(key)
+                .ok_or_else(|| D::Error::custom("a mark without a name"))?;
+            Ok((key, row))
+        };
+        Vec::deserialize(from)?.into_iter().map(keyed).collect()
+    }
+}
