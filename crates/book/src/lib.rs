@@ -206,6 +206,17 @@ impl Book {
         options: impl Fn(usize) -> Options,
         padding: Padding,
     ) -> Result<Self, BookError> {
+        Self::lay_out_at_least(entries, options, padding, [0; 2], [0; 2])
+    }
+
+    /// The same, with room for at least so many slots and accounts on each side.
+    pub fn lay_out_at_least(
+        entries: &[Entry],
+        options: impl Fn(usize) -> Options,
+        padding: Padding,
+        least_slots: [u32; 2],
+        least_accounts: [u32; 2],
+    ) -> Result<Self, BookError> {
         if let Some(entry) = entries.iter().position(|entry| entry.amount_cents > MAX_AMOUNT_CENTS) {
             return Err(BookError::AmountTooLarge { entry });
         }
@@ -213,11 +224,12 @@ impl Book {
         let mut book = Self { shape, bytes: Vec::new(), slot_of: vec![0; entries.len()] };
         for side in Side::BOTH {
             let sorted = sorted_side(entries, &options, side);
-            let slots = padded(sorted.len().max(padding.min_slots_a_side as usize));
+            let slots = padded(sorted.len().max(padding.min_slots_a_side.max(least_slots[side as usize]) as usize));
             if slots > MAX_SLOTS_A_SIDE as usize {
                 return Err(BookError::TooManyInvoices);
             }
             let partners = sorted.chunk_by(|a, b| a.counterparty == b.counterparty).count();
+            let partners = partners.max(least_accounts[side as usize] as usize).min(slots);
             book.shape.slots[side as usize] = slots as u32;
             book.shape.accounts[side as usize] =
                 if padding.hide_partners { slots } else { padded(partners) } as u32;

@@ -3,32 +3,28 @@
 //! An invoice is settled twice if it is set off after its payment, or so shortly before it that the debtor has not
 //! read the statement. So each slot has a secret last day, after which it matches nothing.
 
-use gridlock_book::{Day, Invoice, Options, Side, normalise_number};
-use gridlock_protocol::day_of;
+use gridlock_book::{Day, Side};
 use serde::{Deserialize, Serialize};
 
-use crate::Listed;
+use crate::rules::{OFFER_DAYS, Row, parse_day};
 
-/// What a firm chooses once. By default its invoices take part for as long as the charter lets a book stand, and
-/// nobody is told anything.
+/// What a firm chooses once. The default is safe for a firm that looks at its statements every week.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Choices {
     // Off by default, since the invoices of a firm that sends seldom would drop out. It ends what a forgotten book
     // can do. In a model of firms that look weekly, seven days gained nothing: 8.22% of setoffs were paid as well,
     // with or without. Turn it on if the firm may stop sending without notice. See `journal/paying-twice.md`.
-    /// An invoice takes part for so many days after it was last listed.
+    /// An invoice takes part for so many days from its file's date, and never for more than [`OFFER_DAYS`].
     pub stands_days: Option<u16>,
-    // Off by default, since only the firm knows how often it looks, and it cost 2% of the setoff in a model. There,
-    // with weekly looks, seven days took the share of setoffs that were also paid from 8.22% to none. It was not
-    // measured on real firms. Turn it on, with the days between two looks, if the firm pays by bank. See
-    // `journal/paying-twice.md`.
+    // Seven by default. In a model of firms that look weekly, that took the share of setoffs that were also paid from
+    // 8.22% to none, for 2% less setoff. See `journal/paying-twice.md`.
     /// An invoice takes part only in runs that are at least so many days before its pay day. With this set, a
-    /// payable's due date is its pay day unless it has [one of its own](Listed::pay_day).
+    /// payable's due date is its pay day unless it has [one of its own](Row::pay_day).
     pub days_before_paying: Option<u16>,
     // Off by default, since it tells a partner something of this firm's book. The partner gains the reason why an
     // invoice did not match. How much more is cleared for it was not measured. Turn it on if the charter gives
     // reasons and the firm wants mistakes found. See `journal/reasons.md`.
-    /// See [`Options::consents`].
+    /// See [`gridlock_book::Options::consents`].
     pub tells_partners: bool,
 }
 
@@ -40,112 +36,37 @@ impl Default for Choices {
 
 impl Choices {
     /// The last date of a run in which a row can be set off, unless it waits for newer files.
-    pub fn last_day(&self, row: &crate::rules::Row) -> Option<Day> {
-        let (invoice, Day(dated)) = (row.invoice.as_ref()?, row.dated?);
+    pub fn last_day(&self, row: &Row) -> Option<Day> {
+        let invoice = row.invoice.as_ref()?;
+        let Day(dated) = row.dated?;
         let is_paid_when_due = invoice.side == Side::Payable && self.days_before_paying.is_some();
-        let due = crate::rules::parse_day(&invoice.due).filter(|_| is_paid_when_due);
+        let due = parse_day(&invoice.due).filter(|_| is_paid_when_due);
         let margin = self.days_before_paying.unwrap_or(0).max(1);
         // An invoice that is still listed well after its pay day was not paid then.
         let paid = row.pay_day.into_iter().chain(due).find(|paid| dated <= paid.0.saturating_add(margin));
-        let stands = dated.saturating_add(self.stands_days.unwrap_or(u16::MAX).min(crate::rules::OFFER_DAYS));
+        let stands = dated.saturating_add(self.stands_days.unwrap_or(OFFER_DAYS).min(OFFER_DAYS));
         Some(Day(paid.map_or(stands, |paid| stands.min(paid.0.saturating_sub(margin)))))
     }
-
-    /// The last date of a run in which an invoice can be set off.
-    pub fn last_day_of_listed(&self, listed: &Listed) -> Day {
-        let Listed { invoice, listed_on: Day(listed_on), pay_day, .. } = listed;
-        let due =
-            day(&invoice.due).filter(|_| invoice.side == Side::Payable && self.days_before_paying.is_some());
-        let margin = self.days_before_paying.unwrap_or(0).max(1);
-        // An invoice that is still listed well after its pay day was not paid then.
-        let paid =
-            pay_day.iter().copied().chain(due).find(|paid| *listed_on <= paid.0.saturating_add(margin));
-        let limits = [
-            paid.map(|paid| paid.0.saturating_sub(margin)),
-            self.stands_days.map(|days| listed_on.saturating_add(days)),
-        ];
-        limits.into_iter().flatten().map(Day).fold(Day::LAST, Day::min)
-    }
-
-    /// With what `theirs` has in place of each choice that is still as in `before`.
-    pub(crate) fn merged_with(self, theirs: Self, before: Self) -> Self {
-        fn changed<T: PartialEq>(ours: T, theirs: T, before: T) -> T {
-            if ours == before { theirs } else { ours }
-        }
-        Self {
-            stands_days: changed(self.stands_days, theirs.stands_days, before.stands_days),
-            days_before_paying: changed(
-                self.days_before_paying,
-                theirs.days_before_paying,
-                before.days_before_paying,
-            ),
-            tells_partners: changed(self.tells_partners, theirs.tells_partners, before.tells_partners),
-        }
-    }
-
-    /// With the limits of `other` where those end an invoice's part sooner.
-    pub(crate) fn with_limits_of(self, other: Self) -> Self {
-        Self {
-            stands_days: self.stands_days.into_iter().chain(other.stands_days).min(),
-            days_before_paying: self.days_before_paying.max(other.days_before_paying),
-            ..self
-        }
-    }
-
-    /// The other firm is not told of an invoice that is held back, or it would learn that its amount is in doubt.
-    pub(crate) fn options(&self, listed: &Listed, is_held_back: bool) -> Options {
-        let Listed { invoice, .. } = listed;
-        let due = day(&invoice.due).or(day(&invoice.issued)).filter(|_| invoice.side == Side::Receivable);
-        Options {
-            due: due.unwrap_or(Day::LAST),
-            last_day: self.last_day_of_listed(listed),
-            consents: self.tells_partners && !is_held_back,
-            ..Options::for_number(&normalise_number(&invoice.number))
-        }
-    }
-}
-
-/// Whether the pay day that was given for `old` holds for `new`, which has its side, firm and number. The date of issue
-/// may have been added, left out or corrected, so only one after the pay day makes another invoice.
-pub fn keeps_pay_day(old: &Invoice, pay_day: Day, new: &Invoice) -> bool {
-    keeps_pay_day_of(&old.issued, pay_day, new)
-}
-
-pub(crate) fn keeps_pay_day_of(issued: &str, pay_day: Day, new: &Invoice) -> bool {
-    issued == new.issued || issued.is_empty() || day(&new.issued).is_none_or(|issued| issued <= pay_day)
-}
-
-fn day(date: &str) -> Option<Day> {
-    date.parse().ok().map(day_of)
 }
 
 #[cfg(test)]
 mod tests {
+    use gridlock_book::Invoice;
+
     use super::*;
-    use crate::Basis;
 
     #[test]
     fn an_invoice_drops_out_before_its_pay_day_and_comes_back_if_it_was_not_paid() {
-        let last_day = |stands_days, days_before_paying, side, listed_on, pay_day: Option<u16>| {
+        let last_day = |stands_days, days_before_paying, side, dated, pay_day: Option<u16>| {
             let [counterparty, number, name, issued] = Default::default();
             // Day 30.
-            let invoice = Invoice {
-                side,
-                counterparty,
-                number,
-                amount_cents: 1,
-                name,
-                issued,
-                due: "1970-01-31".into(),
-            };
-            let listed = Listed {
-                listed_on: Day(listed_on),
-                pay_day: pay_day.map(Day),
-                ..Listed::new(invoice, Basis::AsIssued)
-            };
-            Choices { stands_days, days_before_paying, tells_partners: false }.last_day_of_listed(&listed).0
+            let due = "1970-01-31".into();
+            let invoice = Some(Invoice { side, counterparty, number, amount_cents: 1, name, issued, due });
+            let row = Row { invoice, dated: Some(Day(dated)), pay_day: pay_day.map(Day), ..Row::default() };
+            Choices { stands_days, days_before_paying, tells_partners: false }.last_day(&row).unwrap().0
         };
-        assert_eq!(last_day(None, None, Side::Payable, 10, None), Day::LAST.0);
+        assert_eq!(last_day(None, None, Side::Payable, 10, None), 40);
+        assert_eq!(last_day(Some(90), None, Side::Payable, 10, None), 40);
         assert_eq!(last_day(None, None, Side::Receivable, 10, Some(20)), 19);
         assert_eq!(last_day(Some(9), Some(7), Side::Payable, 10, None), 19);
         assert_eq!(last_day(Some(9), Some(7), Side::Payable, 20, None), 23);

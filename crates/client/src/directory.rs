@@ -4,27 +4,18 @@
 //! charter.toml               the cooperative, with its amendments
 //! confirmed.json             when that was last known to be the charter in force
 //! firm.key                   the key: the one file that cannot be fetched again
-//! firm.json                  the id, the padding and the other choices
-//! invoices.json              the list, as last edited, and the books that it follows
-//! newest.json                the newest book, when five servers last agreed on it
-//! admitted.json              the last books of which they have said so, which may have no receipts here
-//! unsaved.json               whether the servers may hold another book than that list makes
+//! firm.json                  the id, and the folder's version
 //! coverage.json              up to which run no statement is missing
 //! unreadable.json            the books that cannot be opened, and their runs
-//! amended.json               where credit notes and corrections are still to be answered for
-//! unlisted-pay-days.json     the pay days of invoices that have left the list
-//! taken-back.json            the numbers that credit notes and corrections have taken back
-//! withdrawals.json           what a person has withdrawn
-//! incomplete.json            when a book was last taken over that may lack some of those three
-//! incomplete-with.json       the same for single firms
-//! gone.json                  the sequence number of the last that servers no longer kept when it was taken over
-//! trusted.json               the key under which a book was last taken over, and the choices from before
-//! books/<id>.book            every book sent, with its seeds
-//! receipts/<sequence>.json   five receipts for each book saved
+//! queue/<n>.<kind>           each change that is in no saved book yet
+//! admitted/<sequence>.json   the newest book, and those that may be in a run to come
+//! books/<id>.book            those, and each statement's, with its seeds
+//! receipts/<sequence>.json   five receipts for each of those that was saved from here, and for the last few others
 //! statements/<run>.statement each statement, as certified
+//! setoffs/<run>.<book>       its lines with a setoff, so that a sending need not open its book
 //! attestations/<run>.bin     five to seven servers' attestations of it, or none if they came too late
 //! members.bin                the list of members, as far as it has been fetched
-//! lock                       empty; locked by the program that is changing the rest
+//! lock                       empty; locked by the program that is sending
 //! ```
 
 use std::{
@@ -34,10 +25,10 @@ use std::{
     str::FromStr,
 };
 
-use gridlock_book::{Day, FirmTag, Padding};
+use gridlock_book::{Day, FirmTag};
 use gridlock_protocol::{
-    Attested, BookId, Charter, CharterId, Digest, FirmId, Invalid, MemberPrefix, PublicKey, RunId, Saved,
-    SecretKey, StatementBundle, VERSION, decode, encode, version_of,
+    Attested, BookId, Charter, CharterId, Digest, FirmId, Invalid, MemberPrefix, RunId, Saved, SecretKey,
+    StatementBundle, decode, encode,
 };
 use serde::{
     Deserialize, Serialize,
@@ -45,34 +36,27 @@ use serde::{
 };
 use zeroize::Zeroizing;
 
-use crate::{
-    Amended, BookRef, Choices, Error, Listed, PartnerDays, PayDays, Remembered, Scope, SealedBook, files,
-};
+use crate::{Error, SealedBook, files};
+
+/// Of the folder, and of each file in it that is written as JSON or [with a digest](Directory::write_checked).
+/// Release f74d5809 wrote 1.
+pub const VERSION: u8 = 2;
 
 const CHARTER: &str = "charter.toml";
 const CONFIRMED: &str = "confirmed.json";
 const KEY: &str = "firm.key";
-const PROFILE: &str = "firm.json";
-const INVOICES: &str = "invoices.json";
-const NEWEST: &str = "newest.json";
-const ADMITTED: &str = "admitted.json";
-const UNSAVED: &str = "unsaved.json";
+pub const PROFILE: &str = "firm.json";
 const COVERAGE: &str = "coverage.json";
 const UNREADABLE: &str = "unreadable.json";
-const AMENDED: &str = "amended.json";
-const PAY_DAYS: &str = "unlisted-pay-days.json";
-const TAKEN_BACK: &str = "taken-back.json";
-const WITHDRAWN: &str = "withdrawals.json";
-const INCOMPLETE: &str = "incomplete.json";
-const INCOMPLETE_WITH: &str = "incomplete-with.json";
-const GONE: &str = "gone.json";
-const TRUSTED: &str = "trusted.json";
 const MEMBERS: &str = "members.bin";
 const LOCK: &str = "lock";
 const BOOKS: &str = "books";
 const RECEIPTS: &str = "receipts";
 const STATEMENTS: &str = "statements";
 const ATTESTATIONS: &str = "attestations";
+pub const QUEUE: &str = "queue";
+pub const ADMITTED: &str = "admitted";
+pub const SETOFFS: &str = "setoffs";
 
 /// Who the firm is.
 #[derive(Clone, Serialize, Deserialize)]
@@ -80,17 +64,6 @@ pub struct Profile {
     pub id: FirmId,
     /// The cooperative that it joined.
     pub charter: CharterId,
-    pub padding: Padding,
-    pub choices: Choices,
-}
-
-/// The directory has taken over books from elsewhere, which may turn out to be a thief's.
-#[derive(PartialEq, Eq, Serialize, Deserialize)]
-pub struct Trusted {
-    /// The firm's key at the time.
-    pub key: PublicKey,
-    /// The strictest that any of them has replaced, unless a person has changed those here since.
-    pub choices: Choices,
 }
 
 /// What a thief of the key has made unreadable. See [`Error::FalseEscrow`].
@@ -99,14 +72,6 @@ pub struct Unreadable {
     pub books: BTreeSet<BookId>,
     /// The runs that those were in, each with its date.
     pub runs: BTreeMap<RunId, Day>,
-}
-
-/// These are one file, so that an old list cannot come back without being known as old.
-#[derive(Default, Serialize, Deserialize)]
-struct List<T> {
-    /// The admitted book that the list comes from, and then those made from it since, whatever became of them.
-    follows: Vec<BookRef>,
-    invoices: T,
 }
 
 /// How far the statements here are known to be all that there are.
@@ -156,6 +121,15 @@ fn damaged(problem: impl std::error::Error + Send + Sync + 'static) -> io::Error
     io::Error::new(io::ErrorKind::InvalidData, problem)
 }
 
+fn known(version: u8) -> io::Result<u8> {
+    let later = format!("a later release has written this, in version {version}. Upgrade this program");
+    if version <= VERSION { Ok(version) } else { Err(io::Error::new(io::ErrorKind::Unsupported, later)) }
+}
+
+fn version_of_json(bytes: &[u8]) -> io::Result<u8> {
+    known(serde_json::from_slice::<Versioned<IgnoredAny>>(bytes)?.version)
+}
+
 impl Directory {
     /// Sets up a firm's files. It never overwrites a key, nor another firm's profile.
     pub fn create(
@@ -171,9 +145,7 @@ impl Directory {
                 Err(io::Error::new(io::ErrorKind::AlreadyExists, "there is a firm here already")),
             );
         }
-        for folder in [BOOKS, RECEIPTS, STATEMENTS, ATTESTATIONS] {
-            at(&self.0, files::create_dir_all(self.0.join(folder)))?;
-        }
+        self.create_folders()?;
         if !files::exists(&self.0.join(KEY)) {
             self.write(KEY, key.to_text().as_bytes())?;
         } else if self.key()?.public() != key.public() {
@@ -182,6 +154,21 @@ impl Directory {
         self.write_charter(charter)?;
         self.write_confirmed_at_s(now_s)?;
         self.write_profile(profile)
+    }
+
+    pub fn create_folders(&self) -> Result<(), Error> {
+        let folders = [BOOKS, RECEIPTS, STATEMENTS, ATTESTATIONS, QUEUE, ADMITTED, SETOFFS];
+        folders.into_iter().try_for_each(|folder| at(&self.0, files::create_dir_all(self.0.join(folder))))
+    }
+
+    pub fn version(&self) -> Result<u8, Error> {
+        let path = self.0.join(PROFILE);
+        at(&path, files::read(&path).and_then(|bytes| version_of_json(&bytes)))
+    }
+
+    /// The profile keeps what release f74d5809 had in it, so that this release names the version as its reason to refuse.
+    pub fn raise_version(&self) -> Result<(), Error> {
+        self.write_json(PROFILE, &self.read_json::<serde_json::Value>(PROFILE)?)
     }
 
     pub fn has_a_firm(&self) -> bool {
@@ -231,65 +218,6 @@ impl Directory {
         self.write_json(PROFILE, profile)
     }
 
-    /// Empty if there has never been a list here.
-    fn read_list<T: DeserializeOwned + Default>(&self) -> Result<List<T>, Error> {
-        if files::exists(&self.0.join(INVOICES)) { self.read_json(INVOICES) } else { Ok(List::default()) }
-    }
-
-    pub fn invoices(&self) -> Result<Vec<Listed>, Error> {
-        Ok(self.read_list()?.invoices)
-    }
-
-    /// The books that the list follows.
-    pub fn followed(&self) -> Result<Vec<BookRef>, Error> {
-        Ok(self.read_list::<IgnoredAny>()?.follows)
-    }
-
-    /// Edits the list, which goes on following the same books.
-    pub fn write_invoices(&self, invoices: &[Listed]) -> Result<(), Error> {
-        let old: List<Vec<Listed>> = self.read_list()?;
-        if old.invoices == invoices {
-            return Ok(());
-        }
-        self.write_unsaved(true)?;
-        self.write_list(invoices, &old.follows)
-    }
-
-    pub fn write_list(&self, invoices: &[Listed], follows: &[BookRef]) -> Result<(), Error> {
-        self.write_json(INVOICES, &List { follows: follows.into(), invoices })
-    }
-
-    pub fn newest(&self) -> Result<Option<BookRef>, Error> {
-        files::exists(&self.0.join(NEWEST)).then(|| self.read_json(NEWEST)).transpose()
-    }
-
-    pub fn write_newest(&self, newest: BookRef) -> Result<(), Error> {
-        self.write_json(NEWEST, &newest)
-    }
-
-    pub fn admitted(&self) -> Result<Vec<BookId>, Error> {
-        if files::exists(&self.0.join(ADMITTED)) { self.read_json(ADMITTED) } else { Ok(Vec::new()) }
-    }
-
-    /// Five servers have named this book. One that is forgotten only makes invoices wait, so it keeps the last few.
-    pub fn note_admitted(&self, id: BookId) -> Result<(), Error> {
-        const KEPT: usize = 256;
-        let mut ids = self.admitted().unwrap_or_default();
-        if ids.contains(&id) {
-            return Ok(());
-        }
-        ids.push(id);
-        self.write_json(ADMITTED, &ids.split_off(ids.len().saturating_sub(KEPT)))
-    }
-
-    pub fn is_unsaved(&self) -> Result<bool, Error> {
-        Ok(files::exists(&self.0.join(UNSAVED)) && self.read_json(UNSAVED)?)
-    }
-
-    pub fn write_unsaved(&self, is_unsaved: bool) -> Result<(), Error> {
-        self.write_json(UNSAVED, &is_unsaved)
-    }
-
     pub fn coverage(&self) -> Result<Coverage, Error> {
         if files::exists(&self.0.join(COVERAGE)) { self.read_json(COVERAGE) } else { Ok(Coverage::default()) }
     }
@@ -312,78 +240,8 @@ impl Directory {
         self.write_json(UNREADABLE, &unreadable)
     }
 
-    pub fn amended(&self) -> Result<Amended, Error> {
-        if files::exists(&self.0.join(AMENDED)) { self.read_json(AMENDED) } else { Ok(Amended::default()) }
-    }
-
-    pub fn write_amended(&self, amended: &Amended) -> Result<(), Error> {
-        self.write_json(AMENDED, amended)
-    }
-
-    /// Each part has its own file, since each is changed on its own.
-    pub fn remembered(&self) -> Result<Remembered, Error> {
-        Ok(Remembered {
-            pay_days: self.read_or_default(PAY_DAYS)?,
-            taken_back: self.read_or_default(TAKEN_BACK)?,
-            withdrawn: self.read_or_default(WITHDRAWN)?,
-            incomplete_on: self.incomplete_on()?,
-            incomplete_with: self.incomplete_with()?,
-        })
-    }
-
-    pub fn incomplete_on(&self) -> Result<Option<Day>, Error> {
-        self.read_or_default(INCOMPLETE)
-    }
-
-    pub fn write_pay_days(&self, pay_days: &PayDays) -> Result<(), Error> {
-        self.write_if_changed(PAY_DAYS, pay_days)
-    }
-
-    pub fn write_taken_back(&self, taken_back: &BTreeSet<Scope>) -> Result<(), Error> {
-        self.write_if_changed(TAKEN_BACK, taken_back)
-    }
-
-    pub fn write_withdrawn(&self, withdrawn: &BTreeSet<Scope>) -> Result<(), Error> {
-        self.write_if_changed(WITHDRAWN, withdrawn)
-    }
-
-    pub fn write_incomplete_on(&self, day: Option<Day>) -> Result<(), Error> {
-        self.write_if_changed(INCOMPLETE, &day)
-    }
-
-    pub fn incomplete_with(&self) -> Result<PartnerDays, Error> {
-        self.read_or_default(INCOMPLETE_WITH)
-    }
-
-    pub fn write_incomplete_with(&self, days: &PartnerDays) -> Result<(), Error> {
-        self.write_if_changed(INCOMPLETE_WITH, days)
-    }
-
-    pub fn gone(&self) -> Result<u64, Error> {
-        self.read_or_default(GONE)
-    }
-
-    pub fn write_gone(&self, sequence: u64) -> Result<(), Error> {
-        self.write_if_changed(GONE, &sequence)
-    }
-
-    pub fn trusted(&self) -> Result<Option<Trusted>, Error> {
-        self.read_or_default(TRUSTED)
-    }
-
-    pub fn write_trusted(&self, trusted: Option<Trusted>) -> Result<(), Error> {
-        self.write_if_changed(TRUSTED, &trusted)
-    }
-
-    fn read_or_default<T: DeserializeOwned + Default>(&self, name: &str) -> Result<T, Error> {
+    pub fn read_or_default<T: DeserializeOwned + Default>(&self, name: &str) -> Result<T, Error> {
         if files::exists(&self.0.join(name)) { self.read_json(name) } else { Ok(T::default()) }
-    }
-
-    fn write_if_changed<T>(&self, name: &str, contents: &T) -> Result<(), Error>
-    where
-        T: Serialize + DeserializeOwned + Default + PartialEq,
-    {
-        if self.read_or_default::<T>(name)? == *contents { Ok(()) } else { self.write_json(name, contents) }
     }
 
     pub fn book_ids(&self) -> Result<Vec<BookId>, Error> {
@@ -400,13 +258,25 @@ impl Directory {
         at(&self.0.join(name), checked.map(|()| book).map_err(damaged))
     }
 
+    pub fn has_book(&self, id: BookId) -> bool {
+        files::exists(&self.0.join(book_file(id)))
+    }
+
+    pub fn remove_book(&self, id: BookId) -> Result<(), Error> {
+        self.remove(&book_file(id))
+    }
+
     pub fn write_book(&self, book: &SealedBook) -> Result<(), Error> {
         self.write(&book_file(book.id()), &encode(&(book, digest_of_signature(book))))
     }
 
-    /// All receipts, verified, oldest first.
-    pub fn receipts(&self, charter: &Charter, firm: FirmTag) -> Result<Vec<Saved>, Error> {
-        self.list(RECEIPTS)?.into_iter().map(|sequence| self.read_receipts(charter, firm, sequence)).collect()
+    /// The sequence numbers of the books with receipts, oldest first.
+    pub fn sequences_with_receipts(&self) -> Result<Vec<u64>, Error> {
+        self.list(RECEIPTS)
+    }
+
+    pub fn remove_receipts(&self, sequence: u64) -> Result<(), Error> {
+        self.remove(&receipts_file(sequence))
     }
 
     /// Whether this book's receipts are here, and verify.
@@ -416,7 +286,8 @@ impl Directory {
             && self.read_receipts(charter, firm, sequence)?.admission.book == book.id())
     }
 
-    fn read_receipts(&self, charter: &Charter, firm: FirmTag, sequence: u64) -> Result<Saved, Error> {
+    /// They are verified.
+    pub fn read_receipts(&self, charter: &Charter, firm: FirmTag, sequence: u64) -> Result<Saved, Error> {
         let name = receipts_file(sequence);
         let saved: Saved = self.read_json(&name)?;
         let is_it = (saved.admission.firm, saved.admission.sequence) == (firm, sequence);
@@ -466,15 +337,6 @@ impl Directory {
         Error::File { path: self.0.join(book_file(id)), problem: damaged(problem) }
     }
 
-    pub fn altered_list(&self) -> Error {
-        let problem =
-            format!("this list or the choices in {PROFILE} are not those that were saved: run `recover`");
-        Error::File {
-            path: self.0.join(INVOICES),
-            problem: io::Error::new(io::ErrorKind::InvalidData, problem),
-        }
-    }
-
     /// In order of enrolment.
     pub fn members(&self) -> Result<Vec<MemberPrefix>, Error> {
         if files::exists(&self.0.join(MEMBERS)) { self.read(MEMBERS) } else { Ok(Vec::new()) }
@@ -484,10 +346,20 @@ impl Directory {
         self.write(MEMBERS, &encode(&members))
     }
 
-    /// The names in a folder that are a `T` and an extension, in order.
-    fn list<T: FromStr + Ord>(&self, folder: &str) -> Result<Vec<T>, Error> {
+    /// The names in a folder, but for files that are being written.
+    pub fn names(&self, folder: &str) -> Result<Vec<String>, Error> {
         let path = self.0.join(folder);
-        let files = at(&path, files::list(&path))?;
+        let names = match files::list(&path) {
+            // A copy of the directory may lack its empty folders.
+            Err(problem) if problem.kind() == io::ErrorKind::NotFound => self.create_folders().map(|()| Vec::new())?,
+            names => at(&path, names)?,
+        };
+        Ok(names.into_iter().filter(|name| !name.starts_with('.')).collect())
+    }
+
+    /// Those that are a `T` and an extension, in order.
+    pub fn list<T: FromStr + Ord>(&self, folder: &str) -> Result<Vec<T>, Error> {
+        let files = self.names(folder)?;
         let mut names: Vec<T> =
             files.iter().filter_map(|name| name.split_once('.')?.0.parse().ok()).collect();
         names.sort();
@@ -500,18 +372,53 @@ impl Directory {
         at(&path, files::read(&path).and_then(|bytes| decode(&bytes).map_err(damaged)))
     }
 
-    fn read_json<T: DeserializeOwned>(&self, name: &str) -> Result<T, Error> {
+    pub fn read_json<T: DeserializeOwned>(&self, name: &str) -> Result<T, Error> {
         let path = self.0.join(name);
-        let parse = |bytes: Vec<u8>| match serde_json::from_slice(&bytes)? {
-            Versioned { version: ..=VERSION, contents } => Ok(contents),
-            Versioned { version, .. } => Err(damaged(gridlock_protocol::DecodeError::Version(version))),
+        let parse = |bytes: Vec<u8>| {
+            version_of_json(&bytes)?;
+            Ok(serde_json::from_slice::<Versioned<T>>(&bytes)?.contents)
         };
         at(&path, files::read(&path).and_then(parse))
     }
 
-    fn write_json(&self, name: &str, contents: &impl Serialize) -> Result<(), Error> {
-        let json = serde_json::to_vec(&Versioned { version: version_of(contents), contents });
+    pub fn write_json(&self, name: &str, contents: &impl Serialize) -> Result<(), Error> {
+        let json = serde_json::to_vec(&Versioned { version: VERSION, contents });
         self.write(name, &at(&self.0.join(name), json.map_err(damaged))?)
+    }
+
+    /// Reads what [`Self::write_checked`] wrote.
+    pub fn read_checked<T: DeserializeOwned>(&self, name: &str) -> Result<T, Error> {
+        let path = self.0.join(name);
+        let parse = |bytes: Vec<u8>| {
+            let (&version, rest) = bytes.split_first().ok_or_else(|| damaged(Invalid::Mismatch))?;
+            known(version)?;
+            match rest.split_first_chunk() {
+                Some((&digest, contents)) if Digest(digest) == Digest::of_bytes(contents) => {
+                    decode(contents).map_err(damaged)
+                }
+                _ => Err(io::Error::new(io::ErrorKind::InvalidData, "this file is damaged")),
+            }
+        };
+        at(&path, files::read(&path).and_then(parse))
+    }
+
+    /// Writes the version, a digest and the contents, for a file in which one wrong bit would change an amount.
+    pub fn write_checked(&self, name: &str, contents: &impl Serialize) -> Result<(), Error> {
+        let contents = encode(contents);
+        self.write(name, &[&[VERSION][..], &Digest::of_bytes(&contents).0, &contents].concat())
+    }
+
+    /// Another program may have been first.
+    pub fn remove(&self, name: &str) -> Result<(), Error> {
+        let path = self.0.join(name);
+        match files::remove(&path) {
+            Err(problem) if problem.kind() == io::ErrorKind::NotFound => Ok(()),
+            removed => at(&path, removed),
+        }
+    }
+
+    pub fn has(&self, name: &str) -> bool {
+        files::exists(&self.0.join(name))
     }
 
     /// A file's bytes, if it is there.

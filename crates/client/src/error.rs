@@ -6,7 +6,7 @@ use gridlock_book::BookError;
 use gridlock_net::NetError;
 use gridlock_protocol::{CharterError, Invalid, Refusal, RunId, ServerId};
 
-use crate::BookRef;
+use crate::rules::Rejection;
 
 /// Why something could not be done.
 #[derive(Debug, thiserror::Error)]
@@ -34,9 +34,9 @@ pub enum Error {
         /// The invoice's number.
         number: String,
     },
-    /// Amounts were said to show the setoffs of a run that is yet to come.
-    #[error("amounts cannot show the setoffs of run {0}, which has not been published")]
-    NotPublished(RunId),
+    /// A change was left out, and nothing was sent.
+    #[error(transparent)]
+    Rejected(#[from] Rejection),
     /// The directory has no statement for this run.
     #[error("there is no statement for run {0}")]
     NoStatement(RunId),
@@ -54,33 +54,9 @@ pub enum Error {
          renewed their keys since that run, they no longer can, but the other firm's own statement shows the same"
     )]
     NotAttested(RunId),
-    /// An invoice may have been set off in a run whose statement is gone.
-    #[error(
-        "invoice {number} with {counterparty} may have been set off in runs up to {run}, whose statements \
-         are no longer kept: agree the open amounts with the other firms, and list them as after run {run}"
-    )]
-    StatementsLost {
-        /// The other firm.
-        counterparty: String,
-        /// The invoice's number.
-        number: String,
-        /// The last such run.
-        run: RunId,
-    },
-    /// See [`Firm::newer_book`](crate::Firm::newer_book).
-    #[error(
-        "the servers hold a newer book than the list here. It was saved from another computer, or after this folder \
-         was backed up. Take it over with `recover` and repeat your change, or send all your open invoices anew. If \
-         none of you sent it, have the operators replace your key"
-    )]
-    NewerBook(BookRef),
-    /// See [`Firm::supersede`](crate::Firm::supersede).
-    #[error(
-        "these invoices would undo a newer book, which was saved from another computer or after this folder was backed \
-         up. Take it over with `recover`, export your open invoices again, and send those. If none of you sent it, have \
-         the operators replace your key"
-    )]
-    StaleList,
+    /// Its newest book has a backup in a later format.
+    #[error("your newest book was saved by a later release of this program. Upgrade it on this computer too")]
+    LaterBook,
     /// A book's escrow does not give its seeds, which no server can check, and a refresh has erased those.
     #[error("a book that was sent with an earlier key was made so that nobody can open it or its statements")]
     FalseEscrow,
@@ -134,12 +110,11 @@ impl Error {
             Self::NoQuorum(_) => "servers_unreachable",
             Self::Invalid(_) | Self::Unbalanced(_) => "verification_failed",
             Self::Book(_) | Self::Duplicate { .. } | Self::Backup => "bad_book",
-            Self::NotPublished(_) => "not_published",
+            Self::Rejected(rejection) => rejection.code(),
             Self::NoStatement(_) => "no_statement",
             Self::NoSetoff { .. } => "no_setoff",
             Self::NotAttested(_) => "not_attested",
-            Self::StatementsLost { .. } => "statements_lost",
-            Self::NewerBook(_) | Self::StaleList => "newer_book",
+            Self::LaterBook => "upgrade_needed",
             Self::FalseEscrow => "unreadable_book",
             Self::File { .. } => "file",
             Self::Charter { .. } | Self::OtherCharter | Self::OlderCharter => "bad_charter",

@@ -8,8 +8,8 @@
 //!
 //! # The nightly routine
 //!
-//! [`Firm`] keeps a firm's key, invoices, receipts and statements in a directory, and does the
-//! accounting that keeps a cent from being set off twice.
+//! [`Firm`] keeps a firm's key, receipts and statements in a directory. Its changes wait in a queue there until they
+//! are sent, and the [`rules`] keep a cent from being set off twice.
 //!
 //! ```no_run
 //! # use gridlock_client::Basis;
@@ -30,8 +30,11 @@
 //! firm.replace_invoices(export(), booked)?;
 //! let saved = firm.send(|_receipt| {}).await?;
 //! println!("saved for run {}", saved.admission.run);
-//! for doubt in firm.held_back(saved.admission.book)? {
-//!     println!("{} is held back: its setoff {}", doubt.invoice.number, doubt.reason);
+//! for held_back in firm.held_back(saved.admission.book)? {
+//!     println!("{held_back}");
+//! }
+//! for refund in firm.refunds()? {
+//!     println!("{} cents were settled twice with {}", refund.amount_cents, refund.counterparty);
 //! }
 //! # Ok(()) }
 //! ```
@@ -52,7 +55,8 @@ pub mod files;
 #[cfg(not(target_family = "wasm"))]
 mod files;
 mod firm;
-mod history;
+mod layout;
+mod migrate;
 pub mod rules;
 mod sealed;
 
@@ -62,13 +66,9 @@ pub use gridlock_net::runtime;
 pub use self::files::Lock;
 pub use self::{
     backup::usual_backup_bytes,
-    choices::{Choices, keeps_pay_day},
+    choices::Choices,
     client::{BuildRequest, Client, Host, Observer, Options, System, Transport},
     error::{Error, Trouble, Troubles},
-    firm::{
-        Amended, BookRef, Fetched, Firm, Members, PartnerDays, PayDays, Remembered, Scope, Statement,
-        Verified,
-    },
-    history::{Answers, Basis, Doubt, Listed, Reason},
+    firm::{Basis, Fetched, Firm, HeldBack, Listed, Members, Refund, Sent, Statement, Verified},
     sealed::{Draft, Owner, SealedBook},
 };

@@ -54,6 +54,14 @@ pub fn write(path: &Path, bytes: &[u8]) -> io::Result<()> {
     Ok(())
 }
 
+/// Removes a file.
+pub fn remove(path: &Path) -> io::Result<()> {
+    let mut files = files();
+    files.contents.remove(path);
+    files.changed.insert(path.into());
+    Ok(())
+}
+
 /// Locks the directory, unless another task has.
 pub fn try_lock(_: &Path) -> io::Result<Option<Lock>> {
     Ok(IN_USE.try_lock().ok())
@@ -64,7 +72,7 @@ pub fn restore(name: &str, bytes: Vec<u8>) {
     files().contents.insert(name.into(), bytes);
 }
 
-/// The files that were written since the last call. The page must store them, and call [`note_kept`].
+/// The files that were written or removed since the last call. The page must store them, and call [`note_kept`].
 pub fn take_changed() -> Vec<String> {
     let mut files = files();
     files.being_kept += 1;

@@ -40,6 +40,11 @@ fn write_on(is_unix: bool, path: &Path, bytes: &[u8]) -> io::Result<()> {
     if is_unix { File::open(folder)?.sync_all() } else { Ok(()) }
 }
 
+/// Removes a file. A power cut may bring it back.
+pub fn remove(path: &Path) -> io::Result<()> {
+    fs::remove_file(path)
+}
+
 /// Locks a file, unless somebody else has.
 pub fn try_lock(path: &Path) -> io::Result<Option<Lock>> {
     let file = File::create(path)?;

@@ -1,7 +1,5 @@
 //! The firm's copy of the charter, which follows the amendments while it is recent enough to be trusted.
 
-use gridlock_net::runtime::unix_seconds;
-
 use gridlock_protocol::{Amendment, Charter, Invalid};
 
 use super::Firm;
@@ -21,7 +19,7 @@ impl Firm {
             return Err(Error::OlderCharter);
         }
         self.directory.write_charter(fresh)?;
-        self.directory.write_confirmed_at_s(unix_seconds())
+        self.directory.write_confirmed_at_s(self.now().ms / 1000)
     }
 
     /// Fails if so many of the charter's operators may have been replaced that they could pose as the cooperative.
@@ -35,7 +33,7 @@ impl Firm {
     pub(super) fn note_charter_in_force(&self) -> Result<(), Error> {
         self.store_charter()?;
         if self.unconfirmed_for_s()?.is_none_or(|age_s| age_s > DAY_S) {
-            self.directory.write_confirmed_at_s(unix_seconds())?;
+            self.directory.write_confirmed_at_s(self.now().ms / 1000)?;
         }
         Ok(())
     }
@@ -50,6 +48,6 @@ impl Firm {
     }
 
     fn unconfirmed_for_s(&self) -> Result<Option<u64>, Error> {
-        Ok(self.directory.confirmed_at_s()?.map(|then_s| unix_seconds().saturating_sub(then_s)))
+        Ok(self.directory.confirmed_at_s()?.map(|then_s| (self.now().ms / 1000).saturating_sub(then_s)))
     }
 }

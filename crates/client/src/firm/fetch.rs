@@ -2,12 +2,11 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use gridlock_book::{Padding, Side};
 use gridlock_protocol::{Account, BookId, Refusal, RunId, day_of};
 use serde::Serialize;
 
-use super::{BookRef, Firm};
-use crate::{Error, backup::OpenBook, client::AccountReplies, directory::Coverage};
+use super::Firm;
+use crate::{Error, client::AccountReplies, directory::Coverage};
 
 /// How long to look for a statement that too few servers have mentioned for it to be sure to exist.
 const UNCONFIRMED_TIMEOUT: Duration = Duration::from_secs(10);
@@ -33,6 +32,10 @@ pub struct Fetched {
 impl Firm {
     /// Fetches and verifies the statements that are not here yet. One honest server is enough.
     pub async fn fetch_statements(&self) -> Result<Fetched, Error> {
+        self.at_pace().fetch_statements_at_pace().await
+    }
+
+    async fn fetch_statements_at_pace(&self) -> Result<Fetched, Error> {
         self.check_trusting_period()?;
         let before = self.gapless_through()?;
         let replies = self.client.account_replies(&self.owner).await?;
@@ -51,14 +54,6 @@ impl Firm {
             AccountReplies::Unconfirmed(_) => None,
         };
         Ok(Fetched { new, complete: account.is_some(), waiting, account })
-    }
-
-    /// Fails as [`Self::send`] would for a basis that lies ahead. Call it before listing one that a person has given.
-    /// It needs the servers only if the run is later than all that were fetched.
-    pub async fn ensure_published(&self, run: RunId) -> Result<(), Error> {
-        let is_published =
-            Some(run) <= self.gapless_through()? || Some(run) <= self.account().await?.published;
-        if is_published { Ok(()) } else { Err(Error::NotPublished(run)) }
     }
 
     /// The last run up to which no statement is missing that could still be had. Two servers can leave any out, so
@@ -82,8 +77,11 @@ impl Firm {
             return Ok(());
         };
         // No book that was sent from here accounts for more than had been agreed. A first book follows no other.
-        let accounted =
-            account.book.as_ref().filter(|book| book.sequence > 1).and_then(|book| book.accounts_for);
+        let accounted = match &account.book {
+            _ if account.sequence <= 1 || self.is_saved_from_here(account.sequence)? => None,
+            Some(book) => book.accounts_for,
+            None => Some(published),
+        };
         let last_erased = RunId(self.charter().oldest_retained(published).0.saturating_sub(1));
         let lost =
             accounted.map(|run| run.min(last_erased)).filter(|&run| run >= RunId::after(old.agreed_through));
@@ -93,65 +91,20 @@ impl Firm {
         })
     }
 
-    /// Fetches all that the servers keep for the firm, and makes its newest book the list, with its
-    /// [choices](Self::choices) and at least its [padding](Self::padding). This is for a directory that holds only
-    /// a key, be it the old one or its replacement, or that has met a [newer book](Self::newer_book). The list is
-    /// empty if that book cannot be opened, and has no names if it may be a thief's. Choices and padding are then the
-    /// most cautious of all such books that are kept.
+    /// Fetches all that the servers keep for the firm, and again whatever is damaged here. Every sending fetches what
+    /// it needs, so this is only for reading a directory that holds no more than a key.
     pub async fn recover(&self) -> Result<(), Error> {
-        let _lock = self.directory.lock()?;
-        self.check_trusting_period()?;
-        let account = self.account().await?;
-        self.catch_up(&account).await?;
-        self.mend(&account).await?;
-        let follows = [BookRef::newest_in(&account)];
-        if self.is_behind(&account) {
-            self.note_takeover()?;
-            let last_run =
-                self.directory.runs()?.pop().map(|run| self.directory.statement(self.charter(), run));
-            let (here, last_in_a_run) =
-                (self.directory.book_ids()?, last_run.transpose()?.map(|it| it.slice.book));
-            let latest = follows[0].id.filter(|id| here.contains(id)).or(last_in_a_run);
-            latest.map_or(Ok(()), |book| self.inherit_amended(book))?;
-            let remembered = match follows[0].id.or(last_in_a_run) {
-                Some(book) => self.remembered_with(book)?,
-                None => self.directory.remembered()?,
-            };
-            self.take_over_remembered(follows[0], &remembered)?;
-        }
-        let unreadable = self.directory.unreadable()?.books;
-        if let Some(newest) = account.book.as_ref().filter(|book| !unreadable.contains(&book.id())) {
-            let book = self.open_book(&self.directory.book(newest.id())?)?;
-            let mut profile = self.directory.profile()?;
-            profile.padding = hiding_more(profile.padding, &book);
-            if book.may_be_a_thiefs {
-                profile.choices = book.choices.with_limits_of(profile.choices);
-                for id in self.directory.book_ids()? {
-                    let other = self.open_book(&self.directory.book(id)?)?;
-                    if other.may_be_a_thiefs {
-                        profile.choices = profile.choices.with_limits_of(other.choices);
-                        profile.padding = hiding_more(profile.padding, &other);
-                    }
-                }
-            } else {
-                profile.choices = book.choices;
-            }
-            self.directory.write_profile(&profile)?;
-            self.directory
-                .write_list(&Vec::from_iter(book.rows.into_iter().map(|row| row.listed)), &follows)?;
-            self.directory.write_unsaved(false)?;
-        } else if self.newer_book()?.is_some() {
-            self.directory.write_list(&[], &follows)?;
-            self.directory.write_unsaved(false)?;
-        }
-        Ok(())
+        let firm = self.at_pace();
+        let _lock = firm.directory.lock()?;
+        firm.check_trusting_period()?;
+        let account = firm.account().await?;
+        firm.catch_up(&account).await?;
+        firm.mend(&account).await
     }
 
     /// Fetches whatever an agreed account mentions and the directory lacks.
     pub(super) async fn catch_up(&self, account: &Account) -> Result<(), Error> {
         self.note_charter_in_force()?;
-        self.doubt_earlier_takeovers()?;
-        self.note_newest(account)?;
         let newest = account.book.as_ref();
         let client = newest.map_or_else(|| self.client.clone(), |newest| self.client.expecting(newest));
         let (firm, here) = (Self { client, ..self.clone() }, self.directory.runs()?);
@@ -162,6 +115,7 @@ impl Firm {
         if let Some(newest) = newest {
             firm.fetch_book(newest.id()).await?;
         }
+        self.note_admitted(account)?;
         self.note_coverage(account)
     }
 
@@ -201,7 +155,7 @@ impl Firm {
 
     /// Says whether it can be opened.
     async fn fetch_book(&self, id: BookId) -> Result<bool, Error> {
-        let is_here = self.directory.book_ids()?.contains(&id);
+        let is_here = self.directory.has_book(id);
         if is_here || self.directory.unreadable()?.books.contains(&id) {
             return Ok(is_here);
         }
@@ -211,16 +165,5 @@ impl Firm {
             }
             book => self.directory.write_book(&book?).map(|()| true),
         }
-    }
-}
-
-/// Hides what either does.
-pub(super) fn hiding_more(padding: Padding, book: &OpenBook) -> Padding {
-    // A thief's backup could ask for more than any book may have.
-    let sides = Side::BOTH.map(|side| book.slots.iter().filter(|slot| slot.side == side).count() as u32);
-    let least = sides.into_iter().fold(book.padding.min_slots_a_side, u32::min);
-    Padding {
-        min_slots_a_side: least.max(padding.min_slots_a_side),
-        hide_partners: padding.hide_partners || book.padding.hide_partners,
     }
 }

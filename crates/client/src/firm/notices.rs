@@ -6,7 +6,7 @@ use gridlock_book::normalise_firm_id;
 use gridlock_protocol::{Attested, Dateline, FirmId, Notice, Refusal, RunId};
 
 use super::Firm;
-use crate::{Error, backup::OpenBook, history::key};
+use crate::{Error, rules::Key};
 
 impl Firm {
     /// Has the servers attest the statements here, where they have not and still can. Call it after every fetch: the
@@ -74,7 +74,7 @@ impl Firm {
             .lines
             .iter()
             .filter(|(it, line)| it.entry().counterparty == to.tag() && line.setoff_cents > 0);
-        let wanted: HashSet<_> = wanted.map(|(invoice, _)| key(&invoice.entry())).collect();
+        let wanted: HashSet<_> = wanted.map(|(invoice, _)| Key::of(invoice)).collect();
         if wanted.is_empty() {
             return Err(Error::NoSetoff { counterparty: to.to_string(), run });
         }
@@ -87,13 +87,10 @@ impl Firm {
             let book = self.directory.book(statement.book)?;
             let trees: Vec<_> =
                 attested.signatures.iter().map(|&(server, _)| book.share_tree(&bundle, server)).collect();
-            let rows = OpenBook::of(&book)?
-                .rows
-                .into_iter()
-                .filter(|row| wanted.contains(&key(&row.listed.invoice.entry())));
-            let lines = rows.map(|row| {
-                (row.listed.invoice.number, trees.iter().map(|tree| tree.open(row.slot as usize)).collect())
-            });
+            let opened = self.open_book(statement.book)?;
+            let slots = opened.named_slots().into_iter().filter(|(_, key, _)| wanted.contains(key));
+            let lines = slots
+                .map(|(slot, _, invoice)| (invoice.number.clone(), trees.iter().map(|tree| tree.open(slot)).collect()));
             let dateline = Dateline::of(self.charter(), &bundle.certificate.message);
             let (from, to) = (self.id.clone(), to.clone());
             let notice = Notice { from, to, run: later, dateline, attested, lines: lines.collect() };

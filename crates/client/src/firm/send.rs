@@ -1,176 +1,195 @@
-//! Turning the list into a book that offers no cent twice, and saving it.
+//! Making the next book from the newest and the queue, and saving it.
 
-use std::collections::HashSet;
+use std::collections::BTreeMap;
 
-use gridlock_book::{Book, Entry};
-use gridlock_protocol::{Account, Admission, BookHeader, Receipt, Refusal, RunId, Saved};
+use gridlock_book::FirmTag;
+use gridlock_protocol::{Account, Receipt, Refusal, RunId, Saved};
 
-use super::{BookRef, Firm};
-use crate::{
-    Amended, Draft, Error, Listed, SealedBook,
-    backup::{self, OpenBook, Row},
-    directory::Profile,
-    history::{History, Offer, Running, key},
-};
+use super::{Firm, Refund, queue::Entry};
+use crate::backup::{Format, OpenBook};
+use crate::layout::{Layout, lay_out};
+use crate::rules::{Change, Facts, Outcome, Queued, Rejection, Sender, Sheet, apply, offer};
+use crate::{Draft, Error, SealedBook};
 
 /// How many books are made in all, if a run is published, another book saved, a quota cut or an operator replaced while one is on its way.
 const SEND_ATTEMPTS: usize = 3;
-/// One in so many of the books that a firm may send for a run are new whether or not its list has changed.
-const PART_FOR_HIDING: u32 = 4;
+/// One in so many of the books that a firm may send for a run are sent unattended without delay.
+const PROMPT_PART: u64 = 4;
+/// One in so many are left for a person, so that a withdrawal finds room.
+const RESERVED_PART: u64 = 10;
+/// Between those, so long passes from one unattended book to the next.
+const SPACING_MS: u64 = 60 * 60 * 1000;
+
+/// What a sending did.
+pub struct Sent {
+    /// Its receipts.
+    pub saved: Saved,
+    /// How many invoices its last change has named.
+    pub count: usize,
+    /// Why changes were left out that earlier commands had failed to send. They are no longer in the queue.
+    pub dropped: Vec<Rejection>,
+    /// See [`Firm::refunds`].
+    pub refunds: Vec<Refund>,
+    /// The book before could not be read or may be a thief's, so only restrictions were taken over.
+    pub is_a_fresh_start: bool,
+    /// Whether the operators had suspended the firm just before.
+    pub is_suspended: bool,
+}
+
+/// The newest sheet with the queue applied.
+pub(super) struct Applied {
+    pub sheet: Sheet,
+    pub facts: Facts,
+    /// For each entry of the queue its name, and what came of it.
+    outcomes: Vec<(String, Outcome)>,
+    /// The ids of the firms in the facts.
+    pub partners: BTreeMap<FirmTag, String>,
+    is_a_fresh_start: bool,
+}
 
 impl Firm {
-    /// Sends the list as the firm's book, in place of the one before, and shows receipts as they come.
-    /// On success five of them are on disk. After a failure, just call it again.
+    /// Applies the queue to the servers' newest book, wherever that was sent from, and saves the result in its place.
+    /// It shows receipts as they come. On success five of them are on disk. After a failure, just call it again.
     ///
-    /// It first fetches any statements that it lacks, and takes their setoffs from the amounts. Those
-    /// of a run that is still in progress are taken off by the servers, on shares. An invoice that is
-    /// among [`Self::doubts`] is held back. It fails with [`Error::NewerBook`] rather than undo a book that was
-    /// saved from elsewhere.
+    /// It first fetches any statements that it lacks, and takes their setoffs from the amounts. Those of a run that is
+    /// still in progress are taken off by the servers, on shares. It always seals a new book, so that servers cannot
+    /// tell whether anything has changed.
     ///
     /// If a cutoff passes meanwhile, the book before is in a run that this one did not reckon with. So servers refuse
     /// it, and it is made anew. That is so whatever it holds, or they would learn that one invoice has replaced another.
     pub async fn send(&self, watch: impl FnMut(&Receipt)) -> Result<Saved, Error> {
-        self.send_if(|_| Ok(()), watch).await
+        Ok(self.send_and_report(watch).await?.saved)
     }
 
-    /// Like [`Self::send`], but it fails if `check` does for the firm's account. Asking for the account beforehand
-    /// would let servers tell such a sending from others.
-    pub async fn send_if<E: From<Error>>(
-        &self,
-        check: impl Fn(&Account) -> Result<(), E>,
-        mut watch: impl FnMut(&Receipt),
-    ) -> Result<Saved, E> {
-        let _lock = self.directory.lock()?;
-        self.directory.write_unsaved(true)?;
+    /// The same, with all that there is to tell.
+    pub async fn send_and_report(&self, mut watch: impl FnMut(&Receipt)) -> Result<Sent, Error> {
+        let own = std::mem::take(&mut *self.own_entries());
+        let firm = self.at_pace();
+        crate::files::kept().await;
+        let _lock = firm.directory.lock()?;
         let mut attempts = 1..SEND_ATTEMPTS;
         let mut open_run = RunId::FIRST;
         loop {
-            self.check_trusting_period()?;
-            let mut account = self.client.account(&self.owner).await?;
-            check(&account)?;
+            firm.check_trusting_period()?;
+            let mut account = firm.client.account(&firm.owner).await?;
             account.open_run = account.open_run.max(open_run);
-            self.catch_up(&account).await?;
-            self.mend(&account).await?;
-            let (newest, mut followed) = (BookRef::newest_in(&account), self.directory.followed()?);
-            if !newest.is_known_to(&followed) {
-                return Err(Error::NewerBook(newest).into());
-            }
-            let (book, list) = self.next_book(&account)?;
-            self.directory.write_book(&book)?;
-            let attempt = BookRef::of(book.header());
-            followed.retain(|it| it.sequence > newest.sequence && *it != attempt);
-            self.directory.write_list(&list, &[&[newest], &followed[..], &[attempt]].concat())?;
-            crate::files::kept().await;
-            match self.client.save_watching(&book, &mut watch).await {
-                Ok(saved) => {
-                    self.store_charter()?;
-                    self.directory.write_receipts(&saved)?;
-                    self.directory.write_unsaved(false)?;
-                    return Ok(saved);
-                }
+            match firm.attempt(&account, &own, &mut watch).await {
                 Err(Error::Refused(Refusal::Late { run })) if run > account.open_run => open_run = run,
-                Err(Error::Refused(
-                    Refusal::Superseded { .. } | Refusal::TooFarBehind { .. } | Refusal::OldEpoch,
-                )) if attempts.next().is_some() => {}
+                Err(Error::Refused(Refusal::Superseded { .. } | Refusal::TooFarBehind { .. } | Refusal::OldEpoch))
+                    if attempts.next().is_some() => {}
                 // It may have been padded for the earlier quota.
                 Err(Error::Refused(Refusal::OverQuota { max_slots, .. }))
                     if max_slots < account.max_slots && attempts.next().is_some() => {}
-                Err(error) => return Err(error.into()),
+                outcome => return outcome,
             }
         }
     }
 
-    /// The list as a book that accounts for every published run, and with what that holds back marked.
-    fn next_book(&self, account: &Account) -> Result<(SealedBook, Vec<Listed>), Error> {
-        let (mut history, headers) = self.history()?;
-        let (mut list, receipts) = (self.invoices()?, self.receipts()?);
-        self.note_losses(&mut history, account, &receipts, &headers)?;
-
-        let offers = history.decide(&mut list, running(account, &receipts), account.published.into())?;
-        let entries: Vec<Entry> = offers.iter().map(|offer| offer.entry).collect();
-        let Profile { padding, choices, .. } = self.directory.profile()?;
-        let options =
-            list.iter().zip(&offers).map(|(listed, offer)| choices.options(listed, !offer.doubts.is_empty()));
-        let options: Vec<_> = options.collect();
-        let usual_slots = self.charter().limits().usual_slots_within(account.max_slots);
-        // An invoice that is set off in full or held back keeps its slot, or the shape would tell of the result.
-        let Book { shape, bytes, slot_of, .. } =
-            Book::lay_out_with(&entries, |place| options[place], padding.or_usual(&entries, usual_slots))?;
-        let row = |((listed, offer), slot): ((Listed, Offer), u32)| {
-            let Offer { set_off, shown_cents, reused_after, doubts, .. } = offer;
-            Row { listed, set_off, shown_cents, reused_after, is_held_back: !doubts.is_empty(), slot }
+    async fn attempt(&self, account: &Account, own: &[Entry], watch: impl FnMut(&Receipt)) -> Result<Sent, Error> {
+        self.catch_up(account).await?;
+        let Applied { sheet, facts, outcomes, partners, is_a_fresh_start } = match self.apply_queue(own, Some(account)) {
+            Err(Error::File { .. }) => {
+                self.mend(account).await?;
+                self.apply_queue(own, Some(account))?
+            }
+            applied => applied?,
         };
-        let rows: Vec<Row> = list.iter().cloned().zip(offers).zip(slot_of).map(row).collect();
-        let Amended { seen, inherited, .. } = self.directory.amended()?;
-        let (remembered, stranded) = (self.directory.remembered()?, history.stranded_with(&list));
-        let backup = backup::pack(shape, choices, padding, rows, &seen | &inherited, remembered, stranded)?;
+        let is_own = |name: &String| own.iter().any(|entry| entry.name == *name);
+        let mut count = 0;
+        for (name, outcome) in outcomes.iter().filter(|(name, _)| is_own(name)) {
+            count = outcome.clone().or_else(|rejection| self.remove_entry(name).and(Err(rejection.into())))?;
+        }
 
-        let sequence = account.sequence;
-        let draft = Draft { sequence, accounts_for: account.published, shape, slots: bytes, backup };
-        let seal = |draft| SealedBook::seal_for(self.charter(), &self.owner, draft, Some(account.open_run));
-        // Sending the same book again tells servers that nothing has changed. But each new one counts against the
-        // charter's limit, and a withdrawal must find room. So once a part of that is used, a book that was saved for the
-        // open run is only sent again, unless an attempt since could yet overtake it.
-        let first = receipts.iter().find(|saved| saved.admission.run >= account.open_run);
-        let used = first.map_or(0, |saved| (sequence + 1).saturating_sub(saved.admission.sequence));
-        let is_sparing = used >= u64::from(self.charter().limits().max_books_a_run / PART_FOR_HIDING);
-        let again = seal(draft.clone());
-        let is_current = |Saved { admission, .. }: &Saved| {
-            let runs = account.open_run..account.end_of(self.charter(), admission);
-            admission.book == again.id() && runs.contains(&admission.run)
-        };
-        let is_retry = is_sparing
-            && receipts.iter().any(is_current)
-            && headers.iter().all(|header| header.sequence <= sequence);
-        // An earlier attempt with the same number may win. Then this one is refused, and is made anew.
-        Ok((if is_retry { again } else { seal(Draft { sequence: sequence + 1, ..draft }) }, list))
+        let offer = offer(&sheet, &facts);
+        let refunds = Refund::all_of(&offer, &sheet, &partners);
+        let Layout { book, contents, backup } = lay_out(sheet, &offer, &facts, self.charter().limits(), account.max_slots)?;
+        let (sequence, accounts_for) = (account.sequence + 1, account.published);
+        let draft = Draft { sequence, accounts_for, shape: book.shape, slots: book.bytes.clone(), backup };
+        let sealed = SealedBook::seal_for(self.charter(), &self.owner, draft, Some(account.open_run));
+        self.directory.write_book(&sealed)?;
+        crate::files::kept().await;
+        let saved = self.client.save_watching(&sealed, watch).await?;
+
+        self.store_charter()?;
+        self.directory.write_receipts(&saved)?;
+        self.note_saved(&saved)?;
+        outcomes.iter().try_for_each(|(name, _)| self.remove_entry(name))?;
+        self.keep_open(OpenBook::with(sealed.header().clone(), &book.bytes, contents, Format::Current)?);
+        // The book is saved even if this fails, and the next sending tries again.
+        self.remove_replaced_books(&saved, account.published).ok();
+        let dropped = outcomes.into_iter().filter_map(|(_, outcome)| outcome.err()).collect();
+        Ok(Sent { saved, count, dropped, refunds, is_a_fresh_start, is_suspended: account.is_suspended })
     }
 
-    /// Finds books whose last statement is gone. Servers keep it until a later book accounts for it, so
-    /// this takes a book that was sent from another copy of the directory.
-    ///
-    /// A book stands from the run on its receipts until it expires or its successor begins. Only the
-    /// last of those runs matters, since that statement covers the ones before it.
-    fn note_losses(
-        &self,
-        history: &mut History,
-        account: &Account,
-        receipts: &[Saved],
-        headers: &[BookHeader],
-    ) -> Result<(), Error> {
-        let (charter, here) = (self.charter(), self.directory.runs()?);
-        let oldest_retained = charter.oldest_retained(account.published.unwrap_or(RunId(0)));
-        let mut successor: Option<&Admission> = None;
-        for Saved { admission, .. } in receipts.iter().rev() {
-            let expiry = account.end_of(charter, admission);
-            let runs = admission.run.0..successor.map_or(expiry, |next| next.run.min(expiry)).0;
-            let Some(last) = runs.map(RunId).rfind(|run| !account.abandoned.contains(run)) else { continue };
-            if last < oldest_retained && !here.contains(&last) {
-                // A later book carries the totals of its own invoices.
-                let mut carried = HashSet::new();
-                let sequences = admission.sequence + 1..=account.sequence;
-                for later in headers.iter().filter(|header| sequences.contains(&header.sequence)) {
-                    carried.extend(OpenBook::of(&self.directory.book(later.id())?)?.slots.iter().map(key));
+    /// With an account it is what a book must be made from, and without one what this directory last heard.
+    pub(super) fn apply_queue(&self, own: &[Entry], account: Option<&Account>) -> Result<Applied, Error> {
+        let newest = match account {
+            Some(account) => self.admitted(account.sequence)?,
+            None => self.newest()?,
+        };
+        let (sheet, is_a_fresh_start) = self.sheet_of(newest)?;
+        let published = account.map_or_else(|| self.gapless_through(), |it| Ok(it.published))?.unwrap_or_default();
+        let mut needs_runs_after = sheet.needs_runs_after(published);
+        let mut names = Vec::new();
+        let mut queue = Vec::new();
+        for Entry { name, base, mut change } in self.queue_with(own)? {
+            let is_own = own.iter().any(|entry| entry.name == name);
+            let mut is_overtaken = !is_own && self.has_a_strangers_book_between(base, newest.map_or(0, |it| it.sequence))?;
+            match &mut change {
+                Change::Files(files) => {
+                    // Nobody is there to be asked, and too low an answer is safe.
+                    if !is_own && files.sender == Sender::Person {
+                        files.booked.get_or_insert(sheet.booked);
+                    }
+                    let has_einvoices = !files.einvoices.is_empty() || !files.notes.is_empty();
+                    let basis = if has_einvoices { RunId(0) } else { files.booked.unwrap_or(sheet.booked) };
+                    needs_runs_after = needs_runs_after.min(basis);
                 }
-                let slots = OpenBook::of(&self.directory.book(admission.book)?)?.slots;
-                history.add_loss(last, slots.into_iter().filter(|slot| !carried.contains(&key(slot))));
+                Change::Migrate(old) => {
+                    needs_runs_after = needs_runs_after.min(old.needs_runs_after(published));
+                    is_overtaken |= newest.and_then(|it| it.id).map_or(Ok(false), |id| self.is_under_present_key(id).map(|is| !is))?;
+                }
+                _ => {}
             }
-            successor = Some(admission);
+            names.push(name);
+            queue.push(Queued { change, is_overtaken });
         }
-        Ok(())
+
+        let (mut facts, last_day, partners) = self.facts_after(needs_runs_after)?;
+        if let Some(account) = account {
+            // Another program may have fetched a later statement meanwhile, which the servers will take off.
+            facts.setoffs.values_mut().for_each(|setoffs| setoffs.retain(|setoff| setoff.run <= published));
+            let last_day = if facts.published > published { Default::default() } else { last_day };
+            facts.published = published;
+            facts.at_stake = self.at_stake(account, &facts, last_day)?;
+            facts.has_lapsed = has_lapsed(account);
+        }
+        let (sheet, outcomes) = apply(sheet, queue, &facts);
+        Ok(Applied { sheet, facts, outcomes: names.into_iter().zip(outcomes).collect(), partners, is_a_fresh_start })
+    }
+
+    /// Whether the newest book was made while a run was in progress that has since ended. It may then hold back
+    /// more than it must. A program that sends again only if it does would tell the servers so.
+    pub fn was_sent_during_a_run(account: &Account) -> bool {
+        let Some(book) = account.book.as_ref().filter(|_| !has_lapsed(account)) else { return false };
+        let mut closed = (RunId::after(book.accounts_for).0..book.made_for.unwrap_or_default().0).map(RunId);
+        let last = closed.rfind(|run| !account.abandoned.contains(run));
+        last.is_some() && last <= account.published
+    }
+
+    /// Whether a program may send now with nobody at the keyboard. The charter limits the books for each run, so after
+    /// a quarter of those it sends hourly, or if this is its `last_chance` before the cutoff. It leaves a tenth.
+    pub fn may_send_unattended(&self, account: &Account, is_last_chance: bool) -> Result<bool, Error> {
+        let Some(newest) = self.newest()?.filter(|book| book.run >= Some(account.open_run)) else { return Ok(true) };
+        let used = newest.sequence + 1 - newest.replaces_from.min(newest.sequence);
+        let most = u64::from(self.charter().limits().max_books_a_run);
+        let is_due = is_last_chance || self.now().ms >= newest.noticed.ms.saturating_add(SPACING_MS);
+        Ok(used < most.div_ceil(PROMPT_PART) || (is_due && used < most - most / RESERVED_PART))
     }
 }
 
-/// A book without receipts here may be in any run, unless the books around it say otherwise.
-fn running(account: &Account, receipts: &[Saved]) -> Option<Running> {
-    let closed = (RunId::after(account.published).0..account.open_run.0).map(RunId);
-    let mut closed = closed.filter(|run| !account.abandoned.contains(run));
-    let first = closed.next()?;
-    let admissions = || receipts.iter().map(|saved| &saved.admission);
-    let oldest = admissions().rfind(|book| book.run <= first).map_or(0, |book| book.sequence);
-    // Receipts for a later run count only if all books since have such receipts. Once a late close is rescheduled, or
-    // clocks are put right, the next book is for the earlier run again.
-    let waiting = admissions().rev().filter(|book| book.run >= account.open_run);
-    let end = waiting.fold(account.sequence + 1, |end, book| end - u64::from(book.sequence + 1 == end));
-    Some(Running { runs: first..=closed.next_back().unwrap_or(first), books: oldest..end })
+/// Whether the newest book is left out of the open run, as things stand.
+fn has_lapsed(account: &Account) -> bool {
+    let was_ended = account.ended.iter().any(|&(sequence, _)| sequence == account.sequence);
+    was_ended || account.last_run.is_some_and(|last| last < account.open_run)
 }

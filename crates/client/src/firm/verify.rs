@@ -5,23 +5,23 @@ use std::collections::BTreeSet;
 use gridlock_protocol::{Account, Attestation, BookHeader, Dateline, Invalid, QUORUM, RunId};
 
 use super::{Firm, Verified};
-use crate::{Error, Listed};
+use crate::Error;
 
 impl Firm {
-    /// Verifies every receipt, book, statement and attestation here against the charter, and a list that is said to be
-    /// saved against its book. Of the other files it checks only that they can be read. It needs no network.
+    /// Verifies every receipt, book, statement and attestation here against the charter. Of the other files it checks
+    /// only that they can be read. It needs no network.
     pub fn verify(&self) -> Result<Verified, Error> {
-        self.history()?;
-        let (receipts, statements) = (self.receipts()?, self.directory.runs()?);
-        receipts.iter().try_for_each(|saved| self.directory.book(saved.admission.book).map(drop))?;
-        statements.iter().try_for_each(|&run| self.verify_attestations(run))?;
-        self.verify_list()?;
+        self.directory.book_ids()?.into_iter().try_for_each(|id| self.sealed_book(id).map(drop))?;
+        let receipts = self.receipts()?;
+        let statements = self.directory.runs()?;
+        for &run in &statements {
+            self.statement(run)?;
+            self.verify_attestations(run)?;
+        }
+        self.setoffs_after(RunId(0))?;
+        self.sheet()?;
         self.directory.members()?;
         self.directory.confirmed_at_s()?;
-        self.directory.coverage()?;
-        self.directory.amended()?;
-        self.directory.remembered()?;
-        self.directory.trusted()?;
         Ok(Verified { saved_books: receipts.len(), statements })
     }
 
@@ -45,22 +45,6 @@ impl Firm {
         checked.map_err(|problem| self.directory.damaged_attestations(run, problem))
     }
 
-    fn verify_list(&self) -> Result<(), Error> {
-        let (list, choices) = (self.invoices()?, self.choices()?);
-        let last = self.directory.followed()?.pop().and_then(|book| book.id);
-        let here = self.directory.book_ids()?;
-        let Some(book) = last.filter(|id| here.contains(id)) else { return Ok(()) };
-        // A backup may be without names.
-        let unnamed = |mut listed: Listed| {
-            listed.invoice.name.clear();
-            listed
-        };
-        let (sent, sent_choices) = self.sent_as(book)?;
-        let is_as_sent = (list.is_empty() || choices == sent_choices)
-            && list.into_iter().map(unnamed).eq(sent.into_iter().map(unnamed));
-        if is_as_sent || self.has_unsaved_changes()? { Ok(()) } else { Err(self.directory.altered_list()) }
-    }
-
     /// Fetches again what an agreed account mentions and is here but damaged.
     pub(super) async fn mend(&self, account: &Account) -> Result<(), Error> {
         let (runs, books) = (self.directory.runs()?, self.directory.book_ids()?);
@@ -76,6 +60,6 @@ impl Firm {
                 self.directory.write_book(&self.client.book(&self.owner, id).await?)?;
             }
         }
-        Ok(())
+        self.forget_damaged_setoffs()
     }
 }

@@ -146,7 +146,7 @@ impl Sheet {
             self.credits.iter().filter(|it| is_named_note(it.0, it.1.source)).map(|it| *it.0),
         );
         let is_out =
-            |row: &Row| row.is_withdrawn || row.einvoice.is_some_and(|it| it.is_closed && !it.is_reopened);
+            |row: &Row| row.is_withdrawn || row.einvoice.is_some_and(EInvoice::is_out);
         let keys = match self.named(which, is_out, Rejection::NothingToUndo) {
             Err(Rejection::NothingToUndo) if !notes.is_empty() => Vec::new(),
             keys => keys?,
@@ -197,7 +197,7 @@ impl Sheet {
             let ours = self.rows.get(&key).and_then(|row| row.pay_day);
             let has_a_pay_day =
                 theirs.pay_day.is_some_and(|day| is_recent(day) && ours.is_none_or(|ours| ours > day));
-            let is_closed = theirs.einvoice.is_some_and(|it| it.is_closed && !it.is_reopened);
+            let is_closed = theirs.einvoice.is_some_and(EInvoice::is_out);
             if has_a_pay_day || (theirs.is_withdrawn && (is_recent(theirs.seen) || theirs.invoice.is_some()))
             {
                 let row = self.row(key);
@@ -205,7 +205,7 @@ impl Sheet {
                 row.seen = today;
             } else if is_closed && is_recent(theirs.seen) && !self.rows.contains_key(&key) {
                 let row = self.row(key);
-                row.einvoice = Some(EInvoice { is_closed: true, ..EInvoice::default() });
+                row.einvoice = Some(EInvoice::closed());
                 row.seen = today;
             }
         }

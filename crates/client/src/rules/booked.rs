@@ -27,7 +27,7 @@ fn evidence(sheet: &Sheet, facts: &Facts) -> BTreeMap<RunId, Evidence> {
     for (key, setoffs) in &facts.setoffs {
         let row = sheet.rows.get(key);
         let exported = row.and_then(|row| row.exported);
-        if exported.is_none() && row.is_some_and(|row| row.einvoice.is_some()) {
+        if exported.is_none() && row.is_some_and(|row| row.counted_einvoice().is_some()) {
             continue;
         }
         let cents = exported.map_or(0, |it| it.cents);

@@ -22,7 +22,7 @@ pub(super) fn read(sheet: &mut Sheet, files: &Files, left_the_ledger: &HashSet<K
             row.einvoice.get_or_insert(EInvoice { cents: invoice.amount_cents, ..EInvoice::default() });
         if files.sender == Sender::Person && einvoice.is_reopened {
             *einvoice =
-                EInvoice { cents: invoice.amount_cents, is_closed: false, is_reopened: false, ..*einvoice };
+                EInvoice { cents: invoice.amount_cents, is_closed: false, is_reopened: false, was_exported: false, ..*einvoice };
         }
         einvoice.cents = einvoice.cents.min(invoice.amount_cents);
         row.seen = row.seen.max(today);
@@ -53,10 +53,13 @@ pub(super) fn read(sheet: &mut Sheet, files: &Files, left_the_ledger: &HashSet<K
         closing.extend(read_note(sheet, note, &corrections, today));
     }
     for (&key, row) in &mut sheet.rows {
-        if is_whole && row.einvoice.is_some() && !present.contains(&key) {
+        let Some(einvoice) = &mut row.einvoice else { continue };
+        let has_gone = is_whole && !present.contains(&key);
+        einvoice.was_exported |= row.exported.is_some() || left_the_ledger.contains(&key);
+        if has_gone || einvoice.is_out() {
             closing.push(key);
-            row.invoice.take_if(|_| row.exported.is_none());
         }
+        row.invoice.take_if(|_| has_gone && row.exported.is_none());
     }
     let credits = sheet.credits_by_number(|_, source| matches!(source, CreditSource::Note { .. }));
     closing.iter().for_each(|key| close(sheet, key, &credits, facts));
@@ -123,7 +126,7 @@ fn read_note(sheet: &mut Sheet, note: &Note, corrections: &HashSet<Key>, today: 
 fn mark(sheet: &mut Sheet, key: Key, today: Day) -> &mut EInvoice {
     let row = sheet.row(key);
     row.seen = row.seen.max(today);
-    row.einvoice.get_or_insert(EInvoice { cents: u64::MAX, ..EInvoice::default() })
+    row.einvoice.get_or_insert_with(EInvoice::closed)
 }
 
 /// What is left counts as paid. So a later setoff or credit takes the line below zero.

@@ -122,7 +122,7 @@ impl<'a> Reckoning<'a> {
         let has_a_ledger = sheet.has_a_ledger();
         // Where the ledger speaks for a number, it does so for credit notes whose files have gone too.
         let is_the_ledgers = |key: &Key| {
-            let is_an_einvoice = |row: &Row| row.einvoice.is_some() && row.exported.is_none();
+            let is_an_einvoice = |row: &Row| row.counted_einvoice().is_some() && row.exported.is_none();
             has_a_ledger && !sheet.rows.get(key).is_some_and(is_an_einvoice)
         };
         let has_einvoices = |key: &Key| {
@@ -155,8 +155,7 @@ impl<'a> Reckoning<'a> {
         let row = sheet.rows.get(&key);
         let less_setoffs = |cents: u64, basis| i128::from(cents) - i128::from(facts.cents_after(basis, &key));
         let exported = row.and_then(|row| row.exported);
-        // An open row of the ledger takes the place of an e-invoice that has gone.
-        let einvoice = row.and_then(|row| row.einvoice).filter(|it| !it.is_closed || exported.is_none());
+        let einvoice = row.and_then(Row::counted_einvoice);
         let absent = (self.has_a_ledger && einvoice.is_none()).then_some((0, self.bases[key.side as usize]));
         let in_ledger = exported.map(|it| (it.cents, it.basis)).or(absent);
         let unknown_run = row.filter(|_| einvoice.is_some()).and_then(|row| row.unknown_run(facts));
@@ -202,7 +201,7 @@ impl<'a> Reckoning<'a> {
         if row.is_withdrawn {
             return held_back(Reason::Withdrawn, RunId(0));
         }
-        if row.exported.is_none() && row.einvoice.is_some_and(|it| it.is_closed && !it.is_reopened) {
+        if !row.is_open() {
             return held_back(Reason::Closed, RunId(0));
         }
         if let Some(run) = line.missing {

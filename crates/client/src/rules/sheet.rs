@@ -130,6 +130,19 @@ pub struct EInvoice {
     pub is_closed: bool,
     /// A person has undone that, so their next sending reads it anew.
     pub is_reopened: bool,
+    /// The ledger has had its number. Once it is closed, the ledger alone speaks for that.
+    pub was_exported: bool,
+}
+
+impl EInvoice {
+    /// One that is closed before its amount is known.
+    pub(crate) fn closed() -> Self {
+        Self { cents: u64::MAX, is_closed: true, ..Self::default() }
+    }
+
+    pub(super) fn is_out(self) -> bool {
+        self.is_closed && !self.is_reopened
+    }
 }
 
 /// It lowers its account.
@@ -205,6 +218,16 @@ impl Row {
         parse_day(&self.invoice.as_ref()?.issued)
     }
 
+    /// Whether it is neither withdrawn nor counts as paid.
+    pub fn is_open(&self) -> bool {
+        !self.is_withdrawn && (self.exported.is_some() || !self.einvoice.is_some_and(EInvoice::is_out))
+    }
+
+    /// Its e-invoice, unless the ledger has taken the place of that.
+    pub(super) fn counted_einvoice(&self) -> Option<EInvoice> {
+        self.einvoice.filter(|it| !(it.is_closed && it.was_exported))
+    }
+
     /// The run that keeps the setoffs of its e-invoice from being known.
     pub(super) fn unknown_run(&self, facts: &Facts) -> Option<Missing> {
         let missing = facts.missing_after(self.einvoice?.basis)?;
@@ -262,7 +285,7 @@ impl Sheet {
     }
 
     /// The row of this number, which is made if it is new.
-    pub(super) fn row(&mut self, key: Key) -> &mut Row {
+    pub(crate) fn row(&mut self, key: Key) -> &mut Row {
         let is_withdrawn = self.rows.get(&key.account()).is_some_and(|account| account.is_withdrawn);
         self.rows.entry(key).or_insert_with(|| Row { is_withdrawn, ..Row::default() })
     }

@@ -1,0 +1,183 @@
+//! The changes that are in no saved book yet. Each is written before anything is sent, and any sending applies them all.
+
+use std::{
+    collections::HashSet,
+    sync::{MutexGuard, PoisonError},
+};
+
+use gridlock_book::{Day, Invoice, Padding};
+use gridlock_protocol::RunId;
+use serde::{Deserialize, Serialize};
+
+use super::Firm;
+use crate::directory::QUEUE;
+use crate::rules::{Change, Export, Extent, Files, Key, Which};
+use crate::{Choices, Error};
+
+/// The extension of a change that should be sent now.
+const PRESSING: &str = "change";
+/// That of one which can wait for the next book.
+const WAITING: &str = "setting";
+
+/// Which setoffs an amount already shows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Basis {
+    /// None: it is the amount as issued, less any ordinary payments.
+    AsIssued,
+    /// Those of this run and of all before it, because their statements have been booked.
+    AfterRun(RunId),
+}
+
+impl From<Option<RunId>> for Basis {
+    fn from(run: Option<RunId>) -> Self {
+        run.filter(|run| run.0 > 0).map_or(Self::AsIssued, Self::AfterRun)
+    }
+}
+
+impl Basis {
+    /// Or 0.
+    pub(crate) fn run(self) -> RunId {
+        match self {
+            Self::AsIssued => RunId(0),
+            Self::AfterRun(run) => run,
+        }
+    }
+}
+
+/// One file of the queue.
+#[derive(Clone)]
+pub(super) struct Entry {
+    pub name: String,
+    /// The sequence number of the newest book that was known when it was made.
+    pub base: u64,
+    pub change: Change,
+}
+
+impl Entry {
+    fn place(&self) -> (u64, &str) {
+        (place_of(&self.name), &self.name)
+    }
+}
+
+fn place_of(name: &str) -> u64 {
+    name.split('-').next().and_then(|place| place.parse().ok()).unwrap_or(0)
+}
+
+fn path_of(name: &str) -> String {
+    format!("{QUEUE}/{name}")
+}
+
+impl Firm {
+    /// Puts a change in the queue. The next [`Self::send`] of this value or a clone fails if it is rejected.
+    pub fn enqueue(&self, change: Change) -> Result<(), Error> {
+        let base = self.newest()?.map_or(0, |newest| newest.sequence);
+        let is_pressing = match change {
+            Change::Pad(_) => false,
+            Change::Choose(_) => base > 0,
+            _ => true,
+        };
+        let entry = self.write_entry(change, base, is_pressing)?;
+        self.own_entries().push(entry);
+        Ok(())
+    }
+
+    pub(super) fn write_entry(&self, change: Change, base: u64, is_pressing: bool) -> Result<Entry, Error> {
+        let place = self.directory.names(QUEUE)?.iter().map(|name| place_of(name)).max().unwrap_or(0).saturating_add(1);
+        // Two programs may take the same place.
+        let own = getrandom::u64().unwrap_or_else(|_| self.now().ms);
+        let name = format!("{place}-{own:016x}.{}", if is_pressing { PRESSING } else { WAITING });
+        self.directory.write_checked(&path_of(&name), &(base, &change))?;
+        Ok(Entry { name, base, change })
+    }
+
+    /// Takes the last change that was put in the queue since the last sending out again.
+    pub fn dequeue(&self) -> Result<(), Error> {
+        let last = self.own_entries().pop();
+        last.map_or(Ok(()), |entry| self.remove_entry(&entry.name))
+    }
+
+    pub(super) fn remove_entry(&self, name: &str) -> Result<(), Error> {
+        self.directory.remove(&path_of(name))
+    }
+
+    pub(super) fn own_entries(&self) -> MutexGuard<'_, Vec<Entry>> {
+        self.own_entries.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// The queue in order, with these entries whether or not another program has sent them.
+    pub(super) fn queue_with(&self, own: &[Entry]) -> Result<Vec<Entry>, Error> {
+        let mut entries = own.to_vec();
+        for name in self.directory.names(QUEUE)? {
+            let is_an_entry = name.ends_with(PRESSING) || name.ends_with(WAITING);
+            if is_an_entry && own.iter().all(|entry| entry.name != name) {
+                match self.directory.read_checked(&path_of(&name)) {
+                    Ok((base, change)) => entries.push(Entry { name, base, change }),
+                    Err(error) if self.directory.has(&path_of(&name)) => return Err(error),
+                    Err(_) => {}
+                }
+            }
+        }
+        entries.sort_by(|a, b| a.place().cmp(&b.place()));
+        Ok(entries)
+    }
+
+    /// Whether the queue holds a change that should be sent. The servers use the earlier book until [`Self::send`] succeeds.
+    pub fn has_unsaved_changes(&self) -> Result<bool, Error> {
+        Ok(self.directory.names(QUEUE)?.iter().any(|name| name.ends_with(PRESSING)))
+    }
+
+    /// Makes these all that is open, as of now. Whatever is left out counts as paid.
+    pub fn replace_invoices(&self, invoices: Vec<Invoice>, basis: Basis) -> Result<(), Error> {
+        self.enqueue_invoices(invoices, basis, Extent::Whole)
+    }
+
+    /// Adds invoices. One with the side, counterparty and number of a listed one corrects that one.
+    pub fn add_invoices(&self, invoices: Vec<Invoice>, basis: Basis) -> Result<(), Error> {
+        self.enqueue_invoices(invoices, basis, Extent::Addition)
+    }
+
+    fn enqueue_invoices(&self, invoices: Vec<Invoice>, basis: Basis, extent: Extent) -> Result<(), Error> {
+        let mut seen = HashSet::new();
+        if let Some(Invoice { counterparty, number, .. }) = invoices.iter().find(|it| !seen.insert(Key::of(it))) {
+            return Err(Error::Duplicate { counterparty: counterparty.clone(), number: number.clone() });
+        }
+        if let Some(entry) = invoices.iter().position(|it| it.amount_cents > gridlock_book::MAX_AMOUNT_CENTS) {
+            return Err(gridlock_book::BookError::AmountTooLarge { entry }.into());
+        }
+        let given = self.now();
+        let export = Export { name: "the list".into(), id: given.ms, written: given, invoices, credits: Vec::new() };
+        let booked = Some(basis.run());
+        self.enqueue(Change::Files(Files { given, extent, booked, is_as_stated: true, exports: vec![export], ..Files::default() }))
+    }
+
+    /// Says when these listed invoices will be paid, or with `None` takes that back. Gives their number.
+    pub fn set_pay_day(&self, which: impl FnMut(&Invoice) -> bool, pay_day: Option<Day>) -> Result<usize, Error> {
+        self.enqueue_for(which, |which| Change::PayDay(which, pay_day))
+    }
+
+    /// Keeps listed invoices out until a [`Change::Undo`], whatever is listed later. Says how many.
+    pub fn withdraw_invoices(&self, unwanted: impl FnMut(&Invoice) -> bool) -> Result<usize, Error> {
+        self.enqueue_for(unwanted, Change::Withdraw)
+    }
+
+    fn enqueue_for(&self, mut which: impl FnMut(&Invoice) -> bool, change: impl FnOnce(Which) -> Change) -> Result<usize, Error> {
+        let chosen = self.invoices()?.into_iter().filter(|listed| which(&listed.invoice));
+        let keys = std::collections::BTreeSet::from_iter(chosen.map(|listed| Key::of(&listed.invoice)));
+        let count = keys.len();
+        if count > 0 {
+            self.enqueue(change(Which::These(keys)))?;
+        }
+        Ok(count)
+    }
+
+    /// Sets how much of its size the firm hides, from the next book on.
+    pub fn set_padding(&self, padding: Padding) -> Result<(), Error> {
+        self.enqueue(Change::Pad(padding))
+    }
+
+    /// Sets for how long its invoices take part and what their other firms are told, from the next book on.
+    pub fn set_choices(&self, choices: Choices) -> Result<(), Error> {
+        self.enqueue(Change::Choose(choices.into()))
+    }
+}

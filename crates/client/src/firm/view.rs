@@ -1,0 +1,213 @@
+//! What a firm is shown of its sheet. None of it needs the network.
+
+use std::{collections::BTreeMap, fmt};
+
+use gridlock_book::{Day, FirmTag, Invoice, Padding, Side};
+use gridlock_protocol::{BookId, RunId};
+use serde::Serialize;
+
+use super::{Basis, Firm, send::Applied};
+use crate::rules::{Key, Offer, REMAINDER_RUNS, Reason, Row, Sheet, offer};
+use crate::{Choices, Error};
+
+/// An invoice in a firm's sheet.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Listed {
+    /// As the firm gave it.
+    pub invoice: Invoice,
+    /// What its amount shows.
+    pub basis: Basis,
+    /// When it will be paid, if the firm has said so.
+    pub pay_day: Option<Day>,
+    /// The last date of a run that can set it off, unless it waits for newer files.
+    pub last_day: Option<Day>,
+}
+
+/// An invoice that offers less than it shows, and why. Its display says what to do.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct HeldBack {
+    /// As it is listed.
+    pub invoice: Invoice,
+    /// The run that it concerns, or 0.
+    pub run: RunId,
+    /// Why.
+    pub reason: Reason,
+}
+
+/// More was settled with one firm than was owed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Refund {
+    /// Among payables the firm gets it, and among receivables the firm owes it.
+    pub side: Side,
+    /// The other firm's id.
+    pub counterparty: String,
+    /// How much.
+    pub amount_cents: u64,
+    /// The runs that were taken as unbooked. If they are booked after all, the refund is less.
+    pub unbooked_runs: Vec<RunId>,
+}
+
+impl Refund {
+    /// An account with no invoice and no recent setoff has only a credit, which is none of the cooperative's doing.
+    pub(super) fn all_of(offer: &Offer, sheet: &Sheet, partners: &BTreeMap<FirmTag, String>) -> Vec<Self> {
+        let named = |refund: &crate::rules::Refund| {
+            let first = Key { side: refund.side, partner: refund.partner, number: 0 };
+            let listed = sheet.rows.range(first..first.account()).find_map(|(_, row)| row.invoice.as_ref());
+            Some(Self {
+                side: refund.side,
+                counterparty: listed.map(|it| &it.counterparty).or(partners.get(&refund.partner))?.clone(),
+                amount_cents: refund.cents,
+                unbooked_runs: refund.unbooked_runs.iter().copied().collect(),
+            })
+        };
+        offer.refunds.iter().filter_map(named).collect()
+    }
+}
+
+impl fmt::Display for HeldBack {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { invoice: Invoice { number, counterparty, .. }, run, reason } = self;
+        write!(f, "invoice {number} with {counterparty} ")?;
+        match reason {
+            Reason::Withdrawn => write!(f, "was withdrawn, and is still in your files. If it is open, undo that"),
+            Reason::Closed => write!(
+                f,
+                "counts as paid, since its e-invoice was corrected, shown as paid or away from your files. If it is \
+                 open, undo that"
+            ),
+            Reason::AwaitsFiles => write!(
+                f,
+                "may have been paid since its file was written. If it is open, export it again or send its e-invoice yourself"
+            ),
+            Reason::MayBeBooked => write!(
+                f,
+                "has fallen since run {run}, which set some of it off and is not known to be booked. Book that run, and \
+                 say so when you send"
+            ),
+            Reason::Raised => write!(
+                f,
+                "shows more than run {run} left of it, so it offers only that remainder for {REMAINDER_RUNS} runs. Check \
+                 that you have booked that run"
+            ),
+            Reason::Shortfall if run.0 == 0 => write!(
+                f,
+                "is kept out to cover a credit with that firm. Allocate the credit in your accounts, and export again"
+            ),
+            Reason::Shortfall => write!(
+                f,
+                "is kept out to cover what run {run} has or may set off on an invoice that has left your accounts or \
+                 shrunk. When that run is published, book it, and say so when you send"
+            ),
+            Reason::MissingStatement => write!(
+                f,
+                "may have been set off in runs up to {run}, whose statements are erased or unreadable. Agree the open \
+                 amounts with your partners, and send them from your accounts as booked through run {run} or later"
+            ),
+            Reason::MissingBook => write!(
+                f,
+                "may be set off in run {run} by a book from another computer. Send again when that run is published"
+            ),
+        }
+    }
+}
+
+fn listed(sheet: &Sheet) -> Vec<Listed> {
+    let listed = |(_, invoice, row): (_, &Invoice, &Row)| Listed {
+        invoice: invoice.clone(),
+        basis: row.exported.map(|it| it.basis).into(),
+        pay_day: row.pay_day,
+        last_day: sheet.choices.last_day(row),
+    };
+    sheet.listed().into_iter().filter(|(.., row)| row.is_open()).map(listed).collect()
+}
+
+impl Firm {
+    fn applied(&self) -> Result<Applied, Error> {
+        let own = self.own_entries().clone();
+        self.apply_queue(&own, None)
+    }
+
+    /// The newest book's sheet as of the last fetch or sending, with the queue applied.
+    pub fn sheet(&self) -> Result<Sheet, Error> {
+        Ok(self.applied()?.sheet)
+    }
+
+    /// How much of its size the firm hides.
+    pub fn padding(&self) -> Result<Padding, Error> {
+        Ok(self.sheet()?.padding)
+    }
+
+    /// For how long its invoices take part, and what their other firms are told.
+    pub fn choices(&self) -> Result<Choices, Error> {
+        Ok(self.sheet()?.choices)
+    }
+
+    /// The invoices in that sheet, oldest first, with amounts as they were given. It is without those that are
+    /// withdrawn or count as paid.
+    pub fn invoices(&self) -> Result<Vec<Listed>, Error> {
+        Ok(listed(&self.sheet()?))
+    }
+
+    /// The same, with what each would offer after all statements fetched so far. It is without those held back whole.
+    pub fn open_invoices(&self) -> Result<Vec<Invoice>, Error> {
+        let Applied { sheet, facts, .. } = self.applied()?;
+        let offered = offer(&sheet, &facts).invoices;
+        let open = |(key, invoice, _): (_, &Invoice, _)| {
+            let offered = offered.get(&key).filter(|it| it.cents > 0 || it.held_back.is_none())?;
+            Some(Invoice { amount_cents: offered.cents, ..invoice.clone() })
+        };
+        Ok(sheet.listed().into_iter().filter_map(open).collect())
+    }
+
+    /// The accounts that are below zero, by that sheet and all statements fetched so far.
+    pub fn refunds(&self) -> Result<Vec<Refund>, Error> {
+        let Applied { sheet, facts, partners, .. } = self.applied()?;
+        Ok(Refund::all_of(&offer(&sheet, &facts), &sheet, &partners))
+    }
+
+    /// The newest book that is here and is known to be admitted, wherever it was sent from.
+    pub fn saved_book(&self) -> Result<Option<BookId>, Error> {
+        Ok(self.newest()?.and_then(|book| book.id).filter(|&id| self.directory.has_book(id)))
+    }
+
+    /// The invoices and the choices from which a book that is here was made.
+    pub fn sent_as(&self, book: BookId) -> Result<(Vec<Listed>, Choices), Error> {
+        let book = self.open_book(book)?;
+        Ok((listed(&book.sheet), book.sheet.choices))
+    }
+
+    /// The amounts that the invoices of [that book](Self::saved_book) have after each of their recent setoffs.
+    pub fn remainders(&self) -> Result<BTreeMap<Key, Vec<u64>>, Error> {
+        let recent = self.gapless_through()?.unwrap_or_default().0.saturating_sub(REMAINDER_RUNS);
+        let setoffs = self.facts_after(RunId(recent))?.0.setoffs;
+        Ok(setoffs.into_iter().map(|(key, all)| (key, all.iter().map(|it| it.left_cents).collect())).collect())
+    }
+
+    /// Each invoice for which a book that is here offers less than is open.
+    pub fn held_back(&self, book: BookId) -> Result<Vec<HeldBack>, Error> {
+        let book = self.open_book(book)?;
+        if book.remarks.values().all(|remark| remark.held_back.is_none()) {
+            return Ok(Vec::new());
+        }
+        let held_back = |(key, invoice, _): (_, &Invoice, _)| {
+            let (reason, run) = book.remarks.get(&key)?.held_back?;
+            Some(HeldBack { invoice: invoice.clone(), run, reason })
+        };
+        Ok(book.sheet.listed().into_iter().filter_map(held_back).collect())
+    }
+
+    /// Whether this book is here and its seeds come from the firm's present key. If not, it may be a thief's.
+    pub fn is_under_present_key(&self, id: BookId) -> Result<bool, Error> {
+        Ok(self.directory.has_book(id) && !self.open_book(id)?.is_under_an_earlier_key)
+    }
+
+    /// The recent runs in which a book stood that [cannot be opened](Error::FalseEscrow), unless they are booked.
+    pub fn unreadable_runs(&self) -> Result<Vec<RunId>, Error> {
+        let mut runs = Vec::from_iter(self.directory.unreadable()?.runs.into_keys());
+        if !runs.is_empty() {
+            let Applied { sheet, facts, .. } = self.applied()?;
+            runs.retain(|&run| run > sheet.booked.max(sheet.needs_runs_after(facts.published)));
+        }
+        Ok(runs)
+    }
+}

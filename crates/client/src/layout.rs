@@ -1,0 +1,94 @@
+//! From a sheet and its offer to a book's slots and backup. It does no I/O.
+//!
+//! The shape depends only on counts of invoices, marks and partners. It keeps the room of the last
+//! [90 days](crate::rules::SHAPE_DAYS), or servers would see when invoices are paid or set off.
+
+use gridlock_book::{Book, Day, Entry, Invoice, Options, Padding, Shape, Side, normalise_number};
+use gridlock_protocol::Limits;
+
+use crate::Error;
+use crate::backup::{self, Contents, Remark, Total};
+use crate::rules::{Facts, Key, Offer, Offered, Peak, Row, Sheet, parse_day};
+
+/// A book in the clear.
+pub struct Layout {
+    pub book: Book,
+    pub contents: Contents,
+    pub backup: Vec<u8>,
+}
+
+/// If the book would be over the quota, it gives up its peaks, then the slots of what is withdrawn, and then the
+/// numbers of those marks. So a firm can always withdraw.
+pub fn lay_out(mut sheet: Sheet, offer: &Offer, facts: &Facts, limits: &Limits, quota: u32) -> Result<Layout, Error> {
+    let today = facts.now.day;
+    let mut savings = [|_: &mut Sheet| {}, Sheet::make_marks_of_the_withdrawn, Sheet::withdraw_by_account].into_iter();
+    let mut book = slots(&sheet, offer, limits.usual_slots_within(quota))?;
+    while counted_slots(book.shape) > quota.into()
+        && let Some(save) = savings.next()
+    {
+        save(&mut sheet);
+        sheet.peaks = vec![sheet.need(today)];
+        book = slots(&sheet, offer, limits.usual_slots_within(quota))?;
+    }
+    let listed = sheet.rows.iter().filter(|(_, row)| row.invoice.is_some());
+    let remarks = listed.map(|(key, row)| remark(key, row, offer, facts)).collect();
+    let mut contents = Contents { sheet, remarks };
+    let backup = backup::pack(book.shape, &mut contents)?;
+    Ok(Layout { book, contents, backup })
+}
+
+fn counted_slots(shape: Shape) -> u64 {
+    let accounts = shape.accounts_on(Side::Payable).max(shape.accounts_on(Side::Receivable));
+    (Limits::SLOTS_AN_ACCOUNT * accounts as u64).max(shape.slots() as u64)
+}
+
+/// An invoice that is set off in full or held back keeps its slot, or the shape would tell of the result.
+fn slots(sheet: &Sheet, offer: &Offer, usual_slots: u32) -> Result<Book, Error> {
+    let slot = |(key, row): (&Key, &Row)| {
+        let offered = offer.invoices.get(key)?;
+        Some((key.entry(offered.cents), options(row.invoice.as_ref()?, offered, sheet.choices.tells_partners)))
+    };
+    let (entries, options): (Vec<Entry>, Vec<Options>) = sheet.rows.iter().filter_map(slot).unzip();
+    let room = sheet.peaks.iter().copied().fold(Peak::default(), Peak::max);
+    let min_slots_a_side = room.slots.into_iter().fold(sheet.padding.min_slots_a_side, u32::max);
+    let usual = Padding { min_slots_a_side, hide_partners: false }.or_usual(&entries, usual_slots);
+    let padding = if usual.hide_partners { usual } else { sheet.padding };
+    Ok(Book::lay_out_at_least(&entries, |place| options[place], padding, room.slots, room.accounts)?)
+}
+
+/// The other firm is not told of an invoice that is held back, or it would learn that its amount is in doubt.
+fn options(invoice: &Invoice, offered: &Offered, tells_partners: bool) -> Options {
+    let due = (invoice.side == Side::Receivable).then(|| parse_day(&invoice.due).or_else(|| parse_day(&invoice.issued)));
+    Options {
+        due: due.flatten().unwrap_or(Day::LAST),
+        last_day: offered.last_day,
+        consents: tells_partners && offered.held_back.is_none(),
+        ..Options::for_number(&normalise_number(&invoice.number))
+    }
+}
+
+fn remark(key: &Key, row: &Row, offer: &Offer, facts: &Facts) -> Remark {
+    let last_run = facts.setoffs.get(key).and_then(|setoffs| setoffs.last()).map(|setoff| setoff.run);
+    let unshown = match (row.exported, row.einvoice) {
+        (Some(it), _) => last_run.map(|through| Total { after: it.basis, through, cents: facts.cents_after(it.basis, key) }),
+        (None, Some(it)) => Some(Total { after: Default::default(), through: last_run.unwrap_or(it.basis), cents: it.set_off_cents }),
+        (None, None) => None,
+    };
+    Remark { held_back: offer.invoices.get(key).and_then(|it| it.held_back), unshown: unshown.filter(|it| it.cents > 0) }
+}
+
+impl Sheet {
+    fn make_marks_of_the_withdrawn(&mut self) {
+        self.rows.values_mut().filter(|row| row.is_withdrawn).for_each(|row| row.invoice = None);
+    }
+
+    /// A row that goes can only lower its account. The mark of an e-invoice stays, since it has setoffs to count.
+    fn withdraw_by_account(&mut self) {
+        let is_plain = |_: &Key, row: &mut Row| row.is_withdrawn && row.einvoice.is_none();
+        for (key, row) in Vec::from_iter(self.rows.extract_if(.., is_plain)) {
+            let account = self.row(key.account());
+            account.is_withdrawn = true;
+            account.seen = account.seen.max(row.seen);
+        }
+    }
+}
