@@ -31,7 +31,7 @@ pub fn restore_file(name: &str, bytes: Vec<u8>) {
     files::restore(name, bytes);
 }
 
-/// The names of the files that were written since the last call, which the page must now keep.
+/// The names of the files that were written or removed since the last call, which the page must now keep.
 #[wasm_bindgen]
 pub fn changed_files() -> Vec<String> {
     files::take_changed()
@@ -43,10 +43,10 @@ pub fn note_kept() {
     files::note_kept();
 }
 
-/// The contents of one of those.
+/// The contents of one of those, unless it was removed.
 #[wasm_bindgen]
-pub fn file(name: &str) -> Result<Vec<u8>, JsError> {
-    Ok(files::read(Path::new(name))?)
+pub fn file(name: &str) -> Option<Vec<u8>> {
+    files::read(Path::new(name)).ok()
 }
 
 /// What a firm should check before it joins, as JSON.

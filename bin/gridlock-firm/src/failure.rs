@@ -42,15 +42,3 @@ pub fn as_json(error: &anyhow::Error) -> Value {
     report["error"] = json!({"code": code_of(error), "message": format!("{error:#}")});
     report
 }
-
-/// Sets aside the failure to reach any server, since a change of the list has to outlast it. That change marks the
-/// list as unsaved.
-pub fn only_unreachable<T>(
-    outcome: Result<T, gridlock_client::Error>,
-) -> anyhow::Result<Option<gridlock_client::Error>> {
-    match outcome {
-        Ok(_) => Ok(None),
-        Err(error @ gridlock_client::Error::NoQuorum(_)) => Ok(Some(error)),
-        Err(error) => Err(error.into()),
-    }
-}

@@ -9,7 +9,6 @@
 
 #![cfg_attr(target_family = "wasm", allow(dead_code, reason = "the commands use the rest"))]
 
-mod amendments;
 #[cfg(target_family = "wasm")]
 mod browser;
 #[cfg(not(target_family = "wasm"))]
@@ -20,18 +19,15 @@ mod modes;
 mod notice;
 pub mod page;
 mod partner_list;
-mod pay_days;
 mod process;
+mod reading;
+mod report;
 mod session;
-mod shown;
 mod standing;
 mod taking_part;
-mod unlisted;
-mod unsent;
-mod withdrawn;
 
 #[cfg(not(target_family = "wasm"))]
-pub use self::commands::{Args, load_charter, load_charter_of_any_age, run};
+pub use self::commands::{Args, Console, load_charter, load_charter_of_any_age, run, run_on};
 pub use self::modes::Modes;
 use self::process::program;
 pub use self::process::{exit_code, ignore_a_closed_stdout, set_program_name};

@@ -34,7 +34,6 @@ pub struct Comparison {
 /// With every setoff taken off, so that both firms mean the same moment.
 async fn open_with(session: &Session, partner: &str) -> Result<(Vec<Invoice>, Option<RunId>)> {
     session.fetch().await?;
-    session.ensure_list_is_current()?;
     let published = session.firm.account().await?.published;
     let mut open = session.firm.open_invoices()?;
     open.retain(|it| normalise_firm_id(&it.counterparty) == partner && it.amount_cents > 0);

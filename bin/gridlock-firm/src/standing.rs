@@ -33,7 +33,7 @@ impl Standing {
 
     /// With all the abandoned runs after `known`, even if a later one has been published.
     pub fn after(firm: &Firm, account: &Account, known: Option<RunId>) -> Result<Self> {
-        let first_receipt = firm.receipts()?.first().map(|saved| saved.admission.run);
+        let first_receipt = firm.first_and_last_receipts()?.map(|[first, _]| first.admission.run);
         let first_run = first_receipt.into_iter().chain(account.statements.first().copied()).min();
         let since = known.map(RunId::next).max(first_run);
         let is_ours = |&run: &RunId| Some(run) >= since && Some(run) <= account.last_run;
@@ -51,11 +51,6 @@ impl Standing {
             abandoned: account.abandoned.iter().copied().filter(is_ours).collect(),
             incomplete_through: firm.incomplete_through()?,
         })
-    }
-
-    /// Whether the newest book is left out of the open run, as things stand.
-    pub fn has_lapsed(&self) -> bool {
-        self.has_expired || self.is_ending || self.was_ended
     }
 
     /// Each with a code for programs.

@@ -1,6 +1,6 @@
 //! Writing a notice of setoff, and checking one.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use gridlock_book::normalise_firm_id;
@@ -10,7 +10,7 @@ use gridlock_protocol::RunId;
 use super::{Output, load_charter};
 use crate::failure::Failure;
 use crate::notice::VerifiedNotice;
-use crate::session::Session;
+use crate::session::{Folder, Session};
 
 #[derive(clap::Args)]
 pub struct Write {
@@ -34,7 +34,7 @@ pub struct Verify {
     charter: Option<PathBuf>,
 }
 
-pub async fn write(session: &Session, args: Write, out: Output) -> Result<()> {
+pub async fn write(session: &Session, args: Write, out: &Output) -> Result<()> {
     let firm = &session.firm;
     let of_run = |run| firm.notice(run, &args.counterparty);
     let notice = match args.run.and_then(|run| of_run(RunId(run)).ok()) {
@@ -55,11 +55,11 @@ pub async fn write(session: &Session, args: Write, out: Output) -> Result<()> {
     out.print(&notice, format!("{}\n\nWrote this, with its proof, to {path}.", notice.describe()))
 }
 
-pub fn verify(dir: &Path, args: Verify, out: Output) -> Result<()> {
+pub fn verify(folder: &Folder, args: Verify, out: &Output) -> Result<()> {
     let charter = match &args.charter {
         Some(path) => load_charter(path)?,
         None => {
-            let firm = Session::open(dir).context("give --charter")?.firm;
+            let firm = folder.open().context("give --charter")?.firm;
             firm.check_trusting_period()?;
             firm.charter().clone()
         }

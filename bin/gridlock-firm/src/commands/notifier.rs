@@ -31,8 +31,8 @@ pub struct Notifier {
 impl Notifier {
     pub fn new(command: Option<String>, firm: Firm) -> Result<Self> {
         let _lock = command.is_some().then(|| firm.lock_file("to-notify.lock")).transpose()?;
-        let waiting = firm.read_file(WAITING)?.and_then(|bytes| serde_json::from_slice(&bytes).ok());
-        Ok(Self { command, firm, waiting: waiting.unwrap_or_default(), running: None, _lock })
+        let waiting = super::watch::read_note(&firm, WAITING)?;
+        Ok(Self { command, firm, waiting, running: None, _lock })
     }
 
     /// If the text cannot be stored, it is still told as long as this process lasts.
@@ -82,7 +82,7 @@ impl Notifier {
     }
 
     fn store(&self) -> Result<()> {
-        Ok(self.firm.write_file(WAITING, &serde_json::to_vec(&self.waiting)?)?)
+        Ok(self.firm.write_json(WAITING, &self.waiting)?)
     }
 }
 

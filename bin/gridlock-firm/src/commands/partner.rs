@@ -29,7 +29,7 @@ pub struct Compare {
     file: PathBuf,
 }
 
-pub async fn list(session: &Session, args: List, out: Output) -> Result<()> {
+pub async fn list(session: &Session, args: List, out: &Output) -> Result<()> {
     let list = PartnerList::for_partner(session, &args.counterparty).await?;
     let path = args.out.display();
     std::fs::write(&args.out, serde_json::to_vec_pretty(&list)?)
@@ -43,7 +43,7 @@ pub async fn list(session: &Session, args: List, out: Output) -> Result<()> {
     out.print(json!({"file": args.out, "invoices": list.invoices.len()}), text)
 }
 
-pub async fn compare(session: &Session, args: Compare, out: Output) -> Result<()> {
+pub async fn compare(session: &Session, args: Compare, out: &Output) -> Result<()> {
     let path = args.file.display();
     let mut bytes = Vec::new();
     let read =

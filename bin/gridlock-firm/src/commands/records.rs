@@ -32,7 +32,7 @@ pub struct Show {
     offline: bool,
 }
 
-pub async fn statement(session: &Session, args: Show, out: Output) -> Result<()> {
+pub async fn statement(session: &Session, args: Show, out: &Output) -> Result<()> {
     let wanted = args.run.map(RunId);
     let is_here = wanted.is_some_and(|run| session.firm.statement(run).is_ok());
     let mut may_lack_some = false;
@@ -40,7 +40,7 @@ pub async fn statement(session: &Session, args: Show, out: Output) -> Result<()>
         let fetched = session.fetch().await.context("cannot fetch (--offline shows what is here)")?;
         may_lack_some = !fetched.complete;
         if may_lack_some {
-            eprintln!("Fewer than five servers agree, so there may be a newer statement.");
+            out.warn("Fewer than five servers agree, so there may be a newer statement.");
         }
         if let Some(account) = &fetched.account {
             if let Some(run) = wanted.filter(|run| account.abandoned.contains(run)) {
@@ -49,18 +49,16 @@ pub async fn statement(session: &Session, args: Show, out: Output) -> Result<()>
             Standing::of(&session.firm, account)?
                 .sentences()
                 .iter()
-                .for_each(|(_, text)| eprintln!("{text}"));
+                .for_each(|(_, text)| out.warn(text));
         }
         for run in &fetched.waiting {
-            eprintln!(
-                "Run {run} has a statement, but an earlier one may be missing. Try again, or see --run."
-            );
+            out.warn(format!("Run {run} has a statement, but an earlier one may be missing. Try again, or see --run."));
         }
         if let [first, .., last] = fetched.new.as_slice() {
-            eprintln!("Runs {first} to {last} are new. Book each of them: see --run.");
+            out.warn(format!("Runs {first} to {last} are new. Book each of them: see --run."));
         }
     }
-    session.unreadable()?.iter().for_each(|warning| eprintln!("Take care: {warning}."));
+    session.unreadable()?.iter().for_each(|warning| out.warn(format!("Take care: {warning}.")));
     let run = match wanted {
         Some(run) => run,
         None => session.firm.runs()?.pop().ok_or_else(|| {
@@ -120,7 +118,7 @@ fn as_text(statement: &Statement) -> Result<String> {
     Ok(text.trim_end().to_owned())
 }
 
-pub async fn status(session: &Session, out: Output) -> Result<()> {
+pub async fn status(session: &Session, out: &Output) -> Result<()> {
     // This brings the charter up to date, with which the open run is then compared.
     let account = session.firm.account().await?;
     let mut cooperative = CooperativeStatus::of(&session.firm).await;
@@ -187,7 +185,7 @@ pub fn describe_saved(saved: &Saved) -> Value {
     json!({"run": saved.admission.run, "sequence": saved.admission.sequence, "book": saved.admission.book, "servers": servers})
 }
 
-pub fn receipts(session: &Session, out: Output) -> Result<()> {
+pub fn receipts(session: &Session, out: &Output) -> Result<()> {
     let books = session.firm.receipts()?;
     let line = |Saved { admission, receipts }: &Saved| {
         let signers: Vec<&str> =
@@ -204,14 +202,14 @@ pub fn receipts(session: &Session, out: Output) -> Result<()> {
     out.print(books.iter().map(describe_saved).collect::<Vec<_>>(), text)
 }
 
-pub fn verify(session: &Session, out: Output) -> Result<()> {
+pub fn verify(session: &Session, out: &Output) -> Result<()> {
     let verified = session.firm.verify()?;
     let (books, statements) =
         (count(verified.saved_books, "book"), count(verified.statements.len(), "statement"));
     out.print(&verified, format!("The receipts of {books}, and {statements}, check against the charter."))
 }
 
-pub async fn recover(session: &Session, out: Output) -> Result<()> {
+pub async fn recover(session: &Session, out: &Output) -> Result<()> {
     let was_unsaved = session.firm.has_unsaved_changes().unwrap_or(true);
     session.recover().await?;
     let (invoices, runs) = (session.firm.invoices()?, session.firm.runs()?);
@@ -225,24 +223,20 @@ pub async fn recover(session: &Session, out: Output) -> Result<()> {
         report["standing"] = json!(standing);
     }
     if was_unsaved && !session.firm.has_unsaved_changes()? {
-        eprintln!(
-            "Take care: this folder had changes that were not known to be saved, and the servers' book has replaced \
-             them. Repeat each withdrawal, pay day, choice or sending that failed."
-        );
+        out.warn("Take care: this folder had changes that were not known to be saved, and the servers' book has replaced \
+             them. Repeat each withdrawal, pay day, choice or sending that failed.");
         report["dropped_unsaved_changes"] = json!(true);
     }
     if let Some(book) = session.firm.saved_book()?
         && !session.firm.is_under_present_key(book)?
     {
-        eprintln!(
-            "That book was sent with an earlier key. If that key was stolen, its invoices may be the thief's: \
+        out.warn("That book was sent with an earlier key. If that key was stolen, its invoices may be the thief's: \
              check your padding, and send your own at once. Those that may have had a pay day or a credit note are held \
              back until you have checked that and your choices of days. If you still have your old folder, copy \
-             this one's firm.key into it, and send from there."
-        );
+             this one's firm.key into it, and send from there.");
     }
     if let Some(warning) = session.unreadable()? {
-        eprintln!("Take care: {warning}.");
+        out.warn(format!("Take care: {warning}."));
         report["unreadable_runs"] = json!(session.firm.unreadable_runs()?);
     }
     out.print(report, text)

@@ -27,7 +27,7 @@ pub struct Init {
     key: Option<PathBuf>,
 }
 
-pub fn init(dir: &Path, args: Init, out: Output) -> Result<()> {
+pub fn init(dir: &Path, args: Init, out: &Output) -> Result<()> {
     let charter = super::load_charter_of_any_age(&args.charter)?;
     let id = FirmId::new(normalise_firm_id(&args.id))?;
     warn_if_mistyped(id.as_str());
@@ -54,7 +54,7 @@ pub fn init(dir: &Path, args: Init, out: Output) -> Result<()> {
     out.print(json!({"id": id, "key": key, "modes": modes, "digest": charter.digest()}), text)
 }
 
-pub fn renew_charter(dir: &Path, file: &Path, out: Output) -> Result<()> {
+pub fn renew_charter(dir: &Path, file: &Path, out: &Output) -> Result<()> {
     let charter = super::load_charter_of_any_age(file)?;
     Firm::open(dir)?
         .renew_charter(&charter)
@@ -87,7 +87,7 @@ pub struct Contact {
     from: Option<PathBuf>,
 }
 
-pub fn contact(session: &Session, args: Contact, out: Output) -> Result<()> {
+pub fn contact(session: &Session, args: Contact, out: &Output) -> Result<()> {
     if let Some(path) = &args.from {
         let settings = session.settings()?;
         let lists: Result<Vec<_>> =
@@ -184,7 +184,7 @@ fn header_in(session: &Session, file: &Path, mapping: &Mapping) -> Result<Vec<St
         .with_context(|| format!("{} has no header with all of these columns", file.display()))
 }
 
-pub fn columns(session: &Session, args: Columns, out: Output) -> Result<()> {
+pub fn columns(session: &Session, args: Columns, out: &Output) -> Result<()> {
     let columns = [
         (Field::Number, Some(args.number)),
         (Field::Amount, Some(args.amount)),
@@ -229,7 +229,7 @@ pub struct Meaning {
     answer: Option<String>,
 }
 
-pub fn meaning(session: &Session, args: Meaning, out: Output) -> Result<()> {
+pub fn meaning(session: &Session, args: Meaning, out: &Output) -> Result<()> {
     if let Meaning { among: Some(among), column: Some(column), value: Some(value), answer: Some(answer) } =
         args
     {
@@ -255,7 +255,7 @@ pub struct Encoding {
     name: String,
 }
 
-pub fn encoding(session: &Session, args: Encoding, out: Output) -> Result<()> {
+pub fn encoding(session: &Session, args: Encoding, out: &Output) -> Result<()> {
     session.change_settings(|settings| Ok(settings.set_encoding(&args.name)?))?;
     out.print(
         json!({"encoding": session.settings()?.encoding}),
@@ -270,7 +270,7 @@ pub struct Dates {
     order: String,
 }
 
-pub fn dates(session: &Session, args: Dates, out: Output) -> Result<()> {
+pub fn dates(session: &Session, args: Dates, out: &Output) -> Result<()> {
     let order = if args.order == "day-first" { DateOrder::DayFirst } else { DateOrder::MonthFirst };
     session.change_settings(|settings| Ok(settings.date_order.replace(order)))?;
     out.print(json!({"date_order": order}), "Remembered, for every file whose dates do not show their order.")
@@ -295,7 +295,7 @@ pub struct Hide {
     hide_partners: bool,
 }
 
-pub fn padding(session: &Session, args: Hide, out: Output) -> Result<()> {
+pub fn padding(session: &Session, args: Hide, out: &Output) -> Result<()> {
     let most = session.firm.charter().limits().max_book_slots / 2;
     ensure!(args.at_least <= most, "the charter allows {most} at most");
     let padding = Padding { min_slots_a_side: args.at_least, hide_partners: args.hide_partners };

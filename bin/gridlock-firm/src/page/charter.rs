@@ -5,7 +5,6 @@ use gridlock_protocol::Charter;
 use serde_json::{Value, json};
 
 use super::{App, Program};
-use crate::session::Session;
 
 /// The hash of the page that the charter named when the firm last took note of it.
 const NOTED_PAGE: &str = "page.txt";
@@ -13,8 +12,8 @@ const NOTED_PAGE: &str = "page.txt";
 impl Program {
     pub(super) async fn renew_charter(&self, bytes: &[u8]) -> Result<Value> {
         let mut app = self.app.lock().await;
-        Session::open(&self.folder)?.firm.renew_charter(&app.fresh_charter(bytes)?)?;
-        *app = App::new(Session::open(&self.folder)?);
+        self.folder.open()?.firm.renew_charter(&app.fresh_charter(bytes)?)?;
+        *app = App::new(self.folder.open()?);
         Ok(Value::Null)
     }
 }

@@ -10,17 +10,17 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Result, bail};
-use gridlock_client::Error;
+use gridlock_client::{Error, Host, System};
 use gridlock_protocol::Refusal;
 use serde_json::{Value, from_slice, json};
 use tokio::sync::{Mutex, watch};
 
 use crate::partner_list::PartnerList;
-use crate::session::Session;
+use crate::session::{Folder, Session};
 
 /// The program behind one firm's page.
 pub struct Program {
-    folder: PathBuf,
+    folder: Folder,
     /// It is opened anew when the firm takes a fresh charter.
     app: Mutex<Arc<App>>,
 }
@@ -28,7 +28,13 @@ pub struct Program {
 impl Program {
     /// Opens the firm that is kept in `folder`.
     pub fn open(folder: PathBuf) -> Result<Self> {
-        Ok(Self { app: Mutex::new(App::new(Session::open(&folder)?)), folder })
+        Self::open_on(Arc::new(System), folder)
+    }
+
+    /// The same, with another clock and network than this machine's.
+    pub fn open_on(host: Arc<dyn Host>, path: PathBuf) -> Result<Self> {
+        let folder = Folder { host, path };
+        Ok(Self { app: Mutex::new(App::new(folder.open()?)), folder })
     }
 
     /// An error is a sentence, which the page shows as it is.
@@ -89,8 +95,9 @@ impl App {
             ("PUT", "contacts") => return self.add_contacts(name, body).await,
             ("POST", "send") => return self.start_sending(from_slice(&body)?).await,
             ("POST", "send-again") => return self.send_again().await,
-            ("POST", "recover") => return self.recover().await,
             ("POST", "withdraw") => return self.withdraw(from_slice(&body)?).await,
+            ("POST", "undo") => return self.undo(from_slice(&body)?).await,
+            ("POST", "written") => return self.date_file(&name, from_slice(&body)?).await,
             ("GET", "review") => {}
             ("DELETE", "file") => self.remove_file(&name).await,
             ("POST", "side") => self.choose_side(from_slice(&body)?).await,
@@ -124,6 +131,7 @@ impl App {
     fn firm(&self) -> Result<Value> {
         let (firm, charter) = (&self.session.firm, self.session.firm.charter());
         let terms = charter.terms();
+        let sheet = firm.sheet()?;
         Ok(json!({
             "id": firm.id(),
             "key": firm.public_key(),
@@ -132,8 +140,8 @@ impl App {
             "operators": terms.operators.iter().map(|operator| &operator.name).collect::<Vec<_>>(),
             "modes": crate::Modes::of(charter).to_string(),
             "gives_reasons": terms.gives_reasons,
-            "choices": firm.choices()?,
-            "hides_partners": firm.padding()?.hide_partners,
+            "choices": sheet.choices,
+            "hides_partners": sheet.padding.hide_partners,
         }))
     }
 }
@@ -151,8 +159,7 @@ pub fn sentence(error: &anyhow::Error) -> String {
             cooperative, and choose it under “The cooperative's file”"
                 .into()
         }
-        Some(Error::NewerBook(_) | Error::StaleList) => format!("{error:#}").replace(" with `recover`", ""),
-        _ => format!("{error:#}").replace(crate::session::AS_STATED, ""),
+        _ => format!("{error:#}").replace(" (--as-stated)", ""),
     };
     let mut chars = text.chars();
     chars.next().into_iter().flat_map(char::to_uppercase).chain(chars).chain(['.']).collect()

@@ -7,7 +7,8 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use gridlock_book::Side;
 use gridlock_bookkeeping::{Heading, Money, Reason, Row, Statement};
-use gridlock_client::Error;
+use gridlock_client::rules::Key;
+use gridlock_client::{Error, HeldBack};
 use gridlock_client::runtime::Instant;
 use gridlock_protocol::{BookId, Refusal, RunId, Saved, date_of};
 use serde_json::{Value, json};
@@ -16,9 +17,10 @@ use super::draft::{SHOWN, shown};
 use super::{App, sentence};
 use crate::cooperative_status::CooperativeStatus;
 use crate::notice::VerifiedNotice;
+use crate::report;
 use crate::session::{Format, Session};
 use crate::standing::Standing;
-use crate::taking_part::{Sent, identity};
+use crate::taking_part::Outlook;
 
 /// The page soon asks again.
 const TIMEOUT: Duration = Duration::from_secs(10);
@@ -36,6 +38,9 @@ pub struct Fetched {
     /// The open run and the newest book here when that fetch was made.
     asked_at: (Option<RunId>, Option<BookId>),
     checked_at: Option<Instant>,
+    /// As of the last fetch, as sentences.
+    refunds: Vec<String>,
+    outlook: Vec<String>,
 }
 
 impl App {
@@ -82,35 +87,30 @@ impl App {
             }
         }
 
-        let newer = self.session.ensure_list_is_current().err();
-        let has_newer_book = matches!(newer, Some(Error::NewerBook(_)));
-        let trouble = trouble.or(newer.map(|error| sentence(&error.into())));
+        if has_news {
+            let refunds = firm.refunds()?;
+            fetched.refunds = refunds.iter().map(|it| report::describe_refund(it, self.session.currency())).collect();
+            let outlook = firm.saved_book()?.map(|book| Outlook::of(firm, book)).transpose()?;
+            fetched.outlook = outlook.map(|it| it.sentences()).unwrap_or_default();
+        }
         let trouble =
             trouble.or(self.session.unreadable()?.map(|warning| sentence(&anyhow::Error::msg(warning))));
         let (mut book, newest) = (None, firm.saved_book()?);
-        let own = firm.receipts()?.pop().filter(|saved| Some(saved.admission.book) == newest);
+        let own = firm.first_and_last_receipts()?.map(|[_, last]| last).filter(|saved| Some(saved.admission.book) == newest);
         if let Some(Saved { admission, receipts }) = own {
             let has_expired = fetched.standing.has_expired;
             book = Some(json!({
                 "run": admission.run, "sequence": admission.sequence, "receipts": receipts.len(), "has_expired": has_expired,
                 "was_ended": fetched.standing.was_ended,
-                "outlook": Sent::of(firm, admission.book)?.outlook(firm.today()).sentences(),
+                "outlook": fetched.outlook,
             }));
         }
         let mut overview = json!(cooperative);
         overview["is_enrolled"] = json!(is_enrolled);
         let standing = fetched.standing.sentences().into_iter().map(|(_, sentence)| sentence);
-        overview["trouble"] = json!(trouble.into_iter().chain(standing).reduce(|a, b| format!("{a} {b}")));
-        overview["has_newer_book"] = json!(has_newer_book);
+        overview["trouble"] = json!(trouble.into_iter().chain(standing).chain(fetched.refunds.clone()).reduce(|a, b| format!("{a} {b}")));
         overview["is_from_elsewhere"] = json!(book.is_none() && newest.is_some());
-        // That offers to send the list again, which would bring back a book that is out.
-        overview["is_unsaved"] = json!(
-            !has_newer_book
-                && !fetched.standing.has_expired
-                && !fetched.standing.was_ended
-                && !self.progress.borrow().is_sending
-                && crate::unlisted::has_unsaved_changes(firm)?
-        );
+        overview["is_unsaved"] = json!(!self.progress.borrow().is_sending && firm.has_unsaved_changes()?);
         overview["amendments"] = json!(firm.charter().amendments());
         overview["new_page"] = json!(self.new_page()?);
         overview["book"] = json!(book);
@@ -118,22 +118,33 @@ impl App {
         Ok(overview)
     }
 
-    /// The firm's invoices, less their setoffs so far.
+    /// The firm's invoices, less their setoffs so far, and those that its saved book holds back.
     pub fn open_invoices(&self) -> Result<Value> {
-        let mut open = self.session.firm.open_invoices()?;
+        let firm = &self.session.firm;
+        let mut open = firm.open_invoices()?;
         open.retain(|invoice| invoice.amount_cents > 0);
-        let (firm, sent) = (&self.session.firm, Sent::newest(&self.session.firm)?);
-        let pay_days =
-            firm.invoices()?.into_iter().filter_map(|it| Some((identity(&it.invoice), it.pay_day?)));
-        let pay_days: HashMap<_, _> = pay_days.collect();
+        let list: HashMap<_, _> = firm.invoices()?.into_iter().map(|it| (Key::of(&it.invoice), it)).collect();
         let row = |invoice| {
-            let (mut row, last_day) = (shown(invoice), sent.as_ref().and_then(|sent| sent.last_day(invoice)));
-            row["pay_day"] = json!(pay_days.get(&identity(invoice)).copied().map(date_of));
+            let listed = list.get(&Key::of(invoice));
+            let last_day = listed.and_then(|it| it.last_day);
+            let mut row = shown(invoice);
+            row["pay_day"] = json!(listed.and_then(|it| it.pay_day).map(date_of));
             row["last_day"] = json!(last_day.map(date_of));
             row["has_dropped_out"] = json!(last_day.is_some_and(|day| day < firm.today()));
             row
         };
-        Ok(json!({"count": open.len(), "first": open.iter().take(SHOWN).map(row).collect::<Vec<_>>()}))
+        let held_back = firm.saved_book()?.map(|book| firm.held_back(book)).transpose()?.unwrap_or_default();
+        let held_row = |it: &HeldBack| {
+            let mut row = shown(&it.invoice);
+            row["why"] = json!(it.to_string());
+            row["may_undo"] = json!(!list.contains_key(&Key::of(&it.invoice)));
+            row
+        };
+        Ok(json!({
+            "count": open.len(),
+            "first": Vec::from_iter(open.iter().take(SHOWN).map(row)),
+            "held_back": {"count": held_back.len(), "first": Vec::from_iter(held_back.iter().take(SHOWN).map(held_row))},
+        }))
     }
 
     /// Of one run: the firms with which it set something off, and the invoices that are known not to have matched.

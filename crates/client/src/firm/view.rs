@@ -1,6 +1,6 @@
 //! What a firm is shown of its sheet. None of it needs the network.
 
-use std::{collections::BTreeMap, fmt};
+use std::{collections::{BTreeMap, BTreeSet}, fmt};
 
 use gridlock_book::{Day, FirmTag, Invoice, Padding, Side};
 use gridlock_protocol::{BookId, RunId};
@@ -176,11 +176,19 @@ impl Firm {
         Ok((listed(&book.sheet), book.sheet.choices))
     }
 
-    /// The amounts that the invoices of [that book](Self::saved_book) have after each of their recent setoffs.
-    pub fn remainders(&self) -> Result<BTreeMap<Key, Vec<u64>>, Error> {
+    /// What the last setoff left of each number that has had one lately.
+    pub fn remainders(&self) -> Result<BTreeMap<Key, u64>, Error> {
         let recent = self.gapless_through()?.unwrap_or_default().0.saturating_sub(REMAINDER_RUNS);
-        let setoffs = self.facts_after(RunId(recent))?.0.setoffs;
-        Ok(setoffs.into_iter().map(|(key, all)| (key, all.iter().map(|it| it.left_cents).collect())).collect())
+        let lines = self.setoffs_after(RunId(recent))?.into_iter().flat_map(|(_, setoffs)| setoffs.lines);
+        Ok(lines.map(|(key, setoff)| (key, setoff.left_cents)).collect())
+    }
+
+    /// The runs that are recent or not known to be booked, and that set something off or may have.
+    pub fn runs_with_setoffs(&self) -> Result<BTreeSet<RunId>, Error> {
+        let Applied { sheet, facts, .. } = self.applied()?;
+        let after = sheet.booked.min(sheet.needs_runs_after(facts.published));
+        let with_lines = self.setoffs_after(after)?.into_iter().filter(|(_, setoffs)| !setoffs.lines.is_empty());
+        Ok(with_lines.map(|(run, _)| run).chain(facts.missing.map(|it| it.run).filter(|&run| run > after)).collect())
     }
 
     /// Each invoice for which a book that is here offers less than is open.

@@ -115,6 +115,17 @@ impl Choosing {
     }
 }
 
+impl Choices {
+    /// Names only what differs.
+    pub fn changes_to(self, new: Self) -> Choosing {
+        Choosing {
+            stands_days: Some(new.stands_days).filter(|&it| it != self.stands_days),
+            days_before_paying: Some(new.days_before_paying).filter(|&it| it != self.days_before_paying),
+            tells_partners: Some(new.tells_partners).filter(|&it| it != self.tells_partners),
+        }
+    }
+}
+
 impl From<Choices> for Choosing {
     fn from(Choices { stands_days, days_before_paying, tells_partners }: Choices) -> Self {
         Self {

@@ -138,6 +138,12 @@ pub(super) fn read(sheet: &mut Sheet, files: &mut Files, facts: &Facts) -> HashS
         });
         sheet.exports = read;
     }
+    // A payment under an invoice's own number closes that, and is no credit beside it.
+    for key in &files.closed {
+        if sheet.rows.get(key).is_some_and(|row| is_addition || row.einvoice.is_some()) {
+            credits.remove(key);
+        }
+    }
     for (key, credit) in credits {
         // A credit note that the ledger has too counts once, and under the number that it names.
         let is_a_note =

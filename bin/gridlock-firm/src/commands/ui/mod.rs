@@ -26,7 +26,7 @@ use self::guard::Guard;
 use super::Output;
 use crate::failure::Failure;
 use crate::page::{Call, Program};
-use crate::session::Session;
+use crate::session::{Folder, Session};
 
 const MAX_FILE_BYTES: usize = 512 << 20;
 const PAGE: &str = "gridlock.html";
@@ -84,12 +84,12 @@ async fn vouched_page(session: &Session, path: &std::path::Path) -> anyhow::Resu
     Ok(bytes)
 }
 
-pub async fn serve(folder: PathBuf, Args { port, page }: Args, out: Output) -> anyhow::Result<()> {
-    let page = match page.or(Some(folder.join(PAGE)).filter(|path| path.exists())) {
-        Some(path) => Some(vouched_page(&Session::open(&folder)?, &path).await?),
+pub async fn serve(folder: Folder, Args { port, page }: Args, out: &Output) -> anyhow::Result<()> {
+    let page = match page.or(Some(folder.path.join(PAGE)).filter(|path| path.exists())) {
+        Some(path) => Some(vouched_page(&folder.open()?, &path).await?),
         None => None,
     };
-    let program = Arc::new(Program::open(folder)?);
+    let program = Arc::new(Program::open_on(folder.host, folder.path)?);
     let listening = TcpListener::bind((Ipv4Addr::LOCALHOST, port)).await;
     let listener = listening.with_context(|| format!("cannot listen on port {port}"))?;
     let guard = Arc::new(Guard::new(listener.local_addr()?)?);

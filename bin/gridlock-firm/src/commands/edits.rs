@@ -1,0 +1,95 @@
+//! Withdrawals and pay days.
+
+use anyhow::Result;
+use gridlock_book::Side;
+use gridlock_bookkeeping::plain_number;
+use gridlock_client::rules::{Change, Which};
+use gridlock_protocol::day_of;
+use jiff::civil::Date;
+use serde_json::json;
+
+use super::{Output, sending};
+use crate::failure::code_of;
+use crate::session::Session;
+
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("which").required(true))]
+pub struct Withdraw {
+    /// The invoices with the firm that has this id.
+    #[arg(long, group = "which", value_name = "ID")]
+    counterparty: Option<String>,
+    /// Only the one with this number.
+    #[arg(long, requires = "counterparty", conflicts_with = "all")]
+    number: Option<String>,
+    /// Only those on this side. It is needed if a bill and an invoice of yours have that number.
+    #[arg(long, value_name = "payable|receivable", value_parser = side, conflicts_with = "all")]
+    side: Option<Side>,
+    /// Every invoice.
+    #[arg(long, group = "which")]
+    all: bool,
+    /// Lift the withdrawal instead, or reopen an e-invoice that counts as paid. The invoice takes part again once you
+    /// send an export that is newer than this, or its e-invoice.
+    #[arg(long)]
+    undo: bool,
+}
+
+pub async fn withdraw(session: &Session, args: Withdraw, out: &Output) -> Result<()> {
+    let change = |number: Option<&str>| {
+        let which = args.counterparty.as_ref().map_or(Which::All, |id| Which::with(id, number, args.side));
+        if args.undo { Change::Undo(which) } else { Change::Withdraw(which) }
+    };
+    edit(session, change, args.number.as_deref(), if args.undo { "undone" } else { "withdrawn" }, out).await
+}
+
+#[derive(clap::Args)]
+pub struct PayDay {
+    /// The invoices with the firm that has this id.
+    #[arg(long, value_name = "ID")]
+    counterparty: String,
+    /// Only the one with this number.
+    #[arg(long)]
+    number: Option<String>,
+    /// Only those on this side. It is needed if a bill and an invoice of yours have that number.
+    #[arg(long, value_name = "payable|receivable", value_parser = side)]
+    side: Option<Side>,
+    /// The day on which they will be paid or collected, as YYYY-MM-DD.
+    #[arg(required_unless_present = "forget")]
+    date: Option<Date>,
+    /// Take back the day that you gave.
+    #[arg(long, conflicts_with = "date")]
+    forget: bool,
+}
+
+pub async fn pay_day(session: &Session, args: PayDay, out: &Output) -> Result<()> {
+    let change = |number: Option<&str>| Change::PayDay(Which::with(&args.counterparty, number, args.side), args.date.map(day_of));
+    edit(session, change, args.number.as_deref(), "invoices", out).await
+}
+
+fn side(text: &str) -> Result<Side, &'static str> {
+    match text {
+        "payable" => Ok(Side::Payable),
+        "receivable" => Ok(Side::Receivable),
+        _ => Err("say payable or receivable"),
+    }
+}
+
+/// Sends a change of the invoices with this firm, number and side, and reports their count under `key`.
+async fn edit(
+    session: &Session,
+    change: impl Fn(Option<&str>) -> Change,
+    number: Option<&str>,
+    key: &str,
+    out: &Output,
+) -> Result<()> {
+    // The importer may have kept the number in a plainer spelling.
+    let plain = number.map(plain_number).filter(|plain| Some(&**plain) != number);
+    session.firm.enqueue(change(number))?;
+    let sent = match sending::save(session, out).await {
+        Err(error) if plain.is_some() && code_of(&error) == "no_such_invoice" => {
+            session.firm.enqueue(change(plain.as_deref()))?;
+            sending::save(session, out).await?
+        }
+        sent => sent?,
+    };
+    sending::tell(session, &sent, json!({key: sent.count}), false, out).map(drop)
+}

@@ -1,0 +1,105 @@
+//! From the files that a firm gives to a change of its sheet. It only translates: the client's rules decide.
+
+use std::collections::HashSet;
+
+use anyhow::Result;
+use gridlock_book::{FirmTag, ReferenceTag, Side};
+use gridlock_bookkeeping::{Amendment, Import, Item, Problem, Source};
+use gridlock_client::Firm;
+use gridlock_client::rules::{Export, Files, Key, Moment, Note, NoteKind};
+use gridlock_protocol::{Digest, RunId, day_of};
+use jiff::Timestamp;
+
+use crate::session::{BRIEFLY, Session};
+
+/// Files, each with its time of writing.
+#[derive(Clone, Default)]
+pub struct Given {
+    pub sources: Vec<Source>,
+    pub written: Vec<Timestamp>,
+}
+
+impl Session {
+    /// It needs no network. So it calls all outsiders who were none at the last fetch: see [`Self::check_members`].
+    pub fn import(&self, sources: &[Source]) -> Result<Import> {
+        let members = self.firm.members()?;
+        let is_outsider = &|id: &str| members.as_ref().is_none_or(|members| !members.contains(id));
+        let firm = gridlock_bookkeeping::Firm { id: self.firm.id().as_str(), currency: self.currency(), is_outsider };
+        Ok(gridlock_bookkeeping::import(sources, firm, &self.settings()?))
+    }
+
+    /// Fetches who has joined, whatever the files hold. Without the servers it calls nobody an outsider.
+    pub async fn check_members(&self, import: &mut Import) -> Result<()> {
+        let firm = self.firm.clone().with_timeout(BRIEFLY);
+        let is_current = !import.files.is_empty() && firm.fetch_members().await.is_ok();
+        let members = self.firm.members()?.filter(|_| is_current);
+        import.findings.retain(|finding| match &finding.problem {
+            Problem::NotEnrolled(id) => members.as_ref().is_some_and(|members| !members.contains(id)),
+            _ => true,
+        });
+        Ok(())
+    }
+}
+
+/// Whole files from a person, given now. `import` is of these files.
+pub fn files(firm: &Firm, given: &Given, import: &Import, booked_through: Option<u64>) -> Files {
+    let mut exports = Vec::from_iter((0..given.sources.len()).map(|file| export(firm, given, import, file)));
+    let mut einvoices = import.also_exported.clone();
+    for Item { invoice, is_as_issued, files } in &import.items {
+        match files.iter().filter_map(|&file| Some((exports[file].as_ref()?.written, file))).max() {
+            Some((_, newest)) if !is_as_issued => exports[newest].iter_mut().for_each(|it| it.invoices.push(invoice.clone())),
+            _ => einvoices.push(invoice.clone()),
+        }
+    }
+    for credit in &import.credits {
+        let key = key(credit.side, &credit.counterparty, &credit.number);
+        exports[credit.file].iter_mut().for_each(|export| export.credits.push((key, credit.cents)));
+    }
+    // The sheet must know of an e-invoice that is closed when it is first read, in case it outlasts what closes it.
+    let (as_issued, of_ledgers): (Vec<_>, Vec<_>) = import.contradicted.iter().partition(|item| item.is_as_issued);
+    let of_ledgers: HashSet<_> = of_ledgers.iter().map(|item| Key::of(&item.invoice)).collect();
+    einvoices.extend(as_issued.into_iter().map(|item| item.invoice.clone()));
+    einvoices.extend(import.amended.iter().filter(|it| !of_ledgers.contains(&Key::of(it))).cloned());
+    Files {
+        given: firm.now(),
+        booked: booked_through.into_iter().chain(import.booked_through).min().map(RunId),
+        exports: exports.into_iter().flatten().collect(),
+        einvoices,
+        notes: import.amendments.iter().map(note).collect(),
+        closed: import.closed.iter().map(|(side, id, number)| key(*side, id, number)).collect(),
+        ..Files::default()
+    }
+}
+
+/// An empty one for a file that is a table.
+fn export(firm: &Firm, given: &Given, import: &Import, file: usize) -> Option<Export> {
+    let (source, summary) = (&given.sources[file], &import.files[file]);
+    if summary.is_einvoice() || summary.is_unread() {
+        return None;
+    }
+    let id = Digest::of("gridlock v1 export", &(Digest::of_bytes(&source.bytes), source.side, given.written[file]));
+    let zone = firm.charter().terms().schedule.zone().unwrap_or(jiff::tz::TimeZone::UTC);
+    let end_of = |date: jiff::civil::Date| Some(date.to_zoned(zone).ok()?.end_of_day().ok()?.timestamp());
+    let printed = summary.printed.and_then(end_of).map(|time| firm.moment(time));
+    Some(Export {
+        name: gridlock_bookkeeping::one_line(&source.name).to_string(),
+        id: u64::from_le_bytes(*id.0.first_chunk()?),
+        written: printed.into_iter().fold(firm.moment(given.written[file]), Moment::min),
+        ..Export::default()
+    })
+}
+
+/// The id and the number are normalised.
+fn key(side: Side, id: &str, number: &str) -> Key {
+    Key { side, partner: FirmTag::of(id), number: ReferenceTag::of(number).0 }
+}
+
+fn note(amendment: &Amendment) -> Note {
+    let Amendment { side, counterparty, number, amount_cents, amends, is_correction, is_credit, issued } = amendment;
+    let kind = match (is_credit, is_correction) {
+        (true, _) => NoteKind::Credit(amount_cents.unsigned_abs()),
+        (false, false) if *amount_cents > 0 => NoteKind::Replacement,
+        (false, _) => NoteKind::Correction(issued.map(day_of)),
+    };
+    Note { key: key(*side, counterparty, number), names: amends.iter().map(|it| ReferenceTag::of(it).0).collect(), kind }
+}

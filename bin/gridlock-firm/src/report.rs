@@ -1,0 +1,53 @@
+//! What a firm is told of a sending, in words and as JSON.
+
+use gridlock_book::Side;
+use gridlock_bookkeeping::Money;
+use gridlock_client::rules::{Reason, Rejection};
+use gridlock_client::{HeldBack, Refund};
+use serde_json::{Value, json};
+
+pub const FRESH_START: &str = "Your last book was sent with an earlier key or could not be read, so only its \
+    restrictions were kept: an invoice with a pay day or a credit note counts as withdrawn. Check your choices and your \
+    padding, and repeat any withdrawal or pay day that a thief of the key may have removed.";
+
+/// As the command line says it.
+pub fn describe_held_back(held_back: &HeldBack) -> String {
+    let how = if matches!(held_back.reason, Reason::Withdrawn | Reason::Closed) { " (withdraw --undo)" } else { "" };
+    format!("{held_back}{how}")
+}
+
+pub fn held_back(all: &[HeldBack]) -> Value {
+    let report = |it: &HeldBack| json!({"invoice": it.invoice, "run": it.run, "code": it.reason, "message": describe_held_back(it)});
+    all.iter().map(report).collect()
+}
+
+pub fn describe_refund(refund: &Refund, currency: &str) -> String {
+    let Refund { side, counterparty, amount_cents, unbooked_runs } = refund;
+    let amount = format!("{currency} {}", Money::cents(*amount_cents));
+    let debt = match side {
+        Side::Payable => format!("{counterparty} owes you a refund of {amount}, since more was paid, credited or set off than you owed"),
+        Side::Receivable => format!("You owe {counterparty} a refund of {amount}, since more was paid, credited or set off than they owed"),
+    };
+    match unbooked_runs.as_slice() {
+        [] => format!("{debt}."),
+        [run] => format!("{debt}, unless you have booked run {run}. If you have, say so when you send."),
+        [first, .., last] => format!("{debt}, unless you have booked runs {first} to {last}. If you have, say so when you send."),
+    }
+}
+
+pub fn refunds(all: &[Refund], currency: &str) -> Value {
+    let report = |refund: &Refund| {
+        let mut report = json!(refund);
+        report["message"] = json!(describe_refund(refund, currency));
+        report
+    };
+    all.iter().map(report).collect()
+}
+
+pub fn describe_dropped(rejection: &Rejection) -> String {
+    format!("An earlier change that had not been saved was dropped: {rejection}.")
+}
+
+pub fn dropped(all: &[Rejection]) -> Value {
+    all.iter().map(|it| json!({"code": it.code(), "message": describe_dropped(it)})).collect()
+}
