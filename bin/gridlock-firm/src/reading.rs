@@ -24,7 +24,11 @@ impl Session {
     pub fn import(&self, sources: &[Source]) -> Result<Import> {
         let members = self.firm.members()?;
         let is_outsider = &|id: &str| members.as_ref().is_none_or(|members| !members.contains(id));
-        let firm = gridlock_bookkeeping::Firm { id: self.firm.id().as_str(), currency: self.currency(), is_outsider };
+        let firm = gridlock_bookkeeping::Firm {
+            id: self.firm.id().as_str(),
+            currency: self.currency(),
+            is_outsider,
+        };
         Ok(gridlock_bookkeeping::import(sources, firm, &self.settings()?))
     }
 
@@ -47,7 +51,9 @@ pub fn files(firm: &Firm, given: &Given, import: &Import, booked_through: Option
     let mut einvoices = import.also_exported.clone();
     for Item { invoice, is_as_issued, files } in &import.items {
         match files.iter().filter_map(|&file| Some((exports[file].as_ref()?.written, file))).max() {
-            Some((_, newest)) if !is_as_issued => exports[newest].iter_mut().for_each(|it| it.invoices.push(invoice.clone())),
+            Some((_, newest)) if !is_as_issued => {
+                exports[newest].iter_mut().for_each(|it| it.invoices.push(invoice.clone()))
+            }
             _ => einvoices.push(invoice.clone()),
         }
     }
@@ -56,7 +62,8 @@ pub fn files(firm: &Firm, given: &Given, import: &Import, booked_through: Option
         exports[credit.file].iter_mut().for_each(|export| export.credits.push((key, credit.cents)));
     }
     // The sheet must know of an e-invoice that is closed when it is first read, in case it outlasts what closes it.
-    let (as_issued, of_ledgers): (Vec<_>, Vec<_>) = import.contradicted.iter().partition(|item| item.is_as_issued);
+    let (as_issued, of_ledgers): (Vec<_>, Vec<_>) =
+        import.contradicted.iter().partition(|item| item.is_as_issued);
     let of_ledgers: HashSet<_> = of_ledgers.iter().map(|item| Key::of(&item.invoice)).collect();
     einvoices.extend(as_issued.into_iter().map(|item| item.invoice.clone()));
     einvoices.extend(import.amended.iter().filter(|it| !of_ledgers.contains(&Key::of(it))).cloned());
@@ -65,7 +72,7 @@ pub fn files(firm: &Firm, given: &Given, import: &Import, booked_through: Option
         booked: booked_through.into_iter().chain(import.booked_through).min().map(RunId),
         exports: exports.into_iter().flatten().collect(),
         einvoices,
-        notes: import.amendments.iter().map(note).collect(),
+        notes: import.amendments.iter().map(|it| note(it, import)).collect(),
         closed: import.closed.iter().map(|(side, id, number)| key(*side, id, number)).collect(),
         ..Files::default()
     }
@@ -77,10 +84,15 @@ fn export(firm: &Firm, given: &Given, import: &Import, file: usize) -> Option<Ex
     if summary.is_einvoice() || summary.is_unread() {
         return None;
     }
-    let id = Digest::of("gridlock v1 export", &(Digest::of_bytes(&source.bytes), source.side, given.written[file]));
+    let id = Digest::of(
+        "gridlock v1 export",
+        &(Digest::of_bytes(&source.bytes), source.side, given.written[file]),
+    );
     let zone = firm.charter().terms().schedule.zone().unwrap_or(jiff::tz::TimeZone::UTC);
     let end_of = |date: jiff::civil::Date| Some(date.to_zoned(zone).ok()?.end_of_day().ok()?.timestamp());
-    let printed = summary.printed.and_then(end_of).map(|time| firm.moment(time));
+    let printed = None /*AFTERMERGE summary.printed*/
+        .and_then(end_of)
+        .map(|time| firm.moment(time));
     Some(Export {
         name: gridlock_bookkeeping::one_line(&source.name).to_string(),
         id: u64::from_le_bytes(*id.0.first_chunk()?),
@@ -94,12 +106,24 @@ fn key(side: Side, id: &str, number: &str) -> Key {
     Key { side, partner: FirmTag::of(id), number: ReferenceTag::of(number).0 }
 }
 
-fn note(amendment: &Amendment) -> Note {
-    let Amendment { side, counterparty, number, amount_cents, amends, is_correction, is_credit, issued } = amendment;
+fn note(amendment: &Amendment, import: &Import) -> Note {
+    let Amendment { side, counterparty, number, amount_cents, amends, is_correction, is_credit, issued } =
+        amendment;
     let kind = match (is_credit, is_correction) {
         (true, _) => NoteKind::Credit(amount_cents.unsigned_abs()),
         (false, false) if *amount_cents > 0 => NoteKind::Replacement,
         (false, _) => NoteKind::Correction(issued.map(day_of)),
     };
-    Note { key: key(*side, counterparty, number), names: amends.iter().map(|it| ReferenceTag::of(it).0).collect(), kind }
+    let names = import.names_in_amendments.range((counterparty.clone(), String::new())..);
+    let issuer = names
+        .take_while(|(id, _)| id == counterparty)
+        .map(|(_, name)| name.clone())
+        .last()
+        .unwrap_or_default();
+    Note {
+        key: key(*side, counterparty, number),
+        partner_name: issuer,
+        names: amends.iter().map(|it| ReferenceTag::of(it).0).collect(),
+        kind,
+    }
 }

@@ -12,7 +12,11 @@ pub const FRESH_START: &str = "Your last book was sent with an earlier key or co
 
 /// As the command line says it.
 pub fn describe_held_back(held_back: &HeldBack) -> String {
-    let how = if matches!(held_back.reason, Reason::Withdrawn | Reason::Closed) { " (withdraw --undo)" } else { "" };
+    let how = if matches!(held_back.reason, Reason::Withdrawn | Reason::Closed) {
+        " (withdraw --undo)"
+    } else {
+        ""
+    };
     format!("{held_back}{how}")
 }
 
@@ -25,13 +29,19 @@ pub fn describe_refund(refund: &Refund, currency: &str) -> String {
     let Refund { side, counterparty, amount_cents, unbooked_runs } = refund;
     let amount = format!("{currency} {}", Money::cents(*amount_cents));
     let debt = match side {
-        Side::Payable => format!("{counterparty} owes you a refund of {amount}, since more was paid, credited or set off than you owed"),
-        Side::Receivable => format!("You owe {counterparty} a refund of {amount}, since more was paid, credited or set off than they owed"),
+        Side::Payable => format!(
+            "{counterparty} owes you a refund of {amount}, since more was paid, credited or set off than you owed"
+        ),
+        Side::Receivable => format!(
+            "You owe {counterparty} a refund of {amount}, since more was paid, credited or set off than they owed"
+        ),
     };
     match unbooked_runs.as_slice() {
         [] => format!("{debt}."),
         [run] => format!("{debt}, unless you have booked run {run}. If you have, say so when you send."),
-        [first, .., last] => format!("{debt}, unless you have booked runs {first} to {last}. If you have, say so when you send."),
+        [first, .., last] => format!(
+            "{debt}, unless you have booked runs {first} to {last}. If you have, say so when you send."
+        ),
     }
 }
 

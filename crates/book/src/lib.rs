@@ -224,7 +224,8 @@ impl Book {
         let mut book = Self { shape, bytes: Vec::new(), slot_of: vec![0; entries.len()] };
         for side in Side::BOTH {
             let sorted = sorted_side(entries, &options, side);
-            let slots = padded(sorted.len().max(padding.min_slots_a_side.max(least_slots[side as usize]) as usize));
+            let slots =
+                padded(sorted.len().max(padding.min_slots_a_side.max(least_slots[side as usize]) as usize));
             if slots > MAX_SLOTS_A_SIDE as usize {
                 return Err(BookError::TooManyInvoices);
             }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
 
 use gridlock_book::{Invoice, Side, normalise_firm_id, normalise_number};
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 
 use crate::record::{Parties, Reading};
 use crate::review::Review;
@@ -37,19 +37,25 @@ pub struct Import {
     pub amendments: Vec<Amendment>,
     /// The other firm's id in each of those, with the name that it gives. Both are normalised like ids.
     pub names_in_amendments: BTreeSet<(String, String)>,
-    /// The invoices in these files that they name. None of them is an item.
+    /// The invoices in these files that they name, but for e-invoices that are only credited. None of them is an item.
     pub amended: Vec<Invoice>,
     /// The side, firm and number of each invoice that a row shows as paid, cancelled or reduced. None of them is an item.
     pub closed: Vec<(Side, String, String)>,
     /// Each row that has an invoice as open although it is [closed](Self::closed), and each of a ledger that an
     /// amendment names.
     pub contradicted: Vec<Item>,
+    /// The e-invoices whose numbers a ledger has too. There the ledger's row is the item.
+    pub also_exported: Vec<Invoice>,
+    /// The ledgers' unallocated credits and payments.
+    pub credits: Vec<crate::Credit>,
+    /// The last run that a row numbered `Gridlock run N` says is booked. Such a row is no item.
+    pub booked_through: Option<u64>,
     pub(crate) strangers: Strangers,
 }
 
 /// An e-invoice that takes back all or part of earlier ones, whose debt may return under another number.
 /// Its id and numbers are normalised.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Amendment {
     /// That of the earlier invoices.
     pub side: Side,
@@ -63,6 +69,10 @@ pub struct Amendment {
     pub amends: Vec<String>,
     /// It is itself the invoice that takes their place. After a credit note, any invoice may be.
     pub is_correction: bool,
+    /// It lowers what is owed by its amount.
+    pub is_credit: bool,
+    /// Its date of issue.
+    pub issued: Option<jiff::civil::Date>,
 }
 
 impl Amendment {
@@ -104,6 +114,18 @@ pub struct FileSummary {
     /// The top of the table, if it is one.
     #[serde(skip)]
     pub preview: Option<Preview>,
+}
+
+impl FileSummary {
+    /// Whether it was read as an e-invoice.
+    pub fn is_einvoice(&self) -> bool {
+        self.format.starts_with("e-invoice")
+    }
+
+    /// Whether it could not be read at all.
+    pub fn is_unread(&self) -> bool {
+        self.format == Reading::NOT_READ
+    }
 }
 
 /// One side of a book in sum.

@@ -20,6 +20,7 @@
 //! ```
 
 mod bounds;
+mod credits;
 mod date;
 mod difference;
 mod einvoice;
@@ -40,6 +41,7 @@ mod vat;
 mod workbook;
 
 pub use bounds::{MAX_FILE_BYTES, one_line, value as kept_value};
+pub use credits::Credit;
 pub use date::DateOrder;
 pub use difference::Differences;
 pub use finding::{Finding, Place, Problem, Severity};

@@ -20,8 +20,10 @@ pub(crate) struct Reading {
 }
 
 impl Reading {
+    pub const NOT_READ: &str = "not read";
+
     pub fn failed(line: usize, problem: Problem) -> Self {
-        Self { format: "not read", problems: vec![(line, problem)], ..Self::default() }
+        Self { format: Self::NOT_READ, problems: vec![(line, problem)], ..Self::default() }
     }
 }
 

@@ -351,7 +351,9 @@ impl Directory {
         let path = self.0.join(folder);
         let names = match files::list(&path) {
             // A copy of the directory may lack its empty folders.
-            Err(problem) if problem.kind() == io::ErrorKind::NotFound => self.create_folders().map(|()| Vec::new())?,
+            Err(problem) if problem.kind() == io::ErrorKind::NotFound => {
+                self.create_folders().map(|()| Vec::new())?
+            }
             names => at(&path, names)?,
         };
         Ok(names.into_iter().filter(|name| !name.starts_with('.')).collect())

@@ -19,9 +19,16 @@ pub struct Layout {
 
 /// If the book would be over the quota, it gives up its peaks, then the slots of what is withdrawn, and then the
 /// numbers of those marks. So a firm can always withdraw.
-pub fn lay_out(mut sheet: Sheet, offer: &Offer, facts: &Facts, limits: &Limits, quota: u32) -> Result<Layout, Error> {
+pub fn lay_out(
+    mut sheet: Sheet,
+    offer: &Offer,
+    facts: &Facts,
+    limits: &Limits,
+    quota: u32,
+) -> Result<Layout, Error> {
     let today = facts.now.day;
-    let mut savings = [|_: &mut Sheet| {}, Sheet::make_marks_of_the_withdrawn, Sheet::withdraw_by_account].into_iter();
+    let mut savings =
+        [|_: &mut Sheet| {}, Sheet::make_marks_of_the_withdrawn, Sheet::withdraw_by_account].into_iter();
     let mut book = slots(&sheet, offer, limits.usual_slots_within(quota))?;
     while counted_slots(book.shape) > quota.into()
         && let Some(save) = savings.next()
@@ -46,7 +53,10 @@ fn counted_slots(shape: Shape) -> u64 {
 fn slots(sheet: &Sheet, offer: &Offer, usual_slots: u32) -> Result<Book, Error> {
     let slot = |(key, row): (&Key, &Row)| {
         let offered = offer.invoices.get(key)?;
-        Some((key.entry(offered.cents), options(row.invoice.as_ref()?, offered, sheet.choices.tells_partners)))
+        Some((
+            key.entry(offered.cents),
+            options(row.invoice.as_ref()?, offered, sheet.choices.tells_partners),
+        ))
     };
     let (entries, options): (Vec<Entry>, Vec<Options>) = sheet.rows.iter().filter_map(slot).unzip();
     let room = sheet.peaks.iter().copied().fold(Peak::default(), Peak::max);
@@ -58,7 +68,8 @@ fn slots(sheet: &Sheet, offer: &Offer, usual_slots: u32) -> Result<Book, Error> 
 
 /// The other firm is not told of an invoice that is held back, or it would learn that its amount is in doubt.
 fn options(invoice: &Invoice, offered: &Offered, tells_partners: bool) -> Options {
-    let due = (invoice.side == Side::Receivable).then(|| parse_day(&invoice.due).or_else(|| parse_day(&invoice.issued)));
+    let due = (invoice.side == Side::Receivable)
+        .then(|| parse_day(&invoice.due).or_else(|| parse_day(&invoice.issued)));
     Options {
         due: due.flatten().unwrap_or(Day::LAST),
         last_day: offered.last_day,
@@ -70,11 +81,22 @@ fn options(invoice: &Invoice, offered: &Offered, tells_partners: bool) -> Option
 fn remark(key: &Key, row: &Row, offer: &Offer, facts: &Facts) -> Remark {
     let last_run = facts.setoffs.get(key).and_then(|setoffs| setoffs.last()).map(|setoff| setoff.run);
     let unshown = match (row.exported, row.einvoice) {
-        (Some(it), _) => last_run.map(|through| Total { after: it.basis, through, cents: facts.cents_after(it.basis, key) }),
-        (None, Some(it)) => Some(Total { after: Default::default(), through: last_run.unwrap_or(it.basis), cents: it.set_off_cents }),
+        (Some(it), _) => last_run.map(|through| Total {
+            after: it.basis,
+            through,
+            cents: facts.cents_after(it.basis, key),
+        }),
+        (None, Some(it)) => Some(Total {
+            after: Default::default(),
+            through: last_run.unwrap_or(it.basis),
+            cents: it.set_off_cents,
+        }),
         (None, None) => None,
     };
-    Remark { held_back: offer.invoices.get(key).and_then(|it| it.held_back), unshown: unshown.filter(|it| it.cents > 0) }
+    Remark {
+        held_back: offer.invoices.get(key).and_then(|it| it.held_back),
+        unshown: unshown.filter(|it| it.cents > 0),
+    }
 }
 
 impl Sheet {

@@ -5,7 +5,8 @@ use std::{fs, sync::LazyLock};
 use futures::FutureExt;
 use gridlock_book::{Book, Invoice, Padding, Side};
 use gridlock_bookkeeping::{Differences, Money};
-use gridlock_client::{Basis, Choices, Draft, Firm, Listed, SealedBook};
+use gridlock_client::rules::{self, Change, Export, Facts, Files, Moment, Sheet};
+use gridlock_client::{Basis, Choices, Draft, Firm, SealedBook};
 use gridlock_firm::page::{Call, Program};
 use gridlock_fixtures as fixtures;
 use gridlock_protocol::{Digest, MemberPrefix, RunId, ServerId, encode};
@@ -20,6 +21,8 @@ const BACKUP: usize = 0;
 const SLOTS: usize = 1;
 const LINES: usize = 2;
 const FIRST_FILE: usize = 3;
+/// A backup that holds a sheet begins with this, before what is packed. Any other is of release f74d5809.
+const SHEET: [u8; 2] = [0xff, 2];
 
 fn invoices() -> Vec<Invoice> {
     let invoice = |side| Invoice {
@@ -42,8 +45,20 @@ fn layout() -> Book {
 fn contents() -> Vec<Vec<u8>> {
     let (book, mut lines) = (layout(), [[0u64; 2]; 8]);
     book.slot_of.iter().for_each(|&slot| lines[slot as usize] = [400, 100]);
-    let row = |(listed, slot)| (listed, Some((RunId(1), 5u64)), 0u64, None::<RunId>, false, slot);
-    let rows: Vec<_> = list().into_iter().zip(book.slot_of).map(row).collect();
+    let listed = |invoice| {
+        (
+            invoice,
+            Basis::AsIssued,
+            [(0u8, RunId(1))].to_vec(),
+            20_000u16,
+            Some(20_010u16),
+            None::<RunId>,
+            true,
+            None::<RunId>,
+        )
+    };
+    let row = |(invoice, slot)| (listed(invoice), Some((RunId(1), 5u64)), 0u64, None::<RunId>, false, slot);
+    let rows: Vec<_> = invoices().into_iter().zip(book.slot_of).map(row).collect();
     vec![
         encode(&(
             Choices::default(),
@@ -56,8 +71,18 @@ fn contents() -> Vec<Vec<u8>> {
     ]
 }
 
-fn list() -> Vec<Listed> {
-    invoices().into_iter().map(|invoice| Listed::new(invoice, Basis::AsIssued)).collect()
+fn backup_with_a_sheet() -> Vec<u8> {
+    let exports = vec![Export { invoices: invoices(), ..Export::default() }];
+    let change = Change::Files(Files { exports, einvoices: invoices(), ..Files::default() });
+    let (sheet, _) = rules::apply(Sheet::default(), vec![change.into()], &Facts::at(Moment::default()));
+    let remark = (Some((rules::Reason::Raised, RunId(1))), Some((RunId(0), RunId(1), 5u64)));
+    [&SHEET[..], &encode(&(sheet, vec![remark; 2]))].concat()
+}
+
+/// As release f74d5809 kept it.
+fn list() -> Vec<serde_json::Value> {
+    let listed = |invoice| json!({"invoice": invoice, "basis": Basis::AsIssued, "answers": [], "listed_on": 20_000, "is_from_ledger": true});
+    invoices().into_iter().map(listed).collect()
 }
 
 fn files(contents: &[Vec<u8>]) -> Vec<(String, Vec<u8>)> {
@@ -65,7 +90,9 @@ fn files(contents: &[Vec<u8>]) -> Vec<(String, Vec<u8>)> {
     let (shape, (member, owner)) = (layout().shape, fixtures::firm(0, 0));
     let mut slots = contents[SLOTS].clone();
     slots.resize(shape.book_bytes(), 0);
-    let backup = miniz_oxide::deflate::compress_to_vec(&contents[BACKUP], 1);
+    let (head, plain) =
+        contents[BACKUP].strip_prefix(&SHEET).map_or((&[][..], &contents[BACKUP][..]), |rest| (&SHEET, rest));
+    let backup = [head, &miniz_oxide::deflate::compress_to_vec(plain, 1), &[0; 1024]].concat();
     let draft = Draft { sequence: 1, accounts_for: Some(RunId(1)), shape, slots, backup };
     let book = SealedBook::seal(&COOPERATIVE, &owner, draft);
     let signature = book.deposit(ServerId::new(1).unwrap()).signed.signature;
@@ -78,6 +105,7 @@ fn files(contents: &[Vec<u8>]) -> Vec<(String, Vec<u8>)> {
         ("statements/3.statement".into(), encode(&statement(RunId(3), &book, contents[LINES].clone()))),
         ("receipts/1.json".into(), json(json!(saved(&book)))),
         ("invoices.json".into(), json(json!({"follows": [], "invoices": list()}))),
+        ("coverage.json".into(), json(json!({"agreed_through": 3, "incomplete_through": 1}))),
         ("members.bin".into(), encode(&vec![MemberPrefix::of(owner.tag)])),
         ("attestations/3.bin".into(), ATTESTED.clone()),
         (
@@ -99,21 +127,29 @@ pub const DIRECTORY: Target = Target {
     name: "firm",
     seeds: || {
         let all = contents().into_iter().chain(files(&contents()).into_iter().map(|(_, bytes)| bytes));
-        (0..).zip(all).map(|(kind, bytes)| records::one(kind, &bytes)).collect()
+        let all = (0..).zip(all).chain([(BACKUP as u8, backup_with_a_sheet())]);
+        all.map(|(kind, bytes)| records::one(kind, &bytes)).collect()
     },
     run: |input| {
         static DIR: LazyLock<TempDir> = LazyLock::new(new_firm);
         let given = |place: usize| records::split(input).find(|(kind, _)| usize::from(*kind) == place);
         let or_given = |place, bytes: Vec<u8>| given(place).map_or(bytes, |(_, given)| given.into());
         let contents: Vec<_> = (0..).zip(contents()).map(|(place, bytes)| or_given(place, bytes)).collect();
-        fs::read_dir(DIR.path().join("books"))
-            .unwrap()
-            .for_each(|it| fs::remove_file(it.unwrap().path()).unwrap());
+        for folder in ["books", "queue", "admitted", "setoffs"] {
+            fs::read_dir(DIR.path().join(folder))
+                .unwrap()
+                .for_each(|it| fs::remove_file(it.unwrap().path()).unwrap());
+        }
         for (place, (name, bytes)) in (FIRST_FILE..).zip(files(&contents)) {
             fs::write(DIR.path().join(name), or_given(place, bytes)).unwrap();
         }
         let Ok(firm) = Firm::open(DIR.path()) else { return };
-        _ = (firm.saved_invoices(), firm.open_invoices(), firm.members());
+        _ = (firm.refunds(), firm.open_invoices(), firm.members());
+        // The migrated list takes the place of the book's sheet until it is sent.
+        fs::read_dir(DIR.path().join("queue"))
+            .unwrap()
+            .for_each(|it| fs::remove_file(it.unwrap().path()).unwrap());
+        _ = (firm.refunds(), firm.open_invoices());
         firm.runs().into_iter().flatten().for_each(|run| _ = (firm.statement(run), firm.notice(run, "F1")));
     },
     memory: (8, 400),
@@ -158,6 +194,8 @@ fn calls() -> Vec<(&'static str, &'static str, &'static str, Vec<u8>)> {
         ("POST", "choices", "", text(json!(Choices::default()))),
         ("POST", "pay-day", "", text(json!([invoices()[0], "2026-02-01"]))),
         ("POST", "withdraw", "", text(json!(invoices()[0]))),
+        ("POST", "undo", "", text(json!(invoices()[0]))),
+        ("POST", "written", "list", text(json!(1_800_000_000_000u64))),
         ("POST", "send", "", text(order)),
     ]
 }

@@ -2,7 +2,9 @@
 
 use anyhow::Result;
 use gridlock_book::Side;
-use gridlock_bookkeeping::plain_number;
+fn plain_number(it: &str) -> std::borrow::Cow<'_, str> {
+    it.into()
+} // AFTERMERGE
 use gridlock_client::rules::{Change, Which};
 use gridlock_protocol::day_of;
 use jiff::civil::Date;
@@ -61,7 +63,9 @@ pub struct PayDay {
 }
 
 pub async fn pay_day(session: &Session, args: PayDay, out: &Output) -> Result<()> {
-    let change = |number: Option<&str>| Change::PayDay(Which::with(&args.counterparty, number, args.side), args.date.map(day_of));
+    let change = |number: Option<&str>| {
+        Change::PayDay(Which::with(&args.counterparty, number, args.side), args.date.map(day_of))
+    };
     edit(session, change, args.number.as_deref(), "invoices", out).await
 }
 

@@ -146,7 +146,11 @@ async fn run_in(session: &Session, command: Command, out: &Output) -> Result<()>
         Command::Columns(args) => setup::columns(session, args, out),
         Command::Meaning(args) => setup::meaning(session, args, out),
         Command::Padding(args) => setup::padding(session, args, out),
-        Command::Init(_) | Command::Ui(_) | Command::Watch(_) | Command::VerifyNotice(_) | Command::RenewCharter { .. } => {
+        Command::Init(_)
+        | Command::Ui(_)
+        | Command::Watch(_)
+        | Command::VerifyNotice(_)
+        | Command::RenewCharter { .. } => {
             unreachable!("it needs no session")
         }
     }

@@ -21,7 +21,10 @@ pub struct Console {
 impl Default for Console {
     /// Those of this process.
     fn default() -> Self {
-        Self { stdout: Arc::new(Mutex::new(std::io::stdout())), stderr: Arc::new(Mutex::new(std::io::stderr())) }
+        Self {
+            stdout: Arc::new(Mutex::new(std::io::stdout())),
+            stderr: Arc::new(Mutex::new(std::io::stderr())),
+        }
     }
 }
 

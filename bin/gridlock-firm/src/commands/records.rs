@@ -6,7 +6,6 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, bail};
 use gridlock_book::Side;
 use gridlock_bookkeeping::{Heading, Money, Statement, Sums};
-use gridlock_client::Error;
 use gridlock_protocol::{RunId, Saved};
 use serde_json::{Value, json};
 
@@ -15,9 +14,10 @@ use super::{Output, printable};
 use crate::Modes;
 use crate::cooperative_status::CooperativeStatus;
 use crate::failure::Failure;
+use crate::report;
 use crate::session::{Format, Session};
 use crate::standing::{Standing, describe_abandoned};
-use crate::taking_part::Sent;
+use crate::taking_part::Outlook;
 
 #[derive(clap::Args)]
 pub struct Show {
@@ -46,13 +46,12 @@ pub async fn statement(session: &Session, args: Show, out: &Output) -> Result<()
             if let Some(run) = wanted.filter(|run| account.abandoned.contains(run)) {
                 bail!(Failure::new("abandoned", describe_abandoned(run)));
             }
-            Standing::of(&session.firm, account)?
-                .sentences()
-                .iter()
-                .for_each(|(_, text)| out.warn(text));
+            Standing::of(&session.firm, account)?.sentences().iter().for_each(|(_, text)| out.warn(text));
         }
         for run in &fetched.waiting {
-            out.warn(format!("Run {run} has a statement, but an earlier one may be missing. Try again, or see --run."));
+            out.warn(format!(
+                "Run {run} has a statement, but an earlier one may be missing. Try again, or see --run."
+            ));
         }
         if let [first, .., last] = fetched.new.as_slice() {
             out.warn(format!("Runs {first} to {last} are new. Book each of them: see --run."));
@@ -140,7 +139,7 @@ pub async fn status(session: &Session, out: &Output) -> Result<()> {
         "{} of 7 servers answer. Run {} closes {closes}.\n",
         cooperative.servers_up, account.open_run
     );
-    if cooperative.next_cutoff.is_some_and(|at| at <= jiff::Timestamp::now()) {
+    if cooperative.next_cutoff.is_some_and(|at| at <= session.firm.client().now()) {
         text += "That cutoff has passed: a book sent now is for the next run.\n";
     }
     if let Some(running) = &cooperative.running {
@@ -149,11 +148,9 @@ pub async fn status(session: &Session, out: &Output) -> Result<()> {
     let modes = Modes::of(session.firm.charter());
     writeln!(text, "{modes}")?;
     cooperative.earlier_mode.iter().try_for_each(|warning| writeln!(text, "{warning}"))?;
-    let has_unsaved_changes = crate::unlisted::has_unsaved_changes(&session.firm)?;
-    let newer = session.firm.newer_book()?.map(|newer| format!("Take care: {}.\n", Error::NewerBook(newer)));
+    let has_unsaved_changes = session.firm.has_unsaved_changes()?;
     let standing = Standing::of(&session.firm, &account)?;
     text += match (&account.book, has_unsaved_changes) {
-        _ if let Some(newer) = &newer => newer,
         (Some(_), false) if standing.has_expired || standing.is_ending || standing.was_ended => "",
         (Some(_), false) => "The servers hold your book.\n",
         (Some(_), true) if standing.has_expired || standing.was_ended => {
@@ -164,10 +161,14 @@ pub async fn status(session: &Session, out: &Output) -> Result<()> {
         }
         (None, _) => "The servers hold no book of yours.\n",
     };
-    let outlook = Sent::newest(&session.firm)?.map(|sent| sent.outlook(session.firm.today()));
+    let outlook = session.firm.saved_book()?.map(|book| Outlook::of(&session.firm, book)).transpose()?;
     outlook.iter().flat_map(|it| it.sentences()).try_for_each(|sentence| writeln!(text, "{sentence}"))?;
     standing.sentences().iter().try_for_each(|(_, sentence)| writeln!(text, "{sentence}"))?;
     session.unreadable()?.iter().try_for_each(|warning| writeln!(text, "Take care: {warning}."))?;
+    let refunds = session.firm.refunds()?;
+    refunds
+        .iter()
+        .try_for_each(|it| writeln!(text, "{}", report::describe_refund(it, session.currency())))?;
     let runs: Vec<String> = statements.iter().map(RunId::to_string).collect();
     text += &if runs.is_empty() {
         "There are no statements yet.".into()
@@ -175,7 +176,7 @@ pub async fn status(session: &Session, out: &Output) -> Result<()> {
         format!("Runs with a statement: {}.", runs.join(", "))
     };
     out.print(
-        json!({"cooperative": cooperative, "modes": modes, "has_book": account.book.is_some(), "unreadable_runs": session.firm.unreadable_runs()?, "has_newer_book": newer.is_some(), "has_unsaved_changes": has_unsaved_changes, "is_suspended": account.is_suspended, "standing": standing, "outlook": outlook, "statements": statements}),
+        json!({"cooperative": cooperative, "modes": modes, "has_book": account.book.is_some(), "unreadable_runs": session.firm.unreadable_runs()?, "has_newer_book": false, "refunds": report::refunds(&refunds, session.currency()), "has_unsaved_changes": has_unsaved_changes, "is_suspended": account.is_suspended, "standing": standing, "outlook": outlook, "statements": statements}),
         text,
     )
 }
@@ -210,9 +211,10 @@ pub fn verify(session: &Session, out: &Output) -> Result<()> {
 }
 
 pub async fn recover(session: &Session, out: &Output) -> Result<()> {
-    let was_unsaved = session.firm.has_unsaved_changes().unwrap_or(true);
-    session.recover().await?;
-    let (invoices, runs) = (session.firm.invoices()?, session.firm.runs()?);
+    session.firm.recover().await?;
+    let book = session.firm.saved_book()?;
+    let invoices = book.map(|book| session.firm.sent_as(book)).transpose()?.unwrap_or_default().0;
+    let runs = session.firm.runs()?;
     // No contact is learnt from the book: its names may come from suppliers' e-invoices, or from a thief of the key.
     let mut text =
         format!("Recovered {} and {}.", count(invoices.len(), "invoice"), count(runs.len(), "statement"));
@@ -222,18 +224,15 @@ pub async fn recover(session: &Session, out: &Output) -> Result<()> {
     if !standing.sentences().is_empty() {
         report["standing"] = json!(standing);
     }
-    if was_unsaved && !session.firm.has_unsaved_changes()? {
-        out.warn("Take care: this folder had changes that were not known to be saved, and the servers' book has replaced \
-             them. Repeat each withdrawal, pay day, choice or sending that failed.");
-        report["dropped_unsaved_changes"] = json!(true);
+    if session.firm.has_unsaved_changes()? {
+        out.warn("This folder has changes that are not saved yet. Send again.");
     }
-    if let Some(book) = session.firm.saved_book()?
+    if let Some(book) = book
         && !session.firm.is_under_present_key(book)?
     {
-        out.warn("That book was sent with an earlier key. If that key was stolen, its invoices may be the thief's: \
-             check your padding, and send your own at once. Those that may have had a pay day or a credit note are held \
-             back until you have checked that and your choices of days. If you still have your old folder, copy \
-             this one's firm.key into it, and send from there.");
+        out.warn("That book was sent with an earlier key. If that key was stolen, its invoices may be the thief's, so they \
+             are not taken over. Export your open invoices now, and send them at once. If you still have your old \
+             folder, copy this one's firm.key into it, and send from there.");
     }
     if let Some(warning) = session.unreadable()? {
         out.warn(format!("Take care: {warning}."));

@@ -28,8 +28,7 @@ pub fn summary(import: &Import, changes: Option<&Differences>) -> Value {
 
 pub fn describe(import: &Import, changes: Option<&Differences>, currency: &str) -> Result<String> {
     let mut text = String::new();
-    let (einvoices, others): (Vec<_>, Vec<_>) =
-        import.files.iter().partition(|file| file.is_einvoice());
+    let (einvoices, others): (Vec<_>, Vec<_>) = import.files.iter().partition(|file| file.is_einvoice());
     for file in others {
         write!(
             text,

@@ -58,7 +58,9 @@ impl Files {
         }
         let written = |source: &Source| {
             let time = std::fs::metadata(&source.name).and_then(|it| it.modified());
-            Ok(Timestamp::try_from(time.with_context(|| format!("cannot tell when {:?} was written", source.name))?)?)
+            Ok(Timestamp::try_from(
+                time.with_context(|| format!("cannot tell when {:?} was written", source.name))?,
+            )?)
         };
         let written = sources.iter().map(written).collect::<Result<_>>()?;
         Ok((!self.is_empty()).then_some(Given { sources, written }))
@@ -126,7 +128,8 @@ pub async fn send(session: &Session, args: Send, out: &Output) -> Result<()> {
 
     let mut changes = session.changes(&import.items)?;
     if let Some(changes) = changes.as_mut().filter(|_| args.add) {
-        let open: HashSet<_> = session.firm.invoices()?.iter().map(|listed| Key::of(&listed.invoice)).collect();
+        let open: HashSet<_> =
+            session.firm.invoices()?.iter().map(|listed| Key::of(&listed.invoice)).collect();
         changes.dropped.retain(|old| !open.contains(&Key::of(old)));
     }
     let report = summary(&import, changes.as_ref());
@@ -160,11 +163,15 @@ impl Send {
 
     fn refusal(&self, import: &Import) -> Option<Failure> {
         if import.count(Severity::Error) > 0 && !self.despite_errors {
-            return Some(Failure::new("findings", "nothing was sent. Put the errors right, or give --despite-errors"));
+            return Some(Failure::new(
+                "findings",
+                "nothing was sent. Put the errors right, or give --despite-errors",
+            ));
         }
         let closes_some = !import.amendments.is_empty() || !import.closed.is_empty();
         let is_empty = import.items.is_empty() && import.credits.is_empty() && !(self.add && closes_some);
-        let message = "nothing was sent, since there are no invoices. To empty the book, use `withdraw --all`";
+        let message =
+            "nothing was sent, since there are no invoices. To empty the book, use `withdraw --all`";
         is_empty.then(|| Failure::new("no_invoices", message))
     }
 }
@@ -201,16 +208,24 @@ pub async fn save_showing(session: &Session, show: impl FnMut(&Receipt)) -> Resu
 
 /// Prints `report` with the outcome of a sending added, and gives its warnings. What a person has withdrawn or closed
 /// is worth a warning only if files have it again.
-pub fn tell(session: &Session, sent: &Sent, mut report: Value, has_files: bool, out: &Output) -> Result<Vec<String>> {
+pub fn tell(
+    session: &Session,
+    sent: &Sent,
+    mut report: Value,
+    has_files: bool,
+    out: &Output,
+) -> Result<Vec<String>> {
     let Sent { saved, dropped, refunds, is_a_fresh_start, is_suspended, .. } = sent;
     let firm = &session.firm;
     let mut held_back = firm.held_back(saved.admission.book)?;
     let list = firm.sent_as(saved.admission.book)?.0;
     let is_out = |reason| matches!(reason, Reason::Withdrawn | Reason::Closed);
-    let offered = list.len() - held_back.iter().filter(|it| !is_out(it.reason) && it.reason != Reason::Raised).count();
+    let offered =
+        list.len() - held_back.iter().filter(|it| !is_out(it.reason) && it.reason != Reason::Raised).count();
     held_back.retain(|it| has_files || !is_out(it.reason));
 
-    let mut warnings = Vec::from_iter(held_back.iter().map(|it| format!("Held back: {}.", report::describe_held_back(it))));
+    let mut warnings =
+        Vec::from_iter(held_back.iter().map(|it| format!("Held back: {}.", report::describe_held_back(it))));
     warnings.extend(dropped.iter().map(report::describe_dropped));
     warnings.extend(is_a_fresh_start.then(|| report::FRESH_START.to_owned()));
     warnings.iter().for_each(|warning| out.warn(warning));
@@ -234,7 +249,11 @@ pub fn tell(session: &Session, sent: &Sent, mut report: Value, has_files: bool, 
         report["is_a_fresh_start"] = json!(true);
     }
     let run = saved.admission.run;
-    let text = format!("Saved for run {run}: {}, with receipts from {} of 7 servers.", count(offered, "invoice"), saved.receipts.len());
+    let text = format!(
+        "Saved for run {run}: {}, with receipts from {} of 7 servers.",
+        count(offered, "invoice"),
+        saved.receipts.len()
+    );
     out.print(report, [vec![text], outlook.sentences()].concat().join("\n"))?;
     Ok(warnings)
 }

@@ -12,7 +12,7 @@ use serde_json::json;
 use super::Output;
 use super::count;
 use crate::Modes;
-use crate::session::{Session, contacts_in};
+use crate::session::{Folder, Session, contacts_in};
 
 #[derive(clap::Args)]
 pub struct Init {
@@ -27,16 +27,16 @@ pub struct Init {
     key: Option<PathBuf>,
 }
 
-pub fn init(dir: &Path, args: Init, out: &Output) -> Result<()> {
+pub fn init(folder: &Folder, args: Init, out: &Output) -> Result<()> {
     let charter = super::load_charter_of_any_age(&args.charter)?;
     let id = FirmId::new(normalise_firm_id(&args.id))?;
-    warn_if_mistyped(id.as_str());
+    warn_if_mistyped(id.as_str(), out);
     let key = match &args.key {
         Some(path) => SecretKey::load(path).with_context(|| format!("cannot read {}", path.display()))?,
         None => SecretKey::generate(),
     };
-    let firm = Firm::create(dir, &charter, id, &key)?;
-    let (id, key, dir) = (firm.id(), firm.public_key(), dir.display());
+    let firm = Firm::create_on(folder.host.clone(), &folder.path, &charter, id, &key)?;
+    let (id, key, dir) = (firm.id(), firm.public_key(), folder.path.display());
     let next = match args.key {
         Some(_) => format!("Now run `{} recover --dir {dir}`.", crate::program()),
         None => format!(
@@ -54,9 +54,11 @@ pub fn init(dir: &Path, args: Init, out: &Output) -> Result<()> {
     out.print(json!({"id": id, "key": key, "modes": modes, "digest": charter.digest()}), text)
 }
 
-pub fn renew_charter(dir: &Path, file: &Path, out: &Output) -> Result<()> {
+pub fn renew_charter(folder: &Folder, file: &Path, out: &Output) -> Result<()> {
     let charter = super::load_charter_of_any_age(file)?;
-    Firm::open(dir)?
+    folder
+        .open()?
+        .firm
         .renew_charter(&charter)
         .context("cannot take that charter: is it this cooperative's, and fresh?")?;
     let text =
@@ -117,7 +119,7 @@ pub fn contact(session: &Session, args: Contact, out: &Output) -> Result<()> {
         Ok(())
     })?;
     let id = args.id.as_deref().map(normalise_firm_id);
-    id.iter().for_each(|id| warn_if_mistyped(id));
+    id.iter().for_each(|id| warn_if_mistyped(id, out));
     let now = if args.forget { "forgotten" } else { id.as_deref().unwrap_or("not a member") };
     out.print(json!({"name": name, "id": id, "forgotten": args.forget}), format!("{name} is {now}."))
 }
@@ -277,9 +279,9 @@ pub fn dates(session: &Session, args: Dates, out: &Output) -> Result<()> {
 }
 
 /// An id may be any text, so a wrong check digit is only a warning.
-fn warn_if_mistyped(id: &str) {
+fn warn_if_mistyped(id: &str, out: &Output) {
     if check_vat_id(id) == Some(false) {
-        eprintln!("warning: {} is not a valid VAT id. Check it for a typing mistake.", super::printable(id));
+        out.warn(format!("warning: {id} is not a valid VAT id. Check it for a typing mistake."));
     }
 }
 

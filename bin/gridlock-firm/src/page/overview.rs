@@ -8,8 +8,8 @@ use anyhow::{Context, Result};
 use gridlock_book::Side;
 use gridlock_bookkeeping::{Heading, Money, Reason, Row, Statement};
 use gridlock_client::rules::Key;
-use gridlock_client::{Error, HeldBack};
 use gridlock_client::runtime::Instant;
+use gridlock_client::{Error, HeldBack};
 use gridlock_protocol::{BookId, Refusal, RunId, Saved, date_of};
 use serde_json::{Value, json};
 
@@ -89,14 +89,18 @@ impl App {
 
         if has_news {
             let refunds = firm.refunds()?;
-            fetched.refunds = refunds.iter().map(|it| report::describe_refund(it, self.session.currency())).collect();
+            fetched.refunds =
+                refunds.iter().map(|it| report::describe_refund(it, self.session.currency())).collect();
             let outlook = firm.saved_book()?.map(|book| Outlook::of(firm, book)).transpose()?;
             fetched.outlook = outlook.map(|it| it.sentences()).unwrap_or_default();
         }
         let trouble =
             trouble.or(self.session.unreadable()?.map(|warning| sentence(&anyhow::Error::msg(warning))));
         let (mut book, newest) = (None, firm.saved_book()?);
-        let own = firm.first_and_last_receipts()?.map(|[_, last]| last).filter(|saved| Some(saved.admission.book) == newest);
+        let own = firm
+            .first_and_last_receipts()?
+            .map(|[_, last]| last)
+            .filter(|saved| Some(saved.admission.book) == newest);
         if let Some(Saved { admission, receipts }) = own {
             let has_expired = fetched.standing.has_expired;
             book = Some(json!({
@@ -108,7 +112,13 @@ impl App {
         let mut overview = json!(cooperative);
         overview["is_enrolled"] = json!(is_enrolled);
         let standing = fetched.standing.sentences().into_iter().map(|(_, sentence)| sentence);
-        overview["trouble"] = json!(trouble.into_iter().chain(standing).chain(fetched.refunds.clone()).reduce(|a, b| format!("{a} {b}")));
+        overview["trouble"] = json!(
+            trouble
+                .into_iter()
+                .chain(standing)
+                .chain(fetched.refunds.clone())
+                .reduce(|a, b| format!("{a} {b}"))
+        );
         overview["is_from_elsewhere"] = json!(book.is_none() && newest.is_some());
         overview["is_unsaved"] = json!(!self.progress.borrow().is_sending && firm.has_unsaved_changes()?);
         overview["amendments"] = json!(firm.charter().amendments());

@@ -92,7 +92,11 @@ impl App {
         // The whole form comes, and another computer may have changed the rest of it.
         let change = Change::Choose(firm.choices()?.changes_to(choices));
         let has_a_book = firm.saved_book()?.is_some();
-        if has_a_book { self.edit(Some(change)).await.map(drop)? } else { firm.enqueue(change)? }
+        if has_a_book {
+            self.edit(Some(change)).await.map(drop)?
+        } else {
+            firm.enqueue(change)?
+        }
         Ok(has_a_book.into())
     }
 
@@ -116,7 +120,8 @@ impl App {
             let is_old = |error: &anyhow::Error| crate::failure::code_of(error) == "old_files";
             app.progress.send_modify(|progress| {
                 progress.may_confirm = sent.as_ref().is_err_and(is_old);
-                progress.outcome = Some(sent.map_or_else(|error| Outcome::Failed(sentence(&error)), Outcome::Saved));
+                progress.outcome =
+                    Some(sent.map_or_else(|error| Outcome::Failed(sentence(&error)), Outcome::Saved));
                 progress.is_sending = false;
             });
         });

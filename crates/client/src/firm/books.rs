@@ -67,7 +67,14 @@ impl Firm {
             return Ok(());
         }
         let made_for = header.and_then(|header| header.made_for);
-        self.write_admitted(&Admitted { sequence, id, replaces_from: sequence, run: None, made_for, noticed: self.now() })
+        self.write_admitted(&Admitted {
+            sequence,
+            id,
+            replaces_from: sequence,
+            run: None,
+            made_for,
+            noticed: self.now(),
+        })
     }
 
     pub(super) fn note_saved(&self, Saved { admission, .. }: &Saved) -> Result<(), Error> {
@@ -84,7 +91,11 @@ impl Firm {
     }
 
     /// The books from `sequence` down that were not replaced at once, and whether no earlier one is unknown.
-    fn books_from(&self, mut sequence: u64, is_last: impl Fn(&Admitted) -> bool) -> Result<(Vec<Admitted>, bool), Error> {
+    fn books_from(
+        &self,
+        mut sequence: u64,
+        is_last: impl Fn(&Admitted) -> bool,
+    ) -> Result<(Vec<Admitted>, bool), Error> {
         let mut books = Vec::new();
         while sequence > 0 {
             let Some(book) = self.admitted(sequence)? else { return Ok((books, false)) };
@@ -105,20 +116,31 @@ impl Firm {
 
     /// The most that the runs in progress can set off on each number, unless one of their books is not here.
     /// None of those runs has a date before `not_before`.
-    pub(super) fn at_stake(&self, account: &Account, facts: &Facts, not_before: Day) -> Result<Option<HashMap<Key, u64>>, Error> {
+    pub(super) fn at_stake(
+        &self,
+        account: &Account,
+        facts: &Facts,
+        not_before: Day,
+    ) -> Result<Option<HashMap<Key, u64>>, Error> {
         let mut closed = (RunId::after(account.published).0..account.open_run.0).map(RunId);
         let mut at_stake = HashMap::new();
-        let Some(first) = closed.find(|run| !account.abandoned.contains(run)) else { return Ok(Some(at_stake)) };
-        let (books, is_whole) = self.books_from(account.sequence, |book| book.made_for.is_some_and(|run| run <= first))?;
+        let Some(first) = closed.find(|run| !account.abandoned.contains(run)) else {
+            return Ok(Some(at_stake));
+        };
+        let (books, is_whole) =
+            self.books_from(account.sequence, |book| book.made_for.is_some_and(|run| run <= first))?;
         if !is_whole {
             return Ok(None);
         }
         for book in books.iter().filter(|book| book.run < Some(account.open_run)) {
             let Some(id) = book.id.filter(|&id| self.directory.has_book(id)) else { return Ok(None) };
             let book = self.open_book(id)?;
-            for (entry, _) in book.slots.iter().filter(|(it, last_day)| it.amount_cents > 0 && *last_day >= not_before) {
+            for (entry, _) in
+                book.slots.iter().filter(|(it, last_day)| it.amount_cents > 0 && *last_day >= not_before)
+            {
                 // Servers take off what was published after the book was made.
-                let set_off = facts.cents_after(book.header.accounts_for.unwrap_or_default(), &Key::from(entry));
+                let set_off =
+                    facts.cents_after(book.header.accounts_for.unwrap_or_default(), &Key::from(entry));
                 let most: &mut u64 = at_stake.entry(Key::from(entry)).or_default();
                 *most = entry.amount_cents.saturating_sub(set_off).max(*most);
             }
@@ -137,22 +159,32 @@ impl Firm {
             Some(OpenBook { format: Format::Current, sheet, .. }) => Ok((sheet.clone(), false)),
             Some(OpenBook { format: Format::Later, .. }) => Err(Error::LaterBook),
             Some(OpenBook { format: Format::First, sheet, .. }) => {
-                let mut sheet = Sheet { unattended_from_ms: newest.noticed.ms, fresh_start: Some(newest.noticed.day), ..sheet.clone() };
+                let mut sheet = Sheet {
+                    unattended_from_ms: newest.noticed.ms,
+                    fresh_start: Some(newest.noticed.day),
+                    ..sheet.clone()
+                };
                 // That release takes a sheet for empty, so a computer that still runs it has dropped the marks.
-                if let Some(book) = self.books_at_hand()?.iter().rfind(|book| book.format == Format::Current) {
+                if let Some(book) = self.books_at_hand()?.iter().rfind(|book| book.format == Format::Current)
+                {
                     sheet.restrict_by(&book.sheet, newest.noticed.day);
                 }
                 Ok((sheet, false))
             }
-            _ => Ok((start_afresh(self.books_at_hand()?.iter().map(|book| book.sheet.clone()), newest.noticed), true)),
+            _ => Ok((
+                start_afresh(self.books_at_hand()?.iter().map(|book| book.sheet.clone()), newest.noticed),
+                true,
+            )),
         }
     }
 
     /// All but those of old statements, oldest first.
     fn books_at_hand(&self) -> Result<Vec<Arc<OpenBook>>, Error> {
         let of_statements = self.books_of_statements()?;
-        let (old, recent) = of_statements.split_at(of_statements.len().saturating_sub(REMAINDER_RUNS as usize));
-        let ids = self.directory.book_ids()?.into_iter().filter(|id| recent.contains(id) || !old.contains(id));
+        let (old, recent) =
+            of_statements.split_at(of_statements.len().saturating_sub(REMAINDER_RUNS as usize));
+        let ids =
+            self.directory.book_ids()?.into_iter().filter(|id| recent.contains(id) || !old.contains(id));
         let mut books = ids.map(|id| self.open_book(id)).collect::<Result<Vec<_>, _>>()?;
         books.sort_by_key(|book| book.header.sequence);
         Ok(books)
@@ -160,7 +192,11 @@ impl Firm {
 
     pub(super) fn sealed_book(&self, id: BookId) -> Result<SealedBook, Error> {
         let book = self.directory.book(id)?;
-        if book.header().firm == self.owner.tag { Ok(book) } else { Err(self.directory.damaged_book(id, Invalid::Mismatch)) }
+        if book.header().firm == self.owner.tag {
+            Ok(book)
+        } else {
+            Err(self.directory.damaged_book(id, Invalid::Mismatch))
+        }
     }
 
     /// A book under an earlier key may be a thief's, unless it was saved from here.
@@ -172,7 +208,9 @@ impl Firm {
         let sealed = self.sealed_book(id)?;
         let mut book = OpenBook::of(&sealed, self.now())?;
         book.is_under_an_earlier_key = !sealed.is_under(&self.owner);
-        if book.is_under_an_earlier_key && !self.directory.has_receipts(self.charter(), self.owner.tag, &sealed)? {
+        if book.is_under_an_earlier_key
+            && !self.directory.has_receipts(self.charter(), self.owner.tag, &sealed)?
+        {
             book.distrust();
         }
         Ok(self.keep_open(book))
@@ -187,11 +225,16 @@ impl Firm {
     /// After a book is saved, removes the earlier ones that were in no run and will be in none, and their receipts.
     pub(super) fn remove_replaced_books(&self, saved: &Saved, published: Option<RunId>) -> Result<(), Error> {
         let newest = saved.admission.sequence;
-        let (needed, _) = self.books_from(newest, |book| book.made_for.is_some_and(|run| run <= RunId::after(published)))?;
-        let (mut kept, first_needed) = (HashSet::<BookId>::from_iter(self.books_of_statements()?), needed.last().map_or(0, |it| it.replaces_from));
+        let (needed, _) =
+            self.books_from(newest, |book| book.made_for.is_some_and(|run| run <= RunId::after(published)))?;
+        let (mut kept, first_needed) = (
+            HashSet::<BookId>::from_iter(self.books_of_statements()?),
+            needed.last().map_or(0, |it| it.replaces_from),
+        );
         for sequence in self.directory.list::<u64>(ADMITTED)? {
             // Beyond a book that was never here, any may still be in a run.
-            let is_beyond_a_gap = sequence < first_needed && needed.last().is_none_or(|it| it.made_for > Some(RunId::after(published)));
+            let is_beyond_a_gap = sequence < first_needed
+                && needed.last().is_none_or(|it| it.made_for > Some(RunId::after(published)));
             if sequence > newest || is_beyond_a_gap || needed.iter().any(|book| book.sequence == sequence) {
                 kept.extend(self.admitted(sequence)?.and_then(|book| book.id));
             } else {
@@ -205,7 +248,9 @@ impl Firm {
         }
         // Those before have been looked at by earlier sendings.
         for &sequence in with_receipts.iter().rev().take(2) {
-            if !kept.contains(&self.directory.read_receipts(self.charter(), self.owner.tag, sequence)?.admission.book) {
+            if !kept.contains(
+                &self.directory.read_receipts(self.charter(), self.owner.tag, sequence)?.admission.book,
+            ) {
                 self.directory.remove_receipts(sequence)?;
             }
         }

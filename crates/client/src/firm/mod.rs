@@ -148,7 +148,14 @@ impl Firm {
         let old = migrate::folder(&self.directory, saved, noticed)?;
         self.directory.create_folders()?;
         if let Some((sequence, id)) = old.newest {
-            self.write_admitted(&Admitted { sequence, id, replaces_from: sequence, run: None, made_for: None, noticed })?;
+            self.write_admitted(&Admitted {
+                sequence,
+                id,
+                replaces_from: sequence,
+                run: None,
+                made_for: None,
+                noticed,
+            })?;
         }
         let unpublished = RunId::after(self.gapless_through()?);
         let standing = receipts.iter().rposition(|saved| saved.admission.run <= unpublished).unwrap_or(0);
@@ -245,14 +252,20 @@ impl Firm {
     /// and of the last 20.
     pub fn receipts(&self) -> Result<Vec<Saved>, Error> {
         let sequences = self.directory.sequences_with_receipts()?.into_iter();
-        sequences.map(|sequence| self.directory.read_receipts(self.charter(), self.owner.tag, sequence)).collect()
+        sequences
+            .map(|sequence| self.directory.read_receipts(self.charter(), self.owner.tag, sequence))
+            .collect()
     }
 
     /// The first and the last of those.
     pub fn first_and_last_receipts(&self) -> Result<Option<[Saved; 2]>, Error> {
         let sequences = self.directory.sequences_with_receipts()?;
         let read = |&sequence| self.directory.read_receipts(self.charter(), self.owner.tag, sequence);
-        sequences.first().zip(sequences.last()).map(|(first, last)| Ok([read(first)?, read(last)?])).transpose()
+        sequences
+            .first()
+            .zip(sequences.last())
+            .map(|(first, last)| Ok([read(first)?, read(last)?]))
+            .transpose()
     }
 
     /// Where the firm stands, by the word of five servers.
@@ -284,7 +297,8 @@ impl Firm {
         let is_incomplete =
             Some(first_run) <= self.incomplete_through()? || total(Side::Payable) != total(Side::Receivable);
         let line = |(invoice, (_, setoff)): (Invoice, (_, crate::rules::Setoff))| {
-            let line = Line { open_cents: invoice.amount_cents, setoff_cents: setoff.cents, told: Told::Nothing };
+            let line =
+                Line { open_cents: invoice.amount_cents, setoff_cents: setoff.cents, told: Told::Nothing };
             (invoice, line)
         };
         Ok(Statement {

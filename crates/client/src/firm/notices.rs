@@ -89,8 +89,9 @@ impl Firm {
                 attested.signatures.iter().map(|&(server, _)| book.share_tree(&bundle, server)).collect();
             let opened = self.open_book(statement.book)?;
             let slots = opened.named_slots().into_iter().filter(|(_, key, _)| wanted.contains(key));
-            let lines = slots
-                .map(|(slot, _, invoice)| (invoice.number.clone(), trees.iter().map(|tree| tree.open(slot)).collect()));
+            let lines = slots.map(|(slot, _, invoice)| {
+                (invoice.number.clone(), trees.iter().map(|tree| tree.open(slot)).collect())
+            });
             let dateline = Dateline::of(self.charter(), &bundle.certificate.message);
             let (from, to) = (self.id.clone(), to.clone());
             let notice = Notice { from, to, run: later, dateline, attested, lines: lines.collect() };

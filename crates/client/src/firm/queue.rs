@@ -83,7 +83,14 @@ impl Firm {
     }
 
     pub(super) fn write_entry(&self, change: Change, base: u64, is_pressing: bool) -> Result<Entry, Error> {
-        let place = self.directory.names(QUEUE)?.iter().map(|name| place_of(name)).max().unwrap_or(0).saturating_add(1);
+        let place = self
+            .directory
+            .names(QUEUE)?
+            .iter()
+            .map(|name| place_of(name))
+            .max()
+            .unwrap_or(0)
+            .saturating_add(1);
         // Two programs may take the same place.
         let own = getrandom::u64().unwrap_or_else(|_| self.now().ms);
         let name = format!("{place}-{own:016x}.{}", if is_pressing { PRESSING } else { WAITING });
@@ -139,20 +146,35 @@ impl Firm {
 
     fn enqueue_invoices(&self, invoices: Vec<Invoice>, basis: Basis, extent: Extent) -> Result<(), Error> {
         let mut seen = HashSet::new();
-        if let Some(Invoice { counterparty, number, .. }) = invoices.iter().find(|it| !seen.insert(Key::of(it))) {
+        if let Some(Invoice { counterparty, number, .. }) =
+            invoices.iter().find(|it| !seen.insert(Key::of(it)))
+        {
             return Err(Error::Duplicate { counterparty: counterparty.clone(), number: number.clone() });
         }
-        if let Some(entry) = invoices.iter().position(|it| it.amount_cents > gridlock_book::MAX_AMOUNT_CENTS) {
+        if let Some(entry) = invoices.iter().position(|it| it.amount_cents > gridlock_book::MAX_AMOUNT_CENTS)
+        {
             return Err(gridlock_book::BookError::AmountTooLarge { entry }.into());
         }
         let given = self.now();
-        let export = Export { name: "the list".into(), id: given.ms, written: given, invoices, credits: Vec::new() };
+        let export =
+            Export { name: "the list".into(), id: given.ms, written: given, invoices, credits: Vec::new() };
         let booked = Some(basis.run());
-        self.enqueue(Change::Files(Files { given, extent, booked, is_as_stated: true, exports: vec![export], ..Files::default() }))
+        self.enqueue(Change::Files(Files {
+            given,
+            extent,
+            booked,
+            is_as_stated: true,
+            exports: vec![export],
+            ..Files::default()
+        }))
     }
 
     /// Says when these listed invoices will be paid, or with `None` takes that back. Gives their number.
-    pub fn set_pay_day(&self, which: impl FnMut(&Invoice) -> bool, pay_day: Option<Day>) -> Result<usize, Error> {
+    pub fn set_pay_day(
+        &self,
+        which: impl FnMut(&Invoice) -> bool,
+        pay_day: Option<Day>,
+    ) -> Result<usize, Error> {
         self.enqueue_for(which, |which| Change::PayDay(which, pay_day))
     }
 
@@ -161,7 +183,11 @@ impl Firm {
         self.enqueue_for(unwanted, Change::Withdraw)
     }
 
-    fn enqueue_for(&self, mut which: impl FnMut(&Invoice) -> bool, change: impl FnOnce(Which) -> Change) -> Result<usize, Error> {
+    fn enqueue_for(
+        &self,
+        mut which: impl FnMut(&Invoice) -> bool,
+        change: impl FnOnce(Which) -> Change,
+    ) -> Result<usize, Error> {
         let chosen = self.invoices()?.into_iter().filter(|listed| which(&listed.invoice));
         let keys = std::collections::BTreeSet::from_iter(chosen.map(|listed| Key::of(&listed.invoice)));
         let count = keys.len();

@@ -75,8 +75,9 @@ impl Firm {
             account.open_run = account.open_run.max(open_run);
             match firm.attempt(&account, &own, &mut watch).await {
                 Err(Error::Refused(Refusal::Late { run })) if run > account.open_run => open_run = run,
-                Err(Error::Refused(Refusal::Superseded { .. } | Refusal::TooFarBehind { .. } | Refusal::OldEpoch))
-                    if attempts.next().is_some() => {}
+                Err(Error::Refused(
+                    Refusal::Superseded { .. } | Refusal::TooFarBehind { .. } | Refusal::OldEpoch,
+                )) if attempts.next().is_some() => {}
                 // It may have been padded for the earlier quota.
                 Err(Error::Refused(Refusal::OverQuota { max_slots, .. }))
                     if max_slots < account.max_slots && attempts.next().is_some() => {}
@@ -85,24 +86,32 @@ impl Firm {
         }
     }
 
-    async fn attempt(&self, account: &Account, own: &[Entry], watch: impl FnMut(&Receipt)) -> Result<Sent, Error> {
+    async fn attempt(
+        &self,
+        account: &Account,
+        own: &[Entry],
+        watch: impl FnMut(&Receipt),
+    ) -> Result<Sent, Error> {
         self.catch_up(account).await?;
-        let Applied { sheet, facts, outcomes, partners, is_a_fresh_start } = match self.apply_queue(own, Some(account)) {
-            Err(Error::File { .. }) => {
-                self.mend(account).await?;
-                self.apply_queue(own, Some(account))?
-            }
-            applied => applied?,
-        };
+        let Applied { sheet, facts, outcomes, partners, is_a_fresh_start } =
+            match self.apply_queue(own, Some(account)) {
+                Err(Error::File { .. }) => {
+                    self.mend(account).await?;
+                    self.apply_queue(own, Some(account))?
+                }
+                applied => applied?,
+            };
         let is_own = |name: &String| own.iter().any(|entry| entry.name == *name);
         let mut count = 0;
         for (name, outcome) in outcomes.iter().filter(|(name, _)| is_own(name)) {
-            count = outcome.clone().or_else(|rejection| self.remove_entry(name).and(Err(rejection.into())))?;
+            count =
+                outcome.clone().or_else(|rejection| self.remove_entry(name).and(Err(rejection.into())))?;
         }
 
         let offer = offer(&sheet, &facts);
         let refunds = Refund::all_of(&offer, &sheet, &partners);
-        let Layout { book, contents, backup } = lay_out(sheet, &offer, &facts, self.charter().limits(), account.max_slots)?;
+        let Layout { book, contents, backup } =
+            lay_out(sheet, &offer, &facts, self.charter().limits(), account.max_slots)?;
         let (sequence, accounts_for) = (account.sequence + 1, account.published);
         let draft = Draft { sequence, accounts_for, shape: book.shape, slots: book.bytes.clone(), backup };
         let sealed = SealedBook::seal_for(self.charter(), &self.owner, draft, Some(account.open_run));
@@ -128,13 +137,15 @@ impl Firm {
             None => self.newest()?,
         };
         let (sheet, is_a_fresh_start) = self.sheet_of(newest)?;
-        let published = account.map_or_else(|| self.gapless_through(), |it| Ok(it.published))?.unwrap_or_default();
+        let published =
+            account.map_or_else(|| self.gapless_through(), |it| Ok(it.published))?.unwrap_or_default();
         let mut needs_runs_after = sheet.needs_runs_after(published);
         let mut names = Vec::new();
         let mut queue = Vec::new();
         for Entry { name, base, mut change } in self.queue_with(own)? {
             let is_own = own.iter().any(|entry| entry.name == name);
-            let mut is_overtaken = !is_own && self.has_a_strangers_book_between(base, newest.map_or(0, |it| it.sequence))?;
+            let mut is_overtaken =
+                !is_own && self.has_a_strangers_book_between(base, newest.map_or(0, |it| it.sequence))?;
             match &mut change {
                 Change::Files(files) => {
                     // Nobody is there to be asked, and too low an answer is safe.
@@ -147,7 +158,9 @@ impl Firm {
                 }
                 Change::Migrate(old) => {
                     needs_runs_after = needs_runs_after.min(old.needs_runs_after(published));
-                    is_overtaken |= newest.and_then(|it| it.id).map_or(Ok(false), |id| self.is_under_present_key(id).map(|is| !is))?;
+                    is_overtaken |= newest
+                        .and_then(|it| it.id)
+                        .map_or(Ok(false), |id| self.is_under_present_key(id).map(|is| !is))?;
                 }
                 _ => {}
             }
@@ -165,7 +178,13 @@ impl Firm {
             facts.has_lapsed = has_lapsed(account);
         }
         let (sheet, outcomes) = apply(sheet, queue, &facts);
-        Ok(Applied { sheet, facts, outcomes: names.into_iter().zip(outcomes).collect(), partners, is_a_fresh_start })
+        Ok(Applied {
+            sheet,
+            facts,
+            outcomes: names.into_iter().zip(outcomes).collect(),
+            partners,
+            is_a_fresh_start,
+        })
     }
 
     /// Whether the newest book was made while a run was in progress that has since ended. It may then hold back
@@ -180,7 +199,9 @@ impl Firm {
     /// Whether a program may send now with nobody at the keyboard. The charter limits the books for each run, so after
     /// a quarter of those it sends hourly, or if this is its `last_chance` before the cutoff. It leaves a tenth.
     pub fn may_send_unattended(&self, account: &Account, is_last_chance: bool) -> Result<bool, Error> {
-        let Some(newest) = self.newest()?.filter(|book| book.run >= Some(account.open_run)) else { return Ok(true) };
+        let Some(newest) = self.newest()?.filter(|book| book.run >= Some(account.open_run)) else {
+            return Ok(true);
+        };
         let used = newest.sequence + 1 - newest.replaces_from.min(newest.sequence);
         let most = u64::from(self.charter().limits().max_books_a_run);
         let is_due = is_last_chance || self.now().ms >= newest.noticed.ms.saturating_add(SPACING_MS);

@@ -11,10 +11,10 @@ use gridlock_protocol::{BookId, Invalid, RunId, day_of};
 use serde::{Deserialize, Serialize};
 
 use super::Firm;
+use crate::Error;
 use crate::backup::{OpenBook, Total};
 use crate::directory::SETOFFS;
 use crate::rules::{Facts, Key, Missing, Setoff, parse_day};
-use crate::Error;
 
 const SUM: &str = "sum";
 
@@ -66,7 +66,12 @@ impl Firm {
     }
 
     /// `last` is the run of the statement before.
-    fn write_setoffs(&self, run: RunId, last: RunId, files: &mut BTreeMap<RunId, String>) -> Result<(), Error> {
+    fn write_setoffs(
+        &self,
+        run: RunId,
+        last: RunId,
+        files: &mut BTreeMap<RunId, String>,
+    ) -> Result<(), Error> {
         let bundle = self.directory.statement(self.charter(), run)?;
         if bundle.slice.firm != self.owner.tag {
             return Err(Invalid::Mismatch.into());
@@ -76,9 +81,16 @@ impl Firm {
         let day = day_of(bundle.certificate.message.date(self.charter()));
         let mut own = RunSetoffs { day, ..RunSetoffs::default() };
         for ((entry, _), line) in book.slots.iter().zip(&lines).filter(|(_, line)| line.setoff_cents > 0) {
-            own.add(Key::from(entry), &book.invoice_in(entry), run, line.setoff_cents, line.open_cents - line.setoff_cents);
+            own.add(
+                Key::from(entry),
+                &book.invoice_in(entry),
+                run,
+                line.setoff_cents,
+                line.open_cents - line.setoff_cents,
+            );
         }
-        let sums = if last.next() < run { self.sums(&book, &lines, run, last, files)? } else { BTreeMap::new() };
+        let sums =
+            if last.next() < run { self.sums(&book, &lines, run, last, files)? } else { BTreeMap::new() };
         // The statement's own file comes last, so that a crash loses no sum.
         let sums = sums.into_iter().map(|(run, sum)| (run, SUM.to_owned(), RunSetoffs { day, ..sum }));
         for (run, extension, setoffs) in sums.chain([(run, bundle.slice.book.to_string(), own)]) {
@@ -103,15 +115,33 @@ impl Firm {
         for ((entry, _), line) in book.slots.iter().zip(lines) {
             let carried = book.remarks.get(&Key::from(entry)).and_then(|remark| remark.unshown);
             // Of all later runs the statements tell.
-            if let Some(total) = carried.filter(|it| it.through <= accounts_for && incomplete_through > Some(it.after)) {
+            if let Some(total) =
+                carried.filter(|it| it.through <= accounts_for && incomplete_through > Some(it.after))
+            {
                 let invoice = book.invoice_in(entry);
                 let cents = total.cents.min(invoice.amount_cents);
                 let through = total.through.min(incomplete_through.unwrap_or_default());
-                totals.push((Key::from(entry), Total { cents, ..total }, through, invoice.amount_cents - cents, invoice));
+                totals.push((
+                    Key::from(entry),
+                    Total { cents, ..total },
+                    through,
+                    invoice.amount_cents - cents,
+                    invoice,
+                ));
             }
             if line.open_cents < entry.amount_cents {
-                let total = Total { after: accounts_for, through: RunId(run.0 - 1), cents: entry.amount_cents - line.open_cents };
-                totals.push((Key::from(entry), total, total.through, line.open_cents, book.invoice_in(entry)));
+                let total = Total {
+                    after: accounts_for,
+                    through: RunId(run.0 - 1),
+                    cents: entry.amount_cents - line.open_cents,
+                };
+                totals.push((
+                    Key::from(entry),
+                    total,
+                    total.through,
+                    line.open_cents,
+                    book.invoice_in(entry),
+                ));
             }
         }
         totals.retain(|&(_, _, through, ..)| through > last);
@@ -119,11 +149,18 @@ impl Firm {
         let mut known = HashMap::<Key, Vec<Setoff>>::new();
         let first = totals.iter().map(|(_, total, ..)| total.after).min().unwrap_or(last);
         for (&run, extension) in files.iter().filter(|&(&run, _)| first < run && run <= last) {
-            self.read_setoffs(run, extension)?.lines.into_iter().for_each(|(key, it)| known.entry(key).or_default().push(it));
+            self.read_setoffs(run, extension)?
+                .lines
+                .into_iter()
+                .for_each(|(key, it)| known.entry(key).or_default().push(it));
         }
         let mut sums = BTreeMap::<RunId, RunSetoffs>::new();
         for (key, total, through, left_cents, invoice) in totals {
-            let within = known.get(&key).into_iter().flatten().filter(|it| total.after < it.run && it.run <= total.through);
+            let within = known
+                .get(&key)
+                .into_iter()
+                .flatten()
+                .filter(|it| total.after < it.run && it.run <= total.through);
             let cents = total.cents.saturating_sub(within.map(|it| it.cents).sum());
             if cents > 0 {
                 let sum = sums.entry(through).or_default();
@@ -140,7 +177,8 @@ impl Firm {
     /// but for [`Self::incomplete_through`]. The list grows only at its end, so a reader can go on from its last run.
     pub fn runs(&self) -> Result<Vec<RunId>, Error> {
         let statements = self.directory.runs()?;
-        let is_shown = |(run, extension): &(RunId, String)| extension == SUM || statements.binary_search(run).is_ok();
+        let is_shown =
+            |(run, extension): &(RunId, String)| extension == SUM || statements.binary_search(run).is_ok();
         Ok(self.all_setoff_files()?.into_iter().filter(is_shown).map(|(run, _)| run).collect())
     }
 
@@ -153,7 +191,10 @@ impl Firm {
     /// Oldest first.
     pub(super) fn setoffs_after(&self, run: RunId) -> Result<Vec<(RunId, RunSetoffs)>, Error> {
         let files = self.all_setoff_files()?;
-        files.range(run.next()..).map(|(&run, extension)| Ok((run, self.read_setoffs(run, extension)?))).collect()
+        files
+            .range(run.next()..)
+            .map(|(&run, extension)| Ok((run, self.read_setoffs(run, extension)?)))
+            .collect()
     }
 
     /// The book of each statement, oldest first.
@@ -174,7 +215,9 @@ impl Firm {
             matches!(read, Err(Error::File { problem, .. }) if problem.kind() == std::io::ErrorKind::InvalidData)
         };
         if files.iter().any(is_damaged) {
-            files.iter().try_for_each(|(run, extension)| self.directory.remove(&format!("{SETOFFS}/{run}.{extension}")))?;
+            files.iter().try_for_each(|(run, extension)| {
+                self.directory.remove(&format!("{SETOFFS}/{run}.{extension}"))
+            })?;
         }
         Ok(())
     }
@@ -182,11 +225,18 @@ impl Firm {
     /// What is known here of the runs after `after`, with none in progress. The latest date of those runs comes too,
     /// and the ids of the firms in them.
     pub(super) fn facts_after(&self, after: RunId) -> Result<(Facts, Day, BTreeMap<FirmTag, String>), Error> {
-        let mut facts = Facts { published: self.gapless_through()?.unwrap_or_default(), missing: self.missing()?, ..Facts::at(self.now()) };
+        let mut facts = Facts {
+            published: self.gapless_through()?.unwrap_or_default(),
+            missing: self.missing()?,
+            ..Facts::at(self.now())
+        };
         let mut last_day = Day(0);
         let mut partners = BTreeMap::new();
         for (_, setoffs) in self.setoffs_after(after)? {
-            setoffs.lines.into_iter().for_each(|(key, setoff)| facts.setoffs.entry(key).or_default().push(setoff));
+            setoffs
+                .lines
+                .into_iter()
+                .for_each(|(key, setoff)| facts.setoffs.entry(key).or_default().push(setoff));
             last_day = setoffs.day;
             partners.extend(setoffs.partners);
         }
@@ -197,7 +247,11 @@ impl Firm {
         let unreadable = self.directory.unreadable()?.runs.pop_last().map(|(run, day)| Missing { run, day });
         let Some(run) = self.incomplete_through()? else { return Ok(unreadable) };
         let files = self.all_setoff_files()?;
-        let next = files.range(run..).next().map(|(&run, extension)| self.read_setoffs(run, extension)).transpose()?;
+        let next = files
+            .range(run..)
+            .next()
+            .map(|(&run, extension)| self.read_setoffs(run, extension))
+            .transpose()?;
         Ok(unreadable.max(Some(Missing { run, day: next.map_or(self.today(), |next| next.day) })))
     }
 }

@@ -1,6 +1,9 @@
 //! What a firm is shown of its sheet. None of it needs the network.
 
-use std::{collections::{BTreeMap, BTreeSet}, fmt};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+};
 
 use gridlock_book::{Day, FirmTag, Invoice, Padding, Side};
 use gridlock_protocol::{BookId, RunId};
@@ -69,7 +72,9 @@ impl fmt::Display for HeldBack {
         let Self { invoice: Invoice { number, counterparty, .. }, run, reason } = self;
         write!(f, "invoice {number} with {counterparty} ")?;
         match reason {
-            Reason::Withdrawn => write!(f, "was withdrawn, and is still in your files. If it is open, undo that"),
+            Reason::Withdrawn => {
+                write!(f, "was withdrawn, and is still in your files. If it is open, undo that")
+            }
             Reason::Closed => write!(
                 f,
                 "counts as paid, since its e-invoice was corrected, shown as paid or away from your files. If it is \
@@ -187,8 +192,12 @@ impl Firm {
     pub fn runs_with_setoffs(&self) -> Result<BTreeSet<RunId>, Error> {
         let Applied { sheet, facts, .. } = self.applied()?;
         let after = sheet.booked.min(sheet.needs_runs_after(facts.published));
-        let with_lines = self.setoffs_after(after)?.into_iter().filter(|(_, setoffs)| !setoffs.lines.is_empty());
-        Ok(with_lines.map(|(run, _)| run).chain(facts.missing.map(|it| it.run).filter(|&run| run > after)).collect())
+        let with_lines =
+            self.setoffs_after(after)?.into_iter().filter(|(_, setoffs)| !setoffs.lines.is_empty());
+        Ok(with_lines
+            .map(|(run, _)| run)
+            .chain(facts.missing.map(|it| it.run).filter(|&run| run > after))
+            .collect())
     }
 
     /// Each invoice for which a book that is here offers less than is open.

@@ -71,9 +71,11 @@ pub fn folder(directory: &Directory, saved: Option<(u64, BookId)>, now: Moment) 
     let base = admitted.filter(|book| follows.contains(book)).max_by_key(|book| book.sequence);
 
     let (mut sent, accounts_for) = rows_of(directory, base.and_then(|book| book.id))?;
-    let row = |listed: Listed| Row { sent: sent.remove(&Key::of(&listed.invoice)).unwrap_or_default(), listed };
+    let row =
+        |listed: Listed| Row { sent: sent.remove(&Key::of(&listed.invoice)).unwrap_or_default(), listed };
     let rows = invoices.into_iter().map(row).collect();
-    let mut sheet = State { choices, padding, rows, amended: &seen | &inherited, remembered }.into_sheet(accounts_for, now);
+    let mut sheet = State { choices, padding, rows, amended: &seen | &inherited, remembered }
+        .into_sheet(accounts_for, now);
 
     // That release too took this file for a whole book if it could not read it.
     let is_pending = |it: Unlisted| it.is_whole_book || !it.additions.is_empty();
@@ -82,7 +84,8 @@ pub fn folder(directory: &Directory, saved: Option<(u64, BookId)>, now: Moment) 
     if lacks_files {
         sheet.rows.values_mut().for_each(|row| row.dated = None);
     }
-    let newest = saved.into_iter().chain(heard).max_by_key(|book| book.sequence).filter(|book| book.sequence > 0);
+    let newest =
+        saved.into_iter().chain(heard).max_by_key(|book| book.sequence).filter(|book| book.sequence > 0);
     Ok(Folder {
         sheet,
         base: base.map_or(0, |book| book.sequence),

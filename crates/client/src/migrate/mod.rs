@@ -98,11 +98,19 @@ pub fn book(draft: &Draft, now: Moment) -> Option<(Contents, Format)> {
     let (state, is_whole) = read_backup(&draft.backup)?;
     let remark = |Row { listed, sent }: &Row| {
         let after = listed.basis.run().max(sent.reused_after.unwrap_or_default());
-        let total = |(through, cents): (RunId, u64)| Total { after, through, cents: cents.saturating_sub(sent.shown_cents) };
+        let total = |(through, cents): (RunId, u64)| Total {
+            after,
+            through,
+            cents: cents.saturating_sub(sent.shown_cents),
+        };
         let held_back = sent.is_held_back.then_some((rules::Reason::AwaitsFiles, RunId(0)));
-        (Key::of(&listed.invoice), Remark { held_back, unshown: sent.set_off.map(total).filter(|it| it.cents > 0) })
+        (
+            Key::of(&listed.invoice),
+            Remark { held_back, unshown: sent.set_off.map(total).filter(|it| it.cents > 0) },
+        )
     };
-    let remarks = std::collections::BTreeMap::from_iter(state.rows.iter().map(remark)).into_values().collect();
+    let remarks =
+        std::collections::BTreeMap::from_iter(state.rows.iter().map(remark)).into_values().collect();
     let sheet = state.into_sheet(draft.accounts_for.unwrap_or_default(), now);
     Some((Contents { sheet, remarks }, if is_whole { Format::First } else { Format::Incomplete }))
 }
@@ -112,7 +120,8 @@ fn read_backup(backup: &[u8]) -> Option<(State, bool)> {
     let (choices, padding, rows, amended): (_, _, _, Option<_>) = unpack(backup, backup.len())?;
     let (rest, length) = backup.split_last_chunk()?;
     let end = rest.len().checked_sub(u32::from_le_bytes(*length) as usize).map(|start| &rest[start..]);
-    let end: Option<(Remembered, bool, Vec<((Side, FirmTag), RunId)>)> = end.and_then(|end| unpack(end, backup.len()));
+    let end: Option<(Remembered, bool, Vec<((Side, FirmTag), RunId)>)> =
+        end.and_then(|end| unpack(end, backup.len()));
     let is_whole = amended.is_some() && end.as_ref().is_some_and(|(_, is_cut_short, _)| !is_cut_short);
     let remembered = end.map(|(remembered, ..)| remembered).unwrap_or_default();
     Some((State { choices, padding, rows, amended: amended.unwrap_or_default(), remembered }, is_whole))
@@ -130,10 +139,14 @@ impl State {
         let last_listed = rows.iter().map(|row| row.listed.listed_on).max();
         let mut sheet = Sheet {
             // That release could not tell a firm that wants no margin from one that has chosen nothing.
-            choices: Choices { days_before_paying: choices.days_before_paying.or(Choices::default().days_before_paying), ..choices },
+            choices: Choices {
+                days_before_paying: choices.days_before_paying.or(Choices::default().days_before_paying),
+                ..choices
+            },
             padding,
             // It knew only days, in a time zone that may begin them up to 14 hours before UTC.
-            newest_ms: (u64::from(last_listed.unwrap_or_default().0) * DAY_MS).saturating_sub(14 * DAY_MS / 24),
+            newest_ms: (u64::from(last_listed.unwrap_or_default().0) * DAY_MS)
+                .saturating_sub(14 * DAY_MS / 24),
             unattended_from_ms: now.ms,
             fresh_start: Some(now.day),
             ..Sheet::default()
@@ -145,14 +158,21 @@ impl State {
         if let Some(basis) = sheet.rows.values().filter_map(|row| Some(row.exported?.basis)).max() {
             let day = last_listed.unwrap_or_default();
             sheet.booked = basis;
-            sheet.exports = vec![ExportFile { id: EXPORT_ID, day, basis, latest_basis: basis, sides: [true; 2] }];
+            sheet.exports =
+                vec![ExportFile { id: EXPORT_ID, day, basis, latest_basis: basis, sides: [true; 2] }];
         }
         add_marks(&mut sheet, amended, remembered, now.day);
         sheet
     }
 }
 
-fn add_row(sheet: &mut Sheet, Row { listed, sent }: Row, accounts_for: RunId, may_lack_marks: bool, today: Day) {
+fn add_row(
+    sheet: &mut Sheet,
+    Row { listed, sent }: Row,
+    accounts_for: RunId,
+    may_lack_marks: bool,
+    today: Day,
+) {
     let row = sheet.row(Key::of(&listed.invoice));
     let cents = listed.invoice.amount_cents;
     let reused_after = sent.reused_after.unwrap_or_default();
@@ -175,9 +195,11 @@ fn add_marks(sheet: &mut Sheet, amended: BTreeSet<Scope>, remembered: Remembered
     let Remembered { pay_days, taken_back, withdrawn, incomplete_with, .. } = remembered;
     let is_recent = |day: Day| today.0 <= day.0.saturating_add(OFFER_DAYS);
     let (numbers, accounts): (Vec<_>, Vec<_>) = taken_back.into_iter().partition(|scope| scope.2.is_some());
-    let incomplete = incomplete_with.into_iter().filter(|it| is_recent(it.2)).map(|(side, firm, _)| (side, firm, None));
+    let incomplete =
+        incomplete_with.into_iter().filter(|it| is_recent(it.2)).map(|(side, firm, _)| (side, firm, None));
     // Accounts come last, or the other marks would arrive withdrawn.
-    let mut withdrawn = Vec::from_iter(withdrawn.into_iter().chain(amended).chain(accounts).chain(incomplete));
+    let mut withdrawn =
+        Vec::from_iter(withdrawn.into_iter().chain(amended).chain(accounts).chain(incomplete));
     withdrawn.sort_by_key(|scope| scope.2.is_none());
     let mut mark = |scope, set: &dyn Fn(&mut rules::Row)| {
         let row = sheet.row(key_of(scope));

@@ -145,8 +145,7 @@ impl Sheet {
         let notes = BTreeSet::from_iter(
             self.credits.iter().filter(|it| is_named_note(it.0, it.1.source)).map(|it| *it.0),
         );
-        let is_out =
-            |row: &Row| row.is_withdrawn || row.einvoice.is_some_and(EInvoice::is_out);
+        let is_out = |row: &Row| row.is_withdrawn || row.einvoice.is_some_and(EInvoice::is_out);
         let keys = match self.named(which, is_out, Rejection::NothingToUndo) {
             Err(Rejection::NothingToUndo) if !notes.is_empty() => Vec::new(),
             keys => keys?,

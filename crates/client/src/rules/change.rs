@@ -159,6 +159,16 @@ pub struct Files {
     pub closed: Vec<Key>,
 }
 
+impl Files {
+    /// For files in which an export cannot be read whole: what they show as paid or take back, if there is any.
+    pub fn only_what_they_close(mut self) -> Option<Self> {
+        let closed = std::collections::HashSet::<_>::from_iter(&self.closed);
+        self.einvoices.retain(|invoice| closed.contains(&Key::of(invoice)));
+        let closes_some = !self.closed.is_empty() || !self.notes.is_empty();
+        closes_some.then(|| Self { extent: Extent::Addition, booked: None, exports: Vec::new(), ..self })
+    }
+}
+
 /// Who gives files.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Sender {
@@ -201,6 +211,8 @@ pub struct Export {
 pub struct Note {
     /// Its own number, on the side of those others.
     pub key: Key,
+    /// What it calls the other firm, normalised like an id. It may be empty.
+    pub partner_name: String,
     /// Their [numbers](Key::number), if it gives any.
     pub names: Vec<u64>,
     /// What it does.

@@ -1,11 +1,11 @@
 //! E-invoices. They show no setoff and no payment, so their amounts only fall, and one whose file has gone counts as paid.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
-use gridlock_book::Day;
+use gridlock_book::{Day, FirmTag, normalise_firm_id};
 
 use super::{
-    Credit, CreditSource, EInvoice, Extent, Facts, Files, Key, Note, NoteKind, Sender, Sheet,
+    Credit, CreditSource, EInvoice, Extent, Facts, Files, Key, Note, NoteKind, Row, Sender, Sheet,
     sheet::parse_day,
 };
 
@@ -21,8 +21,13 @@ pub(super) fn read(sheet: &mut Sheet, files: &Files, left_the_ledger: &HashSet<K
         let einvoice =
             row.einvoice.get_or_insert(EInvoice { cents: invoice.amount_cents, ..EInvoice::default() });
         if files.sender == Sender::Person && einvoice.is_reopened {
-            *einvoice =
-                EInvoice { cents: invoice.amount_cents, is_closed: false, is_reopened: false, was_exported: false, ..*einvoice };
+            *einvoice = EInvoice {
+                cents: invoice.amount_cents,
+                is_closed: false,
+                is_reopened: false,
+                was_exported: false,
+                ..*einvoice
+            };
         }
         einvoice.cents = einvoice.cents.min(invoice.amount_cents);
         row.seen = row.seen.max(today);
@@ -51,11 +56,18 @@ pub(super) fn read(sheet: &mut Sheet, files: &Files, left_the_ledger: &HashSet<K
     let corrections = HashSet::from_iter(corrections.map(|note| note.key));
     for note in &files.notes {
         closing.extend(read_note(sheet, note, &corrections, today));
+        for partner in other_ids(sheet, note) {
+            let note = Note { key: Key { partner, ..note.key }, ..note.clone() };
+            closing.extend(read_note(sheet, &note, &corrections, today));
+        }
     }
+    let exported = sheet.rows.iter().filter(|(_, row)| row.exported.is_some());
+    let accounts_in_the_ledger: HashSet<Key> = exported.map(|(key, _)| key.account()).collect();
     for (&key, row) in &mut sheet.rows {
         let Some(einvoice) = &mut row.einvoice else { continue };
         let has_gone = is_whole && !present.contains(&key);
         einvoice.was_exported |= row.exported.is_some() || left_the_ledger.contains(&key);
+        einvoice.was_exported |= has_gone && accounts_in_the_ledger.contains(&key.account());
         if has_gone || einvoice.is_out() {
             closing.push(key);
         }
@@ -66,6 +78,30 @@ pub(super) fn read(sheet: &mut Sheet, files: &Files, left_the_ledger: &HashSet<K
     for key in files.closed.iter().filter(|key| !present.contains(key)) {
         sheet.rows.entry(*key).and_modify(|row| _ = row.invoice.take_if(|_| row.exported.is_none()));
     }
+}
+
+/// A firm may have several ids. So a note under one that has no invoice also counts for each firm with its name, or
+/// with a number that it names.
+fn other_ids(sheet: &Sheet, note: &Note) -> BTreeSet<FirmTag> {
+    let has_an_invoice = |own: Key| {
+        sheet.rows.range(Key { number: 0, ..own }..own.account()).any(|(_, row)| row.invoice.is_some())
+    };
+    if has_an_invoice(note.key) || has_an_invoice(note.key.on_the_other_side()) {
+        return BTreeSet::new();
+    }
+    let has_its_name =
+        |row: &Row| row.invoice.as_ref().is_some_and(|it| normalise_firm_id(&it.name) == note.partner_name);
+    let may_be_meant = |(key, row): &(&Key, &Row)| {
+        key.side == note.key.side
+            && (note.names.contains(&key.number) || (!note.partner_name.is_empty() && has_its_name(row)))
+    };
+    sheet
+        .rows
+        .iter()
+        .filter(may_be_meant)
+        .map(|(key, _)| key.partner)
+        .filter(|&it| it != note.key.partner)
+        .collect()
 }
 
 /// Gives the e-invoices that it closes.

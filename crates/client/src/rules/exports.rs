@@ -32,7 +32,10 @@ pub(super) fn check(sheet: &Sheet, files: &Files, facts: &Facts) -> Result<(), R
         return Err(Rejection::NotPublished(run));
     }
     let has_run_out = |day: gridlock_book::Day| day.0.saturating_add(OFFER_DAYS) < facts.now.day.0;
+    let adds_some = files.exports.iter().any(|it| !it.invoices.is_empty())
+        || files.einvoices.iter().any(|it| !files.closed.contains(&Key::of(it)));
     if files.extent == Extent::Addition
+        && adds_some
         && (sheet.awaits_files || sheet.exports.iter().any(|it| has_run_out(it.day)))
     {
         return Err(Rejection::NothingToAddTo);

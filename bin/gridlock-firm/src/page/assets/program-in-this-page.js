@@ -27,9 +27,10 @@ const done = (request) => new Promise((resolve, reject) => {
 const read = (how) => done(how(database.transaction("files").objectStore("files")));
 const bytesOf = (text) => new TextEncoder().encode(text);
 
-async function write(records) {
+async function write(records, removed) {
   const transaction = database.transaction("files", "readwrite", { durability: "strict" });
   for (const record of records) transaction.objectStore("files").put(record);
+  for (const name of removed) transaction.objectStore("files").delete(name);
   await done(transaction);
 }
 
@@ -54,11 +55,14 @@ async function toRecord(name, bytes) {
 
 /** Stores what the program has written, in order. Once that has failed, it always does. */
 function keep(...more) {
-  const records = Promise.all(wasm.changed_files().map((name) => toRecord(name, wasm.file(name))));
+  const changed = wasm.changed_files().map((name) => [name, wasm.file(name)]);
+  const removed = changed.filter(([, bytes]) => bytes === undefined).map(([name]) => name);
+  const records = Promise.all(changed.filter(([, bytes]) => bytes !== undefined).map(([name, bytes]) => toRecord(name, bytes)));
   return (keeping = keeping.then(async () => {
     const files = await records;
     for (const { name, iv } of files) versions[name] = iv.join();
-    if (files.length > 0) await write([...files, await toRecord(INDEX, bytesOf(JSON.stringify(versions))), ...more]);
+    for (const name of removed) delete versions[name];
+    if (changed.length > 0) await write([...files, await toRecord(INDEX, bytesOf(JSON.stringify(versions))), ...more], removed);
     wasm.note_kept();
   }));
 }

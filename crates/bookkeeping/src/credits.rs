@@ -1,0 +1,88 @@
+//! The rows of a ledger that are no invoices, and yet say something of an account or of what is booked.
+
+use std::collections::HashMap;
+
+use gridlock_book::{Side, normalise_firm_id, normalise_number};
+
+use crate::record::{Kind, Parties, Record};
+use crate::settings::key;
+use crate::{Item, Problem};
+
+/// A credit or a payment that the ledger has not allocated. It lowers what is owed in its account.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Credit {
+    /// That of the invoices which it lowers.
+    pub side: Side,
+    /// The other firm's id, normalised.
+    pub counterparty: String,
+    /// Its number, normalised. It may be empty.
+    pub number: String,
+    /// By how much.
+    pub cents: u64,
+    /// The place of its file among the sources.
+    pub file: usize,
+}
+
+impl Credit {
+    pub(crate) fn of(record: &Record, counterparty: &str, file: usize) -> Option<Self> {
+        let Parties::Ledger { side, .. } = record.parties else { return None };
+        let is_a_credit = match &record.kind {
+            Kind::Credit => true,
+            // Where a column tells payments apart, they need no sign.
+            Kind::Excluded(Problem::NotAnInvoice(kind)) => {
+                record.amount_cents < 0 || ["PAYMENT", "PMT"].iter().any(|word| key(kind).contains(word))
+            }
+            Kind::Invoice => record.amount_cents < 0,
+            Kind::Correction | Kind::Excluded(_) => false,
+        };
+        (is_a_credit && record.amount_cents != 0).then(|| Self {
+            side,
+            counterparty: counterparty.to_owned(),
+            number: normalise_number(&record.number),
+            cents: record.amount_cents.unsigned_abs(),
+            file,
+        })
+    }
+}
+
+/// What is left of the credits beyond the invoices with their own numbers, which are left out. A credit that
+/// several files have counts once.
+pub(crate) fn beyond(mut credits: Vec<Credit>, left_out: &[Item]) -> Vec<Credit> {
+    let mut by_file = HashMap::<_, HashMap<usize, u64>>::new();
+    for Credit { side, counterparty, number, cents, file } in credits.drain(..) {
+        let sum = by_file.entry((side, counterparty, number)).or_default().entry(file).or_default();
+        *sum = sum.saturating_add(cents);
+    }
+    let identity = |Item { invoice: it, .. }: &Item| {
+        (it.side, normalise_firm_id(&it.counterparty), normalise_number(&it.number))
+    };
+    let invoices: HashMap<_, _> =
+        left_out.iter().map(|item| (identity(item), item.invoice.amount_cents)).collect();
+    for (identity, files) in by_file {
+        let invoice_cents = invoices.get(&identity).copied().unwrap_or(0);
+        let (side, counterparty, number) = identity;
+        let most = files.into_iter().map(|(file, cents)| (cents.saturating_sub(invoice_cents), file)).max();
+        credits.extend(most.filter(|it| it.0 > 0).map(|(cents, file)| Credit {
+            side,
+            counterparty,
+            number,
+            cents,
+            file,
+        }));
+    }
+    credits.sort_by(|a, b| {
+        (a.file, a.side, &a.counterparty, &a.number).cmp(&(b.file, b.side, &b.counterparty, &b.number))
+    });
+    credits
+}
+
+/// The run of a ledger's row that is numbered `Gridlock run N`. Other firms choose the numbers of what they issue, so
+/// it must have no amount, or be with no other member.
+pub(crate) fn booked_through(record: &Record, is_with_a_member: bool) -> Option<u64> {
+    let Parties::Ledger { other, .. } = &record.parties else { return None };
+    let is_the_firms_word = record.amount_cents == 0
+        || !is_with_a_member
+        || [&other.name, &other.id].iter().any(|it| key(it) == "GRIDLOCK");
+    let (words, run) = record.number.trim().split_at_checked("Gridlock run".len())?;
+    (words.eq_ignore_ascii_case("Gridlock run") && is_the_firms_word).then(|| run.trim().parse().ok())?
+}
