@@ -90,9 +90,7 @@ fn export(firm: &Firm, given: &Given, import: &Import, file: usize) -> Option<Ex
     );
     let zone = firm.charter().terms().schedule.zone().unwrap_or(jiff::tz::TimeZone::UTC);
     let end_of = |date: jiff::civil::Date| Some(date.to_zoned(zone).ok()?.end_of_day().ok()?.timestamp());
-    let printed = None /*AFTERMERGE summary.printed*/
-        .and_then(end_of)
-        .map(|time| firm.moment(time));
+    let printed = summary.printed.and_then(end_of).map(|time| firm.moment(time));
     Some(Export {
         name: gridlock_bookkeeping::one_line(&source.name).to_string(),
         id: u64::from_le_bytes(*id.0.first_chunk()?),

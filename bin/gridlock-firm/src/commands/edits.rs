@@ -2,9 +2,7 @@
 
 use anyhow::Result;
 use gridlock_book::Side;
-fn plain_number(it: &str) -> std::borrow::Cow<'_, str> {
-    it.into()
-} // AFTERMERGE
+use gridlock_bookkeeping::plain_number;
 use gridlock_client::rules::{Change, Which};
 use gridlock_protocol::day_of;
 use jiff::civil::Date;
