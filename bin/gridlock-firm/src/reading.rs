@@ -74,6 +74,11 @@ pub fn files(firm: &Firm, given: &Given, import: &Import, booked_through: Option
         einvoices,
         notes: import.amendments.iter().map(|it| note(it, import)).collect(),
         closed: import.closed.iter().map(|(side, id, number)| key(*side, id, number)).collect(),
+        respelled: import
+            .respelled
+            .iter()
+            .map(|(plain, written)| [plain, written].map(|it| ReferenceTag::of(it).0).into())
+            .collect(),
         ..Files::default()
     }
 }

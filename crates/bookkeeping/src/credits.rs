@@ -83,6 +83,12 @@ pub(crate) fn booked_through(record: &Record, is_with_a_member: bool) -> Option<
     let is_the_firms_word = record.amount_cents == 0
         || !is_with_a_member
         || [&other.name, &other.id].iter().any(|it| key(it) == "GRIDLOCK");
-    let (words, run) = record.number.trim().split_at_checked("Gridlock run".len())?;
-    (words.eq_ignore_ascii_case("Gridlock run") && is_the_firms_word).then(|| run.trim().parse().ok())?
+    let (name, rest) = record.number.trim().split_once(' ')?;
+    if !name.eq_ignore_ascii_case("Gridlock") || !is_the_firms_word {
+        return None;
+    }
+    match Vec::from_iter(rest.to_lowercase().split_whitespace())[..] {
+        ["run", run, ..] | ["runs", _, "to", run, ..] => run.parse().ok(),
+        _ => None,
+    }
 }

@@ -38,7 +38,7 @@ pub struct Import {
     pub amendments: Vec<Amendment>,
     /// The other firm's id in each of those, with the name that it gives. Both are normalised like ids.
     pub names_in_amendments: BTreeSet<(String, String)>,
-    /// The invoices in these files that they name, but for e-invoices that are only credited. None of them is an item.
+    /// The invoices in these files that they name. None of them is an item.
     pub amended: Vec<Invoice>,
     /// The side, firm and number of each invoice that a row shows as paid, cancelled or reduced. None of them is an item.
     pub closed: Vec<(Side, String, String)>,
@@ -47,6 +47,8 @@ pub struct Import {
     pub contradicted: Vec<Item>,
     /// The e-invoices whose numbers a ledger has too. There the ledger's row is the item.
     pub also_exported: Vec<Invoice>,
+    /// Each number that [`plain_number`](crate::plain_number) has changed, and how it was written. Both are normalised.
+    pub respelled: BTreeSet<(String, String)>,
     /// The ledgers' unallocated credits and payments.
     pub credits: Vec<crate::Credit>,
     /// The last run that a row numbered `Gridlock run N` says is booked. Such a row is no item.

@@ -482,3 +482,31 @@ fn a_long_list_of_contacts_is_learnt_but_for_a_name_that_two_firms_have() {
         ["Café Morgenrot", "Hotel Rheinblick", "Molkerei Süd", "Total Energy Services"]
     );
 }
+
+fn ledger(rows: &str) -> gridlock_bookkeeping::Import {
+    let firm = gridlock_bookkeeping::Firm { id: "DE800000000", currency: "EUR", is_outsider: &|_| false };
+    let file = format!("side,counterparty,number,amount,currency\n{rows}");
+    gridlock_bookkeeping::import(&[Source::new("open.csv", file.into())], firm, &Settings::default())
+}
+
+#[test]
+fn a_credit_counts_beyond_the_invoice_with_its_number_and_only_in_the_cooperatives_currency() {
+    let import = ledger(
+        "payable,B,1,100.00,EUR\npayable,B,1,-130.00,EUR\npayable,B,2,100.00,EUR\npayable,B,2,-40.00,EUR\n\
+         payable,B,CN-3,-5.00,EUR\npayable,B,CN-4,-7.00,USD\n",
+    );
+    let credits = Vec::from_iter(import.credits.iter().map(|it| (it.number.as_str(), it.cents)));
+    assert_eq!(credits, [("1", 3000), ("CN3", 500)]);
+}
+
+#[test]
+fn only_the_firms_own_row_says_what_is_booked() {
+    for (row, run, items) in [
+        ("payable,Gridlock,Gridlock run 5,0.01,EUR", Some(5), 0),
+        ("payable,B,gridlock runs 2 to 7 (sum),0.00,EUR", Some(7), 0),
+        ("payable,B,Gridlock run 99,10.00,EUR", None, 1),
+    ] {
+        let import = ledger(row);
+        assert_eq!((import.booked_through, import.items.len()), (run, items), "{row}");
+    }
+}

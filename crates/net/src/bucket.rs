@@ -75,7 +75,12 @@ impl<T: Time> TokenBucket<T> {
 
     /// Takes any number of tokens unless the bucket is overdrawn already, so that nothing is too large to pass.
     pub fn try_overdraw(&mut self, tokens: u64, now: T) -> bool {
-        let is_granted = self.reserve(0, now).is_zero();
+        self.try_overdraw_beyond(0, tokens, now)
+    }
+
+    /// The same, if the bucket is overdrawn by no more than `credit`.
+    pub fn try_overdraw_beyond(&mut self, credit: u64, tokens: u64, now: T) -> bool {
+        let is_granted = self.reserve(0, now) <= self.rate.time_to_gain(credit);
         self.reserve(if is_granted { tokens } else { 0 }, now);
         is_granted
     }

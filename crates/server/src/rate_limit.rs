@@ -18,6 +18,8 @@ use gridlock_rules::state::SMALL_BOOK_BYTES;
 const REQUESTS: Rate = Rate { a_second: 16, burst: 256 };
 /// Bytes of new books from one firm. Its client reckons with a link of less than half this rate.
 const WRITTEN: Rate = Rate { a_second: 256 << 10, burst: 16 << 20 };
+/// After a book of over half that burst, so many more can follow at once, so that a withdrawal need not wait.
+const FURTHER_LARGE_BOOKS: u64 = 2;
 /// Bytes of books and statements read for one firm, or of audits for the auditor.
 const READ: Rate = Rate { a_second: 2 << 20, burst: 16 << 20 };
 /// Bytes of books copied for one peer. A server with an empty disk draws on six peers at once.
@@ -74,10 +76,10 @@ impl Buckets {
             self.in_use.retain(|_, bucket| !bucket.is_full(now));
             self.swept_at_len = self.in_use.len();
         }
-        self.in_use
-            .entry(spending)
-            .or_insert_with(|| TokenBucket::new(spending.rate()))
-            .try_overdraw(amount, now)
+        let bucket = self.in_use.entry(spending).or_insert_with(|| TokenBucket::new(spending.rate()));
+        let is_a_large_book = matches!(spending, Spending::Written(_)) && amount > WRITTEN.burst / 2;
+        let credit = if is_a_large_book { amount.saturating_mul(FURTHER_LARGE_BOOKS) } else { 0 };
+        bucket.try_overdraw_beyond(credit, amount, now)
     }
 }
 
@@ -138,6 +140,12 @@ mod tests {
         assert_eq!([granted(1, hour), granted(2, hour), granted(1, hour + 31_000)], [3, 3, 0]);
         assert_eq!(granted(1, hour + 32_000), 1);
         assert_eq!([granted(1, 0), granted(1, 32_000)], [0, 1]);
+
+        let mut large = |now_s| {
+            let now = SystemTime::UNIX_EPOCH + Duration::from_secs(now_s);
+            (0..9).filter(|_| buckets.take(Spending::Written(FirmTag(3)), 32 << 20, now)).count()
+        };
+        assert_eq!([large(0), large(63), large(64), large(191), large(192)], [3, 0, 1, 0, 1]);
 
         let mut read = |firm, now_s| {
             let now = SystemTime::UNIX_EPOCH + Duration::from_secs(now_s);

@@ -80,6 +80,9 @@ impl fmt::Display for HeldBack {
                 "counts as paid, since its e-invoice was corrected, shown as paid or away from your files. If it is \
                  open, undo that"
             ),
+            Reason::Credited => {
+                write!(f, "has a credit note. If something is open on it, take that from your accounts")
+            }
             Reason::AwaitsFiles => write!(
                 f,
                 "may have been paid since its file was written. If it is open, export it again or send its e-invoice yourself"

@@ -20,6 +20,9 @@ const DAY_MS: u64 = 86_400_000;
 /// One invoice, or all of a side with one firm.
 type Scope = (Side, FirmTag, Option<u64>);
 
+/// The accounts with a setoff on a number that had gone. The rules find those in the statements.
+type Stranded = Vec<(Side, FirmTag, RunId)>;
+
 #[derive(Deserialize)]
 struct Listed {
     invoice: Invoice,
@@ -120,8 +123,7 @@ fn read_backup(backup: &[u8]) -> Option<(State, bool)> {
     let (choices, padding, rows, amended): (_, _, _, Option<_>) = unpack(backup, backup.len())?;
     let (rest, length) = backup.split_last_chunk()?;
     let end = rest.len().checked_sub(u32::from_le_bytes(*length) as usize).map(|start| &rest[start..]);
-    let end: Option<(Remembered, bool, Vec<((Side, FirmTag), RunId)>)> =
-        end.and_then(|end| unpack(end, backup.len()));
+    let end: Option<(Remembered, bool, Stranded)> = end.and_then(|end| unpack(end, backup.len()));
     let is_whole = amended.is_some() && end.as_ref().is_some_and(|(_, is_cut_short, _)| !is_cut_short);
     let remembered = end.map(|(remembered, ..)| remembered).unwrap_or_default();
     Some((State { choices, padding, rows, amended: amended.unwrap_or_default(), remembered }, is_whole))

@@ -81,6 +81,7 @@ impl Sheet {
     fn read(&mut self, mut files: Files, facts: &Facts) -> Outcome {
         exports::check(self, &files, facts)?;
         let count = files.einvoices.len() + files.exports.iter().map(|it| it.invoices.len()).sum::<usize>();
+        self.follow_respellings(&files, facts);
         if files.extent == Extent::Damaged {
             let is_listed = |it: &_| self.rows.get(&Key::of(it)).is_some_and(|row| row.invoice.is_some());
             files.einvoices.retain(is_listed);
@@ -93,6 +94,28 @@ impl Sheet {
             self.forget_what_is_spent(files.given.day);
         }
         Ok(count)
+    }
+
+    /// A number that is now spelt otherwise keeps its marks, and an e-invoice its setoffs.
+    fn follow_respellings(&mut self, files: &Files, facts: &Facts) {
+        let invoices = files.exports.iter().flat_map(|export| &export.invoices).chain(&files.einvoices);
+        for key in invoices.filter(|_| !files.respelled.is_empty()).map(Key::of) {
+            for &(_, number) in files.respelled.range((key.number, 0)..=(key.number, u64::MAX)) {
+                let old_key = Key { number, ..key };
+                let Some(old) = self.rows.get(&old_key).filter(|_| !self.rows.contains_key(&key)) else {
+                    continue;
+                };
+                let count = |it: EInvoice| {
+                    let set_off_cents =
+                        it.set_off_cents.saturating_add(facts.cents_after(it.basis, &old_key));
+                    EInvoice { set_off_cents, ..it }
+                };
+                self.rows.insert(
+                    key,
+                    Row { invoice: None, exported: None, einvoice: old.einvoice.map(count), ..*old },
+                );
+            }
+        }
     }
 
     /// A mark ends when files still lack its invoice after any that had it has ceased to count.

@@ -1,5 +1,7 @@
 //! What a firm can ask of its sheet, and why that may be rejected.
 
+use std::collections::{BTreeSet, HashSet};
+
 use gridlock_book::{
     Day, FirmTag, Invoice, Padding, ReferenceTag, Side, normalise_firm_id, normalise_number,
 };
@@ -61,7 +63,7 @@ pub enum Which {
         side: Option<Side>,
     },
     /// Just these.
-    These(std::collections::BTreeSet<Key>),
+    These(BTreeSet<Key>),
 }
 
 impl Which {
@@ -157,12 +159,14 @@ pub struct Files {
     pub notes: Vec<Note>,
     /// The invoices that a row shows as paid or cancelled.
     pub closed: Vec<Key>,
+    /// Each [number](Key::number) that was read without its label, and the one that release f74d5809 read there.
+    pub respelled: BTreeSet<(u64, u64)>,
 }
 
 impl Files {
     /// For files in which an export cannot be read whole: what they show as paid or take back, if there is any.
     pub fn only_what_they_close(mut self) -> Option<Self> {
-        let closed = std::collections::HashSet::<_>::from_iter(&self.closed);
+        let closed = HashSet::<_>::from_iter(&self.closed);
         self.einvoices.retain(|invoice| closed.contains(&Key::of(invoice)));
         let closes_some = !self.closed.is_empty() || !self.notes.is_empty();
         closes_some.then(|| Self { extent: Extent::Addition, booked: None, exports: Vec::new(), ..self })

@@ -125,7 +125,12 @@ fn read_note(sheet: &mut Sheet, note: &Note, corrections: &HashSet<Key>, today: 
     for own in sides {
         match note.kind {
             NoteKind::Credit(cents) => {
-                let number = if let [only] = note.names[..] { only } else { own.number };
+                // Which of several it lowers by how much is not said, so none of them is offered again.
+                let number = note.names.first().copied().unwrap_or(own.number);
+                for key in named(own).skip(1) {
+                    mark(sheet, key, today);
+                    closing.push(key);
+                }
                 let source = CreditSource::Note {
                     seen: today,
                     is_in_files: true,

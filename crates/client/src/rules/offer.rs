@@ -47,6 +47,8 @@ pub enum Reason {
     Withdrawn,
     /// It is an e-invoice that counts as paid.
     Closed,
+    /// It is an e-invoice that a credit note names. The note may be in another currency, or for other invoices too.
+    Credited,
     /// It may have been paid since its file was written.
     AwaitsFiles,
     /// Its amount has fallen, by a payment or by a setoff that is not known to be booked.
@@ -203,6 +205,9 @@ impl<'a> Reckoning<'a> {
         }
         if !row.is_open() {
             return held_back(Reason::Closed, RunId(0));
+        }
+        if row.exported.is_none() && self.credits.contains_key(&line.key) {
+            return held_back(Reason::Credited, RunId(0));
         }
         if let Some(run) = line.missing {
             return held_back(Reason::MissingStatement, run);
