@@ -5,6 +5,7 @@
 //! confirmed.json             when that was last known to be the charter in force
 //! firm.key                   the key: the one file that cannot be fetched again
 //! firm.json                  the id, and the folder's version
+//! enrolled.json              there once servers have agreed on an account
 //! coverage.json              up to which run no statement is missing
 //! unreadable.json            the books that cannot be opened, and their runs
 //! queue/<n>.<kind>           each change that is in no saved book yet
@@ -48,6 +49,7 @@ const KEY: &str = "firm.key";
 pub const PROFILE: &str = "firm.json";
 const COVERAGE: &str = "coverage.json";
 const UNREADABLE: &str = "unreadable.json";
+pub const MEMBER: &str = "enrolled.json";
 const MEMBERS: &str = "members.bin";
 const LOCK: &str = "lock";
 const BOOKS: &str = "books";

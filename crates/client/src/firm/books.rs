@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Firm;
 use crate::backup::{Format, OpenBook};
-use crate::directory::ADMITTED;
+use crate::directory::{ADMITTED, MEMBER};
 use crate::rules::{Facts, Key, Moment, REMAINDER_RUNS, Sheet, start_afresh};
 use crate::{Error, SealedBook};
 
@@ -61,7 +61,11 @@ impl Firm {
 
     /// Call it once the account's book has been fetched.
     pub(super) fn note_admitted(&self, account: &Account) -> Result<(), Error> {
-        let (sequence, header) = (account.sequence, account.book.as_ref());
+        if !self.directory.has(MEMBER) {
+            self.directory.write_json(MEMBER, &true)?;
+        }
+        let sequence = account.sequence;
+        let header = account.book.as_ref();
         let id = header.map(BookHeader::id);
         if sequence == 0 || self.admitted(sequence)?.is_some_and(|known| id.is_none() || known.id == id) {
             return Ok(());

@@ -158,10 +158,10 @@ impl State {
             add_row(&mut sheet, row, accounts_for, may_lack_marks, now.day);
         }
         if let Some(basis) = sheet.rows.values().filter_map(|row| Some(row.exported?.basis)).max() {
-            let day = last_listed.unwrap_or_default();
+            let date = Moment { ms: sheet.newest_ms, day: last_listed.unwrap_or_default() };
             sheet.booked = basis;
             sheet.exports =
-                vec![ExportFile { id: EXPORT_ID, day, basis, latest_basis: basis, sides: [true; 2] }];
+                vec![ExportFile { id: EXPORT_ID, date, basis, latest_basis: basis, sides: [true; 2] }];
         }
         add_marks(&mut sheet, amended, remembered, now.day);
         sheet

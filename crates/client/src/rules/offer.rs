@@ -157,7 +157,9 @@ impl<'a> Reckoning<'a> {
         let row = sheet.rows.get(&key);
         let less_setoffs = |cents: u64, basis| i128::from(cents) - i128::from(facts.cents_after(basis, &key));
         let exported = row.and_then(|row| row.exported);
-        let einvoice = row.and_then(Row::counted_einvoice);
+        let is_a_blind_mark = |row: &Row| row.invoice.is_none() && row.unknown_run(facts).is_some();
+        let einvoice =
+            row.filter(|row| !(self.has_a_ledger && is_a_blind_mark(row))).and_then(Row::counted_einvoice);
         let absent = (self.has_a_ledger && einvoice.is_none()).then_some((0, self.bases[key.side as usize]));
         let in_ledger = exported.map(|it| (it.cents, it.basis)).or(absent);
         let unknown_run = row.filter(|_| einvoice.is_some()).and_then(|row| row.unknown_run(facts));

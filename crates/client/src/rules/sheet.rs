@@ -6,7 +6,7 @@ use gridlock_book::{Day, Entry, FirmTag, Invoice, Padding, ReferenceTag, Side};
 use gridlock_protocol::{RunId, day_of};
 use serde::{Deserialize, Serialize};
 
-use super::{Facts, Missing, REMAINDER_RUNS};
+use super::{Facts, Missing, Moment, REMAINDER_RUNS};
 use crate::Choices;
 
 /// So many marks take the room of one slot in a backup.
@@ -132,6 +132,8 @@ pub struct EInvoice {
     pub is_reopened: bool,
     /// The ledger has had its number. Once it is closed, the ledger alone speaks for that.
     pub was_exported: bool,
+    /// No file has had it, but a note has named its number, which may be mistyped.
+    pub is_only_named: bool,
 }
 
 impl EInvoice {
@@ -178,7 +180,7 @@ pub struct ExportFile {
     /// See [`Export::id`](super::Export::id).
     pub id: u64,
     /// Its date.
-    pub day: Day,
+    pub date: Moment,
     /// It shows the setoffs up to this run.
     pub basis: RunId,
     /// The latest run when it was first read. Whatever anybody says, it shows no later one.
