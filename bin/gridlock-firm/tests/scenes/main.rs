@@ -1,0 +1,22 @@
+//! A firm's commands, played against a cooperative in the same process.
+//!
+//! A scene types what a bookkeeper would, and then reads the saved book as a run would. The partner agrees to anything,
+//! which is the worst that it can do. Most scenes once showed a bug: see `journal/`.
+//!
+//! Invoices are written as in [`rows`]: `1=100 >2=30` is a bill of 100.00 from the firm B, and an invoice of 30.00 to it.
+
+mod booked;
+mod computers;
+mod credit_notes;
+mod desk;
+mod erased;
+mod interruptions;
+mod lapses;
+mod marks;
+mod old_files;
+mod renumbered;
+mod rows;
+mod runs_in_progress;
+mod suppliers;
+mod telling;
+mod thieves;

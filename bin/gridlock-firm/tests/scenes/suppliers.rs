@@ -1,0 +1,174 @@
+//! What other firms can do with the files that they send to a firm, and rows that show an invoice as paid.
+
+use serde_json::json;
+
+use crate::{desk::Desk, marks::heeds_its_pay_day};
+
+/// A supplier's bill of 100.00 to the firm A, with all that a real one has.
+pub fn bill(seller_id: &str, seller_name: &str, number: &str) -> String {
+    include_str!("../../../../crates/bookkeeping/tests/fixtures/einvoices/ubl.xml")
+        .replace("DE800000000", "A")
+        .replace("DE 855 555 555", seller_id)
+        .replace("Brandt &amp; Sons Packaging", seller_name)
+        .replace("P-2026-118", number)
+        .replace("647.9", "100.00")
+}
+
+fn books(a: &Desk) -> u64 {
+    a.cooperative.newest_book("A").map_or(0, |book| book.sequence)
+}
+
+#[test]
+fn a_suppliers_bad_file_does_not_keep_a_paid_invoice_in_a_watched_book() {
+    let a = Desk::new();
+    a.issue("1=100 2=100");
+    a.watch("inbox");
+    a.discard("1");
+    a.issue("3=100");
+    a.write("inbox/4.pdf", "%PDF");
+    for _ in 0..2 {
+        assert!(a.text("watch --once inbox").contains("4.pdf"));
+        assert_eq!((&*a.offer(), books(&a)), ("2=100", 2));
+    }
+    a.remove("inbox/4.pdf");
+    a.watch("inbox");
+    assert_eq!(a.offer(), "2=100 3=100");
+}
+
+/// The file may have been bad before there was any book.
+#[test]
+fn watch_does_not_undo_a_persons_book_for_as_long_as_a_file_is_bad() {
+    for has_a_book in [true, false] {
+        let a = Desk::new();
+        if has_a_book {
+            a.send("1=100");
+        }
+        a.export("export.csv", "1=100");
+        a.write("bad.pdf", "%PDF");
+        a.watch("export.csv bad.pdf");
+        // Most of the bill is paid, and there is another.
+        if has_a_book {
+            a.add("1=10 2=5")
+        } else {
+            a.send("1=10 2=5")
+        };
+        assert!(a.text("watch --once export.csv bad.pdf").contains("bad.pdf"));
+        assert_eq!(a.offer(), "1=10 2=5");
+    }
+}
+
+/// `watch` or a person has sent the rest meanwhile, and either sends it again.
+#[test]
+fn an_invoice_that_a_bad_file_hid_comes_back_with_its_pay_day() {
+    for (hides, brings_back) in [
+        ("watch --once inbox", "watch --once inbox"),
+        ("watch --once inbox", "send inbox/1.xml"),
+        ("send inbox --despite-errors", "send inbox/1.xml --add"),
+    ] {
+        let a = Desk::new();
+        a.issue("1=100 2=100");
+        a.watch("inbox");
+        a.pay_in(15, "1");
+        a.write("inbox/twin.xml", &a.read("inbox/1.xml").replace("100.00", "200.00"));
+        assert!(a.text(hides).contains("twin.xml"));
+        a.discard("twin");
+        a.attempt(brings_back);
+        assert!(heeds_its_pay_day(&a, "1"), "{hides}, {brings_back}");
+    }
+}
+
+#[test]
+fn a_report_holds_only_so_many_findings() {
+    let a = Desk::new();
+    let report = a.send(&format!("A2/1=1 {}", "2=0 ".repeat(15_000)));
+    let findings = report["findings"].as_array().unwrap();
+    assert_eq!((findings.len(), &findings[0]["severity"]), (10_000, &json!("warning")));
+    assert_eq!(report["more_findings"], 5001);
+}
+
+#[test]
+fn a_row_that_shows_an_invoice_as_paid_takes_it_out() {
+    let a = Desk::new();
+    a.learn("1 2 3 4");
+    let write = |name, rows| a.write(name, &format!("side,counterparty,number,amount,status\n{rows}"));
+    for second in ["--add new.csv", "old.csv new.csv"] {
+        write(
+            "old.csv",
+            "payable,B,1,1.00,Open\npayable,B,2,2.00,Open\npayable,B,3,3.00,Open\npayable,C,4,4.00,Open",
+        );
+        a.run("send old.csv");
+        write("new.csv", "payable,B,1,0.00,Open\npayable,B,2,2.00,Voided\npayable,B,3,-1.00,Open");
+        a.learn("C/4");
+        a.run(&format!("send {second}"));
+        assert_eq!(a.offer(), "C/4=4", "{second}");
+    }
+    // One export may show an invoice as voided, and the one that was entered in its place.
+    write("new.csv", "payable,C,4,4.00,Voided\npayable,C,4,5.00,Open");
+    a.run("send --add new.csv");
+    assert_eq!(a.offer(), "C/4=5");
+}
+
+/// A firm that has sent the mill's e-invoice 41, and whose export of bills has these further rows.
+fn with_the_mills_bill(rows: &str) -> Desk {
+    let a = Desk::new();
+    a.learn("41");
+    a.run("contact Dairy D");
+    a.run("choose --drop-out-days off");
+    a.write("41.xml", &bill("B", "Mill", "41"));
+    a.run("send 41.xml");
+    assert_eq!(a.bills(), "41=100");
+    a.learn("D/5");
+    a.write(
+        "bills.csv",
+        &format!("ContactName,InvoiceNumber,InvoiceAmountDue,Status\nDairy,5,9.00,Awaiting Payment\n{rows}"),
+    );
+    a
+}
+
+#[test]
+fn a_paid_row_counts_though_its_contact_is_not_known() {
+    // No error, so that no supplier can stop `watch` by the choice of a number.
+    for (name, asked) in [("Mill", json!({})), ("Mill & Co", json!({"Mill & Co": 1}))] {
+        let a = with_the_mills_bill(&format!("{name},41,0.00,Paid\nKiosk,6,0.00,Paid"));
+        assert_eq!(
+            (&a.run("send 41.xml --payables bills.csv")["unknown_contacts"], &*a.bills()),
+            (&asked, "")
+        );
+    }
+    let a = with_the_mills_bill("Mill & Co,41,0.00,Paid");
+    assert_eq!((&*a.error_of("send --add --payables bills.csv"), &*a.bills()), ("findings", "41=100"));
+    a.run("send --add --despite-errors --payables bills.csv");
+    assert_eq!(a.bills(), "");
+
+    let a = with_the_mills_bill("Mill,41,0.00,Paid");
+    a.run("send --add --payables bills.csv");
+    assert_eq!(a.bills(), "");
+}
+
+/// An export that has the bill as open means another by its paid row. So does a contact who is no member.
+#[test]
+fn a_paid_row_of_another_contact_leaves_a_bill_with_its_number_alone() {
+    for words in ["41.xml", "--add"] {
+        for (contact, rows) in [
+            ("Mill B", "Mill,41,100.00,Awaiting Payment\nKiosk,41,0.00,Paid"),
+            ("Kiosk --not-a-member", "Kiosk,41,0.00,Paid"),
+        ] {
+            let a = with_the_mills_bill(rows);
+            a.run(&format!("contact {contact}"));
+            let sent = a.run(&format!("send {words} --payables bills.csv"));
+            assert_eq!((&sent["unknown_contacts"], &*a.bills()), (&json!({}), "41=100"));
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug: a credit that only an unknown column marks is read as a debt")]
+fn a_credit_is_never_read_as_a_debt() {
+    let a = Desk::new();
+    a.run("contact Mill B");
+    a.run("columns --name Supplier --number Ref --amount Outstanding");
+    // In this firm's accounts, a 2 under K7 means a credit.
+    a.write("bills.csv", "Supplier,Ref,Outstanding,K7\nMill,1,90.00,1\nMill,2,40.00,2\n");
+    let debts = a.run("check --payables bills.csv")["invoices"].as_array().unwrap().len();
+    assert!(debts < 2, "known bug: a credit that only an unknown column marks is read as a debt");
+}

@@ -1,0 +1,122 @@
+//! What a firm is told of its standing, with nobody at the keyboard.
+
+use serde_json::{Value, json};
+
+use crate::{
+    desk::{Desk, Fate},
+    lapses::Lapse,
+};
+
+fn told(a: &Desk) -> Vec<Value> {
+    a.watch("").iter().filter(|it| it["event"] == "problem").map(|it| it["error"]["code"].clone()).collect()
+}
+
+fn standing(a: &Desk) -> Value {
+    a.run("status")["standing"].take()
+}
+
+#[test]
+fn a_firm_is_told_once_that_its_run_was_abandoned_its_book_has_expired_or_it_is_suspended() {
+    let a = Lapse::Charter.desk();
+    assert_eq!(a.send("1=1")["is_suspended"], false);
+    a.close();
+    a.cooperative.abandon();
+    assert_eq!((&standing(&a)["abandoned"], &standing(&a)["has_expired"]), (&json!([1]), &json!(false)));
+    assert_eq!(a.error_of("statement --run 1"), "abandoned");
+    assert_eq!(told(&a), ["abandoned"]);
+
+    a.night("");
+    assert_eq!(standing(&a)["has_expired"], true);
+    assert!(!a.text("status").contains("hold your book"));
+    assert_eq!(told(&a), ["book_expired"]);
+    assert!(told(&a).is_empty());
+
+    a.cooperative.suspend("A");
+    assert_eq!(a.send("1=1")["is_suspended"], true);
+    assert_eq!(told(&a), ["suspended"]);
+}
+
+#[test]
+fn a_book_is_not_called_expired_while_an_abandonment_could_bring_it_back() {
+    let a = Lapse::Charter.desk();
+    a.send("1=1");
+    a.close();
+    assert_eq!(told(&a), ["book_ending"]);
+}
+
+#[test]
+fn a_book_that_a_cut_quota_ended_is_called_neither_expired_nor_about_to() {
+    let a = Lapse::Quota.desk();
+    a.send("1=1");
+    a.close();
+    a.cooperative.set_quota("A", 0);
+    assert_eq!(told(&a), ["book_ended"]);
+    a.cooperative.abandon();
+    let text = a.text("status");
+    assert!(
+        text.contains("quota") && !text.contains("expired") && !text.contains("hold your book"),
+        "{text}"
+    );
+
+    a.cooperative.set_quota("A", 100);
+    a.send("1=2");
+    assert_eq!(standing(&a)["was_ended"], false);
+}
+
+#[test]
+fn watch_tells_of_an_abandoned_run_however_late_it_looks() {
+    let a = Desk::new();
+    a.send("1=1");
+    a.close();
+    a.cooperative.abandon();
+    a.night("");
+    assert_eq!(told(&a), ["abandoned"]);
+    assert!(a.watch("").is_empty());
+}
+
+#[test]
+fn a_warning_is_told_although_watch_is_killed_as_its_book_is_saved() {
+    let a = Desk::new();
+    a.send("1=1 2=2");
+    a.withdraw("1");
+    a.export("open.csv", "1=1 2=2");
+    a.killed("watch --once open.csv --notify false", Fate::Admitted);
+    let notify = format!("cat >>{}", a.path("told").display());
+    assert!(a.type_in(&["watch", "--once", "open.csv", "--notify", &notify], false).is_success);
+    assert!(a.read("told").contains("withdrawn"));
+}
+
+/// The Python module reads events from there, since those in a pipe are lost with their reader.
+#[test]
+fn events_stay_in_the_outbox_in_their_order() {
+    let a = Desk::new();
+    std::fs::create_dir(a.path("outbox")).unwrap();
+    let printed = ["1=1", "1=2"].map(|rows| {
+        a.export("open.csv", rows);
+        a.run("watch --once open.csv --outbox outbox")
+    });
+    assert_eq!(
+        printed,
+        [1, 2].map(|it| serde_json::from_str::<Value>(&a.read(&format!("outbox/{it}.json"))).unwrap())
+    );
+}
+
+#[test]
+fn nobody_is_called_an_outsider_by_a_list_of_members_that_may_be_old() {
+    let a = Desk::new();
+    a.send(">1=1");
+    a.cooperative.enrol("D", gridlock_protocol::SecretKey::generate().public());
+    let refuses = gridlock_in_process::Conduct::Liar(|_| gridlock_protocol::Refusal::Malformed.into());
+    a.cooperative.faults().conduct.fill(refuses);
+    a.export("new.csv", ">D/1=1");
+    assert_eq!(a.run("check new.csv")["findings"], json!([]));
+}
+
+/// B is a member, and D is not.
+#[test]
+#[should_panic(expected = "known bug: a firm is told who else is a member")]
+fn a_firm_receives_nothing_but_its_own_setoffs() {
+    let a = Desk::new();
+    let findings = |rows| a.send(rows)["findings"].as_array().unwrap().len();
+    assert_eq!(findings("1=1"), findings("D/1=1"), "known bug: a firm is told who else is a member");
+}
