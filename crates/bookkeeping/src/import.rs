@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
 
 use gridlock_book::{Invoice, Side, normalise_firm_id, normalise_number};
-use serde::{Deserialize, Serialize};
+use jiff::civil::Date;
+use serde::Serialize;
 
 use crate::record::{Parties, Reading};
 use crate::review::Review;
@@ -37,19 +38,25 @@ pub struct Import {
     pub amendments: Vec<Amendment>,
     /// The other firm's id in each of those, with the name that it gives. Both are normalised like ids.
     pub names_in_amendments: BTreeSet<(String, String)>,
-    /// The invoices in these files that they name. None of them is an item.
+    /// The invoices in these files that they name, but for e-invoices that are only credited. None of them is an item.
     pub amended: Vec<Invoice>,
     /// The side, firm and number of each invoice that a row shows as paid, cancelled or reduced. None of them is an item.
     pub closed: Vec<(Side, String, String)>,
     /// Each row that has an invoice as open although it is [closed](Self::closed), and each of a ledger that an
     /// amendment names.
     pub contradicted: Vec<Item>,
+    /// The e-invoices whose numbers a ledger has too. There the ledger's row is the item.
+    pub also_exported: Vec<Invoice>,
+    /// The ledgers' unallocated credits and payments.
+    pub credits: Vec<crate::Credit>,
+    /// The last run that a row numbered `Gridlock run N` says is booked. Such a row is no item.
+    pub booked_through: Option<u64>,
     pub(crate) strangers: Strangers,
 }
 
 /// An e-invoice that takes back all or part of earlier ones, whose debt may return under another number.
 /// Its id and numbers are normalised.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Amendment {
     /// That of the earlier invoices.
     pub side: Side,
@@ -63,6 +70,10 @@ pub struct Amendment {
     pub amends: Vec<String>,
     /// It is itself the invoice that takes their place. After a credit note, any invoice may be.
     pub is_correction: bool,
+    /// It lowers what is owed by its amount.
+    pub is_credit: bool,
+    /// Its date of issue.
+    pub issued: Option<Date>,
 }
 
 impl Amendment {
@@ -104,6 +115,21 @@ pub struct FileSummary {
     /// The top of the table, if it is one.
     #[serde(skip)]
     pub preview: Option<Preview>,
+    /// The day that a table's titles or footnotes say it is of, or was printed on. Of several, the earliest.
+    #[serde(skip)]
+    pub printed: Option<Date>,
+}
+
+impl FileSummary {
+    /// Whether it was read as an e-invoice.
+    pub fn is_einvoice(&self) -> bool {
+        self.format.starts_with("e-invoice")
+    }
+
+    /// Whether it could not be read at all.
+    pub fn is_unread(&self) -> bool {
+        self.format == Reading::NOT_READ
+    }
 }
 
 /// One side of a book in sum.
@@ -151,10 +177,8 @@ impl Import {
     /// The types, statuses and signs that need an answer, and how many documents wait for each.
     pub fn questions(&self) -> Vec<(&Question, usize)> {
         let mut counts = BTreeMap::new();
-        for finding in &self.findings {
-            if let Problem::UnknownMeaning(question) | Problem::UnknownUnit(question) = &finding.problem {
-                *counts.entry(question).or_default() += 1;
-            }
+        for question in self.findings.iter().filter_map(|it| it.problem.question()) {
+            *counts.entry(question).or_default() += 1;
         }
         counts.into_iter().collect()
     }
@@ -173,7 +197,9 @@ pub fn import(sources: &[Source], firm: Firm, settings: &Settings) -> Import {
     let mut first_einvoice = None;
     for (file, source) in sources.iter().enumerate() {
         let mut summary: Option<FileSummary> = None;
-        for (name, reading) in source.read(settings) {
+        let mut printed = None;
+        for (name, reading) in source.read(firm.currency, settings) {
+            printed = printed.into_iter().chain(reading.printed).min();
             let name: Arc<str> = name.into();
             let at = |line| Place { file: name.clone(), line };
             let needs_columns =
@@ -186,9 +212,7 @@ pub fn import(sources: &[Source], firm: Firm, settings: &Settings) -> Import {
                 if matches!(record.parties, Parties::Document { .. }) {
                     first_einvoice.get_or_insert_with(|| place.clone());
                 }
-                if let Err(problem) = review.consider(record, file, &place) {
-                    review.report(place, problem);
-                }
+                review.consider(record, file, &place);
             }
             // A workbook is described by its first sheet, or by one whose columns must be chosen.
             if summary.is_none() || needs_columns {
@@ -199,10 +223,11 @@ pub fn import(sources: &[Source], firm: Firm, settings: &Settings) -> Import {
                     invoices: 0,
                     other_lines,
                     preview,
+                    printed: None,
                 });
             }
         }
-        files.extend(summary);
+        files.extend(summary.map(|summary| FileSummary { printed, ..summary }));
     }
     if let Some(place) = first_einvoice {
         review.report(place, Problem::PaymentsUnknown);

@@ -20,6 +20,7 @@
 //! ```
 
 mod bounds;
+mod credits;
 mod date;
 mod difference;
 mod einvoice;
@@ -28,6 +29,8 @@ mod finding;
 mod import;
 mod meaning;
 mod money;
+mod namesakes;
+mod number;
 mod pdf;
 mod record;
 mod review;
@@ -37,17 +40,20 @@ mod statement;
 mod strangers;
 mod table;
 mod vat;
+mod words;
 mod workbook;
 
 pub use bounds::{MAX_FILE_BYTES, one_line, value as kept_value};
+pub use credits::Credit;
 pub use date::DateOrder;
 pub use difference::Differences;
 pub use finding::{Finding, Place, Problem, Severity};
 pub use import::{Amendment, FileSummary, Firm, Import, Item, Total, import};
 pub use meaning::{Question, Scope};
 pub use money::{DecimalMark, Money};
+pub use number::plain_number;
 pub use settings::{Field, Mapping, Settings, SettingsError};
 pub use source::{Source, SourceError};
 pub use statement::{Heading, Reason, Row, Statement, StatementError, Sums};
-pub use table::{Preview, read_contacts};
+pub use table::{List, Preview, read_contacts, whole_number};
 pub use vat::check_vat_id;

@@ -115,6 +115,17 @@ impl Choosing {
     }
 }
 
+impl Choices {
+    /// Names only what differs.
+    pub fn changes_to(self, new: Self) -> Choosing {
+        Choosing {
+            stands_days: Some(new.stands_days).filter(|&it| it != self.stands_days),
+            days_before_paying: Some(new.days_before_paying).filter(|&it| it != self.days_before_paying),
+            tells_partners: Some(new.tells_partners).filter(|&it| it != self.tells_partners),
+        }
+    }
+}
+
 impl From<Choices> for Choosing {
     fn from(Choices { stands_days, days_before_paying, tells_partners }: Choices) -> Self {
         Self {
@@ -146,6 +157,16 @@ pub struct Files {
     pub notes: Vec<Note>,
     /// The invoices that a row shows as paid or cancelled.
     pub closed: Vec<Key>,
+}
+
+impl Files {
+    /// For files in which an export cannot be read whole: what they show as paid or take back, if there is any.
+    pub fn only_what_they_close(mut self) -> Option<Self> {
+        let closed = std::collections::HashSet::<_>::from_iter(&self.closed);
+        self.einvoices.retain(|invoice| closed.contains(&Key::of(invoice)));
+        let closes_some = !self.closed.is_empty() || !self.notes.is_empty();
+        closes_some.then(|| Self { extent: Extent::Addition, booked: None, exports: Vec::new(), ..self })
+    }
 }
 
 /// Who gives files.
@@ -190,6 +211,8 @@ pub struct Export {
 pub struct Note {
     /// Its own number, on the side of those others.
     pub key: Key,
+    /// What it calls the other firm, normalised like an id. It may be empty.
+    pub partner_name: String,
     /// Their [numbers](Key::number), if it gives any.
     pub names: Vec<u64>,
     /// What it does.

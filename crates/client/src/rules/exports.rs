@@ -32,7 +32,10 @@ pub(super) fn check(sheet: &Sheet, files: &Files, facts: &Facts) -> Result<(), R
         return Err(Rejection::NotPublished(run));
     }
     let has_run_out = |day: gridlock_book::Day| day.0.saturating_add(OFFER_DAYS) < facts.now.day.0;
+    let adds_some = files.exports.iter().any(|it| !it.invoices.is_empty())
+        || files.einvoices.iter().any(|it| !files.closed.contains(&Key::of(it)));
     if files.extent == Extent::Addition
+        && adds_some
         && (sheet.awaits_files || sheet.exports.iter().any(|it| has_run_out(it.day)))
     {
         return Err(Rejection::NothingToAddTo);
@@ -137,6 +140,12 @@ pub(super) fn read(sheet: &mut Sheet, files: &mut Files, facts: &Facts) -> HashS
             CreditSource::Note { .. } => true,
         });
         sheet.exports = read;
+    }
+    // A payment under an invoice's own number closes that, and is no credit beside it.
+    for key in &files.closed {
+        if sheet.rows.get(key).is_some_and(|row| is_addition || row.einvoice.is_some()) {
+            credits.remove(key);
+        }
     }
     for (key, credit) in credits {
         // A credit note that the ledger has too counts once, and under the number that it names.
