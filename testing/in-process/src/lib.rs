@@ -157,7 +157,8 @@ impl Cooperative {
     /// What could be set off for a firm if the open run closed today, and the runs in progress set nothing off.
     pub fn offer(&self, id: &str) -> Vec<Slot> {
         let servers = self.servers();
-        let book = servers.log.state.firm(FirmTag::of(id)).unwrap().book_in(servers.log.state.open_run());
+        let firm = servers.log.state.firm(FirmTag::of(id)).ok();
+        let book = firm.and_then(|firm| firm.book_in(servers.log.state.open_run()));
         let slots = book.map(|book| servers.slots_of(book.summary.id)).unwrap_or_default();
         slots.into_iter().filter(|slot| slot.is_live_on(servers.today())).collect()
     }

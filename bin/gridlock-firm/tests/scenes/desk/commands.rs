@@ -40,7 +40,7 @@ impl Desk {
         let first = ["gridlock-firm".into(), "--dir".into(), self.folder()];
         let args = Cli::try_parse_from(first.into_iter().chain(words.iter().map(locate))).unwrap().args;
         let [out, err] = [(); 2].map(|()| Arc::new(Mutex::new(Vec::new())));
-        let console = Console { out: out.clone(), err: err.clone() };
+        let console = Console { stdout: out.clone(), stderr: err.clone() };
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
         self.tick();
