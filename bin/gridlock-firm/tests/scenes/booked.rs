@@ -129,6 +129,16 @@ fn watch_does_not_take_a_payment_for_a_booked_setoff() {
     assert_eq!(a.offer(), "1=500 >3=800");
 }
 
+/// Nobody books the 300. B pays its bill, and A pays as much on account.
+#[test]
+fn watch_does_not_take_a_payment_of_just_the_setoff_for_its_booking() {
+    let a = Desk::new();
+    a.watch_export("1=1000 >2=300");
+    a.night("1=300 >2=300");
+    a.watch_export("1=700");
+    assert!(a.offered("1") <= 400);
+}
+
 #[test]
 fn watch_goes_on_from_what_a_person_has_said_is_booked() {
     let a = after_a_setoff(30);
@@ -161,7 +171,7 @@ fn a_sending_names_all_that_its_book_holds_back() {
 
 #[test]
 fn a_run_that_is_refused_as_not_published_does_not_stay_on_the_list() {
-    let a = Desk::new();
+    let a = Desk::new().with_a_sale();
     a.send("1=100 2=5");
     assert_eq!(a.error_of("send open.csv --booked-through 1"), "not_published");
     a.withdraw("2");
@@ -207,7 +217,7 @@ fn a_number_that_was_partly_set_off_keeps_its_setoff_under_another_date() {
 /// Each day the firm books its statement and says so, pays an invoice, pays a part of another, and gets a new one.
 #[test]
 fn a_firm_that_books_and_pays_between_runs_has_nothing_held_back() {
-    let a = Desk::new();
+    let a = Desk::new().with_a_sale();
     a.send("1=100 3=100 4=100 5=100");
     for (setoffs, rows) in [("1=100", "4=60 5=100 6=100"), ("", "5=30 6=100 7=100")] {
         a.night(setoffs);

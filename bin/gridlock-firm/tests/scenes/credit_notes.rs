@@ -16,7 +16,7 @@ impl Stage {
     const ALL: [Self; 3] = [Self::SetOff, Self::InARun, Self::Offered];
 
     fn desk(self) -> Desk {
-        let a = Desk::new();
+        let a = Desk::new().with_a_sale();
         a.issue("41=1000 C/7=5");
         a.run("send inbox");
         match self {
@@ -41,7 +41,7 @@ impl Stage {
 
 #[test]
 fn a_corrected_einvoice_is_not_set_off_again_under_any_number_or_date() {
-    let a = Desk::new();
+    let a = Desk::new().with_a_sale();
     a.issue("41=1000 42=1000 43=1000 44=1000 45=1000");
     a.watch("inbox");
     a.night_of_all();
@@ -115,7 +115,7 @@ fn a_credit_note_that_names_no_known_invoice_lowers_the_account() {
 /// The invoice, its credit note and the new invoice all come at once, so no book has had any of them.
 #[test]
 fn a_credit_note_with_a_mistyped_number_holds_back_einvoices_that_were_never_sent() {
-    let a = Desk::new();
+    let a = Desk::new().with_a_sale();
     a.issue("41=1000 44=900 C/7=1000 C/8=900");
     a.credit("C1=1000", Some("14"));
     a.credit("C/C2=1000", Some("7"));
@@ -127,7 +127,7 @@ fn a_credit_note_with_a_mistyped_number_holds_back_einvoices_that_were_never_sen
 /// The credit note is for bill 41, which was set off. But it names bill 14, which was paid.
 #[test]
 fn a_credit_note_that_names_the_wrong_invoice_holds_back_what_may_replace() {
-    let a = Desk::new();
+    let a = Desk::new().with_a_sale();
     a.issue("14=1000");
     a.watch("inbox");
     a.discard("14");
@@ -157,7 +157,7 @@ fn an_added_credit_note_withdraws_its_invoice_and_holds_back_one_that_was_added_
 
 #[test]
 fn an_addition_lists_what_it_withdraws_as_dropped() {
-    let a = Desk::new();
+    let a = Desk::new().with_a_sale();
     a.send("1=1 2=2 3=3");
     let dropped = |sent: Value| {
         Vec::from_iter(sent["changes"]["dropped"].as_array().unwrap().iter().map(|it| it["number"].clone()))
@@ -201,7 +201,7 @@ fn a_credit_note_under_the_sellers_other_vat_id_holds_back_what_may_replace() {
     };
     // The first has the seller's name and the number, the second only the name, and the third only the number.
     for (name, names) in [("Mill Ltd", Some("41")), ("MILL LTD.", None), ("Mill Austria", Some("41"))] {
-        let a = Desk::new();
+        let a = Desk::new().with_a_sale();
         add(&a, "Mill Ltd", "41=1000", 380, None);
         a.night("41=1000");
         let is_refused = add(&a, name, "ATU12345675/C1=1000", 381, names);
@@ -210,7 +210,7 @@ fn a_credit_note_under_the_sellers_other_vat_id_holds_back_what_may_replace() {
     }
 
     // Another supplier's credit note is for its own bill 41, and a stranger's has nothing in common with any.
-    let a = Desk::new();
+    let a = Desk::new().with_a_sale();
     add(&a, "Mill Ltd", "41=1000", 380, None);
     add(&a, "Forge Ltd", "C/41=1000", 380, None);
     add(&a, "Forge Ltd", "C/C0=1000", 381, Some("41"));
@@ -249,7 +249,7 @@ fn a_credit_note_counts_in_a_new_folder_that_has_never_seen_its_invoice() {
 /// The laptop has read the credit note in a sending that failed, and only then hears of bill 41.
 #[test]
 fn a_credit_note_that_was_never_saved_counts_after_a_book_from_elsewhere() {
-    let a = Desk::new();
+    let a = Desk::new().with_a_sale();
     let laptop = a.another("laptop");
     a.issue("41=1000 C/7=5");
     a.credit("C1=1000", Some("41"));
@@ -268,7 +268,7 @@ fn a_credit_note_that_was_never_saved_counts_after_a_book_from_elsewhere() {
 #[test]
 fn no_flag_lets_a_new_invoice_past_a_credit_note_from_either_computer() {
     for (is_on_the_laptop, recovers) in [(false, false), (true, false), (true, true)] {
-        let a = Desk::new();
+        let a = Desk::new().with_a_sale();
         a.issue("41=10 50=1000");
         a.run("send inbox");
         a.night_of_all();
@@ -293,7 +293,7 @@ fn no_flag_lets_a_new_invoice_past_a_credit_note_from_either_computer() {
 /// No credit note or correction stays in the inbox, and no invoice that they take back was ever set off.
 #[test]
 fn a_credited_or_corrected_einvoice_does_not_come_back_unasked() {
-    let a = Desk::new();
+    let a = Desk::new().with_a_sale();
     a.issue("41=1000 42=1000 43=1000 C/7=5");
     a.watch("inbox");
     for (row, type_code, names) in [("C1=1000", 381, Some("41")), ("42=900", 384, None)] {
@@ -315,7 +315,7 @@ fn a_credited_or_corrected_einvoice_does_not_come_back_unasked() {
 
 #[test]
 fn a_credited_einvoice_does_not_come_back_from_a_new_folder() {
-    let a = Desk::new();
+    let a = Desk::new().with_a_sale();
     a.issue("41=1000 C/7=5");
     a.credit("C1=1000", Some("41"));
     a.run("send inbox");
@@ -333,7 +333,7 @@ fn a_credited_einvoice_does_not_come_back_from_a_new_folder() {
 #[test]
 fn a_correction_with_a_mistyped_number_holds_back_the_invoice_that_it_may_correct() {
     for was_sent in [true, false] {
-        let a = Desk::new();
+        let a = Desk::new().with_a_sale();
         a.issue("41=1000 C/7=5");
         if was_sent {
             a.run("send inbox");
@@ -352,7 +352,7 @@ fn a_correction_with_a_mistyped_number_holds_back_the_invoice_that_it_may_correc
 
 #[test]
 fn a_chain_of_corrections_whose_links_were_all_seen_holds_nothing_else_back() {
-    let a = Desk::new();
+    let a = Desk::new().with_a_sale();
     a.issue("41=1000 30=50");
     a.correct("30-K1=40", Some("30"));
     a.run("send inbox");
@@ -367,7 +367,7 @@ fn a_chain_of_corrections_whose_links_were_all_seen_holds_nothing_else_back() {
 #[test]
 #[should_panic(expected = "known bug: a correction that names another true invoice is believed")]
 fn a_correction_that_names_the_wrong_invoice_holds_back_the_right_one() {
-    let a = Desk::new();
+    let a = Desk::new().with_a_sale();
     a.issue("14=5 41=1000");
     a.correct("41-K=900", Some("14"));
     a.run("send inbox");

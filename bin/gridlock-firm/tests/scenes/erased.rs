@@ -4,7 +4,7 @@ use crate::desk::{Desk, short_memory};
 
 /// Bill 1 is set off in full, and the ledger then shows these rows night after night, until that statement is erased.
 fn long_after_a_setoff(nights: [&str; 3]) -> Desk {
-    let a = Desk::with(short_memory());
+    let a = Desk::with(short_memory()).with_a_sale();
     a.send("1=100");
     a.night("1=100");
     for rows in nights {
@@ -47,7 +47,7 @@ fn a_new_folder_does_not_offer_a_bill_whose_only_setoff_is_erased() {
 
 #[test]
 fn a_recovered_book_tells_what_was_booked_and_what_was_not() {
-    let a = Desk::with(short_memory());
+    let a = Desk::with(short_memory()).with_a_sale();
     a.send("1=100");
     for setoffs in ["1=30", "1=20", "", "", ""] {
         a.night(setoffs);
@@ -68,7 +68,7 @@ fn a_recovered_book_tells_what_was_booked_and_what_was_not() {
 /// Runs 1 to 3 come as one sum, and the firm has booked only the first.
 #[test]
 fn a_basis_among_erased_statements_is_not_guessed_at() {
-    let a = Desk::with(short_memory());
+    let a = Desk::with(short_memory()).with_a_sale();
     a.send("1=100");
     ["1=20", "1=20", "1=20", "1=20", ""].iter().for_each(|setoffs| a.night(setoffs));
     a.try_to_send("1=80", "--booked-through 1");
@@ -80,7 +80,7 @@ fn a_basis_among_erased_statements_is_not_guessed_at() {
 /// The book that carries the sum leaves the bill out, so that its slot has nothing.
 #[test]
 fn a_sum_shows_the_remainder_of_an_invoice_that_was_held_back() {
-    let a = Desk::with(short_memory());
+    let a = Desk::with(short_memory()).with_a_sale();
     a.send("1=100 >2=150");
     a.night("1=30 >2=30");
     a.withdraw("1");

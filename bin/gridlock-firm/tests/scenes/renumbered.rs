@@ -4,7 +4,7 @@ use crate::desk::{Desk, held_back};
 
 /// Run 1 has set off so much of bill 1, which was 100.
 pub fn after_a_setoff(euros: u64) -> Desk {
-    let a = Desk::new();
+    let a = Desk::new().with_a_sale();
     a.send("1=100");
     a.night(&format!("1={euros}"));
     a
@@ -72,7 +72,7 @@ fn a_payment_does_not_hide_a_debt_that_is_merged_into_its_invoice() {
 /// Bill 41 is set off in full, cancelled, and added to bill 42, which has a setoff of its own.
 #[test]
 fn an_amount_that_has_grown_is_no_new_debt() {
-    let a = Desk::new();
+    let a = Desk::new().with_a_sale();
     a.send("41=100 42=100");
     a.night("41=100 42=100");
     stay_out(&a, "42=200");
@@ -81,7 +81,7 @@ fn an_amount_that_has_grown_is_no_new_debt() {
 /// Bill 42 is back at its amount from before run 1, and bill 41 has left with a setoff that is not booked.
 #[test]
 fn a_merger_and_a_raise_at_once_free_no_more_than_the_remainder() {
-    let a = Desk::new();
+    let a = Desk::new().with_a_sale();
     a.send("42=1000");
     a.night("42=300");
     a.send_booked(1, "41=100 42=700");
@@ -95,7 +95,7 @@ fn a_merger_and_a_raise_at_once_free_no_more_than_the_remainder() {
 /// Bill 1 is set off as bill 9, and the earlier number then comes back.
 #[test]
 fn a_debt_keeps_its_setoff_although_it_gets_its_earlier_number_back() {
-    let a = Desk::new();
+    let a = Desk::new().with_a_sale();
     a.send("1=100");
     a.send("9=100");
     a.night("9=100");
@@ -134,7 +134,7 @@ fn an_export_from_before_a_booking_does_not_bring_back_a_debt_that_was_billed_an
 
 #[test]
 fn a_credit_that_names_no_invoice_lowers_the_account() {
-    let a = Desk::new();
+    let a = Desk::new().with_a_sale();
     a.send("1=100 2=50 CN=-40 >3=70");
     a.night_of_all();
     assert!((50..=110).contains(&a.bills_set_off()));
@@ -145,7 +145,7 @@ fn a_credit_that_names_no_invoice_lowers_the_account() {
 #[test]
 #[should_panic(expected = "known bug: a debt that both firms list under two numbers is set off twice")]
 fn a_debt_that_both_firms_list_under_two_numbers_at_a_cutoff_is_set_off_once() {
-    let a = Desk::new();
+    let a = Desk::new().with_a_sale();
     a.send("1=100 9=100");
     a.night_of_all();
     assert_eq!(

@@ -6,7 +6,7 @@ use crate::desk::{Desk, Fate};
 
 /// Run 1 is closed, and has these rows.
 fn in_a_run(rows: &str) -> Desk {
-    let a = Desk::new();
+    let a = Desk::new().with_a_sale();
     a.send(rows);
     a.close();
     a
@@ -65,7 +65,7 @@ fn a_number_that_is_used_again_during_its_run_keeps_that_setoff() {
 /// Every night a bill is paid and another comes, and `watch` sends while the run is being cleared.
 #[test]
 fn an_invoice_does_not_wait_for_those_that_leave_after_it_has_come() {
-    let a = Desk::new();
+    let a = Desk::new().with_a_sale();
     let bills = ["1=100", "3=30", "4=40", "5=50", "6=60", "7=70"];
     a.watch_export(&bills[..3].join(" "));
     for rows in bills.windows(3).skip(1).map(|it| it.join(" ")) {
@@ -80,7 +80,7 @@ fn an_invoice_does_not_wait_for_those_that_leave_after_it_has_come() {
 /// One bill is paid before the cutoff, and another is entered and renumbered after it.
 #[test]
 fn an_invoice_does_not_wait_for_one_that_is_in_no_closed_run() {
-    let a = Desk::new();
+    let a = Desk::new().with_a_sale();
     a.send("1=100");
     a.send("3=30");
     a.close();
@@ -138,7 +138,7 @@ fn a_debt_that_is_billed_anew_after_a_late_run_was_rescheduled_keeps_its_setoff(
 #[test]
 fn a_book_that_misses_its_cutoff_is_made_again_whatever_it_holds() {
     for (rows, most) in [("9=100 3=5", 105), ("1=100 3=5", 105)] {
-        let a = Desk::new();
+        let a = Desk::new().with_a_sale();
         a.send("1=100");
         a.export("open.csv", rows);
         a.held_up("send open.csv", |_| a.close());
@@ -152,7 +152,7 @@ fn a_book_that_misses_its_cutoff_is_made_again_whatever_it_holds() {
 /// The sending breaks off between the book that came too late and the one that mends it, and is not repeated.
 #[test]
 fn a_debt_that_is_billed_anew_at_the_cutoff_keeps_its_setoff_although_the_sending_fails() {
-    let a = Desk::new();
+    let a = Desk::new().with_a_sale();
     a.send("1=100");
     a.export("open.csv", "9=100");
     a.held_up("send open.csv", |_| {
@@ -169,7 +169,7 @@ fn a_debt_that_is_billed_anew_at_the_cutoff_keeps_its_setoff_although_the_sendin
 #[test]
 fn a_sending_that_failed_before_the_cutoff_answers_for_no_debt_that_is_billed_anew() {
     for again in ["send", "send --as-stated"] {
-        let a = Desk::new();
+        let a = Desk::new().with_a_sale();
         a.send("1=100");
         a.export("open.csv", "9=100");
         a.killed("send open.csv --booked-through 0 --as-stated", Fate::Lost);
@@ -182,7 +182,7 @@ fn a_sending_that_failed_before_the_cutoff_answers_for_no_debt_that_is_billed_an
 /// The office's book 2 was never admitted, and the laptop's book 2 is in the run.
 #[test]
 fn a_sending_that_failed_is_not_taken_for_the_book_in_the_run() {
-    let office = Desk::new();
+    let office = Desk::new().with_a_sale();
     office.send("C/3=5");
     office.export("open.csv", "9=100");
     office.killed("send open.csv", Fate::Lost);
@@ -196,7 +196,7 @@ fn a_sending_that_failed_is_not_taken_for_the_book_in_the_run() {
 
 #[test]
 fn a_sending_that_was_killed_before_its_receipts_holds_no_new_invoice_back() {
-    let a = Desk::new();
+    let a = Desk::new().with_a_sale();
     a.send("1=100");
     a.export("open.csv", "1=100 3=5");
     a.killed("send open.csv", Fate::Admitted);

@@ -57,11 +57,10 @@ fn watch_does_not_undo_a_persons_book_for_as_long_as_a_file_is_bad() {
     }
 }
 
-/// `watch` or a person has sent the rest meanwhile, and either sends it again.
+/// `watch` or a person has sent the rest meanwhile, so it counted as paid until a person undid that.
 #[test]
 fn an_invoice_that_a_bad_file_hid_comes_back_with_its_pay_day() {
     for (hides, brings_back) in [
-        ("watch --once inbox", "watch --once inbox"),
         ("watch --once inbox", "send inbox/1.xml"),
         ("send inbox --despite-errors", "send inbox/1.xml --add"),
     ] {
@@ -72,6 +71,7 @@ fn an_invoice_that_a_bad_file_hid_comes_back_with_its_pay_day() {
         a.write("inbox/twin.xml", &a.read("inbox/1.xml").replace("100.00", "200.00"));
         assert!(a.text(hides).contains("twin.xml"));
         a.discard("twin");
+        a.attempt("withdraw --undo --counterparty B --number 1");
         a.attempt(brings_back);
         assert!(heeds_its_pay_day(&a, "1"), "{hides}, {brings_back}");
     }

@@ -10,12 +10,12 @@ use crate::{
 
 /// The firm goes on under a new key, in its old folder or in a new one.
 fn heir_of(a: &Desk, keeps_its_folder: bool) -> Desk {
+    let heir = if keeps_its_folder { a.clone() } else { a.with_a_new_key("heir") };
     if keeps_its_folder {
         a.replace_key();
-        a.clone()
-    } else {
-        a.with_a_new_key("heir")
     }
+    heir.run("recover");
+    heir
 }
 
 fn choices(a: &Desk) -> [Value; 2] {
@@ -90,7 +90,7 @@ fn watch_does_not_take_a_thiefs_word_for_what_is_booked() {
 /// The statement of run 1 is erased, and the thief's books say nothing of it.
 #[test]
 fn a_new_folder_does_not_forget_an_old_setoff_that_a_thief_leaves_out() {
-    let a = Desk::with(short_memory());
+    let a = Desk::with(short_memory()).with_a_sale();
     a.send("1=100");
     for setoffs in ["1=30", "", "", "", "", ""] {
         a.night(setoffs);
@@ -160,7 +160,7 @@ fn a_firm_that_has_only_a_thiefs_book_is_told_to_give_its_marks_again() {
     let heir = heir_of(&robbed(false), false);
     heir.export("open.csv", "1=100 2=50");
     let text = heir.text("send open.csv");
-    assert!(text.contains("withdrawals") && text.contains("pay days"), "{text}");
+    assert!(text.contains("repeat any withdrawal or pay day"), "{text}");
 }
 
 #[test]
@@ -233,7 +233,7 @@ fn a_pay_day_that_a_thief_has_given_or_moved_does_not_outlast_the_stolen_key() {
 #[test]
 fn a_thief_cannot_drop_a_credit_note() {
     for (has_a_run_between, keeps_its_folder) in [(true, false), (false, true), (false, false)] {
-        let a = Desk::new();
+        let a = Desk::new().with_a_sale();
         a.issue("41=1000 C/7=5");
         a.watch("inbox");
         a.night("41=1000");
@@ -275,9 +275,9 @@ fn a_backup_that_cannot_be_read_does_not_pass_for_empty() {
         alter_the_backup(&a, alter);
         let new = a.another("new");
         let text = new.text("send") + &new.text("watch --once old.csv") + &new.text("send --add old.csv");
-        assert!(text.contains("pay days"), "{text}");
+        assert!(text.contains("repeat any withdrawal or pay day"), "{text}");
         assert_eq!(new.offer(), "");
         a.send("1=100 2=5");
-        assert!(a.offered("1") == 0 || heeds_its_pay_day(&a, "1") || text.contains("pay days"));
+        assert!(a.offered("1") == 0 || heeds_its_pay_day(&a, "1"));
     }
 }

@@ -13,7 +13,7 @@ use gridlock_sharing::Seeds;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
-use crate::{cooperative::Cooperative, liars::BRIEFLY};
+use crate::liars::BRIEFLY;
 
 type Script = dyn Fn(usize, Request) -> Option<Response> + Send + Sync;
 
@@ -35,7 +35,7 @@ impl Stage {
 
     /// `link` is given each socket of the charter, and gives the one at which its server listens.
     async fn behind(limits: ListenerLimits, link: impl AsyncFn(TcpListener) -> TcpListener) -> Self {
-        let (charter, keys, sockets) = Cooperative::found(Limits::default()).await;
+        let (charter, keys, sockets) = found().await;
         let script = Arc::new(Mutex::new(Arc::new(|_, _| None) as Arc<Script>));
         for (index, socket) in sockets.into_iter().enumerate() {
             let socket = link(socket).await;
@@ -90,6 +90,27 @@ impl Stage {
         let owner = Owner { tag: FirmTag::of("A"), key: SecretKey::generate() };
         SealedBook::seal(&self.charter, &owner, Draft::blank(1, None, 4).unwrap())
     }
+}
+
+/// A charter, with its servers' keys and ports.
+async fn found() -> (Charter, [SecretKey; SERVERS], Vec<TcpListener>) {
+    let keys = ServerId::ALL.map(|_| SecretKey::generate());
+    let (mut sockets, mut operators) = (Vec::new(), Vec::new());
+    for key in &keys {
+        let socket = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = socket.local_addr().unwrap().to_string();
+        let (peer_address, run_address) = (address.clone(), address.clone());
+        operators.push(Operator {
+            name: String::new(),
+            key: key.public(),
+            address,
+            peer_address,
+            run_address,
+        });
+        sockets.push(socket);
+    }
+    let charter = Charter::new(Terms::new("Stage", "EUR", operators)).unwrap();
+    (charter, keys, sockets)
 }
 
 fn member() -> Member {
@@ -420,12 +441,12 @@ async fn a_firm_takes_neither_an_older_charter_nor_another() {
 
 #[tokio::test]
 async fn a_paced_client_is_silent_for_a_whole_step_however_little_it_has_to_do() {
-    let cooperative = Cooperative::start(Limits::default()).await;
     let step = std::time::Duration::from_millis(500);
-    let firm = cooperative.enrol("A", &SecretKey::generate()).paced(step);
+    let client = Stage::new().await.split(SERVERS, account(0), None).paced(step);
+    let owner = Owner { tag: FirmTag::of("A"), key: SecretKey::generate() };
     let began = std::time::Instant::now();
-    firm.account().await.unwrap();
-    firm.account().await.unwrap();
-    firm.client().keep_pace().await;
+    client.account(&owner).await.unwrap();
+    client.account(&owner).await.unwrap();
+    client.keep_pace().await;
     assert!(began.elapsed() >= 2 * step);
 }

@@ -23,7 +23,7 @@ use self::{
 };
 
 const STEPS: usize = 60;
-const USUAL_HISTORIES: u64 = 2000;
+const USUAL_HISTORIES: u64 = 10_000;
 
 #[derive(Debug)]
 struct Failure {

@@ -221,7 +221,9 @@ impl World {
         let is_as_before = |it: &Statement, number: usize| {
             it.setoffs[number] > 0 && amounts[number] == it.setoffs[number] + it.remainders[number]
         };
-        self.statements[..=booked as usize].iter().any(|it| (0..NUMBERS).any(|number| is_as_before(it, number)))
+        self.statements[..=booked as usize]
+            .iter()
+            .any(|it| (0..NUMBERS).any(|number| is_as_before(it, number)))
     }
 
     /// Whatever has happened, each firm that brings its accounts up to date is shown the true refund, before and after

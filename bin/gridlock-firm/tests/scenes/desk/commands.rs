@@ -37,8 +37,12 @@ impl Desk {
                 [".csv", ".json", ".txt"].iter().any(|it| word.ends_with(it)) || self.path(word).exists();
             if is_file { self.path(word) } else { word.into() }
         };
+        let has_files = words.iter().any(|it| *it == "inbox" || it.ends_with(".csv"));
+        let is_whole = has_files && ["send", "watch"].contains(&words[0]) && !words.contains(&"--add");
+        let sale = Some(self.path("sale.xml")).filter(|it| is_whole && it.exists());
         let first = ["gridlock-firm".into(), "--dir".into(), self.folder()];
-        let args = Cli::try_parse_from(first.into_iter().chain(words.iter().map(locate))).unwrap().args;
+        let args =
+            Cli::try_parse_from(first.into_iter().chain(words.iter().map(locate)).chain(sale)).unwrap().args;
         let [out, err] = [(); 2].map(|()| Arc::new(Mutex::new(Vec::new())));
         let console = Console { stdout: out.clone(), stderr: err.clone() };
         let runtime =

@@ -45,6 +45,7 @@ impl Desk {
             copy_folder(&self.folder(), &copy);
             self.cooperative.faults().lost = (fate == Fate::Lost).then_some(book);
         });
+        self.cooperative.faults().lost = None;
         fs::remove_dir_all(self.folder()).unwrap();
         fs::rename(copy, self.folder()).unwrap();
     }

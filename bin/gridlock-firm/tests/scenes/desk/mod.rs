@@ -20,6 +20,9 @@ use tempfile::TempDir;
 
 pub use self::{commands::held_back, interrupting::Fate};
 
+/// See [`Desk::with_a_sale`].
+const SALE: &str = ">C/sale";
+
 /// Statements are erased after two runs.
 pub fn short_memory() -> Limits {
     Limits { book_expiry_runs: 4, statement_retention_runs: 2, ..Limits::default() }
@@ -54,6 +57,14 @@ impl Desk {
         fs::create_dir(desk.path("inbox")).unwrap();
         ["B", "C"].iter().for_each(|id| desk.cooperative.enrol(id, SecretKey::generate().public()));
         desk.with_a_new_key("office")
+    }
+
+    /// Gives the firm a large sale to C, which all its whole sendings have and [`Self::offer`] does not show. A firm's two
+    /// sides are set off alike, so runs can then set off any of its bills. As an e-invoice it says nothing of what is booked.
+    pub fn with_a_sale(self) -> Self {
+        self.issue(&format!("{SALE}=1000000"));
+        self.rename("inbox/sale.xml", "sale.xml");
+        self
     }
 
     /// A new folder with the same key, which has fetched nothing.

@@ -2,16 +2,16 @@
 
 use std::collections::HashMap;
 
-use gridlock_book::Entry;
+use gridlock_book::{Entry, Side};
 use gridlock_in_process::Slot;
 
-use super::Desk;
+use super::{Desk, SALE};
 use crate::rows;
 
 impl Desk {
     /// All that the next run could set off, in the order of the names.
     pub fn offer(&self) -> String {
-        self.listed(|_| true)
+        self.listed(|name| name != SALE)
     }
 
     /// Only B's bills.
@@ -47,9 +47,9 @@ impl Desk {
         assert_eq!(total, wanted.values().sum::<u64>(), "{setoffs} was not offered");
     }
 
-    /// Publishes it with all set off that was offered.
+    /// Publishes it with all bills set off that were offered.
     pub fn publish_all(&self) {
-        self.publish_each(|_, euros| euros);
+        self.publish_each(|name, euros| if name.starts_with('>') { 0 } else { euros });
     }
 
     pub fn night(&self, setoffs: &str) {
@@ -77,7 +77,16 @@ impl Desk {
                 total += euros;
                 (slot.key, euros * 100)
             };
-            slots.iter().map(setoff).collect()
+            let mut setoffs: HashMap<_, _> = slots.iter().map(setoff).collect();
+            let of_side = |side| {
+                setoffs.iter().filter(|(key, _)| key.side == side).map(|(_, cents)| cents).sum::<u64>()
+            };
+            let mut lacking = of_side(Side::Payable) - of_side(Side::Receivable);
+            for slot in slots.iter().filter(|slot| self.name_of(slot) == SALE) {
+                setoffs.insert(slot.key, std::mem::take(&mut lacking));
+            }
+            assert_eq!(lacking, 0, "the two sides differ, and no sale makes up for that");
+            setoffs
         });
         println!("a run sets off {total}");
         total
