@@ -76,7 +76,7 @@ fn no_answer_has_a_number_set_off_beyond_what_was_billed() {
         for _ in 0..2 {
             a.try_to_send("1=100 >2=120", flags);
         }
-        a.night_of_all();
+        a.night(&format!("1={0} >2={0}", a.offered("1").min(a.offered(">2"))));
     }
     assert!(a.bills_set_off() <= 100);
 }

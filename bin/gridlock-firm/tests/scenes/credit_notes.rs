@@ -202,6 +202,9 @@ fn a_credit_note_under_the_sellers_other_vat_id_holds_back_what_may_replace() {
     // The first has the seller's name and the number, the second only the name, and the third only the number.
     for (name, names) in [("Mill Ltd", Some("41")), ("MILL LTD.", None), ("Mill Austria", Some("41"))] {
         let a = Desk::new().with_a_sale();
+        a.issue("C/7=5");
+        a.run("send inbox");
+        a.discard("7");
         add(&a, "Mill Ltd", "41=1000", 380, None);
         a.night("41=1000");
         let is_refused = add(&a, name, "ATU12345675/C1=1000", 381, names);

@@ -277,6 +277,12 @@ fn a_backup_that_cannot_be_read_does_not_pass_for_empty() {
         let text = new.text("send") + &new.text("watch --once old.csv") + &new.text("send --add old.csv");
         assert!(text.contains("repeat any withdrawal or pay day"), "{text}");
         assert_eq!(new.offer(), "");
+
+        // The folder that gave the pay day still has it.
+        a.send("1=100 2=5");
+        a.pay_in(15, "1");
+        alter_the_backup(&a, alter);
+        a.run("recover");
         a.send("1=100 2=5");
         assert!(a.offered("1") == 0 || heeds_its_pay_day(&a, "1"));
     }

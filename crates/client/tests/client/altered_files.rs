@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use gridlock_client::rules::{Change, Which};
 use gridlock_protocol::{Limits, RunId};
 
 use crate::{
@@ -46,7 +47,7 @@ async fn a_damaged_statement_or_book_is_fetched_again() {
     a.verify().unwrap();
     ["statements/1.statement", &book].into_iter().for_each(damage);
     let a = cooperative.reopen("A-0");
-    a.withdraw_invoices(|invoice| invoice.number == "1").unwrap();
+    a.enqueue(Change::Withdraw(Which::with("B", Some("1"), None))).unwrap();
     a.send(|_| {}).await.unwrap();
     a.verify().unwrap();
 }

@@ -50,7 +50,7 @@ async fn the_last_statement_makes_up_for_erased_ones() {
     let (firms, _) = two_firms(&cooperative).await;
     assert_eq!([20; 5].map(|cents| cooperative.night(cents)), [20, 20, 20, 20, 0]);
     for firm in &firms {
-        firm.send(|_| {}).await.unwrap();
+        send(firm, mutual(firm, 100, 150), Basis::AsIssued).await;
         assert_eq!(firm.runs().unwrap(), [RunId(3), RunId(4)]);
         assert_eq!(firm.statement(RunId(3)).unwrap().summed_from, Some(RunId(1)));
         assert_eq!([figures(firm, 3)[0].1, figures(firm, 4)[0].1], [60, 20]);
@@ -125,7 +125,7 @@ async fn the_run_that_makes_up_for_an_abandoned_one_is_not_overlooked() {
     }
     assert_eq!([20; 3].map(|cents| cooperative.night(cents)), [20, 0, 0]);
     for firm in &firms {
-        firm.send(|_| {}).await.unwrap();
+        send(firm, mutual(firm, 100, 150), Basis::AsIssued).await;
     }
     assert_eq!(cooperative.night(1000), 20, "only 20 of the 100 were open");
 }

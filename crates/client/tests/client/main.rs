@@ -51,8 +51,9 @@ async fn two_firms(cooperative: &Cooperative) -> ([Firm; 2], [SecretKey; 2]) {
     (firms, keys)
 }
 
-/// Each invoice's open amount and setoff.
+/// Each invoice's open amount and setoff, by its number.
 fn figures(firm: &Firm, run: u64) -> Vec<(u64, u64)> {
-    let lines = firm.statement(gridlock_protocol::RunId(run)).unwrap().lines;
+    let mut lines = firm.statement(gridlock_protocol::RunId(run)).unwrap().lines;
+    lines.sort_by_cached_key(|(invoice, _)| (invoice.number.len(), invoice.number.clone()));
     lines.iter().map(|(_, line)| (line.open_cents, line.setoff_cents)).collect()
 }

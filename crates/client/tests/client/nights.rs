@@ -22,8 +22,11 @@ pub const SHORT_MEMORY: Limits = Limits {
     usual_slots_a_side: 32,
 };
 
+/// By their numbers.
 pub fn open_amounts(firm: &Firm) -> Vec<u64> {
-    firm.open_invoices().unwrap().iter().map(|invoice| invoice.amount_cents).collect()
+    let mut invoices = firm.open_invoices().unwrap();
+    invoices.sort_by(|a, b| a.number.cmp(&b.number));
+    invoices.iter().map(|invoice| invoice.amount_cents).collect()
 }
 
 #[tokio::test]
@@ -181,6 +184,7 @@ async fn half_a_million_invoices_are_saved_and_recovered() {
 
     let new = cooperative.enrol("A", &key);
     new.recover().await.unwrap();
+    old.fetch_statements().await.unwrap();
     assert!(new.invoices().unwrap() == old.invoices().unwrap());
     assert!(figures(&new, 1).into_iter().eq((0..500_000).map(|i| (i * 7 + 1, 0))));
 }

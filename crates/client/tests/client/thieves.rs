@@ -38,8 +38,8 @@ impl Backup {
     }
 }
 
-/// Sends A's newest book again under the stolen key, with an altered backup.
-async fn forge(cooperative: &Cooperative, a: &Firm, key: &SecretKey, alter: impl Fn(&mut Backup)) {
+/// A's newest book, with an altered backup.
+async fn altered(cooperative: &Cooperative, a: &Firm, key: &SecretKey, alter: impl Fn(&mut Backup)) -> Draft {
     let thief = Owner { tag: a.id().tag(), key: key.clone() };
     let draft = a.client().book(&thief, cooperative.newest_book("A").unwrap().id()).await.unwrap().unseal();
     let (head, packed) = draft.backup.split_at(2);
@@ -48,7 +48,17 @@ async fn forge(cooperative: &Cooperative, a: &Firm, key: &SecretKey, alter: impl
     alter(&mut backup);
     backup.sheet.choices.tells_partners = true;
     let backup = [head, &compress_to_vec(&encode(&(backup.sheet, backup.remarks)), 9)].concat();
-    let draft = Draft { sequence: draft.sequence + 1, backup, ..draft };
+    Draft { backup, ..draft }
+}
+
+/// Sends that as the next book, under the stolen key.
+async fn forge(cooperative: &Cooperative, a: &Firm, key: &SecretKey, alter: impl Fn(&mut Backup)) {
+    let draft = altered(cooperative, a, key, alter).await;
+    save(a, key, Draft { sequence: draft.sequence + 1, ..draft }).await;
+}
+
+async fn save(a: &Firm, key: &SecretKey, draft: Draft) {
+    let thief = Owner { tag: a.id().tag(), key: key.clone() };
     a.client().save(&SealedBook::seal(a.charter(), &thief, draft)).await.unwrap();
 }
 
@@ -166,12 +176,15 @@ async fn a_thiefs_huge_total_does_not_swallow_later_setoffs() {
 
 #[tokio::test]
 async fn a_thiefs_first_book_cannot_make_up_a_whole_sum_of_setoffs() {
-    let cooperative = Cooperative::new(SHORT_MEMORY);
-    (0..6).for_each(|_| _ = cooperative.night(0));
+    // The thief makes its book in a cooperative of its own.
+    let [cooperative, workshop] = [SHORT_MEMORY; 2].map(Cooperative::new);
+    (0..6).for_each(|_| _ = cooperative.night(0) + workshop.night(0));
     let key = SecretKey::generate();
-    let a = cooperative.enrol("A", &key);
-    send(&a, mutual(&a, 100, 150), Basis::AsIssued).await;
-    forge(&cooperative, &a, &key, |it| it.remarks.fill((None, Some((RunId(0), RunId(1), 30))))).await;
+    let model = workshop.enrol("A", &key);
+    send(&model, mutual(&model, 100, 150), Basis::AsIssued).await;
+    let draft =
+        altered(&workshop, &model, &key, |it| it.remarks.fill((None, Some((RunId(0), RunId(1), 30))))).await;
+    save(&cooperative.enrol("A", &key), &key, draft).await;
     cooperative.night(0);
     let heir = recovered_with_a_new_key(&cooperative).await;
     assert_eq!(heir.runs().unwrap(), [RunId(7)]);
