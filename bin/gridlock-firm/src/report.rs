@@ -7,7 +7,7 @@ use gridlock_client::{HeldBack, Refund};
 use serde_json::{Value, json};
 
 pub const FRESH_START: &str = "Your last book was sent with an earlier key or could not be read, so only its \
-    restrictions were kept: an invoice with a pay day or a credit note counts as withdrawn. Check your choices and your \
+    restrictions were kept: an invoice with a pay day counts as withdrawn. Check your choices and your \
     padding, and repeat any withdrawal or pay day that a thief of the key may have removed.";
 
 /// As the command line says it.

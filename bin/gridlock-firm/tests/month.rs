@@ -55,7 +55,8 @@ fn id(firm: usize) -> String {
 
 impl Invoice {
     fn key(&self, side: Side) -> Key {
-        let [firm, counterparty] = [side as usize, 1 - side as usize].map(|it| FirmTag::of(&id(self.firms[it])));
+        let [firm, counterparty] =
+            [side as usize, 1 - side as usize].map(|it| FirmTag::of(&id(self.firms[it])));
         Key { firm, side, counterparty, reference: ReferenceTag::of(&self.numbers[side as usize]) }
     }
 }
@@ -80,8 +81,11 @@ impl Month {
     fn run(&self, firm: usize, words: &[&str]) {
         let args = Cli::parse_from([&["gridlock-firm", "--dir", &self.path(&id(firm))], words].concat()).args;
         let [stdout, stderr] = [(); 2].map(|()| Arc::new(Mutex::new(std::io::sink())));
-        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
-        runtime.block_on(gridlock_firm::run_on(self.cooperative.host(), args, true, Console { stdout, stderr })).unwrap();
+        let runtime =
+            tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+        runtime
+            .block_on(gridlock_firm::run_on(self.cooperative.host(), args, true, Console { stdout, stderr }))
+            .unwrap();
     }
 
     /// Each invoice has its own luck on each day, so that it does not depend on what was set off elsewhere.
@@ -113,7 +117,8 @@ impl Month {
             let cents = (11.0 + normal).exp() as u64;
             let (luck, number) = (rng.u8(..100), self.invoices.len() + 1);
             let open_cents = [cents - u64::from(luck < 3), cents];
-            let numbers = [if luck >= 97 { number.to_string() } else { format!("RE{number}") }, format!("RE{number}")];
+            let numbers =
+                [if luck >= 97 { number.to_string() } else { format!("RE{number}") }, format!("RE{number}")];
             if firms[0] != firms[1] {
                 self.invoices.push(Invoice { firms, open_cents, late_cents: [0; 2], numbers });
             }
@@ -136,7 +141,12 @@ impl Month {
         }
         let file = self.path(&format!("{}.csv", id(firm)));
         fs::write(&file, csv).unwrap();
-        fs::File::options().write(true).open(&file).unwrap().set_modified(self.cooperative.host().now().into()).unwrap();
+        fs::File::options()
+            .write(true)
+            .open(&file)
+            .unwrap()
+            .set_modified(self.cooperative.host().now().into())
+            .unwrap();
         self.cooperative.pass(SignedDuration::from_secs(2));
         match way {
             Way::ByHand => self.run(firm, &["send", &file, "--booked-through", &booked.to_string()]),
@@ -157,7 +167,9 @@ impl Month {
             };
             let rows = Vec::from_iter(self.invoices.iter().map(matched));
             let mut setoffs = HashMap::new();
-            for (invoice, cents) in self.invoices.iter_mut().zip(optimum::setoffs(&rows)).filter(|it| it.1 > 0) {
+            for (invoice, cents) in
+                self.invoices.iter_mut().zip(optimum::setoffs(&rows)).filter(|it| it.1 > 0)
+            {
                 setoffs.extend(Side::BOTH.map(|side| (invoice.key(side), cents)));
                 let less = |open: u64| open.checked_sub(cents).expect("more was set off than was open");
                 invoice.open_cents = invoice.open_cents.map(less);
@@ -181,7 +193,7 @@ fn cleared_cents(way: Way, seed: u64, nights: u64) -> u64 {
 
 #[test]
 fn firms_that_book_their_statements_lose_under_2_percent_unattended() {
-    let (seed, nights) = (std::env::var("SEED").unwrap().parse().unwrap(), std::env::var("NIGHTS").unwrap().parse().unwrap());
+    let (seed, nights) = (std::env::var("SEED").map_or(4, |it| it.parse().unwrap()), 20);
     let ways = [Way::ByHand, Way::Unattended, Way::UnattendedWithARow];
     let [by_hand, unattended, with_a_row] = std::thread::scope(|scope| {
         ways.map(|way| scope.spawn(move || cleared_cents(way, seed, nights))).map(|it| it.join().unwrap())

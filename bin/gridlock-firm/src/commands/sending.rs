@@ -219,10 +219,9 @@ pub fn tell(
     let firm = &session.firm;
     let mut held_back = firm.held_back(saved.admission.book)?;
     let list = firm.sent_as(saved.admission.book)?.0;
-    let is_out = |reason| matches!(reason, Reason::Withdrawn | Reason::Closed);
-    let offered =
-        list.len() - held_back.iter().filter(|it| !is_out(it.reason) && it.reason != Reason::Raised).count();
-    held_back.retain(|it| has_files || !is_out(it.reason));
+    let offered = list.len()
+        - held_back.iter().filter(|it| !it.reason.is_final() && it.reason != Reason::Raised).count();
+    held_back.retain(|it| has_files || !it.reason.is_final());
 
     let mut warnings =
         Vec::from_iter(held_back.iter().map(|it| format!("Held back: {}.", report::describe_held_back(it))));

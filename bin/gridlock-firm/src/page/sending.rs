@@ -5,7 +5,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 use gridlock_book::{Invoice, Padding};
 use gridlock_bookkeeping::Severity;
-use gridlock_client::rules::{Change, Files, Key, Reason, Rejection, Which};
+use gridlock_client::rules::{Change, Files, Key, Rejection, Which};
 use gridlock_client::{Choices, Error};
 use gridlock_protocol::{Receipt, RunId, day_of};
 use jiff::civil::Date;
@@ -145,7 +145,7 @@ impl App {
             sent => sent?,
         };
         let mut held_back = firm.held_back(sent.saved.admission.book)?;
-        held_back.retain(|it| has_files || !matches!(it.reason, Reason::Withdrawn | Reason::Closed));
+        held_back.retain(|it| has_files || !it.reason.is_final());
         let mut warnings = Vec::from_iter(sent.dropped.iter().map(report::describe_dropped));
         warnings.extend(sent.refunds.iter().map(|it| report::describe_refund(it, self.session.currency())));
         warnings.extend(sent.is_a_fresh_start.then(|| report::FRESH_START.to_owned()));

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::Firm;
 use crate::backup::{Format, OpenBook};
 use crate::directory::{ADMITTED, MEMBER};
-use crate::rules::{Facts, Key, Moment, REMAINDER_RUNS, Sheet, start_afresh};
+use crate::rules::{Facts, Key, Moment, OFFER_DAYS, REMAINDER_RUNS, Sheet, start_afresh};
 use crate::{Error, SealedBook};
 
 /// So many of the latest receipts are kept even if their books were in no run.
@@ -35,6 +35,8 @@ pub(super) struct Admitted {
     pub made_for: Option<RunId>,
     /// When the directory learnt of it.
     pub noticed: Moment,
+    /// When a book from elsewhere followed it. That may be a thief's, so this one is kept for its marks.
+    pub overtaken_on: Option<Day>,
 }
 
 fn file_of(sequence: u64) -> String {
@@ -70,6 +72,9 @@ impl Firm {
         if sequence == 0 || self.admitted(sequence)?.is_some_and(|known| id.is_none() || known.id == id) {
             return Ok(());
         }
+        if let Some(own) = self.newest()?.filter(|last| last.sequence < sequence && last.run.is_some()) {
+            self.write_admitted(&Admitted { overtaken_on: Some(self.today()), ..own })?;
+        }
         let made_for = header.and_then(|header| header.made_for);
         self.write_admitted(&Admitted {
             sequence,
@@ -78,6 +83,7 @@ impl Firm {
             run: None,
             made_for,
             noticed: self.now(),
+            overtaken_on: None,
         })
     }
 
@@ -91,6 +97,7 @@ impl Firm {
             run: Some(admission.run),
             made_for: Some(admission.run),
             noticed: self.now(),
+            overtaken_on: None,
         })
     }
 
@@ -229,18 +236,23 @@ impl Firm {
     /// After a book is saved, removes the earlier ones that were in no run and will be in none, and their receipts.
     pub(super) fn remove_replaced_books(&self, saved: &Saved, published: Option<RunId>) -> Result<(), Error> {
         let newest = saved.admission.sequence;
-        let (needed, _) =
+        let (needed, is_whole) =
             self.books_from(newest, |book| book.made_for.is_some_and(|run| run <= RunId::after(published)))?;
-        let (mut kept, first_needed) = (
-            HashSet::<BookId>::from_iter(self.books_of_statements()?),
-            needed.last().map_or(0, |it| it.replaces_from),
-        );
+        let mut kept = HashSet::<BookId>::from_iter(self.books_of_statements()?);
+        // Beyond a book that was never here, any may still be in a run.
+        let first_needed = if is_whole { newest } else { 0 };
         for sequence in self.directory.list::<u64>(ADMITTED)? {
-            // Beyond a book that was never here, any may still be in a run.
-            let is_beyond_a_gap = sequence < first_needed
-                && needed.last().is_none_or(|it| it.made_for > Some(RunId::after(published)));
-            if sequence > newest || is_beyond_a_gap || needed.iter().any(|book| book.sequence == sequence) {
-                kept.extend(self.admitted(sequence)?.and_then(|book| book.id));
+            let Some(book) = self.admitted(sequence)? else { continue };
+            let has_marks =
+                book.overtaken_on.is_some_and(|day| self.today().0 <= day.0.saturating_add(OFFER_DAYS));
+            let is_beyond_a_gap =
+                needed.last().is_some_and(|last| (first_needed..last.replaces_from).contains(&sequence));
+            if sequence > newest
+                || has_marks
+                || is_beyond_a_gap
+                || needed.iter().any(|it| it.sequence == sequence)
+            {
+                kept.extend(book.id);
             } else {
                 self.directory.remove(&file_of(sequence))?;
             }

@@ -85,6 +85,15 @@ impl Firm {
         let last_erased = RunId(self.charter().oldest_retained(published).0.saturating_sub(1));
         let lost =
             accounted.map(|run| run.min(last_erased)).filter(|&run| run >= RunId::after(old.agreed_through));
+        // Servers keep a book's last statement until a later book accounts for it.
+        let first_run = self.admitted(account.sequence)?.and_then(|book| book.run);
+        let stood =
+            first_run.zip(account.last_run).into_iter().flat_map(|(first, last)| first.0..=last.0).map(RunId);
+        let last_stood = stood.filter(|run| !account.abandoned.contains(run)).last();
+        let is_lost = |&run: &RunId| {
+            run <= last_erased && Some(run) > old.agreed_through && !account.statements.contains(&run)
+        };
+        let lost = lost.max(last_stood.filter(is_lost));
         self.directory.write_coverage(Coverage {
             agreed_through: Some(published),
             incomplete_through: lost.max(old.incomplete_through),

@@ -157,6 +157,7 @@ impl Firm {
                 run: None,
                 made_for: None,
                 noticed,
+                overtaken_on: None,
             })?;
         }
         let unpublished = RunId::after(self.gapless_through()?);

@@ -55,6 +55,16 @@ pub(super) struct Entry {
 }
 
 impl Entry {
+    /// See [`Sheet::applied`](crate::rules::Sheet::applied).
+    pub fn id(&self) -> u32 {
+        let digest = gridlock_protocol::Digest::of_bytes(self.name.as_bytes()).0;
+        u32::from_le_bytes([digest[0], digest[1], digest[2], digest[3]])
+    }
+
+    pub fn is_pressing(name: &str) -> bool {
+        name.ends_with(PRESSING)
+    }
+
     fn place(&self) -> (u64, &str) {
         (place_of(&self.name), &self.name)
     }
@@ -131,7 +141,7 @@ impl Firm {
 
     /// Whether the queue holds a change that should be sent. The servers use the earlier book until [`Self::send`] succeeds.
     pub fn has_unsaved_changes(&self) -> Result<bool, Error> {
-        Ok(self.directory.names(QUEUE)?.iter().any(|name| name.ends_with(PRESSING)))
+        Ok(self.directory.names(QUEUE)?.iter().any(|name| Entry::is_pressing(name)))
     }
 
     /// Makes these all that is open, as of now. Whatever is left out counts as paid.

@@ -20,6 +20,9 @@ const RESERVED_PART: u64 = 10;
 /// Between those, so long passes from one unattended book to the next.
 const SPACING_MS: u64 = 60 * 60 * 1000;
 
+/// So many changes are remembered in [`Sheet::applied`].
+const REMEMBERED_CHANGES: usize = 16;
+
 /// What a sending did.
 pub struct Sent {
     /// Its receipts.
@@ -102,10 +105,18 @@ impl Firm {
                 applied => applied?,
             };
         let is_own = |name: &String| own.iter().any(|entry| entry.name == *name);
-        let mut count = 0;
-        for (name, outcome) in outcomes.iter().filter(|(name, _)| is_own(name)) {
-            count =
-                outcome.clone().or_else(|rejection| self.remove_entry(name).and(Err(rejection.into())))?;
+        let (own_outcomes, others): (Vec<_>, Vec<_>) = outcomes.iter().partition(|(name, _)| is_own(name));
+        let count = own_outcomes.last().and_then(|(_, outcome)| outcome.clone().ok()).unwrap_or(0);
+        let mut rejected = None;
+        for (name, outcome) in own_outcomes.iter().filter(|(_, outcome)| outcome.is_err()) {
+            self.remove_entry(name)?;
+            rejected = rejected.or(outcome.clone().err());
+        }
+        // Another command's withdrawal must not wait for this one's files.
+        if let Some(rejection) = &rejected
+            && !others.iter().any(|(name, outcome)| outcome.is_ok() && Entry::is_pressing(name))
+        {
+            return Err(rejection.clone().into());
         }
 
         let offer = offer(&sheet, &facts);
@@ -122,10 +133,15 @@ impl Firm {
         self.store_charter()?;
         self.directory.write_receipts(&saved)?;
         self.note_saved(&saved)?;
-        outcomes.iter().try_for_each(|(name, _)| self.remove_entry(name))?;
+        // What cannot be told now is rejected again next time.
+        let done = outcomes.iter().filter(|(_, outcome)| outcome.is_ok() || rejected.is_none());
+        done.into_iter().try_for_each(|(name, _)| self.remove_entry(name))?;
         self.keep_open(OpenBook::with(sealed.header().clone(), &book.bytes, contents, Format::Current)?);
         // The book is saved even if this fails, and the next sending tries again.
         self.remove_replaced_books(&saved, account.published).ok();
+        if let Some(rejection) = rejected {
+            return Err(rejection.into());
+        }
         let dropped = outcomes.into_iter().filter_map(|(_, outcome)| outcome.err()).collect();
         Ok(Sent { saved, count, dropped, refunds, is_a_fresh_start, is_suspended: account.is_suspended })
     }
@@ -142,8 +158,16 @@ impl Firm {
         let mut needs_runs_after = sheet.needs_runs_after(published);
         let mut names = Vec::new();
         let mut queue = Vec::new();
-        for Entry { name, base, mut change } in self.queue_with(own)? {
-            let is_own = own.iter().any(|entry| entry.name == name);
+        let mut applied = sheet.applied.clone();
+        let mut taken_before = Vec::new();
+        for entry in self.queue_with(own)? {
+            let is_own = own.iter().any(|it| it.name == entry.name);
+            if !is_own && sheet.applied.contains(&entry.id()) {
+                taken_before.push((entry.name, Ok(0)));
+                continue;
+            }
+            let id = entry.id();
+            let Entry { name, base, mut change } = entry;
             let mut is_overtaken =
                 !is_own && self.has_a_strangers_book_between(base, newest.map_or(0, |it| it.sequence))?;
             match &mut change {
@@ -164,7 +188,7 @@ impl Firm {
                 }
                 _ => {}
             }
-            names.push(name);
+            names.push((name, id));
             queue.push(Queued { change, is_overtaken });
         }
 
@@ -177,14 +201,19 @@ impl Firm {
             facts.at_stake = self.at_stake(account, &facts, last_day)?;
             facts.has_lapsed = has_lapsed(account);
         }
-        let (sheet, outcomes) = apply(sheet, queue, &facts);
-        Ok(Applied {
-            sheet,
-            facts,
-            outcomes: names.into_iter().zip(outcomes).collect(),
-            partners,
-            is_a_fresh_start,
-        })
+        let (mut sheet, mut outcomes) = apply(sheet, queue, &facts);
+        applied.extend(
+            names.iter().zip(&outcomes).filter(|(_, outcome)| outcome.is_ok()).map(|((_, id), _)| *id),
+        );
+        sheet.applied = applied.split_off(applied.len().saturating_sub(REMEMBERED_CHANGES));
+        for outcome in &mut outcomes {
+            if *outcome == Err(Rejection::NothingToAddTo) && account.is_some_and(was_ended) {
+                *outcome = Err(Rejection::BookEnded);
+            }
+        }
+        let outcomes =
+            taken_before.into_iter().chain(names.into_iter().map(|(name, _)| name).zip(outcomes)).collect();
+        Ok(Applied { sheet, facts, outcomes, partners, is_a_fresh_start })
     }
 
     /// Whether the newest book was made while a run was in progress that has since ended. It may then hold back
@@ -211,6 +240,9 @@ impl Firm {
 
 /// Whether the newest book is left out of the open run, as things stand.
 fn has_lapsed(account: &Account) -> bool {
-    let was_ended = account.ended.iter().any(|&(sequence, _)| sequence == account.sequence);
-    was_ended || account.last_run.is_some_and(|last| last < account.open_run)
+    was_ended(account) || account.last_run.is_some_and(|last| last < account.open_run)
+}
+
+fn was_ended(account: &Account) -> bool {
+    account.ended.iter().any(|&(sequence, _)| sequence == account.sequence)
 }

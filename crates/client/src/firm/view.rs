@@ -126,7 +126,13 @@ fn listed(sheet: &Sheet) -> Vec<Listed> {
         pay_day: row.pay_day,
         last_day: sheet.choices.last_day(row),
     };
-    sheet.listed().into_iter().filter(|(.., row)| row.is_open()).map(listed).collect()
+    let credited = sheet.credited();
+    sheet
+        .listed()
+        .into_iter()
+        .filter(|(key, _, row)| row.is_open() && !credited.contains_key(key))
+        .map(listed)
+        .collect()
 }
 
 impl Firm {
@@ -151,7 +157,7 @@ impl Firm {
     }
 
     /// The invoices in that sheet, oldest first, with amounts as they were given. It is without those that are
-    /// withdrawn or count as paid.
+    /// withdrawn, credited or count as paid.
     pub fn invoices(&self) -> Result<Vec<Listed>, Error> {
         Ok(listed(&self.sheet()?))
     }

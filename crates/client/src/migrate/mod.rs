@@ -214,7 +214,7 @@ fn add_marks(sheet: &mut Sheet, amended: BTreeSet<Scope>, remembered: Remembered
         mark(scope, &|row| row.pay_day = Some(day));
     }
     for scope in numbers {
-        mark(scope, &|row| row.einvoice = Some(EInvoice::closed()));
+        mark(scope, &|row| row.einvoice = Some(EInvoice { is_only_named: true, ..EInvoice::closed() }));
     }
     for scope in withdrawn {
         mark(scope, &|row| row.is_withdrawn = true);

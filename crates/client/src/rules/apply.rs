@@ -3,9 +3,10 @@
 use std::collections::BTreeSet;
 
 use gridlock_book::{Day, Padding};
+use gridlock_protocol::RunId;
 
 use super::{
-    Change, CreditSource, EInvoice, Extent, Facts, Files, Key, Moment, OFFER_DAYS, Outcome, Queued,
+    Change, Credit, CreditSource, EInvoice, Extent, Facts, Files, Key, Moment, OFFER_DAYS, Outcome, Queued,
     Rejection, Row, SHAPE_DAYS, Sheet, Which, booked, einvoices, exports,
 };
 use crate::Choices;
@@ -160,14 +161,11 @@ impl Sheet {
     }
 
     fn undo(&mut self, which: &Which, is_overtaken: bool, facts: &Facts) -> Outcome {
-        let is_named_note = |own: &Key, source| {
-            matches!(source, CreditSource::Note { is_in_files: false, .. })
-                && which.is_by_number()
-                && which.names(own)
+        let is_named_note = |(own, credit): &(&Key, &Credit)| {
+            let has_gone = matches!(credit.source, CreditSource::Note { is_in_files: false, .. });
+            has_gone && which.names(own) && (which.is_by_number() || credit.is_a_guess())
         };
-        let notes = BTreeSet::from_iter(
-            self.credits.iter().filter(|it| is_named_note(it.0, it.1.source)).map(|it| *it.0),
-        );
+        let notes = BTreeSet::from_iter(self.credits.iter().filter(is_named_note).map(|(&own, _)| own));
         let is_out = |row: &Row| row.is_withdrawn || row.einvoice.is_some_and(EInvoice::is_out);
         let keys = match self.named(which, is_out, Rejection::NothingToUndo) {
             Err(Rejection::NothingToUndo) if !notes.is_empty() => Vec::new(),
@@ -205,12 +203,13 @@ impl Sheet {
 
     fn end_if_lapsed(&mut self, facts: &Facts) {
         if facts.has_lapsed {
+            self.awaits_files = true;
             self.rows.values_mut().for_each(|row| row.dated = None);
         }
     }
 
-    /// Takes from a sheet that is not believed all that can only keep an invoice out. A pay day or a credit note
-    /// becomes a withdrawal, which a person can lift.
+    /// Takes from a sheet that is not believed all that can only keep an invoice out. A pay day becomes a
+    /// withdrawal, and a person can undo it all.
     pub(crate) fn restrict_by(&mut self, other: &Self, today: Day) {
         self.choices = self.choices.at_least_as_strict_as(other.choices);
         self.padding = hiding_more(self.padding, other.padding);
@@ -219,25 +218,32 @@ impl Sheet {
             let ours = self.rows.get(&key).and_then(|row| row.pay_day);
             let has_a_pay_day =
                 theirs.pay_day.is_some_and(|day| is_recent(day) && ours.is_none_or(|ours| ours > day));
-            let is_closed = theirs.einvoice.is_some_and(EInvoice::is_out);
             if has_a_pay_day || (theirs.is_withdrawn && (is_recent(theirs.seen) || theirs.invoice.is_some()))
             {
                 let row = self.row(key);
                 row.is_withdrawn = true;
                 row.seen = today;
-            } else if is_closed && is_recent(theirs.seen) && !self.rows.contains_key(&key) {
+            }
+            if let Some(closed) = theirs.einvoice.filter(|it| it.is_out() && is_recent(theirs.seen)) {
                 let row = self.row(key);
-                row.einvoice = Some(EInvoice::closed());
+                // Its setoffs are counted anew, from the statements.
+                let ours =
+                    row.einvoice.get_or_insert(EInvoice { set_off_cents: 0, basis: RunId(0), ..closed });
+                *ours = EInvoice {
+                    cents: ours.cents.min(closed.cents),
+                    is_closed: true,
+                    is_reopened: false,
+                    ..*ours
+                };
                 row.seen = today;
             }
         }
-        for (own, credit) in &other.credits {
-            let named = Key { number: credit.number, ..*own };
-            if matches!(credit.source, CreditSource::Note { .. }) && !self.credits.contains_key(own) {
-                let row = self.row(if other.rows.contains_key(&named) { named } else { named.account() });
-                row.is_withdrawn = true;
-                row.seen = today;
-            }
+        for (&own, &credit) in
+            other.credits.iter().filter(|it| matches!(it.1.source, CreditSource::Note { .. }))
+        {
+            let source = CreditSource::Note { seen: today, is_in_files: false, is_a_guess: true };
+            let ours = self.credits.entry(own).or_insert(Credit { source, ..credit });
+            ours.cents = ours.cents.max(credit.cents);
         }
     }
 

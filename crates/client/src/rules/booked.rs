@@ -10,6 +10,9 @@ use gridlock_protocol::RunId;
 
 use super::{ExportFile, Facts, Setoff, Sheet};
 
+/// With three, one instalment and one payment between two firms pass for a booking.
+const LEAST_COINCIDENCES: usize = 4;
+
 /// What the exported amounts say of one run.
 #[derive(Default)]
 struct Evidence {
@@ -17,26 +20,20 @@ struct Evidence {
     lines: [usize; 2],
     /// Likewise: whether an invoice that is said to show its setoff stands at just what it was before.
     is_denied: [bool; 2],
-    /// An invoice stands at more than the setoff left.
-    is_exceeded: bool,
-    /// The time of the export of each invoice that stands at just what the setoff left, unless paying that remainder
-    /// would explain it.
-    shown_at_ms: Vec<u64>,
+    /// An invoice stands at more than the setoff left, or as it would if only that remainder had been paid.
+    is_contradicted: bool,
+    /// The invoices that stand at just what the setoff left, unless paying that remainder would explain it.
+    shown: usize,
+    /// The time of the oldest export with an invoice that is still open, and does not contradict it.
+    open_at_ms: Option<u64>,
 }
 
 impl Evidence {
-    /// If it is not booked, every invoice of its statement was paid by bank, and one by just its setoff.
+    /// If it is not booked, every invoice of its statement was settled a second time, on both sides, and one only in
+    /// part. Each line counts as one such coincidence, and as two if it has fallen by just its setoff.
     fn is_borne_out(&self) -> bool {
-        let (lines, shown) = (self.lines[0] + self.lines[1], self.shown_at_ms.len());
-        let is_enough = match std::env::var("VARIANT").as_deref() {
-            Ok("none") => false,
-            Ok("two") => shown >= 2,
-            Ok("three") => shown >= 2 || (shown == 1 && lines >= 3),
-            Ok("four") => shown >= 2 || (shown == 1 && lines >= 4),
-            Ok("many") => shown >= 1 || lines >= 4,
-            _ => shown >= 1,
-        };
-        !self.is_exceeded && !self.lines.contains(&0) && is_enough
+        let coincidences = self.lines[0] + self.lines[1] + self.shown;
+        !self.is_contradicted && !self.lines.contains(&0) && coincidences >= LEAST_COINCIDENCES
     }
 }
 
@@ -57,12 +54,15 @@ fn evidence(sheet: &Sheet, facts: &Facts) -> BTreeMap<RunId, Evidence> {
             let is_said = exported.is_some_and(|it| it.basis >= setoff.run);
             let is_the_same = issued.is_none() || setoff.issued.is_none() || issued == setoff.issued;
             let is_as_before = cents == setoff.left_cents.saturating_add(setoff.cents);
-            let is_as_left =
-                cents > 0 && cents == setoff.left_cents && !is_a_sum_of(&setoffs[..=place], cents);
+            let is_as_left = cents == setoff.left_cents;
+            let may_be_the_rest = is_a_sum_of(&setoffs[..=place], cents);
             of_run.lines[key.side as usize] += 1;
             of_run.is_denied[key.side as usize] |= is_said && is_the_same && is_as_before;
-            of_run.is_exceeded |= cents > setoff.left_cents;
-            of_run.shown_at_ms.extend((is_the_same && is_as_left).then_some(ms));
+            of_run.is_contradicted |= cents > setoff.left_cents || (may_be_the_rest && !is_as_left);
+            if is_the_same && cents > 0 && !may_be_the_rest {
+                of_run.shown += usize::from(is_as_left);
+                of_run.open_at_ms = Some(of_run.open_at_ms.map_or(ms, |other| other.min(ms)));
+            }
         }
     }
     runs
@@ -87,8 +87,7 @@ pub(super) fn denied_runs(sheet: &Sheet, facts: &Facts) -> BTreeSet<RunId> {
 /// older than all that show it may be from before the booking.
 pub(super) fn raise_to_what_is_borne_out(sheet: &mut Sheet, facts: &Facts) {
     let borne_out = evidence(sheet, facts).into_iter().filter(|(_, it)| it.is_borne_out());
-    let borne_out =
-        Vec::from_iter(borne_out.map(|(run, it)| (run, it.shown_at_ms.into_iter().min().unwrap_or(0))));
+    let borne_out = Vec::from_iter(borne_out.filter_map(|(run, it)| Some((run, it.open_at_ms?))));
     change_bases(sheet, |basis, file| {
         let shows =
             |&&(run, ms): &&(RunId, u64)| file.is_some_and(|it| run <= it.latest_basis && ms <= it.date.ms);
@@ -100,8 +99,7 @@ pub(super) fn raise_to_what_is_borne_out(sheet: &mut Sheet, facts: &Facts) {
 /// its setoff, so it is outweighed by another that shows its run or a later one.
 pub(super) fn lower_to_what_is_not_denied(sheet: &mut Sheet, facts: &Facts) {
     let runs = evidence(sheet, facts);
-    let last_shown =
-        runs.range(..=sheet.booked).rfind(|(_, it)| !it.shown_at_ms.is_empty()).map(|(&run, _)| run);
+    let last_shown = runs.range(..=sheet.booked).rfind(|(_, it)| it.shown > 0).map(|(&run, _)| run);
     let is_unbooked = |&(&run, it): &(&RunId, &Evidence)| {
         it.is_denied == [true; 2] || (it.is_denied.contains(&true) && Some(run) > last_shown)
     };

@@ -262,6 +262,11 @@ pub enum Rejection {
         "your last whole list no longer counts, so nothing can be added to it. Send all your open invoices again"
     )]
     NothingToAddTo,
+    /// The same, where a cut in the quota is the cause.
+    #[error(
+        "a cut in your quota has ended your book, so nothing can be added to it. Send all your open invoices again"
+    )]
+    BookEnded,
     /// No invoice has that name.
     #[error("no such invoice is listed")]
     NoSuchInvoice,
@@ -286,6 +291,7 @@ impl Rejection {
             Self::SayWhatIsBooked(_) => "say_what_is_booked",
             Self::NotPublished(_) => "not_published",
             Self::NothingToAddTo => "book_expired",
+            Self::BookEnded => "book_ended",
             Self::NoSuchInvoice | Self::NothingToUndo => "no_such_invoice",
             Self::WhichSide => "which_side",
             Self::Overtaken => "overtaken",

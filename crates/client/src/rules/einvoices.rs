@@ -5,13 +5,14 @@ use std::collections::{BTreeSet, HashSet};
 use gridlock_book::{Day, FirmTag, normalise_firm_id};
 
 use super::{
-    Credit, CreditSource, EInvoice, Extent, Facts, Files, Key, Note, NoteKind, Row, Sender, Sheet,
-    sheet::parse_day,
+    Credit, CreditSource, EInvoice, Extent, Facts, Files, Key, Note, NoteKind, OFFER_DAYS, Row, Sender,
+    Sheet, sheet::parse_day,
 };
 
 pub(super) fn read(sheet: &mut Sheet, files: &Files, left_the_ledger: &HashSet<Key>, facts: &Facts) {
     let today = files.given.day;
     let is_whole = files.extent != Extent::Addition;
+    let credited = sheet.credits_by_number(|_, source| matches!(source, CreditSource::Note { .. }));
     let mut present = HashSet::new();
     for invoice in &files.einvoices {
         let key = Key::of(invoice);
@@ -31,6 +32,12 @@ pub(super) fn read(sheet: &mut Sheet, files: &Files, left_the_ledger: &HashSet<K
         }
         einvoice.cents = einvoice.cents.min(invoice.amount_cents);
         einvoice.is_only_named = false;
+        // It may have been paid and forgotten, so it takes up no credit that came meanwhile.
+        let has_run_out =
+            parse_day(&invoice.issued).is_none_or(|issued| issued.0.saturating_add(OFFER_DAYS) < today.0);
+        if is_new && has_run_out && files.sender == Sender::Watch && credited.contains_key(&key) {
+            einvoice.cents = 0;
+        }
         row.seen = row.seen.max(today);
         present.insert(key);
         if row.exported.is_some_and(|it| it.cents > 0) {
@@ -53,7 +60,9 @@ pub(super) fn read(sheet: &mut Sheet, files: &Files, left_the_ledger: &HashSet<K
         }
     }
     // What has gone was paid before the credit notes that come with these files, for all that is known.
-    let gone = note_those_gone(sheet, |key| is_whole && !present.contains(key), left_the_ledger);
+    let has_only_exports = present.is_empty() && !sheet.exports.is_empty();
+    let gone =
+        note_those_gone(sheet, |key| is_whole && !present.contains(key), left_the_ledger, has_only_exports);
     let mut closing = Vec::from_iter(files.closed.iter().chain(left_the_ledger).chain(&gone).copied());
     closing.retain(|key| sheet.rows.get(key).is_some_and(|row| !row.einvoice.is_some_and(EInvoice::is_out)));
     close(sheet, &closing, facts);
@@ -82,6 +91,7 @@ fn note_those_gone(
     sheet: &mut Sheet,
     has_gone: impl Fn(&Key) -> bool,
     left_the_ledger: &HashSet<Key>,
+    has_only_exports: bool,
 ) -> Vec<Key> {
     let exported = sheet.rows.iter().filter(|(_, row)| row.exported.is_some());
     let accounts_in_the_ledger: HashSet<Key> = exported.map(|(key, _)| key.account()).collect();
@@ -90,7 +100,7 @@ fn note_those_gone(
         let Some(einvoice) = &mut row.einvoice else { continue };
         einvoice.was_exported |= row.exported.is_some() || left_the_ledger.contains(key);
         if has_gone(key) {
-            einvoice.was_exported |= accounts_in_the_ledger.contains(&key.account());
+            einvoice.was_exported |= has_only_exports || accounts_in_the_ledger.contains(&key.account());
             gone.push(*key);
         }
     }
@@ -136,8 +146,7 @@ fn read_note(sheet: &mut Sheet, note: &Note, corrections: &HashSet<Key>, today: 
     };
     let mut closing = Vec::new();
     if let NoteKind::Credit(_) = note.kind {
-        let is_a_guess = |it: &Credit| matches!(it.source, CreditSource::Note { is_swapped: true, .. });
-        if sheet.credits.get(&swapped).is_some_and(is_a_guess) {
+        if sheet.credits.get(&swapped).is_some_and(Credit::is_a_guess) {
             sheet.credits.remove(&swapped);
         }
     }
@@ -153,9 +162,13 @@ fn read_note(sheet: &mut Sheet, note: &Note, corrections: &HashSet<Key>, today: 
                 let source = CreditSource::Note {
                     seen: today,
                     is_in_files: true,
-                    is_swapped: is_astray && own == swapped,
+                    is_a_guess: is_astray && own == swapped,
                 };
-                let cents = sheet.credits.get(&own).map_or(cents, |old| old.cents.max(cents));
+                let cents = sheet
+                    .credits
+                    .get(&own)
+                    .filter(|old| !old.is_a_guess())
+                    .map_or(cents, |old| old.cents.max(cents));
                 sheet.credits.insert(own, Credit { number, cents, source });
                 sheet.rows.entry(Key { number, ..own }).and_modify(|row| row.seen = row.seen.max(today));
             }

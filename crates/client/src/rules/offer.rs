@@ -47,7 +47,7 @@ pub enum Reason {
     Withdrawn,
     /// It is an e-invoice that counts as paid.
     Closed,
-    /// It is an e-invoice that a credit note names. The note may be in another currency, or for other invoices too.
+    /// A credit note names it. That may be in another currency, or the ledger may show it already.
     Credited,
     /// It may have been paid since its file was written.
     AwaitsFiles,
@@ -61,6 +61,13 @@ pub enum Reason {
     MissingStatement,
     /// A run is in progress with a book that is not here.
     MissingBook,
+}
+
+impl Reason {
+    /// Whether the firm's own word or files have taken it out, so that it is not listed as open.
+    pub fn is_final(self) -> bool {
+        matches!(self, Self::Withdrawn | Self::Closed | Self::Credited)
+    }
 }
 
 /// More was settled in an account than was owed.
@@ -98,6 +105,7 @@ struct Reckoning<'a> {
     bases: [RunId; 2],
     credits: BTreeMap<Key, u64>,
     sure_credits: BTreeMap<Key, u64>,
+    credited: BTreeMap<Key, u64>,
     denied_runs: BTreeSet<RunId>,
 }
 
@@ -139,7 +147,7 @@ impl<'a> Reckoning<'a> {
         });
         let sure_credits = sheet.credits_by_number(|key, source| match source {
             CreditSource::Ledger(_) => true,
-            CreditSource::Note { is_swapped, .. } => !is_swapped && !is_the_ledgers(key),
+            CreditSource::Note { is_a_guess, .. } => !is_a_guess && !is_the_ledgers(key),
         });
         Self {
             sheet,
@@ -148,6 +156,7 @@ impl<'a> Reckoning<'a> {
             bases: Side::BOTH.map(|side| sheet.basis_of(side)),
             credits,
             sure_credits,
+            credited: sheet.credited(),
             denied_runs: booked::denied_runs(sheet, facts),
         }
     }
@@ -208,7 +217,7 @@ impl<'a> Reckoning<'a> {
         if !row.is_open() {
             return held_back(Reason::Closed, RunId(0));
         }
-        if row.exported.is_none() && self.credits.contains_key(&line.key) {
+        if self.credited.contains_key(&line.key) {
             return held_back(Reason::Credited, RunId(0));
         }
         if let Some(run) = line.missing {

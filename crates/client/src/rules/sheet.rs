@@ -74,8 +74,10 @@ pub struct Sheet {
     pub amended_ms: u64,
     /// E-invoices that were issued up to this day may have had marks that are lost, so only a person sends them.
     pub fresh_start: Option<Day>,
-    /// No whole files have come since a fresh start.
+    /// No whole files have come since a fresh start, or since the book lapsed.
     pub awaits_files: bool,
+    /// The last few changes that it has taken from a queue, so that none is taken again after a crash.
+    pub applied: Vec<u32>,
     /// The exports that the rows come from.
     pub exports: Vec<ExportFile>,
     /// The most room that the sheet has needed in each of the last months.
@@ -158,6 +160,12 @@ pub struct Credit {
     pub source: CreditSource,
 }
 
+impl Credit {
+    pub(super) fn is_a_guess(&self) -> bool {
+        matches!(self.source, CreditSource::Note { is_a_guess: true, .. })
+    }
+}
+
 /// Where a credit comes from.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CreditSource {
@@ -169,8 +177,9 @@ pub enum CreditSource {
         seen: Day,
         /// Whether the latest files have it.
         is_in_files: bool,
-        /// The note names the other side. But a buyer who writes one may well appear in it as the seller.
-        is_swapped: bool,
+        /// It comes from a sheet that is not believed, or the note names the other side. A buyer who writes one may
+        /// well appear in it as the seller.
+        is_a_guess: bool,
     },
 }
 
@@ -284,6 +293,14 @@ impl Sheet {
             }
         }
         sums
+    }
+
+    /// The numbers that a credit note names, unless its file has gone and the ledger speaks for them.
+    pub(crate) fn credited(&self) -> BTreeMap<Key, u64> {
+        let is_exported = |key: &Key| self.rows.get(key).is_some_and(|row| row.exported.is_some());
+        self.credits_by_number(|key, source| {
+            matches!(source, CreditSource::Note { is_in_files, .. } if is_in_files || !is_exported(key))
+        })
     }
 
     /// The row of this number, which is made if it is new.
