@@ -16,6 +16,8 @@ use gridlock_protocol::{Limits, SecretKey};
 use jiff::SignedDuration;
 use tempfile::TempDir;
 
+const SEED: u64 = 4;
+const NIGHTS: u64 = 20;
 const FIRMS: usize = 25;
 const INVOICES_A_DAY: usize = 150;
 
@@ -46,7 +48,6 @@ struct Month {
     cooperative: Cooperative,
     dir: TempDir,
     invoices: Vec<Invoice>,
-    seed: u64,
 }
 
 fn id(firm: usize) -> String {
@@ -62,9 +63,9 @@ impl Invoice {
 }
 
 impl Month {
-    fn new(seed: u64) -> Self {
+    fn new() -> Self {
         let cooperative = Cooperative::new(Limits::default());
-        let month = Self { cooperative, dir: TempDir::new().unwrap(), invoices: Vec::new(), seed };
+        let month = Self { cooperative, dir: TempDir::new().unwrap(), invoices: Vec::new() };
         fs::write(month.path("charter.toml"), month.cooperative.charter().to_toml()).unwrap();
         for firm in 0..FIRMS {
             month.run(firm, &["init", "--charter", &month.path("charter.toml"), "--id", &id(firm)]);
@@ -91,7 +92,7 @@ impl Month {
     /// Each invoice has its own luck on each day, so that it does not depend on what was set off elsewhere.
     fn trade(&mut self, day: u64) {
         for (place, invoice) in (0..).zip(&mut self.invoices) {
-            let mut rng = fastrand::Rng::with_seed(self.seed << 40 | day << 20 | place);
+            let mut rng = fastrand::Rng::with_seed(SEED << 40 | day << 20 | place);
             let late = std::mem::take(&mut invoice.late_cents);
             invoice.open_cents = [0, 1].map(|it| invoice.open_cents[it].saturating_sub(late[it]));
             let left = invoice.open_cents[0].min(invoice.open_cents[1]);
@@ -109,7 +110,7 @@ impl Month {
                 invoice.open_cents[1 - first] -= cents;
             }
         }
-        let mut rng = fastrand::Rng::with_seed(!(self.seed << 40 | day));
+        let mut rng = fastrand::Rng::with_seed(!(SEED << 40 | day));
         for _ in 0..INVOICES_A_DAY {
             // The firm n has a share of about 1 / (n + 2).
             let firms = [(); 2].map(|()| (1.5 * ((FIRMS as f64 + 1.5) / 1.5).powf(rng.f64()) - 1.5) as usize);
@@ -181,22 +182,21 @@ impl Month {
     }
 }
 
-fn cleared_cents(way: Way, seed: u64, nights: u64) -> u64 {
-    let mut month = Month::new(seed);
+fn cleared_cents(way: Way) -> u64 {
+    let mut month = Month::new();
     let night = |booked| {
         month.trade(booked);
         (0..FIRMS).for_each(|firm| month.send(firm, way, booked));
         month.night()
     };
-    (0..nights).map(night).sum()
+    (0..NIGHTS).map(night).sum()
 }
 
 #[test]
 fn firms_that_book_their_statements_lose_under_2_percent_unattended() {
-    let (seed, nights) = (std::env::var("SEED").map_or(4, |it| it.parse().unwrap()), 20);
     let ways = [Way::ByHand, Way::Unattended, Way::UnattendedWithARow];
     let [by_hand, unattended, with_a_row] = std::thread::scope(|scope| {
-        ways.map(|way| scope.spawn(move || cleared_cents(way, seed, nights))).map(|it| it.join().unwrap())
+        ways.map(|way| scope.spawn(move || cleared_cents(way))).map(|it| it.join().unwrap())
     });
     println!("by hand {by_hand}, unattended {:.2}%", 100.0 * unattended as f64 / by_hand as f64);
     assert_eq!(with_a_row, by_hand);

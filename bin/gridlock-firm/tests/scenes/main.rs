@@ -20,3 +20,4 @@ mod runs_in_progress;
 mod suppliers;
 mod telling;
 mod thieves;
+mod upkeep;

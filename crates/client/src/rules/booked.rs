@@ -28,13 +28,26 @@ struct Evidence {
     open_at_ms: Option<u64>,
 }
 
-impl Evidence {
-    /// If it is not booked, every invoice of its statement was settled a second time, on both sides, and one only in
-    /// part. Each line counts as one such coincidence, and as two if it has fallen by just its setoff.
-    fn is_borne_out(&self) -> bool {
-        let coincidences = self.lines[0] + self.lines[1] + self.shown;
-        !self.is_contradicted && !self.lines.contains(&0) && coincidences >= LEAST_COINCIDENCES
+/// The runs that the amounts bear out, newest first, each with the time of the oldest export that does.
+///
+/// If such a run is not booked, nor is any later one. Then every invoice of those statements was settled a second time,
+/// on both sides, and one only in part. Each line counts as one such coincidence, and as two if it has fallen by just
+/// its setoff.
+fn borne_out(runs: &BTreeMap<RunId, Evidence>) -> Vec<(RunId, u64)> {
+    let mut borne_out = Vec::new();
+    let mut coincidences = 0;
+    let mut open_at_ms = None;
+    for (&run, it) in runs.iter().rev() {
+        if it.is_contradicted || it.lines.contains(&0) {
+            coincidences = 0;
+            open_at_ms = None;
+            continue;
+        }
+        coincidences += it.lines[0] + it.lines[1] + it.shown;
+        open_at_ms = open_at_ms.into_iter().chain(it.open_at_ms).min();
+        borne_out.extend(open_at_ms.filter(|_| coincidences >= LEAST_COINCIDENCES).map(|ms| (run, ms)));
     }
+    borne_out
 }
 
 fn evidence(sheet: &Sheet, facts: &Facts) -> BTreeMap<RunId, Evidence> {
@@ -86,12 +99,11 @@ pub(super) fn denied_runs(sheet: &Sheet, facts: &Facts) -> BTreeSet<RunId> {
 /// For when nobody has said what is booked: takes each run for booked that the amounts bear out. An export that is
 /// older than all that show it may be from before the booking.
 pub(super) fn raise_to_what_is_borne_out(sheet: &mut Sheet, facts: &Facts) {
-    let borne_out = evidence(sheet, facts).into_iter().filter(|(_, it)| it.is_borne_out());
-    let borne_out = Vec::from_iter(borne_out.filter_map(|(run, it)| Some((run, it.open_at_ms?))));
+    let borne_out = borne_out(&evidence(sheet, facts));
     change_bases(sheet, |basis, file| {
         let shows =
             |&&(run, ms): &&(RunId, u64)| file.is_some_and(|it| run <= it.latest_basis && ms <= it.date.ms);
-        borne_out.iter().rfind(shows).map_or(basis, |&(run, _)| run.max(basis))
+        borne_out.iter().find(shows).map_or(basis, |&(run, _)| run.max(basis))
     });
 }
 

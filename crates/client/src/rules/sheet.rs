@@ -251,8 +251,8 @@ impl Sheet {
     pub fn listed(&self) -> Vec<(Key, &Invoice, &Row)> {
         let listed = self.rows.iter().filter_map(|(&key, row)| Some((key, row.invoice.as_ref()?, row)));
         let mut listed = Vec::from_iter(listed);
-        listed.sort_by_key(|&(_, it, _)| {
-            (it.issued.is_empty(), &it.issued, it.side, &it.counterparty, &it.number)
+        listed.sort_by_cached_key(|&(_, it, row)| {
+            (row.issued().unwrap_or(Day::LAST), it.side, &it.counterparty, &it.number)
         });
         listed
     }
