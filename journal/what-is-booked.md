@@ -1,0 +1,39 @@
+# What is booked, when nobody says
+
+## The problem
+
+An export does not say which setoffs it shows. A person says it with `--booked-through`, but `watch` has nobody to ask. Too low an answer is safe, and costs dearly: each setoff that is taken as unbooked keeps as much again out of its account.
+An earlier `watch` [guessed](bug-watch-guessed-what-was-booked.md) by the fewest doubts, and took a payment for a booking at both firms.
+
+The firm can put the answer in its ledger, as a row numbered `Gridlock run N`. That is exact, and clears just what sending by hand does. But a firm that does nothing new should not lose 70%.
+
+## The options
+
+Statements are booked whole and in order, and each has lines on both sides. So if a run is not booked and yet no line of its statement stands above its remainder, every one of those invoices was settled a second time. The options differ in how much of that they take for a booking.
+A line is *shown* if it stands at just its remainder, unless paying that remainder would give the same amount.
+
+The figures are what is cleared against sending by hand, for three seeds of `bin/gridlock-firm/tests/month.rs`: 25 firms, 20 nights, and 28% of invoices paid or credited each day.
+
+| A run is booked if no line contradicts it, and | Cleared | What passes for a booking |
+|---|---|---|
+| Never | 28 to 29% | Nothing |
+| Two lines are shown | 75 to 78% | Two payments of just their setoffs |
+| One is shown | 98.1 to 99.4% | Between two firms, one payment in full and one instalment of the same amount. `f74d5809` held that back. |
+| One is shown among three lines, or two are | 98.0 to 99.0% | |
+| One is shown among four lines, or two are | 96.6 to 96.9% | |
+| One is shown, or there are four lines | 99.9 to 100% | Also a ledger in which all numbers have changed |
+| Lines and shown lines add up to four | 99.0 to 100.1% | The same |
+| **That, and some line is still open** | **99.1 to 99.9%** | See below |
+
+Two changes followed. A line that stands as it would after paying only its remainder now contradicts the run. That gave 98.0 to 99.8% on four new seeds. The loss is that of small firms: once one's accounts are blocked it gets no larger statement.
+So the lines of later statements now count for an earlier run too, which is sound, since they are booked in order. The worst seed rose from 98.0 to 98.8%, and four further ones, which nothing was tuned to, gave 98.9 to 99.9%.
+
+## What remains
+
+Amounts cannot tell a booking from payments that give the same amounts. So `watch` takes a run for booked that is not, if every invoice of its statement was also paid by bank, by at least its setoff, on both sides, and one only in part.
+For a statement of two lines, both payments must be of just the setoff. A debt is then set off twice only if the partner errs alike. The row, or a person's `--booked-through`, overrides the amounts.
+
+## A false answer
+
+The same evidence checks what is said. An invoice that stands at just what it was before a run denies that run. If that is so on both sides, or no other invoice shows that run or a later one, the run is taken as unbooked.
+Otherwise one invoice may have been raised by just its setoff, and only the other changed rows of that run sit out.
