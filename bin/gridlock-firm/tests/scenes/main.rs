@@ -14,6 +14,7 @@ mod interruptions;
 mod lapses;
 mod marks;
 mod old_files;
+mod page;
 mod renumbered;
 mod rows;
 mod runs_in_progress;

@@ -167,8 +167,8 @@ fn a_credit_is_never_read_as_a_debt() {
     let a = Desk::new();
     a.run("contact Mill B");
     a.run("columns --name Supplier --number Ref --amount Outstanding");
-    // In this firm's accounts, a 2 under K7 means a credit.
-    a.write("bills.csv", "Supplier,Ref,Outstanding,K7\nMill,1,90.00,1\nMill,2,40.00,2\n");
+    // In this firm's accounts, a 2 under Feld7 means a credit.
+    a.write("bills.csv", "Supplier,Ref,Outstanding,Feld7\nMill,1,90.00,1\nMill,2,40.00,2\n");
     let debts = a.run("check --payables bills.csv")["invoices"].as_array().unwrap().len();
     assert!(debts < 2, "known bug: a credit that only an unknown column marks is read as a debt");
 }

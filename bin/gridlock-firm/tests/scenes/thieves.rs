@@ -259,7 +259,7 @@ fn a_thief_cannot_drop_a_credit_note() {
 fn a_backup_that_cannot_be_read_does_not_pass_for_empty() {
     let alterations: [fn(&mut Vec<u8>); 5] = [
         Vec::clear,
-        |backup| backup[0] = 0xff,
+        |backup| backup[2] = 0xff,
         |backup| backup.truncate(9),
         |backup| backup[8..40].fill(0xff),
         |backup| backup.fill(0xff),

@@ -4,8 +4,9 @@ use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
 
+use gridlock_client::{Draft, Error, Firm, Owner, SealedBook};
 use gridlock_cluster::{Cluster, Founding, Lifetime};
-use gridlock_protocol::{Limits, ServerId};
+use gridlock_protocol::{Limits, Refusal, RunId, SecretKey, ServerId};
 use serde_json::{Value, json};
 
 const BINARY: &str = env!("CARGO_BIN_EXE_gridlock");
@@ -64,6 +65,20 @@ impl Workdir<'_> {
         self.run(&format!("firm send --dir {firm} open.csv{flags}"))
     }
 
+    /// The amounts that a firm's newest book offers, in ascending order.
+    pub fn offered(&self, firm: &str) -> Vec<u64> {
+        let open = Firm::open(&self.0.join(firm)).unwrap().open_invoices().unwrap();
+        let mut amounts = Vec::from_iter(open.iter().map(|it| it.amount_cents).filter(|&cents| cents > 0));
+        amounts.sort_unstable();
+        amounts
+    }
+
+    /// The events of one round of `watch`.
+    pub fn watch(&self, firm: &str, words: &str) -> Vec<Value> {
+        let printed = crate::gridlock(self.0, &format!("--json firm watch --once --dir {firm} {words}"));
+        printed.lines().map(crate::json).collect()
+    }
+
     /// Closes a run, and returns the totals of a firm's payables in it.
     pub fn clear(&self, firm: &str, run: u64) -> Value {
         self.as_operators(&format!("close --run {run}"));
@@ -101,13 +116,14 @@ fn an_unbooked_setoff_is_not_made_again() {
     assert!((0..600).inspect(pause).any(|_| !report().is_null()), "no three servers noted the night");
     assert_eq!(["run", "firms", "sent", "stale"].map(|key| report()[key].clone()), [1, 2, 2, 0]);
 
-    let error = workdir.send("A", first, " --booked-through 1").unwrap_err();
-    assert!(error.contains("has not been booked"), "{error}");
+    // Both amounts show that this answer is false.
+    workdir.send("A", first, " --booked-through 1").unwrap();
+    assert_eq!(workdir.offered("A"), [7000]);
     let second = "payable,b,INV-001,30.00\nreceivable,b,9,50.00";
     let error = workdir.send("A", second, "").unwrap_err();
     assert!(error.contains("--booked-through"), "{error}");
     let asked = workdir.send("A", second, " --booked-through 0").unwrap();
-    assert_eq!(asked["held_back"][0]["code"], "unconfirmed");
+    assert_eq!(asked["held_back"][0]["code"], "may_be_booked");
     workdir.send("A", second, " --booked-through 0 --as-stated").unwrap();
     for flags in [" --booked-through 0", " --booked-through 0 --as-stated"] {
         workdir.send("B", "receivable,a,1,30.00\npayable,a,9,50.00", flags).unwrap();
@@ -131,12 +147,13 @@ fn a_firm_that_stays_away_beyond_retention_is_shown_its_setoffs() {
     (1..=3).for_each(night);
 
     assert_eq!(workdir.to_book("A"), [60_000, 0]);
-    let error = workdir.send("A", "payable,b,1,400.00", " --booked-through 0").unwrap_err();
-    assert!(error.contains("seems to have been booked"), "{error}");
-    let stale = workdir.send("A", "payable,b,1,1000.00", " --booked-through 2").unwrap();
-    assert_eq!(stale["held_back"][0]["code"], "looks_unbooked");
-    let raised = workdir.send("A", "payable,b,1,450.00", " --booked-through 2").unwrap();
-    assert_eq!(raised["held_back"], json!([]));
+    // The first has fallen by just its setoff, the second not at all, and the third is above its remainder.
+    for (amount, booked, offered) in [(400, 0, &[][..]), (1000, 2, &[40_000]), (450, 2, &[40_000])] {
+        workdir
+            .send("A", &format!("payable,b,1,{amount}.00"), &format!(" --booked-through {booked}"))
+            .unwrap();
+        assert_eq!(workdir.offered("A"), offered, "{amount}");
+    }
 
     // The old statements survive the loss of two disks, one of which is replaced.
     let [rebuilt, down, ..] = ServerId::ALL;
@@ -147,7 +164,7 @@ fn a_firm_that_stays_away_beyond_retention_is_shown_its_setoffs() {
     assert_eq!(workdir.to_book("B"), [60_000, 0]);
     assert_eq!(workdir.to_book("A"), [60_000, 0, 0]);
     let statement = workdir.run("firm statement --dir A --run 4").unwrap();
-    assert_eq!(statement["payables"]["open_cents"], 45_000);
+    assert_eq!(statement["payables"]["open_cents"], 40_000);
 }
 
 #[test]
@@ -188,4 +205,21 @@ fn mistakes_are_shown_before_a_run_and_errors_have_codes() {
     workdir.run(&format!("firm init --dir not-A --id A {CHARTER}")).unwrap();
     assert_eq!(workdir.error_of("firm status --dir not-A"), "wrong_key");
     assert_eq!(workdir.error_of("firm check --dir A list.json"), "findings");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn servers_refuse_a_book_that_was_made_for_a_run_that_has_closed() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = workdir.found(Limits::default(), &["A"]);
+    workdir.send("A", "payable,b,1,100.00", "").unwrap();
+    let firm = Firm::open(&dir.path().join("A")).unwrap().with_timeout(crate::PATIENCE);
+    assert_eq!(firm.account().await.unwrap().book.unwrap().made_for, Some(RunId(1)));
+    workdir.clear("A", 1);
+    let owner = Owner { tag: firm.id().tag(), key: SecretKey::load(&dir.path().join("A/firm.key")).unwrap() };
+    let book =
+        |run| SealedBook::seal_for(firm.charter(), &owner, Draft::blank(2, None, 4).unwrap(), Some(run));
+    let late = firm.client().save(&book(RunId(1))).await;
+    assert!(matches!(late, Err(Error::Refused(Refusal::Late { run: RunId(2) }))));
+    assert_eq!(firm.client().save(&book(RunId(2))).await.unwrap().admission.run, RunId(2));
 }

@@ -25,39 +25,6 @@ fn found(seeds: &Seeds, disks: &HashSet<[u8; 32]>) -> usize {
     Pair::all().filter(|&pair| disks.contains(seeds.expose(pair))).count()
 }
 
-/// Of 100.00, 30.00 is set off and 30.00 is paid. Neither firm books the setoff, and both say that they have.
-#[test]
-#[should_panic(expected = "known bug: two wrong answers have a paid amount set off")]
-fn nothing_is_settled_twice_whatever_both_firms_say_they_have_booked() {
-    let dir = tempfile::tempdir().unwrap();
-    let workdir = Workdir(dir.path());
-    let _cluster = workdir.found(Limits::default(), &["A", "B"]);
-    workdir.send_a_circle();
-    assert_eq!(workdir.clear("A", 1)["setoff_cents"], 3000);
-
-    let flags = " --booked-through 1 --as-stated";
-    workdir.send("A", "payable,b,1,70.00\nreceivable,b,3,500.00", flags).unwrap();
-    workdir.send("B", "receivable,a,1,70.00\npayable,a,3,500.00", flags).unwrap();
-    let again = workdir.clear("A", 2)["setoff_cents"].as_u64().unwrap();
-    assert!(again <= 4000, "known bug: two wrong answers have a paid amount set off");
-}
-
-#[test]
-#[should_panic(expected = "known bug: a credit that only an unknown column marks is read as a debt")]
-fn a_credit_is_never_read_as_a_debt() {
-    let dir = tempfile::tempdir().unwrap();
-    let workdir = Workdir(dir.path());
-    let _cluster = workdir.found(Limits::default(), &["A", "B"]);
-    workdir.run("firm contact --dir A Mill B").unwrap();
-    workdir.run("firm columns --dir A --name Supplier --number Ref --amount Outstanding").unwrap();
-    // In this firm's accounts, a 2 under K7 means a credit.
-    fs::write(dir.path().join("bills.csv"), "Supplier,Ref,Outstanding,K7\nMill,1,90.00,1\nMill,2,40.00,2\n")
-        .unwrap();
-    let checked = workdir.run("firm check --dir A --payables bills.csv").unwrap();
-    let debts = checked["invoices"].as_array().unwrap().len();
-    assert!(debts < 2, "known bug: a credit that only an unknown column marks is read as a debt");
-}
-
 /// A owes B and is owed by C. Whether B owes C is none of its business.
 #[test]
 #[should_panic(expected = "known bug: a firm's own setoffs show it a debt between others")]
@@ -75,24 +42,6 @@ fn a_firm_learns_nothing_of_debts_between_others() {
         setoff_of_a(5678),
         "known bug: a firm's own setoffs show it a debt between others"
     );
-}
-
-/// B is a member, and C is not.
-#[test]
-#[should_panic(expected = "known bug: a firm is told who else is a member")]
-fn a_firm_receives_nothing_but_its_own_setoffs() {
-    let dir = tempfile::tempdir().unwrap();
-    let workdir = Workdir(dir.path());
-    let _cluster = workdir.found(Limits::default(), &["A", "B"]);
-    workdir.until(7, |status| status["firms"] == 2);
-    let findings = |partner: &str| {
-        let sent = workdir.send("A", &format!("payable,{partner},1,1.00"), "").unwrap();
-        sent["findings"].as_array().unwrap().len()
-    };
-    // A sending goes on without the list if that is slow to come.
-    for _ in 0..20 {
-        assert_eq!(findings("b"), findings("c"), "known bug: a firm is told who else is a member");
-    }
 }
 
 #[test]

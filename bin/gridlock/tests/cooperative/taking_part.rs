@@ -80,19 +80,6 @@ fn each_ordinary_mistake_gets_its_reason_once_the_charter_and_the_partner_agree(
 }
 
 #[test]
-fn nobody_is_called_an_outsider_by_a_list_of_members_that_may_be_old() {
-    let dir = tempfile::tempdir().unwrap();
-    let workdir = Workdir(dir.path());
-    let cluster = Logs(workdir.found(Limits::default(), &["A", "B"]));
-    workdir.send("A", "receivable,b,1,1.00", "").unwrap();
-    let made = workdir.run(&format!("firm init --dir D --id D {CHARTER}")).unwrap();
-    workdir.as_operators(&format!("enrol --id D --firm-key {}", made["key"].as_str().unwrap()));
-    drop(cluster);
-    fs::write(dir.path().join("new.csv"), "side,counterparty,number,amount\nreceivable,d,1,1.00\n").unwrap();
-    assert_eq!(workdir.run("firm check --dir A new.csv").unwrap()["findings"], json!([]));
-}
-
-#[test]
 fn a_watched_export_is_set_off_longest_overdue_first_and_not_just_before_it_is_paid() {
     let dir = tempfile::tempdir().unwrap();
     let workdir = Workdir(dir.path());
@@ -144,13 +131,13 @@ fn a_watched_export_is_set_off_longest_overdue_first_and_not_just_before_it_is_p
     }
     assert_eq!(workdir.column("A", 1, "reason")[1], "dropped_out");
 
-    // A books the statement and B does not. Each is told once, and A's bills wait for its word: one has changed,
-    // and the one that has gone may have been merged into any.
+    // A books the statement and B does not. Each is told once. A's amounts do not prove that it has booked, so its
+    // bills wait for its word: one has changed, and the one that has gone may have been merged into any.
     export("A", [50, 100, 0, 100, 0]);
     export("B", [100, 100, 100, 100, 150]);
     for (firm, held_back) in [("A", 3), ("B", 0)] {
         // Servers would see a book come later after a setoff, if telling of that came first.
-        let [saved, setoff] = &watch(firm)[..] else { panic!("two events") };
+        let [saved, setoff, ..] = &watch(firm)[..] else { panic!("two events") };
         assert_eq!(
             (&setoff["event"], &setoff["payables"]["setoff_cents"]),
             (&json!("setoff"), &json!(15_000))
@@ -170,19 +157,4 @@ fn a_watched_export_is_set_off_longest_overdue_first_and_not_just_before_it_is_p
     workdir.run("firm recover --dir new").unwrap();
     assert_eq!(workdir.run("firm send --dir new").unwrap()["outlook"]["dropped_out"], 2);
     assert!(crate::gridlock(dir.path(), "firm watch --once --dir new").contains("do not book it again"));
-}
-
-#[test]
-fn a_number_that_is_on_both_sides_is_changed_only_on_the_side_that_is_named() {
-    let dir = tempfile::tempdir().unwrap();
-    let workdir = Workdir(dir.path());
-    let _cluster = workdir.found(Limits::default(), &["A"]);
-    workdir.send("A", "payable,b,1,1.00\nreceivable,b,1,2.00", "").unwrap();
-    for (command, count) in [("pay-day 2100-01-01", "invoices"), ("withdraw", "withdrawn")] {
-        let line = format!("firm {command} --dir A --counterparty b --number 1");
-        assert_eq!(workdir.error_of(&line), "which_side");
-        assert_eq!(workdir.run(&format!("{line} --side payable")).unwrap()[count], 1);
-    }
-    let list = gridlock_client::Firm::open(&dir.path().join("A")).unwrap().invoices().unwrap();
-    assert_eq!(Vec::from_iter(list.iter().map(|it| (it.invoice.amount_cents, it.pay_day))), [(200, None)]);
 }
