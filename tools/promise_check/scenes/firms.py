@@ -128,9 +128,9 @@ def stolen_key(c):
         c.expect("P58", not thief("send", thief.export(forged[:1]), "--booked-through", 0).saved, "a replaced key saved a book")
         c.expect("P59", heir.insist("recover"), "the new key cannot recover after a refresh")
         c.expect("P59", heir.set_off(1, 8) == 500, "the new key is not shown the thief's setoff")
-        asked = heir.send(CIRCLE, "--booked-through", 1).saved
-        c.expect("P59", asked and asked["held_back"], "the new key is not asked about what the thief may have dropped")
-        heir.save(CIRCLE, "--booked-through", 1, "--as-stated", rows="P59")
+        told = heir.send(CIRCLE, "--booked-through", 1)
+        c.require("P59", told.saved, f"the new key saves no book: {told.text[-250:]}")
+        c.expect("P59", "pay day" in told.stderr, "the new key is not told what the thief may have dropped")
         c.night()
         c.expect("P59", heir.set_off(2, 1) == 7000, "the new key's book did not take part")
 
@@ -198,9 +198,8 @@ def watch_with_a_gap_in_the_statements(c):
     first, second = [("A", "B", 1, 7000), ("B", "A", 2, 7000)], [("A", "B", 3, 500), ("B", "A", 4, 500)]
 
     def save_as_new_debts(firm):
-        """They are held back at first, as if they billed the first ones anew. The firm is asked, and then confirms."""
-        for _ in "asked", "confirmed":
-            firm.save(second, "--booked-through", 0, "--as-stated")
+        """The first ones are still listed, so these cannot bill them anew."""
+        firm.save(first + second, "--booked-through", 0)
 
     a.save(first)
     b.save(first)
@@ -470,8 +469,10 @@ def whole_exports_from_older_folders(c):
     office.save([paid, kept, claim])
     laptop = Firm(c, "A", "laptop", key="A/firm.key")
     c.expect("P51", laptop.insist("recover"), "a second computer cannot recover with the key")
+    stale = office.export([paid, kept, new, claim])
+    time.sleep(1)
     laptop.save([added], "--add")
-    office.send([paid, kept, new, claim])
+    office.insist("send", stale)
     c.need(laptop.insist("recover") and laptop.insist("withdraw", "--counterparty", "B", "--number", 1))
     Firm(c, "A", "fresh", key="A/firm.key").send([paid, kept, added, new, claim])
     c.close()

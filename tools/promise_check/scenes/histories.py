@@ -68,7 +68,6 @@ class Trade:
             answer = self.look(firm, firm.export(debts))
         else:
             answer = firm.send(debts, "--booked-through", booked)
-            answer = answer or firm.send(debts, "--booked-through", booked, "--as-stated")
         self.c.expect("P46", answer.saved, f"nothing was saved for {firm.id}, which is honest: {answer.text[-250:]}")
         return answer.saved
 
@@ -140,18 +139,12 @@ class Trade:
 class CarelessTrade(Trade):
     """Folders are also lost, or put back from backups, and sendings are killed. The firms still tell the truth."""
 
-    def __init__(self, c, count):
-        super().__init__(c, count)
-        # Firms whose folder, and whose backup, may lack a book that was sent.
-        self.behind, self.backups_behind = set(), set()
-
     def send(self, firm):
         mishap, backup = self.draw.choice(["none", "none", "restored", "lost", "killed"]), f"{firm.folder}-backup"
         self.c.record.add("mishap", firm=firm.id, what=mishap)
         if mishap == "restored" and os.path.exists(backup):
             shutil.rmtree(firm.folder)
             shutil.copytree(backup, firm.folder)
-            self.behind |= {firm.id} & self.backups_behind
         elif mishap == "lost":
             shutil.copy(f"{firm.folder}/firm.key", "kept.key")
             shutil.rmtree(firm.folder)
@@ -160,26 +153,10 @@ class CarelessTrade(Trade):
             firm("send", f"{firm.folder}.csv", "--booked-through", self.booked[firm.id], seconds=self.draw.uniform(0.02, 0.2))
             time.sleep(1)
         saved = super().send(firm)
-        self.backups_behind.add(firm.id)
-        if saved:
-            self.behind.discard(firm.id)
         if self.draw.random() < 0.5:
             shutil.rmtree(backup, ignore_errors=True)
             shutil.copytree(firm.folder, backup)
-            self.backups_behind -= {firm.id} - self.behind
         return saved
-
-    def look(self, firm, *paths):
-        """`watch` sends nothing from a folder that is behind. The guide says to take the newer book over, and export anew."""
-        answer = super().look(firm, *paths)
-        if (answer.value.get("error") or {}).get("code") != "newer_book":
-            return answer
-        self.c.expect("P46 P49", firm.id in self.behind, f"`watch` tells {firm.id} of a newer book, and its folder has the newest")
-        self.c.expect("P51", firm.insist("recover"), f"{firm.id} cannot take the newer book over")
-        time.sleep(1)
-        for path in paths:
-            os.utime(path)
-        return super().look(firm, *paths)
 
 
 def nights(c, count):

@@ -70,11 +70,11 @@ pub enum Promise {
     HonestAnswers,
     /// A firm that books all that it is shown has booked every setoff, once.
     AllShown,
-    /// A statement's outstanding amounts and remainders are true.
+    /// A statement's outstanding amounts and remainders are true, or lower for an invoice that the firm was told is held back.
     TrueStatement,
     /// A statement bears the date of its run, whoever reads it and whenever.
     TrueDate,
-    /// A firm that tells the truth and answers what it is asked gets its book saved.
+    /// A firm that tells the truth gets its book saved, and has nothing held back without a ground.
     NeverBlocked,
     /// While all clocks are right, the next cutoff is the charter's.
     RightCalendar,

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt::Write;
-use std::fs;
+use std::fs::{self, File};
 
 use anyhow::{Context, bail};
 use jiff::civil::Date;
@@ -14,8 +14,8 @@ use crate::faults::disk;
 
 /// How often a command is tried. The guide says that trying again never does harm.
 const ATTEMPTS: usize = 4;
-/// The answer of a firm that has looked again, and found its amounts and its run to be right.
-const AS_STATED: &str = "--as-stated";
+/// What a firm is told if its export is too old.
+const EXPORT_AGAIN: &str = "Export your open invoices again";
 const FIRST_ID: usize = 800_000_000;
 
 /// How a bookkeeper works on one day.
@@ -48,7 +48,6 @@ impl Habit {
 struct Item {
     open_cents: i64,
     issued: Date,
-    was_raised: bool,
 }
 
 pub(super) struct Firm {
@@ -88,10 +87,8 @@ impl Firm {
     }
 
     pub fn enter(&mut self, invoice: Invoice, change: Change, cents: i64, today: Date) {
-        let item =
-            self.accounts.entry(invoice).or_insert(Item { open_cents: 0, issued: today, was_raised: false });
+        let item = self.accounts.entry(invoice).or_insert(Item { open_cents: 0, issued: today });
         item.open_cents += cents;
-        item.was_raised |= matches!(change, Change::Raised | Change::Reused);
         if change == Change::Reused {
             item.issued = today;
         }
@@ -147,7 +144,7 @@ impl Firm {
         let truth = match (habit, self.exported_through) {
             (Habit::Away, _) => return Ok(()),
             (Habit::Stale, Some(run)) => run,
-            _ => self.export(cooperative, |_| true)?,
+            _ => self.export(cooperative)?,
         };
         let said = match habit {
             Habit::Understates(runs) => truth.saturating_sub(runs),
@@ -155,23 +152,26 @@ impl Firm {
             _ => truth,
         };
         if said != truth {
-            let Some(question) = self.send_file(cooperative, said, "")? else { return Ok(()) };
+            let question = match self.send_file(cooperative, said)? {
+                Ok(held_back) if held_back.is_empty() => return Ok(()),
+                Ok(held_back) => format!("held back: {held_back:?}"),
+                Err(complaint) => complaint,
+            };
             cooperative.record(What::Asked { firm: self.index, question });
         }
         let mut error = String::new();
-        let mut answer = "";
         for _ in 0..ATTEMPTS {
-            let Some(complaint) = self.send_file(cooperative, truth, answer)? else { return Ok(()) };
-            if complaint.contains(AS_STATED) {
+            let Err(complaint) = self.send_file(cooperative, self.exported_through.unwrap_or(truth))? else {
+                return Ok(());
+            };
+            if habit == Habit::Stale && complaint.contains(EXPORT_AGAIN) {
                 cooperative.record(What::Asked { firm: self.index, question: complaint.clone() });
-                answer = AS_STATED;
+                self.export(cooperative)?;
             }
             error = complaint;
         }
         cooperative.record(What::Blocked { firm: self.index, error });
-        // The promise is broken. Leaving out the likely cause lets the history test the others.
-        let truth = self.export(cooperative, |item| !item.was_raised)?;
-        self.send_file(cooperative, truth, answer).map(drop)
+        Ok(())
     }
 
     /// Fetches the firm's statement into the copy of its folder, and gives its lines.
@@ -205,10 +205,10 @@ impl Firm {
         Ok(())
     }
 
-    fn export(&mut self, cooperative: &Cooperative, keep: impl Fn(&Item) -> bool) -> anyhow::Result<u32> {
+    fn export(&mut self, cooperative: &Cooperative) -> anyhow::Result<u32> {
         let mut csv = String::from("side,counterparty,number,amount,issued\n");
         let mut rows = Vec::new();
-        for (&invoice, item) in self.accounts.iter().filter(|(_, item)| item.open_cents > 0 && keep(item)) {
+        for (&invoice, item) in self.accounts.iter().filter(|(_, item)| item.open_cents > 0) {
             let (side, other) = if invoice.debtor == self.index {
                 ("payable", invoice.creditor)
             } else {
@@ -218,32 +218,41 @@ impl Firm {
             writeln!(csv, "{side},{},{},{amount},{}", id(other), invoice.number, item.issued)?;
             rows.push((invoice, item.open_cents));
         }
-        fs::write(cooperative.dir.join(self.file()), csv)?;
+        let path = cooperative.dir.join(self.file());
+        fs::write(&path, csv)?;
+        File::options().write(true).open(path)?.set_modified(cooperative.clock.now().into())?;
         cooperative.record(What::Exported { firm: self.index, booked_through: self.booked_through, rows });
         self.exported_through = Some(self.booked_through);
         Ok(self.booked_through)
     }
 
-    /// Sends the last export once, and gives the complaint if it was not saved whole.
+    /// Sends the last export once, and gives the invoices that were held back, or the complaint.
     fn send_file(
         &self,
         cooperative: &Cooperative,
         said: u32,
-        answer: &str,
-    ) -> anyhow::Result<Option<String>> {
+    ) -> anyhow::Result<Result<Vec<Invoice>, String>> {
         let at = cooperative.clock.now();
-        let words =
-            format!("firm send --dir {} {} --booked-through {said} {answer}", self.folder(), self.file());
+        let words = format!("firm send --dir {} {} --booked-through {said}", self.folder(), self.file());
         let (printed, complaint) = cooperative.try_call(&words)?;
         if let Some(complaint) = complaint {
-            return Ok(Some(complaint));
+            return Ok(Err(complaint));
         }
         let run = from_value(printed["saved"]["run"].clone())?;
         let servers = from_value(printed["saved"]["servers"].clone())?;
-        cooperative.record_at(at, What::Saved { firm: self.index, said_booked_through: said, run, servers });
+        let held_back: Option<Vec<_>> =
+            rows(&printed["held_back"]).map(|it| self.invoice(&it["invoice"])).collect();
+        let held_back = held_back.context("an invoice that is not ours is held back")?;
+        let saved = What::Saved {
+            firm: self.index,
+            said_booked_through: said,
+            run,
+            servers,
+            held_back: held_back.clone(),
+        };
+        cooperative.record_at(at, saved);
         self.copy_folder(cooperative)?;
-        let held_back = &printed["held_back"];
-        Ok(rows(held_back).next().map(|_| format!("held back until sent {AS_STATED}: {held_back}")))
+        Ok(Ok(held_back))
     }
 
     fn statement(&self, cooperative: &Cooperative, folder: &str, run: u32) -> anyhow::Result<Statement> {
@@ -268,8 +277,11 @@ impl Firm {
 
     fn invoice(&self, row: &Value) -> Option<Invoice> {
         let other = row["counterparty"].as_str()?.get(2..)?.parse::<usize>().ok()?.checked_sub(FIRST_ID)?;
-        let (debtor, creditor) =
-            if row["side"] == "payable" { (self.index, other) } else { (other, self.index) };
+        let (debtor, creditor) = if row["side"].as_str()?.eq_ignore_ascii_case("payable") {
+            (self.index, other)
+        } else {
+            (other, self.index)
+        };
         Some(Invoice { debtor, creditor, number: row["number"].as_str()?.parse().ok()? })
     }
 

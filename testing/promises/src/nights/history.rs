@@ -87,7 +87,7 @@ pub struct Event {
 #[expect(missing_docs, reason = "each variant explains its fields")]
 pub enum What {
     /// The charter's terms. There is a cutoff every 24 hours.
-    Founded { first_cutoff: Timestamp, expiry_runs: u32 },
+    Founded { first_cutoff: Timestamp, expiry_runs: u32, retention_runs: u32 },
     /// A firm chose that its invoices take part for so many days after it last sent them.
     Chose { firm: FirmIndex, stands_days: u32 },
     /// Both firms entered a change in their accounts.
@@ -96,8 +96,8 @@ pub enum What {
     Booked { firm: FirmIndex, through: u32, payments: Vec<(Invoice, i64)> },
     /// A firm wrote these outstanding amounts to the file that it sends from now on.
     Exported { firm: FirmIndex, booked_through: u32, rows: Vec<(Invoice, i64)> },
-    /// `firm send` succeeded, with receipts for a run from these servers.
-    Saved { firm: FirmIndex, said_booked_through: u32, run: u32, servers: Vec<u8> },
+    /// `firm send` succeeded, with receipts for a run from these servers, and named the invoices that it held back.
+    Saved { firm: FirmIndex, said_booked_through: u32, run: u32, servers: Vec<u8>, held_back: Vec<Invoice> },
     /// `firm send` refused or held back something, and the firm looked at its accounts again.
     Asked { firm: FirmIndex, question: String },
     /// `firm send` kept failing although the firm told the truth.

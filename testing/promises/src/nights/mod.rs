@@ -69,7 +69,11 @@ pub fn play(gridlock: &Path, dir: &Path, plan: &Plan) -> anyhow::Result<Verdict>
     let first_day = Timestamp::now().to_zoned(TimeZone::UTC).date().tomorrow()?.tomorrow()?;
     let first_cutoff = first_day.at(CUTOFF_HOUR, 0, 0, 0).to_zoned(TimeZone::UTC)?.timestamp();
     cooperative.clock.advance_to(first_cutoff - MORNING - SignedDuration::from_hours(1))?;
-    cooperative.record(What::Founded { first_cutoff, expiry_runs: plan.expiry_runs });
+    cooperative.record(What::Founded {
+        first_cutoff,
+        expiry_runs: plan.expiry_runs,
+        retention_runs: plan.retention_runs,
+    });
     let firms = enrol(&cooperative, plan)?;
     let mut world = World {
         cooperative: &cooperative,

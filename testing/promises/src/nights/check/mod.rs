@@ -1,6 +1,7 @@
 //! Judges a long history. The truth is computed from the trade and the setoffs alone: what is outstanding of an
 //! invoice is the sum of its changes, less every setoff so far.
 
+mod grounds;
 #[cfg(test)]
 mod tests;
 
@@ -16,6 +17,9 @@ use super::history::{Change, Event, FirmIndex, Invoice, Line, Statement, What, c
 use crate::check::floor::Accounts;
 use crate::check::{Promise, Verdict};
 
+/// An export counts for so many days from its date, unless the firm chooses fewer.
+const OFFER_DAYS: u32 = 30;
+
 type Amounts = BTreeMap<Invoice, i64>;
 
 /// A book as it should be understood.
@@ -25,9 +29,13 @@ struct Book {
     traded: Amounts,
     booked_through: u32,
     said_booked_through: u32,
+    /// Those that its firm was told of.
+    held_back: Vec<Invoice>,
+    /// When the file was written.
+    written: Timestamp,
     /// The run whose cutoff came first after the sending.
     first_run: u32,
-    /// The last run of its last day, if the firm chose one.
+    /// The last run of its last day.
     last_run: Option<u32>,
 }
 
@@ -35,9 +43,13 @@ struct Book {
 struct Checker {
     first_cutoff: Timestamp,
     expiry_runs: u32,
+    retention_runs: u32,
     traded: Amounts,
     changes: BTreeMap<Invoice, Vec<(u32, Change, i64)>>,
     set_off: Amounts,
+    /// Each invoice's setoffs, by run.
+    setoffs: BTreeMap<Invoice, BTreeMap<u32, i64>>,
+    published: u32,
     booked: BTreeMap<(FirmIndex, Invoice), i64>,
     stands_days: BTreeMap<FirmIndex, u32>,
     exports: BTreeMap<FirmIndex, Book>,
@@ -50,10 +62,12 @@ struct Checker {
 
 /// Checks a long history. It fails only if this is not a history at all.
 pub fn check(events: &[Event]) -> anyhow::Result<Verdict> {
-    let Some(&What::Founded { first_cutoff, expiry_runs }) = events.first().map(|event| &event.what) else {
+    let Some(&What::Founded { first_cutoff, expiry_runs, retention_runs }) =
+        events.first().map(|event| &event.what)
+    else {
         bail!("the history does not begin with a founding");
     };
-    let mut checker = Checker { first_cutoff, expiry_runs, ..Checker::default() };
+    let mut checker = Checker { first_cutoff, expiry_runs, retention_runs, ..Checker::default() };
     events.iter().for_each(|event| checker.take(event));
     checker.verdict.violations.sort_by_key(|violation| violation.promise);
     Ok(checker.verdict)
@@ -73,10 +87,12 @@ impl Checker {
             What::Booked { firm, through, ref payments } => self.booked(firm, through, payments),
             What::Exported { firm, booked_through, ref rows } => {
                 let traded = rows.iter().map(|&(invoice, _)| (invoice, amount(&self.traded, invoice)));
-                self.exports
-                    .insert(firm, Book { traded: traded.collect(), booked_through, ..Book::default() });
+                self.exports.insert(
+                    firm,
+                    Book { traded: traded.collect(), booked_through, written: at, ..Book::default() },
+                );
             }
-            What::Saved { firm, said_booked_through, run, ref servers } => {
+            What::Saved { firm, said_booked_through, run, ref servers, ref held_back } => {
                 self.verdict.saved += 1;
                 self.verdict.require(BTreeSet::from_iter(servers).len() >= 5, Promise::FiveReceipts, || {
                     format!("firm {firm}'s book of {at} has receipts from {servers:?}")
@@ -85,10 +101,12 @@ impl Checker {
                     format!("firm {firm}'s book, sent at {at}, is for run {run} and not {open_run}")
                 });
                 let export = self.exports.get(&firm).cloned().unwrap_or_default();
-                let is_evening = self.date_of(open_run) > at.to_zoned(TimeZone::UTC).date();
-                let last_run =
-                    self.stands_days.get(&firm).map(|days| open_run - u32::from(is_evening) + days);
-                let book = Book { said_booked_through, first_run: open_run, last_run, ..export };
+                let age = (self.date_of(open_run) - export.written.to_zoned(TimeZone::UTC).date()).get_days();
+                let days = self.stands_days.get(&firm).copied().unwrap_or(OFFER_DAYS);
+                let last_run = Some((open_run + days).saturating_sub(age as u32));
+                let held_back = held_back.clone();
+                let book = Book { said_booked_through, held_back, first_run: open_run, last_run, ..export };
+                self.check_grounds(firm, &book);
                 self.books.entry(firm).or_default().push(book);
             }
             What::Blocked { firm, ref error } => {
@@ -220,6 +238,9 @@ impl Checker {
             });
             if firm == invoice.debtor {
                 *self.set_off.entry(invoice).or_default() += line.setoff_cents;
+                if line.setoff_cents > 0 {
+                    self.setoffs.entry(invoice).or_default().insert(run, line.setoff_cents);
+                }
                 cleared += line.setoff_cents.max(0) as u128;
                 let cents = theirs.map_or(0, |_| line.open_cents.max(0) as u64);
                 matched.push(Row::new(invoice.debtor as u32, invoice.creditor as u32, cents));
@@ -231,6 +252,7 @@ impl Checker {
         self.verdict.require(cleared >= optimum - optimum / 10_000, Promise::Largest, || {
             format!("run {run} cleared {cleared} of {optimum}")
         });
+        self.published = run;
         self.verdict.runs += 1;
         self.verdict.cleared_cents += cleared;
         self.verdict.optimum_cents += optimum;
@@ -268,9 +290,12 @@ impl Checker {
             let outstanding = (traded - amount(&self.set_off, invoice)).max(0);
             let stated: i64 =
                 lines.iter().filter(|line| line.invoice == invoice).map(|line| line.open_cents).sum();
-            self.require(stated == outstanding, Promise::TrueStatement, (firm, invoice), || {
-                format!("run {run} says that {stated} is outstanding, and {outstanding} is ({sent})")
-            });
+            self.require(
+                self.allowed(book, invoice, outstanding).contains(&stated),
+                Promise::TrueStatement,
+                (firm, invoice),
+                || format!("run {run} says that {stated} is outstanding, and {outstanding} is ({sent})"),
+            );
         }
         self.verdict.require(net_cents == 0, Promise::Balanced, || {
             format!("run {run} moves firm {firm}'s net position by {net_cents}")

@@ -35,7 +35,11 @@ fn night(run: u32, issued: &[(Invoice, i64)], lines: &[(Invoice, i64, i64)]) -> 
         let rows = lines.iter().map(|&(invoice, outstanding, _)| (invoice, outstanding)).collect();
         let servers = vec![1, 2, 3, 4, 5];
         events.push(at(run, -9, What::Exported { firm, booked_through: run - 1, rows }));
-        events.push(at(run, -9, What::Saved { firm, said_booked_through: run - 1, run, servers }));
+        events.push(at(
+            run,
+            -9,
+            What::Saved { firm, said_booked_through: run - 1, run, servers, held_back: Vec::new() },
+        ));
     }
     let next_cutoff = Some(cutoff(first_cutoff(), run));
     events.push(at(run, -1, What::Calendar { server: 1, open_run: run, next_cutoff }));
@@ -51,7 +55,8 @@ fn night(run: u32, issued: &[(Invoice, i64)], lines: &[(Invoice, i64, i64)]) -> 
 }
 
 fn history(first_night: &[(Invoice, i64, i64)], second_night: &[(Invoice, i64, i64)]) -> Vec<Event> {
-    let founded = at(1, -10, What::Founded { first_cutoff: first_cutoff(), expiry_runs: 3 });
+    let founded =
+        at(1, -10, What::Founded { first_cutoff: first_cutoff(), expiry_runs: 3, retention_runs: 35 });
     let first = night(1, &[(LARGE, 1000), (SMALL, 600)], first_night);
     [vec![founded], first, night(2, &[(LATER, 1000)], second_night)].concat()
 }
@@ -100,8 +105,10 @@ fn a_setoff_after_the_days_for_which_a_book_was_to_stand() {
     for (stands_days, is_broken) in [(0, true), (1, false)] {
         let mut events = history(&FIRST, &SECOND);
         events.insert(1, at(1, -10, What::Chose { firm: 0, stands_days }));
-        // The second book is sent on the evening before its run.
-        for event in events.iter_mut().filter(|event| matches!(event.what, What::Saved { run: 2, .. })) {
+        // The second book is written and sent on the evening before its run.
+        for event in events.iter_mut().filter(|event| {
+            matches!(event.what, What::Saved { run: 2, .. } | What::Exported { booked_through: 1, .. })
+        }) {
             event.at = cutoff(first_cutoff(), 1) + SignedDuration::from_hours(2);
         }
         assert_eq!(broken(&events).contains(&Promise::LastDay), is_broken);
@@ -121,6 +128,22 @@ fn a_notice_that_differs_from_the_other_firms_statement() {
 #[test]
 fn a_setoff_is_taken_off_twice() {
     assert_eq!(broken(&history(&FIRST, &[(LARGE, 0, 0), (LATER, 1000, 0)])), [Promise::TrueStatement]);
+}
+
+#[test]
+fn an_invoice_is_held_back_without_a_word_or_without_a_ground() {
+    for (is_told, said, promises) in
+        [(false, 0, &[Promise::TrueStatement][..]), (true, 1, &[Promise::NeverBlocked]), (true, 0, &[])]
+    {
+        let mut events = history(&FIRST, &[(LARGE, 0, 0), (LATER, 1000, 0)]);
+        for event in &mut events {
+            if let What::Saved { run: 2, said_booked_through, held_back, .. } = &mut event.what {
+                *said_booked_through = said;
+                held_back.extend(is_told.then_some(LARGE));
+            }
+        }
+        assert_eq!(broken(&events), promises);
+    }
 }
 
 #[test]
@@ -181,7 +204,7 @@ fn a_book_sent_after_the_cutoff_is_in_the_run() {
 #[test]
 fn a_book_outlives_its_expiry() {
     let mut events = history(&FIRST, &SECOND);
-    events[0].what = What::Founded { first_cutoff: first_cutoff(), expiry_runs: 0 };
+    events[0].what = What::Founded { first_cutoff: first_cutoff(), expiry_runs: 0, retention_runs: 35 };
     assert!(broken(&events).contains(&Promise::RightBook));
 }
 
