@@ -6,7 +6,7 @@ string, and one whose 5,000 sheets named one part. `watch` hung without a word, 
 **Cause.** The libraries for PDF and XLSX bound nothing, and the importer bounded only the compressed size. Reading the rest showed more of the kind: a font's name is copied for each style, a heading for each row below it,
 and an e-invoice's work grew with the square of its tax ids, and with the length of a namespace.
 
-**Fix.** `bookkeeping/src/bounds.rs` has the bounds, and [the guide](../docs/bookkeeper.md#what-it-reads) states them. A file beyond one gets the error `too_big`.
+**Fix.** `bookkeeping/src/bounds.rs` has the bounds, and [the guide](../docs/what-it-reads.md) states them. A file beyond one gets the error `too_big`.
 
 - A PDF is no longer opened as a document. Its objects are found by a scan, and only streams of objects and the attachment are unpacked, with a limit. Every byte that is read counts against a budget. The scan also sees
   objects that an update replaced, so a file with two different invoices is refused. The file's own tables [must agree](bug-a-pdf-is-read-otherwise-than-it-is-shown.md).

@@ -6,7 +6,7 @@ import os
 import re
 from collections import Counter, defaultdict
 
-GUIDE = os.path.join(os.path.dirname(os.path.abspath(__file__)), "../../docs/bookkeeper.md")
+GUIDE = os.path.join(os.path.dirname(os.path.abspath(__file__)), "../../docs/firm-commands.md")
 
 
 class Ended(Exception):

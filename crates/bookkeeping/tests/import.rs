@@ -298,7 +298,7 @@ proptest! {
 
 #[test]
 fn the_guides_sample() {
-    let guide = include_str!("../../../docs/bookkeeper.md");
+    let guide = include_str!("../../../docs/what-it-reads.md");
     let import = read(guide.split("```csv").nth(1).unwrap().split("```").next().unwrap());
     assert_eq!((import.items.len(), findings(&import)), (2, String::new()));
 }

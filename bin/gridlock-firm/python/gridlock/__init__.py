@@ -18,8 +18,8 @@ __all__ = ["Error", "Firm", "verify_notice"]
 
 _COLUMNS = ["side", "counterparty", "number", "amount", "name", "issued", "due"]
 _WARNINGS = {
-    "has_newer_book": "the servers hold a newer book than this folder",
-    "replaced_newer_book": "a newer book than this folder's was replaced",
+    "refunds": "more was settled with some firms than was owed",
+    "is_a_fresh_start": "the last book was under an earlier key or unreadable, so only its restrictions were kept",
     "dropped_unsaved_changes": "changes that were not saved were dropped, and must be repeated",
     "unreadable_runs": "a thief's book has made some statements unreadable",
     "held_back": "some invoices were held back",
@@ -92,10 +92,8 @@ class Firm:
 
         Each invoice is a dict with `side` ("payable" or "receivable"), `counterparty`, `number` and `amount_cents`, and
         perhaps `name`, `issued` and `due`. `booked_through` is the last run whose setoffs those amounts show, or 0 for none.
-        If this replaces a book that was saved from another folder, the result says how they differ, in `replaced_newer_book`.
-        It raises `newer_book` rather than bring back what that book withdrew or changed, and `may_undo` if it cannot tell.
-        After that, `as_stated=True` confirms that these invoices are up to date.
-        It also confirms the doubts that the last sending has named, in `held_back` or in its error, and no others.
+        They replace all earlier ones, from whichever folder, and count for 30 days. A negative amount is a credit.
+        The result names those that are `held_back`, and any `refunds`.
         """
         with tempfile.TemporaryDirectory(dir=self.folder if self.folder.is_dir() else None) as scratch:
             path = Path(scratch, "invoices.csv")
@@ -106,7 +104,7 @@ class Firm:
             return self.run("send", path, booked_through=booked_through, **options)
 
     def status(self):
-        """The next cutoff, whether a book is saved, whether it is newer than this folder's (`has_newer_book`), and the runs that have a statement."""
+        """The next cutoff, whether a book is saved, any `refunds`, and the runs that have a statement."""
         return self.run("status")
 
     def statements(self, after=0):

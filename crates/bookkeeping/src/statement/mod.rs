@@ -46,7 +46,7 @@ impl Heading {
     }
 }
 
-/// A statement whose sums have been checked. It serialises as the JSON that `docs/bookkeeper.md` describes.
+/// A statement whose sums have been checked. It serialises as the JSON that `docs/firm-commands.md` describes.
 #[derive(Serialize)]
 pub struct Statement {
     version: u32,
