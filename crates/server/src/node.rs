@@ -4,11 +4,13 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, select_all};
+use gridlock_book::FirmTag;
 use gridlock_platform::network::Transport;
-use gridlock_protocol::{Charter, SecretKey, ServerId, encode};
+use gridlock_protocol::{Charter, Invalid, PublicKey, Refusal, SecretKey, ServerId, encode};
 
 use crate::amendments::Amendments;
 use crate::books::Books;
+use crate::circuits::Circuits;
 use crate::rate_limit::RateLimits;
 use crate::replica::Replica;
 use crate::store::{Store, StoreError};
@@ -69,6 +71,19 @@ impl Core {
     /// The charter as the replicated state has amended it. The two match while the state's lock is held.
     pub fn enacted(&self) -> Arc<Charter> {
         self.replica.charter.read().clone()
+    }
+
+    /// Has `verify` check a signature against a firm's key, and gives that key's generation. A stranger gets the same
+    /// refusal after the same work, whether or not the firm is enrolled.
+    pub fn authenticate(
+        &self,
+        firm: FirmTag,
+        verify: impl FnOnce(&PublicKey) -> Result<(), Invalid>,
+    ) -> Result<u32, Refusal> {
+        let enrolled =
+            self.replica.state.read().firm(firm).ok().map(|firm| (firm.member.key, firm.generation));
+        let is_signed = verify(&enrolled.map_or(self.charter.operator(self.me).key, |(key, _)| key)).is_ok();
+        enrolled.filter(|_| is_signed).map(|(_, generation)| generation).ok_or(Refusal::UnknownFirm)
     }
 
     /// Whether the state has replaced an operator whom this process still takes for a peer.
@@ -143,6 +158,8 @@ pub struct Node {
     pub books: Arc<Books>,
     /// The certificates of the charter's amendments.
     pub amendments: Arc<Amendments>,
+    /// Which peers it can compute with.
+    pub circuits: Arc<Circuits>,
     log_store: Arc<dyn Store>,
     book_store: Arc<dyn Store>,
 }
@@ -180,7 +197,9 @@ impl Node {
         let rate_limits = RateLimits::new(platform.clone());
         let core = Arc::new(Core { charter, me, key, platform, peers, replica, log, halt, rate_limits });
         let books = Books::open(core.clone(), book_store.clone());
-        Ok(Self { amendments: Arc::new(Amendments::new(core.clone())), core, books, log_store, book_store })
+        let amendments = Arc::new(Amendments::new(core.clone()));
+        let circuits = Arc::new(Circuits::new(core.peers.clone(), core.platform.clone()));
+        Ok(Self { amendments, circuits, core, books, log_store, book_store })
     }
 
     /// Runs the server until it cannot go on.
@@ -227,6 +246,7 @@ impl Node {
             Some(Query::Books { .. }) if self.core.has_a_former_peer() => Vec::new(),
             Some(Query::Books { keys, contents }) => self.books.copies_for(from, &keys, contents),
             Some(Query::Amendments { known, newest }) => self.amendments.answer(known, newest.as_deref()),
+            Some(Query::Circuit) => Circuits::answer(),
             None => Vec::new(),
         }
     }

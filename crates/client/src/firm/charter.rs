@@ -1,12 +1,18 @@
 //! The firm's copy of the charter, which follows the amendments while it is recent enough to be trusted.
 
 use gridlock_protocol::{Amendment, Charter, Invalid};
+use jiff::Timestamp;
 
 use super::Firm;
 use crate::Error;
 
 /// The time of the last confirmation is written at most this often.
 const DAY_S: u64 = 86_400;
+
+/// When a copy that has just come from the operators was last known to be in force. Copying it does not renew that.
+pub(super) fn confirmed_at_s(copy: &Charter, now: Timestamp) -> Result<u64, Error> {
+    copy.confirmed_at_s(now.as_second().unsigned_abs()).map_err(|_| Error::CharterTooOld)
+}
 
 impl Firm {
     /// Takes a copy of the charter that the firm has just had from the operators, as it did when it joined. Open
@@ -18,8 +24,9 @@ impl Firm {
         if fresh.amendments() < self.charter().amendments() {
             return Err(Error::OlderCharter);
         }
+        let confirmed_at_s = confirmed_at_s(fresh, self.client.now())?;
         self.directory.write_charter(fresh)?;
-        self.directory.write_confirmed_at_s(self.now().ms / 1000)
+        self.directory.write_confirmed_at_s(confirmed_at_s)
     }
 
     /// Fails if so many of the charter's operators may have been replaced that they could pose as the cooperative.
@@ -33,6 +40,7 @@ impl Firm {
     pub(super) fn note_charter_in_force(&self) -> Result<(), Error> {
         self.store_charter()?;
         if self.unconfirmed_for_s()?.is_none_or(|age_s| age_s > DAY_S) {
+            self.directory.write_charter(&self.directory.charter()?.in_force_at(self.client.now()))?;
             self.directory.write_confirmed_at_s(self.now().ms / 1000)?;
         }
         Ok(())

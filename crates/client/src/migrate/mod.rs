@@ -158,10 +158,10 @@ impl State {
             add_row(&mut sheet, row, accounts_for, may_lack_marks, now.day);
         }
         if let Some(basis) = sheet.rows.values().filter_map(|row| Some(row.exported?.basis)).max() {
-            let day = last_listed.unwrap_or_default();
+            let date = Moment { ms: sheet.newest_ms, day: last_listed.unwrap_or_default() };
             sheet.booked = basis;
             sheet.exports =
-                vec![ExportFile { id: EXPORT_ID, day, basis, latest_basis: basis, sides: [true; 2] }];
+                vec![ExportFile { id: EXPORT_ID, date, basis, latest_basis: basis, sides: [true; 2] }];
         }
         add_marks(&mut sheet, amended, remembered, now.day);
         sheet
@@ -214,7 +214,7 @@ fn add_marks(sheet: &mut Sheet, amended: BTreeSet<Scope>, remembered: Remembered
         mark(scope, &|row| row.pay_day = Some(day));
     }
     for scope in numbers {
-        mark(scope, &|row| row.einvoice = Some(EInvoice::closed()));
+        mark(scope, &|row| row.einvoice = Some(EInvoice { is_only_named: true, ..EInvoice::closed() }));
     }
     for scope in withdrawn {
         mark(scope, &|row| row.is_withdrawn = true);

@@ -1,17 +1,18 @@
 //! E-invoices. They show no setoff and no payment, so their amounts only fall, and one whose file has gone counts as paid.
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeSet, HashSet};
 
 use gridlock_book::{Day, FirmTag, normalise_firm_id};
 
 use super::{
-    Credit, CreditSource, EInvoice, Extent, Facts, Files, Key, Note, NoteKind, Row, Sender, Sheet,
-    sheet::parse_day,
+    Credit, CreditSource, EInvoice, Extent, Facts, Files, Key, Note, NoteKind, OFFER_DAYS, Row, Sender,
+    Sheet, sheet::parse_day,
 };
 
 pub(super) fn read(sheet: &mut Sheet, files: &Files, left_the_ledger: &HashSet<Key>, facts: &Facts) {
     let today = files.given.day;
     let is_whole = files.extent != Extent::Addition;
+    let credited = sheet.credits_by_number(|_, source| matches!(source, CreditSource::Note { .. }));
     let mut present = HashSet::new();
     for invoice in &files.einvoices {
         let key = Key::of(invoice);
@@ -30,6 +31,13 @@ pub(super) fn read(sheet: &mut Sheet, files: &Files, left_the_ledger: &HashSet<K
             };
         }
         einvoice.cents = einvoice.cents.min(invoice.amount_cents);
+        einvoice.is_only_named = false;
+        // It may have been paid and forgotten, so it takes up no credit that came meanwhile.
+        let has_run_out =
+            parse_day(&invoice.issued).is_none_or(|issued| issued.0.saturating_add(OFFER_DAYS) < today.0);
+        if is_new && has_run_out && files.sender == Sender::Watch && credited.contains_key(&key) {
+            einvoice.cents = 0;
+        }
         row.seen = row.seen.max(today);
         present.insert(key);
         if row.exported.is_some_and(|it| it.cents > 0) {
@@ -51,9 +59,17 @@ pub(super) fn read(sheet: &mut Sheet, files: &Files, left_the_ledger: &HashSet<K
             *is_in_files = false;
         }
     }
-    let mut closing = Vec::from_iter(files.closed.iter().chain(left_the_ledger).copied());
+    // What has gone was paid before the credit notes that come with these files, for all that is known.
+    let has_only_exports = present.is_empty() && !sheet.exports.is_empty();
+    let gone =
+        note_those_gone(sheet, |key| is_whole && !present.contains(key), left_the_ledger, has_only_exports);
+    let mut closing = Vec::from_iter(files.closed.iter().chain(left_the_ledger).chain(&gone).copied());
+    closing.retain(|key| sheet.rows.get(key).is_some_and(|row| !row.einvoice.is_some_and(EInvoice::is_out)));
+    close(sheet, &closing, facts);
+
     let corrections = files.notes.iter().filter(|note| matches!(note.kind, NoteKind::Correction(_)));
     let corrections = HashSet::from_iter(corrections.map(|note| note.key));
+    let mut closing = Vec::new();
     for note in &files.notes {
         closing.extend(read_note(sheet, note, &corrections, today));
         for partner in other_ids(sheet, note) {
@@ -61,23 +77,34 @@ pub(super) fn read(sheet: &mut Sheet, files: &Files, left_the_ledger: &HashSet<K
             closing.extend(read_note(sheet, &note, &corrections, today));
         }
     }
-    let exported = sheet.rows.iter().filter(|(_, row)| row.exported.is_some());
-    let accounts_in_the_ledger: HashSet<Key> = exported.map(|(key, _)| key.account()).collect();
-    for (&key, row) in &mut sheet.rows {
-        let Some(einvoice) = &mut row.einvoice else { continue };
-        let has_gone = is_whole && !present.contains(&key);
-        einvoice.was_exported |= row.exported.is_some() || left_the_ledger.contains(&key);
-        einvoice.was_exported |= has_gone && accounts_in_the_ledger.contains(&key.account());
-        if has_gone || einvoice.is_out() {
-            closing.push(key);
-        }
-        row.invoice.take_if(|_| has_gone && row.exported.is_none());
-    }
-    let credits = sheet.credits_by_number(|_, source| matches!(source, CreditSource::Note { .. }));
-    closing.iter().for_each(|key| close(sheet, key, &credits, facts));
-    for key in files.closed.iter().filter(|key| !present.contains(key)) {
+    // The amount of one that was closed unseen may be known by now.
+    let out = sheet.rows.iter().filter(|(_, row)| row.einvoice.is_some_and(EInvoice::is_out));
+    closing.extend(out.map(|(&key, _)| key));
+    close(sheet, &closing, facts);
+    for key in gone.iter().chain(&files.closed).filter(|key| !present.contains(key)) {
         sheet.rows.entry(*key).and_modify(|row| _ = row.invoice.take_if(|_| row.exported.is_none()));
     }
+}
+
+/// Gives the e-invoices whose files have gone, and notes for which the ledger speaks from now on.
+fn note_those_gone(
+    sheet: &mut Sheet,
+    has_gone: impl Fn(&Key) -> bool,
+    left_the_ledger: &HashSet<Key>,
+    has_only_exports: bool,
+) -> Vec<Key> {
+    let exported = sheet.rows.iter().filter(|(_, row)| row.exported.is_some());
+    let accounts_in_the_ledger: HashSet<Key> = exported.map(|(key, _)| key.account()).collect();
+    let mut gone = Vec::new();
+    for (key, row) in &mut sheet.rows {
+        let Some(einvoice) = &mut row.einvoice else { continue };
+        einvoice.was_exported |= row.exported.is_some() || left_the_ledger.contains(key);
+        if has_gone(key) {
+            einvoice.was_exported |= has_only_exports || accounts_in_the_ledger.contains(&key.account());
+            gone.push(*key);
+        }
+    }
+    gone
 }
 
 /// A firm may have several ids. So a note under one that has no invoice also counts for each firm with its name, or
@@ -107,7 +134,9 @@ fn other_ids(sheet: &Sheet, note: &Note) -> BTreeSet<FirmTag> {
 /// Gives the e-invoices that it closes.
 fn read_note(sheet: &mut Sheet, note: &Note, corrections: &HashSet<Key>, today: Day) -> Vec<Key> {
     let named = |own: Key| note.names.iter().map(move |&number| Key { number, ..own });
-    let is_known = |own| named(own).any(|key| sheet.rows.contains_key(&key) || corrections.contains(&key));
+    let was_seen = |row: &Row| row.exported.is_some() || !row.einvoice.is_some_and(|it| it.is_only_named);
+    let is_known =
+        |own| named(own).any(|key| sheet.rows.get(&key).is_some_and(was_seen) || corrections.contains(&key));
     // A buyer who writes a note may well appear in it as the seller. Only what it names can tell.
     let swapped = note.key.on_the_other_side();
     let (sides, is_astray) = match (is_known(note.key), is_known(swapped)) {
@@ -117,8 +146,7 @@ fn read_note(sheet: &mut Sheet, note: &Note, corrections: &HashSet<Key>, today: 
     };
     let mut closing = Vec::new();
     if let NoteKind::Credit(_) = note.kind {
-        let is_a_guess = |it: &Credit| matches!(it.source, CreditSource::Note { is_swapped: true, .. });
-        if sheet.credits.get(&swapped).is_some_and(is_a_guess) {
+        if sheet.credits.get(&swapped).is_some_and(Credit::is_a_guess) {
             sheet.credits.remove(&swapped);
         }
     }
@@ -134,9 +162,13 @@ fn read_note(sheet: &mut Sheet, note: &Note, corrections: &HashSet<Key>, today: 
                 let source = CreditSource::Note {
                     seen: today,
                     is_in_files: true,
-                    is_swapped: is_astray && own == swapped,
+                    is_a_guess: is_astray && own == swapped,
                 };
-                let cents = sheet.credits.get(&own).map_or(cents, |old| old.cents.max(cents));
+                let cents = sheet
+                    .credits
+                    .get(&own)
+                    .filter(|old| !old.is_a_guess())
+                    .map_or(cents, |old| old.cents.max(cents));
                 sheet.credits.insert(own, Credit { number, cents, source });
                 sheet.rows.entry(Key { number, ..own }).and_modify(|row| row.seen = row.seen.max(today));
             }
@@ -147,7 +179,7 @@ fn read_note(sheet: &mut Sheet, note: &Note, corrections: &HashSet<Key>, today: 
                     closing.extend(earlier.map(|(&key, _)| key));
                 }
                 for key in named(own).chain([own]) {
-                    mark(sheet, key, today);
+                    mark(sheet, key, today).is_only_named &= key != own;
                     closing.push(key);
                 }
             }
@@ -167,15 +199,18 @@ fn read_note(sheet: &mut Sheet, note: &Note, corrections: &HashSet<Key>, today: 
 fn mark(sheet: &mut Sheet, key: Key, today: Day) -> &mut EInvoice {
     let row = sheet.row(key);
     row.seen = row.seen.max(today);
-    row.einvoice.get_or_insert_with(EInvoice::closed)
+    row.einvoice.get_or_insert(EInvoice { is_only_named: true, ..EInvoice::closed() })
 }
 
 /// What is left counts as paid. So a later setoff or credit takes the line below zero.
-fn close(sheet: &mut Sheet, key: &Key, credits: &BTreeMap<Key, u64>, facts: &Facts) {
-    let Some(einvoice) = sheet.rows.get_mut(key).and_then(|row| row.einvoice.as_mut()) else { return };
-    let set_off = einvoice.set_off_cents.saturating_add(facts.cents_after(einvoice.basis, key));
-    einvoice.cents = einvoice.cents.min(set_off.saturating_add(credits.get(key).copied().unwrap_or(0)));
-    einvoice.is_closed = true;
+fn close(sheet: &mut Sheet, keys: &[Key], facts: &Facts) {
+    let credits = sheet.credits_by_number(|_, source| matches!(source, CreditSource::Note { .. }));
+    for key in keys {
+        let Some(einvoice) = sheet.rows.get_mut(key).and_then(|row| row.einvoice.as_mut()) else { continue };
+        let set_off = einvoice.set_off_cents.saturating_add(facts.cents_after(einvoice.basis, key));
+        einvoice.cents = einvoice.cents.min(set_off.saturating_add(credits.get(key).copied().unwrap_or(0)));
+        einvoice.is_closed = true;
+    }
 }
 
 /// Takes each new setoff into the sheet, so that a later folder needs no old statement.
