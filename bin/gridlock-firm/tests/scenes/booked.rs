@@ -139,6 +139,17 @@ fn watch_does_not_take_a_payment_of_just_the_setoff_for_its_booking() {
     assert!(a.offered("1") <= 400);
 }
 
+/// Nobody books the 300, and each firm pays just as much on account. The accounts are then those of a firm that has booked.
+#[test]
+#[should_panic(expected = "known bug: payments of just the setoffs pass for their booking")]
+fn watch_does_not_take_payments_of_just_the_setoffs_on_both_sides_for_their_booking() {
+    let a = Desk::new();
+    a.watch_export("1=1000 >2=800");
+    a.night("1=300 >2=300");
+    a.watch_export("1=700 >2=500");
+    assert!(a.offered("1") <= 400, "known bug: payments of just the setoffs pass for their booking");
+}
+
 #[test]
 fn watch_goes_on_from_what_a_person_has_said_is_booked() {
     let a = after_a_setoff(30);

@@ -254,6 +254,21 @@ fn a_thief_cannot_drop_a_credit_note() {
     }
 }
 
+#[test]
+fn a_later_releases_book_is_not_replaced() {
+    let a = Desk::new();
+    a.send("1=100 2=5");
+    alter_the_backup(&a, |backup| backup[1] += 1);
+    let newest = a.cooperative.newest_book("A").unwrap().id();
+    a.export("book.csv", "1=100 2=5 3=7");
+    for desk in [&a, &a.another("new")] {
+        for command in ["send", "send book.csv", "watch --once book.csv"] {
+            assert!(desk.text(command).contains("saved by a later release"), "{command}");
+        }
+    }
+    assert_eq!(a.cooperative.newest_book("A").unwrap().id(), newest);
+}
+
 /// The bill's pay day is with its row, or is a mark of its own. A new folder knows it, or else says that it cannot.
 #[test]
 fn a_backup_that_cannot_be_read_does_not_pass_for_empty() {
@@ -262,7 +277,7 @@ fn a_backup_that_cannot_be_read_does_not_pass_for_empty() {
         |backup| backup[2] = 0xff,
         |backup| backup.truncate(9),
         |backup| backup[8..40].fill(0xff),
-        |backup| backup.fill(0xff),
+        |backup| backup[2..].fill(0xff),
     ];
     for (alter, is_listed) in alterations.into_iter().flat_map(|it| [(it, true), (it, false)]) {
         let a = Desk::new();

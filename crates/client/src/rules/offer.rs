@@ -177,6 +177,8 @@ impl<'a> Reckoning<'a> {
         let by_einvoice = einvoice.map(|it| less_setoffs(it.cents, it.basis) - i128::from(it.set_off_cents));
         let by_einvoice = match unknown_run {
             Some(_) if by_ledger.is_some() => None,
+            // It may have been set off in full and have left the ledger, which then speaks for later setoffs.
+            Some(_) if self.has_a_ledger => Some(less_setoffs(0, self.bases[key.side as usize])),
             Some(_) => by_einvoice.map(|cents| cents.min(0)),
             None => by_einvoice,
         };
@@ -186,7 +188,9 @@ impl<'a> Reckoning<'a> {
         let basis = in_ledger.map(|(_, basis)| basis);
         let missing = match basis {
             Some(basis) => facts.missing_after(basis.min(self.bases[key.side as usize])),
-            None => unknown_run,
+            // The ledger's account may be short by the setoffs on numbers that have left it.
+            None => unknown_run
+                .or(facts.missing_after(self.bases[key.side as usize]).filter(|_| self.has_a_ledger)),
         };
         Line {
             key,

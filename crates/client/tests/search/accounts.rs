@@ -34,6 +34,8 @@ pub struct Accounts {
     /// The oracles': the balance before any setoff, and the credits in that.
     pub gross: i8,
     pub credited: i8,
+    /// The oracles': the numbers whose invoices that balance counts.
+    pub has_entered: [bool; LINES],
 }
 
 /// The accounts as they were written to files.
@@ -63,6 +65,7 @@ impl Accounts {
             Entry::Invoice(number, amount) => {
                 self.amounts[number] += amount;
                 self.beside[number] = amount;
+                self.has_entered[number] = true;
                 self.gross += amount;
             }
             Entry::Credit(number, amount) => {

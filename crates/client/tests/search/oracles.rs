@@ -37,6 +37,8 @@ pub struct Said {
     /// The balance before any setoff, and the credits in that.
     pub gross: i8,
     pub credited: i8,
+    /// Invoices from after that export, which were added or lay beside it.
+    pub since: Amounts,
     /// Of e-invoices: those that were shown, their credit notes, and those that have gone as paid or were corrected.
     pub invoices: Amounts,
     pub credits: Amounts,
@@ -127,9 +129,14 @@ impl Said {
             }
             self.credited = sum(self.credits);
             self.gross = sum(world.truth.billed) - self.credited;
-        } else if shown.serial > self.serial {
+            return;
+        }
+        if shown.serial > self.serial {
             let was_in_both = std::array::from_fn(|it| beside[it] > 0 && amounts[it] > 0);
-            *self = Self { serial: shown.serial, gross, credited, was_in_both, ..*self };
+            *self = Self { serial: shown.serial, gross, credited, was_in_both, since: [0; LINES], ..*self };
+        }
+        for number in (0..LINES).filter(|&it| world.scene.mixed_kinds && !shown.accounts.has_entered[it]) {
+            self.since[number] = self.since[number].max(beside[number]);
         }
     }
 }
@@ -170,7 +177,10 @@ impl World {
                     continue;
                 }
                 let said = ran[who].said;
-                ensure(sum(set_off) <= said.gross && !said.paid[number], Fault::SetOffTwice)?;
+                ensure(
+                    sum(set_off) <= said.gross + sum(said.since) && !said.paid[number],
+                    Fault::SetOffTwice,
+                )?;
                 let credited_since = truth.credited - said.credited;
                 let fits = sum(set_off) + truth.paid <= truth.debt + credited_since;
                 ensure(fits || who != DEBTOR || truth.was_careless, Fault::PaidAndSetOff)?;

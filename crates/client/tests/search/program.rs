@@ -330,7 +330,9 @@ impl World {
         }
         let read = snapshot.as_ref().filter(|_| is_taken);
         read.inspect(|snapshot| said.note(self, who, snapshot));
-        said.gross += i8::from(matches!(command, Command::Add(_)));
+        if let Command::Add(number) = command {
+            said.since[number] = 1;
+        }
         let offered = |number| offer.invoices.get(&key(number));
         let slots = Slots {
             amounts: from_fn(|it| offered(it).map_or(0, |it| it.cents as i8)),

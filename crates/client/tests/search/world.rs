@@ -162,6 +162,7 @@ impl World {
                 let accounts = &mut self.firms[who].accounts;
                 let credit = std::mem::take(&mut accounts.credits[NONE]);
                 accounts.lower(number, credit);
+                self.tidy_beside_the_ledger(who, number);
             }
             Step::Tidy => {
                 let lines = self.lines();
@@ -251,16 +252,21 @@ impl World {
                 self.truth.lift(number);
             }
         }
-        // Only unpaid e-invoices are kept, unless a saved book has seen the ledger take one's place.
-        if let Entry::Credit(number, _) | Entry::Move(number, ..) | Entry::Payment(number, _) = entry
-            && (self.scene.thief || !firm.newest.slots.said.was_in_both[number])
-        {
-            firm.accounts.beside[number] = 0;
-        }
         firm.entered += 1;
+        if let Entry::Credit(number, _) | Entry::Move(number, ..) | Entry::Payment(number, _) = entry {
+            self.tidy_beside_the_ledger(who, number);
+        }
         if self.scene.firms().all(|who| self.firms[who].entered > 0) {
             self.post.remove(0);
             self.scene.firms().for_each(|who| self.firms[who].entered -= 1);
+        }
+    }
+
+    /// Only unpaid e-invoices are kept, unless a saved book has seen the ledger take one's place.
+    fn tidy_beside_the_ledger(&mut self, who: usize, number: usize) {
+        let firm = &mut self.firms[who];
+        if self.scene.thief || !firm.newest.slots.said.was_in_both[number] {
+            firm.accounts.beside[number] = 0;
         }
     }
 
