@@ -15,6 +15,11 @@ struct Cli {
     args: gridlock_firm::Args,
 }
 
+/// A book of 200,000 invoices spent a fifth of its time in the system's allocator.
+#[cfg(unix)]
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 fn main() -> ExitCode {
     gridlock_firm::ignore_a_closed_stdout();
     gridlock_firm::set_program_name("gridlock-firm");

@@ -104,6 +104,12 @@ pub fn normalise_number(number: &str) -> String {
 
 /// The words and the groups of digits, in upper case and without accents.
 fn parts(number: &str) -> Vec<String> {
+    if number.is_ascii() {
+        let class = |byte: &u8| (byte.is_ascii_alphanumeric(), byte.is_ascii_digit());
+        let runs = number.as_bytes().chunk_by(|a, b| class(a) == class(b));
+        let upper = |run| String::from_utf8_lossy(run).to_ascii_uppercase();
+        return runs.filter(|run| run[0].is_ascii_alphanumeric()).map(upper).collect();
+    }
     // Decomposing alone would make 12² into 122.
     let is_raised_or_fraction = |c| matches!(c, '²' | '³' | '¹' | '¼'..='¾' | '⁰'..='₉' | '⅐'..='⅟');
     let apart = number.chars().flat_map(|c| is_raised_or_fraction(c).then_some(' ').into_iter().chain([c]));
