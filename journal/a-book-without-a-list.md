@@ -61,7 +61,27 @@ A book of `f74d5809` is turned into a sheet when it is opened. A folder's list, 
 
 ## Speed
 
-@SPEED@
+Measured with seven servers and the client on four cores of a machine that was busy with other work. The large book's first sending was timed twice with each build, alternately.
+
+| | `f74d5809` | Now |
+|---|---|---|
+| A first book of 200,000 invoices, among 40,000 members | 9.6 and 10.4 s | 4.6 and 5.0 s |
+| The same and a second, among 400,000 | 14 s in an earlier measurement | 5.5 and 5.8 s |
+| A withdrawal right after it | 8.7 s, or up to two minutes behind the rate limit | 1.9 s |
+| The folder after one such book | 81 MB | 31 MB, and the same after the second |
+| Processor time for the 2nd and the 250th book of 1,000 invoices | 0.11 s, and 2.1 s for the 90th | 0.035 and 0.034 s |
+| The folder after 30 and after 250 of those | | 300 kB both times |
+
+With a night after each, in one process and without pauses, the 2nd to 4th sendings took 58 to 66 ms and the last three of 250 took 79 to 98. A real sending adds about 250 ms of pauses to both.
+
+The first version took 9.5 s for the large book, and 5.6 s of processor time. Two steps followed, of which only the second showed alone.
+
+| Step | Processor time |
+|---|---|
+| `memcmp` took 30%, and takes 9% now that undated rows are not sorted by comparing empty strings. Those point nowhere, which AVX-512's masked loads are slow to find out. | 5.0 to 5.8 s, but in `gridlock-firm`, which had the system's allocator |
+| mimalloc there too, and a direct path for ASCII numbers | 3.0 to 3.7 s |
+
+Servers now let two more large books follow the first at once. Their sustained rate is as it was, so a fourth still waits.
 
 A folder still grows by one book for each statement, since that is what proves the statement. No sending opens those: each run's setoffs are kept in a small file of their own.
 

@@ -36,13 +36,12 @@ pub fn describe_refund(refund: &Refund, currency: &str) -> String {
             "You owe {counterparty} a refund of {amount}, since more was paid, credited or set off than they owed"
         ),
     };
-    match unbooked_runs.as_slice() {
-        [] => format!("{debt}."),
-        [run] => format!("{debt}, unless you have booked run {run}. If you have, say so when you send."),
-        [first, .., last] => format!(
-            "{debt}, unless you have booked runs {first} to {last}. If you have, say so when you send."
-        ),
-    }
+    let runs = match unbooked_runs.as_slice() {
+        [] => return format!("{debt}."),
+        [run] => format!("run {run}"),
+        [first, .., last] => format!("runs {first} to {last}"),
+    };
+    format!("If you have booked {runs}, say so when you send. If not: {debt}.")
 }
 
 pub fn refunds(all: &[Refund], currency: &str) -> Value {

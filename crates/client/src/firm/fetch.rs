@@ -87,9 +87,9 @@ impl Firm {
             accounted.map(|run| run.min(last_erased)).filter(|&run| run >= RunId::after(old.agreed_through));
         // Servers keep a book's last statement until a later book accounts for it.
         let first_run = self.admitted(account.sequence)?.and_then(|book| book.run);
-        let stood =
+        let mut stood =
             first_run.zip(account.last_run).into_iter().flat_map(|(first, last)| first.0..=last.0).map(RunId);
-        let last_stood = stood.filter(|run| !account.abandoned.contains(run)).last();
+        let last_stood = stood.rfind(|run| !account.abandoned.contains(run));
         let is_lost = |&run: &RunId| {
             run <= last_erased && Some(run) > old.agreed_through && !account.statements.contains(&run)
         };

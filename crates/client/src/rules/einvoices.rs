@@ -145,10 +145,9 @@ fn read_note(sheet: &mut Sheet, note: &Note, corrections: &HashSet<Key>, today: 
         (false, false) => (vec![note.key, swapped], true),
     };
     let mut closing = Vec::new();
-    if let NoteKind::Credit(_) = note.kind {
-        if sheet.credits.get(&swapped).is_some_and(Credit::is_a_guess) {
-            sheet.credits.remove(&swapped);
-        }
+    if matches!(note.kind, NoteKind::Credit(_)) && sheet.credits.get(&swapped).is_some_and(Credit::is_a_guess)
+    {
+        sheet.credits.remove(&swapped);
     }
     for own in sides {
         match note.kind {
