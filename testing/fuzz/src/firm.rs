@@ -1,11 +1,11 @@
 //! A firm's own files, the list that a partner sends it, and the requests of its page.
 
-use std::{fs, sync::LazyLock};
+use std::{fs, path::PathBuf, sync::LazyLock};
 
 use futures::FutureExt;
-use gridlock_book::{Book, Invoice, Padding, Side};
+use gridlock_book::{Book, Day, Invoice, Padding, Side};
 use gridlock_bookkeeping::{Differences, Money};
-use gridlock_client::rules::{self, Change, Export, Facts, Files, Moment, Sheet};
+use gridlock_client::rules::{self, Change, Export, Facts, Files, Key, Moment, Note, NoteKind, Sheet, Which};
 use gridlock_client::{Basis, Choices, Draft, Firm, SealedBook};
 use gridlock_firm::page::{Call, Program};
 use gridlock_fixtures as fixtures;
@@ -151,6 +151,65 @@ pub const DIRECTORY: Target = Target {
             .for_each(|it| fs::remove_file(it.unwrap().path()).unwrap());
         _ = (firm.refunds(), firm.open_invoices());
         firm.runs().into_iter().flatten().for_each(|run| _ = (firm.statement(run), firm.notice(run, "F1")));
+    },
+    memory: (8, 400),
+};
+
+/// One of each kind, for the invoices in [`backup_with_a_sheet`].
+fn changes() -> Vec<Change> {
+    let key = Key::of(&invoices()[0]);
+    let export = Export { id: 1, invoices: invoices(), credits: vec![(key, 5)], ..Export::default() };
+    let note = |kind| Note { key, partner_name: "MILLER".into(), names: vec![key.number], kind };
+    let notes = [NoteKind::Credit(5), NoteKind::Correction(None), NoteKind::Replacement].map(note).into();
+    let files = Files { booked: Some(RunId(1)), is_as_stated: true, ..Files::default() };
+    vec![
+        Change::Files(Files { exports: vec![export], closed: vec![key], ..files.clone() }),
+        Change::Files(Files { einvoices: invoices(), notes, respelled: [(key.number, 1)].into(), ..files }),
+        Change::Withdraw(Which::only(key)),
+        Change::Undo(Which::All),
+        Change::PayDay(Which::with("F1", Some("17"), Some(Side::Payable)), Some(Day(20_000))),
+        Change::Choose(Choices::default().changes_to(Choices { stands_days: Some(7), ..Choices::default() })),
+        Change::Pad(Padding::default()),
+        Change::Migrate(Box::default()),
+    ]
+}
+
+/// A folder with a book and a statement, and its file of that statement's setoffs, which begins with `CHECKED` bytes.
+static QUEUED: LazyLock<(TempDir, PathBuf, Vec<u8>)> = LazyLock::new(|| {
+    let (dir, mut contents) = (new_firm(), contents());
+    contents[BACKUP] = backup_with_a_sheet();
+    files(&contents).iter().for_each(|(name, bytes)| fs::write(dir.path().join(name), bytes).unwrap());
+    Firm::open(dir.path()).unwrap().refunds().unwrap();
+    let setoffs =
+        fs::read_dir(dir.path().join("setoffs")).unwrap().map(|it| it.unwrap().path()).max().unwrap();
+    let bytes = fs::read(&setoffs).unwrap();
+    (dir, setoffs, bytes)
+});
+/// The version and the digest.
+const CHECKED: usize = 33;
+/// The kind of record that is a file of setoffs. Any other is an entry of the queue.
+const SETOFFS: u8 = 0;
+
+/// The files that have a digest, with a right one, and the rules that are given what they hold.
+pub const QUEUE: Target = Target {
+    name: "firm-queue",
+    seeds: || {
+        let entries = Vec::from_iter(changes().into_iter().map(|change| (1, encode(&(1u64, change)))));
+        let singly = entries.iter().map(|(kind, bytes)| records::one(*kind, bytes));
+        singly.chain([records::join(entries.clone()), records::one(SETOFFS, &QUEUED.2[CHECKED..])]).collect()
+    },
+    run: |input| {
+        let (dir, setoffs, original) = &*QUEUED;
+        let queue = dir.path().join("queue");
+        fs::read_dir(&queue).unwrap().for_each(|it| fs::remove_file(it.unwrap().path()).unwrap());
+        fs::write(setoffs, original).unwrap();
+        for (place, (kind, bytes)) in records::split(input).take(8).enumerate() {
+            let path =
+                if kind == SETOFFS { setoffs.clone() } else { queue.join(format!("{place}-0.change")) };
+            fs::write(path, [&original[..1], &Digest::of_bytes(bytes).0, bytes].concat()).unwrap();
+        }
+        let firm = Firm::open(dir.path()).unwrap();
+        _ = (firm.refunds(), firm.open_invoices());
     },
     memory: (8, 400),
 };

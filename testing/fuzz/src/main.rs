@@ -50,6 +50,7 @@ const TARGETS: &[Target] = &[
     run_files::TARGET,
     run_files::MANIFESTS,
     firm::DIRECTORY,
+    firm::QUEUE,
     firm::PARTNER_LIST,
     firm::PAGE,
     imports::FIRM_LIST,

@@ -310,11 +310,10 @@ impl World {
         if may_close || self.pending() > 0 {
             let matched = self.matched();
             let mut results = vec![[0; LINES]];
-            for number in 0..NUMBERS {
+            for (number, &most) in matched.iter().enumerate().take(NUMBERS) {
                 let with =
                     |result: &Amounts, amount| from_fn(|it| if it == number { amount } else { result[it] });
-                let more =
-                    (1..=matched[number]).flat_map(|amount| results.iter().map(move |it| with(it, amount)));
+                let more = (1..=most).flat_map(|amount| results.iter().map(move |it| with(it, amount)));
                 results.extend(Vec::from_iter(more));
             }
             steps.extend(results.into_iter().map(if self.pending() > 0 {
