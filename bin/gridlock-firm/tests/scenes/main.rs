@@ -21,3 +21,4 @@ mod runs_in_progress;
 mod suppliers;
 mod telling;
 mod thieves;
+mod upkeep;
