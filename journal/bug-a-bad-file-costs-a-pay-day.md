@@ -1,5 +1,9 @@
 # A bad file cost an invoice its pay day
 
+**Fixed, but for a theft, by [a book without a list](a-book-without-a-list.md).** Marks always have room. One that was only in a book which a thief replaced, and in a folder that is lost, exists nowhere, and the firm is told to give its marks again. `a_thief_cannot_drop_a_mark_that_was_given_since_the_last_run` is expected to fail. The test is `an_invoice_that_the_files_lacked_comes_back_with_its_pay_day`.
+
+## Under the earlier design
+
 **How it showed.** A supplier's second file contradicted an invoice, so `watch` withdrew it. When a person sent it again, it was back without its pay day, and could be set off just before it was paid. `send --despite-errors` lost the day in the same way.
 
 **Cause.** Pay days are kept in the list. Those of invoices that `watch` withdrew [while a file was bad](bug-a-small-file-hangs-the-importer.md) were in `watch.json`, which only `watch` read.

@@ -1,6 +1,10 @@
 # A correction with a mistyped number leaves its invoice offered
 
-**Partly open.** Named as a lead by the author of [the fix for credit notes](bug-a-credit-note-with-a-mistyped-number.md), and shown by a tester of that fix on real servers at `cb1e896`.
+**Fixed, unless it names another true invoice, by [a book without a list](a-book-without-a-list.md).** A correction of an unknown number closes that firm's e-invoices up to its date. `a_correction_that_names_the_wrong_invoice_holds_back_the_right_one` is expected to fail. The test is `a_correction_with_a_mistyped_number_holds_back_the_invoice_that_it_may_correct`.
+
+## Under the earlier design
+
+Named as a lead by the author of [the fix for credit notes](bug-a-credit-note-with-a-mistyped-number.md), and shown by a tester of that fix on real servers at `cb1e896`.
 
 **How it shows.** E-invoice 41, of 1,000.00, is corrected to 900.00 by 41-K (type 384), which names "14". Both firms are told that the correction is left out, and both go on offering 41. So 1,000.00 are set off, and 900.00 are owed.
 

@@ -1,5 +1,9 @@
 # A credit note with a mistyped number was believed
 
+**Fixed by [a book without a list](a-book-without-a-list.md).** A credit note lowers its account whatever it names. The wrong invoice may sit out, but the sum is right. The test is `a_credit_note_that_names_the_wrong_invoice_holds_back_what_may_replace`.
+
+## Under the earlier design
+
 **How it showed.** Found by a review of the fixes for credit notes, and then shown on real servers. E-invoice 41, a credit note for it that names "14", and the new invoice 44 come together. Both invoices were offered, though they are one debt.
 
 **Cause.** A note that named an unknown number was doubted only if a setoff with that firm was at stake. Otherwise it was taken for that of an invoice which was never sent.

@@ -1,6 +1,10 @@
 # After a failed or killed sending, `watch` can still revive expired invoices
 
-**Open.** Found by a tester of [the second fix](bug-watch-still-revived-expired-invoices.md), on real servers at `109a1ec`. Both cases are what is left of that fix's two.
+**Fixed by [a book without a list](a-book-without-a-list.md).** An offer counts from its file's date, so there is no note to lose. The test is `files_that_were_sent_twice_expire_with_their_book`.
+
+## Under the earlier design
+
+Found by a tester of [the second fix](bug-watch-still-revived-expired-invoices.md), on real servers at `109a1ec`. Both cases are what is left of that fix's two.
 
 **How it shows.**
 - A file that `watch` had never read was older than a person's last sending, and had lower amounts. That book expired. A round of `watch` failed, with three servers down. The next sent the old file's invoices, and 900.00 was set off. Without the failed round they were left out.

@@ -1,6 +1,10 @@
 # A file that was away is news, whatever happened meanwhile
 
-**Open.** Found by a tester of [the fix for `watch`'s memory](bug-watch-forgot-what-it-had-read.md), on real processes. Both cases are older than that fix.
+**Fixed by [a book without a list](a-book-without-a-list.md).** An e-invoice whose file has gone counts as paid, until a person undoes that. The test is `a_file_that_was_away_brings_back_no_invoice_that_was_paid_meanwhile`.
+
+## Under the earlier design
+
+Found by a tester of [the fix for `watch`'s memory](bug-watch-forgot-what-it-had-read.md), on real processes. Both cases are older than that fix.
 
 **How it showed.** `watch` had sent an e-invoice of 1,000.00. Its folder was then away, so the invoice left the book. When the folder came back, the invoice was listed and set off without a warning, although meanwhile:
 

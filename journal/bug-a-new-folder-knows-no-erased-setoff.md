@@ -1,5 +1,9 @@
 # A new folder knows nothing of an erased setoff whose invoice had gone
 
+**Fixed by [a book without a list](a-book-without-a-list.md).** Nothing is offered until the firm has booked past the missing statements, so no book has to carry them. The test is `a_debt_that_is_billed_anew_stays_held_back_in_a_new_folder_after_its_statement_is_erased`.
+
+## Under the earlier design
+
 Named as a lead by the author of [the fix for third numbers](bug-a-debt-came-back-under-a-third-number.md), and shown by a tester of that fix on real servers, with the client of `cb1e896`.
 
 **How it showed.** Invoice 1 is set off, and both firms cancel it without booking that. They go on sending until the statement is erased, 35 runs later, and both recover into new folders. Only then do they enter the debt anew as 9. It was not held back, and could be set off again. `status` only said that older setoffs may be missing.

@@ -1,6 +1,10 @@
 # A payment hides a debt that is merged into its invoice
 
-**Fixed, but for an equal payment during a run.** Named as a limit by [the fix for bookings](bug-a-booking-hid-a-merged-debt.md), and shown by a tester of that fix on real servers at `37a3999`.
+**Fixed by [a book without a list](a-book-without-a-list.md).** What the run in progress can set off on the number that has gone is a shortfall, and other invoices of the account cover it. The test is `a_payment_during_a_run_does_not_hide_a_debt_that_is_merged_into_its_invoice`.
+
+## Under the earlier design
+
+Named as a limit by [the fix for bookings](bug-a-booking-hid-a-merged-debt.md), and shown by a tester of that fix on real servers at `37a3999`.
 
 **How it showed.** Invoice 41, of 1,000.00, is set off in full, and that is not booked. Both firms merge it into invoice 42, of 2,000.00, and 1,000.00 of 42 are paid before the next export. So 41 is gone and 42 stands as before. Nobody is asked, and all of 42 is offered, of which only half is open.
 

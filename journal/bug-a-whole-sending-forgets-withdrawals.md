@@ -1,6 +1,10 @@
 # A whole sending forgets withdrawals that are known only by their firm
 
-**Fixed for firms that the sending does not name, and open for the rest.** Suspected by a review of the fixes for the clients, and shown on real servers at `c01a30e`.
+**Fixed by [a book without a list](a-book-without-a-list.md).** Marks always have room, and no file lifts one. The test is `old_withdrawals_keep_no_new_invoice_from_watch_and_end_a_month_after_their_files`.
+
+## Under the earlier design
+
+Suspected by a review of the fixes for the clients, and shown on real servers at `c01a30e`.
 
 **How it shows.** A firm withdrew 3,000 bills of one supplier, so its book's backup [named only that supplier](bug-watch-sent-a-withdrawn-invoice-again.md). On a second computer a person then sent the whole list, without any of them. `watch` sent one again from the next export, without a word.
 The sending that itself replaces a newer book does not do this, since it takes that book's withdrawals over afterwards. The next one does, or the first after `recover`.

@@ -1,5 +1,9 @@
 # An export from before a booking brought back a debt that was billed anew
 
+**Fixed by [a book without a list](a-book-without-a-list.md).** An export that is older than the last one is refused. The test is `an_export_from_before_a_booking_does_not_bring_back_a_debt_that_was_billed_anew`.
+
+## Under the earlier design
+
 **How it showed.** Found by a search for the mistake of [a reused number](bug-a-reused-number-forgot-its-setoffs.md) elsewhere. Of invoice 1, of 100, 30 are set off. It is entered anew as 9, and is held back. The setoff is booked, and 9 goes ahead at 70. Then the earlier export is sent again, truly said to show no setoff, and 9 was offered at 100.
 
 **Cause.** Once any book had said that a run is booked, its setoffs counted as booked in every later list.

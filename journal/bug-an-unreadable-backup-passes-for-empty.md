@@ -1,6 +1,10 @@
 # A part of a backup that cannot be read passes for empty
 
-**Open.** Found by reading: the second part by a tester of [the fix for other formats](bug-a-takeover-dropped-three-things.md), and the first in a review of the documents. Tests show both against a model of the servers, and nobody has tried real ones.
+**Fixed by [a book without a list](a-book-without-a-list.md).** A backup has a version. A later one is refused, and an unreadable one causes a fresh start, of which the firm is told. The test is `a_backup_that_cannot_be_read_does_not_pass_for_empty`.
+
+## Under the earlier design
+
+Found by reading: the second part by a tester of [the fix for other formats](bug-a-takeover-dropped-three-things.md), and the first in a review of the documents. Tests show both against a model of the servers, and nobody has tried real ones.
 
 **How it shows.** A folder takes over a book that another release or another client has made, under the firm's present key. Nobody is asked anything if:
 

@@ -1,6 +1,10 @@
 # Old withdrawals fill the backup, and keep new invoices from `watch`
 
-**Open.** Found by a review of the fix that lets [a withdrawal outlast a whole sending](bug-watch-still-took-old-files-for-news.md), on real servers at `059e383`. That fix has made it last.
+**Fixed by [a book without a list](a-book-without-a-list.md).** A mark ends 30 days after the last file that had its invoice, and takes padding meanwhile. The test is `old_withdrawals_keep_no_new_invoice_from_watch_and_end_a_month_after_their_files`.
+
+## Under the earlier design
+
+Found by a review of the fix that lets [a withdrawal outlast a whole sending](bug-watch-still-took-old-files-for-news.md), on real servers at `059e383`. That fix has made it last.
 
 **How it shows.** A firm withdrew 1,500 bills, and went on with a small book. After each `recover` on its second computer, `watch` left out that day's new bill from the same supplier, since it "may have been withdrawn". A person's sending helped only until the next `recover`. With 10 bills nothing was left out. Nothing is set off wrongly, and the firm is told.
 

@@ -1,6 +1,10 @@
 # One server saw whether a firm's invoices had changed between two sendings
 
-**Fixed for the first 25 sendings of a run. Open beyond those, and for the retry of a sending that failed.** Found by the check of the promises, on real servers at `640f95c`.
+**Fixed, but for a retry, by [a book without a list](a-book-without-a-list.md).** Every sending makes a new book. After a quarter of the limit `watch` sends hourly and before the cutoff. The test is `servers_cannot_tell_whether_a_list_has_changed_however_often_it_is_sent`.
+
+## Under the earlier design
+
+Found by the check of the promises, on real servers at `640f95c`.
 
 **How it showed.** `watch` sent an export that was written anew eight times. From its own disk, one server told rightly each time whether the invoices had changed, whatever the padding. A supplier who works with that server could also test a guess of another firm's e-invoice.
 
