@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use gridlock_book::{Invoice, Side};
+use gridlock_client::rules::Reason;
 use gridlock_economies::Row;
 use gridlock_protocol::BookId;
 
@@ -100,6 +101,18 @@ impl Model {
             }
         };
         amounts.iter().map(invoice).collect()
+    }
+
+    /// Whether a firm that books nothing has this ground to offer none of an invoice.
+    pub fn may_hold_back(&self, number: usize, reason: Reason) -> bool {
+        let debt = &self.debts[number];
+        let mut account =
+            self.debts.iter().filter(|it| (it.debtor, it.creditor) == (debt.debtor, debt.creditor));
+        match reason {
+            Reason::MayBeBooked => debt.paid_cents > 0 && debt.set_off_in(..) > 0,
+            Reason::Shortfall => account.any(|it| it.is_withdrawn && it.set_off_in(..) > 0),
+            _ => false,
+        }
     }
 
     /// The firm's newest book that was in time for `run`, unless that has expired.
