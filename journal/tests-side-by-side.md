@@ -1,0 +1,48 @@
+# Tests side by side
+
+## The problem
+
+`cargo test --workspace` took about 25 minutes on 32 cores, and the aim is 8. It runs 65 programs one after another, so each waits for its longest test while the other cores idle.
+Within `cooperative` it did the opposite, and started 32 cooperatives at once: 224 servers with 11 computing threads each. Twice CI failed on a test that otherwise passed,
+once because it counted a neighbour's memory, and once with the line that said why cut off.
+
+## Where the time goes
+
+Each test once, with the solver of `f74d5809`, on four cores of a machine whose load was between 35 and 110. That inflates all figures. The solver's own tests, and those of a firm's rules on real servers, are left out.
+
+| Program | Tests | CPU-seconds | Longest test, in seconds |
+|---|---|---|---|
+| `cooperative` | 67 | 2,870 | 676: ten nights in a row |
+| The runner's `runs` | 22 | 1,130 | 175: all 21 committees |
+| The adversary's | 7 | 660 | 158: a hoarded timeout |
+| `promises` | 3 | 530 | 121 |
+| The simulator | 88 | 250 | 42 |
+| All others | | under 600 | 43 |
+
+That is about three minutes of 32 cores. So the suite takes as long as its longest test, if that starts first and is not starved. **The ten nights set the time,** and only a circuit with fewer layers shortens them.
+A cooperative keeps one or two cores busy, whatever its threads. Three tests wait one to three minutes for a command's timeout, and hardly compute.
+
+## What we changed
+
+We did not time these one by one on an idle machine.
+
+| Change | Why |
+|---|---|
+| `tools/test` runs cargo-nextest | One queue for all programs. Each test has a process, so none sees another's memory or statics. |
+| A test on real servers takes two of the slots, one for each core, and the heaviest take four | Their limits are on the wall clock. On two cores they run alone. |
+| The longest start first | Otherwise the ten nights could start last |
+| A test's server has two threads | The demo and `gridlock local` keep a third of the cores |
+| The adversary's seven checks of three worlds are one test | Each would have played them again, for 300 CPU-seconds |
+| The committee's three tests of `NIGHT` stay apart | Its two reference runs are cheap beside the 21 games of the longest |
+| A cooperative gives its ports back, and claims them when it is opened | Blocks leaked until the process ended. And the claim of `gridlock local` ended with that command, so another test could take its ports while all seven were down. |
+| Property tests have one seed, and the weekly CI another each time | A new case should not fail an unrelated change |
+| The causes of failures are repeated at the end, a few lines each | A test that fails prints its servers' logs after the cause |
+| `.ci/run` builds the next release while the tests compile | It was a second full build, after them |
+
+There are no retries: a test that passes at the second try has found a bug.
+
+## What is left
+
+- `promises` used to have the machine to itself. It now has four slots a test beside others, with the same limits. Under the load above, its longest test took 121 s for two runs that may take 300 s each.
+- `cutoff.rs` still gives real servers 40 s of the wall clock to start, and commands still have timeouts of 3 to 5 s. Slots protect those, and no injected clock.
+- To look for tests that fail now and then, we ran the quick ones on real sockets and files five times, 24 at once on four cores. None failed.
