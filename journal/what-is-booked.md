@@ -28,6 +28,9 @@ The figures are what is cleared against sending by hand, for three seeds of `bin
 Two changes followed. A line that stands as it would after paying only its remainder now contradicts the run. That gave 98.0 to 99.8% on four new seeds. The loss is that of small firms: once one's accounts are blocked it gets no larger statement.
 So the lines of later statements now count for an earlier run too, which is sound, since they are booked in order. The worst seed rose from 98.0 to 98.8%, and four further ones, which nothing was tuned to, gave 98.9 to 99.9%.
 
+On seven real servers, with 25 such firms and five nights, `watch` cleared 99.9% of what sending by hand did. At `f74d5809` it cleared 41%. It held back 13 rows in all, and told of 15 refunds that
+would have been due had a run not been booked. Those are false alarms, and say on which run they rest.
+
 ## What remains
 
 Amounts cannot tell a booking from payments that give the same amounts. So `watch` takes a run for booked that is not, if every invoice of its statement was also paid by bank, by at least its setoff, on both sides, and one only in part.
