@@ -6,39 +6,18 @@
 // GRIDLOCK names the program, and SCREENSHOTS a folder for pictures of each stage.
 
 import assert from "node:assert/strict";
-import { execFileSync, spawn } from "node:child_process";
+import { spawn } from "node:child_process";
 import { createHash } from "node:crypto";
 import { once } from "node:events";
 import fs from "node:fs";
 import http from "node:http";
 import net from "node:net";
-import os from "node:os";
 import path from "node:path";
 import tls from "node:tls";
 import zlib from "node:zlib";
-import axe from "axe-core";
-import puppeteer from "puppeteer-core";
-
-const kind = process.argv[2];
-const root = path.resolve(import.meta.dirname, "../..");
-const binary = path.resolve(process.env.GRIDLOCK ?? path.join(root, "target/release/gridlock"));
-const dir = fs.mkdtempSync(path.join(os.tmpdir(), "gridlock-from-disk-"));
-const [BAKERY, MILL, OUTSIDER] = ["DE526003832", "SI15012557", "DE136695976"];
-const PAGE = path.join(root, "target/page/gridlock.html");
-const SLOW = { timeout: 300_000 };
-
-const run = (program, ...args) => execFileSync(program, args, { cwd: dir, encoding: "utf8", stdio: "pipe" });
-const gridlock = (...args) => JSON.parse(run(binary, "--json", ...args));
-const signers = [1, 2, 3, 4, 5].flatMap((i) => ["--key", `coop/server-${i}/identity.key`]);
-const operators = (...args) => gridlock("charter", ...args, "--charter", "coop/charter.toml", ...signers);
-const file = (name, contents) => (fs.writeFileSync(path.join(dir, name), contents), path.join(dir, name));
-const book = (name, ...rows) => file(name, Buffer.from(["side,counterparty,name,number,amount", ...rows].join("\n"), "latin1"));
-
-async function step(name, action) {
-  await action();
-  assert.deepEqual(errors, []);
-  console.log(`ok: ${kind}: ${name}`);
-}
+import {
+  BAKERY, MILL, OUTSIDER, PAGE, SLOW, amend, binary, book, currentCharter, dir, file, freshProfile, gridlock, operators, root, run, signal, step, stopAll,
+} from "./harness.js";
 
 /** The office's proxy, and behind it each operator's web server, which ends the outer TLS. */
 async function startProxy(ports) {
@@ -58,66 +37,15 @@ async function startProxy(ports) {
   return proxy;
 }
 
-const [browsers, errors] = [[], []];
-
-async function freshProfile(proxy, address = `file://${PAGE}`) {
-  const { port } = proxy.address();
-  const browser = await puppeteer.launch({
-    acceptInsecureCerts: true,
-    executablePath: run("which", kind).trim(),
-    ...(kind === "firefox"
-      ? { browser: kind, extraPrefsFirefox: { "network.proxy.type": 1, "network.proxy.ssl": "127.0.0.1", "network.proxy.ssl_port": port } }
-      : { args: [`--proxy-server=127.0.0.1:${port}`, "--ignore-certificate-errors", ...(process.getuid() === 0 ? ["--no-sandbox"] : [])] }),
-  });
-  browsers.push(browser);
-  const page = await browser.newPage();
-  page.setDefaultTimeout(60_000);
-  // Firefox reports a dead server as an error of the page.
-  page.on("pageerror", (error) => error.message.includes("wss://") || errors.push(error));
-  await page.setViewport({ width: 1180, height: 760 });
-  await page.goto(address);
-  return Object.assign(page, {
-    see: (text, options) => page.waitForFunction((it) => document.body.innerText.includes(it), { polling: 200, ...options }, text),
-    text: (selector) => page.$eval(selector, (element) => element.innerText),
-    press: (text) => page.locator(`button::-p-text(${text})`).click(),
-    choose: async (selector, name) => (await page.$(selector)).uploadFile(name),
-    /** Takes a picture, and checks accessibility. */
-    async inspect(name) {
-      if (process.env.SCREENSHOTS) await page.screenshot({ path: path.join(process.env.SCREENSHOTS, `${kind}-${name}.png`), fullPage: true });
-      const found = await page.evaluate(`${axe.source}; axe.run().then((it) => JSON.stringify(it.violations))`);
-      const serious = JSON.parse(found).filter(({ impact }) => ["serious", "critical"].includes(impact));
-      assert.deepEqual(serious.map(({ id, nodes }) => `${id}: ${nodes[0].html}`), []);
-      assert.doesNotMatch(await page.text("body"), /slot|padding|booked.through/i);
-    },
-    async setUp(charter, id, code = "") {
-      await page.waitForSelector("#join", { visible: true });
-      await page.choose("#charter", charter);
-      await page.see("Compare this fingerprint");
-      await page.locator("#own-id").fill(id);
-      await page.locator("#old-code").fill(code);
-      page.password = await page.$eval("#new-password", (field) => field.value);
-    },
-    async unlock(password = page.password) {
-      await page.locator("#password").fill(password);
-      await page.press("Open");
-    },
-  });
-}
-
 let [page, ui] = [];
 try {
   gridlock("local", "--dir", "coop");
   const { terms } = gridlock("charter", "show", "--charter", "coop/charter.toml");
   const proxy = await startProxy(terms.operator.map(({ address }) => Number(address.split(":")[1])));
   const urls = JSON.stringify(terms.operator.map((_, i) => `wss://operator-${i + 1}.test/`));
-  const currentCharter = () => fs.readFileSync(`${dir}/coop/charter.toml`, "utf8");
-  const amend = (edit) => {
-    operators("amend", "--to", file("amended.toml", edit(currentCharter())));
-    gridlock("charter", "update", "--charter", "coop/charter.toml");
-  };
   amend((text) => text.replace("urls = []", `urls = ${urls}`).replace("gives_reasons = false", "gives_reasons = true"));
   const charter = file("charter.toml", currentCharter());
-  for (const server of [6, 7]) process.kill(Number(fs.readFileSync(`${dir}/coop/server-${server}/pid`)), "SIGKILL");
+  signal([6, 7], "SIGKILL");
   const mill = gridlock("firm", "init", "--dir", "mill", "--charter", "coop/charter.toml", "--id", MILL);
   operators("enrol", "--id", mill.id, "--firm-key", mill.key);
   gridlock("firm", "choose", "--dir", "mill", "--tell-partners", "yes");
@@ -175,7 +103,8 @@ try {
   });
 
   await step("it is told why invoices did not match, and gives a notice that a stranger verifies", async () => {
-    await page.press("2 invoices did not match");
+    await page.see("Not known for 1 invoice");
+    await page.press("1 invoice did not match");
     await page.see("the other firm has another amount");
     await page.evaluate(() => (URL.createObjectURL = (blob) => (blob.text().then((text) => (window.noticeText = text)), "#")));
     await page.press("Save the notice");
@@ -240,20 +169,18 @@ try {
     await page.press("Continue");
     await page.see("EUR 600.00 set off");
     await page.see("Still open2");
-    await page.press("Withdraw all");
+    await page.answer(true, () => page.press("Withdraw all"));
     await page.see("Saved for run 2.");
-    await page.waitForSelector("#saved", { hidden: true });
+    await page.see("You owe EUR 0.00");
   });
 
-  await step("the first profile is told of that newer book, sends nothing of its own, and takes it over", async () => {
+  await step("the first profile sees that, and a choice made there brings nothing back", async () => {
     await first.reload();
     await first.unlock();
-    await first.see("The servers hold a newer book");
+    await first.see("You owe EUR 0.00");
     await first.press("Keep these choices");
-    await first.see("Not saved. The servers hold a newer book");
-    await first.press("Take the newer book over");
-    await first.waitForSelector("#enrolment", { hidden: true });
-    await first.waitForSelector("#saved", { hidden: true });
+    await first.see("Kept.");
+    await first.see("Left out of your book2");
     await first.close();
   });
 
@@ -383,9 +310,8 @@ try {
   console.error(await page?.text("body"), `\nThe servers' logs are in ${dir}.`);
   throw error;
 } finally {
-  await Promise.all(browsers.map((browser) => browser.connected && browser.close()));
   ui?.kill();
-  gridlock("local", "--dir", "coop", "--stop");
+  await stopAll();
 }
 fs.rmSync(dir, { recursive: true });
 process.exit();

@@ -161,12 +161,7 @@ async function bookkeeping(page, link, bakery) {
     assert.equal(JSON.parse(await download("JSON")).payables.setoff_cents, 340000);
   });
 
-  await step("yesterday's files cannot be passed off as booked, and are not set off twice", async () => {
-    await page.locator("#booked").selectOption("1");
-    await press("Send 9 invoices");
-    await see("has not been booked");
-    await page.getByLabel("I have checked").waitFor();
-    await screenshot(page, "6-refused");
+  await step("yesterday's files are not set off twice", async () => {
     await page.locator("#booked").selectOption("0");
     await press("Send 9 invoices");
     await see("Saved for run 2");

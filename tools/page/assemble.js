@@ -11,7 +11,11 @@ const read = (name) => fs.readFileSync(path.join(assets, name), "utf8");
 const places = {
   name: "places",
   setup({ onResolve }) {
-    onResolve({ filter: /^\.\/gridlock_firm/ }, (asked) => ({ path: path.join(bound, asked.path) }));
+    onResolve({ filter: /^\.\/gridlock_firm/ }, (asked) => {
+      // With a suffix it is a second copy.
+      const [name, suffix] = asked.path.split(/(?=\?)/);
+      return { path: path.join(bound, name), suffix };
+    });
   },
 };
 // The script is not minified, so that it can be read. Only the paths of its parts are taken out.

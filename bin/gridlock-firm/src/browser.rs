@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use anyhow::{Context, Result, ensure};
 use gridlock_book::normalise_firm_id;
-use gridlock_bookkeeping::check_vat_id;
+use gridlock_bookkeeping::{Settings, Source, check_vat_id, import};
 use gridlock_client::{Firm, files};
 use gridlock_protocol::{Charter, FirmId, SecretKey};
 use serde_json::json;
@@ -62,6 +62,15 @@ pub fn describe_charter(text: &str) -> Result<String, JsError> {
 pub fn verify_notice(charter: &str, notice: &[u8]) -> Result<String, JsError> {
     let charter = for_the_page(Charter::from_toml(charter).context("this is not a charter"))?;
     Ok(for_the_page(VerifiedNotice::read(&charter, notice))?.describe())
+}
+
+/// Reads a file for nothing but to see whether that panics. WebAssembly cannot unwind, so the page calls this in a copy
+/// of the program that it can afford to lose.
+#[wasm_bindgen]
+pub fn try_reading(name: &str, bytes: Vec<u8>) {
+    let firm = gridlock_bookkeeping::Firm { id: "", currency: "", is_outsider: &|_| false };
+    let settings = Settings { encoding: Some("windows-1252".into()), ..Settings::default() };
+    std::hint::black_box(import(&[Source::new(name, bytes)], firm, &settings));
 }
 
 /// Whether an id has the form of a VAT id, and a wrong check digit.

@@ -65,14 +65,28 @@ impl PartnerList {
         Some(list)
     }
 
+    /// With the firm's book.
     pub async fn compare(self, session: &Session) -> Result<Comparison> {
+        self.check_id(session)?;
+        let (ours, after_run) = open_with(session, &self.from).await?;
+        let is_current = self.after_run == after_run;
+        Ok(Comparison { is_current, ..self.compare_with(session, ours)? })
+    }
+
+    fn check_id(&self, session: &Session) -> Result<()> {
         let wrong_id = format!("the list is for {}, which is not your id: tell the partner", self.to);
         ensure!(self.to == session.firm.id().as_str(), Failure::new("bad_list", wrong_id));
-        let (ours, after_run) = open_with(session, &self.from).await?;
+        Ok(())
+    }
+
+    /// With those of these invoices that are the partner's.
+    pub fn compare_with(self, session: &Session, mut ours: Vec<Invoice>) -> Result<Comparison> {
+        self.check_id(session)?;
+        ours.retain(|it| normalise_firm_id(&it.counterparty) == self.from);
         let mut found = Differences::between(ours, self.invoices);
         Ok(Comparison {
             counterparty: self.from,
-            is_current: self.after_run == after_run,
+            is_current: true,
             number_differs: found.take_renumbered(),
             agreed: found.agreed,
             amount_differs: found.changed,

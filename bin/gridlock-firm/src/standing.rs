@@ -53,6 +53,16 @@ impl Standing {
         })
     }
 
+    /// Why none of the firm's invoices is in the open run, in a few words.
+    pub fn why_no_part(&self) -> Option<&'static str> {
+        let reasons = [
+            (self.is_suspended, "you are suspended"),
+            (self.has_expired || self.is_ending, "your book has expired"),
+            (self.was_ended, "your quota was cut"),
+        ];
+        reasons.into_iter().find_map(|(holds, reason)| holds.then_some(reason))
+    }
+
     /// Each with a code for programs.
     pub fn sentences(&self) -> Vec<(&'static str, String)> {
         let mut sentences = Vec::new();

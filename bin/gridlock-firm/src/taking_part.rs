@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use gridlock_book::{Day, Invoice, Line, Told};
 use gridlock_bookkeeping::Reason;
 use gridlock_client::rules::Key;
@@ -10,6 +10,24 @@ use gridlock_client::{Firm, Listed, Statement};
 use gridlock_protocol::{BookId, date_of, day_of};
 use jiff::civil::Date;
 use serde::Serialize;
+
+use crate::failure::Failure;
+use crate::session::Session;
+
+impl Session {
+    /// Refuses a day that cannot be stored, and one so long ago that it would keep nothing out.
+    pub fn pay_day(&self, date: Date) -> Result<Day> {
+        let day = day_of(date);
+        let margin = self.firm.choices()?.days_before_paying.unwrap_or(0).max(1);
+        let past = format!(
+            "the pay day {date} has passed. Check its year, or withdraw the invoice if it was paid then"
+        );
+        ensure!(day.0.saturating_add(margin) >= self.firm.today().0, Failure::new("bad_setting", past));
+        let distant = format!("the pay day {date} is too far ahead. Check its year");
+        ensure!(date_of(day) == date, Failure::new("bad_setting", distant));
+        Ok(day)
+    }
+}
 
 /// What is left of a book.
 #[derive(Serialize)]

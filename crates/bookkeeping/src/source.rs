@@ -119,7 +119,7 @@ impl Source {
     /// Each part of the file, with the name for its findings. Only a workbook has several.
     pub(crate) fn read(&self, currency: &str, settings: &Settings) -> Vec<(String, Reading)> {
         // A library that panics over one file must not end a program that runs unattended. WebAssembly cannot unwind,
-        // so the page starts its program anew instead.
+        // so the page first tries each file in a spare copy of its program.
         catch_unwind(|| self.read_parts(currency, settings))
             .unwrap_or_else(|_| vec![(self.name.clone(), Reading::failed(1, Problem::Damaged))])
     }

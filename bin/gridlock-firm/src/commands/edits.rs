@@ -4,7 +4,6 @@ use anyhow::Result;
 use gridlock_book::Side;
 use gridlock_bookkeeping::plain_number;
 use gridlock_client::rules::{Change, Which};
-use gridlock_protocol::day_of;
 use jiff::civil::Date;
 use serde_json::json;
 
@@ -61,9 +60,9 @@ pub struct PayDay {
 }
 
 pub async fn pay_day(session: &Session, args: PayDay, out: &Output) -> Result<()> {
-    let change = |number: Option<&str>| {
-        Change::PayDay(Which::with(&args.counterparty, number, args.side), args.date.map(day_of))
-    };
+    let day = args.date.map(|date| session.pay_day(date)).transpose()?;
+    let change =
+        |number: Option<&str>| Change::PayDay(Which::with(&args.counterparty, number, args.side), day);
     edit(session, change, args.number.as_deref(), "invoices", out).await
 }
 

@@ -92,6 +92,7 @@ impl App {
             ("GET", "list") => return Ok(json!(PartnerList::for_partner(&self.session, &name).await?)),
             ("PUT", "file") => return self.add_file(name, body).await,
             ("DELETE", "folder") => return Ok(self.remove_folder(&name).await),
+            ("POST", "comparison") => return self.compare(&body).await,
             ("PUT", "contacts") => return self.add_contacts(name, body).await,
             ("POST", "send") => return self.start_sending(from_slice(&body)?).await,
             ("POST", "send-again") => return self.send_again().await,
@@ -100,12 +101,14 @@ impl App {
             ("POST", "written") => return self.date_file(&name, from_slice(&body)?).await,
             ("GET", "review") => {}
             ("DELETE", "file") => self.remove_file(&name).await,
+            ("DELETE", "files") => self.remove_all_files().await,
             ("POST", "side") => self.choose_side(from_slice(&body)?).await,
             ("POST" | "DELETE", _) => {
                 self.change_settings(|settings| {
                     match (method, path) {
                         ("POST", "mapping") => settings.add_mapping(from_slice(&body)?)?,
                         ("POST", "encoding") => settings.set_encoding(from_slice(&body)?)?,
+                        ("DELETE", "encoding") => settings.encoding = None,
                         ("POST", "dates") => settings.date_order = from_slice(&body)?,
                         ("POST", "meaning") => {
                             let (question, is_debt) = from_slice(&body)?;

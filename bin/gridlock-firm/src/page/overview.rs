@@ -27,6 +27,9 @@ const TIMEOUT: Duration = Duration::from_secs(10);
 /// How often a page that stays open looks for amendments, and for attestations that it could not get.
 const RECHECK: Duration = Duration::from_secs(60);
 
+/// An invoice with the first did not match. One with the second may have, since its other firm may not tell.
+const DOUBTS: [Reason; 2] = [Reason::AmountDiffers, Reason::NotFound];
+
 /// What the page has learnt so far, so that it need not fetch and verify again every few seconds.
 #[derive(Default)]
 pub struct Fetched {
@@ -82,8 +85,8 @@ impl App {
                 let statement = self.session.statement(run)?;
                 let setoff = Money::cents(statement.setoff_cents()).to_string();
                 let Heading { date, summed_from, incomplete, .. } = statement.heading();
-                let unmatched = unmatched(&statement).count();
-                entry.insert(json!({"run": run, "summed_from": summed_from, "incomplete": incomplete, "date": date, "setoff": setoff, "unmatched": unmatched}));
+                let [unmatched, unknown] = DOUBTS.map(|reason| with_reason(&statement, reason).count());
+                entry.insert(json!({"run": run, "summed_from": summed_from, "incomplete": incomplete, "date": date, "setoff": setoff, "unmatched": unmatched, "unknown": unknown}));
             }
         }
 
@@ -121,6 +124,9 @@ impl App {
         );
         overview["is_from_elsewhere"] = json!(book.is_none() && newest.is_some());
         overview["is_unsaved"] = json!(!self.progress.borrow().is_sending && firm.has_unsaved_changes()?);
+        overview["takes_no_part"] = json!(fetched.standing.why_no_part());
+        // The invoices are shown anew when this changes.
+        overview["sheet"] = json!((newest, date_of(firm.today())));
         overview["amendments"] = json!(firm.charter().amendments());
         overview["new_page"] = json!(self.new_page()?);
         overview["book"] = json!(book);
@@ -144,6 +150,10 @@ impl App {
             row
         };
         let held_back = firm.saved_book()?.map(|book| firm.held_back(book)).transpose()?.unwrap_or_default();
+        let total = |side| {
+            let cents = open.iter().filter(|it| it.side == side).map(|it| u128::from(it.amount_cents));
+            Money::total(cents.sum()).to_string()
+        };
         let held_row = |it: &HeldBack| {
             let mut row = shown(&it.invoice);
             row["why"] = json!(it.to_string());
@@ -152,28 +162,31 @@ impl App {
         };
         Ok(json!({
             "count": open.len(),
+            "payables": total(Side::Payable),
+            "receivables": total(Side::Receivable),
             "first": Vec::from_iter(open.iter().take(SHOWN).map(row)),
             "held_back": {"count": held_back.len(), "first": Vec::from_iter(held_back.iter().take(SHOWN).map(held_row))},
         }))
     }
 
-    /// Of one run: the firms with which it set something off, and the invoices that are known not to have matched.
+    /// Of one run: the firms with which it set something off, and the invoices that did not match or may not have.
     pub fn details(&self, run: &str) -> Result<Value> {
         let statement = self.session.statement(RunId(run.parse()?))?;
         let rows = Side::BOTH.into_iter().flat_map(|side| statement.rows(side));
         let partners: BTreeMap<_, _> =
             rows.filter(|row| row.sums.setoff_cents > 0).map(|row| (&row.counterparty, row.firm())).collect();
-        let line = |(row, reason): (&Row, Reason)| {
-            [
-                row.firm().to_owned(),
-                row.number.clone(),
-                reason.to_string(),
-                Money::cents(row.sums.open_cents).to_string(),
-            ]
-        };
-        Ok(
-            json!({"partners": partners, "unmatched": unmatched(&statement).take(SHOWN).map(line).collect::<Vec<_>>()}),
-        )
+        let [unmatched, unknown] = DOUBTS.map(|reason| {
+            let line = |row: &Row| {
+                json!([
+                    row.firm(),
+                    row.number,
+                    reason.to_string(),
+                    Money::cents(row.sums.open_cents).to_string()
+                ])
+            };
+            Vec::from_iter(with_reason(&statement, reason).take(SHOWN).map(line))
+        });
+        Ok(json!({"partners": partners, "unmatched": unmatched, "unknown": unknown}))
     }
 
     /// The text of a notice's file.
@@ -190,10 +203,6 @@ impl App {
     }
 }
 
-fn unmatched(statement: &Statement) -> impl Iterator<Item = (&Row, Reason)> {
-    let explained = Side::BOTH
-        .into_iter()
-        .flat_map(|side| statement.rows(side))
-        .filter_map(|row| Some((row, row.reason?)));
-    explained.filter(|(_, reason)| matches!(reason, Reason::AmountDiffers | Reason::NotFound))
+fn with_reason(statement: &Statement, reason: Reason) -> impl Iterator<Item = &Row> {
+    Side::BOTH.into_iter().flat_map(|side| statement.rows(side)).filter(move |row| row.reason == Some(reason))
 }

@@ -7,7 +7,7 @@ use gridlock_book::{Invoice, Padding};
 use gridlock_bookkeeping::Severity;
 use gridlock_client::rules::{Change, Files, Key, Reason, Rejection, Which};
 use gridlock_client::{Choices, Error};
-use gridlock_protocol::{Receipt, RunId, day_of};
+use gridlock_protocol::{Receipt, RunId};
 use jiff::civil::Date;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -83,7 +83,8 @@ impl App {
     }
 
     pub async fn set_pay_day(self: &Arc<Self>, (invoice, date): (Invoice, Option<Date>)) -> Result<Value> {
-        self.edit(Some(Change::PayDay(which(Some(invoice)), date.map(day_of)))).await
+        let day = date.map(|date| self.session.pay_day(date)).transpose()?;
+        self.edit(Some(Change::PayDay(which(Some(invoice)), day))).await
     }
 
     /// Answers whether a book is being sent for it.

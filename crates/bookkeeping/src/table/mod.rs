@@ -46,6 +46,10 @@ pub struct Preview {
     pub rows: Vec<Vec<String>>,
     /// The columns in use now.
     pub columns: BTreeMap<Field, String>,
+    /// What was chosen with them.
+    pub decimal_mark: Option<DecimalMark>,
+    /// Likewise.
+    pub date_order: Option<DateOrder>,
 }
 
 impl Preview {
@@ -57,7 +61,13 @@ impl Preview {
         let named = |layout: &Layout| {
             layout.columns.keys().map(|&field| (field, layout.cell(header, field).to_owned())).collect()
         };
-        Some(Self { header: cells(header), rows, columns: layout.map(named).unwrap_or_default() })
+        Some(Self {
+            header: cells(header),
+            rows,
+            columns: layout.map(named).unwrap_or_default(),
+            decimal_mark: layout.and_then(|it| it.decimal_mark),
+            date_order: layout.and_then(|it| it.date_order),
+        })
     }
 }
 

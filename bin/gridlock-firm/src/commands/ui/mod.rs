@@ -34,12 +34,13 @@ const PAGE: &str = "gridlock.html";
 const POLICY_OF_THE_FILE: &str = "connect-src 'self'; frame-ancestors 'none'";
 
 /// Path, media type and content.
-const ASSETS: [(&str, &str, &str); 9] = [
+const ASSETS: [(&str, &str, &str); 10] = [
     ("", "text/html", include_str!("../../page/assets/index.html")),
     ("page.css", "text/css", include_str!("../../page/assets/page.css")),
     ("page.js", "text/javascript", include_str!("../../page/assets/page.js")),
     ("review.js", "text/javascript", include_str!("../../page/assets/review.js")),
     ("common.js", "text/javascript", include_str!("../../page/assets/common.js")),
+    ("drops.js", "text/javascript", include_str!("../../page/assets/drops.js")),
     ("statements.js", "text/javascript", include_str!("../../page/assets/statements.js")),
     ("program.js", "text/javascript", include_str!("../../page/assets/program.js")),
     (

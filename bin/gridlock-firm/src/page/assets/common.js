@@ -1,5 +1,6 @@
 // What the parts of the page share. Text from files reaches the page only as text nodes, never as HTML.
 
+import { dropped } from "./drops.js";
 import { ask } from "./program.js";
 
 export const $ = (id) => document.getElementById(id);
@@ -19,6 +20,9 @@ export const quiet = (...children) => el("p", { className: "quiet" }, children);
 export const link = (text, onclick) => el("button", { type: "button", className: "link", onclick }, text);
 export const option = (value, text, selected = false) => el("option", { value, selected }, text);
 export const genuine = (notice) => [el("p", { className: "good" }, el("strong", {}, "This notice is genuine.")), el("pre", {}, notice)];
+export const bad = (text) => el("p", { className: "bad" }, text);
+/** What there is to say of one file, under its name. */
+export const verdict = (name, ...children) => el("div", { className: "verdict" }, el("h3", {}, name), children);
 export const plural = (count, noun) => `${count.toLocaleString("en")} ${noun}${count === 1 ? "" : "s"}`;
 
 /** Calls the program behind the page. A `body` is a file, or else is sent as JSON. */
@@ -43,6 +47,30 @@ export function guarded(action, alert = $("alert")) {
     }
   };
 }
+
+/** Says what a drop does from now on. `action` gets the files, each with its path, and the names of the folders. */
+export function onDrop(action) {
+  document.ondragover = (event) => {
+    event.preventDefault();
+    document.body.classList.add("dragging");
+  };
+  document.ondragleave = () => document.body.classList.remove("dragging");
+  document.ondrop = guarded(async (event) => {
+    event.preventDefault();
+    document.body.classList.remove("dragging");
+    const { files, folders } = await dropped(event.dataTransfer);
+    await action(files, folders);
+  });
+}
+
+/** The files that were chosen in a field, each with its name. The field is emptied, so that they can be chosen again. */
+export function takeChosen(field) {
+  const files = [...field.files].map((file) => [file.name, file]);
+  field.value = "";
+  return files;
+}
+
+export const isCharter = ([name]) => /^[^/]*\.toml$/i.test(name);
 
 /** Who the firm is. It is filled in once the program has started. */
 export const firm = {};

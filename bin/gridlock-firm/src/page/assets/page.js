@@ -1,8 +1,8 @@
 // Step 3, sending, and the column that shows where the firm stands.
 
-import { $, call, el, fill, firm, guarded, link, option, plural, quiet, save } from "./common.js";
+import { $, bad, call, el, fill, firm, guarded, isCharter, link, onDrop, option, plural, quiet, save, takeChosen } from "./common.js";
 import { start } from "./program.js";
-import { change, list, reviews } from "./review.js";
+import { add, change, compareLists, list, reviews } from "./review.js";
 import { statementRow } from "./statements.js";
 
 const STANDING_EVERY_MS = 3000;
@@ -15,6 +15,8 @@ let shownOverview;
 let shownRuns;
 let shownAmendments;
 const shownChoices = new Map();
+/** Pay days that were typed and not yet set, by invoice. */
+const typedDays = new Map();
 
 function showSendForm() {
   const [count, errors] = [review.payables.count + review.receivables.count, review.findings.error.count];
@@ -27,6 +29,8 @@ function showSendForm() {
 
 /** There is no default answer, since a wrong guess could set an invoice off twice. */
 function showBookedQuestion(runs) {
+  if (`${runs}` === $("booked").dataset.runs && $("booked").dataset.revision === `${review.revision}`) return;
+  Object.assign($("booked").dataset, { runs: `${runs}`, revision: review.revision });
   $("booked").required = runs.length > 0;
   $("booked-question").hidden = runs.length === 0;
   fill($("booked"), option("", "Please choose"),
@@ -42,24 +46,36 @@ const send = () => saveBook("send", () => ({
   booked_through: $("booked").value === "" ? null : Number($("booked").value),
 }));
 
-/** An order that is read from the form comes as a function, since the form is first brought up to date. */
+/**
+ * Returns whether the change is saved. An order that is read from the form comes as a function, since the form is first
+ * brought up to date.
+ */
 async function saveBook(how, order) {
+  let progress;
   isSending = true;
   showSendForm();
   try {
     await showFirm();
     const isUnderWay = (await call("POST", how, typeof order === "function" ? order() : order)) !== false;
-    while (isUnderWay && !showProgress(await call("GET", "progress"))) await pause(RECEIPTS_EVERY_MS);
+    while (isUnderWay && !showProgress((progress = await call("GET", "progress")))) await pause(RECEIPTS_EVERY_MS);
   } finally {
     isSending = false;
     showSendForm();
   }
-  await showFirm();
-  await showOverview();
+  showAfterSending();
+  return progress === undefined || "saved" in progress.outcome;
 }
 
+/** Without the servers this takes long, and the outcome must not wait for it. */
+const showAfterSending = guarded(async () => {
+  await showFirm();
+  await change("GET", "review");
+  await showOverview();
+  await compareLists();
+});
+
 /** Returns whether it is over. */
-function showProgress({ receipts, held_back, replaced, may_confirm, outcome }) {
+function showProgress({ receipts, held_back, warnings, may_confirm, outcome }) {
   const servers = firm.operators.map((name, i) => {
     const isSigned = receipts.includes(i + 1);
     return el("li", { className: isSigned ? "signed" : "", title: isSigned ? "Receipt held" : "No receipt" }, name);
@@ -68,8 +84,8 @@ function showProgress({ receipts, held_back, replaced, may_confirm, outcome }) {
   const verdict = outcome === null ? [`Not saved yet: ${receipts.length} of the 5 receipts needed.`]
     : "failed" in outcome ? [strong("bad", "Not saved. "), outcome.failed]
     : [strong("good", `Saved for run ${outcome.saved}. `), "Five receipts are enough: the book now survives the loss of any two servers."];
-  fill($("progress"), el("ul", { className: "receipts" }, servers), el("p", {}, verdict), replaced && el("p", { className: "bad" }, replaced),
-    held_back.map((why) => el("p", {}, strong("bad", "Held back: "), `${why}.`))).hidden = false;
+  fill($("progress"), el("ul", { className: "receipts" }, servers), el("p", {}, verdict), warnings.map(bad),
+    held_back.map((why) => el("p", {}, strong("bad", "Left out: "), `${why}.`))).hidden = false;
   if (outcome !== null) {
     $("stated").checked = false;
     $("stated-question").hidden = !may_confirm;
@@ -97,7 +113,7 @@ function cutoffView({ servers_up, open_run, next_cutoff, earlier_mode, running }
 }
 
 function bookView({ book, is_unsaved: isUnsaved, is_from_elsewhere }) {
-  if (is_from_elsewhere) return quiet("The servers' newest book has no receipts on this computer.");
+  if (is_from_elsewhere) return quiet("Your newest book was sent from another computer, or before you set this one up.");
   if (book === null) return quiet("None has been sent from this computer.");
   if (book.has_expired) return quiet(`The book for run ${book.run} has expired. Send a new one.`);
   if (book.was_ended) return quiet(`The book for run ${book.run} was ended by a cut in your quota.`);
@@ -111,21 +127,35 @@ function bookView({ book, is_unsaved: isUnsaved, is_from_elsewhere }) {
 
 /** A date is typed digit by digit, so it is sent only on a press. */
 function payDay(invoice) {
-  const set = link("Set", guarded(() => saveBook("pay-day", [invoice, day.value || null])));
-  const day = el("input", { type: "date", value: invoice.pay_day ?? "", ariaLabel: `Pay day of ${invoice.number}`, oninput: () => (set.hidden = false) });
-  set.hidden = true;
+  const id = JSON.stringify([invoice.side, invoice.counterparty, invoice.number]);
+  const set = link("Set", guarded(async () => {
+    if (!day.validity.valid) throw new Error(`Type the whole pay day of ${invoice.number}, with four digits for the year.`);
+    if (await saveBook("pay-day", [invoice, day.value || null])) typedDays.delete(id);
+  }));
+  const noteTyping = () => {
+    typedDays.set(id, day.value);
+    set.hidden = false;
+  };
+  const value = typedDays.get(id) || (invoice.pay_day ?? "");
+  const day = el("input", { type: "date", value, min: "2000-01-01", max: "9999-12-31", ariaLabel: `Pay day of ${invoice.number}`, oninput: noteTyping });
+  set.hidden = value === (invoice.pay_day ?? "");
   return [day, " ", set];
 }
 
 async function choose() {
   const days = (id) => ($(id).value === "" ? null : Number($(id).value));
-  await saveBook("choices", () => ({ stands_days: days("stands-days"), days_before_paying: days("drop-days"), tells_partners: $("tell").checked }));
-  fill($("chosen"), "Kept.");
+  const say = (className, text) => Object.assign(fill($("chosen"), text), { className });
+  let isSaved = false;
+  say("quiet", "Not saved yet…");
+  try {
+    isSaved = await saveBook("choices", () => ({ stands_days: days("stands-days"), days_before_paying: days("drop-days"), tells_partners: $("tell").checked }));
+  } finally {
+    say(isSaved ? "good" : "bad", isSaved ? "Kept." : "Not saved.");
+  }
 }
 
-async function renewCharter() {
-  const [file] = $("fresh-charter").files;
-  const digest = await call("POST", "charter", file).finally(() => ($("fresh-charter").value = ""));
+async function renewCharter([, file]) {
+  const digest = await call("POST", "charter", file);
   if (!confirm(`Is this the fingerprint that the cooperative has published?\n\n${digest}`)) return;
   await call("PUT", "charter", file);
   location.reload();
@@ -158,16 +188,33 @@ function newPageView(hash) {
   ];
 }
 
-/** The saved invoices. Each can be withdrawn, or compared with the other firm's. */
-async function showOpenInvoices() {
-  const { count, first } = await call("GET", "book");
-  const withdraw = (invoice) => guarded(() => saveBook("withdraw", invoice));
+async function withdrawAll(count) {
+  if (!confirm(`Withdraw all ${plural(count, "invoice")}? They stay out of every run, also if later files have them, until you undo that.`)) return;
+  await change("DELETE", "files");
+  await saveBook("withdraw", null);
+}
+
+/** The saved invoices. Each can be withdrawn, or compared with the other firm's. `whyNot` says why none takes part. */
+async function showOpenInvoices(whyNot) {
+  const { count, first, held_back, payables, receivables } = await call("GET", "book");
+  const send = (how, invoice) => guarded(() => saveBook(how, invoice));
   const listFor = (id) => guarded(async () => save(`invoices-${firm.id}-${id}.json`, "application/json", JSON.stringify(await call("GET", "list", undefined, id))));
-  const until = ({ last_day, has_dropped_out }) => (has_dropped_out ? "No longer" : last_day ? ["Until ", el("time", {}, last_day)] : "Yes");
-  const row = (it) => [it.side, it.name || it.counterparty, it.number, payDay(it), until(it), link("Withdraw", withdraw(it)), link("List for this firm", listFor(it.counterparty)), it.amount];
-  fill($("open-invoices"), list("invoices", "Still open", count, ["Side", "Firm", "Number", "Will be paid on", "Takes part", "If it was paid", "To compare", "Open"], first.map(row)),
-    quiet("Give a firm its list, and it can drop that on its own page to see each difference. ", link("Withdraw all", withdraw(null))));
-  $("saved").hidden = count === 0;
+  const until = ({ last_day, has_dropped_out }) => {
+    if (whyNot) return `No: ${whyNot}`;
+    if (last_day === null) return "No: it waits for newer files";
+    return has_dropped_out ? "No longer" : ["Until ", el("time", {}, last_day)];
+  };
+  const named = (it) => [it.side, it.name || it.counterparty, it.number];
+  const row = (it) => [...named(it), payDay(it), until(it), link("Withdraw", send("withdraw", it)), link("List for this firm", listFor(it.counterparty)), it.amount];
+  const heldRow = (it) => [...named(it), `${it.why}.`, it.may_undo && link("Undo", send("undo", it)), it.amount];
+  const undoable = held_back.first.filter((it) => it.may_undo).length;
+  fill($("open-invoices"),
+    el("p", { id: "book-totals" }, `You owe ${firm.currency} ${payables}, and are owed ${firm.currency} ${receivables}.`),
+    list("invoices", "Still open", count, ["Side", "Firm", "Number", "Will be paid on", "Takes part", "If it was paid", "To compare", "Open"], first.map(row)),
+    count > 0 && quiet("Give a firm its list, and it can drop that on its own page to see each difference. ", link("Withdraw all", guarded(() => withdrawAll(count)))),
+    list("invoices held-back", "Left out of your book", held_back.count, ["Side", "Firm", "Number", "Why", "If it is open", "Amount"], held_back.first.map(heldRow), true),
+    undoable > 1 && quiet(link("Undo all withdrawals", guarded(() => confirm("Are all of them still open?") && saveBook("undo", null)))));
+  $("saved").hidden = count + held_back.count === 0;
 }
 
 function joiningView() {
@@ -179,24 +226,19 @@ function joiningView() {
   ];
 }
 
-function troubleView({ trouble, has_newer_book }) {
-  const takeOver = guarded(() => call("POST", "recover").then(showFirm).then(showOverview));
-  return [trouble, has_newer_book && [" ", link("Take the newer book over", takeOver)]];
-}
-
 async function showOverview() {
   const overview = await call("GET", "overview");
   fill($("cutoff"), cutoffView(overview));
   // Redrawing what has not changed would take the focus from a link, or the selection from a key.
-  const lasting = JSON.stringify([overview.is_enrolled, overview.trouble, overview.book, overview.statements, overview.new_page, overview.is_unsaved, overview.is_from_elsewhere]);
+  const lasting = JSON.stringify([overview.is_enrolled, overview.trouble, overview.book, overview.statements, overview.new_page, overview.is_unsaved, overview.is_from_elsewhere, overview.takes_no_part, overview.sheet]);
   const runs = overview.statements.length;
   if (overview.amendments !== shownAmendments) await showFirm();
   shownAmendments = overview.amendments;
   if (lasting !== shownOverview) {
     fill($("new-page"), overview.new_page && newPageView(overview.new_page)).hidden = overview.new_page === null;
-    fill($("enrolment"), overview.is_enrolled ? troubleView(overview) : joiningView()).hidden = overview.is_enrolled && overview.trouble === null;
+    fill($("enrolment"), overview.is_enrolled ? overview.trouble : joiningView()).hidden = overview.is_enrolled && overview.trouble === null;
     $("unsaved").hidden = !overview.is_unsaved;
-    await showOpenInvoices();
+    await showOpenInvoices(overview.takes_no_part);
     fill($("book"), bookView(overview));
     fill($("statements"), overview.statements.length > 0 ? overview.statements.map(statementRow) : el("li", { className: "quiet" }, "The first comes after your first run."));
   }
@@ -231,7 +273,8 @@ $("send-again").onclick = guarded(() => saveBook("send-again"));
 $("choices").onsubmit = guarded(choose);
 $("choices").oninput = () => fill($("chosen"));
 $("renew").onclick = () => $("fresh-charter").click();
-$("fresh-charter").onchange = guarded(renewCharter);
+$("fresh-charter").onchange = guarded(() => renewCharter(takeChosen($("fresh-charter"))[0]));
+onDrop((files, folders) => (files.length === 1 && isCharter(files[0]) ? renewCharter(files[0]) : add(files, folders)));
 
 await guarded(() => change("GET", "review"))();
 for (;;) {

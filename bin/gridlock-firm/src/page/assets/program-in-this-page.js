@@ -1,7 +1,9 @@
 // The program behind the page is inside it, as WebAssembly. The firm's files are kept in the browser's own database.
 
-import { $, el, fill, genuine, guarded, quiet, save } from "./common.js";
+import { $, bad, el, fill, genuine, guarded, isCharter, onDrop, quiet, save, takeChosen, verdict } from "./common.js";
 import * as wasm from "./gridlock_firm.js";
+// A second copy of the program, which holds nothing of the firm.
+import * as spare from "./gridlock_firm.js?spare";
 import compressed from "./gridlock_firm_bg.wasm.gz";
 
 /** Against guessing a password, as OWASP advises for PBKDF2 with SHA-256. */
@@ -99,24 +101,67 @@ function complete(form, action) {
   });
 }
 
+function refuseDrop() {
+  throw new Error("Nothing was added. Finish this step first.");
+}
+
+const charter = () => $("charter").files[0].text();
+
+/** The notices that were last given on the first screen. */
+let notices = [];
+let checks = 0;
+
+/** A verdict holds for one file under one charter, so none outlasts a change of either. */
+async function checkNotices() {
+  const check = ++checks;
+  fill($("checked-notice"));
+  const verdictOn = async ([name, file]) => {
+    try {
+      if ($("charter").files.length === 0) throw new Error("Not checked yet: choose the cooperative's file.");
+      return verdict(name, genuine(wasm.verify_notice(await charter(), new Uint8Array(await file.arrayBuffer()))));
+    } catch (error) {
+      return verdict(name, bad(error.message));
+    }
+  };
+  const verdicts = await Promise.all(notices.map(verdictOn));
+  if (check === checks) fill($("checked-notice"), verdicts);
+}
+
+async function showCharter() {
+  fill($("charter-facts"));
+  await checkNotices();
+  if ($("charter").files.length === 0) return;
+  const { name, digest, modes } = JSON.parse(wasm.describe_charter(await charter()));
+  fill($("charter-facts"), el("strong", {}, name), quiet("Compare this fingerprint with the one that the cooperative publishes:"),
+    el("p", { className: "code" }, digest), modes.split("\n").map((line) => quiet(line)));
+}
+
+async function takeCharterOrNotices(files) {
+  const others = files.filter((it) => !isCharter(it));
+  if (others.length > 0) {
+    notices = others;
+    $("checked-notice").closest("details").open = true;
+  }
+  const [, file] = files.find(isCharter) ?? [];
+  if (!file) return checkNotices();
+  const chosen = new DataTransfer();
+  chosen.items.add(file);
+  $("charter").files = chosen.files;
+  await showCharter();
+}
+
 async function join() {
-  const charter = () => $("charter").files[0].text();
-  $("charter").onchange = guarded(async () => {
-    fill($("charter-facts"));
-    const { name, digest, modes } = JSON.parse(wasm.describe_charter(await charter()));
-    fill($("charter-facts"), el("strong", {}, name), quiet("Compare this fingerprint with the one that the cooperative publishes:"),
-      el("p", { className: "code" }, digest), modes.split("\n").map((line) => quiet(line)));
-  });
-  $("notice-file").onchange = guarded(async () => {
-    fill($("checked-notice"));
-    if ($("charter").files.length === 0) throw new Error("Choose the cooperative's file first.");
-    const bytes = new Uint8Array(await $("notice-file").files[0].arrayBuffer());
-    fill($("checked-notice"), genuine(wasm.verify_notice(await charter(), bytes)));
+  onDrop(takeCharterOrNotices);
+  $("charter").onchange = guarded(showCharter);
+  $("notice-file").onchange = guarded(() => {
+    notices = takeChosen($("notice-file"));
+    return checkNotices();
   });
   $("own-id").oninput = () => ($("mistyped").hidden = !wasm.is_mistyped($("own-id").value));
   const password = ($("new-password").value = drawPassword());
   const given = () => $("old-code").value.trim() || undefined;
   const code = await complete($("join"), async () => wasm.set_up(await charter(), $("own-id").value, given()));
+  onDrop(refuseDrop);
   if (!given()) {
     fill($("code"), code);
     fill($("code-owner"), $("own-id").value);
@@ -150,8 +195,10 @@ async function forget() {
 const onlyTab = () => new Promise((resolve) => navigator.locks.request("gridlock", () => new Promise(resolve)));
 
 export async function start() {
+  onDrop(refuseDrop);
   const unpacked = new Blob([compressed]).stream().pipeThrough(new DecompressionStream("gzip"));
-  await wasm.default({ module_or_path: await new Response(unpacked).arrayBuffer() });
+  const compiled = await WebAssembly.compile(await new Response(unpacked).arrayBuffer());
+  await Promise.all([wasm, spare].map((copy) => copy.default({ module_or_path: compiled })));
   const waiting = setTimeout(() => (fill($("alert"), "Gridlock is open in another tab. Close that one first.").hidden = false), 1000);
   await onlyTab();
   clearTimeout(waiting);
@@ -164,7 +211,18 @@ export async function start() {
   await (header ? complete($("unlock"), () => unlock(header.salt)) : join());
 }
 
+/** A library that panics over a file ends the program that it is in, so the spare copy reads each file first. */
+function tryReading(name, bytes) {
+  try {
+    spare.try_reading(name, bytes);
+  } catch {
+    spare.__wbg_reset_state();
+    throw new Error("This file is damaged, and was not added.");
+  }
+}
+
 export async function ask(method, path, name, body) {
   const bytes = new Uint8Array(await new Blob([body ?? ""]).arrayBuffer());
+  if (method === "PUT" && ["file", "contacts"].includes(path)) tryReading(name, bytes);
   return JSON.parse(await wasm.call(method, path, name, bytes).finally(keep));
 }

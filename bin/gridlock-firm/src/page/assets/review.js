@@ -1,6 +1,6 @@
 // Steps 1 and 2: files, columns, contacts and findings. Every change returns a whole new review.
 
-import { $, call, el, fill, firm, genuine, guarded, link, option, plural, quiet } from "./common.js";
+import { $, bad, call, el, fill, firm, genuine, guarded, link, option, plural, quiet, takeChosen, verdict } from "./common.js";
 
 const FIELDS = {
   name: "Other firm's name", counterparty: "Other firm's id", number: "Invoice number", amount: "Open amount",
@@ -30,29 +30,55 @@ export async function change(method, path, body, name) {
   showDateQuestion(review.needs_date_order);
   showLists(review);
   reviews.dispatchEvent(new CustomEvent("change", { detail: review }));
+  if (method !== "GET") await compareLists();
+}
+
+/** Partners' lists by name. They are compared anew whenever the firm's own files change. */
+const partnerLists = new Map();
+let comparisons = 0;
+
+export async function compareLists() {
+  const turn = ++comparisons;
+  fill($("compared"));
+  const compare = async ([name, file]) => {
+    const lines = await call("POST", "comparison", file).then((all) => all.map((line) => el("p", {}, line)), (error) => bad(error.message));
+    return verdict(name, lines, link("Remove", guarded(() => (partnerLists.delete(name), compareLists()))));
+  };
+  const all = await Promise.all([...partnerLists].map(compare));
+  if (turn === comparisons) fill($("compared"), all);
+}
+
+/** Gives what there is to say of the file, if anything. */
+async function addFile(name, file) {
+  const bytes = file.slice(0, MAX_FILE_BYTES + 1);
+  const { notice, is_list, is_hidden, added_as } = await call("PUT", "file", bytes, name);
+  if (notice !== undefined) return verdict(name, genuine(notice));
+  if (is_hidden) return !name.includes("/") && verdict(name, el("p", {}, "Your computer keeps this file for itself, so it was passed over."));
+  if (is_list) {
+    partnerLists.set(name, bytes);
+    return null;
+  }
+  await call("POST", "written", file.lastModified, added_as);
+  if (added_as === name) return null;
+  const removeEarlier = guarded(() => (said.remove(), change("DELETE", "file", undefined, name)));
+  const said = verdict(name, el("p", { className: "banner" },
+    `You had added another file of this name. Both count, and this one is listed as ${added_as}. If it is a newer export of the same invoices, `,
+    link("remove the earlier one", removeEarlier), "."));
+  return said;
 }
 
 /** A folder takes the place of all that came from one of its name. */
-async function add(files, folders = []) {
-  $("learnt").hidden = true;
-  for (const { name } of folders) await call("DELETE", "folder", undefined, name);
-  for (const [name, file] of files) {
-    const { comparison, notice } = await call("PUT", "file", file.slice(0, MAX_FILE_BYTES + 1), name);
-    if (notice !== undefined) fill($("learnt"), genuine(notice)).hidden = false;
-    if (comparison !== undefined) fill($("learnt"), comparison.map((line) => el("p", {}, line))).hidden = false;
+export async function add(files, folders = []) {
+  fill($("learnt")).hidden = true;
+  const said = [];
+  for (const name of folders) {
+    const count = await call("DELETE", "folder", undefined, name);
+    said.push(count > 0 && verdict(name, el("p", {}, `This folder takes the place of the earlier one of its name, with ${plural(count, "file")}.`)));
   }
+  for (const [name, file] of files) said.push(await addFile(name, file).catch((error) => verdict(name, bad(error.message))));
+  fill($("learnt"), said).hidden = !said.some(Boolean);
   await change("GET", "review");
-}
-
-/** The files in a dropped file or folder, each with its path. */
-async function filesIn(entry) {
-  if (entry.name.startsWith(".")) return [];
-  if (entry.isFile) return [[entry.fullPath.slice(1), await new Promise((...settle) => entry.file(...settle))]];
-  const [reader, files] = [entry.createReader(), []];
-  for (let batch; (batch = await new Promise((...settle) => reader.readEntries(...settle))).length > 0; ) {
-    for (const child of batch) files.push(...(await filesIn(child)));
-  }
-  return files;
+  await compareLists();
 }
 
 function fileRow(file) {
@@ -69,7 +95,9 @@ function fileRow(file) {
     link("Remove", guarded(() => change("DELETE", "file", undefined, file.name))));
 }
 
-function askForColumns({ header, rows, columns }) {
+function askForColumns({ header, rows, columns, decimal_mark, date_order }) {
+  $("decimal-mark").value = decimal_mark ?? "";
+  $("date-order").value = date_order ?? "";
   const choices = header.map((name) => el("select", { ariaLabel: name, name },
     option("", "Not needed"),
     Object.entries(FIELDS).map(([field, text]) => option(field, text, columns[field] === name))));
@@ -92,15 +120,21 @@ function total(title, { count, amount }) {
   return el("div", {}, quiet(title), el("p", { className: "figure" }, `${firm.currency} ${amount}`), quiet(plural(count, "invoice")));
 }
 
+/** Those that are on the page. Their fields are kept, with what was typed into them. */
+let contactQuestions = new Map();
+
 function showContactQuestions(unknown) {
   const questions = unknown.map(([name, count]) => {
-    const id = el("input", { type: "text", ariaLabel: `Id of ${name}`, placeholder: "VAT number", spellcheck: false });
-    const outsider = el("input", { type: "checkbox", ariaLabel: `${name} is not a member`, onchange: () => (id.disabled = outsider.checked) });
+    const { id, outsider } = contactQuestions.get(name) ?? {
+      id: el("input", { type: "text", ariaLabel: `Id of ${name}`, placeholder: "VAT number", spellcheck: false }),
+      outsider: el("input", { type: "checkbox", ariaLabel: `${name} is not a member`, onchange: () => (id.disabled = outsider.checked) }),
+    };
     const row = el("div", { className: "contact" },
       el("span", {}, name, " ", el("span", { className: "quiet" }, plural(count, "invoice"))),
       id, el("label", { className: "check" }, outsider, "Not a member"));
     return { name, id, outsider, row };
   });
+  contactQuestions = new Map(questions.map((it) => [it.name, it]));
   fill($("contact-rows"), questions.map(({ row }) => row));
   $("contacts").hidden = questions.length === 0;
   $("contacts").onsubmit = guarded(() => {
@@ -109,14 +143,19 @@ function showContactQuestions(unknown) {
   });
 }
 
-const describe = ({ among, column, value }) => `Among ${among}, ${column} “${value}”`;
+/** How a question reads, and what its answers are called. */
+function worded({ among, column, value }) {
+  if (column === "note") return [`Among ${among}, the file says “${value}”`, `Amounts are in plain ${firm.currency}`, "They are not"];
+  if (column === "repeated") return [`Among ${among}, rows with one number and one amount differ in “${value}”`, "They add up", "Each is the whole invoice"];
+  return [`Among ${among}, ${column} “${value}”`, "A debt", "No debt"];
+}
 const answer = (question, isDebt) => guarded(() => change("POST", "meaning", [question, isDebt]));
 
 function showMeaningQuestions(questions) {
   fill($("meaning-rows"), questions.map(([question, count]) => el("p", { className: "action" },
-    el("span", {}, describe(question), " ", el("span", { className: "quiet" }, `${plural(count, "row")} waiting`)),
-    el("button", { onclick: answer(question, true) }, "A debt"),
-    el("button", { onclick: answer(question, false) }, "No debt"))));
+    el("span", {}, worded(question)[0], " ", el("span", { className: "quiet" }, `${plural(count, "row")} waiting`)),
+    el("button", { onclick: answer(question, true) }, worded(question)[1]),
+    el("button", { onclick: answer(question, false) }, worded(question)[2]))));
   $("meanings").hidden = questions.length === 0;
 }
 
@@ -153,9 +192,10 @@ function showLists(review) {
   const invoices = review.invoices.map(({ side, name, counterparty, number, issued, amount }) => [side, name, counterparty, number, issued, amount]);
   const forget = (name) => link("Forget", guarded(() => change("DELETE", "contact", undefined, name)));
   const contacts = Object.entries(review.contacts).map(([name, id]) => [name, id ?? "Not a member", forget(name)]);
-  const meanings = review.meanings.map(([question, isDebt]) => [describe(question), isDebt ? "A debt" : "No debt", link("Forget", answer(question, null))]);
+  const meanings = review.meanings.map(([question, isDebt]) => [worded(question)[0], worded(question)[isDebt ? 1 : 2], link("Forget", answer(question, null))]);
   if (review.date_order) meanings.push(["03/04", DATE_ORDERS[review.date_order], link("Forget", answerDates(null))]);
-  fill($("lists"), findings, review.changes && changeLists(review.changes),
+  if (review.encoding) meanings.push(["Letters", review.encoding, link("Forget", guarded(() => change("DELETE", "encoding")))]);
+  fill($("lists"), findings, review.changes && !review.is_sent && changeLists(review.changes),
     list("invoices", "Invoices to send", review.payables.count + review.receivables.count, ["Side", "Firm", "Id", "Number", "Date", "Open"], invoices),
     list("remembered", "Remembered contacts", contacts.length, null, contacts),
     list("remembered", "Remembered meanings", meanings.length, null, meanings));
@@ -179,24 +219,12 @@ export function list(className, title, count, header, rows, isPressing = false) 
 $("browse").onclick = () => $("picker").click();
 $("mapping-cancel").onclick = () => $("mapping").close();
 $("mapping-form").onchange = () => ($("mapping-alert").hidden = true);
-$("picker").onchange = guarded(async () => {
-  await add([...$("picker").files].map((file) => [file.name, file])).finally(() => ($("picker").value = ""));
-});
+$("picker").onchange = guarded(() => add(takeChosen($("picker"))));
 $("choose-contacts").onclick = () => $("contacts-picker").click();
 $("contacts-picker").onchange = guarded(async () => {
   const [file] = $("contacts-picker").files;
   const { contacts } = await call("PUT", "contacts", file, file.name).finally(() => ($("contacts-picker").value = ""));
   fill($("learnt"), `Remembered from ${file.name}: ${plural(contacts, "id")}.`).hidden = false;
   await change("GET", "review");
-});
-document.ondragover = (event) => {
-  event.preventDefault();
-  document.body.classList.add("dragging");
-};
-document.ondragleave = () => document.body.classList.remove("dragging");
-document.ondrop = guarded(async (event) => {
-  event.preventDefault();
-  document.body.classList.remove("dragging");
-  const entries = [...event.dataTransfer.items].map((item) => item.webkitGetAsEntry()).filter(Boolean);
-  if (!$("work").hidden) await add((await Promise.all(entries.map(filesIn))).flat(), entries.filter((entry) => entry.isDirectory));
+  await compareLists();
 });

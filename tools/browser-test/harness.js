@@ -1,0 +1,106 @@
+// What the tests of the page on disk share: a cooperative's folder, and fresh profiles of a browser.
+
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import fs from "node:fs";
+import os from "node:os";
+import path from "node:path";
+import axe from "axe-core";
+import puppeteer from "puppeteer-core";
+
+export const kind = process.argv[2] ?? "chromium";
+export const root = path.resolve(import.meta.dirname, "../..");
+export const binary = path.resolve(process.env.GRIDLOCK ?? path.join(root, "target/release/gridlock"));
+export const dir = fs.mkdtempSync(path.join(os.tmpdir(), "gridlock-browser-"));
+export const [BAKERY, MILL, OUTSIDER] = ["DE526003832", "SI15012557", "DE136695976"];
+export const PAGE = path.join(root, "target/page/gridlock.html");
+export const SLOW = { timeout: 300_000 };
+
+export const run = (program, ...args) => execFileSync(program, args, { cwd: dir, encoding: "utf8", stdio: "pipe" });
+export const gridlock = (...args) => JSON.parse(run(binary, "--json", ...args));
+const signers = [1, 2, 3, 4, 5].flatMap((i) => ["--key", `coop/server-${i}/identity.key`]);
+export const operators = (...args) => gridlock("charter", ...args, "--charter", "coop/charter.toml", ...signers);
+export const file = (name, contents) => (fs.writeFileSync(path.join(dir, name), contents), path.join(dir, name));
+export const book = (name, ...rows) => file(name, Buffer.from(["side,counterparty,name,number,amount", ...rows].join("\n"), "latin1"));
+
+export async function step(name, action) {
+  await action();
+  assert.deepEqual(errors, []);
+  console.log(`ok: ${kind}: ${name}`);
+}
+
+const browsers = [];
+const errors = [];
+
+/** Without a proxy it calls the servers itself. */
+export async function freshProfile(proxy, address = `file://${PAGE}`) {
+  const port = proxy?.address().port;
+  const proxyArgs = [`--proxy-server=127.0.0.1:${port}`, ...(address.startsWith("file:") ? ["--proxy-bypass-list=<-loopback>"] : [])];
+  const browser = await puppeteer.launch({
+    acceptInsecureCerts: true,
+    executablePath: run("which", kind).trim(),
+    ...(kind === "firefox"
+      ? { browser: kind, extraPrefsFirefox: { "network.proxy.type": 1, "network.proxy.ssl": "127.0.0.1", "network.proxy.ssl_port": port } }
+      : { args: [...(proxy ? proxyArgs : []), "--ignore-certificate-errors", ...(process.getuid() === 0 ? ["--no-sandbox"] : [])] }),
+  });
+  browsers.push(browser);
+  const page = await browser.newPage();
+  page.setDefaultTimeout(60_000);
+  // Firefox reports a dead server as an error of the page.
+  page.on("pageerror", (error) => error.message.includes("wss://") || errors.push(error));
+  await page.setViewport({ width: 1180, height: 760 });
+  await page.goto(address);
+  return Object.assign(page, {
+    see: (text, options) => page.waitForFunction((it) => document.body.innerText.includes(it), { polling: 200, ...options }, text),
+    text: (selector) => page.$eval(selector, (element) => element.innerText),
+    press: (text) => page.locator(`button::-p-text(${text})`).click(),
+    choose: async (selector, ...names) => (await page.$(selector)).uploadFile(...names),
+    /** A real drop of files and folders, as only Chromium can be told to make. */
+    async drop(...files) {
+      const session = await page.createCDPSession();
+      for (const type of ["dragEnter", "dragOver", "drop"]) {
+        await session.send("Input.dispatchDragEvent", { type, x: 20, y: 20, data: { items: [], files, dragOperationsMask: 1 } });
+      }
+    },
+    /** Gives the question that `action` brings up. */
+    async answer(isYes, action) {
+      const asked = new Promise((resolve) => page.once("dialog", (dialog) => (isYes ? dialog.accept() : dialog.dismiss()).then(() => resolve(dialog.message()))));
+      await action();
+      return asked;
+    },
+    /** Takes a picture, and checks accessibility. */
+    async inspect(name) {
+      if (process.env.SCREENSHOTS) await page.screenshot({ path: path.join(process.env.SCREENSHOTS, `${kind}-${name}.png`), fullPage: true });
+      const found = await page.evaluate(`${axe.source}; axe.run().then((it) => JSON.stringify(it.violations))`);
+      const serious = JSON.parse(found).filter(({ impact }) => ["serious", "critical"].includes(impact));
+      assert.deepEqual(serious.map(({ id, nodes }) => `${id}: ${nodes[0].html}`), []);
+      assert.doesNotMatch(await page.text("body"), /slot|padding|booked.through/i);
+    },
+    async setUp(charter, id, code = "") {
+      await page.waitForSelector("#join", { visible: true });
+      await page.choose("#charter", charter);
+      await page.see("Compare this fingerprint");
+      await page.locator("#own-id").fill(id);
+      await page.locator("#old-code").fill(code);
+      page.password = await page.$eval("#new-password", (field) => field.value);
+    },
+    async unlock(password = page.password) {
+      await page.locator("#password").fill(password);
+      await page.press("Open");
+    },
+  });
+}
+
+export const currentCharter = () => fs.readFileSync(`${dir}/coop/charter.toml`, "utf8");
+
+export function amend(edit) {
+  operators("amend", "--to", file("amended.toml", edit(currentCharter())));
+  gridlock("charter", "update", "--charter", "coop/charter.toml");
+}
+
+export const signal = (servers, name) => servers.forEach((i) => process.kill(Number(fs.readFileSync(`${dir}/coop/server-${i}/pid`)), name));
+
+export async function stopAll() {
+  await Promise.all(browsers.map((browser) => browser.connected && browser.close()));
+  gridlock("local", "--dir", "coop", "--stop");
+}
