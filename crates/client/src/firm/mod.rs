@@ -98,7 +98,7 @@ impl Firm {
         id: FirmId,
         key: &SecretKey,
     ) -> Result<Self, Error> {
-        let now_s = host.now().as_second().unsigned_abs();
+        let now_s = charter::confirmed_at_s(charter, host.now())?;
         Directory(path.into()).create(charter, now_s, &Profile { id, charter: charter.id() }, key)?;
         Self::open_on(host, path)
     }
@@ -121,8 +121,10 @@ impl Firm {
         if charter.id() != profile.charter {
             return Err(Error::OtherCharter);
         }
+        // Release f74d5809 wrote `newest.json` once servers had agreed on an account.
+        let is_a_member = directory.has("newest.json") || directory.has(directory::MEMBER);
         let firm = Self {
-            client: Client::on(host, charter),
+            client: Client::on(host, charter).for_a_member(is_a_member),
             owner: Owner { tag: profile.id.tag(), key: directory.key()? },
             id: profile.id,
             directory,
@@ -155,6 +157,7 @@ impl Firm {
                 run: None,
                 made_for: None,
                 noticed,
+                overtaken_on: None,
             })?;
         }
         let unpublished = RunId::after(self.gapless_through()?);

@@ -2,28 +2,44 @@
 //!
 //! No single amount tells, since a payment looks like a booked setoff and a raise like an unbooked one. But statements
 //! are booked whole and in order, so all lines of a statement together can speak for a run or against it.
+//! `journal/what-is-booked.md` has the figures.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use gridlock_protocol::RunId;
 
-use super::{Facts, Setoff, Sheet};
+use super::{ExportFile, Facts, Setoff, Sheet};
 
-/// What the exported amounts say of one run, for payables and for receivables.
+/// With three, one instalment and one payment between two firms pass for a booking.
+const LEAST_COINCIDENCES: usize = 4;
+
+/// What the exported amounts say of one run.
 #[derive(Default)]
 struct Evidence {
-    /// The ledger speaks for a line of its statement.
-    has_a_line: [bool; 2],
-    /// An invoice that is said to show its setoff stands at just what it was before.
+    /// Among payables and among receivables: the lines of its statement for which the ledger speaks.
+    lines: [usize; 2],
+    /// Likewise: whether an invoice that is said to show its setoff stands at just what it was before.
     is_denied: [bool; 2],
-    /// An invoice stands at more than the setoff left.
-    is_exceeded: bool,
-    /// An invoice stands at just what the setoff left, and paying that remainder would not explain it.
-    is_shown: bool,
+    /// An invoice stands at more than the setoff left, or as it would if only that remainder had been paid.
+    is_contradicted: bool,
+    /// The invoices that stand at just what the setoff left, unless paying that remainder would explain it.
+    shown: usize,
+    /// The time of the oldest export with an invoice that is still open, and does not contradict it.
+    open_at_ms: Option<u64>,
+}
+
+impl Evidence {
+    /// If it is not booked, every invoice of its statement was settled a second time, on both sides, and one only in
+    /// part. Each line counts as one such coincidence, and as two if it has fallen by just its setoff.
+    fn is_borne_out(&self) -> bool {
+        let coincidences = self.lines[0] + self.lines[1] + self.shown;
+        !self.is_contradicted && !self.lines.contains(&0) && coincidences >= LEAST_COINCIDENCES
+    }
 }
 
 fn evidence(sheet: &Sheet, facts: &Facts) -> BTreeMap<RunId, Evidence> {
     let mut runs = BTreeMap::<RunId, Evidence>::new();
+    let written_ms = BTreeMap::from_iter(sheet.exports.iter().map(|file| (file.id, file.date.ms)));
     for (key, setoffs) in &facts.setoffs {
         let row = sheet.rows.get(key);
         let exported = row.and_then(|row| row.exported);
@@ -32,18 +48,21 @@ fn evidence(sheet: &Sheet, facts: &Facts) -> BTreeMap<RunId, Evidence> {
         }
         let cents = exported.map_or(0, |it| it.cents);
         let issued = row.and_then(|row| row.issued());
+        let ms = exported.and_then(|it| written_ms.get(&it.file?).copied()).unwrap_or(u64::MAX);
         for (place, setoff) in setoffs.iter().enumerate() {
             let of_run = runs.entry(setoff.run).or_default();
             let is_said = exported.is_some_and(|it| it.basis >= setoff.run);
             let is_the_same = issued.is_none() || setoff.issued.is_none() || issued == setoff.issued;
             let is_as_before = cents == setoff.left_cents.saturating_add(setoff.cents);
-            of_run.has_a_line[key.side as usize] = true;
+            let is_as_left = cents == setoff.left_cents;
+            let may_be_the_rest = is_a_sum_of(&setoffs[..=place], cents);
+            of_run.lines[key.side as usize] += 1;
             of_run.is_denied[key.side as usize] |= is_said && is_the_same && is_as_before;
-            of_run.is_exceeded |= cents > setoff.left_cents;
-            of_run.is_shown |= is_the_same
-                && cents > 0
-                && cents == setoff.left_cents
-                && !is_a_sum_of(&setoffs[..=place], cents);
+            of_run.is_contradicted |= cents > setoff.left_cents || (may_be_the_rest && !is_as_left);
+            if is_the_same && cents > 0 && !may_be_the_rest {
+                of_run.shown += usize::from(is_as_left);
+                of_run.open_at_ms = Some(of_run.open_at_ms.map_or(ms, |other| other.min(ms)));
+            }
         }
     }
     runs
@@ -64,18 +83,23 @@ pub(super) fn denied_runs(sheet: &Sheet, facts: &Facts) -> BTreeSet<RunId> {
     denied.map(|(run, _)| run).collect()
 }
 
-/// Lowers what is said to be booked where the amounts plainly contradict it. If nobody has said anything, it raises
-/// that to the last run that all amounts bear out, on both sides.
-pub(super) fn weigh_the_amounts(sheet: &mut Sheet, facts: &Facts, is_unsaid: bool) {
-    let runs = evidence(sheet, facts);
-    let is_borne_out = |it: &Evidence| it.is_shown && !it.is_exceeded && it.has_a_line == [true; 2];
-    if is_unsaid && let Some((&run, _)) = runs.iter().rfind(|(_, it)| is_borne_out(it)) {
-        change_bases(sheet, |basis, latest| basis.max(run.min(latest)));
-    }
+/// For when nobody has said what is booked: takes each run for booked that the amounts bear out. An export that is
+/// older than all that show it may be from before the booking.
+pub(super) fn raise_to_what_is_borne_out(sheet: &mut Sheet, facts: &Facts) {
+    let borne_out = evidence(sheet, facts).into_iter().filter(|(_, it)| it.is_borne_out());
+    let borne_out = Vec::from_iter(borne_out.filter_map(|(run, it)| Some((run, it.open_at_ms?))));
+    change_bases(sheet, |basis, file| {
+        let shows =
+            |&&(run, ms): &&(RunId, u64)| file.is_some_and(|it| run <= it.latest_basis && ms <= it.date.ms);
+        borne_out.iter().rfind(shows).map_or(basis, |&(run, _)| run.max(basis))
+    });
+}
 
-    // One invoice may have been raised by just its setoff. So it is outweighed by another that shows its run or a later one.
+/// Lowers what is said to be booked where the amounts plainly contradict it. One invoice may have been raised by just
+/// its setoff, so it is outweighed by another that shows its run or a later one.
+pub(super) fn lower_to_what_is_not_denied(sheet: &mut Sheet, facts: &Facts) {
     let runs = evidence(sheet, facts);
-    let last_shown = runs.range(..=sheet.booked).rfind(|(_, it)| it.is_shown).map(|(&run, _)| run);
+    let last_shown = runs.range(..=sheet.booked).rfind(|(_, it)| it.shown > 0).map(|(&run, _)| run);
     let is_unbooked = |&(&run, it): &(&RunId, &Evidence)| {
         it.is_denied == [true; 2] || (it.is_denied.contains(&true) && Some(run) > last_shown)
     };
@@ -86,27 +110,24 @@ pub(super) fn weigh_the_amounts(sheet: &mut Sheet, facts: &Facts, is_unsaid: boo
 
 /// A run without setoffs needs no booking. So a later folder does not miss its statement.
 pub(super) fn pass_runs_without_setoffs(sheet: &mut Sheet, facts: &Facts) {
-    let with_setoffs = BTreeSet::from_iter(facts.setoffs.values().flatten().map(|setoff| setoff.run));
-    let pass = |basis: RunId| match with_setoffs.range(RunId(basis.0.saturating_add(1))..).next() {
-        _ if facts.missing_after(basis).is_some() => basis,
-        Some(next) => RunId(next.0 - 1),
-        None => facts.published.max(basis),
-    };
-    let booked = sheet.booked;
-    change_bases(sheet, |basis, _| pass(basis));
     // Without a ledger the facts may lack old setoffs.
-    if !sheet.has_a_ledger() && booked < sheet.needs_runs_after(facts.published) {
-        sheet.booked = booked;
+    if !sheet.has_a_ledger() && sheet.booked < sheet.needs_runs_after(facts.published) {
+        return;
     }
+    let with_setoffs = BTreeSet::from_iter(facts.setoffs.values().flatten().map(|setoff| setoff.run));
+    change_bases(sheet, |basis, _| match with_setoffs.range(basis.next()..).next() {
+        _ if facts.missing_after(basis).is_some() => basis,
+        Some(next) => RunId(next.0.saturating_sub(1)),
+        None => facts.published.max(basis),
+    });
 }
 
-/// `change` is also given the latest run that the basis can be.
-fn change_bases(sheet: &mut Sheet, change: impl Fn(RunId, RunId) -> RunId) {
-    let latest = BTreeMap::from_iter(sheet.exports.iter().map(|file| (file.id, file.latest_basis)));
+/// `change` is also given the export, which for the whole ledger is the newest.
+fn change_bases(sheet: &mut Sheet, change: impl Fn(RunId, Option<&ExportFile>) -> RunId) {
+    let files = BTreeMap::from_iter(sheet.exports.iter().map(|&file| (file.id, file)));
     for exported in sheet.rows.values_mut().filter_map(|row| row.exported.as_mut()) {
-        let latest = exported.file.and_then(|id| latest.get(&id)).copied();
-        exported.basis = change(exported.basis, latest.unwrap_or(exported.basis));
+        exported.basis = change(exported.basis, exported.file.and_then(|id| files.get(&id)));
     }
-    sheet.exports.iter_mut().for_each(|file| file.basis = change(file.basis, file.latest_basis));
-    sheet.booked = change(sheet.booked, latest.into_values().max().unwrap_or(sheet.booked));
+    sheet.exports.iter_mut().for_each(|file| file.basis = change(file.basis, Some(file)));
+    sheet.booked = change(sheet.booked, files.values().max_by_key(|file| file.date));
 }

@@ -36,7 +36,7 @@ pub(super) fn check(sheet: &Sheet, files: &Files, facts: &Facts) -> Result<(), R
         || files.einvoices.iter().any(|it| !files.closed.contains(&Key::of(it)));
     if files.extent == Extent::Addition
         && adds_some
-        && (sheet.awaits_files || sheet.exports.iter().any(|it| has_run_out(it.day)))
+        && (sheet.awaits_files || sheet.exports.iter().any(|it| has_run_out(it.date.day)))
     {
         return Err(Rejection::NothingToAddTo);
     }
@@ -94,7 +94,7 @@ pub(super) fn read(sheet: &mut Sheet, files: &mut Files, facts: &Facts) -> HashS
         };
         let file = ExportFile {
             id: export.id,
-            day: untouched.map_or(date.day, |file| file.day),
+            date: untouched.map_or(date, |file| file.date),
             basis: stated.min(latest_basis),
             latest_basis,
             sides: Side::BOTH.map(has_side),
@@ -107,8 +107,8 @@ pub(super) fn read(sheet: &mut Sheet, files: &mut Files, facts: &Facts) -> HashS
             let source = source.or(row.exported.and_then(|old| old.file));
             row.exported = Some(Exported { cents: invoice.amount_cents, basis: file.basis, file: source });
             row.invoice = Some(invoice);
-            row.dated = Some(file.day);
-            row.seen = row.seen.max(file.day);
+            row.dated = Some(file.date.day);
+            row.seen = row.seen.max(file.date.day);
             open.insert(key);
         }
         for (key, cents) in export.credits {
@@ -158,7 +158,10 @@ pub(super) fn read(sheet: &mut Sheet, files: &mut Files, facts: &Facts) -> HashS
     }
     if has_exports {
         sheet.booked = if is_addition { stated.max(sheet.booked) } else { stated };
-        booked::weigh_the_amounts(sheet, facts, files.booked.is_none());
+        if files.booked.is_none() {
+            booked::raise_to_what_is_borne_out(sheet, facts);
+        }
+        booked::lower_to_what_is_not_denied(sheet, facts);
     } else {
         // The firm has gone over to e-invoices, which says nothing of payments.
         gone.clear();

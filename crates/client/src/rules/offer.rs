@@ -47,7 +47,7 @@ pub enum Reason {
     Withdrawn,
     /// It is an e-invoice that counts as paid.
     Closed,
-    /// It is an e-invoice that a credit note names. The note may be in another currency, or for other invoices too.
+    /// A credit note names it. That may be in another currency, or the ledger may show it already.
     Credited,
     /// It may have been paid since its file was written.
     AwaitsFiles,
@@ -61,6 +61,13 @@ pub enum Reason {
     MissingStatement,
     /// A run is in progress with a book that is not here.
     MissingBook,
+}
+
+impl Reason {
+    /// Whether the firm's own word or files have taken it out, so that it is not listed as open.
+    pub fn is_final(self) -> bool {
+        matches!(self, Self::Withdrawn | Self::Closed | Self::Credited)
+    }
 }
 
 /// More was settled in an account than was owed.
@@ -98,6 +105,7 @@ struct Reckoning<'a> {
     bases: [RunId; 2],
     credits: BTreeMap<Key, u64>,
     sure_credits: BTreeMap<Key, u64>,
+    credited: BTreeMap<Key, u64>,
     denied_runs: BTreeSet<RunId>,
 }
 
@@ -139,7 +147,7 @@ impl<'a> Reckoning<'a> {
         });
         let sure_credits = sheet.credits_by_number(|key, source| match source {
             CreditSource::Ledger(_) => true,
-            CreditSource::Note { is_swapped, .. } => !is_swapped && !is_the_ledgers(key),
+            CreditSource::Note { is_a_guess, .. } => !is_a_guess && !is_the_ledgers(key),
         });
         Self {
             sheet,
@@ -148,6 +156,7 @@ impl<'a> Reckoning<'a> {
             bases: Side::BOTH.map(|side| sheet.basis_of(side)),
             credits,
             sure_credits,
+            credited: sheet.credited(),
             denied_runs: booked::denied_runs(sheet, facts),
         }
     }
@@ -157,7 +166,9 @@ impl<'a> Reckoning<'a> {
         let row = sheet.rows.get(&key);
         let less_setoffs = |cents: u64, basis| i128::from(cents) - i128::from(facts.cents_after(basis, &key));
         let exported = row.and_then(|row| row.exported);
-        let einvoice = row.and_then(Row::counted_einvoice);
+        let is_a_blind_mark = |row: &Row| row.invoice.is_none() && row.unknown_run(facts).is_some();
+        let einvoice =
+            row.filter(|row| !(self.has_a_ledger && is_a_blind_mark(row))).and_then(Row::counted_einvoice);
         let absent = (self.has_a_ledger && einvoice.is_none()).then_some((0, self.bases[key.side as usize]));
         let in_ledger = exported.map(|it| (it.cents, it.basis)).or(absent);
         let unknown_run = row.filter(|_| einvoice.is_some()).and_then(|row| row.unknown_run(facts));
@@ -166,6 +177,8 @@ impl<'a> Reckoning<'a> {
         let by_einvoice = einvoice.map(|it| less_setoffs(it.cents, it.basis) - i128::from(it.set_off_cents));
         let by_einvoice = match unknown_run {
             Some(_) if by_ledger.is_some() => None,
+            // It may have been set off in full and have left the ledger, which then speaks for later setoffs.
+            Some(_) if self.has_a_ledger => Some(less_setoffs(0, self.bases[key.side as usize])),
             Some(_) => by_einvoice.map(|cents| cents.min(0)),
             None => by_einvoice,
         };
@@ -175,7 +188,9 @@ impl<'a> Reckoning<'a> {
         let basis = in_ledger.map(|(_, basis)| basis);
         let missing = match basis {
             Some(basis) => facts.missing_after(basis.min(self.bases[key.side as usize])),
-            None => unknown_run,
+            // The ledger's account may be short by the setoffs on numbers that have left it.
+            None => unknown_run
+                .or(facts.missing_after(self.bases[key.side as usize]).filter(|_| self.has_a_ledger)),
         };
         Line {
             key,
@@ -206,7 +221,7 @@ impl<'a> Reckoning<'a> {
         if !row.is_open() {
             return held_back(Reason::Closed, RunId(0));
         }
-        if row.exported.is_none() && self.credits.contains_key(&line.key) {
+        if self.credited.contains_key(&line.key) {
             return held_back(Reason::Credited, RunId(0));
         }
         if let Some(run) = line.missing {
