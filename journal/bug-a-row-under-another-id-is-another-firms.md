@@ -1,6 +1,6 @@
 # A row under another id can still be taken for another firm's
 
-**Open.** Named by the author of [the fix for other ids](bug-a-paid-row-under-another-id.md), and shown by a tester of that fix on real servers at `b12d14e`, who also found the last two cases.
+**The first case is open.** Named by the author of [the fix for other ids](bug-a-paid-row-under-another-id.md), and shown by a tester of that fix on real servers at `b12d14e`, who also found the last two cases.
 
 **How it shows.** Bill 41, of 1,000.00, has the supplier's VAT id, and the supplier still offers all of it. The buyer's accounts have a row for 41 under another id of that supplier. All 1,000.00 are set off if that row:
 
@@ -11,6 +11,6 @@
 **Cause.** Nothing tells the program which ids are one firm's. It goes by the name only for a paid row, a credit or a payment in another file.
 
 **Is there a fix?** In the first case, none that tells right from wrong: a second supplier's paid bill 41 gives the very same files. One could hold back every open invoice whose number any other firm's paid row has, until a person answers. Small numbers agree all the time, so that would take many true debts out, and there is no way yet to answer that two ids are two firms.
-The other two could be mended by going by the name there too, at the cost of two firms that share a name and a number. That was not tried, for lack of time.
+The other two are mended: one name and number under two ids is an error until the firm says which firm the other id is ([evidence in a file](evidence-in-a-file.md)).
 
-**The tests** are `a_paid_row_counts_under_another_id_and_another_name`, `a_partly_paid_row_counts_under_another_id_of_the_same_name` and `a_payment_counts_under_another_id_in_the_bills_own_file`, which are expected to fail. A fix for the third case must also replace the last assertion of `a_paid_row_counts_under_another_id_of_the_same_name`, which takes such a file to mean two firms.
+**The tests** are `a_paid_row_counts_under_another_id_and_another_name`, which is expected to fail, `a_partly_paid_row_counts_under_another_id_of_the_same_name` and `one_name_and_number_under_two_ids_wait_until_the_firm_says_whether_they_are_one_firm`.

@@ -4,7 +4,7 @@
 
 **Cause.** A currency was known by about thirty codes and a few signs. Words for it, and for a scale, are different in every language, and all text that was not understood was passed over.
 
-**Fix.** Text that is not understood is now asked about, and the rows wait (`table/units.rs`). The answer is kept for that wording without its digits, months and weekdays, so a daily export is asked about once.
+**Fix.** Text that is not understood is now asked about, and the rows wait (`table/wording.rs`). The answer is kept for that wording without its digits, months and weekdays, so a daily export is asked about once.
 
 - In a list, or in columns that the firm chose, that holds for every title and footnote, in any language, unless all its words are plain ones such as "Open items".
 - Elsewhere most text is a firm's name: in the titles of Xero's and QuickBooks' reports, in headings, in a sheet's name, in the amount's header and in columns that are not read. There it takes a code of ISO 4217,

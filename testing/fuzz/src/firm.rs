@@ -197,6 +197,10 @@ fn calls() -> Vec<(&'static str, &'static str, &'static str, Vec<u8>)> {
         ("POST", "undo", "", text(json!(invoices()[0]))),
         ("POST", "written", "list", text(json!(1_800_000_000_000u64))),
         ("POST", "send", "", text(order)),
+        ("POST", "comparison", "", text(json!({"from": "F1", "to": "F0", "invoices": invoices()}))),
+        ("DELETE", "folder", "inbox", Vec::new()),
+        ("DELETE", "files", "", Vec::new()),
+        ("DELETE", "encoding", "", Vec::new()),
     ]
 }
 

@@ -39,7 +39,9 @@ pub const TABLE: Target = Target {
         ];
         let ours = b"side,counterparty,number,amount\npayable,DE811111111,INV-42,1250.00\n";
         let contacts = b"Name,VAT ID\nMiller,DE811111111\n";
-        let files = files.into_iter().chain([ours.to_vec(), contacts.to_vec()]);
+        let converted = "Baker e.K., 60311 Frankfurt\nNum,Vendor,Currency,Exchange rate,Open balance,Foreign open balance,Centre\n\
+            N° 1,Miller,EUR,0.85,850.00,1000.00,Shop\n1.0,Miller,EUR,0.85,850.00,1000.00,Van\nTotal (GBP),,,,£1700.00,,\n";
+        let files = files.into_iter().chain([ours.to_vec(), contacts.to_vec(), converted.into()]);
         files.map(|file| records::join([(0, file), (0, SETTINGS.into())])).collect()
     },
     // This bound is the tighter one below 36 kB, where the search spends most of its time.
@@ -59,7 +61,10 @@ pub const FIRM_LIST: Target = Target {
     name: "firm-list",
     seeds: || {
         let [a, b] = [0, 1].map(|number| gridlock_fixtures::firm(number, 0).0.key);
-        vec![format!("id,key,max_slots\nDE 811 111 111,{a},64\nF1,{b}\n").into()]
+        vec![
+            format!("id,key,max_slots\nDE 811 111 111,{a},64\nF1,{b}\n").into(),
+            format!("New members;;\nVAT ID;Public key;Max Slots\n123.0;{a};2.000\n;;\n").into(),
+        ]
     },
     run: |input| {
         let mut file = tempfile::NamedTempFile::new().unwrap();
@@ -71,7 +76,12 @@ pub const FIRM_LIST: Target = Target {
 
 pub const EINVOICE: Target = Target {
     name: "einvoice",
-    seeds: || fixtures!["credit-note.xml", "einvoices/cii.xml", "einvoices/ubl.xml"],
+    seeds: || {
+        let invoice = writers::UBL.split_once("?>").unwrap().1;
+        let envelope = format!("<StandardBusinessDocument>{invoice}</StandardBusinessDocument>");
+        [fixtures!["credit-note.xml", "einvoices/cii.xml", "einvoices/ubl.xml"], vec![envelope.into()]]
+            .concat()
+    },
     run: read_file,
     memory: (4, 200),
 };
@@ -114,7 +124,7 @@ const WORKBOOK_PARTS: [(&str, &str); 6] = [
     ),
     (
         "xl/workbook.xml",
-        r#"<workbook><workbookPr date1904="0"/><sheets><sheet name="A" sheetId="1" r:id="rId1"/></sheets></workbook>"#,
+        r#"<workbook><workbookPr date1904="0"/><calcPr fullCalcOnLoad="1"/><sheets><sheet name="A" sheetId="1" r:id="rId1"/></sheets></workbook>"#,
     ),
     (
         "xl/_rels/workbook.xml.rels",
@@ -136,7 +146,9 @@ const WORKBOOK_PARTS: [(&str, &str); 6] = [
         r#"<worksheet><dimension ref="A1:F2"/><sheetData><row r="1"><c r="A1" t="s"><v>0</v></c>
         <c t="s"><v>1</v></c><c t="s"><v>2</v></c><c t="s"><v>3</v></c></row>
         <row r="2"><c r="A2" t="inlineStr"><is><t>payable</t></is></c><c t="str"><v>DE811111111</v></c>
-        <c><v>17</v></c><c><v>12.5</v></c><c s="1"><v>46000</v></c><c t="b"><v>1</v></c></row></sheetData></worksheet>"#,
+        <c><v>17</v></c><c><v>12.5</v></c><c s="1"><v>46000</v></c><c t="b"><v>1</v></c></row>
+        <row r="3"><c r="D3"><f t="shared" si="0" ref="D3:E3">ROUND(SUM($C$2:D2)*2/-(1+C2),2)</f><v>0</v></c>
+        <c><f t="shared" si="0"/></c></row></sheetData></worksheet>"#,
     ),
 ];
 
