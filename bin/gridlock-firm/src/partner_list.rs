@@ -34,7 +34,6 @@ pub struct Comparison {
 /// With every setoff taken off, so that both firms mean the same moment.
 async fn open_with(session: &Session, partner: &str) -> Result<(Vec<Invoice>, Option<RunId>)> {
     session.fetch().await?;
-    session.ensure_list_is_current()?;
     let published = session.firm.account().await?.published;
     let mut open = session.firm.open_invoices()?;
     open.retain(|it| normalise_firm_id(&it.counterparty) == partner && it.amount_cents > 0);
@@ -66,14 +65,28 @@ impl PartnerList {
         Some(list)
     }
 
+    /// With the firm's book.
     pub async fn compare(self, session: &Session) -> Result<Comparison> {
+        self.check_id(session)?;
+        let (ours, after_run) = open_with(session, &self.from).await?;
+        let is_current = self.after_run == after_run;
+        Ok(Comparison { is_current, ..self.compare_with(session, ours)? })
+    }
+
+    fn check_id(&self, session: &Session) -> Result<()> {
         let wrong_id = format!("the list is for {}, which is not your id: tell the partner", self.to);
         ensure!(self.to == session.firm.id().as_str(), Failure::new("bad_list", wrong_id));
-        let (ours, after_run) = open_with(session, &self.from).await?;
+        Ok(())
+    }
+
+    /// With those of these invoices that are the partner's.
+    pub fn compare_with(self, session: &Session, mut ours: Vec<Invoice>) -> Result<Comparison> {
+        self.check_id(session)?;
+        ours.retain(|it| normalise_firm_id(&it.counterparty) == self.from);
         let mut found = Differences::between(ours, self.invoices);
         Ok(Comparison {
             counterparty: self.from,
-            is_current: self.after_run == after_run,
+            is_current: true,
             number_differs: found.take_renumbered(),
             agreed: found.agreed,
             amount_differs: found.changed,

@@ -33,7 +33,7 @@ impl Standing {
 
     /// With all the abandoned runs after `known`, even if a later one has been published.
     pub fn after(firm: &Firm, account: &Account, known: Option<RunId>) -> Result<Self> {
-        let first_receipt = firm.receipts()?.first().map(|saved| saved.admission.run);
+        let first_receipt = firm.first_and_last_receipts()?.map(|[first, _]| first.admission.run);
         let first_run = first_receipt.into_iter().chain(account.statements.first().copied()).min();
         let since = known.map(RunId::next).max(first_run);
         let is_ours = |&run: &RunId| Some(run) >= since && Some(run) <= account.last_run;
@@ -53,9 +53,14 @@ impl Standing {
         })
     }
 
-    /// Whether the newest book is left out of the open run, as things stand.
-    pub fn has_lapsed(&self) -> bool {
-        self.has_expired || self.is_ending || self.was_ended
+    /// Why none of the firm's invoices is in the open run, in a few words.
+    pub fn why_no_part(&self) -> Option<&'static str> {
+        let reasons = [
+            (self.is_suspended, "you are suspended"),
+            (self.has_expired || self.is_ending, "your book has expired"),
+            (self.was_ended, "your quota was cut"),
+        ];
+        reasons.into_iter().find_map(|(holds, reason)| holds.then_some(reason))
     }
 
     /// Each with a code for programs.

@@ -6,7 +6,6 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, bail};
 use gridlock_book::Side;
 use gridlock_bookkeeping::{Heading, Money, Statement, Sums};
-use gridlock_client::Error;
 use gridlock_protocol::{RunId, Saved};
 use serde_json::{Value, json};
 
@@ -15,9 +14,10 @@ use super::{Output, printable};
 use crate::Modes;
 use crate::cooperative_status::CooperativeStatus;
 use crate::failure::Failure;
+use crate::report;
 use crate::session::{Format, Session};
 use crate::standing::{Standing, describe_abandoned};
-use crate::taking_part::Sent;
+use crate::taking_part::Outlook;
 
 #[derive(clap::Args)]
 pub struct Show {
@@ -32,7 +32,7 @@ pub struct Show {
     offline: bool,
 }
 
-pub async fn statement(session: &Session, args: Show, out: Output) -> Result<()> {
+pub async fn statement(session: &Session, args: Show, out: &Output) -> Result<()> {
     let wanted = args.run.map(RunId);
     let is_here = wanted.is_some_and(|run| session.firm.statement(run).is_ok());
     let mut may_lack_some = false;
@@ -40,27 +40,24 @@ pub async fn statement(session: &Session, args: Show, out: Output) -> Result<()>
         let fetched = session.fetch().await.context("cannot fetch (--offline shows what is here)")?;
         may_lack_some = !fetched.complete;
         if may_lack_some {
-            eprintln!("Fewer than five servers agree, so there may be a newer statement.");
+            out.warn("Fewer than five servers agree, so there may be a newer statement.");
         }
         if let Some(account) = &fetched.account {
             if let Some(run) = wanted.filter(|run| account.abandoned.contains(run)) {
                 bail!(Failure::new("abandoned", describe_abandoned(run)));
             }
-            Standing::of(&session.firm, account)?
-                .sentences()
-                .iter()
-                .for_each(|(_, text)| eprintln!("{text}"));
+            Standing::of(&session.firm, account)?.sentences().iter().for_each(|(_, text)| out.warn(text));
         }
         for run in &fetched.waiting {
-            eprintln!(
+            out.warn(format!(
                 "Run {run} has a statement, but an earlier one may be missing. Try again, or see --run."
-            );
+            ));
         }
         if let [first, .., last] = fetched.new.as_slice() {
-            eprintln!("Runs {first} to {last} are new. Book each of them: see --run.");
+            out.warn(format!("Runs {first} to {last} are new. Book each of them: see --run."));
         }
     }
-    session.unreadable()?.iter().for_each(|warning| eprintln!("Take care: {warning}."));
+    session.unreadable()?.iter().for_each(|warning| out.warn(format!("Take care: {warning}.")));
     let run = match wanted {
         Some(run) => run,
         None => session.firm.runs()?.pop().ok_or_else(|| {
@@ -120,7 +117,7 @@ fn as_text(statement: &Statement) -> Result<String> {
     Ok(text.trim_end().to_owned())
 }
 
-pub async fn status(session: &Session, out: Output) -> Result<()> {
+pub async fn status(session: &Session, out: &Output) -> Result<()> {
     // This brings the charter up to date, with which the open run is then compared.
     let account = session.firm.account().await?;
     let mut cooperative = CooperativeStatus::of(&session.firm).await;
@@ -142,7 +139,7 @@ pub async fn status(session: &Session, out: Output) -> Result<()> {
         "{} of 7 servers answer. Run {} closes {closes}.\n",
         cooperative.servers_up, account.open_run
     );
-    if cooperative.next_cutoff.is_some_and(|at| at <= jiff::Timestamp::now()) {
+    if cooperative.next_cutoff.is_some_and(|at| at <= session.firm.client().now()) {
         text += "That cutoff has passed: a book sent now is for the next run.\n";
     }
     if let Some(running) = &cooperative.running {
@@ -151,11 +148,9 @@ pub async fn status(session: &Session, out: Output) -> Result<()> {
     let modes = Modes::of(session.firm.charter());
     writeln!(text, "{modes}")?;
     cooperative.earlier_mode.iter().try_for_each(|warning| writeln!(text, "{warning}"))?;
-    let has_unsaved_changes = crate::unlisted::has_unsaved_changes(&session.firm)?;
-    let newer = session.firm.newer_book()?.map(|newer| format!("Take care: {}.\n", Error::NewerBook(newer)));
+    let has_unsaved_changes = session.firm.has_unsaved_changes()?;
     let standing = Standing::of(&session.firm, &account)?;
     text += match (&account.book, has_unsaved_changes) {
-        _ if let Some(newer) = &newer => newer,
         (Some(_), false) if standing.has_expired || standing.is_ending || standing.was_ended => "",
         (Some(_), false) => "The servers hold your book.\n",
         (Some(_), true) if standing.has_expired || standing.was_ended => {
@@ -166,10 +161,14 @@ pub async fn status(session: &Session, out: Output) -> Result<()> {
         }
         (None, _) => "The servers hold no book of yours.\n",
     };
-    let outlook = Sent::newest(&session.firm)?.map(|sent| sent.outlook(session.firm.today()));
+    let outlook = session.firm.saved_book()?.map(|book| Outlook::of(&session.firm, book)).transpose()?;
     outlook.iter().flat_map(|it| it.sentences()).try_for_each(|sentence| writeln!(text, "{sentence}"))?;
     standing.sentences().iter().try_for_each(|(_, sentence)| writeln!(text, "{sentence}"))?;
     session.unreadable()?.iter().try_for_each(|warning| writeln!(text, "Take care: {warning}."))?;
+    let refunds = session.firm.refunds()?;
+    refunds
+        .iter()
+        .try_for_each(|it| writeln!(text, "{}", report::describe_refund(it, session.currency())))?;
     let runs: Vec<String> = statements.iter().map(RunId::to_string).collect();
     text += &if runs.is_empty() {
         "There are no statements yet.".into()
@@ -177,7 +176,7 @@ pub async fn status(session: &Session, out: Output) -> Result<()> {
         format!("Runs with a statement: {}.", runs.join(", "))
     };
     out.print(
-        json!({"cooperative": cooperative, "modes": modes, "has_book": account.book.is_some(), "unreadable_runs": session.firm.unreadable_runs()?, "has_newer_book": newer.is_some(), "has_unsaved_changes": has_unsaved_changes, "is_suspended": account.is_suspended, "standing": standing, "outlook": outlook, "statements": statements}),
+        json!({"cooperative": cooperative, "modes": modes, "has_book": account.book.is_some(), "unreadable_runs": session.firm.unreadable_runs()?, "has_newer_book": false, "refunds": report::refunds(&refunds, session.currency()), "has_unsaved_changes": has_unsaved_changes, "is_suspended": account.is_suspended, "standing": standing, "outlook": outlook, "statements": statements}),
         text,
     )
 }
@@ -187,7 +186,7 @@ pub fn describe_saved(saved: &Saved) -> Value {
     json!({"run": saved.admission.run, "sequence": saved.admission.sequence, "book": saved.admission.book, "servers": servers})
 }
 
-pub fn receipts(session: &Session, out: Output) -> Result<()> {
+pub fn receipts(session: &Session, out: &Output) -> Result<()> {
     let books = session.firm.receipts()?;
     let line = |Saved { admission, receipts }: &Saved| {
         let signers: Vec<&str> =
@@ -204,17 +203,18 @@ pub fn receipts(session: &Session, out: Output) -> Result<()> {
     out.print(books.iter().map(describe_saved).collect::<Vec<_>>(), text)
 }
 
-pub fn verify(session: &Session, out: Output) -> Result<()> {
+pub fn verify(session: &Session, out: &Output) -> Result<()> {
     let verified = session.firm.verify()?;
     let (books, statements) =
         (count(verified.saved_books, "book"), count(verified.statements.len(), "statement"));
     out.print(&verified, format!("The receipts of {books}, and {statements}, check against the charter."))
 }
 
-pub async fn recover(session: &Session, out: Output) -> Result<()> {
-    let was_unsaved = session.firm.has_unsaved_changes().unwrap_or(true);
-    session.recover().await?;
-    let (invoices, runs) = (session.firm.invoices()?, session.firm.runs()?);
+pub async fn recover(session: &Session, out: &Output) -> Result<()> {
+    session.firm.recover().await?;
+    let book = session.firm.saved_book()?;
+    let invoices = book.map(|book| session.firm.sent_as(book)).transpose()?.unwrap_or_default().0;
+    let runs = session.firm.runs()?;
     // No contact is learnt from the book: its names may come from suppliers' e-invoices, or from a thief of the key.
     let mut text =
         format!("Recovered {} and {}.", count(invoices.len(), "invoice"), count(runs.len(), "statement"));
@@ -224,25 +224,18 @@ pub async fn recover(session: &Session, out: Output) -> Result<()> {
     if !standing.sentences().is_empty() {
         report["standing"] = json!(standing);
     }
-    if was_unsaved && !session.firm.has_unsaved_changes()? {
-        eprintln!(
-            "Take care: this folder had changes that were not known to be saved, and the servers' book has replaced \
-             them. Repeat each withdrawal, pay day, choice or sending that failed."
-        );
-        report["dropped_unsaved_changes"] = json!(true);
+    if session.firm.has_unsaved_changes()? {
+        out.warn("This folder has changes that are not saved yet. Send again.");
     }
-    if let Some(book) = session.firm.saved_book()?
+    if let Some(book) = book
         && !session.firm.is_under_present_key(book)?
     {
-        eprintln!(
-            "That book was sent with an earlier key. If that key was stolen, its invoices may be the thief's: \
-             check your padding, and send your own at once. Those that may have had a pay day or a credit note are held \
-             back until you have checked that and your choices of days. If you still have your old folder, copy \
-             this one's firm.key into it, and send from there."
-        );
+        out.warn("That book was sent with an earlier key. If that key was stolen, its invoices may be the thief's, so they \
+             are not taken over. Export your open invoices now, and send them at once. If you still have your old \
+             folder, copy this one's firm.key into it, and send from there.");
     }
     if let Some(warning) = session.unreadable()? {
-        eprintln!("Take care: {warning}.");
+        out.warn(format!("Take care: {warning}."));
         report["unreadable_runs"] = json!(session.firm.unreadable_runs()?);
     }
     out.print(report, text)

@@ -7,8 +7,9 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use gridlock_book::Side;
 use gridlock_bookkeeping::{Heading, Money, Reason, Row, Statement};
-use gridlock_client::Error;
+use gridlock_client::rules::{self, Key};
 use gridlock_client::runtime::Instant;
+use gridlock_client::{Error, HeldBack};
 use gridlock_protocol::{BookId, Refusal, RunId, Saved, date_of};
 use serde_json::{Value, json};
 
@@ -16,14 +17,18 @@ use super::draft::{SHOWN, shown};
 use super::{App, sentence};
 use crate::cooperative_status::CooperativeStatus;
 use crate::notice::VerifiedNotice;
+use crate::report;
 use crate::session::{Format, Session};
 use crate::standing::Standing;
-use crate::taking_part::{Sent, identity};
+use crate::taking_part::Outlook;
 
 /// The page soon asks again.
 const TIMEOUT: Duration = Duration::from_secs(10);
 /// How often a page that stays open looks for amendments, and for attestations that it could not get.
 const RECHECK: Duration = Duration::from_secs(60);
+
+/// An invoice with the first did not match. One with the second may have, since its other firm may not tell.
+const DOUBTS: [Reason; 2] = [Reason::AmountDiffers, Reason::NotFound];
 
 /// What the page has learnt so far, so that it need not fetch and verify again every few seconds.
 #[derive(Default)]
@@ -36,6 +41,9 @@ pub struct Fetched {
     /// The open run and the newest book here when that fetch was made.
     asked_at: (Option<RunId>, Option<BookId>),
     checked_at: Option<Instant>,
+    /// As of the last fetch, as sentences.
+    refunds: Vec<String>,
+    outlook: Vec<String>,
 }
 
 impl App {
@@ -77,40 +85,48 @@ impl App {
                 let statement = self.session.statement(run)?;
                 let setoff = Money::cents(statement.setoff_cents()).to_string();
                 let Heading { date, summed_from, incomplete, .. } = statement.heading();
-                let unmatched = unmatched(&statement).count();
-                entry.insert(json!({"run": run, "summed_from": summed_from, "incomplete": incomplete, "date": date, "setoff": setoff, "unmatched": unmatched}));
+                let [unmatched, unknown] = DOUBTS.map(|reason| with_reason(&statement, reason).count());
+                entry.insert(json!({"run": run, "summed_from": summed_from, "incomplete": incomplete, "date": date, "setoff": setoff, "unmatched": unmatched, "unknown": unknown}));
             }
         }
 
-        let newer = self.session.ensure_list_is_current().err();
-        let has_newer_book = matches!(newer, Some(Error::NewerBook(_)));
-        let trouble = trouble.or(newer.map(|error| sentence(&error.into())));
+        if has_news {
+            let refunds = firm.refunds()?;
+            fetched.refunds =
+                refunds.iter().map(|it| report::describe_refund(it, self.session.currency())).collect();
+            let outlook = firm.saved_book()?.map(|book| Outlook::of(firm, book)).transpose()?;
+            fetched.outlook = outlook.map(|it| it.sentences()).unwrap_or_default();
+        }
         let trouble =
             trouble.or(self.session.unreadable()?.map(|warning| sentence(&anyhow::Error::msg(warning))));
         let (mut book, newest) = (None, firm.saved_book()?);
-        let own = firm.receipts()?.pop().filter(|saved| Some(saved.admission.book) == newest);
+        let own = firm
+            .first_and_last_receipts()?
+            .map(|[_, last]| last)
+            .filter(|saved| Some(saved.admission.book) == newest);
         if let Some(Saved { admission, receipts }) = own {
             let has_expired = fetched.standing.has_expired;
             book = Some(json!({
                 "run": admission.run, "sequence": admission.sequence, "receipts": receipts.len(), "has_expired": has_expired,
                 "was_ended": fetched.standing.was_ended,
-                "outlook": Sent::of(firm, admission.book)?.outlook(firm.today()).sentences(),
+                "outlook": fetched.outlook,
             }));
         }
         let mut overview = json!(cooperative);
         overview["is_enrolled"] = json!(is_enrolled);
         let standing = fetched.standing.sentences().into_iter().map(|(_, sentence)| sentence);
-        overview["trouble"] = json!(trouble.into_iter().chain(standing).reduce(|a, b| format!("{a} {b}")));
-        overview["has_newer_book"] = json!(has_newer_book);
-        overview["is_from_elsewhere"] = json!(book.is_none() && newest.is_some());
-        // That offers to send the list again, which would bring back a book that is out.
-        overview["is_unsaved"] = json!(
-            !has_newer_book
-                && !fetched.standing.has_expired
-                && !fetched.standing.was_ended
-                && !self.progress.borrow().is_sending
-                && crate::unlisted::has_unsaved_changes(firm)?
+        overview["trouble"] = json!(
+            trouble
+                .into_iter()
+                .chain(standing)
+                .chain(fetched.refunds.clone())
+                .reduce(|a, b| format!("{a} {b}"))
         );
+        overview["is_from_elsewhere"] = json!(book.is_none() && newest.is_some());
+        overview["is_unsaved"] = json!(!self.progress.borrow().is_sending && firm.has_unsaved_changes()?);
+        overview["takes_no_part"] = json!(fetched.standing.why_no_part());
+        // The invoices are shown anew when this changes.
+        overview["sheet"] = json!((newest, date_of(firm.today())));
         overview["amendments"] = json!(firm.charter().amendments());
         overview["new_page"] = json!(self.new_page()?);
         overview["book"] = json!(book);
@@ -118,41 +134,59 @@ impl App {
         Ok(overview)
     }
 
-    /// The firm's invoices, less their setoffs so far.
+    /// The firm's invoices, less their setoffs so far, and those that its saved book holds back.
     pub fn open_invoices(&self) -> Result<Value> {
-        let mut open = self.session.firm.open_invoices()?;
+        let firm = &self.session.firm;
+        let mut open = firm.open_invoices()?;
         open.retain(|invoice| invoice.amount_cents > 0);
-        let (firm, sent) = (&self.session.firm, Sent::newest(&self.session.firm)?);
-        let pay_days =
-            firm.invoices()?.into_iter().filter_map(|it| Some((identity(&it.invoice), it.pay_day?)));
-        let pay_days: HashMap<_, _> = pay_days.collect();
+        let list: HashMap<_, _> = firm.invoices()?.into_iter().map(|it| (Key::of(&it.invoice), it)).collect();
         let row = |invoice| {
-            let (mut row, last_day) = (shown(invoice), sent.as_ref().and_then(|sent| sent.last_day(invoice)));
-            row["pay_day"] = json!(pay_days.get(&identity(invoice)).copied().map(date_of));
+            let listed = list.get(&Key::of(invoice));
+            let last_day = listed.and_then(|it| it.last_day);
+            let mut row = shown(invoice);
+            row["pay_day"] = json!(listed.and_then(|it| it.pay_day).map(date_of));
             row["last_day"] = json!(last_day.map(date_of));
             row["has_dropped_out"] = json!(last_day.is_some_and(|day| day < firm.today()));
             row
         };
-        Ok(json!({"count": open.len(), "first": open.iter().take(SHOWN).map(row).collect::<Vec<_>>()}))
+        let held_back = firm.saved_book()?.map(|book| firm.held_back(book)).transpose()?.unwrap_or_default();
+        let total = |side| {
+            let cents = open.iter().filter(|it| it.side == side).map(|it| u128::from(it.amount_cents));
+            Money::total(cents.sum()).to_string()
+        };
+        let held_row = |it: &HeldBack| {
+            let mut row = shown(&it.invoice);
+            row["why"] = json!(it.to_string());
+            row["may_undo"] = json!(matches!(it.reason, rules::Reason::Withdrawn | rules::Reason::Closed));
+            row
+        };
+        Ok(json!({
+            "count": open.len(),
+            "payables": total(Side::Payable),
+            "receivables": total(Side::Receivable),
+            "first": Vec::from_iter(open.iter().take(SHOWN).map(row)),
+            "held_back": {"count": held_back.len(), "first": Vec::from_iter(held_back.iter().take(SHOWN).map(held_row))},
+        }))
     }
 
-    /// Of one run: the firms with which it set something off, and the invoices that are known not to have matched.
+    /// Of one run: the firms with which it set something off, and the invoices that did not match or may not have.
     pub fn details(&self, run: &str) -> Result<Value> {
         let statement = self.session.statement(RunId(run.parse()?))?;
         let rows = Side::BOTH.into_iter().flat_map(|side| statement.rows(side));
         let partners: BTreeMap<_, _> =
             rows.filter(|row| row.sums.setoff_cents > 0).map(|row| (&row.counterparty, row.firm())).collect();
-        let line = |(row, reason): (&Row, Reason)| {
-            [
-                row.firm().to_owned(),
-                row.number.clone(),
-                reason.to_string(),
-                Money::cents(row.sums.open_cents).to_string(),
-            ]
-        };
-        Ok(
-            json!({"partners": partners, "unmatched": unmatched(&statement).take(SHOWN).map(line).collect::<Vec<_>>()}),
-        )
+        let [unmatched, unknown] = DOUBTS.map(|reason| {
+            let line = |row: &Row| {
+                json!([
+                    row.firm(),
+                    row.number,
+                    reason.to_string(),
+                    Money::cents(row.sums.open_cents).to_string()
+                ])
+            };
+            Vec::from_iter(with_reason(&statement, reason).take(SHOWN).map(line))
+        });
+        Ok(json!({"partners": partners, "unmatched": unmatched, "unknown": unknown}))
     }
 
     /// The text of a notice's file.
@@ -169,10 +203,6 @@ impl App {
     }
 }
 
-fn unmatched(statement: &Statement) -> impl Iterator<Item = (&Row, Reason)> {
-    let explained = Side::BOTH
-        .into_iter()
-        .flat_map(|side| statement.rows(side))
-        .filter_map(|row| Some((row, row.reason?)));
-    explained.filter(|(_, reason)| matches!(reason, Reason::AmountDiffers | Reason::NotFound))
+fn with_reason(statement: &Statement, reason: Reason) -> impl Iterator<Item = &Row> {
+    Side::BOTH.into_iter().flat_map(|side| statement.rows(side)).filter(move |row| row.reason == Some(reason))
 }

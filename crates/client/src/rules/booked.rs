@@ -1,0 +1,145 @@
+//! Up to which run a ledger shows the setoffs. Too low an answer costs setoffs, and too high a one can repeat them.
+//!
+//! No single amount tells, since a payment looks like a booked setoff and a raise like an unbooked one. But statements
+//! are booked whole and in order, so all lines of a statement together can speak for a run or against it.
+//! `journal/what-is-booked.md` has the figures.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use gridlock_protocol::RunId;
+
+use super::{ExportFile, Facts, Setoff, Sheet};
+
+/// With three, one instalment and one payment between two firms pass for a booking.
+const LEAST_COINCIDENCES: usize = 4;
+
+/// What the exported amounts say of one run.
+#[derive(Default)]
+struct Evidence {
+    /// Among payables and among receivables: the lines of its statement for which the ledger speaks.
+    lines: [usize; 2],
+    /// Likewise: whether an invoice that is said to show its setoff stands at just what it was before.
+    is_denied: [bool; 2],
+    /// An invoice stands at more than the setoff left, or as it would if only that remainder had been paid.
+    is_contradicted: bool,
+    /// The invoices that stand at just what the setoff left, unless paying that remainder would explain it.
+    shown: usize,
+    /// The time of the oldest export with an invoice that is still open, and does not contradict it.
+    open_at_ms: Option<u64>,
+}
+
+/// The runs that the amounts bear out, newest first, each with the time of the oldest export that does.
+///
+/// If such a run is not booked, nor is any later one. Then every invoice of those statements was settled a second time,
+/// on both sides, and one only in part. Each line counts as one such coincidence, and as two if it has fallen by just
+/// its setoff.
+fn borne_out(runs: &BTreeMap<RunId, Evidence>) -> Vec<(RunId, u64)> {
+    let mut borne_out = Vec::new();
+    let mut coincidences = 0;
+    let mut open_at_ms = None;
+    for (&run, it) in runs.iter().rev() {
+        if it.is_contradicted || it.lines.contains(&0) {
+            coincidences = 0;
+            open_at_ms = None;
+            continue;
+        }
+        coincidences += it.lines[0] + it.lines[1] + it.shown;
+        open_at_ms = open_at_ms.into_iter().chain(it.open_at_ms).min();
+        borne_out.extend(open_at_ms.filter(|_| coincidences >= LEAST_COINCIDENCES).map(|ms| (run, ms)));
+    }
+    borne_out
+}
+
+fn evidence(sheet: &Sheet, facts: &Facts) -> BTreeMap<RunId, Evidence> {
+    let mut runs = BTreeMap::<RunId, Evidence>::new();
+    let written_ms = BTreeMap::from_iter(sheet.exports.iter().map(|file| (file.id, file.date.ms)));
+    for (key, setoffs) in &facts.setoffs {
+        let row = sheet.rows.get(key);
+        let exported = row.and_then(|row| row.exported);
+        if exported.is_none() && row.is_some_and(|row| row.counted_einvoice().is_some()) {
+            continue;
+        }
+        let cents = exported.map_or(0, |it| it.cents);
+        let issued = row.and_then(|row| row.issued());
+        let ms = exported.and_then(|it| written_ms.get(&it.file?).copied()).unwrap_or(u64::MAX);
+        for (place, setoff) in setoffs.iter().enumerate() {
+            let of_run = runs.entry(setoff.run).or_default();
+            let is_said = exported.is_some_and(|it| it.basis >= setoff.run);
+            let is_the_same = issued.is_none() || setoff.issued.is_none() || issued == setoff.issued;
+            let is_as_before = cents == setoff.left_cents.saturating_add(setoff.cents);
+            let is_as_left = cents == setoff.left_cents;
+            let may_be_the_rest = is_a_sum_of(&setoffs[..=place], cents);
+            of_run.lines[key.side as usize] += 1;
+            of_run.is_denied[key.side as usize] |= is_said && is_the_same && is_as_before;
+            of_run.is_contradicted |= cents > setoff.left_cents || (may_be_the_rest && !is_as_left);
+            if is_the_same && cents > 0 && !may_be_the_rest {
+                of_run.shown += usize::from(is_as_left);
+                of_run.open_at_ms = Some(of_run.open_at_ms.map_or(ms, |other| other.min(ms)));
+            }
+        }
+    }
+    runs
+}
+
+/// Whether the last few of these add up to `cents`. A ledger shows that if they are not booked and the rest is paid.
+fn is_a_sum_of(setoffs: &[Setoff], cents: u64) -> bool {
+    let add = |sum: &mut u64, setoff: &Setoff| {
+        *sum = sum.saturating_add(setoff.cents);
+        Some(*sum)
+    };
+    setoffs.iter().rev().scan(0, add).any(|sum| sum == cents)
+}
+
+/// The runs that are said to be booked, although an invoice plainly contradicts that.
+pub(super) fn denied_runs(sheet: &Sheet, facts: &Facts) -> BTreeSet<RunId> {
+    let denied = evidence(sheet, facts).into_iter().filter(|(_, it)| it.is_denied.contains(&true));
+    denied.map(|(run, _)| run).collect()
+}
+
+/// For when nobody has said what is booked: takes each run for booked that the amounts bear out. An export that is
+/// older than all that show it may be from before the booking.
+pub(super) fn raise_to_what_is_borne_out(sheet: &mut Sheet, facts: &Facts) {
+    let borne_out = borne_out(&evidence(sheet, facts));
+    change_bases(sheet, |basis, file| {
+        let shows =
+            |&&(run, ms): &&(RunId, u64)| file.is_some_and(|it| run <= it.latest_basis && ms <= it.date.ms);
+        borne_out.iter().find(shows).map_or(basis, |&(run, _)| run.max(basis))
+    });
+}
+
+/// Lowers what is said to be booked where the amounts plainly contradict it. One invoice may have been raised by just
+/// its setoff, so it is outweighed by another that shows its run or a later one.
+pub(super) fn lower_to_what_is_not_denied(sheet: &mut Sheet, facts: &Facts) {
+    let runs = evidence(sheet, facts);
+    let last_shown = runs.range(..=sheet.booked).rfind(|(_, it)| it.shown > 0).map(|(&run, _)| run);
+    let is_unbooked = |&(&run, it): &(&RunId, &Evidence)| {
+        it.is_denied == [true; 2] || (it.is_denied.contains(&true) && Some(run) > last_shown)
+    };
+    if let Some((run, _)) = runs.iter().find(is_unbooked) {
+        change_bases(sheet, |basis, _| basis.min(RunId(run.0.saturating_sub(1))));
+    }
+}
+
+/// A run without setoffs needs no booking. So a later folder does not miss its statement.
+pub(super) fn pass_runs_without_setoffs(sheet: &mut Sheet, facts: &Facts) {
+    // Without a ledger the facts may lack old setoffs.
+    if !sheet.has_a_ledger() && sheet.booked < sheet.needs_runs_after(facts.published) {
+        return;
+    }
+    let with_setoffs = BTreeSet::from_iter(facts.setoffs.values().flatten().map(|setoff| setoff.run));
+    change_bases(sheet, |basis, _| match with_setoffs.range(basis.next()..).next() {
+        _ if facts.missing_after(basis).is_some() => basis,
+        Some(next) => RunId(next.0.saturating_sub(1)),
+        None => facts.published.max(basis),
+    });
+}
+
+/// `change` is also given the export, which for the whole ledger is the newest.
+fn change_bases(sheet: &mut Sheet, change: impl Fn(RunId, Option<&ExportFile>) -> RunId) {
+    let files = BTreeMap::from_iter(sheet.exports.iter().map(|&file| (file.id, file)));
+    for exported in sheet.rows.values_mut().filter_map(|row| row.exported.as_mut()) {
+        exported.basis = change(exported.basis, exported.file.and_then(|id| files.get(&id)));
+    }
+    sheet.exports.iter_mut().for_each(|file| file.basis = change(file.basis, Some(file)));
+    sheet.booked = change(sheet.booked, files.values().max_by_key(|file| file.date));
+}
