@@ -65,12 +65,10 @@ fn a_rehearsal_can_pad_books_as_firms_do() {
 fn a_rehearsal_is_not_called_settled_without_a_bound_or_a_proof() {
     let dir = &TempDir::new().unwrap();
     let dir = dir.path();
-    let debts = "5,3,20040383 0,1,52213 0,3,1630870773 1,6,12 4,0,26684747714 0,2,303674114458 2,7,52118636762 \
-        0,1,107773884 6,1,624721992 1,4,15901214144 2,6,3000138781 6,3,531 0,6,332580 6,0,4343525 2,5,1 \
-        3,6,6454894835 5,1,3721994815 7,1,10 1,3,1099511627775 3,1,4818764719 2,6,13402658 7,5,5480619622 \
-        0,7,721 5,6,16441708630";
-    let rows =
-        String::from_iter(debts.split(' ').zip(0..).map(|(debt, number)| format!("{number},{debt}\n")));
+    // These accounts are larger than a solve sees.
+    let debts = ["0,1", "0,1", "1,2", "1,3", "2,0", "3,0"].repeat(9000);
+    let row = |(debt, number)| format!("{number},{debt},1099511627775\n");
+    let rows = String::from_iter(debts.into_iter().zip(0..).map(row));
     fs::write(dir.join("e.csv"), format!("invoice,debtor,creditor,amount_cents\n{rows}")).unwrap();
     let report = json(&gridlock(dir, "rehearse --invoices e.csv --until-optimal --max-blocks 0 --json"));
     assert_eq!(report["certified"], false, "this economy shows nothing");

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
-use gridlock_book::{Book, Padding, read_book};
+use gridlock_book::{Book, MAX_AMOUNT_CENTS, Padding, read_book};
 use gridlock_circuit::{
     Abort, Backend, Clear, Column, ColumnBatch, Lane, PermutationQueue, Product, Recipient, RouteId, Ways,
 };
@@ -241,16 +241,29 @@ fn so_they_do_in_every_comparison_of_the_splitting() {
     assert!(records.iter().all(|record| *record == records[0]));
 }
 
-/// The last economy is never settled, since its bound is loose.
+/// Firm 0 owes firm 1, and the money comes back by two ways. With the largest amounts, that one account is 2% more than a
+/// solve sees, so the night is never settled.
+fn two_ways_back(cents: u64) -> (Job, Vec<u8>) {
+    let links = [(0, 1), (0, 1), (1, 2), (1, 3), (2, 0), (3, 0)];
+    let invoices = links.map(|(debtor, creditor)| (debtor, creditor, cents)).repeat(4200);
+    first_night(&lay_out(&agreed(4, &invoices)), Mode::Fixed)
+}
+
 #[test]
 fn until_balanced_shows_only_the_stage_at_which_it_stopped() {
-    let mut by_verdicts = BTreeMap::new();
-    for (job, input) in economies() {
-        let (steps, verdicts) = record(&Job { mode: Mode::UntilBalanced { max_blocks: 1 }, ..job }, &input);
-        assert!(verdicts.iter().rev().skip(1).all(|&is_settled| !is_settled), "{verdicts:?}");
-        assert!(*by_verdicts.entry(verdicts).or_insert_with(|| steps.clone()) == steps);
-    }
-    let verdicts = Vec::from_iter(by_verdicts.into_keys());
+    let verdicts_of = |economies: Vec<(Job, Vec<u8>)>| {
+        let mut by_verdicts = BTreeMap::new();
+        for (job, input) in economies {
+            let (steps, verdicts) =
+                record(&Job { mode: Mode::UntilBalanced { max_blocks: 1 }, ..job }, &input);
+            assert!(verdicts.iter().rev().skip(1).all(|&is_settled| !is_settled), "{verdicts:?}");
+            assert!(*by_verdicts.entry(verdicts).or_insert_with(|| steps.clone()) == steps);
+        }
+        Vec::from_iter(by_verdicts.into_keys())
+    };
+    assert!(verdicts_of(economies()).contains(&vec![true]));
+    let verdicts =
+        verdicts_of([5, 1000, MAX_AMOUNT_CENTS - 1000, MAX_AMOUNT_CENTS].map(two_ways_back).into());
     assert!(verdicts.len() == 2 && verdicts[0].len() > 1 && verdicts[1] == [true], "{verdicts:?}");
 }
 
@@ -356,7 +369,7 @@ fn a_new_backend_after_every_step_gives_the_same_result() {
 /// So a liar who aborts a step learns no other verdict when it is done again.
 #[test]
 fn so_it_does_for_further_solves() {
-    assert_backends_do_not_matter(economies().remove(5), Mode::UntilBalanced { max_blocks: 2 });
+    assert_backends_do_not_matter(two_ways_back(MAX_AMOUNT_CENTS), Mode::UntilBalanced { max_blocks: 2 });
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Seven real runners with real disks and TLS, around a log that is only a mutex.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fs, io,
     net::TcpListener,
     path::PathBuf,
@@ -14,14 +14,15 @@ use std::{
 };
 
 use gridlock_book::FirmTag;
+use gridlock_clearing::{Error, Job, Run};
 use gridlock_mpc::Transport;
 use gridlock_mpc_harness::{Tamper, tampered};
 use gridlock_platform::sync::Mutex;
 use gridlock_protocol::{BookId, Charter, QUORUM, RunId, ServerId};
 use gridlock_rules::run::{ActiveRun, Published, Roster, RunEntry, RunStage, RunState, Servers};
-use gridlock_runner::{Config, HeldBook, Host, Middleware, Runner};
+use gridlock_runner::{Circuit, Config, HeldBook, Host, Middleware, Runner, Start};
 
-use crate::night::{Night, StoredBook};
+use crate::night::{Counted, Night, StoredBook, counted};
 use crate::testing;
 
 /// Only a hung test waits this long.
@@ -36,6 +37,7 @@ pub struct Log {
     pub entries: Vec<(ServerId, RunEntry)>,
     pub meddler: Option<Meddler>,
     up: Servers,
+    resumed_at: BTreeSet<Counted>,
     roster: Option<Roster>,
     books: BTreeMap<BookId, StoredBook>,
 }
@@ -54,6 +56,13 @@ impl Middleware for TestHost {
             Some(tamper) => tampered(links, tamper, |_, _, _| {}),
             None => links,
         }
+    }
+
+    fn circuit(&self, job: &Job, start: Start) -> Result<Box<dyn Circuit>, Error> {
+        let Start::Checkpoint { cursor, parts } = start else { return ().circuit(job, start) };
+        let run = Run::resume(job, &cursor, parts)?;
+        self.log.lock().resumed_at.insert(counted(run.cost()));
+        Ok(Box::new(run))
     }
 }
 
@@ -198,7 +207,8 @@ impl Cooperative {
     /// that the circuit gives in the clear.
     pub fn check(&self, night: &Night, servers: Servers) -> Published {
         let published = self.until(|| self.state().published().get(&night.run).cloned());
-        night.check_cost(&published);
+        let resumed_at = self.log.lock().resumed_at.clone();
+        night.check_cost(&published, resumed_at);
         for server in servers.iter() {
             night.check(&self.charter, |firm| {
                 self.until(|| self.runner(server).statement(night.run, firm).ok())

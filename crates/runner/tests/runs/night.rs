@@ -1,8 +1,10 @@
 //! Books for a run, and what the circuit makes of them in the clear.
 
+use std::collections::BTreeSet;
+
 use gridlock_book::{Book, Entry, FirmTag, Padding, ReferenceTag, Shape, Side};
 use gridlock_circuit::{Clear, Column};
-use gridlock_clearing::{Coins, History, Job, Mode, Participant, Rehearsal, Run, rehearse};
+use gridlock_clearing::{Coins, Cost, History, Job, Mode, Participant, Rehearsal, Run, rehearse};
 use gridlock_protocol::{BookHeader, BookId, Charter, Digest, Publication, RunId, StatementBundle};
 use gridlock_rules::run::{Published, Roster, Sources};
 use gridlock_sharing::Seeds;
@@ -122,36 +124,26 @@ impl Night {
         self.run == RunId::FIRST && self.roster.job.slots() <= ONE_LEVEL_ROWS
     }
 
-    /// The committees did the rehearsal's work to the gate, except that some had to set up the graph again.
-    pub fn check_cost(&self, Published { outcome, setbacks, .. }: &Published) {
+    /// The committees did the rehearsal's work to the gate, except for what each had to set up again. They took the run
+    /// over when the work in `resumed_at` had been counted.
+    pub fn check_cost(&self, published: &Published, mut resumed_at: BTreeSet<Counted>) {
         if !self.has_a_fixed_cost() {
             return;
         }
-        let (once, set_up) = (&self.expected.cost, self.cost_of_a_set_up());
-        let with = |repeats| (once.and_gates() + repeats * set_up.0, once.layers() + repeats * set_up.1);
-        let (counted, changes) =
-            ((outcome.and_gates, outcome.layers), setbacks.intervals_redone + setbacks.handovers);
-        assert!(
-            (0..=changes.into()).any(|repeats| with(repeats) == counted),
-            "{counted:?} for {:?}",
-            with(0)
-        );
-    }
-
-    /// The gates and layers that it adds to take a run over once, as its final check begins.
-    fn cost_of_a_set_up(&self) -> (u64, u64) {
+        let Published { outcome, setbacks, .. } = published;
         let (job, mut clear) = (&self.roster.job, Clear::new(1));
         let mut run = Run::start(job, Column::from_bytes(&self.input)).unwrap();
-        let mut is_taken_over = false;
+        let mut takeovers = 0;
         while !run.is_done() {
-            if run.phase() == "final check" && !std::mem::replace(&mut is_taken_over, true) {
+            if resumed_at.remove(&counted(run.cost())) {
                 let parts = run.parts().into_iter().map(|id| (id.clone(), run.part(&id))).collect();
                 run = Run::resume(job, &run.cursor(), parts).unwrap();
+                takeovers += 1;
             }
             run.step(&mut clear).unwrap();
         }
-        let (twice, once) = (run.cost(), &self.expected.cost);
-        (twice.and_gates() - once.and_gates(), twice.layers() - once.layers())
+        assert_eq!((outcome.and_gates, outcome.layers), counted(run.cost()), "after {takeovers} takeovers");
+        assert!(takeovers <= setbacks.intervals_redone + setbacks.handovers);
     }
 
     /// Reads each firm's statement as its client would.
@@ -165,4 +157,11 @@ impl Night {
             assert_ne!(bundle.unseal(&Seeds::deal(), bundle.slice.sealed.len()), expected);
         }
     }
+}
+
+/// Gates and layers.
+pub type Counted = (u64, u64);
+
+pub fn counted(cost: &Cost) -> Counted {
+    (cost.and_gates(), cost.layers())
 }
