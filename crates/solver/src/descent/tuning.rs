@@ -1,4 +1,4 @@
-//! The constants of the descent, as a search found them. `journal/the-descent.md` describes that search.
+//! The constants of the descent. `tests/search.rs` has the method that found them, and `journal/the-descent.md` its story.
 
 /// So many last steps may put accounts right on their bounds.
 const SNAPPING_STEPS: usize = 3;
@@ -6,7 +6,8 @@ const SNAPPING_STEPS: usize = 3;
 /// A quantity in hundredths, in the first step, after a third and two thirds of the steps, and in the last.
 pub type Curve = [i32; 4];
 
-/// The constants of [`Start`](super::schedule::Start) and [`Rule`](super::schedule::Rule), which explain them, in hundredths. Logarithms are in bits.
+/// The constants of [`Start`](super::schedule::Start) and [`Rule`](super::schedule::Rule), which explain them.
+/// Here they are in hundredths, and logarithms are in bits.
 #[derive(Clone, Debug)]
 pub struct Tuning {
     pub knee: i32,
@@ -36,7 +37,7 @@ pub struct Tuning {
     pub weak: Curve,
 }
 
-/// For all other nights. It is cautious enough for long bands and wide meshes, whose Newton steps stay rough.
+/// For nights of over 128 firms. It is cautious enough for long bands and wide meshes, whose Newton steps stay rough.
 pub const LARGE: Tuning = Tuning {
     knee: 1200,
     below_bound: 397,

@@ -1,17 +1,30 @@
 //! Measurements on an economy of any size, for changes to the schedule. `docs/descent.md` says how to run them.
 
 use std::collections::BTreeMap;
+use std::path::Path;
 
 use gridlock_circuit::Tally;
 
 use super::super::DescentSchedule;
-use super::super::schedule::{CAPACITY_BITS, FLOW_FRACTION};
-use super::plain_trees::PlainTrees;
-use super::{Debts, descended, model, network, schedule};
+use super::super::schedule::CAPACITY_BITS;
+use super::model::Network;
+use super::plain_trees::settled;
+use super::{Debts, descended, network, schedule};
 
-/// The firms and accounts of the file that `ECONOMY` names, as `gridlock generate` writes it.
 fn economy() -> (usize, Debts) {
-    let text = std::fs::read_to_string(std::env::var("ECONOMY").expect("ECONOMY names a file")).unwrap();
+    read_economy(std::env::var("ECONOMY").expect("ECONOMY names a file").as_ref())
+}
+
+/// In cents, of the model's flow.
+pub fn total_and_imbalance(network: &Network, schedule: &DescentSchedule, seed: u64) -> [f64; 2] {
+    let flow = settled(network, schedule, seed);
+    let imbalance = network.imbalance(flow.iter().copied());
+    [flow, imbalance].map(|cents| cents.iter().map(|cents| cents.abs() as f64).sum())
+}
+
+/// The firms and accounts of a file as `gridlock generate` writes it.
+pub fn read_economy(path: &Path) -> (usize, Debts) {
+    let text = std::fs::read_to_string(path).unwrap();
     let mut numbers = BTreeMap::new();
     let mut accounts = BTreeMap::new();
     for line in text.lines().skip(1) {
@@ -30,20 +43,8 @@ fn economy() -> (usize, Debts) {
 fn how_near_the_model_comes() {
     let (firms, debts) = economy();
     let network = &network(firms, &debts);
-    let schedule = &schedule(firms, &debts);
-    let mut outcome = model::descend(
-        network,
-        schedule,
-        CAPACITY_BITS + FLOW_FRACTION,
-        &mut PlainTrees::new(network, schedule, 0),
-    );
-    model::settle(network, &mut outcome);
-    let imbalance = network.imbalance(outcome.flow.iter().copied());
-    println!("total: {} cents", outcome.flow.iter().sum::<i64>());
-    println!(
-        "imbalance that the tree cannot carry: {} cents",
-        imbalance.iter().map(|sum| sum.abs()).sum::<i64>()
-    );
+    let [total, imbalance] = total_and_imbalance(network, &schedule(firms, &debts), 0);
+    println!("total: {total} cents; imbalance that the tree cannot carry: {imbalance} cents");
 }
 
 #[test]

@@ -4,6 +4,7 @@ mod measurements;
 mod model;
 mod plain_trees;
 mod quality;
+mod search;
 
 use gridlock_book::Side::Payable;
 use gridlock_circuit::{Clear, Coins, Int, Opener, SecretState, Tally};

@@ -1,9 +1,17 @@
 //! Trees like those of the circuit, by union-find and with other coins, so that the model can run at full size.
 
-use super::super::schedule::{DescentSchedule, HEAVIEST};
-use super::model::{Network, PlainTree, Trees, log, top};
+use super::super::schedule::{CAPACITY_BITS, DescentSchedule, FLOW_FRACTION, HEAVIEST};
+use super::model::{Network, PlainTree, Trees, descend, log, settle, top};
 
-pub struct PlainTrees<'a> {
+/// The model's flow on such trees, once the last has carried what it can.
+pub fn settled(network: &Network, schedule: &DescentSchedule, seed: u64) -> Vec<i64> {
+    let trees = &mut PlainTrees::new(network, schedule, seed);
+    let mut outcome = descend(network, schedule, CAPACITY_BITS + FLOW_FRACTION, trees);
+    settle(network, &mut outcome);
+    outcome.flow
+}
+
+struct PlainTrees<'a> {
     network: &'a Network,
     schedule: &'a DescentSchedule,
     random: fastrand::Rng,
@@ -30,7 +38,7 @@ impl Pieces {
 }
 
 impl<'a> PlainTrees<'a> {
-    pub fn new(network: &'a Network, schedule: &'a DescentSchedule, seed: u64) -> Self {
+    fn new(network: &'a Network, schedule: &'a DescentSchedule, seed: u64) -> Self {
         let tree = PlainTree { order: (0..network.firms as u32).collect(), link: vec![None; network.firms] };
         Self { network, schedule, random: fastrand::Rng::with_seed(seed), tree }
     }

@@ -1,19 +1,11 @@
 //! What the schedules clear, and that no firm's debts steer those of firms that it has nothing to do with.
 
 use super::super::DescentSchedule;
-use super::super::schedule::{CAPACITY_BITS, FLOW_FRACTION};
-use super::model::{self, Network};
-use super::plain_trees::PlainTrees;
+use super::super::schedule::CAPACITY_BITS;
+use super::model::Network;
+use super::plain_trees::settled;
 use super::{Debts, descended, network, random_debts, schedule};
 use crate::Census;
-
-/// The model's flow, once the tree has carried what it can.
-fn settled(network: &Network, schedule: &DescentSchedule, seed: u64) -> Vec<i64> {
-    let trees = &mut PlainTrees::new(network, schedule, seed);
-    let mut outcome = model::descend(network, schedule, CAPACITY_BITS + FLOW_FRACTION, trees);
-    model::settle(network, &mut outcome);
-    outcome.flow
-}
 
 /// A flow is optimal if it balances and no cycle gains, so that longest paths come to rest.
 fn is_optimal(network: &Network, flow: &[i64]) -> bool {
