@@ -56,9 +56,8 @@ Rooms under 4 cents snap at any scale, for dead ends whose rooms are all tiny. O
 | A subtree's limit doubles with its step | −0.2 to −0.9 | No |
 | That limit follows the slack, or has a higher floor | −0.2 to −1.2 | No |
 | A firm's own step may double | −1.1 | No |
-| A mend in every second step; of one round; without the last round that keeps it spanning | −1.0; −1.0; −1.1 | No |
-
-The first two rows of mends are from the imbalance alone.
+| A mend in every second step, or of one round (by the imbalance alone) | −1.0 | No |
+| A mend without the last round, which keeps the tree spanning | −1.1 | No |
 
 ## Bands that overshoot
 
@@ -80,7 +79,7 @@ On a chain with ties the tree is exact, and yet the middle wavelengths converge 
 
 ## The search for constants
 
-There are 88. An evolution strategy, with all candidates on the same few economies, gained nothing in 35 generations, since a descent is chaotic and common coins do not make two runs alike.
+There are 87. An evolution strategy, with all candidates on the same few economies, gained nothing in 35 generations, since a descent is chaotic and common coins do not make two runs alike.
 Giving each pair of runs its own economy and direction worked. `tests/search.rs` has that method. Ours also had exact optima, and counted what honest firms lost.
 
 **It forgets what its economies do not punish.** On random small nights it raised the start to 2³³ cents, and all 564 awkward shapes were exact. Then a new family, small rings beside giants that lead nowhere, lost up to 22% in one night of eleven.

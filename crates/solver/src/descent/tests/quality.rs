@@ -88,9 +88,9 @@ fn a_part_descends_alike_whatever_the_others_owe() {
     assert_eq!(flows(&market, 0, false), flows(&market, 44, false));
 }
 
-/// A hub trades 2^60 cents with its ring, so that its sums may wrap around. All of them owe firms of a market.
+/// A hub owes and is owed 2^60 cents, which is more than an imbalance can hold. It and its ring owe firms of a market.
 #[test]
-fn sums_that_wrap_around_at_a_giant_firm_do_not_harm_its_neighbours() {
+fn a_firm_too_large_for_the_sums_does_not_harm_its_neighbours() {
     let market = random_debts(200, 1500, 10..20, 1);
     let giant = (1 << CAPACITY_BITS) - 1;
     let spokes = (1..=256).flat_map(|spoke| match spoke % 2 {
