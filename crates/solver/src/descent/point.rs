@@ -86,7 +86,7 @@ impl Point {
             bound = tighten(machine, graph, &bound)?;
         }
         let beyond_knee = plus(&bound, -start.knee).positive_part();
-        let scale = at_most(&bound, start.knee) + (&beyond_knee >> 2);
+        let scale = at_most(&bound, start.knee) + (&beyond_knee >> start.squeeze);
         let bits = at_least(&(&plus(&scale, 2 - start.below_bound) >> 2), 0);
         let room = low(&bits, DIGIT_BITS.ilog2() as usize).one_hot(&size.is_nonzero());
         let span = size.span();

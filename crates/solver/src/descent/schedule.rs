@@ -49,8 +49,8 @@ pub fn sum_bits(flow_bits: usize) -> usize {
 pub struct DescentSchedule {
     /// Newton steps. There are at least two.
     pub steps: usize,
-    /// Iterations in the first step, after a third and two thirds of the steps, and in the last.
-    pub iterations: [usize; 4],
+    /// Iterations in each step. There are at least two.
+    pub iterations: usize,
     /// The most iterations between two checkpoints.
     pub iterations_a_stage: usize,
     /// The next step's tree is mended beside this many last iterations, from the weights that they predict.
@@ -68,8 +68,9 @@ pub struct DescentSchedule {
 
 /// The constants of the starting point. All are logarithms in quarters of a bit.
 pub struct Start {
-    /// A bound beyond this counts for a quarter of its excess, so that giant debts start far from full.
+    /// What a bound has beyond the knee is shifted right by `squeeze` bits, so that giant debts start far from full.
     pub knee: i32,
+    pub squeeze: usize,
     /// How far a flow starts below its bound.
     pub below_bound: i32,
     /// Every account's slack.
@@ -138,10 +139,10 @@ impl DescentSchedule {
     /// The schedule for a night of this size. No count falls as the night grows.
     pub fn for_census(census: Census) -> Self {
         let (steps, iterations, rounds, tuning) = match census.firms {
-            0..=16 => (14, [5; 4], 2, SMALL),
-            17..=128 => (17, [6; 4], 2, SMALL),
-            129..=512 => (24, [8; 4], 3, LARGE),
-            _ => (28, [9, 9, 10, 10], 3, LARGE),
+            0..=16 => (14, 5, 2, SMALL),
+            17..=128 => (17, 6, 2, SMALL),
+            129..=512 => (28, 9, 3, LARGE),
+            _ => (32, 11, 3, LARGE),
         };
         let weight = census.accounts + ACCOUNTS_A_FIRM * census.firms;
         Self {
@@ -159,22 +160,19 @@ impl DescentSchedule {
 
     /// The iterations of all steps together.
     pub fn total_iterations(&self) -> usize {
-        self.iterations_before(self.steps)
-    }
-
-    pub(super) fn iterations_before(&self, step: usize) -> usize {
-        (0..step).map(|step| self.rule(step).iterations).sum()
+        self.steps * self.iterations
     }
 
     /// After how many of its iterations a step predicts the next one's weights.
     pub(super) fn prediction(&self, step: usize) -> Option<usize> {
         let beside = self.iterations_beside_mend;
-        (step + 1 < self.steps).then(|| self.rule(step).iterations.saturating_sub(beside).max(1))
+        (step + 1 < self.steps).then(|| self.iterations.saturating_sub(beside).max(1))
     }
 
     pub(super) fn start(&self) -> Start {
         Start {
             knee: quarters(self.tuning.knee) + 4 * FLOW_FRACTION as i32,
+            squeeze: self.tuning.squeeze,
             below_bound: quarters(self.tuning.below_bound),
             slack: quarters(self.tuning.first_slack),
         }
@@ -185,7 +183,7 @@ impl DescentSchedule {
         let at = |curve: Curve| self.interpolate(curve, step);
         let steps_left = self.steps - 1 - step;
         Rule {
-            iterations: whole(at(self.iterations.map(|count| 100 * count as i32))).max(2) as usize,
+            iterations: self.iterations,
             barrier: quarters(at(tuning.barrier)),
             least_scale: quarters(at(tuning.least_scale)),
             scale_fall: quarters(at(tuning.scale_fall)),
@@ -234,7 +232,7 @@ impl Start {
     /// No flow starts above 2 to this power.
     fn most_bits(&self) -> i32 {
         let most = 4 * (CAPACITY_BITS + FLOW_FRACTION) as i32;
-        (self.knee + (most - self.knee) / 4 + 2 - self.below_bound) / 4
+        (self.knee + ((most - self.knee) >> self.squeeze) + 2 - self.below_bound) / 4
     }
 }
 

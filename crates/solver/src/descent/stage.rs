@@ -39,8 +39,8 @@ impl DescentStage {
     pub fn progress(self, schedule: &DescentSchedule) -> f64 {
         let done = match self.work {
             Work::Start => 0,
-            Work::Weigh { step } | Work::Probe { step } => schedule.iterations_before(step),
-            Work::Iterate { step, done } => schedule.iterations_before(step) + done,
+            Work::Weigh { step } | Work::Probe { step } => step * schedule.iterations,
+            Work::Iterate { step, done } => step * schedule.iterations + done,
             Work::Round => schedule.total_iterations(),
         };
         done as f64 / schedule.total_iterations() as f64
@@ -66,7 +66,7 @@ impl DescentStage {
             Some(_) => 2,
         };
         let prediction = schedule.prediction(step).filter(|&prediction| prediction > done);
-        (done + count.max(1)).min(prediction.unwrap_or(schedule.rule(step).iterations))
+        (done + count.max(1)).min(prediction.unwrap_or(schedule.iterations))
     }
 
     /// The stage after this one, given the next stage of the mend that ran beside it.
@@ -84,7 +84,7 @@ impl DescentStage {
                 if schedule.prediction(step) == Some(done) {
                     mend = Some(mend_for(schedule, step + 1).first_stage());
                 }
-                match (done < schedule.rule(step).iterations, step + 1 < schedule.steps) {
+                match (done < schedule.iterations, step + 1 < schedule.steps) {
                     (true, _) => Work::Iterate { step, done },
                     (false, true) => Work::Weigh { step: step + 1 },
                     (false, false) => Work::Round,

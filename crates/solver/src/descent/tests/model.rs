@@ -249,7 +249,7 @@ fn start(network: &Network, schedule: &DescentSchedule) -> Vec<Point> {
         }
     }
     let point = |(capacity, bound): (i64, i32)| {
-        let scale = bound.min(start.knee) + ((bound - start.knee).max(0) >> 2);
+        let scale = bound.min(start.knee) + ((bound - start.knee).max(0) >> start.squeeze);
         let room = i64::from(capacity > 0) << ((scale + 2 - start.below_bound) >> 2).max(0);
         Point { capacity, room, is_full: false, scale, slack: start.slack, gain_bits: PRICE_FRACTION as i32 }
     };

@@ -114,8 +114,8 @@ fn a_firm_too_large_for_the_sums_does_not_harm_its_neighbours() {
 fn a_larger_night_never_gets_a_shorter_descent() {
     let counts = |firms: usize| {
         let schedule = DescentSchedule::for_census(Census { firms, accounts: 30 * firms });
-        let DescentSchedule { steps, first_rounds, rounds, samples, tightenings, .. } = schedule;
-        [[steps, first_rounds, rounds, samples, tightenings].as_slice(), &schedule.iterations].concat()
+        let DescentSchedule { steps, iterations, first_rounds, rounds, samples, tightenings, .. } = schedule;
+        [steps, iterations, first_rounds, rounds, samples, tightenings]
     };
     for firms in (1..5000).chain((13..22).map(|bits| 1 << bits)) {
         assert!(counts(firms).iter().zip(counts(firms + 1)).all(|(&small, large)| small <= large), "{firms}");

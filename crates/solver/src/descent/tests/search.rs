@@ -63,9 +63,9 @@ fn better_constants() {
     let (firms, debts) = economies.iter().max_by_key(|(firms, _)| *firms).unwrap();
     let full = schedule(*firms, debts);
     // A long descent stands in for the optimum. A short one is tuned, since it fails often enough to learn from.
-    let long = DescentSchedule { steps: 2 * full.steps, iterations: [16; 4], ..full.clone() };
-    let iterations = full.iterations.map(|count| count * 5 / 6);
-    let mut short = DescentSchedule { steps: full.steps * 5 / 6, iterations, ..full };
+    let long = DescentSchedule { steps: 2 * full.steps, iterations: 16, ..full.clone() };
+    let iterations = full.iterations * 3 / 4;
+    let mut short = DescentSchedule { steps: full.steps * 3 / 4, iterations, ..full };
     let networks = Vec::from_iter(economies.iter().map(|(firms, debts)| network(*firms, debts)));
     let optima = Vec::from_iter(networks.iter().map(|network| total_and_imbalance(network, &long, 0)[0]));
 
