@@ -1,4 +1,4 @@
-//! The constants of the descent, as a search found them. `journal/the-descent.md` describes that search.
+//! The constants of the descent. `tests/search.rs` has the method that found them, and `journal/the-descent.md` its story.
 
 /// So many last steps may put accounts right on their bounds.
 const SNAPPING_STEPS: usize = 3;
@@ -6,10 +6,12 @@ const SNAPPING_STEPS: usize = 3;
 /// A quantity in hundredths, in the first step, after a third and two thirds of the steps, and in the last.
 pub type Curve = [i32; 4];
 
-/// The constants of [`Start`](super::schedule::Start) and [`Rule`](super::schedule::Rule), which explain them, in hundredths. Logarithms are in bits.
+/// The constants of [`Start`](super::schedule::Start) and [`Rule`](super::schedule::Rule), which explain them.
+/// Here they are in hundredths, and logarithms are in bits.
 #[derive(Clone, Debug)]
 pub struct Tuning {
     pub knee: i32,
+    pub squeeze: usize,
     pub below_bound: i32,
     pub first_slack: i32,
     pub snap_gain: i32,
@@ -36,9 +38,10 @@ pub struct Tuning {
     pub weak: Curve,
 }
 
-/// For all other nights. It is cautious enough for long bands and wide meshes, whose Newton steps stay rough.
+/// For nights of over 128 firms. It is cautious enough for long bands and wide meshes, whose Newton steps stay rough.
 pub const LARGE: Tuning = Tuning {
-    knee: 1200,
+    knee: 1500,
+    squeeze: 8,
     below_bound: 397,
     first_slack: -303,
     snap_gain: -188,
@@ -67,29 +70,30 @@ pub const LARGE: Tuning = Tuning {
 
 /// For nights so small that a few iterations solve each Newton step well.
 pub const SMALL: Tuning = Tuning {
-    knee: 1000,
-    below_bound: 216,
-    first_slack: -399,
-    snap_gain: -213,
-    snap_room: [565, 1893, 1215],
-    barrier: [190, -539, -874, -2215],
-    least_scale: [286, 256, 167, 339],
-    scale_fall: [723, 898, 682, 567],
-    scale_over: [136, 120, 206, 240],
-    least_slack: [-957, -4, -122, -266],
-    slack_fall: [42, 242, 124, 18],
-    inward: [367, 480, 394, 489],
-    boost: [70, 108, 149, 141],
-    most_pull: [15, -133, -194, -631],
-    pull_over_slack: [25, -68, -130, 14],
-    keep: [58, 93, 257, 198],
-    growth: [644, 788, 490, 514],
-    firm_gain: [-4, 33, -5, 62],
-    subtree_gain: [109, 230, 210, 252],
-    limit: [-209, -51, -128, -148],
-    momentum: [35, 33, 42, -2],
-    ramp: [65, 33, 31, 63],
-    firm_momentum: [11, 2, -5, 6],
-    lead: [69, -22, -23, -38],
-    weak: [97, 177, 74, 67],
+    knee: 1275,
+    squeeze: 2,
+    below_bound: 207,
+    first_slack: -394,
+    snap_gain: -188,
+    snap_room: [451, 1910, 1206],
+    barrier: [245, -479, -875, -2196],
+    least_scale: [318, 280, 160, 366],
+    scale_fall: [712, 915, 674, 529],
+    scale_over: [139, 109, 204, 240],
+    least_slack: [-977, -19, -80, -296],
+    slack_fall: [37, 234, 120, 17],
+    inward: [403, 469, 396, 493],
+    boost: [60, 107, 148, 143],
+    most_pull: [-2, -117, -203, -636],
+    pull_over_slack: [21, -91, -126, 17],
+    keep: [69, 116, 270, 182],
+    growth: [660, 799, 480, 495],
+    firm_gain: [-4, 37, -7, 64],
+    subtree_gain: [111, 240, 198, 247],
+    limit: [-171, -56, -122, -160],
+    momentum: [34, 34, 40, 0],
+    ramp: [65, 31, 32, 66],
+    firm_momentum: [10, -1, -7, 6],
+    lead: [112, -28, -23, -39],
+    weak: [91, 144, 62, 68],
 };
