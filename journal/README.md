@@ -4,13 +4,14 @@ One entry for each key decision: the problem, the options with their numbers, an
 
 | Area | Entries |
 |---|---|
-| The shape of the system | [Seven store, five compute](five-compute-out-of-seven.md), [sealed values](sealed-values.md), [one way out for seeds](one-way-out-for-seeds.md), [who is who](identity-and-enrolment.md), [replacing a record](replacing-a-record.md), [suspending a firm](suspending-a-firm.md), [amending the charter](amending-the-charter.md), [refreshing the seeds](refreshing-the-seeds.md) |
+| The shape of the system | [Seven store, five compute](five-compute-out-of-seven.md), [sealed values](sealed-values.md), [one way out for seeds](one-way-out-for-seeds.md), [who is who](identity-and-enrolment.md), [replacing a record](replacing-a-record.md), [suspending a firm](suspending-a-firm.md), [amending the charter](amending-the-charter.md), [refreshing the seeds](refreshing-the-seeds.md), [one platform](one-platform.md), [safer defaults](safer-defaults.md), [opening what a release stored](what-a-release-stored.md), [what our libraries promise](what-our-libraries-promise.md), [what the fixes cost](cost-of-fixes.md), [changes before the first release](changes-before-the-first-release.md) |
 | The circuit | [A graph of gates](circuit-as-a-graph.md), [the join](join.md) and [making it cheaper](around-the-solver.md), [the memory of a second night](a-second-night.md), [giants](giants.md), [the solver's boundary](the-solvers-boundary.md), [its coins](the-solvers-coins.md), [the floor](the-floor.md), [long rings](long-rings.md), [the auditor's bound](the-auditors-bound.md), [padding](padding.md), [fewer gates and layers](fewer-gates.md), [the solver](solver.md) and [the search for it](solver-search.md), [a cheaper descent](cheaper-descent.md), [a cheaper settlement](a-cheaper-settlement.md), [adaptive steps](adaptive-steps.md), [sweeps](sweeps.md), [failures stay local](failures-stay-local.md) and [the attacks on that](attacks-on-the-solver.md), [finding the cells](clustering.md), [tolls](tolls.md) and [the attacks on them](more-attacks.md), [the schedule](the-schedule.md), [small cooperatives](small-cooperatives.md), [stopping when balanced](until-balanced.md), [when the schedule is too short](when-the-schedule-is-too-short.md), [choosing and capping a mode](choosing-and-capping-a-mode.md) |
+| The solver | [One method in place of ten](the-interior-point-solver.md), [the tree](the-spanning-tree.md), [the descent](the-descent.md), [the balancing](balancing.md), [its review](review-of-the-interior-point-solver.md), [attacks on it](attacks-on-the-interior-point-solver.md), [its model](interior-point-model/README.md), [the design that lost](trimmed-solver/README.md), [the former solver](the-former-solver.md), [its cells](cells-as-they-were.md) and [its quality](quality-before-the-interior-point-solver.md) |
 | The protocol | [Checking gates](the-and-check.md), [sums of products](sums-of-products.md), [the path of an exchange](exchange-path.md), [checking it](exchange-check.md), [permuting rows](permuting-rows.md), [fewer trips to open](fewer-trips-to-open.md), [hostile reviews](protocol-review.md) |
-| A run | [Committees and strikes](committees-and-strikes.md), [the timetable](the-timetable.md), [nominal time](nominal-time.md), [twenty committees](twenty-committees.md), [checkpoints](checkpoints.md), [the transport](committee-transport.md) and [its send queue](one-send-queue.md), [atomic publication](atomic-publication.md), [bounding what runs cost](bounding-the-runner.md) |
+| A run | [Committees and strikes](committees-and-strikes.md), [the timetable](the-timetable.md), [nominal time](nominal-time.md), [twenty committees](twenty-committees.md), [checkpoints](checkpoints.md), [the transport](committee-transport.md) and [its send queue](one-send-queue.md), [atomic publication](atomic-publication.md), [bounding what runs cost](bounding-the-runner.md), [changing the circuit](changing-the-circuit.md) |
 | The server | [The log](the-log.md), [bounding it](bounding-the-log.md) and [making it cheaper](a-cheaper-log.md), [two stalls](two-stalls.md), [saving in two steps](saving-in-two-steps.md), [cutoffs](cutoffs.md), [amnesia](amnesia.md), [the store](the-store.md), [night 40](night-forty.md), [formats and upgrades](formats-and-upgrades.md), [packages and monitoring](packages-and-monitoring.md), [bounding requests](bounding-requests.md), [a night under abuse](a-night-under-abuse.md), [abandoning a run](abandoning-a-run.md) |
-| The firm | [The client](the-firms-client.md), [absences and wrong answers](absences-and-wrong-answers.md), [matching and importing](matching-and-importing.md), [catching mistakes early](catching-mistakes-early.md), [paying twice](paying-twice.md), [longest overdue first](longest-overdue-first.md), [reasons](reasons.md), [a notice of one line](a-notice-of-one-line.md), [the page](the-firms-page.md) and [running it in a browser](a-client-in-the-browser.md), [a program for firms alone](a-program-for-firms.md) |
-| Testing | [Economies](economies.md), [the demo](demo.md), [the simulator](the-simulator.md) and [the runner under it](the-runner-under-the-simulator.md), [the promise checker](the-promise-checker.md), [long histories](long-histories.md), [past checks](checks-of-the-promises.md), [adversaries from outside](adversaries-from-outside.md), [planted mistakes and power cuts](planted-mistakes.md), [fuzzing and mutants](fuzzing-and-mutants.md), [the view of whole servers](the-view-of-whole-servers.md), [ranks, schedules and models](checks-instead-of-argument.md), bugs found by [faults](bugs-found-by-faults.md) and by [liars](bugs-found-by-liars.md) |
+| The firm | [The client](the-firms-client.md), [absences and wrong answers](absences-and-wrong-answers.md), [matching and importing](matching-and-importing.md), [catching mistakes early](catching-mistakes-early.md), [paying twice](paying-twice.md), [longest overdue first](longest-overdue-first.md), [reasons](reasons.md), [a notice of one line](a-notice-of-one-line.md), [the page](the-firms-page.md) and [running it in a browser](a-client-in-the-browser.md), [a program for firms alone](a-program-for-firms.md), [a book without a list](a-book-without-a-list.md), [what is booked](what-is-booked.md), [the evidence in a file](evidence-in-a-file.md), [the page says what is so](the-page-says-what-is-so.md) |
+| Testing | [Economies](economies.md), [the demo](demo.md), [the simulator](the-simulator.md) and [the runner under it](the-runner-under-the-simulator.md), [the promise checker](the-promise-checker.md), [long histories](long-histories.md), [past checks](checks-of-the-promises.md), [adversaries from outside](adversaries-from-outside.md), [planted mistakes and power cuts](planted-mistakes.md), [fuzzing and mutants](fuzzing-and-mutants.md), [the view of whole servers](the-view-of-whole-servers.md), [ranks, schedules and models](checks-instead-of-argument.md), bugs found by [faults](bugs-found-by-faults.md) and by [liars](bugs-found-by-liars.md), [tests side by side](tests-side-by-side.md), [searching a firm's rules](searching-a-firms-rules.md), [a review of the safety changes](review-of-the-safety-changes.md), [the promises on the new design](check-of-the-promises-on-the-new-design.md) |
 | Speed | [The baseline](baseline.md), [all measurements](measurements.md), [the first build](build-time.md), [CPU](engine-speed.md), [full scale](full-scale.md), [layers](layers.md), [exchanges beside gates](overlap.md), [why the links were idle](idle-links.md), [ten times larger](ten-times-larger.md) |
 
 ## Bugs
@@ -25,8 +26,8 @@ Servers:
 - [A short call that timed out cut off a long upload](bug-a-short-call-cut-a-long-upload.md)
 - [Saves through one shared client blocked each other after a fault](bug-saves-blocked-a-shared-connection.md)
 - [Large books timed out behind each other on one client](bug-large-books-timed-out-behind-each-other.md)
-- [Small books time out behind each other on one client](bug-small-books-time-out-behind-each-other.md) (open)
-- [A client's timeouts grow with the large books that are waiting](bug-timeouts-grow-with-waiting-books.md) (open)
+- [Small books time out behind each other on one client](bug-small-books-time-out-behind-each-other.md)
+- [A client's timeouts grow with the large books that are waiting](bug-timeouts-grow-with-waiting-books.md)
 - [Connections that had said nothing reached the workers](bug-silent-connections-reached-the-workers.md)
 - [A request for a refresh was confirmed and dropped](bug-an-overtaken-refresh-was-confirmed.md)
 - [An old copy of the charter undid later amendments](bug-an-old-copy-undid-an-amendment.md)
@@ -109,7 +110,7 @@ Servers:
 - [The log's timeouts grew while it was votes that were missing](bug-timeouts-grew-while-votes-were-missing.md)
 - [A rescheduled run used an older book than the one that was saved by its cutoff](bug-a-rescheduled-run-ignored-a-saved-book.md)
 - [Three things that operators were not told](bug-three-things-operators-were-not-told.md)
-- [An amendment undoes an address that was corrected only in a copy](bug-an-amendment-undoes-a-corrected-address.md) (open)
+- [An amendment undoes an address that was corrected only in a copy](bug-an-amendment-undoes-a-corrected-address.md)
 - [A flood pushes out a call from its own address](bug-a-busy-flood-pushes-out-a-larger-call.md) (open)
 - [A repeated write of a run's seeds was called durable before its name was synced](bug-a-repeated-write-of-seeds-did-not-sync.md)
 - [Seeds that a server was erasing were called damaged](bug-erased-seeds-were-called-damaged.md)
@@ -145,8 +146,8 @@ Firms:
 - [A bad file cost an invoice its pay day](bug-a-bad-file-costs-a-pay-day.md) (partly open)
 - [One credit note fills the backup's room for credited numbers](bug-one-credit-note-fills-the-backup.md)
 - [A takeover dropped an older format's pay days, a doubt and stricter choices](bug-a-takeover-dropped-three-things.md)
-- [A part of a backup that cannot be read passes for empty](bug-an-unreadable-backup-passes-for-empty.md) (open)
-- [A thief's book can hide another computer's stricter choices from an old folder](bug-a-thief-hides-stricter-choices.md) (open)
+- [A part of a backup that cannot be read passes for empty](bug-an-unreadable-backup-passes-for-empty.md)
+- [A thief's book can hide another computer's stricter choices from an old folder](bug-a-thief-hides-stricter-choices.md)
 - [A stale folder silently undid a saved book](bug-stale-folder-undid-a-saved-book.md)
 - [`watch` sent a withdrawn invoice again](bug-watch-sent-a-withdrawn-invoice-again.md)
 - [A long list of contacts took minutes](bug-a-long-list-of-contacts-takes-minutes.md)
@@ -220,19 +221,19 @@ Firms:
 - [Another path to the same folder made its old files new](bug-another-path-made-old-files-new.md)
 - [`watch` forgot what it had read](bug-watch-forgot-what-it-had-read.md)
 - [A sending that met `watch` was forgotten](bug-a-sending-that-met-watch-was-forgotten.md)
-- [A file that was away is news, whatever happened meanwhile](bug-a-file-that-was-away-is-news.md) (open)
-- [An earlier export makes good a sending that failed](bug-an-earlier-export-makes-good-a-sending.md) (open)
+- [A file that was away is news, whatever happened meanwhile](bug-a-file-that-was-away-is-news.md)
+- [An earlier export makes good a sending that failed](bug-an-earlier-export-makes-good-a-sending.md)
 - [A server could tell an edit from another sending](bug-a-server-could-tell-an-edit.md)
 - [A payment or a credit without a minus sign left its invoice in the book](bug-a-payment-without-a-sign.md)
 - [A choice of columns was passed over without a word](bug-a-choice-of-columns-was-passed-over.md)
 - [The page called a withdrawal saved that had matched nothing](bug-a-withdrawal-that-did-nothing.md)
 - [A whole sending forgets withdrawals that are known only by their firm](bug-a-whole-sending-forgets-withdrawals.md) (partly open)
 - [An addition did not list what it withdrew](bug-an-addition-did-not-list-what-it-dropped.md)
-- [Old withdrawals fill the backup, and keep new invoices from `watch`](bug-old-withdrawals-fill-the-backup.md) (open)
+- [Old withdrawals fill the backup, and keep new invoices from `watch`](bug-old-withdrawals-fill-the-backup.md)
 - [An edit revives an expired list](bug-an-edit-revives-an-expired-list.md)
 - [`watch` revives an expired list](bug-watch-revives-an-expired-list.md)
 - [`watch` still revived expired invoices in two cases](bug-watch-still-revived-expired-invoices.md)
-- [After a failed or killed sending, `watch` can still revive expired invoices](bug-a-failed-sending-lets-watch-revive-invoices.md) (open)
+- [After a failed or killed sending, `watch` can still revive expired invoices](bug-a-failed-sending-lets-watch-revive-invoices.md)
 - [An edit revived a book that a cut in its quota had ended](bug-an-edit-revived-an-ended-book.md)
 - [A killed sending passed for another computer's book](bug-a-killed-sending-hid-a-newer-book.md)
 - [Five things that operators, managers and firms were shown were not so](bug-five-untrue-displays.md) (partly open)
@@ -259,7 +260,7 @@ Clearing:
 
 - [One receivable slot cut each flow to a bit, and the run was certified](bug-one-slot-cuts-the-flow.md)
 - [Dense bands of colluders take nearly all of a night's clearing](bug-dense-bands.md)
-- [A comb beside groups of giants takes much of a later night's clearing](bug-a-comb-beside-giants.md) (open at full size)
+- [A comb beside groups of giants takes much of a later night's clearing](bug-a-comb-beside-giants.md)
 - [Long circles and giant circles are missed](bug-long-and-giant-circles.md) (partly open)
 - [Pivots on whole accounts could clear less than pair netting](bug-pivots-broke-the-floor.md)
 - [A night that lost much counts as settled](bug-settled-but-short.md)

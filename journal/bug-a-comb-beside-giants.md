@@ -1,5 +1,7 @@
 # A comb beside groups of giants takes much of a later night's clearing
 
+**Fixed by [the interior-point solver](the-interior-point-solver.md).** The rest of this page is about the solver before it.
+
 **Open in nights that have no time for a polish, which includes a market of 400,000 firms. Another form of it also wins, narrowly, against polishes.**
 
 **How it showed.** This attack was written against the solver with splitting and pivots, by somebody who had not written that. It is `comb-beside-giants` in `tools/attacks.py`, and has three parts.

@@ -1,5 +1,7 @@
 # Long circles and giant circles are missed
 
+**Fixed by [the interior-point solver](the-interior-point-solver.md).** The rest of this page is about the solver before it.
+
 **Fixed for the shapes that showed it, and for five that were found later. Harder forms of those still fall short.**
 
 **How it showed.** At `07b5525`, 13 of 15 honest shapes of 8 to 2,000 firms lost over 1%, and five lost everything. A ring of 100 firms that also owe more to a tax office cleared nothing, and one with a single debt

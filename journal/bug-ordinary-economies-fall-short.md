@@ -1,5 +1,7 @@
 # Ordinary economies miss the stated figures
 
+**Fixed by [the interior-point solver](the-interior-point-solver.md).** The rest of this page is about the solver before it.
+
 **Partly fixed.**
 
 **How it showed.** At `07b5525`, supply chains 30 deep (`generate --economy deep --firms 2000 --invoices 60000 --seed 3`) lost 5.7e-4, where the README promised 1e-4. An economy of towns lost 5.5e-5 at full size,
