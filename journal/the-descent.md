@@ -40,6 +40,9 @@ The barrier leaves a little room on every account, and halving removes it slowly
 On large meshes a bold snap adds imbalance: for rooms 4 bits below the scale, 7 runs of 48 lost over 1e-5, against 4. At 8 bits it did no harm. The three inexact nights that are left have debts of a few cents.
 Rooms under 4 cents snap at any scale, for dead ends whose rooms are all tiny. One cent there had cost a ring of 4,000 firms everything.
 
+With debts of a few cents the descent ends between several optima, and rounding unbalances it. We tried whole cents as the least unit in the last one, two or four steps. Of 200 nights of 129 to 512 firms,
+16, 19 and 20 then lost over 1e-6, against 10.
+
 ## The iteration
 
 | Change | Gain in q | Kept |
@@ -62,9 +65,11 @@ Rooms under 4 cents snap at any scale, for dead ends whose rooms are all tiny. O
 ## Bands that overshoot
 
 The hardest economies are one-way bands whose debts are a thousand times what can circulate through them. Every account gains 1 until the prices slope along the whole band, so flows grow tenfold a step to a hundred times the optimum.
-They then halve for ten steps, and drag honest flows down with them. On our first schedule, 17 of 36 runs on new attacks of this kind lost. The changes above brought that to 7, and the full schedule with three rounds to nearly none.
+They then halve for ten steps, and drag honest flows down with them. On our first schedule, 17 of 36 runs on new attacks of this kind lost. The changes above brought that to 7. With three rounds and 28 steps, about one run in 40 of the worst kinds still lost.
 
-Everything that we aimed at the overshoot itself failed:
+One thing helped: giants now start no higher than 2¹⁵ cents allows, where they used to keep a quarter of their further bits. That gained 0.3 to 0.5. Small nights keep the quarter, since their honest giants have too few steps to grow.
+
+Everything else that we aimed at the overshoot itself failed:
 
 | Idea | Gain in q |
 |---|---|
@@ -73,7 +78,7 @@ Everything that we aimed at the overshoot itself failed:
 | No growth beyond double at a firm that is far out of balance | −0.4 |
 | Growth of at most 8 or 4 times | −0.5, −1.1 |
 | The tree carries the imbalance after every step; only in the last six | −3.7; 0.1 |
-| A start lower by 6 bits | −0.8 |
+| A start lower by 6 bits, for ordinary debts too | −0.8 |
 
 On a chain with ties the tree is exact, and yet the middle wavelengths converge slowly: the probe must allow for the ties' stiffness at the longest. Conjugate gradients would remove those few modes, but need inner products over the whole economy, which giants would own.
 
@@ -83,8 +88,38 @@ There are 87. An evolution strategy, with all candidates on the same few economi
 Giving each pair of runs its own economy and direction worked. `tests/search.rs` has that method. Ours also had exact optima, and counted what honest firms lost.
 
 **It forgets what its economies do not punish.** On random small nights it raised the start to 2³³ cents, and all 564 awkward shapes were exact. Then a new family, small rings beside giants that lead nowhere, lost up to 22% in one night of eleven.
-A start at 2¹⁰ mended that, and the family is now a test. Likewise the small nights' constants lose 20 of 123 economies of 2,000 to 4,000 firms on a schedule on which the large ones' lose 11. So there are two sets.
+A start at 2¹³ or lower mended that, and the family is now a test. Likewise the small nights' constants lose 20 of 123 economies of 2,000 to 4,000 firms on a schedule on which the large ones' lose 11. So there are two sets.
 
 We first gave nights of up to 4,096 firms 24 steps of 8 iterations, to keep a pilot under 60,000 layers. Attacks by 3,000 colluders beat that, and the full schedule now begins at 513 firms.
 
-RESULTS
+Fifty further rounds of search on bands did not hold up. Those constants took bolder steps, lost five of eight runs on tubes of 5,000 layers, and left a full-size plane ten times further out of balance. We kept the earlier ones.
+
+## The schedule
+
+On the 18 worst economies, with three coins each:
+
+| Steps × iterations | Gates, against the first | q |
+|---|---|---|
+| 28 × 9.5 | 1 | −4.5 |
+| 40 × 8 | 1.31 | −4.9 |
+| 34 × 10 | 1.25 | −4.9 |
+| 30 × 12 | 1.21 | −5.2 |
+| 32 × 10, with four rounds | 1.25 | −5.2 |
+| 34 × 10, and giants start no higher | 1.25 | −5.4 |
+
+We took 32 × 11 with that start. It puts quality first, and misses the aims of 1.6e12 gates for a night and 60,000 layers for a pilot.
+
+## Where it stands
+
+These are from the model, with the C++ model's sweeps and splitting, on fresh coins.
+
+| Economies | Result |
+|---|---|
+| 3,000 random nights of 3 to 16 firms; of 17 to 63 | All exact; 4 inexact |
+| 1,308 runs on awkward shapes of 8 to 128 firms | One inexact, by under 1e-5 |
+| 304 shapes, attacks and ordinary economies of up to 40,000 firms, one coin each | Honest firms keep 99% under every attack. Two with debts of 1 to 3 cents lose 1%, and a sparse one loses 2e-5. |
+| The 18 worst again and 15 with giants or rings, two coins each | None loses |
+| Three planes of 400,000 firms, two coins each | All balance within 8 sweeps. The worst that has a known optimum loses 7e-5. |
+| `regions` and `market` at that size | 3e-6, and about 1e-8 |
+
+Most of the worst cases were seen during the search, and no attack was run at full size.
