@@ -3,6 +3,7 @@ use std::collections::BTreeMap;
 use gridlock_circuit::{Clear, Opener};
 
 use super::*;
+use crate::{BalanceSchedule, Census};
 use crate::test_graphs::{graph, read};
 
 type Flow = BTreeMap<(usize, usize), i64>;
@@ -74,4 +75,32 @@ fn small_circles_are_kept_to_the_cent_beside_giants_that_do_not_balance() {
 fn a_long_uneven_ring_keeps_its_least_flow_after_logarithmically_many_rounds() {
     let flow = (0..1000).map(|firm| ((firm, (firm + 1) % 1000), 500 + firm as i64)).collect();
     assert!(circles(1000, &flow, &[1000; 12], 2) == [500; 1000]);
+}
+
+/// The share of the honest firms' circles that is kept beside a one-way tangle, in which each of so many firms has so
+/// many payables. The table shrinks as that of a full-size night does.
+fn kept_beside_a_tangle(colluders: usize, payables: usize) -> f64 {
+    let (mut flow, random) = (Flow::new(), &mut fastrand::Rng::with_seed(3));
+    add_circles(&mut flow, 0..200, 999, random);
+    let honest = flow.clone();
+    for ahead in random.choose_multiple(1..colluders / 2, payables) {
+        let cents = random.i64(1 << 30..1 << 33);
+        flow.extend((0..colluders).map(|firm| ((200 + firm, 200 + (firm + ahead) % colluders), cents)));
+    }
+    let (firms, full_size) = (200 + colluders, Census { firms: 400_000, accounts: 6_200_000 });
+    let scaled = |rows: &usize| rows * (flow.len() + firms) / full_size.accounts;
+    let rows = Vec::from_iter(BalanceSchedule::for_census(full_size).split_rows.iter().map(scaled));
+    circles(firms, &flow, &rows, 1)[..honest.len()].iter().sum::<i64>() as f64 / honest.values().sum::<i64>() as f64
+}
+
+#[test]
+fn few_colluders_with_most_accounts_do_not_overflow_the_table() {
+    assert_eq!(kept_beside_a_tangle(200, 90), 1.0);
+}
+
+#[test]
+#[should_panic(expected = "known bug: many firms without hubs overflow the splitting's table")]
+fn nor_do_many() {
+    let kept = kept_beside_a_tangle(4000, 10);
+    assert!(kept > 0.99, "known bug: many firms without hubs overflow the splitting's table");
 }
