@@ -26,8 +26,6 @@ pub struct Graph {
     pairs: Sides<Groups>,
     capacity: Sides<Int>,
     to_reverse: Sides<Route>,
-    /// Each account's [`codes`].
-    codes: Sides<Int>,
     pub(crate) relay: Option<Relay>,
     pub(crate) forests: RefCell<ForestCache>,
     /// The stored orders, by their keys. A checkpoint holds none of this.
@@ -47,7 +45,6 @@ impl Graph {
             firms: accounts[Payable].outer().clone(),
             groups: Sides::from_fn(|side| Groups::new(&accounts[side], GROUP_ACCOUNTS)),
             pairs: Sides::from_fn(|side| Groups::new(&accounts[side], 2)),
-            codes: Sides::from_fn(|side| codes(capacity[side].span(), side as u64)),
             accounts,
             capacity,
             to_reverse,
@@ -145,18 +142,6 @@ impl Graph {
         self.accounts[Payable].any(&bits(Payable)) | self.accounts[Receivable].any(&bits(Receivable))
     }
 
-    /// `already`, or [`Graph::any`], in three layers however large the firms are (Razborov, 1987).
-    ///
-    /// It asks whether the XOR of the codes of the set bits is not zero. So it never invents a bit
-    /// and never misses a lone one, but misses several with probability about 1 in 127.
-    pub fn likely_any(&self, already: &Bits, mut bits: impl FnMut(Side) -> Bits) -> Bits {
-        let sums = Sides::from_fn(|side| self.accounts[side].xor(&self.codes[side].when(&bits(side))));
-        Bits::any(
-            &self.firms,
-            &[sums[Payable].xor(&sums[Receivable]).bits(), std::slice::from_ref(already)].concat(),
-        )
-    }
-
     /// Each firm's number from whichever side has one that is not zero. This is free.
     pub fn lone(&self, mut firms: impl FnMut(Side) -> Int) -> Int {
         firms(Payable).xor(&firms(Receivable))
@@ -184,12 +169,4 @@ impl Graph {
     pub fn imbalance(&self, flow: &Sides<Int>) -> Int {
         self.accounts[Payable].sum(&flow[Payable]) - self.accounts[Receivable].sum(&flow[Receivable])
     }
-}
-
-/// A public pseudo-random number from 1 to 127 for each position.
-fn codes(span: &Span, salt: u64) -> Int {
-    Int::public(span, 0..=127, |position| {
-        let hash = (2 * position as u64 + salt).wrapping_mul(0x9E37_79B9_7F4A_7C15);
-        1 + ((hash ^ hash >> 31).wrapping_mul(0xD6E8_FEB8_6659_FD93) >> 32) as i64 % 127
-    })
 }

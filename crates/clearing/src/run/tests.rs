@@ -3,7 +3,7 @@
 use gridlock_book::{Book, Entry, FirmTag, Padding, ReferenceTag, Side};
 use gridlock_economies::generate::{Kind, Recipe, Variations};
 use gridlock_economies::optimum;
-use gridlock_solver::{BalanceStage, Census, Schedule, SolverStage};
+use gridlock_solver::{Census, Schedule, SolverStage};
 
 use super::*;
 use crate::sizes::Sizes;
@@ -16,15 +16,14 @@ const FIRMS: u64 = 40;
 struct Cuts {
     sizes: Sizes,
     iterations: usize,
-    passes: usize,
 }
 
 /// One batch, and whole Newton steps and floods.
 const FEWEST_STEPS: Cuts =
-    Cuts { sizes: Sizes { batch_records: usize::MAX, ..Sizes::USUAL }, iterations: 1000, passes: 1000 };
-/// Several batches, wide levels of the sort, single iterations and single passes.
+    Cuts { sizes: Sizes { batch_records: usize::MAX, ..Sizes::USUAL }, iterations: 1000 };
+/// Several batches, wide levels of the sort, and single iterations.
 const MOST_STEPS: Cuts =
-    Cuts { sizes: Sizes { batch_records: 0, finishing_pairs: 0, narrow_pairs: 0 }, iterations: 1, passes: 1 };
+    Cuts { sizes: Sizes { batch_records: 0, finishing_pairs: 0, narrow_pairs: 0 }, iterations: 1 };
 
 /// Each firm owes three others. Its book has missed up to two runs, which each set off a share.
 fn night() -> (Job, Vec<u8>) {
@@ -85,7 +84,6 @@ impl Trace {
             }
             run.sizes = cuts.sizes;
             run.schedule.descent.iterations_a_stage = cuts.iterations;
-            run.schedule.balancing.passes_a_step = cuts.passes;
             alter(&mut run.schedule);
             let was_joining = run.phase() == "join";
             run.step(&mut backend).unwrap();
@@ -104,21 +102,12 @@ impl Trace {
         trace
     }
 
-    /// The steps that began with a further batch, those of the descent, and those that began within a flood.
-    fn boundaries(&self) -> [usize; 3] {
+    /// The steps that began with a further batch, and those of the descent.
+    fn boundaries(&self) -> [usize; 2] {
         let count = |is_one: fn(&Stage) -> bool| self.stages.iter().filter(|stage| is_one(stage)).count();
         [
             count(|stage| matches!(stage, Stage::CatchUp { batch: 1.., sort_join: None })),
             count(|stage| matches!(stage, Stage::Solve(SolverStage::Descend { .. }, _))),
-            count(|stage| {
-                matches!(
-                    stage,
-                    Stage::Solve(
-                        SolverStage::Balance { stage: BalanceStage::Flood { pass: 1.., .. }, .. },
-                        _
-                    )
-                )
-            }),
         ]
     }
 
@@ -130,9 +119,9 @@ impl Trace {
 
 fn assert_no_secret_depends_on_the_steps(alter: fn(&mut Schedule)) {
     let (whole, cut_up) = (Trace::of(alter, FEWEST_STEPS, &[]), Trace::of(alter, MOST_STEPS, &[]));
-    let [batches, descents, passes] = cut_up.boundaries();
-    assert!(batches >= 2 && passes >= 30);
-    assert!(matches!(whole.boundaries(), [0, fewer, 0] if fewer + 10 <= descents));
+    let [batches, descents] = cut_up.boundaries();
+    assert!(batches >= 2);
+    assert!(matches!(whole.boundaries(), [0, fewer] if fewer + 10 <= descents));
     assert!(whole.secrets.len() == 5 && cut_up.secrets == whole.secrets);
     assert!(Trace::of(alter, MOST_STEPS, &[1]).secrets == whole.secrets);
     assert!(Trace::of(alter, MOST_STEPS, &[2, 1, 3]).vectors() == whole.vectors());

@@ -5,8 +5,6 @@
 //! is reached when one of its arcs fires, and that arc leads to its parent. An arc of a later class is longer, and
 //! does not fire at all in the first passes. A small sink joins late, so that large amounts do not all end at it.
 
-use std::ops::Range;
-
 use gridlock_book::Side::{self, Payable, Receivable};
 use gridlock_circuit::{Abort, Bits, Coins, Int, Key, Machine, SecretState, Vector};
 use gridlock_graph::{Graph, Sides};
@@ -22,24 +20,40 @@ const CODE_BITS: usize = 3;
 /// Each pass takes its codes from these many coins of each arc.
 const COINS: usize = 16;
 
-const REACHED: Key<Vector> = Key::new("flood: reached");
 const HEIGHT: Key<Vector> = Key::new("flood: heights");
 const CANDIDATES: Sides<Key<Vector>> =
     Sides([Key::new("flood: candidate payables"), Key::new("flood: candidate receivables")]);
-const HEARD: Sides<Key<Vector>> =
-    Sides([Key::new("flood: heard by payables"), Key::new("flood: heard by receivables")]);
+
+/// What a flood finds.
+pub struct Paths {
+    /// One more than the passes that were left when a firm was reached, or zero.
+    pub height: Int,
+    /// The arcs that had fired when their firm was reached.
+    pub candidates: Sides<Bits>,
+}
+
+impl Paths {
+    pub fn store(&self, machine: &mut Machine, state: &mut SecretState) -> Result<(), Abort> {
+        let candidates = Sides::from_fn(|side| Int::from(&self.candidates[side]));
+        let [payables, receivables] = Side::BOTH.map(|side| CANDIDATES[side].with(&candidates[side]));
+        state.put(machine, &[payables, receivables, HEIGHT.with(&self.height)])
+    }
+
+    pub fn take(state: &mut SecretState, graph: &Graph) -> Self {
+        let candidates =
+            Sides::from_fn(|side| state.take(CANDIDATES[side], graph.accounts(side).inner()).bit(0));
+        Self { candidates, height: state.take(HEIGHT, &graph.firms) }
+    }
+}
 
 /// A flood between two passes.
 pub struct Flood<'a> {
     graph: &'a Graph,
     sweep: &'a Sweep,
     reached: Bits,
-    /// One more than the passes that were left when a firm was reached, or zero.
-    height: Int,
     /// What the arcs heard in the last few passes, latest first.
     heard: Sides<Vec<Bits>>,
-    /// The arcs that had fired when their firm was reached.
-    candidates: Sides<Bits>,
+    paths: Paths,
 }
 
 impl<'a> Flood<'a> {
@@ -47,22 +61,27 @@ impl<'a> Flood<'a> {
         let candidates = Sides::from_fn(|side| Bits::constant(graph.accounts(side).inner(), false));
         let heard = Sides::from_fn(|side| vec![candidates[side].clone(); LONGEST]);
         let height = Int::constant(&graph.firms, 0).assume_range(0..=sweep.passes as i128 + 1);
-        Self { graph, sweep, reached: Bits::constant(&graph.firms, false), height, heard, candidates }
+        Self {
+            graph,
+            sweep,
+            reached: Bits::constant(&graph.firms, false),
+            heard,
+            paths: Paths { height, candidates },
+        }
     }
 
-    /// Runs some passes.
-    pub fn advance(
-        &mut self,
+    /// Runs all passes.
+    pub fn run(
+        mut self,
         machine: &mut Machine,
         classes: &Sides<Vec<Bits>>,
         sinks: &[Bits],
         codes: &Codes,
-        passes: Range<usize>,
-    ) -> Result<(), Abort> {
+    ) -> Result<Paths, Abort> {
         let graph = self.graph;
         // The classes would otherwise wait for the first news.
         classes.0.iter().for_each(|classes| machine.schedule_early(classes));
-        for pass in passes {
+        for pass in 0..self.sweep.passes {
             let joining = (0..SINK_CLASSES).filter(|&class| joins_at(self.sweep, class) == pass);
             let joining = Bits::parity_of(&graph.firms, joining.map(|class| sinks[class].clone()));
             self.reach(&self.reached | joining, pass);
@@ -77,11 +96,11 @@ impl<'a> Flood<'a> {
             let is_new = self.reach(Bits::any(&graph.firms, &signs), pass + 1);
             for side in Side::BOTH {
                 let chosen = graph.accounts(side).spread_bits(&is_new) & &fires[side];
-                self.candidates[side] = &self.candidates[side] ^ chosen;
+                self.paths.candidates[side] = &self.paths.candidates[side] ^ chosen;
             }
-            machine.schedule_early(&self.candidates.0);
+            machine.schedule_early(&self.paths.candidates.0);
         }
-        Ok(())
+        Ok(self.paths)
     }
 
     /// Notes which firms have been reached after so many passes, and returns those that are new.
@@ -89,7 +108,7 @@ impl<'a> Flood<'a> {
         let is_new = &reached ^ &self.reached;
         let height = Int::constant(is_new.span(), (self.sweep.passes + 1 - passes) as i128).when(&is_new);
         self.reached = reached;
-        self.height = self.height.xor(&height).assume_range(self.height.range());
+        self.paths.height = self.paths.height.xor(&height).assume_range(self.paths.height.range());
         is_new
     }
 
@@ -105,32 +124,6 @@ impl<'a> Flood<'a> {
             Bits::parity_of(news.span(), arcs) & &heard[length - 1]
         };
         Bits::parity_of(news.span(), (1..=LONGEST).map(of_length))
-    }
-
-    /// Keeps what is needed after so many passes.
-    pub fn store(&self, machine: &mut Machine, state: &mut SecretState, passes: usize) -> Result<(), Abort> {
-        let mut parts = vec![(HEIGHT, self.height.clone())];
-        parts.extend(Side::BOTH.map(|side| (CANDIDATES[side], Int::from(&self.candidates[side]))));
-        if passes < self.sweep.passes {
-            parts.push((REACHED, Int::from(&self.reached)));
-            parts.extend(Side::BOTH.map(|side| (HEARD[side], Int::unsigned(&self.heard[side]))));
-        }
-        state.put(machine, &Vec::from_iter(parts.iter().map(|(key, value)| key.with(value))))
-    }
-
-    /// Takes a flood that is under way out of the state.
-    pub fn take(state: &mut SecretState, graph: &'a Graph, sweep: &'a Sweep) -> Self {
-        let (candidates, height) = Self::take_paths(state, graph);
-        let heard =
-            Sides::from_fn(|side| state.take(HEARD[side], graph.accounts(side).inner()).bits().to_vec());
-        Self { graph, sweep, reached: state.take(REACHED, &graph.firms).bit(0), height, heard, candidates }
-    }
-
-    /// Takes a finished flood out of the state: the arcs that may lead to a parent, and the firms' heights.
-    pub fn take_paths(state: &mut SecretState, graph: &Graph) -> (Sides<Bits>, Int) {
-        let candidates =
-            Sides::from_fn(|side| state.take(CANDIDATES[side], graph.accounts(side).inner()).bit(0));
-        (candidates, state.take(HEIGHT, &graph.firms))
     }
 }
 

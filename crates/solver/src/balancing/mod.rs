@@ -23,7 +23,7 @@ use gridlock_book::Side::Payable;
 use gridlock_circuit::{Abort, Bits, Coins, Int, Key, Scalar, SecretState, Span};
 use gridlock_graph::{Forest, Graph, Oblivious};
 
-use self::flood::{Codes, Flood};
+use self::flood::{Codes, Flood, Paths};
 use self::flows::Flows;
 use self::lengths::{Lengths, mean_bits};
 pub use self::schedule::{BalanceSchedule, Sweep};
@@ -83,10 +83,10 @@ impl<'a, 'b> Balancing<'_, 'a, 'b> {
         Ok(Some(match stage {
             BalanceStage::Between { sweep } if sweep >= self.schedule.sweeps => self.begin_splitting()?,
             BalanceStage::Between { sweep } if self.schedule.sweep(sweep).mends => self.begin_mend(sweep)?,
-            BalanceStage::Between { sweep } => self.flood(sweep, 0)?,
+            BalanceStage::Between { sweep } => self.flood(sweep)?,
             BalanceStage::Mend { sweep, stage } => self.mend(sweep, stage)?,
             BalanceStage::Settle { sweep } => self.settle(sweep)?,
-            BalanceStage::Flood { sweep, pass } => self.flood(sweep, pass)?,
+            BalanceStage::Flood { sweep } => self.flood(sweep)?,
             BalanceStage::Push { sweep } => self.push(sweep)?,
             BalanceStage::Split(stage) => return self.split(stage),
         }))
@@ -155,33 +155,18 @@ impl<'a, 'b> Balancing<'_, 'a, 'b> {
         let after = before.after_sending(self.machine, &tree, &sent, Direction::Surplus)?;
         let mean_bits = self.machine.defer(|machine| mean_bits(machine, &after.surplus))?;
         self.prepare_sweep(sweep, &after, &mean_bits)?;
-        Ok(if sweep == 0 { BalanceStage::Between { sweep } } else { BalanceStage::Flood { sweep, pass: 0 } })
+        Ok(if sweep == 0 { BalanceStage::Between { sweep } } else { BalanceStage::Flood { sweep } })
     }
 
-    /// Runs a step's worth of a sweep's flood, from pass `first` on.
-    fn flood(&mut self, number: usize, first: usize) -> Result<BalanceStage, Abort> {
+    fn flood(&mut self, number: usize) -> Result<BalanceStage, Abort> {
         let (sweep, direction) = (self.schedule.sweep(number), Direction::of_phase(number));
         let lengths = Lengths::load(self.state, self.graph, self.machine.lanes());
         let classes = lengths.classes(&sweep, direction);
         let sinks = lengths.sinks(&Flows::load(self.state, self.graph), direction);
-        let mut flood = match first {
-            0 => Flood::new(self.graph, &sweep),
-            _ => Flood::take(self.state, self.graph, &sweep),
-        };
-        let steps = sweep.passes.div_ceil(self.schedule.passes_a_step);
-        let end = sweep.passes.min(first + sweep.passes.div_ceil(steps));
-        flood.advance(
-            self.machine,
-            &classes,
-            &sinks,
-            &Codes::draw(self.coins, self.graph, number),
-            first..end,
-        )?;
-        flood.store(self.machine, self.state, end)?;
-        Ok(match end < sweep.passes {
-            true => BalanceStage::Flood { sweep: number, pass: end },
-            false => BalanceStage::Push { sweep: number },
-        })
+        let codes = Codes::draw(self.coins, self.graph, number);
+        let paths = Flood::new(self.graph, &sweep).run(self.machine, &classes, &sinks, &codes)?;
+        paths.store(self.machine, self.state)?;
+        Ok(BalanceStage::Push { sweep: number })
     }
 
     fn push(&mut self, number: usize) -> Result<BalanceStage, Abort> {
@@ -191,7 +176,7 @@ impl<'a, 'b> Balancing<'_, 'a, 'b> {
         let mean_bits = self.machine.defer(|machine| mean_bits(machine, &before.surplus))?;
         let excess = before.excess(direction);
         self.machine.defer(|machine| machine.schedule_early(excess.bits()));
-        let (candidates, height) = Flood::take_paths(self.state, self.graph);
+        let Paths { candidates, height } = Paths::take(self.state, self.graph);
         let forest = Forest::new(self.machine, &candidates, &height)?;
         let [most, _] = before.bounds(&forest, direction);
         let sent = push::amounts(self.machine, &forest, &excess, &most, looks)?;

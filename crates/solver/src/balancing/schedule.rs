@@ -25,8 +25,6 @@ pub struct BalanceSchedule {
     pub looks: usize,
     /// For each round of splitting, the most arcs that go on after its netting. One more netting follows the last.
     pub split_rows: Vec<usize>,
-    /// The most passes in one step. No result depends on it.
-    pub passes_a_step: usize,
 }
 
 /// One move of the imbalance along one forest.
@@ -61,7 +59,6 @@ impl BalanceSchedule {
             wait,
             looks: 3,
             split_rows: split_rows(Census { firms, accounts }),
-            passes_a_step: 128,
         }
     }
 

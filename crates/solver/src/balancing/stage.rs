@@ -29,12 +29,10 @@ pub enum BalanceStage {
         /// The first of this cycle.
         sweep: usize,
     },
-    /// Searches for a sweep's paths.
+    /// Searches for the paths of a cycle's first sweep.
     Flood {
         /// How many came before.
         sweep: usize,
-        /// The first of this step's passes.
-        pass: usize,
     },
     /// Moves the imbalance along those paths.
     Push {
@@ -61,10 +59,10 @@ impl BalanceStage {
         let swept = before(schedule.sweeps) as f64;
         let splitting = (PASSES_A_ROUND * (schedule.split_rows.len() + 1)) as f64;
         let done = match self {
-            Self::Between { sweep } | Self::Mend { sweep, .. } | Self::Settle { sweep } => {
-                swept.min(before(sweep) as f64)
-            }
-            Self::Flood { sweep, pass } => swept.min((before(sweep) + pass) as f64),
+            Self::Between { sweep }
+            | Self::Mend { sweep, .. }
+            | Self::Settle { sweep }
+            | Self::Flood { sweep } => swept.min(before(sweep) as f64),
             Self::Push { sweep } => swept.min((before(sweep + 1) - PASSES_A_PUSH) as f64),
             Self::Split(stage) => swept + splitting * stage.progress(schedule.split_rows.len()),
         };

@@ -3,8 +3,8 @@ use std::collections::BTreeMap;
 use gridlock_circuit::{Clear, Opener};
 
 use super::*;
-use crate::{BalanceSchedule, Census};
 use crate::test_graphs::{graph, read};
+use crate::{BalanceSchedule, Census};
 
 type Flow = BTreeMap<(usize, usize), i64>;
 
@@ -90,7 +90,8 @@ fn kept_beside_a_tangle(colluders: usize, payables: usize) -> f64 {
     let (firms, full_size) = (200 + colluders, Census { firms: 400_000, accounts: 6_200_000 });
     let scaled = |rows: &usize| rows * (flow.len() + firms) / full_size.accounts;
     let rows = Vec::from_iter(BalanceSchedule::for_census(full_size).split_rows.iter().map(scaled));
-    circles(firms, &flow, &rows, 1)[..honest.len()].iter().sum::<i64>() as f64 / honest.values().sum::<i64>() as f64
+    circles(firms, &flow, &rows, 1)[..honest.len()].iter().sum::<i64>() as f64
+        / honest.values().sum::<i64>() as f64
 }
 
 #[test]
@@ -100,7 +101,7 @@ fn few_colluders_with_most_accounts_do_not_overflow_the_table() {
 
 #[test]
 #[should_panic(expected = "known bug: many firms without hubs overflow the splitting's table")]
-fn nor_do_many() {
+fn many_colluders_do_not_overflow_the_table() {
     let kept = kept_beside_a_tangle(4000, 10);
     assert!(kept > 0.99, "known bug: many firms without hubs overflow the splitting's table");
 }

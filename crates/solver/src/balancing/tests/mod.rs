@@ -138,8 +138,7 @@ fn settling_and_every_sweep_equal_the_model() {
         let mut case = Case::default();
         case.add_circles(firms, bits, 0.9, random);
         case.add_circles(firms, 10, 0.5, random);
-        let schedule =
-            &BalanceSchedule { sweeps: 5, first_cycle: 2, cycle: 2, passes_a_step: 11, ..case.schedule() };
+        let schedule = &BalanceSchedule { sweeps: 5, first_cycle: 2, cycle: 2, ..case.schedule() };
         let (mut backend, mut model) = (Clear::new(lanes), case.model());
         let opener = &mut Opener::new(&mut backend).unwrap();
         let graph = &case.graph(opener);
@@ -193,7 +192,7 @@ fn small_firms_beside_giants_balance_without_splitting() {
 fn when_the_sweeps_fail_the_result_is_valid_and_the_same_on_any_lanes_and_after_any_restarts() {
     let (mut case, random) = (Case::default(), &mut fastrand::Rng::with_seed(3));
     case.add_circles(150, 20, 0.5, random);
-    let schedule = &BalanceSchedule { sweeps: 2, first_cycle: 1, passes_a_step: 9, ..case.schedule() };
+    let schedule = &BalanceSchedule { sweeps: 2, first_cycle: 1, ..case.schedule() };
     let (flow, was_split) = case.balance(schedule, 1, false);
     assert!(was_split && 2 * flow.iter().sum::<i64>() > case.flow.iter().sum());
     assert!(case.balance(schedule, 3, true) == (flow, true));
