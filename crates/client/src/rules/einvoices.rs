@@ -1,0 +1,226 @@
+//! E-invoices. They show no setoff and no payment, so their amounts only fall, and one whose file has gone counts as paid.
+
+use std::collections::{BTreeSet, HashSet};
+
+use gridlock_book::{Day, FirmTag, normalise_firm_id};
+
+use super::{
+    Credit, CreditSource, EInvoice, Extent, Facts, Files, Key, Note, NoteKind, OFFER_DAYS, Row, Sender,
+    Sheet, sheet::parse_day,
+};
+
+pub(super) fn read(sheet: &mut Sheet, files: &Files, left_the_ledger: &HashSet<Key>, facts: &Facts) {
+    let today = files.given.day;
+    let is_whole = files.extent != Extent::Addition;
+    let credited = sheet.credits_by_number(|_, source| matches!(source, CreditSource::Note { .. }));
+    let mut present = HashSet::new();
+    for invoice in &files.einvoices {
+        let key = Key::of(invoice);
+        let fresh_start = sheet.fresh_start;
+        let row = sheet.row(key);
+        let is_new = row.einvoice.is_none();
+        let einvoice =
+            row.einvoice.get_or_insert(EInvoice { cents: invoice.amount_cents, ..EInvoice::default() });
+        if files.sender == Sender::Person && einvoice.is_reopened {
+            *einvoice = EInvoice {
+                cents: invoice.amount_cents,
+                is_closed: false,
+                is_reopened: false,
+                was_exported: false,
+                ..*einvoice
+            };
+        }
+        einvoice.cents = einvoice.cents.min(invoice.amount_cents);
+        einvoice.is_only_named = false;
+        // It may have been paid and forgotten, so it takes up no credit that came meanwhile.
+        let has_run_out =
+            parse_day(&invoice.issued).is_none_or(|issued| issued.0.saturating_add(OFFER_DAYS) < today.0);
+        if is_new && has_run_out && files.sender == Sender::Watch && credited.contains_key(&key) {
+            einvoice.cents = 0;
+        }
+        row.seen = row.seen.max(today);
+        present.insert(key);
+        if row.exported.is_some_and(|it| it.cents > 0) {
+            continue;
+        }
+        row.invoice = Some(invoice.clone());
+        if files.sender == Sender::Person {
+            row.dated = Some(today);
+        } else if is_new {
+            // The issuer's day may begin sooner than the charter's.
+            let is_credible =
+                |&issued: &Day| Some(issued) > fresh_start && issued.0 <= today.0.saturating_add(1);
+            row.dated = parse_day(&invoice.issued).filter(is_credible).map(|issued| issued.min(today));
+        }
+    }
+
+    for credit in sheet.credits.values_mut().filter(|_| is_whole) {
+        if let CreditSource::Note { is_in_files, .. } = &mut credit.source {
+            *is_in_files = false;
+        }
+    }
+    // What has gone was paid before the credit notes that come with these files, for all that is known.
+    let has_only_exports = present.is_empty() && !sheet.exports.is_empty();
+    let gone =
+        note_those_gone(sheet, |key| is_whole && !present.contains(key), left_the_ledger, has_only_exports);
+    let mut closing = Vec::from_iter(files.closed.iter().chain(left_the_ledger).chain(&gone).copied());
+    closing.retain(|key| sheet.rows.get(key).is_some_and(|row| !row.einvoice.is_some_and(EInvoice::is_out)));
+    close(sheet, &closing, facts);
+
+    let corrections = files.notes.iter().filter(|note| matches!(note.kind, NoteKind::Correction(_)));
+    let corrections = HashSet::from_iter(corrections.map(|note| note.key));
+    let mut closing = Vec::new();
+    for note in &files.notes {
+        closing.extend(read_note(sheet, note, &corrections, today));
+        for partner in other_ids(sheet, note) {
+            let note = Note { key: Key { partner, ..note.key }, ..note.clone() };
+            closing.extend(read_note(sheet, &note, &corrections, today));
+        }
+    }
+    // The amount of one that was closed unseen may be known by now.
+    let out = sheet.rows.iter().filter(|(_, row)| row.einvoice.is_some_and(EInvoice::is_out));
+    closing.extend(out.map(|(&key, _)| key));
+    close(sheet, &closing, facts);
+    for key in gone.iter().chain(&files.closed).filter(|key| !present.contains(key)) {
+        sheet.rows.entry(*key).and_modify(|row| _ = row.invoice.take_if(|_| row.exported.is_none()));
+    }
+}
+
+/// Gives the e-invoices whose files have gone, and notes for which the ledger speaks from now on.
+fn note_those_gone(
+    sheet: &mut Sheet,
+    has_gone: impl Fn(&Key) -> bool,
+    left_the_ledger: &HashSet<Key>,
+    has_only_exports: bool,
+) -> Vec<Key> {
+    let exported = sheet.rows.iter().filter(|(_, row)| row.exported.is_some());
+    let accounts_in_the_ledger: HashSet<Key> = exported.map(|(key, _)| key.account()).collect();
+    let mut gone = Vec::new();
+    for (key, row) in &mut sheet.rows {
+        let Some(einvoice) = &mut row.einvoice else { continue };
+        einvoice.was_exported |= row.exported.is_some() || left_the_ledger.contains(key);
+        if has_gone(key) {
+            einvoice.was_exported |= has_only_exports || accounts_in_the_ledger.contains(&key.account());
+            gone.push(*key);
+        }
+    }
+    gone
+}
+
+/// A firm may have several ids. So a note under one that has no invoice also counts for each firm with its name, or
+/// with a number that it names.
+fn other_ids(sheet: &Sheet, note: &Note) -> BTreeSet<FirmTag> {
+    let has_an_invoice = |own: Key| {
+        sheet.rows.range(Key { number: 0, ..own }..own.account()).any(|(_, row)| row.invoice.is_some())
+    };
+    if has_an_invoice(note.key) || has_an_invoice(note.key.on_the_other_side()) {
+        return BTreeSet::new();
+    }
+    let has_its_name =
+        |row: &Row| row.invoice.as_ref().is_some_and(|it| normalise_firm_id(&it.name) == note.partner_name);
+    let may_be_meant = |(key, row): &(&Key, &Row)| {
+        key.side == note.key.side
+            && (note.names.contains(&key.number) || (!note.partner_name.is_empty() && has_its_name(row)))
+    };
+    sheet
+        .rows
+        .iter()
+        .filter(may_be_meant)
+        .map(|(key, _)| key.partner)
+        .filter(|&it| it != note.key.partner)
+        .collect()
+}
+
+/// Gives the e-invoices that it closes.
+fn read_note(sheet: &mut Sheet, note: &Note, corrections: &HashSet<Key>, today: Day) -> Vec<Key> {
+    let named = |own: Key| note.names.iter().map(move |&number| Key { number, ..own });
+    let was_seen = |row: &Row| row.exported.is_some() || !row.einvoice.is_some_and(|it| it.is_only_named);
+    let is_known =
+        |own| named(own).any(|key| sheet.rows.get(&key).is_some_and(was_seen) || corrections.contains(&key));
+    // A buyer who writes a note may well appear in it as the seller. Only what it names can tell.
+    let swapped = note.key.on_the_other_side();
+    let (sides, is_astray) = match (is_known(note.key), is_known(swapped)) {
+        (true, _) => (vec![note.key], false),
+        (false, true) => (vec![swapped], false),
+        (false, false) => (vec![note.key, swapped], true),
+    };
+    let mut closing = Vec::new();
+    if matches!(note.kind, NoteKind::Credit(_)) && sheet.credits.get(&swapped).is_some_and(Credit::is_a_guess)
+    {
+        sheet.credits.remove(&swapped);
+    }
+    for own in sides {
+        match note.kind {
+            NoteKind::Credit(cents) => {
+                // Which of several it lowers by how much is not said, so none of them is offered again.
+                let number = note.names.first().copied().unwrap_or(own.number);
+                for key in named(own).skip(1) {
+                    mark(sheet, key, today);
+                    closing.push(key);
+                }
+                let source = CreditSource::Note {
+                    seen: today,
+                    is_in_files: true,
+                    is_a_guess: is_astray && own == swapped,
+                };
+                let cents = sheet
+                    .credits
+                    .get(&own)
+                    .filter(|old| !old.is_a_guess())
+                    .map_or(cents, |old| old.cents.max(cents));
+                sheet.credits.insert(own, Credit { number, cents, source });
+                sheet.rows.entry(Key { number, ..own }).and_modify(|row| row.seen = row.seen.max(today));
+            }
+            NoteKind::Correction(issued) => {
+                if is_astray && !note.names.is_empty() {
+                    let account = sheet.rows.range(Key { number: 0, ..own }..own.account());
+                    let earlier = account.filter(|(_, row)| issued.is_none() || row.issued() <= issued);
+                    closing.extend(earlier.map(|(&key, _)| key));
+                }
+                for key in named(own).chain([own]) {
+                    mark(sheet, key, today).is_only_named &= key != own;
+                    closing.push(key);
+                }
+            }
+            NoteKind::Replacement => {
+                // Nothing of them counts as paid, so their setoffs lower the account in which the new one stands.
+                for key in named(own).filter(|&key| key != note.key && own == note.key) {
+                    let einvoice = mark(sheet, key, today);
+                    *einvoice = EInvoice { cents: 0, is_closed: true, is_reopened: false, ..*einvoice };
+                }
+            }
+        }
+    }
+    closing
+}
+
+/// The e-invoice of this number. One that has not come yet is known by then, and can only fall.
+fn mark(sheet: &mut Sheet, key: Key, today: Day) -> &mut EInvoice {
+    let row = sheet.row(key);
+    row.seen = row.seen.max(today);
+    row.einvoice.get_or_insert(EInvoice { is_only_named: true, ..EInvoice::closed() })
+}
+
+/// What is left counts as paid. So a later setoff or credit takes the line below zero.
+fn close(sheet: &mut Sheet, keys: &[Key], facts: &Facts) {
+    let credits = sheet.credits_by_number(|_, source| matches!(source, CreditSource::Note { .. }));
+    for key in keys {
+        let Some(einvoice) = sheet.rows.get_mut(key).and_then(|row| row.einvoice.as_mut()) else { continue };
+        let set_off = einvoice.set_off_cents.saturating_add(facts.cents_after(einvoice.basis, key));
+        einvoice.cents = einvoice.cents.min(set_off.saturating_add(credits.get(key).copied().unwrap_or(0)));
+        einvoice.is_closed = true;
+    }
+}
+
+/// Takes each new setoff into the sheet, so that a later folder needs no old statement.
+pub(super) fn count_setoffs(sheet: &mut Sheet, facts: &Facts) {
+    for (key, row) in &mut sheet.rows {
+        if row.unknown_run(facts).is_none()
+            && let Some(einvoice) = &mut row.einvoice
+        {
+            einvoice.set_off_cents =
+                einvoice.set_off_cents.saturating_add(facts.cents_after(einvoice.basis, key));
+            einvoice.basis = einvoice.basis.max(facts.published);
+        }
+    }
+}
