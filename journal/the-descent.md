@@ -1,6 +1,6 @@
 # The interior-point descent as a circuit
 
-**The problem.** The method existed as a plaintext model in C++, with a unit of flow that followed the largest account of the whole night. So three colluders with a circle of 2⁵³ cents made everybody's unit 128 cents,
+**The problem.** The method existed as a plaintext model in C++, with a unit of flow that followed the largest account of the whole night. So three colluders with a circle of 2⁵³ cents made everybody's unit 64 cents,
 and setoffs showed that. It had never run as a circuit, it was rarely exact on small nights, and its iterations were counted at 2.9e9 gates for only 48 bits of flow.
 
 We wrote the circuit and a model in Rust side by side. They agreed bit for bit at the first run, and all tuning was then done on the model. Its trees come from union-find with other coins, and the sweeps and splitting
@@ -92,7 +92,7 @@ A start at 2¹³ or lower mended that, and the family is now a test. Likewise th
 
 We first gave nights of up to 4,096 firms 24 steps of 8 iterations, to keep a pilot under 60,000 layers. Attacks by 3,000 colluders beat that, and the full schedule now begins at 513 firms.
 
-Fifty further rounds of search on bands did not hold up. Those constants took bolder steps, lost five of eight runs on tubes of 5,000 layers, and left a full-size plane ten times further out of balance. We kept the earlier ones.
+About 85 further rounds of search on bands did not hold up. Those constants took bolder steps, lost three of four runs on tubes of 5,000 layers, and left a full-size plane five times further out of balance. We kept the earlier ones.
 
 ## The schedule
 
