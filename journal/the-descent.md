@@ -122,4 +122,8 @@ These are from the model, with the C++ model's sweeps and splitting, on fresh co
 | Three planes of 400,000 firms, two coins each | All balance within 8 sweeps. The worst that has a known optimum loses 7e-5. |
 | `regions` and `market` at that size | 3e-6, and about 1e-8 |
 
+Rehearsals of the real circuit still found two misses: a tube of 5,000 layers left honest firms 95%, and a supply chain lost 0.3%, each in one draw of four.
+On five such economies, cutting links only for a rival 4 bits heavier, with a start at 2¹⁷, took the bad runs from 7 of 20 to 1 on a shorter schedule. On the real one it was 2 of 30 against 1, another band lost instead,
+and `regions` lost a third more. So we left it. Eight samples in the probe, or four rounds, gained about as much there, and cost gates.
+
 Most of the worst cases were seen during the search, and no attack was run at full size.
