@@ -85,7 +85,8 @@ pub fn files(firm: &Firm, given: &Given, import: &Import, booked_through: Option
 
 /// An empty one for a file that is a table.
 fn export(firm: &Firm, given: &Given, import: &Import, file: usize) -> Option<Export> {
-    let (source, summary) = (&given.sources[file], &import.files[file]);
+    let source = &given.sources[file];
+    let summary = &import.files[file];
     if summary.is_einvoice() || summary.is_unread() {
         return None;
     }

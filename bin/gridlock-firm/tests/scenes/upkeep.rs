@@ -123,3 +123,28 @@ fn a_firm_whose_quota_is_cut_can_still_withdraw_everything() {
     a.send(&rows);
     assert_eq!(a.offer(), "");
 }
+
+#[test]
+fn a_clock_that_was_ahead_shuts_out_no_export_for_good() {
+    let a = Desk::new();
+    a.send("1=1");
+    a.cooperative.pass(SignedDuration::from_hours(5));
+    a.send("1=1 2=2");
+    a.cooperative.pass(SignedDuration::from_hours(-5));
+    a.export("open.csv", "2=2");
+    assert_eq!(a.error_of("send open.csv"), "old_files");
+    a.run("send open.csv --as-stated");
+    a.send("2=1");
+    assert_eq!(a.offer(), "2=1");
+}
+
+#[test]
+fn a_withdrawal_under_a_new_key_ends_the_book_that_it_cannot_find_its_invoice_in() {
+    let a = Desk::new();
+    a.send("1=1 2=2");
+    a.replace_key();
+    assert_eq!(a.error_of("withdraw --counterparty B --number 1"), "no_such_invoice");
+    assert_eq!(a.offer(), "");
+    assert_eq!(a.send("2=2")["is_a_fresh_start"], true);
+    assert_eq!(a.offer(), "2=2");
+}

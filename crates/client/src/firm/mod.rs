@@ -1,5 +1,6 @@
 //! One firm's nightly routine, on its directory.
 
+mod applied;
 mod books;
 mod charter;
 mod fetch;
@@ -8,6 +9,7 @@ mod notices;
 mod queue;
 mod send;
 mod setoffs;
+mod unattended;
 mod verify;
 mod view;
 

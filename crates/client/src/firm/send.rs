@@ -1,27 +1,15 @@
 //! Making the next book from the newest and the queue, and saving it.
 
-use std::collections::BTreeMap;
-
-use gridlock_book::FirmTag;
 use gridlock_protocol::{Account, Receipt, Refusal, RunId, Saved};
 
-use super::{Firm, Refund, queue::Entry};
+use super::{Firm, Refund, applied::Applied, queue::Entry};
 use crate::backup::{Format, OpenBook};
 use crate::layout::{Layout, lay_out};
-use crate::rules::{Change, Facts, Outcome, Queued, Rejection, Sender, Sheet, apply, offer};
+use crate::rules::{Rejection, offer};
 use crate::{Draft, Error, SealedBook};
 
 /// How many books are made in all, if a run is published, another book saved, a quota cut or an operator replaced while one is on its way.
 const SEND_ATTEMPTS: usize = 3;
-/// One in so many of the books that a firm may send for a run are sent unattended without delay.
-const PROMPT_PART: u64 = 4;
-/// One in so many are left for a person, so that a withdrawal finds room.
-const RESERVED_PART: u64 = 10;
-/// Between those, so long passes from one unattended book to the next.
-const SPACING_MS: u64 = 60 * 60 * 1000;
-
-/// So many changes are remembered in [`Sheet::applied`].
-const REMEMBERED_CHANGES: usize = 16;
 
 /// What a sending did.
 pub struct Sent {
@@ -33,21 +21,10 @@ pub struct Sent {
     pub dropped: Vec<Rejection>,
     /// See [`Firm::refunds`].
     pub refunds: Vec<Refund>,
-    /// The book before could not be read or may be a thief's, so only restrictions were taken over.
+    /// The last book with invoices could not be read or may be a thief's, so only restrictions were taken over.
     pub is_a_fresh_start: bool,
     /// Whether the operators had suspended the firm just before.
     pub is_suspended: bool,
-}
-
-/// The newest sheet with the queue applied.
-pub(super) struct Applied {
-    pub sheet: Sheet,
-    pub facts: Facts,
-    /// For each entry of the queue its name, and what came of it.
-    outcomes: Vec<(String, Outcome)>,
-    /// The ids of the firms in the facts.
-    pub partners: BTreeMap<FirmTag, String>,
-    is_a_fresh_start: bool,
 }
 
 impl Firm {
@@ -96,7 +73,7 @@ impl Firm {
         watch: impl FnMut(&Receipt),
     ) -> Result<Sent, Error> {
         self.catch_up(account).await?;
-        let Applied { sheet, facts, outcomes, partners, is_a_fresh_start } =
+        let Applied { sheet, facts, outcomes, partners, is_a_fresh_start, follows_a_fresh_start } =
             match self.apply_queue(own, Some(account)) {
                 Err(Error::File { .. }) => {
                     self.mend(account).await?;
@@ -112,8 +89,9 @@ impl Firm {
             self.remove_entry(name)?;
             rejected = rejected.or(outcome.clone().err());
         }
-        // Another command's withdrawal must not wait for this one's files.
+        // Another command's withdrawal must not wait for this one's files, nor must a book stand that may be a thief's.
         if let Some(rejection) = &rejected
+            && !is_a_fresh_start
             && !others.iter().any(|(name, outcome)| outcome.is_ok() && Entry::is_pressing(name))
         {
             return Err(rejection.clone().into());
@@ -123,8 +101,13 @@ impl Firm {
         let refunds = Refund::all_of(&offer, &sheet, &partners);
         let Layout { book, contents, backup } =
             lay_out(sheet, &offer, &facts, self.charter().limits(), account.max_slots)?;
-        let (sequence, accounts_for) = (account.sequence + 1, account.published);
-        let draft = Draft { sequence, accounts_for, shape: book.shape, slots: book.bytes.clone(), backup };
+        let draft = Draft {
+            sequence: account.sequence + 1,
+            accounts_for: account.published,
+            shape: book.shape,
+            slots: book.bytes.clone(),
+            backup,
+        };
         let sealed = SealedBook::seal_for(self.charter(), &self.owner, draft, Some(account.open_run));
         self.directory.write_book(&sealed)?;
         crate::files::kept().await;
@@ -143,106 +126,13 @@ impl Firm {
             return Err(rejection.into());
         }
         let dropped = outcomes.into_iter().filter_map(|(_, outcome)| outcome.err()).collect();
-        Ok(Sent { saved, count, dropped, refunds, is_a_fresh_start, is_suspended: account.is_suspended })
+        Ok(Sent {
+            saved,
+            count,
+            dropped,
+            refunds,
+            is_a_fresh_start: follows_a_fresh_start,
+            is_suspended: account.is_suspended,
+        })
     }
-
-    /// With an account it is what a book must be made from, and without one what this directory last heard.
-    pub(super) fn apply_queue(&self, own: &[Entry], account: Option<&Account>) -> Result<Applied, Error> {
-        let newest = match account {
-            Some(account) => self.admitted(account.sequence)?,
-            None => self.newest()?,
-        };
-        let (sheet, is_a_fresh_start) = self.sheet_of(newest)?;
-        let published =
-            account.map_or_else(|| self.gapless_through(), |it| Ok(it.published))?.unwrap_or_default();
-        let mut needs_runs_after = sheet.needs_runs_after(published);
-        let mut names = Vec::new();
-        let mut queue = Vec::new();
-        let mut applied = sheet.applied.clone();
-        let mut taken_before = Vec::new();
-        for entry in self.queue_with(own)? {
-            let is_own = own.iter().any(|it| it.name == entry.name);
-            if !is_own && sheet.applied.contains(&entry.id()) {
-                taken_before.push((entry.name, Ok(0)));
-                continue;
-            }
-            let id = entry.id();
-            let Entry { name, base, mut change } = entry;
-            let mut is_overtaken =
-                !is_own && self.has_a_strangers_book_between(base, newest.map_or(0, |it| it.sequence))?;
-            match &mut change {
-                Change::Files(files) => {
-                    // Nobody is there to be asked, and too low an answer is safe.
-                    if !is_own && files.sender == Sender::Person {
-                        files.booked.get_or_insert(sheet.booked);
-                    }
-                    let has_einvoices = !files.einvoices.is_empty() || !files.notes.is_empty();
-                    let basis = if has_einvoices { RunId(0) } else { files.booked.unwrap_or(sheet.booked) };
-                    needs_runs_after = needs_runs_after.min(basis);
-                }
-                Change::Migrate(old) => {
-                    needs_runs_after = needs_runs_after.min(old.needs_runs_after(published));
-                    is_overtaken |= newest
-                        .and_then(|it| it.id)
-                        .map_or(Ok(false), |id| self.is_under_present_key(id).map(|is| !is))?;
-                }
-                _ => {}
-            }
-            names.push((name, id));
-            queue.push(Queued { change, is_overtaken });
-        }
-
-        let (mut facts, last_day, partners) = self.facts_after(needs_runs_after)?;
-        if let Some(account) = account {
-            // Another program may have fetched a later statement meanwhile, which the servers will take off.
-            facts.setoffs.values_mut().for_each(|setoffs| setoffs.retain(|setoff| setoff.run <= published));
-            let last_day = if facts.published > published { Default::default() } else { last_day };
-            facts.published = published;
-            facts.at_stake = self.at_stake(account, &facts, last_day)?;
-            facts.has_lapsed = has_lapsed(account);
-        }
-        let (mut sheet, mut outcomes) = apply(sheet, queue, &facts);
-        applied.extend(
-            names.iter().zip(&outcomes).filter(|(_, outcome)| outcome.is_ok()).map(|((_, id), _)| *id),
-        );
-        sheet.applied = applied.split_off(applied.len().saturating_sub(REMEMBERED_CHANGES));
-        for outcome in &mut outcomes {
-            if *outcome == Err(Rejection::NothingToAddTo) && account.is_some_and(was_ended) {
-                *outcome = Err(Rejection::BookEnded);
-            }
-        }
-        let outcomes =
-            taken_before.into_iter().chain(names.into_iter().map(|(name, _)| name).zip(outcomes)).collect();
-        Ok(Applied { sheet, facts, outcomes, partners, is_a_fresh_start })
-    }
-
-    /// Whether the newest book was made while a run was in progress that has since ended. It may then hold back
-    /// more than it must. A program that sends again only if it does would tell the servers so.
-    pub fn was_sent_during_a_run(account: &Account) -> bool {
-        let Some(book) = account.book.as_ref().filter(|_| !has_lapsed(account)) else { return false };
-        let mut closed = (RunId::after(book.accounts_for).0..book.made_for.unwrap_or_default().0).map(RunId);
-        let last = closed.rfind(|run| !account.abandoned.contains(run));
-        last.is_some() && last <= account.published
-    }
-
-    /// Whether a program may send now with nobody at the keyboard. The charter limits the books for each run, so after
-    /// a quarter of those it sends hourly, or if this is its `last_chance` before the cutoff. It leaves a tenth.
-    pub fn may_send_unattended(&self, account: &Account, is_last_chance: bool) -> Result<bool, Error> {
-        let Some(newest) = self.newest()?.filter(|book| book.run >= Some(account.open_run)) else {
-            return Ok(true);
-        };
-        let used = newest.sequence + 1 - newest.replaces_from.min(newest.sequence);
-        let most = u64::from(self.charter().limits().max_books_a_run);
-        let is_due = is_last_chance || self.now().ms >= newest.noticed.ms.saturating_add(SPACING_MS);
-        Ok(used < most.div_ceil(PROMPT_PART) || (is_due && used < most - most / RESERVED_PART))
-    }
-}
-
-/// Whether the newest book is left out of the open run, as things stand.
-fn has_lapsed(account: &Account) -> bool {
-    was_ended(account) || account.last_run.is_some_and(|last| last < account.open_run)
-}
-
-fn was_ended(account: &Account) -> bool {
-    account.ended.iter().any(|&(sequence, _)| sequence == account.sequence)
 }

@@ -9,7 +9,7 @@ use gridlock_book::{Day, FirmTag, Invoice, Padding, Side};
 use gridlock_protocol::{BookId, RunId};
 use serde::Serialize;
 
-use super::{Basis, Firm, send::Applied};
+use super::{Basis, Firm, applied::Applied};
 use crate::rules::{Key, Offer, REMAINDER_RUNS, Reason, Row, Sheet, offer};
 use crate::{Choices, Error};
 

@@ -81,6 +81,11 @@ impl Sheet {
 
     fn read(&mut self, mut files: Files, facts: &Facts) -> Outcome {
         exports::check(self, &files, facts)?;
+        if exports::corrects_a_clock(self, &files, facts) {
+            for ms in [&mut self.newest_ms, &mut self.unattended_from_ms, &mut self.amended_ms] {
+                *ms = files.given.ms.min(*ms);
+            }
+        }
         let count = files.einvoices.len() + files.exports.iter().map(|it| it.invoices.len()).sum::<usize>();
         self.follow_respellings(&files, facts);
         if files.extent == Extent::Damaged {

@@ -26,6 +26,11 @@ impl Sheet {
     }
 }
 
+/// A computer whose clock was ahead has left a time that no export can pass. Then a person's word overrides it.
+pub(super) fn corrects_a_clock(sheet: &Sheet, files: &Files, facts: &Facts) -> bool {
+    files.is_as_stated && sheet.newest_ms > facts.now.ms
+}
+
 /// Whether these files may be read.
 pub(super) fn check(sheet: &Sheet, files: &Files, facts: &Facts) -> Result<(), Rejection> {
     if let Some(run) = files.booked.filter(|&run| run > facts.published) {
@@ -47,7 +52,8 @@ pub(super) fn check(sheet: &Sheet, files: &Files, facts: &Facts) -> Result<(), R
             "is dated ahead"
         } else if has_run_out(date.day) {
             "is over 30 days old"
-        } else if date.ms < sheet.newest_ms.max(unattended_from_ms) {
+        } else if date.ms < sheet.newest_ms.max(unattended_from_ms) && !corrects_a_clock(sheet, files, facts)
+        {
             "is older than what your book already knows"
         } else {
             continue;

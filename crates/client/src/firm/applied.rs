@@ -1,0 +1,110 @@
+//! Gathers what the rules need from the directory, and applies the queue.
+
+use std::collections::BTreeMap;
+
+use gridlock_book::FirmTag;
+use gridlock_protocol::{Account, RunId};
+
+use super::{Firm, queue::Entry};
+use crate::Error;
+use crate::rules::{Change, Facts, Outcome, Queued, Rejection, Sender, Sheet, apply};
+
+/// So many changes are remembered in [`Sheet::applied`].
+const REMEMBERED_CHANGES: usize = 16;
+
+/// The newest sheet with the queue applied.
+pub(super) struct Applied {
+    pub sheet: Sheet,
+    pub facts: Facts,
+    /// For each entry of the queue its name, and what came of it.
+    pub outcomes: Vec<(String, Outcome)>,
+    /// The ids of the firms in the facts.
+    pub partners: BTreeMap<FirmTag, String>,
+    /// The newest book was not believed, and may still offer anything.
+    pub is_a_fresh_start: bool,
+    /// That, or it was such a fresh start and no files have come since.
+    pub follows_a_fresh_start: bool,
+}
+
+impl Firm {
+    /// With an account it is what a book must be made from, and without one what this directory last heard.
+    pub(super) fn apply_queue(&self, own: &[Entry], account: Option<&Account>) -> Result<Applied, Error> {
+        let newest = match account {
+            Some(account) => self.admitted(account.sequence)?,
+            None => self.newest()?,
+        };
+        let (sheet, is_a_fresh_start) = self.sheet_of(newest)?;
+        let is_empty = sheet.rows.values().all(|row| row.invoice.is_none());
+        let follows_a_fresh_start = sheet.awaits_files && sheet.fresh_start.is_some() && is_empty;
+        let published =
+            account.map_or_else(|| self.gapless_through(), |it| Ok(it.published))?.unwrap_or_default();
+        let mut needs_runs_after = sheet.needs_runs_after(published);
+        let mut names = Vec::new();
+        let mut queue = Vec::new();
+        let mut applied = sheet.applied.clone();
+        let mut taken_before = Vec::new();
+        for entry in self.queue_with(own)? {
+            let is_own = own.iter().any(|it| it.name == entry.name);
+            if !is_own && sheet.applied.contains(&entry.id()) {
+                taken_before.push((entry.name, Ok(0)));
+                continue;
+            }
+            let id = entry.id();
+            let Entry { name, base, mut change } = entry;
+            let mut is_overtaken =
+                !is_own && self.has_a_strangers_book_between(base, newest.map_or(0, |it| it.sequence))?;
+            match &mut change {
+                Change::Files(files) => {
+                    // Nobody is there to be asked, and too low an answer is safe.
+                    if !is_own && files.sender == Sender::Person {
+                        files.booked.get_or_insert(sheet.booked);
+                    }
+                    let has_einvoices = !files.einvoices.is_empty() || !files.notes.is_empty();
+                    let basis = if has_einvoices { RunId(0) } else { files.booked.unwrap_or(sheet.booked) };
+                    needs_runs_after = needs_runs_after.min(basis);
+                }
+                Change::Migrate(old) => {
+                    needs_runs_after = needs_runs_after.min(old.needs_runs_after(published));
+                    if let Some(id) = newest.and_then(|book| book.id) {
+                        is_overtaken |= !self.is_under_present_key(id)?;
+                    }
+                }
+                _ => {}
+            }
+            names.push((name, id));
+            queue.push(Queued { change, is_overtaken });
+        }
+
+        let (mut facts, last_day, partners) = self.facts_after(needs_runs_after)?;
+        if let Some(account) = account {
+            // Another program may have fetched a later statement meanwhile, which the servers will take off.
+            facts.setoffs.values_mut().for_each(|setoffs| setoffs.retain(|setoff| setoff.run <= published));
+            let last_day = if facts.published > published { Default::default() } else { last_day };
+            facts.published = published;
+            facts.at_stake = self.at_stake(account, &facts, last_day)?;
+            facts.has_lapsed = has_lapsed(account);
+        }
+        let (mut sheet, mut outcomes) = apply(sheet, queue, &facts);
+        applied.extend(
+            names.iter().zip(&outcomes).filter(|(_, outcome)| outcome.is_ok()).map(|((_, id), _)| *id),
+        );
+        sheet.applied = applied.split_off(applied.len().saturating_sub(REMEMBERED_CHANGES));
+        for outcome in &mut outcomes {
+            if *outcome == Err(Rejection::NothingToAddTo) && account.is_some_and(was_ended) {
+                *outcome = Err(Rejection::BookEnded);
+            }
+        }
+        let outcomes =
+            taken_before.into_iter().chain(names.into_iter().map(|(name, _)| name).zip(outcomes)).collect();
+        Ok(Applied { sheet, facts, outcomes, partners, is_a_fresh_start, follows_a_fresh_start })
+    }
+}
+
+/// Whether the newest book is left out of the open run, as things stand.
+pub(super) fn has_lapsed(account: &Account) -> bool {
+    was_ended(account) || account.last_run.is_some_and(|last| last < account.open_run)
+}
+
+fn was_ended(account: &Account) -> bool {
+    account.ended.iter().any(|&(sequence, _)| sequence == account.sequence)
+}
