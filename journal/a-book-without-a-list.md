@@ -47,6 +47,13 @@ Each was found by the search on the real rules, by an old scene, or by reading. 
 | Two corrections name the same unknown number | A number that was only named is not known. The first correction's mark had made the second look right. |
 | A fresh start turned a credit note into a withdrawal | That lost its negative line, so the invoice that replaced it went ahead. The credit is now kept, as a guess that a person can undo. |
 | The firm builds on a thief's book before it knows | Its own last book before a stranger's is kept for 30 days, for its marks. |
+| Queued e-invoices have no date, and followed another computer's later ones | Overtaken files from before the last whole ones only close. |
+| An export from before a credit note or a correction overrode it | The ledger speaks only once it was exported after the note came. |
+| An export is away for a round, and its e-invoices rose to their full amounts | Leaving the ledger closes them, and that ledger bounds its accounts for its 30 days. |
+| An invoice names one that was paid, and bills it again | It is closed too. |
+| A folder gets an export each day, and the old ones stay | An export that shares an invoice with one that is over five minutes newer is left out. One that shares none still counts. |
+| After a new key, a withdrawal found no invoice and left the old book standing | A number is then taken on trust, and even a rejected change ends that book. |
+| A clock that was ahead left a time that no export could pass | `--as-stated` overrides a time in the future. |
 | Marks beyond the quota | The book gives up its peaks, then the slots of what is withdrawn, and then withdraws by account. |
 | [Nobody says what is booked](what-is-booked.md) | The amounts can bear a run out, or deny it. |
 

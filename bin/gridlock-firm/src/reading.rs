@@ -50,7 +50,13 @@ pub fn files(firm: &Firm, given: &Given, import: &Import, booked_through: Option
     let mut exports = Vec::from_iter((0..given.sources.len()).map(|file| export(firm, given, import, file)));
     let mut einvoices = import.also_exported.clone();
     for Item { invoice, is_as_issued, files } in &import.items {
-        match files.iter().filter_map(|&file| Some((exports[file].as_ref()?.written, file))).max() {
+        let newest = files.iter().filter_map(|&file| Some((exports[file].as_ref()?.written, file))).max();
+        for &file in files.iter().filter(|_| files.len() > 1) {
+            exports[file]
+                .iter_mut()
+                .for_each(|it| it.repeated = it.repeated.max(newest.map(|(written, _)| written)));
+        }
+        match newest {
             Some((_, newest)) if !is_as_issued => {
                 exports[newest].iter_mut().for_each(|it| it.invoices.push(invoice.clone()))
             }

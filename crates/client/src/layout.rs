@@ -114,3 +114,40 @@ impl Sheet {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use gridlock_book::{FirmTag, MAX_AMOUNT_CENTS};
+    use gridlock_protocol::RunId;
+
+    use super::*;
+    use crate::rules::{Credit, CreditSource, EInvoice, Moment, apply};
+
+    #[test]
+    fn a_backup_full_of_marks_or_of_credits_has_the_usual_length() {
+        let mut rng = fastrand::Rng::with_seed(1);
+        let (mut marks, mut credits) = <(Sheet, Sheet)>::default();
+        for side in Side::BOTH.repeat(2048) {
+            let key = Key { side, partner: FirmTag(rng.u64(..)), number: rng.u64(..) >> 1 };
+            let seen = Day(rng.u16(20_000..20_030));
+            let cents = rng.u64(..MAX_AMOUNT_CENTS >> 10);
+            let einvoice = EInvoice { cents, set_off_cents: cents, basis: RunId(500), ..EInvoice::closed() };
+            marks
+                .rows
+                .insert(key, Row { einvoice: Some(einvoice), seen, pay_day: Some(seen), ..Row::default() });
+            let source = CreditSource::Note {
+                seen,
+                came_ms: rng.u64(..1 << 41),
+                is_in_files: false,
+                is_a_guess: false,
+            };
+            credits.credits.insert(key, Credit { number: rng.u64(..) >> 1, cents, source });
+        }
+        for sheet in [marks, credits] {
+            let facts = Facts::at(Moment::default());
+            let (sheet, _) = apply(sheet, Vec::new(), &facts);
+            let layout = lay_out(sheet, &Offer::default(), &facts, &Limits::default(), u32::MAX).unwrap();
+            assert_eq!(layout.backup.len(), backup::usual_backup_bytes(layout.book.shape));
+        }
+    }
+}

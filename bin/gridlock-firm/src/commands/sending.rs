@@ -117,7 +117,9 @@ pub async fn send(session: &Session, args: Send, out: &Output) -> Result<()> {
     let Some(given) = args.files.read()? else { return send_again(session, out).await };
     let mut import = session.import(&given.sources)?;
     // The fetch may hang until it is interrupted, and the old book must not then pass for the firm's last word.
-    let is_queued = args.enqueue(session, &given, &mut import)?;
+    let superseded = args.enqueue(session, &given, &mut import)?;
+    let is_queued = superseded.is_some();
+    let superseded = superseded.unwrap_or_default();
     session.check_members(&mut import).await?;
     let fetched = session.fetch().await;
     if is_queued && args.add {
@@ -140,25 +142,31 @@ pub async fn send(session: &Session, args: Send, out: &Output) -> Result<()> {
         bail!(refusal.with_report(report));
     }
     fetched.context("not saved")?;
+    superseded.iter().for_each(|sentence| out.warn(sentence));
     let sent = save(session, out).await?;
     tell(session, &sent, report, true, out).map(drop)
 }
 
 impl Send {
-    /// Says whether it has, which it does not if the files are refused.
-    fn enqueue(&self, session: &Session, given: &Given, import: &mut Import) -> Result<bool> {
+    /// Gives a sentence for each export that is superseded, unless the files are refused.
+    fn enqueue(&self, session: &Session, given: &Given, import: &mut Import) -> Result<Option<Vec<String>>> {
         if self.add {
             import.check_against(session.firm.invoices()?.iter().map(|listed| &listed.invoice));
         }
         if self.refusal(import).is_some() {
-            return Ok(false);
+            return Ok(None);
         }
-        session.firm.enqueue(Change::Files(rules::Files {
+        let files = rules::Files {
             extent: if self.add { Extent::Addition } else { Extent::Whole },
             is_as_stated: self.as_stated,
             ..reading::files(&session.firm, given, import, self.booked_through)
-        }))?;
-        Ok(true)
+        };
+        let superseded = files.exports.iter().filter(|export| export.is_superseded());
+        let sentences = superseded
+            .map(|it| format!("Left out: {}, since a newer export has some of its invoices.", it.name))
+            .collect();
+        session.firm.enqueue(Change::Files(files))?;
+        Ok(Some(sentences))
     }
 
     fn refusal(&self, import: &Import) -> Option<Failure> {

@@ -18,6 +18,7 @@ mod page;
 mod renumbered;
 mod rows;
 mod runs_in_progress;
+mod stale;
 mod suppliers;
 mod telling;
 mod thieves;

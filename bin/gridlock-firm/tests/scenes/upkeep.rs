@@ -137,14 +137,3 @@ fn a_clock_that_was_ahead_shuts_out_no_export_for_good() {
     a.send("2=1");
     assert_eq!(a.offer(), "2=1");
 }
-
-#[test]
-fn a_withdrawal_under_a_new_key_ends_the_book_that_it_cannot_find_its_invoice_in() {
-    let a = Desk::new();
-    a.send("1=1 2=2");
-    a.replace_key();
-    assert_eq!(a.error_of("withdraw --counterparty B --number 1"), "no_such_invoice");
-    assert_eq!(a.offer(), "");
-    assert_eq!(a.send("2=2")["is_a_fresh_start"], true);
-    assert_eq!(a.offer(), "2=2");
-}

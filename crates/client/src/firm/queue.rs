@@ -167,7 +167,7 @@ impl Firm {
         }
         let given = self.now();
         let export =
-            Export { name: "the list".into(), id: given.ms, written: given, invoices, credits: Vec::new() };
+            Export { name: "the list".into(), id: given.ms, written: given, invoices, ..Export::default() };
         let booked = Some(basis.run());
         self.enqueue(Change::Files(Files {
             given,

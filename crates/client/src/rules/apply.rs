@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use gridlock_book::{Day, Padding};
+use gridlock_book::{Day, Padding, Side};
 use gridlock_protocol::RunId;
 
 use super::{
@@ -11,7 +11,7 @@ use super::{
 };
 use crate::Choices;
 
-/// Applies the queue in order. A change that is rejected leaves the sheet as it was.
+/// Applies the queue in order. A change that is rejected leaves the sheet as it was, but for what overtaken files close.
 pub fn apply(mut sheet: Sheet, queue: Vec<Queued>, facts: &Facts) -> (Sheet, Vec<Outcome>) {
     sheet.note_peak(facts.now.day);
     sheet.end_if_lapsed(facts);
@@ -38,17 +38,25 @@ pub fn start_afresh(at_hand: impl IntoIterator<Item = Sheet>, noticed: Moment) -
 impl Sheet {
     fn change(&mut self, Queued { change, is_overtaken }: Queued, facts: &Facts) -> Outcome {
         match change {
+            Change::Files(files) if is_overtaken && files.given.ms < self.given_ms => {
+                files.only_what_they_close().map(|files| self.read(files, facts)).transpose()?;
+                Err(Rejection::Overtaken)
+            }
             Change::Files(files) => self.read(files, facts),
             Change::Withdraw(which) => {
-                let keys = self.named(&which, |row| row.invoice.is_some(), Rejection::NoSuchInvoice)?;
+                let keys = self.to_mark(&which)?;
                 self.mark(&keys, facts, |row| row.is_withdrawn = true);
                 Ok(keys.len())
             }
             Change::Undo(which) => self.undo(&which, is_overtaken, facts),
             Change::PayDay(which, day) => {
-                let keys = self.named(&which, |row| row.invoice.is_some(), Rejection::NoSuchInvoice)?;
-                let is_later =
-                    |key| self.rows[key].pay_day.is_some_and(|old| day.is_none_or(|day| day > old));
+                let keys = self.to_mark(&which)?;
+                let is_later = |key| {
+                    self.rows
+                        .get(key)
+                        .and_then(|row| row.pay_day)
+                        .is_some_and(|old| day.is_none_or(|day| day > old))
+                };
                 if is_overtaken && keys.iter().any(is_later) {
                     return Err(Rejection::Overtaken);
                 }
@@ -80,6 +88,7 @@ impl Sheet {
     }
 
     fn read(&mut self, mut files: Files, facts: &Facts) -> Outcome {
+        files.exports.retain(|export| !export.is_superseded());
         exports::check(self, &files, facts)?;
         if exports::corrects_a_clock(self, &files, facts) {
             for ms in [&mut self.newest_ms, &mut self.unattended_from_ms, &mut self.amended_ms] {
@@ -97,6 +106,7 @@ impl Sheet {
         einvoices::read(self, &files, &left_the_ledger, facts);
         if files.extent != Extent::Addition {
             self.awaits_files = false;
+            self.given_ms = files.given.ms;
             self.forget_what_is_spent(files.given.day);
         }
         Ok(count)
@@ -139,6 +149,20 @@ impl Sheet {
                 is_recent(seen) || named.is_some_and(|row| row.einvoice.is_some())
             }
         });
+    }
+
+    /// The invoices that a person means. After a fresh start none is known, so a number is taken on trust.
+    fn to_mark(&self, which: &Which) -> Result<Vec<Key>, Rejection> {
+        let knows_none = self.awaits_files && self.rows.values().all(|row| row.invoice.is_none());
+        match *which {
+            Which::With { partner, number: Some(number), .. } if knows_none => Ok(Side::BOTH
+                .into_iter()
+                .map(|side| Key { side, partner, number })
+                .filter(|key| which.names(key))
+                .collect()),
+            Which::These(ref keys) if knows_none => Ok(keys.iter().copied().collect()),
+            _ => self.named(which, |row| row.invoice.is_some(), Rejection::NoSuchInvoice),
+        }
     }
 
     /// The rows that a person means, of those that the change can concern.
@@ -246,7 +270,7 @@ impl Sheet {
         for (&own, &credit) in
             other.credits.iter().filter(|it| matches!(it.1.source, CreditSource::Note { .. }))
         {
-            let source = CreditSource::Note { seen: today, is_in_files: false, is_a_guess: true };
+            let source = CreditSource::Note { seen: today, came_ms: 0, is_in_files: false, is_a_guess: true };
             let ours = self.credits.entry(own).or_insert(Credit { source, ..credit });
             ours.cents = ours.cents.max(credit.cents);
         }

@@ -35,7 +35,8 @@ pub enum Change {
 pub struct Queued {
     /// The change.
     pub change: Change,
-    /// Its command has failed, and another computer has saved a book since. Unless it is files, it may then only restrict.
+    /// Its command has failed, and another computer has saved a book since. It may then only restrict, unless it is
+    /// files and no later ones were given.
     pub is_overtaken: bool,
 }
 
@@ -204,6 +205,8 @@ pub struct Export {
     pub id: u64,
     /// Its time of writing, or the end of an earlier day that is printed in it.
     pub written: Moment,
+    /// When the newest other export was written that has any of its invoices. Those are in that one alone.
+    pub repeated: Option<Moment>,
     /// What is open.
     pub invoices: Vec<Invoice>,
     /// Its unallocated credits and payments on account, by their own numbers.

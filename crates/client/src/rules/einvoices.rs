@@ -5,8 +5,8 @@ use std::collections::{BTreeSet, HashSet};
 use gridlock_book::{Day, FirmTag, normalise_firm_id};
 
 use super::{
-    Credit, CreditSource, EInvoice, Extent, Facts, Files, Key, Note, NoteKind, OFFER_DAYS, Row, Sender,
-    Sheet, sheet::parse_day,
+    Credit, CreditSource, EInvoice, Extent, Facts, Files, Key, Moment, Note, NoteKind, OFFER_DAYS, Row,
+    Sender, Sheet, sheet::parse_day,
 };
 
 pub(super) fn read(sheet: &mut Sheet, files: &Files, left_the_ledger: &HashSet<Key>, facts: &Facts) {
@@ -14,6 +14,7 @@ pub(super) fn read(sheet: &mut Sheet, files: &Files, left_the_ledger: &HashSet<K
     let is_whole = files.extent != Extent::Addition;
     let credited = sheet.credits_by_number(|_, source| matches!(source, CreditSource::Note { .. }));
     let mut present = HashSet::new();
+    let mut new = HashSet::new();
     for invoice in &files.einvoices {
         let key = Key::of(invoice);
         let fresh_start = sheet.fresh_start;
@@ -40,6 +41,7 @@ pub(super) fn read(sheet: &mut Sheet, files: &Files, left_the_ledger: &HashSet<K
         }
         row.seen = row.seen.max(today);
         present.insert(key);
+        new.extend(is_new.then_some(key));
         if row.exported.is_some_and(|it| it.cents > 0) {
             continue;
         }
@@ -54,9 +56,10 @@ pub(super) fn read(sheet: &mut Sheet, files: &Files, left_the_ledger: &HashSet<K
         }
     }
 
-    for credit in sheet.credits.values_mut().filter(|_| is_whole) {
-        if let CreditSource::Note { is_in_files, .. } = &mut credit.source {
-            *is_in_files = false;
+    for (own, credit) in sheet.credits.iter_mut().filter(|_| is_whole) {
+        if let CreditSource::Note { came_ms, is_in_files, .. } = &mut credit.source {
+            *is_in_files &=
+                sheet.exports.iter().any(|file| file.sides[own.side as usize] && file.date.ms < *came_ms);
         }
     }
     // What has gone was paid before the credit notes that come with these files, for all that is known.
@@ -71,10 +74,19 @@ pub(super) fn read(sheet: &mut Sheet, files: &Files, left_the_ledger: &HashSet<K
     let corrections = HashSet::from_iter(corrections.map(|note| note.key));
     let mut closing = Vec::new();
     for note in &files.notes {
-        closing.extend(read_note(sheet, note, &corrections, today));
+        // It may bill again what has been paid.
+        let may_be_paid =
+            |&number: &u64| sheet.rows.get(&Key { number, ..note.key }).is_some_and(|row| !row.is_open());
+        if matches!(note.kind, NoteKind::Replacement)
+            && new.contains(&note.key)
+            && note.names.iter().any(may_be_paid)
+        {
+            closing.push(note.key);
+        }
+        closing.extend(read_note(sheet, note, &corrections, files.given));
         for partner in other_ids(sheet, note) {
             let note = Note { key: Key { partner, ..note.key }, ..note.clone() };
-            closing.extend(read_note(sheet, &note, &corrections, today));
+            closing.extend(read_note(sheet, &note, &corrections, files.given));
         }
     }
     // The amount of one that was closed unseen may be known by now.
@@ -132,7 +144,8 @@ fn other_ids(sheet: &Sheet, note: &Note) -> BTreeSet<FirmTag> {
 }
 
 /// Gives the e-invoices that it closes.
-fn read_note(sheet: &mut Sheet, note: &Note, corrections: &HashSet<Key>, today: Day) -> Vec<Key> {
+fn read_note(sheet: &mut Sheet, note: &Note, corrections: &HashSet<Key>, given: Moment) -> Vec<Key> {
+    let today = given.day;
     let named = |own: Key| note.names.iter().map(move |&number| Key { number, ..own });
     let was_seen = |row: &Row| row.exported.is_some() || !row.einvoice.is_some_and(|it| it.is_only_named);
     let is_known =
@@ -150,6 +163,8 @@ fn read_note(sheet: &mut Sheet, note: &Note, corrections: &HashSet<Key>, today: 
         sheet.credits.remove(&swapped);
     }
     for own in sides {
+        let closed = named(own).skip(usize::from(matches!(note.kind, NoteKind::Credit(_))));
+        closed.filter(|&key| key != own).for_each(|key| close_its_export(sheet, key, given));
         match note.kind {
             NoteKind::Credit(cents) => {
                 // Which of several it lowers by how much is not said, so none of them is offered again.
@@ -158,7 +173,12 @@ fn read_note(sheet: &mut Sheet, note: &Note, corrections: &HashSet<Key>, today: 
                     mark(sheet, key, today);
                     closing.push(key);
                 }
+                let came_ms = match sheet.credits.get(&own).map(|old| old.source) {
+                    Some(CreditSource::Note { came_ms, .. }) if came_ms > 0 => came_ms,
+                    _ => given.ms,
+                };
                 let source = CreditSource::Note {
+                    came_ms,
                     seen: today,
                     is_in_files: true,
                     is_a_guess: is_astray && own == swapped,
@@ -192,6 +212,16 @@ fn read_note(sheet: &mut Sheet, note: &Note, corrections: &HashSet<Key>, today: 
         }
     }
     closing
+}
+
+/// The export may be from before the note, so only a newer one brings its row back.
+fn close_its_export(sheet: &mut Sheet, key: Key, given: Moment) {
+    let Some(row) = sheet.rows.get_mut(&key) else { return };
+    if let Some(exported) = row.exported.as_mut().filter(|it| it.cents > 0) {
+        exported.cents = 0;
+        row.invoice = None;
+        sheet.amended_ms = sheet.amended_ms.max(given.ms);
+    }
 }
 
 /// The e-invoice of this number. One that has not come yet is known by then, and can only fall.

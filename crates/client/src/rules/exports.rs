@@ -19,6 +19,13 @@ impl Files {
     }
 }
 
+impl Export {
+    /// Whether it is an earlier export of the same ledger as another, as in a folder that gets a file each day.
+    pub fn is_superseded(&self) -> bool {
+        self.repeated.is_some_and(|newer| newer.ms > self.written.ms.saturating_add(CLOCK_SLACK_MS))
+    }
+}
+
 impl Sheet {
     fn untouched(&self, export: &Export, files: &Files) -> Option<ExportFile> {
         let is_whole = files.extent != Extent::Addition;
@@ -145,6 +152,11 @@ pub(super) fn read(sheet: &mut Sheet, files: &mut Files, facts: &Facts) -> HashS
             CreditSource::Ledger(file) => file.map_or(!kept.is_empty(), |id| kept.contains(&id)),
             CreditSource::Note { .. } => true,
         });
+        // A ledger whose export is away still bounds its accounts, for as long as that would have counted.
+        let is_current = |file: &&ExportFile| {
+            !has_exports && files.given.day.0 <= file.date.day.0.saturating_add(OFFER_DAYS)
+        };
+        read.extend(sheet.exports.iter().filter(is_current).map(|file| ExportFile { id: 0, ..*file }));
         sheet.exports = read;
     }
     // A payment under an invoice's own number closes that, and is no credit beside it.
@@ -168,9 +180,6 @@ pub(super) fn read(sheet: &mut Sheet, files: &mut Files, facts: &Facts) -> HashS
             booked::raise_to_what_is_borne_out(sheet, facts);
         }
         booked::lower_to_what_is_not_denied(sheet, facts);
-    } else {
-        // The firm has gone over to e-invoices, which says nothing of payments.
-        gone.clear();
     }
     gone
 }

@@ -12,6 +12,9 @@ use crate::Choices;
 /// So many marks take the room of one slot in a backup.
 const MARKS_A_SLOT: usize = 4;
 
+/// A credit has a third tag, and a time.
+const MARKS_A_CREDIT: usize = 2;
+
 /// What makes two invoices the same one. The amount is no part of it, since it may be corrected.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Key {
@@ -72,6 +75,8 @@ pub struct Sheet {
     pub unattended_from_ms: u64,
     /// When a row was last changed other than by a whole export. Exports from before then are not read again.
     pub amended_ms: u64,
+    /// When whole files were last given.
+    pub given_ms: u64,
     /// E-invoices that were issued up to this day may have had marks that are lost, so only a person sends them.
     pub fresh_start: Option<Day>,
     /// No whole files have come since a fresh start, or since the book lapsed.
@@ -175,7 +180,9 @@ pub enum CreditSource {
     Note {
         /// When a file last had it.
         seen: Day,
-        /// Whether the latest files have it.
+        /// When it was first read.
+        came_ms: u64,
+        /// Whether the latest files have it, or an export on its side is from before it came.
         is_in_files: bool,
         /// It comes from a sheet that is not believed, or the note names the other side. A buyer who writes one may
         /// well appear in it as the seller.
@@ -316,8 +323,8 @@ impl Sheet {
             let rows = || self.rows.iter().filter(move |(key, _)| key.side == side);
             let mut partners =
                 Vec::from_iter(rows().filter(|it| it.1.invoice.is_some()).map(|it| it.0.partner));
-            let marks =
-                rows().count() - partners.len() + self.credits.keys().filter(|key| key.side == side).count();
+            let marks = rows().count() - partners.len()
+                + MARKS_A_CREDIT * self.credits.keys().filter(|key| key.side == side).count();
             need.slots[side as usize] = (partners.len() + marks.div_ceil(MARKS_A_SLOT)) as u32;
             partners.dedup();
             need.accounts[side as usize] = partners.len() as u32;

@@ -234,6 +234,7 @@ impl World {
         let export = |snapshot: &Snapshot, part: u64, invoices| {
             let written = moment(snapshot.day, snapshot.tick);
             Export {
+                repeated: None,
                 name: String::new(),
                 id: 3 * snapshot.tick + part,
                 written,
