@@ -40,6 +40,7 @@ proptest! {
         check(x.max(&y), &|x, y| x.max(y));
         check(x.abs().bit_length(), &|x, _| 64 - i64::from(x.abs().leading_zeros()));
         check(Int::reading(x.abs().thermometer().bits()), &|x, _| 64 - i64::from(x.abs().leading_zeros()));
+        check(x.abs().prompt_bit_length(), &|x, _| 64 - i64::from(x.abs().leading_zeros()));
         check(x.shifted_left(&y.abs()), &|x, y| x << y.abs());
         check(x.shifted_right(&y.abs(), 4), &|x, y| if signed { (x >> y.abs()).clamp(-8, 7) } else { (x >> y.abs()).min(15) });
         check(x.plus_rounded(&y, 2), &|x, y| x + ((y + 2) >> 2));
@@ -97,12 +98,42 @@ proptest! {
 fn chained_adders_overlap_and_unused_gates_never_run() {
     let mut backend = Clear::new(1);
     let machine = &mut Opener::new(&mut backend).unwrap();
-    let firm = Segments::new(vec![vec![1024]]);
-    let amounts = secret(machine, firm.inner(), (1 << 40) - 1, &[7; 1024]);
+    // So many that no level of the sums is a short vector.
+    let firms = Segments::new(vec![vec![16; 70_000]]);
+    let accounts = firms.inner().len();
+    let amounts = secret(machine, firms.inner(), (1 << 40) - 1, &vec![7; accounts]);
     let _unused = amounts.times(&amounts);
-    machine.evaluate(firm.sum(&amounts).bits()).unwrap();
-    assert!(machine.tally().layers <= 40 + 10, "ten levels of 40-bit adders share their layers");
-    assert!(machine.tally().gates <= 41 * 1024);
+    machine.evaluate(firms.sum(&amounts).bits()).unwrap();
+    assert!(machine.tally().layers <= 40 + 4, "four levels of 40-bit adders share their layers");
+    assert!(machine.tally().gates <= 41 * accounts as u64);
+}
+
+/// Long vectors have other circuits than short ones. The operands of the second sum come at different times.
+#[test]
+fn short_vectors_buy_layers_with_gates_and_get_the_same_results() {
+    let [short, long] = [1000, 70_000].map(|len| {
+        let mut backend = Clear::new(1);
+        let (machine, span) = (&mut Opener::new(&mut backend).unwrap(), Span::even(1, len));
+        let scrambled = |i: i64| i.wrapping_mul(0x5851_F42D_4C95_7F2D) >> (6 + i % 5 * 11);
+        let xs = Vec::from_iter((0..len as i64).map(scrambled));
+        // Some carries must run all the way, and some comparisons turn on the lowest bits.
+        let ys = Vec::from_iter(
+            xs.iter().zip(0..).map(|(x, i)| [i % 4 - x, x ^ 1, scrambled(*x & 0xFFFF)][i as usize % 3]),
+        );
+        let [x, y] = [&xs, &ys].map(|values| secret(machine, &span, 1 << 58, values));
+        let sum = &x + &y;
+        machine.evaluate(sum.bits()).unwrap();
+        let cost = machine.tally();
+        let mut check = |got: Int, want: fn(i64, i64) -> i64| {
+            assert!(reveal(machine, &got) == Vec::from_iter(xs.iter().zip(&ys).map(|(&x, &y)| want(x, y))));
+        };
+        check(sum, |x, y| x + y);
+        check(&x - &y - (&x >> 7) + &y, |x, _| x - (x >> 7));
+        check(x.min(&y), i64::min);
+        check(x.abs().prompt_bit_length(), |x, _| 64 - i64::from(x.abs().leading_zeros()));
+        (cost.layers, cost.gates / len as u64)
+    });
+    assert!(short.0 <= 13 && long.1 <= 60, "{short:?} {long:?}");
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! An attack that wins against the schedule of a full-size night. That is forced on a small economy here, to be quick.
+//! An attack, against the schedule of a full-size night. That is forced on a small economy here, to be quick.
 
 use fastrand::Rng;
 use gridlock_book::{
@@ -11,7 +11,7 @@ use gridlock_solver::Census;
 use super::*;
 use crate::{Coins, Participant};
 
-const FULL_SIZE: Census = Census { firms: 400_000, small_books: 80_000, accounts: 5_500_000 };
+const FULL_SIZE: Census = Census { firms: 400_000, accounts: 5_500_000 };
 const ORDINARY_CENTS: u64 = 75_000;
 
 /// An honest economy, and what colluders add to it.
@@ -45,7 +45,7 @@ impl Plot {
         self.honest[self.random.usize(..self.honest.len())]
     }
 
-    /// Groups of five, tied to nobody, whose accounts are about as large as a solve can see.
+    /// Groups of five, tied to nobody, with accounts of about 2⁴⁴ cents.
     fn add_groups_of_giants(&mut self, groups: u32) {
         for group in self.newcomers(5 * groups).chunks(5) {
             for place in 0..10 {
@@ -128,13 +128,12 @@ impl Plot {
 }
 
 #[test]
-#[should_panic(expected = "known bug: a comb beside giants")]
-fn a_comb_beside_groups_of_giants_leaves_honest_firms_four_fifths() {
+fn a_comb_beside_groups_of_giants_leaves_honest_firms_99_per_cent() {
     let mut plot = Plot::new(&Recipe::plain(Kind::Nightly, 1000, 30_000, 1).generate(), 1);
     plot.add_groups_of_giants(100);
     plot.add_comb(1000);
     plot.add_dead_end(300);
     let best: u64 = optimum::setoffs(&plot.honest).into_iter().sum();
     let share = plot.honest_total(FULL_SIZE) as f64 / best as f64;
-    assert!(share >= 0.8, "known bug: a comb beside giants leaves {share}");
+    assert!(share >= 0.99, "{share}");
 }

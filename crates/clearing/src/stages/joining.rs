@@ -170,7 +170,7 @@ impl<'a> StepContext<'a, '_> {
         let links = self.state.take(LINKS, accounts[Payable].chosen());
         let reverse_arcs = complete_permutation(self.machine, &is_linked, &links)?;
         self.state.put(self.machine, &[REVERSE_ARCS.with(&reverse_arcs)])?;
-        Ok(Stage::Solve(SolverStage::Begin, Verdicts::default()))
+        Ok(Stage::Solve(SolverStage::FIRST, Verdicts::default()))
     }
 
     /// Sets up the route between each account and its reverse arc, and sends the capacities along it.
@@ -184,7 +184,7 @@ impl<'a> StepContext<'a, '_> {
         let capacity = self.state.get(CAPACITY, accounts[Payable].inner());
         let capacity = Sides([capacity.clone(), self.machine.send(&forth, &capacity)?]);
         self.machine.evaluate(capacity[Receivable].bits())?;
-        Ok(Graph::new(accounts, capacity, Sides([forth, back])))
+        Graph::new(self.machine, accounts, capacity, Sides([forth, back]))
     }
 
     pub(super) fn outstanding_amounts(&mut self) -> Int {

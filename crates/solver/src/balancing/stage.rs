@@ -1,0 +1,73 @@
+//! The public place of the balancing between two steps.
+
+use serde::{Deserialize, Serialize};
+
+use super::{BalanceSchedule, SplitStage};
+use crate::tree::MendStage;
+
+/// A push takes about as long as so many passes of a flood, and a round of splitting as so many.
+const PASSES_A_PUSH: usize = 100;
+const PASSES_A_ROUND: usize = 170;
+
+/// What the balancing does next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum BalanceStage {
+    /// Begins whatever follows so many sweeps: the next, a mend, or the splitting.
+    Between {
+        /// How many are done.
+        sweep: usize,
+    },
+    /// Mends the tree for a new cycle.
+    Mend {
+        /// The first of that cycle.
+        sweep: usize,
+        /// The place in the mend.
+        stage: MendStage,
+    },
+    /// Moves the imbalance along the tree.
+    Settle {
+        /// The first of this cycle.
+        sweep: usize,
+    },
+    /// Searches for a sweep's paths.
+    Flood {
+        /// How many came before.
+        sweep: usize,
+        /// The first of this step's passes.
+        pass: usize,
+    },
+    /// Moves the imbalance along those paths.
+    Push {
+        /// How many came before.
+        sweep: usize,
+    },
+    /// Takes the circles out of the flow.
+    Split(SplitStage),
+}
+
+impl BalanceStage {
+    /// If this is between two sweeps, or before the first or after the last, how many are done.
+    pub fn sweeps_done(self) -> Option<usize> {
+        match self {
+            Self::Between { sweep } => Some(sweep),
+            _ => None,
+        }
+    }
+
+    /// A rough share of the work that is done.
+    pub fn progress(self, schedule: &BalanceSchedule) -> f64 {
+        let before =
+            |sweep: usize| (0..sweep).map(|it| schedule.sweep(it).passes + PASSES_A_PUSH).sum::<usize>();
+        let swept = before(schedule.sweeps) as f64;
+        let splitting = (PASSES_A_ROUND * (schedule.split_rows.len() + 1)) as f64;
+        let done = match self {
+            Self::Between { sweep } | Self::Mend { sweep, .. } | Self::Settle { sweep } => {
+                swept.min(before(sweep) as f64)
+            }
+            Self::Flood { sweep, pass } => swept.min((before(sweep) + pass) as f64),
+            Self::Push { sweep } => swept.min((before(sweep + 1) - PASSES_A_PUSH) as f64),
+            Self::Split(stage) => swept + splitting * stage.progress(schedule.split_rows.len()),
+        };
+        done / (swept + splitting)
+    }
+}
