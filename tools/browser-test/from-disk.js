@@ -180,7 +180,7 @@ try {
     await first.see("You owe EUR 0.00");
     await first.press("Keep these choices");
     await first.see("Kept.");
-    await first.see("Left out of your book2");
+    await first.see("Held back2");
     await first.close();
   });
 

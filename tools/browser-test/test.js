@@ -16,12 +16,19 @@ import { chromium } from "playwright-core";
 const root = path.resolve(import.meta.dirname, "../..");
 const binary = path.resolve(process.env.GRIDLOCK ?? path.join(root, "target/release/gridlock"));
 const executablePath = process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
-const fixture = (name) => path.join(root, "crates/bookkeeping/tests/fixtures", name);
 const dir = fs.mkdtempSync(path.join(os.tmpdir(), "gridlock-browser-"));
+const fixture = (name) => path.join(dir, "fixtures", name);
+
+// They must pass for today's exports, whenever this runs.
+fs.cpSync(path.join(root, "crates/bookkeeping/tests/fixtures"), fixture(""), { recursive: true });
+for (const name of ["xero-aged-payables.csv", "offene-posten.csv"].map(fixture)) {
+  fs.writeFileSync(name, fs.readFileSync(name, "latin1").replace(/31 December 2026|31\.12\.2026/, new Date().toISOString().slice(0, 10)), "latin1");
+}
 
 const [BAKERY, MILL, CAFE, HOTEL, DAIRY] = ["DE800000000", "DE811111111", "DE822222222", "DE833333333", "DE844444444"];
-// The bakery is on two circles, whose thinnest debts are 2,500 and 900. The others spell its numbers their own way.
-const SETOFF = "EUR 3,400.00";
+// The bakery is on two circles, whose thinnest debts are 1,890.40 and 900. Its other bill from the mill is held back to
+// cover a credit. The others spell its numbers their own way.
+const SETOFF = "EUR 2,790.40";
 const OTHER_BOOKS = {
   [MILL]: [`receivable,${BAKERY},2026-0877,1890.40`, `receivable,${BAKERY},2026 0954,2305.75`, `payable,${HOTEL},H-1,2500.00`],
   [HOTEL]: [`receivable,${MILL},h1,2500.00`, "payable,de 800 000 000,318,3815.00"],
@@ -152,13 +159,13 @@ async function bookkeeping(page, link, bakery) {
     const statement = await page.context().newPage();
     await statement.setContent(await download("Read or print"));
     await statement.getByText(SETOFF).waitFor();
-    assert.deepEqual(await statement.locator(".total .setoff").allTextContents(), ["3,400.00", "3,400.00"]);
+    assert.deepEqual(await statement.locator(".total .setoff").allTextContents(), ["2,790.40", "2,790.40"]);
     await screenshot(statement, "5-statement");
     if (process.env.SCREENSHOTS) await statement.pdf({ path: path.join(process.env.SCREENSHOTS, "5-statement.pdf"), format: "A4" });
     await statement.close();
 
-    assert.match(await download("CSV to book"), /"receivable","DE833333333","Hotel Rheinblick","INV-0318","EUR",3815.00,2500.00,1315.00/);
-    assert.equal(JSON.parse(await download("JSON")).payables.setoff_cents, 340000);
+    assert.match(await download("CSV to book"), /"receivable","DE833333333","Hotel Rheinblick","INV-0318","EUR",3815.00,1890.40,1924.60/);
+    assert.equal(JSON.parse(await download("JSON")).payables.setoff_cents, 279040);
   });
 
   await step("yesterday's files are not set off twice", async () => {
@@ -168,7 +175,7 @@ async function bookkeeping(page, link, bakery) {
     operators("close");
     await see("Run 2 ·", 300_000);
     const { payables } = gridlock("firm", "statement", "--dir", BAKERY, "--run", "2");
-    assert.deepEqual(payables, { open_cents: 712885 - 340000, setoff_cents: 0, remainder_cents: 712885 - 340000 });
+    assert.deepEqual(payables, { open_cents: 482310 - 279040, setoff_cents: 0, remainder_cents: 482310 - 279040 });
   });
 
   await step("the page fits a narrow window", async () => {
@@ -229,6 +236,7 @@ let [ui, browser, page] = [];
 try {
   gridlock("local", "--dir", "coop");
   const bakery = init(BAKERY, "DE 800 000 000");
+  gridlock("firm", "choose", "--dir", BAKERY, "--drop-out-days", "off");
   for (const [id, rows] of Object.entries(OTHER_BOOKS)) {
     enrol(init(id, id));
     fs.writeFileSync(`${dir}/${id}.csv`, ["side,counterparty,number,amount", ...rows].join("\n"));

@@ -5,6 +5,18 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use crate::words::WordList;
+
+/// Of ISO 4217. Some are also words, so they count only in upper case.
+pub(crate) static CODES: WordList = WordList::new(
+    "AED AFN ALL AMD ANG AOA ARS AUD AWG AZN BAM BBD BDT BGN BHD BIF BMD BND BOB BOV BRL BSD BTN BWP BYN \
+     BZD CAD CDF CHE CHF CHW CLF CLP CNY COP COU CRC CUC CUP CVE CZK DJF DKK DOP DZD EGP ERN ETB EUR FJD \
+     FKP GBP GEL GHS GIP GMD GNF GTQ GYD HKD HNL HRK HTG HUF IDR ILS INR IQD IRR ISK JMD JOD JPY KES KGS \
+     KHR KMF KPW KRW KWD KYD KZT LAK LBP LKR LRD LSL LYD MAD MDL MGA MKD MMK MNT MOP MRU MUR MVR MWK MXN \
+     MXV MYR MZN NAD NGN NIO NOK NPR NZD OMR PAB PEN PGK PHP PKR PLN PYG QAR RON RSD RUB RWF SAR SBD SCR \
+     SDG SEK SGD SHP SLE SLL SOS SRD SSP STN SVC SYP SZL THB TJS TMT TND TOP TRY TTD TWD TZS UAH UGX USD \
+     USN UYI UYU UYW UZS VED VES VND VUV WST XAF XCD XCG XOF XPF YER ZAR ZMW ZWG ZWL",
+);
 /// Signs that stand for a currency, with the currencies that use each.
 const SYMBOLS: [(&str, &[&str]); 28] = [
     ("€", &["EUR"]),
@@ -155,7 +167,7 @@ impl<'a> Written<'a> {
         // Anything else, such as the `CR` of `12.00 CR` or the `k` of `5k`, would change the amount.
         let short = currency.strip_suffix('.').filter(|it| !it.is_empty()).unwrap_or(&currency);
         let is_currency = currency.is_empty()
-            || (currency.len() == 3 && currency.bytes().all(|byte| byte.is_ascii_uppercase()))
+            || CODES.has_exactly(&currency)
             || (currency.chars().count() == 1 && currency.starts_with(is_sign))
             || CURRENCY_WORDS.contains(&&*currency.to_uppercase())
             || SYMBOLS.iter().any(|(sign, _)| *sign == short.to_uppercase());

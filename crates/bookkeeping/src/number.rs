@@ -19,7 +19,7 @@ static SHORT_INVOICE_WORDS: WordList = WordList::new("RE RG RECH RECHN FACT FAC 
 static NUMBER_WORDS: WordList =
     WordList::new("NO NR NUM NRO NUMBER NUMMER NUMERO NUMER BROJ CISLO SZAM STEVILKA");
 /// They may be the letters of a series, unless they are written as abbreviations: `n. 42`, but `N-42`.
-static SHORT_NUMBER_WORDS: WordList = WordList::new("N C BR ST SZ");
+static SHORT_NUMBER_WORDS: WordList = WordList::new("N C BR ST SZ REF");
 /// As in `Tax invoice` and `Faktura VAT`.
 static QUALIFIERS: WordList = WordList::new("TAX VAT SALES PURCHASE DE DA");
 /// What a spreadsheet shows where a formula has failed.

@@ -41,6 +41,11 @@ const HIDDEN_ENDINGS: [&str; 12] = [
     "zone.identifier",
 ];
 
+/// Whether a name in lower case is one that no person gives a file.
+fn is_the_systems(name: &str) -> bool {
+    HIDDEN_NAMES.contains(&name) || name.starts_with("~$")
+}
+
 /// A file to read invoices from. Its content decides how it is read, but what is named as an e-invoice is never read
 /// as a table.
 #[derive(Clone)]
@@ -85,15 +90,16 @@ impl Source {
     /// writing. Within a folder, those are passed over.
     pub fn is_hidden(name: &str) -> bool {
         let name = name.to_lowercase();
-        HIDDEN_NAMES.contains(&name.as_str())
-            || name.starts_with(['.', '~'])
-            || HIDDEN_ENDINGS.iter().any(|it| name.ends_with(it))
+        is_the_systems(&name) || name.starts_with('.') || HIDDEN_ENDINGS.iter().any(|it| name.ends_with(it))
     }
 
     /// A file, or every file in a folder and below it that is not hidden, in order of name.
     pub fn gather(path: &Path) -> Result<Vec<Self>, SourceError> {
         let failed = |source| SourceError { path: path.to_owned(), source };
-        if !path.is_dir() {
+        // A shell gives these for `inbox/*`.
+        if path.file_name().is_some_and(|name| is_the_systems(&name.to_string_lossy().to_lowercase())) {
+            return Ok(Vec::new());
+        } else if !path.is_dir() {
             // One byte more shows that it is too large.
             let mut bytes = Vec::new();
             let file = fs::File::open(path).map_err(failed)?;

@@ -39,7 +39,8 @@ impl WordList {
 static LEGAL_FORMS: WordList = WordList::new(
     "LTD LIMITED PLC LLP LLC LP INC CORP CO PTY GMBH MBH AG KG KGAA OHG UG GBR EK EKFM EKFR EG EV EU OG \
      SA SAS SASU SARL EURL SNC SRL SRLS SPA SL SLU LDA BV NV VOF BVBA AB HB KB OY OYJ KY APS AS ASA KS \
-     DOO DD SP OO ZOO SRO KFT ZRT NYRT BT KKT OU SIA UAB OOD EOOD SE",
+     DOO DD SP OO ZOO SRO KFT ZRT NYRT BT KKT OU SIA UAB OOD EOOD SE \
+     KFM KFR GGMBH PARTG MBB HAFTUNGSBESCHRANKT RL SPK SPJ",
 );
 
 /// Its runs of letters. Initials such as `e.K.`, `a.m.` and `A/S` are one word, and the `st` of `1st` is none.
@@ -55,7 +56,11 @@ pub(crate) fn words(text: &str) -> Vec<String> {
         let is_initial = word.chars().count() == 1;
         let is_suffix = gap.ends_with(|c: char| c.is_ascii_digit())
             && ["st", "nd", "rd", "th", "er", "h", "T", "Z"].contains(&word);
-        let is_joined = is_initial && is_after_initial && [".", ". ", "/", "&", "+"].contains(&gap);
+        // The Polish `sp. k.`
+        let ends_a_form =
+            ["k", "j"].contains(&word) && words.last().is_some_and(|it| it.eq_ignore_ascii_case("sp"));
+        let is_joined =
+            is_initial && (is_after_initial || ends_a_form) && [".", ". ", "/", "&", "+"].contains(&gap);
         match words.last_mut() {
             _ if is_suffix => {}
             Some(initials) if is_joined => initials.push_str(word),

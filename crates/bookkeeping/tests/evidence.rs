@@ -101,6 +101,10 @@ fn a_currency_that_only_stands_nearby_is_asked_about() {
             "Firm,Ref,Open,Currency,Exchange rate\nMill,1,8.50,EUR,0.85",
         ],
     );
+    all_give(
+        "unknown_meaning",
+        [workbook(&["Firm|Ref|Open", "Mill|1|=10", "Total||=Other!A1>0:[$£-809]0.00"])],
+    );
     all_give("unknown_meaning, other_currency", ["Firm,Ref,Open\nMill,1,£10.00\nMill,2,5.00"]);
     all_give(
         "DE1 1 1000",
@@ -142,6 +146,7 @@ fn text_that_looks_like_a_currency_leaves_nothing_out_without_a_question() {
     all_give("DE1 1 1000, DE1 2 500", ["Payment terms", "Zahlungsbedingung", "Dept", "Code"].map(with));
     for file in [
         "Firm,Ref,Code,Open\nMill,1,CAD,10.00",
+        "Firm,Ref,Business unit,Open\nMill,1,CAD,10.00",
         "Specialists in CAD\nNum,Vendor,Open Balance\n1,Mill,10.00",
         "Firm,Ref,Open\nRON,,\nMill,1,10.00",
     ] {
@@ -162,6 +167,9 @@ fn nobody_is_asked_about_a_town_a_legal_form_or_a_time_of_day() {
         "Lindner Bakery e.K.",
         "Lindner Bakery e. K.",
         "K+S Europa GmbH & Co. KG",
+        "Piekarnia Sp. z o.o. sp. k.",
+        "Lindner UG (haftungsbeschränkt)",
+        "Boulangerie S.à r.l.",
         "CAD Services Ltd",
         "Hotel Krone AG, Frankfurt am Main",
         "Euro Trans d.o.o., 1000 Ljubljana",
@@ -193,6 +201,7 @@ fn nobody_is_asked_about_a_town_a_legal_form_or_a_time_of_day() {
         ("Where", "France"),
         ("Rep", "RON"),
         ("K7", "1"),
+        ("BillingCity", "Sterling"),
     ];
     all_give(
         "DE1 1 1000",
@@ -373,7 +382,7 @@ fn a_cell_is_read_as_a_spreadsheet_writes_it() {
     all_give("DE1 1 9040", ["90,4000000000001", "90.39999999999998", "\u{200e}90,40\u{a0}€"].map(with));
     all_give("DE1 1 189000", ["1.890,-", "1'890.–", "1.890,-- €"].map(with));
     all_give("other_currency", ["kr.12", "Fr.12.50"].map(with));
-    all_give("bad_amount", ["90.404", "90.40001", "x-"].map(with));
+    all_give("bad_amount", ["90.404", "90.40001", "x-", "90.40 COD"].map(with));
 
     let due = |date| format!("Firm;Ref;Due;Open\nMill;1;{date};1,00");
     let dates = [
@@ -481,6 +490,7 @@ fn what_a_system_keeps_in_a_folder_is_passed_over() {
     }
     let sources = Source::gather(folder.path()).unwrap();
     assert!(matches!(&sources[..], [only] if only.name.ends_with("a.xml")));
+    assert!(Source::gather(&folder.path().join("Thumbs.db")).unwrap().is_empty());
     all_give("unsupported_file", [&b"\x89PNG\r\n\x1a\n\0\0\0\rIHDR\0\0\xe8\x01"[..]]);
 }
 

@@ -28,7 +28,8 @@ pub fn read_firms(path: &Path, usual_slots: u32) -> anyhow::Result<Vec<Member>> 
     // Letters that code pages disagree on can only be in columns that are not read.
     let settings = Settings { encoding: Some("windows-1252".into()), ..Settings::default() };
     let required = |list: &List| list.column(&IDS).zip(list.column(&KEYS));
-    let list = List::read(&Source::gather(path)?[0], &settings, |list| required(list).is_some())?;
+    let source = Source::gather(path)?.pop().with_context(|| format!("{name} is no list of firms"))?;
+    let list = List::read(&source, &settings, |list| required(list).is_some())?;
     let Some(((id, key), list)) = list.and_then(|list| Some((required(&list)?, list))) else {
         bail!("{name} has no header with the columns id and key. Begin it with the line id,key,max_slots");
     };

@@ -9,21 +9,21 @@ use gridlock_book::Side;
 
 use super::outline::{Role, rest_of_label};
 use super::sums::{Sum, spread};
-use super::wording::{self, CODES, currency_alone_in, is_plain, is_scale, is_unit, may_name_unit, wording};
+use super::wording::{self, currency_alone_in, is_plain, is_scale, is_unit, may_name_unit, wording};
 use super::{Row, Table};
 use crate::meaning::Meaning;
-use crate::money::{Amount, currency_named_in, denotes, is_sign, parse_amount};
+use crate::money::{Amount, CODES, currency_named_in, denotes, is_sign, parse_amount};
 use crate::settings::key;
 use crate::words::{WordList, words};
 use crate::{Field, Problem, Question};
 
-/// Parts of the header of a column of currencies.
-static CURRENCY_HEADERS: WordList = WordList::new("CUR CCY WAHR WAEHR VALUT DEVIS DIVIS MONED UNIT EINHEIT");
+/// How a word begins in the header of a column of currencies.
+static CURRENCY_HEADERS: WordList = WordList::new("CUR CCY WAHR WAEHR VALUT DEVIS DIVIS MONED");
 /// Words in the header of a column whose values may look like currencies, and are none.
 static OTHER_HEADERS: WordList = WordList::new(
     "TERM TERMS CONDITION CONDITIONS INCOTERM INCOTERMS METHOD ZAHLUNGSBEDINGUNG ZAHLUNGSBEDINGUNGEN ZAHLUNGSART \
-     CITY POCITY SACITY TOWN ORT STADT VILLE CIUDAD CITTA COUNTRY POCOUNTRY SACOUNTRY LAND PAYS REGION POREGION \
-     SAREGION ADDRESS STREET LOCATION BRANCH SITE DEPARTMENT DEPT ABTEILUNG CENTRE CENTER KOSTENSTELLE PROJECT \
+     CITY TOWN ORT STADT VILLE CIUDAD CITTA COUNTRY LAND PAYS REGION \
+     ADDRESS STREET LOCATION BRANCH SITE DEPARTMENT DEPT ABTEILUNG CENTRE CENTER KOSTENSTELLE PROJECT \
      PROJEKT SALESPERSON REP USER CLERK BUYER BY INITIALS CONTACT SACHBEARBEITER CHECK CHECKED APPROVAL",
 );
 /// How a header says that its amounts are in the invoice's own currency, by [`key`] and longest first.
@@ -210,7 +210,12 @@ impl Table<'_> {
     /// By its amount, its label, or a cell of its own.
     fn currency_of_sum(&self, at: usize) -> Option<String> {
         let row = &self.body[at];
-        let of_amount = self.amount_in(row, self.layout.columns[&Field::Amount]).ok().map(|it| it.currency);
+        let column = self.layout.columns[&Field::Amount];
+        // A formula that is not worked out has its format all the same.
+        let of_amount = row
+            .number_in(column)
+            .map(str::to_owned)
+            .or_else(|| Some(self.amount_in(row, column).ok()?.currency));
         let label = (!self.outline.named.contains_key(&at)).then(|| rest_of_label(row.label()));
         let texts = label
             .as_deref()
@@ -324,7 +329,7 @@ impl Table<'_> {
         marked(header).1.is_none()
             && found.rate != Some(column)
             && !found.twins.iter().any(|&(foreign, home)| column == foreign || column == home)
-            && !words(header).iter().any(|it| OTHER_HEADERS.has(it))
+            && !is_header_of_something_else(header)
     }
 
     /// Such as `Open balance` and `Foreign open balance`, or `Remaining amt. (LCY)` and `Remaining amount`.
@@ -363,7 +368,7 @@ impl Table<'_> {
     fn find_unit_columns(&self, found: &mut Currencies) {
         for column in self.unread_columns() {
             let header = &self.header.cells[column];
-            if words(header).iter().any(|word| OTHER_HEADERS.has(word)) && !key(header).contains("CURR") {
+            if is_header_of_something_else(header) {
                 continue;
             }
             let mut counts = HashMap::<_, usize>::new();
@@ -381,7 +386,7 @@ impl Table<'_> {
             let units = counts.iter().take(256).filter(|(cell, _)| is_own(cell) || self.is_other_unit(cell));
             let units: usize = units.map(|(_, count)| count).sum();
             let are_common = counts.keys().all(|cell| currency_named_in(cell).is_some());
-            if counts.keys().all(is_code) && (has_own || (are_common && CURRENCY_HEADERS.is_within(header))) {
+            if counts.keys().all(is_code) && (has_own || (are_common && is_header_of_currencies(header))) {
                 // The firm has chosen which of them is the amount's.
                 found.code_columns.extend((!self.layout.is_currency_chosen).then_some(column));
             } else if units > 0 && (has_own || units == counts.values().sum::<usize>()) {
@@ -407,6 +412,17 @@ impl Table<'_> {
             && !denotes(cell, self.reader.currency)
             && (is_sign_alone || names_unit())
     }
+}
+
+fn is_header_of_currencies(header: &str) -> bool {
+    let begins_so = |word: &String| CURRENCY_HEADERS.iter().any(|start| key(word).starts_with(start));
+    words(header).iter().any(begins_so) || ["UNIT", "EINHEIT"].contains(&key(header).as_str())
+}
+
+/// Also where words run together, as in `POCity`.
+fn is_header_of_something_else(header: &str) -> bool {
+    let ends_so = ["CITY", "COUNTRY", "REGION", "TERMS"].iter().any(|end| key(header).ends_with(end));
+    (ends_so || words(header).iter().any(|word| OTHER_HEADERS.has(word))) && !is_header_of_currencies(header)
 }
 
 #[derive(Clone, Copy, PartialEq)]

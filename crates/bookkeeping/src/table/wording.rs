@@ -7,21 +7,11 @@ use std::collections::HashSet;
 
 use crate::date::{dates_in, is_date_word};
 use crate::meaning::Meaning;
-use crate::money::{currency_named_in, denotes, is_sign};
+use crate::money::{CODES, currency_named_in, denotes, is_sign};
 use crate::settings::key;
 use crate::words::{WordList, firm_name_length, may_be_in_a_name, words};
 use crate::{Problem, Question, Scope, Settings};
 
-/// Of ISO 4217. Some are also words, so they count only in upper case.
-pub(super) static CODES: WordList = WordList::new(
-    "AED AFN ALL AMD ANG AOA ARS AUD AWG AZN BAM BBD BDT BGN BHD BIF BMD BND BOB BOV BRL BSD BTN BWP BYN \
-     BZD CAD CDF CHE CHF CHW CLF CLP CNY COP COU CRC CUC CUP CVE CZK DJF DKK DOP DZD EGP ERN ETB EUR FJD \
-     FKP GBP GEL GHS GIP GMD GNF GTQ GYD HKD HNL HRK HTG HUF IDR ILS INR IQD IRR ISK JMD JOD JPY KES KGS \
-     KHR KMF KPW KRW KWD KYD KZT LAK LBP LKR LRD LSL LYD MAD MDL MGA MKD MMK MNT MOP MRU MUR MVR MWK MXN \
-     MXV MYR MZN NAD NGN NIO NOK NPR NZD OMR PAB PEN PGK PHP PKR PLN PYG QAR RON RSD RUB RWF SAR SBD SCR \
-     SDG SEK SGD SHP SLE SLL SOS SRD SSP STN SVC SYP SZL THB TJS TMT TND TOP TRY TTD TWD TZS UAH UGX USD \
-     USN UYI UYU UYW UZS VED VES VND VUV WST XAF XCD XCG XOF XPF YER ZAR ZMW ZWG ZWL",
-);
 /// Units that nobody is called by.
 static UNMISTAKABLE: WordList = WordList::new(
     "EUR USD GBP CHF HUF PLN CZK DKK BGN RSD HRK MKD UAH AUD NZD SGD HKD MXN JPY CNY INR ZAR BRL TSD TAUSEND",

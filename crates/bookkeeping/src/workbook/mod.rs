@@ -92,7 +92,8 @@ pub(crate) fn sheets(bytes: &[u8]) -> Result<Vec<(String, Vec<Row>)>, Problem> {
             }
             text_room.take(whole.len())?;
             let text = value(&whole).into_owned();
-            let is_number = matches!(content, DataRef::Int(_) | DataRef::Float(_) | DataRef::DateTime(_));
+            let is_number = result.is_some()
+                || matches!(content, DataRef::Int(_) | DataRef::Float(_) | DataRef::DateTime(_));
             let number_in = is_number.then_some(if let Some(Format::Plain(it)) = format { *it } else { "" });
             if !text.is_empty() {
                 filled_room.take(1)?;

@@ -85,7 +85,7 @@ function showProgress({ receipts, held_back, warnings, may_confirm, outcome }) {
     : "failed" in outcome ? [strong("bad", "Not saved. "), outcome.failed]
     : [strong("good", `Saved for run ${outcome.saved}. `), "Five receipts are enough: the book now survives the loss of any two servers."];
   fill($("progress"), el("ul", { className: "receipts" }, servers), el("p", {}, verdict), warnings.map(bad),
-    held_back.map((why) => el("p", {}, strong("bad", "Left out: "), `${why}.`))).hidden = false;
+    held_back.map((why) => el("p", {}, strong("bad", "Held back: "), `${why}.`))).hidden = false;
   if (outcome !== null) {
     $("stated").checked = false;
     $("stated-question").hidden = !may_confirm;
@@ -212,7 +212,7 @@ async function showOpenInvoices(whyNot) {
     el("p", { id: "book-totals" }, `You owe ${firm.currency} ${payables}, and are owed ${firm.currency} ${receivables}.`),
     list("invoices", "Still open", count, ["Side", "Firm", "Number", "Will be paid on", "Takes part", "If it was paid", "To compare", "Open"], first.map(row)),
     count > 0 && quiet("Give a firm its list, and it can drop that on its own page to see each difference. ", link("Withdraw all", guarded(() => withdrawAll(count)))),
-    list("invoices held-back", "Left out of your book", held_back.count, ["Side", "Firm", "Number", "Why", "If it is open", "Amount"], held_back.first.map(heldRow), true),
+    list("invoices held-back", "Held back", held_back.count, ["Side", "Firm", "Number", "Why", "If it is open", "Amount"], held_back.first.map(heldRow), true),
     undoable > 1 && quiet(link("Undo all withdrawals", guarded(() => confirm("Are all of them still open?") && saveBook("undo", null)))));
   $("saved").hidden = count + held_back.count === 0;
 }
