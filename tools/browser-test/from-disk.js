@@ -188,6 +188,7 @@ try {
     const fifth = Number(fs.readFileSync(`${dir}/coop/server-5/pid`));
     await page.choose("#picker", book("open.csv", `payable,${MILL},,5,8.00`));
     await page.see("Send 1 invoice");
+    await page.select("#booked", "1");
     process.kill(fifth, "SIGSTOP");
     try {
       await page.press("Send 1 invoice");

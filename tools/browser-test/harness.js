@@ -38,6 +38,7 @@ export async function freshProfile(proxy, address = `file://${PAGE}`) {
   const proxyArgs = [`--proxy-server=127.0.0.1:${port}`, ...(address.startsWith("file:") ? ["--proxy-bypass-list=<-loopback>"] : [])];
   const browser = await puppeteer.launch({
     acceptInsecureCerts: true,
+    protocolTimeout: 2 * SLOW.timeout,
     executablePath: run("which", kind).trim(),
     ...(kind === "firefox"
       ? { browser: kind, extraPrefsFirefox: { "network.proxy.type": 1, "network.proxy.ssl": "127.0.0.1", "network.proxy.ssl_port": port } }

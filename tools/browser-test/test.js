@@ -97,7 +97,7 @@ async function bookkeeping(page, link, bakery) {
     await press("Remember");
     await see("EUR 7,128.85");
     await see("EUR 7,667.00");
-    await page.locator("summary", { hasText: "Left out" }).click();
+    await page.locator("#lists summary", { hasText: "Left out" }).click();
     await see("xero-invoices.csv, line 7");
   });
 
@@ -150,7 +150,7 @@ async function bookkeeping(page, link, bakery) {
   await step("the statement appears by itself, in three forms", async () => {
     operators("close");
     await see(SETOFF, 300_000);
-    await page.locator("summary", { hasText: "Left out" }).click();
+    await page.locator("#lists summary", { hasText: "Left out" }).click();
     await screenshot(page, "4-saved");
     const download = async (text) => {
       const [file] = await Promise.all([page.waitForEvent("download"), page.getByRole("button", { name: text }).click()]);

@@ -40,7 +40,7 @@ impl Table<'_> {
             let doubt = match (question.as_ref().and_then(|it| self.reader.settings.meaning(it)), question) {
                 (Some(Meaning::Debt), _) => {
                     let whole = &mut entries[group[0]].record.amount_cents;
-                    *whole = whole.saturating_mul(group.len() as i64);
+                    *whole = whole.saturating_mul(group.len() as i64).max(-i64::MAX);
                     group[1..].iter().for_each(|&index| is_joined[index] = true);
                     continue;
                 }
