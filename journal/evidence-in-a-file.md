@@ -11,7 +11,7 @@ In most, a total, an outer heading or an unread column had the truth. The reader
 | It only stands nearby: a sign in another column, a rate, a sum that cannot be checked | A question, which an answer ends |
 | It is a name, an address or a time | Nothing |
 
-All 26 inputs pass. `tests/evidence.rs` has about 250 more of the same kinds.
+All 26 inputs pass. `tests/evidence.rs` has some 250 more of the same kinds.
 
 ## Options, kind by kind
 
@@ -39,4 +39,12 @@ Still refused, with the cause named: amounts such as `1.200E+01`, dates as a spr
 
 ## Cost
 
-TIMES
+It is two to three times slower than before, and that was not worked on beyond one profile. These are measured user times for 200,000 rows in release builds, on a machine that others were using.
+
+| File | `f74d5809`, all of `check`, one run | Now, the import alone, three runs |
+|---|---|---|
+| Our own CSV | 1.5 s | 2.9 to 3.5 s |
+| A report with 20,000 headings | 1.1 s | 2.1 to 3.0 s |
+
+The first 2,000 lines of those take 37 and 14 ms. The first version looked for a month by splitting every list of names, and took 10 s for the report in a development build.
+The fuzzers of tables, sheets, e-invoices and the list of firms then ran for 55 s each, and found nothing.

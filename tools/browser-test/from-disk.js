@@ -220,7 +220,12 @@ try {
   await step("after a year away it needs a fresh charter, and takes no older one", async () => {
     await page.evaluateOnNewDocument(() => {
       const { now } = Date;
-      Date.now = () => now() + 365 * 86_400_000;
+      window.Date = class extends Date {
+        static now = () => now() + 365 * 86_400_000;
+        constructor(...given) {
+          super(...(given.length > 0 ? given : [Date.now()]));
+        }
+      };
     });
     await page.reload();
     await page.unlock();
