@@ -19,11 +19,23 @@ impl Files {
     }
 }
 
+impl Export {
+    /// Whether it is an earlier export of the same ledger as another, as in a folder that gets a file each day.
+    pub fn is_superseded(&self) -> bool {
+        self.repeated.is_some_and(|newer| newer.ms > self.written.ms.saturating_add(CLOCK_SLACK_MS))
+    }
+}
+
 impl Sheet {
     fn untouched(&self, export: &Export, files: &Files) -> Option<ExportFile> {
         let is_whole = files.extent != Extent::Addition;
         self.exports.iter().copied().find(|file| file.id == export.id && is_whole && !files.is_as_stated)
     }
+}
+
+/// A computer whose clock was ahead has left a time that no export can pass. Then a person's word overrides it.
+pub(super) fn corrects_a_clock(sheet: &Sheet, files: &Files, facts: &Facts) -> bool {
+    files.is_as_stated && sheet.newest_ms > facts.now.ms
 }
 
 /// Whether these files may be read.
@@ -47,7 +59,8 @@ pub(super) fn check(sheet: &Sheet, files: &Files, facts: &Facts) -> Result<(), R
             "is dated ahead"
         } else if has_run_out(date.day) {
             "is over 30 days old"
-        } else if date.ms < sheet.newest_ms.max(unattended_from_ms) {
+        } else if date.ms < sheet.newest_ms.max(unattended_from_ms) && !corrects_a_clock(sheet, files, facts)
+        {
             "is older than what your book already knows"
         } else {
             continue;
@@ -139,6 +152,11 @@ pub(super) fn read(sheet: &mut Sheet, files: &mut Files, facts: &Facts) -> HashS
             CreditSource::Ledger(file) => file.map_or(!kept.is_empty(), |id| kept.contains(&id)),
             CreditSource::Note { .. } => true,
         });
+        // A ledger whose export is away still bounds its accounts, for as long as that would have counted.
+        let is_current = |file: &&ExportFile| {
+            !has_exports && files.given.day.0 <= file.date.day.0.saturating_add(OFFER_DAYS)
+        };
+        read.extend(sheet.exports.iter().filter(is_current).map(|file| ExportFile { id: 0, ..*file }));
         sheet.exports = read;
     }
     // A payment under an invoice's own number closes that, and is no credit beside it.
@@ -162,9 +180,6 @@ pub(super) fn read(sheet: &mut Sheet, files: &mut Files, facts: &Facts) -> HashS
             booked::raise_to_what_is_borne_out(sheet, facts);
         }
         booked::lower_to_what_is_not_denied(sheet, facts);
-    } else {
-        // The firm has gone over to e-invoices, which says nothing of payments.
-        gone.clear();
     }
     gone
 }
