@@ -1,5 +1,6 @@
 //! The clearing circuit, evaluated in the clear. The tests are one program, so that all can run side by side.
 
+mod bands;
 mod bound;
 mod common;
 mod estimates;
