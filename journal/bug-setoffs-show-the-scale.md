@@ -1,6 +1,21 @@
 # Colluders read the typical debt from their own setoffs
 
-**Open.**
+**Closed for the typical and the largest debt. Open for one bit a night, about the others' total.**
+
+## With the interior-point solver
+
+The descent's unit is public, and it treats unconnected firms apart. The sweeps' mean imbalance, the choice of the splitting's result and the floor are still for the whole economy.
+
+**What no longer shows.** We gave colluders who trade with nobody else 22 probes: tangles, lattices and bands of 6 to 1,600 firms, with debts from 1 cent to 10¹², beside markets, planes and supply chains.
+We scaled the others' debts in four or six steps, over a range of at least 2¹⁸. No setoff of any colluder changed by a cent. That is no proof: the mean imbalance does enter their sweeps.
+
+**What shows.** Three colluders owe each other 2²⁶ cents in a triangle, with one debt back. A run clears the triangle, unless it [nets large pairs for certain](the-floor.md). It does that if its lead over pair netting is in doubt.
+Another 3,000 book giant pairs, on which the solver loses about 5e-9. So the three see whether the others' lead is more than that loss. Beside a market of 300 firms, the answer turned between 4 and 16 times its usual amounts.
+Any rule that keeps the floor by comparing totals has such a bit. We did not try to close it.
+
+**Tests,** in `crates/clearing/tests/clearing/quality.rs`. `a_tangle_of_outliers_tells_its_makers_nothing_of_the_typical_account` passes. `colluders_learn_nothing_of_how_much_the_others_clear` is expected to fail.
+
+## With the solver before it
 
 **How it shows.** Six colluders who trade with nobody else book a tangle of giant debts. Their own setoffs then depend on the size of the typical account in the whole cooperative, to a power of two.
 Other probes show [the range of the largest debt](tolls.md#the-scale-and-what-it-shows). No firm is named by this.
@@ -22,5 +37,3 @@ So a larger tangle needs more pivots, and any fixed number only raises the numbe
 One scale for each connected component would fall to a tie of one cent. What is left to try is a solve whose scales are all public, which needs a descent for every 20 bits of an amount.
 
 The polishes add scales of their own, which follow the typical flow through a firm. We have not probed them.
-
-**Test.** `a_tangle_of_outliers_tells_its_makers_nothing_of_the_typical_account`, in `crates/clearing/tests/clearing/quality.rs`, is expected to fail. `a_lone_tangle_of_outliers_is_cleared_whatever_the_typical_account` shows the part that is closed.

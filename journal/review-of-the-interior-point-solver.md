@@ -6,7 +6,7 @@ A model that wrote none of the new code read it and tried to break it. No person
 And no result may depend on shuffles or lanes, or a liar could abort a step and get a second verdict.
 
 **What was read.** All of `crates/graph/src`; the changes to `crates/circuit` and `crates/kernels` since f74d5809, with `Machine`, `Opener`, `SecretState`, `Int` and `Bits` whole;
-the stages of `crates/clearing`; the solver but for `bound` and `exact`; and the arguments in [forest.md](../docs/forest.md) and [graph.md](../docs/graph.md). The backend's shuffles and its verification were taken as given.
+the stages of `crates/clearing`; the solver but for `bound` and `exact`; and the arguments in [forest.md](../docs/forest.md) and [graph.md](../docs/graph.md). The trusted core was read again at f56e5d0c, and had gained only the mend below. The backend's shuffles and its verification were taken as given.
 
 ## One hole: the solver could write the run's own secrets
 

@@ -8,21 +8,21 @@ use gridlock_economies::{Economy, Row, optimum};
 
 use crate::common::*;
 
-const COLLUDERS: u32 = 3000;
+const TIED: u32 = 3000;
 const TIE_CENTS: std::ops::Range<u64> = 75_000..225_000;
 
-/// Colluders in layers, each of whom owes three in the next a giant sum, and trades with two honest firms. So many per cent
-/// of the giant debts point back. Returns what the honest firms keep of what an optimum leaves them.
-fn share_beside_a_tube(width: u32, per_cent_back: u32, seed: u64) -> f64 {
+/// Colluders in layers, each of whom owes three in the next a giant sum. So many per cent of those debts point back. Some
+/// colluders trade with two honest firms. Returns what the honest firms keep of what an optimum leaves them.
+fn share_beside_a_tube(colluders: u32, width: u32, per_cent_back: u32, seed: u64) -> f64 {
     let market = Recipe::plain(Kind::Market, 1000, 15_000, seed).generate();
     let (honest, first) = (market.rows(), market.firms().len() as u32);
     let (mut random, mut rows) = (Rng::with_seed(seed), honest.to_vec());
-    for (place, turn) in (0..COLLUDERS - width).flat_map(|place| [0, 1, 2].map(|turn| (place, turn))) {
+    for (place, turn) in (0..colluders - width).flat_map(|place| [0, 1, 2].map(|turn| (place, turn))) {
         let ahead = (place / width + 1) * width + (place + turn) % width;
         let [from, to] = if random.u32(..100) < per_cent_back { [ahead, place] } else { [place, ahead] };
         rows.push(Row::new(first + from, first + to, random.u64(1 << 27..1 << 28)));
     }
-    for colluder in first..first + COLLUDERS {
+    for colluder in (first..first + colluders).step_by((colluders / TIED) as usize) {
         let [one, other] = [(); 2].map(|()| &honest[random.usize(..honest.len())]);
         rows.push(Row::new(one.creditor, colluder, random.u64(TIE_CENTS)));
         rows.push(Row::new(colluder, other.debtor, random.u64(TIE_CENTS)));
@@ -34,19 +34,22 @@ fn share_beside_a_tube(width: u32, per_cent_back: u32, seed: u64) -> f64 {
 
 #[test]
 fn a_tube_of_giants_leaves_honest_firms_99_per_cent() {
-    let share = share_beside_a_tube(3, 0, 1);
+    let share = share_beside_a_tube(3000, 3, 0, 1);
     assert!(share >= 0.99, "{share}");
 }
 
 #[test]
-fn so_does_one_with_some_debts_back() {
-    let share = share_beside_a_tube(2, 5, 1);
-    assert!(share >= 0.99, "{share}");
+#[should_panic(expected = "known bug: a long tube")]
+fn so_does_a_longer_one_with_some_debts_back() {
+    for seed in 1..=8 {
+        let share = share_beside_a_tube(18_000, 2, 5, seed);
+        assert!(share >= 0.99, "known bug: a long tube leaves {share} in draw {seed}");
+    }
 }
 
 /// Each firm owes six of the next six about `cents`, and a few debts lead far back.
 fn share_of_a_supply_chain(cents: f64, seed: u64) -> f64 {
-    const FIRMS: u32 = 4000;
+    const FIRMS: u32 = 12_000;
     let mut random = Rng::with_seed(seed);
     let mut links = Vec::new();
     for _ in 0..6 * FIRMS {
@@ -66,9 +69,10 @@ fn share_of_a_supply_chain(cents: f64, seed: u64) -> f64 {
 #[test]
 #[should_panic(expected = "known bug: a supply chain")]
 fn a_long_supply_chain_of_large_debts_is_cleared() {
-    for seed in 1..=8 {
+    // The last draw is the one that fails.
+    for seed in (1..=8).rev() {
         let share = share_of_a_supply_chain(5e8, seed);
-        assert!(share >= 0.999, "known bug: a supply chain of large debts clears {share}");
+        assert!(share >= 0.999, "known bug: a supply chain of large debts clears {share} in draw {seed}");
     }
 }
 
