@@ -10,7 +10,7 @@ There were about 400 runs, while the solver was being changed. So most attacks h
 |---|---|---|---|
 | `equal-giants`: 3,000 colluders without any tie owe each other equal giant sums | 19 to 20% in 4 of 4 | The solver lost 5e-9 of those, so the run took pair netting alone. | [Mended](the-floor.md): 100% |
 | `giant-tube`: 1,000 layers of 3, one way, each member with ordinary ties | 21 to 34% of a market of 300, in 4 of 4. f74d5809 left 98%. | The descent ended far from balance, and the sweeps failed. | 100% in 2 of 2, after a stronger descent |
-| `fed-tube`: the same with only 200 ties, at its two ends | 81% | Likewise | Not run again |
+| `fed-tube`: the same with only 200 ties, at its two ends | 81% | Likewise | 100% in one draw |
 | `wide-fed-tube`: 150 layers of 20 | 33% | Likewise | 100% |
 | `tube-with-debts-back`: 1,500 layers of 2, with 5% of the debts reversed | 12 to 22% in 3 of 4, even after that | Its large pairs may also have met the first mend of the floor. | 99.9% or more in 4 of 4 |
 | `long-tube`: the same with 5,000 layers | 91% in 1 of 2 | The sweeps failed. | **Open:** 95.2% in 1 of 4, with 32 steps of 11 iterations. With 9,000 layers, 79% in 1 of 2. |
