@@ -3,12 +3,25 @@
 use gridlock_book::Side;
 use gridlock_bookkeeping::Money;
 use gridlock_client::rules::{Reason, Rejection};
-use gridlock_client::{HeldBack, Refund};
+use gridlock_client::{HeldBack, Refund, Sent};
 use serde_json::{Value, json};
 
-pub const FRESH_START: &str = "Your last book was sent with an earlier key or could not be read, so only its \
+const FRESH_START: &str = "Your last book was sent with an earlier key or could not be read, so only its \
     restrictions were kept: an invoice with a pay day counts as withdrawn. Check your choices and your \
     padding, and repeat any withdrawal or pay day that a thief of the key may have removed.";
+
+pub const FROM_ELSEWHERE: &str = "Your last book was sent from another computer. If that was none of yours, \
+    somebody else has your key: ask the operators to replace it.";
+
+/// What there is to say of the book that a sending has replaced.
+pub fn describe_book_before(sent: &Sent) -> Option<String> {
+    let words = if sent.is_a_fresh_start {
+        Some(FRESH_START)
+    } else {
+        sent.was_from_elsewhere.then_some(FROM_ELSEWHERE)
+    };
+    words.map(str::to_owned)
+}
 
 /// As the command line says it.
 pub fn describe_held_back(held_back: &HeldBack) -> String {

@@ -6,6 +6,7 @@
 //! firm.key                   the key: the one file that cannot be fetched again
 //! firm.json                  the id, and the folder's version
 //! enrolled.json              there once servers have agreed on an account
+//! sealed.json                the ids of the last books that were made here
 //! coverage.json              up to which run no statement is missing
 //! unreadable.json            the books that cannot be opened, and their runs
 //! queue/<n>.<kind>           each change that is in no saved book yet

@@ -19,6 +19,8 @@ __all__ = ["Error", "Firm", "verify_notice"]
 _COLUMNS = ["side", "counterparty", "number", "amount", "name", "issued", "due"]
 _WARNINGS = {
     "refunds": "more was settled with some firms than was owed",
+    "is_from_elsewhere": "the newest book was sent from another computer, or by a thief of the key",
+    "was_from_elsewhere": "the book before was sent from another computer, or by a thief of the key",
     "is_a_fresh_start": "the last book was under an earlier key or unreadable, so only its restrictions were kept",
     "dropped_unsaved_changes": "changes that were not saved were dropped, and must be repeated",
     "unreadable_runs": "a thief's book has made some statements unreadable",

@@ -161,6 +161,10 @@ pub async fn status(session: &Session, out: &Output) -> Result<()> {
         }
         (None, _) => "The servers hold no book of yours.\n",
     };
+    let is_from_elsewhere = session.firm.is_from_elsewhere()?;
+    if is_from_elsewhere {
+        writeln!(text, "{}", report::FROM_ELSEWHERE)?;
+    }
     let outlook = session.firm.saved_book()?.map(|book| Outlook::of(&session.firm, book)).transpose()?;
     outlook.iter().flat_map(|it| it.sentences()).try_for_each(|sentence| writeln!(text, "{sentence}"))?;
     standing.sentences().iter().try_for_each(|(_, sentence)| writeln!(text, "{sentence}"))?;
@@ -176,7 +180,7 @@ pub async fn status(session: &Session, out: &Output) -> Result<()> {
         format!("Runs with a statement: {}.", runs.join(", "))
     };
     out.print(
-        json!({"cooperative": cooperative, "modes": modes, "has_book": account.book.is_some(), "unreadable_runs": session.firm.unreadable_runs()?, "has_newer_book": false, "refunds": report::refunds(&refunds, session.currency()), "has_unsaved_changes": has_unsaved_changes, "is_suspended": account.is_suspended, "standing": standing, "outlook": outlook, "statements": statements}),
+        json!({"cooperative": cooperative, "modes": modes, "has_book": account.book.is_some(), "unreadable_runs": session.firm.unreadable_runs()?, "has_newer_book": false, "is_from_elsewhere": is_from_elsewhere, "refunds": report::refunds(&refunds, session.currency()), "has_unsaved_changes": has_unsaved_changes, "is_suspended": account.is_suspended, "standing": standing, "outlook": outlook, "statements": statements}),
         text,
     )
 }

@@ -226,7 +226,7 @@ pub fn tell(
     let mut warnings =
         Vec::from_iter(held_back.iter().map(|it| format!("Held back: {}.", report::describe_held_back(it))));
     warnings.extend(dropped.iter().map(report::describe_dropped));
-    warnings.extend(is_a_fresh_start.then(|| report::FRESH_START.to_owned()));
+    warnings.extend(report::describe_book_before(sent));
     warnings.iter().for_each(|warning| out.warn(warning));
     refunds.iter().for_each(|refund| out.warn(report::describe_refund(refund, session.currency())));
     if *is_suspended {
@@ -243,6 +243,9 @@ pub fn tell(
     if !dropped.is_empty() {
         report["dropped"] = report::dropped(dropped);
         report["dropped_unsaved_changes"] = json!(true);
+    }
+    if sent.was_from_elsewhere {
+        report["was_from_elsewhere"] = json!(true);
     }
     if *is_a_fresh_start {
         report["is_a_fresh_start"] = json!(true);

@@ -149,7 +149,7 @@ impl App {
         held_back.retain(|it| has_files || !it.reason.is_final());
         let mut warnings = Vec::from_iter(sent.dropped.iter().map(report::describe_dropped));
         warnings.extend(sent.refunds.iter().map(|it| report::describe_refund(it, self.session.currency())));
-        warnings.extend(sent.is_a_fresh_start.then(|| report::FRESH_START.to_owned()));
+        warnings.extend(report::describe_book_before(&sent));
         self.progress.send_modify(|progress| {
             progress.held_back = held_back.iter().map(ToString::to_string).collect();
             progress.warnings = warnings;

@@ -4,7 +4,7 @@ use gridlock_client::{Client, Draft, Owner, SealedBook};
 use serde_json::Value;
 
 use crate::{
-    desk::{Desk, short_memory},
+    desk::{Desk, Fate, short_memory},
     marks::heeds_its_pay_day,
 };
 
@@ -38,6 +38,23 @@ fn alter_the_backup(a: &Desk, alter: fn(&mut Vec<u8>)) {
     let client = Client::on(a.cooperative.host(), a.cooperative.charter().clone());
     let book = SealedBook::seal(client.charter(), &Owner { tag: header.firm, key: a.key() }, draft);
     tokio::runtime::Runtime::new().unwrap().block_on(client.save(&book)).unwrap();
+}
+
+#[test]
+fn a_firm_is_told_of_a_book_that_it_has_not_sent() {
+    const WORDS: &str = "somebody else has your key";
+    for command in ["send", "withdraw --counterparty B --number 2", "watch --once new.csv"] {
+        let a = Desk::new();
+        a.send("1=100 2=5");
+        a.killed("withdraw --counterparty B --number 1", Fate::Admitted);
+        assert!(!(a.text("status") + &a.text("send")).contains(WORDS), "that book is its own");
+
+        a.recovered("thief").send("2=5 666=900");
+        assert!(a.run("status")["is_from_elsewhere"] == true && a.text("status").contains(WORDS));
+        a.export("new.csv", "2=5");
+        assert!(a.text(command).contains(WORDS), "{command}");
+        assert!(!(a.text("status") + &a.text("send")).contains(WORDS), "it has been told");
+    }
 }
 
 #[test]

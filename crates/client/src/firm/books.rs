@@ -20,6 +20,9 @@ use crate::{Error, SealedBook};
 
 /// So many of the latest receipts are kept even if their books were in no run.
 const RECENT_RECEIPTS: usize = 20;
+/// The ids of the last books that were made here. One may be admitted although no receipts came.
+const SEALED: &str = "sealed.json";
+const RECENT_BOOKS: usize = 8;
 
 /// A book that five servers have named.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -59,6 +62,21 @@ impl Firm {
 
     pub(super) fn is_saved_from_here(&self, sequence: u64) -> Result<bool, Error> {
         Ok(self.admitted(sequence)?.is_some_and(|book| book.run.is_some()))
+    }
+
+    /// Whether the newest book, as of the last fetch, was made in another directory. If none of the firm's own computers
+    /// has sent it, somebody else has its key.
+    pub fn is_from_elsewhere(&self) -> Result<bool, Error> {
+        let Some(Admitted { id, run: None, .. }) = self.newest()? else { return Ok(false) };
+        let sealed: Vec<BookId> = self.directory.read_or_default(SEALED)?;
+        Ok(id.is_none_or(|id| !sealed.contains(&id)))
+    }
+
+    pub(super) fn note_sealed(&self, id: BookId) -> Result<(), Error> {
+        let mut sealed: Vec<BookId> = self.directory.read_or_default(SEALED)?;
+        sealed.insert(0, id);
+        sealed.truncate(RECENT_BOOKS);
+        self.directory.write_json(SEALED, &sealed)
     }
 
     /// Call it once the account's book has been fetched.

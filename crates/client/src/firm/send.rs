@@ -35,6 +35,8 @@ pub struct Sent {
     pub refunds: Vec<Refund>,
     /// The book before could not be read or may be a thief's, so only restrictions were taken over.
     pub is_a_fresh_start: bool,
+    /// See [`Firm::is_from_elsewhere`], of the book before.
+    pub was_from_elsewhere: bool,
     /// Whether the operators had suspended the firm just before.
     pub is_suspended: bool,
 }
@@ -126,6 +128,8 @@ impl Firm {
         let (sequence, accounts_for) = (account.sequence + 1, account.published);
         let draft = Draft { sequence, accounts_for, shape: book.shape, slots: book.bytes.clone(), backup };
         let sealed = SealedBook::seal_for(self.charter(), &self.owner, draft, Some(account.open_run));
+        let was_from_elsewhere = self.is_from_elsewhere()?;
+        self.note_sealed(sealed.id())?;
         self.directory.write_book(&sealed)?;
         crate::files::kept().await;
         let saved = self.client.save_watching(&sealed, watch).await?;
@@ -143,7 +147,15 @@ impl Firm {
             return Err(rejection.into());
         }
         let dropped = outcomes.into_iter().filter_map(|(_, outcome)| outcome.err()).collect();
-        Ok(Sent { saved, count, dropped, refunds, is_a_fresh_start, is_suspended: account.is_suspended })
+        Ok(Sent {
+            saved,
+            count,
+            dropped,
+            refunds,
+            is_a_fresh_start,
+            was_from_elsewhere,
+            is_suspended: account.is_suspended,
+        })
     }
 
     /// With an account it is what a book must be made from, and without one what this directory last heard.
