@@ -32,6 +32,9 @@ It found six faults in the first version of the rules, and the ported scenes fou
 - An e-invoice was offered beside a ledger that an erased statement may have overdrawn.
 - An e-invoice whose old statement was erased hid later setoffs on its number.
 
+One fault is open, and takes about 40,000 histories to find. Release f74d5809 dated a list only by its day. So after the upgrade a person can send an export that is older than the last one, if it is of the same day or the evening before, as that release let them at any time.
+`an_earlier_export_of_the_same_day_is_refused_after_an_upgrade` is expected to fail. `watch` refuses such a file.
+
 ## The scenes
 
 About 110 scenes each started seven servers. They test the firm's decisions, which do not depend on sockets or on the circuit. `testing/in-process` gives the client a `Host` with the real `gridlock-rules`, a clock that the test moves, and hooks that hold up or lose a request. It clears in the clear.

@@ -160,3 +160,18 @@ fn a_fault_is_found_if_the_rules_are_kept_from_any_one_fact() {
         assert!((0..100_000).any(|seed| play(scene, seed).is_err()), "{blind:?}");
     }
 }
+
+/// That release dated a list only by its day. A longer search of `ledger_of_the_first_release` finds this too.
+#[test]
+#[should_panic(expected = "known bug: an upgrade forgets the time of the last export")]
+fn an_earlier_export_of_the_same_day_is_refused_after_an_upgrade() {
+    use self::{accounts::Entry, steps::Command::*};
+
+    let mut world = World::new(Scene { upgrade: true, ..CAREFUL });
+    let (send, credit) = (Step::Do(0, SendFresh), Step::Happen(Entry::Credit(0, 1)));
+    for step in [send, credit, send, Step::Upgrade, Step::Do(0, SendOld(1))] {
+        world.take(step).unwrap();
+    }
+    let night = Step::Night(world.matched());
+    assert_eq!(world.take(night), Ok(()), "known bug: an upgrade forgets the time of the last export");
+}

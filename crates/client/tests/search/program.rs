@@ -231,11 +231,12 @@ impl World {
             return files;
         }
 
-        let export = |snapshot: &Snapshot, part: u64, invoices| {
+        let export = |snapshot: &Snapshot, part: u64, invoices: Vec<Invoice>| {
             let written = moment(snapshot.day, snapshot.tick);
             Export {
                 name: String::new(),
-                id: 3 * snapshot.tick + part,
+                // A real one is a hash of the contents too, so a file that lacks a row is another file.
+                id: 3 * snapshot.tick + part + ((invoices.len() as u64) << 32),
                 written,
                 invoices,
                 credits: Vec::new(),
