@@ -1,0 +1,239 @@
+//! Makes a valid flow of one that nearly balances. `docs/balancing.md` has the method and its limits.
+//!
+//! 1. *Settling* has each link of the spanning tree carry its subtree's imbalance, as far as it can. That leaves
+//!    imbalance only in neighbouring pairs, however far it had to go.
+//! 2. Each *sweep* finds short, wide paths from the firms with one kind of imbalance to those with the other, by a
+//!    [`flood`], and then moves the imbalance along all of them at once, by a [`push`]. What a few sweeps leave lies
+//!    far apart again. So the tree is then mended by the room that the accounts have, and a new *cycle* begins at 1.
+//! 3. [`splitting`] keeps only the circles of the flow. Its result counts only if the sweeps have failed.
+//!
+//! Amounts have all their bits throughout, so nothing is rounded.
+
+mod flood;
+mod flows;
+mod lengths;
+mod push;
+mod schedule;
+mod splitting;
+mod stage;
+#[cfg(test)]
+mod tests;
+
+use gridlock_book::Side::Payable;
+use gridlock_circuit::{Abort, Bits, Coins, Int, Key, Scalar, SecretState, Span};
+use gridlock_graph::{Forest, Graph, Oblivious};
+
+use self::flood::{Codes, Flood};
+use self::flows::Flows;
+use self::lengths::{Lengths, mean_bits};
+pub use self::schedule::{BalanceSchedule, Sweep};
+pub use self::splitting::SplitStage;
+use self::splitting::Splitting;
+pub use self::stage::BalanceStage;
+use crate::labels::Direction;
+use crate::tree::{MEND_WEIGHTS, Mend, MendStage, Tree, WEIGHT_BITS};
+
+/// Mends draw their coins by number, and the descent has those below this.
+const FIRST_MEND: usize = 1 << 16;
+
+/// Whether the sweeps have failed. It is there once the splitting has begun.
+const IS_UNBALANCED: Key<Scalar> = Key::new("balancing: failed");
+
+/// What a step of the balancing works with.
+pub struct Balancing<'s, 'a, 'b> {
+    /// Runs the gates.
+    pub machine: &'s mut Oblivious<'a, 'b>,
+    /// Holds what one step leaves for the next.
+    pub state: &'s mut SecretState,
+    /// The run's graph.
+    pub graph: &'a Graph,
+    /// Between two sweeps it may be replaced by one with more.
+    pub schedule: &'s BalanceSchedule,
+    /// They break ties.
+    pub coins: Coins,
+}
+
+/// What the balancing leaves.
+pub struct Balanced {
+    /// A valid flow on the payables.
+    pub flow: Int,
+    /// A scalar: whether the sweeps failed, so that the splitting gave up a part of the flow.
+    pub was_split: Bits,
+}
+
+impl<'a, 'b> Balancing<'_, 'a, 'b> {
+    /// Takes the payables' `flow`, which keeps to the capacities, and the descent's prices. The descent's [`Tree`] must
+    /// be in the state, and is removed from it later.
+    pub fn begin(
+        machine: &mut Oblivious,
+        state: &mut SecretState,
+        flow: &Int,
+        price: &Int,
+    ) -> Result<BalanceStage, Abort> {
+        let graph = machine.graph();
+        let flows = Flows::begin(machine, state, graph, graph.capacity(Payable), flow)?;
+        flows.schedule_early(machine);
+        Lengths::prepare(machine, state, &flows, price)?;
+        flows.store(machine, state)?;
+        Ok(BalanceStage::Settle { sweep: 0 })
+    }
+
+    /// Does one stage and returns the next. After the last comes [`Balancing::take`].
+    pub fn step(&mut self, stage: BalanceStage) -> Result<Option<BalanceStage>, Abort> {
+        Ok(Some(match stage {
+            BalanceStage::Between { sweep } if sweep >= self.schedule.sweeps => self.begin_splitting()?,
+            BalanceStage::Between { sweep } if self.schedule.sweep(sweep).mends => self.begin_mend(sweep)?,
+            BalanceStage::Between { sweep } => self.flood(sweep, 0)?,
+            BalanceStage::Mend { sweep, stage } => self.mend(sweep, stage)?,
+            BalanceStage::Settle { sweep } => self.settle(sweep)?,
+            BalanceStage::Flood { sweep, pass } => self.flood(sweep, pass)?,
+            BalanceStage::Push { sweep } => self.push(sweep)?,
+            BalanceStage::Split(stage) => return self.split(stage),
+        }))
+    }
+
+    /// The payables' flow, [between two sweeps](BalanceStage::sweeps_done).
+    pub fn flow(&mut self) -> Int {
+        Flows::load(self.state, self.graph).flow[Payable].clone()
+    }
+
+    /// Goes on with the flow and the capacities that lie beyond a `valid` flow, which the caller adds back at the end.
+    /// Only once, and only before a cycle that mends the tree.
+    pub fn set_aside(&mut self, valid: &Int) -> Result<(), Abort> {
+        let capacity = self.graph.capacity(Payable);
+        let capacity = (capacity - valid).assume_range(capacity.range());
+        let flow = (self.flow() - valid).positive_part();
+        Flows::begin(self.machine, self.state, self.graph, &capacity, &flow)?.store(self.machine, self.state)
+    }
+
+    /// A scalar: whether every firm balances under [`Balancing::flow`].
+    pub fn is_balanced(&mut self) -> Result<Bits, Abort> {
+        let surplus = Flows::load(self.state, self.graph).surplus;
+        Ok(!self.machine.any(&surplus.is_nonzero())?)
+    }
+
+    /// Takes all of the balancing out of the state: after the last stage, or between two sweeps if every firm balances.
+    pub fn take(&mut self) -> Balanced {
+        let lanes = self.machine.lanes();
+        let mut balanced =
+            Balanced { flow: self.flow(), was_split: Bits::constant(&Span::scalar(lanes), false) };
+        if self.state.has(IS_UNBALANCED) {
+            let was_split = self.state.get_scalar(IS_UNBALANCED, lanes).bit(0);
+            let dropped = self.splitting().take_dropped().when(&was_split.fill(balanced.flow.span()));
+            let flow = (&balanced.flow - dropped).assume_range(balanced.flow.range());
+            balanced = Balanced { flow, was_split };
+        }
+        self.state.remove(IS_UNBALANCED);
+        Flows::remove(self.state);
+        self.remove_sweeps();
+        balanced
+    }
+
+    /// An account weighs by the less of its residual capacities in the two directions.
+    fn begin_mend(&mut self, sweep: usize) -> Result<BalanceStage, Abort> {
+        let flows = Flows::load(self.state, self.graph);
+        let [lowering, raising] = [Direction::Surplus, Direction::Shortfall]
+            .map(|direction| flows.residual(Payable, direction).prompt_bit_length());
+        let is_real = Int::from(&(lowering.is_nonzero() | raising.is_nonzero()));
+        let weights = (lowering.min(&raising) + is_real).saturate(WEIGHT_BITS);
+        self.state.put(self.machine, &[MEND_WEIGHTS.with(&weights)])?;
+        Ok(BalanceStage::Mend { sweep, stage: mend_before(sweep).first_stage() })
+    }
+
+    fn mend(&mut self, sweep: usize, stage: MendStage) -> Result<BalanceStage, Abort> {
+        let mending = mend_before(sweep).record(self.machine, self.state, self.coins, stage)?;
+        Ok(match mending.finish(self.machine, self.state)? {
+            Some(stage) => BalanceStage::Mend { sweep, stage },
+            None => Tree::adopt_mended(self.machine, self.state).map(|()| BalanceStage::Settle { sweep })?,
+        })
+    }
+
+    fn settle(&mut self, sweep: usize) -> Result<BalanceStage, Abort> {
+        let tree = Tree::load(self.machine, self.state)?;
+        let before = Flows::load(self.state, self.graph);
+        let sent = push::subtree_surpluses(self.machine, &tree, &before)?;
+        let after = before.after_sending(self.machine, &tree, &sent, Direction::Surplus)?;
+        let mean_bits = self.machine.defer(|machine| mean_bits(machine, &after.surplus))?;
+        self.prepare_sweep(sweep, &after, &mean_bits)?;
+        Ok(if sweep == 0 { BalanceStage::Between { sweep } } else { BalanceStage::Flood { sweep, pass: 0 } })
+    }
+
+    /// Runs a step's worth of a sweep's flood, from pass `first` on.
+    fn flood(&mut self, number: usize, first: usize) -> Result<BalanceStage, Abort> {
+        let (sweep, direction) = (self.schedule.sweep(number), Direction::of_phase(number));
+        let lengths = Lengths::load(self.state, self.graph, self.machine.lanes());
+        let classes = lengths.classes(&sweep, direction);
+        let sinks = lengths.sinks(&Flows::load(self.state, self.graph), direction);
+        let mut flood = match first {
+            0 => Flood::new(self.graph, &sweep),
+            _ => Flood::take(self.state, self.graph, &sweep),
+        };
+        let steps = sweep.passes.div_ceil(self.schedule.passes_a_step);
+        let end = sweep.passes.min(first + sweep.passes.div_ceil(steps));
+        flood.advance(
+            self.machine,
+            &classes,
+            &sinks,
+            &Codes::draw(self.coins, self.graph, number),
+            first..end,
+        )?;
+        flood.store(self.machine, self.state, end)?;
+        Ok(match end < sweep.passes {
+            true => BalanceStage::Flood { sweep: number, pass: end },
+            false => BalanceStage::Push { sweep: number },
+        })
+    }
+
+    fn push(&mut self, number: usize) -> Result<BalanceStage, Abort> {
+        let (looks, direction) = (self.schedule.sweep(number).looks, Direction::of_phase(number));
+        let before = Flows::load(self.state, self.graph);
+        // The next sweep goes by the imbalance before this one, which can be measured in layers that are there anyway.
+        let mean_bits = self.machine.defer(|machine| mean_bits(machine, &before.surplus))?;
+        let excess = before.excess(direction);
+        self.machine.defer(|machine| machine.schedule_early(excess.bits()));
+        let (candidates, height) = Flood::take_paths(self.state, self.graph);
+        let forest = Forest::new(self.machine, &candidates, &height)?;
+        let [most, _] = before.bounds(&forest, direction);
+        let sent = push::amounts(self.machine, &forest, &excess, &most, looks)?;
+        let after = before.after_sending(self.machine, &forest, &sent, direction)?;
+        self.prepare_sweep(number + 1, &after, &mean_bits)?;
+        Ok(BalanceStage::Between { sweep: number + 1 })
+    }
+
+    fn prepare_sweep(&mut self, sweep: usize, flows: &Flows, mean_bits: &Int) -> Result<(), Abort> {
+        flows.schedule_early(self.machine);
+        Lengths::measure(self.machine, self.state, flows, Direction::of_phase(sweep), mean_bits)?;
+        flows.store(self.machine, self.state)
+    }
+
+    fn remove_sweeps(&mut self) {
+        Lengths::remove(self.state);
+        Tree::remove(self.machine, self.state);
+    }
+
+    fn begin_splitting(&mut self) -> Result<BalanceStage, Abort> {
+        let place = Tree::load(self.machine, self.state)?.seniority(self.machine)?;
+        let is_unbalanced = Int::from(&!self.is_balanced()?);
+        self.state.put(self.machine, &[IS_UNBALANCED.with(&is_unbalanced)])?;
+        self.remove_sweeps();
+        let (flows, coins) = (Flows::load(self.state, self.graph), self.coins);
+        self.splitting().begin(&flows.flow, &place, coins).map(BalanceStage::Split)
+    }
+
+    fn split(&mut self, stage: SplitStage) -> Result<Option<BalanceStage>, Abort> {
+        Ok(self.splitting().step(stage)?.map(BalanceStage::Split))
+    }
+
+    fn splitting(&mut self) -> Splitting<'_, 'a, 'b> {
+        Splitting {
+            machine: self.machine,
+            state: self.state,
+            graph: self.graph,
+            rows: &self.schedule.split_rows,
+        }
+    }
+}
+
+fn mend_before(sweep: usize) -> Mend {
+    Mend { rounds: 2, weak: 2, is_first: false, number: FIRST_MEND + sweep }
+}
