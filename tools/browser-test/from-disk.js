@@ -180,7 +180,7 @@ try {
     await first.see("You owe EUR 0.00");
     await first.press("Keep these choices");
     await first.see("Kept.");
-    await first.see("Left out of your book2");
+    await first.see("Held back2");
     await first.close();
   });
 
@@ -188,6 +188,7 @@ try {
     const fifth = Number(fs.readFileSync(`${dir}/coop/server-5/pid`));
     await page.choose("#picker", book("open.csv", `payable,${MILL},,5,8.00`));
     await page.see("Send 1 invoice");
+    await page.select("#booked", "1");
     process.kill(fifth, "SIGSTOP");
     try {
       await page.press("Send 1 invoice");
@@ -219,7 +220,12 @@ try {
   await step("after a year away it needs a fresh charter, and takes no older one", async () => {
     await page.evaluateOnNewDocument(() => {
       const { now } = Date;
-      Date.now = () => now() + 365 * 86_400_000;
+      window.Date = class extends Date {
+        static now = () => now() + 365 * 86_400_000;
+        constructor(...given) {
+          super(...(given.length > 0 ? given : [Date.now()]));
+        }
+      };
     });
     await page.reload();
     await page.unlock();

@@ -234,6 +234,7 @@ impl World {
         let export = |snapshot: &Snapshot, part: u64, invoices: Vec<Invoice>| {
             let written = moment(snapshot.day, snapshot.tick);
             Export {
+                repeated: None,
                 name: String::new(),
                 // A real one is a hash of the contents too, so a file that lacks a row is another file.
                 id: 3 * snapshot.tick + part + ((invoices.len() as u64) << 32),
