@@ -34,6 +34,9 @@ It is good for distance, and floods are good for width. With `cheaper`, all 16 d
 
 On 362 small flows, half from each descent, the cycles balanced all but 8 within the schedule, and long floods all but 9. One of each was from `cheaper`: a ladder 2,000 firms long, with 43 cents left.
 
+**The circuit had less margin than the model.** Its descent, retuned meanwhile, leaves planes nearly as unbalanced as `standard` does. Four full-size rehearsals needed 3, 10, 12 and all 16 sweeps.
+In the worst, the first two cycles left 5e5 and 3e5 cents. So nights of over 65,536 firms got a fourth cycle, for a calculated 0.07e12 gates and 5,800 layers.
+
 ## What each part of a sweep gains
 
 | Without | Effect |
