@@ -87,3 +87,19 @@ fn of_a_folder_with_an_export_for_each_day_only_the_last_counts() {
     assert!(a.text("send inbox").contains("monday.csv, since a newer export"));
     assert_eq!(a.offer(), "2=2 3=3");
 }
+
+#[test]
+#[should_panic(expected = "known bug: an old export that shares no invoice with a newer one still counts")]
+fn an_export_does_not_count_beside_the_next_days() {
+    let a = Desk::new();
+    a.export("inbox/monday.csv", "1=1");
+    a.watch("inbox");
+    a.cooperative.pass(SignedDuration::from_hours(24));
+    a.export("inbox/tuesday.csv", "3=3");
+    a.watch("inbox");
+    assert_eq!(
+        a.offer(),
+        "3=3",
+        "known bug: an old export that shares no invoice with a newer one still counts"
+    );
+}
