@@ -52,7 +52,7 @@ The first six seeds of `nights` took 12 to 15 CPU-seconds before and 15 to 17 af
 **The simulator lost one ability.** The shim turned any pool into fibers, so it could have run a committee with several lanes, though no scenario did. That would now need the lanes on the platform's threads.
 
 **A seed means another schedule.** A woken thread used to run at once, to hide a choice that `parking_lot` makes by a lock's address. Now the waker goes on, and the seed orders the threads that are ready.
-So the test that pins seed 4378 of `nights`, one in 34,000, is only one more seed, as it is after any change of the draws.
+So the test that pins seed 4378 of `nights`, one in 34,000, is only one more seed, as it is after any change of the draws. [A script has since taken its place](review-of-the-safety-changes.md).
 
 ## Does it still see anything?
 

@@ -2,6 +2,7 @@
 //! committee. Every seed has an amendment, and in about half of them that replaces an operator.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use commonware_runtime::deterministic::Config;
 use futures::future::{join, join_all};
@@ -140,10 +141,20 @@ fn a_few_nights() {
     play(trial, 0..4);
 }
 
-/// In this seed a member stalls just before it votes, and meanwhile the run ends.
+/// A member stalls just before it votes, and meanwhile the run ends.
 #[test]
 fn a_member_holds_the_older_parts_of_a_checkpoint_when_it_votes() {
-    play(trial, 4378..4379);
+    simulate(1, 0, async |world| {
+        assert!(world.interval.is_some(), "the seed must give a checkpoint after each step");
+        world.holds_a_vote_back.store(true, Ordering::Relaxed);
+        start_with_books(world).await;
+        tokio::select! {
+            biased;
+            () = until(world, "the late vote", || world.has_cast_a_late_vote.load(Ordering::Relaxed)) => {}
+            _ = join(clients::be_a_firm(world.clone(), 1), close_run_after_run(world)) => unreachable!(),
+        }
+        settle(world).await;
+    });
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Seven servers, their disks and the network between them.
 
 use std::collections::BTreeSet;
-use std::sync::atomic::{AtomicI64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
@@ -39,6 +39,10 @@ pub struct World {
     pub liars: Vec<ServerId>,
     /// What they do in every attempt. Unless it is set, that is drawn for each.
     pub only_lie: OnceLock<Lie>,
+    /// While it is set, the next honest vote for a run's second checkpoint waits until the next run is over.
+    pub holds_a_vote_back: AtomicBool,
+    /// Whether that vote has been cast.
+    pub has_cast_a_late_vote: AtomicBool,
     /// A server whose state the test has altered, and which may therefore stop.
     pub altered: OnceLock<ServerId>,
     pub checker: Checker,
@@ -165,6 +169,8 @@ impl World {
             charter,
             liars,
             only_lie: OnceLock::new(),
+            holds_a_vote_back: AtomicBool::new(false),
+            has_cast_a_late_vote: AtomicBool::new(false),
             altered: OnceLock::new(),
             checker,
             network_faults,

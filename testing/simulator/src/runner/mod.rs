@@ -20,7 +20,7 @@ use gridlock_platform::{clock, thread};
 use gridlock_protocol::{
     AuditShare, BookId, Charter, Digest, Escrow, Refusal, RunId, RunStatus, ServerId, StatementBundle,
 };
-use gridlock_rules::run::{Roster, RunEntry, RunState};
+use gridlock_rules::run::{Roster, RunEntry, RunState, Vote};
 use gridlock_runner::{Circuit, Config, HeldBook, Host, Middleware, Runner, Start};
 use gridlock_server::api::Runs;
 use gridlock_server::node::Node;
@@ -117,6 +117,25 @@ impl Process {
         self.world.liars.contains(&self.me)
     }
 
+    /// Says whether it has. See [`World::holds_a_vote_back`].
+    fn hold_back(&self, entry: &RunEntry) -> bool {
+        let is_second = matches!(&entry.vote, Vote::Checkpoint { checkpoint, .. } if checkpoint.number == 2);
+        if !is_second || self.is_a_liar() || !self.world.holds_a_vote_back.load(Ordering::Relaxed) {
+            return false;
+        }
+        // Without books all parts are empty, and so are one file.
+        if !self.node.roster(entry.run).is_ok_and(|roster| !roster.job.firms.is_empty()) {
+            return false;
+        }
+        self.world.holds_a_vote_back.store(false, Ordering::Relaxed);
+        // Fetching a later result syncs the folder, and with it the erasure of this run's files.
+        let holds_through = || self.runner().and_then(|runner| runner.holds_results_through());
+        while self.is_alive() && holds_through() <= Some(entry.run) {
+            thread::sleep(Duration::from_millis(100));
+        }
+        true
+    }
+
     fn ask<T: Send + 'static>(
         &self,
         question: impl FnOnce(&Runner) -> Result<T, Refusal>,
@@ -159,6 +178,7 @@ impl Host for Log {
 
     fn submit(&self, entry: RunEntry) {
         os::maybe_stall();
+        let is_late = self.0.hold_back(&entry);
         match &self.0 {
             process if !process.is_alive() => {}
             process if process.is_a_liar() => liar::submit(process, entry),
@@ -166,6 +186,7 @@ impl Host for Log {
                 process.check_vote(&entry.vote);
                 process.check_signature(&entry);
                 process.node.submit(entry);
+                process.world.has_cast_a_late_vote.fetch_or(is_late, Ordering::Relaxed);
             }
         }
     }
