@@ -36,14 +36,22 @@ fn from_hex<T: serde::de::DeserializeOwned>(text: &str) -> Result<T, CharterErro
     hex::decode(text).ok().and_then(|bytes| decode(&bytes).ok()).ok_or(CharterError::History)
 }
 
-fn note<'a>(text: &'a str, start: &str) -> Option<&'a str> {
-    text.lines().find_map(|line| line.trim_start_matches('\u{feff}').strip_prefix(start)).map(str::trim)
+/// Only the comments above the terms count, since a name can have lines that look like one.
+fn date_note(text: &str) -> Option<&str> {
+    let lines = text.trim_start_matches('\u{feff}').lines().map(str::trim);
+    let mut comments = lines.take_while(|line| line.is_empty() || line.starts_with('#'));
+    comments.find_map(|line| line.strip_prefix(DATE_NOTE))
+}
+
+/// The last one counts, which comes after all names.
+fn address_note(text: &str) -> Option<&str> {
+    text.lines().rev().find_map(|line| line.strip_prefix(ADDRESS_NOTE)).map(str::trim)
 }
 
 /// The terms of an unamended copy, without the corrections that were made in it.
 fn as_founded(terms: &Terms, text: &str) -> Terms {
     let mut founded = terms.clone();
-    if let Some(Ok((operators, urls))) = note(text, ADDRESS_NOTE).map(from_hex::<(Vec<Operator>, _)>) {
+    if let Some(Ok((operators, urls))) = address_note(text).map(from_hex::<(Vec<Operator>, _)>) {
         let seats = founded.operators.iter_mut().zip(operators);
         seats.filter(|(ours, noted)| ours.key == noted.key).for_each(|(ours, noted)| *ours = noted);
         founded.web.urls = urls;
@@ -79,7 +87,7 @@ impl Charter {
             later.map_or(error, CharterError::Version)
         })?;
         let in_force_on =
-            note(text, DATE_NOTE).map(str::parse).transpose().map_err(|_| CharterError::Date)?;
+            date_note(text).map(|date| date.trim().parse()).transpose().map_err(|_| CharterError::Date)?;
         Ok(Self { in_force_on, ..charter })
     }
 
@@ -141,7 +149,7 @@ impl Charter {
     /// Does that to a copy's `text`, and leaves the rest as it was written. Gives nothing if it has no date or has that.
     pub fn redate(text: &str, now: Timestamp) -> Option<String> {
         let [old, new] =
-            [note(text, DATE_NOTE)?, &utc_date(now).to_string()].map(|date| DATE_NOTE.to_owned() + date);
+            [date_note(text)?, &utc_date(now).to_string()].map(|date| DATE_NOTE.to_owned() + date);
         (old != new).then(|| text.replacen(&old, &new, 1))
     }
 

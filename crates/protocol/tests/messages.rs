@@ -492,6 +492,23 @@ fn a_copy_expires_by_the_date_inside_it() {
 }
 
 #[test]
+fn an_operators_name_is_not_taken_for_a_note() {
+    let mut terms = charter().terms().clone();
+    let forged = {
+        let mut elsewhere = terms.clone();
+        elsewhere.operators[1].address = "elsewhere.example:1".into();
+        Charter::new(elsewhere).unwrap().to_toml().lines().last().unwrap().to_owned()
+    };
+    for line in
+        ["# Last known to be in force on no day", "# Last known to be in force on 2001-01-01", &forged]
+    {
+        terms.operators[0].name = format!("One\n{line}\n");
+        let charter = Charter::new(terms.clone()).unwrap();
+        assert_eq!(Charter::from_toml(&charter.to_toml()).unwrap(), charter, "{line}");
+    }
+}
+
+#[test]
 fn a_browser_needs_a_charter_that_names_its_page_but_for_a_trial() {
     assert!(matches!(charter().check_page(), Err(CharterError::NoPage)));
     let mut terms = charter().terms().clone();
