@@ -13,7 +13,11 @@ use gridlock_rules::run::{Published, RunState};
 use rayon::prelude::*;
 
 use crate::{
-    context::Context, input::add_statement, refresh::KeptBooks, results::OpenResult, root_store::Row,
+    context::Context,
+    input::add_statement,
+    refresh::KeptBooks,
+    results::OpenResult,
+    root_store::{RootStore, Row},
     shares::cut,
 };
 
@@ -43,7 +47,7 @@ pub(crate) fn run(cx: &Context) {
 pub(crate) fn root(cx: &Context, run: RunId, firm: FirmTag) -> Result<Digest, Refusal> {
     let state = cx.host.state().ok_or_else(|| Refusal::Unavailable("it is catching up".into()))?;
     let Some((_, published)) = under_held_seeds(&state).find(|&(other, _)| other == run) else {
-        return cx.store.roots.get(run, firm).ok().flatten().ok_or(Refusal::NotKept);
+        return stored_root(&cx.store.roots, run, firm);
     };
     let work_out =
         || roots(cx, &state, published, &OpenResult::open(&cx.store, &published.outcome)?, &[firm]);
@@ -52,6 +56,20 @@ pub(crate) fn root(cx: &Context, run: RunId, firm: FirmTag) -> Result<Digest, Re
         Refusal::Unavailable("it is still copying that result from its peers".into())
     })?;
     rows.first().map(|&(_, root)| root).ok_or(Refusal::NotInRun)
+}
+
+/// A firm never asks again for what is not kept, so a read that may yet succeed must not be called that.
+fn stored_root(roots: &RootStore, run: RunId, firm: FirmTag) -> Result<Digest, Refusal> {
+    match roots.get(run, firm) {
+        Ok(root) => root.ok_or(Refusal::NotKept),
+        Err(error) if matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof) => {
+            Err(Refusal::NotKept)
+        }
+        Err(error) => {
+            tracing::warn!(%run, %error, "cannot read the roots of a run");
+            Err(Refusal::Unavailable("it cannot read its roots of that run".into()))
+        }
+    }
 }
 
 /// Stores the roots of every run that lacks them and can still have them, oldest first. Says whether it did.
@@ -135,4 +153,19 @@ fn root_of(kept: &KeptBooks<'_>, published: &Published, slice: Slice, shape: Sha
     book.add_slots(cut(&mut planes, shape.book_bytes()))?;
     add_statement(&book, slice, shape, &publication.attempt, &published.release(), planes)?;
     Ok(ShareTree::new(publication, id, shape, &book.seeds, share.each_ref().map(Vec::as_slice)).root())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_root_that_cannot_be_read_just_now_is_not_called_gone() {
+        let dir = tempfile::tempdir().unwrap();
+        let roots = RootStore::open(dir.path()).unwrap();
+        let root = || stored_root(&roots, RunId(7), FirmTag(2));
+        assert_eq!(root(), Err(Refusal::NotKept));
+        std::fs::create_dir(dir.path().join("roots/7")).unwrap();
+        assert!(root().unwrap_err().is_temporary());
+    }
 }
