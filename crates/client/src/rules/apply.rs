@@ -6,8 +6,8 @@ use gridlock_book::{Day, Padding, Side};
 use gridlock_protocol::RunId;
 
 use super::{
-    Change, Credit, CreditSource, EInvoice, Extent, Facts, Files, Key, Moment, OFFER_DAYS, Outcome, Queued,
-    Rejection, Row, SHAPE_DAYS, Sheet, Which, booked, einvoices, exports,
+    Change, Credit, CreditSource, EInvoice, Extent, Facts, Files, Key, Moment, OFFER_DAYS, Outcome, Peak,
+    Queued, Rejection, Row, SHAPE_DAYS, Sheet, Which, booked, einvoices, exports,
 };
 use crate::Choices;
 
@@ -23,7 +23,7 @@ pub fn apply(mut sheet: Sheet, queue: Vec<Queued>, facts: &Facts) -> (Sheet, Vec
 }
 
 /// What stands for a sheet that cannot be read, or is under an earlier key and may be a thief's. It takes only
-/// restrictions from the sheets at hand, and no export from before the firm `noticed`.
+/// restrictions and room from the sheets at hand, and no export from before the firm `noticed`.
 pub fn start_afresh(at_hand: impl IntoIterator<Item = Sheet>, noticed: Moment) -> Sheet {
     let mut sheet = Sheet {
         newest_ms: noticed.ms,
@@ -31,7 +31,12 @@ pub fn start_afresh(at_hand: impl IntoIterator<Item = Sheet>, noticed: Moment) -
         awaits_files: true,
         ..Sheet::default()
     };
-    at_hand.into_iter().for_each(|other| sheet.restrict_by(&other, noticed.day));
+    let mut room = Peak::default();
+    for other in at_hand {
+        sheet.restrict_by(&other, noticed.day);
+        room = other.peaks.into_iter().fold(room, Peak::max);
+    }
+    sheet.peaks = vec![room];
     sheet
 }
 
@@ -279,7 +284,9 @@ impl Sheet {
     /// Peaks are kept by the month, so there are few.
     fn note_peak(&mut self, today: Day) {
         let need = self.need(today);
-        self.peaks.retain(|peak| peak.day <= today && today.0 <= peak.day.0.saturating_add(SHAPE_DAYS));
+        // This clock may be behind the one that noted them.
+        self.peaks.iter_mut().for_each(|peak| peak.day = peak.day.min(today));
+        self.peaks.retain(|peak| today.0 <= peak.day.0.saturating_add(SHAPE_DAYS));
         match self.peaks.last_mut().filter(|peak| peak.day.0 / 30 == today.0 / 30) {
             Some(peak) => *peak = peak.max(need),
             None => self.peaks.push(need),

@@ -180,6 +180,39 @@ async fn a_shape_does_not_shrink_within_90_days_of_its_invoices_being_paid() {
     assert!(shapes[4].slots() < shapes[0].slots());
 }
 
+/// The shapes before and after 199 of 200 bills are paid, where the firm goes on in the folder that `meanwhile` gives.
+async fn shapes_around(meanwhile: impl AsyncFnOnce(&Cooperative, Firm) -> Firm) -> [Shape; 2] {
+    let cooperative = Cooperative::new(Limits::default());
+    let firm = cooperative.enrol("A", &SecretKey::generate());
+    let bills = |count| (0..count).map(|partner| invoice(Side::Payable, &format!("P{partner}"), "1", 100));
+    send(&firm, bills(200).collect(), Basis::AsIssued).await;
+    let before = cooperative.newest_book("A").unwrap().shape;
+    send(&firm, bills(1).collect(), Basis::AsIssued).await;
+    meanwhile(&cooperative, firm).await.send(|_| {}).await.unwrap();
+    [before, cooperative.newest_book("A").unwrap().shape]
+}
+
+#[tokio::test]
+async fn nor_does_it_shrink_when_the_clock_is_set_back() {
+    let [before, after] = shapes_around(async |cooperative, firm| {
+        cooperative.pass(SignedDuration::from_hours(-24));
+        firm
+    })
+    .await;
+    assert_eq!(before, after);
+}
+
+#[tokio::test]
+async fn nor_does_it_shrink_under_a_new_key() {
+    let [before, after] = shapes_around(async |cooperative, _| {
+        let heir = cooperative.enrol("A", &SecretKey::generate());
+        heir.recover().await.unwrap();
+        heir
+    })
+    .await;
+    assert_eq!(before, after);
+}
+
 #[tokio::test]
 async fn servers_cannot_tell_whether_a_list_has_changed_however_often_it_is_sent() {
     let cooperative = Cooperative::new(Limits { max_books_a_run: 12, ..Limits::default() });
