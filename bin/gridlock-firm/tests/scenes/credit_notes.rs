@@ -195,9 +195,8 @@ fn a_credit_note_under_the_sellers_other_vat_id_holds_back_what_may_replace() {
             "<PartyLegalEntity><RegistrationName>{name}</RegistrationName></PartyLegalEntity></Party>"
         );
         a.write(&file, &a.read(&file).replacen("</Party>", &name, 1));
-        let report = a.attempt("send --add inbox").remove(0);
+        a.run("send --add inbox");
         a.remove(&file);
-        report["error"]["code"] == "findings"
     };
     // The first has the seller's name and the number, the second only the name, and the third only the number.
     for (name, names) in [("Mill Ltd", Some("41")), ("MILL LTD.", None), ("Mill Austria", Some("41"))] {
@@ -207,9 +206,9 @@ fn a_credit_note_under_the_sellers_other_vat_id_holds_back_what_may_replace() {
         a.discard("7");
         add(&a, "Mill Ltd", "41=1000", 380, None);
         a.night("41=1000");
-        let is_refused = add(&a, name, "ATU12345675/C1=1000", 381, names);
+        add(&a, name, "ATU12345675/C1=1000", 381, names);
         add(&a, "Mill Ltd", "44=1000", 380, None);
-        assert!(is_refused || a.bills().is_empty(), "{name}");
+        assert_eq!(a.bills(), "", "{name}");
     }
 
     // Another supplier's credit note is for its own bill 41, and a stranger's has nothing in common with any.

@@ -73,14 +73,14 @@ fn a_withdrawal_that_was_not_saved_outlasts_another_computers_book_and_a_recover
 }
 
 #[test]
-fn a_pay_day_and_a_choice_that_were_not_saved_outlast_another_computers_book_or_are_told_as_dropped() {
+fn a_pay_day_and_a_choice_that_were_not_saved_outlast_another_computers_book() {
     let [office, laptop] = two_computers("1=100 2=150");
     laptop.killed(&format!("pay-day --counterparty B --number 1 {}", office.date(15)), Fate::Lost);
     laptop.killed("choose --drop-out-days 9", Fate::Lost);
     office.run("choose --book-stands-days 20");
-    let is_told = laptop.run("send")["dropped_unsaved_changes"] == true;
+    assert_ne!(laptop.run("send")["dropped_unsaved_changes"], true);
     let choices = laptop.run("choose")["choices"].take();
-    assert!(is_told || (heeds_its_pay_day(&office, "1") && choices["days_before_paying"] == 9));
+    assert!(heeds_its_pay_day(&office, "1") && choices["days_before_paying"] == 9);
     assert_eq!(choices["stands_days"], 20);
 }
 

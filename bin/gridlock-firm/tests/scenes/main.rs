@@ -14,6 +14,7 @@ mod interruptions;
 mod lapses;
 mod marks;
 mod old_files;
+mod outages;
 mod page;
 mod renumbered;
 mod rows;

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use gridlock_client::Host;
 use gridlock_firm::page::{Call, Program};
+use gridlock_in_process::Conduct::{Honest, Mute};
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
 
@@ -128,4 +129,56 @@ fn the_page_refuses_an_old_export_and_keeps_a_withdrawal_until_it_is_undone() {
     page.post("undo", Value::Null);
     assert_eq!(a.offer(), "");
     assert_eq!(send_afresh(), "1=1 2=2");
+}
+
+/// The bill of B's that the page shows under this number.
+fn shown(number: &str) -> Value {
+    json!({"side": "Payable", "counterparty": "B", "number": number, "amount_cents": 100, "name": "", "issued": "", "due": ""})
+}
+
+#[test]
+fn an_edit_finds_its_invoice_under_another_spelling_or_says_that_it_has_not() {
+    let a = Desk::new();
+    a.send("1=1 2=2");
+    let page = Page::of(&a);
+    for (path, body) in [("withdraw", shown("3")), ("pay-day", json!([shown("3"), null]))] {
+        assert!(page.post(path, body)["outcome"]["failed"].is_string(), "{path}");
+    }
+    assert_eq!(page.get("overview")["is_unsaved"], false);
+    page.post("withdraw", shown("INV-001"));
+    assert_eq!(a.offer(), "2=2");
+}
+
+#[test]
+fn files_that_are_still_on_the_page_do_not_undo_a_withdrawal() {
+    let a = Desk::new();
+    a.export("open.csv", "1=1 2=2");
+    let page = Page::of(&a);
+    page.drop_in(&a, "open.csv");
+    page.send();
+    page.post("withdraw", shown("1"));
+    page.send();
+    assert_eq!(a.offer(), "2=2");
+}
+
+#[test]
+fn no_change_is_forgotten_with_a_tab_that_is_closed_while_it_waits_for_the_servers() {
+    for is_a_withdrawal in [true, false] {
+        let a = Desk::new();
+        a.send("1=1 2=2");
+        a.export("open.csv", "2=2");
+        let page = Page::of(&a);
+        page.drop_in(&a, "open.csv");
+        let revision = page.get("review")["revision"].take();
+        let order = json!({"revision": revision, "despite_errors": false, "hide_partners": false});
+        let (path, body) = if is_a_withdrawal { ("withdraw", shown("1")) } else { ("send", order) };
+        a.cooperative.faults().conduct.fill(Mute);
+        page.call("POST", path, "", body);
+        drop(page);
+        a.cooperative.faults().conduct.fill(Honest);
+        let page = Page::of(&a);
+        assert_eq!((&page.get("overview")["is_unsaved"], &*a.offer()), (&json!(true), "1=1 2=2"));
+        page.post("send-again", Value::Null);
+        assert_eq!(a.offer(), "2=2", "{path}");
+    }
 }

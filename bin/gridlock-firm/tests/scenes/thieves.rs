@@ -247,20 +247,32 @@ fn a_pay_day_that_a_thief_has_given_or_moved_does_not_outlast_the_stolen_key() {
 }
 
 /// Bill 41 is set off and credited, and 44 bills it again. The credit note's file is gone when the key is replaced.
+fn robbed_of_a_credit_note(has_a_run_between: bool) -> Desk {
+    let a = Desk::new().with_a_sale();
+    a.issue("41=1000 C/7=5");
+    a.watch("inbox");
+    a.night("41=1000");
+    a.credit("C1=1000", Some("41"));
+    a.issue("44=1000");
+    a.watch("inbox");
+    a.discard("C1");
+    a.quiet_nights(has_a_run_between.into());
+    alter_the_backup(&a, Vec::clear);
+    a
+}
+
+#[test]
+#[should_panic(expected = "known bug: a thief can drop a credit note that no kept book has")]
+fn a_thief_cannot_drop_a_credit_note_that_came_since_the_last_run() {
+    let heir = heir_of(&robbed_of_a_credit_note(false), false);
+    heir.run("send inbox");
+    assert_eq!(heir.bills(), "", "known bug: a thief can drop a credit note that no kept book has");
+}
+
 #[test]
 fn a_thief_cannot_drop_a_credit_note() {
     for (has_a_run_between, keeps_its_folder) in [(true, false), (false, true), (false, false)] {
-        let a = Desk::new().with_a_sale();
-        a.issue("41=1000 C/7=5");
-        a.watch("inbox");
-        a.night("41=1000");
-        a.credit("C1=1000", Some("41"));
-        a.issue("44=1000");
-        a.watch("inbox");
-        a.discard("C1");
-        a.quiet_nights(has_a_run_between.into());
-        alter_the_backup(&a, Vec::clear);
-        let heir = heir_of(&a, keeps_its_folder);
+        let heir = heir_of(&robbed_of_a_credit_note(has_a_run_between), keeps_its_folder);
         heir.attempt("send");
         heir.watch("inbox");
         assert_eq!(heir.bills(), "");

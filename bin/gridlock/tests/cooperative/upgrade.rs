@@ -72,7 +72,7 @@ async fn servers_are_upgraded_one_by_one_through_a_night() {
     upgrade(&fourth);
     outgrow_the_blocks(old, 0..64_000).await;
     rebuild(old, last);
-    assert!(stored_version(first) <= VERSION);
+    assert_eq!(stored_version(first), 1, "nothing in this file needs a later version yet");
 
     // Until the amendment, a server can go back.
     old.kill(&[first]);
