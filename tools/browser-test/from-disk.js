@@ -230,10 +230,13 @@ try {
     await page.reload();
     await page.unlock();
     await page.see("have not confirmed your charter");
-    await page.choose("#fresh-charter", charter);
+    // A copy says when it was made, and these pass for copies of that year.
+    const thatDay = new Date(Date.now() + 365 * 86_400_000).toISOString().slice(0, 10);
+    const copied = (name, text) => file(name, text.replace(/\d{4}-\d\d-\d\d/, thatDay));
+    await page.choose("#fresh-charter", copied("older.toml", fs.readFileSync(charter, "utf8")));
     await page.see("older than the one that you have");
     page.once("dialog", (dialog) => dialog.accept());
-    await Promise.all([page.waitForNavigation(), page.choose("#fresh-charter", `${dir}/coop/charter.toml`)]);
+    await Promise.all([page.waitForNavigation(), page.choose("#fresh-charter", copied("fresh.toml", currentCharter()))]);
     await page.unlock();
     await page.see("EUR 600.00 set off");
     assert.ok(await page.$eval("#enrolment", (banner) => banner.hidden));
