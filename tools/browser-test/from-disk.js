@@ -260,22 +260,19 @@ try {
     await page.see("The servers cannot be reached");
   });
 
-  await step("one file that another page has put back is noticed", async () => {
-    const swap = (record) => page.evaluate((record) => new Promise((resolve) => {
-      indexedDB.open("gridlock").onsuccess = ({ target }) => {
-        const files = target.result.transaction("files", "readwrite").objectStore("files");
-        const old = files.get("firm/firm.json");
-        if (record) files.put({ name: "firm/firm.json", iv: Uint8Array.from(record.iv), bytes: Uint8Array.from(record.bytes) });
-        files.transaction.oncomplete = () => resolve({ iv: [...old.result.iv], bytes: [...new Uint8Array(old.result.bytes)] });
-      };
-    }), record);
-    const old = await swap();
+  await step("one change that another page has taken back is noticed", async () => {
     await page.$eval("#stands-days", (field) => {
       field.value = 11;
       field.form.requestSubmit();
     });
-    await page.see("Not saved yet");
-    await swap(old);
+    await page.waitForFunction(() => new Promise((resolve) => {
+      indexedDB.open("gridlock").onsuccess = ({ target }) => {
+        const files = target.result.transaction("files", "readwrite").objectStore("files");
+        const queued = files.getAllKeys(IDBKeyRange.bound("firm/queue/", "firm/queue0"));
+        queued.onsuccess = () => queued.result.forEach((name) => files.delete(name));
+        files.transaction.oncomplete = () => resolve(queued.result.length > 0);
+      };
+    }), { polling: 200 });
     await page.reload();
     await page.unlock();
     await page.see("Another page has changed");
