@@ -52,10 +52,16 @@ Each was found by the search on the real rules, by an old scene, or by reading. 
 | An export is away for a round, and its e-invoices rose to their full amounts | Leaving the ledger closes them, and that ledger bounds its accounts for its 30 days. |
 | An invoice names one that was paid, and bills it again | It is closed too. |
 | A folder gets an export each day, and the old ones stay | An export that shares an invoice with one that is over five minutes newer is left out. One that shares none still counts. |
+| That mend dropped the earlier export's payments on account, which offered a paid bill | Its credits count for its 30 days. The price: one that was allocated since holds invoices back, and can show as a refund, until that file is removed and a new export comes. |
+| An e-invoice was set off and filed away, and then added under another number | The ledger bounds a closed e-invoice in any account in which it has a row. This is in `offer`, so it no longer depends on how the row came. |
+| An export was sent again after e-invoices that lacked its bill | Files that take the ledger's rows out move the time before which no export is taken. So an export that was away for a round must be written anew. |
+| A withdrawn e-invoice is paid, credited and issued anew while its file stays | It takes up no credit. No refund is shown, since it may not have been paid. After a pay day the reissue is still offered. |
 | After a new key, a withdrawal found no invoice and left the old book standing | A number is then taken on trust, and even a rejected change ends that book. |
 | A clock that was ahead left a time that no export could pass | `--as-stated` overrides a time in the future. |
 | Marks beyond the quota | The book gives up its peaks, then the slots of what is withdrawn, and then withdraws by account. |
 | [Nobody says what is booked](what-is-booked.md) | The amounts can bear a run out, or deny it. |
+
+Exports that are under five minutes apart both still count. Without that slack, a firm whose exports of one sitting overlap would lose all but the last. The open cases are in `scenes/comebacks.rs`.
 
 ## Migration
 

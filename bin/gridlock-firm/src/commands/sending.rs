@@ -163,7 +163,14 @@ impl Send {
         };
         let superseded = files.exports.iter().filter(|export| export.is_superseded());
         let sentences = superseded
-            .map(|it| format!("Left out: {}, since a newer export has some of its invoices.", it.name))
+            .map(|it| {
+                let credits = if it.credits.is_empty() {
+                    ""
+                } else {
+                    " Its credits still count. If they are used up, remove it."
+                };
+                format!("Left out: {}, since a newer export has some of its invoices.{credits}", it.name)
+            })
             .collect();
         session.firm.enqueue(Change::Files(files))?;
         Ok(Some(sentences))

@@ -88,7 +88,7 @@ impl Sheet {
     }
 
     fn read(&mut self, mut files: Files, facts: &Facts) -> Outcome {
-        files.exports.retain(|export| !export.is_superseded());
+        files.leave_out_the_superseded();
         exports::check(self, &files, facts)?;
         if exports::corrects_a_clock(self, &files, facts) {
             for ms in [&mut self.newest_ms, &mut self.unattended_from_ms, &mut self.amended_ms] {

@@ -1,6 +1,9 @@
 //! Lists of open items. A newer one replaces the last, and no other is taken.
 
-use std::collections::{HashMap, HashSet};
+use std::{
+    cmp::Reverse,
+    collections::{HashMap, HashSet},
+};
 
 use gridlock_book::Side;
 use gridlock_protocol::RunId;
@@ -16,6 +19,19 @@ const CLOCK_SLACK_MS: u64 = 5 * 60 * 1000;
 impl Files {
     fn date_of(&self, export: &Export) -> Moment {
         if self.is_as_stated { self.given } else { export.written.min(self.given) }
+    }
+
+    /// Leaving an export out must not raise an account. So while it would have counted, its credits go to the newest.
+    pub(super) fn leave_out_the_superseded(&mut self) {
+        let mut superseded = Vec::from_iter(self.exports.extract_if(.., |export| export.is_superseded()));
+        superseded.retain(|export| self.given.day.0 <= export.written.day.0.saturating_add(OFFER_DAYS));
+        superseded.sort_by_key(|export| Reverse(export.written));
+        let mut known: HashSet<Key> = self.exports.iter().flat_map(|it| &it.credits).map(|it| it.0).collect();
+        let Some(newest) = self.exports.iter_mut().max_by_key(|export| export.written) else { return };
+        for export in superseded {
+            newest.credits.extend(export.credits.iter().filter(|(key, _)| !known.contains(key)));
+            known.extend(export.credits.iter().map(|&(key, _)| key));
+        }
     }
 }
 
@@ -147,6 +163,10 @@ pub(super) fn read(sheet: &mut Sheet, files: &mut Files, facts: &Facts) -> HashS
                 row.invoice = None;
                 gone.insert(*key);
             }
+        }
+        // Files without an export are news too, if they take its rows out.
+        if !has_exports && !gone.is_empty() {
+            sheet.newest_ms = sheet.newest_ms.max(files.given.ms);
         }
         sheet.credits.retain(|_, credit| match credit.source {
             CreditSource::Ledger(file) => file.map_or(!kept.is_empty(), |id| kept.contains(&id)),

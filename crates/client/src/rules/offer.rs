@@ -2,7 +2,8 @@
 //!
 //! 1. A number's *line* is its amount, less its credits and the setoffs that the amount does not show. A number that
 //!    has left the ledger has amount 0.
-//! 2. Its *spare* is its line, less the most that runs in progress can set off on it.
+//! 2. Its *spare* is its line, less the most that runs in progress can set off on it. That of a withdrawn
+//!    e-invoice is at most minus its credits.
 //! 3. It offers its line, but no more than its last setoff left, while that is unbooked or recent.
 //! 4. An exported row whose setoff may or may not be booked sits out if its line is below that remainder.
 //! 5. Negative spares add up to the *shortfall*. Whole invoices are left out until their spares cover it.
@@ -120,7 +121,9 @@ pub fn offer(sheet: &Sheet, facts: &Facts) -> Offer {
     keys.dedup();
     let mut offer = Offer::default();
     for account in keys.chunk_by(|a, b| a.account() == b.account()) {
-        let lines = Vec::from_iter(account.iter().map(|&key| reckoning.line(key)));
+        let is_exported = |key| sheet.rows.get(key).is_some_and(|row| row.exported.is_some());
+        let is_in_the_ledger = account.iter().any(is_exported);
+        let lines = Vec::from_iter(account.iter().map(|&key| reckoning.line(key, is_in_the_ledger)));
         offer.invoices.extend(reckoning.offer_account(&lines));
         offer.refunds.extend(reckoning.refund(&lines));
     }
@@ -161,7 +164,8 @@ impl<'a> Reckoning<'a> {
         }
     }
 
-    fn line(&self, key: Key) -> Line<'a> {
+    /// `is_in_the_ledger` says whether the ledger has a row in its account.
+    fn line(&self, key: Key, is_in_the_ledger: bool) -> Line<'a> {
         let Self { sheet, facts, .. } = self;
         let row = sheet.rows.get(&key);
         let less_setoffs = |cents: u64, basis| i128::from(cents) - i128::from(facts.cents_after(basis, &key));
@@ -169,7 +173,9 @@ impl<'a> Reckoning<'a> {
         let is_a_blind_mark = |row: &Row| row.invoice.is_none() && row.unknown_run(facts).is_some();
         let einvoice =
             row.filter(|row| !(self.has_a_ledger && is_a_blind_mark(row))).and_then(Row::counted_einvoice);
-        let absent = (self.has_a_ledger && einvoice.is_none()).then_some((0, self.bases[key.side as usize]));
+        // Such a row may be a closed e-invoice under another number.
+        let is_absent = self.has_a_ledger && einvoice.is_none_or(|it| it.is_out() && is_in_the_ledger);
+        let absent = is_absent.then_some((0, self.bases[key.side as usize]));
         let in_ledger = exported.map(|it| (it.cents, it.basis)).or(absent);
         let unknown_run = row.filter(|_| einvoice.is_some()).and_then(|row| row.unknown_run(facts));
 
@@ -185,6 +191,9 @@ impl<'a> Reckoning<'a> {
         let gross = by_ledger.into_iter().chain(by_einvoice).min().unwrap_or(0);
         let credit = |credits: &BTreeMap<Key, u64>| i128::from(credits.get(&key).copied().unwrap_or(0));
         let at_stake = facts.at_stake.as_ref().and_then(|it| it.get(&key)).copied().unwrap_or(0);
+        // A withdrawn e-invoice may have been paid, so it takes up no credit.
+        let may_be_paid = exported.is_none() && row.is_some_and(|row| row.is_withdrawn);
+        let unpaid = if may_be_paid && credit(&self.credits) > 0 { gross.min(0) } else { gross };
         let basis = in_ledger.map(|(_, basis)| basis);
         let missing = match basis {
             Some(basis) => facts.missing_after(basis.min(self.bases[key.side as usize])),
@@ -197,7 +206,7 @@ impl<'a> Reckoning<'a> {
             row,
             cents: gross - credit(&self.credits),
             sure_cents: gross - credit(&self.sure_credits),
-            spare_cents: gross - credit(&self.credits) - i128::from(at_stake),
+            spare_cents: unpaid - credit(&self.credits) - i128::from(at_stake),
             basis,
             missing: missing.map(|it| it.run),
         }
@@ -265,7 +274,7 @@ impl<'a> Reckoning<'a> {
 
     /// The run that leaves a line short, or 0 if only credits do.
     fn cause(&self, line: &Line) -> RunId {
-        if line.spare_cents < line.cents {
+        if self.facts.at_stake.as_ref().and_then(|it| it.get(&line.key)).is_some_and(|&cents| cents > 0) {
             return self.facts.published.next();
         }
         let unbooked = self.facts.setoffs_after(line.basis.unwrap_or_default(), &line.key);
