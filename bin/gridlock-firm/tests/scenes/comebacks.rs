@@ -1,6 +1,4 @@
 //! Paid, credited and set-off bills that try to come back, though the firm follows the guide and says nothing false.
-//!
-//! `tools/promise_check/scenes/twice.py` plays them on real servers.
 
 use jiff::SignedDuration;
 

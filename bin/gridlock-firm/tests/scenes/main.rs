@@ -15,6 +15,7 @@ mod interruptions;
 mod lapses;
 mod marks;
 mod old_files;
+mod outages;
 mod page;
 mod renumbered;
 mod rows;
