@@ -6,7 +6,7 @@
 **Cause.** A solve kept a cell's new flow whole or not at all. The band gets into the market's cell and keeps the sweeps from balancing it, and one cent of imbalance discarded the cell.
 
 **Fix.** A cell that has failed keeps the closed circles of its change, which [splitting](the-former-solver.md#splitting) finds, after the first solve and after the second. That is valid for any flow, and asks nobody who is honest.
-Closed arcs stay in the table, on lines of their own, so a round leaves only 26 bits an account for the way back. The trusted core gains [a sort of any table](../docs/graph.md#sorting-a-table).
+Closed arcs stay in the table, on lines of their own, so a round leaves only 26 bits an account for the way back. The trusted core gains [a sort of any table](../docs/graph.md).
 
 These are the honest firms' setoffs over their optimum without the colluders, one run each, while the fix was being finished. Ties close new circles, so a figure can exceed 100%.
 

@@ -125,7 +125,7 @@ Firms:
 - `verify` finds a book whose signature is damaged. The format of a folder's books changed for that.
 - No text from another firm can begin a line of a message or steer a terminal.
 - A file whose side, amount, currency, number or date could be read in two ways gets a question or an error. `gridlock-firm dates` answers whether the day or the month is first.
-- No file takes more than [a stated bound](../docs/bookkeeper.md#what-it-reads) of time and memory. A file beyond it gets the error `too_big`.
+- No file takes more than [a stated bound](../docs/what-it-reads.md#bounds) of time and memory. A file beyond it gets the error `too_big`.
 - A folder that is behind the servers' newest book says so (`newer_book`), and sends neither an edit of its stale list nor an export that undoes that book. In the library, `Firm::send` then needs `recover` or `supersede`.
 - A PDF's invoice is read only if the file's own tables lead to it, as they do in a viewer.
 - A small PDF with empty blocks of deflate no longer takes minutes to read.
