@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use gridlock_book::{Invoice, Side, normalise_firm_id, normalise_number};
 use jiff::civil::Date;
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 
 use crate::record::{Parties, Reading};
 use crate::review::Review;
@@ -45,12 +45,20 @@ pub struct Import {
     /// Each row that has an invoice as open although it is [closed](Self::closed), and each of a ledger that an
     /// amendment names.
     pub contradicted: Vec<Item>,
+    /// The e-invoices whose numbers a ledger has too. There the ledger's row is the item.
+    pub also_exported: Vec<Invoice>,
+    /// Each number that [`plain_number`](crate::plain_number) has changed, and how it was written. Both are normalised.
+    pub respelled: BTreeSet<(String, String)>,
+    /// The ledgers' unallocated credits and payments.
+    pub credits: Vec<crate::Credit>,
+    /// The last run that a row numbered `Gridlock run N` says is booked. Such a row is no item.
+    pub booked_through: Option<u64>,
     pub(crate) strangers: Strangers,
 }
 
 /// An e-invoice that takes back all or part of earlier ones, whose debt may return under another number.
 /// Its id and numbers are normalised.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Amendment {
     /// That of the earlier invoices.
     pub side: Side,
@@ -64,6 +72,10 @@ pub struct Amendment {
     pub amends: Vec<String>,
     /// It is itself the invoice that takes their place. After a credit note, any invoice may be.
     pub is_correction: bool,
+    /// It lowers what is owed by its amount.
+    pub is_credit: bool,
+    /// Its date of issue.
+    pub issued: Option<Date>,
 }
 
 impl Amendment {
@@ -108,6 +120,18 @@ pub struct FileSummary {
     /// The day that a table's titles or footnotes say it is of, or was printed on. Of several, the earliest.
     #[serde(skip)]
     pub printed: Option<Date>,
+}
+
+impl FileSummary {
+    /// Whether it was read as an e-invoice.
+    pub fn is_einvoice(&self) -> bool {
+        self.format.starts_with("e-invoice")
+    }
+
+    /// Whether it could not be read at all.
+    pub fn is_unread(&self) -> bool {
+        self.format == Reading::NOT_READ
+    }
 }
 
 /// One side of a book in sum.

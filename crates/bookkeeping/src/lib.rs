@@ -20,6 +20,7 @@
 //! ```
 
 mod bounds;
+mod credits;
 mod date;
 mod difference;
 mod einvoice;
@@ -43,6 +44,7 @@ mod words;
 mod workbook;
 
 pub use bounds::{MAX_FILE_BYTES, one_line, value as kept_value};
+pub use credits::Credit;
 pub use date::DateOrder;
 pub use difference::Differences;
 pub use finding::{Finding, Place, Problem, Severity};

@@ -1,7 +1,5 @@
 //! The firm's copy of the charter, which follows the amendments while it is recent enough to be trusted.
 
-use gridlock_net::runtime::unix_seconds;
-
 use gridlock_protocol::{Amendment, Charter, Invalid};
 use jiff::Timestamp;
 
@@ -12,8 +10,8 @@ use crate::Error;
 const DAY_S: u64 = 86_400;
 
 /// When a copy that has just come from the operators was last known to be in force. Copying it does not renew that.
-pub(super) fn confirmed_at_s(copy: &Charter) -> Result<u64, Error> {
-    copy.confirmed_at_s(unix_seconds()).map_err(|_| Error::CharterTooOld)
+pub(super) fn confirmed_at_s(copy: &Charter, now: Timestamp) -> Result<u64, Error> {
+    copy.confirmed_at_s(now.as_second().unsigned_abs()).map_err(|_| Error::CharterTooOld)
 }
 
 impl Firm {
@@ -26,7 +24,7 @@ impl Firm {
         if fresh.amendments() < self.charter().amendments() {
             return Err(Error::OlderCharter);
         }
-        let confirmed_at_s = confirmed_at_s(fresh)?;
+        let confirmed_at_s = confirmed_at_s(fresh, self.client.now())?;
         self.directory.write_charter(fresh)?;
         self.directory.write_confirmed_at_s(confirmed_at_s)
     }
@@ -42,9 +40,8 @@ impl Firm {
     pub(super) fn note_charter_in_force(&self) -> Result<(), Error> {
         self.store_charter()?;
         if self.unconfirmed_for_s()?.is_none_or(|age_s| age_s > DAY_S) {
-            let now = Timestamp::from_second(unix_seconds() as i64).unwrap_or_default();
-            self.directory.write_charter(&self.directory.charter()?.in_force_at(now))?;
-            self.directory.write_confirmed_at_s(unix_seconds())?;
+            self.directory.write_charter(&self.directory.charter()?.in_force_at(self.client.now()))?;
+            self.directory.write_confirmed_at_s(self.now().ms / 1000)?;
         }
         Ok(())
     }
@@ -59,6 +56,6 @@ impl Firm {
     }
 
     fn unconfirmed_for_s(&self) -> Result<Option<u64>, Error> {
-        Ok(self.directory.confirmed_at_s()?.map(|then_s| unix_seconds().saturating_sub(then_s)))
+        Ok(self.directory.confirmed_at_s()?.map(|then_s| (self.now().ms / 1000).saturating_sub(then_s)))
     }
 }
