@@ -90,7 +90,8 @@ class Answer:
 class Firm:
     """One folder of a firm, used through the command line."""
 
-    def __init__(self, cooperative, name, folder=None, key=None):
+    def __init__(self, cooperative, name, folder=None, key=None, program=None):
+        self.program = program  # Unless it is the one that is checked.
         self.cooperative, self.id, self.folder = cooperative, name, folder or name
         made = self("init", "--charter", "charter.toml", "--id", name, *(["--key", key] if key else []))
         self.key = cooperative.need(made).value["key"]
@@ -98,8 +99,10 @@ class Firm:
     def __call__(self, *arguments, seconds=PATIENCE_S, prefix=()):
         arguments = list(map(str, arguments))
         sent = {it: read(it)[:20_000] for it in arguments if it.endswith(".csv") and os.path.isfile(it)}
-        answer = self.cooperative.run("--json", "firm", "--dir", self.folder, *arguments, seconds=seconds, prefix=prefix)
-        self.cooperative.record.add("firm", firm=self.id, folder=self.folder, arguments=arguments, sent=sent,
+        answer = self.cooperative.run("--json", "firm", "--dir", self.folder, *arguments, seconds=seconds, prefix=prefix,
+                                      program=self.program)
+        kind = "earlier_firm" if self.program else "firm"
+        self.cooperative.record.add(kind, firm=self.id, folder=self.folder, arguments=arguments, sent=sent,
                                     exit=answer.exit, got=answer.values, stderr=answer.stderr[-1500:])
         return answer
 
@@ -117,7 +120,10 @@ class Firm:
             if self.id in (debtor, creditor):
                 side = f"payable,{creditor}" if debtor == self.id else f"receivable,{debtor}"
                 rows.append(f"{side},{number},{cents // 100}.{cents % 100:02},{''.join(due)}")
-        return write(f"{self.folder}.csv", "\n".join(rows) + "\n")
+        path = write(f"{self.folder}.csv", "\n".join(rows) + "\n")
+        if offset := self.cooperative.firms_clock:
+            os.utime(path, (time.time() + offset,) * 2)
+        return path
 
     def send(self, debts, *flags):
         return self.insist("send", self.export(debts), *flags)
@@ -150,6 +156,7 @@ class Cooperative:
         self.programs = dict.fromkeys(ALL, options.gridlock)
         self.lock, self.firms, self.may_stop = threading.RLock(), [], False
         self.closed, self.last_published = 0, 0
+        self.firms_clock = 0  # By so many seconds a scene has moved it. An export counts from its file's time.
 
     # Verdicts
 
@@ -208,8 +215,8 @@ class Cooperative:
             self.run("charter", "update", "--charter", "charter.toml")
         return answer
 
-    def enrol(self, *names, quota=512):
-        firms = [Firm(self, name) for name in names]
+    def enrol(self, *names, quota=512, program=None):
+        firms = [Firm(self, name, program=program) for name in names]
         rows = "".join(f"{firm.id},{firm.key},{quota}\n" for firm in firms)
         self.need(self.operators("enrol", "--firms", write("firms.csv", "id,key,max_slots\n" + rows)))
         self.firms += firms
@@ -265,9 +272,9 @@ class Cooperative:
 
     # Servers
 
-    def found(self, names=None, edit=None, is_audited=False, **limits):
+    def found(self, names=None, edit=None, is_audited=False, program=None, **limits):
         hosts = ",".join(map(names or self.host, ALL))
-        self.need(self.run("local", "--dir", ".", "--hosts", hosts, *["--audit"] * is_audited))
+        self.need(self.run("local", "--dir", ".", "--hosts", hosts, *["--audit"] * is_audited, program=program))
         charter = with_limits(read("charter.toml"), {"max_books_a_run": 1000, **limits})
         write("charter.toml", edit(charter) if edit else charter)
         for server in ALL:

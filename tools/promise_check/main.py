@@ -16,7 +16,7 @@ from concurrent.futures import ThreadPoolExecutor
 from . import judge
 from .cooperative import Cooperative, NotSetUp, Record
 from .scenes import SCENES
-from .scenes import clearing, firms, histories, known, outsiders, privacy, races, scale, servers, terms  # noqa: F401 (that registers them)
+from .scenes import clearing, firms, histories, known, outsiders, privacy, races, scale, servers, terms, twice  # noqa: F401 (that registers them)
 
 HERE = os.path.dirname(os.path.abspath(__file__))
 SCENE_LIMIT_S = 1500
@@ -24,7 +24,7 @@ SCENE_LIMIT_S = 1500
 
 def arguments():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("gridlock", type=os.path.abspath, help="the binary to check, with `liar`, `thief` and `next-release` beside it")
+    parser.add_argument("gridlock", type=os.path.abspath, help="the binary to check, with `liar`, `thief`, `next-release` and `last-release` beside it")
     parser.add_argument("--out", type=os.path.abspath, help="the folder for the records")
     parser.add_argument("--only", help="names or kinds of scene, with commas between")
     parser.add_argument("--long", action="store_true", help="also the slow scenes, and three times the nights")
@@ -32,8 +32,8 @@ def arguments():
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)), help="scenes at once")
     parser.add_argument("--inside", help=argparse.SUPPRESS)
     options = parser.parse_args()
-    options.liar, options.thief, options.next_release = (
-        os.path.join(os.path.dirname(options.gridlock), it) for it in ("liar", "thief", "next-release"))
+    options.liar, options.thief, options.next_release, options.last_release = (
+        os.path.join(os.path.dirname(options.gridlock), it) for it in ("liar", "thief", "next-release", "last-release"))
     options.out = options.out or tempfile.mkdtemp(prefix="promises-")
     return options
 

@@ -512,5 +512,37 @@ def an_operators_old_charter(c):
     c.open()
     os.utime("charter.toml", (time.time() - 301 * 86400,) * 2)
     c.expect("P97", not c.operators("close", "--run", 1, tries=1), "operators sign under a charter that is 301 days old")
-    os.utime("charter.toml")
+    current, long_ago = read("charter.toml"), datetime.date.today() - datetime.timedelta(302)
+    write("charter.toml", re.sub(r"(?<=in force on )\S+", str(long_ago), current))
+    c.need(read("charter.toml") != current, "the charter has no date")
+    c.expect("P97", not c.operators("close", "--run", 1, tries=1), "operators sign under a fresh copy of an old charter")
+    joined = c.run("--json", "firm", "--dir", "A", "init", "--charter", "charter.toml", "--id", "A")
+    c.expect("P97", not joined, "a firm joins under a fresh copy of an old charter")
+    write("charter.toml", current)
     c.close()
+
+
+@scene("taking-part", minutes=2)
+def firms_that_choose_nothing(c):
+    c.open()
+    a, b, x, y = c.enrol("A", "B", "X", "Y")
+    with c.storm():
+        due = {days: str(datetime.date.today() + datetime.timedelta(days)) for days in (-20, -3, 5, 20)}
+        debts = [*(("A", "B", 100 + days, 1000, day) for days, day in due.items()), ("B", "A", 9, 90000)]
+        for firm in a, b:
+            export = firm.export(debts)
+            for age in 31 * 86400, -3600:
+                os.utime(export, (time.time() - age,) * 2)
+                c.expect("P116", not firm.insist("send", export).saved, f"an export that is {age} s old was saved")
+            firm.save(debts)
+        for firm in x, y:
+            firm.save([("X", "Y", 1, 7000), ("Y", "X", 2, 7000), *(("X", "Y", n, 100, due[5]) for n in range(10, 150))])
+        c.night()
+        cleared = [days for days in due if b.set_off(1, 100 + days)]
+        c.expect("P47 P114", cleared == [-20, 20], f"with nothing chosen, the bills due in {cleared} days were set off")
+        for firm in x, y:  # Bill 1 was paid as well, and neither has booked the run.
+            sizes = set(map(os.path.getsize, glob.glob(f"{firm.folder}/books/*")))
+            shown = firm.send([("Y", "X", 2, 7000)], "--booked-through", 0).saved["refunds"]
+            c.expect("P115", [it["amount_cents"] for it in shown] == [7000], f"{firm.id} is shown the refunds {shown}")
+            later = set(map(os.path.getsize, glob.glob(f"{firm.folder}/books/*")))
+            c.expect("P117", later == sizes, f"after its bills were paid, a book of {sizes} bytes has {later}")

@@ -88,6 +88,7 @@ def last_days_over_summer_time_and_a_month_end(c):
     def go_to(moment):
         offset = int(datetime.datetime.fromisoformat(f"2027-{moment}+00:00").timestamp() - time.time())
         c.set_clock(offset, *ALL)
+        c.firms_clock = offset
         with open("clock", "r+b") as file:
             file.write(struct.pack("q", offset))
 
@@ -102,6 +103,7 @@ def last_days_over_summer_time_and_a_month_end(c):
     hub, partner, *debtors = c.enrol("H", "K", *last_days)
     standing = [debt for it in last_days for debt in ((it, "H", 1, 1000, "2027-03-30" if it == "DUE" else ""), ("K", it, 2, 1000))]
     c.need(debtors[0]("choose", "--book-stands-days", 3) and debtors[1]("choose", "--drop-out-days", 2), "nothing is chosen")
+    c.need(debtors[2]("choose", "--drop-out-days", "off"))
     for firm in debtors:
         firm.save(standing)
     c.need(debtors[2]("pay-day", "--counterparty", "H", "--number", 1, "2027-03-31"))
