@@ -1,19 +1,11 @@
 //! What the schedules clear, and that no firm's debts steer those of firms that it has nothing to do with.
 
 use super::super::DescentSchedule;
-use super::super::schedule::{CAPACITY_BITS, FLOW_FRACTION};
-use super::model::{self, Network};
-use super::plain_trees::PlainTrees;
+use super::super::schedule::CAPACITY_BITS;
+use super::model::Network;
+use super::plain_trees::settled;
 use super::{Debts, descended, network, random_debts, schedule};
 use crate::Census;
-
-/// The model's flow, once the tree has carried what it can.
-fn settled(network: &Network, schedule: &DescentSchedule, seed: u64) -> Vec<i64> {
-    let trees = &mut PlainTrees::new(network, schedule, seed);
-    let mut outcome = model::descend(network, schedule, CAPACITY_BITS + FLOW_FRACTION, trees);
-    model::settle(network, &mut outcome);
-    outcome.flow
-}
 
 /// A flow is optimal if it balances and no cycle gains, so that longest paths come to rest.
 fn is_optimal(network: &Network, flow: &[i64]) -> bool {
@@ -96,9 +88,9 @@ fn a_part_descends_alike_whatever_the_others_owe() {
     assert_eq!(flows(&market, 0, false), flows(&market, 44, false));
 }
 
-/// A hub trades 2^60 cents with its ring, so that its sums may wrap around. All of them owe firms of a market.
+/// A hub owes and is owed 2^60 cents, which is more than an imbalance can hold. It and its ring owe firms of a market.
 #[test]
-fn sums_that_wrap_around_at_a_giant_firm_do_not_harm_its_neighbours() {
+fn a_firm_too_large_for_the_sums_does_not_harm_its_neighbours() {
     let market = random_debts(200, 1500, 10..20, 1);
     let giant = (1 << CAPACITY_BITS) - 1;
     let spokes = (1..=256).flat_map(|spoke| match spoke % 2 {
@@ -122,8 +114,8 @@ fn sums_that_wrap_around_at_a_giant_firm_do_not_harm_its_neighbours() {
 fn a_larger_night_never_gets_a_shorter_descent() {
     let counts = |firms: usize| {
         let schedule = DescentSchedule::for_census(Census { firms, accounts: 30 * firms });
-        let DescentSchedule { steps, first_rounds, rounds, samples, tightenings, .. } = schedule;
-        [[steps, first_rounds, rounds, samples, tightenings].as_slice(), &schedule.iterations].concat()
+        let DescentSchedule { steps, iterations, first_rounds, rounds, samples, tightenings, .. } = schedule;
+        [steps, iterations, first_rounds, rounds, samples, tightenings]
     };
     for firms in (1..5000).chain((13..22).map(|bits| 1 << bits)) {
         assert!(counts(firms).iter().zip(counts(firms + 1)).all(|(&small, large)| small <= large), "{firms}");
