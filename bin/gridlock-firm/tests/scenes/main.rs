@@ -19,6 +19,7 @@ mod page;
 mod renumbered;
 mod rows;
 mod runs_in_progress;
+mod stale;
 mod suppliers;
 mod telling;
 mod thieves;
