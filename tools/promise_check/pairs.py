@@ -48,13 +48,15 @@ class Desk:
         self(command, seconds=3)
         self.pair.c.firewall(*self.pair.rules)
 
-    def export(self, bills: str, name: str = "open.csv", claim: int = 50_000) -> None:
+    def export(self, bills: str, name: str = "open.csv", claim: int = 50_000, hours_old: int = 0) -> None:
         is_debtor = self.firm.id == self.pair.debtor_id
         sides = ["payable", "receivable"] if is_debtor else ["receivable", "payable"]
         other = self.pair.creditor_id if is_debtor else self.pair.debtor_id
         rows = [f"{sides[0]},{other},{bill.replace('=', ',')}.00\n" for bill in bills.split()]
         rows += [f"{sides[1]},{other},{CLAIM},{claim}.00\n"] if claim else []
         write(f"{self.files}/{name}", "side,counterparty,number,amount\n" + "".join(rows))
+        if hours_old:
+            os.utime(f"{self.files}/{name}", (time.time() - 3600 * hours_old,) * 2)
 
     def receive(self, bills: str, kind: int = 380, names: str | None = None) -> None:
         """E-invoices of the creditor, and the debtor's claim."""

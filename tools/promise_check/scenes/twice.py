@@ -152,10 +152,28 @@ def the_export_is_away_while_an_einvoice_is_partly_paid(p: Pair) -> Story:
 
 def yesterdays_export_stays_in_the_watched_folder(p: Pair) -> Story:
     p.creditor_offers("41=1000")
-    p.debtor.export("41=1000 42=5", "monday.csv")
+    p.debtor.export("41=1000 42=5", "monday.csv", hours_old=24)
     p.debtor.saves("watch --once @")
     p.debtor.export("42=5", "tuesday.csv")
     p.debtor("watch --once @")
+    yield NIGHT
+    return 0
+
+
+def an_export_of_a_minute_ago_stays_in_the_watched_folder(p: Pair) -> Story:
+    p.creditor_offers("41=1000")
+    p.debtor.export("41=1000 42=5", "first.csv")
+    p.debtor.export("42=5", "second.csv")
+    p.debtor("watch --once @")
+    yield NIGHT
+    return 0
+
+
+def a_later_file_repeats_a_bill_and_not_its_payment_on_account(p: Pair) -> Story:
+    p.creditor_offers("41=1000")
+    p.debtor.export("41=1000 P1=-1000", "all.csv", hours_old=1)
+    p.debtor.export("41=1000", "invoices.csv")
+    p.debtor("send @")
     yield NIGHT
     return 0
 
@@ -340,7 +358,7 @@ def the_export_is_away_after_a_bill_was_reissued(p: Pair) -> Story:
 
 def yesterdays_export_has_the_old_number(p: Pair) -> Story:
     for desk in p.both:
-        desk.export("41=300", "monday.csv")
+        desk.export("41=300", "monday.csv", hours_old=24)
         desk.saves("watch --once @")
     yield NIGHT
     for desk in p.both:
@@ -545,6 +563,8 @@ def paid_bills_that_try_to_come_back(c: Cooperative) -> None:
         a_withdrawn_einvoice_is_paid_and_credited_before_its_file_goes,
         the_export_is_away_while_an_einvoice_is_partly_paid,
         yesterdays_export_stays_in_the_watched_folder,
+        an_export_of_a_minute_ago_stays_in_the_watched_folder,
+        a_later_file_repeats_a_bill_and_not_its_payment_on_account,
         an_older_export_is_sent_from_another_computer,
         an_export_is_sent_again_after_einvoices_that_lack_its_bill,
         a_bill_is_withdrawn_before_its_export_is_sent,

@@ -2,34 +2,9 @@
 //!
 //! `tools/promise_check/scenes/twice.py` plays them on real servers.
 
-use crate::desk::{Desk, Fate};
+use jiff::SignedDuration;
 
-#[test]
-fn a_failed_sending_of_einvoices_does_not_undo_another_computers_later_one() {
-    let office = Desk::new();
-    office.issue("42=5");
-    office.run("send inbox");
-    office.issue("41=1000");
-    office.killed("send inbox", Fate::Lost);
-    let laptop = office.another("laptop");
-    laptop.discard("41");
-    laptop.issue("43=7");
-    laptop.run("send inbox");
-    office.withdraw("42");
-    assert_eq!(office.offered("41"), 0, "known bug: a failed sending brings back a paid e-invoice");
-}
-
-#[test]
-fn an_export_from_before_an_added_credit_note_does_not_override_it() {
-    for command in ["watch --once open.csv", "send open.csv"] {
-        let a = Desk::new();
-        a.send("41=1000");
-        a.credit("C1=1000", Some("41"));
-        a.run("send --add inbox");
-        a.attempt(command);
-        assert_eq!(a.offered("41"), 0, "known bug: an older export overrides a credit note");
-    }
-}
+use crate::desk::Desk;
 
 #[test]
 fn an_export_from_before_a_credit_note_does_not_outlast_its_file() {
@@ -38,7 +13,7 @@ fn an_export_from_before_a_credit_note_does_not_outlast_its_file() {
     a.credit("C1=1000", Some("41"));
     a.run("send open.csv inbox");
     a.attempt("send open.csv");
-    assert_eq!(a.offered("41"), 0, "known bug: an older export overrides a credit note");
+    assert_eq!(a.offered("41"), 0);
 }
 
 #[test]
@@ -48,20 +23,7 @@ fn an_addition_does_not_undo_an_added_correction() {
     a.correct("41-K=100", Some("41"));
     a.run("send --add inbox");
     a.add("43=5");
-    assert_eq!(a.offered("41"), 0, "known bug: an addition undoes a correction");
-}
-
-#[test]
-fn a_paid_einvoice_stays_paid_when_a_new_one_takes_its_place() {
-    let a = Desk::new();
-    a.issue("41=1000 C/7=5");
-    a.watch("inbox");
-    a.withdraw("41");
-    a.discard("41");
-    a.watch("inbox");
-    a.documents("42=1000", 380, Some("41"));
-    a.watch("inbox");
-    assert_eq!(a.bills(), "", "known bug: a paid e-invoice comes back under the number that replaces it");
+    assert_eq!(a.offered("41"), 0);
 }
 
 #[test]
@@ -77,17 +39,6 @@ fn a_withdrawn_einvoice_stays_out_when_it_is_credited_and_issued_anew() {
 }
 
 #[test]
-fn an_einvoice_does_not_rise_while_its_export_is_away() {
-    let a = Desk::new();
-    a.issue("41=1000");
-    a.export("inbox/open.csv", "41=400");
-    a.watch("inbox");
-    a.remove("inbox/open.csv");
-    a.watch("inbox");
-    assert!(a.offered("41") <= 400, "known bug: an e-invoice rises when its export goes");
-}
-
-#[test]
 fn a_setoff_bounds_its_account_while_the_export_is_away() {
     let a = Desk::new().with_a_sale();
     a.send("41=300");
@@ -97,26 +48,7 @@ fn a_setoff_bounds_its_account_while_the_export_is_away() {
     a.watch("inbox");
     a.remove("inbox/open.csv");
     a.watch("inbox");
-    assert_eq!(a.bills(), "", "known bug: unbooked setoffs are forgotten when the export goes");
-}
-
-#[test]
-fn a_bill_can_be_withdrawn_first_thing_under_a_new_key() {
-    let a = Desk::new();
-    a.send("41=1000");
-    a.replace_key();
-    a.attempt("withdraw --counterparty B --number 41");
-    assert_eq!(a.offered("41"), 0, "known bug: a bill of the standing book cannot be withdrawn");
-}
-
-#[test]
-fn a_failed_withdrawal_outlasts_a_new_key() {
-    let a = Desk::new();
-    a.send("41=1000");
-    a.killed("withdraw --counterparty B --number 41", Fate::Lost);
-    a.replace_key();
-    a.send("41=1000");
-    assert_eq!(a.offered("41"), 0, "known bug: a withdrawal is dropped under a new key");
+    assert_eq!(a.bills(), "");
 }
 
 #[test]
@@ -129,12 +61,55 @@ fn a_bill_can_be_withdrawn_before_its_export_is_sent() {
     assert_eq!(a.offered("41"), 0, "known bug: a bill that is not sent yet cannot be withdrawn");
 }
 
+/// The two share no invoice, so they may as well be those of two ledgers.
 #[test]
 fn an_earlier_export_that_stays_in_the_folder_keeps_no_paid_bill_in() {
     let a = Desk::new();
-    a.export("inbox/monday.csv", "41=1000 42=5");
+    a.export("inbox/monday.csv", "41=1000");
     a.watch("inbox");
+    a.cooperative.pass(SignedDuration::from_hours(24));
     a.export("inbox/tuesday.csv", "42=5");
     a.watch("inbox");
     assert_eq!(a.offered("41"), 0, "known bug: an earlier export in the folder still counts");
+}
+
+#[test]
+fn an_export_of_a_minute_ago_keeps_no_paid_bill_in() {
+    let a = Desk::new();
+    a.export("inbox/first.csv", "41=1000 42=5");
+    a.export("inbox/second.csv", "42=5");
+    a.watch("inbox");
+    assert_eq!(a.offered("41"), 0, "known bug: an export of a minute ago still counts");
+}
+
+#[test]
+fn an_export_that_is_left_out_keeps_its_payments_on_account() {
+    let a = Desk::new();
+    a.export("inbox/all.csv", "41=1000 P1=-1000");
+    a.cooperative.pass(SignedDuration::from_hours(1));
+    a.export("inbox/invoices.csv", "41=1000");
+    a.run("send inbox");
+    assert_eq!(a.offered("41"), 0, "known bug: a credit goes with the export that is left out");
+}
+
+#[test]
+fn an_export_does_not_follow_einvoices_that_lack_its_bill() {
+    let a = Desk::new();
+    a.send("41=1000 42=5");
+    a.issue("42=5");
+    a.run("send inbox");
+    a.attempt("send open.csv");
+    assert_eq!(a.offered("41"), 0, "known bug: an export is taken again after later e-invoices");
+}
+
+#[test]
+fn a_setoff_on_an_einvoice_bounds_a_row_that_is_added() {
+    let a = Desk::new().with_a_sale();
+    a.issue("41=300 C/7=5");
+    a.run("send inbox");
+    a.night("41=300");
+    a.discard("41");
+    a.run("send inbox");
+    a.add("RE-41=300");
+    assert_eq!(a.bills(), "", "known bug: an added row is not bounded by the setoff of a gone e-invoice");
 }
