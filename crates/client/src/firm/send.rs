@@ -23,6 +23,8 @@ pub struct Sent {
     pub refunds: Vec<Refund>,
     /// The last book with invoices could not be read or may be a thief's, so only restrictions were taken over.
     pub is_a_fresh_start: bool,
+    /// See [`Firm::is_from_elsewhere`], of the book before.
+    pub was_from_elsewhere: bool,
     /// Whether the operators had suspended the firm just before.
     pub is_suspended: bool,
 }
@@ -109,6 +111,8 @@ impl Firm {
             backup,
         };
         let sealed = SealedBook::seal_for(self.charter(), &self.owner, draft, Some(account.open_run));
+        let was_from_elsewhere = self.is_from_elsewhere()?;
+        self.note_sealed(sealed.id())?;
         self.directory.write_book(&sealed)?;
         crate::files::kept().await;
         let saved = self.client.save_watching(&sealed, watch).await?;
@@ -132,6 +136,7 @@ impl Firm {
             dropped,
             refunds,
             is_a_fresh_start: follows_a_fresh_start,
+            was_from_elsewhere,
             is_suspended: account.is_suspended,
         })
     }

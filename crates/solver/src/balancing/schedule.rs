@@ -25,8 +25,6 @@ pub struct BalanceSchedule {
     pub looks: usize,
     /// For each round of splitting, the most arcs that go on after its netting. One more netting follows the last.
     pub split_rows: Vec<usize>,
-    /// The most passes in one step. No result depends on it.
-    pub passes_a_step: usize,
 }
 
 /// One move of the imbalance along one forest.
@@ -51,7 +49,8 @@ impl BalanceSchedule {
             0..=16 => (2, 2, 1, 1),
             17..=128 => (4, 3, 1, 2),
             129..=4096 => (5, 4, 2, 3),
-            _ => (6, 5, 2, 4),
+            4097..=65_536 => (6, 5, 2, 4),
+            _ => (6, 5, 3, 4),
         };
         Self {
             sweeps: first_cycle + cycles * cycle,
@@ -61,7 +60,6 @@ impl BalanceSchedule {
             wait,
             looks: 3,
             split_rows: split_rows(Census { firms, accounts }),
-            passes_a_step: 128,
         }
     }
 
