@@ -83,7 +83,9 @@ class Desk:
         self.pair.c.need(self.pair.c.operators("replace-key", "--id", heir.id, "--firm-key", heir.key))
         if keeps_the_folder:
             shutil.copy(f"{heir.folder}/firm.key", self.firm.folder)
-        return self if keeps_the_folder else Desk(self.pair, heir)
+        else:
+            self.firm = heir
+        return self
 
 
 class Pair:
