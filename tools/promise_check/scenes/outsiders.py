@@ -171,6 +171,7 @@ def old_keys_and_members_while_firms_enrol(c):
     c.open()
     [a] = c.enrol("A")
     with c.storm():
+        c.need(a.insist("recover"))  # A folder that the servers have never known is told `not_enrolled`.
         second, third = Firm(c, "A", "second"), Firm(c, "A", "third")
         c.need(c.operators("replace-key", "--id", "A", "--firm-key", second.key, "--out", "old.json", signers=[1, 2]))
         shutil.copy("old.json", "kept.json")
@@ -186,6 +187,7 @@ def old_keys_and_members_while_firms_enrol(c):
         for firm in a, second:
             refusal = firm.send(bills(firm, 2)).value.get("error", {}).get("code")
             c.expect("P58", refusal == "wrong_key", f"a replaced key sends a book, and is told {refusal}")
+        third.insist("recover")  # A new key takes only exports from after that.
         third.save(bills(third, 3), rows="P58")
 
         c.firms, enrolled, batches = [third], [], [[f"N{batch}X{n}" for n in range(40)] for batch in range(8)]
