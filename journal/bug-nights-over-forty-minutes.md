@@ -12,3 +12,5 @@ Those figures are for the solver of `d13684a`. Today's clears more, and [by calc
 
 **The test** is `a_night_takes_40_minutes_whatever_two_servers_do` in `testing/models/tests/no_fix.rs`, which is expected to fail. It counts the committees that two liars spoil under the real rules,
 and multiplies by the documented time of each, with the shorter night of `d13684a`. It measures no time, and the month end has no such test.
+
+**With [the interior-point solver](the-interior-point-solver.md)** a market of that size is calculated at 61 minutes near and 115 far.

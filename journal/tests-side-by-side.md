@@ -46,3 +46,7 @@ There are no retries: a test that passes at the second try has found a bug.
 - `promises` used to have the machine to itself. It now has four slots a test beside others, with the same limits. Under the load above, its longest test took 121 s for two runs that may take 300 s each.
 - `cutoff.rs` still gives real servers 40 s of the wall clock to start, and commands still have timeouts of 3 to 5 s. Slots protect those, and no injected clock.
 - To look for tests that fail now and then, we ran the quick ones on real sockets and files five times, 24 at once on four cores. None failed.
+
+## On an idle machine
+
+With the new solver and the firms' scenes in one process, 1,266 tests took 684 s on 32 cores, at a load of about 110. The aim is 480 s. The ten nights alone took over 480 s. A night of eight firms now has 25,000 layers, where it had 16,000.

@@ -10,7 +10,7 @@ It still cleared nothing of a ring between long bands and 82% of a band of giant
 | [An interior-point method on a spanning tree](interior-point-model/README.md), as modelled | About 2.3e12 | About 140,000 | It cleared all five. |
 | **The same, as first built** | **2.25e12** | **134,700** | As modelled |
 
-The last row is counted, for `market` with 400,000 firms, 12 million invoices and the default padding. [The manual](../docs/quality.md) has today's figures.
+It then grew to 2.58e12 and 161,300, to withstand [new attacks](attacks-on-the-interior-point-solver.md) and to leave planes a margin. The last row is counted, for `market` with 400,000 firms, 12 million invoices and the default padding. [The manual](../docs/quality.md) has today's figures.
 
 We chose the third, since every rescue of the first was for one cause: PDHG moves a price one arc an iteration, at one scale for a whole cell. A tree carries prices any distance, and an interior-point method gives each account its own scale.
 The parts have pages of their own: [the tree](the-spanning-tree.md), [the descent](the-descent.md), [the balancing](balancing.md) and [the floor](the-floor.md#with-the-interior-point-solver).

@@ -27,3 +27,8 @@ fjall's own marker is read too, before its journals are mended. A later version 
 A stored charter, a snapshot or a list of snapshots of a later version stops it too. The record of how long nights took has no checksum, and no decision rests on it. So a later version there is logged as an error and left alone, and the server goes on.
 
 **Tests.** `bin/gridlock/tests/cooperative/stored.rs`.
+
+## Sarafu across the upgrade
+
+`f74d5809` founded a cooperative and saved the books of Sarafu's 37,677 members. Its seven servers were then replaced by `2fae09a3`, which closed the run and cleared it. Every firm fetched its statement, and the file equalled the rehearsal's.
+The machine was overloaded, so its 26 minutes and 8 repeated intervals say nothing of speed. Storing the roots for notices took each server 2 s.
