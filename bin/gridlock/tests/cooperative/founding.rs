@@ -229,8 +229,8 @@ fn no_run_opens_anything_unless_the_founders_choose_so_and_firms_are_told() {
 fn a_chain_of_colluders_cannot_stretch_a_run_beyond_the_cap() {
     let dir = &TempDir::new().unwrap();
     let dir = dir.path();
-    // The shorter chain is solved before the cap. It is held to a fixed run that has no splitting.
-    for (chain, is_solved) in [(100, true), (400, false)] {
+    // The shorter chains are solved before the cap.
+    for (chain, is_solved) in [(100, true), (400, true), (1500, false)] {
         gridlock(dir, &format!("generate --firms 20 --invoices 100 --chain {chain} --out {chain}.csv"));
         let rehearse = |flags| answer(dir, &format!("rehearse --invoices {chain}.csv{flags}"));
         let [fixed, capped] = ["", " --until-optimal"].map(rehearse);
