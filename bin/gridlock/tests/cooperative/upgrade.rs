@@ -23,10 +23,24 @@ async fn outgrow_the_blocks(cluster: &Cluster, firms: Range<u32>) {
     assert_eq!(cluster.operators().enrol(&client, &members).await.unwrap(), []);
 }
 
+/// Gives a debt to each firm that the economy has left out. Else its last book would stand, and the run would have a firm
+/// more than its rehearsal.
+fn name_every_firm(economy: &Path, firms: u32) {
+    let mut text = std::fs::read_to_string(economy).unwrap();
+    for firm in 0..firms {
+        let id = firm.to_string();
+        if !text.lines().any(|row| row.split(',').skip(1).take(2).any(|it| it == id)) {
+            text += &format!("added-{firm},{firm},{},100\n", (firm + 1) % firms);
+        }
+    }
+    std::fs::write(economy, text).unwrap();
+}
+
 /// Has 60 firms send new books and fetch their statements, and compares those with a rehearsal.
 fn night(workdir: &Workdir, run: u64, once_closed: impl FnOnce()) {
     let run_line = |line: String| workdir.run(&line).unwrap();
     run_line(format!("generate --economy market --firms 60 --invoices 1200 --seed {run} --out e.csv"));
+    name_every_firm(&workdir.0.join("e.csv"), 60);
     let simulate = |steps| run_line(format!("simulate {CHARTER} --invoices e.csv --steps {steps}"));
     let after = if run > 1 { format!(" --after-run {}", run - 1) } else { String::new() };
     simulate(format!("enrol,send,close{after}"));
