@@ -2,15 +2,23 @@
 
 use std::error::Error;
 
-use crate::{Column, PermutationQueue, Urgency};
+use crate::{Column, Fabric, PermutationQueue, ShardLost, Urgency};
 
 /// Runs the non-linear part of a circuit, in the clear or on shares.
 ///
 /// Every member of a committee makes the same calls with the same lengths in the same order.
 /// After any error the backend is dead, and every later call fails too.
+///
+/// A backend may be one of several [shards](Fabric). Then it has only that shard's lanes, takes and gives that shard's
+/// [even](Fabric::even) part of each table that is permuted, and opens a column of its own.
 pub trait Backend {
     /// The number of planes in each [`Column`].
     fn planes(&self) -> usize;
+
+    /// The way to the other shards, for the thread that records the circuit.
+    fn fabric(&self) -> Fabric {
+        Fabric::default()
+    }
 
     /// The engines for gates, and the one for exchanges, which all work at the same time.
     ///
@@ -91,6 +99,12 @@ pub enum Ways {
 #[derive(Debug, thiserror::Error)]
 #[error(transparent)]
 pub struct Abort(Box<dyn Error + Send + Sync>);
+
+impl From<ShardLost> for Abort {
+    fn from(lost: ShardLost) -> Self {
+        Self::new(lost)
+    }
+}
 
 impl Abort {
     /// Wraps a backend's own account of what went wrong.

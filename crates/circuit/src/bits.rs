@@ -130,6 +130,12 @@ impl Bits {
         &self.0.span
     }
 
+    /// The span that all columns of a table must have.
+    pub(crate) fn span_of(table: &[Self]) -> &Span {
+        assert!(table.iter().all(|bits| bits.span() == table[0].span()), "a table has one span");
+        table[0].span()
+    }
+
     /// The selected positions only.
     pub fn compress(&self, selection: &Selection) -> Self {
         assert_eq!(self.span(), selection.whole());

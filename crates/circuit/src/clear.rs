@@ -6,8 +6,8 @@ use gridlock_kernels::transpose::{to_planes, to_rows};
 use rayon::prelude::*;
 
 use crate::{
-    Abort, BATCH_COLUMNS, Backend, Column, ColumnBatch, Lane, PermutationQueue, Product, Recipient, RouteId,
-    Rows, Ways,
+    Abort, BATCH_COLUMNS, Backend, Column, ColumnBatch, Fabric, Lane, PermutationQueue, Product, Recipient,
+    RouteId, Rows, Ways,
 };
 
 /// Fewer rows than this are not worth waking another thread for.
@@ -24,6 +24,7 @@ struct ClearQueue {
     /// For each route, where each row comes from.
     routes: BTreeMap<RouteId, Vec<u32>>,
     routes_made: u32,
+    fabric: Fabric,
 }
 
 struct ClearLane;
@@ -41,22 +42,33 @@ impl Clear {
 
     /// Also fixes its shuffles and coins. Results do not depend on those either.
     pub fn with_seed(lanes: usize, seed: u64) -> Self {
-        let queue = ClearQueue { routes: BTreeMap::new(), routes_made: 0 };
+        let queue = ClearQueue { routes: BTreeMap::new(), routes_made: 0, fabric: Fabric::default() };
         Self { lanes: (0..lanes).map(|_| ClearLane).collect(), queue, random: fastrand::Rng::with_seed(seed) }
+    }
+
+    /// Makes it one of several shards, which all have the same seed and as many lanes.
+    pub fn on(mut self, fabric: Fabric) -> Self {
+        self.queue.fabric = fabric;
+        self
     }
 }
 
 impl PermutationQueue for ClearQueue {
     fn permute(&mut self, batches: &mut dyn Iterator<Item = (ColumnBatch, Recipient)>) -> Result<(), Abort> {
         for (ColumnBatch { route, table, .. }, recipient) in batches {
-            recipient.deliver(&permute(&table, &self.routes[&route]).into());
+            recipient.deliver(&permute(&self.fabric, &table, &self.routes[&route]).into());
         }
         Ok(())
     }
 }
 
 /// Moves the rows of a batch, each of which is a byte.
-fn permute(batch: &[Column], sources: &[u32]) -> Vec<Column> {
+fn permute(fabric: &Fabric, batch: &[Column], sources: &[u32]) -> Vec<Column> {
+    if fabric.shards() > 1 {
+        let own = [fabric.even(sources.len()).own()];
+        let table = Rows::pack(fabric, sources.len(), batch);
+        return table.gather(&own, batch.len(), |row| sources[row] as usize).remove(0);
+    }
     let mut rows = vec![0_u8; sources.len()];
     rows.par_chunks_mut(TASK_ROWS).enumerate().for_each(|(task, rows)| {
         to_rows(&Vec::from_iter(batch.iter().map(|column| &column.words()[task * TASK_ROWS / 64..])), rows)
@@ -93,18 +105,28 @@ impl Backend for Clear {
         1
     }
 
+    fn fabric(&self) -> Fabric {
+        self.queue.fabric.clone()
+    }
+
     fn engines(&mut self) -> (Vec<&mut dyn Lane>, &mut dyn PermutationQueue) {
         (self.lanes.iter_mut().map(|lane| lane as _).collect(), &mut self.queue)
     }
 
     fn shuffle(&mut self, table: Vec<Column>) -> Result<Vec<Column>, Abort> {
-        let mut sources: Vec<u32> = (0..table.first().map_or(0, Column::len) as u32).collect();
+        let mut sources: Vec<u32> = (0..self.queue.fabric.even_with(&table)?.rows() as u32).collect();
         self.random.shuffle(&mut sources);
-        Ok(table.chunks(BATCH_COLUMNS).flat_map(|batch| permute(batch, &sources)).collect())
+        Ok(table
+            .chunks(BATCH_COLUMNS)
+            .flat_map(|batch| permute(&self.queue.fabric, batch, &sources))
+            .collect())
     }
 
     fn route(&mut self, destination: Vec<Column>, ways: Ways) -> Result<RouteId, Abort> {
-        let destination = Rows::pack(&destination).into_column().into_words();
+        let fabric = &self.queue.fabric;
+        let held = fabric.even_with(&destination)?;
+        let destination =
+            Rows::words_of(&fabric.recut(destination, &held, &fabric.everywhere(held.rows()))?);
         let mut sources = vec![u32::MAX; destination.len()];
         for (from, &to) in (0..).zip(&destination) {
             match sources.get_mut(to as usize) {

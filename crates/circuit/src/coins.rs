@@ -6,7 +6,7 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 
 use crate::evaluated::cut;
-use crate::{Bits, Column, Int, Span};
+use crate::{Bits, Column, Fabric, Int, Span};
 
 /// Public coins, expanded from a seed. A step that is done again, on any backend, draws the same ones.
 ///
@@ -27,7 +27,7 @@ impl Coins {
         let mut bytes = vec![0; span.len().div_ceil(8)];
         Int::from_fn(0..=(1 << width) - 1, |_| {
             stream.fill(&mut bytes);
-            Bits::known(span, true, cut(&Column::from_bytes(&bytes), 0, span))
+            Bits::known(span, true, cut(&Fabric::default(), &Column::from_bytes(&bytes), span))
         })
     }
 }

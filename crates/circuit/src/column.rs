@@ -136,13 +136,23 @@ impl Column {
     }
 
     /// Copies `range` of `from` to the positions from `at`, which must be zero.
-    fn paste(&mut self, at: usize, from: &Self, range: Range<usize>) {
+    pub(crate) fn paste(&mut self, at: usize, from: &Self, range: Range<usize>) {
+        self.paste_planes(at, (0..from.planes).map(|plane| from.plane(plane)), range);
+    }
+
+    /// The same from bare planes.
+    pub(crate) fn paste_planes<'a>(
+        &mut self,
+        at: usize,
+        from: impl Iterator<Item = &'a [u64]>,
+        range: Range<usize>,
+    ) {
         // A few bits bring the target to a word boundary, then come whole words, then the rest.
         let head = (at.next_multiple_of(64) - at).min(range.len());
         let (words, tail) = ((range.len() - head) / 64, (range.len() - head) % 64);
         let (first, start) = ((at + head) / 64, range.start + head);
-        for plane in 0..from.planes {
-            let (source, target) = (from.plane(plane), self.plane_mut(plane));
+        for (plane, source) in from.enumerate() {
+            let target = self.plane_mut(plane);
             let word = |index: usize| u128::from(source.get(index).copied().unwrap_or(0));
             let few = |at: usize, count: usize| {
                 ((word(at / 64) | word(at / 64 + 1) << 64) >> (at % 64)) as u64 & ((1 << count) - 1)
@@ -180,6 +190,11 @@ impl Column {
             self.plane_mut(plane).iter_mut().zip(&public.words).for_each(|(word, mask)| *word &= mask);
         }
     }
+}
+
+/// How many columns of this length are worth waking another thread for.
+pub(crate) fn columns_per_task(len: usize) -> usize {
+    (1usize << 22).div_ceil(len.max(1))
 }
 
 /// Public bits, in one plane.

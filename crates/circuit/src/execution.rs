@@ -111,7 +111,9 @@ impl Registers<'_> {
     }
 
     fn depart(&mut self, register: usize, urgency: Urgency) -> Deposit {
-        let Gate::ColumnBatch { route, rows, ref columns, arrival: ref span } = self.gates[register] else {
+        let Gate::ColumnBatch { route, rows, ref columns, ref departure, arrival: ref span } =
+            self.gates[register]
+        else {
             unreachable!("only batches depart")
         };
         let (reply, arrival) = channel();
@@ -121,7 +123,8 @@ impl Registers<'_> {
             rows,
             urgency,
             pieces: columns.iter().map(|&column| self.take(column)).collect(),
-            kept: span.ranges().swap_remove(self.lane),
+            departure: departure.clone(),
+            arrival: span.clone(),
             reply,
         }
     }

@@ -53,9 +53,10 @@ impl Fused {
             }
             Gate::Unary(how, only) => Gate::Unary(how, self.register(only)),
             Gate::Mask(secret, public) => Gate::Mask(self.register(secret), self.register(public)),
-            Gate::ColumnBatch { route, rows, columns, arrival } => Gate::ColumnBatch {
+            Gate::ColumnBatch { route, rows, columns, departure, arrival } => Gate::ColumnBatch {
                 route,
                 rows,
+                departure,
                 arrival,
                 columns: columns.into_iter().map(|old| self.register(old)).collect(),
             },

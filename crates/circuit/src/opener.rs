@@ -2,7 +2,7 @@
 
 use std::ops::{Deref, DerefMut};
 
-use crate::{Abort, Backend, Bits, Column, Evaluated, Int, Machine, Route, Rows, Span, Tally, Ways};
+use crate::{Abort, Backend, Bits, Column, Int, Machine, Route, Rows, Span, Tally, Ways};
 
 /// Why a value may be revealed. Each variant is a row, under the same name, of the table in
 /// `docs/threat-model.md` that says what servers see. A new variant needs a new row.
@@ -52,13 +52,11 @@ impl<'a> Opener<'a> {
 
     /// Makes bits public.
     pub fn open(&mut self, bits: &Bits, leak: Leak) -> Result<Vec<bool>, Abort> {
-        let len = bits.span().len();
-        let columns = self.flatten(std::slice::from_ref(bits), len)?;
-        let words = self.open_column(&columns[0], leak)?.into_words();
-        Ok((0..len).map(|i| words[i / 64] >> (i % 64) & 1 == 1).collect())
+        let words = self.open_table(std::slice::from_ref(bits), leak)?.remove(0).into_words();
+        Ok((0..bits.span().len()).map(|i| words[i / 64] >> (i % 64) & 1 == 1).collect())
     }
 
-    /// The same for bits in the backend's own form.
+    /// The same for bits in the backend's own form. Each shard opens a column of its own.
     pub fn open_column(&mut self, column: &Column, _: Leak) -> Result<Column, Abort> {
         self.count(Tally::of_an_opening(column.len()));
         Ok(Column::from_words(1, column.len(), self.own_backend().open(column)?))
@@ -67,21 +65,31 @@ impl<'a> Opener<'a> {
     /// Makes a table of at most 64 columns public, after one verification. Each row becomes a word.
     pub fn open_rows(&mut self, table: &[Bits], leak: Leak) -> Result<Vec<u64>, Abort> {
         assert!(table.len() <= 64);
-        let len = table[0].span().len();
-        let whole = Evaluated::concat(&self.evaluated(table)?);
-        let opened = self.open_column(&whole, leak)?;
-        let columns = Vec::from_iter((0..table.len()).map(|i| opened.window((i * len) as isize, len)));
-        Ok(Rows::pack(&columns).into_column().into_words())
+        Ok(Rows::words_of(&self.open_table(table, leak)?))
+    }
+
+    /// Each shard opens the rows of its lanes, and tells the others.
+    fn open_table(&mut self, table: &[Bits], _: Leak) -> Result<Vec<Column>, Abort> {
+        let span = table[0].span();
+        let held = self.fabric.by_lanes(span, span.len());
+        let own = Column::concat(self.backend.planes(), self.flatten(table, &held)?.iter());
+        self.count(Tally::of_an_opening(span.len() * table.len()));
+        let opened = Column::from_words(1, own.len(), self.own_backend().open(&own)?);
+        let rows = held.own().len();
+        let columns = (0..table.len()).map(|i| opened.window((i * rows) as isize, rows)).collect();
+        Ok(self.fabric.recut(columns, &held, &self.fabric.everywhere(span.len()))?)
     }
 
     /// Stores a table by rows, in an order that is uniformly random and known to nobody. This reveals
     /// nothing by itself, but its only use is to prepare for an opening.
     pub fn shuffle(&mut self, table: Vec<Bits>) -> Result<Rows, Abort> {
         let len = table[0].span().len();
-        let columns = self.flatten(&table, len)?;
+        let cut = self.fabric.even(len);
+        let columns = self.flatten(&table, &cut)?;
         drop(table);
         self.count(Tally::of_a_shuffle(len, columns.len()));
-        Ok(Rows::pack(&self.own_backend().shuffle(columns)?))
+        let shuffled = self.own_backend().shuffle(columns)?;
+        Ok(Rows::pack(&self.fabric, len, &shuffled))
     }
 
     /// Prepares to move row `i` to row `destination[i]`, and [back](Route::inverse). The backend opens the
@@ -92,7 +100,8 @@ impl<'a> Opener<'a> {
 
     fn set_up_route(&mut self, destination: &Int, arrival: &Span, ways: Ways) -> Result<Route, Abort> {
         let len = destination.span().len();
-        let columns = self.flatten(destination.bits(), len)?;
+        let cut = self.fabric.even(len);
+        let columns = self.flatten(destination.bits(), &cut)?;
         self.count(Tally::of_a_shuffle(len, columns.len()));
         self.count(Tally::of_an_opening(len * columns.len()));
         Ok(Route { id: self.own_backend().route(columns, ways)?, len, arrival: arrival.clone() })
@@ -117,7 +126,10 @@ impl<'a> Opener<'a> {
     /// should depend on it: that is what [`Coins`](crate::Coins) are for.
     pub fn coin(&mut self) -> Result<[u8; 32], Abort> {
         self.count(Tally { layers: 1, ..Tally::default() });
-        self.own_backend().coin()
+        self.fabric.barrier()?;
+        let own = Column::from_bytes(&self.own_backend().coin()?);
+        let first = self.fabric.broadcast(own.into_words())?;
+        Ok(std::array::from_fn(|byte| first[byte / 8].to_le_bytes()[byte % 8]))
     }
 
     fn own_backend(&mut self) -> &mut dyn Backend {

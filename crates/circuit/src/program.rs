@@ -37,6 +37,8 @@ pub(crate) enum Gate {
         route: RouteId,
         rows: usize,
         columns: Vec<usize>,
+        /// That of the columns.
+        departure: Span,
         /// The rows that are kept.
         arrival: Span,
     },
@@ -157,11 +159,13 @@ fn linearise(targets: Vec<Bits>) -> (Vec<Gate>, Vec<Bits>) {
             }
             State::ColumnBatch(batch) => {
                 let (route, columns) = &**batch;
+                let departure = Bits::span_of(columns);
                 let columns = columns.iter().map(register).collect::<Result<_, _>>();
                 columns.map(|columns| Gate::ColumnBatch {
                     route: route.id,
                     rows: route.len,
                     columns,
+                    departure: departure.clone(),
                     arrival: route.arrival.clone(),
                 })
             }

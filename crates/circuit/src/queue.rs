@@ -6,8 +6,9 @@ use std::sync::Arc;
 use gridlock_platform::sync::channel::{Receiver, Sender, channel};
 use rayon::prelude::*;
 
-use crate::evaluated::{columns_per_task, joined};
-use crate::{Abort, Column, RouteId, Urgency};
+use crate::column::columns_per_task;
+use crate::evaluated::joined;
+use crate::{Abort, Column, Cut, Fabric, RouteId, ShardLost, Span, Urgency};
 
 /// The most columns in a batch: a byte for each row.
 pub const BATCH_COLUMNS: usize = 8;
@@ -26,7 +27,7 @@ pub trait PermutationQueue {
 pub struct ColumnBatch {
     /// Where its rows go.
     pub route: RouteId,
-    /// Each as long as the route. A [`PermutationQueue`] takes from one to [`BATCH_COLUMNS`] of them.
+    /// This shard's rows of the route. A [`PermutationQueue`] takes from one to [`BATCH_COLUMNS`] of them.
     pub table: Vec<Column>,
     /// Of what waits for its arrival.
     pub urgency: Urgency,
@@ -41,10 +42,14 @@ impl ColumnBatch {
 
 /// Those who wait for a batch: each lane for its own rows, or one caller for the whole table.
 pub struct Recipient {
-    /// Empty for the latter.
+    /// Empty for the latter, and if rows must change shards first.
     lanes: Vec<Range<usize>>,
     /// `None` for a lane that has its rows.
     replies: Vec<Option<Sender<Arrival>>>,
+    /// The number of the first row that the lanes get, among those of all shards.
+    first_row: usize,
+    /// If some rows arrive at another shard than their lane's: a channel, where they arrive, and where they belong.
+    recut: Option<(Fabric, Cut, Cut)>,
 }
 
 /// Some rows of a batch that has arrived.
@@ -55,7 +60,7 @@ pub(crate) struct Arrival {
 
 // Whoever has stopped listening has failed, and says so itself.
 impl Recipient {
-    /// The rows that each lane keeps, in order and without gaps.
+    /// The rows that each lane keeps, among this shard's, in order and without gaps.
     pub fn lanes(&self) -> &[Range<usize>] {
         &self.lanes
     }
@@ -65,13 +70,16 @@ impl Recipient {
         let rows = &self.lanes[lane];
         let piece = table.iter().map(|column| column.window(rows.start as isize, rows.len())).collect();
         let reply = self.replies[lane].take().expect("a lane gets its rows once");
-        drop(reply.send(Arrival { first_row: rows.start, table: Arc::new(piece) }));
+        drop(reply.send(Arrival { first_row: self.first_row + rows.start, table: Arc::new(piece) }));
     }
 
     /// Gives the table to all who are still waiting.
     pub fn deliver(self, table: &Arc<Vec<Column>>) {
+        let recut = self.recut.map(|(fabric, held, wanted)| fabric.recut(table.to_vec(), &held, &wanted));
+        let Ok(recut) = recut.transpose() else { return };
+        let table = recut.map_or_else(|| table.clone(), Arc::new);
         for reply in self.replies.into_iter().flatten() {
-            drop(reply.send(Arrival { first_row: 0, table: table.clone() }));
+            drop(reply.send(Arrival { first_row: self.first_row, table: table.clone() }));
         }
     }
 }
@@ -96,7 +104,8 @@ impl PendingTable {
         let mut columns = table.into_iter();
         let batch = |range: Range<usize>| {
             let (reply, arrival) = channel();
-            let recipient = Recipient { lanes: Vec::new(), replies: vec![Some(reply)] };
+            let recipient =
+                Recipient { lanes: Vec::new(), replies: vec![Some(reply)], first_row: 0, recut: None };
             send(columns.by_ref().take(range.len()).collect(), recipient);
             arrival
         };
@@ -115,16 +124,36 @@ pub(crate) struct Deposit {
     pub rows: usize,
     pub urgency: Urgency,
     pub pieces: Vec<Column>,
-    /// The rows that it keeps on arrival.
-    pub kept: Range<usize>,
+    /// The rows that each lane gives, and those that it keeps.
+    pub departure: Span,
+    pub arrival: Span,
     pub reply: Sender<Arrival>,
 }
 
-/// Puts together the deposits of all lanes, in their order.
-pub(crate) fn assemble(planes: usize, deposits: Vec<Deposit>) -> (ColumnBatch, Recipient) {
-    let Deposit { route, rows, urgency, ref pieces, .. } = deposits[0];
-    let column = |column: usize| joined(planes, deposits.iter().map(|lane| &lane.pieces[column]), rows);
-    let table = (0..pieces.len()).into_par_iter().with_min_len(columns_per_task(rows)).map(column).collect();
-    let (lanes, replies) = deposits.into_iter().map(|deposit| (deposit.kept, Some(deposit.reply))).unzip();
-    (ColumnBatch { route, table, urgency }, Recipient { lanes, replies })
+/// Puts together the deposits of this shard's lanes, in their order, and trades rows with the other shards.
+pub(crate) fn assemble(
+    fabric: &Fabric,
+    planes: usize,
+    deposits: Vec<Deposit>,
+) -> Result<(ColumnBatch, Recipient), ShardLost> {
+    let Deposit { route, rows, urgency, ref pieces, ref departure, ref arrival, .. } = deposits[0];
+    let (held, even) = (fabric.by_lanes(departure, rows), fabric.even(rows));
+    let len = held.own().len();
+    let column = |column: usize| joined(planes, deposits.iter().map(|lane| &lane.pieces[column]), len);
+    let table = (0..pieces.len()).into_par_iter().with_min_len(columns_per_task(len)).map(column).collect();
+    let table = fabric.recut(table, &held, &even)?;
+
+    let mut recipient =
+        Recipient { lanes: Vec::new(), replies: Vec::new(), first_row: even.own().start, recut: None };
+    if fabric.by_lanes(arrival, rows) == even {
+        let lanes = arrival.ranges();
+        let local = |lane: &Range<usize>| lane.start - even.own().start..lane.end - even.own().start;
+        recipient.lanes = lanes[fabric.lanes(lanes.len())].iter().map(local).collect();
+    } else {
+        let wanted = fabric.by_lanes(arrival, arrival.len());
+        recipient.first_row = wanted.own().start;
+        recipient.recut = Some((fabric.fork(), even, wanted));
+    }
+    recipient.replies = deposits.into_iter().map(|deposit| Some(deposit.reply)).collect();
+    Ok((ColumnBatch { route, table, urgency }, recipient))
 }

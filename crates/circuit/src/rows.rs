@@ -5,26 +5,51 @@ use std::ops::Range;
 use gridlock_kernels::transpose::{to_planes, to_rows};
 use rayon::prelude::*;
 
-use crate::{Bits, Column, Selection, Span};
+use crate::evaluated::among_all_lanes;
+use crate::fetched::Fetched;
+use crate::{Bits, Column, Cut, Fabric, Selection, ShardLost, Span};
 
 /// Rows are transposed in batches that fit in the cache.
 const BATCH_ROWS: usize = 2048;
 
-/// A secret table in which each row is a whole number of 64-bit words.
+/// A secret table in which each row is a whole number of 64-bit words. Each shard holds an [even](Fabric::even) part.
 pub struct Rows {
     column: Column,
     row_words: usize,
+    cut: Cut,
+    fabric: Fabric,
 }
 
 impl Rows {
-    /// Reads a column as consecutive rows of `row_words` words.
+    /// Reads a lone shard's column as consecutive rows of `row_words` words.
     pub fn new(column: Column, row_words: usize) -> Self {
-        assert_eq!(column.len() % (64 * row_words), 0);
-        Self { column, row_words }
+        Self::deal(&Fabric::default(), column, row_words).expect("a lone shard loses no other")
     }
 
-    /// Transposes columns of equal length.
-    pub(crate) fn pack(table: &[Column]) -> Self {
+    /// The same for the first shard's column, of which every shard gets its part.
+    pub fn deal(fabric: &Fabric, column: Column, row_words: usize) -> Result<Self, ShardLost> {
+        let row_bits = 64 * row_words;
+        let bits = fabric.count_of_first(column.len())?;
+        assert_eq!(bits % row_bits, 0);
+        let cut = fabric.even(bits / row_bits);
+        let column =
+            fabric.recut(vec![column], &fabric.at_first(0..bits), &cut.map(|row| row * row_bits))?.remove(0);
+        Ok(Self { column, row_words, cut, fabric: fabric.clone() })
+    }
+
+    /// Undoes [`Rows::deal`]. The first shard gets all rows, and the others an empty column.
+    pub fn collect(&self) -> Column {
+        let held = self.cut.map(|row| 64 * self.row_words * row);
+        self.fabric.recut_or_zeros(self.column.clone(), &held, &self.fabric.at_first(0..held.rows()))
+    }
+
+    /// A word for each row of at most 64 columns in the clear.
+    pub(crate) fn words_of(table: &[Column]) -> Vec<u64> {
+        Self::pack(&Fabric::default(), table[0].len(), table).column.into_words()
+    }
+
+    /// Transposes this shard's part of columns that have `all_rows` bits each.
+    pub(crate) fn pack(fabric: &Fabric, all_rows: usize, table: &[Column]) -> Self {
         let (planes, rows, row_words) = (table[0].planes(), table[0].len(), table.len().div_ceil(64));
         let mut column = Column::zeros(planes, 64 * row_words * rows);
         for plane in 0..planes {
@@ -44,7 +69,7 @@ impl Rows {
                     }
                 });
         }
-        Self { column, row_words }
+        Self { column, row_words, cut: fabric.even(all_rows), fabric: fabric.clone() }
     }
 
     /// The number of words in a row.
@@ -52,35 +77,36 @@ impl Rows {
         self.row_words
     }
 
-    /// The rows, end to end.
+    /// This shard's rows, end to end.
     pub fn column(&self) -> &Column {
         &self.column
     }
 
-    /// The rows, end to end.
-    pub(crate) fn into_column(self) -> Column {
-        self.column
-    }
-
-    /// A new table, with a row for each list of `N` words in this one. Words count from the table's start.
+    /// A new table, with a row for each list of `N` rows in this one, whose rows are single words.
     pub fn extract<const N: usize>(&self, rows: impl Iterator<Item = [usize; N]> + Clone + Sync) -> Self {
-        let words = N * rows.clone().count();
+        assert_eq!(self.row_words, 1);
+        let cut = self.fabric.even(rows.clone().count());
+        let own = || rows.clone().skip(cut.own().start).take(cut.own().len());
+        let fetched = self.fetch(1, rayon::iter::once(()).flat_map_iter(|()| own().flatten()));
+        let words = N * cut.own().len();
         let mut column = Column::zeros(self.column.planes(), 64 * words);
         column.words_mut().par_chunks_mut(words.max(1)).enumerate().for_each(|(plane, to)| {
-            let (from, (to, _)) = (self.column.plane(plane), to.as_chunks_mut());
-            rows.clone().enumerate().for_each(|(i, row)| to[i] = row.map(|word| from[word]));
+            let from = fetched.plane(plane);
+            let (to, _) = to.as_chunks_mut();
+            let read = |(shard, at): (usize, usize)| from[shard][at];
+            own().enumerate().for_each(|(i, row)| to[i] = row.map(|word| read(fetched.locate(word))));
         });
-        Self { column, row_words: N }
+        Self { column, row_words: N, cut, fabric: self.fabric.clone() }
     }
 
     /// The first `width` columns of a new table, whose row `i` is row `source(i)` of this one.
     pub fn pick(&self, span: &Span, width: usize, source: impl Fn(usize) -> usize + Sync) -> Vec<Bits> {
-        let piece =
-            |range: Range<usize>| self.gather(range.len(), width, |i| source(range.start + i)).into_iter();
-        let mut pieces: Vec<_> = span.ranges().into_par_iter().map(piece).collect();
-        (0..width)
-            .map(|_| Bits::known(span, false, pieces.iter_mut().filter_map(Iterator::next).collect()))
-            .collect()
+        let lanes = span.ranges();
+        let pieces = self.gather(&lanes[self.fabric.lanes(lanes.len())], width, source);
+        let mut pieces = Vec::from_iter(pieces.into_iter().map(Vec::into_iter));
+        let column =
+            |_| among_all_lanes(&self.fabric, lanes.len(), pieces.iter_mut().filter_map(Iterator::next));
+        (0..width).map(column).map(|pieces| Bits::known(span, false, pieces)).collect()
     }
 
     /// [`Rows::pick`], quicker where `source` gives the same row many times running.
@@ -95,26 +121,50 @@ impl Rows {
         self.pick(starts.chosen(), width, |run| rows[run]).iter().map(|bits| bits.spread(&starts)).collect()
     }
 
-    /// [`Rows::pick`] for one lane.
-    fn gather(&self, rows: usize, width: usize, source: impl Fn(usize) -> usize) -> Vec<Column> {
-        let mut table = vec![Column::zeros(self.column.planes(), rows); width];
-        let (mut starts, mut words) = (Vec::new(), Vec::new());
-        for first in (0..rows).step_by(BATCH_ROWS) {
-            let end = rows.min(first + BATCH_ROWS);
-            starts.clear();
-            starts.extend((first..end).map(|row| source(row) * self.row_words));
-            for plane in 0..self.column.planes() {
-                let from = self.column.plane(plane);
-                for (word, group) in table.chunks_mut(64).enumerate() {
-                    words.clear();
-                    words.extend(starts.iter().map(|start| from[start + word]));
-                    let targets = group
-                        .iter_mut()
-                        .map(|column| &mut column.plane_mut(plane)[first / 64..end.div_ceil(64)]);
-                    to_planes(&words, &mut targets.collect::<Vec<_>>());
-                }
+    /// [`Rows::pick`] for some ranges of the new table.
+    pub(crate) fn gather(
+        &self,
+        ranges: &[Range<usize>],
+        width: usize,
+        source: impl Fn(usize) -> usize + Sync,
+    ) -> Vec<Vec<Column>> {
+        let fetched =
+            self.fetch(width.div_ceil(64), ranges.par_iter().flat_map_iter(|rows| rows.clone().map(&source)));
+        let planes = self.column.planes();
+        ranges
+            .par_iter()
+            .map(|rows| to_columns(&fetched, planes, rows.len(), width, |i| source(rows.start + i)))
+            .collect()
+    }
+
+    fn fetch(&self, words: usize, rows: impl ParallelIterator<Item = usize>) -> Fetched<'_> {
+        Fetched::new(&self.fabric, (&self.column, self.row_words), &self.cut, words, rows)
+    }
+}
+
+fn to_columns(
+    fetched: &Fetched,
+    planes: usize,
+    rows: usize,
+    width: usize,
+    source: impl Fn(usize) -> usize,
+) -> Vec<Column> {
+    let mut table = vec![Column::zeros(planes, rows); width];
+    let (mut starts, mut words) = (Vec::new(), Vec::new());
+    for first in (0..rows).step_by(BATCH_ROWS) {
+        let end = rows.min(first + BATCH_ROWS);
+        starts.clear();
+        starts.extend((first..end).map(|row| fetched.locate(source(row))));
+        for plane in 0..planes {
+            let from = fetched.plane(plane);
+            for (word, group) in table.chunks_mut(64).enumerate() {
+                words.clear();
+                words.extend(starts.iter().map(|&(shard, start)| from[shard][start + word]));
+                let targets =
+                    group.iter_mut().map(|column| &mut column.plane_mut(plane)[first / 64..end.div_ceil(64)]);
+                to_planes(&words, &mut targets.collect::<Vec<_>>());
             }
         }
-        table
     }
+    table
 }

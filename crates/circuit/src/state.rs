@@ -26,7 +26,7 @@ use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Abort, Bits, Column, Evaluated, Int, Machine, Rows, Span, width_of};
+use crate::{Abort, Bits, Column, Evaluated, Fabric, Int, Machine, Rows, Span, width_of};
 
 /// Names a piece of state whose kind `K` is [`Vector`], [`Scalar`] or [`Table`].
 #[derive(Clone, Copy)]
@@ -243,16 +243,22 @@ impl SecretState {
             .collect()
     }
 
-    /// A part as one column: its rows end to end, or its bits one after another.
+    /// A part as one column: its rows end to end, or its bits one after another. Only the first shard gets it.
     pub fn export(&self, id: &PartId) -> Column {
         match &self.parts[&id.name].1 {
-            Secret::Rows(rows) => rows.column().clone(),
+            Secret::Rows(rows) => rows.collect(),
             Secret::Int(bits) => Evaluated::concat(bits),
         }
     }
 
     /// Undoes [`SecretState::export`], or returns `None` if the catalogue does not list exactly these parts.
-    pub fn import(
+    pub fn import(step: u32, catalogue: Catalogue, parts: Vec<(PartId, Column)>) -> Option<Self> {
+        Self::import_on(&Fabric::default(), step, catalogue, parts)
+    }
+
+    /// The same for one of several shards, unless another is lost. Only the first shard's columns count.
+    pub fn import_on(
+        fabric: &Fabric,
         step: u32,
         Catalogue(mut catalogue): Catalogue,
         parts: Vec<(PartId, Column)>,
@@ -261,8 +267,12 @@ impl SecretState {
         for (id, column) in parts {
             let description = catalogue.remove(&id.name).filter(|description| description.step == id.step)?;
             let secret = match description.format {
-                Format::Rows { row_words } => Secret::Rows(Rc::new(Rows::new(column, row_words))),
-                Format::Int { min, max } => Secret::Int(Evaluated::split(&column, width_of(&(min..=max)))),
+                Format::Rows { row_words } => {
+                    Secret::Rows(Rc::new(Rows::deal(fabric, column, row_words).ok()?))
+                }
+                Format::Int { min, max } => {
+                    Secret::Int(Evaluated::deal(fabric, &column, width_of(&(min..=max))).ok()?)
+                }
             };
             state.parts.insert(id.name, (description, secret));
         }

@@ -81,7 +81,7 @@ impl Machine<'_> {
     pub(crate) fn evaluate_for_all_lanes(&mut self, values: &Int) -> Result<(Int, Segments), Abort> {
         let len = values.span().len().max(1);
         let copies = Segments::new(vec![vec![len]; self.lanes()]);
-        let columns = self.flatten(values.bits(), len)?;
+        let columns = self.flatten(values.bits(), &self.fabric.everywhere(len))?;
         let copy = |column: Column| Bits::known(copies.inner(), false, vec![column; self.lanes()].into());
         let bits: Vec<Bits> = columns.into_iter().map(copy).collect();
         Ok((values.with_bits(&bits), copies))

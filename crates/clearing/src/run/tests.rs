@@ -26,7 +26,7 @@ const MOST_STEPS: Cuts =
     Cuts { sizes: Sizes { batch_records: 0, finishing_pairs: 0, narrow_pairs: 0 }, iterations: 1 };
 
 /// Each firm owes three others. Its book has missed up to two runs, which each set off a share.
-fn night() -> (Job, Vec<u8>) {
+pub(super) fn night() -> (Job, Vec<u8>) {
     let (mut firms, mut input) = (Vec::new(), Vec::new());
     for firm in 0..FIRMS {
         let runs_behind = firm % 3;

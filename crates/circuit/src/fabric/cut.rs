@@ -1,0 +1,144 @@
+//! Which rows of a table each shard holds, and how rows go from one shard to another.
+
+use std::ops::Range;
+
+use rayon::prelude::*;
+
+use super::{Fabric, ShardLost};
+use crate::column::columns_per_task;
+use crate::{Column, Span};
+
+/// A range of rows for each shard.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Cut {
+    ranges: Vec<Range<usize>>,
+    shard: usize,
+}
+
+impl Cut {
+    /// The rows of each shard.
+    pub fn ranges(&self) -> &[Range<usize>] {
+        &self.ranges
+    }
+
+    /// Those of this shard.
+    pub fn own(&self) -> Range<usize> {
+        self.ranges[self.shard].clone()
+    }
+
+    /// Where the last shard's rows end.
+    pub fn rows(&self) -> usize {
+        self.ranges[self.ranges.len() - 1].end
+    }
+
+    /// The shard that holds a row.
+    #[inline]
+    pub fn holder(&self, row: usize) -> usize {
+        self.ranges[1..].iter().filter(|range| range.start <= row).count()
+    }
+
+    /// The same with other numbers for the rows.
+    pub(crate) fn map(&self, number: impl Fn(usize) -> usize) -> Self {
+        Self { ranges: self.ranges.iter().map(|it| number(it.start)..number(it.end)).collect(), ..*self }
+    }
+}
+
+impl Fabric {
+    /// Which of so many lanes this shard runs.
+    pub fn lanes(&self, lanes: usize) -> Range<usize> {
+        let each = lanes / self.shards();
+        self.shard() * each..(self.shard() + 1) * each
+    }
+
+    /// About equal parts. Shuffles and routes take and give their tables so.
+    pub fn even(&self, rows: usize) -> Cut {
+        let each = rows.div_ceil(self.shards()).next_multiple_of(64);
+        self.cut(|shard| rows.min(shard * each)..rows.min((shard + 1) * each))
+    }
+
+    /// The even cut in which this shard has `table`.
+    pub fn even_with(&self, table: &[Column]) -> Result<Cut, ShardLost> {
+        let own = table.first().map_or(0, Column::len);
+        let all = self.all_to_all(vec![vec![own as u64]; self.shards()])?;
+        let cut = self.even(all.iter().flatten().sum::<u64>() as usize);
+        assert_eq!(cut.own().len(), own);
+        Ok(cut)
+    }
+
+    /// Each shard has the rows of its lanes, in a vector that is cut or padded to so many `rows`.
+    pub(crate) fn by_lanes(&self, span: &Span, rows: usize) -> Cut {
+        let each = span.pieces().len() / self.shards();
+        let start = |shard: usize| match shard < self.shards() {
+            true => rows.min(span.pieces()[..shard * each].iter().sum()),
+            false => rows,
+        };
+        self.cut(|shard| start(shard)..start(shard + 1))
+    }
+
+    /// The first shard has these rows, and the others have none.
+    pub(crate) fn at_first(&self, rows: Range<usize>) -> Cut {
+        self.cut(|shard| if shard == 0 { rows.clone() } else { rows.end..rows.end })
+    }
+
+    /// Every shard has them all.
+    pub fn everywhere(&self, rows: usize) -> Cut {
+        self.cut(|_| 0..rows)
+    }
+
+    fn cut(&self, range: impl Fn(usize) -> Range<usize>) -> Cut {
+        Cut { ranges: (0..self.shards()).map(range).collect(), shard: self.shard() }
+    }
+
+    /// Turns the rows that this shard has `held` into those that it has `wanted`. No two shards may hold one row, and
+    /// a row that none holds is zero. Only shards whose ranges overlap send or wait.
+    pub fn recut(&self, table: Vec<Column>, held: &Cut, wanted: &Cut) -> Result<Vec<Column>, ShardLost> {
+        if held == wanted || table.is_empty() {
+            return Ok(table);
+        }
+        let planes = table[0].planes();
+        let overlap = |from: usize, to: usize| {
+            let (held, wanted) = (&held.ranges[from], &wanted.ranges[to]);
+            Some(held.start.max(wanted.start)..held.end.min(wanted.end)).filter(|rows| !rows.is_empty())
+        };
+        let local = |rows: &Range<usize>| rows.start - held.own().start..rows.end - held.own().start;
+        for (to, rows) in self.others().filter_map(|to| Some((to, local(&overlap(self.shard(), to)?)))) {
+            let mut pieces = table.iter().map(|column| column.window(rows.start as isize, rows.len()));
+            let mut words = pieces.next().map(Column::into_words).unwrap_or_default();
+            words.reserve_exact(words.len() * (table.len() - 1));
+            pieces.for_each(|piece| words.extend_from_slice(piece.words()));
+            self.send(to, words);
+        }
+        let senders = self.others().filter_map(|from| Some((from, overlap(from, self.shard())?)));
+        let arrived: Vec<_> =
+            senders.map(|(from, rows)| Ok((rows, self.recv(from)?))).collect::<Result<_, _>>()?;
+
+        let own = wanted.own();
+        let join = |(index, column): (usize, Column)| {
+            let mut joined = Column::zeros(planes, own.len());
+            if let Some(rows) = overlap(self.shard(), self.shard()) {
+                joined.paste(rows.start - own.start, &column, local(&rows));
+            }
+            for (rows, words) in &arrived {
+                let pieces = words.chunks(rows.len().div_ceil(64)).skip(index * planes).take(planes);
+                joined.paste_planes(rows.start - own.start, pieces, 0..rows.len());
+            }
+            joined
+        };
+        Ok(table.into_par_iter().enumerate().with_min_len(columns_per_task(own.len())).map(join).collect())
+    }
+
+    /// The same for a caller that cannot fail. It gets zeros, which reach no gate and no opening: a
+    /// [`Machine`](crate::Machine) and a backend's check both refuse a closed fabric.
+    pub(crate) fn recut_or_zeros(&self, column: Column, held: &Cut, wanted: &Cut) -> Column {
+        let planes = column.planes();
+        match self.recut(vec![column], held, wanted) {
+            Ok(mut table) => table.remove(0),
+            Err(ShardLost) => Column::zeros(planes, wanted.own().len()),
+        }
+    }
+
+    /// The first shard's number.
+    pub(crate) fn count_of_first(&self, count: usize) -> Result<usize, ShardLost> {
+        Ok(self.broadcast(vec![count as u64])?[0] as usize)
+    }
+}
