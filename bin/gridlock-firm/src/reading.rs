@@ -49,7 +49,7 @@ impl Session {
 pub fn files(firm: &Firm, given: &Given, import: &Import, booked_through: Option<u64>) -> Files {
     let mut exports = Vec::from_iter((0..given.sources.len()).map(|file| export(firm, given, import, file)));
     let mut einvoices = import.also_exported.clone();
-    for Item { invoice, is_as_issued, files } in &import.items {
+    for Item { invoice, is_as_issued, files, .. } in &import.items {
         let newest = files.iter().filter_map(|&file| Some((exports[file].as_ref()?.written, file))).max();
         for &file in files.iter().filter(|_| files.len() > 1) {
             exports[file]
@@ -93,7 +93,7 @@ pub fn files(firm: &Firm, given: &Given, import: &Import, booked_through: Option
 fn export(firm: &Firm, given: &Given, import: &Import, file: usize) -> Option<Export> {
     let source = &given.sources[file];
     let summary = &import.files[file];
-    if summary.is_einvoice() || summary.is_unread() {
+    if summary.is_einvoice() || summary.is_bank_statement() || summary.is_unread() {
         return None;
     }
     let id = Digest::of(

@@ -94,8 +94,13 @@ pub enum Problem {
     SplitAmount(String),
     #[error("the XML cannot be read: {0}")]
     BadXml(String),
-    #[error("this XML is not an invoice in UBL or CII")]
+    #[error("this XML is not an invoice in UBL or CII, nor a bank statement in camt")]
     NotAnEInvoice,
+    #[error(
+        "this entry stands for {0} payments, and does not list them all. Ask your bank for statements with their details, \
+         or take out this file and the e-invoices that were paid"
+    )]
+    Batch(usize),
     #[error("a quotation mark is never closed, so the rows after it cannot be read")]
     OpenQuote,
     #[error("the row has {found} cells and the header {expected}. Is there a comma outside quotation marks?")]
@@ -179,6 +184,8 @@ pub enum Problem {
          that firm's id or say that it is not a member, and send again"
     )]
     MayBePaid { number: String, by: Place },
+    #[error("the payment at {by} may be for invoice {number}, so that counts as paid")]
+    Paid { number: String, by: Place },
     #[error(
         "invoice {0} corrects or follows an earlier one, which may have been set off already. Book your statements, \
          and take what is still open from your accounts instead"
@@ -217,7 +224,9 @@ pub enum Problem {
     MistypedId(String),
     #[error("no member has the id {0}. Its invoices are sent, and can be set off once that firm joins")]
     NotEnrolled(String),
-    #[error("an e-invoice does not show later payments. Keep only unpaid ones in the folder")]
+    #[error(
+        "an e-invoice does not show later payments. Keep only unpaid ones in the folder, or add your bank statements"
+    )]
     PaymentsUnknown,
 }
 
@@ -258,6 +267,7 @@ impl Problem {
             | Self::Damaged
             | Self::NotText
             | Self::NotAnEInvoice => ("unsupported_file", Error),
+            Self::Batch(_) => ("batch", Error),
             Self::TooBig => ("too_big", Error),
             Self::MixedSides(_) => ("mixed_sides", Error),
             Self::UnknownDateOrder(_) => ("unknown_date_order", Error),
@@ -285,7 +295,9 @@ impl Problem {
             Self::Conflict { .. } | Self::CountedTwice(_) => ("conflict", Error),
             Self::Credit { .. } => ("credit_note", LeftOut),
             Self::Amended { .. } => ("amended", LeftOut),
-            Self::Contradicted { .. } | Self::MayBePaid { .. } => ("contradicted", LeftOut),
+            Self::Contradicted { .. } | Self::MayBePaid { .. } | Self::Paid { .. } => {
+                ("contradicted", LeftOut)
+            }
             Self::Correction(_) => ("correction", LeftOut),
             Self::OtherCurrency { .. } | Self::OtherUnit(_) | Self::Converted(_) => {
                 ("other_currency", LeftOut)

@@ -7,6 +7,7 @@ use gridlock_book::{Invoice, Side, normalise_firm_id, normalise_number};
 use jiff::civil::Date;
 use serde::Serialize;
 
+use crate::bank::{Payments, camt};
 use crate::record::{Parties, Reading};
 use crate::review::Review;
 use crate::settings::key;
@@ -40,7 +41,8 @@ pub struct Import {
     pub names_in_amendments: BTreeSet<(String, String)>,
     /// The invoices in these files that they name. None of them is an item.
     pub amended: Vec<Invoice>,
-    /// The side, firm and number of each invoice that a row shows as paid, cancelled or reduced. None of them is an item.
+    /// The side, firm and number of each invoice that a row shows as paid, cancelled or reduced, or a bank statement as
+    /// paid. None of them is an item.
     pub closed: Vec<(Side, String, String)>,
     /// Each row that has an invoice as open although it is [closed](Self::closed), and each of a ledger that an
     /// amendment names.
@@ -54,6 +56,7 @@ pub struct Import {
     /// The last run that a row numbered `Gridlock run N` says is booked. Such a row is no item.
     pub booked_through: Option<u64>,
     pub(crate) strangers: Strangers,
+    pub(crate) payments: Payments,
 }
 
 /// An e-invoice that takes back all or part of earlier ones, whose debt may return under another number.
@@ -97,6 +100,8 @@ pub(crate) fn other_side(side: Side) -> Side {
 pub struct Item {
     /// The invoice.
     pub invoice: Invoice,
+    /// What the firm's own ledger calls it. It may be empty.
+    pub ledger_id: String,
     /// It comes from an e-invoice, whose amount shows no setoff whatever the firm has booked since.
     pub is_as_issued: bool,
     /// The places among the sources of the files that have it.
@@ -128,6 +133,11 @@ impl FileSummary {
         self.format.starts_with("e-invoice")
     }
 
+    /// Whether it was read as a bank's statement.
+    pub fn is_bank_statement(&self) -> bool {
+        self.format == camt::FORMAT
+    }
+
     /// Whether it could not be read at all.
     pub fn is_unread(&self) -> bool {
         self.format == Reading::NOT_READ
@@ -145,13 +155,23 @@ pub struct Total {
 
 impl Import {
     /// For files that only add to these invoices. One that the files lack counts as [closed](Self::closed) if a row of
-    /// an unknown contact may show it as paid. That is an error too, unless their names agree.
+    /// an unknown contact may show it as paid. That is an error too, unless their names agree. One that a bank statement
+    /// may show as paid is closed too.
     pub fn check_against<'a>(&mut self, listed: impl IntoIterator<Item = &'a Invoice>) {
         let identity =
             |it: &Invoice| (it.side, normalise_firm_id(&it.counterparty), normalise_number(&it.number));
         let mut decided: HashSet<_> = self.items.iter().map(|it| identity(&it.invoice)).collect();
         decided.extend(self.closed.iter().cloned());
+        let listed = Vec::from_iter(listed);
+        let given = self.items.iter().chain(&self.contradicted).map(|item| &item.invoice);
+        let paid = self.payments.against(given.chain(listed.iter().copied()));
         for invoice in listed.into_iter().filter(|it| !decided.contains(&identity(it))) {
+            if let Some(by) = paid.as_ref().and_then(|paid| paid.by(invoice)) {
+                self.closed.push(identity(invoice));
+                let problem = Problem::Paid { number: invoice.number.clone(), by: by.clone() };
+                self.findings.push(Finding { place: by.clone(), problem });
+                continue;
+            }
             let Some(row) = self.strangers.closing(invoice, |_| false) else { continue };
             self.closed.push(identity(invoice));
             let problem = if row.is_named_on(invoice) {
@@ -197,6 +217,7 @@ pub fn import(sources: &[Source], firm: Firm, settings: &Settings) -> Import {
     let mut review = Review::new(firm, settings);
     let mut files = Vec::new();
     let mut first_einvoice = None;
+    let mut payments = Payments::default();
     for (file, source) in sources.iter().enumerate() {
         let mut summary: Option<FileSummary> = None;
         let mut printed = None;
@@ -209,6 +230,7 @@ pub fn import(sources: &[Source], firm: Firm, settings: &Settings) -> Import {
             for (line, problem) in reading.problems {
                 review.report(at(line), problem);
             }
+            payments.add(&name, reading.payments);
             for record in reading.records {
                 let place = at(record.line);
                 if matches!(record.parties, Parties::Document { .. }) {
@@ -231,9 +253,9 @@ pub fn import(sources: &[Source], firm: Firm, settings: &Settings) -> Import {
         }
         files.extend(summary.map(|summary| FileSummary { printed, ..summary }));
     }
-    if let Some(place) = first_einvoice {
+    if let Some(place) = first_einvoice.filter(|_| !files.iter().any(FileSummary::is_bank_statement)) {
         review.report(place, Problem::PaymentsUnknown);
     }
 
-    review.finish(files)
+    review.finish(files, payments)
 }

@@ -1,6 +1,7 @@
 //! Between a firm's accounts and its book: reads the invoices that the firm already has, and writes
 //! the statements that it books. It reads CSV and XLSX exports, and e-invoices in the two syntaxes of EN 16931
-//! (UBL and CII), also inside a PDF (Factur-X and ZUGFeRD). It writes CSV, JSON and HTML. It uses no cryptography and no network.
+//! (UBL and CII), also inside a PDF (Factur-X and ZUGFeRD). Bank statements in camt.053 tell which of those are paid.
+//! It writes CSV, JSON, HTML, camt.053 and OFX. It uses no cryptography and no network.
 //!
 //! Reading has two stages. A reader for each format turns a file into *records*, which say no more
 //! than the file does. One review then decides, by the same rules for all formats, which records
@@ -19,6 +20,7 @@
 //! assert!(import.findings[0].to_string().starts_with("open.csv:3: "));
 //! ```
 
+mod bank;
 mod bounds;
 mod credits;
 mod date;
@@ -42,6 +44,7 @@ mod table;
 mod vat;
 mod words;
 mod workbook;
+mod xml;
 
 pub use bounds::{MAX_FILE_BYTES, one_line, value as kept_value};
 pub use credits::Credit;

@@ -3,6 +3,7 @@
 use gridlock_book::Side;
 use jiff::civil::Date;
 
+use crate::bank::Payment;
 use crate::{Preview, Problem};
 
 /// One file, read.
@@ -11,6 +12,8 @@ pub(crate) struct Reading {
     /// What kind of file it turned out to be.
     pub format: &'static str,
     pub records: Vec<Record>,
+    /// Those of a bank statement.
+    pub payments: Vec<Payment>,
     /// Each with its line.
     pub problems: Vec<(usize, Problem)>,
     /// Titles, headings, totals and the further items of an invoice.
@@ -36,6 +39,8 @@ pub(crate) struct Record {
     pub kind: Kind,
     pub parties: Parties,
     pub number: String,
+    /// What the firm's ledger calls it. It may be empty.
+    pub ledger_id: String,
     pub amount_cents: i64,
     /// A code or a sign. Empty means the cooperative's own.
     pub currency: String,

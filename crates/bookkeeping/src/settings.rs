@@ -49,6 +49,8 @@ pub enum Field {
     Type,
     /// Draft, voided and so on.
     Status,
+    /// What the firm's own ledger calls the invoice. Statements repeat it.
+    LedgerId,
 }
 
 /// A user's own layout. It applies to the files with its header, or without one to all that have its columns.

@@ -8,9 +8,10 @@ use std::{fs, io};
 
 use gridlock_book::Side;
 
+use crate::bank::camt;
 use crate::record::Reading;
 use crate::table::Row;
-use crate::{MAX_FILE_BYTES, Problem, Settings, einvoice, encoding, one_line, pdf, table, workbook};
+use crate::{MAX_FILE_BYTES, Problem, Settings, einvoice, encoding, one_line, pdf, table, workbook, xml};
 
 const HIDDEN_NAMES: [&str; 12] = [
     "desktop.ini",
@@ -46,6 +47,16 @@ fn is_the_systems(name: &str) -> bool {
     HIDDEN_NAMES.contains(&name) || name.starts_with("~$")
 }
 
+fn read_xml(text: &str, currency: &str, settings: &Settings) -> Reading {
+    match xml::parse(text) {
+        Ok(document) => {
+            let root = document.root_element();
+            camt::read(root, currency).unwrap_or_else(|| einvoice::read(root, settings))
+        }
+        Err((line, problem)) => Reading::failed(line, problem),
+    }
+}
+
 /// A file to read invoices from. Its content decides how it is read, but what is named as an e-invoice is never read
 /// as a table.
 #[derive(Clone)]
@@ -63,7 +74,7 @@ pub(crate) enum Content<'a> {
     Table(Cow<'a, str>),
     /// Each sheet's name and rows.
     Workbook(Vec<(String, Vec<Row>)>),
-    /// One e-invoice. A PDF may have it in several versions.
+    /// A bank statement or one e-invoice. A PDF may have that in several versions.
     Xml(Vec<String>),
 }
 
@@ -142,7 +153,9 @@ impl Source {
                 };
                 return sheets.iter().map(read).collect();
             }
-            Ok(Content::Xml(versions)) => einvoice::read(&versions, settings),
+            Ok(Content::Xml(versions)) => {
+                einvoice::join(versions.iter().map(|it| read_xml(it, currency, settings)))
+            }
             Err((line, problem)) => Reading::failed(line, problem),
         };
         vec![(self.name.clone(), reading)]

@@ -96,3 +96,14 @@ pub(crate) fn is_same_name(one: &str, other: &str) -> bool {
     };
     !key(one).is_empty() && (key(one) == key(other) || adds_a_form(one, other) || adds_a_form(other, one))
 }
+
+/// What is left of a firm's name in a bank's spelling too, which may be cut short and have `UE` for `ü`.
+pub(crate) fn stem_of_name(name: &str) -> String {
+    const LETTERS: usize = 8;
+    static SMALL: WordList = WordList::new("THE AND UND ET U FA FIRMA");
+    let words = name.split([' ', ',', '&', '+']).map(key);
+    let telling =
+        String::from_iter(words.filter(|it| !SMALL.has_exactly(it) && !LEGAL_FORMS.has_exactly(it)));
+    let stem = if telling.is_empty() { key(name) } else { telling };
+    stem.replace("AE", "A").replace("OE", "O").replace("UE", "U").chars().take(LETTERS).collect()
+}

@@ -87,3 +87,10 @@ fn csv_of_a_sum_names_its_runs_and_warns_of_what_was_booked() {
             .ends_with(r#","Gridlock runs 2 to 5 (sum: leave out what you have booked of it already)""#)
     );
 }
+
+#[test]
+fn a_sum_is_no_bank_statement() {
+    let heading = Heading { summed_from: Some(1), ..statement([0; 3]).unwrap().heading().clone() };
+    let sum = Statement::new(heading, [], |_, _| None).unwrap();
+    assert_eq!([sum.to_camt(), sum.to_ofx()], [Err(StatementError::Sum), Err(StatementError::Sum)]);
+}

@@ -86,6 +86,24 @@ pub const EINVOICE: Target = Target {
     memory: (4, 200),
 };
 
+/// A bank's statement beside an e-invoice. It can only take that out.
+pub const BANK_STATEMENT: Target = Target {
+    name: "bank-statement",
+    seeds: || {
+        vec![records::join(fixtures!["camt.053.xml", "einvoices/ubl.xml"].into_iter().map(|it| (0, it)))]
+    },
+    run: |input| {
+        let files = records::split(input).take(2).map(|(_, file)| Source::new("file.xml", file.into()));
+        let files = Vec::from_iter(files);
+        files.iter().for_each(|file| read(file.clone(), &Settings::default()));
+        let firm = Firm { id: "DE800000000", currency: "EUR", is_outsider: &|_| false };
+        let found = import(&files, firm, &Settings::default());
+        let einvoices = found.files.iter().filter(|file| file.is_einvoice()).count();
+        assert!(found.items.len() + found.closed.len() <= einvoices);
+    },
+    memory: (4, 200),
+};
+
 pub const PDF: Target = Target {
     name: "pdf",
     seeds: || [fixtures!["factur-x.pdf"], vec![compressed_pdf(), page_tree(), pdf_bomb()]].concat(),

@@ -56,6 +56,7 @@ const TARGETS: &[Target] = &[
     imports::FIRM_LIST,
     imports::TABLE,
     imports::EINVOICE,
+    imports::BANK_STATEMENT,
     imports::WORKBOOK,
     imports::SHEET,
     imports::PDF,

@@ -24,7 +24,8 @@ pub struct Show {
     /// Which run's. The latest, if not given.
     #[arg(long)]
     run: Option<u64>,
-    /// Write it to a file instead: `.html` to print, `.csv` to book as payments, or `.json`.
+    /// Write it to a file instead: `.html` to print, `.csv` to book as payments, `.xml` (camt.053) or `.ofx` to import
+    /// as a bank statement, or `.json`.
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
     /// Do not ask the servers for new statements.
@@ -67,7 +68,7 @@ pub async fn statement(session: &Session, args: Show, out: &Output) -> Result<()
             )
         })?,
     };
-    let statement = session.statement(run)?;
+    let statement = session.statement_to_book(run)?;
     let Some(path) = args.out else {
         let mut report = json!(statement);
         if may_lack_some && wanted.is_none() {
@@ -80,7 +81,9 @@ pub async fn statement(session: &Session, args: Show, out: &Output) -> Result<()
         Some("html") => Format::Html,
         Some("csv") => Format::Csv,
         Some("json") => Format::Json,
-        _ => bail!("{} should end in .html, .csv or .json", path.display()),
+        Some("xml") => Format::Xml,
+        Some("ofx") => Format::Ofx,
+        _ => bail!("{} should end in .html, .csv, .xml, .ofx or .json", path.display()),
     };
     let bytes = format.render(&statement)?;
     std::fs::write(&path, bytes).with_context(|| format!("cannot write {}", path.display()))?;

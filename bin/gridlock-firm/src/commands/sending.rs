@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use gridlock_book::Side;
-use gridlock_bookkeeping::{Import, Severity, Source};
+use gridlock_bookkeeping::{Import, Problem, Severity, Source};
 use gridlock_client::Sent;
 use gridlock_client::rules::{self, Change, Extent, Key, Reason};
 use gridlock_protocol::Receipt;
@@ -156,6 +156,7 @@ impl Send {
         if self.refusal(import).is_some() {
             return Ok(None);
         }
+        session.keep_ledger_ids(import)?;
         let files = rules::Files {
             extent: if self.add { Extent::Addition } else { Extent::Whole },
             is_as_stated: self.as_stated,
@@ -184,7 +185,9 @@ impl Send {
             ));
         }
         let closes_some = !import.amendments.is_empty() || !import.closed.is_empty();
-        let is_empty = import.items.is_empty() && import.credits.is_empty() && !(self.add && closes_some);
+        let are_paid = import.findings.iter().any(|it| matches!(it.problem, Problem::Paid { .. }));
+        let is_empty =
+            import.items.is_empty() && import.credits.is_empty() && !(self.add && closes_some) && !are_paid;
         let message =
             "nothing was sent, since there are no invoices. To empty the book, use `withdraw --all`";
         is_empty.then(|| Failure::new("no_invoices", message))

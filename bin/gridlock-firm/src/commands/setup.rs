@@ -157,6 +157,9 @@ pub struct Columns {
     /// Draft, voided and so on.
     #[arg(long, value_name = "HEADER")]
     status: Option<String>,
+    /// What your own ledger calls the invoice. Statements repeat it.
+    #[arg(long, value_name = "HEADER")]
+    ledger_id: Option<String>,
     /// What separates the cents, if the file does not show it.
     #[arg(long, value_parser = [".", ","])]
     decimal_mark: Option<String>,
@@ -198,6 +201,7 @@ pub fn columns(session: &Session, args: Columns, out: &Output) -> Result<()> {
         (Field::Due, args.due),
         (Field::Type, args.kind),
         (Field::Status, args.status),
+        (Field::LedgerId, args.ledger_id),
     ];
     let mut mapping = Mapping {
         columns: columns.into_iter().filter_map(|(field, header)| Some((field, header?))).collect(),

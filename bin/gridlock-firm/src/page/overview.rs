@@ -199,7 +199,7 @@ impl App {
     pub fn statement(&self, name: &str) -> Result<Value> {
         let (run, format) = name.split_once('.').context("there is no such statement")?;
         let format: Format = serde_json::from_value(format.into())?;
-        Ok(String::from_utf8(format.render(&self.session.statement(RunId(run.parse()?))?)?)?.into())
+        Ok(String::from_utf8(format.render(&self.session.statement_to_book(RunId(run.parse()?))?)?)?.into())
     }
 }
 

@@ -60,6 +60,7 @@ impl App {
             import.count(Severity::Error) == 0 || order.despite_errors,
             "there are things to put right first"
         );
+        self.session.keep_ledger_ids(import)?;
         let files = reading::files(firm, &draft.given(), import, order.booked_through);
         let padding = firm.padding()?;
         let pad = Change::Pad(Padding { hide_partners: order.hide_partners, ..padding });

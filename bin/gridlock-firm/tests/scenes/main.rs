@@ -5,6 +5,7 @@
 //!
 //! Invoices are written as in [`rows`]: `1=100 >2=30` is a bill of 100.00 from the firm B, and an invoice of 30.00 to it.
 
+mod banks;
 mod booked;
 mod comebacks;
 mod computers;

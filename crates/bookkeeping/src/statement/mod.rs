@@ -1,10 +1,13 @@
-//! What one run did to a firm's invoices: as a page to print, as CSV to book, and as JSON.
+//! What one run did to a firm's invoices: as a page to print, as CSV or a bank's statement to book, and as JSON.
 
+mod bank;
 mod page;
 mod payments;
 
 use gridlock_book::{Invoice, Line, Side};
 use serde::Serialize;
+
+pub(crate) use self::bank::ACCOUNT;
 
 /// Whose statement it is, and of which run.
 #[derive(Clone, Serialize)]
@@ -77,6 +80,9 @@ pub struct Row {
     pub counterparty: String,
     pub name: String,
     pub number: String,
+    /// What the firm's own ledger calls it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub ledger_id: Option<String>,
     pub issued: String,
     pub due: String,
     #[serde(flatten)]
@@ -110,7 +116,7 @@ impl std::fmt::Display for Reason {
     }
 }
 
-/// The figures break a promise, so nothing is shown that could be booked.
+/// Why nothing is shown that could be booked.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum StatementError {
     /// A setoff exceeds its invoice.
@@ -119,6 +125,11 @@ pub enum StatementError {
     /// The firm's net position would change.
     #[error("the setoffs of payables and receivables differ. Do not book them, and tell the cooperative")]
     Unbalanced,
+    /// No reference could keep a ledger from booking some of its setoffs twice.
+    #[error(
+        "a sum of erased statements may repeat setoffs that you have imported. Book it from its CSV instead"
+    )]
+    Sum,
 }
 
 impl Statement {
@@ -141,13 +152,29 @@ impl Statement {
             total.open_cents += sums.open_cents;
             total.setoff_cents += sums.setoff_cents;
             total.remainder_cents += sums.remainder_cents;
-            invoices.push(Row { side, counterparty, name, number, issued, due, sums, reason });
+            invoices.push(Row {
+                side,
+                counterparty,
+                name,
+                number,
+                ledger_id: None,
+                issued,
+                due,
+                sums,
+                reason,
+            });
         }
         if !heading.incomplete && payables.setoff_cents != receivables.setoff_cents {
             return Err(StatementError::Unbalanced);
         }
         invoices.sort_by_cached_key(|row| (row.side, row.firm().to_lowercase()));
         Ok(Self { version: 1, heading, payables, receivables, invoices })
+    }
+
+    /// Adds what the firm's own ledger calls each invoice.
+    pub fn with_ledger_ids(mut self, id_of: impl Fn(&Row) -> Option<String>) -> Self {
+        self.invoices.iter_mut().for_each(|row| row.ledger_id = id_of(row));
+        self
     }
 
     /// Whose it is, and of which run.

@@ -71,6 +71,7 @@ impl Table<'_> {
             kind,
             parties: Parties::Ledger { side, other },
             number,
+            ledger_id: as_whole_number(cell(Field::LedgerId)).into_owned(),
             amount_cents: priced.cents,
             currency: priced.currency,
             doubts: priced.doubts,

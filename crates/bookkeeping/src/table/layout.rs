@@ -37,6 +37,7 @@ struct Preset {
 
 /// That of the Python module's files. No mapping applies to it, since one for another file may name some of its columns.
 const OWN_HEADER: [&str; 7] = ["side", "counterparty", "number", "amount", "name", "issued", "due"];
+const OWN_EXTRAS: [&str; 2] = ["currency", "ledger_id"];
 
 const PRESETS: [Preset; 4] = [
     Preset {
@@ -97,8 +98,10 @@ const PRESETS: [Preset; 4] = [
     },
 ];
 
-/// Columns that may show a row to be no debt, or not the one that it seems. They are read in any layout, chosen or not.
-const ALWAYS_READ: [(Field, &[&str]); 4] = [
+/// Columns that may show a row to be no debt, or not the one that it seems. They are read in any layout, chosen or not,
+/// as the ledger's id is.
+const ALWAYS_READ: [(Field, &[&str]); 5] = [
+    (Field::LedgerId, &["Ledger id"]),
     (
         Type,
         &[
@@ -184,7 +187,9 @@ impl Layout {
             let (titles, header) = (top[..at].concat(), &top[at]);
             let has_title = |start| titles.iter().any(|title| title.starts_with(start));
             let mut presets = PRESETS.iter().filter(|preset| preset.title.is_none_or(has_title));
-            let mappings = if header.iter().cloned().eq(OWN_HEADER.map(key)) { &[] } else { mappings };
+            let extras = header.strip_prefix(&OWN_HEADER.map(key));
+            let is_own = extras.is_some_and(|it| it.is_empty() || it == OWN_EXTRAS.map(key));
+            let mappings = if is_own { &[] } else { mappings };
             let mut layout =
                 Self::choose(mappings, presets.find_map(|it| Self::of_preset(it, header)), header)?;
             layout.title_rows = at;

@@ -4,7 +4,7 @@ import { $, bad, call, el, fill, firm, genuine, guarded, link, option, plural, q
 
 const FIELDS = {
   name: "Other firm's name", counterparty: "Other firm's id", number: "Invoice number", amount: "Open amount",
-  issued: "Date", due: "Due date", currency: "Currency", side: "Payable or receivable", type: "Type", status: "Status",
+  issued: "Date", due: "Due date", currency: "Currency", side: "Payable or receivable", type: "Type", status: "Status", ledger_id: "Your own id for it",
 };
 const SEVERITIES = { error: "To put right", warning: "Will probably not match", left_out: "Left out", note: "Notes" };
 /** These have forms of their own. */

@@ -16,6 +16,8 @@ export function statementRow({ run, summed_from, incomplete, date, setoff, unmat
     summed_from !== null && bad("It is a sum. Leave out any of its setoffs that you have booked already."),
     el("p", { className: "downloads" },
       link("Read or print", download("html", "text/html")), link("CSV to book", download("csv", "text/csv")), link("JSON", download("json", "application/json")),
+      summed_from === null && link("camt.053", download("xml", "application/xml")),
+      summed_from === null && link("OFX", download("ofx", "application/x-ofx")),
       setoff !== "0.00" && link("Notices", details),
       unmatched > 0 && link(`${plural(unmatched, "invoice")} did not match`, details),
       unknown > 0 && link(`Not known for ${plural(unknown, "invoice")}`, details)));

@@ -1,0 +1,73 @@
+//! Bank statements: the firm's own, and its setoffs in the same form.
+
+use crate::desk::Desk;
+
+const PAYS_THE_FIRST: &str = "<Document><BkToCstmrStmt><Stmt><Ntry><Amt Ccy='EUR'>70</Amt><CdtDbtInd>DBIT</CdtDbtInd>\
+    <AddtlNtryInf>The rest of 20001</AddtlNtryInf></Ntry></Stmt></BkToCstmrStmt></Document>";
+
+/// With 30.00 of the first bill set off.
+fn with_two_einvoices() -> Desk {
+    let a = Desk::new().with_a_sale();
+    a.issue("20001=100 20002=100");
+    a.watch("inbox");
+    a.night("20001=30");
+    a
+}
+
+fn statement(a: &Desk, name: &str) -> String {
+    a.write(name, "");
+    a.run(&format!("statement --run 1 --out {name}"));
+    a.read(name)
+}
+
+#[test]
+fn a_paid_einvoice_leaves_the_book_and_stays_out_once_the_statement_has_gone() {
+    for command in ["watch --once inbox", "send inbox", "send --add inbox/bank.xml"] {
+        let a = with_two_einvoices();
+        a.write("inbox/bank.xml", PAYS_THE_FIRST);
+        a.run(command);
+        assert_eq!(a.offer(), "20002=100");
+        a.remove("inbox/bank.xml");
+        assert!(a.run("send inbox")["refunds"].as_array().unwrap().is_empty());
+        assert_eq!(a.offer(), "20002=100");
+    }
+}
+
+#[test]
+fn the_last_einvoice_leaves_the_book_too() {
+    let a = Desk::new();
+    a.issue("20001=100");
+    a.run("send inbox");
+    a.write("inbox/bank.xml", PAYS_THE_FIRST);
+    a.run("send inbox");
+    assert_eq!(a.offer(), "");
+}
+
+#[test]
+fn a_statement_of_setoffs_among_the_files_pays_nothing() {
+    let a = with_two_einvoices();
+    assert!(statement(&a, "inbox/setoffs.xml").contains("invoice 20001 | B | 20001<"));
+    a.run("send inbox");
+    assert_eq!(a.offer(), "20001=70 20002=100");
+}
+
+#[test]
+fn statements_have_the_ledgers_ids_after_the_invoices_have_left_it() {
+    let a = Desk::new();
+    a.learn("7=100 >8=300");
+    let header = "side,counterparty,number,amount,Ledger ID";
+    a.write("open.csv", &format!("{header}\npayable,B,7,100,B<17>\nreceivable,B,8,300,S-8\n"));
+    a.run("send open.csv");
+    a.night("7=100 >8=100");
+    let [camt, ofx] = ["s.xml", "s.ofx"].map(|name| statement(&a, name));
+    assert!(
+        [&camt, &ofx].iter().all(|it| it.contains("invoice 7 | B | B&lt;17&gt;<") && it.contains(">GL1-2<"))
+    );
+
+    a.write("open.csv", &format!("{header}\nreceivable,B,8,200,S-8\n"));
+    a.run("send open.csv --booked-through 1");
+    assert_eq!(statement(&a, "s.xml"), camt);
+    assert_eq!(a.run("statement")["invoices"][0]["ledger_id"], "B<17>");
+    let without_ids = ofx.replace("B&lt;17&gt;", "7").replace("S-8", "8");
+    assert_eq!(statement(&a.recovered("laptop"), "s.ofx"), without_ids);
+}
