@@ -16,7 +16,7 @@ from pathlib import Path
 
 __all__ = ["Error", "Firm", "verify_notice"]
 
-_COLUMNS = ["side", "counterparty", "number", "amount", "name", "issued", "due"]
+_COLUMNS = ["side", "counterparty", "number", "amount", "name", "issued", "due", "currency", "ledger_id"]
 _WARNINGS = {
     "refunds": "more was settled with some firms than was owed",
     "is_from_elsewhere": "the newest book was sent from another computer, or by a thief of the key",
@@ -93,7 +93,7 @@ class Firm:
         """Sends the whole book, and returns once five servers have signed for it.
 
         Each invoice is a dict with `side` ("payable" or "receivable"), `counterparty`, `number` and `amount_cents`, and
-        perhaps `name`, `issued` and `due`. `booked_through` is the last run whose setoffs those amounts show, or 0 for none.
+        perhaps `name`, `issued`, `due`, `currency` and `ledger_id`. `booked_through` is the last run whose setoffs those amounts show, or 0 for none.
         They replace all earlier ones, from whichever folder, and count for 30 days. A negative amount is a credit.
         The result names those that are `held_back`, and any `refunds`.
         """

@@ -1,0 +1,193 @@
+"""What a bookkeeper does in Tryton and in GnuCash. It shares no code with the connectors."""
+
+import datetime
+import os
+import subprocess
+import sys
+from contextlib import contextmanager
+from decimal import Decimal
+from pathlib import Path
+
+import gnucash
+from gnucash import gnucash_business as business
+from proteus import Model, Wizard, config
+
+BAKER = "DE136695976"
+MILL = "DE811569869"
+TODAY = datetime.date.today()
+DUE = TODAY + datetime.timedelta(days=60)
+
+
+def new(model, **values):
+    record = Model.get(model)(**values)
+    record.save()
+    return record
+
+
+def find(model, *domain):
+    return Model.get(model).find(list(domain))
+
+
+class Baker:
+    """Keeps its accounts in Tryton."""
+
+    id = BAKER
+
+    def __init__(self, folder):
+        self.config = folder / "trytond.conf"
+        self.file = folder / "baker.sqlite"
+        self.connector = ["gridlock.tryton", "-c", self.config, "-d", "baker"]
+        self.config.write_text(f"[database]\nuri = sqlite://\npath = {folder}\n")
+        self.file.touch()
+        (folder / "password").write_text("only-for-tests")
+        modules = ["account_invoice", "account_statement_sepa", "account_statement_ofx", "account_statement_rule"]
+        admin = [Path(sys.executable).with_name("trytond-admin"), "-c", self.config, "-d", "baker", "--email", ""]
+        subprocess.run([*admin, "--activate-dependencies", "-u", *modules], check=True, env={**os.environ, "TRYTONPASSFILE": folder / "password"})
+        self.connection = config.set_trytond("sqlite:///baker", config_file=str(self.config))
+
+        from trytond.modules.account.tests import tools
+        from trytond.modules.account_invoice.tests.tools import set_fiscalyear_invoice_sequences
+        from trytond.modules.company.tests.tools import create_company, get_company
+        from trytond.modules.currency.tests.tools import get_currency
+
+        euro = get_currency("EUR")
+        create_company(currency=euro)
+        company = get_company()
+        set_fiscalyear_invoice_sequences(tools.create_fiscalyear(company, (TODAY - datetime.timedelta(days=2), DUE))).click("create_period")
+        tools.create_chart(company)
+        self.accounts = tools.get_accounts(company)
+        self.mill = new("party.party", name="Mühle & Söhne <1>")
+        new("party.identifier", party=self.mill, type="eu_vat", code=MILL)
+        (journal,) = find("account.journal", ("type", "=", "statement"))
+        new("account.journal", name="Gridlock", code="GRIDLOCK", type="general", sequence=journal.sequence)
+
+        # The rest is for bank statements.
+        account = Model.get("bank.account")(bank=new("bank", party=new("party.party", name="Cooperative")), currency=euro)
+        account.owners.append(Model.get("party.party")(company.party.id))
+        account.numbers.new(type="other", number="GRIDLOCK")
+        account.save()
+        cash = self.accounts["cash"]
+        new("account.statement.journal", name="Gridlock", journal=journal, account=cash, bank_account=account, currency=euro, validation="balance")
+        rule = new("account.statement.rule", name="Gridlock", description=r"\| (?P<party>\w+) \| (?P<invoice>[^|]+)$")
+        new("account.statement.rule.line", rule=rule, amount="pending")
+        (journal,) = find("account.journal", ("type", "=", "cash"))
+        self.bank = new("account.invoice.payment.method", name="Bank", journal=journal, debit_account=cash, credit_account=cash)
+
+    def enter(self, cents, bill_number=None):
+        """Gives the creditor's number."""
+        invoice = Model.get("account.invoice")(type="in" if bill_number else "out")
+        invoice.party = self.mill
+        invoice.reference = bill_number
+        invoice.invoice_date = TODAY
+        invoice.payment_term_date = DUE
+        invoice.lines.new(account=self.accounts["expense" if bill_number else "revenue"], quantity=1, unit_price=Decimal(cents) / 100)
+        invoice.click("post")
+        return bill_number or invoice.number
+
+    def pay(self, debtor, number, cents):
+        invoice = self.invoices()[debtor, number]
+        wizard = Wizard("account.invoice.pay", [invoice])
+        wizard.form.payment_method = self.bank
+        wizard.form.amount = Decimal(cents) / 100
+        wizard.execute("choice")
+        if wizard.state != "end":
+            wizard.form.type = "partial"
+            wizard.execute("pay")
+
+    def invoices(self):
+        posted = find("account.invoice", ("state", "=", "posted"))
+        return {(BAKER, it.reference) if it.type == "in" else (MILL, it.number): it for it in posted}
+
+    def remainders(self):
+        return {key: int(100 * it.amount_to_pay) for key, it in self.invoices().items()}
+
+    def debts(self):
+        """By the general ledger, for each debtor."""
+        self.mill.reload()
+        return {BAKER: -int(100 * self.mill.payable), MILL: int(100 * self.mill.receivable)}
+
+    def import_statement(self, file, file_format):
+        """Gives each line's reference, if it has found its invoice."""
+        wizard = Wizard("account.statement.import")
+        wizard.form.file_ = file.read_bytes()
+        wizard.form.file_format = file_format
+        wizard.execute("import_")
+        (statement,) = find("account.statement", ("state", "=", "draft"))
+        for button in "apply_rules", "validate_statement", "post":
+            statement.click(button)
+        return sorted(line.number for line in statement.lines if line.related_to)
+
+
+class Mill:
+    """Keeps its accounts in GnuCash."""
+
+    id = MILL
+
+    def __init__(self, folder):
+        self.file = folder / "mill.gnucash"
+        self.connector = ["gridlock.gnucash", self.file]
+        with self.open(gnucash.SessionOpenMode.SESSION_NEW_STORE) as book:
+            euro = book.get_table().lookup("CURRENCY", "EUR")
+            for name in "RECEIVABLE", "PAYABLE", "INCOME", "EXPENSE", "BANK", "Gridlock":
+                account = gnucash.Account(book)
+                account.SetName(name)
+                account.SetType(getattr(gnucash, f"ACCT_TYPE_{name}", gnucash.ACCT_TYPE_BANK))
+                account.SetCommodity(euro)
+                book.get_root_account().append_child(account)
+            for role in business.Customer, business.Vendor:
+                role(book, "000001", euro, "Baker").SetNotes("Delivers at five.\nVAT ID: DE 136 695 976")
+
+    @contextmanager
+    def open(self, mode=gnucash.SessionOpenMode.SESSION_NORMAL_OPEN):
+        # GnuCash names a backup by the second, and saves nothing if there is one already.
+        for backup in self.file.parent.glob(f"{self.file.name}.*.gnucash"):
+            backup.unlink()
+        session = gnucash.Session(f"xml://{self.file}", mode)
+        self.account = session.book.get_root_account().lookup_by_name
+        try:
+            yield session.book
+            session.save()
+        finally:
+            session.end()
+
+    def enter(self, debtor, number, cents):
+        with self.open() as book:
+            euro = book.get_table().lookup("CURRENCY", "EUR")
+            if debtor == BAKER:
+                invoice = business.Invoice(book, number, euro, book.CustomerLookupByID("000001"))
+                entry = business.Entry(book, invoice)
+                entry.SetInvAccount(self.account("INCOME"))
+                entry.SetInvPrice(gnucash.GncNumeric(cents, 100))
+            else:
+                invoice = business.Bill(book, f"own-{number}", euro, book.VendorLookupByID("000001"))
+                invoice.SetBillingID(number)
+                entry = business.Entry(book, invoice)
+                entry.SetBillAccount(self.account("EXPENSE"))
+                entry.SetBillPrice(gnucash.GncNumeric(cents, 100))
+            entry.SetQuantity(gnucash.GncNumeric(1))
+            invoice.PostToAccount(self.account("RECEIVABLE" if debtor == BAKER else "PAYABLE"), TODAY, DUE, "", True, False)
+
+    def pay(self, debtor, number, cents):
+        with self.open() as book:
+            amount = gnucash.GncNumeric(cents if debtor == BAKER else -cents, 100)
+            self.invoices(book)[debtor, number].ApplyPayment(None, self.account("BANK"), amount, gnucash.GncNumeric(1), TODAY, "", "")
+
+    def invoices(self, book):
+        query = gnucash.Query()
+        query.search_for("gncInvoice")
+        query.set_book(book)
+        unpaid = [it for it in (business.Invoice(instance=it) for it in query.run()) if not it.IsPaid()]
+        return {(MILL, it.GetBillingID()) if it.GetBillingID() else (BAKER, it.GetID()): it for it in unpaid}
+
+    def remainders(self):
+        with self.open() as book:
+            return {key: abs(in_cents(it.GetPostedLot().get_balance())) for key, it in self.invoices(book).items()}
+
+    def debts(self):
+        with self.open():
+            assert in_cents(self.account("Gridlock").GetBalance()) == 0
+            return {BAKER: in_cents(self.account("RECEIVABLE").GetBalance()), MILL: -in_cents(self.account("PAYABLE").GetBalance())}
+
+
+def in_cents(amount):
+    return 100 * amount.num() // amount.denom()
