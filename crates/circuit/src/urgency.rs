@@ -26,6 +26,8 @@ pub struct Urgency(u64);
 impl Urgency {
     /// For messages outside any program, which are few or have nothing to compete with.
     pub const HIGHEST: Self = Self(u64::MAX);
+    /// For messages that no gate waits for.
+    pub const LOWEST: Self = Self(0);
 
     /// The time for a batch of `bits` bits to be handed over `count` times.
     pub fn of_hand_overs(count: usize, bits: usize) -> Self {

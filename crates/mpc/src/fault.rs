@@ -53,6 +53,9 @@ pub enum Fault {
     /// The bits announced for a wide column are not the ones that were shared.
     #[error("the check of an opened column failed")]
     WrongOpening,
+    /// A check was dropped before its verdict, so nothing later can be verified. That is a bug in this server.
+    #[error("a check was abandoned")]
+    CheckAbandoned,
 }
 
 impl From<Fault> for Abort {

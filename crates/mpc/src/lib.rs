@@ -7,6 +7,7 @@
 //!   Goyal and Song, 2020).
 //! - `shuffle`: oblivious permutations (Laur, Willemson and Zhang, ISC 2011), with a check of our own.
 //! - `verified`: opening, which is possible only after all of that has been verified.
+//! - `sealing`: checkpoints, which are verified and sealed while the circuit goes on.
 //!
 //! A [`Member`] is one server's [`Backend`](gridlock_circuit::Backend) for one attempt. Up to two
 //! of the five may deviate in any way. They learn nothing, and all they can cause is a [`Fault`].
@@ -22,6 +23,7 @@ mod member;
 mod mul;
 mod party;
 mod prss;
+mod sealing;
 mod shuffle;
 // Unit tests need a harness that is built on this very copy of the crate.
 #[cfg(test)]
@@ -39,6 +41,7 @@ pub use committee::Committee;
 pub use fault::Fault;
 pub use member::Member;
 pub use prss::KeyUse;
+pub use sealing::Mark;
 pub use transport::{Channel, LinkError, MAX_MESSAGE_BYTES, MAX_UNREAD_BYTES, Tag, Topic, Transport};
 pub use tuning::Tuning;
 

@@ -3,9 +3,11 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use gridlock_circuit::{Abort, Backend, Column, PermutationQueue, RouteId, Ways};
+use gridlock_circuit::{Abort, Backend, Column, PermutationQueue, RouteId, Urgency, Ways};
 use gridlock_kernels::planes::xor;
-use gridlock_sharing::{Seed, ServerId};
+use gridlock_platform::sync::Mutex;
+use gridlock_platform::sync::channel::{Receiver, channel};
+use gridlock_sharing::{Label, Seed, ServerId};
 
 use crate::committee::LagrangeConstants;
 use crate::fault::Alarm;
@@ -13,8 +15,9 @@ use crate::mul::Lane;
 use crate::party::{Party, Wire};
 use crate::prss::{KeyUse, PrssKeys};
 use crate::shuffle::Exchanges;
-use crate::verified::Verified;
-use crate::{Committee, Fault, PLANES, Topic, Transport, Tuning};
+use crate::verified::{Unverified, Verified};
+use crate::verify::checker::PendingClaim;
+use crate::{Committee, Fault, Mark, PLANES, Topic, Transport, Tuning};
 
 /// Beyond this many rows, the trips of a check are nothing beside a shuffle.
 const LONG_ROWS: usize = 1 << 23;
@@ -28,6 +31,10 @@ pub struct Member {
     party: Party,
     /// They share a long opening among themselves.
     open_workers: Vec<Party>,
+    /// For the verdicts and openings of marks.
+    sealing_party: Arc<Mutex<Party>>,
+    /// Says that the latest check has passed, unless it has said so already.
+    latest_check: Option<Receiver<()>>,
     lanes: Vec<Lane>,
     exchanges: Exchanges,
     tuning: Tuning,
@@ -87,11 +94,15 @@ impl Member {
             .map(|lane| Lane::new(lane, party(1 + 2 * lane), party(2 + 2 * lane), tuning))
             .collect();
         let mut workers: Vec<Party> = (1 + 2 * tuning.lanes..tuning.channels()).map(party).collect();
+        let mut sealing_party = workers.pop().expect("it has the last channel");
+        sealing_party.wire.set_urgency(Urgency::LOWEST);
         let open_workers = workers.split_off(tuning.workers);
         let party = Party::new(0, own_wire, &keys, tuning);
         Ok(Self {
             party,
             open_workers,
+            sealing_party: Arc::new(sealing_party.into()),
+            latest_check: None,
             lanes,
             exchanges: Exchanges::new(keys, workers),
             tuning,
@@ -117,17 +128,14 @@ impl Member {
         assert_eq!((secret.len(), secret.planes()), (mask.len(), mask.planes()));
         mask.clear_tail();
         xor(mask.words_mut(), secret.words());
-        Ok(bytemuck::cast_slice(&self.seal_masked(mask)?)[..secret.len().div_ceil(8)].to_vec())
+        Ok(bytemuck::cast_slice(&self.verify()?.open(&mask)?)[..secret.len().div_ceil(8)].to_vec())
     }
 
-    /// [`Member::seal`], for a caller who has added the mask itself, to save memory. Returns whole words.
-    pub fn seal_masked(&mut self, masked: Column) -> Result<Vec<u64>, Fault> {
-        self.verify()?.open(&masked)
-    }
-
-    /// Verifies everything computed so far. An opening does that anyway, but this can run while it is prepared.
-    pub fn check(&mut self) -> Result<(), Fault> {
-        self.verify().map(drop)
+    /// Sets `parts` aside, each with the label of its mask, for another thread to [seal](Mark::seal) while this member
+    /// goes on. No later check ends before that of the mark, and all fail if the mark is dropped.
+    pub fn mark(&mut self, parts: Vec<(Label, Column)>) -> Result<Mark, Fault> {
+        let unverified = self.take_unverified(Lane::ask_for_claim)?;
+        Ok(Mark::new(self.sealing_party.clone(), unverified, parts))
     }
 
     /// [`Backend::route`], together with what it makes public: the destinations, shuffled.
@@ -146,21 +154,34 @@ impl Member {
     /// Shuffling a long table is the peak of a run's memory, and needs no gates. So their logs are checked and freed.
     fn make_room_for(&mut self, table: &[Column]) -> Result<(), Fault> {
         if table.first().is_some_and(|column| column.len() > LONG_ROWS) {
-            self.check()?;
-            self.lanes.iter_mut().for_each(Lane::free_buffers);
+            self.verify()?;
+            self.lanes.iter_mut().try_for_each(Lane::free_buffers)?;
         }
         Ok(())
     }
 
     /// Checks every gate and exchange so far. It costs nothing if there were none since the last time.
     fn verify(&mut self) -> Result<Verified<'_>, Fault> {
-        Verified::establish(
-            &mut self.party,
-            &mut self.open_workers,
-            &mut self.lanes,
-            &mut self.exchanges,
-            self.tuning,
-        )
+        let unverified = self.take_unverified(|lane| lane.catch_up().and_then(|()| lane.ask_for_claim()))?;
+        let verified = Verified::establish(&mut self.party, &mut self.open_workers, unverified, self.tuning)?;
+        self.lanes.iter_mut().try_for_each(Lane::free_spare_batches)?;
+        Ok(verified)
+    }
+
+    /// All since the last call, once all before that has passed its check. So verdicts come in order, and a liar has
+    /// one try.
+    fn take_unverified(
+        &mut self,
+        ask_for_claim: impl Fn(&mut Lane) -> Result<PendingClaim, Fault>,
+    ) -> Result<Unverified, Fault> {
+        self.alarm.check()?;
+        let gates = self.lanes.iter_mut().map(ask_for_claim).collect::<Result<_, _>>()?;
+        let exchanges = self.exchanges.take_claims();
+        let (passed, check) = channel();
+        if let Some(earlier) = self.latest_check.replace(check) {
+            earlier.recv().map_err(|_| self.alarm.raise(Fault::CheckAbandoned))?;
+        }
+        Ok(Unverified { gates, exchanges, passed })
     }
 }
 

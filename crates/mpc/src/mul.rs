@@ -16,8 +16,7 @@ use gridlock_kernels::planes::bilinear;
 use crate::committee::planes;
 use crate::party::{Audience, Party, ReceiverSchedule};
 use crate::verify::batch::Batch;
-use crate::verify::checker::Checker;
-use crate::verify::claim::BlindClaim;
+use crate::verify::checker::{Checker, PendingClaim};
 use crate::verify::tile_buffer::{Gates, TileBuffer};
 use crate::{Fault, PLANES, Topic, Tuning};
 
@@ -98,11 +97,38 @@ impl Lane {
     }
 
     /// Only after a check, when no gate is left in them.
-    pub fn free_buffers(&mut self) {
+    pub fn free_buffers(&mut self) -> Result<(), Fault> {
         assert!(self.batch.is_empty());
         self.batch = self.batch.empty_twin();
         self.scratch = Default::default();
-        self.checker.keep_at_most(0);
+        self.checker.keep_at_most(0)
+    }
+
+    /// Frees the batches that were needed only while the checker was behind.
+    pub fn free_spare_batches(&mut self) -> Result<(), Fault> {
+        self.checker.keep_at_most(1)
+    }
+
+    /// Waits for the trio and the checker. So a lie in an earlier batch stops the member before the lanes after this
+    /// one toss their last coins.
+    pub fn catch_up(&mut self) -> Result<(), Fault> {
+        self.receivers.wait_for_trio(&mut self.party.wire)?;
+        self.checker.wait_for_all_but(0)
+    }
+
+    /// Has the checker reduce all gates since the last call to one product, beside whatever the lane does next. When
+    /// the claim comes, the honest members were told the same about those gates, so their shares agree.
+    ///
+    /// The gates that do not fill a tile may take the last batch a little past its size, which costs less than the
+    /// trips of another batch.
+    pub fn ask_for_claim(&mut self) -> Result<PendingClaim, Fault> {
+        for mut tile_buffer in std::mem::take(&mut self.tile_buffers).into_values() {
+            tile_buffer.empty_into(&mut self.batch);
+        }
+        if !self.batch.is_empty() {
+            self.hand_over()?;
+        }
+        Ok(self.checker.ask_for_claim())
     }
 
     fn evaluate(
@@ -152,18 +178,6 @@ impl Lane {
         Ok(())
     }
 
-    /// Hands in the last batch, with the gates that do not fill a tile. They may take it a little past its size,
-    /// which costs less than the trips of another batch.
-    fn hand_over_the_rest(&mut self) -> Result<(), Fault> {
-        self.receivers.wait_for_trio(&mut self.party.wire)?;
-        // So a lie in an earlier batch stops the member before the lanes after this one toss their last coins.
-        self.checker.wait_for_all_but(0)?;
-        for mut tile_buffer in std::mem::take(&mut self.tile_buffers).into_values() {
-            tile_buffer.empty_into(&mut self.batch);
-        }
-        if self.batch.is_empty() { Ok(()) } else { self.hand_over() }
-    }
-
     fn hand_over(&mut self) -> Result<(), Fault> {
         self.checker.swap(&mut self.batch, self.party.pass_transcripts())
     }
@@ -193,16 +207,4 @@ fn places(window: &[Stretch]) -> impl Iterator<Item = (&Stretch, Range<usize>)> 
         *end += stretch.words.len();
         Some((stretch, *end - stretch.words.len()..*end))
     })
-}
-
-/// Has the checker of every lane bring its claim to the point where only the opening remains. They work at the
-/// same time, and beside the caller, until [`claims`] is called.
-pub(crate) fn ask_for_claims(lanes: &mut [Lane]) -> Result<(), Fault> {
-    lanes.iter_mut().try_for_each(|lane| lane.hand_over_the_rest().map(|()| lane.checker.ask_for_claim()))
-}
-
-/// All gates so far, reduced to one product for each lane that had any. When this returns, the honest members
-/// were told the same in every lane, so their shares agree.
-pub(crate) fn claims(lanes: &mut [Lane]) -> Result<Vec<BlindClaim>, Fault> {
-    lanes.iter_mut().filter_map(|lane| lane.checker.claim().transpose()).collect()
 }

@@ -48,9 +48,10 @@ impl Tuning {
     }
 
     /// How many channels the [`Transport`](crate::Transport) must provide: the member's own, then
-    /// each lane's and its checker's, then each shuffle worker's, then each open worker's.
+    /// each lane's and its checker's, then each shuffle worker's, then each open worker's, and last
+    /// the one on which [marks](crate::Mark) are sealed.
     pub fn channels(&self) -> usize {
-        1 + 2 * self.lanes + self.workers + self.open_workers()
+        1 + 2 * self.lanes + self.workers + self.open_workers() + 1
     }
 
     pub(crate) fn lanes_keep_their_trios(&self) -> bool {

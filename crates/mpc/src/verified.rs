@@ -4,20 +4,31 @@ use std::panic::resume_unwind;
 
 use gridlock_circuit::Column;
 use gridlock_kernels::gf64::dot;
+use gridlock_platform::sync::channel::Sender;
 use gridlock_platform::thread;
 use gridlock_sharing::Prg;
 use rayon::prelude::*;
 
 use crate::committee::planes;
-use crate::mul::{self, Lane};
 use crate::party::Party;
-use crate::shuffle::{CombinedClaim, Exchanges};
+use crate::shuffle::{CombinedClaim, ExchangeClaims};
+use crate::verify::checker::PendingClaim;
 use crate::verify::claim::BlindClaim;
 use crate::{Fault, PLANES, Topic, Tuning};
 
-/// Shows that every gate of every lane and every exchange so far has been checked.
+/// Every gate and every pass from one mark to the next. All before the first has been verified.
+pub(crate) struct Unverified {
+    /// One for each lane.
+    pub gates: Vec<PendingClaim>,
+    pub exchanges: Option<ExchangeClaims>,
+    /// Tells the member that both verdicts were good. Its next check waits for that.
+    pub passed: Sender<()>,
+}
+
+/// Shows that every gate of every lane and every exchange up to a mark has been checked.
 ///
-/// It keeps the lanes and the exchanges borrowed, so nothing more can be computed while it lives.
+/// It may open only what was computed before that mark. So either it keeps the whole member borrowed, or it is given
+/// only the columns that a [`Mark`](crate::Mark) has owned since then.
 pub(crate) struct Verified<'a> {
     party: &'a mut Party,
     open_workers: &'a mut [Party],
@@ -31,19 +42,20 @@ impl<'a> Verified<'a> {
     pub fn establish(
         party: &'a mut Party,
         open_workers: &'a mut [Party],
-        lanes: &'a mut [Lane],
-        exchanges: &'a mut Exchanges,
+        Unverified { gates, exchanges, passed }: Unverified,
         tuning: Tuning,
     ) -> Result<Self, Fault> {
         party.wire.check()?;
-        mul::ask_for_claims(lanes)?;
-        let of_exchanges = exchanges.claim(party)?;
-        let of_gates = Some(mul::claims(lanes)?).filter(|claims| !claims.is_empty());
+        let of_exchanges = exchanges.map(|claims| CombinedClaim::new(party, &claims)).transpose()?;
+        let of_gates: Result<Vec<_>, _> = gates.iter().filter_map(|claim| claim.recv().transpose()).collect();
+        let of_gates = of_gates.map_err(|_| party.wire.fail(Fault::CheckAbandoned))?;
+        let of_gates = Some(of_gates).filter(|claims| !claims.is_empty());
 
         let of_exchanges = of_exchanges.map(|claim| claim.begin_test(party)).transpose()?;
         let of_gates = of_gates.map(|claims| BlindClaim::begin_test(&claims, party)).transpose()?;
         of_exchanges.map(|opening| CombinedClaim::finish_test(opening, party)).transpose()?;
         of_gates.map(|opening| BlindClaim::finish_test(opening, party)).transpose()?;
+        let _ = passed.send(());
         Ok(Self { party, open_workers, tuning })
     }
 
@@ -55,7 +67,7 @@ impl<'a> Verified<'a> {
         // Sending shares to everyone costs each member 12 bits a bit. Announcing the bits through
         // kings costs 1.2, and one short opening then checks the whole announcement.
         let mut bits = Column::zeros(1, column.len()).into_words();
-        if bits.len() <= self.tuning.batch_words {
+        if bits.len() <= self.tuning.batch_words || self.open_workers.is_empty() {
             self.party.announce(Topic::OpenWide, planes(column), &mut bits)?;
         } else {
             announce_in_pieces(self.open_workers, planes(column), &mut bits)?;

@@ -8,16 +8,17 @@ use std::{
 };
 
 use gridlock_clearing::{Coins, Job, PartId, lanes_for, open_coins};
-use gridlock_custody::{Purpose, SealingSeeds, deal};
+use gridlock_custody::{Purpose, deal};
 use gridlock_kernels::memory::KeepFreedPages;
 use gridlock_mpc::{self as committee, Committee, Member, Tuning};
-use gridlock_platform::clock;
+use gridlock_platform::sync::Mutex;
 use gridlock_platform::sync::channel::RendezvousSender;
+use gridlock_platform::{clock, thread};
 use gridlock_protocol::WITNESSES;
-use gridlock_rules::run::{Complaint, LinkSpeed, RunFault, Servers};
+use gridlock_rules::run::{Complaint, LinkSpeed, RunFault, Servers, Timing};
 
 use crate::{
-    checkpoint,
+    checkpoint::{self, Sealer},
     checkpoint_writer::Work,
     circuit::{Circuit, Start},
     context::Context,
@@ -49,12 +50,8 @@ struct Evaluator<'a> {
     context: &'a MemberContext<'a>,
     control: TlsChannel,
     member: Member,
-    /// The parts of the last checkpoint.
-    sealed: BTreeSet<PartId>,
-    /// How many checkpoints this attempt has sealed.
+    /// How many checkpoints this attempt has begun.
     sealings: u32,
-    /// How long that has taken in all.
-    sealing_time: Duration,
 }
 
 /// Computes from `start` to the result, and hands what it seals to the checkpoint writer.
@@ -75,36 +72,29 @@ pub(crate) fn compute(
     let mut member = Member::new(cx.me, committee_of(attempt.members()), &attempt.id.0, tuning, transport)
         .map_err(|fault| complaint_of(&fault))?;
     member.count_layers_in(context.meter.layers.clone());
-    let mut evaluator =
-        Evaluator { context, control, member, sealed, sealings: 0, sealing_time: Duration::ZERO };
+    let mut evaluator = Evaluator { context, control, member, sealings: 0 };
     // Every attempt opens the same seed, so nobody gains another by aborting.
     let coins = open_coins(&mut evaluator.member, &books.coin_seed)
         .map_err(|abort| evaluator.blame(&abort.into()))?;
     let job = &Job { coins, ..job.clone() };
     let mut run = cx.middleware.circuit(job, start).map_err(|error| evaluator.blame(&error))?;
 
-    let mut interval = Interval::first(context.selected_at);
-    let mut kept_pages = None;
-    while !run.is_done() {
-        kept_pages = run.is_iterating().then(|| kept_pages.unwrap_or_else(KeepFreedPages::for_now));
-        // The step comes first, so that every checkpoint is further on than the one before.
-        evaluator.step(&mut *run)?;
-        cx.report.set_step(active.attempt_number, &*run);
-        let is_in_favour =
-            clock::since(interval.began) >= evaluator.interval() && evaluator.is_log_up_to_date();
-        let is_over = !run.is_done() && agree(&mut evaluator.control, is_in_favour)?;
-        let checkpoint = is_over.then(|| evaluator.seal_checkpoint(&*run, &keys)).transpose()?;
-        context.watchdog.lock().begin_step(&context.meter);
-        if let Some(checkpoint) = checkpoint {
-            let timing = interval.end(context);
-            context.progress_ppm.store((run.progress() * 1e6) as u32, Ordering::Relaxed);
-            tracing::debug!(timing.took_ms, timing.scheduled_ms, ?timing.work, "ended an interval");
-            writer
-                .send(Work::Checkpoint(checkpoint, keys.clone().into(), timing))
-                .map_err(|_| context.local_fault())?;
+    let writer = Mutex::new(writer);
+    let write = |work| writer.lock().send(work).map_err(|_| context.local_fault());
+    let deliver = |checkpoint: Result<checkpoint::Sealed, _>, timing| {
+        let delivered = checkpoint
+            .map_err(|fault| complaint_of(&fault))
+            .and_then(|checkpoint| write(Work::Checkpoint(checkpoint, keys.clone().into(), timing)));
+        if let Err(complaint) = delivered {
+            context.meter.halt(complaint);
         }
-    }
-    writer.send(evaluator.seal_result(run, coins)?).map_err(|_| context.local_fault())
+    };
+    thread::scope(|scope| {
+        let sealer = Sealer::start(scope, &keys.seeds, sealed, deliver);
+        // The sealer's thread may be waiting for a peer, or for the writer.
+        evaluator.take_all_steps(&mut *run, sealer).map_err(|complaint| context.meter.halt(complaint))
+    })?;
+    write(evaluator.seal_result(run, coins)?)
 }
 
 /// Clocks differ, so members vote, and then compare what they have concluded. A liar who splits the
@@ -122,13 +112,36 @@ pub(crate) fn agree(control: &mut TlsChannel, is_in_favour: bool) -> Result<bool
 }
 
 impl Evaluator<'_> {
+    fn take_all_steps(&mut self, run: &mut dyn Circuit, mut sealer: Sealer<Timing>) -> Result<(), Complaint> {
+        let context @ MemberContext { cx, active, .. } = self.context;
+        let mut interval = Interval::first(context.selected_at);
+        let mut kept_pages = None;
+        while !run.is_done() {
+            kept_pages = run.is_iterating().then(|| kept_pages.unwrap_or_else(KeepFreedPages::for_now));
+            // The step comes first, so that every checkpoint is further on than the one before.
+            self.step(run)?;
+            cx.report.set_step(active.attempt_number, run);
+            let is_in_favour = clock::since(interval.began) >= self.interval()
+                && sealer.is_idle()
+                && self.is_log_up_to_date();
+            if !run.is_done() && agree(&mut self.control, is_in_favour)? {
+                let timing = interval.end(context);
+                context.progress_ppm.store((run.progress() * 1e6) as u32, Ordering::Relaxed);
+                tracing::debug!(timing.took_ms, timing.scheduled_ms, ?timing.work, "ended an interval");
+                self.sealings += 1;
+                sealer.begin(&mut self.member, run, timing).map_err(|fault| complaint_of(&fault))?;
+            }
+            context.watchdog.lock().begin_step(&context.meter);
+        }
+        Ok(())
+    }
+
     /// How long the interval in progress should last.
     fn interval(&self) -> Duration {
         let MemberContext { cx, active, books, selected_at, .. } = self.context;
         let (slots, aborts) = (books.roster.job.slots(), active.setbacks.intervals_redone);
-        let sealing = self.sealing_time / self.sealings.max(1);
         cx.interval.unwrap_or_else(|| {
-            intervals::length(slots, sealing, active.attempt_number, aborts, clock::since(*selected_at))
+            intervals::length(slots, active.attempt_number, aborts, clock::since(*selected_at))
         })
     }
 
@@ -149,32 +162,6 @@ impl Evaluator<'_> {
         let MemberContext { cx, active, .. } = self.context;
         let due = active.next_checkpoint() + self.sealings;
         computing(cx, active).is_some_and(|(now, _)| now.next_checkpoint() == due)
-    }
-
-    fn seal_checkpoint(
-        &mut self,
-        run: &dyn Circuit,
-        keys: &SealingSeeds,
-    ) -> Result<checkpoint::Sealed, Complaint> {
-        let began = clock::now();
-        // The cursor follows from opened values alone, and each was verified when it was opened.
-        let parts: BTreeSet<PartId> = run.parts().into_iter().collect();
-        self.sealings += 1;
-        let fresh = parts.difference(&self.sealed).map(|id| (id.clone(), run.part(id)));
-        let fresh = checkpoint::seal(&mut self.member, &keys.seeds, self.sealings, fresh)
-            .map_err(|fault| complaint_of(&fault))?;
-        let kept = parts.intersection(&self.sealed).cloned().collect();
-        self.sealed = parts;
-        self.sealing_time += clock::since(began);
-        let bytes: usize = fresh.iter().map(|(.., blob)| blob.len()).sum();
-        tracing::info!(phase = run.phase(), progress = run.progress(), bytes, took = ?clock::since(began), "sealed a checkpoint");
-        Ok(checkpoint::Sealed {
-            cursor: run.cursor(),
-            sealing: self.sealings,
-            progress: run.progress(),
-            kept,
-            fresh,
-        })
     }
 
     fn seal_result(mut self, run: Box<dyn Circuit>, coins: Coins) -> Result<Work, Complaint> {

@@ -14,24 +14,12 @@ use crate::member::MemberContext;
 /// who aborts at once throws away one step, and one who waits has first had to do the work.
 const AGE_OVER_INTERVAL: u32 = 8;
 
-/// An interval lasts so many times as long as sealing takes, if that is no longer than [`MAX_FOR_SEALING`].
-const INTERVAL_OVER_SEALING: u32 = 32;
-const MAX_FOR_SEALING: Duration = Duration::from_secs(3);
-
 /// A failure loses one interval, and a checkpoint costs a part of one. Both grow with the job: this
 /// gives half a second up to 15,000 slots, 3 s at 600,000 and 20 s at 25 million. Most nights have no
-/// failure, so their first committee takes twice that. On slow links or a busy machine even a small job's
-/// `sealing` takes long, and so do its intervals.
-pub(crate) fn length(
-    slots: usize,
-    sealing: Duration,
-    attempt_number: u32,
-    aborts: u32,
-    attempt_age: Duration,
-) -> Duration {
+/// failure, so their first committee takes twice that.
+pub(crate) fn length(slots: usize, attempt_number: u32, aborts: u32, attempt_age: Duration) -> Duration {
     let seconds = ((slots as f64).sqrt() / 250.0).min(20.0) * if attempt_number == 0 { 2.0 } else { 1.0 };
-    let usual =
-        Duration::from_secs_f64(seconds.max(0.5)).max((sealing * INTERVAL_OVER_SEALING).min(MAX_FOR_SEALING));
+    let usual = Duration::from_secs_f64(seconds.max(0.5));
     if aborts == 0 { usual } else { usual.min(attempt_age / AGE_OVER_INTERVAL) }
 }
 
@@ -69,13 +57,10 @@ mod tests {
         for _ in 0..100 {
             attempt_age += STEP;
             assert!(attempt_age - saved <= (STEP + attempt_age / 8).min(Duration::from_secs(30)));
-            if attempt_age - saved >= length(FULL_SCALE, STEP, 1, 1, attempt_age) {
+            if attempt_age - saved >= length(FULL_SCALE, 1, 1, attempt_age) {
                 saved = attempt_age;
             }
         }
-        assert_eq!(
-            length(FULL_SCALE, STEP, 1, 1, attempt_age),
-            length(FULL_SCALE, STEP, 1, 0, Duration::ZERO)
-        );
+        assert_eq!(length(FULL_SCALE, 1, 1, attempt_age), length(FULL_SCALE, 1, 0, Duration::ZERO));
     }
 }

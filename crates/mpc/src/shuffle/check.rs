@@ -17,7 +17,7 @@ use super::matrix::{CHUNK_ROWS, chunk_of, rows_of};
 use super::pass::Trace;
 use super::path::HOPS;
 use super::permutation::moved;
-use crate::party::{Opening, Party};
+use crate::party::{Opening, Party, Transcripts};
 use crate::{Fault, PLANES, Topic};
 
 /// The bits of a tag.
@@ -157,13 +157,22 @@ fn for_each_tile<'a>(
     }
 }
 
+/// All that the check needs of some finished passes. Later passes change nothing in it.
+pub(crate) struct ExchangeClaims {
+    /// My XOR shares of values that must be zero.
+    pub(super) claims: Vec<u64>,
+    /// Of each shuffle worker.
+    pub(super) transcripts: Vec<Transcripts>,
+}
+
 /// Shares of a random combination of claims. Opening it shows only what the liars knew, or a uniform value.
 pub(crate) struct CombinedClaim(Column);
 
 impl CombinedClaim {
-    /// `party` must have adopted the shuffle workers' transcripts. When this returns, the honest members were
-    /// told the same in every pass.
-    pub(super) fn new(party: &mut Party, claims: &[u64]) -> Result<Self, Fault> {
+    /// When this returns, the honest members were told the same in every one of the passes.
+    pub fn new(party: &mut Party, of_passes: &ExchangeClaims) -> Result<Self, Fault> {
+        let ExchangeClaims { claims, transcripts } = of_passes;
+        transcripts.iter().for_each(|transcripts| party.adopt_transcripts(transcripts));
         party.compare_transcripts(Topic::ExchangeTranscript)?;
         let weights = party.toss(Topic::ExchangeWeights, claims.len())?;
         let sum = party.reshare(Topic::ExchangeClaim, vec![dot(&weights, claims)])?;

@@ -29,7 +29,7 @@ use gridlock_circuit::{
 use gridlock_kernels::gf64::dot;
 use gridlock_kernels::transpose::to_rows;
 
-pub(crate) use self::check::CombinedClaim;
+pub(crate) use self::check::{CombinedClaim, ExchangeClaims};
 use self::check::{Ends, ShuffleClaims, TAG_COLUMNS, Tags};
 use self::hops::Hops;
 use self::masks::Masks;
@@ -124,14 +124,11 @@ impl Exchanges {
     }
 
     /// What every shuffle and exchange since the last call comes down to, if there were any.
-    pub fn claim(&mut self, party: &mut Party) -> Result<Option<CombinedClaim>, Fault> {
+    pub fn take_claims(&mut self) -> Option<ExchangeClaims> {
         let mut claims = std::mem::take(&mut self.claims);
         claims.extend(self.routes.values_mut().flat_map(|route| route.accumulator.take_claims(&route.hops)));
-        if claims.is_empty() {
-            return Ok(None);
-        }
-        self.workers.iter().for_each(|worker| party.adopt_transcripts(&worker.party.pass_transcripts()));
-        CombinedClaim::new(party, &claims).map(Some)
+        let transcripts = self.workers.iter().map(|worker| worker.party.pass_transcripts());
+        (!claims.is_empty()).then(|| ExchangeClaims { claims, transcripts: transcripts.collect() })
     }
 
     /// Runs random tags backward, and a random probe and the table forward, all side by side.

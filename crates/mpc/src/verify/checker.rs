@@ -10,7 +10,7 @@ use crate::{Fault, Topic};
 
 enum Request {
     Check(Box<Batch>, Transcripts),
-    Conclude,
+    Conclude(Sender<Option<BlindClaim>>),
 }
 
 /// The most batches that wait to be checked, or are being checked, while the lane fills another. One wide layer
@@ -19,32 +19,31 @@ const MOST_UNCHECKED: usize = 3;
 
 /// The lane's end.
 ///
-/// The thread ends when this is dropped, or at its first fault, which it leaves in both queues.
+/// The thread ends when this is dropped, or at its first fault, which it leaves in its queue.
 pub(crate) struct Checker {
     requests: Sender<Request>,
     checked: Receiver<Result<Batch, Fault>>,
     /// How many batches are with the thread, or on their way back.
     unchecked: usize,
     spare: Vec<Batch>,
-    claims: Receiver<Result<Option<BlindClaim>, Fault>>,
 }
+
+/// Yields what some batches come down to, if there were any. It ends without that only after a fault.
+pub(crate) type PendingClaim = Receiver<Option<BlindClaim>>;
 
 impl Checker {
     pub fn spawn(mut party: Party) -> Self {
         let (requests, work) = channel();
         let (return_batch, checked) = channel();
-        let (return_claim, claims) = channel();
         // Sending fails only when the lane is gone, and then nobody needs the answer.
         let body = move || {
             let give_back = |batch| drop(return_batch.send(Ok(batch)));
-            if let Err(fault) = serve(&mut party, work, give_back, |claim| drop(return_claim.send(Ok(claim))))
-            {
-                let _ = return_batch.send(Err(fault.clone()));
-                let _ = return_claim.send(Err(fault));
+            if let Err(fault) = serve(&mut party, work, give_back) {
+                let _ = return_batch.send(Err(fault));
             }
         };
         thread::spawn("and-checker", body).expect("a thread can be started");
-        Self { requests, checked, unchecked: 0, spare: Vec::new(), claims }
+        Self { requests, checked, unchecked: 0, spare: Vec::new() }
     }
 
     /// Hands in a batch for an empty one. A new one is made only if none has come back.
@@ -71,31 +70,22 @@ impl Checker {
         }
     }
 
-    /// Starts on the answer to [`Checker::claim`], so that all lanes can work on theirs at once.
-    pub fn ask_for_claim(&mut self) {
-        let _ = self.requests.send(Request::Conclude);
+    /// Starts on the claim of the batches since the last call. Later batches belong to the next.
+    pub fn ask_for_claim(&mut self) -> PendingClaim {
+        let (answer, claim) = channel();
+        let _ = self.requests.send(Request::Conclude(answer));
+        claim
     }
 
-    /// What the batches since the last call come down to, if there were any.
-    pub fn claim(&mut self) -> Result<Option<BlindClaim>, Fault> {
-        let claim = self.claims.recv().expect("the checker reports its end")?;
+    /// Takes back all batches, and frees all but so many.
+    pub fn keep_at_most(&mut self, batches: usize) -> Result<(), Fault> {
         self.wait_for_all_but(0)?;
-        self.keep_at_most(1);
-        Ok(claim)
-    }
-
-    /// Frees empty batches.
-    pub fn keep_at_most(&mut self, batches: usize) {
         self.spare.truncate(batches);
+        Ok(())
     }
 }
 
-fn serve(
-    party: &mut Party,
-    requests: Receiver<Request>,
-    give_back: impl Fn(Batch),
-    answer: impl Fn(Option<BlindClaim>),
-) -> Result<(), Fault> {
+fn serve(party: &mut Party, requests: Receiver<Request>, give_back: impl Fn(Batch)) -> Result<(), Fault> {
     let mut so_far = Claim::default();
     for request in requests {
         match request {
@@ -105,8 +95,10 @@ fn serve(
                 batch.reduce(party, &mut so_far)?;
                 give_back(*batch);
             }
-            Request::Conclude if so_far.is_empty() => answer(None),
-            Request::Conclude => answer(Some(so_far.conclude(party)?)),
+            Request::Conclude(answer) => {
+                let claim = (!so_far.is_empty()).then(|| so_far.conclude(party)).transpose()?;
+                let _ = answer.send(claim);
+            }
         }
     }
     Ok(())

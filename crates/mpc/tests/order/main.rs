@@ -20,14 +20,11 @@ use gridlock_kernels::gram::TILE_WORDS;
 use gridlock_mpc::Topic::{self, *};
 use gridlock_mpc::{KeyUse, Member, PLANES, Tuning};
 use gridlock_mpc_harness::{And as _, Fate, Harness};
-use gridlock_sharing::{Label, Pair, Seed, ServerId};
+use gridlock_sharing::{Label, Pair, Seed, Seeds, ServerId};
 use replay::{Link, Recording, Replay};
 
 static ONE_TEST_AT_A_TIME: Mutex<()> = Mutex::new(());
 
-/// The channels of the member itself and of the lane's checker.
-const OWN: usize = 0;
-const CHECKER: usize = 2;
 /// The shortest column that is opened through kings. Every sum of the checks is shorter.
 const WIDE_WORDS: usize = 64 * 64 + 1;
 
@@ -39,6 +36,8 @@ enum Work {
     Shuffle,
     /// Two layers.
     Gates,
+    /// A mark is sealed, in place of the opening.
+    Seal,
 }
 
 /// Some work, and then an opening.
@@ -50,11 +49,12 @@ struct Script {
 }
 
 /// Later work waits for earlier work, and one check may wait for the other. Either could hide a missing barrier.
-const SCRIPTS: [Script; 4] = [
+const SCRIPTS: [Script; 5] = [
     Script { work: &[Work::Shuffle], is_wide: true },
     Script { work: &[Work::Shuffle, Work::Gates], is_wide: false },
     Script { work: &[Work::Shuffle, Work::Gates], is_wide: true },
     Script { work: &[Work::Gates, Work::Shuffle], is_wide: false },
+    Script { work: &[Work::Shuffle, Work::Gates, Work::Seal], is_wide: false },
 ];
 
 impl Script {
@@ -69,13 +69,18 @@ impl Script {
         harness
     }
 
-    fn run(self, member: &mut Member) -> Result<(), Abort> {
+    fn run(self, me: ServerId, member: &mut Member) -> Result<(), Abort> {
         let zeros = |words: usize| Column::zeros(PLANES, 64 * words);
         let tile = zeros(TILE_WORDS);
         for work in self.work {
             match work {
                 Work::Shuffle => drop(member.shuffle(vec![zeros(1)])?),
                 Work::Gates => (0..2).try_for_each(|_| member.lanes()[0].and(&[(&tile, &tile)]).map(drop))?,
+                Work::Seal => {
+                    let label = Label::new("a part", &[]);
+                    let seeds = Seeds::derive(&Seed::from_bytes([0; 32]), &label).held_by(me);
+                    return Ok(member.mark(vec![(label, zeros(WIDE_WORDS))])?.seal(&seeds).map(drop)?);
+                }
             }
         }
         member.open(&zeros(WIDE_WORDS)).map(drop)
@@ -90,7 +95,7 @@ impl Script {
             Fate::Deliver
         });
         let join = |me, transport| harness.member_with_keys(me, transport, key);
-        assert!(harness.run_with(join, |_, member| self.run(member)).iter().all(Result::is_ok));
+        assert!(harness.run_with(join, |me, member| self.run(me, member)).iter().all(Result::is_ok));
         Arc::new(std::mem::take(&mut recording.lock().unwrap()))
     }
 }
@@ -108,15 +113,15 @@ enum Waiting {
     Everyone,
 }
 
-/// The coin that tests the errors of a step, and its channel.
-fn coin_of(topic: Topic) -> Option<(Topic, usize, Waiting)> {
+/// The coin that tests the errors of a step.
+fn coin_of(topic: Topic) -> Option<(Topic, Waiting)> {
     Some(match topic {
-        And => (BatchWeights, CHECKER, Waiting::Everyone),
-        ExchangeHop | ExchangeReturn => (ExchangeWeights, OWN, Waiting::Everyone),
-        BatchGram => (BatchBlend, CHECKER, Waiting::Receiver),
-        MergeCrossTerm => (MergeCoin, CHECKER, Waiting::Receiver),
-        ShrinkGram => (ShrinkCoin, CHECKER, Waiting::Receiver),
-        OpenWide => (OpenWeights, OWN, Waiting::Receiver),
+        And => (BatchWeights, Waiting::Everyone),
+        ExchangeHop | ExchangeReturn => (ExchangeWeights, Waiting::Everyone),
+        BatchGram => (BatchBlend, Waiting::Receiver),
+        MergeCrossTerm => (MergeCoin, Waiting::Receiver),
+        ShrinkGram => (ShrinkCoin, Waiting::Receiver),
+        OpenWide => (OpenWeights, Waiting::Receiver),
         _ => return None,
     })
 }
@@ -165,7 +170,7 @@ impl Attack {
             for me in committee.members().into_iter().filter(|&me| !self.liars.contains(me)) {
                 let transport = replay.transport(me);
                 let mut member = Member::with_keys(me, committee, tuning, transport, key).unwrap();
-                scope.spawn(move || self.script.run(&mut member).unwrap());
+                scope.spawn(move || self.script.run(me, &mut member).unwrap());
             }
             let mut faults = Vec::new();
             for held in 0..self.recording[&slow].len() {
@@ -186,11 +191,11 @@ impl Attack {
                 steps().take(count).filter(|&sent| must_precede(tag.topic, slow.to, sent, link.from));
             faults.extend(openings.map(|opening| (tag.topic, opening)));
 
-            let Some((coin, channel, waiting)) = coin_of(tag.topic) else { continue };
+            let Some((coin, waiting)) = coin_of(tag.topic) else { continue };
             // Each coin of its kind tests one round of the step, and the last tests all that are left.
             let places = Vec::from_iter((0..).zip(steps()).filter(|&(_, topic)| topic == coin));
             let is_out = places.get(round).or(places.last()).is_some_and(|&(place, _)| place < count);
-            if is_out && link.channel == channel && (waiting == Waiting::Everyone || link.from == slow.to) {
+            if is_out && (waiting == Waiting::Everyone || link.from == slow.to) {
                 faults.push((tag.topic, coin));
             }
         }
@@ -212,7 +217,7 @@ fn assert_has_no_faults(attack: Attack) {
 #[test]
 fn no_schedule_lets_a_coin_or_a_verdict_out_too_soon() {
     let _alone = ONE_TEST_AT_A_TIME.lock();
-    for (pair, script) in (0..).step_by(3).zip(SCRIPTS) {
+    for (pair, script) in (0..10).cycle().step_by(3).zip(SCRIPTS) {
         assert_has_no_faults(attacks(script, None).nth(pair).unwrap());
     }
 }

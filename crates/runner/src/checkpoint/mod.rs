@@ -3,27 +3,29 @@
 //! The circuit's state is a public cursor and named secret parts. Most parts do not change from one
 //! checkpoint to the next, so a manifest refers to old blobs, and only new parts are sealed.
 
-mod sealing;
+mod sealer;
 
 use std::io::{self, ErrorKind};
 
 use gridlock_circuit::Column;
 use gridlock_clearing::PartId;
 use gridlock_custody::{SealingSeeds, SeedsRef};
-use gridlock_protocol::CIRCUIT;
+use gridlock_protocol::{CIRCUIT, encode};
 use gridlock_rules::run::BlobRef;
 use gridlock_sharing::Label;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::sealing::seal;
-use self::sealing::{TASK_BYTES, label};
+pub(crate) use self::sealer::Sealer;
 use crate::{
     circuit::Start,
     links::Wanted,
     shares,
     store::{Pin, RunStore},
 };
+
+/// Unsealing is divided among threads in pieces of this size.
+const TASK_BYTES: usize = 1 << 20;
 
 /// All that a checkpoint consists of. The log holds its hash.
 #[derive(Serialize, Deserialize)]
@@ -62,6 +64,10 @@ pub(crate) struct Sealed {
 /// these five bytes cannot be. So neither circuit takes the other's for its own.
 fn cursor_head() -> Vec<u8> {
     [&[0xff; 5][..], &CIRCUIT.to_le_bytes()].concat()
+}
+
+fn label(id: &PartId, sealing: u32) -> Label {
+    Label::new("part of a checkpoint", &[&encode(id), &sealing.to_le_bytes()])
 }
 
 fn in_pieces(bits: usize, fill: impl Fn(usize, gridlock_sharing::Planes<'_>) + Sync) -> Column {
@@ -126,5 +132,23 @@ impl SealedPart {
         Ok(in_pieces(self.bits, |offset, planes| {
             seeds.add_share_at(&label, offset as u64, &blob[offset..][..planes[0].len()], planes);
         }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+
+    use gridlock_sharing::Seed;
+
+    use super::*;
+
+    /// A repeated mask unseals as well as any other, so no run would show it.
+    #[test]
+    fn no_mask_repeats_between_parts_or_checkpoints() {
+        let mask = |(name, step, sealing): (&str, _, _)| {
+            Seed::from_bytes([0; 32]).prg(&label(&PartId { name: name.into(), step }, sealing)).words(2)
+        };
+        assert_eq!(HashSet::from([("a", 1, 1), ("b", 1, 1), ("a", 2, 1), ("a", 1, 2)].map(mask)).len(), 4);
     }
 }
