@@ -62,6 +62,9 @@ pub trait Lane: Send {
     /// AND. All columns of a gate have the same length, which may be zero. Gates differ in length.
     fn multiply(&mut self, gates: &[&[Product]]) -> Result<Vec<Column>, Abort>;
 
+    /// Fresh random bits that nobody knows. They cost no messages.
+    fn random(&mut self, len: usize) -> Column;
+
     /// Says how urgent the next layer is. It is only a hint.
     fn set_urgency(&mut self, _urgency: Urgency) {}
 

@@ -27,7 +27,7 @@ struct ClearQueue {
     fabric: Fabric,
 }
 
-struct ClearLane;
+struct ClearLane(fastrand::Rng);
 
 /// A circuit broke [`Backend::route`]'s rule. On shares that could leak.
 #[derive(Debug, thiserror::Error)]
@@ -43,7 +43,12 @@ impl Clear {
     /// Also fixes its shuffles and coins. Results do not depend on those either.
     pub fn with_seed(lanes: usize, seed: u64) -> Self {
         let queue = ClearQueue { routes: BTreeMap::new(), routes_made: 0, fabric: Fabric::default() };
-        Self { lanes: (0..lanes).map(|_| ClearLane).collect(), queue, random: fastrand::Rng::with_seed(seed) }
+        let mut of_lanes = fastrand::Rng::with_seed(!seed);
+        Self {
+            lanes: (0..lanes).map(|_| ClearLane(of_lanes.fork())).collect(),
+            queue,
+            random: fastrand::Rng::with_seed(seed),
+        }
     }
 
     /// Makes it one of several shards, which all have the same seed and as many lanes.
@@ -97,6 +102,10 @@ impl Lane for ClearLane {
             Column::from_words(1, products[0].0.len(), sum)
         };
         Ok(gates.iter().map(sum).collect())
+    }
+
+    fn random(&mut self, len: usize) -> Column {
+        (0..len).map(|_| self.0.bool()).collect()
     }
 }
 

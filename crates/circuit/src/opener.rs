@@ -2,6 +2,7 @@
 
 use std::ops::{Deref, DerefMut};
 
+use crate::evaluated::among_all_lanes;
 use crate::{Abort, Backend, Bits, Column, Int, Machine, Route, Rows, Span, Tally, Ways};
 
 /// Why a value may be revealed. Each variant is a row, under the same name, of the table in
@@ -12,6 +13,9 @@ pub enum Leak {
     OrderOfShuffledKeys,
     /// The group of each shuffled row, where the size of every group is public.
     GroupsOfShuffledRows,
+    /// The random bucket of each shuffled row, where dummies make all buckets as large; and later, in a shuffled
+    /// bucket, which rows are dummies.
+    BucketsOfShuffledRows,
     /// A secret permutation composed with a uniformly random one.
     ShuffledPermutation,
     /// The seed of the solver's coins. It is a hash of the seeds that seal the books.
@@ -120,6 +124,18 @@ impl<'a> Opener<'a> {
         let [arrived] = self.exchange([(&route, table)])?;
         self.forget(route)?;
         Ok(arrived)
+    }
+
+    /// Fresh random numbers of `width` bits that nobody knows. Each attempt draws others, so no result should depend on them.
+    pub fn random(&mut self, span: &Span, width: usize) -> Int {
+        let fabric = self.fabric.clone();
+        let lengths = &span.pieces()[fabric.lanes(span.pieces().len())];
+        let mut lanes = self.own_backend().lanes();
+        let bit = |_| {
+            let pieces = lanes.iter_mut().zip(lengths).map(|(lane, &len)| lane.random(len));
+            Bits::known(span, false, among_all_lanes(&fabric, span.pieces().len(), pieces))
+        };
+        Int::unsigned(&Vec::from_iter((0..width).map(bit)))
     }
 
     /// See [`Backend::coin`]. A liar who dislikes it can abort and have another tossed, so no result

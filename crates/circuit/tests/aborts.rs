@@ -13,6 +13,9 @@ struct CheckFailed;
 struct FailingLane(usize);
 
 impl Lane for FailingLane {
+    fn random(&mut self, len: usize) -> Column {
+        Column::zeros(1, len)
+    }
     fn multiply(&mut self, gates: &[&[Product]]) -> Result<Vec<Column>, Abort> {
         self.0 = self.0.checked_sub(1).ok_or(Abort::new(CheckFailed))?;
         Clear::new(1).lanes()[0].multiply(gates)

@@ -98,7 +98,13 @@ pub struct Names {
 
 impl Names {
     /// From the [`NAME_BITS`] columns of the books' names. Both sides of a book that `is_left_out` count as malformed.
-    pub fn new(layout: &Layout, mut table: Vec<Bits>, is_left_out: impl Fn(usize) -> bool) -> Self {
+    /// No two slots that can meet have the same `position`.
+    pub fn new(
+        layout: &Layout,
+        mut table: Vec<Bits>,
+        position: &Int,
+        is_left_out: impl Fn(usize) -> bool,
+    ) -> Self {
         let (sides, next) = (&layout.slots, layout.slots.shift(1));
         let (reference, counterparty) = (table.split_off(64), table);
 
@@ -114,7 +120,7 @@ impl Names {
         let allowed = Int::public(sides.outer(), 0..=sides.longest() as i128, |side| allowed[side]);
         let malformed = sides.any(&(!ascends).expand(&next.early))
             | allowed.is_below(&sides.sum(&Int::from(&ends_account)));
-        let serial = Int::public(sides.inner(), 0..=sides.inner().len() as i128, |slot| slot as i64 + 1);
+        let serial = Int::unsigned(&[position.bits(), &[Bits::constant(sides.inner(), true)]].concat());
 
         Self {
             counterparty,

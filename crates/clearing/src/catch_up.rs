@@ -10,7 +10,7 @@ use gridlock_book::AMOUNT_BITS;
 use gridlock_circuit::{Abort, Bits, Int, Machine, Rows, Span};
 
 use crate::books::{NAME_BITS, Names, Place};
-use crate::layout::Layout;
+use crate::layout::{Layout, slots_of};
 use crate::sizes::Sizes;
 use crate::sort_join::{Matches, Records};
 use crate::{Job, Participant};
@@ -53,34 +53,27 @@ impl<'a> CatchUp<'a> {
     pub fn records(&self, present: &Rows, missed: &Rows) -> Records {
         let [new, old] =
             [false, true].map(|is_old| self.layout.select(|book, _, _| (book >= self.pairs.len()) == is_old));
-        let rows = self.present_rows();
+        let shapes = self.job.firms.iter().map(|firm| firm.shape);
+        let rows = slots_of(shapes, self.pairs.iter().map(|&(firm, _)| firm));
         let present = present.pick(new.chosen(), NAME_BITS, |slot| rows[slot] as usize);
         let missed = missed.pick(old.chosen(), NAME_BITS + AMOUNT_BITS, |slot| slot);
         let (missed, setoffs) = missed.split_at(NAME_BITS);
         let both =
             present.iter().zip(missed).map(|(present, missed)| present.expand(&new) ^ missed.expand(&old));
-        let names = Names::new(&self.layout, both.collect(), |_| false);
+        let names = Names::new(&self.layout, both.collect(), &Int::positions(self.span()), |_| false);
 
         let (sides, groups) = (&self.layout.slots, 2 * self.pairs.len());
         let group =
             sides.spread(&Int::public(sides.outer(), 0..=groups as i128 - 1, |side| (side % groups) as i64));
         Records {
             group: group.bits().to_vec(),
+            position: Int::positions(self.span()),
             key: [&names.reference[..], &names.counterparty, &names.spoiler, group.bits()].concat(),
             party: Bits::marking(&old),
             consent: None,
             terms: Vec::new(),
             payload: setoffs.iter().map(|setoff| setoff.expand(&old)).collect(),
         }
-    }
-
-    /// For each slot of its new books, the place among the slots of all present books.
-    fn present_rows(&self) -> Vec<u32> {
-        let mut starts = vec![0];
-        for firm in &self.job.firms {
-            starts.push(starts[starts.len() - 1] + firm.shape.slots() as u32);
-        }
-        self.pairs.iter().flat_map(|&(firm, _)| starts[firm]..starts[firm + 1]).collect()
     }
 
     /// Takes the setoffs that were found from the outstanding amounts. None goes below zero.
@@ -113,7 +106,7 @@ pub fn batches(job: &Job, sizes: Sizes) -> Vec<Vec<usize>> {
     behind.sort_unstable();
 
     let (mut batches, mut room, size) =
-        (Vec::<Vec<usize>>::new(), 0, sizes.batch_records.max(job.slots() / 2));
+        (Vec::<Vec<usize>>::new(), 0, sizes.batch_records.max((job.slots() / 2).min(2 * sizes.slice_slots)));
     for (records, firm) in behind {
         match batches.last_mut() {
             Some(batch) if room > 0 => batch.push(firm),

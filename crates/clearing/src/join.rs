@@ -6,7 +6,7 @@ use gridlock_circuit::{Bits, Int};
 
 use crate::Job;
 use crate::books::Names;
-use crate::layout::Layout;
+use crate::slices::Slice;
 use crate::sort_join::Records;
 
 /// What a slot's options mean for this run.
@@ -27,20 +27,23 @@ impl Choices {
     }
 }
 
-/// One record for each slot. A payable and a receivable match if they name the same debtor,
+/// One record for each slot of a slice. A payable and a receivable match if they name the same debtor,
 /// creditor, reference and amount. The receivable tells the payable its `account`.
 pub fn records(
     job: &Job,
-    layout: &Layout,
+    slice: &Slice,
+    position: Int,
     names: Names,
     choices: Choices,
     outstanding: &Int,
     account: &Int,
 ) -> Records {
+    let Slice { layout, books, .. } = slice;
     let Names { counterparty, reference, spoiler, .. } = names;
     // The owner and the side come from the servers, not the firm.
-    let tags =
-        Int::public(layout.slots.outer(), 0..=u64::MAX.into(), |side| job.firms[side / 2].tag.0 as i64);
+    let tags = Int::public(layout.slots.outer(), 0..=u64::MAX.into(), |side| {
+        job.firms[books[side / 2]].tag.0 as i64
+    });
     let owner = layout.slots.spread(&tags).bits().to_vec();
     let is_receivable = Bits::marking(&layout.on_side[Receivable]);
     let firm = |if_receivable: &[Bits], if_payable: &[Bits]| -> Vec<Bits> {
@@ -56,6 +59,7 @@ pub fn records(
     ];
     Records {
         group: Vec::new(),
+        position,
         key: [reference, firm(&counterparty, &owner), firm(&owner, &counterparty), spoiler, marks].concat(),
         terms: outstanding.bits().to_vec(),
         consent: job.matching.gives_reasons.then_some(choices.consents),

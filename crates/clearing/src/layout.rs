@@ -1,5 +1,7 @@
 //! Where every firm and slot sits. All of it is public.
 
+use std::ops::Range;
+
 use gridlock_book::Shape;
 use gridlock_book::Side::{self, Payable, Receivable};
 use gridlock_circuit::{Segments, Selection, Span};
@@ -34,10 +36,29 @@ impl Layout {
             firms_in_lane[(before + work(shape) / 2) * lanes / all] += 1;
             before += work(shape);
         }
-        let firms = Span::new(firms_in_lane);
+        Self::in_lanes(shapes, Span::new(firms_in_lane))
+    }
+
+    /// The books for which `keep` holds, each in the lane that it has here.
+    pub fn only(&self, keep: impl Fn(usize) -> bool) -> Self {
+        let kept = |books: Range<usize>| books.filter(|&book| keep(book));
+        let shapes = kept(0..self.shapes.len()).map(|book| self.shapes[book]).collect();
+        Self::in_lanes(shapes, Span::new(self.firms.ranges().into_iter().map(|lane| kept(lane).count())))
+    }
+
+    fn in_lanes(shapes: Vec<Shape>, firms: Span) -> Self {
         let slots = segments(&shapes, &firms, |shape| Side::BOTH.map(|side| shape.slots_on(side)));
         let on_side = Sides::from_fn(|wanted| select(&shapes, &firms, |_, side, _| side == wanted));
         Self { shapes, firms, slots, on_side }
+    }
+
+    pub fn shapes(&self) -> &[Shape] {
+        &self.shapes
+    }
+
+    /// The place of each slot of these books among all slots.
+    pub fn slots_of(&self, books: &[usize]) -> Vec<u32> {
+        slots_of(self.shapes.iter().copied(), books.iter().copied())
     }
 
     /// The slots for which `keep(book, side, place on that side)` holds.
@@ -65,6 +86,15 @@ impl Layout {
     pub fn slots_on(&self, side: Side) -> Segments {
         segments(&self.shapes, &self.firms, |shape| [shape.slots_on(side)])
     }
+}
+
+/// The place of each slot of some books among the slots of all, which have these shapes.
+pub fn slots_of(shapes: impl Iterator<Item = Shape>, books: impl Iterator<Item = usize>) -> Vec<u32> {
+    let mut starts = vec![0];
+    for shape in shapes {
+        starts.push(starts[starts.len() - 1] + shape.slots() as u32);
+    }
+    books.flat_map(|book| starts[book]..starts[book + 1]).collect()
 }
 
 fn segments<const N: usize>(

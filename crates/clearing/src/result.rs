@@ -7,15 +7,21 @@ use gridlock_graph::Sides;
 
 use crate::layout::Layout;
 
-/// Setoffs that are valid. Only [`check`] makes these, and only these go into statements.
+/// Setoffs that are valid. Only these go into statements.
 pub struct Checked {
-    setoffs: Sides<Int>,
+    /// Of all slots.
+    setoffs: Int,
     /// Scalars: their sum, and whether they are zeros in place of what was proposed.
     total: Int,
     refused: Bits,
 }
 
 impl Checked {
+    /// All setoffs are zero if the final check has set the scalar `refused`.
+    pub fn new(setoffs: Int, total: &Int, refused: Bits) -> Self {
+        Self { setoffs: setoffs.when(&!refused.fill(setoffs.span())), total: total.when(&!&refused), refused }
+    }
+
     pub fn total(&self) -> &Int {
         &self.total
     }
@@ -25,25 +31,13 @@ impl Checked {
     }
 }
 
-/// This trusts nothing that the solver did. Unless every setoff is within its confirmed amount and
-/// every firm balances, at full width, all setoffs are zero. So they are if the scalar `copies_differ` is set.
-pub fn check(
-    machine: &mut Machine,
-    layout: &Layout,
-    confirmed: Sides<Int>,
-    setoffs: Sides<Int>,
-    copies_differ: Bits,
-) -> Result<Checked, Abort> {
+/// The firms that do not balance, at full width, or that have a setoff beyond its confirmed amount; and each firm's sum.
+/// This trusts nothing that the solver did.
+pub fn inspect(layout: &Layout, confirmed: Sides<Int>, setoffs: Sides<Int>) -> (Bits, Int) {
     let slots = Sides::from_fn(|side| layout.slots_on(side));
-    let sums = Sides::from_fn(|side| slots[side].sum(&setoffs[side]));
+    let Sides([paid, received]) = Sides::from_fn(|side| slots[side].sum(&setoffs[side]));
     let exceeds = |side| slots[side].any(&confirmed[side].is_below(&setoffs[side]));
-    let unbalanced = (&sums[Payable] - &sums[Receivable]).is_nonzero();
-    let refused = machine.any(&(unbalanced | exceeds(Payable) | exceeds(Receivable)))? | copies_differ;
-    Ok(Checked {
-        setoffs: Sides::from_fn(|side| setoffs[side].when(&!refused.fill(setoffs[side].span()))),
-        total: machine.total(&sums[Payable])?.when(&!&refused),
-        refused,
-    })
+    (paid.xor(&received).is_nonzero() | exceeds(Payable) | exceeds(Receivable), paid)
 }
 
 /// The bits of a [`gridlock_book::Told`]. Both are clear unless the other firm has consented.
@@ -55,15 +49,12 @@ pub fn told(is_told: &Bits, is_confirmed: &Bits) -> [Bits; 2] {
 /// Every firm's statement, end to end.
 pub fn statements(
     machine: &mut Machine,
-    layout: &Layout,
     outstanding: &Int,
     told: &[Bits; 2],
     checked: Checked,
 ) -> Result<Rows, Abort> {
-    let setoffs = Sides::from_fn(|side| checked.setoffs[side].expand(&layout.on_side[side]));
-    let setoffs = setoffs[Payable].xor(&setoffs[Receivable]);
     let first_word = Int::unsigned(&[&outstanding.low_bits(AMOUNT_BITS)[..], told].concat());
-    machine.pack(&[first_word.low_bits(64), setoffs.low_bits(64)].concat())
+    machine.pack(&[first_word.low_bits(64), checked.setoffs.low_bits(64)].concat())
 }
 
 /// The bytes of an [`crate::Audit`], from scalars.
@@ -98,13 +89,14 @@ mod tests {
         for case in 0..256 {
             let proposed = [[0, 2], [4, 6]].map(|shifts| shifts.map(|shift| case >> shift & 3));
             let confirmed = Sides(CONFIRMED.map(of_firms));
-            let (setoffs, copies_differ) = (proposed.map(of_firms), Bits::constant(&Span::scalar(1), false));
-            let checked = check(&mut machine, &layout, confirmed, Sides(setoffs), copies_differ).unwrap();
+            let (is_invalid, sums) = inspect(&layout, confirmed, Sides(proposed.map(of_firms)));
+            let (refused, total) = (machine.any(&is_invalid).unwrap(), machine.total(&sums).unwrap());
+            let checked = Checked::new(of_firms(proposed[0]), &total, refused);
 
             let is_valid = proposed[0] == proposed[1] && proposed[0].iter().all(|&cents| cents <= 1);
             let kept = proposed[0].map(|cents| if is_valid { cents as u64 } else { 0 });
             let mut open = |value: &Int| machine.open_rows(&value.low_bits(8), Leak::Settled).unwrap();
-            assert_eq!(checked.setoffs.0.each_ref().map(&mut open), [kept; 2], "{proposed:?}");
+            assert_eq!(open(&checked.setoffs), kept, "{proposed:?}");
             assert_eq!(open(&checked.total), [kept[0] + kept[1]]);
             assert_eq!(open(&Int::from(&checked.refused)), [u64::from(!is_valid)]);
         }

@@ -3,7 +3,9 @@
 /// Runs use [`Sizes::USUAL`]. A test lowers them, to send a small economy the way of a large one.
 #[derive(Clone, Copy)]
 pub struct Sizes {
-    /// A batch of the catch-up is full when it has half as many records as the join, and at least this many.
+    /// A slice of the books has at most about this many slots.
+    pub slice_slots: usize,
+    /// A batch of the catch-up is full when it has half as many records as the join or twice as many as a slice, and at least this many.
     pub batch_records: usize,
     /// The sort compares all pairs once that takes about this many comparisons, or half the table's rows.
     pub finishing_pairs: usize,
@@ -12,5 +14,6 @@ pub struct Sizes {
 }
 
 impl Sizes {
-    pub const USUAL: Self = Self { batch_records: 256, finishing_pairs: 1 << 14, narrow_pairs: 1 << 24 };
+    pub const USUAL: Self =
+        Self { slice_slots: 1 << 22, batch_records: 256, finishing_pairs: 1 << 14, narrow_pairs: 1 << 24 };
 }

@@ -6,10 +6,11 @@
 use std::ops::Range;
 
 use gridlock_circuit::{
-    Abort, Bits, Int, Key, Leak, Opener, Rows, SecretState, Selection, Span, Table, width_of,
+    Abort, Bits, Int, Key, Leak, Opener, Rows, SecretState, Selection, Span, Table, Vector, width_of,
 };
 use serde::{Deserialize, Serialize};
 
+use crate::shuffle::Shuffle;
 use crate::sizes::Sizes;
 use crate::sort::Sort;
 
@@ -21,14 +22,19 @@ const CHECK_BITS: usize = 48;
 /// The sort looks at a record's party and key, above its position. That breaks every tie, which the sort would show.
 const SORT_BITS: usize = 1 + KEY_BITS;
 const TABLE: Key<Table> = Key::new("shuffled records");
+const OUTCOMES: Key<Vector> = Key::new("outcomes of level");
+/// A row is a record's position, and what it learns.
+const ANSWERS: Key<Table> = Key::new("shuffled answers");
 
-/// A table of records. Two match if they have the same key and the same terms.
+/// A block of records. Two match if they have the same key and the same terms.
 ///
 /// Of those with one key, only the first party's last and the second party's first can match.
 pub struct Records {
     /// A public number that matching records have in common, or no columns. It is opened after the
     /// shuffle, and then only each group needs sorting.
     pub group: Vec<Bits>,
+    /// Its place among the records of all blocks, in the range of all places.
+    pub position: Int,
     /// At least [`KEY_BITS`] columns.
     pub key: Vec<Bits>,
     /// Clear for the first party, set for the second. Matching records are of different parties.
@@ -51,26 +57,71 @@ pub struct Matches {
     pub position: Vec<Bits>,
 }
 
-/// The public state of a sort-join.
+/// The public state of a sort-join. Each method that takes an opener is one step.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct SortJoin {
     records: usize,
+    /// Chooses the fingerprints.
+    coin: [u8; 32],
+    /// How many bits of its match's position a record learns.
+    position_bits: usize,
     group_bits: usize,
     payload_bits: usize,
     has_consent: bool,
-    sort: Sort,
+    /// Of the records, and once they are sorted, of their answers.
+    forth: Shuffle,
+    back: Option<Shuffle>,
+    /// The number of comparisons in each level so far.
+    levels: Vec<usize>,
+    /// It is too large for a checkpoint, so a resumed run makes it again from the outcomes.
+    #[serde(skip)]
+    sort: Option<Sort>,
 }
 
 impl SortJoin {
-    /// Fingerprints the records and shuffles them.
-    pub fn shuffle(opener: &mut Opener, state: &mut SecretState, records: Records) -> Result<Self, Abort> {
-        let Records { group, key, party, terms, payload, consent } = records;
-        let (records, group_bits, payload_bits) = (party.span().len(), group.len(), payload.len());
-        let has_consent = consent.is_some();
+    /// Begins to join records that come in blocks of these lengths.
+    ///
+    /// The coin is drawn now, after the books are fixed, so that nobody can aim at a collision. And it is drawn in
+    /// the same step as the shuffle's buckets, so that no two orders of the keys are ever opened for the same buckets.
+    pub fn new(
+        opener: &mut Opener,
+        state: &mut SecretState,
+        blocks: &[usize],
+        position_bits: usize,
+    ) -> Result<Self, Abort> {
+        Ok(Self {
+            records: blocks.iter().sum(),
+            coin: opener.coin()?,
+            position_bits,
+            group_bits: 0,
+            payload_bits: 0,
+            has_consent: false,
+            forth: Shuffle::new(opener, state, blocks)?,
+            back: None,
+            levels: Vec::new(),
+            sort: None,
+        })
+    }
 
-        // A random linear map is a universal hash, and on shares it is free. It is drawn now, after
-        // the books are fixed, so that nobody can aim at a collision.
-        let mut coin = blake3::Hasher::new_keyed(&opener.coin()?).finalize_xof();
+    /// The block that it wants next.
+    pub fn next_block(&self) -> Option<usize> {
+        self.forth.next_block()
+    }
+
+    /// Fingerprints the next block's records and shuffles them.
+    pub fn add(
+        &mut self,
+        opener: &mut Opener,
+        state: &mut SecretState,
+        records: Records,
+    ) -> Result<(), Abort> {
+        let Records { group, position, key, party, terms, payload, consent } = records;
+        self.group_bits = group.len();
+        self.payload_bits = payload.len();
+        self.has_consent = consent.is_some();
+
+        // A random linear map is a universal hash, and on shares it is free.
+        let mut coin = blake3::Hasher::new_keyed(&self.coin).finalize_xof();
         let mut fingerprint = |start: &Bits| {
             let mut row = vec![0; key.len() - KEY_BITS];
             coin.fill(&mut row);
@@ -80,32 +131,26 @@ impl SortJoin {
                 .filter(|(_, coin)| coin & 1 == 1)
                 .fold(start.clone(), |sum, (bit, _)| sum ^ bit)
         };
-        let mut table = [group, Int::positions(party.span()).bits().to_vec(), vec![party.clone()]].concat();
+        let mut table = [group, position.low_bits(self.position().len()), vec![party.clone()]].concat();
         table.extend(key[..KEY_BITS].iter().map(&mut fingerprint));
         let zero = Bits::constant(party.span(), false);
         table.extend((0..CHECK_BITS).map(|i| fingerprint(terms.get(i).unwrap_or(&zero))));
         table.extend(payload);
         table.extend(consent);
-        drop((key, terms));
-
-        let (table, mut groups) = (opener.shuffle(table)?, vec![0; records]);
-        for (digit, bits) in table.pick(party.span(), group_bits, |row| row).iter().enumerate() {
-            groups
-                .iter_mut()
-                .zip(opener.open(bits, Leak::GroupsOfShuffledRows)?)
-                .for_each(|(group, bit)| *group |= u32::from(bit) << digit);
-        }
-        state.put_rows(TABLE, table);
-        Ok(Self { records, group_bits, payload_bits, has_consent, sort: Sort::new(&groups) })
+        drop((key, terms, position));
+        self.forth.deal(opener, state, table, TABLE)?;
+        self.sort = self.forth.is_done().then(|| self.open_groups(opener, state)).transpose()?;
+        Ok(())
     }
 
     /// Roughly how far the sort has come, from 0 to 1.
     pub fn progress(&self) -> f64 {
-        (f64::from(self.sort.level) / f64::from(self.records.ilog2() + 8)).min(1.0)
+        (self.levels.len() as f64 / f64::from(self.records.ilog2() + 8)).min(1.0)
     }
 
-    pub fn is_sorted(&self) -> bool {
-        self.sort.sorted().is_some()
+    /// Whether it can be [concluded](Self::conclude).
+    pub fn has_answers(&self) -> bool {
+        self.back.as_ref().is_some_and(Shuffle::is_done)
     }
 
     /// The columns with each record's position before the shuffle.
@@ -113,30 +158,91 @@ impl SortJoin {
         self.group_bits..self.group_bits + width_of(&(0..=self.records as i128 - 1))
     }
 
-    /// One level of the sort.
-    pub fn advance(&mut self, opener: &mut Opener, state: &SecretState, sizes: Sizes) -> Result<(), Abort> {
-        let key = self.group_bits..self.position().end + SORT_BITS;
-        self.sort.advance(opener, sizes, &state.rows(TABLE), key)
-    }
-
-    /// The matches in the records' own order, once the table [is sorted](Self::is_sorted).
-    pub fn conclude(
-        self,
+    /// One step from the last block towards the answers.
+    pub fn advance(
+        &mut self,
         opener: &mut Opener,
         state: &mut SecretState,
-        span: &Span,
-        position_bits: usize,
-    ) -> Result<Matches, Abort> {
+        sizes: Sizes,
+    ) -> Result<(), Abort> {
+        if !self.forth.is_done() {
+            return self.forth.mix(opener, state, TABLE);
+        }
+        if let Some(back) = self.back.as_mut().filter(|back| back.next_block().is_none()) {
+            return back.mix(opener, state, ANSWERS);
+        }
+        let mut sort = self.sort.take().map_or_else(|| self.sort_so_far(opener, state, sizes), Ok)?;
+        if let Some(order) = sort.sorted() {
+            self.answer_block(opener, state, order)?;
+        } else {
+            let key = self.group_bits..self.position().end + SORT_BITS;
+            let below = sort.compare(opener.lanes(), sizes, &state.rows(TABLE), key);
+            state.put(opener, &[OUTCOMES.numbered(self.levels.len()).with(&Int::from(&below))])?;
+            self.levels.push(below.span().len());
+            sort.advance(sizes, &opener.open(&below, Leak::OrderOfShuffledKeys)?);
+        }
+        self.sort = state.has(TABLE).then_some(sort);
+        Ok(())
+    }
+
+    fn open_groups(&self, opener: &mut Opener, state: &SecretState) -> Result<Sort, Abort> {
+        let mut groups = vec![0; self.records];
+        if self.group_bits > 0 {
+            let span = Span::even(opener.lanes(), self.records);
+            let columns = state.rows(TABLE).pick(&span, self.group_bits, |row| row);
+            let opened = opener.open_rows(&columns, Leak::GroupsOfShuffledRows)?;
+            groups = opened.into_iter().map(|group| group as u32).collect();
+        }
+        Ok(Sort::new(&groups))
+    }
+
+    /// Opens the groups and all outcomes so far again.
+    fn sort_so_far(&self, opener: &mut Opener, state: &mut SecretState, sizes: Sizes) -> Result<Sort, Abort> {
+        let mut sort = self.open_groups(opener, state)?;
+        for (level, &len) in self.levels.iter().enumerate() {
+            let below = state.get(OUTCOMES.numbered(level), &Span::even(opener.lanes(), len));
+            sort.advance(sizes, &opener.open(&below.bit(0), Leak::OrderOfShuffledKeys)?);
+        }
+        Ok(sort)
+    }
+
+    /// Finds the answers of one block of the sorted records, and sends them on their way back.
+    fn answer_block(
+        &mut self,
+        opener: &mut Opener,
+        state: &mut SecretState,
+        order: &[u32],
+    ) -> Result<(), Abort> {
+        let blocks = self.forth.blocks();
+        let rows = |block: usize| block * order.len() / blocks..(block + 1) * order.len() / blocks;
+        let mut back = match self.back.take() {
+            Some(back) => back,
+            None => Shuffle::new(opener, state, &Vec::from_iter((0..blocks).map(|block| rows(block).len())))?,
+        };
+        // The rows at the block's ends need their neighbours beyond it.
+        let own = rows(back.next_block().expect("a block is left"));
+        let wider = own.start.saturating_sub(1)..order.len().min(own.end + 1);
+        let answers = self.answers(opener, &state.rows(TABLE), &order[wider.clone()])?;
+        let is_own = Selection::from_fn(answers[0].span(), |row| own.contains(&(wider.start + row)));
+        if own.end == order.len() {
+            state.remove(TABLE);
+            (0..self.levels.len()).for_each(|level| state.remove(OUTCOMES.numbered(level)));
+        }
+        back.deal(opener, state, answers.into_iter().map(|bits| bits.compress(&is_own)).collect(), ANSWERS)?;
+        self.back = Some(back);
+        Ok(())
+    }
+
+    /// The columns of [`ANSWERS`] for some consecutive records.
+    fn answers(&self, opener: &mut Opener, table: &Rows, order: &[u32]) -> Result<Vec<Bits>, Abort> {
         // A row is its group, position, party, key, check, payload and consent.
         let position = self.position();
         let party = position.end;
         let key = party + 1..party + SORT_BITS;
         let check = key.end..key.end + CHECK_BITS;
         let payload = check.end..check.end + self.payload_bits;
-        let order = self.sort.sorted().expect("the sort has ended");
         let width = payload.end + usize::from(self.has_consent);
-        let [this, next] = neighbours(opener.lanes(), &state.rows(TABLE), width, order);
-        state.remove(TABLE);
+        let [this, next] = neighbours(opener.lanes(), table, width, order);
 
         // Party 0 sorts first, so no record can be the first of one pair and the second of another.
         let are_equal = |bits: Range<usize>| !Bits::differ(&this[bits.clone()], &next[bits]);
@@ -148,16 +254,33 @@ impl SortJoin {
             for_first.push(&is_pair & &next[payload.end]);
             for_second.push(&is_pair & &this[payload.end]);
         }
-        let [position, next_position] = [&this, &next].map(|row| Int::unsigned(&row[position.clone()]));
-        let mut answer = [&next[payload], &next_position.low_bits(position_bits)].concat();
-        drop((this, next, next_position));
+        let next_position = Int::unsigned(&next[position.clone()]).low_bits(self.position_bits);
+        let mut answers = [&this[position], &next[payload], &next_position].concat();
+        drop((this, next));
         opener.evaluate(&[&for_first[..], &for_second].concat())?;
-        let for_second = opener.regroup(&for_second, -1, position.span())?;
-        answer.extend(for_first.into_iter().zip(for_second).map(|(first, second)| first ^ second));
+        let for_second = opener.regroup(&for_second, -1, is_pair.span())?;
+        answers.extend(for_first.into_iter().zip(for_second).map(|(first, second)| first ^ second));
+        Ok(answers)
+    }
 
-        let mut payload = opener.scatter(&answer, &position, span, Leak::ShuffledPermutation)?;
+    /// The matches in the records' own order, once it [has the answers](Self::has_answers).
+    pub fn conclude(
+        self,
+        opener: &mut Opener,
+        state: &mut SecretState,
+        span: &Span,
+    ) -> Result<Matches, Abort> {
+        let answers = state.take_rows(ANSWERS);
+        let own_bits = self.position().len();
+        let positions =
+            opener.open_rows(&answers.pick(span, own_bits, |row| row), Leak::ShuffledPermutation)?;
+        let mut rows = vec![0; self.records];
+        (0_u32..).zip(positions).for_each(|(row, position)| rows[position as usize] = row);
+
+        let width = own_bits + self.payload_bits + self.position_bits + 1 + usize::from(self.has_consent);
+        let mut payload = answers.pick(span, width, |position| rows[position] as usize).split_off(own_bits);
         let is_told = payload.pop_if(|_| self.has_consent).unwrap_or_else(|| Bits::constant(span, false));
-        let found = payload.remove(self.payload_bits + position_bits);
+        let found = payload.remove(self.payload_bits + self.position_bits);
         Ok(Matches { found, position: payload.split_off(self.payload_bits), payload, is_told })
     }
 }

@@ -75,6 +75,10 @@ impl gridlock_circuit::Lane for Lane {
         Ok(gates.iter().zip(sums).map(column).collect())
     }
 
+    fn random(&mut self, len: usize) -> Column {
+        self.party.prss_share(len.div_ceil(64)).window(0, len)
+    }
+
     fn set_alone(&mut self, is_alone: bool) {
         self.party.is_alone = is_alone;
     }

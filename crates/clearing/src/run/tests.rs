@@ -21,9 +21,11 @@ struct Cuts {
 /// One batch, and whole Newton steps and floods.
 const FEWEST_STEPS: Cuts =
     Cuts { sizes: Sizes { batch_records: usize::MAX, ..Sizes::USUAL }, iterations: 1000 };
-/// Several batches, wide levels of the sort, and single iterations.
-const MOST_STEPS: Cuts =
-    Cuts { sizes: Sizes { batch_records: 0, finishing_pairs: 0, narrow_pairs: 0 }, iterations: 1 };
+/// Several slices and batches, wide levels of the sort, and single iterations.
+const MOST_STEPS: Cuts = Cuts {
+    sizes: Sizes { slice_slots: 120, batch_records: 0, finishing_pairs: 0, narrow_pairs: 0 },
+    iterations: 1,
+};
 
 /// Each firm owes three others. Its book has missed up to two runs, which each set off a share.
 pub(super) fn night() -> (Job, Vec<u8>) {
@@ -89,7 +91,7 @@ impl Trace {
             run.step(&mut backend).unwrap();
             let stage = run.stage.clone().unwrap();
             let is_landmark = match stage {
-                Stage::CheckOrder | Stage::Done(_) => true,
+                Stage::Join(None) | Stage::Done(_) => true,
                 Stage::Solve(SolverStage::BeginBalancing { .. } | SolverStage::NetPairs { .. }, _) => true,
                 Stage::Solve(..) => was_joining,
                 _ => false,
@@ -120,7 +122,7 @@ impl Trace {
 fn assert_no_secret_depends_on_the_steps(alter: fn(&mut Schedule)) {
     let (whole, cut_up) = (Trace::of(alter, FEWEST_STEPS, &[]), Trace::of(alter, MOST_STEPS, &[]));
     let [batches, descents] = cut_up.boundaries();
-    assert!(batches >= 2);
+    assert!(batches >= 2 && cut_up.stages.iter().any(|stage| matches!(stage, Stage::Merge(2))));
     assert!(matches!(whole.boundaries(), [0, fewer] if fewer + 10 <= descents));
     assert!(whole.secrets.len() == 5 && cut_up.secrets == whole.secrets);
     assert!(Trace::of(alter, MOST_STEPS, &[1]).secrets == whole.secrets);
@@ -146,7 +148,7 @@ fn what_is_kept_of_the_input_is_cut_up_and_goes_when_it_is_used() {
     run.step(&mut clear).unwrap();
     let bytes: Vec<usize> = run.parts().iter().map(|id| run.part(id).len() / 8).collect();
     assert!(bytes.iter().all(|&part| part <= input.len() / 3), "{bytes:?} of {}", input.len());
-    while !matches!(run.stage, Some(Stage::Join(_))) {
+    while !matches!(run.stage, Some(Stage::Join(Some(_)))) {
         run.step(&mut clear).unwrap();
     }
     let names: Vec<String> = run.parts().into_iter().map(|id| id.name).collect();
@@ -231,7 +233,7 @@ fn distributed(debts: [u64; 2], back: u64) -> (Job, Run) {
     let (job, input) =
         first_night(2, &[(0, 1, debts[0]), (0, 1, debts[1]), (1, 0, back)], Mode::UNTIL_OPTIMAL);
     let (mut run, mut clear) = (Run::start(&job, Column::from_bytes(&input)).unwrap(), Clear::new(1));
-    while !run.parts().iter().any(|id| id.name.starts_with("setoffs")) {
+    while !run.parts().iter().any(|id| id.name.starts_with("setoffs of payables")) {
         run.step(&mut clear).unwrap();
     }
     (job, run)
@@ -250,7 +252,7 @@ fn ending_with_parts_of(other: &Run, name: &str) -> (u128, Option<bool>) {
 /// The debtor's copies are 15 and 15, and the creditor's 30 and 0. Each is within its invoice, and both firms balance.
 #[test]
 fn setoffs_are_refused_if_the_two_firms_copies_differ() {
-    assert_eq!(ending_with_parts_of(&distributed([15, 15], 30).1, "setoffs of payables"), (0, Some(false)));
+    assert_eq!(ending_with_parts_of(&distributed([15, 15], 30).1, "setoffs of payables 0"), (0, Some(false)));
 }
 
 #[test]

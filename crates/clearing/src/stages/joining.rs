@@ -10,11 +10,10 @@ use crate::accounts::{self, Grouping};
 use crate::books::{self, NAME_BITS, Names};
 use crate::catch_up::{self, CatchUp};
 use crate::join::{self, Choices};
-use crate::sort_join::SortJoin;
+use crate::slices::Slice;
+use crate::sort_join::{Records, SortJoin};
 
 const NAMES: Key<Table> = Key::new("names");
-const CHECKED_NAMES: [Key<Vector>; 3] =
-    [Key::new("counterparties"), Key::new("references"), Key::new("spoilers")];
 const HAS_DROPPED_OUT: Key<Vector> = Key::new("dropped out");
 const CONSENTS: Key<Vector> = Key::new("consents");
 const OUTSTANDING: Key<Vector> = Key::new("open amounts");
@@ -22,14 +21,14 @@ const ENDS_ACCOUNT: Key<Vector> = Key::new("ends of accounts");
 pub const CONFIRMED: Key<Vector> = Key::new("confirmed");
 /// For each slot, whether the other firm has a slot of its name that consents.
 pub const IS_TOLD: Key<Vector> = Key::new("told");
-/// For each payable, the [`accounts::rank`] of its match, or zero.
+/// For each payable slot, the [`accounts::rank`] of its match, or zero.
 pub const MATCHED_RANK: Key<Vector> = Key::new("ranks of matches");
 /// For each confirmed payable, the number of its account in the creditor's book.
 const MATCHED_ACCOUNT: Key<Vector> = Key::new("twins' accounts");
-/// The accounts that have a confirmed invoice, and for such a payable the number of its reverse arc.
+/// By slice, the accounts that have a confirmed invoice, and for such a payable the number of its reverse arc.
 const IS_LINKED: Sides<Key<Vector>> = Sides([Key::new("linked payables"), Key::new("linked receivables")]);
 const LINKS: Key<Vector> = Key::new("links");
-/// Of the payables.
+/// Of the payables. At first each slice has its own.
 pub const CAPACITY: Key<Vector> = Key::new("capacities");
 pub const REVERSE_ARCS: Key<Vector> = Key::new("mates");
 
@@ -65,17 +64,16 @@ impl<'a> StepContext<'a, '_> {
             let records = self
                 .batch(batch)
                 .records(&self.state.rows(NAMES), &self.state.take_rows(MISSED.numbered(batch)));
-            return Ok(Stage::CatchUp {
-                batch,
-                sort_join: Some(SortJoin::shuffle(self.machine, self.state, records)?),
-            });
+            let mut sort_join = SortJoin::new(self.machine, self.state, &[records.party.span().len()], 0)?;
+            sort_join.add(self.machine, self.state, records)?;
+            return Ok(Stage::CatchUp { batch, sort_join: Some(sort_join) });
         };
-        if !sort_join.is_sorted() {
+        if !sort_join.has_answers() {
             sort_join.advance(self.machine, self.state, self.sizes)?;
             return Ok(Stage::CatchUp { batch, sort_join: Some(sort_join) });
         }
         let catch_up = self.batch(batch);
-        let matches = sort_join.conclude(self.machine, self.state, catch_up.span(), 0)?;
+        let matches = sort_join.conclude(self.machine, self.state, catch_up.span())?;
         let outstanding = self.outstanding_amounts();
         let outstanding = catch_up.subtract(self.machine, self.layout, &matches, outstanding)?;
         self.state.put(self.machine, &[OUTSTANDING.with(&outstanding)])?;
@@ -94,46 +92,67 @@ impl<'a> StepContext<'a, '_> {
         if done < self.batches() {
             Stage::CatchUp { batch: done, sort_join: None }
         } else {
-            Stage::CheckOrder
+            Stage::Join(None)
         }
     }
 
-    pub(super) fn check_order(&mut self) -> Result<Stage, Abort> {
-        let table = self.state.take_rows(NAMES).pick(self.layout.slots.inner(), NAME_BITS, |slot| slot);
-        let names = Names::new(self.layout, table, |firm| self.job.firms[firm].is_suspended);
-        let Names { counterparty, reference, ends_account, spoiler } = names;
-        let parts = [counterparty, reference, spoiler, vec![ends_account]].map(|table| Int::unsigned(&table));
-        let keys = CHECKED_NAMES.into_iter().chain([ENDS_ACCOUNT]);
-        self.state.put(self.machine, &Vec::from_iter(keys.zip(&parts).map(|(key, part)| key.with(part))))?;
-        Ok(Stage::Shuffle)
-    }
-
-    pub(super) fn shuffle(&mut self) -> Result<Stage, Abort> {
-        let slots = self.layout.slots.inner();
-        let [has_dropped_out, consents] =
-            [HAS_DROPPED_OUT, CONSENTS].map(|key| self.state.take(key, slots).bit(0));
-        let [counterparty, reference, spoiler] =
-            CHECKED_NAMES.map(|key| self.state.take(key, slots).bits().to_vec());
-        let ends_account = self.state.get(ENDS_ACCOUNT, slots).bit(0);
-        let account = accounts::numbers(self.layout, &ends_account);
-        let names = Names { counterparty, reference, ends_account, spoiler };
-        let choices = Choices { has_dropped_out, consents };
-        let records =
-            join::records(self.job, self.layout, names, choices, &self.outstanding_amounts(), &account);
-        Ok(Stage::Join(SortJoin::shuffle(self.machine, self.state, records)?))
-    }
-
-    pub(super) fn join(&mut self, mut sort_join: SortJoin) -> Result<Stage, Abort> {
-        if !sort_join.is_sorted() {
+    pub(super) fn join(&mut self, sort_join: Option<SortJoin>) -> Result<Stage, Abort> {
+        let slices = self.slices();
+        let mut sort_join = match sort_join {
+            Some(sort_join) => sort_join,
+            None => {
+                SortJoin::new(self.machine, self.state, &slices.lengths, accounts::rank_bits(self.layout))?
+            }
+        };
+        if let Some(slice) = sort_join.next_block() {
+            let records = self.records(&slices.get(slice))?;
+            if slices.after(slice).is_none() {
+                self.end_records()?;
+            }
+            sort_join.add(self.machine, self.state, records)?;
+        } else if sort_join.has_answers() {
+            return self.conclude(sort_join);
+        } else {
             sort_join.advance(self.machine, self.state, self.sizes)?;
-            return Ok(Stage::Join(sort_join));
         }
-        let matches = sort_join.conclude(
-            self.machine,
-            self.state,
-            self.layout.slots.inner(),
-            accounts::rank_bits(self.layout),
-        )?;
+        Ok(Stage::Join(Some(sort_join)))
+    }
+
+    /// Finds the sides of books that are not in order, and where each account ends, and makes a record of each slot.
+    fn records(&mut self, slice: &Slice) -> Result<Records, Abort> {
+        let all = self.layout.slots.inner();
+        let position = Int::positions(all).compress(&slice.slots);
+        let rows = self.layout.slots_of(&slice.books);
+        let table = self.state.rows(NAMES).pick(slice.slots.chosen(), NAME_BITS, |slot| rows[slot] as usize);
+        let is_left_out = |book: usize| self.job.firms[slice.books[book]].is_suspended;
+        let names = Names::new(&slice.layout, table, &position, is_left_out);
+        let ends_account = Int::from(&names.ends_account);
+
+        let account = accounts::numbers(self.layout, slice, &names.ends_account);
+        let [has_dropped_out, consents] =
+            [HAS_DROPPED_OUT, CONSENTS].map(|key| self.state.get(key, all).bit(0).compress(&slice.slots));
+        let choices = Choices { has_dropped_out, consents };
+        let outstanding = self.outstanding_amounts().compress(&slice.slots);
+        let records = join::records(self.job, slice, position, names, choices, &outstanding, &account);
+        self.machine.schedule_early(&[&records.key[..], &records.payload].concat());
+        self.state.put(self.machine, &[ENDS_ACCOUNT.numbered(slice.number).with(&ends_account)])?;
+        Ok(records)
+    }
+
+    fn end_records(&mut self) -> Result<(), Abort> {
+        self.state.remove(NAMES);
+        self.state.remove(HAS_DROPPED_OUT);
+        self.state.remove(CONSENTS);
+        let slices = self.slices();
+        let ends_account = slices.joined(
+            |slice| slices.slots(slice),
+            |slice, span| self.state.take(ENDS_ACCOUNT.numbered(slice), span),
+        );
+        self.state.put(self.machine, &[ENDS_ACCOUNT.with(&ends_account)])
+    }
+
+    fn conclude(&mut self, sort_join: SortJoin) -> Result<Stage, Abort> {
+        let matches = sort_join.conclude(self.machine, self.state, self.layout.slots.inner())?;
         let [account, rank, found] = [&matches.payload, &matches.position, &vec![matches.found.clone()]]
             .map(|bits| Int::unsigned(bits).compress(&self.layout.on_side[Payable]));
         self.state.put(
@@ -145,31 +164,37 @@ impl<'a> StepContext<'a, '_> {
                 MATCHED_RANK.with(&rank.when(&found.bit(0))),
             ],
         )?;
-        Ok(Stage::Merge)
+        Ok(Stage::Merge(0))
     }
 
     /// Adds up each account's confirmed invoices, and takes its link from the first of them.
-    pub(super) fn merge(&mut self) -> Result<Stage, Abort> {
-        let grouping = Sides::from_fn(|side| self.grouping(side));
-        let capacity = grouping[Payable].sum(&self.confirmed(Payable));
+    pub(super) fn merge(&mut self, number: usize) -> Result<Stage, Abort> {
+        let slices = self.slices();
+        let slice = &slices.get(number);
+        let grouping = Sides::from_fn(|side| self.grouping(slice, side));
+        let capacity = grouping[Payable].sum(&self.confirmed(slice, Payable));
         let Sides([(first, payables), (_, receivables)]) =
-            Sides::from_fn(|side| grouping[side].first(&self.is_confirmed(side)));
-        let links = grouping[Payable].xor(&self.state.take(MATCHED_ACCOUNT, first.span()).when(&first));
-        let is_linked = Sides([Int::from(&payables), Int::from(&receivables)]);
+            Sides::from_fn(|side| grouping[side].first(&self.is_confirmed(slice, side)));
+        let links = grouping[Payable].xor(&self.of_payables(slice, MATCHED_ACCOUNT).when(&first));
         drop((grouping, first));
 
-        let parts = Side::BOTH.map(|side| IS_LINKED[side].with(&is_linked[side]));
-        self.state.put(self.machine, &[parts, [CAPACITY.with(&capacity), LINKS.with(&links)]].concat())?;
-        Ok(Stage::Pair)
+        let parts = [
+            (IS_LINKED[Payable], Int::from(&payables)),
+            (IS_LINKED[Receivable], Int::from(&receivables)),
+            (CAPACITY, capacity),
+            (LINKS, links),
+        ];
+        self.put_for(slice, &parts)?;
+        Ok(slices.after(number).map_or(Stage::Pair, Stage::Merge))
     }
 
     pub(super) fn pair(&mut self) -> Result<Stage, Abort> {
-        let accounts = Sides::from_fn(|side| self.layout.fronts(side));
-        let is_linked =
-            Sides::from_fn(|side| self.state.take(IS_LINKED[side], accounts[side].chosen()).bit(0));
-        let links = self.state.take(LINKS, accounts[Payable].chosen());
+        self.state.remove(MATCHED_ACCOUNT);
+        let is_linked = Sides::from_fn(|side| self.take_accounts(IS_LINKED[side], side).bit(0));
+        let links = self.take_accounts(LINKS, Payable);
+        let capacity = self.take_accounts(CAPACITY, Payable);
         let reverse_arcs = complete_permutation(self.machine, &is_linked, &links)?;
-        self.state.put(self.machine, &[REVERSE_ARCS.with(&reverse_arcs)])?;
+        self.state.put(self.machine, &[CAPACITY.with(&capacity), REVERSE_ARCS.with(&reverse_arcs)])?;
         Ok(Stage::Solve(SolverStage::FIRST, Verdicts::default()))
     }
 
@@ -191,16 +216,38 @@ impl<'a> StepContext<'a, '_> {
         self.state.get(OUTSTANDING, self.layout.slots.inner())
     }
 
-    pub(super) fn grouping(&mut self, side: Side) -> Grouping {
-        Grouping::new(self.layout, side, &self.state.get(ENDS_ACCOUNT, self.layout.slots.inner()).bit(0))
+    pub(super) fn grouping(&mut self, slice: &Slice, side: Side) -> Grouping {
+        let ends_account = self.state.get(ENDS_ACCOUNT, slice.slots.whole()).compress(&slice.slots);
+        Grouping::new(&slice.layout, side, &ends_account.bit(0))
     }
 
     /// The outstanding amounts of the invoices that both firms confirmed, and zero for the rest.
-    pub(super) fn confirmed(&mut self, side: Side) -> Int {
-        self.outstanding_amounts().compress(&self.layout.on_side[side]).when(&self.is_confirmed(side))
+    pub(super) fn confirmed(&mut self, slice: &Slice, side: Side) -> Int {
+        slice.on_side(side, &self.outstanding_amounts()).when(&self.is_confirmed(slice, side))
     }
 
-    pub(super) fn is_confirmed(&mut self, side: Side) -> Bits {
-        self.state.get(CONFIRMED, self.layout.slots.inner()).bit(0).compress(&self.layout.on_side[side])
+    pub(super) fn is_confirmed(&mut self, slice: &Slice, side: Side) -> Bits {
+        slice.on_side(side, &self.state.get(CONFIRMED, self.layout.slots.inner())).bit(0)
+    }
+
+    /// A slice's part of a vector over all payable slots.
+    pub(super) fn of_payables(&mut self, slice: &Slice, key: Key<Vector>) -> Int {
+        let payables = &self.layout.on_side[Payable];
+        slice.on_side(Payable, &self.state.get(key, payables.chosen()).expand(payables))
+    }
+
+    /// Stores a slice's parts of some vectors.
+    pub(super) fn put_for(&mut self, slice: &Slice, parts: &[(Key<Vector>, Int)]) -> Result<(), Abort> {
+        let entries = parts.iter().map(|(key, part)| key.numbered(slice.number).with(part));
+        self.state.put(self.machine, &Vec::from_iter(entries))
+    }
+
+    /// Takes all slices' parts of a vector over the accounts of one side.
+    pub(super) fn take_accounts(&mut self, key: Key<Vector>, side: Side) -> Int {
+        let slices = self.slices();
+        slices.joined(
+            |slice| slices.accounts(slice, side),
+            |slice, span| self.state.take(key.numbered(slice), span),
+        )
     }
 }

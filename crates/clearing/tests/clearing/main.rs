@@ -12,6 +12,7 @@ mod quality;
 mod shapes;
 mod shortfalls;
 mod sparse;
+mod steps;
 mod validity;
 
 /// The allocator of the program itself. Building circuits is mostly small allocations.

@@ -63,6 +63,21 @@ fn is_tour(opened: &[u64], firms: usize) -> bool {
         && walk.iter().skip(1).position(|&name| name == 0) == Some(stops - 1)
 }
 
+/// Whether a step opened just one table, whose rows are all the numbers below its length.
+fn opens_a_permutation(calls: &[Call], opened: &[Vec<u64>]) -> bool {
+    let ([opened], Some((_, len))) = (opened, calls.iter().find(|call| call.0 == "open")) else {
+        return false;
+    };
+    let width = |rows: usize| (rows - 1).ilog2() as usize + 1;
+    let Some(rows) = (2..=len[0]).find(|&rows| rows * width(rows) == len[0]) else { return false };
+    let bit = |place: usize| (opened[place / 64] >> (place % 64) & 1) as usize;
+    let mut numbers = Vec::from_iter(
+        (0..rows).map(|row| (0..width(rows)).map(|i| bit(i * rows + row) << i).sum::<usize>()),
+    );
+    numbers.sort_unstable();
+    numbers.into_iter().eq(0..rows)
+}
+
 /// Whether the opened outcomes of comparing all pairs of so many rows put them in an order without ties.
 fn is_total_order(opened: &[u64], rows: usize) -> bool {
     let mut ranks = vec![0; rows];
@@ -79,6 +94,10 @@ impl Tap {
 }
 
 impl Lane for Tap {
+    fn random(&mut self, len: usize) -> Column {
+        self.note("random", [len]);
+        self.clear.lanes()[0].random(len)
+    }
     fn multiply(&mut self, gates: &[&[Product]]) -> Result<Vec<Column>, Abort> {
         self.note("and", gates.iter().flat_map(|gate| [gate.len(), gate[0].0.len()]));
         self.clear.lanes()[0].multiply(gates)
@@ -180,6 +199,10 @@ fn record(job: &Job, input: &[u8]) -> (Vec<Vec<Call>>, Vec<bool>) {
         if phase == "join" && is_level_of_a_sort(&calls) {
             continue;
         }
+        if phase == "join" && opens_a_permutation(&calls, &opened) {
+            steps.push(calls);
+            continue;
+        }
         // Nothing else may be opened but single bits, the tours of forests, and the sorts of firms and of accounts.
         if phase == "splitting" && opened.len() > 1 {
             steps.push(without_levels(calls));
@@ -237,7 +260,7 @@ fn so_they_do_in_every_comparison_of_the_splitting() {
         calls.iter().any(|call| call.0 == "shuffle") && calls.iter().all(|call| call.0 != "open")
     });
     assert!(count("open") > 30 && verdicts.is_empty());
-    assert_eq!(shuffles_alone.count(), 1, "only the join may have had levels left out");
+    assert_eq!(shuffles_alone.count(), 2, "only the join's two shuffles may end a step");
     assert!(records.iter().all(|record| *record == records[0]));
 }
 
@@ -298,7 +321,11 @@ fn a_second_night_makes_the_same_calls_and_opens_the_same_book_numbers() {
         while let phase @ ("carry forward" | "join") = run.phase() {
             run.step(&mut recorder).unwrap();
             let (calls, opened) = recorder.take();
-            if !is_level_of_a_sort(&calls) {
+            if opens_a_permutation(&calls, &opened) {
+                let (before, _): &(Vec<Call>, _) = steps.last().unwrap();
+                assert_eq!(before.last().unwrap().0, "shuffle");
+                steps.push((calls, Vec::new()));
+            } else if !is_level_of_a_sort(&calls) {
                 let has_shuffled = calls.iter().any(|call| call.0 == "shuffle");
                 assert!(opened.is_empty() || phase == "carry forward" && has_shuffled);
                 steps.push((calls, opened));

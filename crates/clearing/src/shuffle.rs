@@ -1,0 +1,236 @@
+//! A uniform shuffle of a long table in short steps, through padded buckets (Asharov et al., 2020).
+//!
+//! Each row draws a secret bucket. The table comes in *blocks*, and each block is *dealt*: filled up with dummies until
+//! all buckets have as many of its rows, shuffled, and parted by the opened buckets. Then each bucket is *mixed*:
+//! shuffled again, and rid of its dummies. `docs/graph.md` shows that this reveals nothing.
+
+use gridlock_circuit::{
+    Abort, Bits, Int, Key, Leak, Machine, Opener, Rows, SecretState, Selection, Span, Table, Vector,
+};
+use serde::{Deserialize, Serialize};
+
+/// Each is numbered, by block or by bucket.
+const BUCKETS: Key<Vector> = Key::new("buckets of block");
+const DEALT: Key<Table> = Key::new("dealt block");
+const MIXED: Key<Table> = Key::new("mixed bucket");
+
+/// A block has too few dummies for a bucket with a probability below e to the minus this, which is 2^-92.
+const SURETY: usize = 64;
+
+/// The public state of a shuffle. A run has one at a time.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Shuffle {
+    blocks: usize,
+    width: usize,
+    /// For each block that is dealt, where each bucket's rows begin, and where the last one's end.
+    bounds: Vec<Vec<usize>>,
+    mixed: usize,
+}
+
+impl Shuffle {
+    /// Draws the buckets for blocks of these lengths.
+    ///
+    /// It must draw all in one step. If a resumed run kept some and drew others anew, the rows that stayed in their
+    /// buckets would show which block they are from.
+    pub fn new(opener: &mut Opener, state: &mut SecretState, blocks: &[usize]) -> Result<Self, Abort> {
+        let shuffle = Self { blocks: blocks.len(), width: 0, bounds: Vec::new(), mixed: 0 };
+        if shuffle.blocks > 1 {
+            for (block, &len) in blocks.iter().enumerate() {
+                let buckets =
+                    opener.random(&Span::even(opener.lanes(), len), shuffle.buckets().ilog2() as usize);
+                state.put(opener, &[BUCKETS.numbered(block).with(&buckets)])?;
+            }
+        }
+        Ok(shuffle)
+    }
+
+    fn buckets(&self) -> usize {
+        self.blocks.next_power_of_two()
+    }
+
+    pub fn blocks(&self) -> usize {
+        self.blocks
+    }
+
+    /// The block that is to be [dealt](Self::deal) next.
+    pub fn next_block(&self) -> Option<usize> {
+        Some(self.bounds.len()).filter(|&block| block < self.blocks)
+    }
+
+    /// Whether the result is in the state.
+    pub fn is_done(&self) -> bool {
+        self.mixed == self.buckets()
+    }
+
+    /// Takes the next block. A lone one is shuffled straight into `result`.
+    pub fn deal(
+        &mut self,
+        opener: &mut Opener,
+        state: &mut SecretState,
+        mut table: Vec<Bits>,
+        result: Key<Table>,
+    ) -> Result<(), Abort> {
+        let block = self.bounds.len();
+        let span = table[0].span().clone();
+        self.width = table.len();
+        if self.blocks == 1 {
+            state.put_rows(result, opener.shuffle(table)?);
+            self.bounds.push(vec![0, span.len()]);
+            self.mixed = 1;
+            return Ok(());
+        }
+
+        let drawn = state.take(BUCKETS.numbered(block), &Span::even(opener.lanes(), span.len()));
+        let bucket = drawn.with_bits(&opener.regroup(drawn.bits(), 0, &span)?);
+        let of_dummies = dummies(opener, &bucket, self.buckets())?;
+        let bucket_bits = of_dummies.bits().len();
+        table.splice(..0, bucket.low_bits(bucket_bits).into_iter().chain([Bits::constant(&span, true)]));
+        let dummies = of_dummies.low_bits(table.len());
+        let table = stacked(vec![table, dummies]);
+        let span = table[0].span().clone();
+        let width = table.len();
+
+        let table = opener.shuffle(table)?;
+        let opened =
+            opener.open_rows(&table.pick(&span, bucket_bits, |row| row), Leak::BucketsOfShuffledRows)?;
+        let mut rows = vec![Vec::new(); self.buckets() + 1];
+        opened.iter().enumerate().for_each(|(row, &bucket)| rows[bucket as usize].push(row));
+        rows.pop();
+        self.bounds.push((0..=rows.len()).map(|end| rows[..end].iter().map(Vec::len).sum()).collect());
+        let rows = rows.concat();
+        let parted = table.pick(&Span::even(opener.lanes(), rows.len()), width, |i| rows[i]);
+        state.put_rows(DEALT.numbered(block), opener.pack(&parted[bucket_bits..])?);
+        Ok(())
+    }
+
+    /// Mixes the next bucket, once all blocks are dealt. After the last, the table is in `result`.
+    pub fn mix(
+        &mut self,
+        opener: &mut Opener,
+        state: &mut SecretState,
+        result: Key<Table>,
+    ) -> Result<(), Abort> {
+        // The first column tells rows from dummies.
+        let width = 1 + self.width;
+        let piece = |(block, bounds): (usize, &Vec<usize>)| {
+            let rows = bounds[self.mixed]..bounds[self.mixed + 1];
+            let span = Span::even(opener.lanes(), rows.len());
+            state.rows(DEALT.numbered(block)).pick(&span, width, |i| rows.start + i)
+        };
+        let table = stacked(self.bounds.iter().enumerate().map(piece).collect());
+        let span = table[0].span().clone();
+        let table = opener.shuffle(table)?;
+        let is_row = opener.open(&table.pick(&span, 1, |row| row)[0], Leak::BucketsOfShuffledRows)?;
+        let rows = Vec::from_iter((0..span.len()).filter(|&row| is_row[row]));
+        let kept = table.pick(&Span::even(opener.lanes(), rows.len()), width, |i| rows[i]);
+        state.put_rows(MIXED.numbered(self.mixed), opener.pack(&kept[1..])?);
+        drop((table, kept));
+
+        self.mixed += 1;
+        if self.is_done() {
+            (0..self.blocks).for_each(|block| state.remove(DEALT.numbered(block)));
+            let buckets = (0..self.mixed).map(|bucket| state.take_rows(MIXED.numbered(bucket)));
+            let pooled = Rows::pooled(&Vec::from_iter(buckets));
+            state.put_rows(result, pooled);
+        }
+        Ok(())
+    }
+}
+
+/// How far the number of a block's rows in a bucket may be from its mean, by Bernstein's inequality.
+fn margin(mean: usize) -> usize {
+    (2 * SURETY * (mean + 1)).isqrt() + SURETY
+}
+
+/// The bucket of each dummy of a block. Those that no bucket needs get the number after the last.
+fn dummies(machine: &mut Machine, bucket: &Int, buckets: usize) -> Result<Int, Abort> {
+    let mean = bucket.span().len() / buckets;
+    let full = mean + margin(mean);
+    let each = 2 * margin(mean);
+    let is_in = bucket.one_hot(&Bits::constant(bucket.span(), true));
+    let counts = machine.totals(&Vec::from_iter(is_in.iter().map(Int::from)))?;
+
+    let span = Span::even(machine.lanes(), buckets * each);
+    let count = counts.iter().enumerate().fold(Int::constant(&span, 0), |all, (bucket, count)| {
+        let own = Selection::from_fn(&span, |dummy| dummy / each == bucket);
+        all.xor(&count.fill(own.chosen()).expand(&own))
+    });
+    let is_needed =
+        count.is_below(&Int::public(&span, 0..=full as i128, |i| full.saturating_sub(i % each) as i64));
+    let own = Int::public(&span, 0..=buckets as i128, |dummy| (dummy / each) as i64);
+    Ok(Int::choose(&is_needed, &own, &Int::constant(&span, buckets as i128)))
+}
+
+/// One table with the rows of several. Each row stays in its lane.
+fn stacked(mut tables: Vec<Vec<Bits>>) -> Vec<Bits> {
+    if tables.len() == 1 {
+        return tables.remove(0);
+    }
+    let lower = stacked(tables.split_off(tables.len() / 2));
+    let upper = stacked(tables);
+    let [above, below] = [&upper, &lower].map(|table| table[0].span().ranges());
+    let [is_upper, is_lower] = [true, false].map(|wanted| {
+        Selection::from_lanes(&Span::scalar(above.len()), |lane| {
+            let above = above[lane.start].len();
+            (0..above + below[lane.start].len()).map(move |row| (row < above) == wanted)
+        })
+    });
+    upper.iter().zip(&lower).map(|(upper, lower)| upper.expand(&is_upper) ^ lower.expand(&is_lower)).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use gridlock_circuit::Clear;
+
+    use super::*;
+
+    const RESULT: Key<Table> = Key::new("result");
+
+    /// The shuffled numbers of the rows, and the public state.
+    fn shuffled(blocks: &[usize], lanes: usize, seed: u64) -> (Vec<u64>, Shuffle) {
+        let (mut clear, state) = (Clear::with_seed(lanes, seed), &mut SecretState::default());
+        let opener = &mut Opener::new(&mut clear).unwrap();
+        let mut shuffle = Shuffle::new(opener, state, blocks).unwrap();
+        while let Some(block) = shuffle.next_block() {
+            let first: usize = blocks[..block].iter().sum();
+            let numbers = Int::public(&Span::even(lanes, blocks[block]), 0..=1 << 20, |i| (first + i) as i64);
+            shuffle.deal(opener, state, numbers.bits().to_vec(), RESULT).unwrap();
+        }
+        while !shuffle.is_done() {
+            shuffle.mix(opener, state, RESULT).unwrap();
+        }
+        assert_eq!(state.ids().len(), 1);
+        (state.rows(RESULT).column().words().to_vec(), shuffle)
+    }
+
+    #[test]
+    fn every_row_arrives_and_each_block_gives_all_buckets_as_many() {
+        let blocks = [30_000, 1, 7_000, 64, 20_000];
+        let (mut rows, shuffle) = shuffled(&blocks, 3, 1);
+        assert!(!rows.is_sorted());
+        rows.sort_unstable();
+        assert!(rows.into_iter().eq(0..57_065));
+        for (bounds, len) in shuffle.bounds.iter().zip(blocks) {
+            assert!(bounds.iter().copied().eq((0..=8).map(|bucket| bucket * (len / 8 + margin(len / 8)))));
+        }
+    }
+
+    #[test]
+    fn all_orders_of_four_rows_in_two_blocks_are_as_likely() {
+        let mut seen = BTreeMap::new();
+        (0..1200).for_each(|seed| *seen.entry(shuffled(&[2, 2], 1, seed).0).or_insert(0.0) += 1.0);
+        let chi_squared: f64 = seen.values().map(|count: &f64| (count - 50.0).powi(2) / 50.0).sum();
+        assert!(seen.len() == 24 && chi_squared < 60.0, "{seen:?}");
+    }
+
+    #[test]
+    fn the_margin_meets_bernsteins_bound() {
+        for mean in (0..1000).chain((10..30).map(|power| 1 << power)) {
+            // The true mean is less than one more.
+            let distance = margin(mean) as f64 - 1.0;
+            assert!(distance.powi(2) / (2.0 * (mean as f64 + 1.0 + distance / 3.0)) >= SURETY as f64);
+        }
+    }
+}
