@@ -2,7 +2,7 @@
 //!
 //! Each row draws a secret bucket. The table comes in *blocks*, and each block is *dealt*: filled up with dummies until
 //! all buckets have as many of its rows, shuffled, and parted by the opened buckets. Then each bucket is *mixed*:
-//! shuffled again, and rid of its dummies. `docs/graph.md` shows that this reveals nothing.
+//! shuffled again, and rid of its dummies. `docs/long-shuffles.md` shows that this reveals nothing.
 
 use gridlock_circuit::{
     Abort, Bits, Int, Key, Leak, Machine, Opener, Rows, SecretState, Selection, Span, Table, Vector,
@@ -182,16 +182,18 @@ fn stacked(mut tables: Vec<Vec<Bits>>) -> Vec<Bits> {
 mod tests {
     use std::collections::BTreeMap;
 
-    use gridlock_circuit::Clear;
+    use gridlock_circuit::{Backend, Clear};
+    use gridlock_mpc_harness::Harness;
 
     use super::*;
 
     const RESULT: Key<Table> = Key::new("result");
 
-    /// The shuffled numbers of the rows, and the public state.
-    fn shuffled(blocks: &[usize], lanes: usize, seed: u64) -> (Vec<u64>, Shuffle) {
-        let (mut clear, state) = (Clear::with_seed(lanes, seed), &mut SecretState::default());
-        let opener = &mut Opener::new(&mut clear).unwrap();
+    /// The shuffled numbers of the rows, and the bounds of the buckets.
+    fn shuffled(blocks: &[usize], backend: &mut dyn Backend) -> (Vec<u64>, Vec<Vec<usize>>) {
+        let state = &mut SecretState::default();
+        let opener = &mut Opener::new(backend).unwrap();
+        let lanes = opener.lanes();
         let mut shuffle = Shuffle::new(opener, state, blocks).unwrap();
         while let Some(block) = shuffle.next_block() {
             let first: usize = blocks[..block].iter().sum();
@@ -202,17 +204,18 @@ mod tests {
             shuffle.mix(opener, state, RESULT).unwrap();
         }
         assert_eq!(state.ids().len(), 1);
-        (state.rows(RESULT).column().words().to_vec(), shuffle)
+        let rows = state.rows(RESULT).pick(&Span::even(lanes, blocks.iter().sum()), 21, |row| row);
+        (opener.open_rows(&rows, Leak::ShuffledPermutation).unwrap(), shuffle.bounds)
     }
 
     #[test]
-    fn every_row_arrives_and_each_block_gives_all_buckets_as_many() {
+    fn on_shares_every_row_arrives_and_each_block_gives_all_buckets_as_many() {
         let blocks = [30_000, 1, 7_000, 64, 20_000];
-        let (mut rows, shuffle) = shuffled(&blocks, 3, 1);
+        let (mut rows, bounds) = Harness::new(3).run_honestly(|_, member| Ok(shuffled(&blocks, member)));
         assert!(!rows.is_sorted());
         rows.sort_unstable();
         assert!(rows.into_iter().eq(0..57_065));
-        for (bounds, len) in shuffle.bounds.iter().zip(blocks) {
+        for (bounds, len) in bounds.iter().zip(blocks) {
             assert!(bounds.iter().copied().eq((0..=8).map(|bucket| bucket * (len / 8 + margin(len / 8)))));
         }
     }
@@ -220,7 +223,9 @@ mod tests {
     #[test]
     fn all_orders_of_four_rows_in_two_blocks_are_as_likely() {
         let mut seen = BTreeMap::new();
-        (0..1200).for_each(|seed| *seen.entry(shuffled(&[2, 2], 1, seed).0).or_insert(0.0) += 1.0);
+        (0..1200).for_each(|seed| {
+            *seen.entry(shuffled(&[2, 2], &mut Clear::with_seed(1, seed)).0).or_insert(0.0) += 1.0
+        });
         let chi_squared: f64 = seen.values().map(|count: &f64| (count - 50.0).powi(2) / 50.0).sum();
         assert!(seen.len() == 24 && chi_squared < 60.0, "{seen:?}");
     }
