@@ -145,16 +145,46 @@ pub struct Audit {
     /// Whether the solver may have given much up: the sweeps did not balance every firm, netting the pairs alone cleared
     /// more, or the total is over a hundredth below the bound. The last is asked only if the job is [audited](Job::audited).
     pub fell_back: bool,
+    /// Only an audited run counts this, and one of `f74d5809` did not.
+    pub turnout: Option<Turnout>,
+}
+
+/// What the firms offered in a run, and how much of it both sides confirmed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Turnout {
+    /// The open rows of all books, debts and claims together, but for those past their last day.
+    pub sent: Volume,
+    /// Those that matched. An invoice counts in both its firms' books.
+    pub matched: Volume,
+}
+
+/// Some rows of books.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Volume {
+    /// Their number.
+    pub rows: u128,
+    /// Their open amounts.
+    pub cents: u128,
 }
 
 impl Audit {
     /// The length of an audit as the circuit writes it.
-    pub const BYTES: usize = 40;
+    pub const BYTES: usize = 104;
 
-    /// Reads what the circuit wrote: two little-endian 128-bit numbers and a flag.
-    pub fn from_bytes(bytes: &[u8; Self::BYTES]) -> Self {
-        let number = |at: usize| u128::from_le_bytes(std::array::from_fn(|i| bytes[at + i]));
-        Self { total_cents: number(0), upper_bound_cents: number(16), fell_back: bytes[32] != 0 }
+    /// Reads what a circuit wrote: the total and the bound, a word of flags, and the turnout if the second flag is set.
+    /// Numbers are little-endian, and have 128 bits.
+    pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
+        let number = |at: usize| Some(u128::from_le_bytes(*bytes.get(at..)?.first_chunk()?));
+        let volume = |at: usize| Some(Volume { rows: number(at)?, cents: number(at + 16)? });
+        let flags = *bytes.get(32)?;
+        let turnout =
+            if flags & 2 == 0 { None } else { Some(Turnout { sent: volume(40)?, matched: volume(72)? }) };
+        Some(Self {
+            total_cents: number(0)?,
+            upper_bound_cents: number(16)?,
+            fell_back: flags & 1 == 1,
+            turnout,
+        })
     }
 }
 

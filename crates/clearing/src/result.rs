@@ -5,6 +5,7 @@ use gridlock_book::Side::{Payable, Receivable};
 use gridlock_circuit::{Abort, Bits, Int, Machine, Rows, Span};
 use gridlock_graph::Sides;
 
+use crate::Audit;
 use crate::layout::Layout;
 
 /// Setoffs that are valid. Only these go into statements.
@@ -57,16 +58,19 @@ pub fn statements(
     machine.pack(&[first_word.low_bits(64), checked.setoffs.low_bits(64)].concat())
 }
 
-/// The bytes of an [`crate::Audit`], from scalars.
+/// The bytes of an [`Audit`], from scalars.
 pub fn audit(
     machine: &mut Machine,
     checked: &Checked,
     upper_bound: &Int,
     fell_back: Bits,
+    turnout: Option<[Int; 4]>,
 ) -> Result<Rows, Abort> {
     let fell_back = fell_back | &checked.refused;
-    let row =
-        [checked.total.low_bits(128), upper_bound.low_bits(128), Int::from(&fell_back).low_bits(64)].concat();
+    let flags = Int::unsigned(&[fell_back.clone(), Bits::constant(fell_back.span(), turnout.is_some())]);
+    let mut row = [checked.total.low_bits(128), upper_bound.low_bits(128), flags.low_bits(64)].concat();
+    row.extend(turnout.iter().flatten().flat_map(|number| number.low_bits(128)));
+    row.resize(8 * Audit::BYTES, Bits::constant(fell_back.span(), false));
     let row = machine.regroup(&row, 0, &Span::even(machine.lanes(), 1))?;
     machine.pack(&row)
 }

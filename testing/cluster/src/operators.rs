@@ -74,8 +74,8 @@ impl Operators {
     /// What the auditor learns of a published run, if there is an auditor.
     pub async fn audit(&self, client: &Client, run: RunId) -> Result<Option<Audit>, Error> {
         let Some(auditor) = &self.auditor else { return Ok(None) };
-        let bytes = client.audit(auditor, run).await?.try_into();
-        Ok(Some(Audit::from_bytes(&bytes.map_err(|_| gridlock_protocol::Invalid::Contents)?)))
+        let bytes = client.audit(auditor, run).await?;
+        Ok(Some(Audit::from_bytes(&bytes).ok_or(gridlock_protocol::Invalid::Contents)?))
     }
 
     fn endorse<T: Signable>(&self, message: T, signers: usize) -> Result<Endorsed<T>, Error> {

@@ -7,12 +7,13 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use gridlock_firm::Modes;
 use gridlock_protocol::{
-    Charter, CutoffRule, Limits, Operator, PublicKey, Schedule, ScheduleMode, SecretKey, ServerId, Terms,
+    Charter, CutoffRule, Limits, Operator, Schedule, ScheduleMode, SecretKey, ServerId, Terms,
 };
 use jiff::{Timestamp, civil::Time};
 use serde_json::json;
 
 use super::Report;
+use super::disclosures::{self, Disclosures};
 
 #[derive(clap::Args)]
 pub struct Assemble {
@@ -46,17 +47,8 @@ pub struct Assemble {
     /// The cap of `until-balanced` and `until-optimal`. The default costs at most about four fixed runs.
     #[arg(long, value_name = "N", default_value_t = Limits::default().max_further_blocks)]
     max_blocks: u32,
-    // Off by default, since an auditor learns totals and costs gates. `Terms::auditor` says what it gains and when
-    // to turn it on. See `journal/the-auditors-bound.md`.
-    /// The auditor's public key.
-    #[arg(long, value_name = "KEY")]
-    auditor: Option<PublicKey>,
-    // Off by default, since it tells firms more than their setoffs. `Terms::gives_reasons` says what it gains and
-    // when to turn it on. See `journal/reasons.md`.
-    /// Let a firm learn why an invoice did not take part, if the other firm consents. Without it, firms learn only
-    /// their setoffs.
-    #[arg(long)]
-    gives_reasons: bool,
+    #[command(flatten)]
+    disclosures: Disclosures,
     /// The charter to write. Modes and limits can be edited there until the first server starts, and amended afterwards.
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
@@ -83,12 +75,13 @@ pub fn assemble(args: Assemble) -> anyhow::Result<Report> {
         month_end: rule("--month-end", args.month_end, args.month_end_mode)?,
     };
     schedule.spell_out_zone(Timestamp::now());
+    let (auditor, gives_reasons) = args.disclosures.decide()?;
     let limits = Limits { max_further_blocks: args.max_blocks, ..Limits::default() };
     let terms = Terms {
         schedule,
         limits,
-        auditor: args.auditor,
-        gives_reasons: args.gives_reasons,
+        auditor,
+        gives_reasons,
         ..Terms::new(&args.name, &args.currency, operators)
     };
     let charter = Charter::new(terms)?.in_force_at(Timestamp::now());
@@ -118,7 +111,7 @@ pub fn describe(charter: &Charter) -> Report {
         let Operator { name, key, address, .. } = charter.operator(server);
         format!("  {server}  {key}  {name} at {address}")
     }));
-    lines.push(terms.auditor.map_or("There is no auditor.".into(), |key| format!("Auditor: {key}")));
+    lines.extend(disclosures::describe(terms));
     lines.push(match next_cutoff.zip(terms.schedule.zone()) {
         Some((cutoff, zone)) => format!(
             "Next cutoff by this schedule: {}. The open run may have another: see `gridlock status`.",

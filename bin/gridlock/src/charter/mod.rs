@@ -1,6 +1,7 @@
 //! `gridlock charter`: what the operators do together, and what the auditor does.
 
 mod amendment;
+mod disclosures;
 mod enrolment;
 mod firm_list;
 mod founding;
@@ -12,7 +13,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, anyhow};
-use gridlock_clearing::Audit;
+use gridlock_clearing::{Audit, Turnout, Volume};
 use gridlock_client::Client;
 use gridlock_protocol::{
     Abandonment, Charter, EarlyClose, Endorsed, QUORUM, Refresh, Rescheduling, RunId, SecretKey, Status,
@@ -280,16 +281,17 @@ pub fn auditor_key(charter: &Charter, path: &Path) -> anyhow::Result<SecretKey> 
 
 pub async fn fetch_audit(client: &Client, key: &SecretKey, run: RunId) -> anyhow::Result<Audit> {
     let bytes = client.audit(key, run).await?;
-    Ok(Audit::from_bytes(&bytes.try_into().map_err(|_| anyhow!("the audit comes from another release"))?))
+    Audit::from_bytes(&bytes).ok_or_else(|| anyhow!("the audit comes from another release"))
 }
 
 async fn audit(args: AuditArgs) -> anyhow::Result<Report> {
     let (client, run) = (args.charter.connect().await?, RunId(args.run));
     let charter = client.charter();
     let (key, currency) = (auditor_key(charter, &args.key)?, charter.terms().currency.clone());
-    let Audit { total_cents, upper_bound_cents, fell_back } = fetch_audit(&client, &key, run).await?;
+    let Audit { total_cents, upper_bound_cents, fell_back, turnout } =
+        fetch_audit(&client, &key, run).await?;
     let money = |cents: u128| format!("{} {currency}", crate::words::money(cents));
-    let text = format!(
+    let mut text = format!(
         "Run {run} set off {}. No valid result sets off more than {}.\nThe solver {}.",
         money(total_cents),
         money(upper_bound_cents),
@@ -299,6 +301,14 @@ async fn audit(args: AuditArgs) -> anyhow::Result<Report> {
             "did not fall back"
         },
     );
+    if let Some(Turnout { sent, matched }) = turnout {
+        let told = |it: Volume| format!("{} rows for {}", crate::words::grouped(it.rows), money(it.cents));
+        text += &format!(
+            "\nFirms sent {}, and {} matched. Each invoice counts in both its firms' books.",
+            told(sent),
+            told(matched)
+        );
+    }
     // JSON numbers stop at 2^64, which is 16 million invoices of the largest amount.
     let number = |cents: u128| u64::try_from(cents).map_or_else(|_| json!(cents.to_string()), Value::from);
     let json = json!({
@@ -306,6 +316,10 @@ async fn audit(args: AuditArgs) -> anyhow::Result<Report> {
         "total_cents": number(total_cents),
         "upper_bound_cents": number(upper_bound_cents),
         "fell_back": fell_back,
+        "sent_rows": turnout.map(|it| number(it.sent.rows)),
+        "sent_cents": turnout.map(|it| number(it.sent.cents)),
+        "matched_rows": turnout.map(|it| number(it.matched.rows)),
+        "matched_cents": turnout.map(|it| number(it.matched.cents)),
     });
     Ok(Report { text, json })
 }

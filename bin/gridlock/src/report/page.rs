@@ -1,6 +1,6 @@
 //! The manager's page, as HTML.
 
-use gridlock_clearing::Audit;
+use gridlock_clearing::{Audit, Turnout};
 use gridlock_client::Trouble;
 use gridlock_protocol::{Charter, Night, ServerId, Status};
 use html_escape::encode_text;
@@ -56,9 +56,9 @@ fn audit_of<'a>(night: &Night, figures: &'a Figures) -> Option<&'a Audit> {
     figures.audits.as_ref()?.get(&night.run)
 }
 
-/// Rounded down, so that 100% means proved optimal.
-fn share_of_bound(audit: &Audit) -> String {
-    let hundredths = (10_000 * audit.total_cents).checked_div(audit.upper_bound_cents).unwrap_or(10_000);
+/// Rounded down, so that 100% means all.
+fn percent(part: u128, whole: u128) -> String {
+    let hundredths = (10_000 * part).checked_div(whole).unwrap_or(10_000);
     format!("{}.{:02}%", hundredths / 100, hundredths % 100)
 }
 
@@ -72,8 +72,12 @@ fn headlines(charter: &Charter, last: &Night, figures: &Figures, currency: &str)
         (grouped(last.stale.into()), "firms have let their books expire".into()),
     ];
     lines.extend(audit_of(last, figures).map(|audit| {
-        let remark = format!("cleared, at least {} of what was possible", share_of_bound(audit));
+        let share = percent(audit.total_cents, audit.upper_bound_cents);
+        let remark = format!("cleared, at least {share} of what was possible with the rows that matched");
         (format!("{} {currency}", money(audit.total_cents)), remark)
+    }));
+    lines.extend(audit_of(last, figures).and_then(|audit| audit.turnout).map(|Turnout { sent, matched }| {
+        (percent(matched.rows, sent.rows), format!("of {} rows matched the other firm's", grouped(sent.rows)))
     }));
     lines.iter().map(|(figure, remark)| format!("<li><strong>{figure}</strong>{remark}")).collect()
 }
@@ -105,6 +109,18 @@ fn charts(charter: &Charter, figures: &Figures, currency: &str) -> String {
         let gap = audit.upper_bound_cents.saturating_sub(audit.total_cents);
         Some(vec![audit.total_cents as f64 / 100.0, gap as f64 / 100.0])
     };
+    // A debt is a row in two books, so one that only one firm sent counts half.
+    let debt = |night: &Night| {
+        let audit = audit_of(night, figures)?;
+        let Turnout { sent, matched } = audit.turnout?;
+        let left = (matched.cents / 2).saturating_sub(audit.total_cents);
+        let parts = [audit.total_cents, left, sent.cents.saturating_sub(matched.cents) / 2];
+        Some(parts.map(|cents| cents as f64 / 100.0).into())
+    };
+    let match_rate = |night: &Night| {
+        let Turnout { sent, matched } = audit_of(night, figures)?.turnout.filter(|it| it.sent.rows > 0)?;
+        Some(vec![100.0 * matched.rows as f64 / sent.rows as f64])
+    };
     let failures = |night: &Night| Some(vec![f64::from(failed_committees(night))]);
     [
         chart("Minutes from the cutoff to the results", &["Minutes"], &|night| Some(vec![minutes(night)?])),
@@ -114,11 +130,20 @@ fn charts(charter: &Charter, figures: &Figures, currency: &str) -> String {
             &firms,
         ),
         match figures.audits {
-            Some(_) => chart(
-                &format!("Value cleared, in {currency}"),
-                &["Cleared", "The most that was missed"],
-                &value,
-            ),
+            Some(_) => [
+                chart(
+                    &format!("Value cleared, in {currency}"),
+                    &["Cleared", "The most that was missed"],
+                    &value,
+                ),
+                chart(
+                    &format!("Debt sent, in {currency}"),
+                    &["Cleared", "Matched, and still open", "Not matched"],
+                    &debt,
+                ),
+                chart("Rows that matched, in percent", &["Matched"], &match_rate),
+            ]
+            .concat(),
             None => "<section><h2>Value cleared</h2><p class=quiet>Only the auditor can see it. \
                      Use <code>--auditor-key</code>.</p></section>"
                 .into(),
@@ -167,8 +192,13 @@ fn nights(charter: &Charter, figures: &Figures) -> String {
         let value = audit_of(night, figures).map_or("<td>–<td>–".into(), |audit| {
             format!("<td>{}<td>{}", money(audit.total_cents), money(audit.upper_bound_cents))
         });
+        let turnout = audit_of(night, figures).and_then(|audit| audit.turnout);
+        let turnout = turnout.map_or("<td>–<td>–<td>–".into(), |Turnout { sent, matched }| {
+            let rate = percent(matched.rows, sent.rows);
+            format!("<td>{}<td>{}<td>{rate}", money(sent.cents / 2), money(matched.cents / 2))
+        });
         format!(
-            "<tr><th scope=row>{}<td>{}<td>{}{counts}{value}",
+            "<tr><th scope=row>{}<td>{}<td>{}{counts}{value}{turnout}",
             night.run,
             day(charter, night),
             shown_minutes(night)
@@ -185,6 +215,9 @@ fn nights(charter: &Charter, figures: &Figures) -> String {
         "Failed committees",
         "Cleared",
         "Bound",
+        "Debt sent",
+        "Debt matched",
+        "Rows matched",
     ];
     let mut rows = String::new();
     for (at, night) in figures.nights.iter().enumerate().rev() {

@@ -133,6 +133,7 @@ fn old_servers_hand_out_old_statements_and_clear_further_nights() {
     assert_eq!((&late["run"], &late["invoices"][0]["earlier_cents"]), (&json!(2), &json!(2000)));
     let audit = workdir.run(&format!("charter audit {CHARTER} --key coop/auditor.key --run 1")).unwrap();
     assert_eq!(audit["total_cents"], 3 * 60_000 + 2 * 4000 + 2 * 2000);
+    assert!(audit["sent_cents"].is_null());
 
     workdir.as_operators("close");
     old.check_run_3();

@@ -19,6 +19,7 @@ fn go_on(from: Option<&Checkpoint>, steps: usize, shards: usize, lanes: usize) -
                 Run::resume_on(&fabric, &job, &cursor, parts).unwrap()
             }
         };
+        run.sizes.slice_slots = 200;
         let mut backend = Clear::new(lanes).on(fabric);
         for _ in 0..steps {
             if run.is_done() {
@@ -47,7 +48,7 @@ fn result((cursor, parts): &Checkpoint) -> Option<[Column; 2]> {
 #[test]
 fn any_number_of_shards_gives_the_same_bits() {
     let expected = result(&go_on(None, usize::MAX, 1, 1)).unwrap();
-    assert!(Audit::from_bytes(&expected[1].to_bytes().try_into().unwrap()).total_cents > 0);
+    assert!(Audit::from_bytes(&expected[1].to_bytes()).unwrap().total_cents > 0);
     for (shards, lanes) in [(2, 2), (3, 1), (4, 1)] {
         assert!(result(&go_on(None, usize::MAX, shards, lanes)).unwrap() == expected, "{shards} shards");
     }

@@ -1,13 +1,13 @@
 //! Only cooperatives of millions of accounts pass the [`Sizes`], so no other test goes those ways.
 
-use gridlock_book::{Book, Entry, FirmTag, Padding, ReferenceTag, Side};
+use gridlock_book::{Book, Day, Entry, FirmTag, Options, Padding, ReferenceTag, Side};
 use gridlock_economies::generate::{Kind, Recipe, Variations};
 use gridlock_economies::optimum;
 use gridlock_solver::{Census, Schedule, SolverStage};
 
 use super::*;
 use crate::sizes::Sizes;
-use crate::{Coins, History, Participant};
+use crate::{Coins, History, Participant, Turnout, Volume};
 
 const FIRMS: u64 = 40;
 
@@ -152,7 +152,7 @@ fn what_is_kept_of_the_input_is_cut_up_and_goes_when_it_is_used() {
         run.step(&mut clear).unwrap();
     }
     let names: Vec<String> = run.parts().into_iter().map(|id| id.name).collect();
-    assert_eq!(names, ["ends of accounts", "open amounts", "shuffled records"]);
+    assert_eq!(names, ["dropped out", "ends of accounts", "open amounts", "shuffled records"]);
 }
 
 /// The first night of firms that agree on each (debtor, creditor, amount).
@@ -175,7 +175,7 @@ fn finished(mut run: Run, clear: &mut Clear) -> (Audit, Output) {
         run.step(clear).unwrap();
     }
     let output = run.finish();
-    (Audit::from_bytes(&output.audit.to_bytes().try_into().unwrap()), output)
+    (Audit::from_bytes(&output.audit.to_bytes()).unwrap(), output)
 }
 
 /// Each of 100 firms in a circle owes the next two. A descent that is cut short balances such a night without filling it.
@@ -259,4 +259,42 @@ fn setoffs_are_refused_if_the_two_firms_copies_differ() {
 fn valid_setoffs_are_certified_only_if_they_are_the_flow_that_was_proved() {
     assert_eq!(ending_with_parts_of(&distributed([40, 30], 30).1, "best flows"), (60, Some(true)));
     assert_eq!(ending_with_parts_of(&distributed([40, 30], 35).1, "best flows"), (60, Some(false)));
+}
+
+#[test]
+fn the_auditor_learns_what_was_sent_and_what_matched_in_any_number_of_slices() {
+    // Three invoices match. One differs in its amount, one is past its last day at the debtor's, and one has a
+    // suspended creditor.
+    let mut entries = vec![Vec::new(); 4];
+    let invoices =
+        [(0, 1, 10, 10), (1, 2, 200, 200), (2, 0, 3000, 3000), (0, 2, 7, 8), (1, 0, 50, 50), (2, 3, 9, 9)];
+    for (reference, (debtor, creditor, owed, claimed)) in (1..).map(ReferenceTag).zip(invoices) {
+        let entry =
+            |side, other, amount_cents| Entry { side, counterparty: FirmTag(other), reference, amount_cents };
+        entries[debtor as usize].push(entry(Side::Payable, creditor, owed));
+        entries[creditor as usize].push(entry(Side::Receivable, debtor, claimed));
+    }
+    let book = |entries: &Vec<Entry>| {
+        let options = |place: usize| match (entries[place].side, entries[place].amount_cents) {
+            (Side::Payable, 50) => Options { last_day: Day(4), ..Options::default() },
+            _ => Options::default(),
+        };
+        Book::lay_out_with(entries, options, Padding::default()).unwrap()
+    };
+    let books = Vec::from_iter(entries.iter().map(book));
+    let firms = (0..).zip(&books).map(|(tag, book)| Participant::up_to_date(FirmTag(tag), book.shape));
+    let mut job = Job { firms: firms.collect(), ..night().0 };
+    job.firms[3].is_suspended = true;
+    job.matching.day = Day(5);
+    let input = Column::from_bytes(&Vec::from_iter(books.into_iter().flat_map(|book| book.bytes)));
+
+    let turnout = |audited, slice_slots| {
+        let mut run = Run::start(&Job { audited, ..job.clone() }, input.clone()).unwrap();
+        run.sizes.slice_slots = slice_slots;
+        finished(run, &mut Clear::new(2)).0.turnout
+    };
+    let matched = Volume { rows: 6, cents: 6420 };
+    let sent = Volume { rows: 10, cents: 6420 + 7 + 8 + 50 + 9 };
+    assert_eq!([turnout(true, 1000), turnout(true, 12)], [Some(Turnout { sent, matched }); 2]);
+    assert_eq!(turnout(false, 1000), None);
 }

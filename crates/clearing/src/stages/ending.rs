@@ -170,7 +170,8 @@ impl StepContext<'_, '_> {
             }
             _ => self.machine.total(graph.capacity(Payable))?,
         };
-        self.state.put_rows(AUDIT, result::audit(self.machine, &checked, &upper_bound, fell_back)?);
+        let turnout = self.turnout();
+        self.state.put_rows(AUDIT, result::audit(self.machine, &checked, &upper_bound, fell_back, turnout)?);
 
         let [is_told, is_confirmed] =
             [IS_TOLD, CONFIRMED].map(|key| self.state.get(key, self.layout.slots.inner()).bit(0));
@@ -183,7 +184,7 @@ impl StepContext<'_, '_> {
         Ok(Stage::Done(ending))
     }
 
-    fn scalar(&mut self, key: Key<Scalar>) -> Int {
+    pub(super) fn scalar(&mut self, key: Key<Scalar>) -> Int {
         self.state.get_scalar(key, self.machine.lanes())
     }
 

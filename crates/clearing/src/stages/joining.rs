@@ -14,7 +14,7 @@ use crate::slices::Slice;
 use crate::sort_join::{Records, SortJoin};
 
 const NAMES: Key<Table> = Key::new("names");
-const HAS_DROPPED_OUT: Key<Vector> = Key::new("dropped out");
+pub const HAS_DROPPED_OUT: Key<Vector> = Key::new("dropped out");
 const CONSENTS: Key<Vector> = Key::new("consents");
 const OUTSTANDING: Key<Vector> = Key::new("open amounts");
 const ENDS_ACCOUNT: Key<Vector> = Key::new("ends of accounts");
@@ -141,7 +141,6 @@ impl<'a> StepContext<'a, '_> {
 
     fn end_records(&mut self) -> Result<(), Abort> {
         self.state.remove(NAMES);
-        self.state.remove(HAS_DROPPED_OUT);
         self.state.remove(CONSENTS);
         let slices = self.slices();
         let ends_account = slices.joined(
@@ -184,12 +183,15 @@ impl<'a> StepContext<'a, '_> {
             (CAPACITY, capacity),
             (LINKS, links),
         ];
+        parts.iter().for_each(|(_, part)| self.machine.schedule_early(part.bits()));
+        self.count(slice)?;
         self.put_for(slice, &parts)?;
         Ok(slices.after(number).map_or(Stage::Pair, Stage::Merge))
     }
 
     pub(super) fn pair(&mut self) -> Result<Stage, Abort> {
         self.state.remove(MATCHED_ACCOUNT);
+        self.state.remove(HAS_DROPPED_OUT);
         let is_linked = Sides::from_fn(|side| self.take_accounts(IS_LINKED[side], side).bit(0));
         let links = self.take_accounts(LINKS, Payable);
         let capacity = self.take_accounts(CAPACITY, Payable);

@@ -151,7 +151,7 @@ fn it_takes_three_servers_to_read_the_audit() {
     shares.iter().for_each(|share| share.verify(&cooperative.charter).unwrap());
     for three in shares.windows(3) {
         let audit = AuditShare::combine(three).unwrap();
-        assert_eq!(Audit::from_bytes(&audit.try_into().unwrap()), night.expected.audit);
+        assert_eq!(Audit::from_bytes(&audit).unwrap(), night.expected.audit);
         assert_eq!(AuditShare::combine(&three[..2]), None);
     }
 }
