@@ -13,7 +13,7 @@ use crate::{Bits, Column, Cut, Fabric, Selection, ShardLost, Span};
 /// Rows are transposed in batches that fit in the cache.
 const BATCH_ROWS: usize = 2048;
 
-/// A secret table in which each row is a whole number of 64-bit words. Each shard holds about an [even](Fabric::even) part.
+/// A secret table in which each row is a whole number of 64-bit words. Each shard holds an [even](Fabric::even) part.
 pub struct Rows {
     column: Column,
     row_words: usize,
@@ -73,16 +73,21 @@ impl Rows {
         Self { column, row_words, cut: fabric.even(all_rows), fabric: fabric.clone() }
     }
 
-    /// All rows of several tables of one width, in an order that follows from their lengths. No row leaves its shard.
+    /// All rows of several tables of one width, in an order that follows from their lengths. Few rows leave their shards.
     pub fn pooled(tables: &[Rc<Self>]) -> Self {
         let planes = tables[0].column.planes();
         let parts = (0..planes).flat_map(|plane| tables.iter().map(move |table| table.column.plane(plane)));
         let len = tables.iter().map(|table| table.column.len()).sum();
+        let own = Column::from_words(planes, len, Vec::from_iter(parts).concat());
+        let Self { row_words, cut, fabric, .. } = &*tables[0];
+        let held = tables[1..].iter().fold(cut.clone(), |cut, table| cut.plus(&table.cut));
+        let cut = fabric.even(held.rows());
+        let [held, wanted] = [&held, &cut].map(|cut| cut.map(|row| 64 * row_words * row));
         Self {
-            column: Column::from_words(planes, len, Vec::from_iter(parts).concat()),
-            row_words: tables[0].row_words,
-            cut: tables[1..].iter().fold(tables[0].cut.clone(), |cut, table| cut.plus(&table.cut)),
-            fabric: tables[0].fabric.clone(),
+            column: fabric.recut_or_zeros(own, &held, &wanted),
+            row_words: *row_words,
+            cut,
+            fabric: fabric.clone(),
         }
     }
 

@@ -182,7 +182,7 @@ fn stacked(mut tables: Vec<Vec<Bits>>) -> Vec<Bits> {
 mod tests {
     use std::collections::BTreeMap;
 
-    use gridlock_circuit::{Backend, Clear};
+    use gridlock_circuit::{Backend, Clear, Fabric};
     use gridlock_mpc_harness::Harness;
 
     use super::*;
@@ -218,6 +218,19 @@ mod tests {
         for (bounds, len) in bounds.iter().zip(blocks) {
             assert!(bounds.iter().copied().eq((0..=8).map(|bucket| bucket * (len / 8 + margin(len / 8)))));
         }
+    }
+
+    #[test]
+    fn every_row_arrives_on_several_shards() {
+        std::thread::scope(|scope| {
+            for fabric in Fabric::in_process(3) {
+                scope.spawn(|| {
+                    let (mut rows, _) = shuffled(&[3000, 1, 2345], &mut Clear::new(2).on(fabric));
+                    rows.sort_unstable();
+                    assert!(rows.into_iter().eq(0..5346));
+                });
+            }
+        });
     }
 
     #[test]
