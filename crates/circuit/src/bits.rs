@@ -5,14 +5,12 @@
 //! ripple adders, written one after another, overlap by themselves, and unused gates never run.
 //! ANDs that are only ever XORed together become one gate, which costs the traffic of one.
 
-use std::cell::{Cell, RefCell};
 use std::cmp::Reverse;
-use std::num::NonZeroU32;
 use std::ops::{BitAnd, BitOr, BitXor, Not};
-use std::rc::Rc;
 use std::sync::Arc;
 
-use crate::tally::EXCHANGE_LAYERS;
+use crate::gates::{Attachment, Operation};
+use crate::graph::{Node, WeakNode};
 use crate::{Column, Route, Selection, Span};
 
 /// A vector of secret bits. It has no method that tells anything about their values.
@@ -21,82 +19,27 @@ use crate::{Column, Route, Selection, Span};
 /// fn branch(secret: gridlock_circuit::Bits) { if secret == secret.clone() {} }
 /// ```
 #[derive(Clone)]
-pub struct Bits(pub(crate) Rc<Node>);
-
-/// With its counts of references it fills one cache line. A small run spends half of its time on nodes.
-pub(crate) struct Node {
-    pub span: Span,
-    /// A function of public data alone. It has one plane, and an AND with it is linear.
-    pub public: bool,
-    pub state: RefCell<State>,
-    /// See [`Bits::depth`].
-    depth: u16,
-    /// Scratch for the compiler: one more than this node's register, if it has one.
-    register: Cell<Option<NonZeroU32>>,
+pub struct Bits {
+    span: Span,
+    value: Value,
 }
 
-const _: () = assert!(size_of::<Node>() <= 48);
-
-impl Node {
-    pub fn register(&self) -> Option<usize> {
-        self.register.get().map(|next| next.get() as usize - 1)
-    }
-
-    pub fn set_register(&self, register: Option<usize>) {
-        self.register.set(register.and_then(|register| NonZeroU32::new(register as u32 + 1)));
-    }
-}
-
-pub(crate) enum State {
+#[derive(Clone, PartialEq, Eq)]
+enum Value {
     Constant(bool),
-    /// One column for each lane.
-    Known(Arc<[Column]>),
-    Unary(Unary, Bits),
-    Xor(Bits, Bits),
-    /// An AND whose second operand is public.
-    Mask(Bits, Bits),
-    /// The only gate that costs communication.
-    And(Bits, Bits),
-    /// Some columns on their way along a route. It is no vector: only [`Unary::Unpack`] reads it.
-    ColumnBatch(Box<(Route, Vec<Bits>)>),
-}
-
-#[derive(Clone)]
-pub(crate) enum Unary {
-    Not,
-    Compress(Selection),
-    Expand(Selection),
-    Spread(Selection),
-    Parity(Selection),
-    EarlierParity,
-    Fill(Span),
-    /// One column of a batch, once it has arrived.
-    Unpack(u32, Span),
+    /// A function of public data alone. It has one plane, and an AND with it is linear.
+    Public(Node),
+    Secret(Node),
 }
 
 impl Bits {
-    fn new(span: &Span, public: bool, state: State) -> Self {
-        let depth = match &state {
-            State::Constant(_) | State::Known(_) => 0,
-            State::Unary(_, only) => only.depth(),
-            State::Xor(left, right) | State::Mask(left, right) => left.depth().max(right.depth()),
-            State::And(left, right) => left.depth().max(right.depth()) + 1,
-            State::ColumnBatch(batch) => {
-                batch.1.iter().map(Self::depth).max().unwrap_or(0) + EXCHANGE_LAYERS as u32
-            }
-        };
-        Self(Rc::new(Node {
-            depth: depth.try_into().unwrap_or(u16::MAX),
-            span: span.clone(),
-            public,
-            state: RefCell::new(state),
-            register: Cell::new(None),
-        }))
+    fn new(span: &Span, public: bool, node: Node) -> Self {
+        Self { span: span.clone(), value: if public { Value::Public(node) } else { Value::Secret(node) } }
     }
 
     /// The same public bit everywhere.
     pub fn constant(span: &Span, value: bool) -> Self {
-        Self::new(span, true, State::Constant(value))
+        Self { span: span.clone(), value: Value::Constant(value) }
     }
 
     /// Public bits: one at the selected positions.
@@ -105,7 +48,7 @@ impl Bits {
     }
 
     pub(crate) fn known(span: &Span, public: bool, pieces: Arc<[Column]>) -> Self {
-        Self::new(span, public, State::Known(pieces))
+        Self::new(span, public, Node::known(pieces))
     }
 
     /// What arrives when some columns travel together along a route.
@@ -114,20 +57,19 @@ impl Bits {
             Some(_) => Self::known(bits.span(), true, bits.pieces()),
             None => bits.clone(),
         };
-        let span = &route.arrival;
-        let batch = Self::new(
-            span,
-            false,
-            State::ColumnBatch(Box::new((route.clone(), columns.iter().map(operand).collect()))),
+        let columns = Vec::from_iter(columns.iter().map(operand));
+        let batch = Node::column_batch(
+            route,
+            Self::span_of(&columns),
+            &Vec::from_iter(columns.iter().map(Self::node)),
         );
-        (0..columns.len() as u32)
-            .map(|column| batch.copy_to(span, Unary::Unpack(column, span.clone())))
-            .collect()
+        let unpack = |column| Node::gate(Operation::Unpack, column, &[&batch], None);
+        (0..columns.len()).map(|column| Self::new(&route.arrival, false, unpack(column))).collect()
     }
 
     /// Its public geometry.
     pub fn span(&self) -> &Span {
-        &self.0.span
+        &self.span
     }
 
     /// The span that all columns of a table must have.
@@ -139,7 +81,9 @@ impl Bits {
     /// The selected positions only.
     pub fn compress(&self, selection: &Selection) -> Self {
         assert_eq!(self.span(), selection.whole());
-        self.copy_to(selection.chosen(), Unary::Compress(selection.clone()))
+        self.copy_to(selection.chosen(), Operation::Compress, || {
+            Some(Attachment::Selection(selection.clone()))
+        })
     }
 
     /// Places the bits at the selected positions, with zeros elsewhere.
@@ -147,14 +91,16 @@ impl Bits {
         assert_eq!(self.span(), selection.chosen());
         match self.as_constant() {
             Some(true) => Self::marking(selection),
-            _ => self.copy_to(selection.whole(), Unary::Expand(selection.clone())),
+            _ => self.copy_to(selection.whole(), Operation::Expand, || {
+                Some(Attachment::Selection(selection.clone()))
+            }),
         }
     }
 
     /// Repeats each bit from its selected position up to the next. Each lane must start with one.
     pub(crate) fn spread(&self, starts: &Selection) -> Self {
         assert_eq!(self.span(), starts.chosen());
-        self.copy_to(starts.whole(), Unary::Spread(starts.clone()))
+        self.copy_to(starts.whole(), Operation::Spread, || Some(Attachment::Selection(starts.clone())))
     }
 
     /// The XOR of the bits from each selected position up to the next.
@@ -162,7 +108,8 @@ impl Bits {
         assert_eq!(self.span(), starts.whole());
         match self.as_constant() {
             Some(true) => Self::marking(&Selection::from_fn(self.span(), |_| true)).parity(starts),
-            _ => self.copy_to(starts.chosen(), Unary::Parity(starts.clone())),
+            _ => self
+                .copy_to(starts.chosen(), Operation::Parity, || Some(Attachment::Selection(starts.clone()))),
         }
     }
 
@@ -170,14 +117,14 @@ impl Bits {
     pub(crate) fn earlier_parity(&self) -> Self {
         match self.as_constant() {
             Some(true) => Self::marking(&Selection::from_fn(self.span(), |_| true)).earlier_parity(),
-            _ => self.copy_to(self.span(), Unary::EarlierParity),
+            _ => self.copy_to(self.span(), Operation::EarlierParity, || None),
         }
     }
 
     /// Gives a scalar to every position of a span.
     pub fn fill(&self, span: &Span) -> Self {
         assert!(self.span().pieces().iter().all(|&len| len == 1));
-        self.copy_to(span, Unary::Fill(span.clone()))
+        self.copy_to(span, Operation::Fill, || Some(Attachment::Span(span.clone())))
     }
 
     /// `yes` where this is set, and `no` elsewhere.
@@ -209,84 +156,76 @@ impl Bits {
         Self::any(left[0].span(), &differences)
     }
 
-    fn copy_to(&self, span: &Span, how: Unary) -> Self {
+    fn copy_to(&self, span: &Span, how: Operation, attachment: impl FnOnce() -> Option<Attachment>) -> Self {
         match self.as_constant() {
             Some(value) => Self::constant(span, value),
-            None => Self::new(span, self.0.public, State::Unary(how, self.clone())),
+            None => Self::new(span, self.is_public(), Node::gate(how, 0, &[self.node()], attachment())),
         }
     }
 
-    fn binary(gate: fn(Self, Self) -> State, left: &Self, right: &Self) -> Self {
-        if let (Some((left, starts)), Some((right, right_starts))) = (left.as_spread(), right.as_spread())
+    fn binary(operation: Operation, left: &Self, right: &Self) -> Self {
+        if let Some((left, starts)) = left.as_spread()
+            && let Some((right, right_starts)) = right.as_spread()
             && starts.is(&right_starts)
         {
-            return Self::binary(gate, &left, &right).spread(&starts);
+            return Self::binary(operation, &left, &right).spread(&starts);
         }
-        let public = left.0.public && right.0.public;
-        Self::new(left.span(), public, gate(left.clone(), right.clone()))
+        let size = if operation == Operation::Sum { left.span.len() } else { 0 };
+        let node = Node::gate(operation, size, &[left.node(), right.node()], None);
+        Self::new(&left.span, left.is_public() && right.is_public(), node)
     }
 
     /// What this repeats, if it is a [spread](Self::spread). A gate on two such needs to run only once for each repeat.
+    #[inline]
     fn as_spread(&self) -> Option<(Self, Selection)> {
-        match &*self.0.state.borrow() {
-            State::Unary(Unary::Spread(starts), repeated) => Some((repeated.clone(), starts.clone())),
-            _ => None,
-        }
+        let (repeated, starts) = self.as_node()?.as_spread()?;
+        Some((Self::new(starts.chosen(), self.is_public(), repeated), starts))
     }
 
     /// The value of a vector that has been evaluated.
     pub(crate) fn pieces(&self) -> Arc<[Column]> {
-        match &*self.0.state.borrow() {
-            State::Known(pieces) => pieces.clone(),
-            State::Constant(value) => {
-                let piece = |&len: &usize| {
-                    Column::from_words(1, len, vec![u64::from(*value).wrapping_neg(); len.div_ceil(64)])
-                };
-                self.span().pieces().iter().map(piece).collect()
-            }
-            _ => unreachable!("it was evaluated"),
-        }
+        let Some(value) = self.as_constant() else { return self.node().pieces() };
+        let piece = |&len: &usize| {
+            Column::from_words(1, len, vec![u64::from(value).wrapping_neg(); len.div_ceil(64)])
+        };
+        self.span.pieces().iter().map(piece).collect()
     }
 
     /// About how many layers away its value is. Circuits take their earliest operands first by this.
     pub(crate) fn depth(&self) -> u32 {
-        if matches!(*self.0.state.borrow(), State::Known(_)) { 0 } else { self.0.depth.into() }
+        self.as_node().map_or(0, Node::depth)
     }
 
     pub(crate) fn as_constant(&self) -> Option<bool> {
-        match *self.0.state.borrow() {
-            State::Constant(value) => Some(value),
+        match self.value {
+            Value::Constant(value) => Some(value),
             _ => None,
         }
     }
 
+    /// Whether both are the same gate, or the same constant.
     pub(crate) fn is(&self, other: &Self) -> bool {
-        Rc::ptr_eq(&self.0, &other.0)
+        self.value == other.value
     }
-}
 
-/// Frees a chain of gates in a loop. Left to recursion, a long one would overflow the stack.
-impl Drop for Node {
-    fn drop(&mut self) {
-        if matches!(self.state.get_mut(), State::Constant(_) | State::Known(_)) {
-            return;
+    /// Names its gate without keeping it, unless it is a constant.
+    pub(crate) fn downgrade(&self) -> Option<WeakNode> {
+        self.as_node().map(Node::downgrade)
+    }
+
+    fn is_public(&self) -> bool {
+        !matches!(self.value, Value::Secret(_))
+    }
+
+    fn as_node(&self) -> Option<&Node> {
+        match &self.value {
+            Value::Constant(_) => None,
+            Value::Public(node) | Value::Secret(node) => Some(node),
         }
-        let (mut next, mut others) = (Some(self.state.replace(State::Constant(false))), Vec::new());
-        while let Some(state) = next.take().or_else(|| others.pop()) {
-            let mut release = |operand: Bits| {
-                if let Some(node) = Rc::into_inner(operand.0) {
-                    others.extend(next.replace(node.state.replace(State::Constant(false))));
-                }
-            };
-            match state {
-                State::Constant(_) | State::Known(_) => {}
-                State::Unary(_, only) => release(only),
-                State::Xor(left, right) | State::Mask(left, right) | State::And(left, right) => {
-                    [left, right].into_iter().for_each(release)
-                }
-                State::ColumnBatch(batch) => batch.1.into_iter().for_each(release),
-            }
-        }
+    }
+
+    fn node(&self) -> &Node {
+        self.as_node().expect("constants are folded away as gates are made")
     }
 }
 
@@ -297,7 +236,7 @@ impl Not for &Bits {
         match (self.as_constant(), self.as_spread()) {
             (Some(value), _) => Bits::constant(self.span(), !value),
             (_, Some((repeated, starts))) => (!repeated).spread(&starts),
-            _ => Bits::new(self.span(), self.0.public, State::Unary(Unary::Not, self.clone())),
+            _ => self.copy_to(self.span(), Operation::Not, || None),
         }
     }
 }
@@ -313,7 +252,7 @@ impl BitXor for &Bits {
             (Some(true), _) => !other,
             (_, Some(true)) => !self,
             _ if self.is(other) => Bits::constant(self.span(), false),
-            _ => Bits::binary(State::Xor, self, other),
+            _ => Bits::binary(Operation::Xor, self, other),
         }
     }
 }
@@ -327,9 +266,9 @@ impl BitAnd for &Bits {
             (Some(false), _) | (_, Some(true)) => self.clone(),
             (_, Some(false)) | (Some(true), _) => other.clone(),
             _ if self.is(other) => self.clone(),
-            _ if other.0.public => Bits::binary(State::Mask, self, other),
-            _ if self.0.public => Bits::binary(State::Mask, other, self),
-            _ => Bits::binary(State::And, self, other),
+            _ if other.is_public() => Bits::binary(Operation::Mask, self, other),
+            _ if self.is_public() => Bits::binary(Operation::Mask, other, self),
+            _ => Bits::binary(Operation::Sum, self, other),
         }
     }
 }

@@ -2,23 +2,27 @@
 
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
-use std::iter::{Zip, repeat_n};
+use std::iter::repeat_n;
+use std::ops::Range;
 use std::slice::Iter;
 
 use gridlock_kernels::select;
 use gridlock_platform::sync::channel::{Receiver, channel};
 
-use crate::bits::Unary;
-use crate::program::{Gate, Program};
+use crate::code::{Code, Instruction, Operand};
+use crate::gates::{Attachment, Operation};
+use crate::program::Program;
 use crate::queue::{Arrival, Deposit};
-use crate::schedule::Instruction;
-use crate::{Abort, Column, Lane, Product, Span, Urgency};
+use crate::schedule::Step;
+use crate::{Abort, Column, Lane, Urgency};
+
+/// No backend has more planes in a column.
+const MOST_PLANES: usize = 3;
 
 /// One lane on its way through a program. Each call of `next` takes it as far as its next batch.
 pub(crate) struct Execution<'a> {
-    steps: Zip<Iter<'a, Instruction>, Iter<'a, Urgency>>,
-    results: &'a [usize],
-    registers: Registers<'a>,
+    steps: Iter<'a, (Step, Range<usize>, Urgency)>,
+    slots: Slots<'a>,
     engine: &'a mut dyn Lane,
     stop: Option<Abort>,
 }
@@ -33,14 +37,17 @@ impl Iterator for Execution<'_> {
 
     fn next(&mut self) -> Option<Deposit> {
         while self.stop.is_none() {
-            let (instruction, &urgency) = self.steps.next()?;
-            self.stop = match *instruction {
-                Instruction::Depart(register) => return Some(self.registers.depart(register, urgency)),
-                Instruction::Linear(register) => self.registers.run_linear(register).err(),
-                Instruction::Layer(ref layer) => {
+            let &(step, ref range, urgency) = self.steps.next()?;
+            let instructions = &self.slots.code.instructions[range.clone()];
+            self.stop = match step {
+                Step::Depart => return Some(self.slots.depart(&instructions[0], urgency)),
+                Step::Linear => {
+                    instructions.iter().try_for_each(|linear| self.slots.run_linear(linear)).err()
+                }
+                Step::Layer => {
                     self.engine.set_urgency(urgency);
-                    self.engine.set_alone(self.registers.has_waited_for_every_batch());
-                    self.registers.run_layer(layer, self.engine).err()
+                    self.engine.set_alone(self.slots.has_waited_for_every_batch());
+                    self.slots.run_layer(instructions, self.engine).err()
                 }
             };
         }
@@ -49,189 +56,173 @@ impl Iterator for Execution<'_> {
 }
 
 impl<'a> Execution<'a> {
-    pub fn start(program: &'a Program, lane: usize, engine: &'a mut dyn Lane) -> Self {
-        let (values, reads) = (program.gates.iter().map(|_| None).collect(), program.reads.clone());
-        let registers = Registers { gates: &program.gates, lane, values, reads, batches: BTreeMap::new() };
-        Self {
-            steps: program.order.iter().zip(&program.urgencies),
-            results: &program.results,
-            registers,
-            engine,
-            stop: None,
-        }
+    pub fn start(Program { code, attachments }: &'a Program, lane: usize, engine: &'a mut dyn Lane) -> Self {
+        let values = (0..code.slots).map(|_| None).collect();
+        let slots = Slots { code, attachments, lane, values, batches: BTreeMap::new() };
+        Self { steps: code.steps.iter(), slots, engine, stop: None }
     }
 
     /// Runs what is left, and returns the lane's piece of each result.
     pub fn finish(mut self) -> Result<Vec<Column>, Abort> {
         match (self.next(), self.stop) {
-            (None, None) => Ok(self.results.iter().map(|&register| self.registers.take(register)).collect()),
+            (None, None) => {
+                Ok(self.slots.code.results.iter().map(|&result| self.slots.take(result)).collect())
+            }
             (_, stop) => Err(stop.unwrap_or_else(|| Abort::new(Lost))),
         }
     }
 }
 
-struct Registers<'a> {
-    gates: &'a [Gate],
+struct Slots<'a> {
+    code: &'a Code,
+    attachments: &'a [Attachment],
     lane: usize,
     values: Vec<Option<Column>>,
-    reads: Vec<u32>,
-    /// By register, the batches that have left and are not yet unpacked.
-    batches: BTreeMap<usize, Expected>,
+    /// By slot, the batches that have left and are not yet unpacked.
+    batches: BTreeMap<u32, Expected>,
 }
 
 struct Expected {
+    /// Those that this lane keeps.
+    rows: Range<usize>,
     arrival: Receiver<Arrival>,
     arrived: Option<Arrival>,
 }
 
-impl Registers<'_> {
+impl Slots<'_> {
     /// This follows from the program's order, and not from when a batch really came.
     fn has_waited_for_every_batch(&self) -> bool {
         self.batches.values().all(|batch| batch.arrived.is_some())
     }
 
-    fn run_layer(&mut self, layer: &[usize], engine: &mut dyn Lane) -> Result<(), Abort> {
-        let sums: Vec<_> = layer.iter().map(|&register| self.products(register)).collect();
-        let sums = engine.multiply(&sums.iter().map(Vec::as_slice).collect::<Vec<_>>())?;
-        for (&register, sum) in layer.iter().zip(sums) {
-            self.gates[register].operands().for_each(|operand| self.release(operand));
-            self.values[register] = Some(sum);
+    fn run_layer(&mut self, layer: &[Instruction], engine: &mut dyn Lane) -> Result<(), Abort> {
+        let code = self.code;
+        let pairs = layer.iter().map(|sum| code.operands(sum).as_chunks().0);
+        let mut products = Vec::with_capacity(pairs.clone().map(<[_]>::len).sum());
+        pairs.clone().flatten().for_each(|&[left, right]| products.push((self.read(left), self.read(right))));
+        let mut rest = &products[..];
+        let sums =
+            Vec::from_iter(pairs.map(|pairs| rest.split_off(..pairs.len()).expect("a product a pair")));
+        for (instruction, sum) in layer.iter().zip(engine.multiply(&sums)?) {
+            code.operands(instruction).iter().for_each(|&operand| self.release(operand));
+            self.values[instruction.target as usize] = Some(sum);
         }
         Ok(())
     }
 
-    fn run_linear(&mut self, register: usize) -> Result<(), Abort> {
-        self.values[register] = Some(match self.gates[register] {
-            Gate::Unary(Unary::Unpack(column, ref span), batch) => {
-                self.unpack(batch, column as usize, span)?
-            }
-            _ => self.linear(register),
-        });
-        Ok(())
-    }
-
-    fn depart(&mut self, register: usize, urgency: Urgency) -> Deposit {
-        let Gate::ColumnBatch { route, rows, ref columns, ref departure, arrival: ref span } =
-            self.gates[register]
-        else {
+    fn depart(&mut self, batch: &Instruction, urgency: Urgency) -> Deposit {
+        let Attachment::Journey(journey) = &self.attachments[batch.argument as usize] else {
             unreachable!("only batches depart")
         };
+        let (route, departure) = &**journey;
         let (reply, arrival) = channel();
-        self.batches.insert(register, Expected { arrival, arrived: None });
+        let rows = route.arrival.ranges().swap_remove(self.lane);
+        self.batches.insert(batch.target, Expected { rows, arrival, arrived: None });
         Deposit {
-            route,
-            rows,
+            route: route.id,
+            rows: route.len,
             urgency,
-            pieces: columns.iter().map(|&column| self.take(column)).collect(),
+            pieces: self.code.operands(batch).iter().map(|&column| self.take(column)).collect(),
             departure: departure.clone(),
-            arrival: span.clone(),
+            arrival: route.arrival.clone(),
             reply,
         }
     }
 
     /// Waits for a batch if need be, and cuts this lane's rows out of one column.
-    fn unpack(&mut self, batch: usize, column: usize, span: &Span) -> Result<Column, Abort> {
-        let Expected { arrival, arrived } = self.batches.get_mut(&batch).expect("it has left");
+    fn unpack(&mut self, batch: Operand, column: usize) -> Result<Column, Abort> {
+        let (Operand::Slot(slot) | Operand::Last(slot)) = batch else { unreachable!("a batch is no value") };
+        let Expected { rows, arrival, arrived } = self.batches.get_mut(&slot).expect("it has left");
         let Arrival { first_row, table } = match arrived {
             Some(table) => table,
             None => arrived.insert(arrival.recv().map_err(|_| Abort::new(Lost))?),
         };
-        let rows = span.ranges().swap_remove(self.lane);
         let piece = table[column].window((rows.start - *first_row) as isize, rows.len());
-        self.release(batch);
-        if self.reads[batch] == 0 {
-            self.batches.remove(&batch);
+        if batch == Operand::Last(slot) {
+            self.batches.remove(&slot);
         }
         Ok(piece)
     }
 
-    fn read(&self, register: usize) -> &Column {
-        match &self.gates[register] {
-            Gate::Known(pieces) => &pieces[self.lane],
-            _ => self.values[register].as_ref().expect("operands are computed first and freed last"),
+    #[inline]
+    fn read(&self, operand: Operand) -> &Column {
+        match operand {
+            Operand::Attachment(place) => &self.attachments[place as usize].pieces()[self.lane],
+            Operand::Slot(slot) | Operand::Last(slot) => {
+                self.values[slot as usize].as_ref().expect("operands are computed first and freed last")
+            }
         }
     }
 
-    fn products(&self, register: usize) -> Vec<Product<'_>> {
-        let Gate::Sum { pairs, .. } = &self.gates[register] else { unreachable!("a layer holds only sums") };
-        pairs.iter().map(|&[left, right]| (self.read(left), self.read(right))).collect()
-    }
-
-    fn release(&mut self, register: usize) {
-        self.reads[register] -= 1;
-        if self.reads[register] == 0 {
-            self.values[register] = None;
+    #[inline]
+    fn release(&mut self, operand: Operand) {
+        if let Operand::Last(slot) = operand {
+            self.values[slot as usize] = None;
         }
     }
 
-    /// Reads a register for the caller to keep, without a copy if this is its last read.
-    fn take(&mut self, register: usize) -> Column {
-        self.reads[register] -= 1;
-        let unwanted = self.reads[register] == 0;
-        self.values[register].take_if(|_| unwanted).unwrap_or_else(|| self.read(register).clone())
+    /// Reads a value for the caller to keep, without a copy if this is its last read.
+    #[inline]
+    fn take(&mut self, operand: Operand) -> Column {
+        match operand {
+            Operand::Last(slot) => self.values[slot as usize].take().expect("it is read last only once"),
+            _ => self.read(operand).clone(),
+        }
     }
 
-    fn linear(&mut self, register: usize) -> Column {
-        let (gates, lane) = (self.gates, self.lane);
-        match gates[register] {
-            Gate::Known(_)
-            | Gate::Sum { .. }
-            | Gate::ColumnBatch { .. }
-            | Gate::Unary(Unary::Unpack(..), _) => {
+    fn run_linear(&mut self, instruction: &Instruction) -> Result<(), Abort> {
+        let Self { attachments, lane, .. } = *self;
+        let operands = self.code.operands(instruction);
+        let first = operands[0];
+        let attachment = || &attachments[instruction.argument as usize];
+        let mask = || attachment().selection().mask(lane);
+        let whole = || attachment().selection().whole().pieces()[lane];
+        self.values[instruction.target as usize] = Some(match instruction.operation {
+            Operation::Known | Operation::Sum | Operation::ColumnBatch => {
                 unreachable!("it is no local computation")
             }
-            Gate::Xor(left, right) => self.xor(left, right),
-            Gate::Mask(secret, public) => {
-                let mut value = self.take(secret);
-                value.mask(self.read(public));
-                self.release(public);
+            Operation::Unpack => self.unpack(first, instruction.argument as usize)?,
+            Operation::Xor => self.xor(first, operands[1]),
+            Operation::Mask => {
+                let mut value = self.take(first);
+                value.mask(self.read(operands[1]));
+                self.release(operands[1]);
                 value
             }
-            Gate::Unary(Unary::Not, only) => {
-                let mut value = self.take(only);
+            Operation::Not => {
+                let mut value = self.take(first);
                 value.plane_mut(0).iter_mut().for_each(|word| *word = !*word);
                 value.clear_tail();
                 value
             }
-            Gate::Unary(Unary::Compress(ref by), only) => {
-                self.moved(only, by.chosen().pieces()[lane], |from| select::compress(from, by.mask(lane)))
-            }
-            Gate::Unary(Unary::Expand(ref by), only) => {
-                self.moved(only, by.whole().pieces()[lane], |from| select::expand(from, by.mask(lane)))
-            }
-            Gate::Unary(Unary::Spread(ref by), only) => {
-                self.moved(only, by.whole().pieces()[lane], |from| select::spread(from, by.mask(lane)))
-            }
-            Gate::Unary(Unary::Parity(ref by), only) => {
-                self.moved(only, by.chosen().pieces()[lane], |from| select::parity(from, by.mask(lane)))
-            }
-            Gate::Unary(Unary::EarlierParity, only) => {
-                self.moved(only, self.read(only).len(), select::earlier_parities)
-            }
-            Gate::Unary(Unary::Fill(ref span), only) => {
+            Operation::Compress => self.moved(first, mask().ones, |from| select::compress(from, mask())),
+            Operation::Expand => self.moved(first, whole(), |from| select::expand(from, mask())),
+            Operation::Spread => self.moved(first, whole(), |from| select::spread(from, mask())),
+            Operation::Parity => self.moved(first, mask().ones, |from| select::parity(from, mask())),
+            Operation::EarlierParity => self.moved(first, self.read(first).len(), select::earlier_parities),
+            Operation::Fill => {
+                let Attachment::Span(span) = attachment() else { unreachable!("a fill has a span") };
                 let len = span.pieces()[lane];
                 let fill = |plane: &&[u64]| repeat_n(plane[0].wrapping_neg(), len.div_ceil(64));
-                self.moved(only, len, |from| {
+                self.moved(first, len, |from| {
                     let mut words = Vec::with_capacity(from.len() * len.div_ceil(64));
                     from.iter().for_each(|plane| words.extend(fill(plane)));
                     words
                 })
             }
-        }
+        });
+        Ok(())
     }
 
     /// Overwrites an operand that is no longer wanted, if there is one.
-    fn xor(&mut self, left: usize, right: usize) -> Column {
-        let is_spare = |register: usize| self.reads[register] == 1 && self.values[register].is_some();
+    fn xor(&mut self, left: Operand, right: Operand) -> Column {
         // A public operand has fewer planes than a secret one, and so cannot take the result.
-        let (kept, added) = match self.read(left).planes().cmp(&self.read(right).planes()) {
-            Ordering::Greater => (left, right),
-            Ordering::Less => (right, left),
-            Ordering::Equal if is_spare(left) => (left, right),
-            Ordering::Equal if is_spare(right) => (right, left),
-            Ordering::Equal => {
+        let (kept, added) = match (self.read(left).planes().cmp(&self.read(right).planes()), left, right) {
+            (Ordering::Greater, ..) | (Ordering::Equal, Operand::Last(_), _) => (left, right),
+            (Ordering::Less, ..) => (right, left),
+            (Ordering::Equal, _, Operand::Last(slot)) if left != Operand::Slot(slot) => (right, left),
+            (Ordering::Equal, ..) => {
                 let value = self.read(left).sum(self.read(right));
-                self.release(left);
                 self.release(right);
                 return value;
             }
@@ -242,12 +233,14 @@ impl Registers<'_> {
         value
     }
 
-    /// Rearranges every plane of a register in the same way.
-    fn moved(&mut self, register: usize, len: usize, rearrange: impl Fn(&[&[u64]]) -> Vec<u64>) -> Column {
-        let from = self.read(register);
-        let planes: Vec<&[u64]> = (0..from.planes()).map(|plane| from.plane(plane)).collect();
-        let to = Column::from_words(from.planes(), len, rearrange(&planes));
-        self.release(register);
+    /// Rearranges every plane of a value in the same way.
+    fn moved(&mut self, operand: Operand, len: usize, rearrange: impl Fn(&[&[u64]]) -> Vec<u64>) -> Column {
+        let from = self.read(operand);
+        let mut planes = [&[][..]; MOST_PLANES];
+        let planes = &mut planes[..from.planes()];
+        (0..).zip(&mut *planes).for_each(|(number, plane)| *plane = from.plane(number));
+        let to = Column::from_words(from.planes(), len, rearrange(planes));
+        self.release(operand);
         to
     }
 }

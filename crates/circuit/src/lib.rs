@@ -24,6 +24,7 @@
 mod backend;
 mod bits;
 mod clear;
+mod code;
 mod coins;
 mod column;
 mod compaction;
@@ -32,6 +33,8 @@ mod execution;
 mod fabric;
 mod fetched;
 mod fusion;
+mod gates;
+mod graph;
 mod groups;
 mod int;
 mod machine;

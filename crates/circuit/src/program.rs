@@ -1,184 +1,101 @@
-//! Turns the pending part of a graph of gates into layers.
+//! Turns the pending part of a graph of gates into a program. The body of a loop is compiled once, and replayed.
 
-use std::rc::Rc;
+use std::cell::RefCell;
 use std::sync::Arc;
 
-use crate::bits::{State, Unary};
-use crate::fusion::fuse;
-use crate::schedule::{Instruction, critical_path, depth, latest, schedule};
-use crate::urgency::{Urgency, urgencies};
-use crate::{Bits, Column, RouteId, Span, Tally};
+use crate::code::Code;
+use crate::gates::{Attachment, Gates, Operation};
+use crate::graph::{Extract, Node, WeakNode, extract};
+use crate::schedule::{earliest, latest};
 
-/// A straight line of instructions. Instruction `i` of `gates` writes register `i`.
+/// A thread keeps the code of this many recorded gates, at about 50 bytes each, and of so many programs.
+const KEPT_GATES: usize = 1 << 20;
+const KEPT_PROGRAMS: usize = 256;
+
+thread_local! {
+    /// The latest to be used comes last.
+    static COMPILED: RefCell<Vec<Compiled>> = const { RefCell::new(Vec::new()) };
+}
+
+/// Code, and what it runs on.
 pub(crate) struct Program {
-    pub gates: Vec<Gate>,
-    pub order: Vec<Instruction>,
-    /// For each instruction of `order`.
-    pub urgencies: Vec<Urgency>,
-    /// How often each register is read. A result that outlives the program has one read more.
-    pub reads: Vec<u32>,
-    pub results: Vec<usize>,
-    pub cost: Tally,
+    pub code: Arc<Code>,
+    pub attachments: Vec<Attachment>,
 }
 
-pub(crate) enum Gate {
-    Known(Arc<[Column]>),
-    Unary(Unary, usize),
-    Xor(usize, usize),
-    /// An AND whose second operand is public.
-    Mask(usize, usize),
-    /// The XOR of the ANDs of some pairs of secrets, which have `len` bits in all lanes together.
-    Sum {
-        pairs: Vec<[usize; 2]>,
-        len: usize,
-    },
-    /// Columns that travel together along a route of `rows` rows. Only [`Unary::Unpack`] reads it.
-    ColumnBatch {
-        route: RouteId,
-        rows: usize,
-        columns: Vec<usize>,
-        /// That of the columns.
-        departure: Span,
-        /// The rows that are kept.
-        arrival: Span,
-    },
-}
-
-impl Gate {
-    pub fn operands(&self) -> impl Iterator<Item = usize> {
-        let (few, many) = match *self {
-            Self::Known(_) => ([None, None], &[][..]),
-            Self::Unary(_, only) => ([Some(only), None], &[][..]),
-            Self::Xor(left, right) | Self::Mask(left, right) => ([Some(left), Some(right)], &[][..]),
-            Self::Sum { ref pairs, .. } => ([None, None], pairs.as_flattened()),
-            Self::ColumnBatch { ref columns, .. } => ([None, None], &columns[..]),
-        };
-        few.into_iter().flatten().chain(many.iter().copied())
-    }
+/// Code, and all that it follows from.
+struct Compiled {
+    gates: Gates,
+    results: Vec<u32>,
+    code: Arc<Code>,
 }
 
 impl Program {
+    /// Computes the targets, and as much on the way to `deferred` as needs no further layers.
+    ///
     /// Also returns the nodes whose values an execution yields: those on the way to the targets, the
     /// targets included, that something outside the program still refers to. They must be given those
     /// values, since all other gates are freed.
-    pub fn compile(targets: Vec<Bits>) -> (Self, Vec<Bits>) {
-        let (gates, nodes) = linearise(targets);
-        let mut reads = count_reads(&gates, &[]);
-
-        let (mut results, mut kept) = (Vec::new(), Vec::new());
-        for (register, node) in nodes.into_iter().enumerate() {
-            node.0.set_register(None);
-            if matches!(gates[register], Gate::Known(_)) {
-                continue;
-            }
-            let held_outside = Rc::strong_count(&node.0) > 1 + reads[register] as usize;
-            if held_outside {
-                reads[register] += 1;
-                results.push(register);
-                kept.push(node);
-            } else {
-                // Freeing the graph in this order misses the cache far less than freeing it from the targets.
-                node.0.state.replace(State::Constant(false));
-            }
-        }
-        let gates = fuse(gates, &reads, &mut results);
-
-        let (order, reads) = (schedule(&gates), count_reads(&gates, &results));
-        let mut cost = Tally { layers: critical_path(&gates, &order) as u64, ..Tally::default() };
-        for gate in &gates {
-            match gate {
-                Gate::Sum { pairs, len } => {
-                    cost.gates += *len as u64;
-                    cost.products += (len * pairs.len()) as u64;
-                }
-                Gate::ColumnBatch { rows, columns, .. } => {
-                    cost.exchanged_bits += (rows * columns.len()) as u64
-                }
-                _ => {}
-            }
-        }
-        (Self { urgencies: urgencies(&gates, &order), gates, order, reads, results, cost }, kept)
-    }
-
-    /// The targets, and as many nodes on the way to `deferred` as need no further layers.
-    ///
-    /// Those are the ones that would be due by then if every gate were as late as it can be. So the products of
-    /// one sum stay together, and remain one gate.
-    pub fn with_deferred(targets: Vec<Bits>, deferred: impl Iterator<Item = Bits>) -> Vec<Bits> {
-        let needed = survey(targets.clone()).0.len();
-        let (gates, nodes) = survey(targets.into_iter().chain(deferred).collect());
-        let (layers, all_layers) = (depth(&gates[..needed]), depth(&gates));
-        let deadlines = latest(&gates, |_| all_layers);
-        let is_due = |register: usize| register < needed || deadlines[register] <= layers;
-        let runs = |&(register, _): &(usize, Bits)| match gates[register] {
-            // A batch does not outlive its program.
-            Gate::Unary(Unary::Unpack(..), batch) => is_due(batch),
-            _ => is_due(register),
-        };
-        nodes.into_iter().enumerate().filter(runs).map(|(_, node)| node).collect()
+    pub fn compile(targets: &[WeakNode], deferred: &mut Vec<WeakNode>) -> (Self, Vec<Node>) {
+        let Extract { gates, attachments, results, nodes } = extract(targets, deferred, due_with);
+        (Self { code: code_for(gates, results), attachments }, nodes)
     }
 
     pub fn has_batches(&self) -> bool {
-        self.order.iter().any(|step| matches!(step, Instruction::Depart(_)))
+        self.code.has_batches
     }
 }
 
-fn count_reads(gates: &[Gate], results: &[usize]) -> Vec<u32> {
-    let mut reads = vec![0; gates.len()];
-    gates.iter().flat_map(Gate::operands).chain(results.iter().copied()).for_each(|read| reads[read] += 1);
-    reads
-}
-
-/// [`linearise`], for a look that runs nothing.
-fn survey(targets: Vec<Bits>) -> (Vec<Gate>, Vec<Bits>) {
-    let (gates, nodes) = linearise(targets);
-    nodes.iter().for_each(|node| node.0.set_register(None));
-    (gates, nodes)
-}
-
-/// Lists the nodes that the targets depend on, each after its operands.
-fn linearise(targets: Vec<Bits>) -> (Vec<Gate>, Vec<Bits>) {
-    let (mut gates, mut nodes) = (Vec::new(), Vec::new());
-    let mut stack: Vec<Bits> =
-        targets.into_iter().rev().filter(|bits| bits.as_constant().is_none()).collect();
-    while let Some(node) = stack.pop() {
-        if node.0.register().is_some() {
-            continue;
-        }
-        let register = |operand: &Bits| operand.0.register().ok_or_else(|| operand.clone());
-        let state = node.0.state.borrow();
-        let both = |left, right| Ok([register(left)?, register(right)?]);
-        let gate = match &*state {
-            State::Constant(_) => unreachable!("constants are folded away as gates are made"),
-            State::Known(pieces) => Ok(Gate::Known(pieces.clone())),
-            State::Unary(gate, only) => register(only).map(|only| Gate::Unary(gate.clone(), only)),
-            State::Xor(left, right) => both(left, right).map(|[left, right]| Gate::Xor(left, right)),
-            State::Mask(left, right) => both(left, right).map(|[left, right]| Gate::Mask(left, right)),
-            State::And(left, right) => {
-                both(left, right).map(|pair| Gate::Sum { pairs: vec![pair], len: node.span().len() })
-            }
-            State::ColumnBatch(batch) => {
-                let (route, columns) = &**batch;
-                let departure = Bits::span_of(columns);
-                let columns = columns.iter().map(register).collect::<Result<_, _>>();
-                columns.map(|columns| Gate::ColumnBatch {
-                    route: route.id,
-                    rows: route.len,
-                    columns,
-                    departure: departure.clone(),
-                    arrival: route.arrival.clone(),
-                })
-            }
+fn code_for(gates: Gates, results: Vec<u32>) -> Arc<Code> {
+    COMPILED.with_borrow_mut(|kept| {
+        let found = kept
+            .iter()
+            .rposition(|it| it.gates.len() == gates.len() && it.results == results && it.gates == gates);
+        let compiled = match found {
+            Some(place) => kept.remove(place),
+            None => Compiled { code: Arc::new(Code::new(&gates, &results)), gates, results },
         };
-        drop(state);
-        match gate {
-            Ok(gate) => {
-                node.0.set_register(Some(gates.len()));
-                gates.push(gate);
-                nodes.push(node);
-            }
-            Err(missing) => stack.extend([node, missing]),
+        let code = kept.push_mut(compiled).code.clone();
+        while kept.len() > KEPT_PROGRAMS || kept.iter().map(|it| it.gates.len()).sum::<usize>() > KEPT_GATES {
+            kept.remove(0);
         }
+        code
+    })
+}
+
+/// Which gates run together with the first `needed`: those that would be due by then if every gate were as late as it
+/// can be. So the products of one sum stay together, and remain one gate.
+fn due_with(gates: &Gates, needed: usize) -> Vec<bool> {
+    let earliest = earliest(gates);
+    let [layers, all_layers] =
+        [&earliest[..needed], &earliest].map(|done| done.iter().copied().max().unwrap_or(0));
+    let deadlines = latest(gates, |_| all_layers);
+    let is_due = |register: usize| register < needed || deadlines[register] <= layers;
+    let runs = |register: usize| match gates[register].operation {
+        // A batch does not outlive its program.
+        Operation::Unpack => is_due(gates.operands(&gates[register])[0] as usize),
+        _ => is_due(register),
+    };
+    (0..gates.len()).map(runs).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Clear, Int, Leak, Opener, Span};
+
+    #[test]
+    fn a_loop_is_compiled_once_and_each_turn_has_its_own_values() {
+        let mut backend = Clear::new(1);
+        let mut opener = Opener::new(&mut backend).unwrap();
+        let span = Span::even(1, 8);
+        let mut programs = Vec::new();
+        for turn in 0..4 {
+            let values = Int::public(&span, 0..=7, |i| (i as i64 + turn) % 8);
+            let is_below = opener.open(&values.is_below(&Int::positions(&span)), Leak::Optimality).unwrap();
+            assert_eq!(is_below, Vec::from_iter((0..8).map(|i| (i + turn) % 8 < i)));
+            programs.push(COMPILED.with_borrow(Vec::len));
+        }
+        assert_eq!(programs, [programs[0]; 4]);
     }
-    (gates, nodes)
 }

@@ -5,9 +5,9 @@
 //! batch's journey. If the guess is short, the lanes just wait.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
-use crate::bits::Unary;
-use crate::program::Gate;
+use crate::gates::{Gate, Gates, Operation};
 use crate::tally::EXCHANGE_LAYERS;
 
 /// The links carry about this many bits of batches, beside the gates, while a wide layer runs.
@@ -18,137 +18,163 @@ const JOURNEY_BITS_A_LAYER: usize = 4 << 20;
 /// A layer of up to this many gates takes little more than its round trip.
 const LAYER_GATES: usize = 7 << 20;
 
-/// What a lane does next, and to which registers.
-pub(crate) enum Instruction {
-    Linear(usize),
-    Depart(usize),
-    Layer(Vec<usize>),
+/// What a lane does next.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Step {
+    /// Any number of gates that need no message, one after another.
+    Linear,
+    /// One batch leaves.
+    Depart,
+    Layer,
+}
+
+/// The registers in the order in which they are written, cut into steps.
+pub(crate) struct Order {
+    pub registers: Vec<u32>,
+    pub steps: Vec<(Step, Range<usize>)>,
+}
+
+impl Order {
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = (Step, &[u32])> + ExactSizeIterator {
+        self.steps.iter().map(|(step, range)| (*step, &self.registers[range.clone()]))
+    }
 }
 
 /// One layer, and the batches that leave just before it.
 #[derive(Clone, Default)]
 struct Stage {
-    batches: Vec<usize>,
-    layer: Vec<usize>,
+    batches: Vec<u32>,
+    layer: Vec<u32>,
     /// The lengths of the layer's registers together.
     gates: usize,
 }
 
-pub(crate) fn schedule(gates: &[Gate]) -> Vec<Instruction> {
+pub(crate) fn schedule(gates: &Gates) -> Order {
     let earliest = earliest(gates);
     let depth = earliest.iter().copied().max().unwrap_or(0);
     let deadlines = latest(gates, |_| depth);
     // A long batch may take longer than we guess, so no gate may put off its departure.
-    let is_batch = |register: usize| matches!(gates[register], Gate::ColumnBatch { .. });
+    let is_batch = |register: usize| gates[register].operation == Operation::ColumnBatch;
     let limits = latest(gates, |register| if is_batch(register) { earliest[register] } else { depth });
-    let mut by_deadline: Vec<usize> = (0..gates.len()).collect();
-    by_deadline.sort_by_key(|&register| deadlines[register]);
 
     // Time is counted in layers. A gate that can wait takes the first layer with room to spare, and
     // any other runs as soon as it can. A batch leaves as soon as it can, but if nothing needs it
     // yet, it is expected only once those ahead of it have had the links.
-    let mut stages = vec![Stage::default(); depth];
-    let (mut done, mut queued_until_bit) = (vec![0; gates.len()], 0);
-    for register in by_deadline {
+    let mut stages = vec![Stage::default(); depth as usize];
+    let mut done = vec![0; gates.len()];
+    let mut queued_until_bit = 0;
+    for number in sorted_by(&deadlines, depth as usize + 1).0 {
+        let register = number as usize;
         let gate = &gates[register];
-        let start = gate.operands().map(|operand| done[operand]).max().unwrap_or(0);
-        done[register] = start + layers(gate);
-        match gate {
-            Gate::Sum { len, .. } => {
-                let has_room = |&stage: &usize| stages[stage].gates + len <= LAYER_GATES;
+        let size = gate.size as usize;
+        let start = gates.operands(gate).iter().map(|&operand| done[operand as usize]).max().unwrap_or(0);
+        done[register] = match gate.operation {
+            Operation::Sum => {
+                let has_room = |&stage: &u32| stages[stage as usize].gates + size <= LAYER_GATES;
                 let stage = (start..limits[register]).find(has_room).unwrap_or(start);
-                stages[stage].layer.push(register);
-                stages[stage].gates += len;
-                done[register] = stage + 1;
+                stages[stage as usize].layer.push(number);
+                stages[stage as usize].gates += size;
+                stage + 1
             }
-            Gate::ColumnBatch { rows, columns, .. } => {
-                stages[start].batches.push(register);
-                queued_until_bit = (start * BATCH_BITS_A_LAYER).max(queued_until_bit) + rows * columns.len();
-                let expected = (queued_until_bit / BATCH_BITS_A_LAYER + EXCHANGE_LAYERS).max(done[register]);
-                done[register] = expected.min(deadlines[register]);
+            Operation::ColumnBatch => {
+                stages[start as usize].batches.push(number);
+                queued_until_bit = (start as usize * BATCH_BITS_A_LAYER).max(queued_until_bit);
+                queued_until_bit += size * gates.operands(gate).len();
+                let expected = (queued_until_bit / BATCH_BITS_A_LAYER + EXCHANGE_LAYERS) as u32;
+                expected.max(start + layers(gates, gate)).min(deadlines[register])
             }
-            _ => {}
-        }
+            _ => start,
+        };
     }
     let steps = |Stage { batches, layer, .. }| {
-        batches
-            .into_iter()
-            .map(Instruction::Depart)
-            .chain((!layer.is_empty()).then_some(Instruction::Layer(layer)))
+        let departures = batches.into_iter().map(|batch| (Step::Depart, vec![batch]));
+        departures.chain((!layer.is_empty()).then_some((Step::Layer, layer)))
     };
-    with_linear_gates(gates, stages.into_iter().flat_map(steps).collect())
+    with_linear_gates(gates, &Vec::from_iter(stages.into_iter().flat_map(steps)))
 }
 
 /// The round trips that a lane makes or waits for, one after the other.
-pub(crate) fn critical_path(gates: &[Gate], steps: &[Instruction]) -> usize {
-    let (mut now, mut arrivals) = (0, BTreeMap::new());
-    for step in steps {
-        match *step {
-            Instruction::Layer(_) => now += 1,
-            Instruction::Depart(batch) => drop(arrivals.insert(batch, now + EXCHANGE_LAYERS)),
-            Instruction::Linear(register) => {
-                if let Gate::Unary(Unary::Unpack(..), batch) = gates[register] {
-                    now = now.max(arrivals[&batch]);
-                }
+pub(crate) fn critical_path(gates: &Gates, order: &Order) -> usize {
+    let mut now = 0;
+    let mut arrivals = BTreeMap::new();
+    for (step, registers) in order.iter() {
+        match step {
+            Step::Layer => now += 1,
+            Step::Depart => drop(arrivals.insert(registers[0], now + EXCHANGE_LAYERS)),
+            Step::Linear => {
+                now = unpacked(gates, registers).map(|batch| arrivals[&batch]).fold(now, usize::max)
             }
         }
     }
     now
 }
 
-fn layers(gate: &Gate) -> usize {
-    match gate {
-        Gate::Sum { .. } => 1,
-        Gate::ColumnBatch { rows, columns, .. } => {
-            EXCHANGE_LAYERS + rows * (columns.len() + 2) / JOURNEY_BITS_A_LAYER
-        }
-        _ => 0,
-    }
+/// The batches that some linear gates wait for.
+pub(crate) fn unpacked(gates: &Gates, registers: &[u32]) -> impl Iterator<Item = u32> {
+    let linear = registers.iter().map(|&register| &gates[register as usize]);
+    linear.filter(|gate| gate.operation == Operation::Unpack).map(|gate| gates.operands(gate)[0])
 }
 
-/// The least time in which all gates can be done.
-pub(crate) fn depth(gates: &[Gate]) -> usize {
-    earliest(gates).into_iter().max().unwrap_or(0)
+#[inline]
+fn layers(gates: &Gates, gate: &Gate) -> u32 {
+    if gate.operation != Operation::ColumnBatch {
+        return (gate.operation == Operation::Sum).into();
+    }
+    (EXCHANGE_LAYERS + gate.size as usize * (gates.operands(gate).len() + 2) / JOURNEY_BITS_A_LAYER) as u32
 }
 
 /// When each gate is done at the earliest.
-fn earliest(gates: &[Gate]) -> Vec<usize> {
-    let mut done: Vec<usize> = Vec::with_capacity(gates.len());
-    for gate in gates {
-        done.push(gate.operands().map(|operand| done[operand]).max().unwrap_or(0) + layers(gate));
+pub(crate) fn earliest(gates: &Gates) -> Vec<u32> {
+    let mut done: Vec<u32> = Vec::with_capacity(gates.len());
+    for gate in gates.iter() {
+        let start = gates.operands(gate).iter().fold(0, |start, &operand| done[operand as usize].max(start));
+        done.push(start + layers(gates, gate));
     }
     done
 }
 
 /// By when each gate must be done, for all to be done when they are `due`.
-pub(crate) fn latest(gates: &[Gate], due: impl Fn(usize) -> usize) -> Vec<usize> {
-    let mut done: Vec<usize> = (0..gates.len()).map(due).collect();
+pub(crate) fn latest(gates: &Gates, due: impl Fn(usize) -> u32) -> Vec<u32> {
+    let mut done: Vec<u32> = (0..gates.len()).map(due).collect();
     for (register, gate) in gates.iter().enumerate().rev() {
-        let start = done[register] - layers(gate);
-        gate.operands().for_each(|operand| done[operand] = done[operand].min(start));
+        let start = done[register] - layers(gates, gate);
+        gates.operands(gate).iter().for_each(|&it| done[it as usize] = done[it as usize].min(start));
     }
     done
 }
 
 /// Linear gates run as late as they can, so that a value spread over many slots takes memory only
 /// while it is needed, and a lane waits for a batch only when it has nothing else to do.
-fn with_linear_gates(gates: &[Gate], steps: Vec<Instruction>) -> Vec<Instruction> {
-    let mut before = vec![steps.len(); gates.len()];
-    for (index, step) in steps.iter().enumerate() {
-        match step {
-            Instruction::Linear(register) | Instruction::Depart(register) => before[*register] = index,
-            Instruction::Layer(layer) => layer.iter().for_each(|&register| before[register] = index),
-        }
+fn with_linear_gates(gates: &Gates, steps: &[(Step, Vec<u32>)]) -> Order {
+    // Step `i` takes the place `2i + 1`, and linear gates the even ones. Known values get one past the end.
+    let last = 2 * steps.len() as u32;
+    let mut places = vec![last; gates.len()];
+    for (index, (_, registers)) in (0..).zip(steps) {
+        registers.iter().for_each(|&register| places[register as usize] = 2 * index + 1);
     }
     for (register, gate) in gates.iter().enumerate().rev() {
-        gate.operands().for_each(|operand| before[operand] = before[operand].min(before[register]));
-    }
-    let mut groups: Vec<Vec<Instruction>> = (0..=steps.len()).map(|_| Vec::new()).collect();
-    for (register, gate) in gates.iter().enumerate() {
-        if layers(gate) == 0 && !matches!(gate, Gate::Known(_)) {
-            groups[before[register]].push(Instruction::Linear(register));
+        let before = places[register] & !1;
+        gates.operands(gate).iter().for_each(|&it| places[it as usize] = places[it as usize].min(before));
+        if gate.operation == Operation::Known {
+            places[register] = last + 1;
         }
     }
-    groups.iter_mut().zip(steps).for_each(|(group, step)| group.push(step));
-    groups.into_iter().flatten().collect()
+    let (mut registers, ends) = sorted_by(&places, last as usize + 2);
+    registers.truncate(ends[last as usize]);
+    let kinds = steps.iter().flat_map(|&(step, _)| [Step::Linear, step]).chain([Step::Linear]);
+    let ranges = ends.iter().scan(0, |start, &end| Some(std::mem::replace(start, end)..end));
+    Order { registers, steps: kinds.zip(ranges).collect() }
+}
+
+/// The registers by their `keys`, which are below `limit`, and where those of each key end. Equals keep their order.
+fn sorted_by(keys: &[u32], limit: usize) -> (Vec<u32>, Vec<usize>) {
+    let mut next = vec![0; limit];
+    keys.iter().for_each(|&key| next[key as usize] += 1);
+    next.iter_mut().fold(0, |start, count| start + std::mem::replace(count, start));
+    let mut registers = vec![0; keys.len()];
+    for (register, &key) in (0..).zip(keys) {
+        registers[next[key as usize]] = register;
+        next[key as usize] += 1;
+    }
+    (registers, next)
 }

@@ -5,9 +5,8 @@
 
 use std::ops::Add;
 
-use crate::bits::Unary;
-use crate::program::Gate;
-use crate::schedule::Instruction;
+use crate::gates::Gates;
+use crate::schedule::{Order, Step, unpacked};
 
 /// The link that times are reckoned on: 10 ms one way, and 1 Gbit/s.
 const TRIP_MS: u64 = 10;
@@ -53,31 +52,23 @@ impl Add for Urgency {
 }
 
 /// For each layer in `order`, the chain from its start. For each departure, that from the batch's arrival.
-pub(crate) fn urgencies(gates: &[Gate], order: &[Instruction]) -> Vec<Urgency> {
+pub(crate) fn urgencies(gates: &Gates, order: &Order) -> Vec<Urgency> {
     let mut chain = Urgency::default();
     let mut on_arrival = std::collections::BTreeMap::new();
-    let mut urgencies = vec![chain; order.len()];
-    for (instruction, urgency) in order.iter().zip(&mut urgencies).rev() {
-        match *instruction {
-            Instruction::Layer(ref layer) => {
-                let len = |&register: &usize| match gates[register] {
-                    Gate::Sum { len, .. } => len,
-                    _ => 0,
-                };
-                chain = chain + Urgency::of_layer(layer.iter().map(len).sum());
+    let mut urgencies = vec![chain; order.steps.len()];
+    for ((step, registers), urgency) in order.iter().zip(&mut urgencies).rev() {
+        match step {
+            Step::Layer => {
+                let lengths = registers.iter().map(|&register| gates[register as usize].size as usize);
+                chain = chain + Urgency::of_layer(lengths.sum());
                 *urgency = chain;
             }
-            Instruction::Linear(register) => {
-                if let Gate::Unary(Unary::Unpack(..), batch) = gates[register] {
-                    on_arrival.insert(batch, chain);
-                }
-            }
-            Instruction::Depart(batch) => {
-                let Gate::ColumnBatch { rows, ref columns, .. } = gates[batch] else {
-                    unreachable!("only batches depart")
-                };
-                *urgency = on_arrival.remove(&batch).unwrap_or_default();
-                chain = chain.max(*urgency + Urgency::of_hand_overs(HAND_OVERS, rows * columns.len()));
+            Step::Linear => on_arrival.extend(unpacked(gates, registers).map(|batch| (batch, chain))),
+            Step::Depart => {
+                let batch = &gates[registers[0] as usize];
+                let bits = batch.size as usize * gates.operands(batch).len();
+                *urgency = on_arrival.remove(&registers[0]).unwrap_or_default();
+                chain = chain.max(*urgency + Urgency::of_hand_overs(HAND_OVERS, bits));
             }
         }
     }

@@ -1,0 +1,124 @@
+//! What a lane runs: gates in their order, on a few slots that are used again and again.
+
+use std::ops::Range;
+
+use crate::Tally;
+use crate::fusion::fuse;
+use crate::gates::{Gates, Operation};
+use crate::schedule::{Step, critical_path, schedule};
+use crate::urgency::{Urgency, urgencies};
+
+/// It follows from the shape of the gates alone, so it serves every lane, and any values.
+pub(crate) struct Code {
+    pub instructions: Vec<Instruction>,
+    pub operands: Vec<Operand>,
+    /// The instructions that make up each step.
+    pub steps: Vec<(Step, Range<usize>, Urgency)>,
+    pub results: Vec<Operand>,
+    pub slots: usize,
+    pub has_batches: bool,
+    pub cost: Tally,
+}
+
+/// A [`Gate`](crate::gates::Gate) that writes the slot `target`.
+pub(crate) struct Instruction {
+    pub operation: Operation,
+    /// Its attachment, or the column that it unpacks.
+    pub argument: u32,
+    pub target: u32,
+    first_operand: u32,
+    operand_count: u8,
+}
+
+/// Where a value is read.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Operand {
+    Attachment(u32),
+    Slot(u32),
+    /// A slot, for the last time.
+    Last(u32),
+}
+
+impl Code {
+    /// Yields the registers `results` of the recorded gates.
+    pub fn new(recorded: &Gates, results: &[u32]) -> Self {
+        let (gates, results) = fuse(recorded, results);
+        let order = schedule(&gates);
+        let mut cost = Tally { layers: critical_path(&gates, &order) as u64, ..Tally::default() };
+        let mut slots = Slots {
+            reads: gates.count_reads(&results),
+            of_register: vec![0; gates.len()],
+            ..Slots::default()
+        };
+        let mut instructions = Vec::with_capacity(order.registers.len());
+        let mut operands = Vec::with_capacity(2 * order.registers.len());
+        for &register in &order.registers {
+            let gate = &gates[register as usize];
+            let (size, read) = (u64::from(gate.size), gates.operands(gate));
+            match gate.operation {
+                Operation::Sum => {
+                    cost.gates += size;
+                    cost.products += size * read.len() as u64 / 2;
+                }
+                Operation::ColumnBatch => cost.exchanged_bits += size * read.len() as u64,
+                _ => {}
+            }
+            let first_operand = operands.len() as u32;
+            read.iter().for_each(|&operand| operands.push(slots.read(&gates, operand)));
+            instructions.push(Instruction {
+                operation: gate.operation,
+                argument: if gate.operation == Operation::Unpack { gate.size } else { gate.attachment },
+                target: slots.write(register),
+                first_operand,
+                operand_count: read.len() as u8,
+            });
+        }
+        let steps = order.steps.iter().cloned().zip(urgencies(&gates, &order));
+        Self {
+            instructions,
+            operands,
+            steps: steps.map(|((step, range), urgency)| (step, range, urgency)).collect(),
+            results: results.iter().map(|&result| slots.read(&gates, result)).collect(),
+            slots: slots.count as usize,
+            has_batches: order.steps.iter().any(|(step, _)| *step == Step::Depart),
+            cost,
+        }
+    }
+
+    pub fn operands(&self, instruction: &Instruction) -> &[Operand] {
+        &self.operands[instruction.first_operand as usize..][..instruction.operand_count.into()]
+    }
+}
+
+/// Gives registers their slots. A gate may get the slot of an operand that it is the last to read.
+#[derive(Default)]
+struct Slots {
+    /// How often each register is still to be read.
+    reads: Vec<u32>,
+    of_register: Vec<u32>,
+    free: Vec<u32>,
+    count: u32,
+}
+
+impl Slots {
+    fn read(&mut self, gates: &Gates, register: u32) -> Operand {
+        let register = register as usize;
+        if gates[register].operation == Operation::Known {
+            return Operand::Attachment(gates[register].attachment);
+        }
+        self.reads[register] -= 1;
+        let slot = self.of_register[register];
+        if self.reads[register] > 0 {
+            return Operand::Slot(slot);
+        }
+        self.free.push(slot);
+        Operand::Last(slot)
+    }
+
+    fn write(&mut self, register: u32) -> u32 {
+        let slot = self.free.pop().unwrap_or(self.count);
+        self.count = self.count.max(slot + 1);
+        self.of_register[register as usize] = slot;
+        slot
+    }
+}
