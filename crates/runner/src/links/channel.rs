@@ -16,7 +16,6 @@ use gridlock_sharing::ServerId;
 use super::{
     frame::{Header, charge},
     inbox::{Stream, WINDOW_BYTES},
-    meter::HALT_LATENCY,
     multiplexer::Multiplexer,
 };
 
@@ -114,9 +113,7 @@ impl TlsChannel {
             if state.streams[peer.index()].has_ended {
                 return Err(meter.halt(RunFault::Disconnected.by(peer)));
             }
-            state.awaited = Some(peer);
-            inbox.changed.wait_for(&mut state, HALT_LATENCY);
-            state.awaited = None;
+            self.multiplexer.wait(inbox, &mut state, peer);
             meter.check()?;
             if let Some(outcome) = attempt(&mut state.streams[peer.index()]) {
                 let others =

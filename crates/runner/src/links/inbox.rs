@@ -4,10 +4,10 @@ use std::{collections::VecDeque, time::Instant};
 
 use gridlock_mpc::MAX_UNREAD_BYTES;
 use gridlock_platform::clock;
-use gridlock_platform::sync::{Condvar, Mutex};
+use gridlock_platform::sync::{Condvar, Mutex, MutexGuard};
 use gridlock_sharing::ServerId;
 
-use super::frame::charge;
+use super::{frame::charge, incoming::Incoming, meter::HALT_LATENCY};
 
 /// Credit is returned whenever this much has been taken.
 const CREDIT_BYTES: u64 = 1 << 20;
@@ -17,14 +17,14 @@ pub(super) const WINDOW_BYTES: u64 = MAX_UNREAD_BYTES as u64 + 2 * CREDIT_BYTES;
 #[derive(Default)]
 pub(super) struct Inbox {
     pub state: Mutex<InboxState>,
-    pub changed: Condvar,
+    changed: Condvar,
 }
 
 #[derive(Default)]
 pub(super) struct InboxState {
     pub streams: [Stream; ServerId::COUNT],
-    /// Whom the channel's owner waits for. Nobody else's frames need wake it.
-    pub awaited: Option<ServerId>,
+    /// Whom the channel's owner sleeps for. Nobody else's frames need wake it.
+    awaited: Option<ServerId>,
 }
 
 /// One channel's traffic with one peer. Amounts are totals, counted by [`charge`].
@@ -43,14 +43,26 @@ pub(super) struct Stream {
 }
 
 impl Inbox {
-    /// Changes what is known of `peer`, and wakes the owner if it waits for that.
-    pub fn update<T>(&self, peer: ServerId, change: impl FnOnce(&mut Stream) -> T) -> T {
+    /// Changes what is known of `peer`, whose connection is `incoming`, and wakes the owner if it sleeps for that.
+    pub fn update<T>(&self, peer: ServerId, incoming: &Incoming, change: impl FnOnce(&mut Stream) -> T) -> T {
         let mut state = self.state.lock();
         let outcome = change(&mut state.streams[peer.index()]);
-        if state.awaited == Some(peer) {
+        if state.awaited.take_if(|awaited| *awaited == peer).is_some() {
+            drop(state);
+            incoming.remove_sleeper();
             self.changed.notify_one();
         }
         outcome
+    }
+
+    /// Until the next such update, or for a moment.
+    pub fn sleep(&self, state: &mut MutexGuard<'_, InboxState>, peer: ServerId, incoming: &Incoming) {
+        state.awaited = Some(peer);
+        incoming.add_sleeper();
+        self.changed.wait_for(state, HALT_LATENCY);
+        if state.awaited.take().is_some() {
+            incoming.remove_sleeper();
+        }
     }
 }
 

@@ -9,6 +9,7 @@ mod channel;
 mod frame;
 mod heartbeat;
 mod inbox;
+mod incoming;
 mod messages;
 mod meter;
 mod multiplexer;

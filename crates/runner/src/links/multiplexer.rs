@@ -10,8 +10,9 @@ use std::{
     time::Duration,
 };
 
-use gridlock_mpc::MAX_MESSAGE_BYTES;
-use gridlock_platform::network::{Connection, Event, Hold, READ_BYTES};
+use gridlock_mpc::{MAX_MESSAGE_BYTES, Tuning};
+use gridlock_platform::network::{Connection, Event, Hold};
+use gridlock_platform::sync::{MutexGuard, unlocked};
 use gridlock_platform::thread::JoinHandle;
 use gridlock_platform::{clock, thread};
 use gridlock_rules::run::{Complaint, RunFault, Servers};
@@ -19,7 +20,8 @@ use gridlock_sharing::ServerId;
 
 use super::{
     frame::Header,
-    inbox::Inbox,
+    inbox::{Inbox, InboxState},
+    incoming::{Incoming, Reader},
     meter::{HALT_LATENCY, Meter},
     outbox::Outbox,
     pacer::Pacer,
@@ -33,6 +35,9 @@ pub(super) struct Multiplexer {
     pub peers: Servers,
     /// By peer.
     outboxes: [Option<Outbox>; ServerId::COUNT],
+    incoming: [Option<Incoming>; ServerId::COUNT],
+    /// With several lanes some owner is nearly always asleep, so the receiving threads could never stand back.
+    owners_may_read: bool,
     /// By channel.
     pub inboxes: Vec<Inbox>,
     pub meter: Arc<Meter>,
@@ -61,8 +66,15 @@ impl Connections {
         for (peer, wire) in outgoing {
             outboxes[peer.index()] = Some(Outbox::new(peer, wire, channels, pacer.clone()));
         }
+        let peers: Servers = incoming.iter().map(|&(peer, _)| peer).collect();
+        let mut by_peer = [const { None }; ServerId::COUNT];
+        for (peer, wire) in incoming {
+            by_peer[peer.index()] = Some(Incoming::new(wire));
+        }
         let multiplexer = Arc::new(Multiplexer {
-            peers: incoming.iter().map(|&(peer, _)| peer).collect(),
+            peers,
+            incoming: by_peer,
+            owners_may_read: channels < Tuning::for_lanes(2).channels(),
             outboxes,
             inboxes: (0..channels).map(|_| Inbox::default()).collect(),
             meter,
@@ -70,10 +82,10 @@ impl Connections {
             is_stopped: AtomicBool::new(false),
         });
         let mut connections = Self { multiplexer, senders: Vec::new(), receivers: Vec::new(), holds };
-        for (peer, wire) in incoming {
+        for peer in peers.iter() {
             let sender = connections.spawn("link-sender", move |shared| shared.outbox(peer).run())?;
             connections.senders.push(sender);
-            let receiver = connections.spawn("link-receiver", move |shared| shared.receive(peer, wire))?;
+            let receiver = connections.spawn("link-receiver", move |shared| shared.receive(peer))?;
             connections.receivers.push(receiver);
         }
         Ok(connections)
@@ -115,22 +127,46 @@ impl Multiplexer {
         self.outboxes[peer.index()].as_ref().expect("it is a member")
     }
 
-    fn receive(&self, peer: ServerId, mut wire: Connection) {
-        let (mut scratch, mut pending) = (vec![0; READ_BYTES], None);
+    /// Waits a moment at most for something from `peer`. The caller owns `inbox`, and has locked its `state`.
+    pub fn wait(&self, inbox: &Inbox, state: &mut MutexGuard<'_, InboxState>, peer: ServerId) {
+        let incoming = self.incoming(peer);
+        match self.owners_may_read.then(|| incoming.borrow_for_owner()).flatten() {
+            Some(reader) => unlocked(state, || self.read(peer, reader)),
+            None => inbox.sleep(state, peer, incoming),
+        }
+    }
+
+    fn incoming(&self, peer: ServerId) -> &Incoming {
+        self.incoming[peer.index()].as_ref().expect("it is a member")
+    }
+
+    fn receive(&self, peer: ServerId) {
         while !self.is_stopped.load(Relaxed) {
-            let outcome = wire.fill(&mut scratch).and_then(|has_read| match has_read {
-                true => Ok(()),
-                false => wire.stream.wait(Event::Readable, HALT_LATENCY),
-            });
-            if let Err(complaint) = self.deliver(peer, &mut wire, &mut pending) {
-                self.meter.halt(complaint);
-                break;
-            }
-            if outcome.is_err() {
-                break;
+            if let Some(reader) = self.incoming(peer).borrow_for_receiver() {
+                self.read(peer, reader);
             }
         }
-        self.inboxes.iter().for_each(|inbox| inbox.update(peer, |stream| stream.has_ended = true));
+        self.end_streams(peer);
+    }
+
+    /// Delivers what has arrived, or arrives within a moment. It gives the reader back unless the connection has ended.
+    fn read(&self, peer: ServerId, mut reader: Box<Reader>) {
+        let Reader { wire, scratch, pending } = &mut *reader;
+        let outcome = wire.fill(scratch).and_then(|has_read| match has_read {
+            true => Ok(true),
+            false => wire.stream.wait(Event::Readable, HALT_LATENCY).and_then(|()| wire.fill(scratch)),
+        });
+        let delivered = self.deliver(peer, wire, pending).map_err(|complaint| self.meter.halt(complaint));
+        match outcome.is_ok() && delivered.is_ok() {
+            true => self.incoming(peer).give_back(reader),
+            false => self.end_streams(peer),
+        }
+    }
+
+    fn end_streams(&self, peer: ServerId) {
+        self.inboxes
+            .iter()
+            .for_each(|inbox| inbox.update(peer, self.incoming(peer), |stream| stream.has_ended = true));
     }
 
     /// Acts on every frame that is complete. `pending` is the header of a message that is not.
@@ -140,6 +176,7 @@ impl Multiplexer {
         wire: &mut Connection,
         pending: &mut Option<Header>,
     ) -> Result<(), Complaint> {
+        let incoming = self.incoming(peer);
         let malformed = RunFault::CheckFailed.by(peer);
         let inbox = |channel: u16| self.inboxes.get(usize::from(channel)).ok_or(malformed);
         loop {
@@ -162,7 +199,7 @@ impl Multiplexer {
                     let mut message = vec![0; length as usize];
                     wire.take(&mut message);
                     self.pacer.iter().for_each(|pacer| pacer.count_arrival(message.len(), clock::now()));
-                    if !inbox(channel)?.update(peer, |stream| stream.put(topic, message)) {
+                    if !inbox(channel)?.update(peer, incoming, |stream| stream.put(topic, message)) {
                         return Err(malformed);
                     }
                 }
@@ -171,7 +208,7 @@ impl Multiplexer {
                     if taken > self.outbox(peer).departed(channel) {
                         return Err(malformed);
                     }
-                    inbox.update(peer, |stream| stream.taken_by_peer = taken);
+                    inbox.update(peer, incoming, |stream| stream.taken_by_peer = taken);
                 }
             }
         }
