@@ -80,11 +80,13 @@ pub(crate) fn beyond(mut credits: Vec<Credit>, left_out: &[Item]) -> Vec<Credit>
 /// it must have no amount, or be with no other member.
 pub(crate) fn booked_through(record: &Record, is_with_a_member: bool) -> Option<u64> {
     let Parties::Ledger { other, .. } = &record.parties else { return None };
-    let is_the_firms_word = record.amount_cents == 0
-        || !is_with_a_member
-        || [&other.name, &other.id].iter().any(|it| key(it) == "GRIDLOCK");
+    let is_the_firms_word = || {
+        record.amount_cents == 0
+            || !is_with_a_member
+            || [&other.name, &other.id].iter().any(|it| key(it) == "GRIDLOCK")
+    };
     let (name, rest) = record.number.trim().split_once(' ')?;
-    if !name.eq_ignore_ascii_case("Gridlock") || !is_the_firms_word {
+    if !name.eq_ignore_ascii_case("Gridlock") || !is_the_firms_word() {
         return None;
     }
     match Vec::from_iter(rest.to_lowercase().split_whitespace())[..] {

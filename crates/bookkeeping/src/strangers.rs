@@ -47,9 +47,20 @@ impl Strangers {
         }
     }
 
+    /// The number is normalised.
+    pub fn has(&self, side: Side, number: &str) -> bool {
+        [&self.with_id, &self.without_id]
+            .iter()
+            .any(|it| !it.is_empty() && it.contains_key(&(side, number.to_owned())))
+    }
+
     /// A row that may be of this invoice. A file that has the invoice as open means another firm by another name.
     pub fn closing(&self, invoice: &Invoice, is_open_in: impl Fn(usize) -> bool) -> Option<&Stranger> {
-        let (number, name) = ((invoice.side, normalise_number(&invoice.number)), key(&invoice.name));
+        if self.with_id.is_empty() && self.without_id.is_empty() {
+            return None;
+        }
+        let number = (invoice.side, normalise_number(&invoice.number));
+        let name = key(&invoice.name);
         let mut with_id =
             self.with_id.get(&number).into_iter().flatten().filter(|(file, _)| !is_open_in(**file));
         let namesake = with_id.find_map(|(_, rows)| rows.get(&name).filter(|row| row.is_named_on(invoice)));

@@ -215,7 +215,7 @@ impl Table<'_> {
     }
 
     fn read_body(&self, sums: Vec<Sum>, reading: &mut Reading) {
-        let mut entries = Vec::new();
+        let mut entries = Vec::with_capacity(self.entries().count());
         // The last heading that names a side.
         let mut part = "";
         let mut is_side_reported = false;

@@ -14,7 +14,7 @@ impl Table<'_> {
     /// Adds up those that the firm has called parts, and gives the lines that went into an earlier one.
     /// Rows that are alike in every cell and that no total counts are left to the review, which counts them once.
     pub(super) fn join_parts(&self, entries: &mut Vec<Entry>, is_counted: &[bool]) -> Vec<usize> {
-        let mut groups = HashMap::<_, Vec<usize>>::new();
+        let mut groups = HashMap::<_, Vec<usize>>::with_capacity(entries.len());
         for (index, Entry { record, .. }) in entries.iter().enumerate() {
             let Parties::Ledger { side, other } = &record.parties else { continue };
             let may_be_debt =
