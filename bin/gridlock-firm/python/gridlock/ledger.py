@@ -145,19 +145,10 @@ def _with_setoffs(firm: Firm, after: int) -> list[_Json]:
 
 
 def _send(firm: Firm, items: list[Item], booked_through: int) -> _Json:
-    try:
-        # One bad row must not keep paid invoices in the book. It takes part again once it is mended.
-        return dict(firm.send(map(asdict, items), booked_through, despite_errors=True))
-    except Error as error:
-        if error.code != "no_invoices":
-            raise
-        report = dict(error.report)
-    try:
-        return {**report, **firm.run("withdraw", all=True)}
-    except Error as error:
-        if error.code != "no_such_invoice":
-            raise
-        return report
+    # With this row, a list without invoices is not taken for a mistake.
+    mark = Item("payable", "Gridlock", label(booked_through), 0, "")
+    # One bad row must not keep paid invoices in the book. It takes part again once it is mended.
+    return dict(firm.send(map(asdict, [*items, mark]), booked_through, despite_errors=True))
 
 
 def _problems(sent: _Json, items: list[Item]) -> list[_Json]:
@@ -181,6 +172,9 @@ def _setoffs(statement: _Json, items: list[Item]) -> list[Setoff]:
         if row["setoff_cents"]:
             key = (row["side"], row["counterparty"], row["number"])
             item = by_number.get(key) or by_id.get((row["side"], row.get("ledger_id")))
+            # The program may have respelt one of the two. If both differ, the ledger has used the id again.
+            if item and plain(item.counterparty) != row["counterparty"] and item.number != row["number"]:
+                item = None
             setoffs.append(Setoff(*key, row["setoff_cents"], item.ledger_id if item else None))
     return setoffs
 

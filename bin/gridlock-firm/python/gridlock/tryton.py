@@ -5,16 +5,16 @@ from __future__ import annotations
 import argparse
 import datetime
 from collections import Counter
-from collections.abc import Iterator
-from contextlib import contextmanager
+from collections.abc import Callable
 from decimal import Decimal
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 from . import Error
 from .ledger import Item, Setoff, Side, label, last_run, main, plain
 
 JOURNAL = "GRIDLOCK"
+_T = TypeVar("_T")
 _SIDES: dict[str, Side] = {"in": "payable", "out": "receivable"}
 _SIGN_OF_DEBT = {"payable": -1, "receivable": 1}
 
@@ -44,50 +44,59 @@ class Tryton:
             self._journal = journals[0].id
 
     def read(self) -> tuple[int, list[Item]]:
-        with self._transaction(readonly=True):
-            invoices = self._invoices([("state", "=", "posted")])
-            items = [_item(it) for it in invoices if _can_be_set_off(it)]
-            return self._last_run(), items + self._unallocated(invoices)
+        return self._in_a_transaction(self._read, readonly=True)
 
     def book(self, run: int, date: datetime.date, setoffs: list[Setoff]) -> None:
-        Move = self._pool.get("account.move")
-        Invoice = self._pool.get("account.invoice")
-        with self._transaction(_lock_tables=[Move._table]):
-            if self._last_run() >= run:
-                return
-            move = self._new_move(date, label(run))
-            payments = {}
-            for setoff in setoffs:
-                invoice = self._invoice_of(setoff)
-                allocated = min(setoff.cents, max(0, _open_cents(invoice))) if invoice else 0
-                if invoice and allocated:
-                    payments[invoice] = [self._add_line(move, setoff, allocated, invoice.party, invoice.account)]
-                if allocated < setoff.cents:
-                    party = invoice.party if invoice else self._party(setoff.counterparty)
-                    account = getattr(party, f"account_{setoff.side}_used")
-                    self._add_line(move, setoff, setoff.cents - allocated, party, account)
-            Move.post(Move.browse([move]))
-            Invoice.add_payment_lines(payments)
-            settled = [it for it in Invoice.browse(list(payments)) if not _open_cents(it)]
-            self._pool.get("account.move.line").reconcile(*map(_open_lines, settled))
-            Invoice.process(Invoice.browse(settled))
+        self._in_a_transaction(lambda: self._book(run, date, setoffs))
 
-    @contextmanager
-    def _transaction(self, **options: Any) -> Iterator[None]:
+    def _in_a_transaction(self, work: Callable[[], _T], **options: Any) -> _T:
         from trytond.backend import DatabaseOperationalError
         from trytond.exceptions import TrytonException
-        from trytond.transaction import Transaction
+        from trytond.transaction import Transaction, TransactionError
         from trytond.worker import run_task
 
-        try:
-            with Transaction().start(self._database, 0, context={"company": self._company}, **options) as transaction:
-                yield
-            while transaction.tasks:
-                run_task(self._pool, transaction.tasks.pop())
-        except TrytonException as error:
-            raise Error("ledger", f"Tryton says: {error}") from error
-        except DatabaseOperationalError as error:
-            raise Error("in_use", f"Tryton's database says: {error}. Try again") from error
+        while True:
+            try:
+                with Transaction().start(self._database, 0, context={"company": self._company}, **options) as transaction:
+                    result = work()
+                while transaction.tasks:
+                    run_task(self._pool, transaction.tasks.pop())
+                return result
+            except TransactionError as error:
+                # It asks for a lock, which must be taken at the start.
+                error.fix(options)
+            except TrytonException as error:
+                raise Error("ledger", f"Tryton says: {error}") from error
+            except DatabaseOperationalError as error:
+                raise Error("in_use", f"Tryton's database says: {error}. Try again") from error
+
+    def _read(self) -> tuple[int, list[Item]]:
+        last = self._last_run()
+        invoices = self._invoices([("state", "=", "posted")])
+        return last, [_item(it) for it in invoices if _can_be_set_off(it)] + self._unallocated(invoices)
+
+    def _book(self, run: int, date: datetime.date, setoffs: list[Setoff]) -> None:
+        Move = self._pool.get("account.move")
+        Invoice = self._pool.get("account.invoice")
+        Move.lock()
+        if self._last_run() >= run:
+            return
+        move = self._new_move(date, label(run))
+        payments = {}
+        for setoff in setoffs:
+            invoice = self._invoice_of(setoff)
+            allocated = min(setoff.cents, max(0, _open_cents(invoice))) if invoice else 0
+            if invoice and allocated:
+                payments[invoice] = [self._add_line(move, setoff, allocated, invoice.party, invoice.account)]
+            if allocated < setoff.cents:
+                party = invoice.party if invoice else self._party(setoff.counterparty)
+                account = getattr(party, f"account_{setoff.side}_used")
+                self._add_line(move, setoff, setoff.cents - allocated, party, account)
+        Move.post(Move.browse([move]))
+        Invoice.add_payment_lines(payments)
+        if settled := [it for it in Invoice.browse(list(payments)) if not _open_cents(it)]:
+            self._pool.get("account.move.line").reconcile(*map(_open_lines, settled))
+            Invoice.process(Invoice.browse(settled))
 
     def _search(self, model: str, domain: list[Any]) -> list[Any]:
         return list(self._pool.get(model).search(domain))

@@ -14,8 +14,8 @@ from proteus import Model, Wizard, config
 
 BAKER = "DE136695976"
 MILL = "DE811569869"
-TODAY = datetime.date.today()
-DUE = TODAY + datetime.timedelta(days=60)
+ISSUED = datetime.date(2027, 1, 4)
+DUE = datetime.date(2099, 1, 1)
 
 
 def new(model, **values):
@@ -53,7 +53,7 @@ class Baker:
         euro = get_currency("EUR")
         create_company(currency=euro)
         company = get_company()
-        set_fiscalyear_invoice_sequences(tools.create_fiscalyear(company, (TODAY - datetime.timedelta(days=2), DUE))).click("create_period")
+        set_fiscalyear_invoice_sequences(tools.create_fiscalyear(company, (ISSUED.replace(day=1), datetime.date.today() + datetime.timedelta(days=60)))).click("create_period")
         tools.create_chart(company)
         self.accounts = tools.get_accounts(company)
         self.mill = new("party.party", name="Mühle & Söhne <1>")
@@ -78,7 +78,7 @@ class Baker:
         invoice = Model.get("account.invoice")(type="in" if bill_number else "out")
         invoice.party = self.mill
         invoice.reference = bill_number
-        invoice.invoice_date = TODAY
+        invoice.invoice_date = ISSUED
         invoice.payment_term_date = DUE
         invoice.lines.new(account=self.accounts["expense" if bill_number else "revenue"], quantity=1, unit_price=Decimal(cents) / 100)
         invoice.click("post")
@@ -139,7 +139,7 @@ class Mill:
 
     @contextmanager
     def open(self, mode=gnucash.SessionOpenMode.SESSION_NORMAL_OPEN):
-        # GnuCash names a backup by the second, and saves nothing if there is one already.
+        # GnuCash names a backup by the second, and two saves may fall in one.
         for backup in self.file.parent.glob(f"{self.file.name}.*.gnucash"):
             backup.unlink()
         session = gnucash.Session(f"xml://{self.file}", mode)
@@ -165,12 +165,12 @@ class Mill:
                 entry.SetBillAccount(self.account("EXPENSE"))
                 entry.SetBillPrice(gnucash.GncNumeric(cents, 100))
             entry.SetQuantity(gnucash.GncNumeric(1))
-            invoice.PostToAccount(self.account("RECEIVABLE" if debtor == BAKER else "PAYABLE"), TODAY, DUE, "", True, False)
+            invoice.PostToAccount(self.account("RECEIVABLE" if debtor == BAKER else "PAYABLE"), ISSUED, DUE, "", True, False)
 
     def pay(self, debtor, number, cents):
         with self.open() as book:
             amount = gnucash.GncNumeric(cents if debtor == BAKER else -cents, 100)
-            self.invoices(book)[debtor, number].ApplyPayment(None, self.account("BANK"), amount, gnucash.GncNumeric(1), TODAY, "", "")
+            self.invoices(book)[debtor, number].ApplyPayment(None, self.account("BANK"), amount, gnucash.GncNumeric(1), ISSUED, "", "")
 
     def invoices(self, book):
         query = gnucash.Query()

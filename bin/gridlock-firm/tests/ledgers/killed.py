@@ -1,4 +1,7 @@
-"""`killed.py STEPS MODULE ARGUMENT...` runs a connector, and kills it and its children after so many lines of `sync`."""
+"""`killed.py PROGRAM LINES MODULE ARGUMENT...` runs a connector with this program.
+
+It kills both after so many lines of `sync`, unless that is "never".
+"""
 
 import os
 import runpy
@@ -32,7 +35,8 @@ def kill():
 
 if __name__ == "__main__":
     os.setpgid(0, 0)
-    steps = int(sys.argv.pop(1))
-    # A moment later, it is likely to be within the program.
-    after_lines(steps, "sync", threading.Timer(0.2, kill).start if steps % 2 else kill)
+    program = sys.argv.pop(1)
+    gridlock._program = lambda: program
+    if (lines := sys.argv.pop(1)) != "never":
+        after_lines(int(lines), "sync", kill)
     runpy.run_module(sys.argv.pop(1), run_name="__main__")
