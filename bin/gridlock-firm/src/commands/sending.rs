@@ -186,8 +186,8 @@ impl Send {
         }
         let closes_some = !import.amendments.is_empty() || !import.closed.is_empty();
         let are_paid = import.findings.iter().any(|it| matches!(it.problem, Problem::Paid { .. }));
-        let is_empty =
-            import.items.is_empty() && import.credits.is_empty() && !(self.add && closes_some) && !are_paid;
+        let is_meant = (self.add && closes_some) || are_paid || import.booked_through.is_some();
+        let is_empty = import.items.is_empty() && import.credits.is_empty() && !is_meant;
         let message =
             "nothing was sent, since there are no invoices. To empty the book, use `withdraw --all`";
         is_empty.then(|| Failure::new("no_invoices", message))
