@@ -27,12 +27,16 @@ class Tryton:
 
         # Tryton's other modules read this when they are imported.
         config.update_etc(str(config_file.resolve(strict=True)))
+        from trytond.backend import DatabaseOperationalError
         from trytond.pool import Pool
         from trytond.transaction import Transaction
 
         self._database = database
-        self._pool = Pool(database)
-        self._pool.init()
+        try:
+            self._pool = Pool(database)
+            self._pool.init()
+        except DatabaseOperationalError as error:
+            raise Error("ledger", f"Tryton's database says: {error}") from error
         with Transaction().start(database, 0, readonly=True):
             companies = self._search("company.company", [("party.name", "=", company)] if company else [])
             if len(companies) != 1:
@@ -78,24 +82,28 @@ class Tryton:
     def _book(self, run: int, date: datetime.date, setoffs: list[Setoff]) -> None:
         Move = self._pool.get("account.move")
         Invoice = self._pool.get("account.invoice")
+        Line = self._pool.get("account.move.line")
         Move.lock()
         if self._last_run() >= run:
             return
         move = self._new_move(date, label(run))
+        lines = []
         payments = {}
         for setoff in setoffs:
             invoice = self._invoice_of(setoff)
             allocated = min(setoff.cents, max(0, _open_cents(invoice))) if invoice else 0
             if invoice and allocated:
-                payments[invoice] = [self._add_line(move, setoff, allocated, invoice.party, invoice.account)]
+                lines.append(self._line(move, setoff, allocated, invoice.party, invoice.account))
+                payments[invoice] = [lines[-1]]
             if allocated < setoff.cents:
                 party = invoice.party if invoice else self._party(setoff.counterparty)
                 account = getattr(party, f"account_{setoff.side}_used")
-                self._add_line(move, setoff, setoff.cents - allocated, party, account)
+                lines.append(self._line(move, setoff, setoff.cents - allocated, party, account))
+        Line.save(lines)
         Move.post(Move.browse([move]))
         Invoice.add_payment_lines(payments)
         if settled := [it for it in Invoice.browse(list(payments)) if not _open_cents(it)]:
-            self._pool.get("account.move.line").reconcile(*map(_open_lines, settled))
+            Line.reconcile(*map(_open_lines, settled))
             Invoice.process(Invoice.browse(settled))
 
     def _search(self, model: str, domain: list[Any]) -> list[Any]:
@@ -145,9 +153,9 @@ class Tryton:
         move.save()
         return move
 
-    def _add_line(self, move: Any, setoff: Setoff, cents: int, party: Any, account: Any) -> Any:
+    def _line(self, move: Any, setoff: Setoff, cents: int, party: Any, account: Any) -> Any:
         debit = Decimal(-_SIGN_OF_DEBT[setoff.side] * cents) / 100
-        line = self._pool.get("account.move.line")(
+        return self._pool.get("account.move.line")(
             move=move,
             account=account,
             party=party if account.party_required else None,
@@ -155,8 +163,6 @@ class Tryton:
             credit=max(-debit, Decimal(0)),
             description=f"Setoff of {setoff.number}",
         )
-        line.save()
-        return line
 
 
 def _can_be_set_off(invoice: Any) -> bool:

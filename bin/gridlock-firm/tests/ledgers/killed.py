@@ -7,7 +7,6 @@ import os
 import runpy
 import signal
 import sys
-import threading
 
 import gridlock
 

@@ -188,7 +188,7 @@ class Ledgers(unittest.TestCase):
 
     def test_a_night_on_real_servers_is_booked_from_a_bank_statement_or_by_the_connectors(self):
         self.found_with_seven_servers()
-        # The mill's number is also that of one of the baker's own invoices to it.
+        # The mill's number is also that of one of the baker's own invoices to it, which the mill has not entered.
         own_number = self.baker.enter(1)
         self.open[MILL, own_number] = 1
         for cents, number in (100_000, "2027/0877 <&|>"), (15_000, own_number), (90_000, None), (20_000, None):
@@ -206,7 +206,9 @@ class Ledgers(unittest.TestCase):
         ofx.parse(self.folder / "statement.ofx")
         self.assertEqual([it.name for it in ofx.convert().statements[0].transactions], ["Mühle & Söhne <1>"] * 4)
         self.assertEqual(self.connect(self.both), [])
-        self.check(*self.both)
+        self.check(self.baker)
+        del self.open[MILL, own_number]
+        self.check(self.mill)
 
     def test_what_needs_a_person_is_told_and_nothing_is_booked_twice(self):
         self.found()
