@@ -1,6 +1,11 @@
 # Colluders read the typical debt from their own setoffs
 
-**Closed for the typical and the largest debt. Open for one bit a night, about the others' total.**
+**Closed for the typical and the largest debt. Closed for colluders who trade with nobody else. Open for one bit a night, about the total of those they are connected to.**
+
+## Choices by component
+
+The floor, its doubt and the splitting's result are now chosen [for each connected component](a-cheaper-splitting.md#choices-by-component). So the probe below needs a confirmed invoice with an honest firm.
+One cent is enough. `colluders_learn_nothing_of_how_much_the_others_clear` passes, and `nor_do_they_if_they_trade_with_one_of_them` is expected to fail.
 
 ## With the interior-point solver
 
@@ -13,7 +18,7 @@ We scaled the others' debts in four or six steps, over a range of at least 2ยนโ
 Another 3,000 book giant pairs, on which the solver loses about 5e-9. So the three see whether the others' lead is more than that loss. Beside a market of 300 firms, the answer turned between 4 and 16 times its usual amounts.
 Any rule that keeps the floor by comparing totals has such a bit. We did not try to close it.
 
-**Tests,** in `crates/clearing/tests/clearing/quality.rs`. `a_tangle_of_outliers_tells_its_makers_nothing_of_the_typical_account` passes. `colluders_learn_nothing_of_how_much_the_others_clear` is expected to fail.
+**Tests,** in `crates/clearing/tests/clearing/quality.rs`. `a_tangle_of_outliers_tells_its_makers_nothing_of_the_typical_account` passes.
 
 ## With the solver before it
 

@@ -23,6 +23,7 @@
 
 mod backend;
 mod bits;
+mod blocks;
 mod clear;
 mod code;
 mod coins;
@@ -56,6 +57,7 @@ mod urgency;
 
 pub use backend::{Abort, Backend, Lane, Product, RouteId, Ways};
 pub use bits::Bits;
+pub use blocks::{BLOCK_LEN, BlockRuns, Blocks, Octets};
 pub use clear::Clear;
 pub use coins::{BadSeed, Coins};
 pub use column::Column;

@@ -1,4 +1,4 @@
-//! Reductions and scans within the secret runs of a vector (segmented scans: Blelloch, 1990).
+//! Reductions within the secret runs of a vector (after the segmented scans of Blelloch, 1990).
 //!
 //! Each lane has a binary tree over its piece, and a copy of a small tree over the roots of all lanes.
 //! An operation goes up the trees and down again, at a few gates for each bit of each position.
@@ -75,14 +75,6 @@ impl Runs {
         Ok(Self { starts: starts.clone(), within_lanes, across_lanes: Some((across_lanes, own_root)) })
     }
 
-    /// The same in fewer layers, if a run starts every `len` positions of each lane.
-    pub fn in_blocks(starts: &Bits, len: usize) -> Self {
-        let blocks = |&piece: &usize| (0..piece).step_by(len).map(|start| len.min(piece - start)).collect();
-        let (within_lanes, _) =
-            Tree::new(Segments::new(starts.span().pieces().iter().map(blocks).collect()), starts);
-        Self { starts: starts.clone(), within_lanes, across_lanes: None }
-    }
-
     /// Gives each position the reduction of its whole run, for several vectors at the same time.
     pub fn reduce(&self, machine: &mut Machine, vectors: &[(Reduction, Int)]) -> Result<Vec<Int>, Abort> {
         let up = |(how, values): &(Reduction, Int)| {
@@ -106,38 +98,6 @@ impl Runs {
             Ok(totals)
         };
         climbed.into_iter().zip(vectors).map(down).collect()
-    }
-
-    /// Gives each position the reduction of the earlier positions of its run.
-    pub fn scan(&self, machine: &mut Machine, how: Reduction, values: &Int) -> Result<Int, Abort> {
-        let pipelined = |left: &Int, right: &Int| how.pipelined(left, right);
-        let (roots, lefts) = self.within_lanes.tails(values, pipelined);
-        let mut before = Int::constant(roots.span(), 0);
-        if let Some((across_lanes, own_root)) = &self.across_lanes {
-            let shallow = |left: &Int, right: &Int| how.shallow(left, right);
-            let (top, lefts) = across_lanes.tails(&machine.copy_to_all_lanes(&roots)?.0, shallow);
-            let zero = Int::constant(top.span(), 0);
-            before = across_lanes.earlier(zero, &lefts, shallow).compress(own_root);
-        }
-        Ok(self.within_lanes.earlier(before, &lefts, pipelined).when(&!&self.starts))
-    }
-
-    /// [`Runs::scan`] for the sums of several vectors at the same time, each wrapped around to its own range.
-    pub fn wrapping_sums(&self, machine: &mut Machine, vectors: &[Int]) -> Result<Vec<Int>, Abort> {
-        let add = |left: &Int, right: &Int| (left + right).assume_range(right.range());
-        let climbed = Vec::from_iter(vectors.iter().map(|values| self.within_lanes.tails(values, add)));
-        if self.across_lanes.is_some() {
-            climbed.iter().for_each(|(roots, _)| machine.schedule_early(roots.bits()));
-        }
-        let down = |(roots, lefts): (Int, Vec<Int>)| {
-            let mut before = Int::constant(roots.span(), 0);
-            if let Some((across_lanes, own_root)) = &self.across_lanes {
-                let (top, lefts) = across_lanes.tails(&machine.copy_to_all_lanes(&roots)?.0, add);
-                before = across_lanes.earlier(Int::constant(top.span(), 0), &lefts, add).compress(own_root);
-            }
-            Ok(self.within_lanes.earlier(before, &lefts, add).when(&!&self.starts))
-        };
-        climbed.into_iter().map(down).collect()
     }
 }
 
@@ -184,24 +144,6 @@ impl Tree {
             ]);
             let last_of_left = last.xor(&paired_last.xor(&middle).expand(&level.paired));
             [level.interleave(&first, &middle), level.interleave(&last_of_left, &paired_last)]
-        })
-    }
-
-    /// What each root holds from its last start on, and for each level the same for the left children.
-    fn tails(&self, values: &Int, combine: impl Fn(&Int, &Int) -> Int) -> (Int, Vec<Int>) {
-        let (mut tails, mut lefts) = (values.clone(), Vec::new());
-        for (level, [_, in_right]) in self.levels() {
-            let [left, right] = level.children(&tails);
-            tails = level.parents(&tails, &combine(&left.when(&!in_right), &right));
-            lefts.push(left);
-        }
-        (tails, lefts)
-    }
-
-    /// Each subtree is told the reduction of the run that ends just before it, or reaches into it.
-    fn earlier(&self, roots: Int, lefts: &[Int], combine: impl Fn(&Int, &Int) -> Int) -> Int {
-        self.levels().zip(lefts).rfold(roots, |before, ((level, [in_left, _]), left)| {
-            level.interleave(&before, &combine(&before.compress(&level.paired).when(&!in_left), left))
         })
     }
 }

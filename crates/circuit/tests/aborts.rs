@@ -62,8 +62,8 @@ fn a_check_that_fails_in_any_layer_of_a_reduction_is_reported_as_such() {
         let (runs, values) = (Runs::new(&mut machine, &bits[0])?, Int::unsigned(&bits[1..]));
         let totals =
             runs.reduce(&mut machine, &[(Reduction::Sum, values.clone()), (Reduction::Max, values)])?;
-        let earlier = runs.scan(&mut machine, Reduction::Sum, &totals[1])?;
-        machine.evaluate(&[earlier.bits(), totals[0].bits()].concat())
+        let again = runs.reduce(&mut machine, &[(Reduction::Sum, totals[1].clone())])?;
+        machine.evaluate(&[again[0].bits(), totals[0].bits()].concat())
     };
     let aborts = Vec::from_iter((0..).map_while(|layers| reduce(layers).err()));
     assert!(aborts.len() > 20 && aborts.iter().all(|abort| abort.cause::<CheckFailed>().is_some()));

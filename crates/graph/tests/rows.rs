@@ -10,6 +10,8 @@ mod eavesdropper;
 use common::{graph, read, secret};
 use eavesdropper::Eavesdropper;
 
+const KEY: Key<Vector> = Key::new("order");
+
 /// The keys and the rows' numbers in sorted order, and all that the sort opened.
 fn sorted(keys: &[i64], lanes: usize, seed: u64) -> ([Vec<i64>; 2], Vec<Vec<u64>>) {
     let mut backend = Eavesdropper { clear: Clear::with_seed(lanes, seed), opened: Vec::new() };
@@ -28,7 +30,7 @@ fn sorted(keys: &[i64], lanes: usize, seed: u64) -> ([Vec<i64>; 2], Vec<Vec<u64>
 #[test]
 fn rows_with_equal_keys_keep_their_order() {
     let mut random = fastrand::Rng::with_seed(1);
-    for (case, len) in [1, 2, 65, 1000, 40_000].into_iter().enumerate() {
+    for (case, len) in [1, 2, 65, 1000, 3000, 40_000].into_iter().enumerate() {
         let keys = Vec::from_iter((0..len).map(|_| random.i64(0..50)));
         let mut rows = Vec::from_iter(0..len);
         rows.sort_by_key(|&row| keys[row as usize]);
@@ -47,39 +49,27 @@ fn the_outcomes_are_those_of_a_random_order() {
     }
 }
 
-/// The backend refuses a route that is no permutation. An order that is stored without the graph is one after a resumption.
+/// An order that is stored without the graph is one after a resumption.
 #[test]
-fn any_bits_pack_rows_in_an_order_that_can_be_undone() {
-    const KEY: Key<Vector> = Key::new("order");
+fn a_stored_order_takes_the_rows_back() {
     let mut random = fastrand::Rng::with_seed(1);
-    for case in 0..200 {
-        let (rows, mut backend) = (random.usize(2..200), Clear::new(1 + case % 3));
-        let (len, opener) = (random.usize(1..=rows), &mut Opener::new(&mut backend).unwrap());
-        let [span, front] = [rows, len].map(|len| Span::even(opener.lanes(), len));
-        let flags = Vec::from_iter((0..rows).map(|row| if row == 0 { 3 } else { random.i64(0..4) }));
-        let (bits, state) = (secret(opener, &span, &flags), &mut SecretState::default());
+    for case in 0..60 {
+        let mut backend = Clear::new(1 + case % 3);
+        let opener = &mut Opener::new(&mut backend).unwrap();
+        let span = Span::even(opener.lanes(), random.usize(2..200));
+        let values = Vec::from_iter((0..span.len()).map(|_| random.i64(0..100)));
+        let keys = secret(opener, &span, &values);
+        let state = &mut SecretState::default();
         let graphs = [(); 2].map(|()| graph(opener, 1, &[]));
 
         let machine = &mut Oblivious::new(opener, &graphs[0]);
-        let (order, is_packed) = Order::packing(machine, &bits.bit(0), &bits.bit(1), len).unwrap();
-        let packed = order.apply(machine, &Int::positions(&span).plus(1).when(&is_packed), &front).unwrap();
+        let (order, sorted, _) = Order::by_key(machine, keys.bits(), &[]).unwrap();
         order.store(machine, state, KEY).unwrap();
         let machine = &mut Oblivious::new(opener, &graphs[case % 2]);
-        let back =
-            Order::take_packing(machine, state, KEY, &span).unwrap().undo(machine, &packed, &span).unwrap();
-
-        let (mut expected, mut free) = ([vec![0; len], vec![0; rows]], 0..len);
-        for row in (0..rows).filter(|&row| flags[row] & 1 == 1).take(len) {
-            let place = if flags[row] == 3 { free.next_back() } else { free.next() };
-            (expected[0][place.unwrap()], expected[1][row]) = (row as i64 + 1, row as i64 + 1);
-        }
-        assert_eq!([packed, back].map(|values| read(opener, &values)), expected);
+        let order = Order::take(machine, state, KEY, &span).unwrap();
+        let back = order.undo(machine, &Int::unsigned(&sorted), &span).unwrap();
+        assert_eq!(read(opener, &back), values);
     }
-}
-
-/// The rows in the order of an `order` that covers them all.
-fn moved(machine: &mut Oblivious, order: &Order, span: &Span) -> Int {
-    order.apply(machine, &Int::positions(span), span).unwrap()
 }
 
 fn is_permutation(mut rows: Vec<i64>) -> bool {
@@ -87,10 +77,10 @@ fn is_permutation(mut rows: Vec<i64>) -> bool {
     rows.iter().copied().eq(0..rows.len() as i64)
 }
 
+/// The backend refuses a route that is no permutation.
 /// Lanes may be empty, bits may be public, and the state may hold anything where an order is expected.
 #[test]
 fn odd_spans_and_a_forged_state_still_give_permutations() {
-    const KEY: Key<Vector> = Key::new("order");
     let mut random = fastrand::Rng::with_seed(2);
     for case in 0..300 {
         let mut pieces = Vec::from_iter((0..1 + case % 4).map(|_| [0, 1, 2, 63, 64, 65][random.usize(..6)]));
@@ -99,18 +89,16 @@ fn odd_spans_and_a_forged_state_still_give_permutations() {
         let (opener, span) = (&mut Opener::new(&mut backend).unwrap(), &Span::new(pieces));
         let graph = graph(opener, 1, &[]);
         let forged = secret(opener, span, &Vec::from_iter((0..span.len()).map(|_| random.i64(0..4))));
-        let [chosen, backwards] = [0, 1].map(|i| match random.usize(..4) {
+        let keys = [0, 1].map(|i| match random.usize(..4) {
             kind @ ..2 => Bits::constant(span, kind == 1),
             _ => forged.bit(i),
         });
 
         let (machine, state) = (&mut Oblivious::new(opener, &graph), &mut SecretState::default());
-        let (packing, _) =
-            Order::packing(machine, &chosen, &backwards, random.usize(1..=span.len())).unwrap();
+        let (sorting, ..) = Order::by_key(machine, &keys, &[]).unwrap();
         state.put(machine, &[KEY.with(&forged)]).unwrap();
-        let take = [Order::take_packing, Order::take_sorting][random.usize(..2)];
-        let taken = take(machine, state, KEY, span).unwrap();
-        for rows in [packing, taken].map(|order| moved(machine, &order, span)) {
+        let taken = Order::take(machine, state, KEY, span).unwrap();
+        for rows in [sorting, taken].map(|order| order.undo(machine, &Int::positions(span), span).unwrap()) {
             assert!(is_permutation(read(opener, &rows)), "case {case}");
         }
     }

@@ -7,28 +7,19 @@
 //! it owes another next to what that one owes it. Both firms do so, and arrive at the same amount.
 
 use gridlock_book::Side::{self, Payable, Receivable};
-use gridlock_circuit::{Abort, Bits, Int, Machine, Segments, Selection, Shift, Span};
+use gridlock_circuit::{
+    Abort, Bits, Int, Key, Machine, SecretState, Segments, Selection, Shift, Span, Vector,
+};
 use gridlock_graph::{Graph, Sides};
 
-/// Adds to a valid flow all that pairs of firms still owe each other.
-pub fn net(machine: &mut Machine, graph: &Graph, flow: &Int) -> Result<Int, Abort> {
-    let capacity = graph.capacity(Payable);
-    let residual = (capacity - flow).assume_range(capacity.range());
-    Ok((flow + mutual(machine, graph, &residual)?).assume_range(capacity.range()))
-}
-
-/// For each payable, the lesser of its debt and the debt that its creditor owes back. That is a balanced flow.
-///
-/// No debt may exceed its account's capacity.
-pub fn mutual(machine: &mut Machine, graph: &Graph, debts: &Int) -> Result<Int, Abort> {
-    let (debts, has_debt) = graph.copy_to_reverse_arcs_with(machine, debts, &[debts.is_nonzero()])?;
-    let keys = keys(machine, graph, Sides::from_fn(|side| &has_debt[side][0]))?;
-    let pairs = Pairs::new(graph, &keys);
-    Ok(pairs.at_payables(&pairs.lesser(&debts)))
-}
+/// Numbered by the layer of the network.
+const SWAPS: Key<Vector> = Key::new("pairs: swaps");
+/// Whether each two neighbours in the sorted lists have the same counterparty.
+const ARE_PAIRED: Key<Vector> = Key::new("pairs: paired neighbours");
 
 /// Each firm's accounts of both sides in one list, and the way to sort it by counterparty.
-struct Pairs {
+pub struct Pairs<'a> {
+    graph: &'a Graph,
     on_side: Sides<Selection>,
     network: Vec<Comparators>,
     /// Of two neighbours in a sorted list, exactly one is at an odd place. It does the pair's arithmetic.
@@ -44,38 +35,54 @@ struct Comparators {
     swaps: Bits,
 }
 
-impl Pairs {
-    fn new(graph: &Graph, keys: &Sides<Int>) -> Self {
+impl<'a> Pairs<'a> {
+    /// Sets the network, and stores it for the rest of the run.
+    pub fn find(machine: &mut Machine, state: &mut SecretState, graph: &Graph) -> Result<(), Abort> {
         let lists = Lists::new(graph);
-        let on_side = Sides::from_fn(|side| lists.select(|place, _| (place < 0) == (side == Payable)));
-        let mut keys = concatenate(&on_side, keys);
-
-        // Counted from the first receivable, the comparators are the same for lists of any length.
-        let mut network = Vec::new();
-        for stride in (0..=graph.most_accounts().next_power_of_two().ilog2()).rev().map(|bit| 1 << bit) {
-            let is_early = |place: isize, ends: [isize; 2]| {
-                place & stride != 0 && place >= ends[0] && place + stride < ends[1]
-            };
-            let places = Shift {
-                early: lists.select(is_early),
-                late: lists.select(|place, ends| is_early(place - stride, ends)),
-            };
+        let mut keys = concatenate(&lists.on_side(), &keys(machine, graph)?);
+        let mut settings = Vec::new();
+        for (layer, places) in lists.layers().enumerate() {
             let swaps = keys.compress(&places.late).is_below(&keys.compress(&places.early));
-            let comparators = Comparators { places, swaps };
-            keys = comparators.apply(&keys);
-            network.push(comparators);
+            settings.push((SWAPS.numbered(layer), Int::from(&swaps)));
+            keys = Comparators { places, swaps }.apply(&keys);
         }
+        let next = lists.segments().shift(1);
+        let differ = Bits::differ(keys.compress(&next.early).bits(), keys.compress(&next.late).bits());
+        settings.push((ARE_PAIRED, Int::from(&!differ)));
+        state.put(machine, &Vec::from_iter(settings.iter().map(|(key, bits)| key.with(bits))))
+    }
 
+    /// What [`Pairs::find`] has stored.
+    pub fn load(state: &mut SecretState, graph: &'a Graph) -> Self {
+        let lists = Lists::new(graph);
         let both = lists.segments();
         let next = both.shift(1);
-        let same = !Bits::differ(keys.compress(&next.early).bits(), keys.compress(&next.late).bits());
+        let same = state.get(ARE_PAIRED, next.early.chosen()).bit(0);
+        let set = |(layer, places): (usize, Shift)| Comparators {
+            swaps: state.get(SWAPS.numbered(layer), places.early.chosen()).bit(0),
+            places,
+        };
         Self {
-            on_side,
-            network,
+            graph,
+            on_side: lists.on_side(),
+            network: lists.layers().enumerate().map(set).collect(),
             odd: both.select(|place, _| place % 2 == 1),
             same_as: [same.expand(&next.late), same.expand(&next.early)],
             next,
         }
+    }
+
+    /// For each payable, the lesser of its debt and the debt that its creditor owes back. That is a valid flow.
+    pub fn floor(&self) -> Int {
+        self.at_payables(&self.lesser(&Sides::from_fn(|side| self.graph.capacity(side).clone())))
+    }
+
+    /// Adds to a valid flow all that pairs of firms still owe each other.
+    pub fn net(&self, machine: &mut Machine, flow: &Int) -> Result<Int, Abort> {
+        let capacity = self.graph.capacity(Payable);
+        let residual = capacity.complement().shallow_add(flow).complement().assume_range(capacity.range());
+        let mutual = self.at_payables(&self.lesser(&self.graph.copy_to_reverse_arcs(machine, &residual)?));
+        Ok((flow + mutual).assume_range(capacity.range()))
     }
 
     /// For each odd place, the lesser of its pair's two amounts, or zero if it is in no pair.
@@ -113,11 +120,11 @@ impl Comparators {
 
 /// Keys that never fall along a side. An account with a debt has twice its counterparty's number, counted
 /// from 1. One without has no counterparty, and takes the odd key after the last that has.
-fn keys(machine: &mut Machine, graph: &Graph, has_debt: Sides<&Bits>) -> Result<Sides<Int>, Abort> {
+fn keys(machine: &mut Machine, graph: &Graph) -> Result<Sides<Int>, Abort> {
     let numbers = Int::public(&graph.firms, 0..=graph.firms.len() as i128, |firm| firm as i64 + 1);
     let counterparties = graph.neighbours(machine, numbers.bits())?;
     Ok(Sides::from_fn(|side| {
-        let own = Int::unsigned(&[std::slice::from_ref(has_debt[side]), &counterparties[side]].concat());
+        let own = Int::unsigned(&[&[graph.capacity(side).is_nonzero()], &counterparties[side][..]].concat());
         let latest = |earlier: &Int, later: &Int| Int::choose(&later.bit(0), later, earlier);
         let before = graph.accounts(side).scan(&Int::constant(&graph.firms, 0), &own, latest);
         let number = &latest(&before, &own) >> 1;
@@ -148,6 +155,25 @@ impl Lists {
         let list = |&ends: &[isize; 2]| (ends[0]..ends[1]).map(move |place| (place, ends));
         Selection::from_lanes(&self.firms, |firms| {
             self.ends[firms].iter().flat_map(list).map(|(place, ends)| keep(place, ends))
+        })
+    }
+
+    fn on_side(&self) -> Sides<Selection> {
+        Sides::from_fn(|side| self.select(|place, _| (place < 0) == (side == Payable)))
+    }
+
+    /// The comparators of each layer. Counted from the first receivable, they are the same for lists of any length.
+    fn layers(&self) -> impl Iterator<Item = Shift> {
+        let longest_side = self.ends.as_flattened().iter().map(|end| end.unsigned_abs()).max().unwrap_or(0);
+        (0..=longest_side.next_power_of_two().ilog2()).rev().map(|bit| {
+            let stride = 1 << bit;
+            let is_early = |place: isize, ends: [isize; 2]| {
+                place & stride != 0 && place >= ends[0] && place + stride < ends[1]
+            };
+            Shift {
+                early: self.select(is_early),
+                late: self.select(|place, ends| is_early(place - stride, ends)),
+            }
         })
     }
 
@@ -189,7 +215,9 @@ mod tests {
             let opener = &mut Opener::new(&mut backend).unwrap();
             let graph =
                 graph(opener, firms, &Vec::from_iter(debts.iter().map(|(&(u, v), &debt)| (u, v, debt))));
-            let flow = mutual(opener, &graph, graph.capacity(Payable)).unwrap();
+            let state = &mut SecretState::default();
+            Pairs::find(opener, state, &graph).unwrap();
+            let flow = Pairs::load(state, &graph).floor();
             let mut expected = vec![0; debts.len() + firms];
             for (place, (&(debtor, creditor), &debt)) in debts.iter().enumerate() {
                 // Each earlier firm has one account of padding.

@@ -70,9 +70,11 @@ struct Checkpoint {
 }
 
 impl Checkpoint {
+    /// Seeds go by names without the step, whose number follows from the luck of the join's sort.
     fn seal(party_index: &mut PartyIndex, run: &Run, name: &str) -> Result<Self, Abort> {
-        let seal =
-            |id: PartId| party_index.seal(&format!("{name} {id:?}"), &run.part(&id)).map(|part| (id, part));
+        let seal = |id: PartId| {
+            party_index.seal(&format!("{name} {}", id.name), &run.part(&id)).map(|part| (id, part))
+        };
         Ok(Self { cursor: run.cursor(), parts: run.parts().into_iter().map(seal).collect::<Result<_, _>>()? })
     }
 
@@ -162,7 +164,7 @@ pub fn tree_and_splitting(is_busy: bool, keyring: Keyring, committees: [Committe
         let mut harness = Harness::new(1);
         (harness.committee, harness.tuning.workers) = (committee, 1);
         let deposit =
-            |(id, part): &(PartId, _)| (id.clone(), world.deposit(&format!("{steps} {id:?}"), part));
+            |(id, part): &(PartId, _)| (id.clone(), world.deposit(&format!("{steps} {}", id.name), part));
         let start = Checkpoint { cursor: cursor.clone(), parts: parts.iter().map(deposit).collect() };
         world.attempt(&harness, |party_index| {
             let mut run = start.resume(party_index, job);

@@ -5,7 +5,7 @@
 //! 2. Each *sweep* finds short, wide paths from the firms with one kind of imbalance to those with the other, by a
 //!    [`flood`], and then moves the imbalance along all of them at once, by a [`push`]. What a few sweeps leave lies
 //!    far apart again. So the tree is then mended by the room that the accounts have, and a new *cycle* begins at 1.
-//! 3. [`splitting`] keeps only the circles of the flow. Its result counts only if the sweeps have failed.
+//! 3. [`splitting`] keeps only the circles of the flow. Its result counts only in the components where the sweeps have failed.
 //!
 //! Amounts have all their bits throughout, so nothing is rounded.
 
@@ -20,7 +20,7 @@ mod stage;
 mod tests;
 
 use gridlock_book::Side::Payable;
-use gridlock_circuit::{Abort, Bits, Coins, Int, Key, Scalar, SecretState, Span};
+use gridlock_circuit::{Abort, Bits, Coins, Int, Key, Scalar, SecretState, Span, Vector};
 use gridlock_graph::{Forest, Graph, Oblivious};
 
 use self::flood::{Codes, Flood, Paths};
@@ -30,6 +30,7 @@ pub use self::schedule::{BalanceSchedule, Sweep};
 pub use self::splitting::SplitStage;
 use self::splitting::Splitting;
 pub use self::stage::BalanceStage;
+use crate::components::{self, Negative};
 use crate::labels::Direction;
 use crate::tree::{MEND_WEIGHTS, Mend, MendStage, Tree, WEIGHT_BITS};
 
@@ -38,6 +39,8 @@ const FIRST_MEND: usize = 1 << 16;
 
 /// Whether the sweeps have failed. It is there once the splitting has begun.
 const IS_UNBALANCED: Key<Scalar> = Key::new("balancing: failed");
+/// The same for the component of each payable.
+const IS_SPLIT: Key<Vector> = Key::new("balancing: failed nearby");
 
 /// What a step of the balancing works with.
 pub struct Balancing<'s, 'a, 'b> {
@@ -63,7 +66,7 @@ pub struct Balanced {
 
 impl<'a, 'b> Balancing<'_, 'a, 'b> {
     /// Takes the payables' `flow`, which keeps to the capacities, and the descent's prices. The descent's [`Tree`] must
-    /// be in the state, and is removed from it later.
+    /// be in the state. It is mended, and stays there.
     pub fn begin(
         machine: &mut Oblivious,
         state: &mut SecretState,
@@ -97,6 +100,11 @@ impl<'a, 'b> Balancing<'_, 'a, 'b> {
         Flows::load(self.state, self.graph).flow[Payable].clone()
     }
 
+    /// What each firm's payables then carry beyond its receivables.
+    pub fn surplus(&mut self) -> Int {
+        Flows::load(self.state, self.graph).surplus
+    }
+
     /// Goes on with the flow and the capacities that lie beyond a `valid` flow, which the caller adds back at the end.
     /// Only once, and only before a cycle that mends the tree.
     pub fn set_aside(&mut self, valid: &Int) -> Result<(), Abort> {
@@ -108,7 +116,7 @@ impl<'a, 'b> Balancing<'_, 'a, 'b> {
 
     /// A scalar: whether every firm balances under [`Balancing::flow`].
     pub fn is_balanced(&mut self) -> Result<Bits, Abort> {
-        let surplus = Flows::load(self.state, self.graph).surplus;
+        let surplus = self.surplus();
         Ok(!self.machine.any(&surplus.is_nonzero())?)
     }
 
@@ -119,13 +127,14 @@ impl<'a, 'b> Balancing<'_, 'a, 'b> {
             Balanced { flow: self.flow(), was_split: Bits::constant(&Span::scalar(lanes), false) };
         if self.state.has(IS_UNBALANCED) {
             let was_split = self.state.get_scalar(IS_UNBALANCED, lanes).bit(0);
-            let dropped = self.splitting().take_dropped().when(&was_split.fill(balanced.flow.span()));
+            let dropped =
+                self.splitting().take_dropped().when(&self.state.take(IS_SPLIT, balanced.flow.span()).bit(0));
             let flow = (&balanced.flow - dropped).assume_range(balanced.flow.range());
             balanced = Balanced { flow, was_split };
         }
         self.state.remove(IS_UNBALANCED);
         Flows::remove(self.state);
-        self.remove_sweeps();
+        Lengths::remove(self.state);
         balanced
     }
 
@@ -170,7 +179,7 @@ impl<'a, 'b> Balancing<'_, 'a, 'b> {
     }
 
     fn push(&mut self, number: usize) -> Result<BalanceStage, Abort> {
-        let (looks, direction) = (self.schedule.sweep(number).looks, Direction::of_phase(number));
+        let direction = Direction::of_phase(number);
         let before = Flows::load(self.state, self.graph);
         // The next sweep goes by the imbalance before this one, which can be measured in layers that are there anyway.
         let mean_bits = self.machine.defer(|machine| mean_bits(machine, &before.surplus))?;
@@ -179,7 +188,7 @@ impl<'a, 'b> Balancing<'_, 'a, 'b> {
         let Paths { candidates, height } = Paths::take(self.state, self.graph);
         let forest = Forest::new(self.machine, &candidates, &height)?;
         let [most, _] = before.bounds(&forest, direction);
-        let sent = push::amounts(self.machine, &forest, &excess, &most, looks)?;
+        let sent = push::amounts(self.machine, &forest, &excess, &most)?;
         let after = before.after_sending(self.machine, &forest, &sent, direction)?;
         self.prepare_sweep(number + 1, &after, &mean_bits)?;
         Ok(BalanceStage::Between { sweep: number + 1 })
@@ -191,17 +200,16 @@ impl<'a, 'b> Balancing<'_, 'a, 'b> {
         flows.store(self.machine, self.state)
     }
 
-    fn remove_sweeps(&mut self) {
-        Lengths::remove(self.state);
-        Tree::remove(self.machine, self.state);
-    }
-
     fn begin_splitting(&mut self) -> Result<BalanceStage, Abort> {
-        let place = Tree::load(self.machine, self.state)?.seniority(self.machine)?;
-        let is_unbalanced = Int::from(&!self.is_balanced()?);
-        self.state.put(self.machine, &[IS_UNBALANCED.with(&is_unbalanced)])?;
-        self.remove_sweeps();
-        let (flows, coins) = (Flows::load(self.state, self.graph), self.coins);
+        Lengths::remove(self.state);
+        let tree = Tree::load(self.machine, self.state)?;
+        let flows = Flows::load(self.state, self.graph);
+        let Negative { in_component, overall } =
+            components::where_negative(self.machine, &tree, &-&Int::from(&flows.surplus.is_nonzero()))?;
+        let [in_component, overall] = [&in_component, &overall].map(Int::from);
+        self.state.put(self.machine, &[IS_SPLIT.with(&in_component), IS_UNBALANCED.with(&overall)])?;
+        let place = tree.seniority(self.machine)?;
+        let coins = self.coins;
         self.splitting().begin(&flows.flow, &place, coins).map(BalanceStage::Split)
     }
 
@@ -214,7 +222,7 @@ impl<'a, 'b> Balancing<'_, 'a, 'b> {
             machine: self.machine,
             state: self.state,
             graph: self.graph,
-            rows: &self.schedule.split_rows,
+            rows: splitting::rows_by_round(self.graph, self.schedule.split_rounds),
         }
     }
 }

@@ -13,6 +13,7 @@ use crate::labels::Direction;
 /// Sums over subtrees have so many bits more than a capacity, with their sign. One that outgrew them would wrap
 /// around. That would misguide the links above it, which still keep to their bounds.
 const SPARE_BITS: usize = 3;
+pub const LOOKS: usize = 2;
 
 /// Each link carries its subtree's surplus, as far as it can. What it cannot is left at its two ends, with opposite signs.
 /// So the sweeps need only find a short way round.
@@ -23,19 +24,13 @@ pub fn subtree_surpluses(machine: &mut Machine, tree: &Forest, flows: &Flows) ->
 }
 
 /// The excess that goes up each link in a sweep. It is between zero and `most`, however wrong the looks are.
-pub fn amounts(
-    machine: &mut Machine,
-    forest: &Forest,
-    excess: &Int,
-    most: &Int,
-    looks: usize,
-) -> Result<Int, Abort> {
+pub fn amounts(machine: &mut Machine, forest: &Forest, excess: &Int, most: &Int) -> Result<Int, Abort> {
     let excess = wrapped(excess, most);
     let zero = Int::constant(excess.span(), 0);
 
     // What each firm adds to what it gets from its children. The sum of that over its descendants is what it gets.
     let mut added = clamp(&excess, &zero, most);
-    for _ in 1..looks {
+    for _ in 1..LOOKS {
         let inflow = forest.descendant_sums(machine, &wrapped(&added, most))?;
         let (lowest, highest) = (-&inflow, most - &inflow);
         // A negative inflow is an error of the last look, which is not to be made up for. Both cases are worked

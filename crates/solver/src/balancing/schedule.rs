@@ -1,12 +1,9 @@
 //! How long the balancing runs. `journal/balancing.md` says how the counts were found.
 
+use super::splitting::Shape;
 use crate::schedule::Census;
 
-/// So many rows of a splitting cost less than its layers.
-const SPARE_ROWS: usize = 1 << 12;
-/// Up to so many accounts, the splitting's table has room for an economy without hubs, which needs the most.
-const ROOMY_ACCOUNTS: usize = 1 << 19;
-const MOST_ROUNDS: usize = 28;
+const MOST_ROUNDS: usize = 29;
 
 /// The counts for one balancing.
 #[derive(Clone, Debug)]
@@ -17,14 +14,12 @@ pub struct BalanceSchedule {
     pub first_cycle: usize,
     /// The sweeps of each further cycle.
     pub cycle: usize,
-    /// The passes of a cycle's first flood. Each further one has a quarter more.
-    pub first_passes: usize,
+    /// See [`Sweep::passes`].
+    pub passes: usize,
     /// See [`Sweep::wait`].
     pub wait: usize,
-    /// See [`Sweep::looks`].
-    pub looks: usize,
-    /// For each round of splitting, the most arcs that go on after its netting. One more netting follows the last.
-    pub split_rows: Vec<usize>,
+    /// The rounds of splitting.
+    pub split_rounds: usize,
 }
 
 /// One move of the imbalance along one forest.
@@ -36,31 +31,26 @@ pub struct Sweep {
     pub passes: usize,
     /// For each bit that an arc lacks, the flood waits so many passes before it uses it.
     pub wait: usize,
-    /// How often it adds up the subtrees.
-    pub looks: usize,
     /// Whether it shuns the arcs that lose at the descent's prices.
     pub heeds_prices: bool,
 }
 
 impl BalanceSchedule {
     /// The schedule for a night of this size.
-    pub fn for_census(Census { firms, accounts }: Census) -> Self {
-        let (first_cycle, cycle, cycles, wait) = match firms {
-            0..=16 => (2, 2, 1, 1),
-            17..=128 => (4, 3, 1, 2),
-            129..=4096 => (5, 4, 2, 3),
-            4097..=65_536 => (6, 5, 2, 4),
-            _ => (6, 5, 3, 4),
+    pub fn for_census(Census { firms, .. }: Census) -> Self {
+        let [first_cycle, cycle, passes, wait] = match firms {
+            0..=16 => [2, 1, 8, 1],
+            17..=128 => [3, 2, 14, 1],
+            129..=4096 => [4, 3, 20, 2],
+            _ => [5, 3, 28, 3],
         };
-        Self {
-            sweeps: first_cycle + cycles * cycle,
-            first_cycle,
-            cycle,
-            first_passes: 8 * wait,
-            wait,
-            looks: 3,
-            split_rows: split_rows(Census { firms, accounts }),
-        }
+        let split_rounds = MOST_ROUNDS.min(2 * firms.max(2).ilog2() as usize + 2);
+        Self { sweeps: first_cycle + cycle, first_cycle, cycle, passes, wait, split_rounds }
+    }
+
+    /// For estimates: the rows in each round of splitting, if the books' lengths are as uneven as a market's.
+    pub fn usual_split_rows(&self, Census { firms, accounts }: Census) -> Vec<usize> {
+        Shape { firms, payables: accounts, of_colluders: 2 * accounts / 5 }.rows(self.split_rounds)
     }
 
     /// How many sweeps come before the last whole cycle.
@@ -72,26 +62,6 @@ impl BalanceSchedule {
     /// The sweep of this number, which may be beyond the schedule's.
     pub fn sweep(&self, number: usize) -> Sweep {
         let later = number.checked_sub(self.first_cycle).map(|later| later % self.cycle);
-        Sweep {
-            mends: later == Some(0),
-            passes: (0..later.unwrap_or(number)).fold(self.first_passes, |passes, _| passes + passes / 4),
-            wait: self.wait,
-            looks: self.looks,
-            heeds_prices: later.is_none(),
-        }
+        Sweep { mends: later == Some(0), passes: self.passes, wait: self.wait, heeds_prices: later.is_none() }
     }
-}
-
-/// Arcs cancel only once they have moved up to so few firms that many join the same two. Among hubs they do so from the start.
-fn split_rows(Census { firms, accounts }: Census) -> Vec<usize> {
-    let bits = firms.max(2).ilog2() as usize;
-    let mut without_hubs = accounts.min(ROOMY_ACCOUNTS);
-    let mut with_hubs = accounts;
-    let rows = |round: usize| {
-        let rows = without_hubs.max(with_hubs).max(SPARE_ROWS);
-        without_hubs = if round < 2 * bits / 3 { without_hubs } else { without_hubs * 3 / 4 };
-        with_hubs = with_hubs * 4 / 5;
-        rows
-    };
-    (0..MOST_ROUNDS.min(2 * bits + 1)).map(rows).collect()
 }

@@ -6,8 +6,8 @@ use super::{BalanceSchedule, SplitStage};
 use crate::tree::MendStage;
 
 /// A push takes about as long as so many passes of a flood, and a round of splitting as so many.
-const PASSES_A_PUSH: usize = 100;
-const PASSES_A_ROUND: usize = 170;
+const PASSES_A_PUSH: usize = 75;
+const PASSES_A_ROUND: usize = 100;
 
 /// What the balancing does next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,14 +57,14 @@ impl BalanceStage {
         let before =
             |sweep: usize| (0..sweep).map(|it| schedule.sweep(it).passes + PASSES_A_PUSH).sum::<usize>();
         let swept = before(schedule.sweeps) as f64;
-        let splitting = (PASSES_A_ROUND * (schedule.split_rows.len() + 1)) as f64;
+        let splitting = (PASSES_A_ROUND * schedule.split_rounds) as f64;
         let done = match self {
             Self::Between { sweep }
             | Self::Mend { sweep, .. }
             | Self::Settle { sweep }
             | Self::Flood { sweep } => swept.min(before(sweep) as f64),
             Self::Push { sweep } => swept.min((before(sweep + 1) - PASSES_A_PUSH) as f64),
-            Self::Split(stage) => swept + splitting * stage.progress(schedule.split_rows.len()),
+            Self::Split(stage) => swept + splitting * stage.progress(schedule.split_rounds),
         };
         done / (swept + splitting)
     }

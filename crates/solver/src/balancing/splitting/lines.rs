@@ -1,124 +1,100 @@
-//! The second half of a round: each owner joins the arcs that enter it to those that leave it.
+//! Each owner joins the arcs that enter it to those that leave it, within each block.
 
-use gridlock_circuit::{Abort, Bits, Int, Key, Reduction, Runs, Vector};
-use gridlock_graph::Order;
+use gridlock_circuit::{Abort, BLOCK_LEN, Bits, Int, Key, Vector};
 
-use super::columns::{difference, flipped, is_new};
-use super::merge::Stage;
-use super::netting::Netted;
-use super::{DROPPED, FROM, IS_JOINED, SIZE, Splitting, TO};
+use super::arcs::Arcs;
+use super::merge::{Merged, Network};
+use super::netting::{self, NETTING, Netted};
+use super::{DROPPED, Splitting};
+use crate::numbers::low;
 
-/// No merge has more stages.
-const MOST_STAGES: usize = 32;
+const PLACE_BITS: usize = BLOCK_LEN.ilog2() as usize;
 
-/// For each packed arc: where it ends on its line, its owner with all bits flipped, whether the row is empty, the other
-/// firm, and whether it leaves its owner.
+/// For each netted arc, the key of the merge: whether it is empty, where it ends on its line, and where its owner's arcs
+/// begin in the block. Then whether it leaves its owner, and its other firm.
 const LINES: Key<Vector> = Key::new("splitting: lines");
-/// Numbered by round, for the way back: how the netted arcs were packed.
-const PACKING: Key<Vector> = Key::new("splitting: packing");
-/// Likewise whether each packed arc leaves its owner, and whether each piece does, and whether that is on both lines.
-const FLAGS: Key<Vector> = Key::new("splitting: flags of pieces");
-/// Numbered by round and stage of the merge.
-const SWAPS: Key<Vector> = Key::new("splitting: swaps");
+/// The merge leaves each owner the same rows.
+const OWNER: Key<Vector> = Key::new("splitting: owners");
+/// Numbered by round, for the way back: whether each piece begins a stretch, whether that follows another of its owner,
+/// and [`Merged::ways_back`].
+const PIECES: Key<Vector> = Key::new("splitting: pieces");
 
 impl Splitting<'_, '_, '_> {
-    /// Lays the arcs that go on end to end, and moves them to the next table. Returns which had room there.
-    ///
-    /// Those that leave their owners are packed from the back, so the keys first rise and then fall.
-    pub(super) fn lay(&mut self, round: usize, netted: &Netted) -> Result<Bits, Abort> {
-        let Netted { owner, other, size, goes_on, .. } = netted;
-        let (span, size_bits) = (self.span(round + 1), self.size_bits());
-        let leaves = size.is_negative();
-        let is_on = [goes_on & !&leaves, goes_on & &leaves];
-        let on_lines = [(size, &is_on[0]), (&-size, &is_on[1])]
-            .map(|(size, is_on)| Int::unsigned(&size.low_bits(size_bits)).when(is_on));
-        let is_new_owner = is_new(self.machine, owner, usize::MAX)?;
-        let table = self.machine.defer(|machine| {
-            let before = Runs::new(machine, &is_new_owner)?.wrapping_sums(machine, &on_lines)?;
-            let end = Int::select(is_on.iter().zip(before)) + on_lines[0].xor(&on_lines[1]);
-            let table =
-                [&end.low_bits(size_bits), &owner[..], &[!goes_on], other, std::slice::from_ref(&leaves)]
-                    .concat();
-            machine.schedule_early(&table);
-            Ok::<_, Abort>(table)
-        })?;
-        drop(on_lines);
+    /// Nets the arcs, and lays them end to end.
+    pub(super) fn lay(&mut self, round: usize) -> Result<(), Abort> {
+        let blocks = self.blocks(round);
+        let arcs = Arcs::take(self.state, blocks.span());
+        let netted = Netted::of(&blocks, &arcs);
+        let owner = arcs.owner();
+        let by_owner = blocks.runs_of(&owner);
 
-        let (packing, is_packed) = Order::packing(self.machine, goes_on, &leaves, span.len())?;
-        self.machine.schedule_early(std::slice::from_ref(&is_packed));
-        let table = packing.apply(self.machine, &Int::unsigned(&table), &span)?;
-        self.state.put(self.machine, &[LINES.with(&table)])?;
-        packing.store(self.machine, self.state, PACKING.numbered(round))?;
-        Ok(is_packed)
-    }
+        let leaves = &netted.is_last & netted.sum.is_negative();
+        let enters = &netted.is_last ^ &leaves;
+        let on_line = |size: &Int, is_on: &Bits| low(size, self.size_bits()).when(is_on);
+        let never = Bits::constant(blocks.span(), false);
+        let entering = by_owner.sums(&on_line(&netted.sum, &enters), &never);
+        let leaving = by_owner.sums(&on_line(&netted.sum.complement(), &leaves), &leaves);
+        let end = Int::choose(&leaves, &leaving, &entering);
 
-    pub(super) fn cut(&mut self, round: usize) -> Result<(), Abort> {
-        let (span, size_bits) = (self.span(round + 1), self.size_bits());
-        let mut table = self.state.take(LINES, &span).bits().to_vec();
-        let arc_leaves = table[table.len() - 1].clone();
-        let rank_bits = (table.len() - size_bits) / 2 - 1;
-        let key_bits = size_bits + rank_bits + 1;
-        for (number, stage) in Stage::all(&span).enumerate() {
-            let swaps;
-            (table, swaps) = stage.compare(self.machine, &table, key_bits)?;
-            self.state.put(self.machine, &[swaps_key(round, number).with(&Int::from(&swaps))])?;
-        }
-        let leaves = table.pop().expect("it was put there");
-        let (end, owner) = table[..key_bits].split_at(size_bits);
-        let other = Int::unsigned(&table[key_bits..]);
-
-        // A piece lies between two ends.
-        let earlier = self.machine.regroup(&[std::slice::from_ref(&leaves), end].concat(), -1, &span)?;
-        let has_same_owner = !is_new(self.machine, owner, usize::MAX)?;
-
-        let size = Int::unsigned(end) - Int::unsigned(&earlier[1..]).when(&has_same_owner);
-        let size = Int::unsigned(&size.low_bits(size_bits));
-        let owner = Int::unsigned(&flipped(&owner[..rank_bits]));
-
-        // It is part of the arc that ends with it, and of the next to end on the other line. If there is none, the owner
-        // stays its tail, or its head.
-        let turns = &has_same_owner & (&leaves ^ &earlier[0]);
-        let told = self.machine.regroup(other.xor(&owner).when(&turns).bits(), 1, &span)?;
-        self.machine.defer(|machine| machine.schedule_early(size.bits()));
-        let runs = Runs::new(self.machine, &(!has_same_owner ^ turns))?;
-        let heard = runs.reduce(self.machine, &[(Reduction::Xor, Int::unsigned(&told))])?.remove(0);
-        let far_end = heard.xor(&owner);
-        let from = Int::choose(&leaves, &far_end, &other);
-        let to = from.xor(&far_end).xor(&other);
-        let is_joined = Int::from(&heard.is_nonzero());
-        let flags = Int::unsigned(&[arc_leaves, leaves, is_joined.bit(0)]);
-        let mut parts = vec![FROM.with(&from), TO.with(&to), SIZE.with(&size), IS_JOINED.with(&is_joined)];
-        parts.push(FLAGS.numbered(round).with(&flags));
+        // An empty arc must come after the one that ends at the same point, or it would take that one's piece.
+        let is_empty = !(&netted.is_last & netted.sum.is_nonzero());
+        let first_row = by_owner.first(&low(&Int::positions(blocks.span()), PLACE_BITS));
+        let lines = Int::unsigned(
+            &[&[is_empty], end.bits(), first_row.bits(), &[leaves], arcs.other().bits()].concat(),
+        );
+        let record = netted.record();
+        let parts = [LINES.with(&lines), OWNER.with(&owner), NETTING.numbered(round).with(&record)];
         self.state.put(self.machine, &parts)
     }
 
-    /// What is dropped of each netted arc that was packed, with the sign of its size.
-    pub(super) fn undo_lines(&mut self, round: usize) -> Result<Int, Abort> {
-        let span = self.span(round + 1);
-        let [flags, dropped] = [FLAGS.numbered(round), DROPPED].map(|key| self.state.take(key, &span));
-        let [arc_leaves, leaves, is_on_both] = [0, 1, 2].map(|i| flags.bit(i));
+    /// Cuts both lines wherever an arc ends, and makes the pieces the next round's arcs.
+    pub(super) fn cut(&mut self, round: usize) -> Result<(), Abort> {
+        let blocks = self.blocks(round);
+        let [lines, owner] = [LINES, OWNER].map(|key| self.state.take(key, blocks.span()));
+        let key_bits = 1 + self.size_bits() + PLACE_BITS;
+        let Merged { table, ways_back } = Network::new(&blocks).merge(&lines, key_bits, &lines.bit(key_bits));
+        let end = low(&(&table >> 1), self.size_bits());
+        let leaves = table.bit(key_bits);
+        let other = &table >> (key_bits + 1);
 
-        // An arc drops what the pieces on its line do, from after the end of the arc before it up to its own end.
-        let dropped = self.signed(&dropped);
-        let never = Bits::constant(&span, false);
-        let entering = self.machine.running_sums(&dropped.when(&(!&leaves | &is_on_both)), &never)?;
-        let leaving = self.machine.running_sums(&dropped.when(&(&leaves | &is_on_both)), &never)?;
-        let mut so_far = Int::choose(&leaves, &leaving, &entering).bits().to_vec();
-        for (number, stage) in Stage::all(&span).enumerate().rev() {
-            let swaps = self.state.take(swaps_key(round, number), &stage.span(self.machine.lanes()));
-            so_far = stage.repeat(self.machine, &so_far, &swaps.bit(0))?;
-        }
-        let [earlier, later] = [-1, 1].map(|offset| self.machine.regroup(&so_far, offset, &span));
-        let before = Int::choose(&arc_leaves, &Int::unsigned(&later?), &Int::unsigned(&earlier?));
-        let dropped = self.signed(&difference(&so_far, before.bits(), &arc_leaves));
+        // A piece lies between two ends.
+        let has_same_owner = !blocks.runs_of(&owner).firsts;
+        let start = blocks.before(&end).when(&has_same_owner);
+        let size = low(&end.complement().shallow_add(&start).complement(), self.size_bits());
+        let is_empty = !Bits::differ(end.bits(), start.bits());
 
-        let netted = self.sorted_span(round);
-        self.machine.defer(|machine| machine.schedule_early(dropped.bits()));
-        let packing = Order::take_packing(self.machine, self.state, PACKING.numbered(round), &netted)?;
-        packing.undo(self.machine, &dropped, &netted)
+        // It is part of the arc that ends with it, and of the next to end on the other line. That one follows the *stretch*
+        // of ends on the same line. If there is none, the owner stays the piece's tail, or its head.
+        let turns = &has_same_owner & (&leaves ^ blocks.before(&Int::from(&leaves)).bit(0));
+        let stretches = blocks.runs(&(!has_same_owner ^ &turns));
+        let far_end = stretches.last(&blocks.after(&other.xor(&owner).when(&turns))).xor(&owner);
+        let pieces = Int::unsigned(&[&[stretches.firsts, turns], ways_back.bits()].concat());
+        let arcs = Arcs::between([&other, &far_end], &leaves, size, &is_empty);
+        arcs.store(self.machine, self.state, vec![PIECES.numbered(round).with(&pieces)])
     }
-}
 
-fn swaps_key(round: usize, stage: usize) -> Key<Vector> {
-    SWAPS.numbered(MOST_STAGES * round + stage)
+    /// Nets the arcs for the last time, and drops all that does not cancel.
+    pub(super) fn drop_the_rest(&mut self, round: usize) -> Result<(), Abort> {
+        let blocks = self.blocks(round);
+        let netted = Netted::of(&blocks, &Arcs::take(self.state, blocks.span()));
+        self.state.put(self.machine, &[NETTING.numbered(round).with(&netted.record())])?;
+        let all = low(&netted.sum.abs(), self.size_bits());
+        let dropped = netting::undo(self.state, &blocks, round, &all);
+        self.state.put(self.machine, &[DROPPED.with(&dropped)])
+    }
+
+    /// Takes what is dropped of the pieces back to the sorted arcs.
+    pub(super) fn undo_pieces(&mut self, round: usize) -> Result<(), Abort> {
+        let blocks = self.blocks(round);
+        let [pieces, dropped] =
+            [PIECES.numbered(round), DROPPED].map(|key| self.state.take(key, blocks.span()));
+        let [begins_stretch, turns] = [0, 1].map(|i| pieces.bit(i));
+
+        // An arc has its own piece, and those of the stretch before it.
+        let so_far = blocks.runs(&begins_stretch).sums(&dropped, &Bits::constant(blocks.span(), false));
+        let merged = low(&(blocks.before(&so_far).when(&turns) + dropped), self.size_bits());
+        let netted = Network::new(&blocks).undo(&merged, &(&pieces >> 2));
+        let dropped = netting::undo(self.state, &blocks, round, &netted);
+        self.state.put(self.machine, &[DROPPED.with(&dropped)])
+    }
 }

@@ -1,67 +1,104 @@
-//! A bitonic merge (Batcher, 1968) of a whole table. It opens nothing, and its swaps can be undone later.
+//! Merges two interleaved lists within each block, by a Beneš network of switches with eight ways. It opens nothing.
+//!
+//! A row's place in its block has three octal digits, and each *stage* gives it one new digit. The first two stages lay
+//! one list forwards and the other backwards. The keys then rise and fall, so the other three are a bitonic merge
+//! (Batcher, 1968).
 
-use gridlock_circuit::{Abort, Bits, Int, Machine, Selection, Span};
+use gridlock_circuit::{Bits, Blocks, Int, Selection};
 
-/// The comparators of one stage.
-pub struct Stage {
-    early: Selection,
-    late: Selection,
+use crate::numbers::{low, one_hot};
+
+const DIGIT_BITS: usize = 3;
+/// The digit that each stage takes out of a row's position. Its new digit is put in as the lowest, because that is free.
+/// So these are digits 0, 1, 2, 1 and 0 of the place, and in the end all are in order again.
+const STAGES: [usize; 5] = [0, 1, 2, 1, 2];
+const LAYING_STAGES: usize = 2;
+
+/// The wiring.
+pub struct Network<'a> {
+    blocks: &'a Blocks,
+    /// The positions at which each digit has each value.
+    inputs: [[Selection; 8]; 3],
 }
 
-impl Stage {
-    /// These sort any table whose keys first rise and then fall.
-    pub fn all(span: &Span) -> impl DoubleEndedIterator<Item = Self> + ExactSizeIterator {
-        // Imaginary rows below all others pad its front to a power of two.
-        let padded = span.len().next_power_of_two();
-        (0..padded.ilog2()).rev().map(move |bit| {
-            let is_late = |row: usize| (row + padded - span.len()) >> bit & 1 == 1;
-            Self {
-                early: Selection::from_fn(span, |row| !is_late(row)),
-                late: Selection::from_fn(span, |row| is_late(row) && row >= 1 << bit),
-            }
-        })
+/// A table whose blocks are in ascending order of its keys.
+pub struct Merged {
+    pub table: Int,
+    /// For [`Network::undo`]: each row's digits before the stages, last stage first.
+    pub ways_back: Int,
+}
+
+impl<'a> Network<'a> {
+    pub fn new(blocks: &'a Blocks) -> Self {
+        let input = |digit: usize, value| {
+            Selection::from_fn(blocks.span(), |row| row >> (DIGIT_BITS * digit) & 7 == value)
+        };
+        Self { blocks, inputs: [0, 1, 2].map(|digit| std::array::from_fn(|value| input(digit, value))) }
     }
 
-    /// One position for each comparator.
-    pub fn span(&self, lanes: usize) -> Span {
-        Span::even(lanes, self.early.chosen().len())
+    /// The keys are the table's lowest `key_bits`. Within a block, they must not fall along either list.
+    pub fn merge(&self, table: &Int, key_bits: usize, is_in_second: &Bits) -> Merged {
+        let width = table.bits().len();
+        let mut rows = Int::unsigned(&[self.laid_places(is_in_second).bits(), table.bits()].concat());
+        for (stage, digit) in STAGES.into_iter().enumerate() {
+            let noted = |(way, input): (i128, Int)| {
+                Int::unsigned(
+                    &[input.bits(), &Int::constant(input.span(), way).low_bits(DIGIT_BITS)].concat(),
+                )
+            };
+            let inputs = Vec::from_iter((0..).zip(self.gather(digit, &rows)).map(noted));
+            rows = match stage < LAYING_STAGES {
+                true => self.follow(&inputs),
+                false => self.switch(&inputs, &ranks(&inputs, key_bits)),
+            };
+        }
+        let ways_back = Vec::from_iter(rows.bits()[width..].rchunks(DIGIT_BITS).flatten().cloned());
+        Merged { table: low(&rows, width), ways_back: Int::unsigned(&ways_back) }
     }
 
-    /// Orders each pair of rows by its first `key` columns. Also returns which pairs were swapped.
-    pub fn compare(
-        &self,
-        machine: &mut Machine,
-        table: &[Bits],
-        key: usize,
-    ) -> Result<(Vec<Bits>, Bits), Abort> {
-        let span = self.span(machine.lanes());
-        let [early, late] = [&self.early, &self.late].map(|rows| gather(machine, table, rows, &span));
-        let (early, late) = (early?, late?);
-        let swaps = Int::unsigned(&late[..key]).is_below(&Int::unsigned(&early[..key]));
-        Ok((self.swap(machine, table, [early, late], &swaps)?, swaps))
+    /// Takes a number of each merged row, which is not negative, to where that row came from.
+    pub fn undo(&self, values: &Int, ways_back: &Int) -> Int {
+        let rows = Int::unsigned(&[ways_back.bits(), values.bits()].concat());
+        STAGES.into_iter().fold(rows, |rows, digit| self.follow(&self.gather(digit, &rows)))
     }
 
-    /// Makes the same swaps in another table.
-    pub fn repeat(&self, machine: &mut Machine, table: &[Bits], swaps: &Bits) -> Result<Vec<Bits>, Abort> {
-        let [early, late] = [&self.early, &self.late].map(|rows| gather(machine, table, rows, swaps.span()));
-        self.swap(machine, table, [early?, late?], swaps)
+    /// The low digits of each row's place, if the first list counts up from the front and the second down from the back.
+    /// The highest is not needed, since the next stage sorts the rows that differ only in that.
+    fn laid_places(&self, is_in_second: &Bits) -> Int {
+        let span = self.blocks.span();
+        let zero = low(&Int::constant(span, 0), LAYING_STAGES * DIGIT_BITS);
+        let whole_blocks = self.blocks.runs(&Bits::constant(span, false));
+        let in_first = whole_blocks.sums(&zero, &!is_in_second);
+        (in_first + Int::positions(span).when(is_in_second).complement()).assume_range(zero.range())
     }
 
-    fn swap(
-        &self,
-        machine: &mut Machine,
-        table: &[Bits],
-        [early, late]: [Vec<Bits>; 2],
-        swaps: &Bits,
-    ) -> Result<Vec<Bits>, Abort> {
-        let change = Vec::from_iter(early.into_iter().zip(late).map(|(early, late)| (early ^ late) & swaps));
-        let early = machine.regroup(&change, 0, self.early.chosen())?;
-        let late = machine.regroup(&change, 0, self.late.chosen())?;
-        let column = |i: usize| &table[i] ^ early[i].expand(&self.early) ^ late[i].expand(&self.late);
-        Ok((0..table.len()).map(column).collect())
+    /// The eight inputs of every switch.
+    fn gather(&self, digit: usize, rows: &Int) -> Vec<Int> {
+        self.inputs[digit].iter().map(|input| rows.compress(input)).collect()
+    }
+
+    /// Each input goes to the output that its lowest digit names, and loses that digit.
+    fn follow(&self, inputs: &[Int]) -> Int {
+        let outputs = Vec::from_iter(inputs.iter().map(|input| low(input, DIGIT_BITS)));
+        self.switch(&Vec::from_iter(inputs.iter().map(|input| input >> DIGIT_BITS)), &outputs)
+    }
+
+    fn switch(&self, inputs: &[Int], outputs: &[Int]) -> Int {
+        let octets = self.blocks.octets();
+        let takes = Vec::from_iter(outputs.iter().map(|output| octets.join(&one_hot(output))));
+        Int::select(takes.iter().zip(inputs.iter().map(|input| octets.spread(input))))
     }
 }
 
-fn gather(machine: &mut Machine, table: &[Bits], rows: &Selection, span: &Span) -> Result<Vec<Bits>, Abort> {
-    machine.regroup(&Vec::from_iter(table.iter().map(|bits| bits.compress(rows))), 0, span)
+/// For each input of a switch, how many come before it in the order of the keys.
+fn ranks(inputs: &[Int], key_bits: usize) -> Vec<Int> {
+    let mut comes_after = vec![Vec::new(); inputs.len()];
+    for late in 1..inputs.len() {
+        for early in 0..late {
+            let are_reversed = low(&inputs[late], key_bits).is_below(&low(&inputs[early], key_bits));
+            comes_after[early].push(Int::from(&are_reversed));
+            comes_after[late].push(Int::from(&!are_reversed));
+        }
+    }
+    comes_after.iter().map(|others| low(&Int::shallow_sum(others), DIGIT_BITS)).collect()
 }

@@ -4,29 +4,35 @@
 //! *splitting off*. Two arcs that come to join the same firms in opposite directions stand for a closed circle. We keep
 //! those and *drop* all else, so every firm balances, however soon we stop.
 //!
-//! The firms are ranked, mostly by volume, and an arc belongs to its end of lower rank, its *owner*. A *round* first nets all arcs
+//! The firms are ranked, mostly by volume and accounts, and an arc belongs to its end of lower rank, its *owner*. A *round* first nets all arcs
 //! between the same two firms ([`netting`]). Then every firm lays its arcs end to end, on one *line* those that enter and on
 //! another those that leave. Wherever an arc ends, both lines are cut. Each *piece* becomes an arc past the firm, or stays as it
 //! was where one line is longer than the other ([`lines`]). The paths that the arcs stand for grow geometrically, however long or
 //! dense the graph is. After the last round, the amounts to drop go back through all rounds to the accounts.
 //!
 //! Both lines are in the order of the other ends, so that many pieces join the same firms. Netting those lets the table
-//! shrink on a fixed schedule. If too many arcs are left, those of the lowest owners are dropped.
+//! shrink on a fixed schedule. If too many arcs are left, those of the lowest owners are dropped. Only the [`sorting`] sees
+//! the whole table. All else stays within blocks of 512 rows, and an owner has two lines in each block that it is in.
 //!
 //! What is lost is those, the circles that have not closed in time, and for each cent of imbalance a path from a
 //! shortfall to a surplus.
 
-mod columns;
+mod arcs;
 mod lines;
 mod merge;
 mod netting;
+mod rows;
+mod sorting;
 #[cfg(test)]
 mod tests;
 
 use gridlock_book::Side::{Payable, Receivable};
-use gridlock_circuit::{Abort, Bits, Coins, Int, Key, SecretState, Segments, Span, Vector};
+use gridlock_circuit::{Abort, Bits, Blocks, Coins, Int, Key, SecretState, Segments, Span, Vector};
 use gridlock_graph::{Graph, Oblivious, Order, Sides};
 use serde::{Deserialize, Serialize};
+
+use self::arcs::Arcs;
+pub use self::rows::Shape;
 
 /// Firms of one class are ranked by so many coins, so that nobody can choose their order.
 const RANK_COINS: usize = 16;
@@ -36,12 +42,6 @@ const MOST_SIZE_BITS: usize = 52;
 
 /// What each payable carries beyond its share.
 const BEYOND: Key<Vector> = Key::new("splitting: beyond the shares");
-/// The table, which at first has a row for each payable. Firms go by their ranks.
-const FROM: Key<Vector> = Key::new("splitting: tails");
-const TO: Key<Vector> = Key::new("splitting: heads");
-const SIZE: Key<Vector> = Key::new("splitting: sizes");
-/// Whether the last round joined it of two arcs.
-const IS_JOINED: Key<Vector> = Key::new("splitting: joined arcs");
 /// On the way back: how much of each arc lies on no closed circle.
 const DROPPED: Key<Vector> = Key::new("splitting: dropped amounts");
 
@@ -54,8 +54,10 @@ pub enum SplitStage {
     Lay(usize),
     /// Cuts those into pieces, and makes the pieces the arcs.
     Cut(usize),
-    /// Takes the amounts to drop from the pieces back to the arcs.
+    /// Takes the amounts to drop from the pieces back to the sorted arcs.
     Undo(usize),
+    /// Takes them to the rows from which those came.
+    Unsort(usize),
 }
 
 impl SplitStage {
@@ -65,9 +67,10 @@ impl SplitStage {
             Self::Sort(round) => 3 * round,
             Self::Lay(round) => 3 * round + 1,
             Self::Cut(round) => 3 * round + 2,
-            Self::Undo(round) => 4 * rounds + 2 - round,
+            Self::Undo(round) => 5 * rounds - 2 * round - 2,
+            Self::Unsort(round) => 5 * rounds - 2 * round - 1,
         };
-        before as f64 / (4 * rounds + 3) as f64
+        before as f64 / (5 * rounds) as f64
     }
 }
 
@@ -76,8 +79,23 @@ pub struct Splitting<'s, 'a, 'b> {
     pub machine: &'s mut Oblivious<'a, 'b>,
     pub state: &'s mut SecretState,
     pub graph: &'a Graph,
-    /// For each round, the most arcs that go on after its netting. One more netting follows the last.
-    pub rows: &'s [usize],
+    /// For each round, the most arcs that it keeps after its sorting. The last round only nets them.
+    pub rows: Vec<usize>,
+}
+
+/// The length of the table in each of so many rounds.
+pub fn rows_by_round(graph: &Graph, rounds: usize) -> Vec<usize> {
+    Shape::of(books(graph), graph.accounts(Payable).inner().len()).rows(rounds)
+}
+
+/// Each firm's accounts of both sides.
+fn books(graph: &Graph) -> Vec<usize> {
+    graph
+        .accounts(Payable)
+        .lengths()
+        .zip(graph.accounts(Receivable).lengths())
+        .map(|(one, other)| one + other)
+        .collect()
 }
 
 impl Splitting<'_, '_, '_> {
@@ -94,41 +112,33 @@ impl Splitting<'_, '_, '_> {
         self.machine.schedule_early(&[size.bits(), beyond.bits()].concat());
 
         let volume = payables.sum(&flow[Payable]) + graph.accounts(Receivable).sum(&flow[Receivable]);
-        let class = volume.bit_length() + trailing_zeros(place);
+        let books = books(graph);
+        let most_bits = (2 * graph.most_accounts()).ilog2();
+        let book_bits = Int::public(&graph.firms, 0..=most_bits.into(), |firm| books[firm].ilog2().into());
+        let class = volume.prompt_bit_length() + (book_bits + (&trailing_zeros(place) << 1));
         let luck = coins.draw("splitting: ranks", 0, &graph.firms, RANK_COINS);
         let (order, ..) = Order::by_key(self.machine, &[luck.bits(), class.bits()].concat(), &[])?;
-        let rank = order.undo(self.machine, &Int::positions(&graph.firms), &graph.firms)?;
-        let (from, to) = (payables.spread(&rank), graph.of_creditors(self.machine, &rank)?);
-        let is_joined = Int::constant(size.span(), 0);
-        let parts = [
-            FROM.with(&from),
-            TO.with(&to),
-            SIZE.with(&size),
-            IS_JOINED.with(&is_joined),
-            BEYOND.with(&beyond),
-        ];
-        self.state.put(self.machine, &parts)?;
+        let rank = order.undo(self.machine, &Int::positions(&graph.firms).plus(1), &graph.firms)?;
+        let ends = [payables.spread(&rank), graph.of_creditors(self.machine, &rank)?];
+        let is_empty = !size.is_nonzero();
+        let arcs = Arcs::between(ends.each_ref(), &Bits::constant(payables.inner(), false), size, &is_empty);
+        arcs.store(self.machine, self.state, vec![BEYOND.with(&beyond)])?;
         Ok(SplitStage::Sort(0))
     }
 
     /// Does one stage and returns the next. After the last comes [`Splitting::take_dropped`].
     pub fn step(&mut self, stage: SplitStage) -> Result<Option<SplitStage>, Abort> {
+        let last = self.rows.len() - 1;
         Ok(match stage {
             SplitStage::Sort(round) => self.sort(round).map(|()| Some(SplitStage::Lay(round)))?,
-            SplitStage::Lay(round) => {
-                let netted = self.net(round)?;
-                let is_last = round == self.rows.len();
-                let is_packed = match is_last {
-                    true => Bits::constant(netted.size.span(), false),
-                    false => self.lay(round, &netted)?,
-                };
-                self.keep_netting(round, &netted, is_packed)?;
-                Some(if is_last { SplitStage::Undo(round) } else { SplitStage::Cut(round) })
+            SplitStage::Lay(round) if round == last => {
+                self.drop_the_rest(round).map(|()| Some(SplitStage::Unsort(round)))?
             }
+            SplitStage::Lay(round) => self.lay(round).map(|()| Some(SplitStage::Cut(round)))?,
             SplitStage::Cut(round) => self.cut(round).map(|()| Some(SplitStage::Sort(round + 1)))?,
-            SplitStage::Undo(round) => {
-                let dropped = (round < self.rows.len()).then(|| self.undo_lines(round)).transpose()?;
-                self.undo_netting(round, dropped)?;
+            SplitStage::Undo(round) => self.undo_pieces(round).map(|()| Some(SplitStage::Unsort(round)))?,
+            SplitStage::Unsort(round) => {
+                self.undo_sorting(round)?;
                 round.checked_sub(1).map(SplitStage::Undo)
             }
         })
@@ -142,28 +152,26 @@ impl Splitting<'_, '_, '_> {
     }
 
     /// The table with which a round begins.
-    fn span(&self, round: usize) -> Span {
-        let payables = self.graph.accounts(Payable).inner();
-        match self.rows[..round].iter().min() {
-            Some(&rows) => Span::even(self.machine.lanes(), rows.min(payables.len())),
-            None => payables.clone(),
+    fn unsorted_span(&self, round: usize) -> Span {
+        match round {
+            0 => self.graph.accounts(Payable).inner().clone(),
+            _ => self.span(round - 1),
         }
     }
 
-    /// The same once it is sorted.
-    fn sorted_span(&self, round: usize) -> Span {
-        Span::even(self.machine.lanes(), self.span(round).len())
+    /// The same once it is sorted and cut.
+    fn span(&self, round: usize) -> Span {
+        Blocks::span_for(self.machine.lanes(), self.rows[round])
+    }
+
+    fn blocks(&self, round: usize) -> Blocks {
+        Blocks::new(self.machine.lanes(), self.rows[round])
     }
 
     /// No round adds to what enters a firm, or to what leaves it. So no line ever needs more bits.
     fn size_bits(&self) -> usize {
         let of_a_line = self.graph.capacity(Payable).bits().len() + bits_to_count(self.graph.most_accounts());
         of_a_line.min(MOST_SIZE_BITS)
-    }
-
-    /// A difference of two lines.
-    fn signed(&self, size: &Int) -> Int {
-        size.assume_range(-1 << self.size_bits()..=(1 << self.size_bits()) - 1)
     }
 }
 

@@ -4,7 +4,6 @@ use gridlock_circuit::{Clear, Opener};
 
 use super::*;
 use crate::test_graphs::{graph, read};
-use crate::{BalanceSchedule, Census};
 
 type Flow = BTreeMap<(usize, usize), i64>;
 
@@ -14,7 +13,7 @@ fn circles(firms: usize, flow: &Flow, rows: &[usize], lanes: usize) -> Vec<i64> 
     let opener = &mut Opener::new(&mut backend).unwrap();
     let graph = &graph(opener, firms, &Vec::from_iter(flow.iter().map(|(&(u, v), &cents)| (u, v, cents))));
     let (machine, state) = (&mut Oblivious::new(opener, graph), &mut SecretState::default());
-    let mut splitting = Splitting { machine, state, graph, rows };
+    let mut splitting = Splitting { machine, state, graph, rows: rows.to_vec() };
     let all = Sides::from_fn(|side| graph.capacity(side).clone());
     let mut stage = Some(splitting.begin(&all, &Int::positions(&graph.firms), Coins::default()).unwrap());
     while let Some(next) = stage {
@@ -30,15 +29,15 @@ fn circles(firms: usize, flow: &Flow, rows: &[usize], lanes: usize) -> Vec<i64> 
 #[test]
 fn any_flow_leaves_a_balanced_part_in_any_tables() {
     let mut random = fastrand::Rng::with_seed(1);
-    for _ in 0..150 {
-        let (firms, bits) = (random.usize(2..30), random.u32(1..56));
+    for _ in 0..60 {
+        let (firms, bits) = (random.usize(2..60), random.u32(1..56));
         let mut flow = Flow::new();
-        for _ in 0..random.usize(..200) {
+        for _ in 0..random.usize(..2000) {
             let cents = random.i64(0..1 << bits) >> random.u32(..bits).min(random.u32(..bits));
             flow.insert((random.usize(..firms), random.usize(..firms)), cents);
         }
         flow.retain(|(debtor, creditor), _| debtor != creditor);
-        let rows = Vec::from_iter((0..random.usize(..9)).map(|_| random.usize(1..300)));
+        let rows = Vec::from_iter((0..random.usize(1..9)).map(|_| random.usize(1..1500)));
         let mut net = vec![0; firms];
         for ((&(debtor, creditor), &cents), kept) in
             flow.iter().zip(circles(firms, &flow, &rows, random.usize(1..4)))
@@ -68,40 +67,59 @@ fn small_circles_are_kept_to_the_cent_beside_giants_that_do_not_balance() {
     let honest = Vec::from_iter(flow.values().copied());
     add_circles(&mut flow, 200..220, 1 << 55, random);
     flow.insert((220, 200), 1 << 58);
-    assert!(circles(221, &flow, &[1500; 16], 2)[..honest.len()] == honest);
+    assert!(circles(221, &flow, &[1500; 17], 2)[..honest.len()] == honest);
 }
 
 #[test]
 fn a_long_uneven_ring_keeps_its_least_flow_after_logarithmically_many_rounds() {
     let flow = (0..1000).map(|firm| ((firm, (firm + 1) % 1000), 500 + firm as i64)).collect();
-    assert!(circles(1000, &flow, &[1000; 12], 2) == [500; 1000]);
+    assert!(circles(1000, &flow, &[2000; 14], 2) == [500; 1000]);
 }
 
 /// The share of the honest firms' circles that is kept beside a one-way tangle, in which each of so many firms has so
-/// many payables. The table shrinks as that of a full-size night does.
-fn kept_beside_a_tangle(colluders: usize, payables: usize) -> f64 {
-    let (mut flow, random) = (Flow::new(), &mut fastrand::Rng::with_seed(3));
-    add_circles(&mut flow, 0..200, 999, random);
-    let honest = flow.clone();
+/// many payables. The table has no more room for its accounts than that of a full-size night.
+fn kept_beside_a_tangle(honest: &Flow, colluders: usize, payables: usize) -> f64 {
+    let random = &mut fastrand::Rng::with_seed(3);
+    let first = 1 + honest.keys().map(|&(debtor, _)| debtor).max().unwrap();
+    let mut flow = honest.clone();
     for ahead in random.choose_multiple(1..colluders / 2, payables) {
         let cents = random.i64(1 << 30..1 << 33);
-        flow.extend((0..colluders).map(|firm| ((200 + firm, 200 + (firm + ahead) % colluders), cents)));
+        flow.extend((0..colluders).map(|firm| ((first + firm, first + (firm + ahead) % colluders), cents)));
     }
-    let (firms, full_size) = (200 + colluders, Census { firms: 400_000, accounts: 6_200_000 });
-    let scaled = |rows: &usize| rows * (flow.len() + firms) / full_size.accounts;
-    let rows = Vec::from_iter(BalanceSchedule::for_census(full_size).split_rows.iter().map(scaled));
+    let firms = first + colluders;
+    let mut books = vec![2; firms];
+    flow.keys().flat_map(|&(debtor, creditor)| [debtor, creditor]).for_each(|firm| books[firm] += 1);
+    let rows = Shape::of(books, flow.len() + firms).rows_with_room(0, 29);
     circles(firms, &flow, &rows, 1)[..honest.len()].iter().sum::<i64>() as f64
         / honest.values().sum::<i64>() as f64
 }
 
-#[test]
-fn few_colluders_with_most_accounts_do_not_overflow_the_table() {
-    assert_eq!(kept_beside_a_tangle(200, 90), 1.0);
+fn circles_of_200_firms() -> Flow {
+    let mut flow = Flow::new();
+    add_circles(&mut flow, 0..200, 999, &mut fastrand::Rng::with_seed(3));
+    flow
 }
 
 #[test]
-#[should_panic(expected = "known bug: many firms without hubs overflow the splitting's table")]
+fn few_colluders_with_most_accounts_do_not_overflow_the_table() {
+    assert_eq!(kept_beside_a_tangle(&circles_of_200_firms(), 200, 90), 1.0);
+}
+
+#[test]
 fn many_colluders_do_not_overflow_the_table() {
-    let kept = kept_beside_a_tangle(4000, 10);
-    assert!(kept > 0.99, "known bug: many firms without hubs overflow the splitting's table");
+    assert_eq!(kept_beside_a_tangle(&circles_of_200_firms(), 4000, 10), 1.0);
+}
+
+#[test]
+fn nor_does_a_tenth_of_the_firms_beside_a_market_with_hubs() {
+    let random = &mut fastrand::Rng::with_seed(4);
+    let mut market = Flow::new();
+    for _ in 0..10_000 {
+        let circle = [(); 4].map(|()| (18_000.0 * random.f64().powi(3)) as usize);
+        let cents = random.i64(1..1000);
+        (0..4).for_each(|i| *market.entry((circle[i], circle[(i + 1) % 4])).or_default() += cents);
+    }
+    market.retain(|(debtor, creditor), _| debtor != creditor);
+    let kept = kept_beside_a_tangle(&market, 2000, 20);
+    assert!(kept > 0.999, "{kept}");
 }

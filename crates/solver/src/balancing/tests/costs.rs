@@ -1,11 +1,14 @@
-//! A measurement for changes to the schedule. `docs/balancing.md` says how to run it.
+//! A measurement of all the solver but its descent, for changes to the schedule. `docs/balancing.md` says how to run it.
 
 use std::collections::BTreeMap;
 
-use gridlock_circuit::{Clear, Opener};
+use gridlock_book::Side::Payable;
+use gridlock_circuit::{Clear, Int, Opener, SecretState};
 use gridlock_graph::Oblivious;
 
-use super::{Balancing, COINS, Case};
+use super::{COINS, Case};
+use crate::solves::{PRICE, ROUGH};
+use crate::{Census, Next, Schedule, Solver, SolverStage};
 
 /// Costs depend only on the shape: so many firms and accounts, of which the largest firm has a hundredth.
 #[test]
@@ -20,17 +23,28 @@ fn what_each_stage_costs() {
     case.debts = (firms..accounts).map(|_| (firm(), firm(), most)).collect();
     case.flow = vec![most / 2; case.debts.len()];
 
-    let (mut backend, schedule) = (Clear::new(20), &case.schedule());
+    let schedule = &Schedule::fixed(Census { firms, accounts });
+    let mut backend = Clear::new(if firms > 10_000 { 20 } else { 1 });
     let opener = &mut Opener::new(&mut backend).unwrap();
     let graph = &case.graph(opener);
-    let (mut state, first) = case.begin(opener, graph);
-    let (mut next, mut sums) = (Some(first), BTreeMap::new());
-    while let Some(stage) = next {
-        let (before, machine) = (opener.tally(), &mut Oblivious::new(opener, graph));
-        next = Balancing { machine, state: &mut state, graph, schedule, coins: COINS }.step(stage).unwrap();
+    let mut state = SecretState::default();
+    let mut sums = BTreeMap::new();
+    let mut next = Next::Continue(SolverStage::FIRST);
+    while let Next::Continue(mut stage) = next {
+        if let SolverStage::Descend { solve, .. } = stage {
+            stage = SolverStage::Balance { solve, stage: case.begin(opener, &mut state, graph) };
+            let price = Int::constant(&graph.firms, 0);
+            state.put(opener, &[ROUGH.with(graph.capacity(Payable)), PRICE.with(&price)]).unwrap();
+        }
+        let before = opener.tally();
+        let machine = &mut Oblivious::new(opener, graph);
+        next = Solver { machine, state: &mut state, graph, schedule, coins: COINS }.step(stage).unwrap();
         let cost = [opener.tally().and_gates() - before.and_gates(), opener.tally().layers - before.layers];
-        let name = format!("{stage:?}");
-        println!("{name}: {} gates, {} layers", cost[0], cost[1]);
+        let name = match stage {
+            SolverStage::Balance { stage, .. } => format!("{stage:?}"),
+            _ => stage.name().to_owned(),
+        };
+        println!("{name}: {:.2e} gates, {} layers", cost[0] as f64, cost[1]);
         let kind = name.trim_start_matches("Split(").split([' ', '(']).next().unwrap();
         for kind in [kind, "All"] {
             let sum = sums.entry(kind.to_owned()).or_insert([0; 2]);

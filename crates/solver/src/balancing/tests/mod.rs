@@ -61,8 +61,8 @@ impl Case {
     }
 
     /// Stores a tree of the accounts with most room, and begins.
-    fn begin(&self, opener: &mut Opener, graph: &Graph) -> (SecretState, BalanceStage) {
-        let (model, mut state) = (self.model(), SecretState::default());
+    fn begin(&self, opener: &mut Opener, state: &mut SecretState, graph: &Graph) -> BalanceStage {
+        let model = self.model();
         let weight = |(&flow, &capacity): (&i64, &i64)| {
             i64::from(capacity > 0) + i64::from(64 - flow.min(capacity - flow).leading_zeros())
         };
@@ -73,16 +73,15 @@ impl Case {
         let price = price.assume_range(-1 << (PRICE_BITS - 1)..=(1 << (PRICE_BITS - 1)) - 1);
 
         let machine = &mut Oblivious::new(opener, graph);
-        Tree::plant(machine, &mut state).unwrap();
+        Tree::plant(machine, state).unwrap();
         state.put(machine, &[MEND_WEIGHTS.with(&weights.assume_range(0..=63))]).unwrap();
         let mend = Mend { rounds: 4, weak: 1, is_first: true, number: 0 };
         let mut next = Some(mend.first_stage());
         while let Some(stage) = next {
-            next = mend.step(machine, &mut state, COINS, stage).unwrap();
+            next = mend.step(machine, state, COINS, stage).unwrap();
         }
-        Tree::adopt_mended(machine, &mut state).unwrap();
-        let stage = Balancing::begin(machine, &mut state, &flow, &price).unwrap();
-        (state, stage)
+        Tree::adopt_mended(machine, state).unwrap();
+        Balancing::begin(machine, state, &flow, &price).unwrap()
     }
 
     /// The flow at the end, and whether it was split. If it `resumes`, every step starts from a checkpoint.
@@ -90,7 +89,8 @@ impl Case {
         let mut backend = Clear::new(lanes);
         let opener = &mut Opener::new(&mut backend).unwrap();
         let mut graph = self.graph(opener);
-        let (mut state, first) = self.begin(opener, &graph);
+        let mut state = SecretState::default();
+        let first = self.begin(opener, &mut state, &graph);
         let (mut next, mut progress) = (Some(first), 0.0);
         while let Some(stage) = next {
             assert!((progress..1.0).contains(&stage.progress(schedule)));
@@ -107,6 +107,7 @@ impl Case {
         }
         let machine = &mut Oblivious::new(opener, &graph);
         let balanced = Balancing { machine, state: &mut state, graph: &graph, schedule, coins: COINS }.take();
+        Tree::remove(machine, &mut state);
         assert_eq!(state.ids(), []);
 
         let mut model = self.model();
@@ -142,7 +143,8 @@ fn settling_and_every_sweep_equal_the_model() {
         let (mut backend, mut model) = (Clear::new(lanes), case.model());
         let opener = &mut Opener::new(&mut backend).unwrap();
         let graph = &case.graph(opener);
-        let (mut state, mut stage) = case.begin(opener, graph);
+        let mut state = SecretState::default();
+        let mut stage = case.begin(opener, &mut state, graph);
 
         for number in 0..=schedule.sweeps {
             while stage.sweeps_done() != Some(number) {
@@ -186,6 +188,22 @@ fn small_firms_beside_giants_balance_without_splitting() {
             as f64
     };
     assert!(small(&flow) > 0.97 * small(&case.model().flow));
+}
+
+/// One round of splitting keeps only what pairs of firms owe each other.
+#[test]
+fn a_component_that_balances_is_not_split_with_one_that_does_not() {
+    let random = &mut fastrand::Rng::with_seed(4);
+    let mut case = Case::default();
+    case.add_circles(40, 20, 0.0, random);
+    let balanced = case.flow.iter().sum::<i64>();
+    case.add_circles(40, 20, 0.9, random);
+    let (flow, was_split) =
+        case.balance(&BalanceSchedule { sweeps: 0, split_rounds: 1, ..case.schedule() }, 2, false);
+    let payables = case.model().arcs[Payable].clone();
+    let kept = payables.iter().zip(flow).filter(|(arc, _)| arc.firm < 40).map(|(_, cents)| cents);
+    assert!(was_split);
+    assert_eq!(kept.sum::<i64>(), balanced);
 }
 
 #[test]

@@ -6,6 +6,7 @@ use gridlock_graph::Sides;
 use crate::balancing::Sweep;
 use crate::balancing::flood::{LENGTHS, joins_at};
 use crate::balancing::lengths::{BITS_OVER_MEAN, CLASSES, SINK_CLASSES};
+use crate::balancing::push::LOOKS;
 
 /// One account as one of its firms sees it.
 #[derive(Clone, Copy)]
@@ -158,7 +159,7 @@ impl Model {
         let excess = Vec::from_iter(self.surplus().iter().map(|it| it * sign));
         let most = Vec::from_iter(forest.iter().map(|link| link.map_or(0, |arc| self.residual(arc, sign))));
         let mut inflow = vec![0; self.firms];
-        for _ in 0..sweep.looks {
+        for _ in 0..LOOKS {
             let added = |firm: usize| excess[firm].clamp(-inflow[firm].max(0), most[firm] - inflow[firm]);
             inflow = descendant_sums(&forest, &Vec::from_iter((0..self.firms).map(added)));
         }

@@ -1,0 +1,201 @@
+//! Secret runs within short public blocks. No block is in two lanes, so nothing here crosses one.
+//!
+//! A choice among eight is one sum of products, so the trees over a block have only three levels.
+
+use crate::{Bits, Int, Selection, Shift, Span};
+
+/// The positions of a block.
+pub const BLOCK_LEN: usize = 8usize.pow(LEVELS);
+const LEVELS: u32 = 3;
+/// In vectors up to this long, sums are cut into [`DIGITS`] that ripple side by side. That takes twice the gates.
+const SHORT: usize = 1 << 19;
+const DIGITS: usize = 4;
+
+/// A vector of whole blocks.
+pub struct Blocks {
+    /// The positions, then their octets, and then the octets of those.
+    levels: Vec<Octets>,
+    next: Shift,
+}
+
+/// A vector cut into groups of eight neighbouring positions.
+pub struct Octets([Selection; 8]);
+
+impl Octets {
+    fn of(span: &Span) -> Self {
+        Self(std::array::from_fn(|place| Selection::from_fn(span, |i| i % 8 == place)))
+    }
+
+    /// Gives each octet's number to all its positions. This is free.
+    pub fn spread(&self, values: &Int) -> Int {
+        values.moved(|bit| bit.spread(&self.0[0]))
+    }
+
+    /// Puts bit `k` of each octet at its place `k`. This is free.
+    pub fn join(&self, places: &[Bits]) -> Bits {
+        Bits::parity_of(self.0[0].whole(), places.iter().zip(&self.0).map(|(bits, at)| bits.expand(at)))
+    }
+}
+
+impl Blocks {
+    /// The fewest blocks that hold `len` positions, spread evenly over the lanes.
+    pub fn span_for(lanes: usize, len: usize) -> Span {
+        let blocks = len.div_ceil(BLOCK_LEN);
+        Span::new((0..lanes).map(|lane| BLOCK_LEN * (blocks / lanes + usize::from(lane < blocks % lanes))))
+    }
+
+    /// The blocks of [`Blocks::span_for`].
+    pub fn new(lanes: usize, len: usize) -> Self {
+        let span = &Self::span_for(lanes, len);
+        let mut levels = vec![Octets::of(span)];
+        for below in 0..LEVELS as usize - 1 {
+            levels.push(Octets::of(levels[below].0[0].chosen()));
+        }
+        let early = Selection::from_fn(span, |i| i % BLOCK_LEN < BLOCK_LEN - 1);
+        let late = Selection::from_fn(span, |i| i % BLOCK_LEN > 0);
+        Self { levels, next: Shift { early, late } }
+    }
+
+    /// The span of the positions.
+    pub fn span(&self) -> &Span {
+        self.next.early.whole()
+    }
+
+    /// The positions by eights.
+    pub fn octets(&self) -> &Octets {
+        &self.levels[0]
+    }
+
+    /// The number before each position in its block, or zero. This is free.
+    pub fn before(&self, values: &Int) -> Int {
+        values.moved(|bit| self.next.later(bit))
+    }
+
+    /// The number after each position in its block, or zero. This is free.
+    pub fn after(&self, values: &Int) -> Int {
+        values.moved(|bit| self.next.earlier(bit))
+    }
+
+    /// A run begins with each block, and wherever `starts` is set.
+    pub fn runs(&self, starts: &Bits) -> BlockRuns<'_> {
+        let goes_on = (!starts).compress(&self.next.late);
+        let [firsts, lasts] = [&self.next.late, &self.next.early].map(|at| !goes_on.expand(at));
+        BlockRuns {
+            from_first: Broadcast::new(&self.levels, &firsts, [0, 1, 2, 3, 4, 5, 6, 7]),
+            from_last: Broadcast::new(&self.levels, &lasts, [7, 6, 5, 4, 3, 2, 1, 0]),
+            firsts,
+            lasts,
+        }
+    }
+
+    /// The runs of equal keys.
+    pub fn runs_of(&self, keys: &Int) -> BlockRuns<'_> {
+        self.runs(&Bits::differ(keys.bits(), self.before(keys).bits()))
+    }
+}
+
+/// Blocks that are cut into *runs* at secret places.
+pub struct BlockRuns<'a> {
+    /// The first position of each run.
+    pub firsts: Bits,
+    /// The last.
+    pub lasts: Bits,
+    from_first: Broadcast<'a>,
+    from_last: Broadcast<'a>,
+}
+
+impl BlockRuns<'_> {
+    /// Gives each position the first number of its run.
+    pub fn first(&self, values: &Int) -> Int {
+        self.from_first.send(0, values)
+    }
+
+    /// Gives each position the last number of its run.
+    pub fn last(&self, values: &Int) -> Int {
+        self.from_last.send(0, values)
+    }
+
+    /// For each position, the sum of the `values` and `carries` of its run up to and including its own, wrapped around
+    /// to the range of `values`.
+    pub fn sums(&self, values: &Int, carries: &Bits) -> Int {
+        let width = values.bits().len();
+        let growth = BLOCK_LEN.ilog2() as usize;
+        let digit_bits = width.div_ceil(DIGITS);
+        if values.span().len() > SHORT || digit_bits < growth {
+            return values.with_bits(&self.rippled(values.bits(), carries));
+        }
+        // The sum of a digit reaches only into the next, so all fit into two numbers.
+        let mut halves = [(); 2].map(|()| Int::constant(values.span(), 0));
+        let mut carries = carries.clone();
+        for (number, digit) in values.bits().chunks(digit_bits).enumerate() {
+            let sums = self.rippled(&Int::unsigned(digit).low_bits(digit_bits + growth), &carries);
+            halves[number % 2] = halves[number % 2].xor(&(&Int::unsigned(&sums) << (number * digit_bits)));
+            carries = Bits::constant(values.span(), false);
+        }
+        halves[0].shallow_add(&halves[1]).assume_range(values.range())
+    }
+
+    /// One bit of all running sums in a lane is a running XOR. Each run takes off what came before it.
+    fn rippled(&self, bits: &[Bits], carries: &Bits) -> Vec<Bits> {
+        let mut carry = carries.clone();
+        let add = |bit: &Bits| {
+            let change = bit ^ &carry;
+            let before = change.earlier_parity();
+            carry = &carry ^ (&change & (&before ^ &carry));
+            (&before ^ change, before)
+        };
+        let (after, before): (Vec<_>, Vec<_>) = bits.iter().map(add).unzip();
+        (Int::unsigned(&after) - self.first(&Int::unsigned(&before))).low_bits(bits.len())
+    }
+}
+
+/// Takes numbers from the marked positions to those that follow in some direction.
+struct Broadcast<'a>(Vec<Level<'a>>);
+
+struct Level<'a> {
+    octets: &'a Octets,
+    /// For each place, the octets that pass on its number.
+    passes_on: Vec<Bits>,
+    /// For each place, the positions that take the number there in their own octet.
+    takes: Vec<Bits>,
+}
+
+impl<'a> Broadcast<'a> {
+    /// `order` lists an octet's places in that direction, and is its own inverse.
+    fn new(levels: &'a [Octets], marks: &Bits, order: [usize; 8]) -> Self {
+        let mut marks = marks.clone();
+        let level = |(height, octets): (usize, &'a Octets)| {
+            let in_order = order.map(|place| marks.compress(&octets.0[place]));
+            let never = Bits::constant(in_order[0].span(), false);
+            // Bit `i` of number `k`: whether any of the first `k` is marked, from the `i`th on.
+            let seen = Vec::from_iter((0..=8).map(|count| match count {
+                0 => Int::from(&never),
+                _ => Int::unsigned(&in_order[..count]).shallow_thermometer(),
+            }));
+            let is_latest = |place: usize, count: usize| {
+                seen[count].bit(order[place]) ^ seen[count].bit(order[place] + 1)
+            };
+            // A position sees its own mark, but an octet asks only for what comes from before it.
+            let takes = |place| octets.join(&order.map(|at| is_latest(place, at + usize::from(height == 0))));
+            marks = seen[8].bit(0);
+            Level {
+                octets,
+                passes_on: (0..8).map(|place| is_latest(place, 8)).collect(),
+                takes: (0..8).map(takes).collect(),
+            }
+        };
+        Self(levels.iter().enumerate().map(level).collect())
+    }
+
+    fn send(&self, height: usize, values: &Int) -> Int {
+        let Level { octets, passes_on, takes } = &self.0[height];
+        let places = octets.0.each_ref().map(|place| values.compress(place));
+        let within = Int::select(takes.iter().zip(places.iter().map(|place| octets.spread(place))));
+        if height + 1 == self.0.len() {
+            return within;
+        }
+        let from_before = self.send(height + 1, &Int::select(passes_on.iter().zip(places)));
+        let takes_none = !Bits::parity_of(values.span(), takes.iter().cloned());
+        within.xor(&octets.spread(&from_before).when(&takes_none)).assume_range(within.range())
+    }
+}

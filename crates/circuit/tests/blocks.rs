@@ -1,0 +1,36 @@
+//! Runs within blocks, against plain loops.
+
+use gridlock_circuit::{BLOCK_LEN, Blocks, Clear, Int, Leak, Opener};
+
+/// The last vector is too long for its sums to be cut into digits.
+#[test]
+fn runs_give_their_first_and_last_numbers_and_their_sums() {
+    let mut random = fastrand::Rng::with_seed(1);
+    for (lanes, len, width, mean_run) in
+        [(1, 1, 5, 2), (3, 1000, 52, 7), (2, 5000, 37, 400), (2, 600_000, 40, 30)]
+    {
+        let mut backend = Clear::new(lanes);
+        let opener = &mut Opener::new(&mut backend).unwrap();
+        let blocks = Blocks::new(lanes, len);
+        let span = blocks.span();
+        let row = |_| random.i64(0..2 << width) << 1 | i64::from(random.usize(..mean_run) == 0);
+        let rows = Vec::from_iter((0..span.len()).map(row));
+        let public = Int::public(span, 0..=(4 << width) - 1, |i| rows[i]);
+        let secret = Int::unsigned(&opener.regroup(public.bits(), 0, span).unwrap());
+
+        let mut expected = [(); 3].map(|()| Vec::new());
+        for run in rows.chunks(BLOCK_LEN).flat_map(|block| block.chunk_by(|_, next| next & 1 == 0)) {
+            let mut sum = 0;
+            for row in run {
+                sum = (sum + (row >> 2) + (row >> 1 & 1)) % (1 << width);
+                let numbers = [run[0] >> 2, run[run.len() - 1] >> 2, sum];
+                expected.iter_mut().zip(numbers).for_each(|(all, number)| all.push(number as u64));
+            }
+        }
+        let runs = blocks.runs(&secret.bit(0));
+        let values = &secret >> 2;
+        let results = [runs.first(&values), runs.last(&values), runs.sums(&values, &secret.bit(1))];
+        let opened = results.map(|result| opener.open_rows(result.bits(), Leak::Optimality).unwrap());
+        assert!(opened == expected, "{len} positions");
+    }
+}
