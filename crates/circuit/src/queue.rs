@@ -98,9 +98,9 @@ pub(crate) fn batch_ranges(rows: usize, columns: usize) -> impl Iterator<Item = 
 pub struct PendingTable(Vec<Receiver<Arrival>>);
 
 impl PendingTable {
-    /// Cuts up a table, and hands the contents of each batch to `send`.
-    pub fn new(table: Vec<Column>, mut send: impl FnMut(Vec<Column>, Recipient)) -> Self {
-        let ranges = batch_ranges(table.first().map_or(0, Column::len), table.len());
+    /// Cuts up this shard's part of a table of so many `rows`, and hands the contents of each batch to `send`.
+    pub fn new(rows: usize, table: Vec<Column>, mut send: impl FnMut(Vec<Column>, Recipient)) -> Self {
+        let ranges = batch_ranges(rows, table.len());
         let mut columns = table.into_iter();
         let batch = |range: Range<usize>| {
             let (reply, arrival) = channel();

@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, OnceLock};
 
-use gridlock_circuit::Abort;
+use gridlock_circuit::{Abort, Fabric};
 use gridlock_sharing::ServerId;
 
 use crate::{LinkError, Tag, Topic, Transport};
@@ -56,6 +56,9 @@ pub enum Fault {
     /// A check was dropped before its verdict, so nothing later can be verified. That is a bug in this server.
     #[error("a check was abandoned")]
     CheckAbandoned,
+    /// Another shard of this member has stopped, and knows why if it is still there.
+    #[error("another shard of this member has stopped")]
+    ShardLost,
 }
 
 impl From<Fault> for Abort {
@@ -69,17 +72,22 @@ impl From<Fault> for Abort {
 pub(crate) struct Alarm {
     first: Arc<OnceLock<Fault>>,
     transport: Arc<dyn Transport>,
+    fabric: Fabric,
 }
 
 impl Alarm {
-    pub fn new(transport: Arc<dyn Transport>) -> Self {
-        Self { first: Arc::default(), transport }
+    pub fn new(transport: Arc<dyn Transport>, fabric: Fabric) -> Self {
+        let alarm = Self { first: Arc::default(), transport, fabric: Fabric::default() };
+        let of_fabric = alarm.clone();
+        fabric.on_close(move || drop(of_fabric.raise(Fault::ShardLost)));
+        Self { fabric, ..alarm }
     }
 
     /// Ends the attempt. Returns the first fault, since later ones are mostly its echoes.
     pub fn raise(&self, fault: Fault) -> Fault {
         let first = self.first.get_or_init(|| fault).clone();
         self.hang_up();
+        self.fabric.close();
         first
     }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use gridlock_circuit::{Abort, Backend, Column, PermutationQueue, RouteId, Urgency, Ways};
+use gridlock_circuit::{Abort, Backend, Column, Cut, Fabric, PermutationQueue, RouteId, Urgency, Ways};
 use gridlock_kernels::planes::xor;
 use gridlock_platform::sync::Mutex;
 use gridlock_platform::sync::channel::{Receiver, channel};
@@ -26,6 +26,8 @@ const LONG_ROWS: usize = 1 << 23;
 ///
 /// Every [`Abort`] that it returns holds a [`Fault`]. It closes its transport at the first one,
 /// and when it is dropped.
+///
+/// With several [shards](Fabric), each has one of these, and all make the same calls. Each opens or seals its own column.
 pub struct Member {
     /// For coins, verdicts and short openings.
     party: Party,
@@ -39,6 +41,8 @@ pub struct Member {
     exchanges: Exchanges,
     tuning: Tuning,
     alarm: Alarm,
+    /// The circuit's own channel to the other shards.
+    fabric: Fabric,
     layers_begun: Arc<AtomicU64>,
 }
 
@@ -51,7 +55,22 @@ impl Member {
         tuning: Tuning,
         transport: Arc<dyn Transport>,
     ) -> Result<Self, Fault> {
-        Self::join(me, committee, tuning, transport, |wire| PrssKeys::agree(wire, attempt, tuning))
+        Self::shard(me, committee, attempt, tuning, transport, Fabric::default())
+    }
+
+    /// The same for one of a member's shards. The `transport` leads to the shards with its number in the other four.
+    pub fn shard(
+        me: ServerId,
+        committee: Committee,
+        attempt: &[u8; 32],
+        tuning: Tuning,
+        transport: Arc<dyn Transport>,
+        fabric: Fabric,
+    ) -> Result<Self, Fault> {
+        let own = blake3::keyed_hash(attempt, &[fabric.shard() as u8, fabric.shards() as u8]);
+        Self::join(me, committee, tuning, transport, fabric, |wire| {
+            PrssKeys::agree(wire, own.as_bytes(), tuning)
+        })
     }
 
     /// A member with keys that the caller has agreed on by other means. `key` gives one for each use and set
@@ -63,7 +82,19 @@ impl Member {
         transport: Arc<dyn Transport>,
         key: impl Fn(KeyUse, &[ServerId]) -> Seed,
     ) -> Result<Self, Fault> {
-        Self::join(me, committee, tuning, transport, |wire| {
+        Self::shard_with_keys(me, committee, tuning, transport, Fabric::default(), key)
+    }
+
+    /// The same for a shard. No two shards may be given one key.
+    pub fn shard_with_keys(
+        me: ServerId,
+        committee: Committee,
+        tuning: Tuning,
+        transport: Arc<dyn Transport>,
+        fabric: Fabric,
+        key: impl Fn(KeyUse, &[ServerId]) -> Seed,
+    ) -> Result<Self, Fault> {
+        Self::join(me, committee, tuning, transport, fabric, |wire| {
             let lagrange = wire.lagrange();
             Ok(PrssKeys::from_fn(lagrange.me(), |key_use, party_indices| {
                 key(
@@ -82,12 +113,16 @@ impl Member {
         committee: Committee,
         tuning: Tuning,
         transport: Arc<dyn Transport>,
+        fabric: Fabric,
         obtain_keys: impl FnOnce(&mut Wire) -> Result<PrssKeys, Fault>,
     ) -> Result<Self, Fault> {
-        let (lagrange, alarm) = (LagrangeConstants::new(committee, me)?, Alarm::new(transport.clone()));
-        let wire = |index| Wire::new(transport.channel(index), lagrange, alarm.clone());
+        let lagrange = LagrangeConstants::new(committee, me)?;
+        let alarm = Alarm::new(transport.clone(), fabric.clone());
+        let wire = |index| Wire::new(transport.channel(index), lagrange, alarm.clone(), fabric.fork());
         let mut own_wire = wire(0);
-        let keys = Arc::new(obtain_keys(&mut own_wire)?);
+        let mut keys = obtain_keys(&mut own_wire)?;
+        own_wire.among_shards(|fabric| keys.share_orders(fabric))?;
+        let keys = Arc::new(keys);
 
         let party = |index| Party::new(index, wire(index), &keys, tuning);
         let lanes = (0..tuning.lanes)
@@ -107,8 +142,14 @@ impl Member {
             exchanges: Exchanges::new(keys, workers),
             tuning,
             alarm,
+            fabric,
             layers_begun: Arc::default(),
         })
+    }
+
+    /// The first fault of any of its threads. The circuit may know only that it has lost a shard or a batch.
+    pub fn fault(&self) -> Option<Fault> {
+        self.alarm.check().err()
     }
 
     /// From now on, adds the layers of its work to `counter` as that work begins.
@@ -140,8 +181,8 @@ impl Member {
 
     /// [`Backend::route`], together with what it makes public: the destinations, shuffled.
     pub fn open_route(&mut self, destination: Vec<Column>, ways: Ways) -> Result<(RouteId, Vec<u64>), Abort> {
-        self.make_room_for(&destination)?;
-        let (half, shuffled) = self.exchanges.start_route(destination, ways)?;
+        let cut = self.make_room_for(&destination)?;
+        let (half, shuffled) = self.exchanges.start_route(cut, destination, ways)?;
         let opened = self.open(&shuffled)?;
         Ok((self.exchanges.finish_route(half, &opened)?, opened))
     }
@@ -152,12 +193,14 @@ impl Member {
     }
 
     /// Shuffling a long table is the peak of a run's memory, and needs no gates. So their logs are checked and freed.
-    fn make_room_for(&mut self, table: &[Column]) -> Result<(), Fault> {
-        if table.first().is_some_and(|column| column.len() > LONG_ROWS) {
+    /// Returns which rows each shard has.
+    fn make_room_for(&mut self, table: &[Column]) -> Result<Cut, Fault> {
+        let cut = self.party.wire.among_shards(|fabric| fabric.even_with(table))?;
+        if cut.rows() > LONG_ROWS {
             self.verify()?;
             self.lanes.iter_mut().try_for_each(Lane::free_buffers)?;
         }
-        Ok(())
+        Ok(cut)
     }
 
     /// Checks every gate and exchange so far. It costs nothing if there were none since the last time.
@@ -190,13 +233,17 @@ impl Backend for Member {
         PLANES
     }
 
+    fn fabric(&self) -> Fabric {
+        self.fabric.clone()
+    }
+
     fn engines(&mut self) -> (Vec<&mut dyn gridlock_circuit::Lane>, &mut dyn PermutationQueue) {
         (self.lanes.iter_mut().map(|lane| lane as _).collect(), &mut self.exchanges)
     }
 
     fn shuffle(&mut self, table: Vec<Column>) -> Result<Vec<Column>, Abort> {
-        self.make_room_for(&table)?;
-        Ok(self.exchanges.shuffle(table)?)
+        let cut = self.make_room_for(&table)?;
+        Ok(self.exchanges.shuffle(cut, table)?)
     }
 
     fn route(&mut self, destination: Vec<Column>, ways: Ways) -> Result<RouteId, Abort> {

@@ -2,7 +2,10 @@
 //!
 //! Every holder of a key contributes fresh randomness to it. So a key with an honest holder is new,
 //! even if the server was rolled back and is shown an old attempt again.
+//!
+//! Each shard agrees on keys of its own with its four counterparts. Only the permutations must be the same in all.
 
+use gridlock_circuit::{Fabric, ShardLost};
 use gridlock_sharing::{Label, Seed};
 use zeroize::Zeroizing;
 
@@ -16,6 +19,8 @@ pub(crate) struct PrssKeys {
     pairs: [Option<Seed>; Committee::SIZE],
     trios: [Option<Seed>; Trio::COUNT],
     hops: [Option<Seed>; Trio::COUNT],
+    /// These alone are the same in every shard.
+    orders: [Option<Seed>; Trio::COUNT],
     /// By the one party that lacks it.
     quartets: [Option<Seed>; Committee::SIZE],
 }
@@ -59,6 +64,7 @@ impl PrssKeys {
                 [a, b, c] => {
                     let trio = Trio::new([a, b, c]).index();
                     (keys.trios[trio], keys.hops[trio]) = (pads, Some(key(KeyUse::Hops, &holders)));
+                    keys.orders[trio] = keys.hops[trio].clone();
                 }
                 _ => {
                     let non_receiver =
@@ -68,6 +74,16 @@ impl PrssKeys {
             }
         }
         keys
+    }
+
+    /// Takes the keys of the permutations from the first shard.
+    pub fn share_orders(&mut self, fabric: &Fabric) -> Result<(), ShardLost> {
+        for key in self.orders.iter_mut().flatten() {
+            let own = key.prg(&Label::new("orders of all shards", &[])).words(4);
+            let first = Zeroizing::new(fabric.broadcast(own)?);
+            *key = Seed::from_bytes(bytemuck::pod_read_unaligned(bytemuck::cast_slice(&first)));
+        }
+        Ok(())
     }
 
     /// The key that only `peer` and I hold, unless that is me.
@@ -80,7 +96,12 @@ impl PrssKeys {
         self.trios[trio.index()].as_ref()
     }
 
-    /// The key of `trio`'s hops, if I am in it.
+    /// The key of `trio`'s permutations, if I am in it.
+    pub fn orders(&self, trio: Trio) -> Option<&Seed> {
+        self.orders[trio.index()].as_ref()
+    }
+
+    /// The key of the offsets of `trio`'s hops, if I am in it.
     pub fn hops(&self, trio: Trio) -> Option<&Seed> {
         self.hops[trio.index()].as_ref()
     }

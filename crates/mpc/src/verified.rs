@@ -2,7 +2,7 @@
 
 use std::panic::resume_unwind;
 
-use gridlock_circuit::Column;
+use gridlock_circuit::{Column, Fabric};
 use gridlock_kernels::gf64::dot;
 use gridlock_platform::sync::channel::Sender;
 use gridlock_platform::thread;
@@ -39,6 +39,9 @@ impl<'a> Verified<'a> {
     /// The order matters. Either check could depend on secrets if it were run on sharings that a
     /// two-faced king had made inconsistent, and gates and exchanges feed each other. So both
     /// compare all their transcripts before either opens its verdict. Up to there they run side by side.
+    ///
+    /// Shards feed each other too. So no verdict leaves before all have compared, and nothing is opened before all
+    /// have had good verdicts.
     pub fn establish(
         party: &'a mut Party,
         open_workers: &'a mut [Party],
@@ -46,15 +49,17 @@ impl<'a> Verified<'a> {
         tuning: Tuning,
     ) -> Result<Self, Fault> {
         party.wire.check()?;
-        let of_exchanges = exchanges.map(|claims| CombinedClaim::new(party, &claims)).transpose()?;
+        let of_exchanges = exchanges.map(|claims| CombinedClaim::new(party, &claims)).transpose()?.flatten();
         let of_gates: Result<Vec<_>, _> = gates.iter().filter_map(|claim| claim.recv().transpose()).collect();
         let of_gates = of_gates.map_err(|_| party.wire.fail(Fault::CheckAbandoned))?;
         let of_gates = Some(of_gates).filter(|claims| !claims.is_empty());
+        party.wire.among_shards(Fabric::barrier)?;
 
         let of_exchanges = of_exchanges.map(|claim| claim.begin_test(party)).transpose()?;
         let of_gates = of_gates.map(|claims| BlindClaim::begin_test(&claims, party)).transpose()?;
         of_exchanges.map(|opening| CombinedClaim::finish_test(opening, party)).transpose()?;
         of_gates.map(|opening| BlindClaim::finish_test(opening, party)).transpose()?;
+        party.wire.among_shards(Fabric::barrier)?;
         let _ = passed.send(());
         Ok(Self { party, open_workers, tuning })
     }

@@ -21,7 +21,7 @@ use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
-use gridlock_circuit::{Abort, Column};
+use gridlock_circuit::{Abort, Column, Fabric};
 use gridlock_sharing::{Label, Seed, Seeds, ServerId, planes_of};
 
 pub use self::network::{Fate, Message};
@@ -58,6 +58,18 @@ impl Secret {
     fn label() -> Label {
         Label::new("a test's secret", &[])
     }
+}
+
+/// Does the `work` for all inputs at once, each on a thread of its own.
+pub fn on_each<I: Send, T: Send>(
+    inputs: impl IntoIterator<Item = I>,
+    work: impl Fn(I) -> T + Sync,
+) -> Vec<T> {
+    thread::scope(|scope| {
+        let threads = Vec::from_iter(inputs.into_iter().map(|input| scope.spawn(|| work(input))));
+        let joined = threads.into_iter().map(|thread| thread.join());
+        joined.map(|outcome| outcome.unwrap_or_else(|panic| std::panic::resume_unwind(panic))).collect()
+    })
 }
 
 /// A committee, and what happens to its messages.
@@ -125,15 +137,39 @@ impl Harness {
         party_index: impl Fn(ServerId, Arc<dyn Transport>) -> Result<Member, Fault> + Sync,
         script: impl Fn(ServerId, &mut Member) -> Result<T, Abort> + Sync,
     ) -> [Result<T, Fault>; Committee::SIZE] {
-        let network = Network::new(self.tuning.channels(), self.delay, self.tap.clone());
-        let take_part = |me| {
-            let mut member = party_index(me, network.join(me))?;
-            script(me, &mut member).map_err(|abort| abort.cause::<Fault>().expect("a typed fault").clone())
+        self.run_shards_with(1, |me, transport, _| party_index(me, transport), script)
+            .map(|mut all| all.remove(0))
+    }
+
+    /// Like [`Harness::run`], on so many shards of each member.
+    pub fn run_shards<T: Send>(
+        &self,
+        shards: usize,
+        script: impl Fn(ServerId, &mut Member) -> Result<T, Abort> + Sync,
+    ) -> [Vec<Result<T, Fault>>; Committee::SIZE] {
+        let join = |me, transport, fabric| {
+            Member::shard(me, self.committee, &self.attempt, self.tuning, transport, fabric)
         };
-        thread::scope(|scope| {
-            let members = self.committee.members().map(|me| scope.spawn(move || take_part(me)));
-            members.map(|member| member.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
-        })
+        self.run_shards_with(shards, join, script)
+    }
+
+    /// The same with shards that `join` makes.
+    pub fn run_shards_with<T: Send>(
+        &self,
+        shards: usize,
+        join: impl Fn(ServerId, Arc<dyn Transport>, Fabric) -> Result<Member, Fault> + Sync,
+        script: impl Fn(ServerId, &mut Member) -> Result<T, Abort> + Sync,
+    ) -> [Vec<Result<T, Fault>>; Committee::SIZE] {
+        let network = |shard| Network::new(shard, self.tuning.channels(), self.delay, self.tap.clone());
+        let networks = Vec::from_iter((0..shards).map(network));
+        let take_part = |me, fabric: Fabric| {
+            let mut member = join(me, networks[fabric.shard()].join(me), fabric)?;
+            script(me, &mut member)
+                .map_err(|abort| abort.cause().cloned().or(member.fault()).expect("a typed fault"))
+        };
+        let member = |me| on_each(Fabric::in_process(shards), |fabric| take_part(me, fabric));
+        let mut outcomes = on_each(self.committee.members(), member).into_iter();
+        std::array::from_fn(|_| outcomes.next().expect("one for each member"))
     }
 
     /// Runs a script that must give all five members the same result, and returns that.

@@ -16,6 +16,8 @@ pub struct Message {
     pub from: ServerId,
     /// Its receiver.
     pub to: ServerId,
+    /// The shard that both belong to.
+    pub shard: usize,
     /// Its channel, numbered as in [`Tuning::channels`](gridlock_mpc::Tuning::channels).
     pub channel: usize,
     /// How many came before it, from this sender to this receiver on this channel.
@@ -42,6 +44,7 @@ pub enum Fate {
 pub(super) type Tap = Arc<dyn Fn(&mut Message) -> Fate + Send + Sync>;
 
 pub(super) struct Network {
+    shard: usize,
     links: Vec<Link>,
     gone: [AtomicBool; ServerId::COUNT],
     delay: Duration,
@@ -63,9 +66,9 @@ struct Queue {
 }
 
 impl Network {
-    pub fn new(channels: usize, delay: Duration, tap: Option<Tap>) -> Arc<Self> {
+    pub fn new(shard: usize, channels: usize, delay: Duration, tap: Option<Tap>) -> Arc<Self> {
         let links = (0..channels * ServerId::COUNT * ServerId::COUNT).map(|_| Link::default()).collect();
-        Arc::new(Self { links, gone: Default::default(), delay, tap })
+        Arc::new(Self { shard, links, gone: Default::default(), delay, tap })
     }
 
     pub fn join(self: &Arc<Self>, me: ServerId) -> Arc<dyn Transport> {
@@ -119,6 +122,7 @@ impl Channel for End {
         let mut message = Message {
             from: self.me,
             to,
+            shard: self.network.shard,
             channel,
             index,
             tag,

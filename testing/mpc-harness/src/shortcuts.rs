@@ -17,12 +17,13 @@ pub trait Exchange: Backend {
     /// Moves whole tables along their routes, and returns them in order.
     fn exchange(&mut self, tables: Vec<ColumnBatch>) -> Result<Vec<Vec<Column>>, Abort> {
         let mut column_batches = Vec::new();
-        let ship = |ColumnBatch { route, table, urgency }| {
-            PendingTable::new(table, |table, recipient| {
+        let mut shipments = Vec::new();
+        for ColumnBatch { route, table, urgency } in tables {
+            let rows = self.fabric().even_with(&table)?.rows();
+            shipments.push(PendingTable::new(rows, table, |table, recipient| {
                 column_batches.push((ColumnBatch { route, table, urgency }, recipient))
-            })
-        };
-        let shipments: Vec<_> = tables.into_iter().map(ship).collect();
+            }));
+        }
         self.engines().1.permute(&mut column_batches.into_iter())?;
         Ok(shipments.into_iter().map(PendingTable::arrived).collect())
     }

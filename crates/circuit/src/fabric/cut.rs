@@ -21,7 +21,12 @@ impl Cut {
         &self.ranges
     }
 
-    /// Those of this shard.
+    /// This shard's number.
+    pub fn shard(&self) -> usize {
+        self.shard
+    }
+
+    /// Its rows.
     pub fn own(&self) -> Range<usize> {
         self.ranges[self.shard].clone()
     }

@@ -98,6 +98,19 @@ impl Fabric {
         self.check().map(|()| words)
     }
 
+    /// Gives the first shard the `words` of each. The others get `None`, and do not wait.
+    pub fn gather(&self, words: Vec<u64>) -> Result<Option<Vec<Vec<u64>>>, ShardLost> {
+        if self.shard() > 0 {
+            self.send(0, words);
+            return self.check().map(|()| None);
+        }
+        [Ok(words)]
+            .into_iter()
+            .chain(self.others().map(|from| self.recv(from)))
+            .collect::<Result<_, _>>()
+            .map(Some)
+    }
+
     /// Fails if this end is closed, which it is for good once any call has failed.
     pub fn check(&self) -> Result<(), ShardLost> {
         let is_closed = self.port.as_ref().is_some_and(|port| port.mailbox.is_gone(port.shard));

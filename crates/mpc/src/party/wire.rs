@@ -1,6 +1,6 @@
 //! A party's channel to the other four.
 
-use gridlock_circuit::Urgency;
+use gridlock_circuit::{Fabric, ShardLost, Urgency};
 
 use crate::committee::{LagrangeConstants, PartyIndex};
 use crate::fault::Alarm;
@@ -13,11 +13,13 @@ pub(crate) struct Wire {
     channel: Box<dyn Channel>,
     pub(super) lagrange: LagrangeConstants,
     alarm: Alarm,
+    /// To the parties that have this channel in the member's other shards.
+    fabric: Fabric,
 }
 
 impl Wire {
-    pub fn new(channel: Box<dyn Channel>, lagrange: LagrangeConstants, alarm: Alarm) -> Self {
-        Self { channel, lagrange, alarm }
+    pub fn new(channel: Box<dyn Channel>, lagrange: LagrangeConstants, alarm: Alarm, fabric: Fabric) -> Self {
+        Self { channel, lagrange, alarm, fabric }
     }
 
     pub fn lagrange(&self) -> &LagrangeConstants {
@@ -47,6 +49,11 @@ impl Wire {
             received.map_err(|error| self.fail(Fault::Link { peer, tag, error }))?;
         }
         Ok(())
+    }
+
+    /// Does something together with the member's other shards.
+    pub fn among_shards<T>(&self, work: impl FnOnce(&Fabric) -> Result<T, ShardLost>) -> Result<T, Fault> {
+        work(&self.fabric).map_err(|ShardLost| self.fail(Fault::ShardLost))
     }
 
     /// Fails if any thread of this member has.

@@ -6,9 +6,9 @@
 //! again afterwards, so a liar cannot test a guess about the permutation. Going backward, the probe `u`
 //! and its offsets σ take the place of the tags `w` and ρ. See `docs/exchange.md`.
 
-use gridlock_circuit::Column;
+use gridlock_circuit::{Column, Fabric, ShardLost};
 use gridlock_kernels::gf64::dot;
-use gridlock_kernels::planes::{Matrix, map};
+use gridlock_kernels::planes::{Matrix, map, xor};
 use gridlock_kernels::transpose::to_rows;
 use rayon::prelude::*;
 
@@ -16,7 +16,7 @@ use super::hops::Hops;
 use super::matrix::{CHUNK_ROWS, chunk_of, rows_of};
 use super::pass::Trace;
 use super::path::HOPS;
-use super::permutation::moved;
+use super::permutation::move_words;
 use crate::party::{Opening, Party, Transcripts};
 use crate::{Fault, PLANES, Topic};
 
@@ -53,8 +53,8 @@ impl Tags {
     }
 
     /// Moves the tag of row `i` to row `destinations[i]`.
-    pub fn permute(&mut self, destinations: &[u32]) {
-        self.0.par_iter_mut().for_each(|plane| *plane = moved(plane, destinations));
+    pub fn permute(&mut self, fabric: &Fabric, destinations: &[u32]) -> Result<(), ShardLost> {
+        move_words(fabric, &mut self.0, destinations)
     }
 }
 
@@ -85,7 +85,7 @@ impl ShuffleClaims {
 
     /// Closes the batch if it cannot take `columns` more.
     pub fn make_room(&mut self, hops: &Hops, columns: usize) {
-        if self.columns() + columns > batch_columns(hops.rows) {
+        if self.columns() + columns > batch_columns(hops.cut.rows()) {
             self.close_batch(hops);
         }
     }
@@ -112,7 +112,7 @@ impl ShuffleClaims {
                 self.ends = Some(ends());
             }
             let (batch, ends) = (std::mem::take(&mut self.batch), self.ends.as_ref());
-            let chunks = (0..hops.rows.div_ceil(CHUNK_ROWS)).into_par_iter();
+            let chunks = (0..hops.own_rows().div_ceil(CHUNK_ROWS)).into_par_iter();
             let claims = chunks.map(|chunk| claim_of_chunk(&batch, ends, hops, chunk));
             self.claims.push(claims.reduce(|| 0, |a, b| a ^ b));
         }
@@ -120,7 +120,7 @@ impl ShuffleClaims {
 }
 
 fn claim_of_chunk(batch: &[Trace], ends: Option<&Ends>, hops: &Hops, chunk: usize) -> u64 {
-    let (first, len) = (chunk * CHUNK_ROWS, rows_of(chunk, hops.rows).len());
+    let (first, len) = (chunk * CHUNK_ROWS, rows_of(chunk, hops.own_rows()).len());
     let (mut claim, mut tile) = (0, vec![0; TILE_ROWS]);
     for hop in (0..HOPS).filter(|&hop| batch[0].entering[hop].is_some()) {
         let matrices = batch.iter().flat_map(|trace| &trace.entering[hop]);
@@ -170,14 +170,21 @@ pub(crate) struct CombinedClaim(Column);
 
 impl CombinedClaim {
     /// When this returns, the honest members were told the same in every one of the passes.
-    pub fn new(party: &mut Party, of_passes: &ExchangeClaims) -> Result<Self, Fault> {
+    ///
+    /// One shard's term of a claim depends on secrets, and only the sum over all shards is zero. So the first shard adds
+    /// them up, and the others get `None`. Each sends its terms once it has compared, and so the coin waits for that.
+    pub fn new(party: &mut Party, of_passes: &ExchangeClaims) -> Result<Option<Self>, Fault> {
         let ExchangeClaims { claims, transcripts } = of_passes;
         transcripts.iter().for_each(|transcripts| party.adopt_transcripts(transcripts));
         party.compare_transcripts(Topic::ExchangeTranscript)?;
+        let terms = party.wire.among_shards(|fabric| fabric.gather(claims.clone()))?;
+        let Some(terms) = terms else { return Ok(None) };
+        let mut claims = vec![0; claims.len()];
+        terms.iter().for_each(|terms| xor(&mut claims, terms));
         let weights = party.toss(Topic::ExchangeWeights, claims.len())?;
-        let sum = party.reshare(Topic::ExchangeClaim, vec![dot(&weights, claims)])?;
+        let sum = party.reshare(Topic::ExchangeClaim, vec![dot(&weights, &claims)])?;
         party.compare_transcripts(Topic::ExchangeClaimTranscript)?;
-        Ok(Self(sum))
+        Ok(Some(Self(sum)))
     }
 
     /// Starts to open it.

@@ -1,19 +1,20 @@
 //! The secrets of one shuffle or route, as far as one member knows them.
 
+use gridlock_circuit::{Cut, Fabric, ShardLost};
 use gridlock_sharing::{Label, Prg, Seed};
 use rayon::prelude::*;
 
 use super::masks::keystream;
 use super::matrix::{CHUNK_ROWS, rows_of};
 use super::path::{Direction, HOPS, Path};
-use super::permutation::{draw, moved};
+use super::permutation::{draw, move_words};
 use super::plan::Plan;
 use crate::prss::PrssKeys;
 
 /// Ten permutations, of which I know the six whose trios I am in. Hops are numbered in the order
 /// in which they are visited, so the inverse numbers them the other way.
 pub struct Hops {
-    pub rows: usize,
+    pub cut: Cut,
     pub path: Path,
     pub direction: Direction,
     known: [Option<Hop>; HOPS],
@@ -45,16 +46,22 @@ impl Weights<'_> {
 
 impl Hops {
     /// `serial` must never come twice with the same keys.
-    pub fn derive(keys: &PrssKeys, serial: u32, rows: usize) -> Self {
+    pub fn derive(keys: &PrssKeys, serial: u32, cut: Cut) -> Self {
+        let rows = cut.rows();
         assert!(u32::try_from(rows).is_ok(), "rows are numbered in 32 bits");
         let path = Path::new(serial as usize);
         let known = std::array::from_fn(|hop| {
-            let key = keys.hops(path.trio(hop))?;
-            let [order, offsets] = ["order of a hop", "offsets of a hop"]
-                .map(|purpose| key.derive(&Label::new(purpose, &[&serial.to_le_bytes()])));
-            Some(Hop { plan: Plan::new(&draw(&order, rows)), order, offsets, moved_weights: None })
+            let label = |purpose| Label::new(purpose, &[&serial.to_le_bytes()]);
+            let order = keys.orders(path.trio(hop))?.derive(&label("order of a hop"));
+            let offsets = keys.hops(path.trio(hop))?.derive(&label("offsets of a hop"));
+            Some(Hop { plan: Plan::new(&cut, &draw(&order, rows)), order, offsets, moved_weights: None })
         });
-        Self { rows, path, direction: Direction::Forward, known }
+        Self { cut, path, direction: Direction::Forward, known }
+    }
+
+    /// How many rows this shard has. What all shards must do alike goes by the rows of the whole cut instead.
+    pub fn own_rows(&self) -> usize {
+        self.cut.own().len()
     }
 
     /// The same hops, for passes that run the other way.
@@ -66,29 +73,36 @@ impl Hops {
             let (order, offsets) = (order.clone(), offsets.clone());
             Some(Hop { order, offsets, plan: plan.inverse(), moved_weights: None })
         });
-        Self { rows: self.rows, path, direction: self.direction.opposite(), known }
+        Self { cut: self.cut.clone(), path, direction: self.direction.opposite(), known }
     }
 
     /// Makes the last hop go on to move row `i` to row `public[i]`. At most once, going forward.
     pub fn append(&mut self, public: &[u32]) {
         if let Some(last) = &mut self.known[HOPS - 1] {
-            let mut destinations = draw(&last.order, self.rows);
+            let mut destinations = draw(&last.order, self.cut.rows());
             destinations.par_iter_mut().for_each(|row| *row = public[*row as usize]);
-            last.plan = Plan::new(&destinations);
+            last.plan = Plan::new(&self.cut, &destinations);
         }
     }
 
     /// Makes these the inverse of `forward` again, after `public` was appended to that. The probe's last
     /// offsets were added before `public` moved the rows, so they have to move too.
-    pub fn prepend_inverse(&mut self, forward: &Self, public: &[u32]) {
+    pub fn prepend_inverse(
+        &mut self,
+        fabric: &Fabric,
+        forward: &Self,
+        public: &[u32],
+    ) -> Result<(), ShardLost> {
         if let Some(first) = &mut self.known[0] {
-            let mut weights = vec![0; self.rows];
+            let mut weights = vec![0; forward.own_rows()];
             weights.par_chunks_mut(CHUNK_ROWS).enumerate().for_each(|(chunk, weights)| {
                 forward.offsets(HOPS - 1, Direction::Forward, chunk).fill(weights)
             });
-            first.moved_weights = Some(moved(&weights, public));
+            move_words(fabric, std::slice::from_mut(&mut weights), public)?;
+            first.moved_weights = Some(weights);
             first.plan = forward.plan(HOPS - 1).inverse();
         }
+        Ok(())
     }
 
     pub fn plan(&self, hop: usize) -> &Plan {
@@ -105,7 +119,7 @@ impl Hops {
     /// opposite direction.
     pub fn weights(&self, hop: usize, chunk: usize) -> Weights<'_> {
         match &self.hop(hop).moved_weights {
-            Some(weights) => Weights::Stored(&weights[rows_of(chunk, self.rows)]),
+            Some(weights) => Weights::Stored(&weights[rows_of(chunk, self.own_rows())]),
             None => Weights::Drawn(Box::new(self.offsets(hop, self.direction.opposite(), chunk))),
         }
     }

@@ -69,6 +69,8 @@ fn next_seed(prg: &mut Prg) -> Seed {
 mod tests {
     use std::collections::HashSet;
 
+    use gridlock_circuit::Fabric;
+
     use super::*;
     use crate::prss::PrssKeys;
     use crate::shuffle::hops::Hops;
@@ -84,7 +86,7 @@ mod tests {
         assert!((0..HOPS).all(|hop| is_new(pads.pair(peer, hop, 0))));
 
         let keys = PrssKeys::from_fn(me, |_, _| Seed::random());
-        for hops in [0, 1, 5].map(|serial| Hops::derive(&keys, serial, 1)) {
+        for hops in [0, 1, 5].map(|serial| Hops::derive(&keys, serial, Fabric::default().even(1))) {
             for hop in (0..HOPS).filter(|&hop| hops.path.trio(hop).contains(me)) {
                 assert!(
                     [Direction::Forward, Direction::Backward]

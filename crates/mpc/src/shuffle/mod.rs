@@ -24,7 +24,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use gridlock_circuit::{
-    Abort, Column, ColumnBatch, PendingTable, PermutationQueue, Recipient, RouteId, Urgency, Ways,
+    Abort, Column, ColumnBatch, Cut, PendingTable, PermutationQueue, Recipient, RouteId, Urgency, Ways,
 };
 use gridlock_kernels::gf64::dot;
 use gridlock_kernels::transpose::to_rows;
@@ -72,17 +72,18 @@ impl Exchanges {
         Self { keys, workers, routes: BTreeMap::new(), serial: 0, claims: Vec::new() }
     }
 
-    pub fn shuffle(&mut self, table: Vec<Column>) -> Result<Vec<Column>, Fault> {
-        self.shuffle_and_keep(table, Ways::Forward).map(|(_, table)| table)
+    pub fn shuffle(&mut self, cut: Cut, table: Vec<Column>) -> Result<Vec<Column>, Fault> {
+        self.shuffle_and_keep(cut, table, Ways::Forward).map(|(_, table)| table)
     }
 
     /// Shuffles the destinations, and returns them end to end to be opened.
     pub fn start_route(
         &mut self,
+        cut: Cut,
         destination: Vec<Column>,
         ways: Ways,
     ) -> Result<(HalfRoute, Column), Fault> {
-        let (half, shuffled) = self.shuffle_and_keep(destination, ways)?;
+        let (half, shuffled) = self.shuffle_and_keep(cut, destination, ways)?;
         let planes = (0..PLANES).flat_map(|plane| shuffled.iter().map(move |column| column.plane(plane)));
         let words = planes.collect::<Vec<_>>().concat();
         let joined = Column::from_words(PLANES, 64 * words.len() / PLANES, words);
@@ -92,24 +93,32 @@ impl Exchanges {
     /// Each shuffled row now says where it wants to go, and the last hop is made to take it there.
     pub fn finish_route(&mut self, half: HalfRoute, opened: &[u64]) -> Result<RouteId, Fault> {
         let HalfRoute { id, mut route, inverse, width } = half;
-        let words = route.hops.rows.div_ceil(64);
-        let planes: Vec<&[u64]> = (0..width).map(|bit| &opened[bit * words..][..words]).collect();
+        let wire = &self.workers[0].party.wire;
+        let cut = &route.hops.cut;
+        let words = cut.own().len().div_ceil(64);
+        let own = (0..width)
+            .map(|bit| Column::from_words(1, cut.own().len(), opened[bit * words..][..words].into()));
+        let opened =
+            wire.among_shards(|fabric| fabric.recut(own.collect(), cut, &fabric.everywhere(cut.rows())))?;
+        let planes = Vec::from_iter(opened.iter().map(Column::words));
         let (low, high) = planes.split_at(width.min(32));
-        let mut destinations = vec![0; route.hops.rows];
+        let mut destinations = vec![0; cut.rows()];
         to_rows(low, &mut destinations);
         if high.iter().copied().flatten().any(|&word| word != 0)
             || !permutation::is_permutation(&destinations)
         {
-            return Err(self.party().wire.fail(Fault::NotAPermutation));
+            return Err(wire.fail(Fault::NotAPermutation));
         }
         let ends = route.accumulator.ends.as_mut().expect("a route has tags");
-        rayon::join(|| route.hops.append(&destinations), || ends.output.permute(&destinations));
+        // Only this thread may wait for other shards, since they may share the pool.
+        rayon::in_place_scope(|scope| {
+            scope.spawn(|_| route.hops.append(&destinations));
+            wire.among_shards(|fabric| ends.output.permute(fabric, &destinations))
+        })?;
         if let Some(mut inverse) = inverse {
             let ends = inverse.accumulator.ends.as_mut().expect("an inverse has the probe for tags");
-            rayon::join(
-                || inverse.hops.prepend_inverse(&route.hops, &destinations),
-                || ends.input.permute(&destinations),
-            );
+            wire.among_shards(|fabric| inverse.hops.prepend_inverse(fabric, &route.hops, &destinations))?;
+            wire.among_shards(|fabric| ends.input.permute(fabric, &destinations))?;
             self.routes.insert(id.inverse(), inverse);
         }
         self.routes.insert(id, route);
@@ -137,14 +146,15 @@ impl Exchanges {
     /// data, and the tags check the probe. No claim is opened alone, so the table need not wait for either.
     fn shuffle_and_keep(
         &mut self,
+        cut: Cut,
         table: Vec<Column>,
         ways: Ways,
     ) -> Result<(HalfRoute, Vec<Column>), Fault> {
         self.party().wire.check()?;
         let id = RouteId { number: self.serial, is_inverse: false };
         self.serial = self.serial.checked_add(1).expect("fewer than 2³² shuffles in one attempt");
-        let (rows, width) = (table.first().map_or(0, Column::len), table.len());
-        let forward_hops = Hops::derive(&self.keys, id.number, rows);
+        let (rows, width) = (cut.own().len(), table.len());
+        let forward_hops = Hops::derive(&self.keys, id.number, cut);
         let backward_hops = forward_hops.inverse();
         let form = self.party().lagrange().product_form();
         let [tags, probe] = [(); 2].map(|()| Masks::draw(self.party()).random_table(TAG_COLUMNS, rows));
@@ -194,9 +204,9 @@ fn enqueue<'a>(
     jobs: &mut Vec<Job<'a>>,
 ) -> PendingTable {
     let mut bytes = 0..;
-    PendingTable::new(table, |input, recipient| {
+    PendingTable::new(hops.cut.rows(), table, |input, recipient| {
         // Each pass is a hand-over ahead of the next, so that they do not all want the same links at once.
-        let lead = Urgency::of_hand_overs(1, hops.rows * input.len());
+        let lead = Urgency::of_hand_overs(1, hops.own_rows() * input.len());
         jobs.iter_mut().for_each(|earlier| earlier.pass.urgency = earlier.pass.urgency + lead);
         let offset_byte = bytes.next().filter(|_| with_offsets);
         let pass = Pass { hops, input, offset_byte, urgency: Urgency::default() };

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use gridlock_circuit::{BATCH_COLUMNS, Column, Recipient, Urgency};
+use gridlock_circuit::{BATCH_COLUMNS, Column, Fabric, Recipient, ShardLost, Urgency};
 use gridlock_kernels::planes::xor;
 use gridlock_kernels::transpose::to_planes;
 use gridlock_sharing::{Gf8, Prg};
@@ -37,7 +37,7 @@ pub struct Trace {
 impl Pass<'_> {
     /// The output is delivered before it is checked. Round `r` is the `r`th leg of all three shares. I hold one of them in it, or sit it out.
     pub fn run(self, worker: &mut ShuffleWorker, mut recipient: Recipient) -> Result<Trace, Fault> {
-        let (path, rows, width) = (&self.hops.path, self.hops.rows, self.input.len());
+        let (path, rows, width) = (&self.hops.path, self.hops.own_rows(), self.input.len());
         assert!((1..=BATCH_COLUMNS).contains(&width) && self.input.iter().all(|column| column.len() == rows));
         let (lagrange, pads) = (*worker.party.lagrange(), Masks::draw(&mut worker.party));
         let legs = path.legs(lagrange.me());
@@ -61,9 +61,9 @@ impl Pass<'_> {
             }
             for hop in leg.iter().flat_map(|leg| leg.hops.clone()) {
                 entering[hop] = share.take();
-                share = entering[hop]
-                    .as_ref()
-                    .map(|share| self.hop(hop, share, &pads, mask.as_deref(), &lagrange));
+                let entered = entering[hop].as_ref().expect("whoever has a leg holds a share");
+                let permute = |fabric: &_| self.hop(fabric, hop, entered, &pads, mask.as_deref(), &lagrange);
+                share = Some(worker.party.wire.among_shards(permute)?);
             }
             if let Some(next) = legs.get(round + 1) {
                 let (to, from) =
@@ -85,18 +85,19 @@ impl Pass<'_> {
     /// also takes my part of the output's mask.
     fn hop(
         &self,
+        fabric: &Fabric,
         hop: usize,
         share: &BitMatrix,
         pads: &Masks,
         mask: Option<&[Column]>,
         lagrange: &LagrangeConstants,
-    ) -> BitMatrix {
+    ) -> Result<BitMatrix, ShardLost> {
         let (hops, me) = (self.hops, lagrange.me());
         let partners = hops.path.pad_partners(hop, me);
         // One of the three adds the offsets. They take turns, to share the work.
         let offset_byte = self.offset_byte.filter(|_| hops.path.holders(hop)[hop % 3] == me);
         let mask = (hop == HOPS - 1).then(|| mask.expect("the last holders have sat out an earlier round"));
-        hops.plan(hop).apply(share, |chunk, words| {
+        hops.plan(hop).apply(fabric, share, |chunk, words| {
             partners.iter().for_each(|&partner| pads.pair(partner, hop, chunk).mask(words));
             if let Some(byte) = offset_byte {
                 add_offsets(words, hops.offsets(hop, hops.direction, chunk), byte);

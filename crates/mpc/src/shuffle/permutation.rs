@@ -1,5 +1,6 @@
 //! Drawing a uniform permutation of millions of rows.
 
+use gridlock_circuit::{Fabric, ShardLost};
 use gridlock_sharing::{Label, Prg, Seed};
 use rayon::prelude::*;
 
@@ -70,11 +71,32 @@ pub fn is_permutation(destinations: &[u32]) -> bool {
     })
 }
 
-/// Moves word `i` to `destinations[i]`.
-pub fn moved(words: &[u64], destinations: &[u32]) -> Vec<u64> {
-    let mut moved = vec![0; words.len()];
-    words.iter().zip(destinations).for_each(|(&word, &row)| moved[row as usize] = word);
-    moved
+/// Moves word `i` of each vector to `destinations[i]`, which are public. Each shard has its even part of the vectors.
+pub fn move_words(fabric: &Fabric, vectors: &mut [Vec<u64>], destinations: &[u32]) -> Result<(), ShardLost> {
+    let cut = fabric.even(destinations.len());
+    let own = cut.own();
+    let keep_or_send = |vector: &mut Vec<u64>| {
+        let mut messages = vec![Vec::new(); fabric.shards()];
+        let words = std::mem::replace(vector, vec![0; own.len()]);
+        for (word, &row) in words.into_iter().zip(&destinations[own.clone()]) {
+            match vector.get_mut((row as usize).wrapping_sub(own.start)) {
+                Some(place) => *place = word,
+                None => messages[cut.holder(row as usize)].push(word),
+            }
+        }
+        messages
+    };
+    let messages: Vec<_> = vectors.par_iter_mut().map(keep_or_send).collect();
+    let arrived: Vec<_> =
+        messages.into_iter().map(|messages| fabric.all_to_all(messages)).collect::<Result<_, _>>()?;
+
+    let of_others =
+        destinations[..own.start].par_iter().chain(&destinations[own.end..]).with_min_len(CHUNK_ROWS);
+    let rows: Vec<u32> = of_others.copied().filter(|&row| own.contains(&(row as usize))).collect();
+    vectors.par_iter_mut().zip(arrived).for_each(|(vector, words)| {
+        words.iter().flatten().zip(&rows).for_each(|(&word, &row)| vector[row as usize - own.start] = word);
+    });
+    Ok(())
 }
 
 /// Where a cursor is, before it moves on by one.

@@ -15,10 +15,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 use std::thread;
 
-use gridlock_circuit::{Abort, Backend, Column};
+use gridlock_circuit::{Abort, Backend, Column, Fabric};
 use gridlock_kernels::gram::TILE_WORDS;
 use gridlock_mpc::Topic::{self, *};
-use gridlock_mpc::{KeyUse, Member, PLANES, Tuning};
+use gridlock_mpc::{KeyUse, Member, PLANES, Transport, Tuning};
 use gridlock_mpc_harness::{And as _, Fate, Harness};
 use gridlock_sharing::{Label, Pair, Seed, Seeds, ServerId};
 use replay::{Link, Recording, Replay};
@@ -46,15 +46,18 @@ struct Script {
     work: &'static [Work],
     /// If so, gates go through each of the trio's kings, each layer is a batch, and an open worker announces.
     is_wide: bool,
+    shards: usize,
 }
 
 /// Later work waits for earlier work, and one check may wait for the other. Either could hide a missing barrier.
-const SCRIPTS: [Script; 5] = [
-    Script { work: &[Work::Shuffle], is_wide: true },
-    Script { work: &[Work::Shuffle, Work::Gates], is_wide: false },
-    Script { work: &[Work::Shuffle, Work::Gates], is_wide: true },
-    Script { work: &[Work::Gates, Work::Shuffle], is_wide: false },
-    Script { work: &[Work::Shuffle, Work::Gates, Work::Seal], is_wide: false },
+const SCRIPTS: [Script; 7] = [
+    Script { work: &[Work::Shuffle], is_wide: true, shards: 1 },
+    Script { work: &[Work::Shuffle, Work::Gates], is_wide: false, shards: 1 },
+    Script { work: &[Work::Shuffle, Work::Gates], is_wide: true, shards: 1 },
+    Script { work: &[Work::Gates, Work::Shuffle], is_wide: false, shards: 1 },
+    Script { work: &[Work::Shuffle, Work::Gates, Work::Seal], is_wide: false, shards: 1 },
+    Script { work: &[Work::Shuffle], is_wide: false, shards: 2 },
+    Script { work: &[Work::Gates, Work::Seal], is_wide: false, shards: 2 },
 ];
 
 impl Script {
@@ -86,22 +89,37 @@ impl Script {
         member.open(&zeros(WIDE_WORDS)).map(drop)
     }
 
+    fn join(
+        self,
+        me: ServerId,
+        transport: Arc<dyn Transport>,
+        fabric: Fabric,
+    ) -> Result<Member, gridlock_mpc::Fault> {
+        let Harness { committee, tuning, .. } = self.harness();
+        let shard = fabric.shard();
+        Member::shard_with_keys(me, committee, tuning, transport, fabric, |key_use, holders| {
+            key(shard, key_use, holders)
+        })
+    }
+
     fn record(self) -> Arc<Recording> {
         let recording = Arc::new(Mutex::new(Recording::new()));
         let sink = recording.clone();
         let harness = self.harness().tap(move |message| {
-            let link = Link { channel: message.channel, from: message.from, to: message.to };
+            let link =
+                Link { shard: message.shard, channel: message.channel, from: message.from, to: message.to };
             sink.lock().unwrap().entry(link).or_default().push((message.tag, message.payload.clone()));
             Fate::Deliver
         });
-        let join = |me, transport| harness.member_with_keys(me, transport, key);
-        assert!(harness.run_with(join, |me, member| self.run(me, member)).iter().all(Result::is_ok));
+        let join = |me, transport, fabric| self.join(me, transport, fabric);
+        let outcomes = harness.run_shards_with(self.shards, join, |me, member| self.run(me, member));
+        assert!(outcomes.iter().flatten().all(Result::is_ok));
         Arc::new(std::mem::take(&mut recording.lock().unwrap()))
     }
 }
 
-fn key(key_use: KeyUse, holders: &[ServerId]) -> Seed {
-    Seed::from_bytes([0; 32]).derive(&Label::new(&format!("{key_use:?} {holders:?}"), &[]))
+fn key(shard: usize, key_use: KeyUse, holders: &[ServerId]) -> Seed {
+    Seed::from_bytes([shard as u8; 32]).derive(&Label::new(&format!("{key_use:?} {holders:?}"), &[]))
 }
 
 /// Who must wait, before giving a share of a coin, until a message has arrived.
@@ -165,12 +183,14 @@ impl Attack {
         for (&link, messages) in self.recording.iter().filter(|(link, _)| self.liars.contains(link.from)) {
             replay.let_through(link, if link == slow { 0 } else { messages.len() });
         }
-        let Harness { committee, tuning, .. } = self.script.harness();
+        let committee = self.script.harness().committee;
         thread::scope(|scope| {
             for me in committee.members().into_iter().filter(|&me| !self.liars.contains(me)) {
-                let transport = replay.transport(me);
-                let mut member = Member::with_keys(me, committee, tuning, transport, key).unwrap();
-                scope.spawn(move || self.script.run(me, &mut member).unwrap());
+                for fabric in Fabric::in_process(self.script.shards) {
+                    let mut member =
+                        self.script.join(me, replay.transport(me, fabric.shard()), fabric).unwrap();
+                    scope.spawn(move || self.script.run(me, &mut member).unwrap());
+                }
             }
             let mut faults = Vec::new();
             for held in 0..self.recording[&slow].len() {
@@ -186,12 +206,20 @@ impl Attack {
         let round = self.recording[&slow][..held].iter().filter(|(earlier, _)| *earlier == tag).count();
         let mut faults = Vec::new();
         for (link, &count) in sent.iter().filter(|(link, _)| !self.liars.contains(link.from)) {
+            // A shard's opening has a check of its own.
+            if link.shard != slow.shard && matches!(tag.topic, OpenWide | OpenTranscript) {
+                continue;
+            }
             let steps = || self.recording[link].iter().map(|(tag, _)| tag.topic);
             let openings =
                 steps().take(count).filter(|&sent| must_precede(tag.topic, slow.to, sent, link.from));
             faults.extend(openings.map(|opening| (tag.topic, opening)));
 
             let Some((coin, waiting)) = coin_of(tag.topic) else { continue };
+            // Only one coin tests the work of several shards.
+            if link.shard != slow.shard && coin != ExchangeWeights {
+                continue;
+            }
             // Each coin of its kind tests one round of the step, and the last tests all that are left.
             let places = Vec::from_iter((0..).zip(steps()).filter(|&(_, topic)| topic == coin));
             let is_out = places.get(round).or(places.last()).is_some_and(|&(place, _)| place < count);

@@ -11,6 +11,7 @@ use gridlock_sharing::ServerId;
 /// One direction of one channel between two members.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Link {
+    pub shard: usize,
     pub channel: usize,
     pub from: ServerId,
     pub to: ServerId,
@@ -34,8 +35,8 @@ impl Replay {
         Arc::new(Self { recording, skipped, let_through: Mutex::default(), changed })
     }
 
-    pub fn transport(self: &Arc<Self>, me: ServerId) -> Arc<dyn Transport> {
-        Arc::new(Port { replay: self.clone(), me })
+    pub fn transport(self: &Arc<Self>, me: ServerId, shard: usize) -> Arc<dyn Transport> {
+        Arc::new(Port { replay: self.clone(), me, shard })
     }
 
     /// Makes the first `count` messages of a link readable. An honest member does so by sending them.
@@ -78,11 +79,18 @@ fn sleeping_threads() -> Option<Vec<String>> {
 struct Port {
     replay: Arc<Replay>,
     me: ServerId,
+    shard: usize,
 }
 
 impl Transport for Port {
     fn channel(&self, channel: usize) -> Box<dyn Channel> {
-        Box::new(End { replay: self.replay.clone(), me: self.me, channel, positions: BTreeMap::new() })
+        Box::new(End {
+            replay: self.replay.clone(),
+            me: self.me,
+            shard: self.shard,
+            channel,
+            positions: BTreeMap::new(),
+        })
     }
 
     /// Every replay runs to its end, so nobody is left waiting.
@@ -92,13 +100,14 @@ impl Transport for Port {
 struct End {
     replay: Arc<Replay>,
     me: ServerId,
+    shard: usize,
     channel: usize,
     positions: BTreeMap<Link, usize>,
 }
 
 impl End {
     fn next(&mut self, from: ServerId, to: ServerId) -> (Link, usize) {
-        let link = Link { channel: self.channel, from, to };
+        let link = Link { shard: self.shard, channel: self.channel, from, to };
         let position = self.positions.entry(link).or_default();
         *position += 1;
         (link, *position - 1)

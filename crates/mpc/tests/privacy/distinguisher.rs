@@ -7,6 +7,7 @@
 //! at the positions where the two references differ, and counts with which of them the third run
 //! agrees. If the view hides the input, each position is the toss of a coin.
 
+use gridlock_circuit::Span;
 use gridlock_mpc::{PLANES, Topic};
 use gridlock_sharing::ServerId;
 
@@ -59,9 +60,11 @@ pub fn in_messages(coalition: &[ServerId], worlds: [&World; 3], sorted_rows: usi
             let foreign = is_foreign.rfold(0, |set, is_foreign| set << 1 | u32::from(is_foreign));
             let planes = planes.map(|planes| planes.into_iter().map(|(_, plane)| plane).collect::<Vec<_>>());
             // The outcomes of comparing all pairs of n rows are far from independent. By the variance of
-            // Kendall's tau, their count strays √(n/3) times as far at most.
+            // Kendall's tau, their count strays √(n/3) times as far at most. Each shard opens its part of them.
             let comparisons = sorted_rows * sorted_rows.saturating_sub(1) / 2;
-            let is_sort = topic == Topic::OpenShares && planes[0][0].len() == comparisons.div_ceil(64);
+            let parts = Span::even(worlds[0].shards, comparisons).ranges();
+            let is_sort = topic == Topic::OpenShares
+                && parts.iter().any(|part| planes[0][0].len() == part.len().div_ceil(64));
             let spread = if is_sort { (sorted_rows as f64 / 3.0).sqrt() } else { 1.0 };
             for (best, score) in best.iter_mut().zip(best_score(planes, foreign)) {
                 *best = best.stronger(Clue { score: score / spread, topic: Some(topic) });

@@ -113,12 +113,26 @@ fn without(numbers: [u8; 2]) -> Committee {
 
 /// Every pair has a member in two of these at least.
 static NIGHT: LazyLock<Game> = LazyLock::new(|| {
-    Game::new(|is_busy, keyring| night(is_busy, keyring, [[1, 2], [3, 4], [5, 6]].map(without), false))
+    Game::new(|is_busy, keyring| night(is_busy, keyring, [[1, 2], [3, 4], [5, 6]].map(without), false, 1))
 });
 
 #[test]
 fn no_two_servers_can_tell_two_economies_apart() {
     assert_is_chance(NIGHT.every_pair_guesses(0), 21);
+}
+
+/// A coalition sees what reaches all shards of its members.
+#[test]
+fn nor_can_they_if_each_is_two_shards() {
+    let game = Game::new(|is_busy, keyring| {
+        night(is_busy, keyring, [[1, 2], [3, 4], [5, 6]].map(without), false, 2)
+    });
+    for (draw, pair) in [(2, [1, 3]), (19, [5, 6]), (11, [2, 7])] {
+        let clue = game.play(&servers(pair), None, draw).best();
+        assert!(!clue.is_proof(), "{pair:?} can tell: {clue:.1?}");
+    }
+    let clue = game.play(&servers([5, 7]), Some(Kind::Hop), 1).best();
+    assert!(clue.is_proof() && clue.score > 0.0, "shuffles that hide nothing went unnoticed");
 }
 
 /// In those nights, nearly all of the solver is worked out in the clear.
@@ -174,6 +188,6 @@ fn no_pair_can_tell_in_any_committee_or_in_a_whole_night() {
     };
     assert_is_chance((1..).zip(Committee::all()).map(in_committee).sum(), 21 * 21);
     let whole =
-        Game::new(|is_busy, keyring| night(is_busy, keyring, [[6, 7], [1, 5], [2, 3]].map(without), true));
+        Game::new(|is_busy, keyring| night(is_busy, keyring, [[6, 7], [1, 5], [2, 3]].map(without), true, 1));
     assert_is_chance(whole.every_pair_guesses(22), 21);
 }

@@ -80,15 +80,22 @@ impl Checkpoint {
 
     fn resume(&self, party_index: &PartyIndex, job: &Job) -> Run {
         let parts = self.parts.iter().map(|(id, sealed)| (id.clone(), party_index.unseal(sealed)));
-        Run::resume(job, &self.cursor, parts.collect()).unwrap()
+        Run::resume_on(&party_index.member.fabric(), job, &self.cursor, parts.collect()).unwrap()
     }
 }
 
 /// A night of three committees. The first reads and shuffles, the second goes from the sort to the
 /// descent's first window, and the third distributes, checks and seals the result. Unless the night is
 /// `whole`, the rest of the solver is worked out in the clear and handed to the third as a checkpoint.
-pub fn night(is_busy: bool, keyring: Keyring, committees: [Committee; 3], whole: bool) -> World {
+pub fn night(
+    is_busy: bool,
+    keyring: Keyring,
+    committees: [Committee; 3],
+    whole: bool,
+    shards: usize,
+) -> World {
     let ((job, input), mut world) = (economy(is_busy, SLOTS_A_SIDE), World::new(keyring));
+    world.shards = shards;
     assert_eq!(job.slots(), SLOTS);
     let [first, mut second, third] = committees.map(|committee| {
         let mut harness = Harness::new(1);
@@ -100,7 +107,7 @@ pub fn night(is_busy: bool, keyring: Keyring, committees: [Committee; 3], whole:
 
     let books = world.deposit("books", &Column::from_bytes(&input));
     let shuffled = world.attempt(&first, |party_index| {
-        let mut run = Run::start(&job, party_index.unseal(&books)).unwrap();
+        let mut run = Run::start_on(&party_index.member.fabric(), &job, party_index.unseal(&books)).unwrap();
         (0..3).for_each(|_| run.step(party_index.member).unwrap());
         Checkpoint::seal(party_index, &run, "first")
     });

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
-use gridlock_circuit::{Abort, Column};
+use gridlock_circuit::{Abort, Backend, Column, Fabric};
 use gridlock_mpc::{Channel, Committee, LinkError, Member, PLANES, Tag, Transport};
 use gridlock_mpc_harness::{Harness, KeyUse};
 use gridlock_sharing::{Label, Seed, Seeds, ServerId, planes_of};
@@ -77,7 +77,10 @@ pub struct Sealed {
 /// One run: what its committees said, and what it left on all seven disks.
 pub struct World {
     keyring: Keyring,
+    /// Each shard of an attempt counts as one.
     attempts: usize,
+    /// Of each member.
+    pub shards: usize,
     /// By member, attempt and channel.
     pub moves: BTreeMap<(ServerId, usize, usize), Vec<Move>>,
     pub blobs: Vec<Vec<u8>>,
@@ -93,7 +96,7 @@ pub struct PartyIndex<'a> {
 
 impl World {
     pub fn new(keyring: Keyring) -> Self {
-        Self { keyring, attempts: 0, moves: BTreeMap::new(), blobs: Vec::new() }
+        Self { keyring, attempts: 0, shards: 1, moves: BTreeMap::new(), blobs: Vec::new() }
     }
 
     /// Seals plain bits, as a firm does.
@@ -117,34 +120,39 @@ impl World {
         harness: &Harness,
         script: impl Fn(&mut PartyIndex) -> Result<T, Abort> + Sync,
     ) -> T {
-        self.attempts += 1;
-        let (keyring, attempt, logs) = (&self.keyring, self.attempts, Logs::default());
-        let key = |key_use, holders: &[ServerId]| keyring.attempt_key(attempt, key_use, holders);
-        let outcomes: [_; Committee::SIZE] = harness.run_with(
-            |me, inner| {
-                harness.member_with_keys(me, Arc::new(Watched { inner, me, logs: logs.clone() }), key)
+        let (keyring, first, logs) = (&self.keyring, self.attempts + 1, Logs::default());
+        self.attempts += self.shards;
+        let outcomes: [_; Committee::SIZE] = harness.run_shards_with(
+            self.shards,
+            |me, inner, fabric: Fabric| {
+                let attempt = first + fabric.shard();
+                let key = |key_use, holders: &[ServerId]| keyring.attempt_key(attempt, key_use, holders);
+                let transport = Arc::new(Watched { inner, me, attempt, logs: logs.clone() });
+                Member::shard_with_keys(me, harness.committee, harness.tuning, transport, fabric, key)
             },
             |me, member| {
                 let mut party_index = PartyIndex { member, me, keyring, blobs: Vec::new() };
                 Ok((script(&mut party_index)?, party_index.blobs))
             },
         );
-        for ((me, channel), log) in logs.lock().unwrap().iter() {
-            self.moves.insert((*me, attempt, *channel), std::mem::take(&mut log.lock().unwrap()));
+        for (&place, log) in logs.lock().unwrap().iter() {
+            self.moves.insert(place, std::mem::take(&mut log.lock().unwrap()));
         }
-        let [(result, blobs), ..] = outcomes.map(Result::unwrap);
+        let [(result, blobs), ..] =
+            outcomes.map(|shards| Vec::from_iter(shards.into_iter().map(Result::unwrap)).remove(0));
         self.blobs.extend(blobs);
         result
     }
 }
 
 impl PartyIndex<'_> {
+    /// Only the first shard gets it.
     pub fn unseal(&self, sealed: &Sealed) -> Column {
         let mut share = Column::zeros(PLANES, sealed.bits);
         let planes = planes_of(share.words_mut(), 0..sealed.blob.len());
         self.keyring.seeds(&sealed.name).held_by(self.me).add_share(&label(), &sealed.blob, planes);
         share.clear_tail();
-        share
+        if self.member.fabric().shard() == 0 { share } else { Column::zeros(PLANES, 0) }
     }
 
     pub fn seal(&mut self, name: &str, secret: &Column) -> Result<Sealed, Abort> {
@@ -162,17 +170,18 @@ pub fn label() -> Label {
 }
 
 type Log = Arc<Mutex<Vec<Move>>>;
-type Logs = Arc<Mutex<BTreeMap<(ServerId, usize), Log>>>;
+type Logs = Arc<Mutex<BTreeMap<(ServerId, usize, usize), Log>>>;
 
 struct Watched {
     inner: Arc<dyn Transport>,
     me: ServerId,
+    attempt: usize,
     logs: Logs,
 }
 
 impl Transport for Watched {
     fn channel(&self, index: usize) -> Box<dyn Channel> {
-        let log = self.logs.lock().unwrap().entry((self.me, index)).or_default().clone();
+        let log = self.logs.lock().unwrap().entry((self.me, self.attempt, index)).or_default().clone();
         Box::new(WatchedChannel { inner: self.inner.channel(index), me: self.me, log, sent: None })
     }
 
