@@ -1,18 +1,19 @@
 //! `gridlock local`: a cooperative to try things on, with all seven keys in one folder.
 
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{anyhow, ensure};
 use gridlock_client::Client;
 use gridlock_cluster::Watch;
 use gridlock_cluster::{Cluster, Founding, Hosts, Lifetime};
-use gridlock_protocol::ServerId;
+use gridlock_protocol::{ServerId, WorkerHealth, WorkerStatus};
 use serde_json::json;
 
 use crate::progress::Progress;
 
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(120);
+const WORKERS_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Which cooperative, and what to do with it.
 #[derive(clap::Args)]
@@ -34,23 +35,35 @@ pub struct Args {
     /// With --hosts: the first of the 21 ports, of which each server has three.
     #[arg(long, default_value_t = 7100, requires = "hosts")]
     first_port: u16,
+    // One by default, since on one computer more only share its cores. They gain what `docs/shards.md` says where each
+    // has cores and a link of its own. Give more to try workers out. See `journal/shards.md`.
+    /// Make each operator so many processes: its server, and workers from 1 on.
+    #[arg(long, value_name = "K", value_parser = clap::value_parser!(u16).range(1..=16), conflicts_with_all = ["stop", "hosts"])]
+    machines: Option<u16>,
 }
 
-pub fn run(Args { dir, stop, audit, hosts, first_port }: Args, json: bool) -> anyhow::Result<()> {
+pub fn run(Args { dir, stop, audit, hosts, first_port, machines }: Args, json: bool) -> anyhow::Result<()> {
     let seven =
         |names: Vec<String>| names.try_into().map_err(|_| anyhow!("--hosts takes exactly seven names"));
     let hosts = hosts.map(seven).transpose()?.map(|names| Hosts { names, first_port });
     let is_elsewhere = hosts.is_some();
     if Cluster::exists(&dir) {
         ensure!(!audit && !is_elsewhere, "{} has a charter already. Give --dir a new folder", dir.display());
+        let founded = Cluster::machines(&dir);
+        ensure!(
+            machines.is_none_or(|asked| usize::from(asked) == founded),
+            "{} was founded with --machines {founded}. Give --dir a new folder",
+            dir.display()
+        );
     } else if !stop {
-        Cluster::found(&dir, &Founding { hosts, audited: audit, ..Founding::on_all_cores() })?;
+        let machines = machines.unwrap_or(1);
+        Cluster::found(&dir, &Founding { hosts, audited: audit, machines, ..Founding::on_all_cores() })?;
     }
 
     let cluster = Cluster::open(&std::env::current_exe()?, &dir, Lifetime::Detached)?;
     let (dir, charter) = (dir.display(), cluster.charter_path());
     let news = if stop {
-        cluster.kill(&ServerId::ALL);
+        cluster.kill_all();
         format!("Stopped the servers in {dir}.")
     } else if is_elsewhere {
         format!("Founded. Copy {dir}/server-I to machine I, and there: gridlock server run --dir server-I")
@@ -81,5 +94,17 @@ pub async fn start(cluster: &Cluster) -> anyhow::Result<()> {
     let serving = Watch::start(&client).until_serving(STARTUP_TIMEOUT).await;
     serving.map_err(|count| {
         anyhow!("only {count} of 7 servers started. Their logs end:{}", cluster.last_words(3))
-    })
+    })?;
+    // Or else a run that closes at once would go without the workers.
+    let deadline = Instant::now() + WORKERS_TIMEOUT;
+    for server in ServerId::ALL {
+        let is_starting =
+            |workers: Vec<WorkerStatus>| workers.iter().any(|it| it.health != WorkerHealth::Ready);
+        while Instant::now() < deadline
+            && client.workers(server, WORKERS_TIMEOUT).await.is_ok_and(is_starting)
+        {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    }
+    Ok(())
 }

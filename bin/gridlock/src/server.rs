@@ -57,6 +57,20 @@ enum Command {
         #[arg(long, hide = true)]
         exit_with_stdin: bool,
     },
+    /// Run a worker: a further machine that computes a part of each run. List it under `workers` in the server's
+    /// server.toml.
+    Work {
+        /// A directory with copies of the server's identity.key and charter.toml.
+        #[arg(long)]
+        dir: PathBuf,
+        /// Where to listen. By default, at `listen_runs` in that directory's server.toml, or else at 0.0.0.0:7402.
+        #[arg(long, value_name = "HOST:PORT")]
+        listen: Option<String>,
+        // Off by default, as for `run`.
+        /// Exit when stdin closes.
+        #[arg(long, hide = true)]
+        exit_with_stdin: bool,
+    },
     /// Prepare an empty data directory after the old one was lost. `server run` then catches up.
     Recover {
         /// The server's directory.
@@ -93,10 +107,7 @@ pub fn run(args: Args, json: bool) -> anyhow::Result<()> {
         Command::Run { dir, exit_with_stdin } => {
             start_logging(json);
             if exit_with_stdin {
-                std::thread::spawn(|| {
-                    let _ = io::copy(&mut io::stdin(), &mut io::sink());
-                    process::exit(0);
-                });
+                exit_when_stdin_closes();
             }
             let dir = ServerDir::new(dir);
             let Err(stopped) = gridlock_server::run(&dir);
@@ -105,6 +116,14 @@ pub fn run(args: Args, json: bool) -> anyhow::Result<()> {
                 let program = std::env::current_exe().ok().filter(|path| path.exists());
                 return Err(once_more(program.unwrap_or(THIS_PROGRAM.into())).exec().into());
             }
+            return Err(stopped.into());
+        }
+        Command::Work { dir, listen, exit_with_stdin } => {
+            start_logging(json);
+            if exit_with_stdin {
+                exit_when_stdin_closes();
+            }
+            let Err(stopped) = gridlock_server::work(&ServerDir::new(dir), listen.as_deref());
             return Err(stopped.into());
         }
         Command::Recover { dir, vote_at_once } => {
@@ -125,6 +144,13 @@ pub fn run(args: Args, json: bool) -> anyhow::Result<()> {
         }
     }
     Ok(())
+}
+
+fn exit_when_stdin_closes() {
+    std::thread::spawn(|| {
+        let _ = io::copy(&mut io::stdin(), &mut io::sink());
+        process::exit(0);
+    });
 }
 
 /// Asks the peers for amendments, and says whether it has stored any. One may have moved this server while it was down,

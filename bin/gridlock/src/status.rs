@@ -5,7 +5,10 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use gridlock_client::{Client, Trouble};
-use gridlock_protocol::{Charter, Forecast, Health, QUORUM, RunId, RunStatus, ServerId, Status, WITNESSES};
+use gridlock_protocol::{
+    Charter, Forecast, Health, QUORUM, RunId, RunStatus, ServerId, Status, WITNESSES, WorkerHealth,
+    WorkerStatus,
+};
 use serde_json::json;
 
 const TIMEOUT: Duration = Duration::from_secs(3);
@@ -24,9 +27,11 @@ type Answer = (ServerId, Result<Status, Trouble>);
 
 pub fn run(Args { charter }: Args, json: bool) -> anyhow::Result<()> {
     let client = Client::new(gridlock_firm::load_charter(&charter)?);
-    let answers = crate::runtime::until_interrupted(async {
+    let (answers, workers) = crate::runtime::until_interrupted(async {
         crate::charter::follow_amendments(&client, &charter).await;
-        Ok(client.statuses(TIMEOUT).await)
+        let workers =
+            ServerId::ALL.map(async |server| client.workers(server, TIMEOUT).await.unwrap_or_default());
+        Ok(futures::join!(client.statuses(TIMEOUT), futures::future::join_all(workers)))
     })?;
     let charter = client.charter();
     let statuses = || answers.iter().filter_map(|(_, answer)| answer.as_ref().ok());
@@ -37,6 +42,7 @@ pub fn run(Args { charter }: Args, json: bool) -> anyhow::Result<()> {
     let forecasts = Vec::from_iter(forecasts);
     let forecast = agreed_forecast(&forecasts);
     summary.extend(forecast.iter().flat_map(|&forecast| describe_forecast(forecast, &forecasts)));
+    summary.extend(describe_workers(&workers));
 
     if json {
         let server = |(server, answer): &Answer| {
@@ -44,7 +50,7 @@ pub fn run(Args { charter }: Args, json: bool) -> anyhow::Result<()> {
                 (charter.operator(*server), answer.as_ref().err().map(Trouble::to_string));
             json!({
                 "server": server.get(), "name": operator.name, "address": operator.address,
-                "status": answer.as_ref().ok(), "error": error,
+                "status": answer.as_ref().ok(), "error": error, "workers": workers[server.index()],
             })
         };
         let servers: Vec<_> = answers.iter().map(server).collect();
@@ -88,6 +94,19 @@ fn print_table(charter: &Charter, answers: &[Answer]) {
             printable(&health)
         );
     }
+}
+
+/// Nothing, if no operator has any.
+fn describe_workers(workers: &[Vec<WorkerStatus>]) -> Vec<String> {
+    let mut lines = Vec::new();
+    for (server, workers) in ServerId::ALL.iter().zip(workers) {
+        for (number, worker) in (1..).zip(workers).filter(|(_, it)| it.health != WorkerHealth::Ready) {
+            lines.push(format!("  Worker {number} of server {server} {}.", worker.health.description()));
+        }
+    }
+    let all = workers.iter().flatten().count();
+    let summary = (all > 0).then(|| format!("{} of {all} workers are ready.", all - lines.len()));
+    summary.into_iter().chain(lines).collect()
 }
 
 pub fn health(status: &Status) -> String {

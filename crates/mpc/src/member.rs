@@ -179,6 +179,13 @@ impl Member {
         Ok(Mark::new(self.sealing_party.clone(), unverified, parts))
     }
 
+    /// Verifies everything together with the other shards, for the last time. Afterwards this one can seal without them.
+    pub fn leave_the_other_shards(&mut self) -> Result<(), Fault> {
+        self.verify()?;
+        self.party.wire.fabric = Fabric::default();
+        Ok(())
+    }
+
     /// [`Backend::route`], together with what it makes public: the destinations, shuffled.
     pub fn open_route(&mut self, destination: Vec<Column>, ways: Ways) -> Result<(RouteId, Vec<u64>), Abort> {
         let cut = self.make_room_for(&destination)?;

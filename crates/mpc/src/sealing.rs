@@ -44,6 +44,13 @@ impl Mark {
         Self { party, unverified, parts }
     }
 
+    /// Only verifies, for a shard that leaves the sealing to another.
+    pub fn verify(self) -> Result<(), Fault> {
+        let mut party = self.party.lock();
+        let tuning = party.tuning;
+        Verified::establish(&mut party, &mut [], self.unverified, tuning).map(drop)
+    }
+
     /// Verifies all that came before the mark, and only then returns the blob of each part. No label may ever come twice
     /// with the same seeds, not even if this fails.
     pub fn seal(self, seeds: &HeldSeeds) -> Result<Vec<Vec<u8>>, Fault> {

@@ -40,6 +40,8 @@ pub enum Request {
     Enactments(u32),
     /// Five operators ask for new seeds. Answered by [`Response::RefreshDue`] once the log has that.
     Refresh(Endorsed<Refresh>),
+    /// Anyone. Answered by [`Response::Workers`].
+    Workers,
 }
 
 impl Request {
@@ -115,6 +117,8 @@ pub enum Response {
         /// The server's.
         signature: Signature,
     },
+    /// See [`Request::Workers`]. They are in the order of the server's settings.
+    Workers(Vec<crate::WorkerStatus>),
 }
 
 impl Response {

@@ -65,6 +65,48 @@ pub struct Forecast {
     pub memory_limit_bytes: Option<u64>,
 }
 
+/// What a server knows of another machine of its operator.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WorkerStatus {
+    /// Whether the next attempt can use it.
+    pub health: WorkerHealth,
+    /// The most memory that its process has used, or 0 if it is silent.
+    pub peak_rss_bytes: u64,
+}
+
+impl WorkerStatus {
+    /// No server has more workers.
+    pub const MOST: usize = 15;
+}
+
+/// Whether a worker is used, or why not.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum WorkerHealth {
+    /// It can have a shard.
+    Ready,
+    /// It does not answer its server.
+    Silent,
+    /// It runs another release than its server.
+    OtherRelease,
+    /// It reaches too few of the other servers for a committee.
+    CutOff,
+    /// It has failed twice in the run in progress.
+    SittingOut,
+}
+
+impl WorkerHealth {
+    /// The same in words, to follow "the worker".
+    pub fn description(self) -> &'static str {
+        match self {
+            Self::Ready => "is ready",
+            Self::Silent => "does not answer",
+            Self::OtherRelease => "runs another release than its server",
+            Self::CutOff => "reaches fewer than four of the other servers",
+            Self::SittingOut => "has failed twice, and sits out the rest of this run",
+        }
+    }
+}
+
 /// Whether a server takes part.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Health {

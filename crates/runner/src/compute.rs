@@ -7,7 +7,8 @@ use std::{
     time::Duration,
 };
 
-use gridlock_clearing::{Coins, Job, PartId, lanes_for, open_coins};
+use gridlock_circuit::{Backend, Fabric};
+use gridlock_clearing::{Coins, Job, PartId, lanes_of_a_shard, open_coins};
 use gridlock_custody::{Purpose, deal};
 use gridlock_kernels::memory::KeepFreedPages;
 use gridlock_mpc::{self as committee, Committee, Member, Tuning};
@@ -27,6 +28,7 @@ use crate::{
     member::{MemberContext, computing},
     reseal::{BookSeeds, Resealed},
     results,
+    shards::{Leader, Order, with_shards},
 };
 
 /// From this round trip on, a committee sends more to wait less.
@@ -35,8 +37,14 @@ const FAR_APART: Duration = Duration::from_millis(8);
 /// A measurement of the link may be a third too high.
 const SURE_SHARE: f64 = 0.75;
 
+/// No shard has more channels than this.
 pub(crate) fn tuning(job: &Job) -> Tuning {
-    Tuning::for_lanes(lanes_for(job))
+    tuning_of_a_shard(job, 1, false)
+}
+
+pub(crate) fn tuning_of_a_shard(job: &Job, shards: usize, is_far_apart: bool) -> Tuning {
+    let tuning = Tuning::for_lanes(lanes_of_a_shard(job, shards));
+    if is_far_apart { tuning.far_apart() } else { tuning }
 }
 
 /// Where the pacer starts. Nearby, or if the run is too small for the link to have been measured, there is none.
@@ -57,7 +65,22 @@ struct Evaluator<'a> {
 /// Computes from `start` to the result, and hands what it seals to the checkpoint writer.
 pub(crate) fn compute(
     context: &MemberContext<'_>,
+    control: TlsChannel,
+    lanes: TlsTransport,
+    start: Start,
+    sealed: BTreeSet<PartId>,
+    writer: RendezvousSender<Work>,
+) -> Result<(), Complaint> {
+    with_shards(context, control, |control, fabric| {
+        lead(context, control, fabric, lanes, start, sealed, writer)
+    })
+}
+
+/// The first shard's part of that.
+fn lead(
+    context: &MemberContext<'_>,
     mut control: TlsChannel,
+    fabric: Fabric,
     lanes: TlsTransport,
     start: Start,
     sealed: BTreeSet<PartId>,
@@ -67,17 +90,31 @@ pub(crate) fn compute(
     let job = &books.roster.job;
     let keys = deal(&mut control, cx.me, Purpose::Checkpoints(active.run))?;
     let seems_far = *cx.round_trip.lock() >= FAR_APART;
-    let tuning = if agree(&mut control, seems_far)? { tuning(job).far_apart() } else { tuning(job) };
+    let is_far_apart = agree(&mut control, seems_far)?;
+    let tuning = tuning_of_a_shard(job, fabric.shards(), is_far_apart);
+    Order::Join { is_far_apart }.give(&fabric);
     let transport = cx.middleware.transport(Arc::new(lanes));
-    let mut member = Member::new(cx.me, committee_of(attempt.members()), &attempt.id.0, tuning, transport)
-        .map_err(|fault| complaint_of(&fault))?;
+    let mut member = Member::shard(
+        cx.me,
+        committee_of(attempt.members()),
+        &attempt.id.0,
+        tuning,
+        transport,
+        fabric.clone(),
+    )
+    .map_err(|fault| complaint_of(&fault))?;
     member.count_layers_in(context.meter.layers.clone());
     let mut evaluator = Evaluator { context, control, member, sealings: 0 };
+    Order::Verify.give(&fabric);
     // Every attempt opens the same seed, so nobody gains another by aborting.
     let coins = open_coins(&mut evaluator.member, &books.coin_seed)
         .map_err(|abort| evaluator.blame(&abort.into()))?;
     let job = &Job { coins, ..job.clone() };
-    let mut run = cx.middleware.circuit(job, start).map_err(|error| evaluator.blame(&error))?;
+    let run = match fabric.shards() {
+        1 => cx.middleware.circuit(job, start),
+        _ => Leader::begin(&fabric, job, start),
+    };
+    let mut run = run.map_err(|error| evaluator.blame(&error))?;
 
     let writer = Mutex::new(writer);
     let write = |work| writer.lock().send(work).map_err(|_| context.local_fault());
@@ -129,6 +166,7 @@ impl Evaluator<'_> {
                 context.progress_ppm.store((run.progress() * 1e6) as u32, Ordering::Relaxed);
                 tracing::debug!(timing.took_ms, timing.scheduled_ms, ?timing.work, "ended an interval");
                 self.sealings += 1;
+                Order::Mark.give(&self.member.fabric());
                 sealer.begin(&mut self.member, run, timing).map_err(|fault| complaint_of(&fault))?;
             }
             context.watchdog.lock().begin_step(&context.meter);
@@ -169,6 +207,7 @@ impl Evaluator<'_> {
         let (and_gates, layers) = (run.cost().and_gates(), run.cost().layers());
         tracing::info!(and_gates, layers, "sealing the result");
         let output = run.finish();
+        self.member.leave_the_other_shards().map_err(|fault| complaint_of(&fault))?;
         let (resealed, next) = self.refresh()?.unzip();
         let present = next.as_ref().unwrap_or(&books.present);
         let release_seeds = deal(&mut self.control, cx.me, Purpose::Release(active.run))?;
@@ -205,9 +244,10 @@ impl Evaluator<'_> {
 
     fn blame(&self, error: &gridlock_clearing::Error) -> Complaint {
         match error {
-            gridlock_clearing::Error::Abort(abort) => {
-                abort.cause().map_or(self.context.local_fault(), complaint_of)
-            }
+            gridlock_clearing::Error::Abort(abort) => abort
+                .cause()
+                .or(self.member.fault().as_ref())
+                .map_or(self.context.local_fault(), complaint_of),
             _ => {
                 tracing::error!(%error, "the circuit cannot go on");
                 self.context.local_fault()
@@ -221,12 +261,15 @@ pub(crate) fn committee_of(members: Servers) -> Committee {
     Committee::without(gridlock_sharing::Pair::all().find(is_outside).expect("five members leave two out"))
 }
 
-/// A failed link has halted the meter already, with a better reason than can be given here.
-fn complaint_of(fault: &committee::Fault) -> Complaint {
+/// A failed link or shard has halted the meter already, with a better reason than can be given here.
+pub(crate) fn complaint_of(fault: &committee::Fault) -> Complaint {
     if let committee::Fault::Link { peer, .. } = *fault {
         // That is also how an attempt ends that the log has called off.
         tracing::info!(%fault, "the circuit has stopped");
         return RunFault::Disconnected.by(peer);
+    }
+    if *fault == committee::Fault::ShardLost {
+        return RunFault::Local.by_someone();
     }
     tracing::warn!(%fault, "a check failed");
     match *fault {

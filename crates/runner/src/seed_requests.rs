@@ -56,6 +56,7 @@ fn a_peer_is_given_exactly_the_seeds_that_it_holds_by_right() {
         listener: listener(holder),
         dir: dir.path().into(),
         interval: None,
+        workers: Vec::new(),
     };
     let runner = Runner::start(config, Arc::new(NoLog)).unwrap();
 

@@ -24,6 +24,6 @@ pub mod store;
 pub use gridlock_consensus::halt::Halted;
 
 pub use self::process::{
-    Handler, Middleware, ServerDir, ServerError, Settings, TELL, allow_many_connections, run, run_with,
+    Handler, Middleware, ServerDir, ServerError, Settings, TELL, allow_many_connections, run, run_with, work,
 };
 pub use self::store::StoreError;

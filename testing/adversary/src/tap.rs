@@ -200,6 +200,10 @@ impl Session for TappedSession {
 pub(crate) struct TappedMember<'a>(pub &'a mut Member);
 
 impl Backend for TappedMember<'_> {
+    fn fabric(&self) -> gridlock_circuit::Fabric {
+        self.0.fabric()
+    }
+
     fn planes(&self) -> usize {
         self.0.planes()
     }

@@ -147,7 +147,7 @@ fn after_publishing(outcome: Box<Outcome>) -> RunState {
 /// A runner whose log stays at `state`.
 pub fn runner(me: ServerId, listener: TcpListener, dir: &Path, state: Arc<RunState>) -> Runner {
     let (charter, key) = (COOPERATIVE.clone().into(), fixtures::operator_key(me));
-    let config = Config { charter, key, listener, dir: dir.into(), interval: None };
+    let config = Config { charter, key, listener, dir: dir.into(), interval: None, workers: Vec::new() };
     Runner::start(config, Arc::new(StoppedLog(state))).unwrap()
 }
 

@@ -41,6 +41,11 @@ pub struct Args {
     /// Keep the servers' folders here, and not in a temporary folder.
     #[arg(long)]
     dir: Option<PathBuf>,
+    // One by default, since on one computer more only share its cores. They gain what `docs/shards.md` says where each
+    // has cores and a link of its own. Give more to try workers out. See `journal/shards.md`.
+    /// Make each operator so many processes: its server, and workers from 1 on.
+    #[arg(long, value_name = "K", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=16))]
+    machines: u16,
 }
 
 #[derive(Serialize)]
@@ -58,7 +63,7 @@ struct Report {
     costs: RunCosts,
 }
 
-pub fn run(Args { invoices, mut options, dir }: Args, json: bool) -> anyhow::Result<()> {
+pub fn run(Args { invoices, mut options, dir, machines }: Args, json: bool) -> anyhow::Result<()> {
     options.check()?;
     options.audit |= invoices.is_none();
     let economy = invoices.as_deref().map_or_else(|| Ok(small_economy()), Economy::read)?;
@@ -80,7 +85,7 @@ pub fn run(Args { invoices, mut options, dir }: Args, json: bool) -> anyhow::Res
         max_kept_megabytes: u32::MAX,
         ..Limits::default()
     };
-    Cluster::found(dir, &Founding { audited: options.audit, limits, ..Founding::on_all_cores() })?;
+    Cluster::found(dir, &Founding { audited: options.audit, limits, machines, ..Founding::on_all_cores() })?;
     write_progress(dir, 0.0)?;
     fs::remove_file(dir.join(FOUNDING))?;
     let cluster = Cluster::open(&std::env::current_exe()?, dir, Lifetime::WithUs)?;

@@ -26,7 +26,7 @@ absent,A1,absent firm,16,1,0,
 absent too,absent firm,A1,16,0,1,
 ";
 
-fn wait_for(what: &str, mut condition: impl FnMut() -> bool) {
+pub fn wait_for(what: &str, mut condition: impl FnMut() -> bool) {
     let began = Instant::now();
     while !condition() {
         assert!(began.elapsed() < PATIENCE, "waited in vain for {what}");

@@ -141,6 +141,21 @@ impl Client {
         }
     }
 
+    /// Asks one server how its workers are, once.
+    pub async fn workers(
+        &self,
+        server: ServerId,
+        timeout: Duration,
+    ) -> Result<Vec<gridlock_protocol::WorkerStatus>, Trouble> {
+        match self.link(server).request(timeout, &|_| Request::Workers).await? {
+            Response::Workers(workers) if workers.len() <= gridlock_protocol::WorkerStatus::MOST => {
+                Ok(workers)
+            }
+            Response::Refused(refusal) => Err(Trouble::Refused(refusal)),
+            _ => Err(Invalid::Mismatch.into()),
+        }
+    }
+
     /// Asks all seven at once. The answers are in the servers' order.
     pub async fn statuses(&self, timeout: Duration) -> Vec<(ServerId, Result<Status, Trouble>)> {
         let ask = async |server| (server, self.status(server, timeout).await);

@@ -14,7 +14,7 @@ pub(crate) struct Wire {
     pub(super) lagrange: LagrangeConstants,
     alarm: Alarm,
     /// To the parties that have this channel in the member's other shards.
-    fabric: Fabric,
+    pub fabric: Fabric,
 }
 
 impl Wire {

@@ -25,6 +25,11 @@ pub trait Network<Peer, Hello>: Send + Sync {
     /// Connects to a peer, which has proved who it is when this returns.
     fn dial(&self, peer: Peer, deadline: Instant) -> io::Result<Connection>;
 
+    /// The same for another of the peer's machines, on a network that has addresses.
+    fn dial_at(&self, _peer: Peer, _address: &str, _deadline: Instant) -> io::Result<Connection> {
+        Err(io::ErrorKind::ConnectionRefused.into())
+    }
+
     /// Takes calls while `is_open`. `answer` gets who has called and what it said first, each on a thread of its own.
     fn listen(&self, is_open: &(dyn Fn() -> bool + Sync), answer: Answer<'_, Peer, Hello>);
 }

@@ -107,8 +107,12 @@ impl Meter {
 
     pub fn count_bytes(&self, bytes: usize) {
         let on_the_wire = bytes + bytes.div_ceil(RECORD_BYTES) * RECORD_OVERHEAD_BYTES;
-        self.bytes_sent.fetch_add(on_the_wire as u64, Relaxed);
-        self.total_bytes_sent.fetch_add(on_the_wire as u64, Relaxed);
+        self.count_bytes_on_the_wire(on_the_wire as u64);
+    }
+
+    pub fn count_bytes_on_the_wire(&self, bytes: u64) {
+        self.bytes_sent.fetch_add(bytes, Relaxed);
+        self.total_bytes_sent.fetch_add(bytes, Relaxed);
     }
 
     pub fn count_lateness(&self, peer: ServerId, lateness: Duration) {

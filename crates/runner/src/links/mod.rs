@@ -23,6 +23,7 @@ mod tls_stream;
 mod transport;
 
 use std::{
+    collections::BTreeMap,
     io::ErrorKind,
     sync::{Arc, OnceLock},
     time::{Duration, Instant},
@@ -66,6 +67,10 @@ pub(crate) enum ControlMessage {
     Preference,
     /// Whether it was carried.
     Conclusion,
+    /// How many machines the sender has.
+    Machines,
+    /// Where it runs each shard.
+    Addresses,
 }
 
 impl ControlMessage {
@@ -110,11 +115,24 @@ pub(crate) struct NotConnected {
 impl Links {
     /// Every member dials every other, so that all learn at once of one that is down. The first failure ends the wait.
     pub fn connect(port: &Port, plan: &Plan<'_>, meter: &Arc<Meter>) -> Result<Self, NotConnected> {
+        Self::connect_at(port, plan, &BTreeMap::new(), meter)
+    }
+
+    /// The same for a shard that some members run on `workers`.
+    pub fn connect_at(
+        port: &Port,
+        plan: &Plan<'_>,
+        workers: &BTreeMap<ServerId, String>,
+        meter: &Arc<Meter>,
+    ) -> Result<Self, NotConnected> {
         let deadline = clock::now() + plan.timeout;
         let failure = OnceLock::new();
         let plan = &Plan { is_wanted: &|| failure.get().is_none() && (plan.is_wanted)(), ..*plan };
         let link = |peer: ServerId, index, dials| {
-            let wire = if dials { dial } else { claim }(port, plan, peer, index, deadline);
+            let wire = match dials {
+                true => dial(port, plan, peer, workers.get(&peer), index, deadline),
+                false => claim(port, plan, peer, index, deadline),
+            };
             if wire.is_none() {
                 failure.get_or_init(|| RunFault::Unreachable.by(peer));
             }
@@ -160,11 +178,19 @@ impl Links {
 }
 
 /// Makes connection `index` to `peer`, unless the time runs out or the attempt ends.
-fn dial(port: &Port, plan: &Plan<'_>, peer: ServerId, index: usize, deadline: Instant) -> Option<Connection> {
+fn dial(
+    port: &Port,
+    plan: &Plan<'_>,
+    peer: ServerId,
+    worker: Option<&String>,
+    index: usize,
+    deadline: Instant,
+) -> Option<Connection> {
     loop {
         let due = deadline.min(clock::now() + ONE_CALL);
         let hello = Hello::Link { attempt: plan.attempt, index };
-        let error = match port.dial(peer, due).and_then(|mut wire| wire.send(&hello, due).map(|()| wire)) {
+        let wire = worker.map_or_else(|| port.dial(peer, due), |address| port.dial_at(peer, address, due));
+        let error = match wire.and_then(|mut wire| wire.send(&hello, due).map(|()| wire)) {
             Ok(wire) => return Some(wire),
             Err(error) => error,
         };

@@ -59,6 +59,11 @@ impl Port {
         self.network.dial(peer, deadline)
     }
 
+    /// See [`Network::dial_at`].
+    pub fn dial_at(&self, peer: ServerId, address: &str, deadline: Instant) -> io::Result<Connection> {
+        self.network.dial_at(peer, address, deadline)
+    }
+
     /// Takes calls while `is_open`, each on a thread of its own, and has `serve` answer those for files.
     pub fn listen(
         &self,
@@ -88,7 +93,7 @@ impl Port {
     }
 
     /// Waits a moment for a link that `peer` dials.
-    pub(super) fn claim(&self, peer: ServerId, attempt: Digest, index: usize) -> Option<Connection> {
+    pub fn claim(&self, peer: ServerId, attempt: Digest, index: usize) -> Option<Connection> {
         let mut unclaimed = self.unclaimed.lock();
         let links = &mut unclaimed[peer.index()];
         match links.iter().position(|link| (link.0, link.1) == (attempt, index)) {

@@ -99,8 +99,12 @@ pub(crate) struct TlsNetwork {
 
 impl Network<ServerId, Hello> for TlsNetwork {
     fn dial(&self, peer: ServerId, deadline: Instant) -> io::Result<Connection> {
+        self.dial_at(peer, &self.charter.operator(peer).run_address, deadline)
+    }
+
+    fn dial_at(&self, peer: ServerId, address: &str, deadline: Instant) -> io::Result<Connection> {
         let mut socket = Err(ErrorKind::AddrNotAvailable.into());
-        for address in gridlock_net::look_up_by(&self.charter.operator(peer).run_address, deadline)? {
+        for address in gridlock_net::look_up_by(address, deadline)? {
             socket = socket.or_else(|_: io::Error| connect(address, deadline));
         }
         let tls = ClientConnection::new(self.calling[peer.index()].clone(), tls::server_name());

@@ -134,6 +134,7 @@ impl Cooperative {
             listener,
             dir: self.dir(me),
             interval: Some(self.interval),
+            workers: Vec::new(),
         };
         self.log.lock().up.insert(me);
         self.running.insert(me, (host.clone(), Runner::start_with(config, host.clone(), host).unwrap()));

@@ -82,6 +82,12 @@ pub enum ServerError {
          server.toml, as `proxy = \"127.0.0.1\"`, or one flood can shut out all of them"
     )]
     NoProxy,
+    /// The settings' list of workers cannot be used.
+    #[error("{0}; correct `workers` in server.toml")]
+    Workers(String),
+    /// A worker's directory lacks the server's key.
+    #[error("{} is missing; copy identity.key and charter.toml there from this operator's server", .0.display())]
+    NotAWorker(PathBuf),
     /// There is no data directory.
     #[error("{} is missing; mount its disk, or start afresh with `gridlock server recover`", .0.display())]
     NoData(PathBuf),

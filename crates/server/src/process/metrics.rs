@@ -4,7 +4,9 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use gridlock_protocol::{Health, Question, Refusal, Request, Response, RunStatus, Status};
+use gridlock_protocol::{
+    Health, Question, Refusal, Request, Response, RunStatus, Status, WorkerHealth, WorkerStatus,
+};
 use prometheus_client::encoding::text::encode;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
@@ -47,9 +49,11 @@ impl Metrics {
     }
 
     /// All of them, in the OpenMetrics format.
-    pub fn encode(&self, status: &Status) -> String {
+    pub fn encode(&self, status: &Status, workers: &[WorkerStatus]) -> String {
         let mut registry = Registry::with_prefix("gridlock");
-        for (name, help, value) in gauges(status).into_iter().chain(self.disk().into_iter().flatten()) {
+        for (name, help, value) in
+            gauges(status).into_iter().chain(gauges_of(workers)).chain(self.disk().into_iter().flatten())
+        {
             registry.register(name, help, ConstGauge::new(value));
         }
         let progress = status.run.as_ref().map_or(0.0, |run| run.progress);
@@ -116,10 +120,20 @@ fn gauges(status: &Status) -> Vec<Gauge> {
     ]
 }
 
+fn gauges_of(workers: &[WorkerStatus]) -> [Gauge; 3] {
+    let ready = workers.iter().filter(|worker| worker.health == WorkerHealth::Ready).count();
+    let peak = workers.iter().map(|worker| worker.peak_rss_bytes).max().unwrap_or(0);
+    [
+        ("workers", "The operator's other machines, as the settings list them", workers.len() as u64),
+        ("workers_ready", "Those that the next attempt can use", ready as u64),
+        ("worker_peak_rss_bytes", "The most memory that any of them has used", peak),
+    ]
+}
+
 /// The label under which a request's latency is counted.
 pub fn kind_of(request: &Request) -> &'static str {
     match request {
-        Request::Status | Request::Nights => "status",
+        Request::Status | Request::Nights | Request::Workers => "status",
         Request::Save(_) => "save",
         Request::Ask(asked) if matches!(asked.question, Question::Statement(..)) => "statement",
         Request::Ask(_) => "question",

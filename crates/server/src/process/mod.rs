@@ -12,6 +12,7 @@ mod nights;
 mod runs;
 mod settings;
 mod swap;
+mod worker;
 
 use std::convert::Infallible;
 use std::net::IpAddr;
@@ -34,6 +35,7 @@ use self::metrics::Metrics;
 pub use self::middleware::{Handler, Middleware};
 use self::nights::Nights;
 pub use self::settings::Settings;
+pub use self::worker::work;
 use crate::api::Api;
 use crate::books::Books;
 use crate::node::{Node, OpenError, Parts};
@@ -252,6 +254,7 @@ fn start_runner(
         listener,
         dir: dir.data(Data::Runs),
         interval: settings.segment_ms.map(Duration::from_millis),
+        workers: settings.workers.clone(),
     };
     middleware.runner(config, node).map_err(|source| ServerError::File { path: dir.data(Data::Runs), source })
 }

@@ -34,24 +34,29 @@ pub struct Settings {
     pub threads: Option<usize>,
     /// The time between a run's checkpoints that this server would like.
     pub segment_ms: Option<u64>,
+    /// The operator's other machines, each as the `HOST:PORT` at which all operators reach its `gridlock server work`.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub workers: Vec<String>,
 }
 
 impl Settings {
     /// It is left out if that port is taken or is in the charter, and in a trial.
     pub const USUAL_MONITOR: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 7409);
 
+    /// Where a worker listens by default.
+    pub const USUAL_WORKER: &str = "0.0.0.0:7402";
+
     /// Refuses what would leak seeds, or let one flood shut out all browsers. It is given the operator's own copy of the
     /// charter, so that no amendment can keep a server from starting again.
     pub(super) fn check(&self, charter: &Charter, can_swap: bool) -> Result<(), ServerError> {
-        if charter.is_a_trial() {
-            Ok(())
-        } else if can_swap && self.allow_swap != Some(true) {
-            Err(ServerError::Swap)
-        } else if self.lacks_a_proxy(charter) {
-            Err(ServerError::NoProxy)
-        } else {
-            Ok(())
-        }
+        gridlock_runner::check_workers(&self.workers).map_err(ServerError::Workers)?;
+        self.check_swap(charter, can_swap)?;
+        if !charter.is_a_trial() && self.lacks_a_proxy(charter) { Err(ServerError::NoProxy) } else { Ok(()) }
+    }
+
+    pub(super) fn check_swap(&self, charter: &Charter, can_swap: bool) -> Result<(), ServerError> {
+        let is_allowed = charter.is_a_trial() || self.allow_swap == Some(true);
+        if can_swap && !is_allowed { Err(ServerError::Swap) } else { Ok(()) }
     }
 
     pub(super) fn lacks_a_proxy(&self, charter: &Charter) -> bool {

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use gridlock_protocol::{
-    Charter, CharterError, Limits, Operator, SERVERS, Schedule, SecretKey, ServerId, Terms,
+    Charter, CharterError, Limits, Operator, SERVERS, Schedule, SecretKey, ServerId, Terms, WorkerStatus,
 };
 use gridlock_server::{ServerDir, Settings};
 use rustix::process::Signal;
@@ -54,6 +54,8 @@ pub struct Founding {
     pub limits: Limits,
     /// What each operator chooses. By default that is two threads, so that many cooperatives fit on one machine.
     pub settings: Settings,
+    /// How many processes each operator is: its server, and its workers. Workers always run on this machine.
+    pub machines: u16,
 }
 
 impl Default for Founding {
@@ -66,6 +68,7 @@ impl Default for Founding {
             schedule: None,
             limits: Limits::default(),
             settings: Settings { threads: Some(2), ..Settings::default() },
+            machines: 1,
         }
     }
 }
@@ -110,7 +113,18 @@ impl Cluster {
         let hosts = founding.hosts.clone().map_or_else(Hosts::loopback, Ok);
         let hosts = attempt("find free ports for", dir, hosts)?;
         attempt("create", dir, fs::create_dir_all(dir))?;
-        let operators = ServerId::ALL.into_iter().map(|server| init_server(dir, server, &hosts, founding));
+        let worker_ports = ports::free_ports(SERVERS * usize::from(founding.machines - 1));
+        let worker_ports = attempt("find free ports for", dir, worker_ports)?;
+        let operators = ServerId::ALL.into_iter().map(|server| {
+            let ports = worker_ports.iter().skip(server.index()).step_by(SERVERS);
+            init_server(
+                dir,
+                server,
+                &hosts,
+                founding,
+                ports.map(|port| format!("127.0.0.1:{port}")).collect(),
+            )
+        });
 
         let mut terms = Terms::new("A test cooperative", "EUR", operators.collect::<Result<_, _>>()?);
         terms.version = founding.version.unwrap_or(terms.version);
@@ -126,7 +140,8 @@ impl Cluster {
             .in_force_at(jiff::Timestamp::now())
             .to_toml();
         // The topmost copy comes last, so that whoever finds it finds everything.
-        for folder in ServerId::ALL.map(|server| server_dir(dir, server)).into_iter().chain([dir.into()]) {
+        let servers = ServerId::ALL.map(|server| server_dir(dir, server));
+        for folder in servers.into_iter().chain(worker_dirs(dir)).chain([dir.into()]) {
             let (partial, path) = (folder.join("charter.partial"), folder.join(CHARTER));
             attempt("write", &path, fs::write(&partial, &text).and_then(|()| fs::rename(partial, &path)))?;
         }
@@ -136,6 +151,11 @@ impl Cluster {
     /// Whether a cooperative has been founded in `dir`.
     pub fn exists(dir: &Path) -> bool {
         dir.join(CHARTER).exists()
+    }
+
+    /// How many processes an operator of that cooperative is.
+    pub fn machines(dir: &Path) -> usize {
+        1 + ServerDir::new(server_dir(dir, ServerId::ALL[0])).settings().map_or(0, |it| it.workers.len())
     }
 
     /// Takes charge of a founded cooperative. With [`Lifetime::WithUs`], dropping it kills all its
@@ -163,6 +183,16 @@ impl Cluster {
         server_dir(&self.dir, server)
     }
 
+    /// The folder of one of its workers, which count from 1. It has the files `pid` and `log`.
+    pub fn worker_dir(&self, server: ServerId, worker: usize) -> PathBuf {
+        worker_dir(&self.server_dir(server), worker)
+    }
+
+    /// Sends a worker a signal, if it is running.
+    pub fn signal_worker(&self, server: ServerId, worker: usize, signal: Signal) {
+        process::signal(&self.worker_dir(server, worker), signal);
+    }
+
     /// Whether the server has a process, paused or not.
     pub fn is_running(&self, server: ServerId) -> bool {
         process::find(&self.server_dir(server)).is_some()
@@ -174,19 +204,26 @@ impl Cluster {
             return Ok(());
         }
         let dir = self.server_dir(server);
-        attempt("start", &dir, process::start(&self.binary, &dir, self.lifetime))
+        attempt("start", &dir, process::start(&self.binary, "run", &dir, self.lifetime))
     }
 
-    /// Starts all that are not running.
+    /// Starts all servers and workers that are not running.
     pub fn start_all(&self) -> Result<(), ClusterError> {
+        for dir in worker_dirs(&self.dir).filter(|dir| process::find(dir).is_none()) {
+            attempt("start", &dir, process::start(&self.binary, "work", &dir, self.lifetime))?;
+        }
         ServerId::ALL.into_iter().try_for_each(|server| self.start(server))
     }
 
     /// Kills these servers at one moment and without warning, and waits until they are gone.
     pub fn kill(&self, servers: &[ServerId]) {
-        let kill = |dir: PathBuf| Some((process::signal(&dir, Signal::KILL)?, dir));
-        let killed: Vec<_> = servers.iter().map(|&server| self.server_dir(server)).filter_map(kill).collect();
-        killed.into_iter().for_each(|(pid, dir)| process::wait_for_end(&dir, pid));
+        process::kill(servers.iter().map(|&server| self.server_dir(server)));
+    }
+
+    /// The same for all servers and all workers.
+    pub fn kill_all(&self) {
+        self.kill(&ServerId::ALL);
+        process::kill(worker_dirs(&self.dir));
     }
 
     /// Freezes a server. Its connections stay open.
@@ -242,7 +279,7 @@ impl Cluster {
 impl Drop for Cluster {
     fn drop(&mut self) {
         if self.lifetime == Lifetime::WithUs {
-            self.kill(&ServerId::ALL);
+            self.kill_all();
         }
     }
 }
@@ -260,6 +297,17 @@ fn server_dir(dir: &Path, server: ServerId) -> PathBuf {
     dir.join(format!("server-{server}"))
 }
 
+fn worker_dir(server_dir: &Path, worker: usize) -> PathBuf {
+    server_dir.join(format!("worker-{worker}"))
+}
+
+fn worker_dirs(dir: &Path) -> impl Iterator<Item = PathBuf> {
+    let of_server = move |server| {
+        (1..=WorkerStatus::MOST).map(move |worker| worker_dir(&server_dir(dir, server), worker))
+    };
+    ServerId::ALL.into_iter().flat_map(of_server).filter(|dir| dir.exists())
+}
+
 fn parts_of(dir: &Path) -> impl Iterator<Item = PathBuf> {
     let files = [CHARTER, AUDITOR_KEY].map(|file| dir.join(file));
     files.into_iter().chain(ServerId::ALL.map(|server| server_dir(dir, server)))
@@ -270,10 +318,11 @@ fn init_server(
     server: ServerId,
     hosts: &Hosts,
     founding: &Founding,
+    workers: Vec<String>,
 ) -> Result<Operator, ClusterError> {
     let first_port = u32::from(hosts.first_port) + u32::from(PORTS_A_SERVER) * server.index() as u32;
     let addresses = |host: &str| [0, 1, 2].map(|offset| format!("{host}:{}", first_port + offset));
-    let mut settings = founding.settings.clone();
+    let mut settings = Settings { workers, ..founding.settings.clone() };
     if founding.hosts.is_some() {
         // On the machine itself, its own name may stand for loopback.
         [settings.listen, settings.listen_peers, settings.listen_runs] = addresses("0.0.0.0").map(Some);
@@ -282,12 +331,28 @@ fn init_server(
     } else {
         // Three members work on each hop of an exchange. More threads would only take turns at spinning.
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        settings.threads.get_or_insert(cores.div_ceil(3).max(2));
+        settings.threads.get_or_insert(cores.div_ceil(3 * usize::from(founding.machines)).max(2));
     }
     let path = server_dir(dir, server);
     let dir = ServerDir::new(&path);
     let operator = dir.init(&format!("Operator {server}"), addresses(&hosts.names[server.index()]));
-    attempt("set up", &path, operator.and_then(|operator| dir.write_settings(&settings).map(|()| operator)))
+    let operator = attempt(
+        "set up",
+        &path,
+        operator.and_then(|operator| dir.write_settings(&settings).map(|()| operator)),
+    )?;
+    for (number, address) in (1..).zip(settings.workers) {
+        let path = worker_dir(&path, number);
+        let worker = ServerDir::new(&path);
+        attempt(
+            "create",
+            &path,
+            fs::create_dir(&path).and_then(|()| fs::copy(dir.key_path(), worker.key_path())),
+        )?;
+        let own = Settings { listen_runs: Some(address), threads: settings.threads, ..Settings::default() };
+        attempt("set up", &path, worker.write_settings(&own))?;
+    }
+    Ok(operator)
 }
 
 /// Edits the terms in a charter's file as an operator would, and leaves its history alone.

@@ -48,6 +48,13 @@ pub fn free_address() -> io::Result<SocketAddr> {
     Ok((Ipv4Addr::LOCALHOST, free_block()?).into())
 }
 
+/// So many ports on loopback that nobody else is given while this process lives.
+pub(super) fn free_ports(count: usize) -> io::Result<Vec<u16>> {
+    let blocks =
+        (0..count.div_ceil(PORTS_A_BLOCK.into())).map(|_| free_block()).collect::<io::Result<Vec<_>>>()?;
+    Ok(blocks.into_iter().flat_map(|first| first..first + PORTS_A_BLOCK).take(count).collect())
+}
+
 /// The first port of a block that is free on loopback.
 pub(super) fn free_block() -> io::Result<u16> {
     let start = getrandom::u32().map_err(io::Error::other)? as u16 % BLOCKS;

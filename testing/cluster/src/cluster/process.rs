@@ -3,7 +3,7 @@
 use std::fs::{File, TryLockError};
 use std::io::{self, Write};
 use std::os::unix::process::CommandExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::thread;
 use std::time::Duration;
@@ -22,11 +22,12 @@ pub enum Lifetime {
     Detached,
 }
 
-/// Starts `gridlock server run`, with its output and how it ended appended to the file `log` in its folder.
-pub(super) fn start(binary: &Path, dir: &Path, lifetime: Lifetime) -> io::Result<()> {
+/// Starts `gridlock server` with a `role`, which is `run` or `work`. Its output and how it ended are
+/// appended to the file `log` in its folder.
+pub(super) fn start(binary: &Path, role: &str, dir: &Path, lifetime: Lifetime) -> io::Result<()> {
     let mut log = File::options().create(true).append(true).open(dir.join("log"))?;
     let mut command = Command::new(binary);
-    command.args(["server", "run", "--dir"]).arg(dir).stdout(log.try_clone()?).stderr(log.try_clone()?);
+    command.args(["server", role, "--dir"]).arg(dir).stdout(log.try_clone()?).stderr(log.try_clone()?);
     match lifetime {
         // Only we hold the pipe's other end, and the system closes it even if we are killed.
         Lifetime::WithUs => command.arg("--exit-with-stdin").stdin(Stdio::piped()),
@@ -57,8 +58,14 @@ pub(super) fn signal(dir: &Path, signal: Signal) -> Option<Pid> {
     find(dir).filter(|&pid| kill_process(pid, signal).is_ok())
 }
 
+/// Kills the processes of these folders at one moment, and waits until they are gone.
+pub(super) fn kill(dirs: impl Iterator<Item = PathBuf>) {
+    let killed = Vec::from_iter(dirs.filter_map(|dir| Some((signal(&dir, Signal::KILL)?, dir))));
+    killed.into_iter().for_each(|(pid, dir)| wait_for_end(&dir, pid));
+}
+
 /// Waits until a killed server has let go of its files.
-pub(super) fn wait_for_end(dir: &Path, pid: Pid) {
+fn wait_for_end(dir: &Path, pid: Pid) {
     while find(dir) == Some(pid) {
         thread::sleep(POLL);
     }

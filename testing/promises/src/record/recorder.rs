@@ -111,7 +111,7 @@ impl Recorder {
             Request::Status => Asked::Status,
             Request::Enrol(_) => Asked::Enrol,
             Request::Close(wish) => Asked::Close { run: wish.message.run.0 },
-            Request::Nights => unreachable!("no recorded client is a manager"),
+            Request::Nights | Request::Workers => unreachable!("no recorded client is a manager"),
             Request::Member(_) => unreachable!("no recorded client replaces a key"),
             Request::Abandon(_) | Request::Reschedule(_) => unreachable!("no recorded client abandons a run"),
             Request::Refresh(_) => unreachable!("no recorded client asks for a refresh"),

@@ -94,6 +94,7 @@ impl Process {
             listener: Box::new(Port(self.clone())) as _,
             dir: self.files.path().into(),
             interval: self.world.interval,
+            workers: Vec::new(),
         };
         let runner = Arc::new(Runner::start_on(config, Arc::new(Log(self.clone())), self.clone())?);
         self.runner.get_or_init(|| Arc::downgrade(&runner));

@@ -1,0 +1,135 @@
+//! A shard other than the first. It has links of its own to its four counterparts, and needs no log and no disk.
+
+use std::{
+    panic::{AssertUnwindSafe, catch_unwind},
+    sync::Arc,
+};
+
+use gridlock_circuit::{Abort, Backend, Column, Fabric};
+use gridlock_clearing::{Error, Job, Run};
+use gridlock_kernels::memory::KeepFreedPages;
+use gridlock_mpc::Member;
+use gridlock_platform::{
+    clock,
+    thread::{self, Scope},
+};
+use gridlock_protocol::{CIRCUIT, Digest};
+use gridlock_rules::run::{Complaint, RunFault};
+use gridlock_sharing::ServerId;
+
+use super::{
+    BEAT, Order,
+    site::{Assignment, Site},
+};
+use crate::{
+    compute::{committee_of, complaint_of, tuning_of_a_shard},
+    links::{Heartbeats, Links, Meter, Plan, Port, TlsTransport},
+    shares,
+};
+
+/// Counterparts get their assignments at different moments, and connect through ports that liars may be flooding.
+const CONNECT_TIMEOUTS: u32 = 4;
+
+/// Returns when the site's part is over, and keeps its connections open until then.
+pub(super) fn run(site: &Arc<Site>, port: &Port, shard: usize) {
+    let Assignment { attempt, members, ref job, timeout, least_rate, ref placement } = site.assignment;
+    let meter = Arc::new(Meter::new(site.bytes_sent.clone()));
+    let plan = Plan {
+        attempt: Digest::of("gridlock v1 links of a shard", &(attempt, CIRCUIT, shard)),
+        members,
+        channels: tuning_of_a_shard(job, placement.shards(), false).channels(),
+        least_rate,
+        timeout: timeout * CONNECT_TIMEOUTS,
+        is_wanted: &|| site.trouble().is_none(),
+    };
+    match Links::connect_at(port, &plan, &placement.counterparts[shard], &meter) {
+        Err(failure) => {
+            site.halt(failure.complaint, None);
+            while site.pause() {}
+        }
+        Ok(Links { heartbeats, lanes, connections: _open, .. }) => thread::scope(|scope| {
+            scope.spawn(|| watch(site, port.me, heartbeats, &meter));
+            match catch_unwind(AssertUnwindSafe(|| compute(site, port.me, shard, lanes))) {
+                Ok(Ok(())) => site.finish(),
+                Ok(Err(complaint)) => site.halt(meter.halt(complaint), None),
+                Err(_) => site.halt(RunFault::Local.by(port.me), Some(site.machine)),
+            }
+        }),
+    }
+}
+
+/// Notices a counterpart's silence, and wakes this shard's threads when the site has halted.
+fn watch(site: &Site, me: ServerId, mut heartbeats: Heartbeats, meter: &Meter) {
+    let mut connecting = site.assignment.members.without(me);
+    let mut last = clock::now();
+    while site.pause() {
+        let tick = clock::since(std::mem::replace(&mut last, clock::now())).min(3 * BEAT);
+        let verdict = heartbeats.beat(tick, Default::default()).and_then(|liveness| {
+            connecting =
+                connecting.among(liveness.iter().filter(|it| !it.is_heard).map(|it| it.peer).collect());
+            let limit =
+                |peer| site.assignment.timeout * if connecting.contains(peer) { CONNECT_TIMEOUTS } else { 1 };
+            let silent = liveness.iter().find(|it| !it.is_heard && it.silence > limit(it.peer));
+            silent.map_or(Ok(()), |it| Err(RunFault::Silent.by(it.peer)))
+        });
+        verdict.and(meter.verdict()).unwrap_or_else(|complaint| site.halt(meter.halt(complaint), None));
+        if let Some(trouble) = site.trouble() {
+            meter.halt(trouble.complaint);
+        }
+    }
+    meter.halt(RunFault::Disconnected.by_someone());
+}
+
+fn compute(site: &Arc<Site>, me: ServerId, shard: usize, lanes: TlsTransport) -> Result<(), Complaint> {
+    let Assignment { attempt, members, job, .. } = &site.assignment;
+    let fabric = site.fabric(shard);
+    let local_fault = RunFault::Local.by(me);
+    let Ok(Order::Join { is_far_apart }) = Order::next(&fabric) else { return Err(local_fault) };
+    let tuning = tuning_of_a_shard(job, fabric.shards(), is_far_apart);
+    thread::scope(|scope| {
+        // Dropping it ends any check that is still running in this scope.
+        let mut member =
+            Member::shard(me, committee_of(*members), &attempt.0, tuning, Arc::new(lanes), fabric.clone())
+                .map_err(|fault| complaint_of(&fault))?;
+        follow(scope, &fabric, &mut member, job).map_err(|error| match member.fault() {
+            Some(fault) => complaint_of(&fault),
+            None => {
+                tracing::info!(%error, "a shard cannot go on");
+                local_fault
+            }
+        })
+    })
+}
+
+fn follow(scope: &Scope<'_, '_>, fabric: &Fabric, member: &mut Member, job: &Job) -> Result<(), Error> {
+    let nothing = || -> Column { shares::zeros(0) };
+    let mut run = None;
+    let mut kept_pages = None;
+    loop {
+        match (Order::next(fabric)?, &mut run) {
+            (Order::Verify, _) => drop(member.open(&nothing())?),
+            (Order::Begin(coins, None), _) => {
+                run = Some(Run::start_on(fabric, &Job { coins, ..job.clone() }, nothing())?);
+            }
+            (Order::Begin(coins, Some((cursor, ids))), _) => {
+                let parts = ids.into_iter().map(|id| (id, nothing())).collect();
+                run = Some(Run::resume_on(fabric, &Job { coins, ..job.clone() }, &cursor, parts)?);
+            }
+            (Order::Step, Some(run)) => {
+                kept_pages = run.is_iterating().then(|| kept_pages.unwrap_or_else(KeepFreedPages::for_now));
+                run.step(member)?;
+            }
+            (Order::Mark, _) => {
+                let mark = member.mark(Vec::new()).map_err(Abort::from)?;
+                // A fault closes the fabric, and so reaches this thread.
+                scope.spawn(|| mark.verify().ok());
+            }
+            (Order::Give(id), Some(run)) => drop(run.part(&id)),
+            (Order::Finish, _) => {
+                drop(run.ok_or(Error::Failed)?.finish());
+                return Ok(member.leave_the_other_shards().map_err(Abort::from)?);
+            }
+            (Order::Join { .. }, _) | (_, None) => return Err(Error::Failed),
+        }
+    }
+}

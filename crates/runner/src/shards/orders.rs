@@ -1,0 +1,112 @@
+//! The first shard decides when the circuit steps, is saved and ends, and the others do as it says.
+
+use gridlock_circuit::{Abort, Backend, Column, Fabric, ShardLost};
+use gridlock_clearing::{Coins, Cost, Error, Job, Output, PartId, Run};
+use gridlock_protocol::{decode, encode};
+use serde::{Deserialize, Serialize};
+
+use crate::circuit::{Circuit, Start};
+
+/// What the first shard is about to do, in which the others have a part.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Order {
+    /// Agree on keys with the other members.
+    Join {
+        is_far_apart: bool,
+    },
+    /// Verify, before the first shard opens something.
+    Verify,
+    /// Take a part of the input, or of a checkpoint with this cursor and these parts.
+    Begin(Coins, Option<(Vec<u8>, Vec<PartId>)>),
+    Step,
+    /// Verify in the background, for a checkpoint.
+    Mark,
+    /// Hand over a part of the state.
+    Give(PartId),
+    /// Hand over the result, and verify for the last time.
+    Finish,
+}
+
+impl Order {
+    /// If a shard is lost, what was ordered fails.
+    pub fn give(&self, fabric: &Fabric) {
+        let bytes = encode(self);
+        let mut words = Column::from_bytes(&bytes).into_words();
+        words.push(bytes.len() as u64);
+        fabric.broadcast(words).ok();
+    }
+
+    pub(super) fn next(fabric: &Fabric) -> Result<Self, Abort> {
+        let mut words = fabric.broadcast(Vec::new())?;
+        let bytes = words.pop().ok_or(ShardLost)? as usize;
+        decode(&bytemuck::cast_slice(&words)[..bytes]).map_err(Abort::new)
+    }
+}
+
+/// The first shard's run. To its caller it is the whole circuit.
+pub(crate) struct Leader {
+    run: Run,
+    fabric: Fabric,
+}
+
+impl Leader {
+    pub fn begin(fabric: &Fabric, job: &Job, start: Start) -> Result<Box<dyn Circuit>, Error> {
+        let run = match start {
+            Start::Input(input) => {
+                Order::Begin(job.coins, None).give(fabric);
+                Run::start_on(fabric, job, input)?
+            }
+            Start::Checkpoint { cursor, parts } => {
+                let ids = parts.iter().map(|(id, _)| id.clone()).collect();
+                Order::Begin(job.coins, Some((cursor.clone(), ids))).give(fabric);
+                Run::resume_on(fabric, job, &cursor, parts)?
+            }
+        };
+        Ok(Box::new(Self { run, fabric: fabric.clone() }))
+    }
+}
+
+impl Circuit for Leader {
+    fn step(&mut self, backend: &mut dyn Backend) -> Result<(), Error> {
+        Order::Step.give(&self.fabric);
+        self.run.step(backend)
+    }
+
+    fn is_done(&self) -> bool {
+        self.run.is_done()
+    }
+
+    fn is_iterating(&self) -> bool {
+        self.run.is_iterating()
+    }
+
+    fn progress(&self) -> f64 {
+        self.run.progress()
+    }
+
+    fn phase(&self) -> &'static str {
+        self.run.phase()
+    }
+
+    fn cost(&self) -> &Cost {
+        self.run.cost()
+    }
+
+    fn cursor(&self) -> Vec<u8> {
+        self.run.cursor()
+    }
+
+    fn parts(&self) -> Vec<PartId> {
+        self.run.parts()
+    }
+
+    fn part(&self, id: &PartId) -> Column {
+        Order::Give(id.clone()).give(&self.fabric);
+        self.run.part(id)
+    }
+
+    fn finish(self: Box<Self>) -> Output {
+        Order::Finish.give(&self.fabric);
+        self.run.finish()
+    }
+}

@@ -1,0 +1,113 @@
+//! Which of a server's workers are fit for the next attempt. The server asks each twice a second.
+
+use std::{
+    convert::Infallible,
+    io,
+    time::{Duration, Instant},
+};
+
+use gridlock_platform::sync::Mutex;
+use gridlock_platform::{clock, thread};
+use gridlock_protocol::{CIRCUIT, RunId, WorkerHealth, WorkerStatus};
+use gridlock_rules::run::MEMBERS;
+
+use super::worker::{Call, RELEASE, Report};
+use crate::{context::Context, links::Messages};
+
+const ASK_EVERY: Duration = Duration::from_millis(500);
+/// Shorter than any attempt's timeout, so a worker whose silence has ended one attempt is not in the next.
+const TIME_TO_ANSWER: Duration = Duration::from_secs(2);
+/// A worker that has cost its operator so many attempts sits out the rest of that run.
+const MOST_STRIKES: usize = 2;
+
+#[derive(Default)]
+pub(crate) struct Roll(Vec<Worker>);
+
+struct Worker {
+    address: String,
+    /// Its last answer, unless it has failed to answer since.
+    report: Mutex<Option<Report>>,
+    /// The run of each attempt that it has ended lately.
+    strikes: Mutex<Vec<RunId>>,
+}
+
+impl Roll {
+    pub fn new(addresses: Vec<String>) -> Self {
+        let worker = |address| Worker { address, report: Mutex::default(), strikes: Mutex::default() };
+        Self(addresses.into_iter().map(worker).collect())
+    }
+
+    /// Asks until the runner stops.
+    pub fn keep(cx: &Context) {
+        thread::scope(|scope| {
+            cx.workers.0.iter().for_each(|worker| drop(scope.spawn(|| worker.keep_asking(cx))))
+        });
+    }
+
+    /// The addresses of those that can have a shard now.
+    pub fn fit_for(&self, run: RunId) -> Vec<String> {
+        let fit = self.0.iter().filter(|worker| worker.status(Some(run)).health == WorkerHealth::Ready);
+        fit.map(|worker| worker.address.clone()).collect()
+    }
+
+    pub fn strike(&self, address: &str, run: RunId) {
+        for worker in self.0.iter().filter(|worker| worker.address == address) {
+            let mut strikes = worker.strikes.lock();
+            strikes.retain(|&earlier| earlier == run);
+            strikes.push(run);
+        }
+    }
+
+    /// In the order of the settings. `run` is the one in progress.
+    pub fn statuses(&self, run: Option<RunId>) -> Vec<WorkerStatus> {
+        self.0.iter().map(|worker| worker.status(run)).collect()
+    }
+}
+
+impl Worker {
+    fn status(&self, run: Option<RunId>) -> WorkerStatus {
+        let strikes = self.strikes.lock().iter().filter(|&&strike| Some(strike) == run).count();
+        let report = self.report.lock();
+        let health = match &*report {
+            None => WorkerHealth::Silent,
+            Some(report) if (&*report.release, report.circuit) != (RELEASE, CIRCUIT) => {
+                WorkerHealth::OtherRelease
+            }
+            Some(report) if report.servers_reached < MEMBERS - 1 => WorkerHealth::CutOff,
+            Some(_) if strikes >= MOST_STRIKES => WorkerHealth::SittingOut,
+            Some(_) => WorkerHealth::Ready,
+        };
+        WorkerStatus { health, peak_rss_bytes: report.as_ref().map_or(0, |report| report.peak_rss_bytes) }
+    }
+
+    fn keep_asking(&self, cx: &Context) {
+        let mut is_first = true;
+        while !cx.is_stopping() {
+            let Err(error) = self.ask(cx);
+            if (self.report.lock().take().is_some() || is_first) && !cx.is_stopping() {
+                tracing::warn!(worker = self.address, %error, "a worker does not answer");
+            }
+            is_first = false;
+            rest(cx);
+        }
+    }
+
+    fn ask(&self, cx: &Context) -> io::Result<Infallible> {
+        let due = || -> Instant { clock::now() + TIME_TO_ANSWER };
+        let mut wire = Call::Roll.make(&cx.port, &self.address, due())?;
+        while !cx.is_stopping() {
+            wire.send(&cx.charter.terms().operators, due())?;
+            let report = wire.recv(due())?;
+            if self.report.lock().replace(report).is_none() {
+                tracing::info!(worker = self.address, "a worker answers");
+            }
+            rest(cx);
+        }
+        Err(io::ErrorKind::Interrupted.into())
+    }
+}
+
+fn rest(cx: &Context) {
+    let until = clock::now() + ASK_EVERY;
+    while clock::now() < until && cx.pause() {}
+}

@@ -1,0 +1,255 @@
+//! One machine's part in an attempt: its shards, and its lines to the operator's other machines.
+//!
+//! A shard that fails tells its site why, and the beats carry that to all machines. Only then are the other shards
+//! woken. So the server's complaint names the cause, and not one of its echoes.
+
+use std::{
+    io::{self, ErrorKind},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use gridlock_circuit::{Fabric, Mailbox, Outlet};
+use gridlock_clearing::Job;
+use gridlock_platform::network::Connection;
+use gridlock_platform::sync::Mutex;
+use gridlock_platform::{
+    clock,
+    thread::{self, Scope},
+};
+use gridlock_protocol::{CIRCUIT, Digest};
+use gridlock_rules::run::{Complaint, RunFault, Servers};
+use serde::{Deserialize, Serialize};
+
+use super::{
+    BEAT, follower,
+    line::{self, Frame, Receiver},
+    placement::Placement,
+    worker,
+};
+use crate::links::{Hello, Messages, Meter, Port};
+
+/// What a server tells its workers of an attempt. All of it is public.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Assignment {
+    pub attempt: Digest,
+    pub members: Servers,
+    pub job: Job,
+    /// After so long a silence, a machine is given up.
+    pub timeout: Duration,
+    /// See [`Plan::least_rate`](crate::links::Plan::least_rate). A worker is taken to have a link like the server's.
+    pub least_rate: Option<f64>,
+    pub placement: Placement,
+}
+
+/// Why an operator's shards have stopped.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Trouble {
+    pub complaint: Complaint,
+    /// The operator's own machine that has failed, if one has.
+    pub culprit: Option<usize>,
+}
+
+pub(super) struct Site {
+    pub assignment: Assignment,
+    pub machine: usize,
+    /// By shard. Only those of this machine are used.
+    mailboxes: Vec<Arc<Mailbox>>,
+    /// By machine, once it is connected.
+    outgoing: Vec<OnceLock<Mutex<Connection>>>,
+    /// To other operators, and not yet reported.
+    pub bytes_sent: Arc<AtomicU64>,
+    trouble: OnceLock<Trouble>,
+    /// On the server, that of the first shard.
+    meter: Option<Arc<Meter>>,
+    is_finished: AtomicBool,
+    is_over: AtomicBool,
+}
+
+/// Ends a site's threads and connections when it is dropped.
+pub(super) struct Running<'a>(&'a Site);
+
+impl Site {
+    pub fn new(assignment: Assignment, machine: usize, meter: Option<Arc<Meter>>) -> Arc<Self> {
+        Arc::new(Self {
+            machine,
+            mailboxes: (0..assignment.placement.shards()).map(|_| Arc::default()).collect(),
+            outgoing: (0..assignment.placement.machines()).map(|_| OnceLock::new()).collect(),
+            assignment,
+            bytes_sent: Arc::default(),
+            trouble: OnceLock::new(),
+            meter,
+            is_finished: AtomicBool::new(false),
+            is_over: AtomicBool::new(false),
+        })
+    }
+
+    /// Starts its lines, and all its shards but the first.
+    pub fn start<'scope>(
+        self: &'scope Arc<Self>,
+        scope: &Scope<'scope, '_>,
+        port: &'scope Port,
+    ) -> Running<'scope> {
+        let running = Running(self);
+        let placement = &self.assignment.placement;
+        for other in (0..placement.machines()).filter(|&other| other != self.machine) {
+            scope.spawn(move || self.keep_line(port, other));
+            scope.spawn(move || self.beat(other));
+        }
+        for shard in (1..placement.shards()).filter(|&shard| placement.machine_of(shard) == self.machine) {
+            scope.spawn(move || follower::run(self, port, shard));
+        }
+        running
+    }
+
+    /// The end of one of its shards.
+    pub fn fabric(self: &Arc<Self>, shard: usize) -> Fabric {
+        let outlet = |to| Arc::new(ToShard { site: self.clone(), to }) as Arc<dyn Outlet>;
+        Fabric::new(shard, self.mailboxes[shard].clone(), (0..self.mailboxes.len()).map(outlet).collect())
+    }
+
+    /// Stops all shards of this operator. Only the first reason counts.
+    pub fn halt(&self, complaint: Complaint, culprit: Option<usize>) {
+        if self.trouble.set(Trouble { complaint, culprit }).is_ok() {
+            if let Some(meter) = self.meter.as_ref().filter(|_| !self.is_finished()) {
+                meter.halt(complaint);
+            }
+            for mailbox in &self.mailboxes {
+                (0..self.mailboxes.len()).for_each(|shard| mailbox.hang_up(shard));
+            }
+        }
+    }
+
+    pub fn trouble(&self) -> Option<Trouble> {
+        self.trouble.get().copied()
+    }
+
+    /// Notes that the result is sealed, so that the loss of a worker no longer matters.
+    pub fn finish(&self) {
+        self.is_finished.store(true, Relaxed);
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.is_finished.load(Relaxed)
+    }
+
+    fn end(&self) {
+        self.is_over.store(true, Relaxed);
+        // Nobody will hear of this one.
+        self.halt(RunFault::Disconnected.by_someone(), None);
+    }
+
+    pub fn is_over(&self) -> bool {
+        self.is_over.load(Relaxed)
+    }
+
+    /// Sleeps for a beat, and says whether to go on.
+    pub fn pause(&self) -> bool {
+        thread::sleep(BEAT);
+        !self.is_over()
+    }
+
+    pub fn take_bytes_sent(&self) -> u64 {
+        self.bytes_sent.swap(0, Relaxed)
+    }
+
+    /// A worker's part ends when its server hangs up or falls silent.
+    fn keep_line(&self, port: &Port, other: usize) {
+        let Err(error) = self.connect(port, other).and_then(|incoming| self.receive(incoming));
+        if other == 0 {
+            return self.end();
+        }
+        if self.trouble().is_none() && !self.is_finished() {
+            tracing::warn!(worker = self.assignment.placement.address(other), %error, "lost a worker");
+        }
+        self.halt(RunFault::Local.by(port.me), Some(other));
+    }
+
+    /// The lower number makes both calls, so a worker need not be able to call its server. Returns the incoming one.
+    fn connect(&self, port: &Port, other: usize) -> io::Result<Connection> {
+        let Assignment { attempt, timeout, placement, .. } = &self.assignment;
+        let deadline = clock::now() + 2 * *timeout;
+        let address = placement.address(other).filter(|_| self.machine < other);
+        if let Some(address) = address.filter(|_| self.machine == 0) {
+            worker::assign(port, address, &self.assignment, other, deadline)?;
+        }
+        let attempt = Digest::of("gridlock v1 lines of an attempt", &(attempt, CIRCUIT));
+        let connection = |from: usize, to: usize| {
+            let index = from * placement.machines() + to;
+            if let Some(address) = address {
+                let mut wire = port.dial_at(port.me, address, deadline)?;
+                return wire.send(&Hello::Link { attempt, index }, deadline).map(|()| wire);
+            }
+            let tries = std::iter::repeat_with(|| port.claim(port.me, attempt, index));
+            let mut tries = tries.take_while(|_| clock::now() < deadline && !self.is_over());
+            tries.find_map(|wire| wire).ok_or(ErrorKind::TimedOut.into())
+        };
+        let outgoing = connection(self.machine, other)?;
+        self.outgoing[other].get_or_init(|| outgoing.into());
+        connection(other, self.machine)
+    }
+
+    fn receive(&self, incoming: Connection) -> io::Result<std::convert::Infallible> {
+        let mut line = Receiver::new(incoming, self);
+        loop {
+            match line.frame()? {
+                Frame::Message { from, to, channel, words } => {
+                    self.mailboxes.get(to).ok_or(ErrorKind::InvalidData)?.send(
+                        from,
+                        channel,
+                        line.words(words)?,
+                    );
+                }
+                Frame::Beat { bytes_sent, trouble } => {
+                    self.bytes_sent.fetch_add(bytes_sent, Relaxed);
+                    trouble.into_iter().for_each(|it| self.halt(it.complaint, it.culprit));
+                }
+            }
+        }
+    }
+
+    fn beat(&self, other: usize) {
+        while self.pause() {
+            let bytes_sent = if other == 0 { self.take_bytes_sent() } else { 0 };
+            self.send(other, &Frame::Beat { bytes_sent, trouble: self.trouble() }, &[]);
+        }
+    }
+
+    /// A line that is broken shows at its receiving ends, as a hang-up or as silence.
+    fn send(&self, machine: usize, frame: &Frame, words: &[u64]) {
+        while !self.is_over() {
+            match self.outgoing[machine].get() {
+                Some(wire) => return drop(line::send(&mut wire.lock(), frame, words, || !self.is_over())),
+                None if self.trouble().is_some() => return,
+                None => thread::sleep(Duration::from_millis(1)),
+            }
+        }
+    }
+}
+
+impl Drop for Running<'_> {
+    fn drop(&mut self) {
+        self.0.end();
+    }
+}
+
+struct ToShard {
+    site: Arc<Site>,
+    to: usize,
+}
+
+impl Outlet for ToShard {
+    fn send(&self, from: usize, channel: u64, words: Vec<u64>) {
+        let Self { ref site, to } = *self;
+        match site.assignment.placement.machine_of(to) {
+            machine if machine == site.machine => site.mailboxes[to].send(from, channel, words),
+            machine => site.send(machine, &Frame::Message { from, to, channel, words: words.len() }, &words),
+        }
+    }
+
+    /// [`Site::halt`] does that, once the reason is known.
+    fn hang_up(&self, _: usize) {}
+}

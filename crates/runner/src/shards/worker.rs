@@ -1,0 +1,182 @@
+//! A machine that runs shards for its operator's server. It has that server's key, stores nothing, and takes
+//! assignments only from a caller who holds that key too.
+
+use std::{
+    io::{self, ErrorKind},
+    net::TcpListener,
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::{Duration, Instant},
+};
+
+use gridlock_platform::network::Connection;
+use gridlock_platform::{clock, thread};
+use gridlock_protocol::{CIRCUIT, Charter, Digest, Operator, SecretKey, decode, encode};
+use gridlock_sharing::ServerId;
+use serde::{Deserialize, Serialize};
+
+use super::{
+    BEAT,
+    site::{Assignment, Site},
+};
+use crate::links::{Hello, Messages, Port, TlsNetwork};
+
+pub(super) const RELEASE: &str = env!("CARGO_PKG_VERSION");
+/// How long a server may take over what it has begun to say.
+const PATIENCE: Duration = Duration::from_secs(20);
+/// How often a worker calls each other server, to see whether it is cut off, and how long that may take.
+const CALL_EVERY: Duration = Duration::from_secs(1);
+const TIME_TO_CALL: Duration = Duration::from_secs(2);
+
+/// Why a server calls its worker.
+#[derive(Clone, Copy)]
+pub(super) enum Call {
+    /// It says who the operators are and gets a [`Report`], again and again.
+    Roll,
+    /// It sends one [`Assignment`], and the worker's number in it.
+    Assignment,
+}
+
+/// How a worker is.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Report {
+    pub release: String,
+    pub circuit: u32,
+    /// Of the other six.
+    pub servers_reached: usize,
+    pub peak_rss_bytes: u64,
+}
+
+impl Call {
+    fn name() -> Digest {
+        Digest::of("gridlock v1 call to a worker", &())
+    }
+
+    pub fn make(self, port: &Port, address: &str, deadline: Instant) -> io::Result<Connection> {
+        let mut wire = port.dial_at(port.me, address, deadline)?;
+        wire.send(&Hello::Link { attempt: Self::name(), index: self as usize }, deadline).map(|()| wire)
+    }
+}
+
+pub(super) fn assign(
+    port: &Port,
+    address: &str,
+    assignment: &Assignment,
+    machine: usize,
+    deadline: Instant,
+) -> io::Result<()> {
+    let mut wire = Call::Assignment.make(port, address, deadline)?;
+    let bytes = encode(assignment);
+    wire.send(&(machine, bytes.len()), deadline)?;
+    wire.send_bytes(&bytes, deadline)?;
+    wire.recv(deadline)
+}
+
+struct Worker {
+    charter: Arc<Charter>,
+    port: Port,
+    /// Whether the last call to each server failed.
+    is_unreachable: [AtomicBool; ServerId::COUNT],
+    /// What the server says, if that is not what the charter does.
+    amended: OnceLock<Vec<Operator>>,
+    peak_rss_bytes: fn() -> u64,
+}
+
+/// Runs shards for the server whose `key` this is. It returns only when that server names other operators than the
+/// charter does, and must then be called again with those.
+pub fn serve_as_worker(
+    charter: Arc<Charter>,
+    key: &SecretKey,
+    listener: TcpListener,
+    peak_rss_bytes: fn() -> u64,
+) -> io::Result<Vec<Operator>> {
+    let port = Port::new(&charter, key, Box::new(TlsNetwork::new(charter.clone(), key, listener)?))?;
+    let worker = &Worker {
+        charter,
+        port,
+        is_unreachable: Default::default(),
+        amended: OnceLock::new(),
+        peak_rss_bytes,
+    };
+    thread::scope(|scope| {
+        for peer in ServerId::ALL.into_iter().filter(|&peer| peer != worker.port.me) {
+            scope.spawn(move || worker.keep_calling(peer));
+        }
+        scope.spawn(|| worker.answer(Call::Roll, Worker::report));
+        scope.spawn(|| worker.answer(Call::Assignment, Worker::work));
+        worker.port.listen(|| worker.is_open(), |_, _, _| Err(ErrorKind::NotFound.into()));
+    });
+    Ok(worker.amended.get().cloned().unwrap_or_default())
+}
+
+impl Worker {
+    fn is_open(&self) -> bool {
+        self.amended.get().is_none()
+    }
+
+    /// Each call has a thread, so one that is stale holds up no other.
+    fn answer(&self, call: Call, act: fn(&Self, Connection) -> io::Result<()>) {
+        thread::scope(|scope| {
+            while self.is_open() {
+                if let Some(wire) = self.port.claim(self.port.me, Call::name(), call as usize) {
+                    scope.spawn(move || {
+                        act(self, wire).unwrap_or_else(|error| tracing::info!(%error, "lost the server"))
+                    });
+                }
+            }
+        });
+    }
+
+    fn report(&self, mut wire: Connection) -> io::Result<()> {
+        while self.is_open() {
+            let operators: Vec<Operator> = wire.recv(clock::now() + PATIENCE)?;
+            if operators != self.charter.terms().operators {
+                self.amended.get_or_init(|| operators);
+                break;
+            }
+            let unreachable = self.is_unreachable.iter().filter(|it| it.load(Relaxed)).count();
+            let report = Report {
+                release: RELEASE.into(),
+                circuit: CIRCUIT,
+                servers_reached: ServerId::COUNT - 1 - unreachable,
+                peak_rss_bytes: (self.peak_rss_bytes)(),
+            };
+            wire.send(&report, clock::now() + PATIENCE)?;
+        }
+        Ok(())
+    }
+
+    fn work(&self, mut wire: Connection) -> io::Result<()> {
+        let deadline = clock::now() + PATIENCE;
+        let (machine, length) = wire.recv(deadline)?;
+        let mut bytes = vec![0; length];
+        wire.recv_bytes(&mut bytes, deadline)?;
+        let site = Site::new(decode(&bytes).map_err(io::Error::other)?, machine, None);
+        wire.send(&(), deadline)?;
+        drop((wire, bytes));
+
+        tracing::info!(machine, shards = site.assignment.placement.shards(), "began an attempt");
+        thread::scope(|scope| {
+            let _running = site.start(scope, &self.port);
+            while site.pause() && self.is_open() {}
+        });
+        tracing::info!(is_finished = site.is_finished(), "ended an attempt");
+        Ok(())
+    }
+
+    fn keep_calling(&self, peer: ServerId) {
+        while self.is_open() {
+            let began = clock::now();
+            let deadline = began + TIME_TO_CALL;
+            let call = self
+                .port
+                .dial(peer, deadline)
+                .and_then(|mut wire| wire.send(&Hello::Probe { bytes: 0 }, deadline));
+            self.is_unreachable[peer.index()].store(call.is_err(), Relaxed);
+            // A server that has just started should soon count.
+            thread::sleep(if call.is_ok() { CALL_EVERY } else { 4 * BEAT });
+        }
+    }
+}
