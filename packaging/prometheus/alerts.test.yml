@@ -34,6 +34,19 @@ tests:
         eval_time: 4m
         exp_samples:
           - { labels: '{alertname="GridlockDown"}', value: 1 }
+  - name: a dead worker
+    interval: 1m
+    input_series:
+      - { series: 'gridlock_workers', values: '3x30' }
+      - { series: 'gridlock_workers_ready', values: '3x5 2x25' }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 15m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 25m
+        exp_samples:
+          - { labels: '{alertname="GridlockWorkerNotReady"}', value: 1 }
   - name: one peer goes, then three
     interval: 1m
     input_series:

@@ -23,6 +23,13 @@ groups:
         annotations:
           summary: 'Two or more servers are unreachable. The cooperative pauses at three.'
           guide: docs/failing-servers.md
+      - alert: GridlockWorkerNotReady
+        expr: gridlock_workers_ready < gridlock_workers
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: 'A worker is not used, so runs take longer and more memory. `gridlock status` says why.'
+          guide: docs/shards.md
       - alert: GridlockPeerUnreachable
         expr: gridlock_peers == 5
         for: 1h

@@ -53,6 +53,9 @@ impl Clear {
 
     /// Makes it one of several shards, which all have the same seed and as many lanes.
     pub fn on(mut self, fabric: Fabric) -> Self {
+        self.lanes
+            .iter_mut()
+            .for_each(|ClearLane(random)| random.seed(random.get_seed() ^ fabric.shard() as u64));
         self.queue.fabric = fabric;
         self
     }

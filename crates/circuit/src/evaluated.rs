@@ -20,21 +20,17 @@ impl Evaluated {
         Self { planes, span: bits.span().clone(), pieces: bits.pieces(), fabric: fabric.clone() }
     }
 
-    /// Vectors of one length, end to end. The first shard gets them, and the others an empty column.
+    /// Vectors of one length, end to end. Each shard gets its [even](Fabric::even) stretch of that.
     pub fn concat(table: &[Self]) -> Column {
-        let rests = Vec::from_iter(table.iter().map(Self::of_later_shards));
-        let is_first = table[0].fabric.shard() == 0;
-        let pieces = table.iter().zip(&rests).flat_map(|(vector, rest)| vector.own().iter().chain([rest]));
-        Column::concat(table[0].planes, pieces.filter(|_| is_first))
-    }
-
-    /// For the first shard, the bits that the others hold.
-    fn of_later_shards(&self) -> Column {
-        let cut = self.fabric.by_lanes(&self.span, self.span.len());
-        let later = cut.ranges()[0].end..cut.rows();
-        let held = cut.map(|row| row.max(later.start));
-        let own = if self.fabric.shard() == 0 { Column::zeros(self.planes, 0) } else { self.column(&held) };
-        self.fabric.recut_or_zeros(own, &held, &self.fabric.at_first(later))
+        let len = table[0].span.len();
+        let stretches = table[0].fabric.even(len * table.len());
+        let pieces = table.iter().enumerate().map(|(i, vector)| match vector.fabric.shards() {
+            1 => vector.pieces.clone(),
+            _ => Arc::from([
+                vector.fetch(len, &stretches.map(|bit| bit.clamp(i * len, (i + 1) * len) - i * len))
+            ]),
+        });
+        Column::concat(table[0].planes, Vec::from_iter(pieces).iter().flat_map(|pieces| pieces.iter()))
     }
 
     /// Undoes [`Evaluated::concat`] for a lone shard.
@@ -42,7 +38,7 @@ impl Evaluated {
         Self::deal(&Fabric::default(), whole, vectors).expect("a lone shard loses no other")
     }
 
-    /// Undoes [`Evaluated::concat`]. Only the first shard's `whole` counts.
+    /// The same for several shards, of which the first has the `whole`.
     pub(crate) fn deal(fabric: &Fabric, whole: &Column, vectors: usize) -> Result<Vec<Self>, ShardLost> {
         let len = fabric.count_of_first(whole.len() / vectors)?;
         let (held, wanted) = (fabric.at_first(0..len), fabric.even(len));

@@ -1,5 +1,6 @@
 //! Copies of the rows that a shard needs from the others' parts of a table.
 
+use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use rayon::prelude::*;
@@ -12,16 +13,15 @@ pub(crate) struct Fetched<'a> {
     row_words: usize,
     cut: &'a Cut,
     shard: usize,
-    /// A bit for each row of the table, set if it was asked for, and the number of such rows before each word.
-    asked: Vec<(u64, usize)>,
+    /// For each shard, a bitmap of the rows that it was asked for, with the number of those before each word.
+    asked: Vec<Vec<(u64, usize)>>,
     /// From each shard, plane after plane, the first `words` of those rows.
     copies: Vec<Vec<u64>>,
     words: usize,
 }
 
 impl<'a> Fetched<'a> {
-    /// Fetches the first `words` words of the `rows`, each once. Their numbers must be public. The cut must be
-    /// [even](Fabric::even), so that no word of a bitmap has rows of two shards.
+    /// Fetches the first `words` words of the `rows`, each once. Their numbers must be public.
     pub fn new(
         fabric: &Fabric,
         (own, row_words): (&'a Column, usize),
@@ -45,25 +45,32 @@ impl<'a> Fetched<'a> {
 
     /// For each shard, a bitmap of its rows.
     fn ask_for(&mut self, rows: impl ParallelIterator<Item = usize>) -> Vec<Vec<u64>> {
-        let own = self.cut.own();
-        let bitmap = Vec::from_iter((0..self.cut.rows().div_ceil(64)).map(|_| AtomicU64::new(0)));
-        rows.filter(|row| !own.contains(row)).for_each(|row| {
-            if bitmap[row / 64].load(Relaxed) >> (row % 64) & 1 == 0 {
-                bitmap[row / 64].fetch_or(1 << (row % 64), Relaxed);
-            }
-        });
-        let mut bitmap = bitmap.into_iter().map(AtomicU64::into_inner);
-        let mut requests = Vec::new();
-        for rows in self.cut.ranges() {
-            let request = Vec::from_iter(bitmap.by_ref().take(rows.len().div_ceil(64)));
-            let mut before = 0;
-            for &word in &request {
-                self.asked.push((word, before));
-                before += word.count_ones() as usize;
-            }
-            requests.push(request);
-        }
+        let zeros =
+            |rows: &Range<usize>| Vec::from_iter((0..rows.len().div_ceil(64)).map(|_| AtomicU64::new(0)));
+        let bitmaps = Vec::from_iter(self.cut.ranges().iter().map(zeros));
+        rows.map(|row| self.place(row)).filter(|&(holder, _)| holder != self.shard).for_each(
+            |(holder, row)| {
+                let word = &bitmaps[holder][row / 64];
+                if word.load(Relaxed) >> (row % 64) & 1 == 0 {
+                    word.fetch_or(1 << (row % 64), Relaxed);
+                }
+            },
+        );
+        let requests = Vec::from_iter(
+            bitmaps.into_iter().map(|it| Vec::from_iter(it.into_iter().map(AtomicU64::into_inner))),
+        );
+        let counted = |before: &mut usize, &word: &u64| {
+            Some((word, std::mem::replace(before, *before + word.count_ones() as usize)))
+        };
+        self.asked = requests.iter().map(|bitmap| bitmap.iter().scan(0, counted).collect()).collect();
         requests
+    }
+
+    /// The shard that holds a row, and its number there.
+    #[inline]
+    fn place(&self, row: usize) -> (usize, usize) {
+        let holder = self.cut.holder(row);
+        (holder, row - self.cut.ranges()[holder].start)
     }
 
     fn answer(&self, bitmap: &[u64]) -> Vec<u64> {
@@ -83,11 +90,11 @@ impl<'a> Fetched<'a> {
     /// The shard that a row is from, and where it starts in that shard's [plane](Self::plane).
     #[inline]
     pub fn locate(&self, row: usize) -> (usize, usize) {
-        let holder = self.cut.holder(row);
+        let (holder, row) = self.place(row);
         if holder == self.shard {
-            return (holder, (row - self.cut.ranges()[holder].start) * self.row_words);
+            return (holder, row * self.row_words);
         }
-        let (word, before) = self.asked[row / 64];
+        let (word, before) = self.asked[holder][row / 64];
         (holder, (before + (word & !(u64::MAX << (row % 64))).count_ones() as usize) * self.words)
     }
 

@@ -40,8 +40,17 @@ impl Rows {
 
     /// Undoes [`Rows::deal`]. The first shard gets all rows, and the others an empty column.
     pub fn collect(&self) -> Column {
+        self.recut(|bits| self.fabric.at_first(0..bits))
+    }
+
+    /// This shard's [even](Fabric::even) stretch of all the table's bits.
+    pub(crate) fn stretch(&self) -> Column {
+        self.recut(|bits| self.fabric.even(bits))
+    }
+
+    fn recut(&self, wanted: impl Fn(usize) -> Cut) -> Column {
         let held = self.cut.map(|row| 64 * self.row_words * row);
-        self.fabric.recut_or_zeros(self.column.clone(), &held, &self.fabric.at_first(0..held.rows()))
+        self.fabric.recut_or_zeros(self.column.clone(), &held, &wanted(held.rows()))
     }
 
     /// A word for each row of at most 64 columns in the clear.

@@ -243,10 +243,10 @@ impl SecretState {
             .collect()
     }
 
-    /// A part as one column: its rows end to end, or its bits one after another. Only the first shard gets it.
+    /// A part as one column: its rows end to end, or its bits one after another. Each shard gets a stretch.
     pub fn export(&self, id: &PartId) -> Column {
         match &self.parts[&id.name].1 {
-            Secret::Rows(rows) => rows.collect(),
+            Secret::Rows(rows) => rows.stretch(),
             Secret::Int(bits) => Evaluated::concat(bits),
         }
     }
@@ -256,7 +256,7 @@ impl SecretState {
         Self::import_on(&Fabric::default(), step, catalogue, parts)
     }
 
-    /// The same for one of several shards, unless another is lost. Only the first shard's columns count.
+    /// The same for one of several shards, unless another is lost. The first has the whole columns.
     pub fn import_on(
         fabric: &Fabric,
         step: u32,

@@ -176,12 +176,15 @@ impl Member {
     /// goes on. No later check ends before that of the mark, and all fail if the mark is dropped.
     pub fn mark(&mut self, parts: Vec<(Label, Column)>) -> Result<Mark, Fault> {
         let unverified = self.take_unverified(Lane::ask_for_claim)?;
-        Ok(Mark::new(self.sealing_party.clone(), unverified, parts))
+        let own = Vec::from_iter(parts.iter().map(|(_, part)| part.len() as u64));
+        let bits = self.party.wire.among_shards(|fabric| fabric.all_to_all(vec![own; fabric.shards()]))?;
+        Ok(Mark::new(self.sealing_party.clone(), unverified, parts, bits))
     }
 
     /// Verifies everything together with the other shards, for the last time. Afterwards this one can seal without them.
     pub fn leave_the_other_shards(&mut self) -> Result<(), Fault> {
         self.verify()?;
+        self.lanes.iter_mut().try_for_each(Lane::free_buffers)?;
         self.party.wire.fabric = Fabric::default();
         Ok(())
     }

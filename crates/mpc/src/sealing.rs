@@ -2,13 +2,16 @@
 //! `docs/protocol.md` says why that is safe.
 //!
 //! Each opening costs trips, so the parts are laid end to end and opened in a few large pieces.
+//!
+//! Each shard opens its own stretch of every part. Only the first has the seeds, so it makes all masks and gets all blobs.
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use gridlock_circuit::Column;
+use gridlock_kernels::planes::xor;
 use gridlock_platform::sync::Mutex;
-use gridlock_sharing::{HeldSeeds, Label, planes_of};
+use gridlock_sharing::{HeldSeeds, Label, Planes, planes_of};
 use rayon::prelude::*;
 
 use crate::party::Party;
@@ -27,71 +30,107 @@ const TASK_BYTES: usize = 1 << 20;
 pub struct Mark {
     party: Arc<Mutex<Party>>,
     unverified: Unverified,
-    parts: Vec<(Label, Column)>,
+    labels: Vec<Label>,
+    /// This shard's stretch of each part.
+    stretches: Vec<Column>,
+    /// For each shard, the length of each of its stretches.
+    bits: Vec<Vec<u64>>,
 }
 
-/// Some words of one part.
-struct Task<'a> {
+/// Some bits of one part.
+struct Task {
     /// The part's place among the others.
     number: usize,
-    part: &'a Column,
-    label: &'a Label,
+    /// In its shard's stretch.
     words: Range<usize>,
+    bits: usize,
+    /// In the whole part.
+    first_byte: usize,
 }
 
 impl Mark {
-    pub(crate) fn new(party: Arc<Mutex<Party>>, unverified: Unverified, parts: Vec<(Label, Column)>) -> Self {
-        Self { party, unverified, parts }
+    pub(crate) fn new(
+        party: Arc<Mutex<Party>>,
+        unverified: Unverified,
+        parts: Vec<(Label, Column)>,
+        bits: Vec<Vec<u64>>,
+    ) -> Self {
+        let (labels, stretches) = parts.into_iter().unzip();
+        Self { party, unverified, labels, stretches, bits }
     }
 
-    /// Only verifies, for a shard that leaves the sealing to another.
-    pub fn verify(self) -> Result<(), Fault> {
-        let mut party = self.party.lock();
-        let tuning = party.tuning;
-        Verified::establish(&mut party, &mut [], self.unverified, tuning).map(drop)
+    /// The length of a whole part.
+    pub fn bits(&self, part: usize) -> usize {
+        self.bits.iter().map(|bits| bits[part] as usize).sum()
     }
 
     /// Verifies all that came before the mark, and only then returns the blob of each part. No label may ever come twice
     /// with the same seeds, not even if this fails.
     pub fn seal(self, seeds: &HeldSeeds) -> Result<Vec<Vec<u8>>, Fault> {
+        let mut blobs =
+            Vec::from_iter((0..self.labels.len()).map(|part| vec![0; self.bits(part).div_ceil(8)]));
+        self.open(Some(seeds), &mut blobs).map(|()| blobs)
+    }
+
+    /// What each other shard does while the first [seals](Mark::seal). Its labels are not used.
+    pub fn help_to_seal(self) -> Result<(), Fault> {
+        self.open(None, &mut [])
+    }
+
+    fn open(self, seeds: Option<&HeldSeeds>, blobs: &mut [Vec<u8>]) -> Result<(), Fault> {
         // The next mark is made only after this one's verdict, so marks get the channel in their order.
         let mut party = self.party.lock();
         let tuning = party.tuning;
+        let fabric = party.wire.fabric.clone();
         let mut verified = Verified::establish(&mut party, &mut [], self.unverified, tuning)?;
 
-        let tasks = Vec::from_iter(
-            (0..).zip(&self.parts).flat_map(|(number, (label, part))| tasks(number, part, label)),
+        let tasks = Vec::from_iter((0..fabric.shards()).map(|shard| tasks(&self.bits, shard)));
+        let openings = Vec::from_iter(
+            tasks.iter().map(|tasks| Vec::from_iter(openings(tasks, OPENING_WORDS / fabric.shards()))),
         );
-        let mut blobs =
-            Vec::from_iter(self.parts.iter().map(|(_, part)| Vec::with_capacity(part.len().div_ceil(8))));
-        for tasks in openings(&tasks) {
-            let opened = verified.open(&prepare(tasks, seeds))?;
-            let mut rest: &[u8] = bytemuck::cast_slice(&opened);
-            for task in tasks {
-                blobs[task.number].extend_from_slice(&rest[..task.bits().div_ceil(8)]);
-                rest = &rest[8 * task.words.len()..];
+        for round in 0..openings.iter().map(Vec::len).max().unwrap_or(0) {
+            let tasks = |shard: usize| openings[shard].get(round).copied().unwrap_or_default();
+            let of_shard = |shard| {
+                masks(tasks(shard), &self.labels, seeds.expect("the first shard has them")).into_words()
+            };
+            let words = fabric.scatter(of_shard).map_err(|_| Fault::ShardLost)?;
+            let mut masked = Column::from_words(PLANES, 64 * words.len() / PLANES, words);
+            add_secrets(&mut masked, tasks(fabric.shard()), &self.stretches);
+            let opened = fabric.gather(verified.open(&masked)?).map_err(|_| Fault::ShardLost)?;
+            for (shard, opened) in opened.iter().flatten().enumerate() {
+                let mut rest: &[u8] = bytemuck::cast_slice(opened);
+                for task in tasks(shard) {
+                    let bytes = task.bits.div_ceil(8);
+                    blobs[task.number][task.first_byte..][..bytes].copy_from_slice(&rest[..bytes]);
+                    rest = &rest[8 * task.words.len()..];
+                }
             }
         }
-        Ok(blobs)
+        Ok(())
     }
 }
 
-impl Task<'_> {
-    fn bits(&self) -> usize {
-        self.part.len().min(64 * self.words.end) - 64 * self.words.start
-    }
-}
-
-fn tasks<'a>(number: usize, part: &'a Column, label: &'a Label) -> impl Iterator<Item = Task<'a>> {
-    let words = part.plane_words();
-    let task = move |first| Task { number, part, label, words: first..words.min(first + TASK_BYTES / 8) };
-    (0..words).step_by(TASK_BYTES / 8).map(task)
+fn tasks(bits: &[Vec<u64>], shard: usize) -> Vec<Task> {
+    let of_part = |(number, &own): (usize, &u64)| {
+        let before: usize = bits[..shard].iter().map(|bits| bits[number] as usize).sum();
+        assert!(own == 0 || before.is_multiple_of(64), "a stretch begins with a word");
+        (0..own as usize).step_by(8 * TASK_BYTES).map(move |first| {
+            let bits = (own as usize - first).min(8 * TASK_BYTES);
+            Task {
+                number,
+                words: first / 64..(first + bits).div_ceil(64),
+                bits,
+                first_byte: (before + first) / 8,
+            }
+        })
+    };
+    bits[shard].iter().enumerate().flat_map(of_part).collect()
 }
 
 /// As few as may be, of about equal size.
-fn openings<'a>(mut tasks: &'a [Task<'a>]) -> impl Iterator<Item = &'a [Task<'a>]> {
+fn openings(mut tasks: &[Task], most_words: usize) -> impl Iterator<Item = &[Task]> {
     let all: usize = tasks.iter().map(|task| task.words.len()).sum();
-    let each = all.div_ceil(all.div_ceil(OPENING_WORDS).max(1));
+    let each = all.div_ceil(all.div_ceil(most_words).max(1));
     std::iter::from_fn(move || {
         let mut words = 0;
         let begin_in_time = tasks.iter().take_while(|task| {
@@ -102,28 +141,36 @@ fn openings<'a>(mut tasks: &'a [Task<'a>]) -> impl Iterator<Item = &'a [Task<'a>
     })
 }
 
-/// This server's share of the secrets plus their masks. It is zero past the end of each part.
-fn prepare(tasks: &[Task], seeds: &HeldSeeds) -> Column {
-    let lengths = || tasks.iter().map(|task| 8 * task.words.len());
-    let bytes = lengths().sum();
-    let mut masked = Column::zeros(PLANES, 8 * bytes);
-    let mut rest = planes_of(masked.words_mut(), 0..bytes);
-    let cut =
-        |length| rest.each_mut().map(|plane| plane.split_off_mut(..length).expect("the lengths add up"));
-    (tasks, Vec::from_iter(lengths().map(cut))).into_par_iter().for_each(
-        |(task @ Task { part, label, words, .. }, mut planes)| {
-            for (plane, share) in planes.iter_mut().enumerate() {
-                share.copy_from_slice(bytemuck::cast_slice(&part.plane(plane)[words.clone()]));
-            }
-            let bits = task.bits();
-            let mut planes = planes.map(|plane| &mut plane[..bits.div_ceil(8)]);
-            seeds.add_mask(label, 8 * words.start as u64, planes.each_mut().map(|plane| &mut **plane));
-            planes
-                .into_iter()
-                .for_each(|plane| plane[plane.len() - 1] &= u8::MAX >> (bits.wrapping_neg() % 8));
-        },
-    );
-    masked
+/// Each task with its words of a column that has them end to end.
+fn pieces<'a>(
+    column: &'a mut Column,
+    tasks: &'a [Task],
+) -> impl ParallelIterator<Item = (&'a Task, Planes<'a>)> {
+    let bytes = 8 * column.plane_words();
+    let mut rest = planes_of(column.words_mut(), 0..bytes);
+    let cut = |task: &Task| {
+        rest.each_mut().map(|plane| plane.split_off_mut(..8 * task.words.len()).expect("the lengths add up"))
+    };
+    (tasks, Vec::from_iter(tasks.iter().map(cut))).into_par_iter()
+}
+
+/// This server's share of the masks. It is zero past the end of each part.
+fn masks(tasks: &[Task], labels: &[Label], seeds: &HeldSeeds) -> Column {
+    let mut masks = Column::zeros(PLANES, tasks.iter().map(|task| 64 * task.words.len()).sum());
+    pieces(&mut masks, tasks).for_each(|(&Task { number, bits, first_byte, .. }, planes)| {
+        let mut planes = planes.map(|plane| &mut plane[..bits.div_ceil(8)]);
+        seeds.add_mask(&labels[number], first_byte as u64, planes.each_mut().map(|plane| &mut **plane));
+        planes.into_iter().for_each(|plane| plane[plane.len() - 1] &= u8::MAX >> (bits.wrapping_neg() % 8));
+    });
+    masks
+}
+
+fn add_secrets(masks: &mut Column, tasks: &[Task], stretches: &[Column]) {
+    pieces(masks, tasks).for_each(|(task, planes)| {
+        for (plane, mask) in planes.into_iter().enumerate() {
+            xor(bytemuck::cast_slice_mut(mask), &stretches[task.number].plane(plane)[task.words.clone()]);
+        }
+    });
 }
 
 #[cfg(test)]
@@ -136,21 +183,22 @@ mod tests {
 
     #[test]
     fn a_part_is_masked_up_to_its_last_bit_and_no_further() {
-        let (seeds, part) = (Seeds::deal().held_by(ServerId::ALL[0]), Column::zeros(PLANES, 3));
+        let seeds = Seeds::deal().held_by(ServerId::ALL[0]);
         let mask = |sealing: u8| {
             let label = Label::new("a", &[&[sealing]]);
-            prepare(&Vec::from_iter(tasks(0, &part, &label)), &seeds).plane(0)[0]
+            masks(&tasks(&[vec![3]], 0), &[label], &seeds).plane(0)[0]
         };
         assert_eq!((0..64).map(mask).fold(0, |all, mask| all | mask), 0b111);
     }
 
     /// A repeated mask unseals as well as any other, so no run would show it.
     #[test]
-    fn no_mask_repeats_between_pieces_or_labels() {
+    fn no_mask_repeats_between_pieces_shards_or_labels() {
         let (seeds, mut seen) = (Seeds::deal().held_by(ServerId::ALL[0]), HashSet::new());
-        let part = Column::zeros(PLANES, 8 * 2 * TASK_BYTES);
-        for label in ["a", "b"].map(|name| Label::new(name, &[])) {
-            let mask = prepare(&Vec::from_iter(tasks(0, &part, &label)), &seeds);
+        let bits = vec![vec![8 * 2 * TASK_BYTES as u64; 2]; 2];
+        let labels = ["a", "b"].map(|name| Label::new(name, &[]));
+        for shard in 0..2 {
+            let mask = masks(&tasks(&bits, shard), &labels, &seeds);
             assert!(mask.plane(0).as_chunks::<2>().0.iter().step_by(16).all(|&words| seen.insert(words)));
         }
     }

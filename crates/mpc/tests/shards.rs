@@ -11,7 +11,7 @@ use std::sync::{Arc, Mutex};
 use gridlock_circuit::{Abort, Backend, ColumnBatch, Int, Leak, Opener, Span, Ways};
 use gridlock_mpc::{Fault, Member, Topic};
 use gridlock_mpc_harness::{And, Exchange, Fate, Harness, Message};
-use gridlock_sharing::ServerId;
+use gridlock_sharing::{Label, Seeds, ServerId};
 use lies::{Lie, address, in_parallel};
 use tables::{Table, moved, noise, open, permutation};
 
@@ -63,6 +63,28 @@ fn a_circuit_gets_its_rows_however_they_are_cut() {
     let terms = (0..).zip(&destinations).map(|(row, to)| row + to);
     let expected = Vec::from_iter(terms.scan(0, |sum, term| Some(std::mem::replace(sum, *sum + term))));
     assert!(outcomes.iter().flatten().all(|sums| sums.as_ref() == Ok(&expected)));
+}
+
+#[test]
+fn a_checkpoint_is_the_same_however_many_shards_seal_it() {
+    let seeds = Seeds::deal();
+    let parts =
+        [1, 200, 1_000_003].map(|bits| (Label::new(&bits.to_string(), &[]), Table::new(1, &noise(1, bits))));
+    let [alone, together] = [1, SHARDS].map(|shards| {
+        let [mut first, ..] = Harness::new(1).run_shards(shards, |me, member| {
+            let mark = member.mark(
+                parts.iter().map(|(label, part)| (*label, own(part, me, member).remove(0))).collect(),
+            )?;
+            let is_first = member.fabric().shard() == 0;
+            Ok(if is_first {
+                mark.seal(&seeds.held_by(me))?
+            } else {
+                mark.help_to_seal().map(|()| Vec::new())?
+            })
+        });
+        first.remove(0).unwrap()
+    });
+    assert!(alone == together && alone[2].len() == 125_001);
 }
 
 const SHARDS: usize = 3;

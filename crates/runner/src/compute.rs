@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use gridlock_circuit::{Backend, Fabric};
+use gridlock_circuit::Fabric;
 use gridlock_clearing::{Coins, Job, PartId, lanes_of_a_shard, open_coins};
 use gridlock_custody::{Purpose, deal};
 use gridlock_kernels::memory::KeepFreedPages;
@@ -166,7 +166,6 @@ impl Evaluator<'_> {
                 context.progress_ppm.store((run.progress() * 1e6) as u32, Ordering::Relaxed);
                 tracing::debug!(timing.took_ms, timing.scheduled_ms, ?timing.work, "ended an interval");
                 self.sealings += 1;
-                Order::Mark.give(&self.member.fabric());
                 sealer.begin(&mut self.member, run, timing).map_err(|fault| complaint_of(&fault))?;
             }
             context.watchdog.lock().begin_step(&context.meter);

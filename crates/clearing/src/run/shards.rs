@@ -20,6 +20,8 @@ fn go_on(from: Option<&Checkpoint>, steps: usize, shards: usize, lanes: usize) -
             }
         };
         run.sizes.slice_slots = 200;
+        // As in a large night, the join has several slices.
+        run.sizes.slice_slots = 100;
         let mut backend = Clear::new(lanes).on(fabric);
         for _ in 0..steps {
             if run.is_done() {
@@ -29,14 +31,14 @@ fn go_on(from: Option<&Checkpoint>, steps: usize, shards: usize, lanes: usize) -
         }
         (run.cursor(), Vec::from_iter(run.parts().into_iter().map(|id| (id.clone(), run.part(&id)))))
     };
-    let mut ends: Vec<Checkpoint> = thread::scope(|scope| {
+    let ends: Vec<Checkpoint> = thread::scope(|scope| {
         let threads = Fabric::in_process(shards).into_iter().map(|fabric| scope.spawn(|| shard(fabric)));
         Vec::from_iter(threads).into_iter().map(|thread| thread.join().unwrap()).collect()
     });
-    for (cursor, parts) in &ends[1..] {
-        assert!(*cursor == ends[0].0 && parts.iter().all(|(_, part)| part.is_empty()));
-    }
-    ends.swap_remove(0)
+    let (cursor, parts) = &ends[0];
+    assert!(ends.iter().all(|(theirs, _)| theirs == cursor));
+    let whole = |part: usize| Column::concat(1, ends.iter().map(|(_, parts)| &parts[part].1));
+    (cursor.clone(), parts.iter().enumerate().map(|(part, (id, _))| (id.clone(), whole(part))).collect())
 }
 
 /// The statements and the audit, if it is the last.

@@ -82,7 +82,9 @@ impl Script {
                 Work::Seal => {
                     let label = Label::new("a part", &[]);
                     let seeds = Seeds::derive(&Seed::from_bytes([0; 32]), &label).held_by(me);
-                    return Ok(member.mark(vec![(label, zeros(WIDE_WORDS))])?.seal(&seeds).map(drop)?);
+                    let mark = member.mark(vec![(label, zeros(WIDE_WORDS))])?;
+                    let is_first = member.fabric().shard() == 0;
+                    return Ok(if is_first { mark.seal(&seeds).map(drop) } else { mark.help_to_seal() }?);
                 }
             }
         }

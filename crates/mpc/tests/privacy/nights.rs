@@ -72,8 +72,15 @@ struct Checkpoint {
 impl Checkpoint {
     /// Seeds go by names without the step, whose number follows from the luck of the join's sort.
     fn seal(party_index: &mut PartyIndex, run: &Run, name: &str) -> Result<Self, Abort> {
+        let fabric = party_index.member.fabric();
+        let at_first = |stretch: Vec<Column>| {
+            let held = fabric.even_with(&stretch).unwrap();
+            fabric.recut(stretch, &held, &fabric.at_first(0..held.rows())).unwrap().remove(0)
+        };
         let seal = |id: PartId| {
-            party_index.seal(&format!("{name} {}", id.name), &run.part(&id)).map(|part| (id, part))
+            party_index
+                .seal(&format!("{name} {}", id.name), &at_first(vec![run.part(&id)]))
+                .map(|part| (id, part))
         };
         Ok(Self { cursor: run.cursor(), parts: run.parts().into_iter().map(seal).collect::<Result<_, _>>()? })
     }

@@ -5,6 +5,7 @@ use std::{
     panic::{AssertUnwindSafe, catch_unwind},
 };
 
+use gridlock_circuit::Backend;
 use gridlock_clearing::PartId;
 use gridlock_mpc::{Fault, Mark, Member};
 use gridlock_platform::sync::channel::{Receiver, Sender, channel};
@@ -12,7 +13,7 @@ use gridlock_platform::{clock, thread::Scope};
 use gridlock_sharing::HeldSeeds;
 
 use super::{Sealed, label};
-use crate::circuit::Circuit;
+use crate::{circuit::Circuit, shards};
 
 /// The circuit waits for a checkpoint with more fresh bytes than this. Their copy and their blobs take four times as
 /// much memory, and only the join has so many, whose next step may be the peak of the night.
@@ -78,11 +79,10 @@ impl<N: Send> Sealer<N> {
         self.wait_for_all_but(0);
         self.sealings += 1;
         let parts: BTreeSet<PartId> = run.parts().into_iter().collect();
-        let copy = |id: &PartId| {
-            let part = run.part(id);
-            ((id.clone(), part.len(), Vec::new()), (label(id, self.sealings), part))
-        };
-        let (fresh, columns): (Vec<_>, _) = parts.difference(&self.parts).map(copy).unzip();
+        let fresh = Vec::from_iter(parts.difference(&self.parts).cloned());
+        shards::Order::Mark(fresh.clone()).give(&member.fabric());
+        let mark = member.mark(fresh.iter().map(|id| (label(id, self.sealings), run.part(id))).collect())?;
+        let fresh = (0..).zip(fresh).map(|(part, id)| (id, mark.bits(part), Vec::new())).collect();
         let checkpoint = Sealed {
             // It follows from opened values alone, and each was verified when it was opened.
             cursor: run.cursor(),
@@ -93,7 +93,7 @@ impl<N: Send> Sealer<N> {
         };
         self.parts = parts;
         let is_large = fresh_bytes(&checkpoint) > MOST_BYTES_IN_THE_BACKGROUND;
-        let order = Order { mark: member.mark(columns)?, checkpoint, phase: run.phase(), note };
+        let order = Order { mark, checkpoint, phase: run.phase(), note };
         self.orders.send(order).map_err(|_| Fault::CheckAbandoned)?;
         self.reports_due = 2;
         if is_large {

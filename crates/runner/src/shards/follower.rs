@@ -15,7 +15,7 @@ use gridlock_platform::{
 };
 use gridlock_protocol::{CIRCUIT, Digest};
 use gridlock_rules::run::{Complaint, RunFault};
-use gridlock_sharing::ServerId;
+use gridlock_sharing::{Label, ServerId};
 
 use super::{
     BEAT, Order,
@@ -119,12 +119,12 @@ fn follow(scope: &Scope<'_, '_>, fabric: &Fabric, member: &mut Member, job: &Job
                 kept_pages = run.is_iterating().then(|| kept_pages.unwrap_or_else(KeepFreedPages::for_now));
                 run.step(member)?;
             }
-            (Order::Mark, _) => {
-                let mark = member.mark(Vec::new()).map_err(Abort::from)?;
+            (Order::Mark(ids), Some(run)) => {
+                let parts = ids.iter().map(|id| (Label::new("unused", &[]), run.part(id))).collect();
+                let mark = member.mark(parts).map_err(Abort::from)?;
                 // A fault closes the fabric, and so reaches this thread.
-                scope.spawn(|| mark.verify().ok());
+                scope.spawn(|| mark.help_to_seal().ok());
             }
-            (Order::Give(id), Some(run)) => drop(run.part(&id)),
             (Order::Finish, _) => {
                 drop(run.ok_or(Error::Failed)?.finish());
                 return Ok(member.leave_the_other_shards().map_err(Abort::from)?);

@@ -19,10 +19,8 @@ pub(crate) enum Order {
     /// Take a part of the input, or of a checkpoint with this cursor and these parts.
     Begin(Coins, Option<(Vec<u8>, Vec<PartId>)>),
     Step,
-    /// Verify in the background, for a checkpoint.
-    Mark,
-    /// Hand over a part of the state.
-    Give(PartId),
+    /// Verify, and seal a stretch of each of these parts, in the background.
+    Mark(Vec<PartId>),
     /// Hand over the result, and verify for the last time.
     Finish,
 }
@@ -101,7 +99,6 @@ impl Circuit for Leader {
     }
 
     fn part(&self, id: &PartId) -> Column {
-        Order::Give(id.clone()).give(&self.fabric);
         self.run.part(id)
     }
 
