@@ -88,7 +88,7 @@ pub enum WorkerHealth {
     Silent,
     /// It runs another release than its server.
     OtherRelease,
-    /// It reaches too few of the other servers for a committee.
+    /// It reaches too few of the other servers.
     CutOff,
     /// It has failed twice in the run in progress.
     SittingOut,
@@ -101,7 +101,7 @@ impl WorkerHealth {
             Self::Ready => "is ready",
             Self::Silent => "does not answer",
             Self::OtherRelease => "runs another release than its server",
-            Self::CutOff => "reaches fewer than four of the other servers",
+            Self::CutOff => "reaches fewer than three of the other servers",
             Self::SittingOut => "has failed twice, and sits out the rest of this run",
         }
     }

@@ -22,10 +22,7 @@ struct Night {
 impl Night {
     fn with(machines: usize) -> Self {
         let dir = TempDir::new().unwrap();
-        gridlock(
-            dir.path(),
-            "generate --economy market --firms 16 --invoices 200 --no-shows 0.1 --out e.csv",
-        );
+        gridlock(dir.path(), "generate --economy market --firms 8 --invoices 100 --no-shows 0.1 --out e.csv");
         gridlock(dir.path(), &format!("local --dir d --machines {machines}"));
         let night = Self {
             cluster: Cluster::open(BINARY.as_ref(), &dir.path().join("d"), Lifetime::WithUs).unwrap(),
@@ -51,22 +48,14 @@ impl Night {
         read(&self.cluster.server_dir(server), "log")
     }
 
-    /// A member of the committee that follows so many aborts, once that has sealed a checkpoint.
-    fn member_at_work(&self, aborts: usize, other_than: Option<ServerId>) -> ServerId {
-        let mut member = None;
+    fn wait_for_a_checkpoint_of_attempt(&self, number: usize) {
         wait_for("a checkpoint", || {
-            let run = self.run();
-            assert_ne!(run["phase"], "published");
-            let committee: Vec<ServerId> =
-                serde_json::from_value(run["committee"].clone()).unwrap_or_default();
-            member = committee.into_iter().find(|&member| Some(member) != other_than);
-            let has_sealed = |log: String| {
-                let attempt = log.rsplit_once(&format!("attempt_number={aborts} committee"));
-                attempt.is_some_and(|(_, since)| since.contains("sealed a checkpoint"))
-            };
-            member.is_some_and(|member| has_sealed(self.log(member)))
+            let log = self.log(ServerId::ALL[0]);
+            assert!(!log.contains("sealing the result"));
+            let attempt = log.rsplit_once(&format!("attempt_number={number} committee"));
+            // The second is begun only when the first is in the log.
+            attempt.is_some_and(|(_, since)| since.matches("sealed a checkpoint").count() > 1)
         });
-        member.unwrap()
     }
 
     /// Waits for the result, and returns the aborts.
@@ -94,41 +83,31 @@ impl Drop for Night {
     }
 }
 
-/// Any five of them have three machines in the middle, so the first operator runs three shards on one.
+/// With two servers down, the night ends only if these operators carry on without their workers. In the end one runs
+/// three shards on two machines, and another on one. It is one night, since a night of 21 processes takes a minute.
 #[test]
-fn operators_with_one_two_and_three_machines_clear_what_the_rehearsal_does() {
+fn workers_that_are_killed_or_paused_cost_one_attempt_and_never_the_result() {
     let night = Night::with(3);
     assert!(night.status("").contains("14 of 14 workers are ready"));
-    let [first, second, ..] = ServerId::ALL;
-    for (server, worker) in [(first, 1), (first, 2), (second, 1)] {
-        night.cluster.signal_worker(server, worker, Signal::KILL);
-    }
-    wait_for("three to be missed", || night.status("").contains("11 of 14 workers are ready"));
-    assert!(night.status("").contains("Worker 1 of server 2 does not answer."));
-    night.cluster.kill(&ServerId::ALL[5..]);
-
-    night.simulate("--steps close");
-    assert_eq!(night.assert_equals_the_rehearsal(), [""; 0]);
-    assert!(night.log(first).contains("shards=3 workers=[]"));
-    wait_for("the workers", || ServerId::ALL[1..5].iter().all(|&server| night.has_finished(server, 2)));
-}
-
-/// With two servers down, the night ends only if the operators of these workers carry on without them.
-#[test]
-fn a_worker_that_is_killed_or_paused_costs_one_attempt() {
-    let night = Night::with(2);
+    let [first, second, third, ..] = ServerId::ALL;
     night.cluster.kill(&ServerId::ALL[5..]);
     night.simulate("--steps close");
-    let first = night.member_at_work(0, None);
+
+    night.wait_for_a_checkpoint_of_attempt(0);
     night.cluster.signal_worker(first, 1, Signal::KILL);
-    let second = night.member_at_work(1, Some(first));
-    night.cluster.signal_worker(second, 1, Signal::STOP);
+    night.wait_for_a_checkpoint_of_attempt(1);
+    [1, 2].into_iter().for_each(|worker| night.cluster.signal_worker(second, worker, Signal::STOP));
 
     let aborts = night.assert_equals_the_rehearsal();
     assert_eq!(aborts.len(), 2, "{aborts:?}");
-    night.cluster.signal_worker(second, 1, Signal::CONT);
+    assert!(night.log(second).contains("shards=3 workers=[]"));
+    wait_for("the others", || night.has_finished(first, 2) && night.has_finished(third, 1));
+    let status = night.status("");
+    assert!(status.contains("7 of 10 workers") && status.contains("Worker 1 of server 2 does not answer."));
+
+    [1, 2].into_iter().for_each(|worker| night.cluster.signal_worker(second, worker, Signal::CONT));
     gridlock(night.dir.path(), "local --dir d");
-    wait_for("both to be back", || night.status("").contains("7 of 7 workers are ready"));
+    wait_for("all to be back", || night.status("").contains("14 of 14 workers are ready"));
 }
 
 fn refusal(dir: &Path, words: &str) -> String {

@@ -6,10 +6,10 @@ use std::{
     time::{Duration, Instant},
 };
 
+use gridlock_platform::network::Event;
 use gridlock_platform::sync::Mutex;
 use gridlock_platform::{clock, thread};
 use gridlock_protocol::{CIRCUIT, RunId, WorkerHealth, WorkerStatus};
-use gridlock_rules::run::MEMBERS;
 
 use super::worker::{Call, RELEASE, Report};
 use crate::{context::Context, links::Messages};
@@ -17,6 +17,8 @@ use crate::{context::Context, links::Messages};
 const ASK_EVERY: Duration = Duration::from_millis(500);
 /// Shorter than any attempt's timeout, so a worker whose silence has ended one attempt is not in the next.
 const TIME_TO_ANSWER: Duration = Duration::from_secs(2);
+/// Of the other six, two may be down or lying, and one slow call must not cost a worker its place.
+const FEWEST_SERVERS_REACHED: usize = 3;
 /// A worker that has cost its operator so many attempts sits out the rest of that run.
 const MOST_STRIKES: usize = 2;
 
@@ -73,7 +75,7 @@ impl Worker {
             Some(report) if (&*report.release, report.circuit) != (RELEASE, CIRCUIT) => {
                 WorkerHealth::OtherRelease
             }
-            Some(report) if report.servers_reached < MEMBERS - 1 => WorkerHealth::CutOff,
+            Some(report) if report.servers_reached < FEWEST_SERVERS_REACHED => WorkerHealth::CutOff,
             Some(_) if strikes >= MOST_STRIKES => WorkerHealth::SittingOut,
             Some(_) => WorkerHealth::Ready,
         };
@@ -88,7 +90,7 @@ impl Worker {
                 tracing::warn!(worker = self.address, %error, "a worker does not answer");
             }
             is_first = false;
-            rest(cx);
+            thread::sleep(ASK_EVERY);
         }
     }
 
@@ -101,13 +103,9 @@ impl Worker {
             if self.report.lock().replace(report).is_none() {
                 tracing::info!(worker = self.address, "a worker answers");
             }
-            rest(cx);
+            // A hang-up ends this wait, so the next attempt goes without a worker that has just been killed.
+            wire.stream.wait(Event::Readable, ASK_EVERY)?;
         }
         Err(io::ErrorKind::Interrupted.into())
     }
-}
-
-fn rest(cx: &Context) {
-    let until = clock::now() + ASK_EVERY;
-    while clock::now() < until && cx.pause() {}
 }
