@@ -61,7 +61,7 @@ Each was found by the search on the real rules, by an old scene, or by reading. 
 | Marks beyond the quota | The book gives up its peaks, then the slots of what is withdrawn, and then withdraws by account. |
 | [Nobody says what is booked](what-is-booked.md) | The amounts can bear a run out, or deny it. |
 
-Exports that are under five minutes apart both still count. Without that slack, a firm whose exports of one sitting overlap would lose all but the last. The open cases are in `scenes/comebacks.rs`.
+The rules for a folder of exports, for their credits and for a reissue after a pay day have since [been replaced](paid-bills-that-came-back.md).
 
 ## Migration
 

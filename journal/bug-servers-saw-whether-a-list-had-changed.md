@@ -1,6 +1,6 @@
 # One server saw whether a firm's invoices had changed between two sendings
 
-**Fixed, but for a retry, by [a book without a list](a-book-without-a-list.md).** Every sending makes a new book. After a quarter of the limit `watch` sends hourly and before the cutoff. The test is `servers_cannot_tell_whether_a_list_has_changed_however_often_it_is_sent`.
+**Fixed by [a book without a list](a-book-without-a-list.md), and for a retry by [a nonce](paid-bills-that-came-back.md#what-servers-see).** Every sending makes a new book. After a quarter of the limit `watch` sends hourly and before the cutoff. The test is `servers_cannot_tell_whether_a_list_has_changed_however_often_it_is_sent`.
 
 ## Under the earlier design
 

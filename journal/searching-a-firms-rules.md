@@ -19,7 +19,8 @@ The oracles know the true debt, and the rules are shown none of it. To show that
 | A payment without the routine, or while the key is stolen | Gridlock does not see the bank. The refund must still be shown. |
 | A setoff on an e-invoice that was thrown away | The folder is then no true account. |
 | An invoice that is raised by just its booked setoff need not be offered whole | It looks unbooked, which is safe. |
-| Marks and corrections that no book at hand has, after a theft | They exist nowhere. |
+| Marks and corrections that no book at hand has, once a person has ended the doubt after a theft | They exist nowhere. |
+| A bill that has come back need not be offered until a person says that the export is up to date | It may be a copy. |
 
 It does not play an undo of a corrected e-invoice, a payment of the receivable that stands beside the account, an upgrade of a folder with credits, or a paid e-invoice that is kept beside a ledger which never had it.
 
@@ -32,8 +33,8 @@ It found six faults in the first version of the rules, and the ported scenes fou
 - An e-invoice was offered beside a ledger that an erased statement may have overdrawn.
 - An e-invoice whose old statement was erased hid later setoffs on its number.
 
-One fault is open, and takes about 40,000 histories to find. Release f74d5809 dated a list only by its day. So after the upgrade a person can send an export that is older than the last one, if it is of the same day or the evening before, as that release let them at any time.
-`an_earlier_export_of_the_same_day_is_refused_after_an_upgrade` is expected to fail. `watch` refuses such a file.
+One more took about 40,000 histories to find. Release f74d5809 dated a list only by its day, so after the upgrade a person could send an export that was older than the last one.
+That is [mended](paid-bills-that-came-back.md).
 
 ## The scenes
 

@@ -17,6 +17,8 @@ use crate::session::{BRIEFLY, Session};
 pub struct Given {
     pub sources: Vec<Source>,
     pub written: Vec<Timestamp>,
+    /// The names of those that were found in a folder.
+    pub found: HashSet<String>,
 }
 
 impl Session {
@@ -50,17 +52,12 @@ pub fn files(firm: &Firm, given: &Given, import: &Import, booked_through: Option
     let mut exports = Vec::from_iter((0..given.sources.len()).map(|file| export(firm, given, import, file)));
     let mut einvoices = import.also_exported.clone();
     for Item { invoice, is_as_issued, files, .. } in &import.items {
-        let newest = files.iter().filter_map(|&file| Some((exports[file].as_ref()?.written, file))).max();
-        for &file in files.iter().filter(|_| files.len() > 1) {
-            exports[file]
-                .iter_mut()
-                .for_each(|it| it.repeated = it.repeated.max(newest.map(|(written, _)| written)));
+        let tables = Vec::from_iter(files.iter().filter(|&&file| !is_as_issued && exports[file].is_some()));
+        if tables.is_empty() {
+            einvoices.push(invoice.clone());
         }
-        match newest {
-            Some((_, newest)) if !is_as_issued => {
-                exports[newest].iter_mut().for_each(|it| it.invoices.push(invoice.clone()))
-            }
-            _ => einvoices.push(invoice.clone()),
+        for &file in tables {
+            exports[file].iter_mut().for_each(|export| export.invoices.push(invoice.clone()));
         }
     }
     for credit in &import.credits {
@@ -107,6 +104,7 @@ fn export(firm: &Firm, given: &Given, import: &Import, file: usize) -> Option<Ex
         name: gridlock_bookkeeping::one_line(&source.name).to_string(),
         id: u64::from_le_bytes(*id.0.first_chunk()?),
         written: printed.into_iter().fold(firm.moment(given.written[file]), Moment::min),
+        is_from_a_folder: given.found.contains(&source.name),
         ..Export::default()
     })
 }

@@ -2,7 +2,7 @@
 
 use gridlock_book::Side;
 use gridlock_bookkeeping::Money;
-use gridlock_client::rules::{Reason, Rejection};
+use gridlock_client::rules::{Files, Reason, Rejection};
 use gridlock_client::{HeldBack, Refund, Sent};
 use serde_json::{Value, json};
 
@@ -23,12 +23,24 @@ pub fn describe_book_before(sent: &Sent) -> Option<String> {
     words.map(str::to_owned)
 }
 
+/// A sentence for each export that is left out for a newer one.
+pub fn describe_superseded(files: &Files) -> Vec<String> {
+    let sentence = |name| {
+        format!(
+            "Left out: {name}, since a newer export has taken its place. If it is of another ledger, give each \
+             file by itself and not their folder, and have no invoice in both."
+        )
+    };
+    files.superseded().into_iter().map(sentence).collect()
+}
+
 /// As the command line says it.
 pub fn describe_held_back(held_back: &HeldBack) -> String {
-    let how = if matches!(held_back.reason, Reason::Withdrawn | Reason::Closed) {
-        " (withdraw --undo)"
-    } else {
-        ""
+    let how = match held_back.reason {
+        Reason::Withdrawn | Reason::Closed => " (withdraw --undo)",
+        Reason::MissingMarks => " (withdraw --undo --all)",
+        Reason::CameBack => " (--as-stated)",
+        _ => "",
     };
     format!("{held_back}{how}")
 }

@@ -46,7 +46,7 @@ impl Credit {
 }
 
 /// What is left of the credits beyond the invoices with their own numbers, which are left out. A credit that
-/// several files have counts once.
+/// several files have is given for each.
 pub(crate) fn beyond(mut credits: Vec<Credit>, left_out: &[Item]) -> Vec<Credit> {
     let mut by_file = HashMap::<_, HashMap<usize, u64>>::new();
     for Credit { side, counterparty, number, cents, file } in credits.drain(..) {
@@ -61,14 +61,16 @@ pub(crate) fn beyond(mut credits: Vec<Credit>, left_out: &[Item]) -> Vec<Credit>
     for (identity, files) in by_file {
         let invoice_cents = invoices.get(&identity).copied().unwrap_or(0);
         let (side, counterparty, number) = identity;
-        let most = files.into_iter().map(|(file, cents)| (cents.saturating_sub(invoice_cents), file)).max();
-        credits.extend(most.filter(|it| it.0 > 0).map(|(cents, file)| Credit {
-            side,
-            counterparty,
-            number,
-            cents,
-            file,
-        }));
+        for (file, cents) in files.into_iter().filter(|&(_, cents)| cents > invoice_cents) {
+            let cents = cents - invoice_cents;
+            credits.push(Credit {
+                side,
+                counterparty: counterparty.clone(),
+                number: number.clone(),
+                cents,
+                file,
+            });
+        }
     }
     credits.sort_by(|a, b| {
         (a.file, a.side, &a.counterparty, &a.number).cmp(&(b.file, b.side, &b.counterparty, &b.number))

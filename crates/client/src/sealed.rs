@@ -76,14 +76,26 @@ impl SealedBook {
     /// Seals and signs a book.
     ///
     /// The seeds come from a keyed hash of the whole draft. So the same draft always gives the same
-    /// book, which makes a retry harmless, and two different drafts never share a mask, whatever the
-    /// caller does with sequence numbers. Once an operator is replaced, the same draft gets new seeds.
+    /// book, and two different drafts never share a mask, whatever the caller does with sequence
+    /// numbers. Once an operator is replaced, the same draft gets new seeds.
     pub fn seal(charter: &Charter, owner: &Owner, draft: Draft) -> Self {
         Self::seal_for(charter, owner, draft, None)
     }
 
     /// The same, for a book that is not to be admitted after the cutoff of a run: see [`BookHeader::made_for`].
     pub fn seal_for(charter: &Charter, owner: &Owner, draft: Draft, made_for: Option<RunId>) -> Self {
+        Self::seal_with(charter, owner, draft, made_for, &[])
+    }
+
+    /// The same, but each `nonce` gives another book. With a random one, servers cannot tell whether a retry has the
+    /// contents of the attempt before it. If nonces repeat, that is all that they learn.
+    pub(crate) fn seal_with(
+        charter: &Charter,
+        owner: &Owner,
+        draft: Draft,
+        made_for: Option<RunId>,
+        nonce: &[u8],
+    ) -> Self {
         let (charter, epoch) = (charter.id(), charter.epoch());
         let Draft { sequence, accounts_for, shape, slots, backup } = draft;
         let (firm, backup_bytes) = (owner.tag, backup.len() as u64);
@@ -92,7 +104,7 @@ impl SealedBook {
             "gridlock v1 draft",
             &(charter, epoch, firm, sequence, accounts_for, made_for, shape, contents),
         );
-        let salt = Digest(*owner.key.derive("gridlock v1 book salt", &draft.0));
+        let salt = Digest(*owner.key.derive("gridlock v1 book salt", &[&draft.0, nonce].concat()));
 
         let seeds = owner.seeds(salt);
         let mut escrow = *owner.key.derive(MASTER, &salt.0);

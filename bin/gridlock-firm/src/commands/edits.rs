@@ -1,6 +1,6 @@
 //! Withdrawals and pay days.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use gridlock_book::Side;
 use gridlock_bookkeeping::plain_number;
 use gridlock_client::rules::{Change, Which};
@@ -8,7 +8,7 @@ use jiff::civil::Date;
 use serde_json::json;
 
 use super::{Output, sending};
-use crate::failure::code_of;
+use crate::failure::Failure;
 use crate::session::Session;
 
 #[derive(clap::Args)]
@@ -85,12 +85,13 @@ async fn edit(
     // The importer may have kept the number in a plainer spelling.
     let plain = number.map(plain_number).filter(|plain| Some(&**plain) != number);
     session.firm.enqueue(change(number))?;
-    let sent = match sending::save(session, out).await {
-        Err(error) if plain.is_some() && code_of(&error) == "no_such_invoice" => {
-            session.firm.enqueue(change(plain.as_deref()))?;
-            sending::save(session, out).await?
-        }
-        sent => sent?,
-    };
+    let mut sent = sending::save(session, out).await?;
+    if sent.count == 0 && plain.is_some() {
+        session.firm.enqueue(change(plain.as_deref()))?;
+        sent = sending::save(session, out).await?;
+    }
+    let unlisted = "no such invoice is listed, so check the firm and the number. If they are right, this holds for an \
+        invoice that you send within 30 days";
+    ensure!(sent.count > 0 || number.is_none(), Failure::new("no_such_invoice", unlisted));
     sending::tell(session, &sent, json!({key: sent.count}), false, out).map(drop)
 }

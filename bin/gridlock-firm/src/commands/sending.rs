@@ -51,9 +51,14 @@ impl Files {
             (&self.receivables, Some(Side::Receivable)),
         ];
         let mut sources = Vec::new();
+        let mut found = HashSet::new();
         for (paths, side) in groups {
             for path in paths {
-                sources.extend(Source::gather(path)?.into_iter().map(|source| Source { side, ..source }));
+                let gathered = Source::gather(path)?;
+                if path.is_dir() {
+                    found.extend(gathered.iter().map(|source| source.name.clone()));
+                }
+                sources.extend(gathered.into_iter().map(|source| Source { side, ..source }));
             }
         }
         let written = |source: &Source| {
@@ -63,7 +68,7 @@ impl Files {
             )?)
         };
         let written = sources.iter().map(written).collect::<Result<_>>()?;
-        Ok((!self.is_empty()).then_some(Given { sources, written }))
+        Ok((!self.is_empty()).then_some(Given { sources, written, found }))
     }
 }
 
@@ -101,7 +106,8 @@ pub struct Send {
     // Off by default, since an old export brings back invoices that have been paid. It saves exporting again, a gain
     // that has no measure. Turn it on for one sending, if the file's time is wrong. See
     // `journal/a-book-without-a-list.md`.
-    /// The files are up to date, whatever their dates say. They then count from now.
+    /// The files are up to date, whatever their dates say, and although an earlier export showed less as open. They
+    /// then count from now.
     #[arg(long)]
     as_stated: bool,
     // Off by default, since an invoice that cannot be read then counts as paid. It keeps one bad row
@@ -162,17 +168,7 @@ impl Send {
             is_as_stated: self.as_stated,
             ..reading::files(&session.firm, given, import, self.booked_through)
         };
-        let superseded = files.exports.iter().filter(|export| export.is_superseded());
-        let sentences = superseded
-            .map(|it| {
-                let credits = if it.credits.is_empty() {
-                    ""
-                } else {
-                    " Its credits still count. If they are used up, remove it."
-                };
-                format!("Left out: {}, since a newer export has some of its invoices.{credits}", it.name)
-            })
-            .collect();
+        let sentences = report::describe_superseded(&files);
         session.firm.enqueue(Change::Files(files))?;
         Ok(Some(sentences))
     }

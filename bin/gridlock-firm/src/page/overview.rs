@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use gridlock_book::Side;
 use gridlock_bookkeeping::{Heading, Money, Reason, Row, Statement};
-use gridlock_client::rules::{self, Key};
+use gridlock_client::rules::Key;
 use gridlock_client::runtime::Instant;
 use gridlock_client::{Error, HeldBack};
 use gridlock_protocol::{BookId, Refusal, RunId, Saved, date_of};
@@ -157,7 +157,7 @@ impl App {
         let held_row = |it: &HeldBack| {
             let mut row = shown(&it.invoice);
             row["why"] = json!(it.to_string());
-            row["may_undo"] = json!(matches!(it.reason, rules::Reason::Withdrawn | rules::Reason::Closed));
+            row["may_undo"] = json!(it.reason.can_be_undone());
             row
         };
         Ok(json!({

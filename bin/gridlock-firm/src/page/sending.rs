@@ -5,7 +5,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 use gridlock_book::{Invoice, Padding};
 use gridlock_bookkeeping::Severity;
-use gridlock_client::rules::{Change, Files, Key, Rejection, Which};
+use gridlock_client::rules::{Change, Files, Key, Reason, Rejection, Which};
 use gridlock_client::{Choices, Error};
 use gridlock_protocol::{Receipt, RunId};
 use jiff::civil::Date;
@@ -37,7 +37,7 @@ pub struct Progress {
     held_back: Vec<String>,
     /// Refunds, changes that were dropped, and a fresh start.
     warnings: Vec<String>,
-    /// Whether the files were refused for their dates, so that saying that they are up to date would help.
+    /// Whether the files look old, so that saying that they are up to date would help.
     may_confirm: bool,
     outcome: Option<Outcome>,
 }
@@ -111,17 +111,21 @@ impl App {
     fn start(self: &Arc<Self>, changes: impl IntoIterator<Item = Change>) -> Result<Value> {
         ensure!(!self.progress.borrow().is_sending, "a book is being sent already");
         let mut has_files = false;
+        let mut warnings = Vec::new();
         for change in changes {
-            has_files |= matches!(change, Change::Files(_));
+            if let Change::Files(files) = &change {
+                has_files = true;
+                warnings = report::describe_superseded(files);
+            }
             self.session.firm.enqueue(change)?;
         }
-        self.progress.send_replace(Progress { is_sending: true, ..Progress::default() });
+        self.progress.send_replace(Progress { is_sending: true, warnings, ..Progress::default() });
         let app = self.clone();
         gridlock_client::runtime::spawn(async move {
             let sent = app.send(has_files).await;
             let is_old = |error: &anyhow::Error| crate::failure::code_of(error) == "old_files";
             app.progress.send_modify(|progress| {
-                progress.may_confirm = sent.as_ref().is_err_and(is_old);
+                progress.may_confirm |= sent.as_ref().is_err_and(is_old);
                 progress.outcome =
                     Some(sent.map_or_else(|error| Outcome::Failed(sentence(&error)), Outcome::Saved));
                 progress.is_sending = false;
@@ -153,7 +157,8 @@ impl App {
         warnings.extend(report::describe_book_before(&sent));
         self.progress.send_modify(|progress| {
             progress.held_back = held_back.iter().map(ToString::to_string).collect();
-            progress.warnings = warnings;
+            progress.warnings.extend(warnings);
+            progress.may_confirm = has_files && held_back.iter().any(|it| it.reason == Reason::CameBack);
         });
         Ok(sent.saved.admission.run)
     }

@@ -220,7 +220,7 @@ fn an_invoice_keeps_its_setoff_although_its_number_has_had_another_date() {
 fn a_number_that_was_partly_set_off_keeps_its_setoff_under_another_date() {
     let a = after_a_setoff(30);
     for (euros, bills) in [(50, ""), (100, "1=70")] {
-        a.send(&format!("1={euros}@2027-01-11 >2=150"));
+        a.send_as_stated(&format!("1={euros}@2027-01-11 >2=150"));
         assert_eq!(a.bills(), bills);
     }
 }

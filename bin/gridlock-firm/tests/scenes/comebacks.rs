@@ -2,7 +2,7 @@
 
 use jiff::SignedDuration;
 
-use crate::desk::Desk;
+use crate::desk::{Desk, Fate};
 
 #[test]
 fn an_export_from_before_a_credit_note_does_not_outlast_its_file() {
@@ -53,19 +53,20 @@ fn a_setoff_bounds_its_account_while_the_export_is_away() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: a bill that is not sent yet cannot be withdrawn")]
 fn a_bill_can_be_withdrawn_before_its_export_is_sent() {
     let a = Desk::new();
     a.watch_export("42=5");
     a.export("open.csv", "41=1000 42=5");
-    a.attempt("withdraw --counterparty B --number 41");
+    assert_eq!(a.error_of("withdraw --counterparty B --number 41"), "no_such_invoice", "it may be mistyped");
     a.watch("open.csv");
-    assert_eq!(a.offered("41"), 0, "known bug: a bill that is not sent yet cannot be withdrawn");
+    assert_eq!(a.offered("41"), 0);
+    a.run("withdraw --undo --counterparty B --number 41");
+    a.watch_export("41=1000 42=5");
+    assert_eq!(a.offer(), "41=1000 42=5");
 }
 
 /// The two share no invoice, so they may as well be those of two ledgers.
 #[test]
-#[should_panic(expected = "known bug: an earlier export in the folder still counts")]
 fn an_earlier_export_that_stays_in_the_folder_keeps_no_paid_bill_in() {
     let a = Desk::new();
     a.export("inbox/monday.csv", "41=1000");
@@ -73,17 +74,16 @@ fn an_earlier_export_that_stays_in_the_folder_keeps_no_paid_bill_in() {
     a.cooperative.pass(SignedDuration::from_hours(24));
     a.export("inbox/tuesday.csv", "42=5");
     a.watch("inbox");
-    assert_eq!(a.offered("41"), 0, "known bug: an earlier export in the folder still counts");
+    assert_eq!(a.offered("41"), 0);
 }
 
 #[test]
-#[should_panic(expected = "known bug: an export of a minute ago still counts")]
 fn an_export_of_a_minute_ago_keeps_no_paid_bill_in() {
     let a = Desk::new();
     a.export("inbox/first.csv", "41=1000 42=5");
     a.export("inbox/second.csv", "42=5");
     a.watch("inbox");
-    assert_eq!(a.offered("41"), 0, "known bug: an export of a minute ago still counts");
+    assert_eq!(a.offered("41"), 0);
 }
 
 #[test]
@@ -119,7 +119,6 @@ fn a_setoff_on_an_einvoice_bounds_a_row_that_is_added() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: a pay day does not follow a reissue")]
 fn an_einvoice_that_was_paid_on_its_pay_day_stays_out_when_it_is_credited_and_issued_anew() {
     let a = Desk::new();
     a.issue("41=1000");
@@ -129,5 +128,63 @@ fn an_einvoice_that_was_paid_on_its_pay_day_stays_out_when_it_is_credited_and_is
     a.credit("C1=1000", Some("41"));
     a.issue("42=1000");
     a.watch("inbox");
-    assert_eq!(a.bills(), "", "known bug: a pay day does not follow a reissue");
+    assert_eq!(a.bills(), "");
+}
+
+/// Whether or not the old export was ever sent, and whatever else has happened in it.
+#[test]
+fn a_copy_of_an_old_export_undoes_no_payment() {
+    for paid in ["C/7=5", "41=400 C/7=5", "41=1000 P1=-600 C/7=5"] {
+        let a = Desk::new();
+        a.watch_export("41=1000");
+        a.watch_export(paid);
+        for _ in 0..2 {
+            assert_eq!(a.watch_export("41=1000 C/7=5")[0]["held_back"][0]["code"], "came_back");
+            assert_eq!(a.offer(), "C/7=5", "{paid}");
+        }
+        // The payment has bounced.
+        a.run("send open.csv --as-stated");
+        a.watch_export("41=1000 C/7=5");
+        assert_eq!(a.offer(), "41=1000 C/7=5");
+    }
+}
+
+#[test]
+fn an_amount_that_never_fell_can_be_corrected_upwards_and_a_side_that_was_away_returns() {
+    let a = Desk::new();
+    a.export("inbox/bills.csv", "41=100");
+    a.export("inbox/sales.csv", ">7=5");
+    a.watch("inbox");
+    a.remove("inbox/sales.csv");
+    a.watch("inbox");
+    a.export("inbox/bills.csv", "41=1000");
+    a.export("inbox/sales.csv", ">7=5");
+    a.watch("inbox");
+    assert_eq!(a.offer(), "41=1000 >7=5");
+}
+
+#[test]
+fn the_credits_of_an_export_that_is_left_out_end_when_they_are_allocated() {
+    for (was_sent, credit_left, offer) in [(true, "", "42=5"), (false, "", "42=5"), (true, "P1=-5", "")] {
+        let a = Desk::new();
+        a.export("inbox/old.csv", "41=1000 42=5 P1=-1000");
+        if was_sent {
+            a.watch("inbox");
+        }
+        a.cooperative.pass(SignedDuration::from_hours(24));
+        a.export("inbox/new.csv", &format!("42=5 {credit_left}"));
+        assert!(a.text("watch --once inbox").contains("old.csv, since a newer export"));
+        assert_eq!(a.offer(), offer);
+        assert!(!a.text("status").contains("refund"));
+    }
+}
+
+#[test]
+fn a_retry_is_a_new_book_although_nothing_has_changed() {
+    let a = Desk::new();
+    a.export("open.csv", "41=1000");
+    a.killed("send open.csv", Fate::Lost);
+    a.killed("send", Fate::Lost);
+    a.killed("send", Fate::Lost);
+    assert_eq!(std::fs::read_dir(a.folder().join("books")).unwrap().count(), 3);
 }

@@ -58,20 +58,19 @@ fn a_script_that_sends_a_stale_export_whole_undoes_no_saved_book() {
         assert_eq!(office.offer(), saved);
     }
     // The payment has bounced.
-    office.send("1=500 2=70");
+    office.send_as_stated("1=500 2=70");
     assert_eq!(office.offer(), "1=500 2=70");
 }
 
 /// The office's export from before the payment is copied, which gives it a new time. It has no printed date.
 #[test]
-#[should_panic(expected = "known bug: a copy of an old export passes for new")]
 fn a_copy_of_a_stale_export_brings_back_no_bill_that_was_paid() {
     let [office, laptop] = two_computers("1=500 2=70");
     let stale = office.read("open.csv");
     laptop.send("2=70");
     office.write("copy.csv", &stale);
     office.attempt("send copy.csv");
-    assert_eq!(office.offer(), "2=70", "known bug: a copy of an old export passes for new");
+    assert_eq!(office.offer(), "2=70");
 }
 
 #[test]

@@ -84,7 +84,9 @@ fn watch_in_a_new_folder_does_not_send_again_what_was_withdrawn() {
         let last = count - 1;
         // A later date does not make it another bill.
         heir.recovered("newer").watch_export(&format!("{last}=5@{} new=1 C/kept=1", a.date(0)));
-        assert_eq!(a.offer(), "C/kept=1 new=1", "{count}, {between}");
+        // One that an export has lacked meanwhile waits for a person.
+        let offer = if between == "new=1" { "new=1" } else { "C/kept=1 new=1" };
+        assert_eq!(a.offer(), offer, "{count}, {between}");
     }
 }
 
@@ -99,7 +101,7 @@ fn old_withdrawals_keep_no_new_invoice_from_watch_and_end_a_month_after_their_fi
     assert_eq!(a.offer(), "kept=1 new=1");
     a.quiet_nights(32);
     heir.watch_export("kept=1");
-    heir.watch_export("7=5");
+    heir.send_as_stated("7=5");
     assert_eq!(a.offer(), "7=5");
 }
 
@@ -127,7 +129,7 @@ fn an_invoice_that_the_files_lacked_comes_back_with_its_pay_day() {
         let new = a.another("new");
         for (lacking, having) in [(&a, &a), (&laptop, &a), (&a, &laptop), (&a, &new)] {
             lacking.send("other=2");
-            having.send(&many(count));
+            having.send_as_stated(&many(count));
             assert!(heeds_its_pay_day(&a, "1"));
         }
     }
@@ -144,11 +146,11 @@ fn a_pay_day_that_was_moved_or_taken_back_does_not_come_back_from_another_comput
     }
     laptop.withdraw("3");
     a.send("2=2");
-    a.send("1=1 2=2");
+    a.send_as_stated("1=1 2=2");
     assert!(heeds_its_pay_day(&a, "1"));
     a.run("pay-day --counterparty B --forget");
     laptop.send("2=2");
-    laptop.send("1=1 2=2");
+    laptop.send_as_stated("1=1 2=2");
     assert!(a.days_left("1") > Some(25));
 }
 

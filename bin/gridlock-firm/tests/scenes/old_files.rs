@@ -16,6 +16,8 @@ fn watch_takes_no_news_from_a_file_that_has_not_changed() {
 
     a.export("bills.csv", "1=100 2=200");
     a.watch("bills.csv sales.csv");
+    assert_eq!(a.offer(), ">7=7 >8=8", "it may be a copy");
+    a.run("send bills.csv sales.csv --as-stated");
     assert_eq!(a.offer(), "1=100 2=200 >7=7 >8=8");
 }
 

@@ -89,7 +89,6 @@ fn of_a_folder_with_an_export_for_each_day_only_the_last_counts() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: an old export that shares no invoice with a newer one still counts")]
 fn an_export_does_not_count_beside_the_next_days() {
     let a = Desk::new();
     a.export("inbox/monday.csv", "1=1");
@@ -97,9 +96,5 @@ fn an_export_does_not_count_beside_the_next_days() {
     a.cooperative.pass(SignedDuration::from_hours(24));
     a.export("inbox/tuesday.csv", "3=3");
     a.watch("inbox");
-    assert_eq!(
-        a.offer(),
-        "3=3",
-        "known bug: an old export that shares no invoice with a newer one still counts"
-    );
+    assert_eq!(a.offer(), "3=3");
 }

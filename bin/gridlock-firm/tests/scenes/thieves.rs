@@ -71,6 +71,7 @@ fn nothing_of_a_thiefs_book_is_sent_again_under_the_new_key() {
             heir.attempt(command);
             assert_eq!(heir.offer(), "", "{command}");
         }
+        heir.end_the_doubt(&heir.send("1=100"));
         heir.send("1=100");
         assert_eq!(heir.offer(), "1=100");
     }
@@ -116,6 +117,7 @@ fn a_new_folder_does_not_forget_an_old_setoff_that_a_thief_leaves_out() {
     alter_the_backup(&a, Vec::clear);
     a.quiet_nights(5);
     let heir = heir_of(&a, false);
+    heir.run("withdraw --undo --all");
     for flags in ["--booked-through 0", "--booked-through 0 --as-stated", "--booked-through 0 --as-stated"] {
         heir.try_to_send("1=100", flags);
         assert!(heir.offered("1") <= 70);
@@ -143,6 +145,7 @@ fn robbed(has_a_run_between: bool) -> Desk {
 }
 
 fn keeps_its_marks(heir: &Desk) -> bool {
+    heir.end_the_doubt(&heir.send("1=100 2=50 3=5"));
     heir.send("1=100 2=50 3=5");
     assert_eq!(heir.offered("3"), 5);
     (heir.offered("1") == 0 || heeds_its_pay_day(heir, "1")) && heir.offered("2") == 0
@@ -181,10 +184,18 @@ fn a_firm_that_has_only_a_thiefs_book_is_told_to_give_its_marks_again() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: a thief can drop a mark that no kept book has")]
 fn a_thief_cannot_drop_a_mark_that_was_given_since_the_last_run() {
     let heir = heir_of(&robbed(false), false);
-    assert!(keeps_its_marks(&heir), "known bug: a thief can drop a mark that no kept book has");
+    heir.send("3=5");
+    heir.quiet_nights(1);
+    let rows = format!("1=100 2=50 3=5 4=7@{}", heir.date(0));
+    heir.send_as_stated(&rows);
+    assert_eq!(heir.offer(), "4=7", "only a later invoice can have had no mark");
+
+    heir.pay_in(15, "1");
+    heir.withdraw("2");
+    heir.run("withdraw --undo --all");
+    assert!(keeps_its_marks(&heir));
 }
 
 #[test]
@@ -224,6 +235,7 @@ fn a_thief_cannot_hide_from_a_stale_folder_stricter_choices_and_marks_that_have_
             a.night("");
         }
         let heir = heir_of(&a, true);
+        heir.end_the_doubt(&heir.send("1=100"));
         heir.send("1=100");
         assert_eq!(choices(&heir), [15, 9]);
         assert!(heir.offered("1") == 0 || heeds_its_pay_day(&heir, "1"));
@@ -240,8 +252,8 @@ fn a_pay_day_that_a_thief_has_given_or_moved_does_not_outlast_the_stolen_key() {
         }
         a.recovered("thief").pay_in(28, "1");
         let heir = heir_of(&a, keeps_its_folder);
-        heir.export("open.csv", "1=100");
-        heir.run("send open.csv --as-stated");
+        heir.end_the_doubt(&heir.send("1=100"));
+        heir.send_as_stated("1=100");
         assert!(heir.offered("1") == 0 || heeds_its_pay_day(&heir, "1"));
     }
 }
@@ -262,11 +274,10 @@ fn robbed_of_a_credit_note(has_a_run_between: bool) -> Desk {
 }
 
 #[test]
-#[should_panic(expected = "known bug: a thief can drop a credit note that no kept book has")]
 fn a_thief_cannot_drop_a_credit_note_that_came_since_the_last_run() {
     let heir = heir_of(&robbed_of_a_credit_note(false), false);
     heir.run("send inbox");
-    assert_eq!(heir.bills(), "", "known bug: a thief can drop a credit note that no kept book has");
+    assert_eq!(heir.bills(), "");
 }
 
 #[test]
@@ -277,6 +288,7 @@ fn a_thief_cannot_drop_a_credit_note() {
         heir.watch("inbox");
         assert_eq!(heir.bills(), "");
         if has_a_run_between || keeps_its_folder {
+            heir.end_the_doubt(&heir.run("send inbox"));
             heir.run("send inbox");
             assert_eq!(heir.bills(), "");
         }

@@ -46,8 +46,8 @@ fn each_statement_keeps_its_book_and_receipts_and_no_sending_opens_them() {
         .into_iter()
         .filter(|it| !it.to_str().unwrap().contains(&newest));
     old.for_each(|path| fs::write(path, "").unwrap());
-    a.send("2=2");
-    assert_eq!(a.offer(), "2=2");
+    a.send("new=2");
+    assert_eq!(a.offer(), "new=2");
 }
 
 #[test]

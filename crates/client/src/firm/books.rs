@@ -200,11 +200,20 @@ impl Firm {
                 }
                 Ok((sheet, false))
             }
-            _ => Ok((
-                start_afresh(self.books_at_hand()?.iter().map(|book| book.sheet.clone()), newest.noticed),
-                true,
-            )),
+            _ => {
+                let at_hand = self.books_at_hand()?;
+                let lacks_marks = self.lacks_a_book(&at_hand, newest.sequence)?;
+                let sheets = at_hand.iter().map(|book| book.sheet.clone());
+                Ok((start_afresh(sheets, lacks_marks, newest.noticed), true))
+            }
         }
+    }
+
+    /// Whether a book is neither here nor known to be from here. No thief can close such a gap in their numbers.
+    fn lacks_a_book(&self, at_hand: &[Arc<OpenBook>], newest: u64) -> Result<bool, Error> {
+        let mut known = HashSet::<u64>::from_iter(self.directory.sequences_with_receipts()?);
+        known.extend(at_hand.iter().map(|book| book.header.sequence));
+        Ok((1..=newest).any(|sequence| !known.contains(&sequence)))
     }
 
     /// All but those of old statements, oldest first.

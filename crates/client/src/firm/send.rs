@@ -110,7 +110,9 @@ impl Firm {
             slots: book.bytes.clone(),
             backup,
         };
-        let sealed = SealedBook::seal_for(self.charter(), &self.owner, draft, Some(account.open_run));
+        let nonce = getrandom::u64().unwrap_or_else(|_| self.now().ms).to_le_bytes();
+        let sealed =
+            SealedBook::seal_with(self.charter(), &self.owner, draft, Some(account.open_run), &nonce);
         let was_from_elsewhere = self.is_from_elsewhere()?;
         self.note_sealed(sealed.id())?;
         self.directory.write_book(&sealed)?;

@@ -55,7 +55,7 @@ impl Refund {
     pub(super) fn all_of(offer: &Offer, sheet: &Sheet, partners: &BTreeMap<FirmTag, String>) -> Vec<Self> {
         let named = |refund: &crate::rules::Refund| {
             let first = Key { side: refund.side, partner: refund.partner, number: 0 };
-            let listed = sheet.rows.range(first..first.account()).find_map(|(_, row)| row.invoice.as_ref());
+            let listed = sheet.rows.range(first.numbers()).find_map(|(_, row)| row.invoice.as_ref());
             Some(Self {
                 side: refund.side,
                 counterparty: listed.map(|it| &it.counterparty).or(partners.get(&refund.partner))?.clone(),
@@ -110,6 +110,16 @@ impl fmt::Display for HeldBack {
                 f,
                 "may have been set off in runs up to {run}, whose statements are erased or unreadable. Agree the open \
                  amounts with your partners, and send them from your accounts as booked through run {run} or later"
+            ),
+            Reason::CameBack => write!(
+                f,
+                "looked paid, in whole or in part, in an earlier export, so this one may be an old copy. If it is \
+                 open, say that your files are up to date"
+            ),
+            Reason::MissingMarks => write!(
+                f,
+                "may have been withdrawn, given a pay day or credited in a book that is lost. Repeat those that you \
+                 gave, and then put the rest back"
             ),
             Reason::MissingBook => write!(
                 f,

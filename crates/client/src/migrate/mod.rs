@@ -14,7 +14,7 @@ use crate::rules::{self, EInvoice, ExportFile, Exported, Key, Moment, OFFER_DAYS
 use crate::{Basis, Choices, Draft};
 
 /// Stands for the files that the rows came from.
-const EXPORT_ID: u64 = 0;
+const EXPORT_ID: u64 = ExportFile::AWAY;
 const DAY_MS: u64 = 86_400_000;
 
 /// One invoice, or all of a side with one firm.
@@ -150,6 +150,7 @@ impl State {
             newest_ms: (u64::from(last_listed.unwrap_or_default().0) * DAY_MS)
                 .saturating_sub(14 * DAY_MS / 24),
             unattended_from_ms: now.ms,
+            last_listed,
             fresh_start: Some(now.day),
             ..Sheet::default()
         };

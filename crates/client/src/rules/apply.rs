@@ -1,13 +1,13 @@
 //! From one book's sheet to the next.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 
 use gridlock_book::{Day, Padding, Side};
 use gridlock_protocol::RunId;
 
 use super::{
-    Change, Credit, CreditSource, EInvoice, Extent, Facts, Files, Key, Moment, OFFER_DAYS, Outcome, Peak,
-    Queued, Rejection, Row, SHAPE_DAYS, Sheet, Which, booked, einvoices, exports,
+    Change, Credit, CreditSource, EInvoice, Export, Extent, Facts, Files, Key, Moment, OFFER_DAYS, Outcome,
+    Peak, Queued, Rejection, Row, SHAPE_DAYS, Sheet, Which, booked, comebacks, einvoices, exports,
 };
 use crate::Choices;
 
@@ -23,12 +23,14 @@ pub fn apply(mut sheet: Sheet, queue: Vec<Queued>, facts: &Facts) -> (Sheet, Vec
 }
 
 /// What stands for a sheet that cannot be read, or is under an earlier key and may be a thief's. It takes only
-/// restrictions and room from the sheets at hand, and no export from before the firm `noticed`.
-pub fn start_afresh(at_hand: impl IntoIterator<Item = Sheet>, noticed: Moment) -> Sheet {
+/// restrictions and room from the sheets at hand, and no export from before the firm `noticed`. If one of its books
+/// is not accounted for, it `lacks_marks`.
+pub fn start_afresh(at_hand: impl IntoIterator<Item = Sheet>, lacks_marks: bool, noticed: Moment) -> Sheet {
     let mut sheet = Sheet {
         newest_ms: noticed.ms,
         fresh_start: Some(noticed.day),
         awaits_files: true,
+        lacks_marks,
         ..Sheet::default()
     };
     let mut room = Peak::default();
@@ -51,7 +53,7 @@ impl Sheet {
             Change::Withdraw(which) => {
                 let keys = self.to_mark(&which)?;
                 self.mark(&keys, facts, |row| row.is_withdrawn = true);
-                Ok(keys.len())
+                Ok(self.count_of(&keys))
             }
             Change::Undo(which) => self.undo(&which, is_overtaken, facts),
             Change::PayDay(which, day) => {
@@ -66,7 +68,7 @@ impl Sheet {
                     return Err(Rejection::Overtaken);
                 }
                 self.moving_last_days(facts, |sheet| sheet.mark(&keys, facts, |row| row.pay_day = day));
-                Ok(keys.len())
+                Ok(self.count_of(&keys))
             }
             Change::Choose(choosing) => {
                 let choices = choosing.over(self.choices);
@@ -93,7 +95,8 @@ impl Sheet {
     }
 
     fn read(&mut self, mut files: Files, facts: &Facts) -> Outcome {
-        files.leave_out_the_superseded();
+        let mut unread = files.take_the_superseded();
+        unread.retain(|export| export.written.ms > self.newest_ms);
         exports::check(self, &files, facts)?;
         if exports::corrects_a_clock(self, &files, facts) {
             for ms in [&mut self.newest_ms, &mut self.unattended_from_ms, &mut self.amended_ms] {
@@ -107,14 +110,31 @@ impl Sheet {
             files.einvoices.retain(is_listed);
             files.exports.iter_mut().for_each(|export| export.invoices.retain(is_listed));
         }
-        let left_the_ledger = exports::read(self, &mut files, facts);
+        let left_the_ledger = self.read_exports(&mut files, &unread, facts);
         einvoices::read(self, &files, &left_the_ledger, facts);
+        for row in self.rows.values_mut().filter(|row| row.lacks_marks) {
+            row.lacks_marks = row.issued() <= self.fresh_start;
+        }
         if files.extent != Extent::Addition {
             self.awaits_files = false;
             self.given_ms = files.given.ms;
             self.forget_what_is_spent(files.given.day);
         }
         Ok(count)
+    }
+
+    /// Gives the numbers that the ledger no longer has.
+    fn read_exports(&mut self, files: &mut Files, unread: &[Export], facts: &Facts) -> HashSet<Key> {
+        let before = comebacks::Ledger::of(self, unread);
+        let may_be_older = exports::may_be_older(self, files);
+        let stated = files.exports.iter().filter(|_| files.is_as_stated).flat_map(|it| &it.invoices);
+        let stated = stated.map(Key::of).collect();
+        let left_the_ledger = exports::read(self, files, facts);
+        comebacks::note(self, &before, &stated);
+        if may_be_older {
+            self.wait_for_newer_files(&before.exceeded_in(self), facts);
+        }
+        left_the_ledger
     }
 
     /// A number that is now spelt otherwise keeps its marks, and an e-invoice its setoffs.
@@ -142,8 +162,9 @@ impl Sheet {
     /// A mark ends when files still lack its invoice after any that had it has ceased to count.
     fn forget_what_is_spent(&mut self, today: Day) {
         let is_recent = |seen: Day| today.0 <= seen.0.saturating_add(OFFER_DAYS);
+        self.lacks_marks &= self.fresh_start.is_some_and(is_recent);
         self.rows.retain(|_, row| {
-            let is_marked = row.is_withdrawn || row.pay_day.is_some() || row.einvoice.is_some();
+            let is_marked = row.may_be_paid() || row.einvoice.is_some();
             let last_needed = row.seen.max(row.pay_day.unwrap_or_default());
             row.invoice.is_some() || row.exported.is_some() || (is_marked && is_recent(last_needed))
         });
@@ -156,18 +177,29 @@ impl Sheet {
         });
     }
 
-    /// The invoices that a person means. After a fresh start none is known, so a number is taken on trust.
+    /// The invoices that a person means. A number that is not listed is taken on trust, since its file may yet come.
     fn to_mark(&self, which: &Which) -> Result<Vec<Key>, Rejection> {
-        let knows_none = self.awaits_files && self.rows.values().all(|row| row.invoice.is_none());
-        match *which {
-            Which::With { partner, number: Some(number), .. } if knows_none => Ok(Side::BOTH
-                .into_iter()
-                .map(|side| Key { side, partner, number })
-                .filter(|key| which.names(key))
-                .collect()),
-            Which::These(ref keys) if knows_none => Ok(keys.iter().copied().collect()),
-            _ => self.named(which, |row| row.invoice.is_some(), Rejection::NoSuchInvoice),
+        match (self.named(which, |row| row.invoice.is_some(), Rejection::NoSuchInvoice), which) {
+            (Err(Rejection::NoSuchInvoice), &Which::With { partner, number: Some(number), .. }) => {
+                let on_both_sides = Side::BOTH.into_iter().map(|side| Key { side, partner, number });
+                Ok(on_both_sides.filter(|key| which.names(key)).collect())
+            }
+            (_, Which::These(keys)) if self.knows_none() => Ok(keys.iter().copied().collect()),
+            (listed, _) => listed,
         }
+    }
+
+    fn listed_among(&self, keys: &[Key]) -> usize {
+        keys.iter().filter(|key| self.rows.get(key).is_some_and(|row| row.invoice.is_some())).count()
+    }
+
+    /// How many invoices these marks are for. After a fresh start none is listed, so that is no sign of a slip.
+    fn count_of(&self, keys: &[Key]) -> usize {
+        if self.knows_none() { keys.len() } else { self.listed_among(keys) }
+    }
+
+    fn knows_none(&self) -> bool {
+        self.awaits_files && self.rows.values().all(|row| row.invoice.is_none())
     }
 
     /// The rows that a person means, of those that the change can concern.
@@ -179,9 +211,9 @@ impl Sheet {
     ) -> Result<Vec<Key>, Rejection> {
         let named = self.rows.iter().filter(|(key, row)| which.names(key) && is_concerned(row));
         let keys = Vec::from_iter(named.map(|(&key, _)| key));
-        match (which, keys.len()) {
-            (Which::With { number: Some(_), .. }, 2..) => Err(Rejection::WhichSide),
-            (Which::With { .. } | Which::These(_), 0) => Err(none),
+        match which {
+            Which::With { number: Some(_), .. } if self.listed_among(&keys) > 1 => Err(Rejection::WhichSide),
+            Which::With { .. } | Which::These(_) if keys.is_empty() => Err(none),
             _ => Ok(keys),
         }
     }
@@ -195,12 +227,20 @@ impl Sheet {
     }
 
     fn undo(&mut self, which: &Which, is_overtaken: bool, facts: &Facts) -> Outcome {
+        // Whoever undoes many means those that are only in doubt, and not the marks that are known.
+        let ends_the_doubt = self.lacks_marks && matches!(which, Which::All);
+        let is_in_doubt = |(key, row): (&Key, &Row)| row.lacks_marks && which.names(key);
+        let is_only_in_doubt = ends_the_doubt || (!which.is_by_number() && self.rows.iter().any(is_in_doubt));
         let is_named_note = |(own, credit): &(&Key, &Credit)| {
             let has_gone = matches!(credit.source, CreditSource::Note { is_in_files: false, .. });
-            has_gone && which.names(own) && (which.is_by_number() || credit.is_a_guess())
+            has_gone && !is_only_in_doubt && which.names(own) && (which.is_by_number() || credit.is_a_guess())
         };
         let notes = BTreeSet::from_iter(self.credits.iter().filter(is_named_note).map(|(&own, _)| own));
-        let is_out = |row: &Row| row.is_withdrawn || row.einvoice.is_some_and(EInvoice::is_out);
+        let is_out = |row: &Row| {
+            let is_marked =
+                row.is_withdrawn || row.has_come_back() || row.einvoice.is_some_and(EInvoice::is_out);
+            row.lacks_marks || (is_marked && !is_only_in_doubt)
+        };
         let keys = match self.named(which, is_out, Rejection::NothingToUndo) {
             Err(Rejection::NothingToUndo) if !notes.is_empty() => Vec::new(),
             keys => keys?,
@@ -209,9 +249,14 @@ impl Sheet {
             return Err(Rejection::Overtaken);
         }
         self.credits.retain(|own, _| !notes.contains(own));
+        self.lacks_marks &= !ends_the_doubt;
         self.mark(&keys, facts, |row| {
-            row.is_withdrawn = false;
-            row.einvoice.iter_mut().for_each(|einvoice| einvoice.is_reopened = true);
+            row.lacks_marks = false;
+            if !is_only_in_doubt {
+                row.is_withdrawn = false;
+                row.lowest_cents = row.lowest_cents.and(row.exported.map(|it| it.cents));
+                row.einvoice.iter_mut().for_each(|einvoice| einvoice.is_reopened = true);
+            }
         });
         self.wait_for_newer_files(&keys, facts);
         Ok(keys.len() + notes.len())

@@ -18,7 +18,7 @@ pub enum Change {
     Files(Files),
     /// Keep these invoices out, whatever files say.
     Withdraw(Which),
-    /// Lift withdrawals, reopen e-invoices, or forget a credit note that is named by its own number.
+    /// Lift withdrawals, reopen what counts as paid, or forget a credit note that is named by its own number.
     Undo(Which),
     /// Say when invoices will be paid, or take that back.
     PayDay(Which, Option<Day>),
@@ -46,7 +46,7 @@ impl From<Change> for Queued {
     }
 }
 
-/// How many invoices a change has named, or why it was left out.
+/// How many invoices a change has named, or why it was left out. A mark for a number that is not listed yet names none.
 pub type Outcome = Result<usize, Rejection>;
 
 /// Some invoices.
@@ -150,9 +150,9 @@ pub struct Files {
     pub extent: Extent,
     /// The last run whose setoffs the exports show, if a person or a row says so.
     pub booked: Option<RunId>,
-    /// A person says that the exports are up to date, so they are dated `given`.
+    /// A person says that the exports are up to date, so they are dated `given`, and their amounts may rise.
     pub is_as_stated: bool,
-    /// Lists of open items. No number is in two of them.
+    /// Lists of open items. What several of them have counts once.
     pub exports: Vec<Export>,
     /// As issued.
     pub einvoices: Vec<Invoice>,
@@ -205,8 +205,8 @@ pub struct Export {
     pub id: u64,
     /// Its time of writing, or the end of an earlier day that is printed in it.
     pub written: Moment,
-    /// When the newest other export was written that has any of its invoices. Those are in that one alone.
-    pub repeated: Option<Moment>,
+    /// Only its folder was named, so nobody has said that it is meant.
+    pub is_from_a_folder: bool,
     /// What is open.
     pub invoices: Vec<Invoice>,
     /// Its unallocated credits and payments on account, by their own numbers.

@@ -75,8 +75,9 @@ pub(super) fn read(sheet: &mut Sheet, files: &Files, left_the_ledger: &HashSet<K
     let mut closing = Vec::new();
     for note in &files.notes {
         // It may bill again what has been paid.
-        let may_be_paid =
-            |&number: &u64| sheet.rows.get(&Key { number, ..note.key }).is_some_and(|row| !row.is_open());
+        let may_be_paid = |&number: &u64| {
+            sheet.rows.get(&Key { number, ..note.key }).is_some_and(|row| !row.is_open() || row.may_be_paid())
+        };
         if matches!(note.kind, NoteKind::Replacement)
             && new.contains(&note.key)
             && note.names.iter().any(may_be_paid)
@@ -122,9 +123,7 @@ fn note_those_gone(
 /// A firm may have several ids. So a note under one that has no invoice also counts for each firm with its name, or
 /// with a number that it names.
 fn other_ids(sheet: &Sheet, note: &Note) -> BTreeSet<FirmTag> {
-    let has_an_invoice = |own: Key| {
-        sheet.rows.range(Key { number: 0, ..own }..own.account()).any(|(_, row)| row.invoice.is_some())
-    };
+    let has_an_invoice = |own: Key| sheet.rows.range(own.numbers()).any(|(_, row)| row.invoice.is_some());
     if has_an_invoice(note.key) || has_an_invoice(note.key.on_the_other_side()) {
         return BTreeSet::new();
     }
@@ -193,7 +192,7 @@ fn read_note(sheet: &mut Sheet, note: &Note, corrections: &HashSet<Key>, given: 
             }
             NoteKind::Correction(issued) => {
                 if is_astray && !note.names.is_empty() {
-                    let account = sheet.rows.range(Key { number: 0, ..own }..own.account());
+                    let account = sheet.rows.range(own.numbers());
                     let earlier = account.filter(|(_, row)| issued.is_none() || row.issued() <= issued);
                     closing.extend(earlier.map(|(&key, _)| key));
                 }

@@ -1,9 +1,6 @@
 //! Lists of open items. A newer one replaces the last, and no other is taken.
 
-use std::{
-    cmp::Reverse,
-    collections::{HashMap, HashSet},
-};
+use std::collections::{HashMap, HashSet};
 
 use gridlock_book::Side;
 use gridlock_protocol::RunId;
@@ -15,30 +12,51 @@ use super::{
 
 /// A file server's clock may be so far ahead of this machine's.
 const CLOCK_SLACK_MS: u64 = 5 * 60 * 1000;
+/// Exports that are written within this time of each other are of one sitting.
+const SITTING_MS: u64 = 60 * 60 * 1000;
 
 impl Files {
     fn date_of(&self, export: &Export) -> Moment {
         if self.is_as_stated { self.given } else { export.written.min(self.given) }
     }
 
-    /// Leaving an export out must not raise an account. So while it would have counted, its credits go to the newest.
-    pub(super) fn leave_out_the_superseded(&mut self) {
-        let mut superseded = Vec::from_iter(self.exports.extract_if(.., |export| export.is_superseded()));
-        superseded.retain(|export| self.given.day.0 <= export.written.day.0.saturating_add(OFFER_DAYS));
-        superseded.sort_by_key(|export| Reverse(export.written));
-        let mut known: HashSet<Key> = self.exports.iter().flat_map(|it| &it.credits).map(|it| it.0).collect();
-        let Some(newest) = self.exports.iter_mut().max_by_key(|export| export.written) else { return };
-        for export in superseded {
-            newest.credits.extend(export.credits.iter().filter(|(key, _)| !known.contains(key)));
-            known.extend(export.credits.iter().map(|&(key, _)| key));
+    /// For each export, whether it is left out as an earlier one of the same ledger as another, as in a folder that gets
+    /// a file each day. It is, if a newer one has any of its invoices. It may be, if one from a later sitting has
+    /// invoices on the same side, and then it is left out unless a person has said that it is meant.
+    fn which_are_superseded(&self) -> Vec<bool> {
+        if let [_] = self.exports[..] {
+            return vec![false];
         }
+        let keys =
+            Vec::from_iter(self.exports.iter().map(|it| Vec::from_iter(it.invoices.iter().map(Key::of))));
+        let mut newest_with = HashMap::<Key, u64>::new();
+        let mut newest_on = [0; 2];
+        for (export, keys) in self.exports.iter().zip(&keys) {
+            for &key in keys {
+                for newest in [newest_with.entry(key).or_default(), &mut newest_on[key.side as usize]] {
+                    *newest = export.written.ms.max(*newest);
+                }
+            }
+        }
+        let is_superseded = |(export, keys): (&Export, &Vec<Key>)| {
+            let ms = export.written.ms;
+            let is_meant = !export.is_from_a_folder || self.is_as_stated || self.extent == Extent::Addition;
+            let is_outdated = |key: &Key| ms.saturating_add(SITTING_MS) < newest_on[key.side as usize];
+            keys.iter().any(|key| ms < newest_with[key] || (!is_meant && is_outdated(key)))
+        };
+        self.exports.iter().zip(&keys).map(is_superseded).collect()
     }
-}
 
-impl Export {
-    /// Whether it is an earlier export of the same ledger as another, as in a folder that gets a file each day.
-    pub fn is_superseded(&self) -> bool {
-        self.repeated.is_some_and(|newer| newer.ms > self.written.ms.saturating_add(CLOCK_SLACK_MS))
+    /// The names of the exports that are left out for newer ones.
+    pub fn superseded(&self) -> Vec<&str> {
+        let exports = self.exports.iter().zip(self.which_are_superseded());
+        exports.filter_map(|(export, is_superseded)| is_superseded.then_some(&*export.name)).collect()
+    }
+
+    /// Takes those out.
+    pub(super) fn take_the_superseded(&mut self) -> Vec<Export> {
+        let mut verdicts = self.which_are_superseded().into_iter();
+        self.exports.extract_if(.., |_| verdicts.next() == Some(true)).collect()
     }
 }
 
@@ -52,6 +70,15 @@ impl Sheet {
 /// A computer whose clock was ahead has left a time that no export can pass. Then a person's word overrides it.
 pub(super) fn corrects_a_clock(sheet: &Sheet, files: &Files, facts: &Facts) -> bool {
     files.is_as_stated && sheet.newest_ms > facts.now.ms
+}
+
+/// Release f74d5809 kept only the day of its last export. So one that is no later, and is from before the upgrade, may
+/// be older than that.
+pub(super) fn may_be_older(sheet: &Sheet, files: &Files) -> bool {
+    let is_no_later = |date: Moment| {
+        date.ms < sheet.unattended_from_ms && sheet.last_listed.is_some_and(|day| date.day <= day)
+    };
+    files.exports.iter().any(|export| is_no_later(files.date_of(export)))
 }
 
 /// Whether these files may be read.
@@ -143,7 +170,7 @@ pub(super) fn read(sheet: &mut Sheet, files: &mut Files, facts: &Facts) -> HashS
         for (key, cents) in export.credits {
             let none = Credit { number: key.number, cents: 0, source: CreditSource::Ledger(source) };
             let credit = credits.entry(key).or_insert(none);
-            credit.cents = credit.cents.saturating_add(cents);
+            credit.cents = credit.cents.max(cents);
         }
         if untouched.is_none() {
             sheet.newest_ms = sheet.newest_ms.max(date.ms);
@@ -176,7 +203,9 @@ pub(super) fn read(sheet: &mut Sheet, files: &mut Files, facts: &Facts) -> HashS
         let is_current = |file: &&ExportFile| {
             !has_exports && files.given.day.0 <= file.date.day.0.saturating_add(OFFER_DAYS)
         };
-        read.extend(sheet.exports.iter().filter(is_current).map(|file| ExportFile { id: 0, ..*file }));
+        read.extend(
+            sheet.exports.iter().filter(is_current).map(|file| ExportFile { id: ExportFile::AWAY, ..*file }),
+        );
         sheet.exports = read;
     }
     // A payment under an invoice's own number closes that, and is no credit beside it.

@@ -10,7 +10,7 @@
 //! | Invariant | |
 //! |---|---|
 //! | One copy | The firm's whole state, its [`Sheet`], is in its newest book. |
-//! | Time runs forward | An offer counts from its file's date. Only newer files bring an invoice back. |
+//! | Time runs forward | An offer counts from its file's date. No older file is taken, and what has fallen rises only by a person's word. |
 //! | The account bounds the offer | For each partner and side, offers and runs in progress never exceed the balance less unbooked setoffs. |
 //! | Marks outlast files | No file lifts a withdrawal. A mark ends [`OFFER_DAYS`] after the last file that had its invoice. |
 //! | Ignorance offers nothing | What cannot be known is left out and explained. |
@@ -20,6 +20,7 @@
 mod apply;
 mod booked;
 mod change;
+mod comebacks;
 mod einvoices;
 mod exports;
 mod facts;
@@ -32,6 +33,7 @@ pub use self::{
     change::{
         Change, Choosing, Export, Extent, Files, Note, NoteKind, Outcome, Queued, Rejection, Sender, Which,
     },
+    comebacks::Trace,
     facts::{Facts, Missing, Moment, Setoff},
     offer::{Offer, Offered, Reason, Refund, offer},
     sheet::{Credit, CreditSource, EInvoice, ExportFile, Exported, Key, Peak, Row, Sheet},

@@ -2,8 +2,8 @@
 //!
 //! 1. A number's *line* is its amount, less its credits and the setoffs that the amount does not show. A number that
 //!    has left the ledger has amount 0.
-//! 2. Its *spare* is its line, less the most that runs in progress can set off on it. That of a withdrawn
-//!    e-invoice is at most minus its credits.
+//! 2. Its *spare* is its line, less the most that runs in progress can set off on it. That of an e-invoice that
+//!    may have been paid is at most minus its credits.
 //! 3. It offers its line, but no more than its last setoff left, while that is unbooked or recent.
 //! 4. An exported row whose setoff may or may not be booked sits out if its line is below that remainder.
 //! 5. Negative spares add up to the *shortfall*. Whole invoices are left out until their spares cover it.
@@ -62,12 +62,21 @@ pub enum Reason {
     MissingStatement,
     /// A run is in progress with a book that is not here.
     MissingBook,
+    /// It had left the ledger or fallen, or a credit has gone that may have paid it. So its export may be an old one.
+    CameBack,
+    /// It is from before a fresh start, and a book is lost that may have withdrawn or credited it.
+    MissingMarks,
 }
 
 impl Reason {
     /// Whether the firm's own word or files have taken it out, so that it is not listed as open.
     pub fn is_final(self) -> bool {
         matches!(self, Self::Withdrawn | Self::Closed | Self::Credited)
+    }
+
+    /// Whether a person's undo lifts it.
+    pub fn can_be_undone(self) -> bool {
+        matches!(self, Self::Withdrawn | Self::Closed | Self::CameBack | Self::MissingMarks)
     }
 }
 
@@ -139,7 +148,7 @@ impl<'a> Reckoning<'a> {
             has_a_ledger && !sheet.rows.get(key).is_some_and(is_an_einvoice)
         };
         let has_einvoices = |key: &Key| {
-            let mut account = sheet.rows.range(Key { number: 0, ..*key }..key.account());
+            let mut account = sheet.rows.range(key.numbers());
             account.any(|(_, row)| row.invoice.is_some() && row.exported.is_none())
         };
         let credits = sheet.credits_by_number(|key, source| match source {
@@ -191,8 +200,8 @@ impl<'a> Reckoning<'a> {
         let gross = by_ledger.into_iter().chain(by_einvoice).min().unwrap_or(0);
         let credit = |credits: &BTreeMap<Key, u64>| i128::from(credits.get(&key).copied().unwrap_or(0));
         let at_stake = facts.at_stake.as_ref().and_then(|it| it.get(&key)).copied().unwrap_or(0);
-        // A withdrawn e-invoice may have been paid, so it takes up no credit.
-        let may_be_paid = exported.is_none() && row.is_some_and(|row| row.is_withdrawn);
+        // An e-invoice that may have been paid takes up no credit.
+        let may_be_paid = exported.is_none() && row.is_some_and(Row::may_be_paid);
         let unpaid = if may_be_paid && credit(&self.credits) > 0 { gross.min(0) } else { gross };
         let basis = in_ledger.map(|(_, basis)| basis);
         let missing = match basis {
@@ -232,6 +241,12 @@ impl<'a> Reckoning<'a> {
         }
         if self.credited.contains_key(&line.key) {
             return held_back(Reason::Credited, RunId(0));
+        }
+        if row.lacks_marks {
+            return held_back(Reason::MissingMarks, RunId(0));
+        }
+        if row.has_come_back() {
+            return held_back(Reason::CameBack, RunId(0));
         }
         if let Some(run) = line.missing {
             return held_back(Reason::MissingStatement, run);

@@ -1,12 +1,12 @@
 //! All that a firm has to remember. Each book's backup holds it. Run 0 stands for none.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
 use gridlock_book::{Day, Entry, FirmTag, Invoice, Padding, ReferenceTag, Side};
 use gridlock_protocol::{RunId, day_of};
 use serde::{Deserialize, Serialize};
 
-use super::{Facts, Missing, Moment, REMAINDER_RUNS};
+use super::{Facts, Missing, Moment, REMAINDER_RUNS, Trace};
 use crate::Choices;
 
 /// So many marks take the room of one slot in a backup.
@@ -38,6 +38,11 @@ impl Key {
     /// Stands for its whole account. While that is withdrawn, the account's new rows arrive withdrawn.
     pub fn account(self) -> Self {
         Self { number: Self::NO_NUMBER, ..self }
+    }
+
+    /// All the numbers of its account.
+    pub(crate) fn numbers(self) -> Range<Self> {
+        Self { number: 0, ..self }..self.account()
     }
 
     pub(crate) fn entry(self, amount_cents: u64) -> Entry {
@@ -73,6 +78,8 @@ pub struct Sheet {
     pub newest_ms: u64,
     /// Nor one from before this, unless a person sends it.
     pub unattended_from_ms: u64,
+    /// The last day on which release f74d5809 may have been given an export.
+    pub last_listed: Option<Day>,
     /// When a row was last changed other than by a whole export. Exports from before then are not read again.
     pub amended_ms: u64,
     /// When whole files were last given.
@@ -81,12 +88,16 @@ pub struct Sheet {
     pub fresh_start: Option<Day>,
     /// No whole files have come since a fresh start, or since the book lapsed.
     pub awaits_files: bool,
+    /// A fresh start has lacked a book that may have had marks, so new rows [lack them](Row::lacks_marks).
+    pub lacks_marks: bool,
     /// The last few changes that it has taken from a queue, so that none is taken again after a crash.
     pub applied: Vec<u32>,
     /// The exports that the rows come from.
     pub exports: Vec<ExportFile>,
     /// The most room that the sheet has needed in each of the last months.
     pub peaks: Vec<Peak>,
+    /// Of the numbers that have left the ledger, oldest first.
+    pub traces: Vec<Trace>,
     /// Unallocated credits and credit notes, by their own numbers.
     pub credits: BTreeMap<Key, Credit>,
     /// The invoices and the marks.
@@ -111,6 +122,10 @@ pub struct Row {
     pub is_withdrawn: bool,
     /// When it will be paid, if the firm has said so.
     pub pay_day: Option<Day>,
+    /// The least that the ledger has shown, if its amount has ever fallen.
+    pub lowest_cents: Option<u64>,
+    /// It may have had a mark in a book that is lost. Only a person's undo lifts this too.
+    pub lacks_marks: bool,
 }
 
 /// A row of an export.
@@ -205,6 +220,15 @@ pub struct ExportFile {
     pub sides: [bool; 2],
 }
 
+impl ExportFile {
+    /// The id of one that the latest files lack.
+    pub(crate) const AWAY: u64 = 0;
+
+    pub(super) fn is_away(&self) -> bool {
+        self.id == Self::AWAY
+    }
+}
+
 /// The room that a sheet needs, for payables and for receivables.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Peak {
@@ -239,6 +263,16 @@ impl Row {
     /// Whether it is neither withdrawn nor counts as paid.
     pub fn is_open(&self) -> bool {
         !self.is_withdrawn && (self.exported.is_some() || !self.einvoice.is_some_and(EInvoice::is_out))
+    }
+
+    /// Whether the ledger shows more than it had fallen to.
+    pub(super) fn has_come_back(&self) -> bool {
+        self.exported.zip(self.lowest_cents).is_some_and(|(exported, lowest)| exported.cents > lowest)
+    }
+
+    /// Whether the firm has been free to pay it, or may have been.
+    pub(super) fn may_be_paid(&self) -> bool {
+        self.is_withdrawn || self.pay_day.is_some() || self.lacks_marks
     }
 
     /// Its e-invoice, unless the ledger has taken the place of that.
@@ -313,7 +347,11 @@ impl Sheet {
     /// The row of this number, which is made if it is new.
     pub(crate) fn row(&mut self, key: Key) -> &mut Row {
         let is_withdrawn = self.rows.get(&key.account()).is_some_and(|account| account.is_withdrawn);
-        self.rows.entry(key).or_insert_with(|| Row { is_withdrawn, ..Row::default() })
+        self.rows.entry(key).or_insert_with(|| Row {
+            is_withdrawn,
+            lacks_marks: self.lacks_marks,
+            ..Row::default()
+        })
     }
 
     /// The room that it needs now. That depends only on counts, never on setoffs.

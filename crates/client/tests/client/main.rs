@@ -10,7 +10,10 @@ mod shapes;
 mod thieves;
 
 use gridlock_book::{Invoice, Side};
-use gridlock_client::{Basis, Firm};
+use gridlock_client::{
+    Basis, Firm,
+    rules::{Change, Which},
+};
 use gridlock_protocol::{Saved, SecretKey};
 
 use self::cooperative::Cooperative;
@@ -39,6 +42,13 @@ fn mutual(firm: &Firm, a_owes: u64, b_owes: u64) -> Vec<Invoice> {
 async fn send(firm: &Firm, invoices: Vec<Invoice>, basis: Basis) -> Saved {
     firm.replace_invoices(invoices, basis).unwrap();
     firm.send(|_| {}).await.unwrap()
+}
+
+/// After a fresh start that lacks a book: says that the firm has no marks to give again.
+fn end_the_doubt(firm: &Firm) {
+    if firm.sheet().unwrap().lacks_marks {
+        firm.enqueue(Change::Undo(Which::All)).unwrap();
+    }
 }
 
 /// Firms A and B, who have saved books in which they owe each other 100 and 150 cents.

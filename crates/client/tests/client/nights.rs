@@ -112,6 +112,7 @@ async fn a_key_or_its_replacement_recovers_statements_and_goes_on() {
     assert!(matches!(old[1].send(|_| {}).await, Err(Error::Refused(Refusal::Unauthorised))));
     for (old, new) in old.iter().zip(&new) {
         new.recover().await.unwrap();
+        crate::end_the_doubt(new);
         assert_eq!(figures(new, 4), [(40, 20), (90, 20)]);
         if new.public_key() == old.public_key() {
             assert_eq!(new.invoices().unwrap(), old.invoices().unwrap());
@@ -166,6 +167,7 @@ async fn setoffs_of_a_book_sent_by_a_thief_are_shown_and_counted() {
 
     let sent = a.send_and_report(|_| {}).await.unwrap();
     assert!(sent.is_a_fresh_start && sent.saved.admission.sequence == 78, "the firm must be told");
+    crate::end_the_doubt(&a);
     send(&a, mutual(&a, 100, 150), Basis::AsIssued).await;
     assert_eq!(figures(&a, 1), [(100, 30), (150, 30)]);
     assert_eq!(open_amounts(&a), [70, 120]);

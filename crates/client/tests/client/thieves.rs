@@ -10,7 +10,7 @@ use miniz_oxide::{deflate::compress_to_vec, inflate::decompress_to_vec};
 
 use crate::{
     cooperative::Cooperative,
-    figures, mutual,
+    end_the_doubt, figures, mutual,
     nights::{SHORT_MEMORY, open_amounts},
     send, two_firms,
 };
@@ -65,6 +65,7 @@ async fn save(a: &Firm, key: &SecretKey, draft: Draft) {
 async fn recovered_with_a_new_key(cooperative: &Cooperative) -> Firm {
     let heir = cooperative.enrol("A", &SecretKey::generate());
     heir.recover().await.unwrap();
+    end_the_doubt(&heir);
     heir
 }
 

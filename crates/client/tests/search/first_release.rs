@@ -27,7 +27,12 @@ impl World {
     pub fn could_be_of_the_first_release(&self) -> bool {
         let newest = &self.firms[DEBTOR].newest;
         let is_own = newest.slots.exists && !newest.slots.is_under_a_stolen_key && !newest.sheet.awaits_files;
-        is_own && newest.made_for == self.today && self.pending() == 0 && newest.sheet.credits.is_empty()
+        let is_sure = !newest.sheet.lacks_marks && newest.sheet.rows.values().all(|row| !row.lacks_marks);
+        is_own
+            && is_sure
+            && newest.made_for == self.today
+            && self.pending() == 0
+            && newest.sheet.credits.is_empty()
     }
 
     pub fn upgrade(&mut self) {
@@ -36,6 +41,7 @@ impl World {
         let sheet = draft.sheet(self.now()).expect("the backup is that release's");
         let firm = &mut self.firms[DEBTOR];
         firm.newest.sheet = sheet.into();
+        firm.newest.slots.said.forget_amounts();
         firm.under_way = None;
     }
 

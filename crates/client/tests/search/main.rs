@@ -163,7 +163,6 @@ fn a_fault_is_found_if_the_rules_are_kept_from_any_one_fact() {
 
 /// That release dated a list only by its day. A longer search of `ledger_of_the_first_release` finds this too.
 #[test]
-#[should_panic(expected = "known bug: an upgrade forgets the time of the last export")]
 fn an_earlier_export_of_the_same_day_is_refused_after_an_upgrade() {
     use self::{accounts::Entry, steps::Command::*};
 
@@ -173,5 +172,5 @@ fn an_earlier_export_of_the_same_day_is_refused_after_an_upgrade() {
         world.take(step).unwrap();
     }
     let night = Step::Night(world.matched());
-    assert_eq!(world.take(night), Ok(()), "known bug: an upgrade forgets the time of the last export");
+    assert_eq!(world.take(night), Ok(()));
 }

@@ -3,10 +3,11 @@
 use std::ops::RangeInclusive;
 
 use gridlock_book::Day;
+use gridlock_client::rules::Reason;
 
 use crate::{
     accounts::{Accounts, Amounts, Entry, LINES, NUMBERS, Snapshot, sum},
-    program::{key, real_day},
+    program::{Made, key, real_day},
     steps::{Command, Step},
     world::{DEBTOR, KEPT, LEASE, Slots, Statement, World},
 };
@@ -20,8 +21,11 @@ pub enum Fault {
     /// A number was set off for more than was ever billed under it, whatever anybody said. That is not promised once a
     /// statement of it is erased, or a thief's book has had it set off.
     NumberSetOffTwice,
-    /// After a theft a book offers a bill on days that an earlier book in the same folder had kept free.
+    /// After a theft a book offers a bill on days that an earlier book had kept free.
     MarkLost,
+    /// A number offers more than an export has shown it to have fallen to, without a person's word. So a copy of an
+    /// older export would bring it back.
+    CameBack,
     /// A firm whose accounts are up to date is not shown just the refund that is due.
     WrongRefund,
     /// A statement would show less as open than is.
@@ -46,6 +50,9 @@ pub struct Said {
     pub paid: [bool; LINES],
     /// An export and an e-invoice have had the number at once.
     pub was_in_both: [bool; LINES],
+    /// The amounts of the last true export, and the least of each that has fallen.
+    exported: Amounts,
+    lowest: [Option<i8>; LINES],
 }
 
 /// The debtor may pay on these days, once it has booked that run.
@@ -66,7 +73,7 @@ pub struct Truth {
     /// The debtor's serial when each number was last entered anew.
     pub moved_at: Amounts,
     pub promises: [Option<Promise>; NUMBERS],
-    /// Those from before the key was replaced, whose books are at hand. The firm is told to give the others again.
+    /// Those from before the key was replaced and which no person has lifted.
     inherited: [Option<Promise>; NUMBERS],
     pub was_careless: bool,
     pub has_lied: [bool; 2],
@@ -103,16 +110,32 @@ impl Truth {
     }
 
     pub fn replace_key(&mut self) {
-        self.inherited = std::mem::take(&mut self.promises).map(|it| it.filter(|it| it.is_at_hand));
+        self.inherited = std::mem::take(&mut self.promises);
+    }
+
+    /// The firm has been told to repeat those whose books are lost.
+    pub fn end_the_doubt(&mut self) {
+        self.inherited.iter_mut().for_each(|promise| _ = promise.take_if(|it| !it.is_at_hand));
     }
 
     pub fn leave_the_folder(&mut self) {
-        self.inherited = Default::default();
-        self.promises.iter_mut().flatten().for_each(|it| it.is_at_hand = false);
+        self.promises.iter_mut().chain(&mut self.inherited).flatten().for_each(|it| it.is_at_hand = false);
     }
 }
 
 impl Said {
+    pub fn note_amounts(&mut self, amounts: Amounts) {
+        for number in (0..NUMBERS).filter(|&it| amounts[it] < self.exported[it]) {
+            self.lowest[number] = Some(self.lowest[number].unwrap_or(i8::MAX).min(amounts[number]));
+        }
+        self.exported = amounts;
+    }
+
+    pub fn forget_amounts(&mut self) {
+        self.exported = [0; LINES];
+        self.lowest = [None; LINES];
+    }
+
     /// After these files have been taken. `shown` may lack some of what the firm has.
     pub fn note(&mut self, world: &World, who: usize, shown: &Snapshot) {
         let Accounts { amounts, credits, corrections, beside, gross, credited, .. } = shown.accounts;
@@ -207,6 +230,10 @@ impl World {
                 Fault::MarkLost,
             )?;
         }
+        let is_within =
+            |number: usize| slots.said.lowest[number].is_none_or(|it| slots.amounts[number] <= it);
+        let has_einvoices = self.scene.einvoices || self.scene.mixed_kinds;
+        ensure(has_einvoices || (0..NUMBERS).all(is_within), Fault::CameBack)?;
         let is_truthful = !self.scene.einvoices && !self.truth.has_lied[who] && !self.is_stolen;
         let Some(Snapshot { accounts, .. }) = read.filter(|_| is_truthful && !self.scene.mixed_kinds) else {
             return Ok(());
@@ -234,6 +261,19 @@ impl World {
         self.statements[..=booked as usize]
             .iter()
             .any(|it| (0..NUMBERS).any(|number| is_as_before(it, number)))
+    }
+
+    /// Gives a person's word where a book asks for it.
+    fn do_as_told(&mut self, who: usize, mut made: Made) -> Result<Made, Fault> {
+        if made.reasons.contains(&Some(Reason::MissingMarks)) {
+            self.take(Step::Do(who, Command::SendFresh))?;
+            self.take(Step::Do(who, Command::EndTheDoubt))?;
+            made = self.make(who, Command::SendFresh)?;
+        }
+        if made.reasons.contains(&Some(Reason::CameBack)) {
+            made = self.make(who, Command::SendAsStated)?;
+        }
+        Ok(made)
     }
 
     /// Whatever has happened, each firm that brings its accounts up to date is shown the true refund, before and after
@@ -266,6 +306,7 @@ impl World {
             world.receivables = None;
             let made = world.make(who, Command::SendFresh)?;
             ensure(made.refund == Some(refund), Fault::WrongRefund)?;
+            let made = world.do_as_told(who, made)?;
             for number in 0..NUMBERS {
                 let known = world.known_statements(who);
                 let most = known

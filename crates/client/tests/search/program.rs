@@ -1,11 +1,11 @@
 //! What a firm's program does around the real rules: it fetches, reads its files, and makes the next book.
 
-use std::{array::from_fn, collections::BTreeMap, sync::LazyLock};
+use std::{array::from_fn, collections::BTreeMap, rc::Rc, sync::LazyLock};
 
 use gridlock_book::{Day, Invoice, Side};
 use gridlock_client::rules::{
     Change, Choosing, EInvoice, Export, Exported, Extent, Facts, Files, Key, Missing, Moment, Note, NoteKind,
-    OFFER_DAYS, Queued, Row, Sender, Setoff, Sheet, Which, apply, offer, start_afresh,
+    OFFER_DAYS, Queued, Reason, Row, Sender, Setoff, Sheet, Which, apply, offer, start_afresh,
 };
 use gridlock_protocol::{RunId, date_of};
 
@@ -29,6 +29,8 @@ pub struct Made {
     pub book: Book,
     /// By how much the account is below zero. None if statements are missing, which the firm is told.
     pub refund: Option<i8>,
+    /// Why each number is held back.
+    pub reasons: [Option<Reason>; NUMBERS],
 }
 
 pub fn real_day(day: i8) -> Day {
@@ -159,7 +161,10 @@ impl World {
         let noticed = noticed.or(firm.newest.slots.is_unreadable.then(|| self.now()));
         let Some(noticed) = noticed else { return (Sheet::clone(&firm.newest.sheet), false) };
         let own = firm.computers[0].sheets.iter().filter(|_| !self.is_blind_to(Blind::BooksAtHand));
-        (start_afresh(own.chain([&firm.newest.sheet]).map(|sheet| Sheet::clone(sheet)), noticed), true)
+        let earlier = firm.computers[0].sheets.iter().filter(|it| !Rc::ptr_eq(it, &firm.newest.sheet));
+        let lacks_a_book = earlier.count() + 1 < firm.sequence && !self.is_blind_to(Blind::LostBooks);
+        let at_hand = own.chain([&firm.newest.sheet]).map(|sheet| Sheet::clone(sheet));
+        (start_afresh(at_hand, lacks_a_book, noticed), true)
     }
 
     /// The files that a command is given.
@@ -167,15 +172,20 @@ impl World {
         use Command::*;
 
         let mut snapshot = match command {
-            SendFresh | WatchFresh | WatchWithout(_) | WatchWithoutNotes | SendSayingAllIsBooked => {
-                self.export(who)
-            }
+            SendFresh
+            | SendAsStated
+            | WatchFresh
+            | WatchWithout(_)
+            | WatchWithoutNotes
+            | SendSayingAllIsBooked => self.export(who),
             SendOld(place) | WatchOld(place) | WatchTouched(place) => {
                 let mut old = self.firms[who].snapshots[place]?;
                 old.accounts.beside = self.firms[who].accounts.beside;
                 old
             }
-            Add(_) | Withdraw(_) | PayDay(_) | ChooseShort(_) | ChooseMargin(_) | Retry => return None,
+            Add(_) | Withdraw(_) | PayDay(_) | ChooseShort(_) | ChooseMargin(_) | EndTheDoubt | Retry => {
+                return None;
+            }
         };
         match command {
             WatchWithout(number) => snapshot.accounts.amounts[number] = 0,
@@ -234,8 +244,8 @@ impl World {
         let export = |snapshot: &Snapshot, part: u64, invoices: Vec<Invoice>| {
             let written = moment(snapshot.day, snapshot.tick);
             Export {
-                repeated: None,
                 name: String::new(),
+                is_from_a_folder: true,
                 // A real one is a hash of the contents too, so a file that lacks a row is another file.
                 id: 3 * snapshot.tick + part + ((invoices.len() as u64) << 32),
                 written,
@@ -290,6 +300,10 @@ impl World {
                 self.truth.lift(number);
                 Change::PayDay(only(number), Some(real_day(self.today + 1)))
             }
+            Command::EndTheDoubt => {
+                self.truth.end_the_doubt();
+                Change::Undo(Which::All)
+            }
             Command::ChooseShort(is_short) => {
                 Change::Choose(Choosing { stands_days: Some(is_short.then_some(7)), ..Choosing::default() })
             }
@@ -306,16 +320,25 @@ impl World {
 
     /// Reads the newest book, applies one change, and makes the next.
     pub fn make(&mut self, who: usize, command: Command) -> Result<Made, Fault> {
-        let (sheet, is_a_fresh_start) = self.sheet_to_build_on(who);
+        let (mut sheet, is_a_fresh_start) = self.sheet_to_build_on(who);
+        if self.is_blind_to(Blind::EarlierAmounts) {
+            sheet.traces.clear();
+        }
+        if command == Command::SendAsStated {
+            self.receivables = None;
+        }
         let snapshot = self.snapshot_for(who, command);
         self.tick += 1;
-        let by_person =
-            matches!(command, Command::SendFresh | Command::SendOld(_) | Command::SendSayingAllIsBooked);
+        let by_person = matches!(
+            command,
+            Command::SendFresh | Command::SendAsStated | Command::SendOld(_) | Command::SendSayingAllIsBooked
+        );
         let change = match &snapshot {
-            Some(snapshot) => Some(
-                Change::Files(self.files(snapshot, if by_person { Sender::Person } else { Sender::Watch }))
-                    .into(),
-            ),
+            Some(snapshot) => {
+                let mut files = self.files(snapshot, if by_person { Sender::Person } else { Sender::Watch });
+                files.is_as_stated |= command == Command::SendAsStated;
+                Some(Change::Files(files).into())
+            }
             None => self.edit(who, command),
         };
         let facts = self.fetch(who);
@@ -330,7 +353,13 @@ impl World {
             // The folder in use may not have the books that knew of corrections.
             (0..NUMBERS).for_each(|it| said.paid[it] &= self.firms[who].accounts.corrections[it].is_none());
         }
+        if is_a_fresh_start || self.is_stolen || matches!(command, Command::SendAsStated | Command::Retry) {
+            said.forget_amounts();
+        }
         let read = snapshot.as_ref().filter(|_| is_taken);
+        if let (Some(snapshot), Command::SendFresh | Command::WatchFresh) = (read, command) {
+            said.note_amounts(snapshot.accounts.amounts);
+        }
         read.inspect(|snapshot| said.note(self, who, snapshot));
         if let Command::Add(number) = command {
             said.since[number] = 1;
@@ -355,6 +384,7 @@ impl World {
         let refund = offer.refunds.iter().find(|it| it.side == Side::Payable).map_or(0, |it| it.cents as i8);
         let is_known = facts.missing.is_none_or(|it| it.run <= sheet.booked);
         let book = Book { sheet: sheet.into(), slots, made_for: self.today, promises, ..Book::default() };
-        Ok(Made { book, refund: is_known.then_some(refund) })
+        let reasons = from_fn(|it| Some(offered(it)?.held_back?.0));
+        Ok(Made { book, refund: is_known.then_some(refund), reasons })
     }
 }

@@ -2,6 +2,8 @@
 
 use std::array::from_fn;
 
+use gridlock_client::rules::Sheet;
+
 use crate::{
     accounts::{Amounts, Entry, LINES, NONE, NUMBERS, sum},
     program::{key, model_day},
@@ -52,12 +54,16 @@ pub enum Blind {
     Credits,
     Theft,
     BooksAtHand,
+    LostBooks,
+    EarlierAmounts,
     LaterBooks,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Command {
     SendFresh,
+    /// The same, and the person says that it is up to date.
+    SendAsStated,
     WatchFresh,
     SendOld(usize),
     WatchOld(usize),
@@ -72,6 +78,8 @@ pub enum Command {
     ChooseShort(bool),
     /// For how many days before its pay day an invoice drops out.
     ChooseMargin(Option<u16>),
+    /// Puts back what a fresh start has left in doubt.
+    EndTheDoubt,
     Retry,
 }
 
@@ -132,7 +140,7 @@ impl Scene {
 }
 
 impl Blind {
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 11] = [
         Self::Setoffs,
         Self::RunsInProgress,
         Self::MissingStatements,
@@ -141,6 +149,8 @@ impl Blind {
         Self::Credits,
         Self::Theft,
         Self::BooksAtHand,
+        Self::LostBooks,
+        Self::EarlierAmounts,
         Self::LaterBooks,
     ];
 }
@@ -268,6 +278,9 @@ impl World {
         let scene = self.scene;
         let firm = &self.firms[who];
         let mut commands = vec![SendFresh, WatchFresh, Retry];
+        let Sheet { rows, lacks_marks, .. } = &*firm.newest.sheet;
+        commands.extend(rows.values().any(|row| row.lowest_cents.is_some()).then_some(SendAsStated));
+        commands.extend((*lacks_marks && firm.newest.disowned.is_none()).then_some(EndTheDoubt));
         for place in (0..3).filter(|&place| firm.snapshots[place].is_some()) {
             commands.push(WatchOld(place));
             commands.extend((!scene.einvoices).then_some(SendOld(place)));

@@ -69,6 +69,7 @@ pub struct Firm {
     /// The oracles': those in which it was under a stolen key.
     pub stolen: u16,
     pub newest: Book,
+    pub sequence: usize,
     pub running: [Slots; 2],
     pub under_way: Option<Book>,
 }
@@ -358,6 +359,7 @@ impl World {
         for (computer, _) in firm.computers.iter_mut().zip(book.slots.is_on).filter(|(_, has_it)| *has_it) {
             computer.sheets.push(book.sheet.clone());
         }
+        firm.sequence += 1;
         firm.newest = Book { is_overtaken: false, ..book };
         firm.under_way.iter_mut().for_each(|it| it.is_overtaken = true);
         self.queued_undo.iter_mut().for_each(|(_, is_overtaken)| *is_overtaken |= who == DEBTOR);

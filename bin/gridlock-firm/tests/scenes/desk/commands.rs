@@ -98,7 +98,21 @@ impl Desk {
         self.run(&format!("send open.csv --booked-through {run}"))
     }
 
-    /// The same, where a refusal is as good an outcome as any.
+    /// Likewise, for rows that an earlier export lacked or had at less: a person says that these are up to date.
+    #[track_caller]
+    pub fn send_as_stated(&self, rows: &str) -> Value {
+        self.export("open.csv", rows);
+        self.run("send open.csv --booked-through 0 --as-stated")
+    }
+
+    /// Puts back what a fresh start has left in doubt, if it has left anything so.
+    pub fn end_the_doubt(&self, sent: &Value) {
+        if sent["held_back"].as_array().unwrap().iter().any(|it| it["code"] == "missing_marks") {
+            self.run("withdraw --undo --all");
+        }
+    }
+
+    /// Sends these rows, where a refusal is as good an outcome as any.
     pub fn try_to_send(&self, rows: &str, flags: &str) {
         self.export("open.csv", rows);
         self.attempt(&format!("send open.csv {flags}"));

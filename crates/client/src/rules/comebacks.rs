@@ -1,0 +1,129 @@
+//! A file's time can be false, since a copy gets a new one. So amounts keep time too: once one has fallen, it rises only
+//! by a person's word.
+//!
+//! A payment that bounces gives the very same files as a copy of the export before it. So that invoice waits too.
+
+use std::collections::{BTreeMap, HashSet};
+
+use gridlock_book::Side;
+use serde::{Deserialize, Serialize};
+
+use super::{CreditSource, Export, Key, Row, Sheet};
+
+/// A sheet keeps the latest traces: so many for each slot that it has needed, and [`SPARE_TRACES`] more.
+const TRACES_A_SLOT: usize = 2;
+const SPARE_TRACES: usize = 64;
+
+/// What is kept of a number that has left the ledger. Unlike a mark it takes no room in the book's shape.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Trace([u8; 6]);
+
+impl Trace {
+    /// Tags are hashes already.
+    fn of(key: &Key) -> Self {
+        let [digest @ .., _, _] =
+            (key.partner.0.rotate_left(32) ^ key.number ^ key.side as u64).to_le_bytes();
+        Self(digest)
+    }
+}
+
+/// What the exports said before the ones that are being read.
+pub(super) struct Ledger {
+    amounts: BTreeMap<Key, u64>,
+    credits: BTreeMap<Key, u64>,
+    files: usize,
+}
+
+impl Ledger {
+    /// `unread` are exports that were superseded before anybody sent them.
+    pub fn of(sheet: &Sheet, unread: &[Export]) -> Self {
+        let amounts = sheet.rows.iter().filter_map(|(&key, row)| Some((key, row.exported?.cents)));
+        let mut ledger = Self {
+            amounts: amounts.collect(),
+            credits: credits_of(sheet).collect(),
+            files: sheet.exports.len(),
+        };
+        for export in unread {
+            for invoice in &export.invoices {
+                ledger.amounts.entry(Key::of(invoice)).or_insert(invoice.amount_cents);
+            }
+            for &(key, cents) in &export.credits {
+                ledger.credits.entry(key).or_insert(cents);
+            }
+        }
+        ledger
+    }
+
+    /// The rows that are new to it, or higher.
+    pub fn exceeded_in(&self, sheet: &Sheet) -> Vec<Key> {
+        let exceeds =
+            |(key, row): &(&Key, &Row)| row.exported.map(|it| it.cents) > self.amounts.get(key).copied();
+        sheet.rows.iter().filter(exceeds).map(|(&key, _)| key).collect()
+    }
+
+    /// The accounts that have lost more credits than their invoices have taken up.
+    fn accounts_with_a_lost_credit(&self, sheet: &Sheet) -> HashSet<Key> {
+        let mut lost = BTreeMap::<Key, i128>::new();
+        for (key, &cents) in &self.credits {
+            *lost.entry(key.account()).or_default() += i128::from(cents);
+        }
+        for (key, cents) in credits_of(sheet) {
+            lost.entry(key.account()).and_modify(|lost| *lost -= i128::from(cents));
+        }
+        let fall = |(key, cents): (&Key, &u64)| {
+            let now = sheet.rows.get(key).and_then(|row| row.exported).map_or(0, |it| it.cents);
+            i128::from(cents.saturating_sub(now))
+        };
+        let taken_up = |account: Key| self.amounts.range(account.numbers()).map(fall).sum::<i128>();
+        lost.into_iter().filter(|&(account, cents)| cents > taken_up(account)).map(|it| it.0).collect()
+    }
+}
+
+fn credits_of(sheet: &Sheet) -> impl Iterator<Item = (Key, u64)> {
+    let of_the_ledger = sheet.credits.iter().filter(|(_, it)| matches!(it.source, CreditSource::Ledger(_)));
+    of_the_ledger.map(|(&key, it)| (key, it.cents))
+}
+
+/// Call it once the exports have been read. A person has said that the `stated` rows are up to date.
+pub(super) fn note(sheet: &mut Sheet, before: &Ledger, stated: &HashSet<Key>) {
+    let traced = HashSet::<_>::from_iter(sheet.traces.iter().copied());
+    let with_a_lost_credit = before.accounts_with_a_lost_credit(sheet);
+    let mut back = HashSet::new();
+    for (key, row) in &mut sheet.rows {
+        let Some(cents) = row.exported.map(|it| it.cents) else {
+            row.lowest_cents = None;
+            continue;
+        };
+        let fallen_to = match before.amounts.get(key) {
+            // That credit may have been their payment.
+            Some(_) if with_a_lost_credit.contains(&key.account()) => Some(0),
+            Some(&earlier) => (cents < earlier).then_some(cents),
+            None if traced.contains(&Trace::of(key)) => {
+                back.insert(Trace::of(key));
+                Some(0)
+            }
+            None => None,
+        };
+        let lowest = row.lowest_cents.into_iter().chain(fallen_to).min();
+        row.lowest_cents = if stated.contains(key) { lowest.and(Some(cents)) } else { lowest };
+    }
+    sheet.traces.retain(|trace| !back.contains(trace));
+    leave_traces(sheet, before);
+}
+
+fn leave_traces(sheet: &mut Sheet, before: &Ledger) {
+    // A side whose file is missing has lost no invoice, for all that is known.
+    let present = || sheet.exports.iter().filter(|file| !file.is_away());
+    let is_away = Side::BOTH
+        .map(|side| present().count() < before.files && !present().any(|file| file.sides[side as usize]));
+    let has_left = |key: &&Key| {
+        !is_away[key.side as usize] && sheet.rows.get(key).is_none_or(|row| row.exported.is_none())
+    };
+    let left = before.amounts.keys().filter(has_left);
+    let new = Vec::from_iter(left.map(Trace::of));
+    sheet.traces.extend(new);
+
+    let slots = sheet.peaks.iter().map(|peak| peak.slots[0] as usize + peak.slots[1] as usize).max();
+    let most = TRACES_A_SLOT * slots.unwrap_or(0) + SPARE_TRACES;
+    sheet.traces.drain(..sheet.traces.len().saturating_sub(most));
+}

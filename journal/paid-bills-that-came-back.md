@@ -1,0 +1,50 @@
+# Paid bills that came back
+
+## The problem
+
+After [the firm's rules were replaced](a-book-without-a-list.md), nine scenes still ended with a paid or credited bill on offer, and `f74d5809` had got two of them right. Each broke one of the five invariants.
+Several have a true history with the very same inputs. There the bill now waits for a person, since a wrong wait costs a night's setoff and a wrong offer costs a refund.
+
+| Scene | Its true twin | Invariant | The rule now |
+|---|---|---|---|
+| An old export is copied, and so gets a new time | A payment bounces | Time runs forward | An amount that has fallen rises only by a person's word (`came_back`). |
+| Monday's export stays beside Tuesday's, and shares no invoice | Two ledgers | Time runs forward | In a folder, only the exports of the last hour count on each side. A file that is named is meant. |
+| An export of a minute ago shares an invoice with a newer one | Overlapping reports | Time runs forward | The older is left out. The slack of five minutes is gone. |
+| The credits of a left-out export lingered for 30 days | The newer lists no credits | Time runs forward | They end with it. If its account's invoices have not fallen by as much, those count as paid by it. |
+| An older export right after the upgrade | The usual `export; send` | Ignorance offers nothing | One from the day of the last listing may only restrict. Its new and raised rows wait for the next. |
+| A bill that is not sent yet could not be withdrawn | A mistyped number | Marks outlast files | The mark is saved, and the command still fails with `no_such_invoice`. |
+| An e-invoice with a pay day is credited and issued anew | It was not paid after all | Marks outlast files | Whatever may have been paid takes up no credit, and not only what is withdrawn. |
+| A thief dropped a credit note, a withdrawal or a pay day, and the folder is lost | The key was only lost | Ignorance offers nothing | If any book is not accounted for, older invoices wait for one undo (`missing_marks`). |
+
+## A copied export
+
+| Option | Verdict |
+|---|---|
+| Remember the hashes of past exports | It misses a copy of an export that was never sent. |
+| Keep a mark for each bill that has left | Four marks take a slot. With bills that are open for 40 days, that is 19% more slots in a night (calculated), and the shape would follow payments. |
+| Refuse an export in which a bill has come back | After one bounced payment `watch` would send nothing, and the old book would stand with its paid bills. |
+| **Keep six bytes of each number that has left, and the lowest amount in each row** | It takes no slot: the latest two for each slot, and 64 more, lie in the backup's padding. With 200,000 rows and 400,000 traces, one new bill in about 700 million is held back by chance. |
+
+A first version forgot traces after 90 days. The search at once played a copy that was older, so they now end only for lack of room. A number that a supplier uses again is held back once.
+The search also found that marks which a fresh start inherits escaped the doubt about lost books. It has two new oracles, `CameBack` and a `MarkLost` that no longer excuses a lost folder, and finds a fault if either rule is blinded.
+
+The month of 25 unattended firms still loses under 2%.
+
+## What has no fix
+
+In each of these, a true history gives the same bytes, and the safe side would hold back nearly every honest sending.
+
+| Case | Its true twin | What the safe side would cost |
+|---|---|---|
+| A copy has a bill that no sent export has ever shown as paid | A ledger in which it is still open | Every export. A printed date, a withdrawal or a pay day prevents it. |
+| An earlier export shares no invoice with a newer one, and is of the same hour, on the other side, or named by a person | Bills and sales, or two ledgers | Every firm with two files |
+| [`watch` takes payments for a booking](what-is-booked.md) | A firm that books its statements | 71% of what an unattended firm clears |
+| A correction names another true invoice | A true correction | All earlier e-invoices with that firm, at each correction |
+| A paid row has another id and another name | A second supplier with that number | Every small number |
+
+## What servers see
+
+A retry used to be the very same book if nothing had changed, since its seeds came from its contents alone. They now come from a random nonce too. Servers keep a firm's last two books that are not admitted, and a third displaces the oldest, so nothing is refused.
+The price is that a large retry counts against the firm's limit on writing.
+
+The pauses between requests are still only rounded. A length that never depends on setoffs must hold the longest history that the shape allows, on the slowest computer: 35 runs of 200,000 lines for a large book, at every pause.
