@@ -1,7 +1,8 @@
 // What the tests of the page on disk share: a cooperative's folder, and fresh profiles of a browser.
 
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
+import { execFileSync, spawn } from "node:child_process";
+import { once } from "node:events";
 import fs from "node:fs";
 import os from "node:os";
 import path from "node:path";
@@ -84,6 +85,7 @@ export async function freshProfile(proxy, address = `file://${PAGE}`) {
       await page.locator("#own-id").fill(id);
       await page.locator("#old-code").fill(code);
       page.password = await page.$eval("#new-password", (field) => field.value);
+      await page.locator("#repeated-password").fill(page.password);
     },
     async unlock(password = page.password) {
       await page.locator("#password").fill(password);
@@ -101,7 +103,17 @@ export function amend(edit) {
 
 export const signal = (servers, name) => servers.forEach((i) => process.kill(Number(fs.readFileSync(`${dir}/coop/server-${i}/pid`)), name));
 
+const programs = [];
+
+/** Starts a firm's command that serves a page, and gives its link. */
+export async function serve(...args) {
+  const program = spawn(binary, ["--json", "firm", ...args], { cwd: dir, stdio: ["ignore", "pipe", "inherit"] });
+  programs.push(program);
+  return JSON.parse(await once(program.stdout, "data")).link;
+}
+
 export async function stopAll() {
+  programs.forEach((program) => program.kill());
   await Promise.all(browsers.map((browser) => browser.connected && browser.close()));
   gridlock("local", "--dir", "coop", "--stop");
 }

@@ -67,6 +67,7 @@ try {
     await page.see("Compare this fingerprint");
     await page.locator("#own-id").fill(BAKERY);
     page.password = await page.$eval("#new-password", (field) => field.value);
+    await page.locator("#repeated-password").fill(page.password);
     await page.press("Continue");
     await page.press("I have kept it");
     await page.see("You are not a member yet");
@@ -121,7 +122,7 @@ try {
     assert.ok(await page.$eval("#encodings", (question) => question.hidden));
     await page.drop(book("names.csv", `payable,${MILL},Kati\xe8,7,1.00`));
     await page.press("Katiè");
-    await pressIn("#lists tr", "windows-1252", "Forget");
+    await pressIn("#remembered tr", "windows-1252", "Forget");
     await page.see("Which of these reads correctly?");
     await removeAll();
   });

@@ -149,7 +149,7 @@ async function bookkeeping(page, link, bakery) {
 
   await step("the statement appears by itself, in three forms", async () => {
     operators("close");
-    await see(SETOFF, 300_000);
+    await see(`${SETOFF} set off`, 300_000);
     await page.locator("#lists summary", { hasText: "Left out" }).click();
     await screenshot(page, "4-saved");
     const download = async (text) => {
@@ -162,6 +162,18 @@ async function bookkeeping(page, link, bakery) {
     assert.deepEqual(await statement.locator(".total .setoff").allTextContents(), ["2,790.40", "2,790.40"]);
     await screenshot(statement, "5-statement");
     if (process.env.SCREENSHOTS) await statement.pdf({ path: path.join(process.env.SCREENSHOTS, "5-statement.pdf"), format: "A4" });
+    // A phone, and the text of an A4 sheet.
+    for (const [media, width] of [["screen", 375], ["print", 658]]) {
+      await statement.emulateMedia({ media });
+      await statement.setViewportSize({ width, height: 800 });
+      const lines = await statement.locator("td:nth-child(n + 5)").evaluateAll((cells) => cells.map((cell) => {
+        const range = new Range();
+        range.selectNodeContents(Object.assign(cell, { textContent: "123,456.78" }));
+        return range.getClientRects().length;
+      }));
+      assert.deepEqual([...new Set(lines)], [1], `an amount is broken in ${media}`);
+      assert.ok(await statement.evaluate(() => document.documentElement.scrollWidth <= innerWidth), media);
+    }
     await statement.close();
 
     assert.match(await download("CSV to book"), /"receivable","DE833333333","Hotel Rheinblick","INV-0318","EUR",3815.00,1890.40,1924.60/);

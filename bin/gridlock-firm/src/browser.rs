@@ -8,12 +8,12 @@ use anyhow::{Context, Result, ensure};
 use gridlock_book::normalise_firm_id;
 use gridlock_bookkeeping::{Settings, Source, check_vat_id, import};
 use gridlock_client::{Firm, files};
-use gridlock_protocol::{Charter, FirmId, SecretKey};
+use gridlock_protocol::{FirmId, SecretKey};
 use serde_json::json;
 use wasm_bindgen::prelude::*;
 
 use crate::notice::VerifiedNotice;
-use crate::page::{Call, Program, sentence};
+use crate::page::{Call, Program, read_charter, sentence};
 
 const FOLDER: &str = "firm";
 
@@ -52,7 +52,7 @@ pub fn file(name: &str) -> Option<Vec<u8>> {
 /// What a firm should check before it joins, as JSON.
 #[wasm_bindgen]
 pub fn describe_charter(text: &str) -> Result<String, JsError> {
-    let charter = for_the_page(Charter::from_toml(text).context("this is not a charter"))?;
+    let charter = for_the_page(read_charter(text))?;
     let modes = crate::Modes::of(&charter).to_string();
     Ok(json!({"name": charter.terms().name, "digest": charter.digest(), "modes": modes}).to_string())
 }
@@ -60,7 +60,7 @@ pub fn describe_charter(text: &str) -> Result<String, JsError> {
 /// The words of a notice, if it is genuine. It needs no firm.
 #[wasm_bindgen]
 pub fn verify_notice(charter: &str, notice: &[u8]) -> Result<String, JsError> {
-    let charter = for_the_page(Charter::from_toml(charter).context("this is not a charter"))?;
+    let charter = for_the_page(read_charter(charter))?;
     let now_s = jiff::Timestamp::now().as_second().unsigned_abs();
     for_the_page(charter.confirmed_at_s(now_s).map_err(Into::into))?;
     Ok(for_the_page(VerifiedNotice::read(&charter, notice))?.describe())
@@ -82,9 +82,9 @@ pub fn is_mistyped(id: &str) -> bool {
 }
 
 /// Makes the firm's folder. With a recovery code it also fetches the book and the statements, and without one it
-/// makes a key. Gives the recovery code.
+/// makes a key.
 #[wasm_bindgen]
-pub async fn set_up(charter: String, id: String, recovery_code: Option<String>) -> Result<String, JsError> {
+pub async fn set_up(charter: String, id: String, recovery_code: Option<String>) -> Result<(), JsError> {
     let set_up = async {
         let key = match &recovery_code {
             Some(code) => {
@@ -94,16 +94,23 @@ pub async fn set_up(charter: String, id: String, recovery_code: Option<String>) 
         };
         let id = normalise_firm_id(&id);
         ensure!(!id.is_empty(), "give your firm's id");
-        let charter = Charter::from_toml(&charter)?;
+        let charter = read_charter(&charter)?;
         charter.check_page()?;
         files::clear();
         let firm = Firm::create(Path::new(FOLDER), &charter, FirmId::new(id)?, &key)?;
         if recovery_code.is_some() {
             firm.recover().await?;
         }
-        Ok(key.recovery_code())
+        Ok(())
     };
     for_the_page(set_up.await)
+}
+
+/// That of the firm which has been set up.
+#[wasm_bindgen]
+pub fn recovery_code() -> Result<String, JsError> {
+    let key = files::read(&Path::new(FOLDER).join("firm.key")).and_then(|text| SecretKey::from_text(&text));
+    Ok(for_the_page(key.map_err(Into::into))?.recovery_code())
 }
 
 /// See [`Call`]. The answer is JSON.

@@ -15,6 +15,7 @@ mod browser;
 mod commands;
 mod cooperative_status;
 mod failure;
+mod invitations;
 mod ledger_ids;
 mod modes;
 mod notice;

@@ -48,10 +48,15 @@ impl VerifiedNotice {
         })
     }
 
-    /// Whether a file claims to be one. Only its beginning can say so, since other firms choose text that is in an export.
+    /// Whether a file claims to be one, perhaps below a greeting. Other firms choose text that is in an export or an
+    /// e-invoice, but there it can begin a line only inside quotes or markup.
     pub fn is_meant(bytes: &[u8]) -> bool {
-        str::from_utf8(bytes)
-            .is_ok_and(|text| text.trim_start_matches('\u{feff}').trim_start().starts_with(TITLE))
+        let text = str::from_utf8(bytes).unwrap_or_default().trim_start_matches('\u{feff}').trim_start();
+        let Some((above, below)) = text.split_once(TITLE) else { return false };
+        let is_a_greeting = above.trim_end_matches(' ').ends_with('\n')
+            && !above.starts_with(['<', '%'])
+            && above.matches('"').count().is_multiple_of(2);
+        above.is_empty() || (is_a_greeting && below.contains(PROOF))
     }
 
     /// Checks a file. Only its spacing may have changed.
@@ -60,6 +65,10 @@ impl VerifiedNotice {
             let text = String::from_utf8_lossy(bytes);
             let (words, proof) =
                 text.trim_start_matches('\u{feff}').rsplit_once(PROOF).context("it has no proof")?;
+            ensure!(
+                words.trim_start().starts_with(TITLE) || !words.contains(TITLE),
+                "nothing proves the text above its title. Remove that text, and check it again"
+            );
             let proof = hex::decode(String::from_iter(proof.split_whitespace())).ok();
             let notice = proof.and_then(|proof| decode(&proof).ok()).context("its proof is damaged")?;
             let verified =
@@ -152,6 +161,9 @@ mod tests {
     fn a_supplier_cannot_make_an_export_pass_for_a_notice() {
         let is_meant = |text: String| VerifiedNotice::is_meant(text.as_bytes());
         assert!(is_meant(format!("\u{feff}\r\n{TITLE}\n\n{PROOF}\n00")));
+        assert!(is_meant(format!("Dear Anna,\r\n\r\n{TITLE}\n\n{PROOF}\n00")));
+        assert!(!is_meant(format!("side,name,number,amount\npayable,\"\n{TITLE}\n{PROOF}\",1,1.00")));
+        assert!(!is_meant(format!("<Invoice><Note>\n{TITLE}\n{PROOF}</Note></Invoice>")));
         assert!(!is_meant(format!("side,name,number,amount\npayable,{TITLE} {PROOF},1,1.00")));
     }
 }

@@ -3,11 +3,12 @@
 use anyhow::{Result, ensure};
 use gridlock_book::{Invoice, Side, normalise_firm_id};
 use gridlock_bookkeeping::{Differences, MAX_FILE_BYTES, Money, kept_value};
+use gridlock_client::Error;
 use gridlock_protocol::RunId;
 use serde::{Deserialize, Serialize};
 
 use crate::failure::Failure;
-use crate::session::Session;
+use crate::session::{BRIEFLY, Session};
 
 /// One firm's open invoices with another, as that other would list them.
 #[derive(Serialize, Deserialize)]
@@ -31,10 +32,13 @@ pub struct Comparison {
     only_theirs: Vec<Invoice>,
 }
 
-/// With every setoff taken off, so that both firms mean the same moment.
+/// With every setoff taken off, so that both firms mean the same moment. Without the servers it is that of the last fetch.
 async fn open_with(session: &Session, partner: &str) -> Result<(Vec<Invoice>, Option<RunId>)> {
-    session.fetch().await?;
-    let published = session.firm.account().await?.published;
+    match session.firm.clone().with_timeout(BRIEFLY).fetch_statements().await {
+        Ok(_) | Err(Error::NoQuorum(_)) => {}
+        Err(error) => return Err(error.into()),
+    }
+    let published = session.firm.gapless_through()?;
     let mut open = session.firm.open_invoices()?;
     open.retain(|it| normalise_firm_id(&it.counterparty) == partner && it.amount_cents > 0);
     Ok((open, published))
@@ -120,7 +124,7 @@ impl Comparison {
         }
         if !self.is_current {
             lines.push(
-                "A run was published since they wrote the list, so an amount may differ by its setoff."
+                "A run was published since one of the two lists was made, so an amount may differ by its setoff."
                     .into(),
             );
         }

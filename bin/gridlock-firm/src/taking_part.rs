@@ -49,6 +49,11 @@ impl Outlook {
         Self { dropped_out: last_days().filter(|&day| day < today).count(), until }
     }
 
+    /// Whether it has invoices, and none of them takes part any more.
+    pub fn has_run_out(&self) -> bool {
+        self.dropped_out > 0 && self.until.is_none()
+    }
+
     pub fn sentences(&self) -> Vec<String> {
         let gone = match self.dropped_out {
             0 => None,

@@ -11,7 +11,7 @@
 //! unreadable.json            the books that cannot be opened, and their runs
 //! queue/<n>.<kind>           each change that is in no saved book yet
 //! admitted/<sequence>.json   the newest book, and those that may be in a run to come
-//! books/<id>.book            those, and each statement's, with its seeds
+//! books/<id>.book            those, and each statement's, with its seeds and without its backup's padding
 //! receipts/<sequence>.json   five receipts for each of those that was saved from here, and for the last few others
 //! statements/<run>.statement each statement, as certified
 //! setoffs/<run>.<book>       its lines with a setoff, so that a sending need not open its book
@@ -25,6 +25,7 @@ use std::{
     io,
     path::{Path, PathBuf},
     str::FromStr,
+    sync::Arc,
 };
 
 use gridlock_book::{Day, FirmTag};
@@ -178,6 +179,11 @@ impl Directory {
         files::exists(&self.0.join(PROFILE))
     }
 
+    /// Release f74d5809 wrote `newest.json` once servers had agreed on an account.
+    pub fn was_enrolled(&self) -> bool {
+        self.has("newest.json") || self.has(MEMBER)
+    }
+
     /// Keeps other programs from changing the directory until the lock is dropped.
     pub fn lock(&self) -> Result<files::Lock, Error> {
         self.lock_file(LOCK)
@@ -255,8 +261,11 @@ impl Directory {
     /// file has a digest of that.
     pub fn book(&self, id: BookId) -> Result<SealedBook, Error> {
         let name = book_file(id);
-        let (book, digest): (SealedBook, Digest) = self.read(&name)?;
+        let (mut book, digest): (SealedBook, Digest) = self.read(&name)?;
         let is_whole = book.id() == id && digest == digest_of_signature(&book);
+        if is_whole {
+            Arc::make_mut(&mut book.body).pad_backup(&book.seeds, book.signed.header.backup_bytes as usize);
+        }
         let checked = if is_whole { book.check() } else { Err(Invalid::Mismatch) };
         at(&self.0.join(name), checked.map(|()| book).map_err(damaged))
     }
@@ -270,7 +279,9 @@ impl Directory {
     }
 
     pub fn write_book(&self, book: &SealedBook) -> Result<(), Error> {
-        self.write(&book_file(book.id()), &encode(&(book, digest_of_signature(book))))
+        let mut trimmed = book.clone();
+        Arc::make_mut(&mut trimmed.body).trim_backup(&book.seeds);
+        self.write(&book_file(book.id()), &encode(&(trimmed, digest_of_signature(book))))
     }
 
     /// The sequence numbers of the books with receipts, oldest first.

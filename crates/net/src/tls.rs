@@ -96,7 +96,11 @@ pub fn session<Side>(connection: &ConnectionCommon<Side>) -> std::io::Result<Ses
 
 fn provider() -> Arc<CryptoProvider> {
     use library::cipher_suite::{TLS13_AES_128_GCM_SHA256, TLS13_CHACHA20_POLY1305_SHA256};
-    let cipher_suites = vec![TLS13_AES_128_GCM_SHA256, TLS13_CHACHA20_POLY1305_SHA256];
+    let mut cipher_suites = vec![TLS13_AES_128_GCM_SHA256, TLS13_CHACHA20_POLY1305_SHA256];
+    // WebAssembly has no instructions for AES.
+    if cfg!(target_family = "wasm") {
+        cipher_suites.reverse();
+    }
     // By default the library also takes exchanges that a quantum computer could break from a recording.
     let kx_groups = vec![library::kx_group::X25519MLKEM768];
     Arc::new(CryptoProvider { cipher_suites, kx_groups, ..library::default_provider() })

@@ -122,6 +122,22 @@ impl BookBody {
         (slots, backup)
     }
 
+    /// Drops the zeros with which its backup is padded, for a firm that keeps it beside its seeds.
+    pub fn trim_backup(&mut self, seeds: &Seeds) {
+        let mut plain = self.backup.clone();
+        mask_backup(seeds, &mut plain);
+        self.backup.truncate(plain.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1));
+    }
+
+    /// Puts them back, up to this length.
+    pub fn pad_backup(&mut self, seeds: &Seeds, bytes: usize) {
+        if self.backup.len() < bytes {
+            let mut zeros = vec![0; bytes];
+            mask_backup(seeds, &mut zeros);
+            self.backup.extend(&zeros[self.backup.len()..]);
+        }
+    }
+
     /// The hashes of the commitments, the blob and the backup.
     pub fn digests(&self) -> [Digest; 3] {
         [self.commitments_digest(), Digest::of_bytes(&self.blob), Digest::of_bytes(&self.backup)]

@@ -1,7 +1,9 @@
 //! The command line.
 
 mod choices;
+mod clients;
 mod edits;
+mod invite;
 mod notices;
 mod notifier;
 mod output;
@@ -68,6 +70,11 @@ enum Command {
     VerifyNotice(notices::Verify),
     /// Show the next cutoff, the saved book and the statements.
     Status,
+    /// For an accountant: show for each client's folder whether it is saved, has something to book, or needs attention.
+    Clients(clients::Args),
+    /// Rank the partners that are no members by what could be set off with them, and write an invitation. It calls no
+    /// server, and needs no firm's folder.
+    Invite(invite::Args),
     /// List the receipts of the books from here that were in a run or may be, and of the last 20.
     Receipts,
     /// Check every receipt and statement against the charter, offline.
@@ -114,6 +121,8 @@ async fn dispatch(folder: Folder, command: Command, out: &Output) -> Result<()> 
         Command::Init(args) => setup::init(&folder, args, out),
         Command::Ui(args) => ui::serve(folder, args, out).await,
         Command::Watch(args) => watch::run(&folder, args, out).await,
+        Command::Clients(args) => clients::run(folder.host, args, out).await,
+        Command::Invite(args) => invite::run(&folder, args, out),
         Command::VerifyNotice(args) => notices::verify(&folder, args, out),
         Command::RenewCharter { file } => setup::renew_charter(&folder, &file, out),
         command => {
@@ -149,6 +158,8 @@ async fn run_in(session: &Session, command: Command, out: &Output) -> Result<()>
         Command::Init(_)
         | Command::Ui(_)
         | Command::Watch(_)
+        | Command::Clients(_)
+        | Command::Invite(_)
         | Command::VerifyNotice(_)
         | Command::RenewCharter { .. } => {
             unreachable!("it needs no session")

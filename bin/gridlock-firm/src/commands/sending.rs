@@ -39,6 +39,10 @@ pub struct Files {
 }
 
 impl Files {
+    pub fn of(paths: impl IntoIterator<Item = PathBuf>) -> Self {
+        Self { files: paths.into_iter().collect(), payables: Vec::new(), receivables: Vec::new() }
+    }
+
     fn is_empty(&self) -> bool {
         self.files.is_empty() && self.payables.is_empty() && self.receivables.is_empty()
     }

@@ -1,6 +1,7 @@
 //! What the bookkeeper's page asks of the program behind it. That is `firm ui` on the same computer, or this very
 //! crate inside the page, as WebAssembly. Either way the page is the one in `assets/`, and the answers come from here.
 
+mod book;
 mod charter;
 mod draft;
 mod overview;
@@ -10,11 +11,13 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Result, bail};
-use gridlock_client::{Error, Host, System};
+use gridlock_client::{Error, Host, System, Trouble};
 use gridlock_protocol::Refusal;
 use serde_json::{Value, from_slice, json};
 use tokio::sync::{Mutex, watch};
 
+#[cfg(target_family = "wasm")]
+pub(crate) use self::charter::read_charter;
 use crate::partner_list::PartnerList;
 use crate::session::{Folder, Session};
 
@@ -56,6 +59,7 @@ struct App {
     draft: Mutex<draft::Draft>,
     progress: watch::Sender<sending::Progress>,
     fetched: Mutex<overview::Fetched>,
+    book: Mutex<book::Book>,
 }
 
 /// A request of the page. Only a `GET` changes nothing.
@@ -72,20 +76,27 @@ pub struct Call<'a> {
 
 impl App {
     fn new(session: Session) -> Arc<Self> {
-        let (draft, progress, fetched) = Default::default();
-        Arc::new(Self { session, draft, progress, fetched })
+        Arc::new(Self {
+            session,
+            draft: Mutex::default(),
+            progress: watch::Sender::default(),
+            fetched: Mutex::default(),
+            book: Mutex::default(),
+        })
     }
 
     async fn answer(self: &Arc<Self>, Call { method, path, name, body }: Call<'_>) -> Result<Value> {
         match (method, path) {
             ("GET", "firm") => return self.firm(),
             ("GET", "overview") => return self.overview().await,
-            ("GET", "book") => return self.open_invoices(),
+            ("GET", "book") => return self.read_book().await,
+            ("POST", "rows") => return self.rows(from_slice(&body)?).await,
+            ("GET", "invitations") => return self.invitations().await,
             ("GET", "statement") => return self.statement(&name),
             ("GET", "details") => return self.details(&name),
             ("POST", "notice") => return self.notice(from_slice(&body)?),
             ("POST", "charter") => return self.describe_charter(&body),
-            ("POST", "page") => return self.note_page(),
+            ("POST", "page") => return self.session.note_page().map(|()| Value::Null),
             ("POST", "pay-day") => return self.set_pay_day(from_slice(&body)?).await,
             ("POST", "choices") => return self.choose(from_slice(&body)?).await,
             ("GET", "progress") => return Ok(json!(*self.progress.borrow())),
@@ -162,6 +173,11 @@ pub fn sentence(error: &anyhow::Error) -> String {
             cooperative, and choose it under “The cooperative's file”"
                 .into()
         }
+        Some(Error::NoQuorum(troubles)) => format!(
+            "too few servers answered: {} of the seven did not, and five are needed. Check your connection, and try \
+             again later",
+            troubles.0.iter().filter(|(_, trouble)| *trouble != Trouble::Alone).count()
+        ),
         _ => format!("{error:#}").replace(" (--as-stated)", ""),
     };
     let mut chars = text.chars();

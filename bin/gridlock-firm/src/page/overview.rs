@@ -1,19 +1,18 @@
 //! Where the firm stands, and its statements.
 
+use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use gridlock_book::Side;
 use gridlock_bookkeeping::{Heading, Money, Reason, Row, Statement};
-use gridlock_client::rules::Key;
+use gridlock_client::Error;
 use gridlock_client::runtime::Instant;
-use gridlock_client::{Error, HeldBack};
 use gridlock_protocol::{BookId, Refusal, RunId, Saved, date_of};
 use serde_json::{Value, json};
 
-use super::draft::{SHOWN, shown};
+use super::draft::SHOWN;
 use super::{App, sentence};
 use crate::cooperative_status::CooperativeStatus;
 use crate::notice::VerifiedNotice;
@@ -35,6 +34,7 @@ const DOUBTS: [Reason; 2] = [Reason::AmountDiffers, Reason::NotFound];
 pub struct Fetched {
     /// The first unpublished run when the firm was last known to have all its statements.
     complete_before: Option<RunId>,
+    has_begun: bool,
     summaries: BTreeMap<RunId, Value>,
     /// As of the last fetch on which five servers agreed.
     standing: Standing,
@@ -57,9 +57,10 @@ impl App {
             fetched.complete_before = None;
         }
         let cooperative = CooperativeStatus::of(firm).await;
-        let (mut trouble, mut is_enrolled) = (None, true);
+        let mut trouble = None;
+        let mut is_enrolled = true;
         let unpublished = Some(RunId::after(cooperative.published));
-        let mut has_news = fetched.summaries.is_empty();
+        let mut has_news = !std::mem::replace(&mut fetched.has_begun, true);
         let now = (cooperative.open_run, firm.saved_book()?);
         if std::mem::replace(&mut fetched.asked_at, now) != now {
             fetched.complete_before = None;
@@ -75,7 +76,7 @@ impl App {
                         fetched.standing = Standing::of(firm, account)?;
                     }
                 }
-                Err(Error::Refused(Refusal::UnknownFirm)) => is_enrolled = false,
+                Err(Error::Refused(Refusal::UnknownFirm | Refusal::Unauthorised)) => is_enrolled = false,
                 Err(error) => trouble = Some(sentence(&error.into())),
             }
         }
@@ -114,6 +115,7 @@ impl App {
         }
         let mut overview = json!(cooperative);
         overview["is_enrolled"] = json!(is_enrolled);
+        overview["was_enrolled"] = json!(firm.was_enrolled());
         let standing = fetched.standing.sentences().into_iter().map(|(_, sentence)| sentence);
         overview["trouble"] = json!(
             trouble
@@ -132,41 +134,6 @@ impl App {
         overview["book"] = json!(book);
         overview["statements"] = json!(fetched.summaries.values().rev().collect::<Vec<_>>());
         Ok(overview)
-    }
-
-    /// The firm's invoices, less their setoffs so far, and those that its saved book holds back.
-    pub fn open_invoices(&self) -> Result<Value> {
-        let firm = &self.session.firm;
-        let mut open = firm.open_invoices()?;
-        open.retain(|invoice| invoice.amount_cents > 0);
-        let list: HashMap<_, _> = firm.invoices()?.into_iter().map(|it| (Key::of(&it.invoice), it)).collect();
-        let row = |invoice| {
-            let listed = list.get(&Key::of(invoice));
-            let last_day = listed.and_then(|it| it.last_day);
-            let mut row = shown(invoice);
-            row["pay_day"] = json!(listed.and_then(|it| it.pay_day).map(date_of));
-            row["last_day"] = json!(last_day.map(date_of));
-            row["has_dropped_out"] = json!(last_day.is_some_and(|day| day < firm.today()));
-            row
-        };
-        let held_back = firm.saved_book()?.map(|book| firm.held_back(book)).transpose()?.unwrap_or_default();
-        let total = |side| {
-            let cents = open.iter().filter(|it| it.side == side).map(|it| u128::from(it.amount_cents));
-            Money::total(cents.sum()).to_string()
-        };
-        let held_row = |it: &HeldBack| {
-            let mut row = shown(&it.invoice);
-            row["why"] = json!(it.to_string());
-            row["may_undo"] = json!(it.reason.can_be_undone());
-            row
-        };
-        Ok(json!({
-            "count": open.len(),
-            "payables": total(Side::Payable),
-            "receivables": total(Side::Receivable),
-            "first": Vec::from_iter(open.iter().take(SHOWN).map(row)),
-            "held_back": {"count": held_back.len(), "first": Vec::from_iter(held_back.iter().take(SHOWN).map(held_row))},
-        }))
     }
 
     /// Of one run: the firms with which it set something off, and the invoices that did not match or may not have.

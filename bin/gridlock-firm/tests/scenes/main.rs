@@ -7,12 +7,14 @@
 
 mod banks;
 mod booked;
+mod clients;
 mod comebacks;
 mod computers;
 mod credit_notes;
 mod desk;
 mod erased;
 mod interruptions;
+mod invitations;
 mod lapses;
 mod marks;
 mod old_files;

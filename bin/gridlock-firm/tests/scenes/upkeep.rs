@@ -37,6 +37,9 @@ fn each_statement_keeps_its_book_and_receipts_and_no_sending_opens_them() {
     }
     a.send("1=1");
     assert_eq!(count(&a, "books"), 31);
+    let header = a.cooperative.newest_book("A").unwrap();
+    let largest = files_under(a.folder().join("books")).iter().map(|it| it.metadata().unwrap().len()).max();
+    assert!(largest < Some(header.backup_bytes / 2), "a backup's padding is not kept: {largest:?}");
     assert_eq!(a.run("verify")["statements"].as_array().unwrap().len(), 30);
     assert_eq!(a.run("receipts").as_array().unwrap()[0]["sequence"], 2);
     assert_eq!(a.run("statement --offline --run 1")["invoices"][0]["number"], "0");

@@ -58,7 +58,7 @@ impl Firm {
 
     /// The last run up to which no statement is missing that could still be had. Two servers can leave any out, so
     /// beyond what five have confirmed it goes only as far as every run has one here.
-    pub(super) fn gapless_through(&self) -> Result<Option<RunId>, Error> {
+    pub fn gapless_through(&self) -> Result<Option<RunId>, Error> {
         let extend = |through, run| if run == RunId::after(through) { Some(run) } else { through };
         Ok(self.directory.runs()?.into_iter().fold(self.directory.coverage()?.agreed_through, extend))
     }

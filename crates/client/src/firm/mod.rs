@@ -123,10 +123,8 @@ impl Firm {
         if charter.id() != profile.charter {
             return Err(Error::OtherCharter);
         }
-        // Release f74d5809 wrote `newest.json` once servers had agreed on an account.
-        let is_a_member = directory.has("newest.json") || directory.has(directory::MEMBER);
         let firm = Self {
-            client: Client::on(host, charter).for_a_member(is_a_member),
+            client: Client::on(host, charter).for_a_member(directory.was_enrolled()),
             owner: Owner { tag: profile.id.tag(), key: directory.key()? },
             id: profile.id,
             directory,
@@ -194,6 +192,11 @@ impl Firm {
     /// The firm's id.
     pub fn id(&self) -> &FirmId {
         &self.id
+    }
+
+    /// Whether servers have ever known the firm by this directory's word. It needs no network.
+    pub fn was_enrolled(&self) -> bool {
+        self.directory.was_enrolled()
     }
 
     /// The key to be enrolled.

@@ -129,13 +129,15 @@ impl fmt::Display for HeldBack {
     }
 }
 
+impl Listed {
+    fn new(invoice: Invoice, row: &Row, choices: Choices) -> Self {
+        let basis = row.exported.map(|it| it.basis).into();
+        Self { invoice, basis, pay_day: row.pay_day, last_day: choices.last_day(row) }
+    }
+}
+
 fn listed(sheet: &Sheet) -> Vec<Listed> {
-    let listed = |(_, invoice, row): (_, &Invoice, &Row)| Listed {
-        invoice: invoice.clone(),
-        basis: row.exported.map(|it| it.basis).into(),
-        pay_day: row.pay_day,
-        last_day: sheet.choices.last_day(row),
-    };
+    let listed = |(_, invoice, row): (_, &Invoice, &Row)| Listed::new(invoice.clone(), row, sheet.choices);
     let credited = sheet.credited();
     sheet
         .listed()
@@ -173,14 +175,19 @@ impl Firm {
     }
 
     /// The same, with what each would offer after all statements fetched so far. It is without those held back whole.
-    pub fn open_invoices(&self) -> Result<Vec<Invoice>, Error> {
+    pub fn offered(&self) -> Result<Vec<Listed>, Error> {
         let Applied { sheet, facts, .. } = self.applied()?;
         let offered = offer(&sheet, &facts).invoices;
-        let open = |(key, invoice, _): (_, &Invoice, _)| {
+        let open = |(key, invoice, row): (_, &Invoice, _)| {
             let offered = offered.get(&key).filter(|it| it.cents > 0 || it.held_back.is_none())?;
-            Some(Invoice { amount_cents: offered.cents, ..invoice.clone() })
+            Some(Listed::new(Invoice { amount_cents: offered.cents, ..invoice.clone() }, row, sheet.choices))
         };
         Ok(sheet.listed().into_iter().filter_map(open).collect())
+    }
+
+    /// The invoices of those alone.
+    pub fn open_invoices(&self) -> Result<Vec<Invoice>, Error> {
+        Ok(self.offered()?.into_iter().map(|listed| listed.invoice).collect())
     }
 
     /// The accounts that are below zero, by that sheet and all statements fetched so far.
@@ -217,6 +224,21 @@ impl Firm {
             .map(|(run, _)| run)
             .chain(facts.missing.map(|it| it.run).filter(|&run| run > after))
             .collect())
+    }
+
+    /// The runs with a setoff that are not known to be booked, each with its total in cents.
+    pub fn unbooked(&self) -> Result<Vec<(RunId, u64)>, Error> {
+        let Applied { sheet, facts, .. } = self.applied()?;
+        // A firm without a ledger has no way to say what it has booked.
+        let recent = if sheet.has_a_ledger() { 0 } else { facts.published.0.saturating_sub(REMAINDER_RUNS) };
+        let mut unbooked = Vec::new();
+        for (run, setoffs) in self.setoffs_after(sheet.booked.max(RunId(recent)))? {
+            let of_bills = setoffs.lines.iter().filter(|(key, _)| key.side == Side::Payable);
+            if !setoffs.lines.is_empty() {
+                unbooked.push((run, of_bills.map(|(_, setoff)| setoff.cents).sum()));
+            }
+        }
+        Ok(unbooked)
     }
 
     /// Each invoice for which a book that is here offers less than is open.

@@ -41,7 +41,7 @@ pub struct Offered {
 }
 
 /// Why an invoice is held back.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Reason {
     /// A person has withdrawn it, or may have.
@@ -242,14 +242,14 @@ impl<'a> Reckoning<'a> {
         if self.credited.contains_key(&line.key) {
             return held_back(Reason::Credited, RunId(0));
         }
+        if let Some(run) = line.missing {
+            return held_back(Reason::MissingStatement, run);
+        }
         if row.lacks_marks {
             return held_back(Reason::MissingMarks, RunId(0));
         }
         if row.has_come_back() {
             return held_back(Reason::CameBack, RunId(0));
-        }
-        if let Some(run) = line.missing {
-            return held_back(Reason::MissingStatement, run);
         }
         if facts.at_stake.is_none() {
             return held_back(Reason::MissingBook, facts.published.next());

@@ -310,7 +310,7 @@ impl Sheet {
     }
 
     /// Whether the firm's ledger speaks, and not only e-invoices. Only then is it news that a number is absent.
-    pub(super) fn has_a_ledger(&self) -> bool {
+    pub(crate) fn has_a_ledger(&self) -> bool {
         !self.exports.is_empty() || self.rows.values().any(|row| row.exported.is_some())
     }
 

@@ -21,11 +21,12 @@ use axum::{Json, Router, middleware};
 use serde_json::{Value, json};
 use sha2::{Digest, Sha256};
 use tokio::net::TcpListener;
+use tokio::sync::OnceCell;
 
 use self::guard::Guard;
 use super::Output;
 use crate::failure::Failure;
-use crate::page::{Call, Program};
+use crate::page::{Call, Program, sentence};
 use crate::session::{Folder, Session};
 
 const MAX_FILE_BYTES: usize = 512 << 20;
@@ -34,12 +35,16 @@ const PAGE: &str = "gridlock.html";
 const POLICY_OF_THE_FILE: &str = "connect-src 'self'; frame-ancestors 'none'";
 
 /// Path, media type and content.
-const ASSETS: [(&str, &str, &str); 10] = [
+pub type Asset = (&'static str, &'static str, &'static str);
+
+pub const ASSETS: [Asset; 12] = [
     ("", "text/html", include_str!("../../page/assets/index.html")),
     ("page.css", "text/css", include_str!("../../page/assets/page.css")),
     ("page.js", "text/javascript", include_str!("../../page/assets/page.js")),
     ("review.js", "text/javascript", include_str!("../../page/assets/review.js")),
     ("common.js", "text/javascript", include_str!("../../page/assets/common.js")),
+    ("pages.js", "text/javascript", include_str!("../../page/assets/pages.js")),
+    ("invitations.js", "text/javascript", include_str!("../../page/assets/invitations.js")),
     ("drops.js", "text/javascript", include_str!("../../page/assets/drops.js")),
     ("statements.js", "text/javascript", include_str!("../../page/assets/statements.js")),
     ("program.js", "text/javascript", include_str!("../../page/assets/program.js")),
@@ -86,33 +91,53 @@ async fn vouched_page(session: &Session, path: &std::path::Path) -> anyhow::Resu
 }
 
 pub async fn serve(folder: Folder, Args { port, page }: Args, out: &Output) -> anyhow::Result<()> {
+    let session = folder.open()?;
     let page = match page.or(Some(folder.path.join(PAGE)).filter(|path| path.exists())) {
-        Some(path) => Some(vouched_page(&folder.open()?, &path).await?),
+        Some(path) => Some(vouched_page(&session, &path).await?),
         None => None,
     };
-    let program = Arc::new(Program::open_on(folder.host, folder.path)?);
+    session.note_page()?;
+    drop(session);
+    listen(port, out, |prefix| {
+        let headers = [
+            (header::CONTENT_TYPE, "text/html; charset=utf-8"),
+            (header::CONTENT_SECURITY_POLICY, POLICY_OF_THE_FILE),
+        ];
+        let page = match page {
+            Some(page) => Router::new().route(prefix, get((headers, Bytes::from(page)))),
+            None => assets(prefix, ASSETS),
+        };
+        page.merge(program(prefix, folder))
+    })
+    .await
+}
+
+pub fn assets(prefix: &str, assets: impl IntoIterator<Item = Asset>) -> Router {
+    assets.into_iter().fold(Router::new(), |router, (path, media_type, content)| {
+        let headers = [(header::CONTENT_TYPE, format!("{media_type}; charset=utf-8"))];
+        router.route(&format!("{prefix}{path}"), get((headers, content)))
+    })
+}
+
+/// One firm's program, which is opened when it is first called.
+struct Served {
+    folder: Folder,
+    program: OnceCell<Program>,
+}
+
+pub fn program(prefix: &str, folder: Folder) -> Router {
+    Router::new()
+        .route(&format!("{prefix}api/{{path}}"), any(call))
+        .layer(DefaultBodyLimit::max(MAX_FILE_BYTES))
+        .with_state(Arc::new(Served { folder, program: OnceCell::new() }))
+}
+
+/// Serves what `routes` makes under a secret prefix, until the program is ended.
+pub async fn listen(port: u16, out: &Output, routes: impl FnOnce(&str) -> Router) -> anyhow::Result<()> {
     let listening = TcpListener::bind((Ipv4Addr::LOCALHOST, port)).await;
     let listener = listening.with_context(|| format!("cannot listen on port {port}"))?;
     let guard = Arc::new(Guard::new(listener.local_addr()?)?);
-
-    let at = |path: &str| guard.prefix() + path;
-    let assets = match page {
-        Some(page) => {
-            let headers = [
-                (header::CONTENT_TYPE, "text/html; charset=utf-8"),
-                (header::CONTENT_SECURITY_POLICY, POLICY_OF_THE_FILE),
-            ];
-            Router::new().route(&at(""), get((headers, Bytes::from(page))))
-        }
-        None => ASSETS.into_iter().fold(Router::new(), |router, (path, media_type, content)| {
-            let headers = [(header::CONTENT_TYPE, format!("{media_type}; charset=utf-8"))];
-            router.route(&at(path), get((headers, content)))
-        }),
-    };
-    let router = assets
-        .route(&at("api/{path}"), any(call))
-        .layer(DefaultBodyLimit::max(MAX_FILE_BYTES))
-        .with_state(program);
+    let router = routes(&guard.prefix());
     // The guard goes round the router, so that not even routing sees an unauthenticated request.
     let guarded = Router::new()
         .fallback_service(router)
@@ -134,12 +159,16 @@ struct Named {
 }
 
 async fn call(
-    State(program): State<Arc<Program>>,
+    State(served): State<Arc<Served>>,
     method: Method,
     Path(path): Path<String>,
     Query(Named { name }): Query<Named>,
     body: Bytes,
 ) -> Result<Json<Value>, (StatusCode, String)> {
+    let refuse = |sentence| (StatusCode::UNPROCESSABLE_ENTITY, sentence);
+    let Folder { host, path: folder } = served.folder.clone();
+    let opened = served.program.get_or_try_init(async || Program::open_on(host, folder)).await;
+    let program = opened.map_err(|error| refuse(sentence(&error)))?;
     let answer = program.answer(Call { method: method.as_str(), path: &path, name, body: body.into() }).await;
-    answer.map(Json).map_err(|sentence| (StatusCode::UNPROCESSABLE_ENTITY, sentence))
+    answer.map(Json).map_err(refuse)
 }

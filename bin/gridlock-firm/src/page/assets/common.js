@@ -30,6 +30,21 @@ export function call(method, path, body, name = "") {
   return ask(method, path, name, body === undefined || body instanceof Blob ? body : JSON.stringify(body));
 }
 
+const underWay = [];
+
+/** Says what is being done until `work` has ended. */
+export async function busy(text, work) {
+  const show = () => (fill($("busy"), underWay.at(-1), el("progress", { ariaLabel: "Working" })).hidden = underWay.length === 0);
+  underWay.push(text);
+  show();
+  try {
+    return await work;
+  } finally {
+    underWay.splice(underWay.indexOf(text), 1);
+    show();
+  }
+}
+
 /** Hands the user a file. */
 export function save(name, type, text) {
   el("a", { href: URL.createObjectURL(new Blob([text], { type })), download: name }).click();

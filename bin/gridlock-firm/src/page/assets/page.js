@@ -1,8 +1,10 @@
 // Step 3, sending, and the column that shows where the firm stands.
 
-import { $, bad, call, el, fill, firm, guarded, isCharter, link, onDrop, option, plural, quiet, save, takeChosen } from "./common.js";
+import { $, bad, busy, call, el, fill, firm, guarded, isCharter, link, onDrop, option, plural, quiet, save, takeChosen } from "./common.js";
+import { showInvitations } from "./invitations.js";
+import { pagedList } from "./pages.js";
 import { start } from "./program.js";
-import { add, change, compareLists, list, reviews } from "./review.js";
+import { add, change, compareLists, reviews } from "./review.js";
 import { statementRow } from "./statements.js";
 
 const STANDING_EVERY_MS = 3000;
@@ -14,28 +16,36 @@ let isSending = false;
 let shownOverview;
 let shownRuns;
 let shownAmendments;
+/** By run. */
+let statements = new Map();
 const shownChoices = new Map();
 /** Pay days that were typed and not yet set, by invoice. */
 const typedDays = new Map();
 
 function showSendForm() {
+  if (!review) return;
   const [count, errors] = [review.payables.count + review.receivables.count, review.findings.error.count];
   $("sending").hidden = review.files.length === 0;
   $("despite-question").hidden = errors === 0;
   fill($("despite").nextElementSibling, `Send anyway, with ${plural(errors, "thing")} still to put right`);
-  fill($("send-button"), `Send ${plural(count, "invoice")}`);
-  $("send-button").disabled = isSending || count === 0 || (errors > 0 && !$("despite").checked);
+  fill($("send-button"), count === 0 && errors === 0 ? "Send an empty book" : `Send ${plural(count, "invoice")}`);
+  $("send-button").disabled = isSending || (errors > 0 && (count === 0 || !$("despite").checked));
+}
+
+function nameOfRun(run) {
+  const statement = statements.get(run);
+  return statement ? `run ${run} (${statement.date}, ${firm.currency} ${statement.setoff})` : `run ${run}`;
 }
 
 /** There is no default answer, since a wrong guess could set an invoice off twice. */
 function showBookedQuestion(runs) {
-  if (`${runs}` === $("booked").dataset.runs && $("booked").dataset.revision === `${review.revision}`) return;
-  Object.assign($("booked").dataset, { runs: `${runs}`, revision: review.revision });
+  if (`${runs.map(nameOfRun)}` === $("booked").dataset.runs && $("booked").dataset.revision === `${review.revision}`) return;
+  Object.assign($("booked").dataset, { runs: `${runs.map(nameOfRun)}`, revision: review.revision });
   $("booked").required = runs.length > 0;
   $("booked-question").hidden = runs.length === 0;
   fill($("booked"), option("", "Please choose"),
-    runs.toReversed().map((run, i) => option(run, i === 0 ? `All of them, up to run ${run}` : `Up to run ${run}`)),
-    option(0, `None from run ${runs[0]} on`));
+    runs.toReversed().map((run, i) => option(run, i === 0 ? `All of them, up to ${nameOfRun(run)}` : `Up to ${nameOfRun(run)}`)),
+    option(0, `None from ${nameOfRun(runs[0])} on`));
 }
 
 const send = () => saveBook("send", () => ({
@@ -50,10 +60,13 @@ const send = () => saveBook("send", () => ({
  * Returns whether the change is saved. An order that is read from the form comes as a function, since the form is first
  * brought up to date.
  */
-async function saveBook(how, order) {
+const saveBook = (how, order) => busy("Scrambling and sending your book…", sendAndFollow(how, order));
+
+async function sendAndFollow(how, order) {
   let progress;
   isSending = true;
   showSendForm();
+  $("progress").hidden = true;
   try {
     await showFirm();
     const isUnderWay = (await call("POST", how, typeof order === "function" ? order() : order)) !== false;
@@ -194,51 +207,74 @@ async function withdrawAll(count) {
   await saveBook("withdraw", null);
 }
 
-/** The saved invoices. Each can be withdrawn, or compared with the other firm's. `whyNot` says why none takes part. */
-async function showOpenInvoices(whyNot) {
-  const { count, first, held_back, payables, receivables } = await call("GET", "book");
-  const send = (how, invoice) => guarded(() => saveBook(how, invoice));
-  const listFor = (id) => guarded(async () => save(`invoices-${firm.id}-${id}.json`, "application/json", JSON.stringify(await call("GET", "list", undefined, id))));
-  const until = ({ last_day, has_dropped_out }) => {
-    if (whyNot) return `No: ${whyNot}`;
-    if (last_day === null) return "No: it waits for newer files";
-    return has_dropped_out ? "No longer" : ["Until ", el("time", {}, last_day)];
-  };
-  const named = (it) => [it.side, it.name || it.counterparty, it.number];
-  const row = (it) => [...named(it), payDay(it), until(it), link("Withdraw", send("withdraw", it)), link("List for this firm", listFor(it.counterparty)), it.amount];
-  const heldRow = (it) => [...named(it), `${it.why}.`, it.may_undo && link("Undo", send("undo", it)), it.amount];
-  const undoable = held_back.first.filter((it) => it.may_undo).length;
-  fill($("open-invoices"),
-    el("p", { id: "book-totals" }, `You owe ${firm.currency} ${payables}, and are owed ${firm.currency} ${receivables}.`),
-    list("invoices", "Still open", count, ["Side", "Firm", "Number", "Will be paid on", "Takes part", "If it was paid", "To compare", "Open"], first.map(row)),
-    count > 0 && quiet("Give a firm its list, and it can drop that on its own page to see each difference. ", link("Withdraw all", guarded(() => withdrawAll(count)))),
-    list("invoices held-back", "Held back", held_back.count, ["Side", "Firm", "Number", "Why", "If it is open", "Amount"], held_back.first.map(heldRow), true),
-    undoable > 1 && quiet(link("Undo all withdrawals", guarded(() => confirm("Are all of them still open?") && saveBook("undo", null)))));
-  $("saved").hidden = count + held_back.count === 0;
+/** Why none of the saved invoices takes part, if so. */
+let whyNoPart;
+
+function takesPart({ last_day, has_dropped_out }) {
+  if (whyNoPart) return `No: ${whyNoPart}`;
+  if (last_day === null) return "No: it waits for newer files";
+  return has_dropped_out ? "No longer" : ["Until ", el("time", {}, last_day)];
 }
 
-function joiningView() {
-  const request = `id,key\n${firm.id},${firm.key}\n`;
+const edit = (how, invoice) => guarded(() => saveBook(how, invoice));
+const listFor = (id) => guarded(async () => {
+  save(`invoices-${firm.id}-${id}.json`, "application/json", JSON.stringify(await busy("Making the list…", call("GET", "list", undefined, id))));
+});
+const named = (it) => [it.side, it.name || it.counterparty, it.number];
+const stillOpen = pagedList(
+  { list: "open", className: "invoices", title: "Still open", header: ["Side", "Firm", "Number", "Will be paid on", "Takes part", "If it was paid", "To compare", "Open"] },
+  (it) => [...named(it), payDay(it), takesPart(it), link("Withdraw", edit("withdraw", it)), link("List for this firm", listFor(it.counterparty)), it.amount]);
+const heldBack = pagedList(
+  { list: "held_back", className: "invoices held-back", title: "Held back", header: ["Side", "Firm", "Number", "Why", "If it is open", "Amount"], open: true },
+  (it) => [...named(it), `${it.why}.`, it.may_undo && link("Undo", edit("undo", it)), it.amount]);
+
+/** The saved invoices. Each can be withdrawn, or compared with the other firm's. */
+async function showOpenInvoices() {
+  const { count, held_back, reasons, undoable, payables, receivables } = await busy("Reading your book…", call("GET", "book"));
+  await Promise.all([stillOpen.show(count), heldBack.show(held_back)]);
+  fill($("book-totals"), `You owe ${firm.currency} ${payables}, and are owed ${firm.currency} ${receivables}.`);
+  fill($("all-open"), count > 0 && ["Give a firm its list, and it can drop that on its own page to see each difference. ", link("Withdraw all", guarded(() => withdrawAll(count)))]);
+  const [undo, question] = reasons.includes("missing_marks")
+    ? ["Put the rest back", "Have you repeated every withdrawal and pay day, and added every credit note?"]
+    : ["Undo all withdrawals", "Are all of them still open?"];
+  fill($("all-held-back"), undoable > 1 && link(undo, guarded(() => confirm(question) && saveBook("undo", null))));
+  $("saved").hidden = count + held_back === 0;
+}
+
+const saveRequest = () => save(`join-${firm.id}.csv`, "text/csv", `id,key\n${firm.id},${firm.key}\n`);
+
+/** Servers do not tell a new key whether its id is a member's. */
+function joiningView({ is_enrolled: mayBeEnrolled, was_enrolled: wasEnrolled }) {
+  const standing = wasEnrolled ? "The cooperative no longer knows this key. "
+    : mayBeEnrolled ? "The servers have not confirmed that you are a member. " : "You are not a member yet, or this key is new. ";
   return [
-    el("strong", {}, "You are not a member yet. "),
-    link("Save your request to join", () => save(`join-${firm.id}.csv`, "text/csv", request)),
-    ", and send it to the cooperative. It holds only this, which is not secret: ", el("span", { className: "code" }, `${firm.id},${firm.key}`),
+    el("strong", {}, standing), link(wasEnrolled ? "Save your request for this key" : "Save your request to join", saveRequest),
+    ", and send it to the cooperative. If you are a member and have lost your recovery code, ask them to replace your key by this one. ",
+    "The request holds only this, which is not secret: ", el("span", { className: "code" }, `${firm.id},${firm.key}`),
   ];
 }
 
-async function showOverview() {
+let lastOverview = Promise.resolve();
+
+/** One at a time, or an earlier one might be drawn over a later. */
+const showOverview = () => (lastOverview = lastOverview.then(drawOverview, drawOverview));
+
+async function drawOverview() {
   const overview = await call("GET", "overview");
   fill($("cutoff"), cutoffView(overview));
   // Redrawing what has not changed would take the focus from a link, or the selection from a key.
-  const lasting = JSON.stringify([overview.is_enrolled, overview.trouble, overview.book, overview.statements, overview.new_page, overview.is_unsaved, overview.is_from_elsewhere, overview.takes_no_part, overview.sheet]);
+  const lasting = JSON.stringify([overview.is_enrolled, overview.was_enrolled, overview.trouble, overview.book, overview.statements, overview.new_page, overview.is_unsaved, overview.is_from_elsewhere, overview.takes_no_part, overview.sheet]);
   const runs = overview.statements.length;
+  statements = new Map(overview.statements.map((it) => [it.run, it]));
   if (overview.amendments !== shownAmendments) await showFirm();
   shownAmendments = overview.amendments;
   if (lasting !== shownOverview) {
     fill($("new-page"), overview.new_page && newPageView(overview.new_page)).hidden = overview.new_page === null;
-    fill($("enrolment"), overview.is_enrolled ? overview.trouble : joiningView()).hidden = overview.is_enrolled && overview.trouble === null;
+    const isAMember = overview.is_enrolled && overview.was_enrolled;
+    fill($("enrolment"), overview.trouble, !isAMember && [" ", joiningView(overview)]).hidden = isAMember && overview.trouble === null;
     $("unsaved").hidden = !overview.is_unsaved;
-    await showOpenInvoices(overview.takes_no_part);
+    whyNoPart = overview.takes_no_part;
+    await showOpenInvoices();
     fill($("book"), bookView(overview));
     fill($("statements"), overview.statements.length > 0 ? overview.statements.map(statementRow) : el("li", { className: "quiet" }, "The first comes after your first run."));
   }
@@ -255,6 +291,7 @@ reviews.addEventListener("change", ({ detail }) => {
     $("stated").checked = false;
     $("stated-question").hidden = true;
     if (review) $("progress").hidden = true;
+    fill($("invitations"));
   }
   review = detail;
   showBookedQuestion(review.runs_to_book);
@@ -266,6 +303,8 @@ await start().catch((error) => {
   throw error;
 });
 await showFirm();
+fill($("open-invoices"), stillOpen.element);
+fill($("held-back"), heldBack.element);
 $("work").hidden = false;
 $("despite").onchange = showSendForm;
 $("send").onsubmit = guarded(send);
@@ -273,7 +312,9 @@ $("send-again").onclick = guarded(() => saveBook("send-again"));
 $("choices").onsubmit = guarded(choose);
 $("choices").oninput = () => fill($("chosen"));
 $("renew").onclick = () => $("fresh-charter").click();
-$("fresh-charter").onchange = guarded(() => renewCharter(takeChosen($("fresh-charter"))[0]));
+$("fresh-charter").onchange = guarded(() => Promise.all(takeChosen($("fresh-charter")).map(renewCharter)));
+$("request").onclick = saveRequest;
+$("rank").onclick = guarded(showInvitations);
 onDrop((files, folders) => (files.length === 1 && isCharter(files[0]) ? renewCharter(files[0]) : add(files, folders)));
 
 await guarded(() => change("GET", "review"))();

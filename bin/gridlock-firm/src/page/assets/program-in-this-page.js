@@ -1,9 +1,7 @@
 // The program behind the page is inside it, as WebAssembly. The firm's files are kept in the browser's own database.
 
 import { $, bad, el, fill, genuine, guarded, isCharter, onDrop, quiet, save, takeChosen, verdict } from "./common.js";
-import * as wasm from "./gridlock_firm.js";
-// A second copy of the program, which holds nothing of the firm.
-import * as spare from "./gridlock_firm.js?spare";
+import workerScript from "./worker.js?bundled";
 import compressed from "./gridlock_firm_bg.wasm.gz";
 
 /** Against guessing a password, as OWASP advises for PBKDF2 with SHA-256. */
@@ -15,6 +13,7 @@ const INDEX = "index";
 /** No two of these look alike. Twenty of them are 100 bits. */
 const SYMBOLS = "abcdefghijkmnpqrstuvwxyz23456789";
 
+let worker;
 let database;
 /** What encrypts the files. It is never optional: Chromium lets every page on the disk read and write this database. */
 let secret;
@@ -28,6 +27,19 @@ const done = (request) => new Promise((resolve, reject) => {
 });
 const read = (how) => done(how(database.transaction("files").objectStore("files")));
 const bytesOf = (text) => new TextEncoder().encode(text);
+
+/** Calls a function of the program, in its own thread. */
+function run(name, ...given) {
+  const { port1, port2 } = new MessageChannel();
+  worker.postMessage({ name, given }, [port2]);
+  return new Promise((resolve, reject) => {
+    port1.onmessage = ({ data }) => {
+      port1.close();
+      if ("failure" in data) reject(new Error(data.failure));
+      else resolve(data.value);
+    };
+  });
+}
 
 async function write(records, removed) {
   const transaction = database.transaction("files", "readwrite", { durability: "strict" });
@@ -47,8 +59,11 @@ const cipher = (name, iv) => ({ name: "AES-GCM", iv, additionalData: bytesOf(nam
 /** Another local page can copy the records and guess at leisure, so nobody chooses a password of their own. */
 function drawPassword() {
   const symbols = Array.from(crypto.getRandomValues(new Uint8Array(20)), (byte) => SYMBOLS[byte % SYMBOLS.length]);
-  return symbols.join("").match(/.{4}/g).join("-");
+  return grouped(symbols.join(""));
 }
+
+/** A password as it was drawn, whatever its case, spaces and dashes. */
+const grouped = (typed) => typed.toLowerCase().replace(/[^a-z0-9]/g, "").match(/.{1,4}/g)?.join("-") ?? "";
 
 async function toRecord(name, bytes) {
   const iv = crypto.getRandomValues(new Uint8Array(12));
@@ -57,15 +72,14 @@ async function toRecord(name, bytes) {
 
 /** Stores what the program has written, in order. Once that has failed, it always does. */
 function keep(...more) {
-  const changed = wasm.changed_files().map((name) => [name, wasm.file(name)]);
-  const removed = changed.filter(([, bytes]) => bytes === undefined).map(([name]) => name);
-  const records = Promise.all(changed.filter(([, bytes]) => bytes !== undefined).map(([name, bytes]) => toRecord(name, bytes)));
   return (keeping = keeping.then(async () => {
-    const files = await records;
+    const changed = await run("changed_files");
+    const removed = changed.filter(([, bytes]) => bytes === undefined).map(([name]) => name);
+    const files = await Promise.all(changed.filter(([, bytes]) => bytes !== undefined).map(([name, bytes]) => toRecord(name, bytes)));
     for (const { name, iv } of files) versions[name] = iv.join();
     for (const name of removed) delete versions[name];
     if (changed.length > 0) await write([...files, await toRecord(INDEX, bytesOf(JSON.stringify(versions))), ...more], removed);
-    wasm.note_kept();
+    await run("note_kept");
   }));
 }
 
@@ -73,14 +87,14 @@ async function restore(password, salt) {
   const records = new Map((await read((files) => files.getAll())).map((record) => [record.name, record]));
   const open = async ({ name, iv, bytes }) => new Uint8Array(await crypto.subtle.decrypt(cipher(name, iv), secret, bytes));
   try {
-    secret = await secretFrom(password.trim(), salt);
+    secret = await secretFrom(grouped(password), salt);
     versions = JSON.parse(new TextDecoder().decode(await open(records.get(INDEX))));
   } catch {
     throw new Error("That is not the password.");
   }
   try {
     for (const [name, version] of Object.entries(versions)) {
-      wasm.restore_file(name, await open({ name, iv: Uint8Array.from(version.split(",")), bytes: records.get(name).bytes }));
+      await run("restore_file", name, await open({ name, iv: Uint8Array.from(version.split(",")), bytes: records.get(name).bytes }));
     }
   } catch {
     throw new Error("Another page has changed what this browser keeps for you. Choose “I have forgotten it”, and give your recovery code.");
@@ -118,7 +132,7 @@ async function checkNotices() {
   const verdictOn = async ([name, file]) => {
     try {
       if ($("charter").files.length === 0) throw new Error("Not checked yet: choose the cooperative's file.");
-      return verdict(name, genuine(wasm.verify_notice(await charter(), new Uint8Array(await file.arrayBuffer()))));
+      return verdict(name, genuine(await run("verify_notice", await charter(), new Uint8Array(await file.arrayBuffer()))));
     } catch (error) {
       return verdict(name, bad(error.message));
     }
@@ -131,7 +145,7 @@ async function showCharter() {
   fill($("charter-facts"));
   await checkNotices();
   if ($("charter").files.length === 0) return;
-  const { name, digest, modes } = JSON.parse(wasm.describe_charter(await charter()));
+  const { name, digest, modes } = JSON.parse(await run("describe_charter", await charter()));
   fill($("charter-facts"), el("strong", {}, name), quiet("Compare this fingerprint with the one that the cooperative publishes:"),
     el("p", { className: "code" }, digest), modes.split("\n").map((line) => quiet(line)));
 }
@@ -157,26 +171,34 @@ async function join() {
     notices = takeChosen($("notice-file"));
     return checkNotices();
   });
-  $("own-id").oninput = () => ($("mistyped").hidden = !wasm.is_mistyped($("own-id").value));
+  $("own-id").oninput = async () => ($("mistyped").hidden = !(await run("is_mistyped", $("own-id").value)));
   const password = ($("new-password").value = drawPassword());
   const given = () => $("old-code").value.trim() || undefined;
-  const code = await complete($("join"), async () => wasm.set_up(await charter(), $("own-id").value, given()));
+  const header = { name: HEADER, salt: crypto.getRandomValues(new Uint8Array(16)) };
+  await complete($("join"), async () => {
+    if (grouped($("repeated-password").value) !== password) throw new Error("That is not the password above. Check what you have written down.");
+    await run("set_up", await charter(), $("own-id").value, given());
+    header.owesTheCode = !given();
+    secret = await secretFrom(password, header.salt);
+    // Files under an earlier password would make this one look wrong.
+    await done(database.transaction("files", "readwrite").objectStore("files").clear());
+    await keep(header);
+  });
   onDrop(refuseDrop);
-  if (!given()) {
-    fill($("code"), code);
-    fill($("code-owner"), $("own-id").value);
-    $("print-code").onclick = () => print();
-    $("save-code").onclick = () => save("gridlock-recovery-code.txt", "text/plain", `${code}\n`);
-    await complete($("recovery"), async () => {});
-    fill($("code"));
-  }
-  const salt = crypto.getRandomValues(new Uint8Array(16));
-  secret = await secretFrom(password, salt);
   $("join").reset();
-  // Files under an earlier password would make this one look wrong.
-  await done(database.transaction("files", "readwrite").objectStore("files").clear());
-  await keep({ name: HEADER, salt });
   navigator.storage?.persist?.();
+  return header;
+}
+
+/** It is shown at every start, until the firm says that it has kept it. */
+async function showRecoveryCode({ salt }) {
+  const code = await run("recovery_code");
+  fill($("code"), code);
+  fill($("code-owner"), (await ask("GET", "firm", "")).id);
+  $("print-code").onclick = () => print();
+  $("save-code").onclick = () => save("gridlock-recovery-code.txt", "text/plain", `${code}\n`);
+  await complete($("recovery"), () => write([{ name: HEADER, salt }], []));
+  fill($("code"));
 }
 
 async function unlock(salt) {
@@ -197,8 +219,8 @@ const onlyTab = () => new Promise((resolve) => navigator.locks.request("gridlock
 export async function start() {
   onDrop(refuseDrop);
   const unpacked = new Blob([compressed]).stream().pipeThrough(new DecompressionStream("gzip"));
-  const compiled = await WebAssembly.compile(await new Response(unpacked).arrayBuffer());
-  await Promise.all([wasm, spare].map((copy) => copy.default({ module_or_path: compiled })));
+  worker = new Worker(URL.createObjectURL(new Blob([workerScript], { type: "text/javascript" })));
+  await run("start", await new Response(unpacked).arrayBuffer());
   const waiting = setTimeout(() => (fill($("alert"), "Gridlock is open in another tab. Close that one first.").hidden = false), 1000);
   await onlyTab();
   clearTimeout(waiting);
@@ -207,22 +229,14 @@ export async function start() {
   opening.onupgradeneeded = () => opening.result.createObjectStore("files", { keyPath: "name" });
   database = await done(opening);
   for (const button of document.querySelectorAll(".forget")) Object.assign(button, { hidden: false, onclick: guarded(forget) });
-  const header = await read((files) => files.get(HEADER));
-  await (header ? complete($("unlock"), () => unlock(header.salt)) : join());
-}
-
-/** A library that panics over a file ends the program that it is in, so the spare copy reads each file first. */
-function tryReading(name, bytes) {
-  try {
-    spare.try_reading(name, bytes);
-  } catch {
-    spare.__wbg_reset_state();
-    throw new Error("This file is damaged, and was not added.");
-  }
+  const stored = await read((files) => files.get(HEADER));
+  if (stored) await complete($("unlock"), () => unlock(stored.salt));
+  const header = stored ?? await join();
+  if (header.owesTheCode) await showRecoveryCode(header);
 }
 
 export async function ask(method, path, name, body) {
   const bytes = new Uint8Array(await new Blob([body ?? ""]).arrayBuffer());
-  if (method === "PUT" && ["file", "contacts"].includes(path)) tryReading(name, bytes);
-  return JSON.parse(await wasm.call(method, path, name, bytes).finally(keep));
+  if (method === "PUT" && ["file", "contacts"].includes(path)) await run("try_reading", name, bytes);
+  return JSON.parse(await run("call", method, path, name, bytes).finally(keep));
 }

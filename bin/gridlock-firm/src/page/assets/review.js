@@ -1,6 +1,7 @@
 // Steps 1 and 2: files, columns, contacts and findings. Every change returns a whole new review.
 
-import { $, bad, call, el, fill, firm, genuine, guarded, link, option, plural, quiet, takeChosen, verdict } from "./common.js";
+import { $, bad, busy, call, el, fill, firm, genuine, guarded, link, option, plural, quiet, takeChosen, verdict } from "./common.js";
+import { pagedList } from "./pages.js";
 
 const FIELDS = {
   name: "Other firm's name", counterparty: "Other firm's id", number: "Invoice number", amount: "Open amount",
@@ -19,8 +20,11 @@ const unfolded = new Set();
 /** Fires `change`, with the review as its detail. */
 export const reviews = new EventTarget();
 
+const toSend = pagedList({ list: "to_send", className: "invoices", title: "Invoices to send", header: ["Side", "Firm", "Id", "Number", "Date", "Open"] },
+  ({ side, name, counterparty, number, issued, amount }) => [side, name, counterparty, number, issued, amount]);
+
 export async function change(method, path, body, name) {
-  const review = await call(method, path, body, name);
+  const review = await busy("Reading…", call(method, path, body, name));
   fill($("files"), review.files.map(fileRow));
   $("review").hidden = review.files.length === 0;
   fill($("totals"), total("You owe", review.payables), total("You are owed", review.receivables));
@@ -30,6 +34,7 @@ export async function change(method, path, body, name) {
   showDateQuestion(review.needs_date_order);
   showLists(review);
   reviews.dispatchEvent(new CustomEvent("change", { detail: review }));
+  await toSend.show(review.payables.count + review.receivables.count);
   if (method !== "GET") await compareLists();
 }
 
@@ -75,7 +80,9 @@ export async function add(files, folders = []) {
     const count = await call("DELETE", "folder", undefined, name);
     said.push(count > 0 && verdict(name, el("p", {}, `This folder takes the place of the earlier one of its name, with ${plural(count, "file")}.`)));
   }
-  for (const [name, file] of files) said.push(await addFile(name, file).catch((error) => verdict(name, bad(error.message))));
+  for (const [place, [name, file]] of files.entries()) {
+    said.push(await busy(`Reading file ${place + 1} of ${files.length}…`, addFile(name, file)).catch((error) => verdict(name, bad(error.message))));
+  }
   fill($("learnt"), said).hidden = !said.some(Boolean);
   await change("GET", "review");
   await compareLists();
@@ -189,14 +196,13 @@ function showLists(review) {
     const isPressing = severity === "warning" || severity === "error" && first.some(({ code }) => !ASKED.includes(code));
     return list(`findings ${severity}`, title, count, null, rows, isPressing);
   });
-  const invoices = review.invoices.map(({ side, name, counterparty, number, issued, amount }) => [side, name, counterparty, number, issued, amount]);
   const forget = (name) => link("Forget", guarded(() => change("DELETE", "contact", undefined, name)));
   const contacts = Object.entries(review.contacts).map(([name, id]) => [name, id ?? "Not a member", forget(name)]);
   const meanings = review.meanings.map(([question, isDebt]) => [worded(question)[0], worded(question)[isDebt ? 1 : 2], link("Forget", answer(question, null))]);
   if (review.date_order) meanings.push(["03/04", DATE_ORDERS[review.date_order], link("Forget", answerDates(null))]);
   if (review.encoding) meanings.push(["Letters", review.encoding, link("Forget", guarded(() => change("DELETE", "encoding")))]);
-  fill($("lists"), findings, review.changes && !review.is_sent && changeLists(review.changes),
-    list("invoices", "Invoices to send", review.payables.count + review.receivables.count, ["Side", "Firm", "Id", "Number", "Date", "Open"], invoices),
+  fill($("lists"), findings, review.changes && changeLists(review.changes));
+  fill($("remembered"),
     list("remembered", "Remembered contacts", contacts.length, null, contacts),
     list("remembered", "Remembered meanings", meanings.length, null, meanings));
 }
@@ -216,6 +222,7 @@ export function list(className, title, count, header, rows, isPressing = false) 
       rows.length < count && quiet(`These are the first ${rows.length}.`)));
 }
 
+fill($("to-send"), toSend.element);
 $("browse").onclick = () => $("picker").click();
 $("mapping-cancel").onclick = () => $("mapping").close();
 $("mapping-form").onchange = () => ($("mapping-alert").hidden = true);
@@ -223,6 +230,7 @@ $("picker").onchange = guarded(() => add(takeChosen($("picker"))));
 $("choose-contacts").onclick = () => $("contacts-picker").click();
 $("contacts-picker").onchange = guarded(async () => {
   const [file] = $("contacts-picker").files;
+  if (!file) return;
   const { contacts } = await call("PUT", "contacts", file, file.name).finally(() => ($("contacts-picker").value = ""));
   fill($("learnt"), `Remembered from ${file.name}: ${plural(contacts, "id")}.`).hidden = false;
   await change("GET", "review");

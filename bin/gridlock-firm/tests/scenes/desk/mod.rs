@@ -67,6 +67,10 @@ impl Desk {
         self
     }
 
+    pub fn in_folder(&self, folder: &'static str) -> Self {
+        Self { folder, ..self.clone() }
+    }
+
     /// A new folder with the same key, which has fetched nothing.
     pub fn another(&self, folder: &'static str) -> Self {
         let other = Self { folder, ..self.clone() };

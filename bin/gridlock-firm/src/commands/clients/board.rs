@@ -1,0 +1,114 @@
+//! The work on all clients at once. Each has a thread and connections of its own, so none waits for another's fault.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::anyhow;
+use serde::Serialize;
+use tokio::sync::{Semaphore, oneshot, watch};
+use tokio::time::timeout;
+
+use super::report::Report;
+use crate::failure::Failure;
+use crate::session::Folder;
+
+/// So many clients are begun at once, since servers limit the connections from one address.
+const AT_ONCE: usize = 25;
+/// One that takes longer makes room for the next.
+const TURN: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Task {
+    Look,
+    Send,
+}
+
+impl Task {
+    /// Calls to servers time out sooner. This is for a disk that hangs.
+    fn deadline(self) -> Duration {
+        Duration::from_secs(if self == Self::Look { 60 } else { 600 })
+    }
+}
+
+#[derive(Clone, Serialize)]
+pub struct Row {
+    /// That of its folder.
+    pub name: String,
+    pub folder: String,
+    pub is_busy: bool,
+    #[serde(flatten)]
+    pub report: Report,
+}
+
+pub struct Board {
+    pub folders: Vec<Folder>,
+    rows: watch::Sender<Vec<Row>>,
+    turns: Semaphore,
+}
+
+impl Board {
+    pub fn of(folders: Vec<Folder>) -> Arc<Self> {
+        let row = |Folder { path, .. }: &Folder| Row {
+            name: path.file_name().unwrap_or(path.as_os_str()).to_string_lossy().into_owned(),
+            folder: path.display().to_string(),
+            is_busy: false,
+            report: Report::default(),
+        };
+        let rows = watch::Sender::new(folders.iter().map(row).collect());
+        Arc::new(Self { folders, rows, turns: Semaphore::new(AT_ONCE) })
+    }
+
+    pub fn rows(&self) -> Vec<Row> {
+        self.rows.borrow().clone()
+    }
+
+    /// Begins a task for each client that is not busy.
+    pub fn start(self: &Arc<Self>, task: Task) {
+        self.rows.send_modify(|rows| {
+            for (place, row) in rows.iter_mut().enumerate().filter(|(_, row)| !row.is_busy) {
+                row.is_busy = true;
+                tokio::spawn(self.clone().work(place, task));
+            }
+        });
+    }
+
+    /// Waits until no client is busy, and shows each as it ends.
+    pub async fn finished(&self, mut show: impl FnMut(&Row)) -> Vec<Row> {
+        let mut waiting = Vec::from_iter(0..self.folders.len());
+        let are_all_done = |rows: &Vec<Row>| {
+            waiting.extract_if(.., |place| !rows[*place].is_busy).for_each(|place| show(&rows[place]));
+            waiting.is_empty()
+        };
+        self.rows.subscribe().wait_for(are_all_done).await.expect("the sender is here").clone()
+    }
+
+    async fn work(self: Arc<Self>, place: usize, task: Task) {
+        let turn = self.turns.acquire().await;
+        let folder = self.folders[place].clone();
+        let (sender, mut receiver) = oneshot::channel();
+        // A runtime would wait for its own blocking threads before it lets the program end.
+        std::thread::spawn(move || {
+            let report = catch_unwind(AssertUnwindSafe(|| Report::of(&folder, task)));
+            sender
+                .send(
+                    report.unwrap_or_else(|_| Report::failed(&anyhow!("the program failed on this folder"))),
+                )
+                .ok();
+        });
+        let ended = match timeout(TURN, &mut receiver).await {
+            Err(_) => {
+                drop(turn);
+                timeout(task.deadline(), receiver).await
+            }
+            ended => ended,
+        };
+        let too_long =
+            || Report::failed(&Failure::new("file", "the work on this folder does not end").into());
+        let report = ended.ok().and_then(Result::ok).unwrap_or_else(too_long);
+        self.rows.send_modify(|rows| {
+            rows[place].report = report;
+            rows[place].is_busy = false;
+        });
+    }
+}

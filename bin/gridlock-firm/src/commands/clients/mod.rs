@@ -1,0 +1,99 @@
+//! The `clients` command: where each of an accountant's clients stands.
+
+mod board;
+mod page;
+mod report;
+
+use std::fmt::Write as _;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use gridlock_client::{Firm, Host};
+use serde_json::json;
+
+use self::board::{Board, Row, Task};
+use super::{Output, count, printable};
+use crate::failure::Failure;
+use crate::session::Folder;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Firms' folders, or folders of those.
+    #[arg(value_name = "FOLDER", default_value = ".")]
+    folders: Vec<PathBuf>,
+    /// First do for each client what `watch --once` does: send the files in its folder `inbox` if they have changed,
+    /// and write its new statements to its folder `to-book`.
+    #[arg(long)]
+    send: bool,
+    /// Show it all on a page in your browser, which also opens each client's own page.
+    #[arg(long)]
+    ui: bool,
+    /// That page's port on 127.0.0.1. Any free one, if not given.
+    #[arg(long, default_value_t = 0, hide_default_value = true, requires = "ui")]
+    port: u16,
+}
+
+pub async fn run(host: Arc<dyn Host>, args: Args, out: &Output) -> Result<()> {
+    let mut paths = Vec::new();
+    for folder in &args.folders {
+        paths.extend(firms_in(folder)?);
+    }
+    paths.sort();
+    paths.dedup();
+    ensure!(
+        !paths.is_empty(),
+        Failure::new("no_firm", "there is no firm's folder there: name the folder that holds them")
+    );
+    let board = Board::of(paths.into_iter().map(|path| Folder { host: host.clone(), path }).collect());
+    board.start(if args.send { Task::Send } else { Task::Look });
+    if args.ui {
+        return page::serve(board, args.port, out).await;
+    }
+
+    let rows = board
+        .finished(|row| {
+            if !out.json {
+                _ = out.print((), describe(row))
+            }
+        })
+        .await;
+    let reports = || rows.iter().map(|row| &row.report);
+    let saved = reports().filter(|it| it.is_saved).count();
+    let to_book = reports().filter(|it| !it.to_book.is_empty()).count();
+    let attention = reports().filter(|it| !it.attention.is_empty()).count();
+    let report = json!({"clients": rows, "saved": saved, "to_book": to_book, "attention": attention});
+    let text = format!(
+        "{}. Saved: {saved}. To book: {to_book}. Need attention: {attention}.",
+        count(rows.len(), "client")
+    );
+    ensure!(
+        reports().all(|it| !it.has_failed),
+        Failure::new("some_clients_failed", text).with_report(report)
+    );
+    out.print(report, text)
+}
+
+/// A folder that is missing, unreadable or half set up is a client too, whose fault is then shown.
+fn firms_in(folder: &Path) -> Result<Vec<PathBuf>> {
+    let is_a_client =
+        |path: &Path| Firm::exists(path) || path.join("firm.key").exists() || path.read_dir().is_err();
+    if is_a_client(folder) {
+        return Ok(vec![folder.into()]);
+    }
+    let entries = folder.read_dir().and_then(Iterator::collect::<Result<Vec<_>, _>>);
+    let entries = entries.with_context(|| format!("cannot read {}", folder.display()))?;
+    Ok(entries.iter().map(|entry| entry.path()).filter(|path| path.is_dir() && is_a_client(path)).collect())
+}
+
+fn describe(Row { name, report, .. }: &Row) -> String {
+    let id = report.id.as_deref().unwrap_or_default();
+    let mut text = format!("{:<24} {id:<16} {}", printable(name), report.book);
+    for run in &report.to_book {
+        _ = write!(text, "\n    To book: {}", run.message);
+    }
+    for matter in &report.attention {
+        _ = write!(text, "\n    ATTENTION: {}", matter.message);
+    }
+    text
+}

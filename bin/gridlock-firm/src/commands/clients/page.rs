@@ -1,0 +1,40 @@
+//! The accountant's page, and under it each client's own.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use axum::extract::State;
+use axum::routing::{get, post};
+use axum::{Json, Router};
+
+use super::board::{Board, Task};
+use crate::commands::{Output, ui};
+
+const OWN_ASSETS: [ui::Asset; 2] = [
+    ("", "text/html", include_str!("../../page/assets/clients.html")),
+    ("clients.js", "text/javascript", include_str!("../../page/assets/clients.js")),
+];
+
+pub async fn serve(board: Arc<Board>, port: u16, out: &Output) -> Result<()> {
+    ui::listen(port, out, |prefix| {
+        let at = |path: &str| format!("{prefix}{path}");
+        let start = |task| {
+            post(move |State(board): State<Arc<Board>>| async move {
+                board.start(task);
+                Json(board.rows())
+            })
+        };
+        let shared = ui::ASSETS.into_iter().filter(|(path, ..)| !path.is_empty());
+        let overview = Router::new()
+            .route(&at("api/clients"), get(async |State(board): State<Arc<Board>>| Json(board.rows())))
+            .route(&at("api/look"), start(Task::Look))
+            .route(&at("api/send"), start(Task::Send))
+            .with_state(board.clone())
+            .merge(ui::assets(prefix, shared.chain(OWN_ASSETS)));
+        board.folders.iter().enumerate().fold(overview, |router, (place, folder)| {
+            let prefix = at(&format!("{place}/"));
+            router.merge(ui::assets(&prefix, ui::ASSETS)).merge(ui::program(&prefix, folder.clone()))
+        })
+    })
+    .await
+}

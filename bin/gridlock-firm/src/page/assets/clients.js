@@ -1,0 +1,57 @@
+// An accountant's page: all clients, and first those that need something.
+
+import { $, bad, call, el, fill, guarded, plural, quiet } from "./common.js";
+import { start } from "./program.js";
+
+/** @typedef {{message: string}} Told */
+/** @typedef {{name: string, id: string | null, book: string, is_busy: boolean, is_saved: boolean, to_book: Told[], attention: Told[]}} Client */
+
+const WHILE_BUSY_EVERY_MS = 200;
+const LOOK_EVERY_MS = 300_000;
+
+let shown = "";
+
+/** @param {Client & {place: number}} client */
+function row({ name, id, place, book, is_busy, is_saved, to_book, attention }) {
+  return el("tr", {},
+    el("td", {}, el("a", { href: `${place}/`, target: "_blank" }, name), quiet(id)),
+    el("td", { className: is_busy ? "quiet" : is_saved ? "good" : "bad" }, is_busy ? "Working…" : book),
+    el("td", {}, to_book.map(({ message }) => el("p", {}, message))),
+    el("td", {}, attention.map(({ message }) => bad(message))));
+}
+
+/** @param {Client[]} clients */
+function show(clients) {
+  // Redrawing what has not changed would take the focus from a link.
+  if (shown === JSON.stringify(clients)) return;
+  shown = JSON.stringify(clients);
+  /** @param {Client} client */
+  const urgency = ({ attention, to_book }) => 2 * Math.sign(attention.length) + Math.sign(to_book.length);
+  fill($("rows"), clients.map((client, place) => ({ ...client, place })).sort((a, b) => urgency(b) - urgency(a)).map(row));
+  const done = clients.filter((it) => !it.is_busy);
+  const counts = {
+    Saved: done.filter((it) => it.is_saved).length,
+    "To book": done.filter((it) => it.to_book.length > 0).length,
+    "Need attention": done.filter((it) => it.attention.length > 0).length,
+  };
+  fill($("summary"), el("strong", {}, plural(clients.length, "client")),
+    Object.entries(counts).map(([title, count]) => ` · ${title}: ${count}`),
+    done.length < clients.length && ` · Working on ${clients.length - done.length}`);
+}
+
+/** @param {Promise<Client[]>} asked */
+async function follow(asked) {
+  const clients = await asked;
+  show(clients);
+  if (!clients.some((it) => it.is_busy)) return;
+  await new Promise((resume) => setTimeout(resume, WHILE_BUSY_EVERY_MS));
+  await follow(call("GET", "clients", undefined));
+}
+
+/** @param {string} task */
+const begin = (task) => guarded(() => follow(call("POST", task, undefined)));
+
+await start();
+for (const task of ["send", "look"]) $(task)?.addEventListener("click", begin(task));
+setInterval(begin("look"), LOOK_EVERY_MS);
+await guarded(() => follow(call("GET", "clients", undefined)))(null);

@@ -1,0 +1,86 @@
+//! An accountant's clients.
+
+use std::fs;
+
+use gridlock_protocol::SecretKey;
+use serde_json::{Value, json};
+
+use crate::desk::Desk;
+
+/// For each client its name, whether it is saved, the cents that it has to book, and the codes of what needs attention.
+fn overview(a: &Desk, flags: &str) -> Value {
+    let report = a.attempt(&format!("clients {} {flags}", a.path("").display())).pop().unwrap();
+    let each =
+        |list: &Value, key: &str| Value::from_iter(list.as_array().unwrap().iter().map(|it| it[key].clone()));
+    let row = |it: &Value| {
+        json!([
+            it["name"],
+            it["is_saved"],
+            each(&it["to_book"], "setoff_cents"),
+            each(&it["attention"], "code")
+        ])
+    };
+    report["clients"].as_array().unwrap().iter().map(row).collect()
+}
+
+fn add_client(a: &Desk, id: &'static str, rows: &str) {
+    a.in_folder(id).run(&format!("init --charter charter.toml --id {id}"));
+    a.cooperative.enrol(id, SecretKey::load(&a.path(id).join("firm.key")).unwrap().public());
+    fs::create_dir(a.path(id).join("inbox")).unwrap();
+    a.export(&format!("{id}/inbox/open.csv"), rows);
+}
+
+#[test]
+fn a_client_is_sent_told_of_its_setoffs_and_done_once_it_has_booked_them() {
+    let a = Desk::new();
+    assert_eq!(overview(&a, ""), json!([["office", false, [], ["no_book"]]]));
+    fs::create_dir(a.folder().join("inbox")).unwrap();
+    a.export("office/inbox/open.csv", "1=100 >2=150");
+    assert_eq!(overview(&a, "--send"), json!([["office", true, [], []]]));
+    a.night("1=30 >2=30");
+    for flags in ["", "--send"] {
+        assert_eq!(overview(&a, flags), json!([["office", true, [3000], []]]));
+    }
+    assert!(a.read("office/to-book/statement-1.csv").contains("30.00"));
+    a.export("office/inbox/open.csv", "1=70 >2=120");
+    assert_eq!(overview(&a, "--send"), json!([["office", true, [], []]]));
+    assert_eq!(a.offer(), "1=70 >2=120");
+}
+
+#[test]
+fn one_clients_fault_is_shown_and_stops_no_other() {
+    let a = Desk::new();
+    a.send("1=1");
+    a.cooperative.suspend("A");
+    for (id, rows) in [("D", "1=abc"), ("E", "1=1"), ("F", "1=1"), ("G", "1=1")] {
+        add_client(&a, id, rows);
+    }
+    fs::write(a.path("E/firm.json"), "{").unwrap();
+    a.cooperative.enrol("F", SecretKey::generate().public());
+    let expected = json!([
+        ["D", false, [], ["findings", "not_saved"]],
+        ["E", false, [], ["file"]],
+        ["F", false, [], ["wrong_key"]],
+        ["G", true, [], []],
+        ["office", false, [], ["suspended"]],
+    ]);
+    assert_eq!(overview(&a, "--send"), expected);
+    assert_eq!(a.cooperative.offer("G").len(), 1);
+    assert_eq!(a.error_of("clients E G"), "some_clients_failed");
+    a.run("clients G");
+}
+
+#[test]
+fn files_that_were_not_sent_need_attention_at_every_look() {
+    let a = Desk::new();
+    add_client(&a, "D", "1=1");
+    overview(&a, "--send");
+    a.export("D/inbox/open.csv", "1=abc");
+    let unsent = json!(["D", false, [], ["not_saved"]]);
+    assert_eq!(overview(&a, "")[0], unsent);
+    overview(&a, "--send");
+    assert_eq!(overview(&a, "")[0], unsent);
+    a.export("D/inbox/open.csv", "2=2");
+    a.in_folder("D").run("send D/inbox/open.csv");
+    assert_eq!(overview(&a, "")[0], json!(["D", true, [], []]));
+}
