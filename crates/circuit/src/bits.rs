@@ -9,7 +9,7 @@ use std::cmp::Reverse;
 use std::ops::{BitAnd, BitOr, BitXor, Not};
 use std::sync::Arc;
 
-use crate::gates::{Attachment, Operation};
+use crate::gates::Operation;
 use crate::graph::{Node, WeakNode};
 use crate::{Column, Route, Selection, Span};
 
@@ -63,7 +63,7 @@ impl Bits {
             Self::span_of(&columns),
             &Vec::from_iter(columns.iter().map(Self::node)),
         );
-        let unpack = |column| Node::gate(Operation::Unpack, column, &[&batch], None);
+        let unpack = |column| Node::gate(Operation::Unpack, column, &[&batch]);
         (0..columns.len()).map(|column| Self::new(&route.arrival, false, unpack(column))).collect()
     }
 
@@ -81,9 +81,7 @@ impl Bits {
     /// The selected positions only.
     pub fn compress(&self, selection: &Selection) -> Self {
         assert_eq!(self.span(), selection.whole());
-        self.copy_to(selection.chosen(), Operation::Compress, || {
-            Some(Attachment::Selection(selection.clone()))
-        })
+        self.copy_to(selection.chosen(), |node| node.rearranged(Operation::Compress, selection))
     }
 
     /// Places the bits at the selected positions, with zeros elsewhere.
@@ -91,16 +89,14 @@ impl Bits {
         assert_eq!(self.span(), selection.chosen());
         match self.as_constant() {
             Some(true) => Self::marking(selection),
-            _ => self.copy_to(selection.whole(), Operation::Expand, || {
-                Some(Attachment::Selection(selection.clone()))
-            }),
+            _ => self.copy_to(selection.whole(), |node| node.rearranged(Operation::Expand, selection)),
         }
     }
 
     /// Repeats each bit from its selected position up to the next. Each lane must start with one.
     pub(crate) fn spread(&self, starts: &Selection) -> Self {
         assert_eq!(self.span(), starts.chosen());
-        self.copy_to(starts.whole(), Operation::Spread, || Some(Attachment::Selection(starts.clone())))
+        self.copy_to(starts.whole(), |node| node.rearranged(Operation::Spread, starts))
     }
 
     /// The XOR of the bits from each selected position up to the next.
@@ -108,8 +104,7 @@ impl Bits {
         assert_eq!(self.span(), starts.whole());
         match self.as_constant() {
             Some(true) => Self::marking(&Selection::from_fn(self.span(), |_| true)).parity(starts),
-            _ => self
-                .copy_to(starts.chosen(), Operation::Parity, || Some(Attachment::Selection(starts.clone()))),
+            _ => self.copy_to(starts.chosen(), |node| node.rearranged(Operation::Parity, starts)),
         }
     }
 
@@ -117,14 +112,14 @@ impl Bits {
     pub(crate) fn earlier_parity(&self) -> Self {
         match self.as_constant() {
             Some(true) => Self::marking(&Selection::from_fn(self.span(), |_| true)).earlier_parity(),
-            _ => self.copy_to(self.span(), Operation::EarlierParity, || None),
+            _ => self.copy_to(self.span(), |node| Node::gate(Operation::EarlierParity, 0, &[node])),
         }
     }
 
     /// Gives a scalar to every position of a span.
     pub fn fill(&self, span: &Span) -> Self {
         assert!(self.span().pieces().iter().all(|&len| len == 1));
-        self.copy_to(span, Operation::Fill, || Some(Attachment::Span(span.clone())))
+        self.copy_to(span, |node| node.filled(span))
     }
 
     /// `yes` where this is set, and `no` elsewhere.
@@ -156,10 +151,10 @@ impl Bits {
         Self::any(left[0].span(), &differences)
     }
 
-    fn copy_to(&self, span: &Span, how: Operation, attachment: impl FnOnce() -> Option<Attachment>) -> Self {
+    fn copy_to(&self, span: &Span, gate: impl FnOnce(&Node) -> Node) -> Self {
         match self.as_constant() {
             Some(value) => Self::constant(span, value),
-            None => Self::new(span, self.is_public(), Node::gate(how, 0, &[self.node()], attachment())),
+            None => Self::new(span, self.is_public(), gate(self.node())),
         }
     }
 
@@ -171,7 +166,7 @@ impl Bits {
             return Self::binary(operation, &left, &right).spread(&starts);
         }
         let size = if operation == Operation::Sum { left.span.len() } else { 0 };
-        let node = Node::gate(operation, size, &[left.node(), right.node()], None);
+        let node = Node::gate(operation, size, &[left.node(), right.node()]);
         Self::new(&left.span, left.is_public() && right.is_public(), node)
     }
 
@@ -236,7 +231,7 @@ impl Not for &Bits {
         match (self.as_constant(), self.as_spread()) {
             (Some(value), _) => Bits::constant(self.span(), !value),
             (_, Some((repeated, starts))) => (!repeated).spread(&starts),
-            _ => self.copy_to(self.span(), Operation::Not, || None),
+            _ => self.copy_to(self.span(), |node| Node::gate(Operation::Not, 0, &[node])),
         }
     }
 }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use gridlock_kernels::planes;
 use gridlock_kernels::transpose::{to_planes, to_rows};
 use rayon::prelude::*;
 
@@ -94,14 +95,10 @@ fn permute(fabric: &Fabric, batch: &[Column], sources: &[u32]) -> Vec<Column> {
 
 impl Lane for ClearLane {
     fn multiply(&mut self, gates: &[&[Product]]) -> Result<Vec<Column>, Abort> {
-        fn and<'a>((x, y): &Product<'a>) -> impl Iterator<Item = u64> + 'a {
-            x.words().iter().zip(y.words()).map(|(x, y)| x & y)
-        }
         let sum = |products: &&[Product]| {
-            let mut sum: Vec<u64> = and(&products[0]).collect();
-            for product in &products[1..] {
-                sum.iter_mut().zip(and(product)).for_each(|(sum, word)| *sum ^= word);
-            }
+            let mut sum = Vec::new();
+            planes::append_product(&mut sum, products[0].0.words(), products[0].1.words());
+            products[1..].iter().for_each(|(x, y)| planes::add_product(&mut sum, x.words(), y.words()));
             Column::from_words(1, products[0].0.len(), sum)
         };
         Ok(gates.iter().map(sum).collect())

@@ -36,6 +36,7 @@ impl Column {
     }
 
     /// Wraps `planes` planes laid end to end, and clears whatever lies past `len` in each.
+    #[inline]
     pub fn from_words(planes: usize, len: usize, words: Vec<u64>) -> Self {
         assert_eq!(words.len(), planes * len.div_ceil(64));
         let mut column = Self { len, planes, words };
@@ -57,6 +58,7 @@ impl Column {
     }
 
     /// The number of secret bits.
+    #[inline]
     pub fn len(&self) -> usize {
         self.len
     }
@@ -67,33 +69,39 @@ impl Column {
     }
 
     /// The number of planes.
+    #[inline]
     pub fn planes(&self) -> usize {
         self.planes
     }
 
     /// The number of words in each plane.
+    #[inline]
     pub fn plane_words(&self) -> usize {
         self.len.div_ceil(64)
     }
 
     /// One plane.
+    #[inline]
     pub fn plane(&self, plane: usize) -> &[u64] {
         let words = self.plane_words();
         &self.words[plane * words..][..words]
     }
 
     /// One plane. Call [`Column::clear_tail`] after writing past the length.
+    #[inline]
     pub fn plane_mut(&mut self, plane: usize) -> &mut [u64] {
         let words = self.plane_words();
         &mut self.words[plane * words..][..words]
     }
 
     /// All planes, end to end.
+    #[inline]
     pub fn words(&self) -> &[u64] {
         &self.words
     }
 
     /// All planes, end to end. Call [`Column::clear_tail`] after writing past the length.
+    #[inline]
     pub fn words_mut(&mut self) -> &mut [u64] {
         &mut self.words
     }
@@ -104,6 +112,7 @@ impl Column {
     }
 
     /// Zeroes the bits past the length in every plane.
+    #[inline]
     pub fn clear_tail(&mut self) {
         let (used, words) = (self.len % 64, self.plane_words());
         if used != 0 {
@@ -187,8 +196,16 @@ impl Column {
     /// ANDs with a public column.
     pub(crate) fn mask(&mut self, public: &Self) {
         for plane in 0..self.planes {
-            self.plane_mut(plane).iter_mut().zip(&public.words).for_each(|(word, mask)| *word &= mask);
+            planes::and(self.plane_mut(plane), &public.words);
         }
+    }
+
+    /// The AND with a public column.
+    pub(crate) fn masked(&self, public: &Self) -> Self {
+        let mut words = Vec::with_capacity(self.words.len());
+        (0..self.planes)
+            .for_each(|plane| planes::append_product(&mut words, self.plane(plane), &public.words));
+        Self { words, ..*self }
     }
 }
 

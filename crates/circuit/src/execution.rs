@@ -183,6 +183,11 @@ impl Slots<'_> {
             }
             Operation::Unpack => self.unpack(first, instruction.argument as usize)?,
             Operation::Xor => self.xor(first, operands[1]),
+            Operation::Mask if !matches!(first, Operand::Last(_)) => {
+                let value = self.read(first).masked(self.read(operands[1]));
+                self.release(operands[1]);
+                value
+            }
             Operation::Mask => {
                 let mut value = self.take(first);
                 value.mask(self.read(operands[1]));

@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use std::marker::PhantomData;
 use std::sync::Arc;
 
+use crate::attachments::Attachments;
 use crate::gates::{Attachment, Gates, Operation};
 use crate::tally::EXCHANGE_LAYERS;
 use crate::{Column, Route, Selection, Span};
@@ -47,8 +48,7 @@ struct Graph {
     vacant: Vec<u64>,
     cursor: usize,
     occupied: usize,
-    attachments: Vec<Option<Attachment>>,
-    vacant_attachments: Vec<u32>,
+    attachments: Attachments,
     /// The operands of column batches, by the place of their attachment.
     columns: BTreeMap<u32, Vec<u32>>,
     /// Scratch for walks. Left to recursion, a long chain of gates would overflow the stack.
@@ -75,21 +75,35 @@ struct Entry {
 impl Node {
     /// A value, with one column for each lane.
     pub fn known(pieces: Arc<[Column]>) -> Self {
-        Self::gate(Operation::Known, 0, &[], Some(Attachment::Pieces(pieces)))
+        Self::new(Operation::Known, 0, &[], |all| all.add(Attachment::Pieces(pieces)))
     }
 
     /// Some columns on their way along a route.
     pub fn column_batch(route: &Route, departure: &Span, columns: &[&Self]) -> Self {
         let journey = Attachment::Journey(Box::new((route.clone(), departure.clone())));
-        Self::gate(Operation::ColumnBatch, route.len, columns, Some(journey))
+        Self::new(Operation::ColumnBatch, route.len, columns, |all| all.add(journey))
+    }
+
+    /// A gate that has no attachment.
+    #[inline]
+    pub fn gate(operation: Operation, size: usize, operands: &[&Self]) -> Self {
+        Self::new(operation, size, operands, |_| 0)
+    }
+
+    pub fn rearranged(&self, operation: Operation, by: &Selection) -> Self {
+        Self::new(operation, 0, &[self], |all| all.add_selection(by))
+    }
+
+    pub fn filled(&self, span: &Span) -> Self {
+        Self::new(Operation::Fill, 0, &[self], |all| all.add(Attachment::Span(span.clone())))
     }
 
     #[inline]
-    pub fn gate(
+    fn new(
         operation: Operation,
         size: usize,
         operands: &[&Self],
-        attachment: Option<Attachment>,
+        attach: impl FnOnce(&mut Attachments) -> u32,
     ) -> Self {
         let size = size.try_into().expect("a vector has fewer than 2³² bits");
         GRAPH.with_borrow_mut(|graph| {
@@ -100,7 +114,7 @@ impl Node {
                 entry.depth = entry.depth.max(read.depth);
                 entry.operands[number % 2] = operand.place;
             }
-            entry.attachment = attachment.map_or(0, |attachment| graph.attach(attachment));
+            entry.attachment = attach(&mut graph.attachments);
             entry.depth = entry.depth.saturating_add(u16::from(operation == Operation::Sum));
             if operation == Operation::ColumnBatch {
                 entry.depth = entry.depth.saturating_add(EXCHANGE_LAYERS as u16);
@@ -135,16 +149,16 @@ impl Node {
                 return None;
             };
             graph.entries[repeated as usize].references += 1;
-            Some((Self::adopt(repeated), graph.attachment(attachment).selection().clone()))
+            Some((Self::adopt(repeated), graph.attachments.get(attachment).selection().clone()))
         })
     }
 
     /// Its value, which must be known.
     pub fn pieces(&self) -> Arc<[Column]> {
-        GRAPH.with_borrow(|graph| {
+        GRAPH.with_borrow_mut(|graph| {
             let entry = graph.entries[self.place as usize];
             assert!(entry.operation == Operation::Known, "it was evaluated");
-            graph.attachment(entry.attachment).pieces().clone()
+            graph.attachments.get(entry.attachment).pieces().clone()
         })
     }
 
@@ -152,7 +166,7 @@ impl Node {
     pub fn resolve(&self, pieces: Arc<[Column]>) {
         GRAPH.with_borrow_mut(|graph| {
             let attachment = graph.entries[self.place as usize].attachment;
-            graph.attachments[attachment as usize] = Some(Attachment::Pieces(pieces));
+            *graph.attachments.get(attachment) = Attachment::Pieces(pieces);
         });
     }
 }
@@ -211,7 +225,7 @@ pub(crate) fn extract(
 struct Listing {
     places: Vec<u32>,
     gates: Gates,
-    attachments: u32,
+    attachments: Vec<u32>,
 }
 
 impl Graph {
@@ -221,8 +235,7 @@ impl Graph {
             vacant: Vec::new(),
             cursor: 0,
             occupied: 0,
-            attachments: Vec::new(),
-            vacant_attachments: Vec::new(),
+            attachments: Attachments::new(),
             columns: BTreeMap::new(),
             stack: Vec::new(),
         }
@@ -256,25 +269,14 @@ impl Graph {
         }
     }
 
-    fn attach(&mut self, attachment: Attachment) -> u32 {
-        let place = self.vacant_attachments.pop().unwrap_or_else(|| {
-            self.attachments.push(None);
-            self.attachments.len() as u32 - 1
-        });
-        self.attachments[place as usize] = Some(attachment);
-        place
-    }
-
-    fn attachment(&self, place: u32) -> &Attachment {
-        self.attachments[place as usize].as_ref().expect("it lives as long as its node")
-    }
-
-    fn detach(&mut self, entry: &Entry) -> Attachment {
+    #[inline]
+    fn detach(&mut self, entry: &Entry) {
         if entry.operation == Operation::ColumnBatch {
             self.columns.remove(&entry.attachment);
         }
-        self.vacant_attachments.push(entry.attachment);
-        self.attachments[entry.attachment as usize].take().expect("it lives as long as its node")
+        if entry.operation.has_attachment() {
+            self.attachments.release(entry.attachment);
+        }
     }
 
     fn vacate(&mut self, place: u32) {
@@ -295,9 +297,7 @@ impl Graph {
                     self.stack.push(operand);
                 }
             }
-            if entry.operation.has_attachment() {
-                self.detach(&entry);
-            }
+            self.detach(&entry);
             self.vacate(place);
         }
     }
@@ -331,15 +331,18 @@ impl Graph {
         let entry = &self.entries[place as usize];
         let registers =
             entry.operands(&self.columns).iter().map(|&it| self.entries[it as usize].listed_as - 1);
-        let register = listing.gates.push(entry.operation, entry.size, listing.attachments, registers);
-        listing.attachments += u32::from(entry.operation.has_attachment());
+        let attachment = match entry.operation.has_attachment() {
+            true => self.attachments.list(entry.attachment, &mut listing.attachments),
+            false => 0,
+        };
+        let register = listing.gates.push(entry.operation, entry.size, attachment, registers);
         listing.places.push(place);
         self.entries[place as usize].listed_as = register + 1;
     }
 
     /// Frees the listed entries, but for those that something else refers to.
     fn remove(&mut self, Listing { places, gates, attachments }: Listing) -> Extract {
-        let attachments = Vec::with_capacity(attachments as usize);
+        let attachments = attachments.into_iter().map(|place| self.attachments.get(place).clone()).collect();
         let mut extract = Extract { gates, attachments, results: Vec::new(), nodes: Vec::new() };
         // Backwards, so that all its listed readers have let go of an entry when its turn comes.
         for (register, &place) in places.iter().enumerate().rev() {
@@ -347,12 +350,9 @@ impl Graph {
             let entry = self.entries[place as usize];
             entry.operands(&self.columns).iter().for_each(|&it| self.entries[it as usize].references -= 1);
             if entry.references > 0 && entry.operation == Operation::Known {
-                extract.attachments.push(self.attachment(entry.attachment).clone());
                 continue;
             }
-            if entry.operation.has_attachment() {
-                extract.attachments.push(self.detach(&entry));
-            }
+            self.detach(&entry);
             if entry.references == 0 {
                 self.vacate(place);
                 continue;
@@ -361,13 +361,12 @@ impl Graph {
                 operation: Operation::Known,
                 depth: 0,
                 references: entry.references + 1,
-                attachment: self.attach(Attachment::Pieces(Arc::default())),
+                attachment: self.attachments.add(Attachment::Pieces(Arc::default())),
                 ..entry
             };
             extract.results.push(register as u32);
             extract.nodes.push(Node::adopt(place));
         }
-        extract.attachments.reverse();
         extract
     }
 }
@@ -402,14 +401,14 @@ mod tests {
         opener.send(&route, &(arrived + positions)).unwrap();
         GRAPH.with_borrow(|graph| {
             assert!(graph.occupied == 0 && graph.vacant.iter().all(|&word| word == u64::MAX));
-            assert!(graph.columns.is_empty() && graph.attachments.iter().all(Option::is_none));
+            assert!(graph.columns.is_empty() && graph.attachments.is_empty());
         });
     }
 
     #[test]
     fn a_weak_node_does_not_name_the_next_in_its_place() {
         let known = Node::known(Arc::default());
-        let gate = || Node::gate(Operation::Not, 0, &[&known], None);
+        let gate = || Node::gate(Operation::Not, 0, &[&known]);
         let gone = gate().downgrade();
         let _successor = std::iter::repeat_with(gate).find(|node| node.place == gone.place);
         assert!(extract(&[gone], &mut Vec::new(), |_, _| unreachable!()).nodes.is_empty());

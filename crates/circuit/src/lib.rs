@@ -21,6 +21,7 @@
 //! # Ok::<(), gridlock_circuit::Abort>(())
 //! ```
 
+mod attachments;
 mod backend;
 mod bits;
 mod blocks;

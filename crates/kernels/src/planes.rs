@@ -7,12 +7,29 @@ pub type Matrix = [u8; 3];
 
 /// `target ^= source`, for as long as both last.
 pub fn xor(target: &mut [u64], source: &[u64]) {
-    Level::current().run(Xor(target, source));
+    Level::current().run(Update(target, source, source, |target, a, _| target ^ a));
 }
 
 /// `a ^ b`, for as long as both last.
 pub fn sum(a: &[u64], b: &[u64]) -> Vec<u64> {
-    Level::current().run(Sum(a, b))
+    let mut sum = Vec::new();
+    Level::current().run(Append(&mut sum, a, b, |a, b| a ^ b));
+    sum
+}
+
+/// `target &= source`, for as long as both last.
+pub fn and(target: &mut [u64], source: &[u64]) {
+    Level::current().run(Update(target, source, source, |target, a, _| target & a));
+}
+
+/// `target ^= a & b`, for as long as all last.
+pub fn add_product(target: &mut [u64], a: &[u64], b: &[u64]) {
+    Level::current().run(Update(target, a, b, |target, a, b| target ^ a & b));
+}
+
+/// Appends `a & b`, for as long as both last.
+pub fn append_product(target: &mut Vec<u64>, a: &[u64], b: &[u64]) {
+    Level::current().run(Append(target, a, b, |a, b| a & b));
 }
 
 /// Fills `pairs` with the inputs of a cipher in counter mode: `[first, nonce]`, `[first + 1, nonce]`, …
@@ -38,35 +55,35 @@ pub fn bilinear(target: &mut [u64], x: [&[u64]; 3], matrix: Matrix, y: [&[u64]; 
 
 // These loops are plain Rust. Being kernels lets the compiler vectorise them for each level.
 
-struct Xor<'a>(&'a mut [u64], &'a [u64]);
+struct Update<'a, F: Fn(u64, u64, u64) -> u64>(&'a mut [u64], &'a [u64], &'a [u64], F);
 
-impl Kernel for Xor<'_> {
+impl<F: Fn(u64, u64, u64) -> u64> Kernel for Update<'_, F> {
     type Output = ();
 
     #[inline(always)]
     fn run<V: Vector>(self) {
-        for (target, source) in self.0.iter_mut().zip(self.1) {
-            *target ^= source;
+        for ((target, &a), &b) in self.0.iter_mut().zip(self.1).zip(self.2) {
+            *target = self.3(*target, a, b);
         }
     }
 }
 
-struct Sum<'a>(&'a [u64], &'a [u64]);
+struct Append<'a, F: Fn(u64, u64) -> u64>(&'a mut Vec<u64>, &'a [u64], &'a [u64], F);
 
-impl Kernel for Sum<'_> {
-    type Output = Vec<u64>;
+impl<F: Fn(u64, u64) -> u64> Kernel for Append<'_, F> {
+    type Output = ();
 
     #[inline(always)]
-    fn run<V: Vector>(self) -> Vec<u64> {
-        // `collect` would not be inlined, and so not be compiled for the level.
-        let len = self.0.len().min(self.1.len());
-        let mut sum = Vec::with_capacity(len);
-        for ((sum, a), b) in sum.spare_capacity_mut().iter_mut().zip(self.0).zip(self.1) {
-            sum.write(a ^ b);
+    fn run<V: Vector>(self) {
+        // `extend` would not be inlined, and so not be compiled for the level.
+        let Self(target, a, b, combine) = self;
+        let len = a.len().min(b.len());
+        target.reserve(len);
+        for ((word, &a), &b) in target.spare_capacity_mut().iter_mut().zip(a).zip(b) {
+            word.write(combine(a, b));
         }
         // SAFETY: the loop wrote that many words.
-        unsafe { sum.set_len(len) };
-        sum
+        unsafe { target.set_len(target.len() + len) };
     }
 }
 
@@ -143,9 +160,10 @@ mod tests {
             level.run(Map(mapped.each_mut().map(Vec::as_mut_slice), [0b010, 0b101, 0b111], y));
             let mut product = vec![7; len];
             level.run(Bilinear(&mut product, x, [0b010, 0b101, 0b111], y));
-            let sum = level.run(Sum(&product, x[0]));
-            level.run(Xor(&mut product, x[0]));
-            assert_eq!(sum, product);
+            let mut sum = vec![5];
+            level.run(Append(&mut sum, &product, x[0], |a, b| a ^ b));
+            level.run(Update(&mut product, y[0], x[0], |target, _, b| target ^ b));
+            assert_eq!(sum, [&[5], &product[..]].concat());
 
             let mut pairs = vec![[7; 16]; len];
             level.run(Count(&mut pairs, 254, !1));
