@@ -17,6 +17,7 @@
 pub mod clock;
 pub mod disk;
 pub mod network;
+mod pool;
 pub mod simulation;
 pub mod sync;
 mod tasks;

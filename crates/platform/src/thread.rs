@@ -4,9 +4,9 @@ use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::time::Duration;
 
-use crate::simulation::{self, Simulation};
 use crate::sync::Mutex;
 use crate::sync::channel::{Receiver, Sender, channel};
+use crate::{pool, simulation};
 
 /// What a thread has returned, or its panic.
 pub type Outcome<T> = std::thread::Result<T>;
@@ -36,9 +36,8 @@ pub fn spawn<T: Send + 'static>(
 /// Runs `main`, whose threads may borrow from the caller, and waits for them all.
 pub fn scope<'env, T>(main: impl for<'scope> FnOnce(&Scope<'scope, 'env>) -> T) -> T {
     std::thread::scope(|real| {
-        let Some(simulation) = simulation::current() else { return main(&Scope { real, simulated: None }) };
         let (running, all_ended) = channel();
-        let scope = Scope { real, simulated: Some((simulation, running)) };
+        let scope = Scope { real, running };
         let outcome = catch_unwind(AssertUnwindSafe(|| main(&scope)));
         drop(scope);
         // To unwind from here would free what the threads have borrowed.
@@ -52,23 +51,35 @@ pub fn scope<'env, T>(main: impl for<'scope> FnOnce(&Scope<'scope, 'env>) -> T) 
 /// See [`scope`].
 pub struct Scope<'scope, 'env> {
     real: &'scope std::thread::Scope<'scope, 'env>,
-    /// Each simulated thread holds a copy of the sender until it ends. Nothing is ever sent.
-    simulated: Option<(&'static dyn Simulation, Sender<()>)>,
+    /// Each simulated or pooled thread holds a copy until it ends. Nothing is ever sent.
+    running: Sender<()>,
 }
 
 impl<'scope> Scope<'scope, '_> {
     /// Starts a thread.
-    #[allow(unsafe_code)]
     pub fn spawn<T: Send + 'scope>(&self, body: impl FnOnce() -> T + Send + 'scope) -> JoinHandle<'scope, T> {
-        let Some((simulation, running)) = &self.simulated else {
-            return JoinHandle(Handle::Scoped(self.real.spawn(body)));
-        };
+        match simulation::current() {
+            None => JoinHandle(Handle::Scoped(self.real.spawn(body))),
+            Some(_) => self.spawn_pooled(body),
+        }
+    }
+
+    /// The same for work that is over in milliseconds: it takes a thread that has done such work before, if one is
+    /// idle. Only its handle reports a panic.
+    #[allow(unsafe_code)]
+    pub fn spawn_pooled<T: Send + 'scope>(
+        &self,
+        body: impl FnOnce() -> T + Send + 'scope,
+    ) -> JoinHandle<'scope, T> {
         let (body, handle) = reporting(body);
         let body: Box<dyn FnOnce() + Send + 'scope> = Box::new(body);
         // SAFETY: `scope` returns only once every copy of `running` is dropped, and this one outlives the body.
         let body: Box<dyn FnOnce() + Send> = unsafe { std::mem::transmute(body) };
-        let thread = ScopedThread { body, _running: running.clone() };
-        simulation.spawn(Box::new(|| thread.run()));
+        let thread = ScopedThread { body, _running: self.running.clone() };
+        match simulation::current() {
+            None => pool::spawn(Box::new(|| thread.run())),
+            Some(simulation) => simulation.spawn(Box::new(|| thread.run())),
+        }
         handle
     }
 }

@@ -45,12 +45,12 @@ pub fn carry<'a>(
         let start = |worker| {
             // With no room for traces, a shuffle worker cannot pile them up faster than they are folded.
             let ((queue, jobs), (report, traces)) = (channel(), rendezvous());
-            scope.spawn(move || run_jobs(worker, jobs, report));
+            scope.spawn_pooled(move || run_jobs(worker, jobs, report));
             (queue, traces)
         };
         let (queues, traces): (Vec<_>, Vec<_>) = workers.iter_mut().map(start).unzip();
         let (tell_check_worker, notices) = channel();
-        let check_worker = scope.spawn(move || keep_accumulators(notices, traces, accumulators));
+        let check_worker = scope.spawn_pooled(move || keep_accumulators(notices, traces, accumulators));
 
         for (number, job) in jobs.enumerate() {
             let Job { pass: Pass { hops, ref input, .. }, accumulator, .. } = job;
