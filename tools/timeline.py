@@ -18,6 +18,7 @@ UNITS = {"": 1, "m": 1e-3, "µ": 1e-6, "n": 1e-9}
 def main(path):
     phases = collections.defaultdict(lambda: [0, 0, 0, 0])
     before, times = [0, 0, 0], []
+    sealings = []
     for line in open(path, encoding="utf-8"):
         if step := STEP.search(line):
             totals = [int(number) for number in step.groups()[2:]]
@@ -25,7 +26,7 @@ def main(path):
             phases[step[1]] = [old + new for old, new in zip(phases[step[1]], added)]
             before = totals
         elif checkpoint := CHECKPOINT.search(line):
-            phases["checkpoints"][0] += float(checkpoint[1]) * UNITS[checkpoint[2]]
+            sealings.append(float(checkpoint[1]) * UNITS[checkpoint[2]])
         elif " selected " in line:
             before[2] = 0  # Each committee counts its own bytes.
             print(line[11:19], line[line.index("selected") :].strip())
@@ -39,6 +40,7 @@ def main(path):
     print(f"{'Phase':<16}{'Seconds':>8}{'G gates':>9}{'Layers':>8}{'GB sent':>9}")
     for name, (seconds, gates, layers, sent) in phases.items():
         print(f"{name:<16}{seconds:>8.0f}{gates / 1e9:>9.1f}{layers:>8}{sent / 1e9:>9.1f}")
+    print(f"Beside those, {len(sealings)} checkpoints were sealed in {sum(sealings):.0f} s")
     print(f"From the first committee to the last step: {(times[-1] - times[0]).total_seconds():.0f} s")
 
 

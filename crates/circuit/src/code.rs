@@ -1,4 +1,4 @@
-//! What a lane runs: gates in their order, on a few slots that are used again and again.
+//! What a lane runs: gates in their order, on a few variables that are used again and again.
 
 use std::ops::Range;
 
@@ -15,12 +15,12 @@ pub(crate) struct Code {
     /// The instructions that make up each step.
     pub steps: Vec<(Step, Range<usize>, Urgency)>,
     pub results: Vec<Operand>,
-    pub slots: usize,
+    pub variables: usize,
     pub has_batches: bool,
     pub cost: Tally,
 }
 
-/// A [`Gate`](crate::gates::Gate) that writes the slot `target`.
+/// A [`Gate`](crate::gates::Gate) that writes the variable `target`.
 pub(crate) struct Instruction {
     pub operation: Operation,
     /// Its attachment, or the column that it unpacks.
@@ -34,8 +34,8 @@ pub(crate) struct Instruction {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Operand {
     Attachment(u32),
-    Slot(u32),
-    /// A slot, for the last time.
+    Variable(u32),
+    /// A variable, for the last time.
     Last(u32),
 }
 
@@ -45,10 +45,10 @@ impl Code {
         let (gates, results) = fuse(recorded, results);
         let order = schedule(&gates);
         let mut cost = Tally { layers: critical_path(&gates, &order) as u64, ..Tally::default() };
-        let mut slots = Slots {
+        let mut variables = Variables {
             reads: gates.count_reads(&results),
             of_register: vec![0; gates.len()],
-            ..Slots::default()
+            ..Variables::default()
         };
         let mut instructions = Vec::with_capacity(order.registers.len());
         let mut operands = Vec::with_capacity(2 * order.registers.len());
@@ -64,11 +64,11 @@ impl Code {
                 _ => {}
             }
             let first_operand = operands.len() as u32;
-            read.iter().for_each(|&operand| operands.push(slots.read(&gates, operand)));
+            read.iter().for_each(|&operand| operands.push(variables.read(&gates, operand)));
             instructions.push(Instruction {
                 operation: gate.operation,
                 argument: if gate.operation == Operation::Unpack { gate.size } else { gate.attachment },
-                target: slots.write(register),
+                target: variables.write(register),
                 first_operand,
                 operand_count: read.len() as u8,
             });
@@ -78,8 +78,8 @@ impl Code {
             instructions,
             operands,
             steps: steps.map(|((step, range), urgency)| (step, range, urgency)).collect(),
-            results: results.iter().map(|&result| slots.read(&gates, result)).collect(),
-            slots: slots.count as usize,
+            results: results.iter().map(|&result| variables.read(&gates, result)).collect(),
+            variables: variables.count as usize,
             has_batches: order.steps.iter().any(|(step, _)| *step == Step::Depart),
             cost,
         }
@@ -90,9 +90,9 @@ impl Code {
     }
 }
 
-/// Gives registers their slots. A gate may get the slot of an operand that it is the last to read.
+/// Gives registers their variables. A gate may get the variable of an operand that it is the last to read.
 #[derive(Default)]
-struct Slots {
+struct Variables {
     /// How often each register is still to be read.
     reads: Vec<u32>,
     of_register: Vec<u32>,
@@ -100,25 +100,25 @@ struct Slots {
     count: u32,
 }
 
-impl Slots {
+impl Variables {
     fn read(&mut self, gates: &Gates, register: u32) -> Operand {
         let register = register as usize;
         if gates[register].operation == Operation::Known {
             return Operand::Attachment(gates[register].attachment);
         }
         self.reads[register] -= 1;
-        let slot = self.of_register[register];
+        let variable = self.of_register[register];
         if self.reads[register] > 0 {
-            return Operand::Slot(slot);
+            return Operand::Variable(variable);
         }
-        self.free.push(slot);
-        Operand::Last(slot)
+        self.free.push(variable);
+        Operand::Last(variable)
     }
 
     fn write(&mut self, register: u32) -> u32 {
-        let slot = self.free.pop().unwrap_or(self.count);
-        self.count = self.count.max(slot + 1);
-        self.of_register[register as usize] = slot;
-        slot
+        let variable = self.free.pop().unwrap_or(self.count);
+        self.count = self.count.max(variable + 1);
+        self.of_register[register as usize] = variable;
+        variable
     }
 }

@@ -22,7 +22,7 @@ const MOST_PLANES: usize = 3;
 /// One lane on its way through a program. Each call of `next` takes it as far as its next batch.
 pub(crate) struct Execution<'a> {
     steps: Iter<'a, (Step, Range<usize>, Urgency)>,
-    slots: Slots<'a>,
+    variables: Variables<'a>,
     engine: &'a mut dyn Lane,
     stop: Option<Abort>,
 }
@@ -38,16 +38,16 @@ impl Iterator for Execution<'_> {
     fn next(&mut self) -> Option<Deposit> {
         while self.stop.is_none() {
             let &(step, ref range, urgency) = self.steps.next()?;
-            let instructions = &self.slots.code.instructions[range.clone()];
+            let instructions = &self.variables.code.instructions[range.clone()];
             self.stop = match step {
-                Step::Depart => return Some(self.slots.depart(&instructions[0], urgency)),
+                Step::Depart => return Some(self.variables.depart(&instructions[0], urgency)),
                 Step::Linear => {
-                    instructions.iter().try_for_each(|linear| self.slots.run_linear(linear)).err()
+                    instructions.iter().try_for_each(|linear| self.variables.run_linear(linear)).err()
                 }
                 Step::Layer => {
                     self.engine.set_urgency(urgency);
-                    self.engine.set_alone(self.slots.has_waited_for_every_batch());
-                    self.slots.run_layer(instructions, self.engine).err()
+                    self.engine.set_alone(self.variables.has_waited_for_every_batch());
+                    self.variables.run_layer(instructions, self.engine).err()
                 }
             };
         }
@@ -57,28 +57,28 @@ impl Iterator for Execution<'_> {
 
 impl<'a> Execution<'a> {
     pub fn start(Program { code, attachments }: &'a Program, lane: usize, engine: &'a mut dyn Lane) -> Self {
-        let values = (0..code.slots).map(|_| None).collect();
-        let slots = Slots { code, attachments, lane, values, batches: BTreeMap::new() };
-        Self { steps: code.steps.iter(), slots, engine, stop: None }
+        let values = (0..code.variables).map(|_| None).collect();
+        let variables = Variables { code, attachments, lane, values, batches: BTreeMap::new() };
+        Self { steps: code.steps.iter(), variables, engine, stop: None }
     }
 
     /// Runs what is left, and returns the lane's piece of each result.
     pub fn finish(mut self) -> Result<Vec<Column>, Abort> {
         match (self.next(), self.stop) {
             (None, None) => {
-                Ok(self.slots.code.results.iter().map(|&result| self.slots.take(result)).collect())
+                Ok(self.variables.code.results.iter().map(|&result| self.variables.take(result)).collect())
             }
             (_, stop) => Err(stop.unwrap_or_else(|| Abort::new(Lost))),
         }
     }
 }
 
-struct Slots<'a> {
+struct Variables<'a> {
     code: &'a Code,
     attachments: &'a [Attachment],
     lane: usize,
     values: Vec<Option<Column>>,
-    /// By slot, the batches that have left and are not yet unpacked.
+    /// By variable, the batches that have left and are not yet unpacked.
     batches: BTreeMap<u32, Expected>,
 }
 
@@ -89,7 +89,7 @@ struct Expected {
     arrived: Option<Arrival>,
 }
 
-impl Slots<'_> {
+impl Variables<'_> {
     /// This follows from the program's order, and not from when a batch really came.
     fn has_waited_for_every_batch(&self) -> bool {
         self.batches.values().all(|batch| batch.arrived.is_some())
@@ -131,15 +131,17 @@ impl Slots<'_> {
 
     /// Waits for a batch if need be, and cuts this lane's rows out of one column.
     fn unpack(&mut self, batch: Operand, column: usize) -> Result<Column, Abort> {
-        let (Operand::Slot(slot) | Operand::Last(slot)) = batch else { unreachable!("a batch is no value") };
-        let Expected { rows, arrival, arrived } = self.batches.get_mut(&slot).expect("it has left");
+        let (Operand::Variable(variable) | Operand::Last(variable)) = batch else {
+            unreachable!("a batch is no value")
+        };
+        let Expected { rows, arrival, arrived } = self.batches.get_mut(&variable).expect("it has left");
         let Arrival { first_row, table } = match arrived {
             Some(table) => table,
             None => arrived.insert(arrival.recv().map_err(|_| Abort::new(Lost))?),
         };
         let piece = table[column].window((rows.start - *first_row) as isize, rows.len());
-        if batch == Operand::Last(slot) {
-            self.batches.remove(&slot);
+        if batch == Operand::Last(variable) {
+            self.batches.remove(&variable);
         }
         Ok(piece)
     }
@@ -148,16 +150,16 @@ impl Slots<'_> {
     fn read(&self, operand: Operand) -> &Column {
         match operand {
             Operand::Attachment(place) => &self.attachments[place as usize].pieces()[self.lane],
-            Operand::Slot(slot) | Operand::Last(slot) => {
-                self.values[slot as usize].as_ref().expect("operands are computed first and freed last")
+            Operand::Variable(variable) | Operand::Last(variable) => {
+                self.values[variable as usize].as_ref().expect("operands are computed first and freed last")
             }
         }
     }
 
     #[inline]
     fn release(&mut self, operand: Operand) {
-        if let Operand::Last(slot) = operand {
-            self.values[slot as usize] = None;
+        if let Operand::Last(variable) = operand {
+            self.values[variable as usize] = None;
         }
     }
 
@@ -165,7 +167,9 @@ impl Slots<'_> {
     #[inline]
     fn take(&mut self, operand: Operand) -> Column {
         match operand {
-            Operand::Last(slot) => self.values[slot as usize].take().expect("it is read last only once"),
+            Operand::Last(variable) => {
+                self.values[variable as usize].take().expect("it is read last only once")
+            }
             _ => self.read(operand).clone(),
         }
     }
@@ -225,7 +229,9 @@ impl Slots<'_> {
         let (kept, added) = match (self.read(left).planes().cmp(&self.read(right).planes()), left, right) {
             (Ordering::Greater, ..) | (Ordering::Equal, Operand::Last(_), _) => (left, right),
             (Ordering::Less, ..) => (right, left),
-            (Ordering::Equal, _, Operand::Last(slot)) if left != Operand::Slot(slot) => (right, left),
+            (Ordering::Equal, _, Operand::Last(variable)) if left != Operand::Variable(variable) => {
+                (right, left)
+            }
             (Ordering::Equal, ..) => {
                 let value = self.read(left).sum(self.read(right));
                 self.release(right);

@@ -17,7 +17,8 @@ pub struct Tuning {
     pub one_trip_words: usize,
     /// That limit is so many times higher while no exchange shares the links.
     pub factor_when_alone: usize,
-    /// The limit for what all five are told, at two and a half times the traffic.
+    /// The limit for what all five are told, at two and a half times the traffic. A shrink's Gram matrix is below it,
+    /// and a batch's above.
     pub direct_words: usize,
     /// A lane keeps its trio for this many layers. With `usize::MAX` it does for good, and its rows of an exchange
     /// are returned to that trio.
@@ -36,10 +37,16 @@ impl Tuning {
             batch_words: 1 << 18,
             one_trip_words: 4096,
             factor_when_alone: 1,
-            direct_words: 2048,
+            direct_words: 1536,
             term_layers: if lanes.is_multiple_of(Committee::SIZE) { usize::MAX } else { 64 },
             chunk_words: 8192,
         }
+    }
+
+    /// The same for a job of so many slots. A small one's batches then stay in the cache, and each check has less
+    /// to shrink.
+    pub fn for_slots(self, slots: usize) -> Self {
+        Self { batch_words: (2 * slots).next_power_of_two().max(1 << 15).min(self.batch_words), ..self }
     }
 
     /// The same for members who are some 20 ms apart, where a trip is worth more traffic.

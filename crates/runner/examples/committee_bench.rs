@@ -60,23 +60,33 @@ enum Part {
 fn main() -> Result<(), Box<dyn Error>> {
     let args = Args::parse();
     let Some(me) = args.member.take()? else { return Ok(()) };
-    args.member.join(me, Tuning::for_lanes(args.lanes), |member, bytes_sent| {
-        let mut bench = Bench { me, member, bytes_sent };
-        let wanted = |part| args.only.is_none_or(|only| only == part);
-        if wanted(Part::And) {
-            bench.gates("AND", args.lanes, args.width, args.layers, args.lanes * args.width * args.layers)?;
-        }
-        if wanted(Part::Latency) {
-            bench.gates("narrow layer", 1, 64, 20_000, 20_000)?;
-        }
-        if wanted(Part::Exchange) {
-            bench.exchanges(args.slots, args.bits, args.exchanges)?;
-        }
-        if args.only == Some(Part::Run) {
-            bench.run(&job(args.firms))?;
-        }
-        Ok(())
-    })
+    args.member.join(
+        me,
+        Tuning::for_lanes(args.lanes).for_slots(job(args.firms).slots()),
+        |member, bytes_sent| {
+            let mut bench = Bench { me, member, bytes_sent };
+            let wanted = |part| args.only.is_none_or(|only| only == part);
+            if wanted(Part::And) {
+                bench.gates(
+                    "AND",
+                    args.lanes,
+                    args.width,
+                    args.layers,
+                    args.lanes * args.width * args.layers,
+                )?;
+            }
+            if wanted(Part::Latency) {
+                bench.gates("narrow layer", 1, 64, 20_000, 20_000)?;
+            }
+            if wanted(Part::Exchange) {
+                bench.exchanges(args.slots, args.bits, args.exchanges)?;
+            }
+            if args.only == Some(Part::Run) {
+                bench.run(&job(args.firms))?;
+            }
+            Ok(())
+        },
+    )
 }
 
 struct Bench<'a> {

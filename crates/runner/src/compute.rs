@@ -43,7 +43,7 @@ pub(crate) fn tuning(job: &Job) -> Tuning {
 }
 
 pub(crate) fn tuning_of_a_shard(job: &Job, shards: usize, is_far_apart: bool) -> Tuning {
-    let tuning = Tuning::for_lanes(lanes_of_a_shard(job, shards));
+    let tuning = Tuning::for_lanes(lanes_of_a_shard(job, shards)).for_slots(job.slots());
     if is_far_apart { tuning.far_apart() } else { tuning }
 }
 

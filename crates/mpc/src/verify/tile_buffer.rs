@@ -46,12 +46,12 @@ impl TileBuffer {
 
     /// Takes words from the front of `gates`, until it has none or `batch` has got a tile.
     pub fn pour(&mut self, gates: &mut Gates, batch: &mut Batch) {
-        let taken = gates.len().min(TILE_WORDS - self.len());
-        if taken == TILE_WORDS {
+        if gates.len() >= TILE_WORDS {
             batch.push(gates);
-        } else {
-            self.planes().zip(gates.planes()).for_each(|(kept, new)| kept.extend_from_slice(&new[..taken]));
+            return gates.skip(TILE_WORDS);
         }
+        let taken = gates.len().min(TILE_WORDS - self.len());
+        self.planes().zip(gates.planes()).for_each(|(kept, new)| kept.extend_from_slice(&new[..taken]));
         gates.skip(taken);
         if self.len() == TILE_WORDS {
             self.empty_into(batch);
