@@ -64,6 +64,8 @@ The sort now takes its pivots from a sample that the level before has sorted.
 | Ranks by accounts as well as volume | After 21 rounds, tube 7 keeps 0.77 for 0.51. Taken. |
 | No note of which arcs were just joined | None. Taken. |
 
+**One bug reached a test of a whole night.** Sums by digits had nine bits to grow in, and a block of 512 empty rows that all "leave" needs ten. The flow was then invalid, and the final check set it to zero. Random flows never made such a block.
+
 ## The table
 
 Rows that are left, as a share of the accounts, for flows in which each firm owes so many others at random:

@@ -119,7 +119,8 @@ impl BlockRuns<'_> {
     /// to the range of `values`.
     pub fn sums(&self, values: &Int, carries: &Bits) -> Int {
         let width = values.bits().len();
-        let growth = BLOCK_LEN.ilog2() as usize;
+        // With their carries, a block of the largest digits adds up to a power of two.
+        let growth = BLOCK_LEN.ilog2() as usize + 1;
         let digit_bits = width.div_ceil(DIGITS);
         if values.span().len() > SHORT || digit_bits < growth {
             return values.with_bits(&self.rippled(values.bits(), carries));

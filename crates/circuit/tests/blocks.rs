@@ -1,6 +1,6 @@
 //! Runs within blocks, against plain loops.
 
-use gridlock_circuit::{BLOCK_LEN, Blocks, Clear, Int, Leak, Opener};
+use gridlock_circuit::{BLOCK_LEN, Bits, Blocks, Clear, Int, Leak, Opener};
 
 /// The last vector is too long for its sums to be cut into digits.
 #[test]
@@ -33,4 +33,15 @@ fn runs_give_their_first_and_last_numbers_and_their_sums() {
         let opened = results.map(|result| opener.open_rows(result.bits(), Leak::Optimality).unwrap());
         assert!(opened == expected, "{len} positions");
     }
+}
+
+/// That is how a block of zeros is negated.
+#[test]
+fn a_whole_block_of_ones_and_carries_adds_up_to_zero() {
+    let mut backend = Clear::new(1);
+    let opener = &mut Opener::new(&mut backend).unwrap();
+    let blocks = Blocks::new(1, BLOCK_LEN);
+    let ones = Int::unsigned(&vec![Bits::constant(blocks.span(), true); 52]);
+    let sums = blocks.runs(&!ones.bit(0)).sums(&ones, &ones.bit(0));
+    assert!(opener.open_rows(sums.bits(), Leak::Optimality).unwrap() == [0; BLOCK_LEN]);
 }
