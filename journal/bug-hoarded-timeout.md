@@ -36,6 +36,8 @@ So healthy honest five get to sit in every round, which lasts at most 74 minutes
 We weighed capping a committee at the fewest doublings of any other, with which liars could starve slow honest servers for ever,
 and letting a committee sit out rounds in proportion to its timeout, which gives liars those rounds whenever the honest five have a long one.
 
-**Still open.** If an honest server never stays for as long as a round may last, two liars can sit through each of its visits, and the run does not end until it stays. That is three faults at once.
+**What stayed open.** If an honest server never stays for as long as a round may last, two liars can sit through each of its visits, and the run does not end until it stays. That is three faults at once.
 A committee that sits still looks like one that is working until its time is up, so no order of committees avoids it, although shorter timeouts would narrow it.
-`a_run_goes_on_although_an_honest_server_stays_for_only_a_minute_at_a_time` is expected to fail.
+
+**Closed** by [the rule of least waste](least-waste.md), which replaced the doublings. A committee that sits through a visit has wasted it, and stays behind the honest five from then on.
+`a_run_goes_on_although_an_honest_server_stays_for_only_a_minute_at_a_time` now passes.

@@ -4,6 +4,7 @@
 use std::{
     panic::{AssertUnwindSafe, catch_unwind},
     sync::Arc,
+    time::Duration,
 };
 
 use gridlock_platform::sync::Mutex;
@@ -20,15 +21,12 @@ use crate::{
     context::Context,
     input::Books,
     links::{Heartbeats, Links, Meter, Plan},
-    member::{MemberContext, complain, computing},
-    watchdog::{LONGEST_TICK, TICK, Watchdog},
+    member::{MemberContext, complain, computing, give_up},
+    watchdog::{LONGEST_TICK, TICK, Terms, Watchdog, time_to_connect},
 };
 
-/// Members read of their selects at different moments, and then make their connections through ports
-/// that liars may be flooding. All have only just reported ready, so a long timeout costs little.
-const CONNECT_TIMEOUTS: u32 = 4;
-
-/// Returns when the log has ended the attempt. `sealed` are the parts of the checkpoint it starts from.
+/// Returns when the log has ended the attempt, and says how long that went on after the last work that it saved.
+/// `sealed` are the parts of the checkpoint it starts from.
 pub(crate) fn serve(
     cx: &Context,
     active: &ActiveRun,
@@ -36,7 +34,7 @@ pub(crate) fn serve(
     books: &Books,
     start: Start,
     sealed: Vec<SealedPart>,
-) {
+) -> Duration {
     tracing::info!(run = %active.run, attempt_number = active.attempt_number, committee = ?attempt.members(), "selected");
     let meter = Arc::new(Meter::new(cx.bytes_sent.clone()));
     let estimate = books.roster.job.estimate().into();
@@ -48,27 +46,31 @@ pub(crate) fn serve(
         books,
         selected_at: clock::now(),
         meter,
-        watchdog: Mutex::new(Watchdog::new(active.timeout(), active.tolerance(estimate))),
-        estimate,
+        watchdog: Mutex::new(Watchdog::new(cx.me)),
         timetable: cx.host.state().unwrap_or_default().timetable(estimate),
         progress_ppm: active.checkpoint.filter(|_| is_resumed).map_or(0, |last| last.progress_ppm).into(),
     };
-    // The timeout may fall while we wait.
-    let has_time_to_connect =
-        |now: &ActiveRun| clock::since(context.selected_at) < now.timeout() * CONNECT_TIMEOUTS;
+    // The allowance may shrink while we wait.
+    let has_time_to_connect = |(now, attempt): (ActiveRun, Attempt)| {
+        clock::since(context.selected_at) < time_to_connect(now.allowance(&attempt))
+    };
     let plan = Plan {
         // A member with another circuit is then unreachable. It would otherwise fail a check, and pass for a liar.
         attempt: Digest::of("gridlock v1 links of an attempt", &(attempt.id, CIRCUIT)),
         members: attempt.members(),
         channels: compute::tuning(&books.roster.job).channels(),
         least_rate: compute::least_rate(cx),
-        timeout: active.timeout() * CONNECT_TIMEOUTS,
-        is_wanted: &|| computing(cx, active).is_some_and(|(now, _)| has_time_to_connect(&now)),
+        timeout: time_to_connect(active.allowance(attempt)),
+        is_wanted: &|| computing(cx, active).is_some_and(has_time_to_connect),
     };
     let Links { heartbeats, control, lanes, connections: _open } =
         match Links::connect(&cx.port, &plan, &context.meter) {
             Ok(links) => links,
-            Err(failure) => return complain(cx, active, failure.complaint),
+            Err(failure) => {
+                let lost = clock::since(context.selected_at).min(plan.timeout);
+                complain(cx, active, failure.complaint);
+                return lost;
+            }
         };
     tracing::info!(took = ?clock::since(context.selected_at), "connected");
     // The timetable runs from the selection, so a liar gains nothing by connecting late.
@@ -81,6 +83,8 @@ pub(crate) fn serve(
         scope.spawn(|| context.halt_unless(|| CheckpointWriter::new(&context, sealed).run(queue)));
         context.halt_unless(|| compute::compute(&context, control, lanes, start, already_sealed, work));
     });
+    let saved = cx.host.state().and_then(|state| Some(context.saved(state.active()?)));
+    context.watchdog.lock().unsaved(saved.unwrap_or(usize::MAX))
 }
 
 impl MemberContext<'_> {
@@ -91,32 +95,39 @@ impl MemberContext<'_> {
         }
     }
 
-    /// Sends heartbeats and heeds the watchdog, until the log ends the attempt. Members that have not been
-    /// heard yet may still be connecting, and get the time for that.
+    /// Sends heartbeats until the log ends the attempt. A member that has given up goes on with them, or else the others
+    /// would blame it for the silence.
     fn watch(&self, mut heartbeats: Heartbeats) {
-        let (mut last, mut connecting) = (clock::now(), self.attempt.members().without(self.cx.me));
-        let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
-        let mut used = self.cx.middleware.processor_time();
-        while let Some((now, _)) = computing(self.cx, self.active) {
-            self.watchdog.lock().timeout =
-                now.timeout() * if connecting.is_empty() { 1 } else { CONNECT_TIMEOUTS };
-            let tick = clock::since(std::mem::replace(&mut last, clock::now())).min(LONGEST_TICK);
-            let used_before = std::mem::replace(&mut used, self.cx.middleware.processor_time());
-            self.meter.count_processors(tick, used.saturating_sub(used_before) / cores);
-            let kept_waiting = self.watchdog.lock().kept_waiting();
-            let verdict = heartbeats.beat(tick, kept_waiting).and_then(|liveness| {
-                connecting =
-                    connecting.among(liveness.iter().filter(|it| !it.is_heard).map(|it| it.peer).collect());
-                let time_for =
-                    |work| self.timetable.time_for_part(work, self.progress_ppm(), *self.cx.links.lock());
-                self.watchdog.lock().tick(tick, &liveness, &self.meter, time_for)
-            });
-            match verdict.and(self.meter.verdict()) {
-                Ok(()) => thread::sleep(TICK),
-                Err(complaint) => complain(self.cx, self.active, self.meter.halt(complaint)),
+        if let Err(complaint) = self.heed_the_watchdog(&mut heartbeats) {
+            let mut ballot = give_up(self.cx, self.active, self.meter.halt(complaint));
+            while computing(self.cx, self.active).is_some() {
+                ballot.cast();
+                heartbeats.beat(TICK).ok();
+                thread::sleep(TICK);
             }
         }
         // Nobody will hear of this one. It only stops the other threads.
         self.meter.halt(RunFault::Disconnected.by_someone());
+    }
+
+    fn heed_the_watchdog(&self, heartbeats: &mut Heartbeats) -> Result<(), Complaint> {
+        let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
+        let mut last = clock::now();
+        let mut used = self.cx.middleware.processor_time();
+        while let Some((now, attempt)) = computing(self.cx, self.active) {
+            self.meter.verdict()?;
+            let tick = clock::since(std::mem::replace(&mut last, clock::now())).min(LONGEST_TICK);
+            let used_before = std::mem::replace(&mut used, self.cx.middleware.processor_time());
+            self.meter.count_processors(tick, used.saturating_sub(used_before) / cores);
+            let liveness = heartbeats.beat(tick)?;
+            let terms = Terms { allowance: now.allowance(&attempt), saved: self.saved(&now) };
+            let time_for = |work| self.timetable.time_for(work, self.progress_ppm(), *self.cx.links.lock());
+            let verdict = self.watchdog.lock().tick(tick, terms, &liveness, &self.meter, time_for);
+            verdict.map_err(|it| {
+                if it.fault == RunFault::DidNotAttest { attempt.complaint_of_delay() } else { it }
+            })?;
+            thread::sleep(TICK);
+        }
+        Ok(())
     }
 }

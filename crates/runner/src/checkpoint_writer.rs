@@ -54,7 +54,7 @@ impl<'a> CheckpointWriter<'a> {
     }
 
     fn write(&mut self, work: Work, pin: &mut Pin<'_>) -> io::Result<Vote> {
-        let MemberContext { active, attempt, books, watchdog, .. } = self.context;
+        let MemberContext { active, attempt, books, .. } = self.context;
         match work {
             Work::Result(sealed, resealed) => {
                 let refresh = resealed.zip(books.roster.to_refresh.as_ref());
@@ -73,9 +73,7 @@ impl<'a> CheckpointWriter<'a> {
                 let manifest = pin.write_blob(&encode(&written))?;
                 self.parts = written.parts;
                 let checkpoint = Checkpoint { number: self.next_number, manifest, progress_ppm };
-                let watchdog = watchdog.lock();
-                let (stragglers, pausers) = (watchdog.stragglers(), watchdog.pausers());
-                Ok(Vote::Checkpoint { checkpoint, stragglers, pausers, timing })
+                Ok(Vote::Checkpoint { checkpoint, timing })
             }
         }
     }
@@ -84,22 +82,18 @@ impl<'a> CheckpointWriter<'a> {
     /// count and its files must stay pinned. A slow log is no member's fault, so the others' time
     /// runs only once the log shows our own vote. Their disks may take twice as long as ours, which took `stored_in`.
     fn attest(&self, vote: Vote, stored_in: Duration) {
-        let MemberContext { cx, active, .. } = self.context;
-        let (mut ballot, mut deadline) = (cx.ballot(active.entry(vote)), None);
-        while let Some((now, attempt)) = computing(cx, active) {
-            if now.next_checkpoint() > self.next_number {
-                break;
-            }
-            if !attempt.attested.contains_key(&cx.me) {
-                ballot.cast();
+        let MemberContext { cx, active, watchdog, .. } = self.context;
+        let mut ballot = cx.ballot(active.entry(vote));
+        while let Some((now, attempt)) = computing(cx, active)
+            && now.next_checkpoint() <= self.next_number
+        {
+            if attempt.attested.contains_key(&cx.me) {
+                watchdog.lock().expect_votes(Some(stored_in));
             } else {
-                // The timeout may fall while we wait.
-                let from_now = clock::now() + stored_in + self.context.time_to_attest(now.timeout());
-                if clock::now() > *deadline.insert(deadline.map_or(from_now, |it| from_now.min(it))) {
-                    self.context.meter.halt(attempt.complaint_of_delay());
-                }
+                ballot.cast();
             }
             cx.pause();
         }
+        watchdog.lock().expect_votes(None);
     }
 }

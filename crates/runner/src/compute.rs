@@ -158,6 +158,10 @@ impl Evaluator<'_> {
             // The step comes first, so that every checkpoint is further on than the one before.
             self.step(run)?;
             cx.report.set_step(active.attempt_number, run);
+            // Or else a liar could hold back its part in a checkpoint, and later throw away all the work since.
+            if clock::since(interval.began) >= intervals::USUAL_LENGTH {
+                sealer.wait_until_sealed();
+            }
             let is_in_favour = clock::since(interval.began) >= self.interval()
                 && sealer.is_idle()
                 && self.is_log_up_to_date();
@@ -175,11 +179,7 @@ impl Evaluator<'_> {
 
     /// How long the interval in progress should last.
     fn interval(&self) -> Duration {
-        let MemberContext { cx, active, books, selected_at, .. } = self.context;
-        let (slots, aborts) = (books.roster.job.slots(), active.setbacks.intervals_redone);
-        cx.interval.unwrap_or_else(|| {
-            intervals::length(slots, active.attempt_number, aborts, clock::since(*selected_at))
-        })
+        self.context.cx.interval.unwrap_or(intervals::USUAL_LENGTH)
     }
 
     /// One step of the circuit. `tools/timeline.py` adds up what this logs.
@@ -188,9 +188,8 @@ impl Evaluator<'_> {
         self.context.cx.middleware.step(run, &mut self.member).map_err(|error| self.blame(&error))?;
         let (and_gates, layers) = (run.cost().and_gates(), run.cost().layers());
         let (seconds, bytes_sent) = (clock::since(began).as_secs_f64(), self.context.meter.bytes_sent());
-        let (processor_ms, credit) =
-            (self.context.meter.work().processor_ms, self.context.watchdog.lock().credit());
-        tracing::debug!(phase, seconds, and_gates, layers, bytes_sent, processor_ms, ?credit, "stepped");
+        let processor_ms = self.context.meter.work().processor_ms;
+        tracing::debug!(phase, seconds, and_gates, layers, bytes_sent, processor_ms, "stepped");
         Ok(())
     }
 

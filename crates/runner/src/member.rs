@@ -5,15 +5,18 @@ use std::{
         Arc,
         atomic::{AtomicU32, Ordering},
     },
-    time::{Duration, Instant},
+    time::Instant,
 };
 
 use gridlock_platform::sync::Mutex;
-use gridlock_rules::run::{
-    ActiveRun, Attempt, Complaint, FIRST_TIMEOUT, RunFault, RunStage, Timetable, Vote, Work,
-};
+use gridlock_rules::run::{ActiveRun, Attempt, Complaint, RunFault, RunStage, Timetable, Vote};
 
-use crate::{context::Context, input::Books, links::Meter, watchdog::Watchdog};
+use crate::{
+    context::{Ballot, Context},
+    input::Books,
+    links::Meter,
+    watchdog::Watchdog,
+};
 
 /// What the three threads share.
 pub(crate) struct MemberContext<'a> {
@@ -25,8 +28,6 @@ pub(crate) struct MemberContext<'a> {
     pub selected_at: Instant,
     pub meter: Arc<Meter>,
     pub watchdog: Mutex<Watchdog>,
-    /// The work of the whole run.
-    pub estimate: Work,
     pub timetable: Timetable,
     /// How far the run had come when the interval in progress began.
     pub progress_ppm: AtomicU32,
@@ -37,11 +38,9 @@ impl MemberContext<'_> {
         self.progress_ppm.load(Ordering::Relaxed)
     }
 
-    /// How long the others may take to attest after this member has: what the committee has in hand, or else what
-    /// it began with.
-    pub fn time_to_attest(&self, timeout: Duration) -> Duration {
-        let delay = self.active.tolerance(self.estimate).delay;
-        self.watchdog.lock().credit().max(timeout.mul_f64(delay.div_duration_f64(FIRST_TIMEOUT)))
+    /// How many checkpoints of this attempt count in the run as it stands `now`.
+    pub fn saved(&self, now: &ActiveRun) -> usize {
+        now.next_checkpoint().saturating_sub(self.active.next_checkpoint()) as usize
     }
 
     pub fn local_fault(&self) -> Complaint {
@@ -49,10 +48,15 @@ impl MemberContext<'_> {
     }
 }
 
+/// The ballot with which a member complains.
+pub(crate) fn give_up<'a>(cx: &'a Context, active: &ActiveRun, complaint: Complaint) -> Ballot<'a> {
+    tracing::warn!(run = %active.run, attempt_number = active.attempt_number, %complaint, "giving up on the committee");
+    cx.ballot(active.entry(Vote::Complain(complaint)))
+}
+
 /// Complains until the committee is aborted.
 pub(crate) fn complain(cx: &Context, active: &ActiveRun, complaint: Complaint) {
-    tracing::warn!(run = %active.run, attempt_number = active.attempt_number, %complaint, "giving up on the committee");
-    let mut ballot = cx.ballot(active.entry(Vote::Complain(complaint)));
+    let mut ballot = give_up(cx, active, complaint);
     while computing(cx, active).is_some() {
         ballot.cast();
         cx.pause();

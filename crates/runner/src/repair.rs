@@ -107,8 +107,7 @@ impl Source {
                     let wait = allowance.lock().charge(blob, count as u64, clock::now());
                     let for_a_gap =
                         uplink.wait_for_a_gap(cx.bytes_sent.load(Ordering::Relaxed), clock::now());
-                    let gives_way =
-                        cx.host.state().is_some_and(|state| state.is_in_a_settled_committee(cx.me));
+                    let gives_way = cx.host.state().is_some_and(|state| state.is_member(cx.me));
                     thread::sleep(if gives_way { wait.max(for_a_gap) } else { wait });
                     wire.send_bytes(&piece[..count], deadline())?;
                     cx.bytes_sent.fetch_add(count as u64, Ordering::Relaxed);

@@ -130,12 +130,10 @@ fn after_publishing(outcome: Box<Outcome>) -> RunState {
     let run = outcome.publication.run;
     let mut state = RunState::default();
     state.begin(run);
-    let votes: [&dyn Fn(ServerId) -> Vote; 4] = [
-        &|_| Vote::Ready { nonce: [0; 32] },
-        &|_| Vote::Proceed,
-        &|_| Vote::Finish(outcome.clone()),
-        &|server| fixtures::release(&COOPERATIVE, server, &outcome),
-    ];
+    let votes: [&dyn Fn(ServerId) -> Vote; 4] =
+        [&|_| Vote::ready([0; 32]), &|_| Vote::Proceed, &|_| Vote::Finish(outcome.clone()), &|server| {
+            fixtures::release(&COOPERATIVE, server, &outcome)
+        }];
     for (vote, server) in
         votes.into_iter().flat_map(|vote| ServerId::ALL.map(|server| (vote(server), server)))
     {

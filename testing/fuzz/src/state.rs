@@ -49,7 +49,7 @@ fn histories() -> Vec<Vec<u8>> {
         Command::Close(fixtures::early_close(charter, RunId::FIRST)),
     ];
     let votes = [
-        Vote::Ready { nonce: [0; 32] },
+        Vote::ready([0; 32]),
         Vote::Far(Servers::of([liar])),
         Vote::Complain(RunFault::Silent.by(liar)),
         checkpoint(1, 9),
@@ -76,9 +76,8 @@ fn checkpoint(number: u32, seconds: u8) -> Vote {
         estimate: work,
         ..Timing::default()
     };
-    let (stragglers, pausers) = Default::default();
     let checkpoint = Checkpoint { number, manifest: BlobRef::of(&[]), progress_ppm: number.min(9) * 100_000 };
-    Vote::Checkpoint { checkpoint, stragglers, pausers, timing }
+    Vote::Checkpoint { checkpoint, timing }
 }
 
 struct History {
@@ -137,9 +136,7 @@ impl History {
                 all().for_each(|server| say(server, Command::Clock(self.now_ms)));
             }
             GET_READY => {
-                for it in
-                    [Vote::Ready { nonce: [choice; 32] }, Vote::Proceed, Vote::Refill, Vote::ReadyToTakeOver]
-                {
+                for it in [Vote::ready([choice; 32]), Vote::Proceed, Vote::Present] {
                     all().for_each(|server| vote(server, it.clone()));
                 }
             }
@@ -166,7 +163,7 @@ impl History {
         }
         state.firms().values().for_each(|firm| _ = (state.statements_of(firm), state.books_in_use(firm)));
         _ = (runs.worth_keeping(LIARS[0]), runs.suspects(), state.is_refresh_due(&charter));
-        runs.timetable(work).time_for_part(work, 0, LinkSpeed::default());
+        runs.timetable(work).time_for(work, 0, LinkSpeed::default());
         runs.forecast(work, LinkSpeed::default(), 8);
     }
 }

@@ -85,7 +85,7 @@ impl Log {
         for server in ServerId::ALL.into_iter().cycle().take(100) {
             let Some(active) = self.state.runs().active().filter(|active| active.run == run) else { break };
             let vote = match active.stage {
-                RunStage::Selecting(_) => Vote::Ready { nonce: [0; 32] },
+                RunStage::Selecting(_) => Vote::ready([0; 32]),
                 RunStage::Computing(_) => Vote::Finish(outcome.clone()),
                 RunStage::Releasing(_) => fixtures::release(&self.charter, server, &outcome),
             };

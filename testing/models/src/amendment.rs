@@ -103,7 +103,7 @@ impl Amend {
         let active = world.replica.runs().active()?;
         Some(Command::Run(active.entry(match &active.stage {
             RunStage::Selecting(call) if call.ready.contains_key(&server) => Vote::Proceed,
-            RunStage::Selecting(_) => Vote::Ready { nonce: [0; 32] },
+            RunStage::Selecting(_) => Vote::ready([0; 32]),
             RunStage::Computing(_) => Vote::Finish(self.outcome.clone().into()),
             RunStage::Releasing(_) => self.releases.get(epoch as usize)?[server.index()].clone(),
         })))

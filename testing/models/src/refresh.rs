@@ -149,7 +149,7 @@ impl Refreshes {
         let (outcome, releases) = &self.outcomes[&(active.run, roster.to_refresh.is_some())];
         match active.stage {
             RunStage::Selecting(_) => {
-                world.say(&charter, |_| Command::Run(active.entry(Vote::Ready { nonce: [0; 32] })));
+                world.say(&charter, |_| Command::Run(active.entry(Vote::ready([0; 32]))));
                 world.say(&charter, |_| Command::Run(active.entry(Vote::Proceed)));
                 world.dealt_in = Some(charter.epoch());
             }

@@ -208,22 +208,16 @@ impl Model for Run {
         let mut world = before.clone();
         match action {
             Action::Select(five) => {
-                for vote in [Vote::Ready { nonce: [0; 32] }, Vote::Proceed] {
+                for vote in [Vote::ready([0; 32]), Vote::Proceed] {
                     five.iter().for_each(|id| self.vote(&mut world, id, vote.clone()));
                 }
-                // A committee that has failed is not selected again.
                 let RunStage::Computing(attempt) = &world.active()?.stage else { return None };
                 world.committees.push(attempt.members().into());
             }
             Action::Checkpoint(id, author) => {
-                let (checkpoint, nobody) = (checkpoint(author), Servers::default());
+                let checkpoint = checkpoint(author);
                 world.disks[id.index()].insert(checkpoint.manifest.digest);
-                let vote = Vote::Checkpoint {
-                    checkpoint,
-                    stragglers: nobody,
-                    pausers: nobody,
-                    timing: Timing::default(),
-                };
+                let vote = Vote::Checkpoint { checkpoint, timing: Timing::default() };
                 self.vote(&mut world, id, vote);
             }
             Action::Finish(id, author) => {

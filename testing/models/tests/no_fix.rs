@@ -33,10 +33,10 @@ impl Run {
 
     /// Has a committee selected. The liars report first.
     fn select(&mut self) -> Servers {
-        for vote in [Vote::Ready { nonce: [1; 32] }, Vote::Proceed, Vote::Refill] {
+        for vote in [Vote::ready([1; 32]), Vote::Proceed] {
             self.cast(self.liars, vote);
         }
-        self.cast(self.liars.others(), Vote::Ready { nonce: [0; 32] });
+        self.cast(self.liars.others(), Vote::ready([0; 32]));
         let RunStage::Computing(attempt) = &self.state.active().unwrap().stage else {
             panic!("no committee")
         };

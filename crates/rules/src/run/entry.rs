@@ -6,7 +6,7 @@ use gridlock_protocol::{Digest, Publication, RunId, Signature};
 use gridlock_sharing::{Pair, ServerId};
 use serde::{Deserialize, Serialize};
 
-use super::{LinkSpeed, Servers, Work};
+use super::{Servers, Timing, former};
 
 /// One server's vote. The log authenticates its author. Saying the same thing twice changes nothing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,35 +19,23 @@ pub struct RunEntry {
     pub vote: Vote,
 }
 
-/// What a server says.
+/// What a server says. The order is that of the stored log. Only f74d5809 cast those that are called former.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Vote {
-    /// I hold my shares of the last checkpoint, or of the input, and could serve in a committee.
-    Ready {
-        /// Fresh, and kept in memory only, so that no attempt outlives a restart.
-        nonce: Nonce,
-    },
+    #[doc(hidden)]
+    FormerReady(Nonce),
     /// These servers are markedly farther from me than the others.
     Far(Servers),
-    /// Five are ready and I have waited a moment for the others: select the best committee on hand.
-    Proceed,
-    /// All committees on hand have failed and I have waited long enough for others: try them again.
-    Refill,
+    #[doc(hidden)]
+    FormerProceed,
+    #[doc(hidden)]
+    FormerRefill,
     /// My committee failed.
     Complain(Complaint),
-    /// This checkpoint is verified and on my disk.
-    Checkpoint {
-        /// Counts only if all five name the same.
-        checkpoint: Checkpoint,
-        /// The members that have lately kept me waiting.
-        stragglers: Servers,
-        /// The members whose heartbeats have lately stopped again and again.
-        pausers: Servers,
-        /// Of the work since the checkpoint before.
-        timing: Timing,
-    },
-    /// I stand by with the last checkpoint on my disk, if there is one, and could replace this committee.
-    ReadyToTakeOver,
+    #[doc(hidden)]
+    FormerCheckpoint(former::CheckpointVote),
+    #[doc(hidden)]
+    FormerOffer,
     /// This result is verified and on my disk.
     Finish(Box<Outcome>),
     /// I have seen the log fix the result.
@@ -57,6 +45,36 @@ pub enum Vote {
         /// The seeds of the release pad that I hold.
         seeds: BTreeMap<Pair, RevealedSeed>,
     },
+    /// I hold my shares of the last checkpoint, or of the input, and could serve in a committee.
+    Ready {
+        /// Fresh, and kept in memory only, so that no attempt outlives a restart.
+        nonce: Nonce,
+        /// If I was a member in the attempt before, how long that went on after the last work that it saved.
+        lost_ms: u32,
+    },
+    /// Five are ready and I have waited long enough for the others: select the best committee on hand.
+    Proceed,
+    /// I missed the selection, and am here now.
+    Present,
+    /// This checkpoint is verified and on my disk.
+    Checkpoint {
+        /// Counts only if all five name the same.
+        checkpoint: Checkpoint,
+        /// Of the work since the checkpoint before.
+        timing: Timing,
+    },
+}
+
+impl Vote {
+    /// [`Self::Ready`], from a server that has lost no work.
+    pub const fn ready(nonce: Nonce) -> Self {
+        Self::Ready { nonce, lost_ms: 0 }
+    }
+
+    /// Whether f74d5809 could read it.
+    pub(super) fn was_known_formerly(&self) -> bool {
+        !matches!(self, Self::Ready { .. } | Self::Proceed | Self::Present | Self::Checkpoint { .. })
+    }
 }
 
 /// A member's part in an attempt's id.
@@ -74,25 +92,6 @@ pub struct Checkpoint {
     pub manifest: BlobRef,
     /// How far the run had come, in millionths.
     pub progress_ppm: u32,
-}
-
-/// How long an interval took by one member's clock.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Timing {
-    /// The measured duration.
-    pub took_ms: u32,
-    /// What the timetable gave it.
-    pub scheduled_ms: u32,
-    /// The part of that which allows for busy machines.
-    pub spare_ms: u32,
-    /// About what the timetable gives the whole run.
-    pub night_s: u32,
-    /// What was done in it.
-    pub work: Work,
-    /// The links on which it was done.
-    pub links: LinkSpeed,
-    /// The work of the whole run, as estimated from its shape.
-    pub estimate: Work,
 }
 
 /// A finished run.

@@ -3,6 +3,8 @@
 //! Nobody is ever proved guilty, because a liar can frame an honest server. What the log does learn is
 //! *sets* of servers that must hold a faulty one. A committee leaves two servers out, so to choose a
 //! committee is to guess the faulty pair, and a good guess meets every such set.
+//!
+//! Stored logs are counted with it too (see `former`), so its verdicts on their votes must stay as they are.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -26,7 +28,7 @@ pub(super) struct Evidence {
     failures: BTreeSet<Servers>,
     /// Those whom another member has found gone. A crash is likelier than a false report of one.
     missed: Servers,
-    /// Those whom three members saw pause again and again.
+    /// Those whom members of f74d5809 saw pause again and again.
     pausers: Servers,
     /// Committees that lagged. Each holds a slow server, unless all are slow.
     lags: BTreeSet<Servers>,

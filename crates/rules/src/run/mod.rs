@@ -7,39 +7,39 @@
 //!
 //! One committee's turn is an *attempt*. It begins with the selection of five servers that have just reported
 //! ready. They log a checkpoint after each *interval* of work, until they finish, abort, or hand over to a faster
-//! committee. No clock is read here: servers vote that time has passed, and three votes include an honest one.
+//! committee. No clock is read here: members report how much time has passed.
 //!
 //! | Module | Its part |
 //! |---|---|
 //! | `entry` | The votes that a server can log |
 //! | `selection`, `attempt`, `release` | How votes are counted in each [`RunStage`] |
-//! | `committees`, `evidence`, `suspicions` | Which committee is tried next, and what is remembered against it |
-//! | `work`, `nights`, `timetable`, `tolerance`, `slowdown`, `doublings` | How long work may take, and whether a committee keeps to that |
+//! | `waste`, `committees` | Which committee sits, and for how long |
+//! | `evidence`, `suspicions` | What is known against each, which breaks ties |
+//! | `work`, `timing`, `nights`, `timetable` | How long work should take |
 //! | `setbacks` | What operators are shown of aborts and handovers |
 //! | `duty` | Which votes a server owes and which files it must keep, given this state |
 //! | `roster` | The public description of a run's input |
+//! | `former` | Reading the state and the log that f74d5809 stored |
 
 mod attempt;
 mod committees;
-mod doublings;
 mod duty;
 mod entry;
 mod evidence;
+mod former;
 mod nights;
 mod release;
 mod roster;
 mod selection;
 mod servers;
 mod setbacks;
-mod slowdown;
 mod suspicions;
 #[cfg(test)]
 mod tests;
 mod timetable;
-mod tolerance;
+mod timing;
+mod waste;
 mod work;
-#[cfg(test)]
-mod worst_case;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -47,12 +47,12 @@ use gridlock_protocol::{Charter, RunId};
 use gridlock_sharing::ServerId;
 use serde::{Deserialize, Serialize};
 
-pub use attempt::{Attempt, HandoverRequest};
+pub use attempt::Attempt;
 use committees::Committees;
 pub use duty::Artifact;
-pub use entry::{
-    BlobRef, Checkpoint, Complaint, Nonce, Outcome, RevealedSeed, RunEntry, RunFault, Timing, Vote,
-};
+pub use entry::{BlobRef, Checkpoint, Complaint, Nonce, Outcome, RevealedSeed, RunEntry, RunFault, Vote};
+use evidence::Evidence;
+use former::Former;
 use nights::{Night, Nights};
 pub use release::{Published, Release};
 pub use roster::{KeptBook, Roster, Sources};
@@ -61,31 +61,30 @@ pub use servers::{MEMBERS, Servers};
 pub use setbacks::{AbortedAttempt, Setbacks};
 pub use suspicions::Suspects;
 use suspicions::Suspicions;
-pub use timetable::{MARGIN, Timetable};
-pub use tolerance::Tolerance;
+pub use timetable::Timetable;
+pub use timing::Timing;
+pub use waste::{Allowance, GRACE, LEAST_RESERVE, LONGEST_GRACE};
 pub use work::{LinkSpeed, Work};
-
-/// Longer than the pauses that a run must survive. Else a pause that roams from server to server would
-/// fail every committee.
-pub const FIRST_TIMEOUT: Duration = Duration::from_secs(5);
-/// That makes the longest timeout about eleven minutes.
-const MAX_DOUBLINGS: u32 = 7;
 
 /// The run in progress, and the published runs that are still kept.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "former::Stored", into = "former::Stored")]
 pub struct RunState {
     active: Option<ActiveRun>,
+    former: Former,
     /// Shared, because a server copies the state after every entry, even a void one.
     published: Arc<BTreeMap<RunId, Published>>,
     /// The last published run that ended with a refresh, and its [`Outcome::refresh`], which outlives it.
     refresh: Option<(RunId, BlobRef)>,
     experience: Arc<Experience>,
+    nights: Arc<Nights>,
 }
 
 /// What earlier runs have taught.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Experience {
-    nights: Nights,
+    /// Their times were those of another circuit.
+    former_nights: former::Nights,
     suspicions: Suspicions,
     /// How many runs each committee has finished.
     turns: BTreeMap<Servers, u32>,
@@ -109,12 +108,6 @@ pub struct ActiveRun {
     night: Night,
     /// The committee that fixed the result.
     finishers: Servers,
-    /// How often the list of committees was refilled since the last checkpoint.
-    refills_in_vain: u32,
-    /// Those who have stood by since the list was last refilled.
-    stood_by: Servers,
-    /// How often it was refilled before one of those had reported ready.
-    refills_too_soon: u32,
 }
 
 /// What an attempt has come to.
@@ -131,6 +124,9 @@ pub enum RunStage {
 impl RunState {
     /// Starts a run that has closed. Does nothing while another is in progress.
     pub fn begin(&mut self, run: RunId) {
+        if self.former == Former::BetweenRuns {
+            self.former = Former::InRun(former::Run::new(run, &self.experience).into());
+        }
         let Experience { suspicions, turns, .. } = &*self.experience;
         self.active.get_or_insert_with(|| ActiveRun {
             run,
@@ -138,23 +134,24 @@ impl RunState {
             stage: RunStage::Selecting(Selection::default()),
             checkpoint: None,
             setbacks: Setbacks::default(),
-            committees: Committees::new(run, suspicions.clone(), turns.clone()),
+            committees: Committees::new(Evidence::new(run, suspicions.clone()), turns.clone()),
             night: Night::default(),
             finishers: Servers::default(),
-            refills_in_vain: 0,
-            stood_by: Servers::default(),
-            refills_too_soon: 0,
         });
     }
 
     /// Counts one committed entry, or ignores it if it is void. Returns the run that it published,
     /// if it did.
     pub fn apply(&mut self, charter: &Charter, from: ServerId, entry: &RunEntry) -> Option<RunId> {
-        let active = self
-            .active
-            .as_mut()
-            .filter(|it| (it.run, it.attempt_number) == (entry.run, entry.attempt_number))?;
-        active.count(charter, from, &entry.vote);
+        let is_former =
+            entry.vote.was_known_formerly() && self.as_formerly(|run| run.count(charter, from, entry));
+        let active = self.active.as_mut()?;
+        if !is_former && (active.run, active.attempt_number) == (entry.run, entry.attempt_number) {
+            active.count(charter, from, &entry.vote);
+        }
+        if matches!(active.stage, RunStage::Computing(_)) {
+            self.former = Former::Over;
+        }
         let published = active.publishable()?;
         self.refresh = published.outcome.refresh.map(|manifest| (entry.run, manifest)).or(self.refresh);
         Arc::make_mut(&mut self.published).insert(entry.run, published);
@@ -164,6 +161,7 @@ impl RunState {
 
     /// Keeps the evidence of the run in progress, and its times if it was finished.
     fn end_run(&mut self) {
+        self.end_former_run();
         let Some(ActiveRun { run, attempt_number, committees, night, finishers, .. }) = self.active.take()
         else {
             return;
@@ -171,7 +169,7 @@ impl RunState {
         let (experience, mut suspicions) =
             (Arc::make_mut(&mut self.experience), committees.evidence.suspicions);
         if !finishers.is_empty() {
-            experience.nights.learn(night, suspicions.is_timetable_refuted, attempt_number > 0);
+            Arc::make_mut(&mut self.nights).learn(night, suspicions.is_timetable_refuted, attempt_number > 0);
             suspicions.forget_lateness(finishers, run);
             *experience.turns.entry(finishers).or_default() += 1;
         }
@@ -180,12 +178,12 @@ impl RunState {
 
     /// The timetable for a run whose shape gives this `estimate`.
     pub fn timetable(&self, estimate: Work) -> Timetable {
-        Timetable::new(estimate, self.experience.nights.best_for(estimate).cloned().collect())
+        Timetable::new(estimate, self.nights.best_for(estimate).cloned().collect())
     }
 
     /// How long a committee would compute such a run, with these `links` and so many `cores` each.
     pub fn forecast(&self, estimate: Work, links: LinkSpeed, cores: usize) -> Duration {
-        self.experience.nights.forecast(estimate, links, cores)
+        self.nights.forecast(estimate, links, cores)
     }
 
     /// Who may be at fault, by the evidence of all runs so far.
@@ -209,9 +207,11 @@ impl RunState {
     /// forgets what the former operator may have done. The result must not be fixed.
     pub fn replace_operator(&mut self, seat: ServerId) {
         Arc::make_mut(&mut self.experience).suspicions.forget(seat);
-        if let Some(active) = &mut self.active {
+        if !self.as_formerly(|run| run.replace_operator(seat))
+            && let Some(active) = &mut self.active
+        {
             active.committees.forget(active.run, seat);
-            active.next_attempt();
+            active.next_attempt(Selection::default());
         }
     }
 
@@ -242,16 +242,6 @@ impl RunState {
 }
 
 impl ActiveRun {
-    /// How long a silence must last to count as a failure. It can fall at any moment, when a stand-by reports.
-    pub fn timeout(&self) -> Duration {
-        match &self.stage {
-            RunStage::Computing(attempt) => {
-                FIRST_TIMEOUT * (1 << self.committees.doublings.of(attempt.members(), attempt.stand_bys))
-            }
-            _ => FIRST_TIMEOUT,
-        }
-    }
-
     /// The number of the checkpoint that is due next.
     pub fn next_checkpoint(&self) -> u32 {
         self.checkpoint.map_or(0, |last| last.number).saturating_add(1)
@@ -264,16 +254,17 @@ impl ActiveRun {
 
     fn count(&mut self, charter: &Charter, from: ServerId, vote: &Vote) {
         match (&mut self.stage, vote) {
-            (RunStage::Selecting(call), Vote::Ready { nonce }) => {
-                call.ready.insert(from, *nonce);
+            (RunStage::Selecting(call), Vote::Ready { nonce, lost_ms }) => {
+                call.count_ready(from, *nonce, *lost_ms, &mut self.committees.waste);
             }
             (_, Vote::Far(far)) => self.committees.evidence.note_far(from, *far),
             (RunStage::Selecting(call), Vote::Proceed) => call.proceed.insert(from),
-            (RunStage::Selecting(call), Vote::Refill) => call.refill.insert(from),
             (RunStage::Computing(attempt), _) if attempt.members().contains(from) => {
                 return self.count_member(from, vote);
             }
-            (RunStage::Computing(_), Vote::ReadyToTakeOver) => return self.count_stand_by(from),
+            (RunStage::Computing(attempt), Vote::Present | Vote::Ready { .. }) => {
+                attempt.present.insert(from)
+            }
             (RunStage::Releasing(release), Vote::Release { signature, seeds }) => {
                 release.release_to_log(charter, from, signature, seeds);
             }
@@ -282,13 +273,8 @@ impl ActiveRun {
         self.try_to_select(charter);
     }
 
-    /// The abort that ended the attempt before this one, if one did.
-    pub fn last_abort(&self) -> Option<&AbortedAttempt> {
-        self.setbacks.aborts.last().filter(|abort| abort.attempt_number + 1 == self.attempt_number)
-    }
-
-    fn next_attempt(&mut self) {
+    fn next_attempt(&mut self, selection: Selection) {
         self.attempt_number += 1;
-        self.stage = RunStage::Selecting(Selection::default());
+        self.stage = RunStage::Selecting(selection);
     }
 }

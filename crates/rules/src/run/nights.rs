@@ -6,8 +6,9 @@ use serde::{Deserialize, Serialize};
 
 use super::{LinkSpeed, Timing, Work};
 
-/// The steps of the circuit differ, so times are kept for each of so many sections of a run's progress.
-const SECTIONS: usize = 20;
+/// The steps of the circuit differ, so times are kept for each of so many sections of a run's progress. With fewer,
+/// liars could have the honest five take over where a section is slowest, and be replaced for it.
+const SECTIONS: usize = 200;
 /// Two nights are comparable if one was estimated at no more than this many times the other's bytes…
 const COMPARABLE_SIZE: u64 = 2;
 /// …and at no more than this part of its layers more. Layers hardly grow with size, so beyond that the solver has
@@ -24,34 +25,58 @@ const CORE_SECONDS_A_BYTE: f64 = 34e-9;
 
 /// What one night's work took.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Night {
+pub(super) struct Night<S = Sections> {
     /// Its whole work, as estimated from its shape.
     pub estimate: Work,
     pub links: LinkSpeed,
-    sections: [Section; SECTIONS],
+    sections: S,
 }
+
+/// A night's, in order.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Sections(Vec<Section>);
 
 /// The intervals that began in some part of a night.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-struct Section {
+pub(super) struct Section {
     took_ms: u64,
     work: Work,
 }
 
 /// The nights that are remembered.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Nights {
+pub(super) struct Nights<S = Sections> {
     /// The best for each size and speed of links. They do not expire, or liars could add a margin each time that one did.
-    best: Vec<Night>,
+    best: Vec<Night<S>>,
     /// The latest that shows what to expect without faults.
-    latest: Option<Night>,
+    latest: Option<Night<S>>,
 }
 
-pub(super) fn section_at(progress_ppm: u32) -> usize {
-    (progress_ppm as usize / (1_000_000 / SECTIONS)).min(SECTIONS - 1)
+impl Default for Sections {
+    fn default() -> Self {
+        Self(vec![Section::default(); SECTIONS])
+    }
+}
+
+impl AsRef<[Section]> for Sections {
+    fn as_ref(&self) -> &[Section] {
+        &self.0
+    }
+}
+
+impl AsMut<[Section]> for Sections {
+    fn as_mut(&mut self) -> &mut [Section] {
+        &mut self.0
+    }
 }
 
 impl Section {
+    fn sum(sections: &[Self]) -> Self {
+        let mut sum = Self::default();
+        sections.iter().for_each(|&section| sum.add(section));
+        sum
+    }
+
     fn add(&mut self, other: Self) {
         self.took_ms = self.took_ms.saturating_add(other.took_ms);
         self.work += other.work;
@@ -62,25 +87,38 @@ impl Section {
     }
 }
 
-impl Night {
+impl<S: AsRef<[Section]> + AsMut<[Section]>> Night<S> {
     /// Counts an interval that began at `progress_ppm`.
     pub fn record(&mut self, progress_ppm: u32, interval: Timing) {
         let Timing { took_ms, work, links, estimate, .. } = interval;
         (self.estimate, self.links) = (estimate, links);
-        self.sections[section_at(progress_ppm)].add(Section { took_ms: took_ms.into(), work });
+        let at = self.section_at(progress_ppm);
+        if let Some(section) = self.sections.as_mut().get_mut(at) {
+            section.add(Section { took_ms: took_ms.into(), work });
+        }
+    }
+
+    fn section_at(&self, progress_ppm: u32) -> usize {
+        progress_ppm.min(999_999) as usize * self.sections.as_ref().len() / 1_000_000
     }
 
     fn total(&self) -> Section {
-        let mut total = Section::default();
-        self.sections.iter().for_each(|&section| total.add(section));
-        total
+        Section::sum(self.sections.as_ref())
     }
 
-    /// What a section took for the bytes and layers of `work`: the seconds, and that work with its processor time then.
-    /// A section without intervals goes by the whole night.
-    pub fn as_much_as(&self, work: Work, section: usize) -> (f64, Work) {
-        let section =
-            Some(self.sections[section]).filter(|it| !it.is_empty()).unwrap_or_else(|| self.total());
+    /// What the bytes and layers of `work` took at `progress_ppm`: the seconds, and that work with its processor time then.
+    /// A section with less than half as much work says too little, so its neighbours count too.
+    pub fn as_much_as(&self, work: Work, progress_ppm: u32) -> (f64, Work) {
+        let sections = self.sections.as_ref();
+        let at = self.section_at(progress_ppm);
+        let mut section = Section::default();
+        for distance in 0..sections.len() {
+            let neighbours = [at.checked_sub(distance), Some(at + distance).filter(|_| distance > 0)];
+            neighbours.into_iter().filter_map(|it| sections.get(it?)).for_each(|&it| section.add(it));
+            if !section.is_empty() && 2.0 * self.links.seconds(section.work) >= self.links.seconds(work) {
+                break;
+            }
+        }
         let share = self.links.seconds(work) / self.links.seconds(section.work);
         let processor_ms = (share * section.work.processor_ms as f64) as u64;
         (share * section.took_ms as f64 / 1e3, Work { processor_ms, ..work })
@@ -105,15 +143,16 @@ impl Night {
     }
 }
 
-impl Nights {
+impl<S: AsRef<[Section]> + AsMut<[Section]> + Clone> Nights<S> {
     /// Keeps `night` if it is the best of its size. If `is_refuted`, no five servers could keep tonight's timetable,
     /// and the nights from which it came are forgotten.
-    pub fn learn(&mut self, night: Night, is_refuted: bool, had_setbacks: bool) {
+    pub fn learn(&mut self, night: Night<S>, is_refuted: bool, had_setbacks: bool) {
         if night.total().is_empty() {
             return;
         }
         self.best.retain(|best| !(is_refuted && best.is_comparable(night.estimate)));
-        let is_rival = |best: &Night| best.is_comparable(night.estimate) && best.links.is_about(night.links);
+        let is_rival =
+            |best: &Night<S>| best.is_comparable(night.estimate) && best.links.is_about(night.links);
         self.best.retain(|best| !(is_rival(best) && night.beats(best)));
         if !self.best.iter().any(is_rival) {
             // Liars can make links seem slower but not faster, so the night on the slowest gives way.
@@ -125,7 +164,9 @@ impl Nights {
             self.latest = Some(night);
         }
     }
+}
 
+impl Nights {
     /// The best nights that are comparable with one of this work.
     pub fn best_for(&self, estimate: Work) -> impl Iterator<Item = &Night> {
         self.best.iter().filter(move |night| night.is_comparable(estimate))

@@ -32,6 +32,10 @@ pub struct Published {
 }
 
 impl Release {
+    pub(super) fn of(outcome: Box<Outcome>) -> Self {
+        Self { outcome, signatures: BTreeMap::new(), seeds: BTreeMap::new() }
+    }
+
     /// Takes the signature and each seed if it is true, and ignores it otherwise.
     pub(super) fn release_to_log(
         &mut self,

@@ -17,6 +17,9 @@ impl Servers {
     /// All seven.
     pub const ALL: Self = Self((1 << ServerId::COUNT) - 1);
 
+    /// Nobody.
+    pub const NONE: Self = Self(0);
+
     /// These.
     pub fn of<const N: usize>(servers: [ServerId; N]) -> Self {
         servers.into_iter().collect()
@@ -25,6 +28,11 @@ impl Servers {
     /// The 21 sets of five.
     pub fn committees() -> impl Iterator<Item = Self> {
         (0..=Self::ALL.0).map(Self).filter(|servers| servers.len() == MEMBERS)
+    }
+
+    /// The committees that consist of these alone.
+    pub fn committees_within(self) -> impl Iterator<Item = Self> {
+        Self::committees().filter(move |committee| committee.is_within(self))
     }
 
     /// In ascending order.

@@ -15,14 +15,14 @@ const ABORTS_KEPT: usize = 64;
 pub struct Setbacks {
     /// Committees aborted. Each lost the interval that it was working on.
     pub intervals_redone: u32,
-    /// Committees replaced because they were slow or had a member that paused, which loses no interval.
+    /// Committees replaced at a checkpoint because they were slow, which loses no interval.
     pub handovers: u32,
-    /// The members that three others saw pause, and that were swapped out.
+    /// The members that f74d5809 swapped out for pausing.
     pub pausers: Servers,
     /// The committees that were replaced because they fell behind.
     pub slow_committees: Vec<Servers>,
-    /// How often the list of untried committees was refilled.
-    pub refills: u32,
+    /// Only f74d5809 counted these.
+    pub(super) refills: u32,
     /// The latest aborts, oldest first.
     pub aborts: Vec<AbortedAttempt>,
 }
@@ -47,6 +47,13 @@ impl Setbacks {
             self.aborts.remove(0);
         }
         self.aborts.push(abort);
+    }
+
+    pub(super) fn note_handover(&mut self, committee: Servers) {
+        self.handovers = self.handovers.saturating_add(1);
+        if !self.slow_committees.contains(&committee) {
+            self.slow_committees.push(committee);
+        }
     }
 }
 

@@ -7,17 +7,10 @@
 
 use std::time::Duration;
 
-use super::{
-    LinkSpeed, Timing, Work,
-    nights::{Night, section_at},
-};
+use super::{LinkSpeed, Timing, Work, nights::Night};
 
-/// A night may take this much longer than the best. It is what liars can add without leaving evidence.
-pub const MARGIN: Duration = Duration::from_secs(240);
-/// Or this part of it, if that is more.
-const LEAST_MARGIN: f64 = 0.1;
-/// A short night would get many times its length. It gets what a first night does, or else this part of it more.
-const MARGIN_OF_A_SHORT_NIGHT: f64 = 0.5;
+/// A night may take this part longer than the best. It is what liars can add without leaving evidence.
+pub(super) const MARGIN: f64 = 0.05;
 /// Where no earlier night tells, work may take this many times its nominal time.
 const PACE: f64 = 1.3;
 /// On a first night, links count as no better than these.
@@ -47,18 +40,13 @@ impl Timetable {
     pub fn timing(&self, took: Duration, work: Work, progress_ppm: u32, links: LinkSpeed) -> Timing {
         let millis = |time: Duration| time.as_millis().try_into().unwrap_or(u32::MAX);
         let work = self.as_far_as_needed(work);
-        let if_idle = PACE * links.worse(FIRST_NIGHT_LINKS).nominal_seconds(work);
-        let (spare_s, night_s) = match self.model(links) {
-            Some(night) => (0.0, self.promise(night, links)),
-            None => (
-                self.first_night_seconds(work, links) - if_idle,
-                self.first_night_seconds(self.estimate, links),
-            ),
+        let night_s = match self.model(links) {
+            Some(night) => self.promise(night, links),
+            None => self.first_night_seconds(self.estimate, links),
         };
         Timing {
             took_ms: millis(took),
             scheduled_ms: millis(self.time_for(work, progress_ppm, links)),
-            spare_ms: millis(duration(spare_s)),
             night_s: night_s as u32,
             work,
             links,
@@ -66,21 +54,16 @@ impl Timetable {
         }
     }
 
-    pub(super) fn time_for(&self, work: Work, progress_ppm: u32, links: LinkSpeed) -> Duration {
+    /// The time for `work` in an interval that began at `progress_ppm`.
+    pub fn time_for(&self, work: Work, progress_ppm: u32, links: LinkSpeed) -> Duration {
+        let work = self.as_far_as_needed(work);
         duration(match self.model(links) {
             Some(night) => {
-                let (took_s, then) = night.as_much_as(work, section_at(progress_ppm));
-                self.leeway(night) * took_s + extra_seconds((then, night.links), (work, links))
+                let (took_s, then) = night.as_much_as(work, progress_ppm);
+                (1.0 + MARGIN) * took_s + extra_seconds((then, night.links), (work, links))
             }
             None => self.first_night_seconds(work, links),
         })
-    }
-
-    /// The time for any part of an interval. An earlier night tells only what many steps take together, so this
-    /// is never less than on a first night.
-    pub fn time_for_part(&self, work: Work, progress_ppm: u32, links: LinkSpeed) -> Duration {
-        let work = self.as_far_as_needed(work);
-        self.time_for(work, progress_ppm, links).max(duration(self.first_night_seconds(work, links)))
     }
 
     fn as_far_as_needed(&self, work: Work) -> Work {
@@ -104,20 +87,12 @@ impl Timetable {
         let best_links = if self.estimate.is_small() { FIRST_SMALL_NIGHT_LINKS } else { FIRST_NIGHT_LINKS };
         PACE * links.worse(best_links).nominal_seconds(work)
     }
-
-    /// What the times of `night` are multiplied by.
-    fn leeway(&self, night: &Night) -> f64 {
-        let seconds = night.seconds_with(self.estimate);
-        let as_on_a_first_night = self.first_night_seconds(self.estimate, night.links) / seconds;
-        let margin = (MARGIN.as_secs_f64() / seconds).max(LEAST_MARGIN);
-        (1.0 + margin).min(as_on_a_first_night.max(1.0 + MARGIN_OF_A_SHORT_NIGHT))
-    }
 }
 
 /// What work gets `now` for links or processors that are slower than they were `then`. What has become faster does
 /// not make up for that, since it may have been hidden behind the rest.
 fn extra_seconds((then, old_links): (Work, LinkSpeed), (now, links): (Work, LinkSpeed)) -> f64 {
-    let of_links = old_links.worse(links).seconds(now) - old_links.seconds(now);
+    let of_links = old_links.worse(links).measured_seconds(now) - old_links.measured_seconds(now);
     PACE * (of_links + now.processor_ms.saturating_sub(then.processor_ms) as f64 / 1e3)
 }
 

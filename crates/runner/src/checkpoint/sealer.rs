@@ -97,9 +97,14 @@ impl<N: Send> Sealer<N> {
         self.orders.send(order).map_err(|_| Fault::CheckAbandoned)?;
         self.reports_due = 2;
         if is_large {
-            self.wait_for_all_but(1);
+            self.wait_until_sealed();
         }
         Ok(())
+    }
+
+    /// Waits for the other members' part in the last checkpoint.
+    pub fn wait_until_sealed(&mut self) {
+        self.wait_for_all_but(1);
     }
 
     fn wait_for_all_but(&mut self, reports: usize) {

@@ -1,15 +1,11 @@
 //! One thread's ordered stream of messages to and from each of the four other members.
 
-use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering},
-    },
-    time::Instant,
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering},
 };
 
 use gridlock_circuit::Urgency;
-use gridlock_platform::clock;
 use gridlock_rules::run::{Complaint, RunFault};
 use gridlock_sharing::ServerId;
 
@@ -92,7 +88,7 @@ impl TlsChannel {
         Ok(answers)
     }
 
-    /// Waits until `attempt` succeeds. The peer is late by the part of that wait in which nobody else was heard.
+    /// Waits until `attempt` succeeds.
     fn wait_for<T>(
         &self,
         peer: ServerId,
@@ -108,7 +104,7 @@ impl TlsChannel {
         if let Some(outcome) = attempt(&mut state.streams[peer.index()]) {
             return Ok(outcome);
         }
-        let (_waiting, began) = (meter.waiting(), clock::now());
+        let _waiting = meter.waiting();
         loop {
             if state.streams[peer.index()].has_ended {
                 return Err(meter.halt(RunFault::Disconnected.by(peer)));
@@ -116,9 +112,6 @@ impl TlsChannel {
             self.multiplexer.wait(inbox, &mut state, peer);
             meter.check()?;
             if let Some(outcome) = attempt(&mut state.streams[peer.index()]) {
-                let others =
-                    peers.without(peer).iter().filter_map(|it| state.streams[it.index()].last_arrival);
-                meter.count_lateness(peer, clock::since(others.fold(began, Instant::max)));
                 return Ok(outcome);
             }
         }

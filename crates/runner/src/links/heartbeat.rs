@@ -1,5 +1,4 @@
 //! Heartbeats, on connections of their own so that they never queue behind the circuit's traffic.
-//! Each tells how long its sender has been kept waiting since the one before.
 
 use std::{io::IoSlice, time::Duration};
 
@@ -7,9 +6,15 @@ use gridlock_platform::network::Connection;
 use gridlock_rules::run::{Complaint, RunFault};
 use gridlock_sharing::ServerId;
 
+/// One heartbeat in so many fills a whole packet, even a jumbo frame. A link that loses only large packets then falls
+/// silent, which names its two ends. Otherwise all five would just be late.
+const LARGE_EVERY: usize = 5;
+const LARGE_BYTES: usize = 9216;
+
 pub(crate) struct Heartbeats {
     /// Each with how long it has been silent.
     wires: Vec<(ServerId, Connection, Duration)>,
+    beats: usize,
 }
 
 /// What one member's heartbeats show.
@@ -18,36 +23,33 @@ pub(crate) struct Liveness {
     /// How long it has been, or was until now, without a heartbeat.
     pub silence: Duration,
     pub is_heard: bool,
-    /// How long it says that it has been kept waiting.
-    pub kept_waiting: Duration,
 }
 
 impl Heartbeats {
     pub(super) fn new(wires: Vec<(ServerId, Connection)>) -> Self {
-        Self { wires: wires.into_iter().map(|(peer, wire)| (peer, wire, Duration::ZERO)).collect() }
+        Self { wires: wires.into_iter().map(|(peer, wire)| (peer, wire, Duration::ZERO)).collect(), beats: 0 }
     }
 
     /// Sends a heartbeat to each member and listens for theirs. Never blocks.
-    pub fn beat(&mut self, since_last: Duration, kept_waiting: Duration) -> Result<Vec<Liveness>, Complaint> {
-        let ours = u32::try_from(kept_waiting.as_micros()).unwrap_or(u32::MAX).to_le_bytes();
+    pub fn beat(&mut self, since_last: Duration) -> Result<Vec<Liveness>, Complaint> {
+        self.beats += 1;
+        let ours: &[u8] = if self.beats.is_multiple_of(LARGE_EVERY) { &[0; LARGE_BYTES] } else { &[0] };
         let beat = |(peer, wire, silent_for): &mut (ServerId, Connection, Duration)| {
             let mut exchange = || {
                 if wire.stream.flush()? {
-                    wire.stream.queue(&[IoSlice::new(&ours)])?;
+                    wire.stream.queue(&[IoSlice::new(ours)])?;
                     wire.stream.flush()?;
                 }
-                wire.fill(&mut [0; 4096])
+                wire.fill(&mut [0; 16 << 10])
             };
-            let is_heard = exchange().map_err(|_| RunFault::Disconnected.by(*peer))?;
-            let (mut theirs, mut kept_waiting) = ([0; 4], Duration::ZERO);
-            while wire.available() >= theirs.len() {
-                wire.take(&mut theirs);
-                kept_waiting += Duration::from_micros(u32::from_le_bytes(theirs).into());
-            }
+            exchange().map_err(|_| RunFault::Disconnected.by(*peer))?;
+            let is_heard = wire.available() > 0;
+            wire.skip(wire.available());
             let silence = *silent_for + since_last;
             *silent_for = if is_heard { Duration::ZERO } else { silence };
-            Ok(Liveness { peer: *peer, silence, is_heard, kept_waiting })
+            Ok(Liveness { peer: *peer, silence, is_heard })
         };
-        self.wires.iter_mut().map(beat).collect()
+        // One broken connection must not silence the others.
+        Vec::from_iter(self.wires.iter_mut().map(beat)).into_iter().collect()
     }
 }

@@ -1,9 +1,8 @@
 //! What has arrived for one channel, and the credit that it has with each peer.
 
-use std::{collections::VecDeque, time::Instant};
+use std::collections::VecDeque;
 
 use gridlock_mpc::MAX_UNREAD_BYTES;
-use gridlock_platform::clock;
 use gridlock_platform::sync::{Condvar, Mutex, MutexGuard};
 use gridlock_sharing::ServerId;
 
@@ -35,7 +34,6 @@ pub(super) struct Stream {
     arrived: u64,
     taken: u64,
     credited: u64,
-    pub last_arrival: Option<Instant>,
     /// What the peer says that it has taken of ours.
     pub taken_by_peer: u64,
     /// Nothing more will come. What came before can still be taken.
@@ -70,7 +68,6 @@ impl Stream {
     /// False if the peer has exceeded its credit.
     pub fn put(&mut self, topic: u32, message: Vec<u8>) -> bool {
         self.arrived += charge(message.len());
-        self.last_arrival = Some(clock::now());
         self.unread.push_back((topic, message));
         self.arrived <= self.credited + WINDOW_BYTES
     }

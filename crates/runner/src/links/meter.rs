@@ -10,7 +10,6 @@ use std::{
 
 use gridlock_platform::sync::Mutex;
 use gridlock_rules::run::{Complaint, RunFault, Work};
-use gridlock_sharing::ServerId;
 
 /// How soon a waiting thread notices that the attempt is over.
 pub(super) const HALT_LATENCY: Duration = Duration::from_millis(50);
@@ -31,7 +30,6 @@ pub(crate) struct Meter {
     pub layers: Arc<AtomicU64>,
     processor_us: AtomicU64,
     waiting_threads: AtomicUsize,
-    lateness_ns: [AtomicU64; ServerId::COUNT],
 }
 
 /// Marks a thread as waiting for the network until it is dropped.
@@ -95,11 +93,6 @@ impl Meter {
         self.waiting_threads.load(Relaxed) > 0
     }
 
-    /// How long threads have waited for `peer` after hearing from everybody else, since the last call.
-    pub fn take_lateness(&self, peer: ServerId) -> Duration {
-        Duration::from_nanos(self.lateness_ns[peer.index()].swap(0, Relaxed))
-    }
-
     /// Where a new channel counts its messages.
     pub fn message_counter(&self) -> Arc<AtomicU64> {
         self.messages.lock().push_mut(Arc::default()).clone()
@@ -113,10 +106,6 @@ impl Meter {
     pub fn count_bytes_on_the_wire(&self, bytes: u64) {
         self.bytes_sent.fetch_add(bytes, Relaxed);
         self.total_bytes_sent.fetch_add(bytes, Relaxed);
-    }
-
-    pub fn count_lateness(&self, peer: ServerId, lateness: Duration) {
-        self.lateness_ns[peer.index()].fetch_add(lateness.as_nanos() as u64, Relaxed);
     }
 
     pub fn waiting(&self) -> Waiting<'_> {

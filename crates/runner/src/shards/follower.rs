@@ -64,7 +64,7 @@ fn watch(site: &Site, me: ServerId, mut heartbeats: Heartbeats, meter: &Meter) {
     let mut last = clock::now();
     while site.pause() {
         let tick = clock::since(std::mem::replace(&mut last, clock::now())).min(3 * BEAT);
-        let verdict = heartbeats.beat(tick, Default::default()).and_then(|liveness| {
+        let verdict = heartbeats.beat(tick).and_then(|liveness| {
             connecting =
                 connecting.among(liveness.iter().filter(|it| !it.is_heard).map(|it| it.peer).collect());
             let limit =

@@ -51,7 +51,7 @@ pub(crate) fn with_shards(
         attempt: attempt.id,
         members: attempt.members(),
         job: books.roster.job.clone(),
-        timeout: active.timeout(),
+        timeout: active.allowance(attempt).grace,
         least_rate: compute::least_rate(cx),
         placement,
     };

@@ -10,7 +10,8 @@ use std::{
 
 use gridlock_clearing::Mode;
 use gridlock_protocol::ServerId;
-use gridlock_rules::run::{MEMBERS, RunStage, Servers, Vote};
+use gridlock_rules::run::{MEMBERS, RunFault, RunStage, Servers, Vote};
+use gridlock_runner::CheckpointManifest;
 
 use crate::{Cooperative, FIRMS, NEVER, Night, SHORT, cooperative::Meddler, only};
 
@@ -32,7 +33,7 @@ fn two_crashes_cost_an_interval_each() {
         cooperative.until(|| (is_over() || !is_selected(&cooperative, committee)).then_some(()));
     }
     let published = cooperative.check(&night, cooperative.up());
-    assert_eq!((published.setbacks.intervals_redone, published.setbacks.refills), (2, 0));
+    assert_eq!(published.setbacks.intervals_redone, 2);
 }
 
 /// The log panics in the thread that submits an entry. Only five are up, so the run needs them all.
@@ -209,4 +210,38 @@ fn a_stand_by_erases_a_checkpoint_before_it_fetches_the_next() {
     checkpoint(&cooperative, 2);
     until_held(&cooperative);
     assert!(!cooperative.files(stand_by, "blobs").iter().any(|file| file.ends_with(&first)));
+}
+
+/// Two attempts write different bits under one name, such as a table in another random order. A checkpoint with parts of
+/// both would be wrong, and could leak. Each attempt has its own seeds, which tell its parts apart.
+#[test]
+fn no_part_of_a_checkpoint_that_never_counted_gets_into_a_later_one() {
+    let five = Servers::committees().next().unwrap();
+    let cooperative = Cooperative::new(five, SHORT);
+    let me = ServerId::ALL[0];
+    cooperative.log.lock().meddler = Some(Box::new(move |_, _, from, entry| {
+        from == me || !matches!(entry.vote, Vote::Checkpoint { checkpoint, .. } if checkpoint.number == 2)
+    }));
+    cooperative.close(&Night::first(FIRMS, Mode::Fixed));
+    let parts =
+        |manifest| cooperative.runner(me).store().read_value::<CheckpointManifest>(manifest).unwrap().parts;
+    let [lost, redone] = [(); 2].map(|()| {
+        let second = cooperative.until(|| match &cooperative.state().active()?.stage {
+            RunStage::Computing(attempt) => match attempt.attested.get(&me)? {
+                Vote::Checkpoint { checkpoint, .. } if checkpoint.number == 2 => {
+                    Some(parts(checkpoint.manifest))
+                }
+                _ => None,
+            },
+            _ => None,
+        });
+        let mut log = cooperative.log.lock();
+        let complaint = log.state.active().unwrap().entry(Vote::Complain(RunFault::Overdue.by_someone()));
+        Arc::make_mut(&mut log.state).apply(&cooperative.charter, me, &complaint);
+        second
+    });
+
+    let first = parts(cooperative.state().active().unwrap().checkpoint.unwrap().manifest);
+    let fresh = Vec::from_iter(redone.iter().filter(|part| first.iter().all(|it| it.blob != part.blob)));
+    assert!(!fresh.is_empty() && fresh.iter().all(|part| lost.iter().all(|it| it.keys != part.keys)));
 }

@@ -159,13 +159,6 @@ fn a_member_that_is_slow_towards_one_other_is_replaced_without_losing_work() {
                 thread::sleep(Duration::from_millis(if to == victim { 40 } else { 0 }));
             }),
         );
-        // Nor does it help that others see it: no straggler is ever named.
-        cooperative.log.lock().meddler = Some(Box::new(|_, _, _, entry| {
-            if let Vote::Checkpoint { stragglers, .. } = &mut entry.vote {
-                *stragglers = Servers::default();
-            }
-            true
-        }));
     });
     let setbacks = cooperative.check(&night, Servers::ALL).setbacks;
     assert!((1..=3).contains(&setbacks.handovers) && setbacks.intervals_redone == 0, "{setbacks:?}");

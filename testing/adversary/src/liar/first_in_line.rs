@@ -40,7 +40,7 @@ pub fn report_ready(node: &Node) {
         let (attempt, mut latest) = ((active.run, active.attempt_number), LATEST.lock());
         if latest.as_ref().is_none_or(|report| report.attempt != attempt) {
             let reported = gridlock_sharing::random_bytes();
-            node.submit(active.entry(Vote::Ready { nonce: reported }));
+            node.submit(active.entry(Vote::ready(reported)));
             *latest = Some(Report { attempt, reported, selection: state.clone(), nonce: None });
         }
     }

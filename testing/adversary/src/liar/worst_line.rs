@@ -53,7 +53,7 @@ impl Search<'_> {
     fn after(&self, state: &RunState, liar: ServerId, complaint: Complaint) -> RunState {
         let mut state = state.clone();
         cast(self.charter, &mut state, Servers::of([liar]), Vote::Complain(complaint));
-        cast(self.charter, &mut state, Servers::ALL, Vote::Ready { nonce: [0; 32] });
+        cast(self.charter, &mut state, Servers::ALL, Vote::ready([0; 32]));
         state
     }
 }
@@ -76,7 +76,7 @@ mod tests {
         let (charter, mut state) =
             (gridlock_fixtures::charter(Schedule::on_request(), Limits::default()), RunState::default());
         state.begin(RunId::FIRST);
-        cast(&charter, &mut state, Servers::ALL, Vote::Ready { nonce: [0; 32] });
+        cast(&charter, &mut state, Servers::ALL, Vote::ready([0; 32]));
         let line = search(&charter, &state, ServerId::ALL.into_iter().take(2).collect());
         assert_eq!(line.map(|(_, spoilt)| spoilt), Some(20));
     }

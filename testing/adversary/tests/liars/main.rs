@@ -14,7 +14,8 @@ use gridlock_adversary::TRUCE_FILE;
 use gridlock_adversary::liar::Lie;
 use gridlock_promises::record::{Load, Recording};
 use gridlock_promises::{check, history};
-use gridlock_protocol::{Health, RunStatus, ServerId};
+use gridlock_protocol::{Health, RunStatus, ServerId, Status};
+use gridlock_rules::run::LONGEST_GRACE;
 use gridlock_server::ServerDir;
 
 use self::trial::{Trial, corrupt_cluster};
@@ -83,15 +84,19 @@ async fn forgers_who_poison_recovery_and_snoop() {
     }
 }
 
-/// While two honest servers are down, a liar has its committee's timeout doubled to 640 s, with which it could sit still
-/// for 64 minutes. The other corrupt server only snoops.
+/// While two honest servers are down, a liar gets its committee the longest grace. The other corrupt server only snoops.
 async fn two_return_to_a_hoarded_timeout(flags: &str) {
     let mut trial = Trial::with([(1, &format!("snoop --hoards-timeout 640 {flags}")), (4, "snoop")]).await;
     trial.cluster.kill(&trial.honest[3..]);
     trial.close_as_things_are().await;
     let log = trial.cluster.server_dir(trial.liars[0]).join("log");
     trial.until(trial.honest[0], |_| fs::read_to_string(&log).unwrap().contains("sitting still")).await;
+    let began = Instant::now();
+    let aborts = |status: &Status| status.run.as_ref().unwrap().segments_redone;
+    let before = aborts(&trial.status(trial.honest[0]).await.unwrap());
     trial.cluster.start_all().unwrap();
+    trial.until(trial.honest[0], |status| aborts(status) > before).await;
+    assert!(began.elapsed() < LONGEST_GRACE * 3 / 4, "the liar kept its grace");
     trial.finish().await;
 }
 

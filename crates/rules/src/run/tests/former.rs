@@ -4,24 +4,6 @@ use gridlock_protocol::{decode, encode};
 
 use super::*;
 
-/// Draws by hashing, so that no library's generator can change the logs.
-struct Dice(u64);
-
-impl Dice {
-    fn below(&mut self, limit: u32) -> u32 {
-        self.0 += 1;
-        u32::from_le_bytes(Digest::of("dice", &self.0).0[..4].try_into().unwrap()) % limit
-    }
-
-    fn server(&mut self) -> ServerId {
-        ServerId::ALL[self.below(7) as usize]
-    }
-
-    fn few(&mut self) -> Servers {
-        (0..self.below(3)).map(|_| self.server()).collect()
-    }
-}
-
 /// The vote that has this number among the variants, and these fields.
 fn raw(variant: u8, fields: impl Serialize) -> Vote {
     decode(&encode(&(variant, fields))).unwrap()
@@ -70,7 +52,9 @@ impl Log {
             165..190 => self.cast_as_formerly(most, raw(6, ())),
             190 => self.cast_as_formerly(most, raw(7, &outcome)),
             191 if dice.below(8) == 0 => _ = self.state.abandon(run),
-            192 if dice.below(8) == 0 && self.state.may_abandon(run) => self.state.replace_operator(dice.server()),
+            192 if dice.below(8) == 0 && self.state.may_abandon(run) => {
+                self.state.replace_operator(dice.server())
+            }
             _ => {
                 let server = dice.server();
                 let theirs = gridlock_fixtures::outcome(run, Digest([0; 32]));
@@ -108,4 +92,22 @@ fn every_state_has_the_bytes_that_it_had() {
     }
     assert!(setbacks.len() >= 10 && setbacks.iter().any(|it| it.refills > 0 && !it.pausers.is_empty()));
     assert_eq!(hash.to_string(), "0a686cfb143d30006e6be7350103ef8fe73dde4cc7e9b4497b6f9d17a7ca2599");
+}
+
+#[test]
+fn two_servers_cannot_void_the_old_votes_and_a_committee_of_today_does() {
+    let mut log = former_log();
+    log.cast_as_formerly(Servers::ALL, raw(0, [0_u8; 32]));
+    let finish = RunEntry { run: RUN, attempt_number: 0, vote: Vote::Finish(log.outcome()) };
+    let [first, others @ ..] = ServerId::ALL;
+    others.into_iter().for_each(|server| _ = log.state.apply(&log.charter, server, &finish));
+    assert!(log.state.worth_keeping(others[0]).contains(&Artifact::Unreleased(*log.outcome())));
+
+    for upgraded in [servers(&[1, 2]), servers(&[3, 4, 5, 6, 7])] {
+        let mut log = log.clone();
+        log.selection(upgraded);
+        assert_eq!(decode(&encode(&log.state)).as_ref(), Ok(&log.state));
+        log.state.apply(&log.charter, first, &finish);
+        assert_eq!(matches!(log.active().stage, RunStage::Releasing(_)), upgraded.len() == 2);
+    }
 }

@@ -1,32 +1,23 @@
 //! Liars who use the absence, slowness or failure of an honest server to gain time or committees.
 
-use super::*;
+use super::{
+    clocked::{Ending, NEAR, STALL, Scene, Setting, Turn},
+    *,
+};
 
-const HOUR_S: u64 = 3600;
-
-/// How long the committee may sit still.
-fn credit(active: &ActiveRun) -> Duration {
-    active.timeout().mul_f64(Tolerance::USUAL.delay.div_duration_f64(FIRST_TIMEOUT))
-}
+const HOUR_S: f64 = 3600.0;
+/// A run that outlasts every scene.
+const ENDLESS: Setting = Setting { intervals: 12_000, ..NEAR };
 
 impl Log {
-    /// Those who are `up` cast what the selection asks of them after it has `lasted` so long.
-    fn answer_selection(&mut self, up: Servers, lasted: Duration) {
-        for me in up.iter() {
-            let RunStage::Selecting(call) = &self.active().stage else { return };
-            for vote in self.active().selection_votes(call, me, [0; 32], lasted) {
-                self.cast(Servers::of([me]), vote);
-            }
-        }
-    }
-
-    fn stand_by(&mut self, up: Servers) {
-        let RunStage::Computing(attempt) = &self.active().stage else { return };
-        let stand_bys = up.among(attempt.members().others());
-        self.cast(
-            stand_bys.iter().filter(|&it| attempt.awaits_stand_by(it)).collect(),
-            Vote::ReadyToTakeOver,
-        );
+    /// Has the only five who are ready fail, with `stand_bys` looking on, after as long as they may.
+    fn fail_alone(&mut self, stand_bys: Servers) {
+        let five = self.committee().unwrap();
+        self.cast(stand_bys, Vote::Present);
+        let lost_ms = self.allowance().grace.as_millis() as u32;
+        self.complain(ServerId::ALL[0], None);
+        self.cast(five, Vote::Ready { nonce: [0; 32], lost_ms });
+        self.cast(five, Vote::Proceed);
     }
 
     /// As if every committee but `clear` had failed a check on an earlier night.
@@ -43,92 +34,30 @@ impl Log {
 }
 
 #[test]
-fn a_timeout_that_was_doubled_while_two_were_down_does_not_outlast_their_return() {
-    let (mut log, five) = (Log::new(), servers(&[1, 2, 3, 4, 5]));
-    log.selection(five);
-    for _ in 0..MAX_DOUBLINGS {
-        log.complain(ServerId::ALL[0], None);
-        log.selection(five);
-        log.cast(five, Vote::Refill);
+fn time_that_was_gained_while_a_server_was_down_does_not_outlast_its_return() {
+    for accomplice in [Servers::NONE, servers(&[6])] {
+        let mut log = Log::new();
+        log.selection(servers(&[1, 2, 3, 4, 5]));
+        while log.allowance().grace < LONGEST_GRACE {
+            log.fail_alone(accomplice);
+        }
+        log.interval(1, 1);
+        log.cast(Servers::ALL, Vote::Present);
+        let allowance = log.allowance();
+        assert!(allowance.in_hand <= LEAST_RESERVE + GRACE);
+        assert_eq!([allowance.grace, allowance.time_for(GRACE)], [GRACE; 2]);
     }
-    assert_eq!(log.active().timeout(), FIRST_TIMEOUT * (1 << MAX_DOUBLINGS));
-    log.stand_by(servers(&[6]));
-    assert_eq!(log.active().timeout(), FIRST_TIMEOUT);
-}
-
-#[test]
-fn an_accomplice_who_stands_by_does_not_keep_a_doubled_timeout_alive() {
-    let (mut log, five, accomplice) = (Log::new(), servers(&[1, 2, 3, 4, 5]), servers(&[6]));
-    log.selection(five);
-    for _ in 0..MAX_DOUBLINGS {
-        log.stand_by(accomplice);
-        log.complain(ServerId::ALL[0], None);
-        log.selection(five);
-        log.cast(five, Vote::Refill);
-    }
-    log.stand_by(Servers::ALL);
-    assert_eq!(log.active().timeout(), FIRST_TIMEOUT);
 }
 
 #[test]
 fn liars_who_stand_by_cannot_keep_the_honest_five_short_of_time() {
-    let (mut log, five) = (Log::new(), servers(&[1, 2, 3, 4, 5]));
-    let mut companies = [&[][..], &[6], &[7], &[6, 7]].map(servers).into_iter().cycle();
-    log.selection(five);
-    for _ in 0..4 * MAX_DOUBLINGS {
-        log.stand_by(companies.next().unwrap());
-        log.complain(ServerId::ALL[0], None);
-        log.selection(five);
-        log.cast(five, Vote::Refill);
+    let mut log = Log::new();
+    log.selection(servers(&[1, 2, 3, 4, 5]));
+    for stand_bys in [&[][..], &[6], &[7], &[6, 7]].map(servers).into_iter().cycle().take(80) {
+        log.fail_alone(stand_bys);
     }
-    log.stand_by(Servers::ALL);
-    assert_eq!(log.active().timeout(), FIRST_TIMEOUT * (1 << MAX_DOUBLINGS));
-}
-
-/// Server 7 is away for 11 minutes of every hour, and the run needs ten hours of the honest five. A liar sends only
-/// heartbeats, and ends the attempt itself if a refill can come before the absentee is back.
-#[test]
-fn a_run_ends_although_an_honest_server_is_away_again_and_again() {
-    let (absentee, away_s, interval_s) = (ServerId::ALL[6], 11 * 60, 20);
-    for (liars, dead, most_hours) in
-        [(servers(&[1]), servers(&[2]), 15), (servers(&[1, 2]), servers(&[]), 20)]
-    {
-        let (mut log, honest) = (Log::new(), liars.and(dead).others());
-        let (mut now, mut stage, mut since) = (0, (0, 0, false), 0);
-        while u64::from(log.active().next_checkpoint()) * interval_s < 10 * HOUR_S {
-            now += 1;
-            assert!(now < most_hours * HOUR_S, "{liars} leave the run at {:?}", log.active().checkpoint);
-            let up = if now % HOUR_S < away_s { dead.others().without(absentee) } else { dead.others() };
-            let (active, committee) = (log.active(), log.committee());
-            let stage_now = (active.attempt_number, active.next_checkpoint(), committee.is_some());
-            if std::mem::replace(&mut stage, stage_now) != stage_now {
-                since = now;
-            }
-            let lasted = Duration::from_secs(now - since);
-            let Some(committee) = committee else {
-                log.answer_selection(up, lasted);
-                continue;
-            };
-            let witness = committee.among(honest).iter().next().unwrap();
-            if !committee.is_within(up) {
-                log.cast(Servers::of([witness]), Vote::Complain(RunFault::Disconnected.by(absentee)));
-            } else if committee == honest {
-                if lasted.as_secs() == interval_s {
-                    log.interval(
-                        interval_s as u32,
-                        interval_s as u32 - 1,
-                        Servers::default(),
-                        Servers::default(),
-                    );
-                }
-            } else if now % HOUR_S + active.wait_before_refill(up).as_secs() + 3 < away_s {
-                log.complain(committee.among(liars).iter().next().unwrap(), None);
-            } else if lasted > credit(active) {
-                log.cast(Servers::of([witness]), Vote::Complain(RunFault::Overdue.by_someone()));
-            }
-            log.stand_by(up.among(honest));
-        }
-    }
+    log.cast(Servers::ALL, Vote::Present);
+    assert!(log.allowance().grace >= LONGEST_GRACE, "{:?}", log.allowance());
 }
 
 /// No honest server fails. Server 7 only needs 20 s more than the others to get ready, or to fetch a new checkpoint.
@@ -137,25 +66,23 @@ fn two_liars_cannot_take_an_hour_for_each_step_because_an_honest_server_is_slow_
     let ([liar, accomplice, .., slow], delay) = (ServerId::ALL, Duration::from_secs(20));
     // The accomplice stays away, so the quick servers can form only one committee.
     let (up, second) = (Servers::ALL.without(accomplice), Duration::from_secs(1));
-    for sits_still_from in [Duration::ZERO, Duration::from_secs(HOUR_S)] {
+    for sits_still_from in [Duration::ZERO, Duration::from_secs(3600)] {
         let (mut log, mut clock) = (Log::new(), Duration::ZERO);
         while log.active().next_checkpoint() <= 100 {
             let began = clock;
             while log.committee().is_none() {
-                log.answer_selection(
-                    if clock - began < delay { up.without(slow) } else { up },
-                    clock - began,
-                );
+                let ready = if clock - began < delay { up.without(slow) } else { up };
+                ready.iter().for_each(|me| log.answer_selection(me, 0, clock - began));
                 clock += second;
             }
             if log.committee() == Some(up.without(liar)) {
                 break;
             }
-            if credit(log.active()) > sits_still_from {
-                log.stand_by(up);
-                clock += delay + credit(log.active()) - second;
+            if log.allowance().in_hand > sits_still_from {
+                log.cast(up, Vote::Present);
+                clock += delay + log.allowance().in_hand - second;
             }
-            log.interval(2, 1, Servers::default(), Servers::default());
+            log.interval(2, 1);
             log.complain(liar, None);
         }
         assert!(clock < Duration::from_secs(2400), "100 steps took {clock:?}");
@@ -174,8 +101,8 @@ fn known_liars_get_no_committee_back_when_the_honest_five_fail_or_lag() {
         assert_eq!(log.selection(Servers::ALL), Some(honest));
         log.cast(Servers::of([complainant]), Vote::Complain(complaint));
         assert_eq!(log.selection(Servers::ALL), Some(honest));
-        log.interval(60, 20, Servers::default(), Servers::ALL);
-        log.interval(20, 20, Servers::default(), Servers::ALL);
+        log.interval(60, 20);
+        log.interval(20, 20);
     }
     assert_eq!((log.committee(), log.active().setbacks.handovers), (Some(honest), 0));
 }
@@ -191,144 +118,86 @@ fn a_run_ends_although_old_evidence_is_against_the_only_five_who_can_finish() {
     }
 }
 
-/// Servers 1 and 2 send only heartbeats in their committees. Server 7 may go silent at the end of every hour.
-struct Scene {
-    away_s: u64,
-    /// How long the honest five take for an interval that is scheduled to take 20 s.
-    interval_s: u32,
-    /// With a shorter timeout they fail.
-    needed_timeout: Duration,
+/// Servers 1 and 2 never let a checkpoint through. They stall or complain at once, and may hide or overstate their waste.
+fn spoilers(setting: Setting) -> impl Iterator<Item = Scene> {
+    let endings = [Ending::Spoilt(RunFault::Overdue), Ending::Spoilt(RunFault::CheckFailed), Ending::AtOnce];
+    let turns = endings.into_iter().flat_map(|ending| {
+        [(&[][..], false), (&[][..], true), (&[2][..], false), (&[2][..], true)]
+            .map(|(hidden, overstates)| Turn { ending, hidden: servers(hidden), overstates, ..STALL })
+    });
+    let plans = turns.flat_map(|turn| [vec![turn], [vec![turn; 9], vec![STALL]].concat()]);
+    plans.map(move |turns| Scene { liars: servers(&[1, 2]), turns, ..Scene::healthy(setting) })
 }
 
-impl Scene {
-    fn checkpoints_in(&self, hours: u64) -> u32 {
-        let (mut log, liars, absentee) = (Log::new(), servers(&[1, 2]), ServerId::ALL[6]);
-        let (honest, mut stage, mut since) = (liars.others(), (0, 0, false), 0);
-        let one_of = |some: Servers| some.iter().take(1).collect();
-        let overdue = || Vote::Complain(RunFault::Overdue.by_someone());
-        for now in 0..hours * HOUR_S {
-            let is_back_in = Some(HOUR_S - now % HOUR_S).filter(|&left| left <= self.away_s);
-            let up = is_back_in.map_or(Servers::ALL, |_| Servers::ALL.without(absentee));
-            let (active, committee) = (log.active(), log.committee());
-            let stage_now = (active.attempt_number, active.next_checkpoint(), committee.is_some());
-            if std::mem::replace(&mut stage, stage_now) != stage_now {
-                since = now;
-            }
-            let lasted = Duration::from_secs(now - since);
-            let Some(committee) = committee else {
-                // The liars hide from five who need more time, so that they can stand by later.
-                let hide =
-                    self.needed_timeout > FIRST_TIMEOUT && active.committees.best_among(up) == Some(honest);
-                log.answer_selection(if hide { honest } else { up }, lasted);
-                continue;
-            };
-            let witness = one_of(committee.among(honest));
-            if !committee.is_within(up) {
-                log.cast(witness, Vote::Complain(RunFault::Silent.by(absentee)));
-            } else if committee == honest {
-                let is_too_short = |stand_bys: &Servers| {
-                    FIRST_TIMEOUT * (1 << active.committees.doublings.of(honest, *stand_bys))
-                        < self.needed_timeout
-                };
-                if let Some(stand_bys) =
-                    [&[][..], &[1], &[2], &[1, 2]].map(servers).into_iter().find(is_too_short)
-                {
-                    log.stand_by(stand_bys);
-                    log.cast(witness, overdue());
-                } else if lasted.as_secs() >= self.interval_s.into() {
-                    log.interval(self.interval_s, 20, Servers::default(), Servers::default());
-                }
-            } else if is_back_in > Some(active.wait_before_refill(up).as_secs() + 3) {
-                log.cast(one_of(committee.among(liars)), overdue());
-            } else if lasted > credit(active) {
-                log.cast(witness, overdue());
-            }
-            log.stand_by(up.among(honest));
-        }
-        log.active().next_checkpoint() - 1
+#[test]
+fn a_run_goes_on_although_an_honest_server_stays_for_only_a_minute_at_a_time() {
+    for (scene, away_s) in spoilers(NEAR).flat_map(|it| [(it.clone(), 60.0), (it, HOUR_S - 60.0)]) {
+        let scene = Scene { visits_s: Some((60.0, away_s)), limit_s: 30.0 * (60.0 + away_s), ..scene };
+        let played = scene.play(&mut Log::new());
+        assert!(played.fruitful_visits.len() >= 15, "{played:?} in {scene:?}");
     }
 }
 
+/// They could save 11,700 intervals if nothing were ever lost.
 #[test]
-fn liars_who_hide_from_slow_honest_servers_gain_no_more_than_one_round_for_each_doubling() {
-    let scene = Scene { away_s: 0, interval_s: 100, needed_timeout: 4 * FIRST_TIMEOUT };
-    assert!(scene.checkpoints_in(2) > 20);
-}
-
-/// Each outage doubles the timeout of the honest five, who never give that back.
-#[test]
-fn a_run_ends_although_the_honest_five_are_a_little_late_and_one_goes_silent_every_hour() {
-    let scene = Scene { away_s: 11 * 60, interval_s: 21, needed_timeout: FIRST_TIMEOUT };
-    let checkpoints = scene.checkpoints_in(12);
-    assert!(checkpoints > 1200, "{checkpoints}");
-}
-
-/// Server 7 restarts whenever the honest five sit, seven times over, and is healthy from then on.
-#[test]
-fn restarts_before_any_checkpoint_do_not_give_two_liars_hours() {
-    let (mut log, liars, restarter) = (Log::new(), servers(&[1, 2]), ServerId::ALL[6]);
-    let (mut restarts, mut standstill) = (0, Duration::ZERO);
-    loop {
-        let liar = log.selection(Servers::ALL).unwrap().among(liars).iter().next();
-        if restarts == MAX_DOUBLINGS && liar.is_none() {
-            break;
-        } else if restarts == MAX_DOUBLINGS {
-            standstill += credit(log.active());
-        }
-        restarts += u32::from(liar.is_none());
-        let complaint = liar.map_or(RunFault::Restarted.by(restarter), |_| RunFault::Overdue.by_someone());
-        log.cast(Servers::of([liar.unwrap_or(restarter)]), Vote::Complain(complaint));
+fn a_run_goes_on_although_the_honest_five_are_a_little_late_and_one_goes_silent_every_hour() {
+    for scene in spoilers(ENDLESS) {
+        let visits_s = Some((49.0 * 60.0, 11.0 * 60.0));
+        let scene = Scene { visits_s, slower_unseen: 1.3 * 1.05, limit_s: 12.0 * HOUR_S, ..scene };
+        let played = scene.play(&mut Log::new());
+        assert!(
+            f64::from(played.checkpoints) * scene.slower_unseen > 0.9 * 11_700.0,
+            "{played:?} in {scene:?}"
+        );
     }
-    assert!(standstill.as_secs() < HOUR_S, "liars may sit still for {standstill:?}");
 }
 
 impl Log {
-    /// Servers 1 and 2 end each of their committees as overdue, until the honest five sit. Says how long they could have
-    /// sat still.
-    fn play_until_the_honest_five_sit(&mut self) -> Duration {
+    /// Servers 1 and 2 sit still in each of their committees for as long as they may, until the honest five sit. Says
+    /// how long that was. The attempt before has `lost` so much.
+    fn play_until_the_honest_five_sit(&mut self, mut lost: Duration) -> Duration {
         let mut standstill = Duration::ZERO;
-        while let Some(liar) = self.selection(Servers::ALL).unwrap().among(servers(&[1, 2])).iter().next() {
-            standstill += credit(self.active());
+        loop {
+            self.cast(Servers::ALL, Vote::Ready { nonce: [0; 32], lost_ms: lost.as_millis() as u32 });
+            let Some(liar) = self.committee().unwrap().among(servers(&[1, 2])).iter().next() else {
+                return standstill;
+            };
+            lost = self.allowance().in_hand;
+            standstill += lost;
             self.cast(Servers::of([liar]), Vote::Complain(RunFault::Overdue.by_someone()));
         }
-        standstill
     }
 }
 
+/// Server 7 restarts or falls silent whenever the honest five sit, before any checkpoint.
 #[test]
 fn no_number_of_restarts_or_silences_gives_two_liars_more_than_75_minutes() {
     let [.., six, seven] = ServerId::ALL;
     for (complainant, fault) in [(seven, RunFault::Restarted), (six, RunFault::Silent)] {
-        let (mut log, mut longest) = (Log::new(), Duration::ZERO);
-        for _ in 0..100 {
-            longest = longest.max(log.play_until_the_honest_five_sit());
+        let mut log = Log::new();
+        let mut lost = Duration::ZERO;
+        for failures in 0..100 {
+            let standstill = log.play_until_the_honest_five_sit(lost);
+            let most_minutes = if failures <= 7 { 10 } else { 75 };
+            assert!(standstill.as_secs() < most_minutes * 60, "liars may sit still for {standstill:?}");
+            lost = if fault == RunFault::Silent { log.allowance().grace } else { Duration::ZERO };
             log.cast(Servers::of([complainant]), Vote::Complain(fault.by(seven)));
         }
-        assert!(longest.as_secs() < 75 * 60, "liars may sit still for {longest:?}");
     }
 }
 
-/// Without the allowance, twenty committees could take 20 × 30 s × (2 × the needed timeouts − 1).
+/// The limit is what doubling each committee's timeout took, with half a minute of standing still to begin with.
 #[test]
-fn honest_five_who_need_any_timeout_get_it_at_little_more_cost_than_if_every_round_were_long() {
-    for needed in 0..=MAX_DOUBLINGS {
-        let (mut log, mut standstill) = (Log::new(), Duration::ZERO);
-        let most = Tolerance::USUAL.delay * 20 * ((2 << needed) - 1) * 3 / 2;
-        loop {
-            standstill += log.play_until_the_honest_five_sit();
-            assert!(standstill <= most, "{needed} doublings take over {most:?}");
-            if log.active().timeout() >= FIRST_TIMEOUT * (1 << needed) {
-                break;
-            }
+fn honest_five_who_need_any_grace_get_it() {
+    for doublings in 0..5 {
+        let mut log = Log::new();
+        let mut standstill = log.play_until_the_honest_five_sit(Duration::ZERO);
+        while log.allowance().grace < Duration::from_secs(5 << doublings) {
+            let lost = log.allowance().grace;
             log.cast(servers(&[7]), Vote::Complain(RunFault::Overdue.by_someone()));
+            standstill += log.play_until_the_honest_five_sit(lost);
         }
+        let most = Duration::from_secs(30) * 20 * ((2 << doublings) - 1) * 3 / 2;
+        assert!(standstill <= most, "{doublings} doublings take {standstill:?}");
     }
-}
-
-/// A minute is three intervals of the honest five, and less than the liars may sit still.
-#[test]
-#[should_panic(expected = "known bug: no checkpoint")]
-fn a_run_goes_on_although_an_honest_server_stays_for_only_a_minute_at_a_time() {
-    let scene = Scene { away_s: HOUR_S - 60, interval_s: 20, needed_timeout: FIRST_TIMEOUT };
-    assert!(scene.checkpoints_in(12) > 0, "known bug: no checkpoint in twelve hours");
 }

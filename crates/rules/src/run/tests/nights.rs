@@ -1,6 +1,6 @@
 //! Whole nights, one after another: what the timetable learns, and what the evidence remembers.
 
-use super::*;
+use super::{timetable::MARGIN, *};
 
 const INTERVALS: u32 = 100;
 /// A hundredth of a night of 12 million invoices.
@@ -45,22 +45,16 @@ impl Log {
             };
             seconds += took_s;
             interval += 1;
-            let mut vote = self.checkpoint(0, Servers::default());
+            let mut vote = self.checkpoint(0);
             if let Vote::Checkpoint { checkpoint, timing, .. } = &mut vote {
                 checkpoint.progress_ppm = interval * 10_000;
                 *timing =
                     timetable.timing(Duration::from_secs_f64(took_s), WORK, (interval - 1) * 10_000, links);
             }
             self.cast(committee, vote);
-            self.cast(Servers::ALL, Vote::ReadyToTakeOver);
         }
-        let (run, mut outcome) = (self.active().run, self.outcome());
-        outcome.publication.run = run;
-        let committee = self.committee().or_else(|| self.selection(Servers::ALL)).unwrap();
-        self.cast(committee, Vote::Finish(outcome));
         let setbacks = self.active().setbacks.clone();
-        self.state.end_run();
-        self.state.begin(run.next());
+        self.finish_and_begin_the_next();
         Played { seconds, setbacks }
     }
 
@@ -91,7 +85,7 @@ fn liars_who_keep_the_timetable_add_its_margin_and_no_more_on_any_later_night() 
         for _ in 0..10 {
             let night = log.night(links, |_, _, scheduled_s| Some(scheduled_s));
             assert_eq!(night.setbacks, Setbacks::default());
-            assert!((night.seconds - healthy_s - MARGIN.as_secs_f64()).abs() < 1.0);
+            assert!((night.seconds - healthy_s - MARGIN * (healthy_s - CHANGE_S)).abs() < 1.0);
         }
     }
 }
@@ -106,7 +100,7 @@ fn a_pace_that_liars_set_on_the_first_night_lasts_only_until_the_honest_five_hav
             })
         };
         (0..21).for_each(|_| _ = night());
-        assert!(night().seconds < healthy + MARGIN.as_secs_f64() + 1.0);
+        assert!(night().seconds < healthy + MARGIN * healthy + 1.0);
     }
 }
 
@@ -161,25 +155,14 @@ fn a_first_forecast_is_within_a_fifth_of_measured_nights() {
 }
 
 #[test]
-fn once_a_committee_is_spoilt_the_next_has_little_head_start_on_any_night() {
-    for (is_later, fault) in [false, true].into_iter().flat_map(|is_later| {
-        [RunFault::CheckFailed, RunFault::Overdue, RunFault::Restarted].map(|fault| (is_later, fault))
-    }) {
+fn the_reserve_is_the_nights_so_the_next_committee_has_only_what_is_left() {
+    for (lost_ms, stays) in [(5000, true), (30_000, false)] {
         let mut log = Log::new();
-        if is_later {
-            log.healthy_night(FAR);
-        }
         let committee = log.selection(Servers::ALL).unwrap();
-        log.cast(committee, Vote::Complain(fault.by_someone()));
-        log.selection(Servers::ALL);
-        log.report(Timing {
-            took_ms: 42_000,
-            scheduled_ms: 20_000,
-            night_s: 2000,
-            estimate: NIGHT,
-            ..Timing::default()
-        });
-        assert_eq!(log.committee().is_none(), fault != RunFault::Restarted);
+        log.cast(committee, Vote::Complain(RunFault::Overdue.by_someone()));
+        log.cast(Servers::ALL, Vote::Ready { nonce: [0; 32], lost_ms });
+        log.interval(42, 20);
+        assert_eq!(log.committee().is_some(), stays);
     }
 }
 
@@ -197,12 +180,11 @@ fn the_honest_five_are_not_replaced_for_taking_over_at_the_slowest_step() {
 }
 
 #[test]
-fn the_last_committee_that_may_be_honest_is_not_held_strictly() {
+fn the_last_committee_that_may_be_honest_may_waste_what_each_other_has() {
     let mut log = Log::new();
     for spoilt in 0..=20 {
         let committee = log.selection(Servers::ALL).unwrap();
-        let is_strict = log.active().tolerance(NIGHT) == Tolerance::STRICT;
-        assert_eq!(is_strict, (1..20).contains(&spoilt));
+        assert_eq!(log.allowance().in_hand > LEAST_RESERVE + GRACE, spoilt == 20);
         log.cast(committee, Vote::Complain(RunFault::CheckFailed.by_someone()));
     }
 }
@@ -223,9 +205,10 @@ fn known_liars_are_not_selected_for_being_ready_first() {
     let (mut log, honest) = (Log::new(), servers(&[2, 3, 4, 6, 7]));
     log.night(FAR, |committee, interval, _| (committee == honest).then(|| healthy_s(FAR, interval)));
     let (quick, me) = (servers(&[1, 2, 3, 4, 5]), ServerId::ALL[1]);
-    log.cast(quick, Vote::Ready { nonce: [0; 32] });
+    log.cast(quick, Vote::ready([0; 32]));
     let RunStage::Selecting(call) = &log.active().stage else { panic!("the liars were selected") };
-    let votes_after = |seconds| log.active().selection_votes(call, me, [0; 32], Duration::from_secs(seconds));
+    let votes_after =
+        |seconds| log.active().selection_votes(call, me, [0; 32], 0, Duration::from_secs(seconds));
     assert_eq!((votes_after(9), votes_after(11)), (vec![], vec![Vote::Proceed]));
 }
 
@@ -261,16 +244,6 @@ fn a_server_that_once_crashed_is_not_shown_as_one_of_the_liars() {
         log.cast(servers(&[complainant]), Vote::Complain(fault.by_someone()));
     }
     assert_eq!(log.state.suspects().of_lying.len(), 20);
-}
-
-#[test]
-fn two_liars_cannot_have_an_honest_member_shown_as_pausing() {
-    let mut log = Log::new();
-    let committee = log.selection(Servers::ALL).unwrap();
-    log.cast(servers(&[1, 2]), log.checkpoint_naming_pausers(servers(&[3])));
-    log.cast(committee, log.checkpoint(0, servers(&[3])));
-    log.cast(Servers::ALL, Vote::ReadyToTakeOver);
-    assert_eq!((log.committee(), log.state.suspects()), (Some(committee), Suspects::default()));
 }
 
 proptest! {

@@ -53,7 +53,7 @@ fn work_of(&(_, _, gigabytes, layers): &Phase) -> Work {
 
 impl Log {
     /// Plays a night on which each kind of step takes its `pace` times its nominal time, and returns the handovers.
-    /// A check fails as the phase `spoilt_in` begins, which makes the run strict.
+    /// A check fails as the phase `spoilt_in` begins, which loses an interval.
     fn night_of(
         &mut self,
         phases: &[Phase],
@@ -68,6 +68,7 @@ impl Log {
             if spoilt_in == Some(number) {
                 let committee = self.committee().or_else(|| self.selection(Servers::ALL)).unwrap();
                 self.cast(committee, Vote::Complain(RunFault::CheckFailed.by_someone()));
+                self.cast(committee, Vote::Ready { nonce: [0; 32], lost_ms: 40_000 });
             }
             let whole = work_of(phase);
             let seconds = pace[kind as usize] * links.nominal_seconds(whole);
@@ -81,23 +82,17 @@ impl Log {
             let step_ppm = (1000 * end - began_ppm) / count as u32;
             for _ in 0..count {
                 let committee = self.committee().or_else(|| self.selection(Servers::ALL)).unwrap();
-                let mut vote = self.checkpoint(0, Servers::default());
+                let mut vote = self.checkpoint(0);
                 if let Vote::Checkpoint { checkpoint, timing, .. } = &mut vote {
                     *timing = timetable.timing(took, work, began_ppm, links);
                     began_ppm += step_ppm;
                     checkpoint.progress_ppm = began_ppm;
                 }
                 self.cast(committee, vote);
-                self.cast(Servers::ALL, Vote::ReadyToTakeOver);
             }
         }
-        let (run, mut outcome) = (self.active().run, self.outcome());
-        outcome.publication.run = run;
-        let committee = self.committee().or_else(|| self.selection(Servers::ALL)).unwrap();
-        self.cast(committee, Vote::Finish(outcome));
         let handovers = self.active().setbacks.handovers;
-        self.state.end_run();
-        self.state.begin(run.next());
+        self.finish_and_begin_the_next();
         handovers
     }
 }

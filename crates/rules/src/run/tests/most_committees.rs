@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, HashMap};
 use gridlock_protocol::{RunId, encode};
 use gridlock_sharing::ServerId;
 
-use super::{
-    AbortedAttempt, RunFault, Servers, committees::Committees, slowdown::Slowdown, suspicions::Suspicions,
+use crate::run::{
+    AbortedAttempt, RunFault, Servers, committees::Committees, evidence::Evidence, suspicions::Suspicions,
 };
 
 /// A way to end a committee.
@@ -41,7 +41,7 @@ struct Search {
 }
 
 fn first_night() -> Committees {
-    Committees::new(RunId::FIRST, Suspicions::default(), BTreeMap::new())
+    Committees::new(Evidence::new(RunId::FIRST, Suspicions::default()), BTreeMap::new())
 }
 
 /// No committee but the honest one is ever selected twice.
@@ -60,7 +60,9 @@ impl Search {
             Mortal::Dying(server) => vec![Mortal::Dead(server)],
             Mortal::Fickle(_) | Mortal::None => vec![mortal],
         };
-        let (mut worst, ceiling) = (0, MOST - (21 - committees.untried() as u32).min(MOST));
+        let tried = Servers::committees().filter(|&it| committees.waste_ms(it) > 0).count() as u32;
+        let ceiling = MOST - tried.min(MOST);
+        let mut worst = 0;
         let absences = self.liars.iter().map(|liar| Servers::of([liar]));
         let absences: Vec<_> = [Servers::default()].into_iter().chain(absences).collect();
         for (&fate, absent) in fates.iter().flat_map(|fate| absences.iter().map(move |it| (fate, it))) {
@@ -68,7 +70,8 @@ impl Search {
                 if let Mortal::Dead(dead) = fate { absent.others().without(dead) } else { absent.others() };
             let mut committees = committees.clone();
             let selected = committees.select(ready, true);
-            for (next, fate) in selected.map_or(Vec::new(), |it| self.endings(&committees, it, ready, fate)) {
+            assert!(selected.is_none_or(|it| committees.waste_ms(it) == 0), "a committee sits twice");
+            for (next, fate) in selected.map_or(Vec::new(), |it| self.endings(&committees, it, fate)) {
                 if worst < ceiling {
                     worst = worst.max(1 + self.worst(&next, fate));
                 }
@@ -78,13 +81,7 @@ impl Search {
         worst
     }
 
-    fn endings(
-        &self,
-        now: &Committees,
-        committee: Servers,
-        ready: Servers,
-        mortal: Mortal,
-    ) -> Vec<(Committees, Mortal)> {
+    fn endings(&self, now: &Committees, committee: Servers, mortal: Mortal) -> Vec<(Committees, Mortal)> {
         let liars = self.liars.among(committee).iter();
         let mut moves: Vec<_> =
             liars.flat_map(|liar| (self.moves)(liar, committee)).map(|it| (it, mortal)).collect();
@@ -99,17 +96,13 @@ impl Search {
             match ending {
                 Move::Complaint(complainant, complaint) => {
                     let abort = AbortedAttempt { attempt_number: 0, committee, complainant, complaint };
-                    next.abort(&abort, Servers::default());
+                    next.note_abort(&abort);
                 }
-                Move::SendSlowly => {
-                    let slowdown = Some(Slowdown::NONE.doubled());
-                    next.evidence.note_lag(committee);
-                    next.hand_over(committee, slowdown, next.best_successor(committee, slowdown, ready)?);
-                }
+                Move::SendSlowly => next.note_handover(committee),
             }
-            Some((next, mortal))
+            (next, mortal)
         };
-        moves.into_iter().filter_map(play).collect()
+        moves.into_iter().map(play).collect()
     }
 }
 

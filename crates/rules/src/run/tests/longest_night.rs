@@ -1,0 +1,126 @@
+//! How much time two liars can take, by a search among their plans. `--nocapture` prints the figures of
+//! `docs/failing-servers.md`.
+//!
+//! The plans are too many to try. So the search begins with the plain ones, and keeps each random change that makes the
+//! night no shorter.
+
+use super::{
+    clocked::{Ending, FAR, NEAR, STALL, Scene, Setting, Turn},
+    *,
+};
+
+/// Enough for every committee twice.
+const TURNS: u32 = 42;
+const CHANGES_TRIED: u32 = 300;
+const ENDINGS: [Ending; 4] =
+    [Ending::Spoilt(RunFault::Overdue), Ending::Spoilt(RunFault::CheckFailed), Ending::Late, Ending::AtOnce];
+
+fn after_a_healthy_night(setting: Setting) -> Log {
+    let mut log = Log::new();
+    Scene { seed: 99, ..Scene::healthy(setting) }.play(&mut log);
+    log
+}
+
+fn change(scene: &mut Scene, dice: &mut Dice) {
+    let first = dice.below(TURNS) as usize;
+    let count = [1, 1, 3, TURNS as usize][dice.below(4) as usize];
+    let part = dice.below(6);
+    let choice = dice.below(1000);
+    for turn in scene.turns.iter_mut().skip(first).take(count) {
+        match part {
+            0 => {
+                turn.hidden =
+                    scene.liars.iter().skip(choice as usize % 3).take(1 + choice as usize % 2).collect()
+            }
+            1 => turn.intervals = [0, 1, 5, 25, 150, 1000][choice as usize % 6],
+            2 => turn.ending = ENDINGS[choice as usize % ENDINGS.len()],
+            3 => turn.share = (f64::from(choice) / 500.0).min(1.0),
+            4 => turn.overstates = choice.is_multiple_of(2),
+            _ => scene.liars = Servers::committees().nth(choice as usize % 21).unwrap().others(),
+        }
+    }
+}
+
+/// What the worst plan that was found adds to the same night without liars, in percent.
+fn most_added(log: &Log, healthy: Scene, changes: u32) -> f64 {
+    let seconds = |scene: &Scene| scene.play(&mut log.clone()).seconds;
+    let plain = Servers::committees().flat_map(|honest| {
+        ENDINGS.map(|ending| {
+            let mut turns = vec![Turn { ending, ..STALL }; TURNS as usize];
+            turns[0].intervals = u32::MAX;
+            Scene { liars: honest.others(), turns, ..healthy.clone() }
+        })
+    });
+    let (mut longest_s, mut worst) =
+        plain.map(|scene| (seconds(&scene), scene)).max_by(|a, b| a.0.total_cmp(&b.0)).unwrap();
+    let plain_s = longest_s;
+    let mut dice = Dice(0);
+    for _ in 0..changes {
+        let mut scene = worst.clone();
+        (0..=dice.below(3)).for_each(|_| change(&mut scene, &mut dice));
+        let took_s = seconds(&scene);
+        if took_s >= longest_s {
+            longest_s = took_s;
+            worst = scene;
+        }
+    }
+    let healthy_s = seconds(&healthy);
+    let [plain, most] = [plain_s, longest_s].map(|it| 100.0 * (it / healthy_s - 1.0));
+    let changes = worst.play(&mut log.clone()).changes;
+    println!(
+        "{healthy_s:.0} s: a plain plan adds {plain:.1}%, and the worst {most:.1}% with {changes} changes"
+    );
+    most
+}
+
+#[test]
+fn two_liars_add_a_quarter_at_most_to_a_night_whose_pace_is_known() {
+    let added =
+        [NEAR, FAR].map(|it| most_added(&after_a_healthy_night(it), Scene::healthy(it), CHANGES_TRIED));
+    assert!(added.iter().all(|&percent| percent <= 25.0));
+}
+
+#[test]
+fn they_add_little_more_on_slower_machines_or_if_they_hold_each_vote_up_for_a_second() {
+    for setting in [NEAR, FAR] {
+        let slower = Scene { slower_processors: 1.15, ..Scene::healthy(setting) };
+        let held = Scene::healthy(Setting { log_s: 1.0, ..setting });
+        for scene in [slower, held] {
+            assert!(most_added(&after_a_healthy_night(setting), scene, CHANGES_TRIED / 3) <= 27.0);
+        }
+    }
+}
+
+/// See `journal/bug-a-first-night-has-no-pace.md`.
+#[test]
+#[should_panic(expected = "known bug: liars add more to a first night")]
+fn two_liars_add_a_quarter_at_most_to_a_first_night() {
+    let added = [NEAR, FAR].map(|it| most_added(&Log::new(), Scene::healthy(it), 0));
+    assert!(added.iter().all(|&percent| percent <= 25.0), "known bug: liars add more to a first night");
+}
+
+#[test]
+fn a_healthy_night_replaces_no_committee_even_on_slower_machines() {
+    for setting in [NEAR, FAR] {
+        for log in [Log::new(), after_a_healthy_night(setting)] {
+            for (seed, slower_processors) in (0..40).zip([1.0, 1.15].into_iter().cycle()) {
+                let scene = Scene { seed, slower_processors, ..Scene::healthy(setting) };
+                assert_eq!(scene.play(&mut log.clone()).changes, 0, "{scene:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_night_that_is_slow_for_no_visible_reason_loses_little_in_looking_for_a_better_committee() {
+    for (setting, slower_unseen) in
+        [NEAR, FAR].into_iter().flat_map(|it| [1.15, 2.0, 10.0].map(|by| (it, by)))
+    {
+        let log = after_a_healthy_night(setting);
+        let least_s = slower_unseen * Scene::healthy(setting).play(&mut log.clone()).seconds;
+        let played = Scene { slower_unseen, ..Scene::healthy(setting) }.play(&mut log.clone());
+        let added = 100.0 * (played.seconds / least_s - 1.0);
+        println!("{slower_unseen} times slower: {} changes add {added:.1}%", played.changes);
+        assert!(added <= 25.0);
+    }
+}

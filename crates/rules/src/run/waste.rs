@@ -1,0 +1,166 @@
+//! The one rule on time: the committee that has wasted least sits. `docs/failing-servers.md` has the bound that follows.
+//!
+//! A committee's *waste* is the time that it has sat in this run, less the time allowed for the work that it has saved.
+//! So a night takes its allowed time, its *reserve* at most, and all waste. No committee gets far ahead in waste of any
+//! other whose servers are there, and one of those is sound.
+//!
+//! Five sound servers may really be slow. So the grace and the allowed pace grow with the *level*, which is the least
+//! waste of any committee that is there. Nothing can be hoarded, since a server that returns brings the level down.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use serde::{Deserialize, Serialize};
+
+use super::{Servers, Timing};
+
+/// How far a committee may get ahead of its rival in waste, and how long a member may be silent, at level zero.
+pub const GRACE: Duration = Duration::from_millis(GRACE_MS);
+const GRACE_MS: u64 = 3000;
+/// The grace grows by this part of the level.
+const LEVEL_OVER_GRACE: u64 = 4;
+/// At this level, work is allowed twice what the timetable gives it. The extra grows with the square, so that one
+/// mishap of the honest five gives liars little, and any real slowness is soon allowed for.
+const LEVEL_OF_HALF_SPEED_MS: u64 = 40_000;
+/// Liars can overstate the waste of their own committees, so more than this buys no time.
+const HIGHEST_LEVEL_MS: u64 = 600_000;
+/// The grace at that level.
+pub const LONGEST_GRACE: Duration = Duration::from_millis(GRACE_MS + HIGHEST_LEVEL_MS / LEVEL_OVER_GRACE);
+/// A change of committee counts as this much waste, besides the work that it loses.
+const CHANGE_MS: u64 = 3000;
+/// Once five are ready, the others have this long to make a better committee.
+const LEAST_WAIT: Duration = Duration::from_secs(1);
+/// They have no more than this for each attempt so far, whatever waste has been reported.
+const LONGEST_WAIT_AN_ATTEMPT: Duration = Duration::from_secs(10);
+/// The reserve holds a fiftieth of the night, and no less than the least.
+const RESERVE_MS_A_SECOND: u64 = 20;
+/// What the reserve holds on a short night.
+pub const LEAST_RESERVE: Duration = Duration::from_secs(30);
+
+/// The accounts of one run.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Waste {
+    by_committee_ms: BTreeMap<Servers, u64>,
+    /// Steps and machines are uneven, so delays first use up the reserve, whoever sits. Quick work fills it again.
+    reserve_used_ms: u64,
+    /// About what the timetable gives the whole run.
+    night_s: u32,
+}
+
+/// The waste of the sitting committee, beside that of the others.
+#[derive(Clone, Copy)]
+pub(super) struct Standing {
+    pub own_ms: u64,
+    /// The least that it has had in this attempt.
+    pub own_least_ms: u64,
+    /// The least of any other committee whose servers are there.
+    pub rival_ms: Option<u64>,
+}
+
+/// What the members of a committee hold it to, from its last checkpoint on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Allowance {
+    /// How long a member may be silent.
+    pub grace: Duration,
+    /// How far its work may fall behind.
+    pub in_hand: Duration,
+    level_ms: u64,
+}
+
+impl Waste {
+    pub fn of(&self, committee: Servers) -> u64 {
+        self.by_committee_ms.get(&committee).copied().unwrap_or(0)
+    }
+
+    /// Books an interval that `committee` has saved. Time that it has gained pays off its own waste first.
+    pub fn note_interval(&mut self, committee: Servers, timing: Timing, standing: Standing) {
+        self.night_s = timing.night_s;
+        let took_ms = u64::from(timing.took_ms);
+        let allowed_ms = loosened(timing.scheduled_ms.into(), standing.level_ms());
+        self.note_delay(committee, took_ms.saturating_sub(allowed_ms));
+        let gained_ms = allowed_ms.saturating_sub(took_ms);
+        let paid_off_ms = gained_ms.min(self.of(committee));
+        self.by_committee_ms.insert(committee, self.of(committee) - paid_off_ms);
+        self.reserve_used_ms = self.reserve_used_ms.saturating_sub(gained_ms - paid_off_ms);
+    }
+
+    /// Books time in which `committee` has saved nothing.
+    pub fn note_delay(&mut self, committee: Servers, delay_ms: u64) {
+        let covered_ms = delay_ms.min(self.reserve_ms());
+        self.reserve_used_ms += covered_ms;
+        self.add(committee, delay_ms - covered_ms);
+    }
+
+    /// The reserve never covers this, so a committee that has failed goes behind all that have not.
+    pub fn note_change(&mut self, committee: Servers) {
+        self.add(committee, CHANGE_MS);
+    }
+
+    /// A committee that was expected and has not come counts as if it had sat through its grace.
+    pub fn note_absence(&mut self, committee: Servers) {
+        self.add(committee, grace_ms(self.of(committee)));
+    }
+
+    /// Half the grace is always left, so that a committee which gets on is not stopped in the middle of an interval.
+    pub fn allowance(&self, standing: Standing) -> Allowance {
+        let grace_ms = grace_ms(standing.level_ms());
+        let room_ms = standing.limit_ms().saturating_sub(standing.own_ms).min(HIGHEST_LEVEL_MS);
+        Allowance {
+            grace: Duration::from_millis(grace_ms),
+            in_hand: Duration::from_millis(self.reserve_ms() + room_ms + grace_ms / 2),
+            level_ms: standing.level_ms(),
+        }
+    }
+
+    fn reserve_ms(&self) -> u64 {
+        let whole_ms = (RESERVE_MS_A_SECOND * u64::from(self.night_s)).max(LEAST_RESERVE.as_millis() as u64);
+        whole_ms.saturating_sub(self.reserve_used_ms)
+    }
+
+    fn add(&mut self, committee: Servers, waste_ms: u64) {
+        self.by_committee_ms.insert(committee, self.of(committee).saturating_add(waste_ms));
+    }
+}
+
+impl Standing {
+    /// Whether a committee that has just saved its work must make way.
+    pub fn is_turn_over(self) -> bool {
+        self.rival_ms.is_some() && self.own_ms > self.limit_ms()
+    }
+
+    /// A rival that has only just come does not unseat a committee for what that had wasted in earlier attempts.
+    fn limit_ms(self) -> u64 {
+        self.rival_ms
+            .unwrap_or(self.own_ms)
+            .max(self.own_least_ms)
+            .saturating_add(grace_ms(self.level_ms()) / 2)
+    }
+
+    fn level_ms(self) -> u64 {
+        self.own_ms.min(self.rival_ms.unwrap_or(u64::MAX)).min(HIGHEST_LEVEL_MS)
+    }
+}
+
+impl Allowance {
+    /// The time allowed for work to which the timetable gives `scheduled`.
+    pub fn time_for(self, scheduled: Duration) -> Duration {
+        Duration::from_micros(loosened(scheduled.as_micros().try_into().unwrap_or(u64::MAX), self.level_ms))
+    }
+}
+
+/// How long a selection waits for more servers, if the best committee on hand has this waste and the best that may still
+/// come has that. It grows, or liars who are always ready first could keep out a sound server that is slow to get ready.
+pub(super) fn wait_for_a_better_one(on_hand_ms: u64, expected_ms: u64, attempt_number: u32) -> Duration {
+    let wait_ms = on_hand_ms.saturating_sub(expected_ms).max(on_hand_ms / 2);
+    let wait = LEAST_WAIT + Duration::from_millis(wait_ms.min(HIGHEST_LEVEL_MS));
+    wait.min(LONGEST_WAIT_AN_ATTEMPT * attempt_number.saturating_add(1))
+}
+
+fn grace_ms(level_ms: u64) -> u64 {
+    GRACE_MS + level_ms.min(HIGHEST_LEVEL_MS) / LEVEL_OVER_GRACE
+}
+
+fn loosened(time: u64, level_ms: u64) -> u64 {
+    time.saturating_add(
+        time.saturating_mul(level_ms * level_ms / LEVEL_OF_HALF_SPEED_MS) / LEVEL_OF_HALF_SPEED_MS,
+    )
+}
