@@ -6,6 +6,7 @@
 mod admission;
 mod amendments;
 mod calendar;
+mod census;
 mod dating;
 mod firm;
 mod night;
@@ -86,6 +87,8 @@ pub struct State {
     /// The sums over the books for it.
     outline_of_open: Outline,
     room: room::Room,
+    #[serde(skip)]
+    census: census::CachedCensus,
     /// For each server, the large books that it may be holding for want of five attestations.
     attested: [admission::Attested; ServerId::COUNT],
     undated: Undated,
@@ -115,6 +118,7 @@ impl Default for State {
             open: RunId::FIRST,
             outline_of_open: Outline::default(),
             room: Default::default(),
+            census: Default::default(),
             attested: Default::default(),
             undated: Undated::default(),
             closed: BTreeMap::new(),
@@ -314,7 +318,7 @@ impl State {
             }
         }
         if self.firms.len() > known || !replaced.is_empty() {
-            self.divide_room(charter.limits());
+            self.update_shares(charter.limits());
         }
         Changed::Firms(replaced)
     }

@@ -5,14 +5,15 @@
 //! book within its quota never is. Firms that have no quota of their own get equal shares of a part of what the others
 //! leave. The rest is spare: it goes to their larger books, and to the catch-up of any book, while it lasts.
 
+use std::ops::{Add, Sub};
+
 use gridlock_book::FirmTag;
 use gridlock_protocol::{Limits, Member};
 use serde::{Deserialize, Serialize};
 
+use super::census::{Census, Counted};
 use super::{Firm, State};
 
-/// Shares take one part in so many. Firms differ so much in size that a month end would not fit beside larger ones.
-const PARTS_FOR_SHARES: u64 = 3;
 /// Books over their shares leave one part in so many of the room spare, as a reserve for middling ones.
 const PARTS_FOR_THE_RESERVE: u64 = 16;
 /// A book may take one part in so many of what is left of that (Choudhury and Hahne's dynamic threshold), so that a
@@ -30,11 +31,11 @@ pub(super) struct Room {
 
 /// What a firm takes of the room.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-struct Claim {
+pub(super) struct Claim {
     /// The most that its books bring into the open run or the next.
     used: u64,
     /// That or its quota, whichever is more.
-    reserved: u64,
+    pub reserved: u64,
     /// The same, if shares were as small as they may be.
     least: u64,
     /// What is reserved, or more if its kept books take more than that of the disk's room for each kept run.
@@ -42,19 +43,40 @@ struct Claim {
 }
 
 impl Claim {
-    fn new(member: &Member, limits: &Limits, share: u32, used: u64) -> Self {
-        let with_share = |share| used.max(member.quota(limits, share).into());
+    /// Of a firm whose `quota` is this function of the share.
+    fn new(quota: impl Fn(u32) -> u32, share: u32, used: u64) -> Self {
+        let with_share = |share| used.max(quota(share).into());
         let reserved = with_share(share);
         Self { used, reserved, least: with_share(Limits::LEAST_SHARE), kept: reserved }
     }
 
-    fn combine(self, other: Self, by: fn(u64, u64) -> u64) -> Self {
+    pub fn times(self, firms: u64) -> Self {
+        self.combine(self, |slots, _| slots * firms)
+    }
+
+    fn combine(self, other: Self, by: impl Fn(u64, u64) -> u64) -> Self {
         Self {
             used: by(self.used, other.used),
             reserved: by(self.reserved, other.reserved),
             least: by(self.least, other.least),
             kept: by(self.kept, other.kept),
         }
+    }
+}
+
+impl Add for Claim {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        self.combine(other, u64::add)
+    }
+}
+
+impl Sub for Claim {
+    type Output = Self;
+
+    fn sub(self, other: Self) -> Self {
+        self.combine(other, u64::sub)
     }
 }
 
@@ -95,7 +117,7 @@ impl State {
     pub(super) fn has_room_for_member(&self, limits: &Limits, member: &Member) -> bool {
         let firm = self.firms.get(&member.id.tag());
         let old = firm.map(|firm| self.claim(limits, firm)).unwrap_or_default();
-        let new = Claim::new(member, limits, self.room.share, old.used);
+        let new = Claim::new(|share| member.quota(limits, share), self.room.share, old.used);
         let firms = self.firms.len() + usize::from(firm.is_none());
         self.room.claimed.least - old.least + new.least <= limits.run_slots(firms)
     }
@@ -113,44 +135,59 @@ impl State {
             firm.map(|firm| (state.claim(limits, firm), firm.outline_in(state.open))).unwrap_or_default()
         };
         let (old_claim, old_outline) = part(self);
+        self.tell_census(limits, tag, Census::remove);
         change(self);
+        self.tell_census(limits, tag, Census::add);
         let (new_claim, new_outline) = part(self);
-        let of_others = self.room.claimed.combine(old_claim, |all, own| all - own);
-        self.room.claimed = of_others.combine(new_claim, |others, own| others + own);
+        self.room.claimed = self.room.claimed - old_claim + new_claim;
         self.outline_of_open = self.outline_of_open - old_outline + new_outline;
     }
 
-    /// Works out the shares. They are smaller if that is all that fits beside the books that firms have.
-    pub(super) fn divide_room(&mut self, limits: &Limits) {
-        let mut left = limits.run_slots(self.firms.len());
-        let (mut unpromised, mut used_by_sharers) = (left, Vec::new());
-        for firm in self.firms.values() {
-            let claim = self.claim(limits, firm);
-            match firm.member.max_slots {
-                Member::EQUAL_SHARE => used_by_sharers.push(claim.used),
-                _ => {
-                    left = left.saturating_sub(claim.reserved);
-                    unpromised = unpromised.saturating_sub(firm.member.quota(limits, 0).into());
-                }
-            }
-        }
-        let share = unpromised / PARTS_FOR_SHARES / used_by_sharers.len().max(1) as u64;
-        used_by_sharers.sort_unstable();
-        while let Some(&largest) = used_by_sharers.last()
-            && largest > left / used_by_sharers.len() as u64
+    fn tell_census(&mut self, limits: &Limits, tag: FirmTag, tell: fn(&mut Census, FirmTag, Counted)) {
+        if let Some(firm) = self.firms.get(&tag).map(|firm| self.counted(limits, firm))
+            && let Some(census) = &mut self.census.0
         {
-            left = left.saturating_sub(largest);
-            used_by_sharers.pop();
+            tell(census, tag, firm);
         }
-        let most = left / used_by_sharers.len().max(1) as u64;
-        self.room.share = share.max(Limits::LEAST_SHARE.into()).min(most) as u32;
-        let claims = self.firms.values().map(|firm| self.claim(limits, firm));
-        self.room.claimed = claims.fold(Claim::default(), |sum, claim| sum.combine(claim, |a, b| a + b));
+    }
+
+    /// Works out the shares, after a change that may bear on every firm.
+    pub(super) fn divide_room(&mut self, limits: &Limits) {
+        self.census.0 = None;
+        self.update_shares(limits);
+    }
+
+    /// The same, if firms have changed only by [`Self::change_firm`]. It visits none unless the share changes, and
+    /// then only those that have books.
+    pub(super) fn update_shares(&mut self, limits: &Limits) {
+        let is_counted = self.census.0.is_some();
+        let census = self.census.0.take().unwrap_or_else(|| self.take_census(limits));
+        let share = census.share(limits.run_slots(self.firms.len()));
+        if !is_counted || share != self.room.share {
+            self.room.share = share;
+            let without_books = Claim::new(|share| share.min(limits.max_book_slots), share, 0);
+            self.room.claimed = census.claims(without_books, |tag| self.claim(limits, &self.firms[&tag]));
+        }
+        self.census.0 = Some(census);
+    }
+
+    fn take_census(&self, limits: &Limits) -> Census {
+        let mut census = Census::default();
+        self.firms.iter().for_each(|(&tag, firm)| census.add(tag, self.counted(limits, firm)));
+        census
+    }
+
+    fn counted(&self, limits: &Limits, firm: &Firm) -> Counted {
+        let claim = self.claim(limits, firm);
+        match firm.member.max_slots {
+            Member::EQUAL_SHARE => Counted::Sharer { used: claim.used, has_books: !firm.books.is_empty() },
+            _ => Counted::Promised { quota: firm.member.quota(limits, 0).into(), claim },
+        }
     }
 
     fn claim(&self, limits: &Limits, firm: &Firm) -> Claim {
         let used = firm.slots_at_most(limits, self.horizon(), &self.abandoned);
-        let mut claim = Claim::new(&firm.member, limits, self.room.share, used);
+        let mut claim = Claim::new(|share| firm.member.quota(limits, share), self.room.share, used);
         // A firm's last books are kept for as long as it stays away, and may have been over its share.
         if firm.member.max_slots == Member::EQUAL_SHARE {
             let share = u64::from(firm.member.quota(limits, self.room.share));

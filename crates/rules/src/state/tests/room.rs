@@ -569,6 +569,9 @@ fn whatever_happens_the_sums_are_right_and_a_run_fits() {
             }
             let mut recounted = coop.state.clone();
             recounted.count_open_run(&coop.charter);
+            let mut updated = coop.state.clone();
+            updated.update_shares(coop.charter.limits());
+            assert_eq!(updated.room, recounted.room, "{seed}, {step}: the census has missed a change");
             assert_eq!(recounted.outlook(&coop.charter), coop.state.outlook(&coop.charter));
             assert!(coop.counted() <= CAP.into() && coop.state.has_room_under(coop.charter.limits()));
             assert!(coop.state.runs().active().is_none() || coop.slots_in_progress() <= CAP as usize);
