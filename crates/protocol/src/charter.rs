@@ -154,6 +154,24 @@ impl Limits {
     /// The circuit numbers the words of its input in 32 bits, and a counted slot brings ten at most.
     const MOST_RUN_SLOTS: u32 = 400_000_000;
 
+    /// The default limits have room for so many firms, with 30 million invoices at a month end.
+    pub const USUAL_FIRMS: u32 = 400_000;
+    /// No run has room for more at that rate.
+    pub const MOST_FIRMS: u32 = 2_200_000;
+
+    /// The default limits, with as much room for each of so many firms as those have for each of [`Self::USUAL_FIRMS`].
+    /// They are never lower than the default, which costs nothing until it is used.
+    pub fn for_firms(firms: u32) -> Self {
+        let usual = Self::default();
+        let firms = u64::from(firms.clamp(Self::USUAL_FIRMS, Self::MOST_FIRMS));
+        let scale = |limit: u32| (u64::from(limit) * firms / u64::from(Self::USUAL_FIRMS)) as u32;
+        Self {
+            max_run_slots: scale(usual.max_run_slots),
+            max_kept_megabytes: scale(usual.max_kept_megabytes),
+            ..usual
+        }
+    }
+
     /// The most slots on a side of the usual shape of a firm with this quota. Each has an account of its own, and
     /// counts twice more for each further closed run that the book must catch up on. So padding needs no spare room
     /// behind three. With more padding, the equal shares of 400,000 firms would not fit in a night.

@@ -26,6 +26,10 @@ pub struct Assemble {
     /// The currency that it clears.
     #[arg(long, value_name = "CODE", default_value = "EUR")]
     currency: String,
+    /// How many firms it is to have room for. A larger number allows runs that need more memory and disk.
+    #[arg(long, value_name = "N", default_value_t = Limits::USUAL_FIRMS)]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..=i64::from(Limits::MOST_FIRMS)))]
+    firms: u32,
     /// The time zone of the cutoffs, such as Europe/Ljubljana. The charter gets its present rule.
     #[arg(long, value_name = "ZONE", default_value = "UTC")]
     time_zone: String,
@@ -76,7 +80,7 @@ pub fn assemble(args: Assemble) -> anyhow::Result<Report> {
     };
     schedule.spell_out_zone(Timestamp::now());
     let (auditor, gives_reasons) = args.disclosures.decide()?;
-    let limits = Limits { max_further_blocks: args.max_blocks, ..Limits::default() };
+    let limits = Limits { max_further_blocks: args.max_blocks, ..Limits::for_firms(args.firms) };
     let terms = Terms {
         schedule,
         limits,
