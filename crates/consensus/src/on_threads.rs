@@ -6,7 +6,7 @@ use commonware_runtime::{Runner as _, Supervisor as _, tokio as threaded};
 use gridlock_platform::Platform;
 
 use crate::log::Engine;
-use crate::runtime::{Steady, platform_on};
+use crate::runtime::{Retimed, Steady, platform_on};
 
 /// Runs `main` on a tokio runtime of `threads` threads, with the library's journal in `journal_dir`.
 pub fn run_on_threads<T>(
@@ -20,13 +20,13 @@ pub fn run_on_threads<T>(
         .with_catch_panics(true)
         .with_storage_directory(journal_dir);
     threaded::Runner::new(config).start(async |runtime| {
-        let (platform, engine) = erase(&Steady::new(runtime));
+        let (platform, engine) = erase(&Retimed::new(runtime, Steady::start()));
         main(platform, engine).await
     })
 }
 
 /// Neither generic nor inlined, so that the library is compiled in this crate and not in the caller's.
 #[inline(never)]
-fn erase(runtime: &Steady) -> (Platform, Engine) {
+fn erase(runtime: &Retimed<commonware_runtime::tokio::Context>) -> (Platform, Engine) {
     (platform_on(runtime.child("node")).with_wall_clock(), Engine::new(runtime.child("log")))
 }

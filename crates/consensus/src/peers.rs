@@ -17,7 +17,7 @@ use crate::allowance::Allowances;
 use crate::log::messages::{self, BLOCKS_AN_ANSWER, Gossip};
 
 /// A peer that has been silent for this long counts as unreachable. That decides whom we ask first,
-/// what the status says, whether timeouts are stretched, and never what is agreed.
+/// what the status says, and never what is agreed.
 const SILENCE: Duration = Duration::from_secs(4);
 /// The longest report or piece of a snapshot, with room to spare.
 const MAX_PLAIN_ANSWER_BYTES: usize = 4 << 20;

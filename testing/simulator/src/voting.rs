@@ -341,17 +341,26 @@ fn catches_up_with_peers_that_store_a_snapshot_in(seconds: [u64; 4]) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "known bug: no snapshot that three list")]
 fn a_server_catches_up_among_two_liars_although_two_peers_store_snapshots_slowly() {
     assert!(catches_up_with_peers_that_store_a_snapshot_in([0; 4]));
     let has_caught_up = catches_up_with_peers_that_store_a_snapshot_in([0, 0, 7, 11]);
-    assert!(has_caught_up, "known bug: no snapshot that three list");
+    assert!(has_caught_up, "no snapshot that three list");
 }
 
-/// It fetches new blocks in the hope of a way back to its own, and no snapshot is ever listed by three.
+/// The most blocks of junk that are on a server's disk at any time in so many seconds.
+async fn most_junk_within(world: &World, server: ServerId, seconds: u32) -> usize {
+    let mut most = 0;
+    for _ in 0..seconds {
+        world.rng.pause(1_000..1_001).await;
+        let [disk, ..] = world.disks(server);
+        most = most.max(disk.lock().records.values().filter(|value| value.len() > 32 << 10).count());
+    }
+    most
+}
+
+/// Three peers list the same snapshot only if it is ordered, and every download fails after a minute.
 #[test]
-#[should_panic(expected = "known bug: fetched blocks pile up")]
-fn blocks_do_not_pile_up_at_a_server_that_finds_no_snapshot() {
+fn blocks_do_not_pile_up_at_a_server_whose_ordered_snapshots_cannot_be_fetched() {
     let counts = Mutex::new([0; 2]);
     behind_a_growing_log(false, TOO_SLOW, async |world, behind, _| {
         let store_snapshots_in = |seconds: [u64; 6]| {
@@ -360,11 +369,49 @@ fn blocks_do_not_pile_up_at_a_server_that_finds_no_snapshot() {
             }
         };
         store_snapshots_in([0, 0, 3, 5, 7, 11]);
-        world.rng.pause(30_000..30_001).await;
-        let junk = junk_while_downloads_fail(world, behind).await;
-        *counts.lock() = junk.map(|blocks| blocks.len());
+        let first = most_junk_within(world, behind.env.me, 85).await;
+        let later = most_junk_within(world, behind.env.me, 90).await;
+        *counts.lock() = [first, later];
         store_snapshots_in([0; 6]);
+        world.network_faults.lock().time_for_a_snapshot = Duration::ZERO;
     });
     let [first, later] = *counts.lock();
-    assert!(later < first * 3 / 2, "known bug: fetched blocks pile up: {later}, and {first} at first");
+    assert!(later < first * 3 / 2, "fetched blocks pile up: {later}, and {first} at first");
+}
+
+/// It fetches new blocks in the hope of a way back to its own. Only two peers ever store a snapshot, and the
+/// others offer no old blocks.
+#[test]
+fn blocks_do_not_pile_up_at_a_server_that_finds_no_snapshot() {
+    simulate_on(Config::new(), fixtures::charter(Schedule::on_request(), LIMITS), 6, 0, async |world| {
+        let [laggard, _, _, stuck @ ..] = ServerId::ALL;
+        start_with_books(world).await;
+        world.keep_off(&[laggard]).await;
+        let stuck_disks = stuck.map(|peer| world.disks(peer)[0].clone());
+        stuck_disks
+            .iter()
+            .for_each(|disk| disk.lock().time_for_a_snapshot = Some(Duration::from_secs(3_600)));
+        let ahead = world.api(stuck[0]).unwrap().node.core.log.clone();
+        let grow = async {
+            loop {
+                ahead.applied(ahead.submit(vec![u8::MAX; 32 << 10].into()).unwrap()).await;
+                world.rng.pause(10_000..10_001).await;
+                for disk in &stuck_disks {
+                    disk.lock().records.retain(|key, _| !key.starts_with(b"block/"));
+                }
+            }
+        };
+        let story = async {
+            world.rng.pause(60_000..60_001).await;
+            world.start(laggard);
+            let first = most_junk_within(world, laggard, 610).await;
+            let later = most_junk_within(world, laggard, 60).await;
+            assert!(first > 50 && later < first / 2, "fetched blocks pile up: {later}, and {first} at first");
+        };
+        tokio::select! {
+            biased;
+            () = story => {}
+            () = grow => {}
+        }
+    });
 }

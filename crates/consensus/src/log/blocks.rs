@@ -113,8 +113,8 @@ impl BlockStore {
         self.recent.update(|recent| recent.trim(view));
     }
 
-    /// Drops the blocks up to `view`, which cannot be applied since the peers have pruned earlier ones. Those that this
-    /// server may have voted for stay on the disk until it has a snapshot: two of those peers may be lying.
+    /// Drops the blocks up to `view`, in the hope of a snapshot. Those that this server may have voted for stay on the
+    /// disk until it has one, since it may be their last honest source.
     pub(super) fn give_up_through(&self, view: u64) {
         self.recent.update(|recent| {
             recent.durable.retain(|id, _| id.view > view);
@@ -123,6 +123,11 @@ impl BlockStore {
             // It is queued before any later write for a vote. If it is lost, a snapshot erases them.
             drop(self.env.store.write(Batch::remove(keys)));
         });
+    }
+
+    /// Whether a block is on the disk only to be applied.
+    pub(super) fn was_fetched(&self, id: BlockId) -> bool {
+        self.recent.read().fetched.contains(&id)
     }
 
     /// Returns once a block that five have voted for is on this server's disk too.
@@ -238,13 +243,15 @@ impl BlockStore {
     }
 
     /// Takes note of a block that a peer sent unasked.
-    pub(super) fn hear(&self, from: ServerId, bytes: Bytes) {
-        let Some(block) = Block::read(bytes) else { return };
+    pub(super) fn hear(&self, from: ServerId, bytes: Bytes) -> Option<BlockId> {
+        let block = Block::read(bytes)?;
+        let id = block.id;
         self.recent.update(|recent| {
             let pushed = &mut recent.pushed[from.index()];
             pushed.truncate(PUSHED_A_PEER - 1);
             pushed.push_front(Arc::new(block));
         });
+        Some(id)
     }
 
     /// The keys of the stored blocks up to `view`.

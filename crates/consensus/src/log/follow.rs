@@ -18,15 +18,21 @@ use super::machine::Machine;
 use super::manifest::{KEPT, Manifest};
 use super::mempool::Mempool;
 use super::messages::BlockId;
+use super::order::Order;
 use super::progress::{Position, Progress};
 use super::reports::Reports;
-use super::snapshot::{self, Snapshots};
+use super::snapshot::{self, MAX_REPLAY_BYTES, Snapshots};
 use crate::halt::Halted;
 
 const FINALITY_KEY: &[u8] = b"finality";
 const RETRY_AFTER: Duration = Duration::from_millis(200);
 /// What a block counts for on top of its bytes, so that an idle log is pruned too.
 const BLOCK_OVERHEAD_BYTES: u64 = 1024;
+/// A server that would have to fetch more than this waits for a snapshot. Liars could serve it junk of any age.
+const MAX_FETCHED_BYTES: u64 = 4 * MAX_REPLAY_BYTES;
+
+/// A task that stores new blocks as they become final, until this is dropped.
+type Collector = oneshot::Receiver<()>;
 
 /// Applies final blocks to the [`Machine`], in order.
 pub(super) struct Follower {
@@ -58,24 +64,21 @@ impl Follower {
             }
         }
         let mut collector = None;
+        let mut order = None;
         while self.is_in_our_epoch() {
             let tip = self.progress.position.read().tip;
             let goal = self.final_after(tip.view).await;
             // With two snapshots ahead of us, the peers have pruned the blocks that we need, unless we have collected them.
             let snapshots = snapshot::attested_after(&self.reports.read(), tip.view);
             let may_have_blocks = snapshots.len() < KEPT || collector.is_some();
-            let chain = if may_have_blocks { self.chain(tip, goal.block).await } else { None };
+            let max_bytes = if collector.is_some() { u64::MAX } else { MAX_FETCHED_BYTES };
+            let chain = if may_have_blocks { self.chain(tip, goal.block, max_bytes).await } else { None };
             let Some(chain) = chain else {
-                if let Some(newest) = snapshots.last() {
-                    drop(collector);
-                    if let Some(view) = self.pruned_after(tip.view) {
-                        self.blocks.give_up_through(view);
-                    }
-                    collector = self.take_over(newest).await;
-                }
+                self.try_a_snapshot(snapshots.last(), &mut order, &mut collector).await;
                 self.env.platform.sleep(RETRY_AFTER).await;
                 continue;
             };
+            order = None;
             // With so short a way to go, we have caught up.
             collector.take_if(|_| chain.len() == 1);
             for id in chain.into_iter().rev().take_while(|_| self.is_in_our_epoch()) {
@@ -94,10 +97,48 @@ impl Follower {
         self.progress.finality.until(|newest| newest.clone().filter(|it| it.block.view > view)).await
     }
 
+    /// Goes to the snapshot that was ordered if that has come, and else to one that is `listed`, if any.
+    async fn try_a_snapshot(
+        self: &Arc<Self>,
+        listed: Option<&Manifest>,
+        standing_order: &mut Option<Order>,
+        collector: &mut Option<Collector>,
+    ) {
+        let final_view = Finality::view(&self.progress.finality.read());
+        let order = standing_order.take().unwrap_or_else(|| Order::place(&self.env, final_view));
+        if let Some(ordered) = order.delivered() {
+            *collector = None;
+            *collector = self.take_over(&ordered, std::future::pending()).await;
+        } else if order.has_lapsed(self.env.platform.now()) {
+            *collector = None;
+            self.blocks.give_up_through(final_view);
+        } else {
+            if let Some(listed) = listed {
+                // Liars may have listed it just as the blocks after it are pruned, so the order comes first.
+                let give_up = async {
+                    tokio::select! {
+                        biased;
+                        () = order.delivery() => {}
+                        () = self.snapshots.have_held(listed.view()) => {}
+                    }
+                };
+                *collector = None;
+                *collector = self.take_over(listed, give_up).await;
+            }
+            *standing_order = Some(order);
+        }
+    }
+
     /// Goes to a snapshot of the peers. They may prune the blocks after it before we have fetched it and applied those.
-    /// So it gives a task that collects them, which ends when it is dropped. It fails if that task comes too late.
-    async fn take_over(self: &Arc<Self>, manifest: &Manifest) -> Option<oneshot::Receiver<()>> {
-        let (follower, view) = (self.clone(), manifest.position.tip.view);
+    /// So it gives a task that collects them. It fails if that task comes too late, or `give_up` resolves.
+    async fn take_over(
+        self: &Arc<Self>,
+        manifest: &Manifest,
+        give_up: impl Future<Output = ()>,
+    ) -> Option<Collector> {
+        let follower = self.clone();
+        let view = manifest.view();
+        self.blocks.give_up_through(view);
         let (mut is_wanted, mut collector) = oneshot::channel();
         drop(self.env.platform.spawn(async move {
             tokio::select! {
@@ -108,7 +149,7 @@ impl Follower {
         }));
         let state = tokio::select! {
             biased;
-            state = self.snapshots.download(manifest) => state?,
+            state = self.snapshots.download(manifest, give_up) => state?,
             _ = &mut collector => return None,
         };
         self.move_to(manifest.position);
@@ -143,11 +184,14 @@ impl Follower {
     }
 
     /// The blocks after `tip` up to `goal`, newest first. They are then on the disk, since they may not fit in memory.
-    async fn chain(&self, tip: BlockId, goal: BlockId) -> Option<Vec<BlockId>> {
+    /// It fails rather than fetch more than `max_bytes`.
+    async fn chain(&self, tip: BlockId, goal: BlockId, mut max_bytes: u64) -> Option<Vec<BlockId>> {
         let (mut chain, mut wanted) = (Vec::new(), goal);
         while wanted.view > tip.view {
             let blocks = self.blocks.ancestry(wanted, tip.view).await;
             wanted = blocks.last()?.parent;
+            let fetched = blocks.iter().filter(|block| self.blocks.was_fetched(block.id));
+            max_bytes = max_bytes.checked_sub(fetched.map(|block| block.bytes.len() as u64).sum())?;
             chain.extend(blocks.iter().map(|block| block.id));
         }
         if wanted != tip {

@@ -68,6 +68,11 @@ pub enum Query {
         /// The view of its last block.
         view: u64,
     },
+    /// Store your first snapshot from this view on, and keep it while I ask. Which is it, if you have?
+    Order {
+        /// The earliest view that its last block may have.
+        from_view: u64,
+    },
 }
 
 /// Names a block: the view in which it was proposed, and its hash.

@@ -6,10 +6,10 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
-/// How long a leader with nothing to say waits before it proposes an empty block.
-const SHORT_WAIT: Duration = Duration::from_millis(250);
-/// How much longer it waits once the log is idle. Together they leave a slow disk 450 ms of the leader's timeout.
-const IDLE_WAIT: Duration = Duration::from_millis(500);
+/// How long after the last block a leader with nothing to say proposes an empty one.
+pub const SHORT_WAIT: Duration = Duration::from_millis(250);
+/// The same once the log is idle.
+pub const IDLE_WAIT: Duration = Duration::from_millis(750);
 /// The log is idle after so many empty blocks.
 const IDLE_AFTER_BLOCKS: usize = 2;
 /// It is busy after so many blocks with entries.
@@ -17,13 +17,15 @@ const BUSY_AFTER_BLOCKS: usize = 8;
 /// Entries wait for no others once they have this much payload, as those of some 80 books do.
 pub const FULL_BYTES: usize = 32 << 10;
 /// The longest that they gather, unless the log is busy. Then they do for the leader's whole wait.
-const MAX_BATCHING: Duration = Duration::from_millis(150);
+pub const MAX_BATCHING: Duration = Duration::from_millis(150);
 
 /// What this server has seen of the latest blocks that five have voted for.
 #[derive(Default)]
 pub struct Pace {
     /// By view, whether the block was empty.
     blocks: BTreeMap<u64, bool>,
+    /// When it saw the last of them.
+    block_at: Option<SystemTime>,
     /// The view of this server's last proposal, and when it made that.
     proposed: Option<(u64, SystemTime)>,
     /// How long the last of its proposals took to get five votes.
@@ -41,16 +43,18 @@ impl Pace {
         if let Some((_, then)) = self.proposed.take_if(|&mut (ours, _)| ours == view) {
             self.voting = now.duration_since(then).unwrap_or_default();
         }
+        self.block_at = Some(now);
         self.blocks.insert(view, is_empty);
         if self.blocks.len() > BUSY_AFTER_BLOCKS {
             self.blocks.pop_first();
         }
     }
 
-    /// How long the leader of `view` waits for a first entry.
-    pub fn wait(&self, view: u64) -> Duration {
+    /// How long the leader of `view` waits for a first entry. Views that have failed count toward it.
+    pub fn wait(&self, view: u64, now: SystemTime) -> Duration {
         let empty_blocks = self.blocks.range(..view).rev().take_while(|&(_, &is_empty)| is_empty).count();
-        if empty_blocks >= IDLE_AFTER_BLOCKS { SHORT_WAIT + IDLE_WAIT } else { SHORT_WAIT }
+        let wait = if empty_blocks >= IDLE_AFTER_BLOCKS { IDLE_WAIT } else { SHORT_WAIT };
+        (self.block_at.unwrap_or(now) + wait).duration_since(now).unwrap_or_default()
     }
 
     /// Whether one block with entries has followed another for a while.
@@ -79,7 +83,7 @@ mod tests {
         for (view, is_empty) in [(1, false), (2, true), (4, true), (6, false), (7, true)] {
             pace.note_block(view, is_empty, at(0));
         }
-        assert_eq!(Vec::from_iter((0..10).filter(|&view| pace.wait(view) > SHORT_WAIT)), [5, 6]);
+        assert_eq!(Vec::from_iter((0..10).filter(|&view| pace.wait(view, at(0)) > SHORT_WAIT)), [5, 6]);
     }
 
     #[test]

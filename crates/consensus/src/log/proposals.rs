@@ -106,7 +106,8 @@ impl Proposals {
         // Five authors show that firms overlap. One that sends book after book is not held up.
         let authors: BTreeSet<_> = waiting(&self.mempool.pending.read()).iter().map(|it| it.author).collect();
         let is_busy = self.pace.lock().is_busy() && authors.len() >= QUORUM;
-        let (wait, mut has_entries) = (self.pace.lock().wait(view), false);
+        let wait = self.pace.lock().wait(view, self.env.platform.now());
+        let mut has_entries = false;
         let gathering = async {
             self.caught_up().await;
             self.mempool.pending.when(|pending| pending.has_next(cursors)).await;

@@ -2,22 +2,23 @@
 //!
 //! All servers take them after the same blocks and get the same bytes, so a snapshot that three peers
 //! list is right. Each keeps its last two, and the blocks since the older. Liars can make snapshots follow each other
-//! faster than a large one is fetched, so each peer may have one more held for it. If they follow faster than a disk
-//! takes them, only the newest waits for it, so that all end up with the same.
+//! faster than a large one is fetched, so peers can have one [held](Holds). If they follow faster than a disk takes
+//! them, only the newest and those that are held wait for it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
 use gridlock_platform::disk::{Batch, StoreError};
 use gridlock_platform::sync::Mutex;
-use gridlock_protocol::{DecodeError, Digest, SERVERS, ServerId, WITNESSES, decode, encode};
+use gridlock_protocol::{DecodeError, Digest, ServerId, WITNESSES, decode, encode};
 
 use super::blocks::BlockStore;
 use super::env::Env;
 use super::epoch;
+use super::holds::Holds;
 use super::machine::Machine;
 use super::manifest::{KEPT, Manifest};
 use super::messages::Query;
@@ -30,9 +31,7 @@ const CHUNK_BYTES: usize = 2 << 20;
 const CHUNK_LIMIT: Duration = Duration::from_secs(10);
 /// A server that starts applies at most this much of the log again. It is about one day's, for 400,000 firms.
 /// All seven must agree on it.
-const MAX_REPLAY_BYTES: u64 = 192 << 20;
-/// For how long a snapshot is held after a peer has last asked for that.
-const HOLD: Duration = Duration::from_secs(60);
+pub(super) const MAX_REPLAY_BYTES: u64 = 192 << 20;
 const HOLD_AGAIN_AFTER: Duration = Duration::from_secs(5);
 const MANIFESTS_KEY: &[u8] = b"snapshots";
 const CHUNK_PREFIX: &[u8] = b"chunk/";
@@ -54,10 +53,9 @@ pub(super) struct Snapshots {
     every_bytes: u64,
     /// Those on the disk, oldest first.
     kept: Mutex<Vec<Manifest>>,
-    /// For each peer, the view of the one that it is fetching, and when it last said so.
-    held: Mutex<[Option<(u64, SystemTime)>; SERVERS]>,
-    /// The newest copy of the state, until it has its turn at the disk.
-    waiting: Mutex<Option<(Position, Vec<u8>)>>,
+    holds: Mutex<Holds>,
+    /// Copies of the state, until they have their turns at the disk.
+    waiting: Mutex<VecDeque<(Position, Vec<u8>)>>,
     storing: tokio::sync::Mutex<()>,
 }
 
@@ -74,7 +72,7 @@ impl Snapshots {
             blocks: blocks.clone(),
             every_bytes,
             kept: Mutex::default(),
-            held: Mutex::default(),
+            holds: Mutex::default(),
             waiting: Mutex::default(),
             storing: tokio::sync::Mutex::default(),
         }
@@ -90,20 +88,38 @@ impl Snapshots {
     pub(super) fn take(self: &Arc<Self>, position: &mut Position, is_outdated: bool) {
         let state = self.machine.snapshot();
         position.bytes_to_snapshot = self.every_bytes.max(MAX_REPLAY_BYTES.min(state.len() as u64));
+        self.holds.lock().note_taken(position.tip.view);
+        let held = self.held_views();
         // A server that catches up would make them faster than its disk takes them.
-        if is_outdated {
+        if is_outdated && !held.contains(&position.tip.view) {
             return;
         }
-        if self.waiting.lock().replace((*position, state)).is_none() {
-            drop(self.env.platform.spawn(self.clone().keep_waiting_copy()));
+        let mut waiting = self.waiting.lock();
+        if waiting.is_empty() {
+            drop(self.env.platform.spawn(self.clone().keep_waiting_copies()));
         }
+        waiting.retain(|(older, _)| held.contains(&older.tip.view));
+        waiting.push_back((*position, state));
     }
 
-    async fn keep_waiting_copy(self: Arc<Self>) {
-        let _one_at_a_time = self.storing.lock().await;
-        let Some((position, state)) = self.waiting.lock().take() else { return };
-        let chunks = state.chunks(CHUNK_BYTES).map(Digest::of_bytes).collect();
-        self.store(Manifest { position, chunks }, &state).await;
+    fn held_views(&self) -> Vec<u64> {
+        self.holds.lock().views(self.env.platform.now())
+    }
+
+    /// Stores copies until it has taken the last that waits. A later one starts another such task.
+    async fn keep_waiting_copies(self: Arc<Self>) {
+        let mut is_last = false;
+        while !is_last {
+            let _one_at_a_time = self.storing.lock().await;
+            let oldest = {
+                let mut waiting = self.waiting.lock();
+                is_last = waiting.len() == 1;
+                waiting.pop_front()
+            };
+            let Some((position, state)) = oldest else { return };
+            let chunks = state.chunks(CHUNK_BYTES).map(Digest::of_bytes).collect();
+            self.store(Manifest { position, chunks }, &state).await;
+        }
     }
 
     /// Syncs a snapshot, and erases the older snapshots and blocks that it makes needless.
@@ -123,15 +139,14 @@ impl Snapshots {
             self.env.sync(batch).await;
         }
         tracing::debug!(height = manifest.position.height, bytes = state.len(), "stored a snapshot");
+        self.holds.lock().note_stored(&manifest);
         kept.push(manifest);
         kept.drain(..kept.len().saturating_sub(KEPT));
         let mut batch = Batch::put(MANIFESTS_KEY, encode(&kept).into());
         if let [older, _] = &kept[..] {
             let first_kept = chunk_prefix(older.view());
             let chunks = self.env.store.keys(CHUNK_PREFIX).unwrap_or_default();
-            let held = *self.held.lock();
-            let held = held.into_iter().flatten().filter(|&(_, then)| self.env.platform.since(then) < HOLD);
-            let held: Vec<_> = held.map(|(view, _)| chunk_prefix(view)).collect();
+            let held: Vec<_> = self.held_views().into_iter().map(chunk_prefix).collect();
             let is_needless = |key: &Vec<u8>| *key < first_kept && !held.iter().any(|it| key.starts_with(it));
             batch.0.extend(Batch::remove(chunks.into_iter().filter(is_needless)).0);
             batch.0.extend(Batch::remove(self.blocks.keys_through(older.view())).0);
@@ -169,17 +184,26 @@ impl Snapshots {
 
     /// Answers [`Query::Hold`].
     pub(super) fn hold(&self, peer: ServerId, view: u64) -> bool {
-        self.held.lock()[peer.index()] = Some((view, self.env.platform.now()));
+        self.holds.lock().hold(peer, view, self.env.platform.now());
         self.kept.lock().iter().any(|manifest| manifest.view() == view)
     }
 
+    /// Answers [`Query::Order`].
+    pub(super) fn order(&self, peer: ServerId, from_view: u64) -> Option<Manifest> {
+        self.holds.lock().order(peer, from_view, self.env.platform.now())
+    }
+
     /// Restores the machine from a snapshot of the peers, and gives its bytes. Fails if they have dropped it, or
-    /// may have gone on to another epoch.
-    pub(super) async fn download(&self, manifest: &Manifest) -> Option<Vec<u8>> {
+    /// may have gone on to another epoch, or if `give_up` resolves before it has come.
+    pub(super) async fn download(
+        &self,
+        manifest: &Manifest,
+        give_up: impl Future<Output = ()>,
+    ) -> Option<Vec<u8>> {
         let state = tokio::select! {
             biased;
             state = self.fetch(manifest) => state?,
-            () = self.have_held(manifest.view()) => return None,
+            () = give_up => return None,
         };
         epoch::is_current(&self.env).await.then_some(())?;
         if let Err(error) = self.machine.restore(&state) {
@@ -193,14 +217,15 @@ impl Snapshots {
         Some(state)
     }
 
-    /// Has the peers hold a snapshot, for ever. Returns if none of them has it to begin with.
-    async fn have_held(&self, view: u64) {
+    /// Has the peers hold a snapshot, for ever. Returns unless three have it to begin with: two might be liars, who
+    /// would send it as slowly as they may.
+    pub(super) async fn have_held(&self, view: u64) {
         let query = peers::Query::Log(Query::Hold { view });
         let ask_all = async || {
             let ask = |peer| self.env.peers.ask::<bool>(peer, &query, CHUNK_LIMIT);
             join_all(self.env.peers.all().map(ask)).await
         };
-        if ask_all().await.contains(&Some(true)) {
+        if ask_all().await.into_iter().filter(|&has| has == Some(true)).count() >= WITNESSES {
             loop {
                 self.env.platform.sleep(HOLD_AGAIN_AFTER).await;
                 ask_all().await;

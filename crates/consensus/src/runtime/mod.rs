@@ -1,5 +1,6 @@
 //! The consensus library's runtime, which also runs a server's own tasks.
 
+mod retimed;
 mod steady;
 
 use std::time::{Duration, SystemTime};
@@ -11,6 +12,7 @@ use gridlock_platform::sync::Mutex;
 use gridlock_platform::{Executor, Platform};
 use rand_chacha::rand_core::CryptoRng;
 
+pub(crate) use self::retimed::{Retimed, Timer};
 pub(crate) use self::steady::Steady;
 
 /// commonware's tokio runtime or its deterministic one. Its clock must never step.

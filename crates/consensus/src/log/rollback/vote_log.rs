@@ -20,6 +20,7 @@ use super::counters::Counters;
 use crate::log::env::Env;
 use crate::log::finality::Finality;
 use crate::log::messages::Counter;
+use crate::log::timeout::Laps;
 
 const KEY: &[u8] = b"record";
 /// See [`waive_readmission`](super::waive_readmission).
@@ -91,6 +92,7 @@ pub(in crate::log) struct VoteLog {
     draft: Watched<Draft>,
     /// When a version with a new vote was last witnessed, or else the first version.
     voted_at: Mutex<Option<SystemTime>>,
+    laps: Mutex<Laps>,
     /// Whether all checks at the start are over.
     pub may_vote: Watched<bool>,
 }
@@ -102,6 +104,7 @@ impl VoteLog {
             counters: counters.clone(),
             draft: Watched::default(),
             voted_at: Mutex::default(),
+            laps: Mutex::default(),
             may_vote: Watched::default(),
         }
     }
@@ -122,8 +125,11 @@ impl VoteLog {
             });
             let mut batch = Batch::put(KEY, encode(&version).into());
             batch.0.extend(waiver.take());
+            let began = self.env.platform.now();
             self.env.sync(batch).await;
+            let sync = self.env.platform.since(began);
             self.counters.have_witnessed(version.counter).await;
+            self.laps.lock().note(sync, self.env.platform.since(began).saturating_sub(sync));
             self.draft.update(|draft| draft.witnessed_changes = changes);
             if has_new_vote || !*self.may_vote.read() {
                 *self.voted_at.lock() = Some(self.env.platform.now());
@@ -136,6 +142,11 @@ impl VoteLog {
     /// For how long no new vote has been witnessed, and so let out. It is zero until this server may vote.
     pub fn silent_for(&self) -> Duration {
         self.voted_at.lock().map_or(Duration::ZERO, |then| self.env.platform.since(then))
+    }
+
+    /// How long the last versions took.
+    pub fn laps(&self) -> Laps {
+        *self.laps.lock()
     }
 
     /// Erases it for good, in case the next start is among peers that know less.

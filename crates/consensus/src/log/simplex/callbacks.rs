@@ -108,7 +108,16 @@ impl Reporter for Reports {
             Activity::Notarize(vote) => (vote.signer(), Vote::Notarize(vote)),
             Activity::Nullify(vote) => (vote.signer(), Vote::Nullify(vote)),
             Activity::Finalize(vote) => (vote.signer(), Vote::Finalize(vote)),
+            Activity::Certification(notarization) => {
+                self.voter.pacemaker.leave(view_of(&notarization), true);
+                return Feedback::Ok;
+            }
+            Activity::Nullification(nullification) => {
+                self.voter.pacemaker.leave(view_of(&nullification), false);
+                return Feedback::Ok;
+            }
             Activity::Finalization(finalization) => {
+                self.voter.pacemaker.leave(view_of(&finalization), true);
                 // If the queue is full, a peer's report will tell.
                 let _ = self.queue.try_send(Output::Final(finality(&finalization)));
                 return Feedback::Ok;

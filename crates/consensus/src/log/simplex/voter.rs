@@ -10,6 +10,7 @@ use crate::log::blocks::BlockStore;
 use crate::log::env::Env;
 use crate::log::epoch;
 use crate::log::finality::Finality;
+use crate::log::pacemaker::Pacemaker;
 use crate::log::progress::Progress;
 use crate::log::proposals::Proposals;
 use crate::log::rollback::vote_log::VoteLog;
@@ -21,6 +22,7 @@ pub struct Voter {
     pub(super) blocks: Arc<BlockStore>,
     /// Makes and checks blocks.
     pub proposals: Proposals,
+    pub(in crate::log) pacemaker: Pacemaker,
     pub(super) vote_log: Arc<VoteLog>,
     /// The part of the runtime's storage in which the library keeps this server's votes.
     pub(super) journal: String,
@@ -35,6 +37,7 @@ impl Voter {
         progress: &Arc<Progress>,
         blocks: &Arc<BlockStore>,
         proposals: Proposals,
+        pacemaker: Pacemaker,
         vote_log: &Arc<VoteLog>,
         journal: String,
     ) -> Self {
@@ -43,6 +46,7 @@ impl Voter {
             progress: progress.clone(),
             blocks: blocks.clone(),
             proposals,
+            pacemaker,
             vote_log: vote_log.clone(),
             journal: epoch::journal_of_epoch(&journal, env.charter.epoch()),
             former_journals: (0..env.charter.epoch())

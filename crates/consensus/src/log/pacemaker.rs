@@ -1,0 +1,168 @@
+//! The pacemaker, which says when this server gives up on a view.
+//!
+//! A block is due a while after the last one, however many views have failed since. From then on its view has one
+//! [`Timeout`]. Only the log's speed depends on any of this: a vote to skip a view is safe at any time.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use gridlock_platform::sync::{Mutex, Watched};
+use gridlock_protocol::{QUORUM, SERVERS, ServerId};
+
+use super::env::Env;
+use super::epoch::leader_of;
+use super::mempool::{Mempool, Pending};
+use super::pace::{IDLE_WAIT, MAX_BATCHING, SHORT_WAIT};
+use super::rollback::vote_log::VoteLog;
+use super::timeout::Timeout;
+
+/// A server's turns are skipped once it has said nothing for so long, and in so many whole views.
+const SILENCE: Duration = Duration::from_secs(3);
+const SILENT_VIEWS: u64 = 2;
+/// A block that comes more views late than this is not timed.
+const TIMED_VIEWS: usize = 256;
+
+/// The view that the consensus library is in.
+#[derive(Clone, Copy)]
+struct Current {
+    view: u64,
+    /// When a block last ended a view.
+    block_at: SystemTime,
+    has_timed_out: bool,
+}
+
+pub(super) struct Pacemaker {
+    env: Arc<Env>,
+    mempool: Arc<Mempool>,
+    vote_log: Arc<VoteLog>,
+    current: Watched<Current>,
+    timeout: Mutex<Timeout>,
+    /// When the blocks of the latest views were due.
+    due_at: Mutex<BTreeMap<u64, SystemTime>>,
+    /// When each server was last heard, and in which view.
+    heard: Mutex<[(SystemTime, u64); SERVERS]>,
+}
+
+impl Pacemaker {
+    pub fn new(env: &Arc<Env>, mempool: &Arc<Mempool>, vote_log: &Arc<VoteLog>) -> Self {
+        let now = env.platform.now();
+        Self {
+            env: env.clone(),
+            mempool: mempool.clone(),
+            vote_log: vote_log.clone(),
+            current: Watched::new(Current { view: 0, block_at: now, has_timed_out: false }),
+            timeout: Mutex::new(Timeout::new(now)),
+            due_at: Mutex::default(),
+            heard: Mutex::new([(now, 0); SERVERS]),
+        }
+    }
+
+    /// The library is about to start from the block of `view`.
+    pub fn start_after(&self, view: u64) {
+        let block_at = self.env.platform.now();
+        self.current.update(|current| *current = Current { view: view + 1, block_at, has_timed_out: false });
+    }
+
+    /// The library has left `view`, and all before it.
+    pub fn leave(&self, view: u64, has_block: bool) {
+        self.current.update(|current| {
+            if view >= current.view {
+                let block_at = if has_block { self.env.platform.now() } else { current.block_at };
+                *current = Current { view: view + 1, block_at, has_timed_out: false };
+            }
+        });
+    }
+
+    /// `peer` takes part in consensus.
+    pub fn hear(&self, peer: ServerId) {
+        let view = self.current.read().view;
+        self.heard.lock()[peer.index()] = (self.env.platform.now(), view);
+    }
+
+    /// `peer` has sent a block for `view`.
+    pub fn hear_block(&self, peer: ServerId, view: u64) {
+        let due_at = self.due_at.lock().get(&view).copied();
+        let lateness = due_at.map_or(Duration::ZERO, |then| self.env.platform.since(then));
+        self.timeout.lock().note_block(peer, lateness);
+    }
+
+    /// Waits until the view that the library is in has timed out.
+    pub async fn timed_out(&self) {
+        self.current.when(|current| current.has_timed_out).await;
+    }
+
+    /// Times view after view, for ever.
+    pub async fn run(&self) {
+        loop {
+            let Current { view, block_at, .. } = *self.current.read();
+            tokio::select! {
+                biased;
+                () = self.current.when(|current| current.view != view) => continue,
+                () = self.time(view, block_at) => {}
+            }
+            self.timeout.lock().note_loss(leader_of(view), self.env.platform.now());
+            self.current.update(|current| current.has_timed_out = current.view == view);
+            self.current.when(|current| current.view != view).await;
+        }
+    }
+
+    /// Waits for as long as `view` may take.
+    async fn time(&self, view: u64, block_at: SystemTime) {
+        let platform = &self.env.platform;
+        self.timeout.lock().note_view(platform.now());
+        if self.is_leader_absent(view) {
+            return;
+        }
+        self.until_due(platform.since(block_at)).await;
+        let due_at = platform.now();
+        self.note_due(view, due_at);
+        while platform.since(due_at) < self.timeout() {
+            platform.sleep(self.timeout().saturating_sub(platform.since(due_at))).await;
+            // A vote to skip would queue behind those under way, and they may show that the disks have slowed down.
+            let _ = self.vote_log.witnessed().await;
+        }
+    }
+
+    fn timeout(&self) -> Duration {
+        let mut timeout = self.timeout.lock();
+        timeout.note_laps(self.vote_log.laps());
+        timeout.length()
+    }
+
+    /// Whether five have been heard lately, and the leader is not one of them.
+    fn is_leader_absent(&self, view: u64) -> bool {
+        let heard = *self.heard.lock();
+        let is_heard = |server: &ServerId| {
+            let (then, in_view) = heard[server.index()];
+            *server == self.env.me
+                || self.env.platform.since(then) < SILENCE
+                || in_view + SILENT_VIEWS >= view
+        };
+        !is_heard(&leader_of(view)) && ServerId::ALL.into_iter().filter(is_heard).count() >= QUORUM
+    }
+
+    /// Waits until an honest leader has proposed, if the last block has this `age`. Only our own entries show that
+    /// the log is not idle, since a liar may keep its entries from the leader.
+    async fn until_due(&self, age: Duration) {
+        let platform = &self.env.platform;
+        let has_ours = |pending: &Pending| pending.has_any_of(self.env.me);
+        let had_ours = has_ours(&self.mempool.pending.read());
+        let gathered = async {
+            if !had_ours {
+                self.mempool.pending.when(has_ours).await;
+                platform.sleep(MAX_BATCHING).await;
+            }
+        };
+        let if_idle = platform.within(IDLE_WAIT.saturating_sub(age), gathered);
+        futures::future::join(if_idle, platform.sleep(SHORT_WAIT.saturating_sub(age))).await;
+    }
+
+    fn note_due(&self, view: u64, now: SystemTime) {
+        let mut due_at = self.due_at.lock();
+        due_at.insert(view, now);
+        if due_at.len() > TIMED_VIEWS {
+            due_at.pop_first();
+        }
+    }
+}
