@@ -154,7 +154,7 @@ fn is_paid(response: &Response) -> bool {
     match response {
         Response::Receipt(_) | Response::Account(_) | Response::Book(_) => true,
         Response::Statement(_) | Response::Audit(_) | Response::Escrow(_) => true,
-        Response::Members(_) | Response::Attestation { .. } => true,
+        Response::Members(_) | Response::MembersDigest(_) | Response::Attestation { .. } => true,
         Response::Refused(refusal) => matches!(
             refusal,
             Refusal::OverQuota { .. }

@@ -7,9 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Admission, Amendment, AuditShare, BookHeader, BookId, Charter, CharterId, DecodeError, Deposit,
-    Enactment, Endorsed, Enrolment, Escrow, Invalid, Member, MemberPrefix, Night, PublicKey, Receipt,
-    Refresh, Rescheduling, RunId, ScheduleMode, SecretKey, Signable, Signature, StatementBundle, Status,
-    VERSION, decode,
+    Enactment, Endorsed, Enrolment, Escrow, Invalid, Member, MemberPrefix, MembersDigest, Night, PublicKey,
+    Receipt, Refresh, Rescheduling, RunId, ScheduleMode, SecretKey, Signable, Signature, StatementBundle,
+    Status, VERSION, decode,
 };
 
 /// A request. Variants are only ever added at the end.
@@ -119,6 +119,8 @@ pub enum Response {
     },
     /// See [`Request::Workers`]. They are in the order of the server's settings.
     Workers(Vec<crate::WorkerStatus>),
+    /// See [`Question::MembersDigest`].
+    MembersDigest(MembersDigest),
 }
 
 impl Response {
@@ -186,6 +188,8 @@ pub enum Question {
     Members(FirmTag, u32),
     /// This server's [attestation](crate::Attestation) of the firm's statement from a run since the last refresh.
     Attestation(FirmTag, RunId),
+    /// The hash of the answer to [`Self::Members`], so that only one server need send that.
+    MembersDigest(FirmTag, u32),
 }
 
 impl Question {
@@ -197,6 +201,7 @@ impl Question {
             | Self::Escrow(firm, _)
             | Self::Statement(firm, _)
             | Self::Members(firm, _)
+            | Self::MembersDigest(firm, _)
             | Self::Attestation(firm, _) => Some(firm),
             Self::Audit(_) => None,
         }

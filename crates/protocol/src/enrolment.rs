@@ -113,6 +113,21 @@ impl MemberPrefix {
     }
 }
 
+/// Stands for a stretch of the list of members.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MembersDigest {
+    /// How many it has.
+    pub count: u32,
+    hash: Digest,
+}
+
+impl MembersDigest {
+    /// That of these members, in this order.
+    pub fn of(members: &[MemberPrefix]) -> Self {
+        Self { count: members.len() as u32, hash: Digest::of("gridlock v1 members", &members) }
+    }
+}
+
 /// New firms, and new keys, quotas or suspensions for old ones. Each record takes effect on its own, if it
 /// [follows](Member::follows) the one in force.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

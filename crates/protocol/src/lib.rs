@@ -37,7 +37,7 @@ pub use self::{
     charter::{Charter, CharterError, CharterId, Limits, Operator, Terms, Web},
     deposit::{BookBody, BookHeader, BookId, Deposit, SignedHeader},
     encoding::{DecodeError, Digest, NotHex, decode, decode_up_to, encode, list_len},
-    enrolment::{Enrolment, FirmId, Member, MemberPrefix},
+    enrolment::{Enrolment, FirmId, Member, MemberPrefix, MembersDigest},
     keys::{Endorsed, PublicKey, SecretKey, Signable, Signature},
     merkle::{MerklePath, MerkleTree},
     notice::{Attestation, Attested, Dateline, Notice, Opening, ProvedLine, ShareTree},

@@ -43,6 +43,7 @@ pub fn requests() -> Vec<Request> {
         Question::Escrow(owner.tag, book.id()),
         Question::Audit(run),
         Question::Members(owner.tag, 0),
+        Question::MembersDigest(owner.tag, 0),
         Question::Attestation(owner.tag, run),
     ];
     let ask = |question| {
@@ -191,6 +192,7 @@ fn responses() -> Vec<Response> {
         Response::Audit(AuditShare { certificate, audit, seeds: AuditSeeds::Held(seeds.clone()) }.into()),
         Response::Member(fixtures::firm(0, 1).0.into()),
         Response::Enactments(vec![renaming()]),
+        Response::MembersDigest(MembersDigest::of(&[MemberPrefix::of(book.header().firm)])),
         Response::Members(vec![MemberPrefix::of(book.header().firm)]),
         Response::Attestation { epoch: 0, signature: Signature([0; 64]) },
         Response::Escrow(Escrow { sealed: vec![0; 32], seeds }.into()),

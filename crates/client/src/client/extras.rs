@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, time::Duration};
 
 use gridlock_net::runtime::{Instant, timeout_at};
 use gridlock_protocol::{
-    Attestation, Attested, Dateline, Invalid, MemberPrefix, QUORUM, Question, Response, SERVERS, ServerId,
-    Signature, StatementBundle, WITNESSES,
+    Attestation, Attested, Dateline, Invalid, MemberPrefix, MembersDigest, QUORUM, Question, Response,
+    SERVERS, ServerId, Signature, StatementBundle, WITNESSES,
 };
 
 use super::{Client, fanout::Recipients};
@@ -15,22 +15,48 @@ use crate::{Error, Owner, SealedBook, Trouble};
 const LAST_TWO_GRACE: Duration = Duration::from_millis(500);
 
 impl Client {
-    /// The next members after the first `known`, once three servers, and so an honest one, have listed the same.
-    /// There may be more if they are [`MemberPrefix::MAX_AN_ANSWER`].
+    /// The next members after the first `known`, as three servers, and so an honest one, have them. Only one sends
+    /// them. There may be more if they are [`MemberPrefix::MAX_AN_ANSWER`].
     pub async fn members_after(&self, owner: &Owner, known: u32) -> Result<Vec<MemberPrefix>, Error> {
-        let mut fanout =
-            self.ask(Recipients::OneByOne(owner.tag.0), &owner.key, Question::Members(owner.tag, known));
+        // Each stretch starts with another server, so that none is asked beyond the firm's rate limit.
+        let stretch = u64::from(known) / MemberPrefix::MAX_AN_ANSWER as u64;
+        let recipients = Recipients::OneByOne(owner.tag.0.wrapping_add(stretch));
+        let digest = self.digest_of_members(owner, known, recipients).await?;
+        if digest.count == 0 {
+            return Ok(Vec::new());
+        }
+        let mut fanout = self.ask(recipients, &owner.key, Question::Members(owner.tag, known));
+        loop {
+            let (server, response) = fanout.next().await?;
+            if let Response::Members(mut members) = response {
+                // More may have been enrolled since.
+                members.truncate(digest.count as usize);
+                if MembersDigest::of(&members) == digest {
+                    return Ok(members);
+                }
+            }
+            fanout.reject(server, Invalid::Mismatch.into());
+        }
+    }
+
+    async fn digest_of_members(
+        &self,
+        owner: &Owner,
+        known: u32,
+        recipients: Recipients,
+    ) -> Result<MembersDigest, Error> {
+        let mut fanout = self.ask(recipients, &owner.key, Question::MembersDigest(owner.tag, known));
         (1..WITNESSES).for_each(|_| fanout.ask_another());
         let (mut heard, mut idle) = (BTreeMap::new(), Vec::new());
         loop {
             let (server, response) = fanout.next().await?;
-            let Response::Members(members) = response else {
+            let Response::MembersDigest(digest) = response else {
                 fanout.reject(server, Invalid::Mismatch.into());
                 continue;
             };
-            heard.insert(server, members.clone());
-            if heard.values().filter(|&other| *other == members).count() == WITNESSES {
-                return Ok(members);
+            heard.insert(server, digest);
+            if heard.values().filter(|&other| *other == digest).count() == WITNESSES {
+                return Ok(digest);
             }
             // Honest servers differ while firms are being enrolled, so they are asked again.
             idle.push(server);

@@ -216,14 +216,39 @@ async fn small_books_that_share_a_slow_link_get_time_for_those_before_them() {
 async fn servers_whose_lists_of_members_differ_are_asked_again() {
     let (stage, asked) = (Stage::new().await, Mutex::new([false; SERVERS]));
     let owner = Owner { tag: FirmTag::of("A"), key: SecretKey::generate() };
-    let client = stage.play(move |server, _| {
+    let client = stage.play(move |server, request| {
         let is_up_to_date = std::mem::replace(&mut asked.lock().unwrap()[server], true);
-        Some(Response::Members(vec![
-            MemberPrefix::of(owner.tag);
-            if is_up_to_date { SERVERS } else { server }
-        ]))
+        let count = if is_up_to_date { SERVERS } else { server };
+        Some(answer_about(vec![MemberPrefix::of(owner.tag); count], &request))
     });
     assert_eq!(client.members_after(&owner, 0).await.unwrap().len(), SERVERS);
+}
+
+fn is_for_the_list(request: &Request) -> bool {
+    matches!(request, Request::Ask(asked) if matches!(asked.question, Question::Members(..)))
+}
+
+fn answer_about(members: Vec<MemberPrefix>, request: &Request) -> Response {
+    match is_for_the_list(request) {
+        true => Response::Members(members),
+        false => Response::MembersDigest(MembersDigest::of(&members)),
+    }
+}
+
+/// The first two that are asked for it lie, and the third has enrolled one more firm since.
+#[tokio::test]
+async fn only_one_honest_server_sends_the_list_of_members() {
+    let stage = Stage::new().await;
+    let owner = Owner { tag: FirmTag::of("A"), key: SecretKey::generate() };
+    let list = |ids: &str| Vec::from_iter(ids.split(' ').map(|id| MemberPrefix::of(FirmTag::of(id))));
+    let unsent = Arc::new(Mutex::new(vec!["A B C", "A B C D", "A B", "A X C"]));
+    let to_send = unsent.clone();
+    let client = stage.play(move |_, request| {
+        let ids = if is_for_the_list(&request) { to_send.lock().unwrap().pop()? } else { "A B C" };
+        Some(answer_about(list(ids), &request))
+    });
+    assert_eq!(client.members_after(&owner, 0).await.unwrap(), list("A B C"));
+    assert_eq!(unsent.lock().unwrap().len(), 1);
 }
 
 #[tokio::test]

@@ -127,7 +127,9 @@ impl Recorder {
                 }
                 Question::Statement(tag, run) => Asked::Statement { firm: self.firms[&tag], run: run.0 },
                 Question::Escrow(..) => unreachable!("no recorded firm loses its key"),
-                Question::Members(tag, _) => Asked::Members { firm: self.firms[&tag] },
+                Question::Members(tag, _) | Question::MembersDigest(tag, _) => {
+                    Asked::Members { firm: self.firms[&tag] }
+                }
                 Question::Attestation(tag, run) => Asked::Attestation { firm: self.firms[&tag], run: run.0 },
                 Question::Audit(run) => Asked::Audit { run: run.0 },
             },
@@ -162,6 +164,7 @@ impl Recorder {
             (_, Some(Question::Statement(..)), Response::Statement(bundle)) => {
                 self.unseal(bundle).map(Answer::Statement)
             }
+            (_, Some(Question::MembersDigest(..)), Response::MembersDigest(_)) => Ok(Answer::Granted),
             (_, Some(Question::Members(..)), Response::Members(_)) => Ok(Answer::Granted),
             (_, Some(Question::Attestation(firm, run)), &Response::Attestation { epoch, ref signature }) => {
                 // Nobody can judge it without the statement, or without the amendment that began its epoch.
