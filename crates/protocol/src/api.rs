@@ -120,7 +120,7 @@ pub enum Response {
     /// See [`Request::Workers`]. They are in the order of the server's settings.
     Workers(Vec<crate::WorkerStatus>),
     /// See [`Question::MembersDigest`].
-    MembersDigest(MembersDigest),
+    MembersDigest(Vec<MembersDigest>),
 }
 
 impl Response {
@@ -188,7 +188,7 @@ pub enum Question {
     Members(FirmTag, u32),
     /// This server's [attestation](crate::Attestation) of the firm's statement from a run since the last refresh.
     Attestation(FirmTag, RunId),
-    /// The hash of the answer to [`Self::Members`], so that only one server need send that.
+    /// The hashes of the next answers to [`Self::Members`], so that only one server need send each.
     MembersDigest(FirmTag, u32),
 }
 

@@ -122,6 +122,14 @@ pub struct MembersDigest {
 }
 
 impl MembersDigest {
+    /// The most members that one answer stands for.
+    pub const MAX_MEMBERS: usize = 1 << 20;
+
+    /// One for each stretch of these members that a server hands over at once.
+    pub fn of_stretches(members: &[MemberPrefix]) -> Vec<Self> {
+        members.chunks(MemberPrefix::MAX_AN_ANSWER).map(Self::of).collect()
+    }
+
     /// That of these members, in this order.
     pub fn of(members: &[MemberPrefix]) -> Self {
         Self { count: members.len() as u32, hash: Digest::of("gridlock v1 members", &members) }

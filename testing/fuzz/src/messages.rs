@@ -192,7 +192,7 @@ fn responses() -> Vec<Response> {
         Response::Audit(AuditShare { certificate, audit, seeds: AuditSeeds::Held(seeds.clone()) }.into()),
         Response::Member(fixtures::firm(0, 1).0.into()),
         Response::Enactments(vec![renaming()]),
-        Response::MembersDigest(MembersDigest::of(&[MemberPrefix::of(book.header().firm)])),
+        Response::MembersDigest(MembersDigest::of_stretches(&[MemberPrefix::of(book.header().firm)])),
         Response::Members(vec![MemberPrefix::of(book.header().firm)]),
         Response::Attestation { epoch: 0, signature: Signature([0; 64]) },
         Response::Escrow(Escrow { sealed: vec![0; 32], seeds }.into()),

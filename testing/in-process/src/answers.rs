@@ -5,8 +5,8 @@ use std::time::Duration;
 use gridlock_book::FirmTag;
 use gridlock_fixtures::operator_key;
 use gridlock_protocol::{
-    Account, Admission, Attestation, Dateline, Deposit, Health, MembersDigest, Question, Receipt, Refusal,
-    Request, Response, RunId, ServerId, SignedQuestion, StatementBundle, Status,
+    Account, Admission, Attestation, Dateline, Deposit, Health, MemberPrefix, MembersDigest, Question,
+    Receipt, Refusal, Request, Response, RunId, ServerId, SignedQuestion, StatementBundle, Status,
 };
 use gridlock_rules::state::Summary;
 use tokio::time::sleep;
@@ -94,10 +94,12 @@ impl Servers {
                 Response::Book(self.books[&id].deposit_at(me).into())
             }
             Question::Statement(_, run) => Response::Statement(self.statement(tag, run)?.clone().into()),
-            Question::Members(_, known) => Response::Members(self.log.state.enrolled_after(known).into()),
-            Question::MembersDigest(_, known) => {
-                Response::MembersDigest(MembersDigest::of(self.log.state.enrolled_after(known)))
+            Question::Members(_, known) => {
+                Response::Members(self.log.state.enrolled_after(known, MemberPrefix::MAX_AN_ANSWER).into())
             }
+            Question::MembersDigest(_, known) => Response::MembersDigest(MembersDigest::of_stretches(
+                self.log.state.enrolled_after(known, MembersDigest::MAX_MEMBERS),
+            )),
             Question::Attestation(_, run) => {
                 self.check_published(run)?;
                 let bundle = self.statement(tag, run)?;

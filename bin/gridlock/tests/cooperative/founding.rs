@@ -199,6 +199,25 @@ fn a_signer_is_shown_every_firm_and_signs_only_what_is_on_its_own_list() {
 }
 
 #[test]
+fn a_charter_has_room_for_the_number_of_firms_that_the_founders_give() {
+    let dir = &TempDir::new().unwrap();
+    let dir = dir.path();
+    let entries = ServerId::ALL.map(|server| {
+        gridlock(dir, &format!("server init --dir server-{server}"));
+        format!("server-{server}/operator.toml")
+    });
+    let assemble = |firms| {
+        format!("charter assemble --name Test --firms {firms} --out {firms}.toml {}", entries.join(" "))
+    };
+    for (firms, slots) in [(2_000, 72_000_000), (1_000_000, 180_000_000), (2_200_000, 396_000_000)] {
+        gridlock(dir, &assemble(firms));
+        let charter = Charter::load(&dir.join(format!("{firms}.toml"))).unwrap();
+        assert_eq!(charter.limits().run_slots(firms), slots);
+    }
+    assert!(complaint(dir, &assemble(3_000_000)).contains("2200000"));
+}
+
+#[test]
 fn no_run_opens_anything_unless_the_founders_choose_so_and_firms_are_told() {
     let dir = &TempDir::new().unwrap();
     let dir = dir.path();

@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use futures::stream::{self, StreamExt, TryStreamExt};
 use gridlock_net::runtime::{Instant, timeout_at};
 use gridlock_protocol::{
     Attestation, Attested, Dateline, Invalid, MemberPrefix, MembersDigest, QUORUM, Question, Response,
@@ -13,19 +14,32 @@ use crate::{Error, Owner, SealedBook, Trouble};
 
 /// How long the last two servers get to attest, once five have.
 const LAST_TWO_GRACE: Duration = Duration::from_millis(500);
+const STRETCHES_AT_ONCE: usize = 4;
+
+/// Each stretch of the list of members starts with another server, so that none is asked beyond the firm's rate limit.
+fn in_turn(owner: &Owner, known: u32) -> Recipients {
+    let stretch = u64::from(known) / MemberPrefix::MAX_AN_ANSWER as u64;
+    Recipients::OneByOne(owner.tag.0.wrapping_add(stretch))
+}
 
 impl Client {
     /// The next members after the first `known`, as three servers, and so an honest one, have them. Only one sends
-    /// them. There may be more if they are [`MemberPrefix::MAX_AN_ANSWER`].
+    /// each stretch. There may be more if they are [`MembersDigest::MAX_MEMBERS`].
     pub async fn members_after(&self, owner: &Owner, known: u32) -> Result<Vec<MemberPrefix>, Error> {
-        // Each stretch starts with another server, so that none is asked beyond the firm's rate limit.
-        let stretch = u64::from(known) / MemberPrefix::MAX_AN_ANSWER as u64;
-        let recipients = Recipients::OneByOne(owner.tag.0.wrapping_add(stretch));
-        let digest = self.digest_of_members(owner, known, recipients).await?;
-        if digest.count == 0 {
-            return Ok(Vec::new());
-        }
-        let mut fanout = self.ask(recipients, &owner.key, Question::Members(owner.tag, known));
+        let digests = self.digests_of_members(owner, known).await?;
+        let stretches = (known..).step_by(MemberPrefix::MAX_AN_ANSWER).zip(digests);
+        let fetches =
+            stream::iter(stretches).map(|(known, digest)| self.stretch_of_members(owner, known, digest));
+        fetches.buffered(STRETCHES_AT_ONCE).try_concat().await
+    }
+
+    async fn stretch_of_members(
+        &self,
+        owner: &Owner,
+        known: u32,
+        digest: MembersDigest,
+    ) -> Result<Vec<MemberPrefix>, Error> {
+        let mut fanout = self.ask(in_turn(owner, known), &owner.key, Question::Members(owner.tag, known));
         loop {
             let (server, response) = fanout.next().await?;
             if let Response::Members(mut members) = response {
@@ -39,24 +53,20 @@ impl Client {
         }
     }
 
-    async fn digest_of_members(
-        &self,
-        owner: &Owner,
-        known: u32,
-        recipients: Recipients,
-    ) -> Result<MembersDigest, Error> {
-        let mut fanout = self.ask(recipients, &owner.key, Question::MembersDigest(owner.tag, known));
+    async fn digests_of_members(&self, owner: &Owner, known: u32) -> Result<Vec<MembersDigest>, Error> {
+        let mut fanout =
+            self.ask(in_turn(owner, known), &owner.key, Question::MembersDigest(owner.tag, known));
         (1..WITNESSES).for_each(|_| fanout.ask_another());
         let (mut heard, mut idle) = (BTreeMap::new(), Vec::new());
         loop {
             let (server, response) = fanout.next().await?;
-            let Response::MembersDigest(digest) = response else {
+            let Response::MembersDigest(digests) = response else {
                 fanout.reject(server, Invalid::Mismatch.into());
                 continue;
             };
-            heard.insert(server, digest);
-            if heard.values().filter(|&other| *other == digest).count() == WITNESSES {
-                return Ok(digest);
+            heard.insert(server, digests.clone());
+            if heard.values().filter(|&other| *other == digests).count() == WITNESSES {
+                return Ok(digests);
             }
             // Honest servers differ while firms are being enrolled, so they are asked again.
             idle.push(server);

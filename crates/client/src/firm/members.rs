@@ -1,7 +1,7 @@
 //! Who else is a member. The firm keeps the whole list, so no server learns whom it looks for.
 
 use gridlock_book::{FirmTag, normalise_firm_id};
-use gridlock_protocol::MemberPrefix;
+use gridlock_protocol::{MemberPrefix, MembersDigest};
 
 use super::Firm;
 use crate::Error;
@@ -27,7 +27,7 @@ impl Firm {
             if !more.is_empty() {
                 self.directory.write_members(&members)?;
             }
-            if more.len() < MemberPrefix::MAX_AN_ANSWER {
+            if more.len() < MembersDigest::MAX_MEMBERS {
                 return Ok(());
             }
         }

@@ -231,8 +231,26 @@ fn is_for_the_list(request: &Request) -> bool {
 fn answer_about(members: Vec<MemberPrefix>, request: &Request) -> Response {
     match is_for_the_list(request) {
         true => Response::Members(members),
-        false => Response::MembersDigest(MembersDigest::of(&members)),
+        false => Response::MembersDigest(MembersDigest::of_stretches(&members)),
     }
+}
+
+#[tokio::test]
+async fn a_long_list_of_members_comes_whole_and_in_order() {
+    let stage = Stage::new().await;
+    let owner = Owner { tag: FirmTag::of("A"), key: SecretKey::generate() };
+    let all = Vec::from_iter((0..100_000).map(|firm| MemberPrefix::of(FirmTag(firm << 32))));
+    let served = all.clone();
+    let client = stage.play(move |_, request| {
+        let Request::Ask(asked) = &request else { return None };
+        let (Question::Members(_, known) | Question::MembersDigest(_, known)) = asked.question else {
+            return None;
+        };
+        let most =
+            if is_for_the_list(&request) { MemberPrefix::MAX_AN_ANSWER } else { MembersDigest::MAX_MEMBERS };
+        Some(answer_about(served[known as usize..].iter().take(most).copied().collect(), &request))
+    });
+    assert_eq!(client.members_after(&owner, 5).await.unwrap(), all[5..]);
 }
 
 /// The first two that are asked for it lie, and the third has enrolled one more firm since.

@@ -236,10 +236,10 @@ impl State {
         &self.firms
     }
 
-    /// The next firms in order of enrolment, for one who has the first `known`.
-    pub fn enrolled_after(&self, known: u32) -> &[MemberPrefix] {
+    /// The next firms in order of enrolment, for one who has the first `known`, up to `most`.
+    pub fn enrolled_after(&self, known: u32, most: usize) -> &[MemberPrefix] {
         let rest = self.enrolled.get(known as usize..).unwrap_or_default();
-        &rest[..rest.len().min(MemberPrefix::MAX_AN_ANSWER)]
+        &rest[..rest.len().min(most)]
     }
 
     /// The run for which books are being taken.

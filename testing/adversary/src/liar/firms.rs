@@ -8,8 +8,7 @@ use futures::future::BoxFuture;
 use gridlock_book::FirmTag;
 use gridlock_net::Caller;
 use gridlock_protocol::{
-    Admission, Attestation, Dateline, Deposit, Digest, MembersDigest, Receipt, Refusal, Request, Response,
-    RunId, Status,
+    Admission, Attestation, Dateline, Deposit, Digest, Receipt, Refusal, Request, Response, RunId, Status,
 };
 
 use super::{Lie, as_a, flip_a_bit, tapped, victim};
@@ -99,7 +98,7 @@ fn mislead(mut response: Response) -> Response {
         }
         Response::Statement(_) | Response::Attestation { .. } => return Refusal::NotInRun.into(),
         Response::Members(members) => members.clear(),
-        Response::MembersDigest(digest) => *digest = MembersDigest::of(&[]),
+        Response::MembersDigest(digests) => digests.clear(),
         Response::Nights(nights) => nights.iter_mut().for_each(|night| (night.firms, night.sent) = (999, 0)),
         Response::Enactments(enactments) => enactments.clear(),
         _ => {}
