@@ -27,9 +27,17 @@ const TIMED_VIEWS: usize = 256;
 #[derive(Clone, Copy)]
 struct Current {
     view: u64,
-    /// When a block last ended a view.
+    /// When five were last seen to have voted for a block.
     block_at: SystemTime,
     has_timed_out: bool,
+}
+
+/// What five have said of a view.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Outcome {
+    VotedFor,
+    Final,
+    Skipped,
 }
 
 pub(super) struct Pacemaker {
@@ -65,11 +73,16 @@ impl Pacemaker {
     }
 
     /// The library has left `view`, and all before it.
-    pub fn leave(&self, view: u64, has_block: bool) {
+    pub fn leave(&self, view: u64, outcome: Outcome) {
         self.current.update(|current| {
-            if view >= current.view {
-                let block_at = if has_block { self.env.platform.now() } else { current.block_at };
-                *current = Current { view: view + 1, block_at, has_timed_out: false };
+            let is_news = view >= current.view;
+            // A view can be both skipped and voted for. The next leader may then wait from that block on.
+            if outcome == Outcome::VotedFor || outcome == Outcome::Final && is_news {
+                current.block_at = self.env.platform.now();
+            }
+            if is_news {
+                current.view = view + 1;
+                current.has_timed_out = false;
             }
         });
     }
@@ -95,11 +108,12 @@ impl Pacemaker {
     /// Times view after view, for ever.
     pub async fn run(&self) {
         loop {
-            let Current { view, block_at, .. } = *self.current.read();
+            let view = self.current.read().view;
+            self.timeout.lock().note_view(self.env.platform.now());
             tokio::select! {
                 biased;
                 () = self.current.when(|current| current.view != view) => continue,
-                () = self.time(view, block_at) => {}
+                () = self.time(view) => {}
             }
             self.timeout.lock().note_loss(leader_of(view), self.env.platform.now());
             self.current.update(|current| current.has_timed_out = current.view == view);
@@ -108,12 +122,19 @@ impl Pacemaker {
     }
 
     /// Waits for as long as `view` may take.
-    async fn time(&self, view: u64, block_at: SystemTime) {
-        let platform = &self.env.platform;
-        self.timeout.lock().note_view(platform.now());
-        if self.is_leader_absent(view) {
-            return;
+    async fn time(&self, view: u64) {
+        while !self.is_leader_absent(view) {
+            let block_at = self.current.read().block_at;
+            tokio::select! {
+                biased;
+                () = self.current.when(|current| current.block_at != block_at) => {}
+                () = self.time_from_block(view, block_at) => return,
+            }
         }
+    }
+
+    async fn time_from_block(&self, view: u64, block_at: SystemTime) {
+        let platform = &self.env.platform;
         self.until_due(platform.since(block_at)).await;
         let due_at = platform.now();
         self.note_due(view, due_at);

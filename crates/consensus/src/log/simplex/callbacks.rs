@@ -20,6 +20,7 @@ use super::voter::Voter;
 use super::votes::{Vote, ballot};
 use crate::log::epoch;
 use crate::log::messages::BlockId;
+use crate::log::pacemaker::Outcome;
 
 type Context = types::Context<Payload, PublicKey>;
 
@@ -109,15 +110,15 @@ impl Reporter for Reports {
             Activity::Nullify(vote) => (vote.signer(), Vote::Nullify(vote)),
             Activity::Finalize(vote) => (vote.signer(), Vote::Finalize(vote)),
             Activity::Certification(notarization) => {
-                self.voter.pacemaker.leave(view_of(&notarization), true);
+                self.voter.pacemaker.leave(view_of(&notarization), Outcome::VotedFor);
                 return Feedback::Ok;
             }
             Activity::Nullification(nullification) => {
-                self.voter.pacemaker.leave(view_of(&nullification), false);
+                self.voter.pacemaker.leave(view_of(&nullification), Outcome::Skipped);
                 return Feedback::Ok;
             }
             Activity::Finalization(finalization) => {
-                self.voter.pacemaker.leave(view_of(&finalization), true);
+                self.voter.pacemaker.leave(view_of(&finalization), Outcome::Final);
                 // If the queue is full, a peer's report will tell.
                 let _ = self.queue.try_send(Output::Final(finality(&finalization)));
                 return Feedback::Ok;
