@@ -29,6 +29,7 @@ struct Current {
     view: u64,
     /// When five were last seen to have voted for a block.
     block_at: SystemTime,
+    final_view: u64,
     has_timed_out: bool,
 }
 
@@ -59,7 +60,7 @@ impl Pacemaker {
             env: env.clone(),
             mempool: mempool.clone(),
             vote_log: vote_log.clone(),
-            current: Watched::new(Current { view: 0, block_at: now, has_timed_out: false }),
+            current: Watched::new(Current { view: 0, block_at: now, final_view: 0, has_timed_out: false }),
             timeout: Mutex::new(Timeout::new(now)),
             due_at: Mutex::default(),
             heard: Mutex::new([(now, 0); SERVERS]),
@@ -69,7 +70,9 @@ impl Pacemaker {
     /// The library is about to start from the block of `view`.
     pub fn start_after(&self, view: u64) {
         let block_at = self.env.platform.now();
-        self.current.update(|current| *current = Current { view: view + 1, block_at, has_timed_out: false });
+        self.current.update(|current| {
+            *current = Current { view: view + 1, block_at, final_view: view, has_timed_out: false }
+        });
     }
 
     /// The library has left `view`, and all before it.
@@ -79,6 +82,9 @@ impl Pacemaker {
             // A view can be both skipped and voted for. The next leader may then wait from that block on.
             if outcome == Outcome::VotedFor || outcome == Outcome::Final && is_news {
                 current.block_at = self.env.platform.now();
+            }
+            if outcome == Outcome::Final {
+                current.final_view = current.final_view.max(view);
             }
             if is_news {
                 current.view = view + 1;
@@ -110,12 +116,15 @@ impl Pacemaker {
         loop {
             let view = self.current.read().view;
             self.timeout.lock().note_view(self.env.platform.now());
-            tokio::select! {
+            let has_timed_out = tokio::select! {
                 biased;
-                () = self.current.when(|current| current.view != view) => continue,
-                () = self.time(view) => {}
+                () = self.current.when(|current| current.view != view) => false,
+                () = self.time(view) => true,
+            };
+            // If servers take turns to give up just too early, views end with blocks and yet none becomes final.
+            if has_timed_out || self.current.read().final_view + (SERVERS as u64) < view {
+                self.timeout.lock().note_loss(leader_of(view), self.env.platform.now());
             }
-            self.timeout.lock().note_loss(leader_of(view), self.env.platform.now());
             self.current.update(|current| current.has_timed_out = current.view == view);
             self.current.when(|current| current.view != view).await;
         }
