@@ -24,4 +24,4 @@ We did not sort and compress the list. That would take 13.5 bits a member instea
 | One more firm, before | 0.2 s | 0.6 s | 1.4 s |
 | Now | 0.1 s | 0.1 s | 0.1 s |
 | A first sending, before | 5 MB | 13 MB | 33 MB |
-FIRST
+| Now | 2.0 MB, 0.8 s | 4.5 MB, 1.2 s | not run |

@@ -40,8 +40,6 @@ In the simulator, with a round trip of 50 ms, on one seed each. The figures befo
 | A save when all syncs suddenly take 400 ms | 80 s | 8 s |
 | The same with 1.5 s, and two servers down | 112 s | 34 s |
 
-REAL
-
 ## What failed, and what we did not build
 
 - **Five laps, with three of the server's own syncs in each.** The slowest save took 2.002 s. A view took 0.22 s of its 0.67, and with syncs of 1.5 s it took 9 to 12 of its 38.
