@@ -243,6 +243,21 @@ mod tests {
         assert!(seen.len() == 24 && chi_squared < 60.0, "{seen:?}");
     }
 
+    /// Otherwise a deal would open each row's bucket. The result would be uniform all the same.
+    #[test]
+    fn a_block_is_shuffled_before_its_buckets_are_opened() {
+        let mut backend = Clear::new(1);
+        let opener = &mut Opener::new(&mut backend).unwrap();
+        let state = &mut SecretState::default();
+        let mut shuffle = Shuffle::new(opener, state, &[1024, 1]).unwrap();
+        shuffle.deal(opener, state, Int::positions(&Span::even(1, 1024)).bits().to_vec(), RESULT).unwrap();
+        let bucket = state.rows(DEALT.numbered(0)).pick(&Span::even(1, shuffle.bounds[0][1]), 11, |row| row);
+        let mut rows = opener.open_rows(&bucket, Leak::ShuffledPermutation).unwrap();
+        rows.retain(|row| row & 1 == 1);
+        let rises = rows.windows(2).filter(|pair| pair[0] < pair[1]).count();
+        assert!(rows.len() > 400 && rises.abs_diff(rows.len() / 2) < 50, "{rises} of {}", rows.len());
+    }
+
     #[test]
     fn the_margin_meets_bernsteins_bound() {
         for mean in (0..1000).chain((10..30).map(|power| 1 << power)) {

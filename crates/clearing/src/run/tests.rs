@@ -156,7 +156,7 @@ fn what_is_kept_of_the_input_is_cut_up_and_goes_when_it_is_used() {
 }
 
 /// The first night of firms that agree on each (debtor, creditor, amount).
-fn first_night(firms: u64, invoices: &[(u64, u64, u64)], mode: Mode) -> (Job, Vec<u8>) {
+pub(super) fn first_night(firms: u64, invoices: &[(u64, u64, u64)], mode: Mode) -> (Job, Vec<u8>) {
     let mut entries = vec![Vec::new(); firms as usize];
     for (reference, &(debtor, creditor, amount_cents)) in (1..).map(ReferenceTag).zip(invoices) {
         let entry = |side, other| Entry { side, counterparty: FirmTag(other), reference, amount_cents };
@@ -170,7 +170,7 @@ fn first_night(firms: u64, invoices: &[(u64, u64, u64)], mode: Mode) -> (Job, Ve
     (job, books.into_iter().flat_map(|book| book.bytes).collect())
 }
 
-fn finished(mut run: Run, clear: &mut Clear) -> (Audit, Output) {
+pub(super) fn finished(mut run: Run, clear: &mut Clear) -> (Audit, Output) {
     while !run.is_done() {
         run.step(clear).unwrap();
     }
