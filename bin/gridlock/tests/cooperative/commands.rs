@@ -60,15 +60,15 @@ fn a_rehearsal_can_pad_books_as_firms_do() {
     assert!(slots(String::new()).as_u64().unwrap() <= 8 * 2 * 12);
 }
 
-/// This night balances, a little below its optimum. Nothing shows how little, unless the run looks for a bound.
+/// This night balances. Nothing shows how near its optimum that is, unless the run looks for a bound.
 #[test]
 fn a_rehearsal_is_not_called_settled_without_a_bound_or_a_proof() {
     let dir = &TempDir::new().unwrap();
     let dir = dir.path();
-    // These accounts are larger than a solve sees.
-    let debts = ["0,1", "0,1", "1,2", "1,3", "2,0", "3,0"].repeat(9000);
+    // This band is too long for a certificate.
+    let debts = (0..800).flat_map(|firm| [1, 2].map(|ahead| format!("{firm},{}", firm + ahead)));
     let row = |(debt, number)| format!("{number},{debt},1099511627775\n");
-    let rows = String::from_iter(debts.into_iter().zip(0..).map(row));
+    let rows = String::from_iter(debts.zip(0..).map(row));
     fs::write(dir.join("e.csv"), format!("invoice,debtor,creditor,amount_cents\n{rows}")).unwrap();
     let report = json(&gridlock(dir, "rehearse --invoices e.csv --until-optimal --max-blocks 0 --json"));
     assert_eq!(report["certified"], false, "this economy shows nothing");

@@ -264,12 +264,12 @@ fn so_they_do_in_every_comparison_of_the_splitting() {
     assert!(records.iter().all(|record| *record == records[0]));
 }
 
-/// Firm 0 owes firm 1, and the money comes back by two ways. With the largest amounts, that one account is 2% more than a
-/// solve sees, so the night is never settled.
-fn two_ways_back(cents: u64) -> (Job, Vec<u8>) {
-    let links = [(0, 1), (0, 1), (1, 2), (1, 3), (2, 0), (3, 0)];
-    let invoices = links.map(|(debtor, creditor)| (debtor, creditor, cents)).repeat(4200);
-    first_night(&lay_out(&agreed(4, &invoices)), Mode::Fixed)
+/// A triangle, beside a band that is too long for the prices of the upper bound. With large debts along the band that
+/// bound is loose, so the night is never settled.
+fn beside_a_band(cents: u64) -> (Job, Vec<u8>) {
+    let triangle = (0..3).map(|firm| (firm, (firm + 1) % 3, 10_000_000));
+    let band = (3..298).flat_map(|firm| [1, 2].map(|ahead| (firm, firm + ahead, cents)));
+    first_night(&lay_out(&agreed(300, &Vec::from_iter(triangle.chain(band)))), Mode::Fixed)
 }
 
 #[test]
@@ -285,8 +285,7 @@ fn until_balanced_shows_only_the_stage_at_which_it_stopped() {
         Vec::from_iter(by_verdicts.into_keys())
     };
     assert!(verdicts_of(economies()).contains(&vec![true]));
-    let verdicts =
-        verdicts_of([5, 1000, MAX_AMOUNT_CENTS - 1000, MAX_AMOUNT_CENTS].map(two_ways_back).into());
+    let verdicts = verdicts_of([5, 100, MAX_AMOUNT_CENTS - 1000, MAX_AMOUNT_CENTS].map(beside_a_band).into());
     assert!(verdicts.len() == 2 && verdicts[0].len() > 1 && verdicts[1] == [true], "{verdicts:?}");
 }
 
@@ -396,7 +395,7 @@ fn a_new_backend_after_every_step_gives_the_same_result() {
 /// So a liar who aborts a step learns no other verdict when it is done again.
 #[test]
 fn so_it_does_for_further_solves() {
-    assert_backends_do_not_matter(two_ways_back(MAX_AMOUNT_CENTS), Mode::UntilBalanced { max_blocks: 2 });
+    assert_backends_do_not_matter(beside_a_band(MAX_AMOUNT_CENTS), Mode::UntilBalanced { max_blocks: 2 });
 }
 
 #[test]

@@ -268,13 +268,12 @@ fn so_is_a_larger_one() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: accounts beyond 53 bits")]
 fn so_is_a_tangle_of_accounts_beyond_53_bits() {
     let links = [(0, 1), (0, 1), (1, 2), (1, 3), (2, 0), (3, 0)];
     let rows = links.map(|(from, to)| Row::new(from, to, MAX_AMOUNT_CENTS)).repeat(9000);
     let (share, is_settled) = share(rows, Mode::Fixed);
     assert!(share >= 0.99 || !is_settled);
-    assert!(share >= 0.999, "known bug: accounts beyond 53 bits clear {share}");
+    assert!(share >= 0.999, "accounts beyond 53 bits clear {share}");
 }
 
 #[test]

@@ -10,6 +10,7 @@ mod point;
 mod prices;
 mod schedule;
 mod stage;
+mod steps;
 mod sums;
 #[cfg(test)]
 mod tests;
@@ -17,29 +18,31 @@ mod tuning;
 mod weights;
 mod window;
 
-use gridlock_book::Side::Payable;
+use gridlock_book::Side::{self, Payable, Receivable};
 use gridlock_circuit::{Abort, Coins, Int, Key, SecretState, Vector};
-use gridlock_graph::{Graph, Oblivious};
+use gridlock_graph::{Graph, Oblivious, Sides};
 
-use self::point::{Capacities, Point};
-use self::prices::Stepper;
+use self::point::{Capacities, Point, flow_bits};
 pub use self::prices::gains;
+use self::schedule::Rule;
 pub use self::schedule::{DescentSchedule, PRICE_BITS, PRICE_FRACTION};
 pub use self::stage::DescentStage;
-use self::stage::Work;
+use self::stage::Task;
+use self::steps::Stepper;
 use self::window::Window;
-use crate::numbers::wrapped;
+use crate::numbers::{at_least, at_most, wrapped};
 use crate::tree::{MEND_WEIGHTS, Probe, Tree};
 
 const FLOW: Key<Vector> = Key::new("descent: flows");
 const PRICES: Key<Vector> = Key::new("descent: prices");
 const EARLIER_PRICES: Key<Vector> = Key::new("descent: prices a step ago");
+const VELOCITIES: Key<Vector> = Key::new("descent: last moves of prices");
 const WEIGHTS: Key<Vector> = Key::new("descent: weights");
 const GAIN_BITS: Key<Vector> = Key::new("descent: lengths of gains at the weighing");
 const FIRM_STEPS: Key<Vector> = Key::new("descent: steps of firms");
 const SUBTREE_STEPS: Key<Vector> = Key::new("descent: steps of subtrees");
 const FIRM_IMBALANCES: Key<Vector> = Key::new("descent: imbalances of firms");
-const SUBTREE_IMBALANCES: Key<Vector> = Key::new("descent: imbalances of subtrees");
+const LINK_WEIGHTS: Key<Vector> = Key::new("descent: weights of links");
 
 /// Once a descent has ended, each payable's flow in cents.
 pub fn flow(state: &mut SecretState, graph: &Graph) -> Int {
@@ -74,15 +77,6 @@ pub struct Descent<'s, 'a, 'b> {
 /// Values that a stage leaves in the state.
 type Parts = Vec<(Key<Vector>, Int)>;
 
-/// The state of a Newton step between two iterations. It is cut where sums end, so that no ripple of carries is.
-struct Iterate {
-    prices: Int,
-    firms: Stepper,
-    subtrees: Stepper,
-    firm_imbalances: Int,
-    subtree_imbalances: Int,
-}
-
 impl Descent<'_, '_, '_> {
     /// Does one stage, and returns the next if there is one.
     pub fn step(&mut self, stage: DescentStage) -> Result<Option<DescentStage>, Abort> {
@@ -90,15 +84,18 @@ impl Descent<'_, '_, '_> {
         let mending = (stage.mend(schedule))
             .map(|(mend, at)| mend.record(self.machine, self.state, self.coins, at))
             .transpose()?;
-        let parts = match stage.work {
-            Work::Start => self.start()?,
-            Work::Weigh { step } => self.weigh(step)?,
-            Work::Probe { .. } if mending.is_some() => Vec::new(),
-            Work::Probe { step } => self.probe(step)?,
-            Work::Iterate { step, done } => self.iterate(step, done..stage.last_iteration(schedule))?,
-            Work::Round => self.round(),
-        };
-        self.state.put(self.machine, &Vec::from_iter(parts.iter().map(|(key, value)| key.with(value))))?;
+        for task in stage.tasks(schedule) {
+            let parts = match task {
+                Task::Start => self.start()?,
+                Task::Weigh { step } => self.weigh(step)?,
+                Task::Measure { step } => self.measure(step)?,
+                Task::Probe { step } => self.probe(step)?,
+                Task::Iterate { step, done } => self.iterate(step, done)?,
+                Task::Round => self.round(),
+            };
+            self.state
+                .put(self.machine, &Vec::from_iter(parts.iter().map(|(key, value)| key.with(value))))?;
+        }
         let mend = mending.map(|mending| mending.finish(self.machine, self.state)).transpose()?;
         Ok(stage.next(schedule, mend.flatten()))
     }
@@ -107,82 +104,122 @@ impl Descent<'_, '_, '_> {
         Tree::plant(self.machine, self.state)?;
         let capacities = Capacities::new(self.graph);
         capacities.store(self.machine, self.state)?;
-        let point = Point::start(self.machine, self.graph, self.schedule, &capacities.size)?;
-        let zero = Int::constant(&self.graph.firms, 0);
-        Ok([point.parts(), vec![(PRICES, zero.clone()), (EARLIER_PRICES, zero)]].concat())
-    }
-
-    fn weigh(&mut self, step: usize) -> Result<Parts, Abort> {
-        let rule = self.schedule.rule(step);
-        let capacities = Capacities::load(self.state, self.graph);
-        let point = Point::take(self.state, self.graph);
-        let (window, weights) = Window::new(self.machine, self.graph, &rule, &capacities, &point)?;
-        let mut parts = window.parts();
-        parts.extend((step == 0).then(|| (MEND_WEIGHTS, weights.clone())));
-        parts.extend([(WEIGHTS, weights), (GAIN_BITS, point.gain_bits)]);
+        let bound = capacities.tightened(self.machine, self.graph, self.schedule.tightenings)?;
+        let exists = capacities.size.is_nonzero();
+        let mut parts = Point::start(&self.schedule.start(), &bound, &exists).parts();
+        // The first tree follows the accounts that will be heavy once the flows have grown.
+        parts.push((MEND_WEIGHTS, weights::clamped(&(&bound >> 2), &exists)));
+        parts.extend([PRICES, EARLIER_PRICES].map(|key| (key, Int::constant(&self.graph.firms, 0))));
         Ok(parts)
     }
 
-    /// Finds the divisors of firms and subtrees, and beside that their first imbalances.
-    fn probe(&mut self, step: usize) -> Result<Parts, Abort> {
-        let graph = self.graph;
-        let rule = self.schedule.rule(step);
-        Tree::adopt_mended(self.machine, self.state)?;
-        let tree = Tree::load(self.machine, self.state)?;
-        let window = Window::load(self.state, graph);
+    fn weigh(&mut self, step: usize) -> Result<Parts, Abort> {
+        let rule = self.rule(step);
+        let capacities = Capacities::load(self.state, self.graph);
+        let point = Point::take(self.state, self.graph);
+        let (window, weights) = Window::new(self.machine, self.graph, &rule, &capacities, &point)?;
+        Ok([window.parts(), vec![(weights_of(Payable), weights), (GAIN_BITS, point.gain_bits)]].concat())
+    }
 
-        let payables = graph.accounts(Payable).inner();
-        let weights = graph.copy_to_reverse_arcs(self.machine, &self.state.take(WEIGHTS, payables))?;
-        let probe = Probe { samples: self.schedule.samples, gain: rule.subtree_gain, number: step };
-        let divisor = tree.probe(self.machine, &weights, probe, self.coins)?;
-        let gain_bits = tree.read_links(self.machine, &self.state.take(GAIN_BITS, payables))?;
-        let has_child = graph.any(|side| tree.to_child(side).clone());
-        let subtrees = Stepper::of_subtrees(&rule, &divisor, &gain_bits, &has_child);
+    /// Finds the firms' divisors, their first imbalances and their first steps.
+    fn measure(&mut self, step: usize) -> Result<Parts, Abort> {
+        let graph = self.graph;
+        let rule = self.rule(step);
+        let window = Window::load(self.state, graph);
+        let weights = self.state.get(weights_of(Payable), graph.accounts(Payable).inner());
+        let weights = graph.copy_to_reverse_arcs(self.machine, &weights)?;
         let firms = Stepper::of_firms(&weights::firm_divisor(graph, &rule, &weights));
-        self.schedule_early(&[firms.parts(FIRM_STEPS), subtrees.parts(SUBTREE_STEPS)].concat());
 
         let latest = prices(self.state, graph);
         let prices = prices::extrapolate(&rule, &latest, &self.state.get(EARLIER_PRICES, &graph.firms));
         let trial = window.trial(&rule, &gains(self.machine, graph, &prices)?);
-        let firm_imbalances = window.sums.imbalance(self.machine, graph, &trial)?;
-        let subtree_imbalances = tree.subtree_sums(self.machine, &firm_imbalances)?;
-        let iterate = Iterate { prices, firms, subtrees, firm_imbalances, subtree_imbalances };
-        Ok([iterate.parts(), vec![(EARLIER_PRICES, latest)]].concat())
+        let imbalances = window.sums.imbalance(self.machine, graph, &trial)?;
+        let mut parts = firms.answer(&rule, false, &imbalances).parts(FIRM_STEPS);
+        parts.extend([
+            (weights_of(Receivable), weights[Receivable].clone()),
+            (FIRM_IMBALANCES, imbalances),
+            (PRICES, prices),
+            (EARLIER_PRICES, latest),
+            (VELOCITIES, Int::constant(&graph.firms, 0)),
+        ]);
+        Ok(parts)
     }
 
-    fn iterate(&mut self, step: usize, iterations: std::ops::Range<usize>) -> Result<Parts, Abort> {
+    /// The same for the subtrees of the step's tree.
+    fn probe(&mut self, step: usize) -> Result<Parts, Abort> {
         let graph = self.graph;
-        let rule = self.schedule.rule(step);
+        let rule = self.rule(step);
+        let old_tree = Tree::load(self.machine, self.state)?;
+        let old_links = Sides::from_fn(|side| Int::from(&old_tree.to_parent(side)));
+        if self.schedule.mend(step).is_some() {
+            Tree::adopt_mended(self.machine, self.state)?;
+        }
+        let tree = Tree::load(self.machine, self.state)?;
+
+        let weights = Sides::from_fn(|side| self.state.take(weights_of(side), graph.accounts(side).inner()));
+        let probe = Probe { samples: rule.samples, gain: rule.subtree_gain, number: step };
+        // Unless they are deferred, so many exchanges are cut into two evaluations.
+        let mut divisor = self.machine.defer(|machine| tree.probe(machine, &weights, probe, self.coins))?;
+        let link_weights = tree.at_parent_arc(&weights);
+        if step > 0 {
+            // The probe is rough. Where the link is the same, what the last step learned corrects it by a few bits.
+            let last = Stepper::take(self.state, SUBTREE_STEPS, &graph.firms);
+            let learned = &last.divisor + &link_weights - self.state.get(LINK_WEIGHTS, &graph.firms);
+            let applies = tree.at_parent_arc(&old_links).bit(0) & last.is_active();
+            let change = at_most(&at_least(&(learned - &divisor), -rule.learned_below), rule.learned_above);
+            divisor = (divisor + change.when(&applies)).positive_part();
+        }
+
+        let gain_bits = self.state.take(GAIN_BITS, graph.accounts(Payable).inner());
+        let gain_bits = tree.read_links(self.machine, &gain_bits)?;
+        let has_child = graph.any(|side| tree.to_child(side).clone());
+        let subtrees = Stepper::of_subtrees(&rule, &divisor, &gain_bits, &has_child);
+        let imbalances = tree.subtree_sums(self.machine, &self.state.take(FIRM_IMBALANCES, &graph.firms))?;
+        let mut parts = subtrees.answer(&rule, false, &imbalances).parts(SUBTREE_STEPS);
+        parts.push((LINK_WEIGHTS, link_weights));
+        Ok(parts)
+    }
+
+    /// Moves the prices by their steps, and finds the next steps.
+    fn iterate(&mut self, step: usize, done: usize) -> Result<Parts, Abort> {
+        let graph = self.graph;
+        let rule = self.rule(step);
         let tree = Tree::load(self.machine, self.state)?;
         let window = Window::load(self.state, graph);
-        let mut iterate = Iterate::take(self.state, graph);
-        let mut parts = Vec::new();
-        for iteration in iterations {
-            let firms = iterate.firms.step(rule.of_firms(iteration), &iterate.firm_imbalances);
-            let subtrees = iterate.subtrees.step(rule.of_subtrees(iteration), &iterate.subtree_imbalances);
-            let from_above = tree.ancestor_sums(self.machine, &wrapped(&subtrees.velocity, PRICE_BITS))?;
-            let prices = wrapped(&(&iterate.prices + &firms.velocity + from_above), PRICE_BITS);
-            let gain = gains(self.machine, graph, &prices)?;
-            let trial = window.trial(&rule, &gain);
-            if self.schedule.prediction(step) == Some(iteration + 1) {
-                parts.push((MEND_WEIGHTS, self.predict_weights(step, &window.moved(&rule, &trial, &gain))));
-            }
-            if iteration + 1 == rule.iterations {
-                Window::remove(self.state);
-                return Ok(
-                    [parts, window.moved(&rule, &trial, &gain).parts(), vec![(PRICES, prices)]].concat()
-                );
-            }
-            let firm_imbalances = window.sums.imbalance(self.machine, graph, &trial)?;
-            let subtree_imbalances = tree.subtree_sums(self.machine, &firm_imbalances)?;
-            iterate = Iterate { prices, firms, subtrees, firm_imbalances, subtree_imbalances };
+        let [firms, subtrees] =
+            [FIRM_STEPS, SUBTREE_STEPS].map(|key| Stepper::take(self.state, key, &graph.firms));
+
+        // A firm's first step counts half.
+        let own = &firms.step >> usize::from(done == 0);
+        let from_above = tree.ancestor_sums(self.machine, &wrapped(&subtrees.step, PRICE_BITS))?;
+        let last_move = self.state.take(VELOCITIES, &graph.firms);
+        let velocity = prices::velocity(&last_move, rule.momentum(done), &own, &from_above);
+        let prices = wrapped(&(prices(self.state, graph) + &velocity), PRICE_BITS);
+        let gain = gains(self.machine, graph, &prices)?;
+        let trial = window.trial(&rule, &gain);
+
+        let mut parts = vec![(PRICES, prices)];
+        if (Task::Iterate { step, done }).begins_mend(self.schedule) {
+            parts.push((MEND_WEIGHTS, self.predict_weights(step, &window.moved(&rule, &trial, &gain))));
         }
-        Ok([parts, iterate.parts()].concat())
+        if done + 1 == rule.iterations {
+            Window::remove(self.state);
+            parts.extend(window.moved(&rule, &trial, &gain).parts());
+            parts.extend(subtrees.parts(SUBTREE_STEPS));
+        } else {
+            let of_firms = window.sums.imbalance(self.machine, graph, &trial)?;
+            let of_subtrees = tree.subtree_sums(self.machine, &of_firms)?;
+            parts.extend(firms.answer(&rule, false, &of_firms).parts(FIRM_STEPS));
+            parts
+                .extend(subtrees.answer(&rule, rule.may_double(done + 1), &of_subtrees).parts(SUBTREE_STEPS));
+            parts.push((VELOCITIES, velocity));
+        }
+        Ok(parts)
     }
 
     /// The weights that the next step would have at this point, but for its new scales.
     fn predict_weights(&mut self, step: usize, point: &Point) -> Int {
-        let rule = self.schedule.rule(step + 1);
+        let rule = self.rule(step + 1);
         let size = Capacities::load(self.state, self.graph).size;
         let slack = weights::floor_slack(&rule, &point.slack, &point.scale, &size);
         weights::weight(&rule, &point.log_of_room(), &slack, &size)
@@ -190,32 +227,17 @@ impl Descent<'_, '_, '_> {
 
     fn round(&mut self) -> Parts {
         Capacities::remove(self.state);
+        Stepper::take(self.state, SUBTREE_STEPS, &self.graph.firms);
+        self.state.remove(LINK_WEIGHTS);
         self.state.remove(EARLIER_PRICES);
         vec![(FLOW, Point::take(self.state, self.graph).flow(self.graph))]
     }
 
-    fn schedule_early(&mut self, parts: &Parts) {
-        parts.iter().for_each(|(_, value)| self.machine.schedule_early(value.bits()));
+    fn rule(&self, step: usize) -> Rule {
+        self.schedule.rule(step, flow_bits(self.graph))
     }
 }
 
-impl Iterate {
-    fn parts(self) -> Parts {
-        let sums = vec![
-            (PRICES, self.prices),
-            (FIRM_IMBALANCES, self.firm_imbalances),
-            (SUBTREE_IMBALANCES, self.subtree_imbalances),
-        ];
-        [sums, self.firms.parts(FIRM_STEPS), self.subtrees.parts(SUBTREE_STEPS)].concat()
-    }
-
-    fn take(state: &mut SecretState, graph: &Graph) -> Self {
-        Self {
-            prices: state.take(PRICES, &graph.firms),
-            firms: Stepper::take(state, FIRM_STEPS, &graph.firms),
-            subtrees: Stepper::take(state, SUBTREE_STEPS, &graph.firms),
-            firm_imbalances: state.take(FIRM_IMBALANCES, &graph.firms),
-            subtree_imbalances: state.take(SUBTREE_IMBALANCES, &graph.firms),
-        }
-    }
+fn weights_of(side: Side) -> Key<Vector> {
+    WEIGHTS.numbered(side as usize)
 }

@@ -1,12 +1,10 @@
 //! The point that the descent has reached, between two Newton steps.
 
-use gridlock_book::Side::{self, Payable, Receivable};
+use gridlock_book::Side::{Payable, Receivable};
 use gridlock_circuit::{Abort, Bits, Int, Key, Machine, SecretState, Vector};
 use gridlock_graph::Graph;
 
-use super::schedule::{
-    CAPACITY_BITS, DIGIT_BITS, DescentSchedule, FLOW_FRACTION, PRICE_FRACTION, SNAPPED_ROOM, Snap, TRIAL_BITS,
-};
+use super::schedule::{DIGIT_BITS, FLOW_FRACTION, PRICE_FRACTION, Snap, Start, TRIAL_BITS};
 use crate::numbers::{at_least, at_most, largest, log, low, one_hot, plus};
 
 /// For each payable, where its flow is. Logarithms are in quarters of a bit.
@@ -42,20 +40,20 @@ const POINT: [Key<Vector>; 6] = [
     Key::new("descent: lengths of gains"),
 ];
 
-/// One side's capacities in cents, up to [`CAPACITY_BITS`].
-pub fn clipped_capacity(graph: &Graph, side: Side) -> Int {
-    graph.capacity(side).saturate(CAPACITY_BITS)
-}
-
 /// The bits of a capacity, in units of flow.
 pub fn flow_bits(graph: &Graph) -> usize {
-    graph.capacity(Payable).bits().len().min(CAPACITY_BITS) + FLOW_FRACTION
+    graph.capacity(Payable).bits().len() + FLOW_FRACTION
 }
 
 impl Capacities {
     pub fn new(graph: &Graph) -> Self {
-        let amount = &clipped_capacity(graph, Payable) << FLOW_FRACTION;
+        let amount = graph.capacity(Payable) << FLOW_FRACTION;
         Self { size: log(&low(&amount, amount.bits().len().max(2))), amount }
+    }
+
+    /// The logarithm of a bound on what one circle can pass through each account.
+    pub fn tightened(&self, machine: &mut Machine, graph: &Graph, passes: usize) -> Result<Int, Abort> {
+        (0..passes).try_fold(self.size.clone(), |bound, _| tighten(machine, graph, &bound))
     }
 
     pub fn store(&self, machine: &mut Machine, state: &mut SecretState) -> Result<(), Abort> {
@@ -63,7 +61,7 @@ impl Capacities {
     }
 
     pub fn load(state: &mut SecretState, graph: &Graph) -> Self {
-        let amount = &clipped_capacity(graph, Payable) << FLOW_FRACTION;
+        let amount = graph.capacity(Payable) << FLOW_FRACTION;
         Self { size: state.get(SIZE, amount.span()), amount }
     }
 
@@ -74,30 +72,20 @@ impl Capacities {
 
 impl Point {
     /// Every flow starts at a power of two, well below a bound on what circles can pass through its account.
-    pub fn start(
-        machine: &mut Machine,
-        graph: &Graph,
-        schedule: &DescentSchedule,
-        size: &Int,
-    ) -> Result<Self, Abort> {
-        let start = schedule.start();
-        let mut bound = size.clone();
-        for _ in 0..schedule.tightenings {
-            bound = tighten(machine, graph, &bound)?;
-        }
-        let beyond_knee = plus(&bound, -start.knee).positive_part();
-        let scale = at_most(&bound, start.knee) + (&beyond_knee >> start.squeeze);
+    pub fn start(start: &Start, bound: &Int, exists: &Bits) -> Self {
+        let beyond_knee = plus(bound, -start.knee).positive_part();
+        let scale = at_most(bound, start.knee) + (&beyond_knee >> start.squeeze);
         let bits = at_least(&(&plus(&scale, 2 - start.below_bound) >> 2), 0);
-        let room = low(&bits, DIGIT_BITS.ilog2() as usize).one_hot(&size.is_nonzero());
-        let span = size.span();
-        Ok(Self {
+        let room = low(&bits, DIGIT_BITS.ilog2() as usize).one_hot(exists);
+        let span = bound.span();
+        Self {
             is_full: Bits::constant(span, false),
             room: low(&Int::unsigned(&room), TRIAL_BITS),
             unit: &bits >> DIGIT_BITS.ilog2() as usize,
             scale,
             slack: Int::constant(span, start.slack.into()),
             gain_bits: Int::constant(span, PRICE_FRACTION as i128),
-        })
+        }
     }
 
     /// The logarithm of each room, in units of flow.
@@ -111,16 +99,16 @@ impl Point {
     pub fn snapped(self, snap: Snap, gain: &Int) -> Self {
         let least_gain = Int::constant(gain.span(), 1 << snap.gain_bits);
         let is_pressed = (gain.is_negative() ^ &self.is_full) & !gain.magnitude().is_below(&least_gain);
-        let is_near = !at_least(&plus(&self.scale, -snap.room), SNAPPED_ROOM).is_below(&self.log_of_room());
+        let is_near = !plus(&self.scale, -snap.room).is_below(&self.log_of_room());
         Self { room: self.room.when(&!(is_pressed & is_near)), ..self }
     }
 
     /// Each flow, rounded to the nearest cent.
     pub fn flow(&self, graph: &Graph) -> Int {
-        let capacity = clipped_capacity(graph, Payable);
+        let capacity = graph.capacity(Payable);
         let room = widen(&self.room, &one_hot(&self.unit), flow_bits(graph));
         let room = Int::constant(room.span(), 0).plus_rounded(&room, FLOW_FRACTION);
-        Int::choose(&self.is_full, &(&capacity - &room), &room).assume_range(0..=*capacity.range().end())
+        Int::choose(&self.is_full, &(capacity - &room), &room).assume_range(0..=*capacity.range().end())
     }
 
     pub fn parts(&self) -> Vec<(Key<Vector>, Int)> {

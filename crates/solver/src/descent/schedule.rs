@@ -2,19 +2,18 @@
 //!
 //! Everything is an integer, so that all servers compute the same circuit.
 
-use super::tuning::{Curve, LARGE, SMALL, Tuning};
+use super::tuning::{LARGE, SMALL, Tuning};
 use crate::Census;
+use crate::tree::Mend;
 
 /// Fraction bits of a flow. The unit is public, so that no book can change another firm's.
 pub const FLOW_FRACTION: usize = 4;
-/// An account counts up to this many bits of cents, which is 8,192 of the largest invoices.
-pub const CAPACITY_BITS: usize = 53;
 /// Fraction bits of a price or a gain.
 pub const PRICE_FRACTION: usize = 12;
 /// The bits of a price or a gain, its sign included. Prices wrap around, so only their differences mean anything.
 pub const PRICE_BITS: usize = 28;
-/// A weight of `w` moves 2^(`w` − this) units of flow for a gain of 1.
-pub const WEIGHT_FRACTION: usize = 8;
+/// The most fraction bits that a weight has.
+const WEIGHT_FRACTION: i32 = 8;
 /// The greatest weight. Only an account with no capacity has weight 0.
 pub const HEAVIEST: i32 = 63;
 /// The bits of a trial room, in its account's unit.
@@ -23,13 +22,8 @@ pub const TRIAL_BITS: usize = 13;
 pub const DIGIT_BITS: usize = 4;
 /// The bits of a step of a price, without its sign.
 pub const STEP_BITS: usize = PRICE_FRACTION + 7;
-/// The limit on a subtree's step has at least this many bits.
-pub const LEAST_STEP_BITS: usize = 2;
 /// A firm's total weight leaves out accounts that are this many bits lighter than its heaviest.
 pub const SUMMED_WEIGHTS: usize = 16;
-
-/// The logarithm of a room, just under 4 cents, that is small enough for a [`Snap`] at any scale.
-pub const SNAPPED_ROOM: i32 = 4 * (FLOW_FRACTION as i32 + 2) - 1;
 
 /// In an iteration, a firm costs as many gates as this many accounts.
 const ACCOUNTS_A_FIRM: usize = 5;
@@ -38,8 +32,8 @@ const WORK_OF_A_STAGE: usize = 8_000_000;
 
 /// The bits of an imbalance, its sign included, if those of a flow hold the whole of the largest book.
 ///
-/// So a firm's wraps around only beyond 2^56 cents, and a subtree's at eight times what one book can hold. Then only
-/// that firm's or subtree's own step is wrong, since the sums above it still cancel.
+/// So only a subtree's can wrap around, at eight times what one book can hold. Then only that subtree's own step is
+/// wrong, since the sums above it still cancel.
 pub fn sum_bits(flow_bits: usize) -> usize {
     flow_bits + 4
 }
@@ -49,18 +43,12 @@ pub fn sum_bits(flow_bits: usize) -> usize {
 pub struct DescentSchedule {
     /// Newton steps. There are at least two.
     pub steps: usize,
-    /// Iterations in each step. There are at least two.
+    /// Iterations in a step, on average. Each has at least three.
     pub iterations: usize,
     /// The most iterations between two checkpoints.
     pub iterations_a_stage: usize,
-    /// The next step's tree is mended beside this many last iterations, from the weights that they predict.
-    pub iterations_beside_mend: usize,
     /// Rounds of Borůvka's method for the first tree.
     pub first_rounds: usize,
-    /// The same for each later one.
-    pub rounds: usize,
-    /// The random sums from which a subtree's stiffness is estimated.
-    pub samples: usize,
     /// Passes that bound each account by the largest ones before and after it, for the starting point.
     pub tightenings: usize,
     pub(super) tuning: Tuning,
@@ -80,6 +68,8 @@ pub struct Start {
 /// The constants of one Newton step. Logarithms are in quarters of a bit, unless they are said to be in bits.
 pub struct Rule {
     pub iterations: usize,
+    /// A weight of `w` moves 2^(`w` − this) units of flow for a gain of 1.
+    pub weight_fraction: i32,
     /// The barrier parameter μ, over an account's scale.
     pub barrier: i32,
     /// A scale is at least this, falls by at most that, and is this far over the rooms at its firms.
@@ -102,18 +92,24 @@ pub struct Rule {
     /// In bits, the most that any room can have grown to by the end of the step. Early steps need only narrow sums.
     pub most_reach: i32,
     pub snap: Option<Snap>,
+    /// In units of flow, how far a room is pushed towards the nearest whole cent.
+    pub rounding: i32,
+    /// The random sums from which a subtree's stiffness is estimated.
+    pub samples: usize,
+    /// In bits, how far the last step's divisor can move that estimate, either way.
+    pub learned_below: i32,
+    pub learned_above: i32,
     /// How much longer than a Jacobi step a firm's step is, and a subtree's.
     pub firm_gain: i32,
     pub subtree_gain: i32,
-    /// In bits, a subtree's longest step over its link's gain.
+    /// In bits, a subtree's longest step over its link's gain, and the least that this can be.
     pub limit: i32,
+    pub least_limit: i32,
     /// The step begins by repeating this many eighths of the last one's change of prices.
     pub lead: i32,
-    /// In bits, how much heavier an account must be to replace a link.
-    pub weak: u32,
     momentum: i32,
     ramp: i32,
-    firm_momentum: i32,
+    calm_iterations: usize,
 }
 
 /// In the last steps an account goes right to its bound, if it is clear that it belongs there.
@@ -125,48 +121,55 @@ pub struct Snap {
     pub room: i32,
 }
 
-/// How the prices of firms, or of subtrees, move in one iteration.
-#[derive(Clone, Copy)]
-pub struct Pace {
-    /// The eighths of the last move that are repeated.
-    pub momentum: i32,
-    /// Whether the step counts half.
-    pub is_gentle: bool,
-    pub may_double: bool,
-}
-
 impl DescentSchedule {
     /// The schedule for a night of this size. No count falls as the night grows.
     pub fn for_census(census: Census) -> Self {
-        let (steps, iterations, rounds, tuning) = match census.firms {
-            0..=16 => (14, 5, 2, SMALL),
-            17..=128 => (17, 6, 2, SMALL),
-            129..=512 => (28, 9, 3, LARGE),
-            _ => (32, 11, 3, LARGE),
+        let (steps, iterations, tuning) = match census.firms {
+            0..=16 => (14, 5, SMALL),
+            17..=128 => (16, 6, SMALL),
+            129..=2500 => (22, 8, LARGE),
+            _ => (24, 9, LARGE),
         };
         let weight = census.accounts + ACCOUNTS_A_FIRM * census.firms;
         Self {
             steps,
             iterations,
             iterations_a_stage: (WORK_OF_A_STAGE / weight.max(1)).max(1),
-            iterations_beside_mend: rounds + 1,
-            first_rounds: census.firms.max(8).ilog2().min(9) as usize,
-            rounds,
-            samples: 4,
-            tightenings: 4,
+            first_rounds: census.firms.max(8).ilog2().min(8) as usize,
+            tightenings: 2,
             tuning,
         }
     }
 
     /// The iterations of all steps together.
     pub fn total_iterations(&self) -> usize {
-        self.steps * self.iterations
+        self.iterations_before(self.steps)
     }
 
-    /// After how many of its iterations a step predicts the next one's weights.
-    pub(super) fn prediction(&self, step: usize) -> Option<usize> {
-        let beside = self.iterations_beside_mend;
-        (step + 1 < self.steps).then(|| self.iterations.saturating_sub(beside).max(1))
+    pub(super) fn iterations_before(&self, step: usize) -> usize {
+        (0..step).map(|step| self.iterations_of(step)).sum()
+    }
+
+    pub(super) fn iterations_of(&self, step: usize) -> usize {
+        (self.iterations as i32 + self.dithered(&self.tuning.more_iterations, step)).max(3) as usize
+    }
+
+    /// The mend that makes a step's tree, unless it has that of the step before.
+    pub(super) fn mend(&self, step: usize) -> Option<Mend> {
+        let tuning = &self.tuning;
+        let is_first = step == 0;
+        (is_first || (tuning.steps_on_first_tree..self.steps).contains(&step)).then(|| {
+            // A few rounds cannot join thousands of pieces well. So every second mend cuts only the worst links.
+            let is_choosy = (self.steps - step).is_multiple_of(2);
+            let further = whole(self.at(&tuning.weaker_in_turn, step)).max(0) * i32::from(is_choosy);
+            let rounds = self.dithered(&tuning.rounds, step).max(1) as usize;
+            Mend {
+                rounds: if is_first { self.first_rounds } else { rounds },
+                weak: (self.dithered(&tuning.weak, step).max(1) + further) as u32,
+                is_first,
+                number: step,
+            }
+        })
     }
 
     pub(super) fn start(&self) -> Start {
@@ -178,61 +181,74 @@ impl DescentSchedule {
         }
     }
 
-    pub(super) fn rule(&self, step: usize) -> Rule {
+    pub(super) fn rule(&self, step: usize, flow_bits: usize) -> Rule {
         let tuning = &self.tuning;
-        let at = |curve: Curve| self.interpolate(curve, step);
+        let at = |curve: &[i32]| self.at(curve, step);
+        let dithered = |curve: &[i32]| self.dithered(curve, step);
+        let grown = (0..=step).map(|step| self.growth(step) as i32).sum::<i32>();
         let steps_left = self.steps - 1 - step;
         Rule {
-            iterations: self.iterations,
-            barrier: quarters(at(tuning.barrier)),
-            least_scale: quarters(at(tuning.least_scale)),
-            scale_fall: quarters(at(tuning.scale_fall)),
-            scale_over: quarters(at(tuning.scale_over)),
-            least_slack: quarters(at(tuning.least_slack)),
-            slack_fall: quarters(at(tuning.slack_fall)),
-            inward: quarters(at(tuning.inward)),
-            boost: quarters(at(tuning.boost)),
-            most_pull: quarters(at(tuning.most_pull)),
-            pull_over_slack: quarters(at(tuning.pull_over_slack)),
+            iterations: self.iterations_of(step),
+            // The heaviest weight moves a quarter of the largest flow.
+            weight_fraction: WEIGHT_FRACTION.min(HEAVIEST + 2 - flow_bits as i32),
+            barrier: quarters(at(&tuning.barrier)),
+            least_scale: quarters(at(&tuning.least_scale)),
+            scale_fall: quarters(at(&tuning.scale_fall)),
+            scale_over: quarters(at(&tuning.scale_over)),
+            least_slack: quarters(at(&tuning.least_slack)),
+            slack_fall: quarters(at(&tuning.slack_fall)),
+            inward: quarters(at(&tuning.inward)),
+            boost: quarters(at(&tuning.boost)),
+            most_pull: quarters(at(&tuning.most_pull)),
+            pull_over_slack: quarters(at(&tuning.pull_over_slack)),
             // The last step may go all the way to the bounds.
-            keep: if steps_left == 0 { 20 } else { whole(at(tuning.keep) + dither(step)).max(1) as usize },
+            keep: if steps_left == 0 { 20 } else { dithered(&tuning.keep).max(1) as usize },
             growth: self.growth(step),
-            most_reach: self.start().most_bits()
-                + (0..=step).map(|step| self.growth(step) as i32).sum::<i32>(),
+            most_reach: (self.start().most_bits(flow_bits) + grown).min(flow_bits as i32),
             snap: (tuning.snap_room.get(steps_left)).map(|&room| Snap {
                 gain_bits: (PRICE_FRACTION as i32 + whole(tuning.snap_gain)) as usize,
                 room: quarters(room),
             }),
-            firm_gain: quarters(at(tuning.firm_gain)),
-            subtree_gain: quarters(at(tuning.subtree_gain)),
-            limit: whole(at(tuning.limit)),
-            lead: whole(at(tuning.lead)).max(0),
-            weak: whole(at(tuning.weak)).max(1) as u32,
-            momentum: at(tuning.momentum),
-            ramp: at(tuning.ramp),
-            firm_momentum: at(tuning.firm_momentum),
+            rounding: dithered(&tuning.rounding).max(0),
+            samples: dithered(&tuning.samples).max(1) as usize,
+            learned_below: dithered(&tuning.learned_below).max(0),
+            learned_above: dithered(&tuning.learned_above).max(0),
+            firm_gain: quarters(at(&tuning.firm_gain)),
+            subtree_gain: quarters(at(&tuning.subtree_gain)),
+            limit: dithered(&tuning.limit),
+            least_limit: dithered(&tuning.least_limit).max(1),
+            lead: whole(at(&tuning.lead)).max(0),
+            momentum: at(&tuning.momentum),
+            ramp: at(&tuning.ramp),
+            calm_iterations: tuning.calm_iterations,
         }
     }
 
     /// The last steps trade growth for precision.
     fn growth(&self, step: usize) -> usize {
-        let growth = whole(self.interpolate(self.tuning.growth, step) + dither(step)).clamp(2, 7) as usize;
+        let growth = self.dithered(&self.tuning.growth, step).clamp(2, 7) as usize;
         growth.min(self.steps + 1 - step)
     }
 
-    fn interpolate(&self, curve: Curve, step: usize) -> i32 {
+    /// A whole number near a curve, such that the mean of a few steps is on it.
+    fn dithered(&self, curve: &[i32], step: usize) -> i32 {
+        whole(self.at(curve, step) + dither(step))
+    }
+
+    fn at(&self, curve: &[i32], step: usize) -> i32 {
         let last = self.steps - 1;
-        let corner = (3 * step / last).min(2);
-        let beyond = (3 * step - corner * last) as i32;
+        let pieces = curve.len() - 1;
+        let corner = (pieces * step / last).min(pieces - 1);
+        let beyond = (pieces * step - corner * last) as i32;
         curve[corner] + (curve[corner + 1] - curve[corner]) * beyond / last as i32
     }
 }
 
 impl Start {
     /// No flow starts above 2 to this power.
-    fn most_bits(&self) -> i32 {
-        let most = 4 * (CAPACITY_BITS + FLOW_FRACTION) as i32;
-        (self.knee + ((most - self.knee) >> self.squeeze) + 2 - self.below_bound) / 4
+    fn most_bits(&self, flow_bits: usize) -> i32 {
+        let beyond_knee = (4 * flow_bits as i32 - self.knee).max(0);
+        ((self.knee + (beyond_knee >> self.squeeze) + 2 - self.below_bound) / 4).max(0)
     }
 }
 
@@ -243,19 +259,15 @@ impl Rule {
         PRICE_FRACTION as i32 - most_room_bits - (self.boost - self.least_slack + 3).div_euclid(4)
     }
 
-    pub fn of_firms(&self, iteration: usize) -> Pace {
-        let momentum = self.momentum(iteration, self.firm_momentum);
-        Pace { momentum, is_gentle: iteration == 0, may_double: false }
+    /// Whether a subtree's step may double in an iteration.
+    pub fn may_double(&self, iteration: usize) -> bool {
+        iteration + self.calm_iterations < self.iterations
     }
 
-    pub fn of_subtrees(&self, iteration: usize) -> Pace {
-        let momentum = self.momentum(iteration, 0);
-        Pace { momentum, is_gentle: false, may_double: iteration + 2 < self.iterations }
-    }
-
-    fn momentum(&self, iteration: usize, extra: i32) -> i32 {
+    /// The eighths of the prices' last move that an iteration repeats.
+    pub fn momentum(&self, iteration: usize) -> i32 {
         let ramp = self.ramp * iteration as i32 / (self.iterations as i32 - 1) - self.ramp / 2;
-        whole(8 * (self.momentum + ramp + extra)).clamp(0, 7)
+        whole(8 * (self.momentum + ramp)).clamp(0, 7)
     }
 }
 

@@ -1,4 +1,4 @@
-//! The order of a descent's stages. The stages of the next tree's mend run beside them.
+//! The order of a descent's work, and its division into stages. The stages of the next tree's mend run beside them.
 
 use serde::{Deserialize, Serialize};
 
@@ -8,97 +8,116 @@ use crate::tree::{Mend, MendStage};
 /// A descent's next stage. All of it is public.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct DescentStage {
-    pub(super) work: Work,
+    /// The first of its tasks.
+    task: Task,
     mend: Option<MendStage>,
 }
 
+/// One evaluation, which has about the gates and the layers of an iteration.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub enum Work {
+pub enum Task {
     /// Finds the starting point.
     Start,
     /// Sets up the accounts for a Newton step.
     Weigh { step: usize },
-    /// Waits until the step's tree is mended, and then sets up the firms.
+    /// Sets up the firms.
+    Measure { step: usize },
+    /// Sets up the subtrees. It waits until the step's tree is mended.
     Probe { step: usize },
-    /// Some iterations. The step's last moves the accounts.
+    /// One iteration. The step's last moves the accounts.
     Iterate { step: usize, done: usize },
     /// Rounds the flow to cents.
     Round,
 }
 
+impl Task {
+    fn next(self, schedule: &DescentSchedule) -> Option<Self> {
+        Some(match self {
+            Self::Start => Self::Weigh { step: 0 },
+            Self::Weigh { step } => Self::Measure { step },
+            Self::Measure { step } => Self::Probe { step },
+            Self::Probe { step } => Self::Iterate { step, done: 0 },
+            Self::Iterate { step, done } if done + 1 < schedule.iterations_of(step) => {
+                Self::Iterate { step, done: done + 1 }
+            }
+            Self::Iterate { step, .. } if step + 1 < schedule.steps => Self::Weigh { step: step + 1 },
+            Self::Iterate { .. } => Self::Round,
+            Self::Round => return None,
+        })
+    }
+
+    /// The mend that may run beside this task, or begin after it.
+    fn mend(self, schedule: &DescentSchedule) -> Option<Mend> {
+        match self {
+            Self::Start => schedule.mend(0),
+            Self::Weigh { step } | Self::Measure { step } | Self::Probe { step } => schedule.mend(step),
+            Self::Iterate { step, .. } => schedule.mend(step + 1),
+            Self::Round => None,
+        }
+    }
+
+    /// Whether it leaves the weights for that mend.
+    pub fn begins_mend(self, schedule: &DescentSchedule) -> bool {
+        match (self, self.mend(schedule)) {
+            (Self::Start, _) => true,
+            (Self::Iterate { step, done }, Some(mend)) => {
+                // The last two tasks beside a mend are the next step's.
+                let tasks = tasks_beside(MendStage::Cut) + mend.rounds * tasks_beside(MendStage::Round(0));
+                done + 1 == (schedule.iterations_of(step) + 2).saturating_sub(tasks).max(1)
+            }
+            _ => false,
+        }
+    }
+}
+
 impl DescentStage {
     /// Where a descent begins.
-    pub const FIRST: Self = Self { work: Work::Start, mend: None };
+    pub const FIRST: Self = Self { task: Task::Start, mend: None };
 
     /// Whether this is one of many like stages.
     pub fn is_iterating(self) -> bool {
-        !matches!(self.work, Work::Start | Work::Round)
+        !matches!(self.task, Task::Start | Task::Round)
     }
 
     /// The share of the descent's iterations that is done.
     pub fn progress(self, schedule: &DescentSchedule) -> f64 {
-        let done = match self.work {
-            Work::Start => 0,
-            Work::Weigh { step } | Work::Probe { step } => step * schedule.iterations,
-            Work::Iterate { step, done } => step * schedule.iterations + done,
-            Work::Round => schedule.total_iterations(),
+        let done = match self.task {
+            Task::Start => 0,
+            Task::Weigh { step } | Task::Measure { step } | Task::Probe { step } => {
+                schedule.iterations_before(step)
+            }
+            Task::Iterate { step, done } => schedule.iterations_before(step) + done,
+            Task::Round => schedule.total_iterations(),
         };
         done as f64 / schedule.total_iterations() as f64
     }
 
     /// The stage of a mend that runs beside this one.
     pub(super) fn mend(self, schedule: &DescentSchedule) -> Option<(Mend, MendStage)> {
-        let step = match self.work {
-            Work::Start | Work::Round => return None,
-            Work::Weigh { step } | Work::Probe { step } => step,
-            Work::Iterate { step, .. } => step + 1,
-        };
-        self.mend.map(|stage| (mend_for(schedule, step), stage))
+        self.task.mend(schedule).zip(self.mend)
     }
 
-    /// How many iterations of its step are done after this stage.
-    pub(super) fn last_iteration(self, schedule: &DescentSchedule) -> usize {
-        let Work::Iterate { step, done } = self.work else { return 0 };
-        // A mend's cut is as deep as one iteration, and each of its rounds as two.
-        let count = match self.mend {
-            None => schedule.iterations_a_stage,
-            Some(MendStage::Cut) => 1,
-            Some(_) => 2,
-        };
-        let prediction = schedule.prediction(step).filter(|&prediction| prediction > done);
-        (done + count.max(1)).min(prediction.unwrap_or(schedule.iterations))
+    /// There are none if the stage only waits for its mend.
+    pub(super) fn tasks(self, schedule: &DescentSchedule) -> Vec<Task> {
+        let next = |task: &Task| task.next(schedule).filter(|_| !task.begins_mend(schedule));
+        std::iter::successors(Some(self.task), next)
+            .take_while(|task| self.mend.is_none() || !matches!(task, Task::Probe { .. }))
+            .take(self.mend.map_or(schedule.iterations_a_stage.max(1), tasks_beside))
+            .collect()
     }
 
     /// The stage after this one, given the next stage of the mend that ran beside it.
-    pub(super) fn next(self, schedule: &DescentSchedule, mut mend: Option<MendStage>) -> Option<Self> {
-        let work = match self.work {
-            Work::Start => Work::Weigh { step: 0 },
-            Work::Weigh { step } => {
-                mend = if step == 0 { Some(mend_for(schedule, 0).first_stage()) } else { mend };
-                Work::Probe { step }
-            }
-            Work::Probe { .. } if self.mend.is_some() => self.work,
-            Work::Probe { step } => Work::Iterate { step, done: 0 },
-            Work::Iterate { step, .. } => {
-                let done = self.last_iteration(schedule);
-                if schedule.prediction(step) == Some(done) {
-                    mend = Some(mend_for(schedule, step + 1).first_stage());
-                }
-                match (done < schedule.iterations, step + 1 < schedule.steps) {
-                    (true, _) => Work::Iterate { step, done },
-                    (false, true) => Work::Weigh { step: step + 1 },
-                    (false, false) => Work::Round,
-                }
-            }
-            Work::Round => return None,
-        };
-        Some(Self { work, mend })
+    pub(super) fn next(self, schedule: &DescentSchedule, mend: Option<MendStage>) -> Option<Self> {
+        let Some(last) = self.tasks(schedule).pop() else { return Some(Self { mend, ..self }) };
+        let begun = last.mend(schedule).filter(|_| last.begins_mend(schedule));
+        Some(Self { task: last.next(schedule)?, mend: mend.or(begun.map(|mend| mend.first_stage())) })
     }
 }
 
-/// The mend that makes a step's tree.
-pub fn mend_for(schedule: &DescentSchedule, step: usize) -> Mend {
-    let is_first = step == 0;
-    let rounds = if is_first { schedule.first_rounds } else { schedule.rounds };
-    Mend { rounds, weak: schedule.rule(step).weak, is_first, number: step }
+/// A mend's cut is as deep as one task, and each of its rounds as two.
+fn tasks_beside(stage: MendStage) -> usize {
+    match stage {
+        MendStage::Cut => 1,
+        MendStage::Round(_) => 2,
+    }
 }

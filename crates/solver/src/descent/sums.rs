@@ -8,7 +8,7 @@ use gridlock_book::Side::{self, Payable, Receivable};
 use gridlock_circuit::{Abort, Bits, Int, Key, Machine, SecretState, Vector};
 use gridlock_graph::{Graph, Sides};
 
-use super::point::{clipped_capacity, flow_bits, widen};
+use super::point::{flow_bits, widen};
 use super::schedule::{DIGIT_BITS, FLOW_FRACTION, TRIAL_BITS, sum_bits};
 use crate::numbers::{one_hot, wrapped};
 
@@ -41,8 +41,8 @@ const BASE: Key<Vector> = Key::new("descent: fixed imbalances");
 
 impl Sums {
     pub fn new(graph: &Graph, is_full: Sides<Bits>, unit: &Sides<Int>) -> Self {
-        let of_full = |side: Side, values: Int| graph.accounts(side).sum(&values.when(&is_full[side]));
-        let capacities = Sides::from_fn(|side| of_full(side, clipped_capacity(graph, side)));
+        let of_full = |side: Side, values: &Int| graph.accounts(side).sum(&values.when(&is_full[side]));
+        let capacities = Sides::from_fn(|side| of_full(side, graph.capacity(side)));
         let units = Sides::from_fn(|side| {
             let one = Int::constant(unit[side].span(), 1);
             let width = DIGIT_BITS * *unit[side].range().end() as usize + 1;

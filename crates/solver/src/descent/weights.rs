@@ -1,34 +1,32 @@
 //! The scaling of a Newton step, in logarithms: each account's barrier, dual slack and weight.
 //!
 //! A primal-dual method gives an account the weight room / slack, and pulls it off its bound by μ / room. We depart
-//! from it in that μ is each account's own, in proportion to the largest rooms at its two firms. So no size is
+//! from it in that μ is each account's own, in proportion to the lesser of the largest rooms at its two firms. So no size is
 //! shared by the whole economy.
 
 use gridlock_book::Side::{Payable, Receivable};
 use gridlock_circuit::{Abort, Bits, Int, Machine};
 use gridlock_graph::{Graph, Sides};
 
-use super::schedule::{HEAVIEST, PRICE_FRACTION, Rule, SUMMED_WEIGHTS, WEIGHT_FRACTION};
+use super::schedule::{HEAVIEST, PRICE_FRACTION, Rule, SUMMED_WEIGHTS};
 use crate::numbers::{at_least, at_most, largest, log, low, plus};
 
-/// Each payable's new scale. `room` and both scales are logarithms.
+/// Each payable's new scale. Both scales are logarithms, and `room_bits` is one in whole bits.
 pub fn rescale(
     machine: &mut Machine,
     graph: &Graph,
     rule: &Rule,
     size: &Int,
     scale: &Int,
-    room: &Sides<Int>,
+    room_bits: &Sides<Int>,
 ) -> Result<Int, Abort> {
-    let widest = Sides::from_fn(|side| largest(graph, side, &room[side]));
+    let widest = Sides::from_fn(|side| largest(graph, side, &room_bits[side]));
     let widest = widest[Payable].pipelined_max(&widest[Receivable]);
     let at_debtor = graph.accounts(Payable).spread(&widest);
     let at_creditor = graph.of_creditors(machine, &widest)?;
-    let apart = &at_debtor - &at_creditor;
-    let narrower = Int::choose(&apart.is_negative(), &at_debtor, &at_creditor);
-    let between = (narrower + (&apart.magnitude() >> 2)).assume_range(widest.range());
+    let narrower = &at_debtor.min(&at_creditor) << 2;
     let least = at_least(&plus(scale, -rule.scale_fall), rule.least_scale);
-    Ok(plus(&between, rule.scale_over).max(&least).min(size).assume_range(0..=*size.range().end()))
+    Ok(plus(&narrower, rule.scale_over).max(&least).min(size).assume_range(0..=*size.range().end()))
 }
 
 /// The slack follows the size of the gain, but falls slowly. Also returns the place of the gain's highest bit.
@@ -48,8 +46,13 @@ pub fn floor_slack(rule: &Rule, slack: &Int, scale: &Int, size: &Int) -> Int {
 
 /// In bits, room over slack. It is zero only where `size` is.
 pub fn weight(rule: &Rule, room: &Int, slack: &Int, size: &Int) -> Int {
-    let bits = &(plus(room, rule.boost + 2 + 4 * WEIGHT_FRACTION as i32) - slack) >> 2;
-    at_most(&at_least(&bits, 1), HEAVIEST).when(&size.is_nonzero())
+    let bits = &(plus(room, rule.boost + 2 + 4 * rule.weight_fraction) - slack) >> 2;
+    clamped(&bits, &size.is_nonzero())
+}
+
+/// The nearest weight to so many bits.
+pub fn clamped(bits: &Int, exists: &Bits) -> Int {
+    at_most(&at_least(bits, 1), HEAVIEST).when(exists)
 }
 
 /// In bits, each firm's total weight over its gain: the diagonal of the Laplacian, as a Jacobi step divides by it.

@@ -6,11 +6,11 @@ use gridlock_book::Side::Payable;
 use gridlock_circuit::{Abort, Bits, Int, Key, Machine, SecretState, Vector};
 use gridlock_graph::{Graph, Sides};
 
-use super::point::{Capacities, Point, flow_bits};
-use super::schedule::{DIGIT_BITS, PRICE_FRACTION, Rule, TRIAL_BITS, WEIGHT_FRACTION};
+use super::point::{Capacities, Point};
+use super::schedule::{DIGIT_BITS, FLOW_FRACTION, PRICE_FRACTION, Rule, TRIAL_BITS};
 use super::sums::Sums;
 use super::weights;
-use crate::numbers::{Shifter, at_least, at_most, complemented_when, low, mask, one_hot, plus};
+use crate::numbers::{Shifter, at_least, at_most, complemented_when, low, mask, one_hot, plus, wrapped};
 
 /// The bits of the amount by which a gain is shifted, and of its lower digit.
 const SHIFT_BITS: usize = 5;
@@ -48,18 +48,17 @@ impl Window {
     ) -> Result<(Self, Int), Abort> {
         let size = &capacities.size;
         let log_of_room = point.log_of_room().assume_range(0..=*size.range().end());
-        let (logs, flags) =
-            graph.copy_to_reverse_arcs_with(machine, &log_of_room, std::slice::from_ref(&point.is_full))?;
+        let room_bits = &plus(&log_of_room, 2) >> 2;
+        let (room_bits, flags) =
+            graph.copy_to_reverse_arcs_with(machine, &room_bits, std::slice::from_ref(&point.is_full))?;
         let is_full = Sides::from_fn(|side| flags[side][0].clone());
-        let scale = weights::rescale(machine, graph, rule, size, &point.scale, &logs)?;
+        let scale = weights::rescale(machine, graph, rule, size, &point.scale, &room_bits)?;
         let slack = weights::floor_slack(rule, &point.slack, &scale, size);
         let weight = weights::weight(rule, &log_of_room, &slack, size);
 
         // No trial reaches 2^reach units of flow.
-        let most_reach = rule.most_reach.min(flow_bits(graph) as i32);
-        let reach = Sides::from_fn(|side| {
-            at_most(&(&plus(&logs[side], 2 + 4 * rule.growth as i32) >> 2), most_reach)
-        });
+        let reach =
+            Sides::from_fn(|side| at_most(&plus(&room_bits[side], rule.growth as i32), rule.most_reach));
         let units = Sides::from_fn(|side| unit_for(&reach[side]));
         let unit = units[Payable].clone();
         let unit_bits = &unit << DIGIT_BITS.ilog2() as usize;
@@ -68,14 +67,15 @@ impl Window {
         let reach = (&reach[Payable] - &unit_bits).assume_range(0..=TRIAL_BITS as i128);
         let most = low(&mask(&reach).min(&capacity), TRIAL_BITS);
 
-        let per_gain = &weight - plus(&unit_bits, WEIGHT_FRACTION as i32);
+        let per_gain = &weight - plus(&unit_bits, rule.weight_fraction);
         let shift =
             Int::constant(size.span(), (PRICE_FRACTION as i32 - rule.least_shift()).into()) - &per_gain;
         let shifter = Shifter::new(&shift.positive_part().saturate(SHIFT_BITS), FINE_SHIFT_BITS);
         let pull = at_most(&(&scale - plus(&log_of_room, -rule.barrier)), rule.most_pull);
         let pull = pull.min(&plus(&slack, rule.pull_over_slack));
         let is_pulled = plus(&log_of_room, LEAST_PULLED_GAP - 1).is_below(size);
-        let centre = low(&(&room + power(&(pull + (&per_gain << 2)), &is_pulled)), TRIAL_BITS);
+        let pulled = low(&(&room + power(&(pull + (&per_gain << 2)), &is_pulled)), TRIAL_BITS);
+        let centre = towards_whole_cents(rule, pulled, &room, &unit);
 
         let sums = Sums::new(graph, is_full, &units);
         Ok((Self { unit, room, centre, most, capacity, shifter, scale, slack, sums }, weight))
@@ -161,18 +161,24 @@ fn capacity_in(capacities: &Capacities, unit: &[Bits], unit_bits: &Int) -> Int {
     Int::unsigned(&bits)
 }
 
-/// About 2 to a logarithm in quarters where `condition` is set, and less than half of the greatest trial.
+/// The nearest power of two to a logarithm in quarters, where `condition` is set. It is less than half of the greatest trial.
 fn power(log: &Int, condition: &Bits) -> Int {
     let most = TRIAL_BITS as i32 - 2;
-    // A power of a half or more still rounds to one.
-    let place = plus(&(log >> 2), 1);
-    let cases = at_most(&place, most + 1).assume_range(0..=(most + 1).into());
-    let cases = cases.one_hot(&(condition & !place.is_negative()));
-    let one = Bits::constant(log.span(), true);
-    let mantissa = Int::unsigned(&[one.clone(), log.bit(0), log.bit(1), one]);
-    let case = |(place, is)| match place {
-        0 => (is, Int::constant(log.span(), 1)),
-        _ => (is, &(&mantissa << place) >> 4),
-    };
-    Int::select(cases.iter().enumerate().map(case))
+    let place = &plus(log, 2) >> 2;
+    let cases = at_most(&place, most).assume_range(0..=most.into());
+    Int::unsigned(&cases.one_hot(&(condition & !place.is_negative())))
+}
+
+/// Where many flows are optimal, the barrier leads to their middle, which rounding would unbalance. So each room is
+/// pushed a fixed way towards the nearest whole cent, and the solve balances that again, as in a feasibility pump
+/// (Fischetti, Glover and Lodi, 2005). A small fraction loses the larger share, so a cent gathers on one path.
+fn towards_whole_cents(rule: &Rule, centre: Int, room: &Int, unit: &Int) -> Int {
+    const { assert!(FLOW_FRACTION <= DIGIT_BITS, "only the finest unit has fractions of a cent") };
+    if rule.rounding == 0 {
+        return centre;
+    }
+    let has_fraction = low(room, FLOW_FRACTION).is_nonzero() & !unit.is_nonzero();
+    let rises = &has_fraction & room.bit(FLOW_FRACTION - 1);
+    let [up, down] = [rule.rounding, -rule.rounding].map(|push| Int::constant(room.span(), push.into()));
+    wrapped(&(centre + Int::select([(&rises, up), (&(has_fraction ^ &rises), down)])), TRIAL_BITS + 1)
 }

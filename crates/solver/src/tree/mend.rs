@@ -3,7 +3,7 @@
 //! Each stage ends with one tour. All its gates come before that, and can share the layers of other work.
 
 use gridlock_book::Side::Payable;
-use gridlock_circuit::{Abort, Coins, Key, SecretState, Vector};
+use gridlock_circuit::{Abort, Coins, Int, Key, SecretState, Vector};
 use gridlock_graph::{Forest, Oblivious, PlannedForest};
 use serde::{Deserialize, Serialize};
 
@@ -69,9 +69,9 @@ impl Mend {
             MendStage::Round(round) => (round + 1 < self.rounds).then_some(MendStage::Round(round + 1)),
         };
 
-        let planned = machine.defer(|machine| match (stage, next) {
-            (MendStage::Cut, _) => weak_links::cut(machine, &old, &weights, self.weak, coins, self.number),
-            (MendStage::Round(round), Some(_)) => {
+        let planned = machine.defer(|machine| match stage {
+            MendStage::Cut => weak_links::cut(machine, &old, &weights, self.weak, coins, self.number),
+            MendStage::Round(round) if next.is_some() || self.is_first => {
                 let names = coins.draw(
                     &format!("pieces' names in round {round}"),
                     self.number,
@@ -80,8 +80,11 @@ impl Mend {
                 );
                 rounds::join_any(machine, &pieces, &weights, &names)
             }
-            (MendStage::Round(_), None) => {
-                let seniority = old.seniority(machine)?;
+            MendStage::Round(_) => {
+                // A firm's seniority is the length of its subtree's walk, so that small pieces have the widest choice.
+                let positions = Int::positions(old.walk());
+                let [entry, exit] = old.from_walk(machine, &positions)?;
+                let seniority = (exit - entry).assume_range(positions.range());
                 rounds::join_seniors(machine, &pieces, &weights, &seniority)
             }
         })?;

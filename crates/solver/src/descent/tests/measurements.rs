@@ -6,10 +6,12 @@ use std::path::Path;
 use gridlock_circuit::Tally;
 
 use super::super::DescentSchedule;
-use super::super::schedule::CAPACITY_BITS;
 use super::model::Network;
 use super::plain_trees::settled;
 use super::{Debts, descended, network, schedule};
+
+/// Those of a book of 65,536 invoices.
+const CAPACITY_BITS: i32 = 56;
 
 fn economy() -> (usize, Debts) {
     read_economy(std::env::var("ECONOMY").expect("ECONOMY names a file").as_ref())
@@ -53,16 +55,18 @@ fn what_each_stage_costs() {
     let (firms, mut debts) = economy();
     // A run's capacities are as wide as its largest book could make them.
     debts[0].2 = 1 << (CAPACITY_BITS - 1);
-    let mut schedule = DescentSchedule { steps: 3, ..schedule(firms, &debts) };
+    let mut schedule =
+        DescentSchedule { steps: 2, first_rounds: 1, iterations_a_stage: 1, ..schedule(firms, &debts) };
     // With a high start, these steps have the wide sums of late ones.
-    schedule.tuning.knee = 100 * CAPACITY_BITS as i32;
+    schedule.tuning.knee = 100 * CAPACITY_BITS;
+    schedule.tuning.steps_on_first_tree = 1;
     println!("{firms} firms, {} accounts", debts.len() + firms);
     for (stage, cost) in descended(firms, &debts, &schedule, 20).stages {
         let Tally { products, layers, .. } = cost;
-        let work = stage.work;
+        let tasks = stage.tasks(&schedule);
         let mend = stage.mend(&schedule).map(|(_, stage)| stage);
         println!(
-            "{work:?} beside {mend:?}: {} gates, {products} products, {layers} layers",
+            "{tasks:?} beside {mend:?}: {} gates, {products} products, {layers} layers",
             cost.and_gates()
         );
     }

@@ -12,11 +12,10 @@ use gridlock_graph::{Graph, Oblivious};
 
 use self::model::{Network, Outcome, PlainTree, Trees};
 use super::point::flow_bits;
-use super::stage::mend_for;
 use super::{Descent, DescentSchedule, DescentStage};
 use crate::Census;
 use crate::test_graphs::{graph, read, secret};
-use crate::tree::{MEND_WEIGHTS, Probe, Tree};
+use crate::tree::{MEND_WEIGHTS, Mend, Probe, Tree};
 
 /// `(debtor, creditor, capacity)`, in ascending order.
 type Debts = Vec<(usize, usize, i64)>;
@@ -56,7 +55,6 @@ struct CircuitTrees<'a, 'b> {
     opener: &'a mut Opener<'b>,
     graph: &'a Graph,
     network: &'a Network,
-    schedule: &'a DescentSchedule,
     state: SecretState,
 }
 
@@ -68,14 +66,13 @@ impl CircuitTrees<'_, '_> {
 }
 
 impl Trees for CircuitTrees<'_, '_> {
-    fn mend(&mut self, step: usize, weights: &[i32]) -> PlainTree {
+    fn mend(&mut self, mend: Mend, weights: &[i32]) -> PlainTree {
         let weights = self.payables(weights);
         let machine = &mut Oblivious::new(self.opener, self.graph);
-        if step == 0 {
+        if mend.is_first {
             Tree::plant(machine, &mut self.state).unwrap();
         }
         self.state.put(machine, &[MEND_WEIGHTS.with(&weights)]).unwrap();
-        let mend = mend_for(self.schedule, step);
         let mut next = Some(mend.first_stage());
         while let Some(stage) = next {
             self.state.step += 1;
@@ -97,12 +94,10 @@ impl Trees for CircuitTrees<'_, '_> {
         PlainTree { order, link: (0..).zip(read(self.opener, &links)).map(link).collect() }
     }
 
-    fn probe(&mut self, step: usize, weights: &[i32]) -> Vec<i32> {
+    fn probe(&mut self, probe: Probe, weights: &[i32]) -> Vec<i32> {
         let weights = self.payables(weights);
         let machine = &mut Oblivious::new(self.opener, self.graph);
         let weights = self.graph.copy_to_reverse_arcs(machine, &weights).unwrap();
-        let gain = self.schedule.rule(step).subtree_gain;
-        let probe = Probe { samples: self.schedule.samples, gain, number: step };
         let tree = Tree::load(machine, &mut self.state).unwrap();
         let divisors = tree.probe(machine, &weights, probe, COINS).unwrap();
         read(self.opener, &divisors).into_iter().map(|divisor| divisor as i32).collect()
@@ -115,7 +110,7 @@ fn modelled(firms: usize, debts: &Debts, schedule: &DescentSchedule) -> Outcome 
     let opener = &mut Opener::new(&mut backend).unwrap();
     let graph = &graph(opener, firms, debts);
     let network = &network(firms, debts);
-    let mut trees = CircuitTrees { opener, graph, network, schedule, state: SecretState::default() };
+    let mut trees = CircuitTrees { opener, graph, network, state: SecretState::default() };
     model::descend(network, schedule, flow_bits(graph), &mut trees)
 }
 
@@ -175,8 +170,8 @@ fn ordinary_debts_descend_as_in_the_model() {
 }
 
 #[test]
-fn debts_from_a_cent_to_beyond_the_clip_descend_as_in_the_model() {
-    let debts = random_debts(200, 500, 0..56, 2);
+fn debts_from_a_cent_to_60_bits_descend_as_in_the_model() {
+    let debts = random_debts(200, 500, 0..60, 2);
     assert_as_modelled(200, &debts, &schedule(200, &debts), 3);
 }
 

@@ -1,6 +1,10 @@
 //! The descent on plain integers. Given the same trees it has the circuit's result, bit for bit.
 
+use std::ops::{AddAssign, SubAssign};
+
 use super::super::schedule::*;
+use super::super::stage::Task;
+use crate::tree::{Mend, Probe};
 
 /// The accounts of some firms.
 pub struct Network {
@@ -20,9 +24,9 @@ pub struct PlainTree {
 /// Where the model gets its trees from.
 pub trait Trees {
     /// The tree for a step, made from the last one.
-    fn mend(&mut self, step: usize, weights: &[i32]) -> PlainTree;
+    fn mend(&mut self, mend: Mend, weights: &[i32]) -> PlainTree;
     /// The divisors of that tree's subtrees.
-    fn probe(&mut self, step: usize, weights: &[i32]) -> Vec<i32>;
+    fn probe(&mut self, probe: Probe, weights: &[i32]) -> Vec<i32>;
 }
 
 /// What a descent leaves.
@@ -38,11 +42,14 @@ impl Network {
     }
 
     /// What each firm's payables carry beyond its receivables.
-    pub fn imbalance(&self, flow: impl Iterator<Item = i64>) -> Vec<i64> {
-        let mut sums = vec![0_i64; self.firms];
+    pub fn imbalance<T: Copy + Default + AddAssign + SubAssign>(
+        &self,
+        flow: impl Iterator<Item = T>,
+    ) -> Vec<T> {
+        let mut sums = vec![T::default(); self.firms];
         for ((from, to), flow) in self.ends().zip(flow) {
-            sums[from] = sums[from].wrapping_add(flow);
-            sums[to] = sums[to].wrapping_sub(flow);
+            sums[from] += flow;
+            sums[to] -= flow;
         }
         sums
     }
@@ -82,27 +89,27 @@ impl PlainTree {
     }
 }
 
-pub fn top(value: i64) -> i32 {
-    (value | 1).ilog2() as i32
+pub fn top(value: impl Into<i128>) -> i32 {
+    (value.into() | 1).ilog2() as i32
 }
 
-pub fn log(value: i64) -> i32 {
-    4 * top(value) + ((value as u64) << (63 - top(value)) >> 61 & 3) as i32
+pub fn log(value: impl Into<i128> + Copy) -> i32 {
+    4 * top(value) + (value.into() << 2 >> top(value) & 3) as i32
 }
 
 fn wrap_price(price: i32) -> i32 {
     price << (32 - PRICE_BITS) >> (32 - PRICE_BITS)
 }
 
-fn magnitude(value: i64) -> i64 {
-    value ^ value >> 63
+fn magnitude(value: i128) -> i128 {
+    value ^ value >> 127
 }
 
 /// One account, between steps. Its room is in units of flow.
 #[derive(Clone, Copy)]
 struct Point {
-    capacity: i64,
-    room: i64,
+    capacity: i128,
+    room: i128,
     is_full: bool,
     scale: i32,
     slack: i32,
@@ -126,32 +133,30 @@ impl Point {
 
     fn weight(&self, rule: &Rule) -> i32 {
         let bits = (log(self.room) - self.floored_slack(rule) + rule.boost + 2) >> 2;
-        if self.capacity == 0 { 0 } else { (bits + WEIGHT_FRACTION as i32).clamp(1, HEAVIEST) }
+        if self.capacity == 0 { 0 } else { (bits + rule.weight_fraction).clamp(1, HEAVIEST) }
     }
 
     fn rescale(&mut self, rule: &Rule, at_debtor: i32, at_creditor: i32) {
-        let between = at_debtor.min(at_creditor) + (magnitude((at_debtor - at_creditor).into()) >> 2) as i32;
+        let narrower = (at_debtor.min(at_creditor) + 2) & !3;
         let least = rule.least_scale.max(self.scale - rule.scale_fall);
-        self.scale = least.max(between + rule.scale_over).min(log(self.capacity));
+        self.scale = least.max(narrower + rule.scale_over).min(log(self.capacity));
         self.slack = self.floored_slack(rule);
     }
 
-    fn window(&self, rule: &Rule, flow_bits: usize) -> Window {
+    fn window(&self, rule: &Rule) -> Window {
         let room = log(self.room);
-        let reach = (((room + 2) >> 2) + rule.growth as i32).min(flow_bits as i32);
+        let reach = (((room + 2) >> 2) + rule.growth as i32).min(rule.most_reach);
         let unit_bits = (reach + DIGIT_BITS as i32 - 1 - TRIAL_BITS as i32).max(0) & -(DIGIT_BITS as i32);
-        let per_gain = self.weight(rule) - WEIGHT_FRACTION as i32 - unit_bits;
+        let per_gain = self.weight(rule) - rule.weight_fraction - unit_bits;
         let pull =
             (self.scale + rule.barrier - room).min(rule.most_pull).min(self.slack + rule.pull_over_slack);
-        let pull = pull + 4 * per_gain;
-        let pull = match pull >> 2 {
-            _ if log(self.capacity) - room < 8 => 0,
-            ..-1 => 0,
-            -1 => 1,
-            place => (9 + 2 * (pull & 3)) << place.min(TRIAL_BITS as i32 - 2) >> 3,
-        };
+        let place = (pull + 4 * per_gain + 2) >> 2;
+        let is_pulled = log(self.capacity) - room >= 8 && place >= 0;
+        let pull = i16::from(is_pulled) << place.clamp(0, TRIAL_BITS as i32 - 2);
+        let room = (self.room >> unit_bits) as i16;
+        let fraction = if unit_bits == 0 { room << (16 - FLOW_FRACTION) >> (16 - FLOW_FRACTION) } else { 0 };
         Window {
-            centre: (self.room >> unit_bits) as i16 + pull as i16,
+            centre: room + pull - fraction.signum() * rule.rounding as i16,
             most: ((1 << (reach - unit_bits)) - 1).min(self.capacity >> unit_bits) as i16,
             shift: (PRICE_FRACTION as i32 - per_gain).clamp(rule.least_shift(), rule.least_shift() + 31)
                 as i8,
@@ -170,7 +175,7 @@ impl Point {
         let room = room.min(capacity - room) << window.unit_bits;
         let snaps = rule.snap.is_some_and(|snap| {
             let is_pressed = (gain < 0) != is_full && size >> 2 >= snap.gain_bits as i32;
-            is_pressed && log(room) <= SNAPPED_ROOM.max(self.scale - snap.room)
+            is_pressed && log(room) <= self.scale - snap.room
         });
         Self {
             room: if snaps { 0 } else { room },
@@ -183,63 +188,56 @@ impl Point {
 }
 
 impl Window {
-    fn trial(&self, gain: i32) -> i64 {
-        let length = (magnitude(i64::from(gain) << 21) >> (20 + self.shift) as u32) + 1;
+    fn trial(&self, gain: i32) -> i128 {
+        let length = (magnitude(i128::from(gain) << 21) >> (20 + self.shift) as u32) + 1;
         let moved = if (gain < 0) == self.is_full { length >> 1 } else { -(length >> 1) };
-        (i64::from(self.centre) + moved).max(0).min(self.most.into())
+        (i128::from(self.centre) + moved).max(0).min(self.most.into())
     }
 
     /// The flow, less the capacity of a full account.
-    fn change(&self, gain: i32) -> i64 {
+    fn change(&self, gain: i32) -> i128 {
         let room = self.trial(gain) << self.unit_bits;
         if self.is_full { -room } else { room }
     }
 }
 
-#[derive(Clone, Copy)]
+/// Its `limit` and its `longest` are bit lengths.
+#[derive(Clone, Copy, Default)]
 struct Stepper {
     divisor: i32,
     limit: i32,
     longest: i32,
     fell: bool,
-    may_double: bool,
-    velocity: i32,
+    was_halved: bool,
 }
 
 impl Stepper {
-    fn new(divisor: i32, limit_bits: i32) -> Self {
-        Self { divisor, limit: (1 << limit_bits) - 1, longest: 0, fell: false, may_double: true, velocity: 0 }
+    fn new(divisor: i32, limit: i32) -> Self {
+        Self { divisor, limit, ..Self::default() }
     }
 
-    fn step(&mut self, pace: Pace, imbalance: i64) -> i32 {
+    fn answer(&mut self, rule: &Rule, may_double: bool, imbalance: i128) -> i32 {
         let falls = imbalance < 0;
-        let scaled = i128::from(imbalance) << (PRICE_FRACTION + WEIGHT_FRACTION);
-        let mut length = ((scaled ^ scaled >> 127) >> self.divisor).min(self.limit.into()) as i32;
-        let halves = self.longest > 0 && falls != self.fell && length >= self.longest;
-        let may_double = pace.may_double && self.may_double && self.divisor > 0;
-        let doubles = may_double && self.longest > 0 && falls == self.fell && 4 * length >= self.longest;
-        self.longest = self.longest.max(length);
-        self.velocity = self.velocity * pace.momentum / 8;
-        if halves {
-            self.divisor += 1;
-            self.longest >>= 1;
-            length >>= 1;
-        } else if doubles {
-            self.divisor -= 1;
-            self.longest *= 2;
-            length = self.limit.min(2 * length);
-        }
-        length >>= i32::from(pace.is_gentle);
-        self.velocity += if falls { -length } else { length };
+        let scaled = magnitude(imbalance << (PRICE_FRACTION as i32 + rule.weight_fraction));
+        let length = (scaled >> self.divisor).min((1 << self.limit) - 1) as i32;
+        let bits = top(2 * length + 1);
+        let longest = self.longest.max(bits);
+        let halves = self.longest > 0 && falls != self.fell && bits >= self.limit.min(self.longest + 1);
+        let may_double = may_double && !self.was_halved && self.divisor > 0 && longest < self.limit;
+        let doubles = may_double && self.longest > 0 && falls == self.fell && bits + 2 >= self.longest;
         self.fell = falls;
-        self.may_double &= !halves;
-        self.velocity
+        self.was_halved |= halves;
+        let [halves, doubles] = [halves, doubles].map(i32::from);
+        self.longest = longest + doubles - halves;
+        self.divisor += halves - doubles;
+        (if falls { -length } else { length }) << doubles >> halves
     }
 }
 
-fn start(network: &Network, schedule: &DescentSchedule) -> Vec<Point> {
+/// Also returns the weights for the first tree.
+fn start(network: &Network, schedule: &DescentSchedule) -> (Vec<Point>, Vec<i32>) {
     let start = schedule.start();
-    let capacity = |cents: &i64| *cents.min(&((1 << CAPACITY_BITS) - 1)) << FLOW_FRACTION;
+    let capacity = |cents: &i64| i128::from(*cents) << FLOW_FRACTION;
     let capacities = Vec::from_iter(network.capacity.iter().map(capacity));
     let mut bounds = Vec::from_iter(capacities.iter().copied().map(log));
     for _ in 0..schedule.tightenings {
@@ -248,12 +246,13 @@ fn start(network: &Network, schedule: &DescentSchedule) -> Vec<Point> {
             *bound = largest[from][1].min(largest[to][0]).min(*bound);
         }
     }
-    let point = |(capacity, bound): (i64, i32)| {
+    let point = |(capacity, bound): (i128, i32)| {
         let scale = bound.min(start.knee) + ((bound - start.knee).max(0) >> start.squeeze);
-        let room = i64::from(capacity > 0) << ((scale + 2 - start.below_bound) >> 2).max(0);
+        let room = i128::from(capacity > 0) << ((scale + 2 - start.below_bound) >> 2).max(0);
         Point { capacity, room, is_full: false, scale, slack: start.slack, gain_bits: PRICE_FRACTION as i32 }
     };
-    capacities.into_iter().zip(bounds).map(point).collect()
+    let weight = |(capacity, bound): (i128, i32)| (bound >> 2).clamp(1, HEAVIEST) * i32::from(capacity > 0);
+    capacities.into_iter().zip(bounds).map(|account| (point(account), weight(account))).unzip()
 }
 
 fn firm_steppers(network: &Network, rule: &Rule, weights: &[i32]) -> Vec<Stepper> {
@@ -271,13 +270,24 @@ fn firm_steppers(network: &Network, rule: &Rule, weights: &[i32]) -> Vec<Stepper
     totals.into_iter().zip(heaviest).map(stepper).collect()
 }
 
+/// A link, and how far the divisor of its subtree was over its weight at the end of a step.
+type Learned = Option<(u32, i32)>;
+
+fn corrected(rule: &Rule, divisor: i32, link: Option<(u32, u32)>, learned: Learned, weights: &[i32]) -> i32 {
+    let change = match (link, learned) {
+        (Some((_, account)), Some((old, over))) if account == old => weights[old as usize] + over - divisor,
+        _ => 0,
+    };
+    (divisor + change.clamp(-rule.learned_below, rule.learned_above)).max(0)
+}
+
 fn subtree_steppers(rule: &Rule, tree: &PlainTree, divisors: &[i32], points: &[Point]) -> Vec<Stepper> {
     let mut has_child = vec![false; divisors.len()];
     tree.link.iter().flatten().for_each(|&(parent, _)| has_child[parent as usize] = true);
     let stepper = |firm: usize| {
         let gain_bits = tree.link[firm].map_or(0, |(_, account)| points[account as usize].gain_bits);
-        let limit_bits = (gain_bits + rule.limit).clamp(LEAST_STEP_BITS as i32, STEP_BITS as i32);
-        Stepper::new(divisors[firm], if has_child[firm] { limit_bits } else { 0 })
+        let limit = (gain_bits + rule.limit).clamp(rule.least_limit, STEP_BITS as i32);
+        Stepper::new(divisors[firm], if has_child[firm] { limit } else { 0 })
     };
     (0..divisors.len()).map(stepper).collect()
 }
@@ -289,31 +299,37 @@ pub fn descend(
     flow_bits: usize,
     trees: &mut impl Trees,
 ) -> Outcome {
-    let wrap = |sum: i64| sum << (64 - sum_bits(flow_bits)) >> (64 - sum_bits(flow_bits));
-    let mut points = start(network, schedule);
+    let wrap = |sum: i128| sum << (128 - sum_bits(flow_bits)) >> (128 - sum_bits(flow_bits));
+    let (mut points, mut mend_weights) = start(network, schedule);
     let mut prices = vec![0; network.firms];
     let mut earlier = prices.clone();
     let mut tree = PlainTree::default();
+    let mut learned = vec![None; network.firms];
     for step in 0..schedule.steps {
-        let rule = &schedule.rule(step);
+        let rule = &schedule.rule(step, flow_bits);
         let widest = network.largest(&Vec::from_iter(points.iter().map(|point| log(point.room))));
         for ((from, to), point) in network.ends().zip(&mut points) {
             point.rescale(rule, widest[from][0].max(widest[from][1]), widest[to][0].max(widest[to][1]));
         }
         let weights = Vec::from_iter(points.iter().map(|point| point.weight(rule)));
-        let windows = Vec::from_iter(points.iter().map(|point| point.window(rule, flow_bits)));
-        let base = network.imbalance(points.iter().map(|point| point.capacity * i64::from(point.is_full)));
+        let windows = Vec::from_iter(points.iter().map(|point| point.window(rule)));
+        let base = network.imbalance(points.iter().map(|point| point.capacity * i128::from(point.is_full)));
         let moved = |prices: &[i32]| -> Vec<Point> {
             let all = points.iter().zip(&windows).zip(network.gains(prices));
             all.map(|((point, window), gain)| point.moved(rule, window, gain)).collect()
         };
 
-        if step == 0 {
-            tree = trees.mend(0, &weights);
+        if let Some(mend) = schedule.mend(step) {
+            tree = trees.mend(mend, &mend_weights);
         }
-        let mut next_tree = None;
+        let probe = Probe { samples: rule.samples, gain: rule.subtree_gain, number: step };
+        let mut divisors = trees.probe(probe, &weights);
+        for (firm, divisor) in divisors.iter_mut().enumerate() {
+            *divisor = corrected(rule, *divisor, tree.link[firm], learned[firm], &weights);
+        }
         let mut firms = firm_steppers(network, rule, &weights);
-        let mut subtrees = subtree_steppers(rule, &tree, &trees.probe(step, &weights), &points);
+        let mut subtrees = subtree_steppers(rule, &tree, &divisors, &points);
+        let mut velocities = vec![0; network.firms];
         for (price, earlier) in prices.iter_mut().zip(&mut earlier) {
             let change = wrap_price(*price - std::mem::replace(earlier, *price));
             *price = wrap_price(*price + ((change * rule.lead) >> 3));
@@ -323,28 +339,32 @@ pub fn descend(
             let changes =
                 windows.iter().zip(network.gains(&prices)).map(|(window, gain)| window.change(gain));
             let mut own = network.imbalance(changes);
-            own.iter_mut().zip(&base).for_each(|(sum, base)| *sum = wrap(sum.wrapping_add(*base)));
-            let below = tree.up(own.clone(), i64::wrapping_add);
-            let pace = rule.of_subtrees(iteration);
-            let moves = subtrees.iter_mut().zip(below).map(|(stepper, sum)| stepper.step(pace, wrap(sum)));
-            let from_above = tree.down(moves.collect(), |above, own| wrap_price(above + own));
-            let pace = rule.of_firms(iteration);
-            for firm in 0..network.firms {
-                prices[firm] =
-                    wrap_price(prices[firm] + from_above[firm] + firms[firm].step(pace, own[firm]));
+            own.iter_mut().zip(&base).for_each(|(sum, base)| *sum = wrap(*sum + base));
+            let below = tree.up(own.clone(), |sum, child| wrap(sum + child));
+            let answer =
+                |(stepper, sum): (&mut Stepper, _)| stepper.answer(rule, rule.may_double(iteration), sum);
+            let steps = subtrees.iter_mut().zip(below).map(answer).collect();
+            let from_above = tree.down(steps, |above, own| wrap_price(above + own));
+            for (firm, velocity) in velocities.iter_mut().enumerate() {
+                let own = firms[firm].answer(rule, false, own[firm]) >> i32::from(iteration == 0);
+                *velocity =
+                    wrap_price(((*velocity * rule.momentum(iteration) + 4) >> 3) + own + from_above[firm]);
+                prices[firm] = wrap_price(prices[firm] + *velocity);
             }
-            if schedule.prediction(step) == Some(iteration + 1) {
-                let next = &schedule.rule(step + 1);
-                let predicted = Vec::from_iter(moved(&prices).iter().map(|point| point.weight(next)));
-                next_tree = Some(trees.mend(step + 1, &predicted));
+            if (Task::Iterate { step, done: iteration }).begins_mend(schedule) {
+                let next = &schedule.rule(step + 1, flow_bits);
+                mend_weights = moved(&prices).iter().map(|point| point.weight(next)).collect();
             }
         }
         points = moved(&prices);
-        tree = next_tree.unwrap_or(tree);
+        for (firm, stepper) in subtrees.iter().enumerate() {
+            let link = tree.link[firm].filter(|_| stepper.limit > 0);
+            learned[firm] = link.map(|(_, account)| (account, stepper.divisor - weights[account as usize]));
+        }
     }
     let cents = |point: &Point| {
         let room = ((point.room >> (FLOW_FRACTION - 1)) + 1) >> 1;
-        if point.is_full { (point.capacity >> FLOW_FRACTION) - room } else { room }
+        (if point.is_full { (point.capacity >> FLOW_FRACTION) - room } else { room }) as i64
     };
     Outcome { flow: points.iter().map(cents).collect(), prices, tree }
 }

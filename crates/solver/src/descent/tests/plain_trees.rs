@@ -1,24 +1,28 @@
 //! Trees like those of the circuit, by union-find and with other coins, so that the model can run at full size.
 
-use super::super::schedule::{CAPACITY_BITS, DescentSchedule, FLOW_FRACTION, HEAVIEST};
+use std::cmp::Reverse;
+
+use super::super::schedule::{DescentSchedule, FLOW_FRACTION, HEAVIEST};
 use super::model::{Network, PlainTree, Trees, descend, log, settle, top};
+use crate::tree::{Mend, Probe};
 
 /// The model's flow on such trees, once the last has carried what it can.
 pub fn settled(network: &Network, schedule: &DescentSchedule, seed: u64) -> Vec<i64> {
-    let trees = &mut PlainTrees::new(network, schedule, seed);
-    let mut outcome = descend(network, schedule, CAPACITY_BITS + FLOW_FRACTION, trees);
+    let trees = &mut PlainTrees::new(network, seed);
+    // Sums are as wide as for a book of 8,192 invoices, or as the largest debt needs.
+    let capacity_bits = network.capacity.iter().map(|&cents| top(cents) as usize + 1).fold(53, usize::max);
+    let mut outcome = descend(network, schedule, capacity_bits + FLOW_FRACTION, trees);
     settle(network, &mut outcome);
     outcome.flow
 }
 
 struct PlainTrees<'a> {
     network: &'a Network,
-    schedule: &'a DescentSchedule,
     random: fastrand::Rng,
     tree: PlainTree,
 }
 
-/// The pieces of a forest. Each is named by its firms' first place in the old tree's order.
+/// The pieces of a forest. Each is named by its firms' first place in the order of seniority.
 struct Pieces(Vec<u32>);
 
 impl Pieces {
@@ -38,14 +42,14 @@ impl Pieces {
 }
 
 impl<'a> PlainTrees<'a> {
-    fn new(network: &'a Network, schedule: &'a DescentSchedule, seed: u64) -> Self {
+    fn new(network: &'a Network, seed: u64) -> Self {
         let tree = PlainTree { order: (0..network.firms as u32).collect(), link: vec![None; network.firms] };
-        Self { network, schedule, random: fastrand::Rng::with_seed(seed), tree }
+        Self { network, random: fastrand::Rng::with_seed(seed), tree }
     }
 
     /// The links that no much heavier account bypasses.
     fn strong_links(&mut self, weak: i32, weights: &[i32]) -> Vec<u32> {
-        let mut words = vec![0; self.network.firms];
+        let mut words = vec![0_i64; self.network.firms];
         for ((from, to), weight) in self.network.ends().zip(weights) {
             let word = ((32 + self.random.u128(..32)) << weight >> 6) as i64;
             words[from] ^= word;
@@ -59,7 +63,7 @@ impl<'a> PlainTrees<'a> {
         self.tree.link.iter().zip(words).filter_map(strong).collect()
     }
 
-    /// Hangs each tree from a random one of its firms.
+    /// Hangs each tree from its most senior firm.
     fn hang(&mut self, links: &[u32]) {
         let Network { firms, debtor, creditor, .. } = self.network;
         let mut around = vec![Vec::new(); *firms];
@@ -68,8 +72,7 @@ impl<'a> PlainTrees<'a> {
             around[ends[0] as usize].push((ends[1], account));
             around[ends[1] as usize].push((ends[0], account));
         }
-        let mut roots = std::mem::take(&mut self.tree.order);
-        self.random.shuffle(&mut roots);
+        let roots = std::mem::take(&mut self.tree.order);
         let mut is_seen = vec![false; *firms];
         for root in roots {
             let mut stack = vec![(root, None)];
@@ -87,30 +90,32 @@ impl<'a> PlainTrees<'a> {
 }
 
 impl Trees for PlainTrees<'_> {
-    fn mend(&mut self, step: usize, weights: &[i32]) -> PlainTree {
+    fn mend(&mut self, mend: Mend, weights: &[i32]) -> PlainTree {
         let network = self.network;
+        let sizes = self.tree.up(vec![1; network.firms], |sum, child| sum + child);
+        self.tree.order.sort_by_key(|&firm| Reverse(sizes[firm as usize]));
+        let seniority = Vec::from_iter(self.tree.order.iter().map(|&firm| sizes[firm as usize]));
         let mut place = vec![0; network.firms];
         self.tree.order.iter().zip(0..).for_each(|(&firm, number)| place[firm as usize] = number);
         let ends = |account: u32| {
             [&network.debtor, &network.creditor].map(|firms| place[firms[account as usize] as usize])
         };
         let mut pieces = Pieces((0..network.firms as u32).collect());
-        let mut links = self.strong_links(self.schedule.rule(step).weak as i32, weights);
+        let mut links = self.strong_links(mend.weak as i32, weights);
         links.retain(|&account| pieces.join(ends(account)[0], ends(account)[1]));
 
         let live = (0..weights.len() as u32).filter(|&account| weights[account as usize] > 0);
         let mut between = Vec::from_iter(live.map(|account| (ends(account), account)));
-        let rounds = if step == 0 { self.schedule.first_rounds } else { self.schedule.rounds };
-        for round in 0..rounds {
+        for round in 0..mend.rounds {
             between.iter_mut().for_each(|(ends, _)| *ends = ends.map(|end| pieces.name(end)));
             between.retain(|([one, other], _)| one != other);
-            let is_last = round + 1 == rounds;
+            let is_last = round + 1 == mend.rounds && !mend.is_first;
             let tags =
                 Vec::from_iter((0..network.firms).map(|_| if is_last { 0 } else { self.random.u8(..64) }));
             let mut best = vec![None; network.firms];
             for &([one, other], account) in &between {
                 for [own, far] in [[one, other], [other, one]].map(|ends| ends.map(|end| end as usize)) {
-                    if !is_last || far < own {
+                    if !is_last || seniority[far] > seniority[own] {
                         best[own] = best[own].max(Some((weights[account as usize], tags[far], account)));
                     }
                 }
@@ -122,8 +127,8 @@ impl Trees for PlainTrees<'_> {
         self.tree.clone()
     }
 
-    fn probe(&mut self, step: usize, weights: &[i32]) -> Vec<i32> {
-        let Self { network, schedule, random, tree } = self;
+    fn probe(&mut self, probe: Probe, weights: &[i32]) -> Vec<i32> {
+        let Self { network, random, tree } = self;
         let own =
             Vec::from_iter(tree.link.iter().map(|link| link.map(|(_, account)| weights[account as usize])));
         let length = |weight: Option<i32>| weight.map_or(0, |weight| (HEAVIEST - weight) / 4);
@@ -136,13 +141,13 @@ impl Trees for PlainTrees<'_> {
         tree.link.iter().flatten().for_each(|&(_, account)| sizes[account as usize] = 0);
 
         let mut sums = vec![0; network.firms];
-        for _ in 0..schedule.samples {
+        for _ in 0..probe.samples {
             let crossing =
                 network.imbalance(sizes.iter().map(|size| size * (2 * i64::from(random.bool()) - 1)));
             let crossing = tree.up(crossing, i64::wrapping_add);
             sums.iter_mut().zip(crossing).for_each(|(sum, crossing)| *sum += crossing.abs());
         }
-        let offset = 99 + 16 - 2 * log(schedule.samples as i64) - schedule.rule(step).subtree_gain;
+        let offset = 99 + 16 - 2 * log(probe.samples as i64) - probe.gain;
         let divisor = |(sum, own): (i64, Option<i32>)| match sum {
             0 => own.unwrap_or(HEAVIEST),
             _ => ((2 * log(sum) - 8 * length(own) + offset) >> 2).clamp(own.unwrap_or(0), HEAVIEST),

@@ -1,7 +1,6 @@
 //! What the schedules clear, and that no firm's debts steer those of firms that it has nothing to do with.
 
 use super::super::DescentSchedule;
-use super::super::schedule::CAPACITY_BITS;
 use super::model::Network;
 use super::plain_trees::settled;
 use super::{Debts, descended, network, random_debts, schedule};
@@ -92,7 +91,7 @@ fn a_part_descends_alike_whatever_the_others_owe() {
 #[test]
 fn a_firm_too_large_for_the_sums_does_not_harm_its_neighbours() {
     let market = random_debts(200, 1500, 10..20, 1);
-    let giant = (1 << CAPACITY_BITS) - 1;
+    let giant = (1 << 53) - 1;
     let spokes = (1..=256).flat_map(|spoke| match spoke % 2 {
         0 => [(0, spoke, giant), (spoke, spoke - 1, giant >> (spoke % 5))],
         _ => [(spoke, 0, giant), (spoke, spoke % 256 + 1, giant >> 9)],
@@ -114,8 +113,10 @@ fn a_firm_too_large_for_the_sums_does_not_harm_its_neighbours() {
 fn a_larger_night_never_gets_a_shorter_descent() {
     let counts = |firms: usize| {
         let schedule = DescentSchedule::for_census(Census { firms, accounts: 30 * firms });
-        let DescentSchedule { steps, iterations, first_rounds, rounds, samples, tightenings, .. } = schedule;
-        [steps, iterations, first_rounds, rounds, samples, tightenings]
+        let steps = 0..schedule.steps;
+        let rounds = steps.clone().filter_map(|step| schedule.mend(step)).map(|mend| mend.rounds).sum();
+        let samples = steps.map(|step| schedule.rule(step, 50).samples).sum();
+        [schedule.steps, schedule.total_iterations(), rounds, samples, schedule.tightenings]
     };
     for firms in (1..5000).chain((13..22).map(|bits| 1 << bits)) {
         assert!(counts(firms).iter().zip(counts(firms + 1)).all(|(&small, large)| small <= large), "{firms}");

@@ -14,9 +14,9 @@ const PAIRS_A_ROUND: usize = 100;
 /// Errors below this share of the total count for little.
 const TOLERANCE: f64 = 2e-6;
 
-/// Each constant, and how far it is perturbed.
+/// Each constant that costs nothing, and how far it is perturbed.
 fn constants(tuning: &mut Tuning) -> impl Iterator<Item = (&mut i32, i32)> {
-    let groups: [(&mut [i32], i32); 25] = [
+    let groups: [(&mut [i32], i32); 29] = [
         (from_mut(&mut tuning.knee), 250),
         (from_mut(&mut tuning.below_bound), 60),
         (from_mut(&mut tuning.first_slack), 60),
@@ -39,7 +39,11 @@ fn constants(tuning: &mut Tuning) -> impl Iterator<Item = (&mut i32, i32)> {
         (&mut tuning.limit, 40),
         (&mut tuning.momentum, 4),
         (&mut tuning.ramp, 9),
-        (&mut tuning.firm_momentum, 4),
+        (&mut tuning.rounding, 40),
+        (&mut tuning.learned_below, 60),
+        (&mut tuning.learned_above, 60),
+        (&mut tuning.least_limit, 80),
+        (&mut tuning.weaker_in_turn, 100),
         (&mut tuning.lead, 40),
         (&mut tuning.weak, 40),
     ];
