@@ -40,6 +40,20 @@ In the simulator, with a round trip of 50 ms, on one seed each. The figures befo
 | A save when all syncs suddenly take 400 ms | 80 s | 8 s |
 | The same with 1.5 s, and two servers down | 112 s | 34 s |
 
+On real processes we had six cores for all servers and firms, shared with other work, on a machine whose load was four to seven times its cores. So these runs are at lower rates than the rush of 500 firms a second, or over shared connections.
+
+| Scene | Firms a second | Saved within 2 s | 99th percentile |
+|---|---|---|---|
+| `abuse --only stalls`: two lying leaders, no cutoffs | 100 | 100% | 1.2 s |
+| The same | 250 | 99.9%, 98.3% | 1.8, 2.1 s |
+| The same, while the simulator's tests ran on those cores too | 250 | 2% | 25 s |
+| Uneven firms, cutoffs, shared connections, and a server killed halfway | 500 | 96.6%, 99.5%, 92.7% | 2.8, 1.9, 3.2 s |
+| The same at `e52517d6` | 500 | 97.4%, 98.4% | 2.3, 2.1 s |
+| A million members, uneven firms, cutoffs, shared connections, two servers down | 1,500 | 51%, 78% | 9.5, 7.0 s |
+
+In the three runs of uneven firms that we broke down by time, all slow saves began in the first 6 to 14 s. In the one with a kill, no later save took over 1.2 s.
+A save took a server 0.7 ms of processor at 500 a second, and 0.4 ms at 1,500.
+
 ## What failed, and what we did not build
 
 - **Five laps, with three of the server's own syncs in each.** The slowest save took 2.002 s. A view took 0.22 s of its 0.67, and with syncs of 1.5 s it took 9 to 12 of its 38.

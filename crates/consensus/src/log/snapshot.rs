@@ -2,7 +2,7 @@
 //!
 //! All servers take them after the same blocks and get the same bytes, so a snapshot that three peers
 //! list is right. Each keeps its last two, and the blocks since the older. Liars can make snapshots follow each other
-//! faster than a large one is fetched, so peers can have one [held](Holds). If they follow faster than a disk takes
+//! faster than a large one is fetched, so peers can have one held. If they follow faster than a disk takes
 //! them, only the newest and those that are held wait for it.
 
 use std::collections::{BTreeMap, VecDeque};
