@@ -61,7 +61,12 @@ impl<'a> Flows<'a> {
 
     /// Each firm's imbalance, with the sign that makes this `direction`'s kind positive.
     pub fn excess(&self, direction: Direction) -> Int {
-        if direction == Direction::Surplus { self.surplus.clone() } else { -&self.surplus }
+        match direction {
+            Direction::Surplus => self.surplus.clone(),
+            Direction::Shortfall => {
+                self.surplus.complement().shallow_add(&Int::constant(&self.graph.firms, 1))
+            }
+        }
     }
 
     /// The firms whose excess is negative.

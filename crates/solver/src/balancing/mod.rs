@@ -37,6 +37,10 @@ use crate::tree::{MEND_WEIGHTS, Mend, MendStage, Tree, WEIGHT_BITS};
 /// Mends draw their coins by number, and the descent has those below this.
 const FIRST_MEND: usize = 1 << 16;
 
+/// A sweep's forest.
+const PATHS: Key<Vector> = Key::new("balancing: paths");
+/// The excess that each firm is about to send to its parent.
+const SENT: Key<Vector> = Key::new("balancing: sent");
 /// Whether the sweeps have failed. It is there once the splitting has begun.
 const IS_UNBALANCED: Key<Scalar> = Key::new("balancing: failed");
 /// The same for the component of each payable.
@@ -84,13 +88,17 @@ impl<'a, 'b> Balancing<'_, 'a, 'b> {
     /// Does one stage and returns the next. After the last comes [`Balancing::take`].
     pub fn step(&mut self, stage: BalanceStage) -> Result<Option<BalanceStage>, Abort> {
         Ok(Some(match stage {
-            BalanceStage::Between { sweep } if sweep >= self.schedule.sweeps => self.begin_splitting()?,
+            BalanceStage::Between { sweep } if sweep >= self.schedule.sweeps => self.find_failures()?,
             BalanceStage::Between { sweep } if self.schedule.sweep(sweep).mends => self.begin_mend(sweep)?,
             BalanceStage::Between { sweep } => self.flood(sweep)?,
             BalanceStage::Mend { sweep, stage } => self.mend(sweep, stage)?,
             BalanceStage::Settle { sweep } => self.settle(sweep)?,
+            BalanceStage::MoveInTree { sweep } => self.move_in_tree(sweep)?,
             BalanceStage::Flood { sweep } => self.flood(sweep)?,
+            BalanceStage::Tour { sweep } => self.tour(sweep)?,
             BalanceStage::Push { sweep } => self.push(sweep)?,
+            BalanceStage::Move { sweep } => self.move_along_paths(sweep)?,
+            BalanceStage::Rank => self.begin_splitting()?,
             BalanceStage::Split(stage) => return self.split(stage),
         }))
     }
@@ -161,6 +169,14 @@ impl<'a, 'b> Balancing<'_, 'a, 'b> {
         let tree = Tree::load(self.machine, self.state)?;
         let before = Flows::load(self.state, self.graph);
         let sent = push::subtree_surpluses(self.machine, &tree, &before)?;
+        self.state.put(self.machine, &[SENT.with(&sent)])?;
+        Ok(BalanceStage::MoveInTree { sweep })
+    }
+
+    fn move_in_tree(&mut self, sweep: usize) -> Result<BalanceStage, Abort> {
+        let tree = Tree::load(self.machine, self.state)?;
+        let before = Flows::load(self.state, self.graph);
+        let sent = self.state.take(SENT, &self.graph.firms);
         let after = before.after_sending(self.machine, &tree, &sent, Direction::Surplus)?;
         let mean_bits = self.machine.defer(|machine| mean_bits(machine, &after.surplus))?;
         self.prepare_sweep(sweep, &after, &mean_bits)?;
@@ -175,21 +191,33 @@ impl<'a, 'b> Balancing<'_, 'a, 'b> {
         let codes = Codes::draw(self.coins, self.graph, number);
         let paths = Flood::new(self.graph, &sweep).run(self.machine, &classes, &sinks, &codes)?;
         paths.store(self.machine, self.state)?;
-        Ok(BalanceStage::Push { sweep: number })
+        Ok(BalanceStage::Tour { sweep: number })
     }
 
-    fn push(&mut self, number: usize) -> Result<BalanceStage, Abort> {
-        let direction = Direction::of_phase(number);
+    fn tour(&mut self, sweep: usize) -> Result<BalanceStage, Abort> {
+        let Paths { candidates, height } = Paths::take(self.state, self.graph);
+        Forest::new(self.machine, &candidates, &height)?.store(self.machine, self.state, PATHS)?;
+        Ok(BalanceStage::Push { sweep })
+    }
+
+    fn push(&mut self, sweep: usize) -> Result<BalanceStage, Abort> {
+        let direction = Direction::of_phase(sweep);
+        let forest = Forest::load(self.machine, self.state, PATHS)?;
+        let flows = Flows::load(self.state, self.graph);
+        let [most, _] = flows.bounds(&forest, direction);
+        let sent = push::amounts(self.machine, &forest, &flows.excess(direction), &most)?;
+        self.state.put(self.machine, &[SENT.with(&sent)])?;
+        Ok(BalanceStage::Move { sweep })
+    }
+
+    fn move_along_paths(&mut self, number: usize) -> Result<BalanceStage, Abort> {
+        let forest = Forest::load(self.machine, self.state, PATHS)?;
+        Forest::remove(self.machine, self.state, PATHS);
         let before = Flows::load(self.state, self.graph);
         // The next sweep goes by the imbalance before this one, which can be measured in layers that are there anyway.
         let mean_bits = self.machine.defer(|machine| mean_bits(machine, &before.surplus))?;
-        let excess = before.excess(direction);
-        self.machine.defer(|machine| machine.schedule_early(excess.bits()));
-        let Paths { candidates, height } = Paths::take(self.state, self.graph);
-        let forest = Forest::new(self.machine, &candidates, &height)?;
-        let [most, _] = before.bounds(&forest, direction);
-        let sent = push::amounts(self.machine, &forest, &excess, &most)?;
-        let after = before.after_sending(self.machine, &forest, &sent, direction)?;
+        let sent = self.state.take(SENT, &self.graph.firms);
+        let after = before.after_sending(self.machine, &forest, &sent, Direction::of_phase(number))?;
         self.prepare_sweep(number + 1, &after, &mean_bits)?;
         Ok(BalanceStage::Between { sweep: number + 1 })
     }
@@ -200,7 +228,7 @@ impl<'a, 'b> Balancing<'_, 'a, 'b> {
         flows.store(self.machine, self.state)
     }
 
-    fn begin_splitting(&mut self) -> Result<BalanceStage, Abort> {
+    fn find_failures(&mut self) -> Result<BalanceStage, Abort> {
         Lengths::remove(self.state);
         let tree = Tree::load(self.machine, self.state)?;
         let flows = Flows::load(self.state, self.graph);
@@ -208,6 +236,12 @@ impl<'a, 'b> Balancing<'_, 'a, 'b> {
             components::where_negative(self.machine, &tree, &-&Int::from(&flows.surplus.is_nonzero()))?;
         let [in_component, overall] = [&in_component, &overall].map(Int::from);
         self.state.put(self.machine, &[IS_SPLIT.with(&in_component), IS_UNBALANCED.with(&overall)])?;
+        Ok(BalanceStage::Rank)
+    }
+
+    fn begin_splitting(&mut self) -> Result<BalanceStage, Abort> {
+        let tree = Tree::load(self.machine, self.state)?;
+        let flows = Flows::load(self.state, self.graph);
         let place = tree.seniority(self.machine)?;
         let coins = self.coins;
         self.splitting().begin(&flows.flow, &place, coins).map(BalanceStage::Split)

@@ -24,8 +24,13 @@ pub enum BalanceStage {
         /// The place in the mend.
         stage: MendStage,
     },
-    /// Moves the imbalance along the tree.
+    /// Finds what each link of the tree can carry of its subtree's imbalance.
     Settle {
+        /// The first of this cycle.
+        sweep: usize,
+    },
+    /// Moves that.
+    MoveInTree {
         /// The first of this cycle.
         sweep: usize,
     },
@@ -34,11 +39,23 @@ pub enum BalanceStage {
         /// How many came before.
         sweep: usize,
     },
-    /// Moves the imbalance along those paths.
+    /// Makes a forest of those paths.
+    Tour {
+        /// How many came before.
+        sweep: usize,
+    },
+    /// Finds what each of its links can carry.
     Push {
         /// How many came before.
         sweep: usize,
     },
+    /// Moves that.
+    Move {
+        /// How many came before.
+        sweep: usize,
+    },
+    /// Ranks the firms for the splitting, and fills its table.
+    Rank,
     /// Takes the circles out of the flow.
     Split(SplitStage),
 }
@@ -62,8 +79,12 @@ impl BalanceStage {
             Self::Between { sweep }
             | Self::Mend { sweep, .. }
             | Self::Settle { sweep }
+            | Self::MoveInTree { sweep }
             | Self::Flood { sweep } => swept.min(before(sweep) as f64),
-            Self::Push { sweep } => swept.min((before(sweep + 1) - PASSES_A_PUSH) as f64),
+            Self::Tour { sweep } | Self::Push { sweep } | Self::Move { sweep } => {
+                swept.min((before(sweep + 1) - PASSES_A_PUSH) as f64)
+            }
+            Self::Rank => swept,
             Self::Split(stage) => swept + splitting * stage.progress(schedule.split_rounds),
         };
         done / (swept + splitting)
