@@ -1,6 +1,6 @@
 //! The flow that is being balanced, and how it changes when firms send imbalance to their parents.
 
-use gridlock_book::Side::{self, Payable};
+use gridlock_book::Side::{self, Payable, Receivable};
 use gridlock_circuit::{Abort, Bits, Int, Key, Machine, SecretState, Vector};
 use gridlock_graph::{Forest, Graph, Sides};
 
@@ -10,6 +10,8 @@ const FLOW: Sides<Key<Vector>> =
     Sides([Key::new("balancing: payables' flows"), Key::new("balancing: receivables' flows")]);
 const CAPACITY: Sides<Key<Vector>> =
     Sides([Key::new("balancing: payables' capacities"), Key::new("balancing: receivables' capacities")]);
+const WIDTHS: Sides<Key<Vector>> =
+    Sides([Key::new("balancing: payables' widths"), Key::new("balancing: receivables' widths")]);
 const SURPLUS: Key<Vector> = Key::new("balancing: surpluses");
 
 /// A flow within the capacities.
@@ -17,6 +19,8 @@ pub struct Flows<'a> {
     pub graph: &'a Graph,
     capacity: Sides<Int>,
     pub flow: Sides<Int>,
+    /// The bit lengths of each flow and of what it leaves unused, side by side.
+    widths: Sides<Int>,
     /// What each firm's payables carry beyond its receivables.
     pub surplus: Int,
 }
@@ -32,31 +36,47 @@ impl<'a> Flows<'a> {
     ) -> Result<Self, Abort> {
         let capacity = graph.copy_to_reverse_arcs(machine, capacity)?;
         state.put(machine, &Side::BOTH.map(|side| CAPACITY[side].with(&capacity[side])))?;
-        Self::new(machine, graph, capacity, flow)
+        let flow = flow.assume_range(capacity[Payable].range());
+        let widths = widths(&flow, &capacity[Payable]);
+        Self::new(machine, graph, capacity, &flow, &widths)
     }
 
-    fn new(machine: &mut Machine, graph: &'a Graph, capacity: Sides<Int>, flow: &Int) -> Result<Self, Abort> {
-        let flow = graph.copy_to_reverse_arcs(machine, &flow.assume_range(capacity[Payable].range()))?;
-        Ok(Self { graph, capacity, surplus: graph.imbalance(&flow), flow })
+    fn new(
+        machine: &mut Machine,
+        graph: &'a Graph,
+        capacity: Sides<Int>,
+        flow: &Int,
+        widths: &Int,
+    ) -> Result<Self, Abort> {
+        let flow = graph.copy_to_reverse_arcs(machine, flow)?;
+        let widths = graph.copy_to_reverse_arcs(machine, widths)?;
+        Ok(Self { graph, capacity, surplus: graph.imbalance(&flow), flow, widths })
     }
 
     pub fn load(state: &mut SecretState, graph: &'a Graph) -> Self {
-        let [capacity, flow] = [CAPACITY, FLOW]
+        let [capacity, flow, widths] = [CAPACITY, FLOW, WIDTHS]
             .map(|keys| Sides::from_fn(|side| state.get(keys[side], graph.accounts(side).inner())));
-        Self { graph, capacity, flow, surplus: state.get(SURPLUS, &graph.firms) }
+        Self { graph, capacity, flow, widths, surplus: state.get(SURPLUS, &graph.firms) }
     }
 
     pub fn schedule_early(&self, machine: &mut Machine) {
-        machine.schedule_early(&[self.flow[Payable].bits(), self.surplus.bits()].concat());
+        machine.schedule_early(
+            &[self.flow[Payable].bits(), self.widths[Receivable].bits(), self.surplus.bits()].concat(),
+        );
     }
 
     pub fn store(&self, machine: &mut Machine, state: &mut SecretState) -> Result<(), Abort> {
-        let [payables, receivables] = Side::BOTH.map(|side| FLOW[side].with(&self.flow[side]));
-        state.put(machine, &[payables, receivables, SURPLUS.with(&self.surplus)])
+        let of_side = |side| [FLOW[side].with(&self.flow[side]), WIDTHS[side].with(&self.widths[side])];
+        let parts = Side::BOTH.into_iter().flat_map(of_side).chain([SURPLUS.with(&self.surplus)]);
+        state.put(machine, &Vec::from_iter(parts))
     }
 
     pub fn remove(state: &mut SecretState) {
-        CAPACITY.0.into_iter().chain(FLOW.0).chain([SURPLUS]).for_each(|key| state.remove(key));
+        [CAPACITY, FLOW, WIDTHS]
+            .into_iter()
+            .flat_map(|keys| keys.0)
+            .chain([SURPLUS])
+            .for_each(|key| state.remove(key));
     }
 
     /// Each firm's imbalance, with the sign that makes this `direction`'s kind positive.
@@ -74,13 +94,11 @@ impl<'a> Flows<'a> {
         if direction == Direction::Surplus { self.surplus.is_negative() } else { self.surplus.is_positive() }
     }
 
-    /// How much excess can leave by each account.
-    pub fn residual(&self, side: Side, direction: Direction) -> Int {
-        let flow = &self.flow[side];
-        match side == direction.lowering_side() {
-            true => flow.clone(),
-            false => (&self.capacity[side] - flow).assume_range(flow.range()),
-        }
+    /// The bit length of the excess that can leave by each account.
+    pub fn width(&self, side: Side, direction: Direction) -> Int {
+        let both = self.widths[side].bits();
+        let (of_flow, of_unused) = both.split_at(both.len() / 2);
+        Int::unsigned(if side == direction.lowering_side() { of_flow } else { of_unused })
     }
 
     /// How much excess each firm can send to its parent, and how much it can take back. A root can do neither.
@@ -101,16 +119,25 @@ impl<'a> Flows<'a> {
         sent: &Int,
         direction: Direction,
     ) -> Result<Self, Abort> {
-        let flow = &self.flow[Payable];
-        // The new flow is within its range, so the change may wrap around.
-        let change =
-            Int::unsigned(&sent.negated_when(&lowers(forest, direction)).low_bits(flow.bits().len()));
-        let of_debtors = self.graph.accounts(Payable).spread(&change);
-        let of_creditors = self.graph.of_creditors(machine, &change)?;
-        let change =
-            Int::select([(&forest.to_parent(Payable), of_debtors), (forest.to_child(Payable), of_creditors)]);
-        Self::new(machine, self.graph, self.capacity.clone(), &(flow + change))
+        // Only links change. So their firms do the arithmetic, and tell the accounts which bits to flip.
+        let [flow, capacity, old_widths] =
+            [&self.flow, &self.capacity, &self.widths].map(|it| forest.at_parent_arc(it));
+        let moved = (&flow + sent.negated_when(&lowers(forest, direction))).assume_range(flow.range());
+        let mut flip = |payables: &Int, flips: Int| {
+            let of_debtors = self.graph.accounts(Payable).spread(&flips);
+            let of_creditors = self.graph.of_creditors(machine, &flips)?;
+            let links = [(&forest.to_parent(Payable), of_debtors), (forest.to_child(Payable), of_creditors)];
+            Ok::<_, Abort>(payables.xor(&Int::select(links)).assume_range(payables.range()))
+        };
+        let new_flow = flip(&self.flow[Payable], flow.xor(&moved))?;
+        let new_widths = flip(&self.widths[Payable], old_widths.xor(&widths(&moved, &capacity)))?;
+        Self::new(machine, self.graph, self.capacity.clone(), &new_flow, &new_widths)
     }
+}
+
+fn widths(flow: &Int, capacity: &Int) -> Int {
+    let unused = (capacity - flow).assume_range(flow.range());
+    Int::unsigned(&[flow.prompt_bit_length().bits(), unused.prompt_bit_length().bits()].concat())
 }
 
 /// The firms that send excess to their parents by lowering the flows of their links.

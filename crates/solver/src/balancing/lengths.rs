@@ -29,9 +29,6 @@ const LARGEST_BITS: Sides<Key<Vector>> = Sides([
     Key::new("balancing: largest beside payables"),
     Key::new("balancing: largest beside receivables"),
 ]);
-/// The bits of each account's residual capacity, in the direction of the next sweep.
-const WIDTH: Sides<Key<Vector>> =
-    Sides([Key::new("balancing: payables' widths"), Key::new("balancing: receivables' widths")]);
 /// Whether it loses to raise an account's flow, rather than to lower it; and then its toll.
 const TOLL: Sides<Key<Vector>> =
     Sides([Key::new("balancing: payables' tolls"), Key::new("balancing: receivables' tolls")]);
@@ -40,7 +37,6 @@ const TOLL: Sides<Key<Vector>> =
 pub struct Lengths {
     mean_bits: Int,
     largest_bits: Sides<Int>,
-    width: Sides<Int>,
     toll: Sides<Int>,
 }
 
@@ -69,34 +65,27 @@ impl Lengths {
         state.put(machine, parts.as_flattened())
     }
 
-    /// Stores the rest, for a sweep in this `direction`.
-    pub fn measure(
-        machine: &mut Machine,
-        state: &mut SecretState,
-        flows: &Flows,
-        direction: Direction,
-        mean_bits: &Int,
-    ) -> Result<(), Abort> {
-        let width = Sides::from_fn(|side| flows.residual(side, direction).prompt_bit_length());
-        let [payables, receivables] = Side::BOTH.map(|side| WIDTH[side].with(&width[side]));
-        state.put(machine, &[payables, receivables, MEAN_BITS.with(mean_bits)])
+    /// Stores the result of [`mean_bits`] for the next sweep.
+    pub fn set_mean(machine: &mut Machine, state: &mut SecretState, mean_bits: &Int) -> Result<(), Abort> {
+        state.put(machine, &[MEAN_BITS.with(mean_bits)])
     }
 
     pub fn load(state: &mut SecretState, graph: &Graph, lanes: usize) -> Self {
-        let [largest_bits, width, toll] = [LARGEST_BITS, WIDTH, TOLL]
+        let [largest_bits, toll] = [LARGEST_BITS, TOLL]
             .map(|keys| Sides::from_fn(|side| state.get(keys[side], graph.accounts(side).inner())));
-        Self { mean_bits: state.get_scalar(MEAN_BITS, lanes), largest_bits, width, toll }
+        Self { mean_bits: state.get_scalar(MEAN_BITS, lanes), largest_bits, toll }
     }
 
     pub fn remove(state: &mut SecretState) {
         state.remove(MEAN_BITS);
-        [LARGEST_BITS, WIDTH, TOLL].into_iter().flat_map(|keys| keys.0).for_each(|key| state.remove(key));
+        [LARGEST_BITS, TOLL].into_iter().flat_map(|keys| keys.0).for_each(|key| state.remove(key));
     }
 
     /// For each class, the arcs that are in it. One without residual capacity is in none.
-    pub fn classes(&self, sweep: &Sweep, direction: Direction) -> Sides<Vec<Bits>> {
+    pub fn classes(&self, flows: &Flows, sweep: &Sweep, direction: Direction) -> Sides<Vec<Bits>> {
         Sides::from_fn(|side| {
-            let (width, toll) = (&self.width[side], &self.toll[side]);
+            let width = &flows.width(side, direction);
+            let toll = &self.toll[side];
             let mut lacking =
                 self.largest_bits[side].min(&self.mean_bits.plus(BITS_OVER_MEAN).fill(width.span())) - width;
             if sweep.heeds_prices {

@@ -149,8 +149,8 @@ impl<'a, 'b> Balancing<'_, 'a, 'b> {
     /// An account weighs by the less of its residual capacities in the two directions.
     fn begin_mend(&mut self, sweep: usize) -> Result<BalanceStage, Abort> {
         let flows = Flows::load(self.state, self.graph);
-        let [lowering, raising] = [Direction::Surplus, Direction::Shortfall]
-            .map(|direction| flows.residual(Payable, direction).prompt_bit_length());
+        let [lowering, raising] =
+            [Direction::Surplus, Direction::Shortfall].map(|direction| flows.width(Payable, direction));
         let is_real = Int::from(&(lowering.is_nonzero() | raising.is_nonzero()));
         let weights = (lowering.min(&raising) + is_real).saturate(WEIGHT_BITS);
         self.state.put(self.machine, &[MEND_WEIGHTS.with(&weights)])?;
@@ -179,15 +179,16 @@ impl<'a, 'b> Balancing<'_, 'a, 'b> {
         let sent = self.state.take(SENT, &self.graph.firms);
         let after = before.after_sending(self.machine, &tree, &sent, Direction::Surplus)?;
         let mean_bits = self.machine.defer(|machine| mean_bits(machine, &after.surplus))?;
-        self.prepare_sweep(sweep, &after, &mean_bits)?;
+        self.prepare_sweep(&after, &mean_bits)?;
         Ok(if sweep == 0 { BalanceStage::Between { sweep } } else { BalanceStage::Flood { sweep } })
     }
 
     fn flood(&mut self, number: usize) -> Result<BalanceStage, Abort> {
         let (sweep, direction) = (self.schedule.sweep(number), Direction::of_phase(number));
         let lengths = Lengths::load(self.state, self.graph, self.machine.lanes());
-        let classes = lengths.classes(&sweep, direction);
-        let sinks = lengths.sinks(&Flows::load(self.state, self.graph), direction);
+        let flows = Flows::load(self.state, self.graph);
+        let classes = lengths.classes(&flows, &sweep, direction);
+        let sinks = lengths.sinks(&flows, direction);
         let codes = Codes::draw(self.coins, self.graph, number);
         let paths = Flood::new(self.graph, &sweep).run(self.machine, &classes, &sinks, &codes)?;
         paths.store(self.machine, self.state)?;
@@ -218,14 +219,13 @@ impl<'a, 'b> Balancing<'_, 'a, 'b> {
         let mean_bits = self.machine.defer(|machine| mean_bits(machine, &before.surplus))?;
         let sent = self.state.take(SENT, &self.graph.firms);
         let after = before.after_sending(self.machine, &forest, &sent, Direction::of_phase(number))?;
-        self.prepare_sweep(number + 1, &after, &mean_bits)?;
+        self.prepare_sweep(&after, &mean_bits)?;
         Ok(BalanceStage::Between { sweep: number + 1 })
     }
 
-    fn prepare_sweep(&mut self, sweep: usize, flows: &Flows, mean_bits: &Int) -> Result<(), Abort> {
-        flows.schedule_early(self.machine);
-        Lengths::measure(self.machine, self.state, flows, Direction::of_phase(sweep), mean_bits)?;
-        flows.store(self.machine, self.state)
+    fn prepare_sweep(&mut self, flows: &Flows, mean_bits: &Int) -> Result<(), Abort> {
+        flows.store(self.machine, self.state)?;
+        Lengths::set_mean(self.machine, self.state, mean_bits)
     }
 
     fn find_failures(&mut self) -> Result<BalanceStage, Abort> {

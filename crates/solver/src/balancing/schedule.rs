@@ -44,7 +44,9 @@ impl BalanceSchedule {
             129..=4096 => [4, 3, 20, 2],
             _ => [5, 3, 28, 3],
         };
-        let split_rounds = MOST_ROUNDS.min(2 * firms.max(2).ilog2() as usize + 2);
+        // Each round but the last takes out at least one firm.
+        let firms = firms.max(2);
+        let split_rounds = MOST_ROUNDS.min(2 * firms.ilog2() as usize + 2).min(firms - 1);
         Self { sweeps: first_cycle + cycle, first_cycle, cycle, passes, wait, split_rounds }
     }
 
