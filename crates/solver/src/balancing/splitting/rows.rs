@@ -54,10 +54,10 @@ impl Shape {
     }
 }
 
-/// A tangle stays whole for four rounds for every five bits by which its pairs of firms outnumber its accounts.
+/// A tangle stays whole for six rounds for every seven bits by which its pairs of firms outnumber its accounts.
 fn in_tangle(firms: usize, accounts: usize, round: usize) -> usize {
     let bits = (firms * firms / accounts.max(1)).max(1).ilog2() as usize;
-    shrunk(accounts, 4, round.saturating_sub((4 * bits).saturating_sub(2) / 5))
+    shrunk(accounts, 4, round.saturating_sub(6 * bits / 7))
 }
 
 /// What is left if each round takes one in so many `parts`.
