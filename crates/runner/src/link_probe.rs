@@ -1,8 +1,8 @@
 //! Measures the links to the other servers: as a run begins, while the books are being read, and between runs.
 //!
 //! They say how fast a committee ought to be, which servers had better stand by, and how long the next run will take.
-//! Only the latest measurement counts. Whatever disturbs it makes a link seem slower, which loosens the timetable
-//! and replaces no committee.
+//! Whatever disturbs a measurement makes a link seem slower, which replaces no committee but gives liars time. So of round
+//! trips, which cost little to measure, the shortest of the last minutes counts.
 
 use std::{
     sync::atomic::Ordering,
@@ -43,6 +43,7 @@ const SHORTEST_PROBE_BYTES: usize = 16 * PROBE_PIECE_BYTES;
 /// Between runs, round trips are measured this often. Rates cost more, and are measured only when the round trips
 /// have changed, when the open run has grown enough to allow four times the bytes, or else this rarely.
 const ROUND_TRIPS_EVERY: Duration = Duration::from_secs(30);
+const ROUND_TRIPS_KEPT: Duration = Duration::from_secs(300);
 const GROWTH: usize = 4;
 const RATES_EVERY: Duration = Duration::from_secs(3600);
 /// Arriving books share the link, so a rate that was measured beside them is measured again after this long without one.
@@ -57,6 +58,7 @@ type Arrival = (Duration, usize);
 struct Probe<'a> {
     cx: &'a Context,
     round_trips_at: Option<Instant>,
+    round_trips: RecentRoundTrips,
     /// When rates were last measured, and with how many bytes.
     rates: Option<(Instant, usize)>,
     is_rate_due: bool,
@@ -67,6 +69,19 @@ struct Probe<'a> {
     open_run: (u64, Instant),
 }
 
+#[derive(Default)]
+struct RecentRoundTrips(Vec<(Instant, Figure)>);
+
+impl RecentRoundTrips {
+    /// For each peer that has just been `measured`, the shortest of late.
+    fn shortest_with(&mut self, measured: Vec<Figure>, now: Instant) -> Vec<Figure> {
+        self.0.retain(|&(at, _)| now - at < ROUND_TRIPS_KEPT);
+        self.0.extend(measured.iter().map(|&figure| (now, figure)));
+        let shortest = |peer| self.0.iter().map(|&(_, figure)| figure).filter(|it| it.1 == peer).min();
+        measured.iter().filter_map(|&(_, peer)| shortest(peer)).collect()
+    }
+}
+
 pub(crate) fn run(cx: &Context) {
     let open_run = (0, clock::now());
     let burst = PROBE_BYTES_A_PEER.burst - 2 * u64::from(LONGEST_PROBE_BYTES);
@@ -74,6 +89,7 @@ pub(crate) fn run(cx: &Context) {
     let mut probe = Probe {
         cx,
         round_trips_at: None,
+        round_trips: RecentRoundTrips::default(),
         rates: None,
         is_rate_due: false,
         allowance,
@@ -139,7 +155,7 @@ impl Probe<'_> {
 
     /// Returns who is far. Fails if too few servers answer.
     fn measure_round_trips(&mut self) -> Option<Servers> {
-        let round_trips = round_trips(self.cx);
+        let round_trips = self.round_trips.shortest_with(round_trips(self.cx), clock::now());
         let Some((usual, far)) = judge(round_trips.clone()) else {
             thread::sleep(CALL_TIME);
             return None;
@@ -239,6 +255,19 @@ mod tests {
     fn liars_cannot_make_the_links_seem_slower_than_an_honest_one() {
         let pretended = [900, 900, 10, 11, 12, 13].map(Duration::from_millis).into_iter().zip(ServerId::ALL);
         assert_eq!(needed(pretended.collect()), Some(Duration::from_millis(13)));
+    }
+
+    #[test]
+    fn a_longer_round_trip_counts_only_once_it_has_lasted() {
+        let mut recent = RecentRoundTrips::default();
+        let began = Instant::now();
+        for (seconds, measured_ms, counted_ms) in [(0, 2, 2), (200, 9, 2), (400, 20, 9), (410, 1, 1)] {
+            let figure = |ms| vec![(Duration::from_millis(ms), ServerId::ALL[1])];
+            assert_eq!(
+                recent.shortest_with(figure(measured_ms), began + Duration::from_secs(seconds)),
+                figure(counted_ms)
+            );
+        }
     }
 
     /// If each peer sends at its rate, and this server `sends` so many pieces a second.

@@ -90,10 +90,10 @@ impl LinkSpeed {
         self.microseconds(work) as f64 / 1e6
     }
 
-    /// The same, however fast and near the links are.
+    /// The same, however fast the links are.
     pub(super) fn measured_seconds(self, work: Work) -> f64 {
         work.bytes as f64 / 1e3 / f64::from(self.kilobytes_a_second.max(1))
-            + work.layers as f64 * f64::from(self.round_trip_us) / 1e6
+            + self.seconds(Work { bytes: 0, ..work })
     }
 
     /// The *nominal time* of `work`. Sending, waiting for round trips and computing overlap in part, so the longest of

@@ -128,8 +128,12 @@ impl Watchdog {
 
         let behind = unsaved.saturating_sub(self.now.allowed - before.allowed);
         let without_votes = self.votes_due_at.map_or(Duration::ZERO, |due| self.now.sat.saturating_sub(due));
-        if behind + without_votes <= terms.allowance.in_hand {
+        // Lateness names nobody, so a member that is still calling another, or is silent, comes first.
+        if behind + without_votes <= terms.allowance.in_hand || self.heard.len() < liveness.len() {
             return Ok(());
+        }
+        if let Some(silent) = liveness.iter().find(|it| is_silent(it)) {
+            return Err(self.complaint_of_silence(silent.peer, liveness));
         }
         Err(if without_votes > behind { RunFault::DidNotAttest } else { RunFault::Overdue }.by_someone())
     }
@@ -144,8 +148,6 @@ impl Watchdog {
         allowance: Allowance,
         liveness: &[Liveness],
     ) -> Result<(), Complaint> {
-        // Three others do not fail at once, so then it is this server's own link.
-        let is_cut_off = liveness.iter().filter(|it| it.silence > NOISE && !it.is_heard).count() >= WITNESSES;
         for &Liveness { peer, silence, is_heard } in liveness {
             let earlier = &mut self.silences[peer.index()];
             *earlier = earlier.saturating_sub(tick / TIME_OVER_SILENCE);
@@ -159,10 +161,16 @@ impl Watchdog {
             } else if silence > NOISE && is_heard {
                 *earlier += silence;
             } else if silence > NOISE && *earlier + silence > allowance.grace {
-                return Err(RunFault::Silent.by(if is_cut_off { self.me } else { peer }));
+                return Err(self.complaint_of_silence(peer, liveness));
             }
         }
         Ok(())
+    }
+
+    /// Three others do not fail at once, so then it is this server's own link.
+    fn complaint_of_silence(&self, peer: ServerId, liveness: &[Liveness]) -> Complaint {
+        let is_cut_off = liveness.iter().filter(|it| is_silent(it)).count() >= WITNESSES;
+        RunFault::Silent.by(if is_cut_off { self.me } else { peer })
     }
 
     /// What the timetable gives the work since the last call. Only this server's own work counts, and the circuit fixes
@@ -177,6 +185,10 @@ impl Watchdog {
         step.scheduled += earned;
         earned
     }
+}
+
+fn is_silent(member: &Liveness) -> bool {
+    member.silence > NOISE && !member.is_heard
 }
 
 #[cfg(test)]

@@ -91,6 +91,14 @@ fn a_member_that_hears_hardly_anybody_blames_its_own_link_and_two_cannot_make_it
 }
 
 #[test]
+fn a_delay_that_a_silence_explains_names_the_silent_member() {
+    let never_heard = Scene::pausing(|peer, _| peer == PEERS[1]).watch(|_, _| {});
+    assert_eq!(never_heard, Some((40, RunFault::Silent.by(PEERS[1]))));
+    let fallen_silent = Scene::pausing(|peer, tick| peer == PEERS[1] && tick > 10).watch(|_, _| {});
+    assert_eq!(fallen_silent, Some((30, RunFault::Silent.by(PEERS[1]))));
+}
+
+#[test]
 fn the_timetable_allows_for_distance() {
     let lasts = |round_trip_ms: u32, megabytes_a_second: usize, messages_a_second: u64| {
         let links = LinkSpeed { kilobytes_a_second: 125_000, round_trip_us: 1000 * round_trip_ms };
