@@ -218,22 +218,17 @@ try {
   });
 
   await step("after a year away it needs a fresh charter, and takes no older one", async () => {
-    await page.evaluateOnNewDocument(() => {
-      const moveTheClock = () => {
-        const { now } = Date;
-        globalThis.Date = class extends Date {
-          static now = () => now() + 365 * 86_400_000;
-          constructor(...given) {
-            super(...(given.length > 0 ? given : [Date.now()]));
-          }
-        };
+    const moveTheClock = () => {
+      const { now } = Date;
+      globalThis.Date = class extends Date {
+        static now = () => now() + 365 * 86_400_000;
+        constructor(...given) {
+          super(...(given.length > 0 ? given : [Date.now()]));
+        }
       };
-      moveTheClock();
-      // The program's thread has a clock of its own.
-      window.Blob = new Proxy(Blob, {
-        construct: (Real, [parts, options]) => new Real(options?.type === "text/javascript" ? [`(${moveTheClock})();`, ...parts] : parts, options),
-      });
-    });
+    };
+    await page.evaluateOnNewDocument(moveTheClock);
+    await page.patchTheProgram(moveTheClock);
     await page.reload();
     await page.unlock();
     await page.see("have not confirmed your charter");

@@ -64,6 +64,12 @@ export async function freshProfile(proxy, address = `file://${PAGE}`) {
         await session.send("Input.dispatchDragEvent", { type, x: 20, y: 20, data: { items: [], files, dragOperationsMask: 1 } });
       }
     },
+    /** From the next reload on, runs `patch` in the program's own thread before it starts. */
+    patchTheProgram: (patch) => page.evaluateOnNewDocument((script) => {
+      window.Blob = new Proxy(Blob, {
+        construct: (Real, [parts, options]) => new Real(options?.type === "text/javascript" ? [script, ...parts] : parts, options),
+      });
+    }, `(${patch})();`),
     /** Gives the question that `action` brings up. */
     async answer(isYes, action) {
       const asked = new Promise((resolve) => page.once("dialog", (dialog) => (isYes ? dialog.accept() : dialog.dismiss()).then(() => resolve(dialog.message()))));

@@ -129,7 +129,7 @@ try {
 
   await step("a file that ends the program which reads it costs nothing else", async () => {
     // No file is known that makes a library panic, so this takes the memory from under a copy that is given one.
-    await page.evaluateOnNewDocument(() => {
+    await page.patchTheProgram(() => {
       const { instantiate } = WebAssembly;
       WebAssembly.instantiate = async (...given) => {
         const { exports } = await instantiate(...given);
@@ -239,6 +239,10 @@ try {
       await page.see("Five receipts are enough");
     };
     await send();
+    // The credit has gone without being allocated, so this may be an old export.
+    await seeIn(".held-back", "may be an old copy");
+    await page.locator("#stated").click();
+    await page.press("Send 2 invoices");
     await page.see("You owe EUR 470.00");
     assert.match(await page.answer(false, () => pressIn("#saved", "", "Withdraw all")), /Withdraw all 2 invoices/);
     await seeListed("again.csv");

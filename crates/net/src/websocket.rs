@@ -83,15 +83,26 @@ pub async fn accept(
 /// Opens one. A failure shows as the end of the stream.
 #[cfg(target_family = "wasm")]
 pub fn connect(url: &str) -> io::Result<DuplexStream> {
-    use futures::{TryStreamExt, future::ready};
-    use gloo_net::websocket::{Message, futures::WebSocket};
+    use futures::{TryStreamExt, sink::unfold};
+    use gloo_net::websocket::{Message, WebSocketError, futures::WebSocket};
 
-    let (outgoing, incoming) = WebSocket::open(url).map_err(|it| io::Error::other(it.to_string()))?.split();
+    let socket = web_sys::WebSocket::new(url).map_err(|it| io::Error::other(format!("{it:?}")))?;
+    let wrapped = WebSocket::try_from(socket.clone()).map_err(|it| io::Error::other(it.to_string()))?;
+    let (sink, incoming) = wrapped.split();
+    // The wrapper waits for the socket to open. But it makes a Blob of each message, which is slow for a large book.
+    let outgoing = unfold((sink, socket), |(mut sink, socket), bytes: Vec<u8>| async move {
+        if socket.ready_state() == web_sys::WebSocket::CONNECTING {
+            sink.send(Message::Bytes(bytes)).await?;
+        } else {
+            socket.send_with_u8_array(&bytes).map_err(|_| WebSocketError::ConnectionError)?;
+        }
+        Ok((sink, socket))
+    });
     let incoming = incoming.map_ok(|message| match message {
         Message::Bytes(bytes) => bytes,
         Message::Text(text) => text.into(),
     });
-    let (stream, carry) = as_bytes(incoming, outgoing.with(|bytes| ready(Ok(Message::Bytes(bytes)))));
+    let (stream, carry) = as_bytes(incoming, Box::pin(outgoing));
     crate::runtime::spawn(carry);
     Ok(stream)
 }

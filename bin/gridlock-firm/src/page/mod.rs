@@ -7,6 +7,7 @@ mod draft;
 mod overview;
 mod sending;
 
+use std::io::ErrorKind;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -178,6 +179,12 @@ pub fn sentence(error: &anyhow::Error) -> String {
              again later",
             troubles.0.iter().filter(|(_, trouble)| *trouble != Trouble::Alone).count()
         ),
+        Some(Error::File { path, problem }) => match problem.kind() {
+            ErrorKind::InvalidData | ErrorKind::UnexpectedEof => {
+                format!("the file {} is damaged", path.display())
+            }
+            _ => format!("the file {} cannot be used: {problem}", path.display()),
+        },
         _ => format!("{error:#}").replace(" (--as-stated)", ""),
     };
     let mut chars = text.chars();

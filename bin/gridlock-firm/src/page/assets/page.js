@@ -236,7 +236,7 @@ async function showOpenInvoices() {
   fill($("all-open"), count > 0 && ["Give a firm its list, and it can drop that on its own page to see each difference. ", link("Withdraw all", guarded(() => withdrawAll(count)))]);
   const [undo, question] = reasons.includes("missing_marks")
     ? ["Put the rest back", "Have you repeated every withdrawal and pay day, and added every credit note?"]
-    : ["Undo all withdrawals", "Are all of them still open?"];
+    : ["Undo all", "Are all of them still open?"];
   fill($("all-held-back"), undoable > 1 && link(undo, guarded(() => confirm(question) && saveBook("undo", null))));
   $("saved").hidden = count + held_back === 0;
 }
