@@ -13,7 +13,7 @@ Several have a true history with the very same inputs. There the bill now waits 
 | The credits of a left-out export lingered for 30 days | The newer lists no credits | Time runs forward | They end with it. If its account's invoices have not fallen by as much, those count as paid by it. |
 | An older export right after the upgrade | The usual `export; send` | Ignorance offers nothing | One from the day of the last listing may only restrict. Its new and raised rows wait for the next. |
 | A bill that is not sent yet could not be withdrawn | A mistyped number | Marks outlast files | The mark is saved, and the command still fails with `no_such_invoice`. |
-| An e-invoice with a pay day is credited and issued anew | It was not paid after all | Marks outlast files | Whatever may have been paid takes up no credit, and not only what is withdrawn. |
+| An e-invoice with a pay day is credited and issued anew | It was not paid after all | Marks outlast files | Whatever may have been paid takes up no credit, whether it is withdrawn, has a pay day or had dropped out. |
 | A thief dropped a credit note, a withdrawal or a pay day, and the folder is lost | The key was only lost | Ignorance offers nothing | If any book is not accounted for, older invoices wait for one undo (`missing_marks`). |
 
 ## A copied export

@@ -306,7 +306,7 @@ try {
       };
     }));
     await page.reload();
-    await page.setUp(charter, OUTSIDER);
+    await page.setUp(`${dir}/fresh.toml`, OUTSIDER);
     await page.press("Continue");
     await page.press("I have kept it");
     await page.see(`${OUTSIDER} ·`);

@@ -188,3 +188,24 @@ fn a_retry_is_a_new_book_although_nothing_has_changed() {
     a.killed("send", Fate::Lost);
     assert_eq!(std::fs::read_dir(a.folder().join("books")).unwrap().count(), 3);
 }
+
+/// The firm was free to pay it once it had dropped out. A credit note from before then says that it did not.
+#[test]
+fn an_einvoice_that_had_dropped_out_stays_out_when_it_is_issued_anew() {
+    for (nights, bills) in [(31, ""), (29, "42=1000")] {
+        let a = Desk::new();
+        a.issue("41=1000");
+        a.watch("inbox");
+        a.quiet_nights(20);
+        a.run("send");
+        a.quiet_nights(nights - 20);
+        a.credit("C1=1000", Some("41"));
+        a.issue("42=1000");
+        for rows in ["C/7=5", "C/8=5"] {
+            a.issue(rows);
+            a.watch("inbox");
+            assert_eq!(a.bills(), bills, "{nights}");
+            a.quiet_nights(3);
+        }
+    }
+}

@@ -74,6 +74,11 @@ pub(super) fn read(sheet: &mut Sheet, files: &Files, left_the_ledger: &HashSet<K
     let corrections = HashSet::from_iter(corrections.map(|note| note.key));
     let mut closing = Vec::new();
     for note in &files.notes {
+        let is_new_credit =
+            matches!(note.kind, NoteKind::Credit(_)) && !sheet.credits.contains_key(&note.key);
+        if is_new_credit || new.contains(&note.key) {
+            note_what_had_dropped_out(sheet, note, today);
+        }
         // It may bill again what has been paid.
         let may_be_paid = |&number: &u64| {
             sheet.rows.get(&Key { number, ..note.key }).is_some_and(|row| !row.is_open() || row.may_be_paid())
@@ -96,6 +101,18 @@ pub(super) fn read(sheet: &mut Sheet, files: &Files, left_the_ledger: &HashSet<K
     close(sheet, &closing, facts);
     for key in gone.iter().chain(&files.closed).filter(|key| !present.contains(key)) {
         sheet.rows.entry(*key).and_modify(|row| _ = row.invoice.take_if(|_| row.exported.is_none()));
+    }
+}
+
+/// An e-invoice whose last day had passed when a note named it may have been paid by then, as if that were its pay day.
+fn note_what_had_dropped_out(sheet: &mut Sheet, note: &Note, today: Day) {
+    for &number in &note.names {
+        if let Some(row) = sheet.rows.get_mut(&Key { number, ..note.key })
+            && row.exported.is_none()
+            && sheet.choices.last_day(row).is_some_and(|last_day| last_day < today)
+        {
+            row.pay_day.get_or_insert(today);
+        }
     }
 }
 
