@@ -47,12 +47,14 @@ On real processes we had six cores for all servers and firms, shared with other 
 | `abuse --only stalls`: two lying leaders, no cutoffs | 100 | 100% | 1.2 s |
 | The same | 250 | 99.9%, 98.3% | 1.8, 2.1 s |
 | The same, while the simulator's tests ran on those cores too | 250 | 2% | 25 s |
-| Uneven firms, cutoffs, shared connections, and a server killed halfway | 500 | 96.6%, 99.5%, 92.7% | 2.8, 1.9, 3.2 s |
-| The same at `e52517d6` | 500 | 97.4%, 98.4% | 2.3, 2.1 s |
-| A million members, uneven firms, cutoffs, shared connections, two servers down | 1,500 | 51%, 78% | 9.5, 7.0 s |
+| Uneven firms in random order, cutoffs, shared connections, and a server killed halfway | 500 | 100% | 0.9 s |
+| The same, with the largest firms first | 500 | 96.6%, 99.5%, 92.7% | 2.8, 1.9, 3.2 s |
+| That at `e52517d6` | 500 | 97.4%, 98.4% | 2.3, 2.1 s |
+| A million members, uneven firms in random order, cutoffs, shared connections, two servers down | 1,500 | 100% | 0.9 s |
+| The same, with the largest firms first | 1,500 | 51%, 78% | 9.5, 7.0 s |
 
-In the three runs of uneven firms that we broke down by time, all slow saves began in the first 6 to 14 s. In the one with a kill, no later save took over 1.2 s.
-A save took a server 0.7 ms of processor at 500 a second, and 0.4 ms at 1,500.
+`gridlock simulate` plays firms in order of first appearance, so its first 500 of 30,000 hold a third of all slots. In the runs that we broke down by time, all slow saves began in the first 6 to 14 s, and none at the kill.
+A save took a server 0.7 ms of processor at 500 a second, and 0.4 to 0.5 ms at 1,500.
 
 ## What failed, and what we did not build
 
