@@ -10,7 +10,7 @@ We could have divided the room only when the firms had grown by a hundredth. Tha
 **The list of members.** Three servers now send the hashes of its stretches, and one sends each stretch. No question names another firm. Two liars can make a firm fetch about three sevenths more.
 We first asked for one hash at a time. With the client's pauses between requests, a million members then took 6.8 s. One question now covers a million, and four stretches are fetched at once.
 
-We did not sort and compress the list. That would take 13.5 bits a member instead of 32, by calculation, but a firm could no longer fetch only the list's end. So above 1.2 million members a first sending still fetches over 5 MB.
+We did not sort and compress the list. That would take 13.5 bits a member instead of 32, by calculation, but a firm could no longer fetch only the list's end. So above about 1.1 million members a first sending still fetches over 5 MB.
 
 **The charter.** Raising the defaults would let a run exceed the 32 GiB that the sizing guide asks for. `charter assemble --firms N` scales them instead.
 
