@@ -27,6 +27,8 @@ pub struct Matching {
     pub day: Day,
     /// Whether firms are [told](gridlock_book::Told) of each other's slots, where those consent.
     pub gives_reasons: bool,
+    /// Whether the auditor is not told the [`Turnout`].
+    pub withholds_turnout: bool,
 }
 
 impl Job {
@@ -145,7 +147,7 @@ pub struct Audit {
     /// Whether the solver may have given much up: the sweeps did not balance every firm, netting the pairs alone cleared
     /// more, or the total is over a hundredth below the bound. The last is asked only if the job is [audited](Job::audited).
     pub fell_back: bool,
-    /// Only an audited run counts this, and one of `f74d5809` did not.
+    /// Only an audited run counts this, and none under a charter of version 1.
     pub turnout: Option<Turnout>,
 }
 

@@ -33,7 +33,8 @@ pub struct Terms {
     // what nobody else does, and the bound cost 10,024 gates an invoice on top of 67,629 at 400,000 firms (recorded
     // in `494e824`). Turn it on if somebody is to watch whether the schedule is long enough. See
     // `journal/the-auditors-bound.md` and `journal/fewer-gates.md`.
-    /// Who may learn each run's total, its upper bound and whether it fell back.
+    /// Who may learn each run's total, its upper bound and whether it fell back. From version 2 on, also what was
+    /// sent and what matched.
     pub auditor: Option<PublicKey>,
     // Off by default. It gains an explanation where a mistake of number or amount leaves an invoice out, as 12 of
     // 16 ordinary ones did, for about 15 gates an invoice by count. How much more is cleared for it was not

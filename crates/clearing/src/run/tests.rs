@@ -297,4 +297,6 @@ fn the_auditor_learns_what_was_sent_and_what_matched_in_any_number_of_slices() {
     let sent = Volume { rows: 10, cents: 6420 + 7 + 8 + 50 + 9 };
     assert_eq!([turnout(true, 1000), turnout(true, 12)], [Some(Turnout { sent, matched }); 2]);
     assert_eq!(turnout(false, 1000), None);
+    job.matching.withholds_turnout = true;
+    assert_eq!(finished(Run::start(&job, input).unwrap(), &mut Clear::new(1)).0.turnout, None);
 }

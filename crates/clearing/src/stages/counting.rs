@@ -1,5 +1,6 @@
 //! The auditor's [`Turnout`](crate::Turnout), which is added up slice by slice.
 
+use gridlock_book::AMOUNT_BITS;
 use gridlock_book::Side::Payable;
 use gridlock_circuit::{Abort, Bits, Int, Key, Scalar};
 
@@ -13,7 +14,7 @@ const TURNOUT: Key<Scalar> = Key::new("turnout");
 impl StepContext<'_, '_> {
     /// Adds one slice, if the run is audited.
     pub(super) fn count(&mut self, slice: &Slice) -> Result<(), Abort> {
-        if !self.job.audited {
+        if !self.job.audited || self.job.matching.withholds_turnout {
             return Ok(());
         }
         let layout = &slice.layout;
@@ -34,6 +35,8 @@ impl StepContext<'_, '_> {
         if let Some(earlier) = self.turnout() {
             totals = totals.iter().zip(&earlier).map(|(own, earlier)| own.shallow_add(earlier)).collect();
         }
+        let most = (slice.slots.whole().len() as i128) << AMOUNT_BITS;
+        totals.iter_mut().for_each(|total| *total = total.assume_range(0..=most));
         let entries = totals.iter().enumerate().map(|(i, total)| TURNOUT.numbered(i).with(total));
         self.state.put(self.machine, &Vec::from_iter(entries))
     }

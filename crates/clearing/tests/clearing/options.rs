@@ -92,7 +92,7 @@ fn an_invoice_takes_part_up_to_the_earlier_of_its_two_last_days() {
     });
     for (day, expected) in [(20_000, [1, 2, 4, 8, 15]), (20_001, [0, 0, 4, 8, 12]), (20_002, [0, 0, 0, 8, 8])]
     {
-        let lines = night(&books, Matching { day: Day(day), gives_reasons: false }).1;
+        let lines = night(&books, Matching { day: Day(day), gives_reasons: false, ..Matching::default() }).1;
         lines.iter().for_each(|lines| assert_eq!(setoffs(lines), expected, "day {day}"));
     }
 }
@@ -109,7 +109,7 @@ fn a_reason_takes_the_charter_and_the_other_firms_consent() {
             let last_day = if (firm, entry.reference.0) == (0, 4) { Day(1) } else { Day::LAST };
             Options { consents: consents[firm], last_day, ..Options::default() }
         };
-        night(&books_with(&entries, options), Matching { day: Day(2), gives_reasons })
+        night(&books_with(&entries, options), Matching { day: Day(2), gives_reasons, ..Matching::default() })
     };
     let plain = night(false, [false; 2]);
     assert!(plain.0.chunks(8).all(|word| word[AMOUNT_BITS / 8..] == [0; 3]));
@@ -157,7 +157,7 @@ fn options_do_not_disturb_what_is_carried_forward() {
         })
     };
     let (old, new) = (with_due(|number| 9 - number), with_due(|number| number % 2));
-    let statements = night(&old, Matching { day: Day(0), gives_reasons: true }).0;
+    let statements = night(&old, Matching { day: Day(0), gives_reasons: true, ..Matching::default() }).0;
     let books = [&old[0], &new[1]];
     let (mut job, _) = first_night(&old, Mode::Fixed);
     let statements = cut(&job, &statements);

@@ -30,8 +30,12 @@ impl State {
         let ClosedRun { cutoff, suspended } = self.closed.get(&run)?;
         let terms = charter.terms_of(run);
         let mode = circuit_mode(cutoff.mode, terms.limits.max_further_blocks);
-        let matching =
-            Matching { day: day_of(terms.schedule.date_at(cutoff.at)), gives_reasons: terms.gives_reasons };
+        let matching = Matching {
+            day: day_of(terms.schedule.date_at(cutoff.at)),
+            gives_reasons: terms.gives_reasons,
+            // Those who signed a charter of version 1 let an auditor learn less.
+            withholds_turnout: terms.version < 2,
+        };
         let entrants = self.firms.iter().filter_map(|(&tag, firm)| {
             let book = firm.book_in(run)?;
             let (history, earlier) = match self.published().filter(|&last| book.first_run <= last) {

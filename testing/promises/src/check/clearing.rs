@@ -177,7 +177,7 @@ fn same_as_rehearsal(facts: &Facts, run: Run, mut statements: Vec<&Statement>, v
         };
         let coins = Coins { seed: statements.first().map_or([0; 32], |statement| statement.seed.0) };
         let day = statements.first().map_or(Day(0), |statement| statement.day);
-        let matching = Matching { day, gives_reasons: facts.setting.gives_reasons };
+        let matching = Matching { day, gives_reasons: facts.setting.gives_reasons, withholds_turnout: false };
         let input: Vec<u8> = layouts.iter().flat_map(|layout| &layout.bytes).copied().collect();
         let mut output =
             rehearse(&Job { firms, mode, audited: facts.setting.audited, coins, matching }, &input, |_| {})?
