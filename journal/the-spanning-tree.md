@@ -60,13 +60,30 @@ Nine rounds from nothing gave a spanning forest with 99.998% of the greatest wei
 **A mistake that we found by reading.** The walk began at the least root and took the other roots in descending order. So which of two trees was senior could depend on a third, and with it a
 firm's setoffs on firms that it has nothing to do with. The walk now ends at the least root.
 
+## A cheaper tour, and tournaments
+
+| | Cut | Round | Last round | Mend |
+|---|---|---|---|---|
+| Before | 2.6e9; 170 | 3.2e9; 333 | 3.0e9; 440 | 8.8e9; 943 |
+| After both | 2.07e9; 153 | 2.48e9; 312 | 2.31e9; 404 | **6.86e9; 869** |
+
+The cut has no tournament, so the tour alone saves 0.53e9 gates and 17 layers. The tournaments save the rest: 0.19e9 and 4 to 19 layers a round.
+
+**The tour.** It had four sets of keys, each with 128 columns of tags: the names, the places, the table, and the final route. The final route's own hidden permutation now names the stops.
+We had put this off, since the backend needs a route that is used first and aimed later. The exchange's proof needed only that the batches are closed before the tags move.
+We also thought of random 56-bit names, which need no shuffle. Their width costs what the shuffle did.
+
+**Tournaments.** A bid had the stop's position below its key, and the winner was found by comparing again. A token now follows the outcomes down each tree. The choices are the same to the bit.
+We expected 25 layers a round from the 20 bits less, and in the ordinary round got 4.
+
+The test of uniform tours then failed, with χ² = 83 at 23 degrees. The test through all namings passed, so the fault was the clear backend's: its first shuffle under neighbouring seeds was not uniform. It now forks its generator.
+
 ## Not built
 
 The gains are calculated.
 
 | Idea | Gain | Why not |
 |---|---|---|
-| Name the stops by the hidden shuffle of the final route itself. A tour then has two shuffles, not four. | 0.55e9 gates and 20 layers a tour: 0.06e12 and 2,000 a night | The backend would need a route that can be aimed after an opening, and the exchange's argument would have to be redone. |
 | Keep the route to the places, and prune in that order for the cut | 0.5e9 a mend | A second way to make places in the trusted core, and one more route in memory. |
 | Stages without a tour, so that none exceeds 2.2e9 gates | Shorter steps | Six stages need six iterations beside them, and so older weights. |
 | A secret matrix of ancestors for about 100 firms | Sums in about 15 layers | The mend needs the walk anyway. |

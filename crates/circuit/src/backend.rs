@@ -40,6 +40,13 @@ pub trait Backend {
     /// backend may open them in shuffled order.
     fn route(&mut self, destination: Vec<Column>, ways: Ways) -> Result<RouteId, Abort>;
 
+    /// Prepares a fresh permutation of so many rows, both ways, that is uniform and known to nobody. It opens nothing.
+    fn random_route(&mut self, rows: usize) -> Result<RouteId, Abort>;
+
+    /// From now on, the row that a [random route](Self::random_route) took to `i` goes on to the public `onward[i]`.
+    /// This can be done once. All shards pass the whole permutation.
+    fn aim(&mut self, route: RouteId, onward: &[u32]) -> Result<(), Abort>;
+
     /// Frees a route and its inverse, unless that has been done.
     fn forget(&mut self, route: RouteId);
 

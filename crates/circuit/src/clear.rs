@@ -44,12 +44,10 @@ impl Clear {
     /// Also fixes its shuffles and coins. Results do not depend on those either.
     pub fn with_seed(lanes: usize, seed: u64) -> Self {
         let queue = ClearQueue { routes: BTreeMap::new(), routes_made: 0, fabric: Fabric::default() };
-        let mut of_lanes = fastrand::Rng::with_seed(!seed);
-        Self {
-            lanes: (0..lanes).map(|_| ClearLane(of_lanes.fork())).collect(),
-            queue,
-            random: fastrand::Rng::with_seed(seed),
-        }
+        // The first draws from neighbouring seeds are related, and those of their forks are not.
+        let mut seeds = fastrand::Rng::with_seed(seed);
+        let random = seeds.fork();
+        Self { lanes: (0..lanes).map(|_| ClearLane(seeds.fork())).collect(), queue, random }
     }
 
     /// Makes it one of several shards, which all have the same seed and as many lanes.
@@ -59,6 +57,28 @@ impl Clear {
             .for_each(|ClearLane(random)| random.seed(random.get_seed() ^ fabric.shard() as u64));
         self.queue.fabric = fabric;
         self
+    }
+}
+
+impl ClearQueue {
+    fn next_route(&mut self) -> RouteId {
+        self.routes_made += 1;
+        RouteId { number: self.routes_made - 1, is_inverse: false }
+    }
+
+    fn keep(&mut self, route: RouteId, destination: Vec<u32>, ways: Ways) -> Result<(), Abort> {
+        let mut sources = vec![u32::MAX; destination.len()];
+        for (from, &to) in (0..).zip(&destination) {
+            match sources.get_mut(to as usize) {
+                Some(source @ &mut u32::MAX) => *source = from,
+                _ => return Err(Abort::new(NotAPermutation)),
+            }
+        }
+        self.routes.insert(route, sources);
+        if ways == Ways::Both {
+            self.routes.insert(route.inverse(), destination);
+        }
+        Ok(())
     }
 }
 
@@ -136,20 +156,27 @@ impl Backend for Clear {
         let held = fabric.even_with(&destination)?;
         let destination =
             Rows::words_of(&fabric.recut(destination, &held, &fabric.everywhere(held.rows()))?);
-        let mut sources = vec![u32::MAX; destination.len()];
-        for (from, &to) in (0..).zip(&destination) {
-            match sources.get_mut(to as usize) {
-                Some(source @ &mut u32::MAX) => *source = from,
-                _ => return Err(Abort::new(NotAPermutation)),
-            }
-        }
-        let route = RouteId { number: self.queue.routes_made, is_inverse: false };
-        self.queue.routes_made += 1;
-        self.queue.routes.insert(route, sources);
-        if ways == Ways::Both {
-            self.queue.routes.insert(route.inverse(), destination.iter().map(|&to| to as u32).collect());
-        }
+        let route = self.queue.next_route();
+        self.queue.keep(
+            route,
+            destination.into_iter().map(|to| to.try_into().unwrap_or(u32::MAX)).collect(),
+            ways,
+        )?;
         Ok(route)
+    }
+
+    fn random_route(&mut self, rows: usize) -> Result<RouteId, Abort> {
+        let mut destination: Vec<u32> = (0..rows as u32).collect();
+        self.random.shuffle(&mut destination);
+        let route = self.queue.next_route();
+        self.queue.keep(route, destination, Ways::Both)?;
+        Ok(route)
+    }
+
+    fn aim(&mut self, route: RouteId, onward: &[u32]) -> Result<(), Abort> {
+        let destination =
+            self.queue.routes[&route.inverse()].iter().map(|&row| onward[row as usize]).collect();
+        self.queue.keep(route, destination, Ways::Both)
     }
 
     fn forget(&mut self, route: RouteId) {

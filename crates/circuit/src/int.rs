@@ -191,6 +191,11 @@ impl Int {
     /// [`Int::max`] for numbers that are not negative, from the highest bit down. It costs four gates a bit,
     /// but a chain of these takes only two more layers for each link.
     pub fn pipelined_max(&self, other: &Self) -> Self {
+        self.pipelined_contest(other).0
+    }
+
+    /// The same, and where this number is the greater.
+    pub fn pipelined_contest(&self, other: &Self) -> (Self, Bits) {
         assert!(self.min >= 0 && other.min >= 0);
         let range = self.min.max(other.min)..=self.max.max(other.max);
         let (mut is_tied, mut leads) =
@@ -201,7 +206,7 @@ impl Int {
             *bit = &*bit ^ (&leads & &differs) ^ &takes_lead;
             (is_tied, leads) = (is_tied & !differs, leads ^ takes_lead);
         }
-        Self::from_fn(range, |i| bits[i].clone())
+        (Self::from_fn(range, |i| bits[i].clone()), leads)
     }
 
     /// The value plus a public number.

@@ -20,7 +20,7 @@ pub enum Leak {
     ShuffledPermutation,
     /// The seed of the solver's coins. It is a hash of the seeds that seal the books.
     CoinSeed,
-    /// The Euler tour of a forest, which is one cycle, in shuffled rows and under fresh random names.
+    /// The Euler tour of a forest, which is one cycle, under fresh random names.
     TourUnderRandomNames,
     /// Whether the night is settled. This depends on the input, so the fixed schedule never opens it.
     Settled,
@@ -109,6 +109,20 @@ impl<'a> Opener<'a> {
         self.count(Tally::of_a_shuffle(len, columns.len()));
         self.count(Tally::of_an_opening(len * columns.len()));
         Ok(Route { id: self.own_backend().route(columns, ways)?, len, arrival: arrival.clone() })
+    }
+
+    /// A route, and [back](Route::inverse), by a permutation that is uniformly random and known to nobody.
+    pub fn random_route(&mut self, arrival: &Span) -> Result<Route, Abort> {
+        let len = arrival.len();
+        self.count(Tally::of_a_shuffle(len, 0));
+        Ok(Route { id: self.own_backend().random_route(len)?, len, arrival: arrival.clone() })
+    }
+
+    /// Once all that was sent along a [random route](Self::random_route) has arrived, makes it go on from each
+    /// row `i` to the public `onward[i]`. This is free, and can be done once.
+    pub fn aim(&mut self, route: &Route, onward: &[u32]) -> Result<(), Abort> {
+        self.evaluate(&[])?;
+        self.own_backend().aim(route.id, onward)
     }
 
     /// Moves a table along a [route](Self::route) that is used only once.

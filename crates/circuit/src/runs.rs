@@ -60,6 +60,21 @@ struct Tree {
 /// What a subtree holds before its first start, and from its last on. Without a start, both are all of it.
 type Ends = [Int; 2];
 
+/// A tournament that has come up to the roots.
+struct Played {
+    roots: Ends,
+    /// For each level, the greater in each pair's middle, and whether that is the left.
+    middles: Vec<Int>,
+    left_wins: Vec<Bits>,
+}
+
+impl Played {
+    /// The maxima of the runs at the roots' ends, and whether those ends have them, if the runs reach no further.
+    fn unopposed(&self) -> [Ends; 2] {
+        [self.roots.clone(), self.roots.each_ref().map(|end| Int::constant(end.span(), 1))]
+    }
+}
+
 impl Runs {
     /// `starts` marks the first position of each run.
     pub fn new(machine: &mut Machine, starts: &Bits) -> Result<Self, Abort> {
@@ -99,6 +114,23 @@ impl Runs {
         };
         climbed.into_iter().zip(vectors).map(down).collect()
     }
+
+    /// Gives each position the maximum of its run, and marks the last position that has it. Where the maximum is zero,
+    /// none may be marked.
+    pub fn tournament(&self, machine: &mut Machine, values: &Int) -> Result<(Int, Bits), Abort> {
+        let within = self.within_lanes.play([values.when(&!&self.starts), values.clone()]);
+        let mut results = within.unopposed();
+        if let Some((across_lanes, own_root)) = &self.across_lanes {
+            let [head, tail] = &within.roots;
+            let across =
+                across_lanes.play([machine.copy_to_all_lanes(head)?.0, machine.copy_to_all_lanes(tail)?.0]);
+            results = across_lanes
+                .announce(&across, across.unopposed())
+                .map(|ends| ends.map(|end| end.compress(own_root)));
+        }
+        let [[_, greatest], [_, wins]] = self.within_lanes.announce(&within, results);
+        Ok((greatest, wins.bit(0)))
+    }
 }
 
 impl Tree {
@@ -118,7 +150,7 @@ impl Tree {
     }
 
     /// Returns the roots, and for each level what each pair holds of the run in its middle.
-    fn up(&self, mut ends: Ends, combine: impl Fn(&Int, &Int) -> Int) -> (Ends, Vec<Int>) {
+    fn up(&self, mut ends: Ends, mut combine: impl FnMut(&Int, &Int) -> Int) -> (Ends, Vec<Int>) {
         let mut middles = Vec::new();
         for (level, [in_left, in_right]) in self.levels() {
             let [[left_head, right_head], [left_tail, right_tail]] =
@@ -145,5 +177,43 @@ impl Tree {
             let last_of_left = last.xor(&paired_last.xor(&middle).expand(&level.paired));
             [level.interleave(&first, &middle), level.interleave(&last_of_left, &paired_last)]
         })
+    }
+
+    fn play(&self, leaves: Ends) -> Played {
+        let mut left_wins = Vec::new();
+        let (roots, middles) = self.up(leaves, |left, right| {
+            let (greater, is_left) = left.pipelined_contest(right);
+            left_wins.push(is_left);
+            greater
+        });
+        Played { roots, middles, left_wins }
+    }
+
+    /// Each subtree is told the maxima of the runs at its ends, and whether those ends have won.
+    fn announce(&self, played: &Played, [greatest, wins]: [Ends; 2]) -> [Ends; 2] {
+        let descend =
+            |[head, tail]: Ends, ((level, [in_left, in_right]), left_wins): ((&Level, &[Bits; 2]), &Bits)| {
+                let [paired_head, paired_tail] =
+                    [&head, &tail].map(|wins| wins.bit(0).compress(&level.paired));
+                let is_closed = in_left & in_right;
+                // Only the last product of each term waits for the level above.
+                let middle_wins = |won: &Bits| {
+                    let terms = [
+                        &paired_head & (won & !in_left),
+                        &paired_tail & (won & (in_left ^ &is_closed)),
+                        won & &is_closed,
+                    ];
+                    Int::from(&Bits::parity_of(won.span(), terms))
+                };
+                let left_head = head.changed_at(&level.paired, |head| head.when(&(in_left | left_wins)));
+                let left_tail = tail.changed_at(&level.paired, |_| middle_wins(left_wins));
+                let right_tail = Int::from(&(&paired_tail & (in_right | !left_wins)));
+                [
+                    level.interleave(&left_head, &middle_wins(&!left_wins)),
+                    level.interleave(&left_tail, &right_tail),
+                ]
+            };
+        let wins = wins.map(|wins| Int::from(&wins.bit(0)));
+        [self.down(greatest, &played.middles), self.levels().zip(&played.left_wins).rfold(wins, descend)]
     }
 }

@@ -158,13 +158,28 @@ impl Segments {
 
     /// Keeps only the first set bit of each segment.
     pub fn first(&self, bits: &Bits) -> Bits {
-        // A token goes down each tree: to the left if a bit is set there, and otherwise to the right.
         let (any, lefts) = self.up(&bits.into(), or);
-        let descend = |token: Bits, (level, left): (&Level, &Int)| {
-            let right = token.compress(&level.paired) & !left.bit(0);
+        self.hand_down(any.bit(0), &Vec::from_iter(lefts.iter().map(|left| !left.bit(0))))
+    }
+
+    /// A tournament in each segment: its winner's value, and the one position that won. A `contest` of the left and the right
+    /// value gives the better, and whether that is the right.
+    pub fn tournament(&self, values: &Int, contest: impl Fn(&Int, &Int) -> (Int, Bits)) -> (Int, Bits) {
+        let mut outcomes = Vec::new();
+        let (best, _) = self.up(values, |left, right| {
+            let (better, right_wins) = contest(left, right);
+            outcomes.push(right_wins);
+            better
+        });
+        (best, self.hand_down(Bits::constant(self.outer(), true), &outcomes))
+    }
+
+    /// A token goes down each tree, to the right child where a level's bit is set.
+    fn hand_down(&self, token: Bits, goes_right: &[Bits]) -> Bits {
+        self.levels.iter().zip(goes_right).rfold(token, |token, (level, goes_right)| {
+            let right = token.compress(&level.paired) & goes_right;
             (token ^ right.expand(&level.paired)).expand(&level.left) ^ right.expand(&level.right)
-        };
-        self.levels.iter().zip(&lefts).rfold(any.bit(0), descend)
+        })
     }
 
     /// For each position, `start` combined with all the values before it in its segment.
@@ -181,7 +196,7 @@ impl Segments {
     }
 
     /// Reduces each tree. Also returns, for each level, the left children that have a sibling.
-    pub(crate) fn up(&self, values: &Int, combine: impl Fn(&Int, &Int) -> Int) -> (Int, Vec<Int>) {
+    pub(crate) fn up(&self, values: &Int, mut combine: impl FnMut(&Int, &Int) -> Int) -> (Int, Vec<Int>) {
         let (mut values, mut lefts) = (values.clone(), Vec::new());
         for level in &self.levels {
             let all_left = values.compress(&level.left);

@@ -41,6 +41,12 @@ impl Backend for Failing {
         unreachable!()
     }
 
+    fn random_route(&mut self, _: usize) -> Result<RouteId, Abort> {
+        unreachable!("no test here makes a tour")
+    }
+    fn aim(&mut self, _: RouteId, _: &[u32]) -> Result<(), Abort> {
+        unreachable!("no test here makes a tour")
+    }
     fn forget(&mut self, _: RouteId) {}
 
     fn open(&mut self, _: &Column) -> Result<Vec<u64>, Abort> {

@@ -260,6 +260,14 @@ impl Backend for Member {
         Ok(self.open_route(destination, ways)?.0)
     }
 
+    fn random_route(&mut self, rows: usize) -> Result<RouteId, Abort> {
+        Ok(self.exchanges.random_route(self.fabric.even(rows))?)
+    }
+
+    fn aim(&mut self, route: RouteId, onward: &[u32]) -> Result<(), Abort> {
+        Ok(self.exchanges.aim(route, onward)?)
+    }
+
     fn forget(&mut self, route: RouteId) {
         self.exchanges.forget(route);
     }

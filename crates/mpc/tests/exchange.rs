@@ -2,9 +2,12 @@
 
 mod tables;
 
-use gridlock_circuit::{Backend, ColumnBatch, Ways};
-use gridlock_mpc::{Committee, Fault};
-use gridlock_mpc_harness::{And, Exchange, Harness};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use gridlock_circuit::{Abort, Backend, Column, ColumnBatch, Ways};
+use gridlock_mpc::{Committee, Fault, Member, Topic};
+use gridlock_mpc_harness::{And, Exchange, Fate, Harness};
 use tables::{Table, moved, noise, open, permutation};
 
 fn exchange_matches_the_plain_permutation(harness: &Harness, rows: usize, widths: &[usize]) {
@@ -88,6 +91,50 @@ fn routes_serve_many_exchanges_with_gates_between() {
         open(member, &table)
     });
     assert_eq!(opened, values);
+}
+
+/// The numbers of the rows, sent both ways along a random route before it is aimed, and again afterwards.
+fn along_a_random_route(
+    member: &mut Member,
+    numbers: &[Column],
+    onward: &[u64],
+) -> Result<Vec<Vec<u64>>, Abort> {
+    let route = member.random_route(onward.len())?;
+    let both_ways = || [route, route.inverse()].map(|route| ColumnBatch::new(route, numbers.to_vec())).into();
+    let mut arrived = member.exchange(both_ways())?;
+    member.aim(route, &Vec::from_iter(onward.iter().map(|&row| row as u32)))?;
+    arrived.extend(member.exchange(both_ways())?);
+    arrived.iter().map(|table| open(member, table)).collect()
+}
+
+#[test]
+fn a_random_route_can_be_aimed_and_a_lie_before_or_after_that_is_caught() {
+    let onward = permutation(70);
+    let numbers = Vec::from_iter(0..70);
+    let table = Table::index(&numbers);
+    let liar = Harness::new(1).committee.members()[1];
+    let lying_in = |number: usize, sent: Arc<AtomicUsize>| {
+        Harness::new(1).tap(move |message| {
+            let is_a_pass = matches!(message.tag.topic, Topic::ExchangeHop | Topic::ExchangeReturn);
+            if message.from == liar && is_a_pass && sent.fetch_add(1, Ordering::Relaxed) == number {
+                message.payload[0] ^= 1;
+            }
+            Fate::Deliver
+        })
+    };
+    let sent = Arc::new(AtomicUsize::new(0));
+    let opened = lying_in(usize::MAX, sent.clone())
+        .run_honestly(|me, member| along_a_random_route(member, &table.share(me), &onward));
+    assert!(opened[0] != numbers && opened[2] == moved(&opened[0], &onward));
+    assert!(opened[0] == moved(&numbers, &opened[1]) && opened[2] == moved(&numbers, &opened[3]));
+
+    let messages = sent.load(Ordering::Relaxed);
+    assert!(messages >= 10);
+    for number in 0..messages {
+        let outcomes = lying_in(number, Arc::default())
+            .run(|me, member| along_a_random_route(member, &table.share(me), &onward));
+        assert!(outcomes.iter().all(Result::is_err), "message {number}");
+    }
 }
 
 #[test]

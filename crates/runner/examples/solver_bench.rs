@@ -175,6 +175,14 @@ impl Backend for SlowdownMeter<'_> {
         Ok(route)
     }
 
+    fn random_route(&mut self, rows: usize) -> Result<RouteId, Abort> {
+        self.member.random_route(rows)
+    }
+
+    fn aim(&mut self, route: RouteId, onward: &[u32]) -> Result<(), Abort> {
+        self.member.aim(route, onward)
+    }
+
     fn forget(&mut self, route: RouteId) {
         self.routes.retain(|&kept| kept != route);
         self.member.forget(route);

@@ -62,10 +62,18 @@ pub fn log(value: &Int) -> Int {
 
 /// Each firm's largest number on one side. None is negative.
 pub fn largest(graph: &Graph, side: Side, values: &Int) -> Int {
-    graph.accounts(side).reduce(values, |left, right| match left.span().len() > LONG_VECTOR {
-        true => left.max(right),
-        false => left.pipelined_max(right),
-    })
+    graph.accounts(side).reduce(values, |left, right| contest(left, right).0)
+}
+
+/// The greater of two numbers that are not negative, and where that is the first alone.
+pub fn contest(first: &Int, second: &Int) -> (Int, Bits) {
+    if first.span().len() <= LONG_VECTOR {
+        return first.pipelined_contest(second);
+    }
+    let is_first = second.is_below(first);
+    let range =
+        *first.range().start().max(second.range().start())..=*first.range().end().max(second.range().end());
+    (Int::choose(&is_first, first, second).assume_range(range), is_first)
 }
 
 /// A secret amount to shift by, as two one-hot digits. They are decoded once, and then a shift takes two layers.

@@ -226,6 +226,14 @@ impl Backend for TappedMember<'_> {
         Ok(route)
     }
 
+    fn random_route(&mut self, rows: usize) -> Result<RouteId, Abort> {
+        self.0.random_route(rows)
+    }
+
+    fn aim(&mut self, route: RouteId, onward: &[u32]) -> Result<(), Abort> {
+        self.0.aim(route, onward)
+    }
+
     fn forget(&mut self, route: RouteId) {
         self.0.forget(route);
     }

@@ -35,6 +35,14 @@ impl Backend for ChosenCoin {
     fn route(&mut self, destination: Vec<Column>, ways: Ways) -> Result<RouteId, Abort> {
         self.clear.route(destination, ways)
     }
+    fn random_route(&mut self, rows: usize) -> Result<RouteId, Abort> {
+        self.clear.random_route(rows)
+    }
+
+    fn aim(&mut self, route: RouteId, onward: &[u32]) -> Result<(), Abort> {
+        self.clear.aim(route, onward)
+    }
+
     fn forget(&mut self, route: RouteId) {
         self.clear.forget(route);
     }

@@ -49,16 +49,13 @@ fn is_level_of_a_sort(calls: &[Call]) -> bool {
 }
 
 /// Whether an opened table is one cycle through two stops for each firm, of which one is flagged. Its columns
-/// are the name of each row's predecessor, the flag, and the row's own name.
+/// are the number of each row's successor, and the flag.
 fn is_tour(opened: &[u64], firms: usize) -> bool {
     let (stops, width) = (2 * firms, (2 * firms - 1).ilog2() as usize + 1);
     let bit = |place: usize| opened.get(place / 64).map_or(0, |word| (word >> (place % 64) & 1) as usize);
-    let name =
-        |row: usize, from: usize| (0..width).map(|i| bit((from + i) * stops + row) << i).sum::<usize>();
-    let before: BTreeMap<_, _> = (0..stops).map(|row| (name(row, width + 1), name(row, 0))).collect();
-    let walk =
-        Vec::from_iter(std::iter::successors(Some(0), |name| before.get(name).copied()).take(stops + 1));
-    opened.len() == ((2 * width + 1) * stops).div_ceil(64)
+    let after = |&row: &usize| (row < stops).then(|| (0..width).map(|i| bit(i * stops + row) << i).sum());
+    let walk = Vec::from_iter(std::iter::successors(Some(0), after).take(stops + 1));
+    opened.len() == ((width + 1) * stops).div_ceil(64)
         && (0..stops).map(|row| bit(width * stops + row)).sum::<usize>() == 1
         && walk.iter().skip(1).position(|&name| name == 0) == Some(stops - 1)
 }
@@ -130,6 +127,15 @@ impl Backend for Recorder {
         self.queue.note("route", destination.iter().map(Column::len));
         self.queue.clear.route(destination, ways)
     }
+    fn random_route(&mut self, rows: usize) -> Result<RouteId, Abort> {
+        self.queue.note("random route", [rows]);
+        self.queue.clear.random_route(rows)
+    }
+
+    fn aim(&mut self, route: RouteId, onward: &[u32]) -> Result<(), Abort> {
+        self.queue.clear.aim(route, onward)
+    }
+
     fn forget(&mut self, route: RouteId) {
         self.queue.note("forget", [route.number as usize]);
     }

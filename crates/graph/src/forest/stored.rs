@@ -44,10 +44,7 @@ impl<'a> Forest<'a> {
         let marks = Sides::from_fn(|side| Int::from(&self.to_parent(side)));
         let [payables, receivables] =
             [Payable, Receivable].map(|side| marks_key(key, side).with(&marks[side]));
-        let height = self.seniority(machine)?;
-        state.put(machine, &[payables, receivables, key.with(&height)])?;
-        self.shape.seniority.get_or_init(|| height);
-        Ok(())
+        state.put(machine, &[payables, receivables, key.with(&self.seniority())])
     }
 
     /// Undoes [`Forest::store`]. This is free, except that a run that was resumed makes the same tour again.

@@ -153,11 +153,11 @@ fn a_lone_firm_is_a_root_even_if_it_marks_an_account_to_itself() {
     (1..4).for_each(|lanes| assert_eq!(case.sums(&mut Clear::new(lanes)).unwrap(), [0]));
 }
 
-/// Two firms have four stops, so there are 24 orders of the names times 24 of the rows.
+/// Two firms have four stops, so there are 24 orders of the names.
 #[test]
 fn the_opened_tour_is_uniform_whatever_the_forest() {
-    const TABLES: usize = 24 * 24;
-    const DRAWS: usize = 5 * TABLES;
+    const TABLES: usize = 24;
+    const DRAWS: usize = 120 * TABLES;
     let mut tables = BTreeMap::new();
     // Two roots; a parent and its child; and marks that form a cycle.
     let forests = [([false, false], [0, 0]), ([true, false], [0, 1]), ([true, true], [1, 0])];
@@ -177,8 +177,8 @@ fn the_opened_tour_is_uniform_whatever_the_forest() {
     assert_eq!(tables.len(), TABLES);
     for number in 0..forests.len() {
         let chi_squared: f64 =
-            tables.values().map(|counts: &[f64; 3]| (counts[number] - 5.0).powi(2) / 5.0).sum();
-        // Its mean is 575, and its deviation 34.
-        assert!(chi_squared < 750.0, "forest {number}: {chi_squared}");
+            tables.values().map(|counts: &[f64; 3]| (counts[number] - 120.0).powi(2) / 120.0).sum();
+        // Its mean is 23, and its deviation 6.8.
+        assert!(chi_squared < 58.0, "forest {number}: {chi_squared}");
     }
 }

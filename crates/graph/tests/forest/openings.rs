@@ -1,4 +1,4 @@
-//! What a tour opens is exactly uniform: over all outcomes of its shuffles, every table comes up once.
+//! What a tour opens is exactly uniform: over all ways to name its stops, every table comes up once.
 
 use std::collections::BTreeSet;
 
@@ -6,7 +6,7 @@ use gridlock_circuit::{Column, Lane, PermutationQueue, RouteId, Ways};
 
 use super::*;
 
-/// A clear backend whose shuffles are dictated.
+/// A clear backend whose random routes are dictated.
 struct Scripted {
     inner: Eavesdropper,
     orders: Vec<[usize; 4]>,
@@ -19,12 +19,18 @@ impl Backend for Scripted {
     fn engines(&mut self) -> (Vec<&mut dyn Lane>, &mut dyn PermutationQueue) {
         self.inner.engines()
     }
-    fn shuffle(&mut self, table: Vec<Column>) -> Result<Vec<Column>, Abort> {
-        let order = self.orders.remove(0);
-        Ok(table
-            .iter()
-            .map(|column| order.iter().map(|row| column.words()[0] >> row & 1 == 1).collect())
-            .collect())
+    fn shuffle(&mut self, _: Vec<Column>) -> Result<Vec<Column>, Abort> {
+        unreachable!("a forest shuffles nothing")
+    }
+    fn random_route(&mut self, _: usize) -> Result<RouteId, Abort> {
+        let names = self.orders.remove(0);
+        self.inner.route(
+            [0, 1].map(|bit| names.iter().map(|name| name >> bit & 1 == 1).collect()).into(),
+            Ways::Both,
+        )
+    }
+    fn aim(&mut self, route: RouteId, onward: &[u32]) -> Result<(), Abort> {
+        self.inner.aim(route, onward)
     }
     fn route(&mut self, destination: Vec<Column>, ways: Ways) -> Result<RouteId, Abort> {
         self.inner.route(destination, ways)
@@ -57,9 +63,9 @@ fn all_forests_on_two_firms_open_the_same_tables_once_each() {
     let mut all = Vec::new();
     for (case, is_from_old) in cases.iter().flat_map(|case| [(case, false), (case, true)]) {
         let mut tables = BTreeSet::new();
-        for (&names, &rows) in orders.iter().flat_map(|names| orders.iter().map(move |rows| (names, rows))) {
+        for &names in &orders {
             let inner = Eavesdropper { clear: Clear::new(1), opened: Vec::new() };
-            let mut backend = Scripted { inner, orders: vec![orders[0], orders[0], names, rows] };
+            let mut backend = Scripted { inner, orders: vec![orders[0], names] };
             let opener = &mut Opener::new(&mut backend).unwrap();
             let graph = case.graph(opener).unwrap();
             let machine = &mut Oblivious::new(opener, &graph);
@@ -73,5 +79,5 @@ fn all_forests_on_two_firms_open_the_same_tables_once_each() {
         }
         all.push(tables);
     }
-    assert!(all[0].len() == 24 * 24 && all.iter().all(|tables| *tables == all[0]));
+    assert!(all[0].len() == 24 && all.iter().all(|tables| *tables == all[0]));
 }

@@ -20,7 +20,7 @@ mod plan;
 mod reshare;
 mod worker;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use gridlock_circuit::{
@@ -45,6 +45,7 @@ pub(crate) struct Exchanges {
     keys: Arc<PrssKeys>,
     workers: Vec<ShuffleWorker>,
     routes: BTreeMap<RouteId, Route>,
+    unaimed: BTreeSet<RouteId>,
     /// How many sets of hop keys have been made.
     serial: u32,
     /// My XOR shares of values that must be zero, beside those still in the routes' claim accumulators.
@@ -69,7 +70,14 @@ pub(crate) struct HalfRoute {
 impl Exchanges {
     pub fn new(keys: Arc<PrssKeys>, parties: Vec<Party>) -> Self {
         let workers = parties.into_iter().map(ShuffleWorker::new).collect();
-        Self { keys, workers, routes: BTreeMap::new(), serial: 0, claims: Vec::new() }
+        Self {
+            keys,
+            workers,
+            routes: BTreeMap::new(),
+            unaimed: BTreeSet::new(),
+            serial: 0,
+            claims: Vec::new(),
+        }
     }
 
     pub fn shuffle(&mut self, cut: Cut, table: Vec<Column>) -> Result<Vec<Column>, Fault> {
@@ -92,7 +100,7 @@ impl Exchanges {
 
     /// Each shuffled row now says where it wants to go, and the last hop is made to take it there.
     pub fn finish_route(&mut self, half: HalfRoute, opened: &[u64]) -> Result<RouteId, Fault> {
-        let HalfRoute { id, mut route, inverse, width } = half;
+        let HalfRoute { id, route, inverse, width } = half;
         let wire = &self.workers[0].party.wire;
         let cut = &route.hops.cut;
         let words = cut.own().len().div_ceil(64);
@@ -104,25 +112,60 @@ impl Exchanges {
         let (low, high) = planes.split_at(width.min(32));
         let mut destinations = vec![0; cut.rows()];
         to_rows(low, &mut destinations);
-        if high.iter().copied().flatten().any(|&word| word != 0)
-            || !permutation::is_permutation(&destinations)
-        {
+        if high.iter().copied().flatten().any(|&word| word != 0) {
+            return Err(wire.fail(Fault::NotAPermutation));
+        }
+        self.fold_in(id, route, inverse, &destinations)?;
+        Ok(id)
+    }
+
+    /// A route under fresh keys, which can be used at once, and aimed later.
+    pub fn random_route(&mut self, cut: Cut) -> Result<RouteId, Fault> {
+        let (HalfRoute { id, route, inverse, .. }, _) = self.shuffle_and_keep(cut, Vec::new(), Ways::Both)?;
+        self.routes.insert(id, route);
+        self.routes.extend(inverse.map(|inverse| (id.inverse(), inverse)));
+        self.unaimed.insert(id);
+        Ok(id)
+    }
+
+    /// The claims of what it has moved are taken first, since they need the tags where they were.
+    pub fn aim(&mut self, id: RouteId, onward: &[u32]) -> Result<(), Fault> {
+        self.party().wire.check()?;
+        assert!(self.unaimed.remove(&id), "only a random route is aimed, and only once");
+        let [route, inverse] = [id, id.inverse()].map(|id| {
+            let mut route = self.routes.remove(&id).expect("a route that is not forgotten");
+            self.claims.extend(route.accumulator.take_claims(&route.hops));
+            route
+        });
+        self.fold_in(id, route, Some(inverse), onward)
+    }
+
+    /// Makes the last hop go on to some public destinations, and keeps the route.
+    fn fold_in(
+        &mut self,
+        id: RouteId,
+        mut route: Route,
+        inverse: Option<Route>,
+        destinations: &[u32],
+    ) -> Result<(), Fault> {
+        let wire = &self.workers[0].party.wire;
+        if destinations.len() != route.hops.cut.rows() || !permutation::is_permutation(destinations) {
             return Err(wire.fail(Fault::NotAPermutation));
         }
         let ends = route.accumulator.ends.as_mut().expect("a route has tags");
         // Only this thread may wait for other shards, since they may share the pool.
         rayon::in_place_scope(|scope| {
-            scope.spawn(|_| route.hops.append(&destinations));
-            wire.among_shards(|fabric| ends.output.permute(fabric, &destinations))
+            scope.spawn(|_| route.hops.append(destinations));
+            wire.among_shards(|fabric| ends.output.permute(fabric, destinations))
         })?;
         if let Some(mut inverse) = inverse {
             let ends = inverse.accumulator.ends.as_mut().expect("an inverse has the probe for tags");
-            wire.among_shards(|fabric| inverse.hops.prepend_inverse(fabric, &route.hops, &destinations))?;
-            wire.among_shards(|fabric| ends.input.permute(fabric, &destinations))?;
+            wire.among_shards(|fabric| inverse.hops.prepend_inverse(fabric, &route.hops, destinations))?;
+            wire.among_shards(|fabric| ends.input.permute(fabric, destinations))?;
             self.routes.insert(id.inverse(), inverse);
         }
         self.routes.insert(id, route);
-        Ok(id)
+        Ok(())
     }
 
     /// Frees a route and its inverse. What they moved is still checked.

@@ -242,7 +242,7 @@ impl<'a, 'b> Balancing<'_, 'a, 'b> {
     fn begin_splitting(&mut self) -> Result<BalanceStage, Abort> {
         let tree = Tree::load(self.machine, self.state)?;
         let flows = Flows::load(self.state, self.graph);
-        let place = tree.seniority(self.machine)?;
+        let place = tree.seniority();
         let coins = self.coins;
         self.splitting().begin(&flows.flow, &place, coins).map(BalanceStage::Split)
     }

@@ -4,12 +4,12 @@
 //! it to the old root turn round. Ranks rise from a piece to the one that it chose. Where they do not, as for one
 //! of two pieces that chose each other, the forest's guard drops the new link.
 
-use gridlock_book::Side::{Payable, Receivable};
+use gridlock_book::Side::Payable;
 use gridlock_circuit::{Abort, Bits, Int, Machine, Reduction, Runs};
 use gridlock_graph::{Forest, PlannedForest, Ranking, Sides};
 
 use super::WEIGHT_BITS;
-use crate::numbers::{largest, low};
+use crate::numbers::{contest, low};
 
 /// Two pieces that draw the same name do not see each other in that round.
 pub(super) const NAME_BITS: usize = 12;
@@ -81,19 +81,15 @@ struct Choice {
 /// Each piece chooses an account with its greatest key, unless the weight in the key's top bits is zero.
 fn choose(machine: &mut Machine, pieces: &Forest, runs: &Runs, keys: &Sides<Int>) -> Result<Choice, Abort> {
     let graph = pieces.graph();
-    let of_side = |side| largest(graph, side, &keys[side]);
-    let of_firms = of_side(Payable).pipelined_max(&of_side(Receivable));
-    let key_bits = of_firms.bits().len();
-
-    // Of firms with equal keys, the last to be left wins.
-    let position = Int::positions(pieces.walk());
+    // Of a firm's accounts with equal keys the first wins, and of a piece's firms the last to be left.
+    let Sides([(of_payables, best_payable), (of_receivables, best_receivable)]) = Sides::from_fn(|side| {
+        graph.accounts(side).tournament(&keys[side], |left, right| contest(right, left))
+    });
+    let (of_firms, is_receivable) = of_receivables.pipelined_contest(&of_payables);
     let walked = pieces.to_walk(machine, &Int::constant(&graph.firms, 0), &of_firms)?;
-    let bids = Int::unsigned(&[position.bits(), walked.bits()].concat());
-    let won = runs.reduce(machine, &[(Reduction::Max, bids)])?.remove(0);
-    let (won_at, won) = won.bits().split_at(position.bits().len());
-    let wins =
-        !Bits::differ(won_at, position.bits()) & Bits::any(pieces.walk(), &won[key_bits - WEIGHT_BITS..]);
-    let [key, _] = pieces.from_walk(machine, &Int::unsigned(won))?;
+    let (won, wins) = runs.tournament(machine, &walked)?;
+    let wins = wins & (&won >> (of_firms.bits().len() - WEIGHT_BITS)).is_nonzero();
+    let [key, _] = pieces.from_walk(machine, &won)?;
 
     // A firm is on the path if the winner is in its subtree.
     let winners_so_far = machine.running_xors(&Int::from(&wins))?.bit(0);
@@ -101,11 +97,12 @@ fn choose(machine: &mut Machine, pieces: &Forest, runs: &Runs, keys: &Sides<Int>
     let is_on_path = at_entry.bit(0) ^ at_exit.bit(0);
     let is_winner = at_exit.bit(1);
     let passes_on = &is_on_path ^ &is_winner;
+    let is_best = Sides([best_payable, best_receivable]);
+    let is_on_side = Sides([!&is_receivable, is_receivable]);
     // The others on the path mark all their children. The guard leaves them the one that has let go of its link.
     let candidates = Sides::from_fn(|side| {
         let of_firm = |bits: &Bits| graph.accounts(side).spread_bits(bits);
-        let is_best = !Bits::differ(keys[side].bits(), graph.accounts(side).spread(&of_firms).bits());
-        (of_firm(&is_winner) & is_best)
+        (of_firm(&(&is_winner & &is_on_side[side])) & &is_best[side])
             ^ (of_firm(&passes_on) & pieces.to_child(side))
             ^ (of_firm(&!&is_on_path) & pieces.to_parent(side))
     });

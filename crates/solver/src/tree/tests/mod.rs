@@ -249,7 +249,7 @@ fn sums_and_links_are_those_of_the_plain_tree_on_any_lanes() {
         assert_eq!(night.read(|machine, tree| tree.subtree_xors(machine, &values).unwrap()), xors);
 
         // So the order of two trees on the walk depends on no third.
-        let seniority = night.read(|machine, tree| tree.seniority(machine).unwrap());
+        let seniority = night.read(|_, tree| tree.seniority());
         assert!(seniority.iter().zip(&parents).filter(|(_, parent)| parent.is_none()).is_sorted());
 
         let of_payables = night.secret(&night.payables(), &weights);
