@@ -66,7 +66,8 @@ impl Fabric {
 
     /// About equal parts. Shuffles and routes take and give their tables so.
     pub fn even(&self, rows: usize) -> Cut {
-        let each = rows.div_ceil(self.shards()).next_multiple_of(64);
+        let fewest = self.port.as_ref().map_or(0, |port| port.fewest_rows);
+        let each = rows.div_ceil(self.shards()).max(fewest).next_multiple_of(64);
         self.cut(|shard| rows.min(shard * each)..rows.min((shard + 1) * each))
     }
 

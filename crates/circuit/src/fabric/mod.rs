@@ -26,6 +26,7 @@ struct Port {
     shard: usize,
     mailbox: Arc<Mailbox>,
     outlets: Vec<Arc<dyn Outlet>>,
+    fewest_rows: usize,
     channels: Mutex<u64>,
     on_close: OnceLock<Box<dyn Fn() + Send + Sync>>,
 }
@@ -37,9 +38,18 @@ pub struct ShardLost;
 
 impl Fabric {
     /// The end of `shard`, which receives in `mailbox`. There is an outlet for each shard, itself included.
-    pub fn new(shard: usize, mailbox: Arc<Mailbox>, outlets: Vec<Arc<dyn Outlet>>) -> Self {
+    ///
+    /// An [even](Self::even) cut gives a shard so many rows before the next gets any. A short table then passes its
+    /// hops on one shard, without waiting for the others.
+    pub fn new(
+        shard: usize,
+        mailbox: Arc<Mailbox>,
+        outlets: Vec<Arc<dyn Outlet>>,
+        fewest_rows: usize,
+    ) -> Self {
         assert!(shard < outlets.len() && outlets.len() <= MOST_SHARDS);
-        let port = Port { shard, mailbox, outlets, channels: Mutex::new(0), on_close: OnceLock::new() };
+        let port =
+            Port { shard, mailbox, outlets, fewest_rows, channels: Mutex::new(0), on_close: OnceLock::new() };
         Self { port: Some(port).filter(|port| port.outlets.len() > 1).map(Arc::new), channel: 0 }
     }
 
@@ -47,7 +57,7 @@ impl Fabric {
     pub fn in_process(shards: usize) -> Vec<Self> {
         let mailboxes = Vec::from_iter((0..shards).map(|_| Arc::new(Mailbox::default())));
         let outlets = Vec::from_iter(mailboxes.iter().map(|mailbox| mailbox.clone() as Arc<dyn Outlet>));
-        (0..shards).map(|shard| Self::new(shard, mailboxes[shard].clone(), outlets.clone())).collect()
+        (0..shards).map(|shard| Self::new(shard, mailboxes[shard].clone(), outlets.clone(), 0)).collect()
     }
 
     /// This shard's number.
@@ -74,11 +84,13 @@ impl Fabric {
         Self { port: self.port.clone(), channel: *channels }
     }
 
-    /// Gives each shard its message, and returns the one from each.
+    /// Gives each shard its message, and returns the one from each. With fewer messages, only that many shards take part.
     pub fn all_to_all(&self, mut messages: Vec<Vec<u64>>) -> Result<Vec<Vec<u64>>, ShardLost> {
         self.check()?;
-        self.others().for_each(|to| self.send(to, std::mem::take(&mut messages[to])));
-        for from in self.others() {
+        let count = messages.len();
+        let others = || self.others().filter(move |&other| other.max(self.shard()) < count);
+        others().for_each(|to| self.send(to, std::mem::take(&mut messages[to])));
+        for from in others() {
             messages[from] = self.recv(from)?;
         }
         Ok(messages)

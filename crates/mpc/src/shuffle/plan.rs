@@ -128,9 +128,14 @@ impl Plan {
         let rows = self.cut.own().len();
         let sorted: Vec<_> =
             each_chunk(input.width, rows).map(|chunk| self.sort_chunk(input, chunk)).collect();
-        let mut messages = vec![Vec::new(); fabric.shards()];
-        fabric.others().for_each(|shard| messages[shard] = self.message(shard, input.width, &sorted));
+        let holders = self.cut.ranges().iter().take_while(|rows| !rows.is_empty()).count();
+        let mut messages = vec![Vec::new(); holders];
+        fabric
+            .others()
+            .filter(|&shard| shard < holders)
+            .for_each(|shard| messages[shard] = self.message(shard, input.width, &sorted));
         let mut buffers = fabric.all_to_all(messages)?;
+        buffers.resize(fabric.shards(), Vec::new());
         buffers.extend(sorted);
         Ok(BitMatrix::build(input.width, rows, |chunk, words| {
             self.place_chunk(&buffers, chunk, planes_mut(words, input.width));

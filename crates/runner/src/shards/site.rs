@@ -32,6 +32,9 @@ use super::{
 };
 use crate::links::{Hello, Messages, Meter, Port};
 
+/// A hop of so many rows takes about as long as a trip between two machines.
+const FEWEST_ROWS: usize = 1 << 16;
+
 /// What a server tells its workers of an attempt. All of it is public.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Assignment {
@@ -108,7 +111,12 @@ impl Site {
     /// The end of one of its shards.
     pub fn fabric(self: &Arc<Self>, shard: usize) -> Fabric {
         let outlet = |to| Arc::new(ToShard { site: self.clone(), to }) as Arc<dyn Outlet>;
-        Fabric::new(shard, self.mailboxes[shard].clone(), (0..self.mailboxes.len()).map(outlet).collect())
+        Fabric::new(
+            shard,
+            self.mailboxes[shard].clone(),
+            (0..self.mailboxes.len()).map(outlet).collect(),
+            FEWEST_ROWS,
+        )
     }
 
     /// Stops all shards of this operator. Only the first reason counts.
