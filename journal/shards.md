@@ -30,7 +30,6 @@ Columns need a fifth of the inner traffic, but every machine holds every plan, a
 | A route's ends follow the lanes' cuts | A route has the even cut, and tables are cut again before and after | An inverse can arrive on any span. It costs two inner trips, and with several shards a lane seldom gets its rows early. |
 | Shard numbers in the labels of one set of keys | Each shard agrees on its own keys | Then there is no label to forget. Only the permutations' keys are handed round. |
 | The first shard gathers all claims | Only those of the exchanges | A lane's claim about gates stands alone. Two barriers give the order that the proofs need. |
-| Workers are given the checkpoints' seeds | The server sends them shares of the masks | It is three bits inside for each bit sealed, and there is no sixth way out for seeds. |
 | A shard that fails hangs up on the others | It tells its machine why, and that wakes the others | Otherwise the server would complain of the echo, and blame itself for a liar's work. |
 
 A worker has the server's key. A key of its own would keep a thief from voting, but not from the shares. It would need every run port to accept keys that the charter does not list.

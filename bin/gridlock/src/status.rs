@@ -266,7 +266,9 @@ fn describe_forecast(agreed: Forecast, forecasts: &[(ServerId, Forecast)]) -> Ve
         ));
     }
     for (server, forecast) in forecasts {
-        let limit = forecast.memory_limit_bytes.filter(|&limit| limit < agreed.memory_bytes).map(gib);
+        // A server with fewer workers than the others needs more.
+        let needed = agreed.memory_bytes.max(forecast.memory_bytes);
+        let limit = forecast.memory_limit_bytes.filter(|&limit| limit < needed).map(gib);
         lines.extend(
             limit.map(|limit| format!("  Warning: that will not fit in server {server}'s {limit:.1} GiB.")),
         );

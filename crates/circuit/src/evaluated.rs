@@ -20,17 +20,9 @@ impl Evaluated {
         Self { planes, span: bits.span().clone(), pieces: bits.pieces(), fabric: fabric.clone() }
     }
 
-    /// Vectors of one length, end to end. Each shard gets its [even](Fabric::even) stretch of that.
+    /// This shard's bits of some vectors on one span, end to end.
     pub fn concat(table: &[Self]) -> Column {
-        let len = table[0].span.len();
-        let stretches = table[0].fabric.even(len * table.len());
-        let pieces = table.iter().enumerate().map(|(i, vector)| match vector.fabric.shards() {
-            1 => vector.pieces.clone(),
-            _ => Arc::from([
-                vector.fetch(len, &stretches.map(|bit| bit.clamp(i * len, (i + 1) * len) - i * len))
-            ]),
-        });
-        Column::concat(table[0].planes, Vec::from_iter(pieces).iter().flat_map(|pieces| pieces.iter()))
+        Column::concat(table[0].planes, table.iter().flat_map(Self::own))
     }
 
     /// Undoes [`Evaluated::concat`] for a lone shard.

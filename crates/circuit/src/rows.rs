@@ -1,13 +1,15 @@
 //! Secret tables stored row by row, the form in which public reordering is cheap.
 
+use std::cell::Cell;
 use std::ops::Range;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use gridlock_kernels::transpose::{to_planes, to_rows};
 use rayon::prelude::*;
 
 use crate::evaluated::among_all_lanes;
-use crate::fetched::Fetched;
+use crate::fetched::{Copies, Fetched, OwnRows};
 use crate::{Bits, Column, Cut, Fabric, Selection, ShardLost, Span};
 
 /// Rows are transposed in batches that fit in the cache.
@@ -19,6 +21,8 @@ pub struct Rows {
     row_words: usize,
     cut: Cut,
     fabric: Fabric,
+    /// From an earlier pick. One level of a sort needs much the same rows in each shard as the last.
+    copies: Cell<Arc<Copies>>,
 }
 
 impl Rows {
@@ -35,22 +39,13 @@ impl Rows {
         let cut = fabric.even(bits / row_bits);
         let column =
             fabric.recut(vec![column], &fabric.at_first(0..bits), &cut.map(|row| row * row_bits))?.remove(0);
-        Ok(Self { column, row_words, cut, fabric: fabric.clone() })
+        Ok(Self { column, row_words, cut, fabric: fabric.clone(), copies: Cell::default() })
     }
 
     /// Undoes [`Rows::deal`]. The first shard gets all rows, and the others an empty column.
     pub fn collect(&self) -> Column {
-        self.recut(|bits| self.fabric.at_first(0..bits))
-    }
-
-    /// This shard's [even](Fabric::even) stretch of all the table's bits.
-    pub(crate) fn stretch(&self) -> Column {
-        self.recut(|bits| self.fabric.even(bits))
-    }
-
-    fn recut(&self, wanted: impl Fn(usize) -> Cut) -> Column {
         let held = self.cut.map(|row| 64 * self.row_words * row);
-        self.fabric.recut_or_zeros(self.column.clone(), &held, &wanted(held.rows()))
+        self.fabric.recut_or_zeros(self.column.clone(), &held, &self.fabric.at_first(0..held.rows()))
     }
 
     /// A word for each row of at most 64 columns in the clear.
@@ -79,7 +74,13 @@ impl Rows {
                     }
                 });
         }
-        Self { column, row_words, cut: fabric.even(all_rows), fabric: fabric.clone() }
+        Self {
+            column,
+            row_words,
+            cut: fabric.even(all_rows),
+            fabric: fabric.clone(),
+            copies: Cell::default(),
+        }
     }
 
     /// All rows of several tables of one width, in an order that follows from their lengths. Few rows leave their shards.
@@ -97,6 +98,7 @@ impl Rows {
             row_words: *row_words,
             cut,
             fabric: fabric.clone(),
+            copies: Cell::default(),
         }
     }
 
@@ -124,7 +126,7 @@ impl Rows {
             let read = |(shard, at): (usize, usize)| from[shard][at];
             own().enumerate().for_each(|(i, row)| to[i] = row.map(|word| read(fetched.locate(word))));
         });
-        Self { column, row_words: N, cut, fabric: self.fabric.clone() }
+        Self { column, row_words: N, cut, fabric: self.fabric.clone(), copies: Cell::default() }
     }
 
     /// The first `width` columns of a new table, whose row `i` is row `source(i)` of this one.
@@ -166,7 +168,16 @@ impl Rows {
     }
 
     fn fetch(&self, words: usize, rows: impl ParallelIterator<Item = usize>) -> Fetched<'_> {
-        Fetched::new(&self.fabric, (&self.column, self.row_words), &self.cut, words, rows)
+        let own = OwnRows { column: &self.column, row_words: self.row_words, cut: &self.cut };
+        let earlier = self.copies.take();
+        let fetched = own.fetch(&self.fabric, words, rows, &earlier);
+        // A few pivots do not displace the rows.
+        self.copies.set(if 2 * fetched.copies.words() < earlier.words() {
+            earlier
+        } else {
+            fetched.copies.clone()
+        });
+        fetched
     }
 }
 

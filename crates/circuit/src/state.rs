@@ -243,11 +243,19 @@ impl SecretState {
             .collect()
     }
 
-    /// A part as one column: its rows end to end, or its bits one after another. Each shard gets a stretch.
+    /// A part as one column: its rows end to end, or its bits one after another. Each shard has its own rows.
     pub fn export(&self, id: &PartId) -> Column {
         match &self.parts[&id.name].1 {
-            Secret::Rows(rows) => rows.stretch(),
+            Secret::Rows(rows) => rows.column().clone(),
             Secret::Int(bits) => Evaluated::concat(bits),
+        }
+    }
+
+    /// How many vectors of one length that column has, end to end.
+    pub fn vectors(&self, id: &PartId) -> usize {
+        match &self.parts[&id.name].1 {
+            Secret::Rows(_) => 1,
+            Secret::Int(bits) => bits.len(),
         }
     }
 

@@ -41,7 +41,7 @@ pub use committee::Committee;
 pub use fault::Fault;
 pub use member::Member;
 pub use prss::KeyUse;
-pub use sealing::Mark;
+pub use sealing::{Mark, Part};
 pub use transport::{Channel, LinkError, MAX_MESSAGE_BYTES, MAX_UNREAD_BYTES, Tag, Topic, Transport};
 pub use tuning::Tuning;
 

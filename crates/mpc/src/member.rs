@@ -7,7 +7,7 @@ use gridlock_circuit::{Abort, Backend, Column, Cut, Fabric, PermutationQueue, Ro
 use gridlock_kernels::planes::xor;
 use gridlock_platform::sync::Mutex;
 use gridlock_platform::sync::channel::{Receiver, channel};
-use gridlock_sharing::{Label, Seed, ServerId};
+use gridlock_sharing::{Seed, ServerId};
 
 use crate::committee::LagrangeConstants;
 use crate::fault::Alarm;
@@ -17,7 +17,7 @@ use crate::prss::{KeyUse, PrssKeys};
 use crate::shuffle::Exchanges;
 use crate::verified::{Unverified, Verified};
 use crate::verify::checker::PendingClaim;
-use crate::{Committee, Fault, Mark, PLANES, Topic, Transport, Tuning};
+use crate::{Committee, Fault, Mark, PLANES, Part, Topic, Transport, Tuning};
 
 /// Beyond this many rows, the trips of a check are nothing beside a shuffle.
 const LONG_ROWS: usize = 1 << 23;
@@ -174,9 +174,10 @@ impl Member {
 
     /// Sets `parts` aside, each with the label of its mask, for another thread to [seal](Mark::seal) while this member
     /// goes on. No later check ends before that of the mark, and all fail if the mark is dropped.
-    pub fn mark(&mut self, parts: Vec<(Label, Column)>) -> Result<Mark, Fault> {
+    pub fn mark(&mut self, parts: Vec<impl Into<Part>>) -> Result<Mark, Fault> {
+        let parts: Vec<Part> = parts.into_iter().map(Into::into).collect();
         let unverified = self.take_unverified(Lane::ask_for_claim)?;
-        let own = Vec::from_iter(parts.iter().map(|(_, part)| part.len() as u64));
+        let own = Vec::from_iter(parts.iter().map(|part| part.own.len() as u64));
         let bits = self.party.wire.among_shards(|fabric| fabric.all_to_all(vec![own; fabric.shards()]))?;
         Ok(Mark::new(self.sealing_party.clone(), unverified, parts, bits))
     }

@@ -3,7 +3,7 @@
 //!
 //! Each opening costs trips, so the parts are laid end to end and opened in a few large pieces.
 //!
-//! Each shard opens its own stretch of every part. Only the first has the seeds, so it makes all masks and gets all blobs.
+//! Each shard opens its own rows of every part, and the first puts the blobs together.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -11,7 +11,7 @@ use std::sync::Arc;
 use gridlock_circuit::Column;
 use gridlock_kernels::planes::xor;
 use gridlock_platform::sync::Mutex;
-use gridlock_sharing::{HeldSeeds, Label, Planes, planes_of};
+use gridlock_sharing::{HeldSeeds, Label, planes_of};
 use rayon::prelude::*;
 
 use crate::party::Party;
@@ -30,33 +30,45 @@ const TASK_BYTES: usize = 1 << 20;
 pub struct Mark {
     party: Arc<Mutex<Party>>,
     unverified: Unverified,
-    labels: Vec<Label>,
-    /// This shard's stretch of each part.
-    stretches: Vec<Column>,
-    /// For each shard, the length of each of its stretches.
+    parts: Vec<Part>,
+    /// For each shard, how many bits it has of each part.
     bits: Vec<Vec<u64>>,
 }
 
-/// Some bits of one part.
+/// What one shard has of a part of a checkpoint.
+pub struct Part {
+    /// That of its mask.
+    pub label: Label,
+    /// Its rows of the first vector, then of the second, and so on.
+    pub own: Column,
+    /// The whole part is so many vectors of one length, end to end.
+    pub vectors: usize,
+}
+
+impl From<(Label, Column)> for Part {
+    fn from((label, own): (Label, Column)) -> Self {
+        Self { label, own, vectors: 1 }
+    }
+}
+
+/// Some bits of one part. They are opened in the words that they have in the whole part, with zeros around them.
 struct Task {
     /// The part's place among the others.
     number: usize,
-    /// In its shard's stretch.
-    words: Range<usize>,
-    bits: usize,
     /// In the whole part.
-    first_byte: usize,
+    bits: Range<usize>,
+    /// Where they start in their shard's column.
+    own_start: usize,
 }
 
 impl Mark {
     pub(crate) fn new(
         party: Arc<Mutex<Party>>,
         unverified: Unverified,
-        parts: Vec<(Label, Column)>,
+        parts: Vec<Part>,
         bits: Vec<Vec<u64>>,
     ) -> Self {
-        let (labels, stretches) = parts.into_iter().unzip();
-        Self { party, unverified, labels, stretches, bits }
+        Self { party, unverified, parts, bits }
     }
 
     /// The length of a whole part.
@@ -64,113 +76,102 @@ impl Mark {
         self.bits.iter().map(|bits| bits[part] as usize).sum()
     }
 
-    /// Verifies all that came before the mark, and only then returns the blob of each part. No label may ever come twice
-    /// with the same seeds, not even if this fails.
+    /// Verifies all that came before the mark, and only then gives the first shard the blob of each part. No label may
+    /// ever come twice with the same seeds, not even if this fails.
     pub fn seal(self, seeds: &HeldSeeds) -> Result<Vec<Vec<u8>>, Fault> {
-        let mut blobs =
-            Vec::from_iter((0..self.labels.len()).map(|part| vec![0; self.bits(part).div_ceil(8)]));
-        self.open(Some(seeds), &mut blobs).map(|()| blobs)
-    }
-
-    /// What each other shard does while the first [seals](Mark::seal). Its labels are not used.
-    pub fn help_to_seal(self) -> Result<(), Fault> {
-        self.open(None, &mut [])
-    }
-
-    fn open(self, seeds: Option<&HeldSeeds>, blobs: &mut [Vec<u8>]) -> Result<(), Fault> {
         // The next mark is made only after this one's verdict, so marks get the channel in their order.
         let mut party = self.party.lock();
         let tuning = party.tuning;
         let fabric = party.wire.fabric.clone();
+        let parts = (0..self.parts.len()).filter(|_| fabric.shard() == 0);
+        let mut blobs = Vec::from_iter(parts.map(|part| vec![0_u8; self.bits(part).div_ceil(8)]));
         let mut verified = Verified::establish(&mut party, &mut [], self.unverified, tuning)?;
 
-        let tasks = Vec::from_iter((0..fabric.shards()).map(|shard| tasks(&self.bits, shard)));
+        let tasks = Vec::from_iter((0..fabric.shards()).map(|shard| tasks(&self.parts, &self.bits, shard)));
         let openings = Vec::from_iter(
             tasks.iter().map(|tasks| Vec::from_iter(openings(tasks, OPENING_WORDS / fabric.shards()))),
         );
         for round in 0..openings.iter().map(Vec::len).max().unwrap_or(0) {
             let tasks = |shard: usize| openings[shard].get(round).copied().unwrap_or_default();
-            let of_shard = |shard| {
-                masks(tasks(shard), &self.labels, seeds.expect("the first shard has them")).into_words()
-            };
-            let words = fabric.scatter(of_shard).map_err(|_| Fault::ShardLost)?;
-            let mut masked = Column::from_words(PLANES, 64 * words.len() / PLANES, words);
-            add_secrets(&mut masked, tasks(fabric.shard()), &self.stretches);
-            let opened = fabric.gather(verified.open(&masked)?).map_err(|_| Fault::ShardLost)?;
-            for (shard, opened) in opened.iter().flatten().enumerate() {
+            let own = verified.open(&prepare(tasks(fabric.shard()), &self.parts, seeds))?;
+            for (shard, opened) in
+                fabric.gather(own).map_err(|_| Fault::ShardLost)?.iter().flatten().enumerate()
+            {
                 let mut rest: &[u8] = bytemuck::cast_slice(opened);
                 for task in tasks(shard) {
-                    let bytes = task.bits.div_ceil(8);
-                    blobs[task.number][task.first_byte..][..bytes].copy_from_slice(&rest[..bytes]);
-                    rest = &rest[8 * task.words.len()..];
+                    let bytes = rest.split_off(..8 * task.words().len()).expect("every task was opened");
+                    blobs[task.number][8 * task.words().start..]
+                        .iter_mut()
+                        .zip(bytes)
+                        .for_each(|(to, byte)| *to |= byte);
                 }
             }
         }
-        Ok(())
+        Ok(blobs)
     }
 }
 
-fn tasks(bits: &[Vec<u64>], shard: usize) -> Vec<Task> {
-    let of_part = |(number, &own): (usize, &u64)| {
-        let before: usize = bits[..shard].iter().map(|bits| bits[number] as usize).sum();
-        assert!(own == 0 || before.is_multiple_of(64), "a stretch begins with a word");
-        (0..own as usize).step_by(8 * TASK_BYTES).map(move |first| {
-            let bits = (own as usize - first).min(8 * TASK_BYTES);
-            Task {
+impl Task {
+    fn words(&self) -> Range<usize> {
+        self.bits.start / 64..self.bits.end.div_ceil(64)
+    }
+}
+
+fn tasks(parts: &[Part], bits: &[Vec<u64>], shard: usize) -> Vec<Task> {
+    let mut tasks = Vec::new();
+    for (number, part) in parts.iter().enumerate() {
+        // A lone shard's vectors follow each other without a gap.
+        let vectors = if bits.len() == 1 { 1 } else { part.vectors };
+        let rows =
+            |shards: &[Vec<u64>]| shards.iter().map(|bits| bits[number] as usize / vectors).sum::<usize>();
+        let own = rows(&bits[shard..=shard]);
+        for vector in 0..vectors {
+            let start = vector * rows(bits) + rows(&bits[..shard]);
+            tasks.extend((0..own).step_by(8 * TASK_BYTES).map(|first| Task {
                 number,
-                words: first / 64..(first + bits).div_ceil(64),
-                bits,
-                first_byte: (before + first) / 8,
-            }
-        })
-    };
-    bits[shard].iter().enumerate().flat_map(of_part).collect()
+                bits: start + first..start + own.min(first + 8 * TASK_BYTES),
+                own_start: vector * own + first,
+            }));
+        }
+    }
+    tasks
 }
 
 /// As few as may be, of about equal size.
 fn openings(mut tasks: &[Task], most_words: usize) -> impl Iterator<Item = &[Task]> {
-    let all: usize = tasks.iter().map(|task| task.words.len()).sum();
+    let all: usize = tasks.iter().map(|task| task.words().len()).sum();
     let each = all.div_ceil(all.div_ceil(most_words).max(1));
     std::iter::from_fn(move || {
         let mut words = 0;
         let begin_in_time = tasks.iter().take_while(|task| {
-            words += task.words.len();
-            words - task.words.len() < each
+            words += task.words().len();
+            words - task.words().len() < each
         });
         tasks.split_off(..begin_in_time.count()).filter(|tasks| !tasks.is_empty())
     })
 }
 
-/// Each task with its words of a column that has them end to end.
-fn pieces<'a>(
-    column: &'a mut Column,
-    tasks: &'a [Task],
-) -> impl ParallelIterator<Item = (&'a Task, Planes<'a>)> {
-    let bytes = 8 * column.plane_words();
-    let mut rest = planes_of(column.words_mut(), 0..bytes);
-    let cut = |task: &Task| {
-        rest.each_mut().map(|plane| plane.split_off_mut(..8 * task.words.len()).expect("the lengths add up"))
-    };
-    (tasks, Vec::from_iter(tasks.iter().map(cut))).into_par_iter()
-}
-
-/// This server's share of the masks. It is zero past the end of each part.
-fn masks(tasks: &[Task], labels: &[Label], seeds: &HeldSeeds) -> Column {
-    let mut masks = Column::zeros(PLANES, tasks.iter().map(|task| 64 * task.words.len()).sum());
-    pieces(&mut masks, tasks).for_each(|(&Task { number, bits, first_byte, .. }, planes)| {
-        let mut planes = planes.map(|plane| &mut plane[..bits.div_ceil(8)]);
-        seeds.add_mask(&labels[number], first_byte as u64, planes.each_mut().map(|plane| &mut **plane));
-        planes.into_iter().for_each(|plane| plane[plane.len() - 1] &= u8::MAX >> (bits.wrapping_neg() % 8));
-    });
-    masks
-}
-
-fn add_secrets(masks: &mut Column, tasks: &[Task], stretches: &[Column]) {
-    pieces(masks, tasks).for_each(|(task, planes)| {
-        for (plane, mask) in planes.into_iter().enumerate() {
-            xor(bytemuck::cast_slice_mut(mask), &stretches[task.number].plane(plane)[task.words.clone()]);
+/// This server's share of the secrets plus their masks. It is zero outside each task's bits.
+fn prepare(tasks: &[Task], parts: &[Part], seeds: &HeldSeeds) -> Column {
+    let lengths = || tasks.iter().map(|task| 8 * task.words().len());
+    let bytes = lengths().sum();
+    let mut masked = Column::zeros(PLANES, 8 * bytes);
+    let mut rest = planes_of(masked.words_mut(), 0..bytes);
+    let cut =
+        |length| rest.each_mut().map(|plane| plane.split_off_mut(..length).expect("the lengths add up"));
+    (tasks, Vec::from_iter(lengths().map(cut))).into_par_iter().for_each(|(task, mut planes)| {
+        let Part { label, own, .. } = &parts[task.number];
+        seeds.add_mask(label, 8 * task.words().start as u64, planes.each_mut().map(|plane| &mut **plane));
+        let before = task.bits.start % 64;
+        let secret = own.window(task.own_start as isize - before as isize, 64 * task.words().len());
+        for (plane, bytes) in planes.into_iter().enumerate() {
+            let words: &mut [u64] = bytemuck::cast_slice_mut(bytes);
+            xor(words, secret.plane(plane));
+            words[0] &= u64::MAX << before;
+            words[words.len() - 1] &= u64::MAX >> (task.bits.end.wrapping_neg() % 64);
         }
     });
+    masked
 }
 
 #[cfg(test)]
@@ -181,24 +182,29 @@ mod tests {
 
     use super::*;
 
+    /// A bit of a mask that two shards opened would lay the secret bare.
     #[test]
-    fn a_part_is_masked_up_to_its_last_bit_and_no_further() {
+    fn a_shard_masks_from_its_first_bit_to_its_last_and_no_further() {
         let seeds = Seeds::deal().held_by(ServerId::ALL[0]);
-        let mask = |sealing: u8| {
-            let label = Label::new("a", &[&[sealing]]);
-            masks(&tasks(&[vec![3]], 0), &[label], &seeds).plane(0)[0]
+        let mask = |shard: usize, sealing: u8| {
+            let parts =
+                [Part { label: Label::new("a", &[&[sealing]]), own: Column::zeros(PLANES, 6), vectors: 2 }];
+            let masks = prepare(&tasks(&parts, &[vec![6], vec![6]], shard), &parts, &seeds);
+            masks.words().iter().fold(0, |all, word| all | word)
         };
-        assert_eq!((0..64).map(mask).fold(0, |all, mask| all | mask), 0b111);
+        let masked = [0, 1].map(|shard| (0..64).fold(0, |all, sealing| all | mask(shard, sealing)));
+        assert_eq!(masked, [0b000_111_000_111, 0b111_000_111_000]);
     }
 
     /// A repeated mask unseals as well as any other, so no run would show it.
     #[test]
     fn no_mask_repeats_between_pieces_shards_or_labels() {
         let (seeds, mut seen) = (Seeds::deal().held_by(ServerId::ALL[0]), HashSet::new());
+        let parts = ["a", "b"]
+            .map(|name| Part::from((Label::new(name, &[]), Column::zeros(PLANES, 8 * 2 * TASK_BYTES))));
         let bits = vec![vec![8 * 2 * TASK_BYTES as u64; 2]; 2];
-        let labels = ["a", "b"].map(|name| Label::new(name, &[]));
         for shard in 0..2 {
-            let mask = masks(&tasks(&bits, shard), &labels, &seeds);
+            let mask = prepare(&tasks(&parts, &bits, shard), &parts, &seeds);
             assert!(mask.plane(0).as_chunks::<2>().0.iter().step_by(16).all(|&words| seen.insert(words)));
         }
     }

@@ -8,15 +8,15 @@ mod tables;
 use std::collections::{BTreeMap, HashSet};
 use std::sync::{Arc, Mutex};
 
-use gridlock_circuit::{Abort, Backend, ColumnBatch, Int, Leak, Opener, Span, Ways};
-use gridlock_mpc::{Fault, Member, Topic};
+use gridlock_circuit::{Abort, Backend, Column, ColumnBatch, Int, Leak, Opener, Span, Ways};
+use gridlock_mpc::{Fault, Member, PLANES, Part, Topic};
 use gridlock_mpc_harness::{And, Exchange, Fate, Harness, Message};
 use gridlock_sharing::{Label, Seeds, ServerId};
 use lies::{Lie, address, in_parallel};
 use tables::{Table, moved, noise, open, permutation};
 
 /// This shard's rows of a table.
-fn own(table: &Table, me: ServerId, member: &Member) -> Vec<gridlock_circuit::Column> {
+fn own(table: &Table, me: ServerId, member: &Member) -> Vec<Column> {
     let rows = member.fabric().even(table.share(me)[0].len()).own();
     table.share(me).iter().map(|column| column.window(rows.start as isize, rows.len())).collect()
 }
@@ -69,22 +69,19 @@ fn a_circuit_gets_its_rows_however_they_are_cut() {
 fn a_checkpoint_is_the_same_however_many_shards_seal_it() {
     let seeds = Seeds::deal();
     let parts =
-        [1, 200, 1_000_003].map(|bits| (Label::new(&bits.to_string(), &[]), Table::new(1, &noise(1, bits))));
+        [1, 200, 9_000_003].map(|rows| (Label::new(&rows.to_string(), &[]), Table::new(3, &noise(3, rows))));
     let [alone, together] = [1, SHARDS].map(|shards| {
         let [mut first, ..] = Harness::new(1).run_shards(shards, |me, member| {
-            let mark = member.mark(
-                parts.iter().map(|(label, part)| (*label, own(part, me, member).remove(0))).collect(),
-            )?;
-            let is_first = member.fabric().shard() == 0;
-            Ok(if is_first {
-                mark.seal(&seeds.held_by(me))?
-            } else {
-                mark.help_to_seal().map(|()| Vec::new())?
-            })
+            let part = |(label, table): &(Label, Table)| Part {
+                label: *label,
+                own: Column::concat(PLANES, own(table, me, member).iter()),
+                vectors: 3,
+            };
+            Ok(member.mark(parts.iter().map(part).collect())?.seal(&seeds.held_by(me))?)
         });
         first.remove(0).unwrap()
     });
-    assert!(alone == together && alone[2].len() == 125_001);
+    assert!(alone == together && alone[2].len() == 3_375_002);
 }
 
 const SHARDS: usize = 3;

@@ -36,6 +36,10 @@ pub trait Circuit {
     fn parts(&self) -> Vec<PartId>;
     /// One of them.
     fn part(&self, id: &PartId) -> Column;
+    /// See [`Run::vectors`]. It matters only with several shards.
+    fn vectors(&self, _id: &PartId) -> usize {
+        1
+    }
     /// The result.
     fn finish(self: Box<Self>) -> Output;
 }

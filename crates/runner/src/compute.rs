@@ -43,7 +43,7 @@ pub(crate) fn tuning(job: &Job) -> Tuning {
 }
 
 pub(crate) fn tuning_of_a_shard(job: &Job, shards: usize, is_far_apart: bool) -> Tuning {
-    let tuning = Tuning::for_lanes(lanes_of_a_shard(job, shards)).for_slots(job.slots());
+    let tuning = Tuning::for_lanes(lanes_of_a_shard(job, shards)).for_slots(job.slots() / shards);
     if is_far_apart { tuning.far_apart() } else { tuning }
 }
 
@@ -92,7 +92,7 @@ fn lead(
     let seems_far = *cx.round_trip.lock() >= FAR_APART;
     let is_far_apart = agree(&mut control, seems_far)?;
     let tuning = tuning_of_a_shard(job, fabric.shards(), is_far_apart);
-    Order::Join { is_far_apart }.give(&fabric);
+    Order::Join { is_far_apart, seeds: keys.seeds.clone().into() }.give(&fabric);
     let transport = cx.middleware.transport(Arc::new(lanes));
     let mut member = Member::shard(
         cx.me,

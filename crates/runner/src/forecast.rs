@@ -19,6 +19,8 @@ const BYTES_OF_AN_IDLE_SERVER: u64 = 450 << 20;
 const BYTES_A_SLOT: u64 = 370;
 const LANE_BYTES_A_SLOT: u64 = 1300;
 const MOST_LANE_BYTES: u64 = 2700 << 20;
+/// So much of a slot's bytes stays with the server, however many workers it has: it deals the input out.
+const UNDIVIDED_BYTES_A_SLOT: u64 = 120;
 
 /// Reading these takes some 40 system calls, and anybody may ask for the status.
 static CORES: LazyLock<usize> = LazyLock::new(|| thread::available_parallelism().map_or(1, usize::from));
@@ -36,14 +38,21 @@ pub(crate) fn of_the_open_run(cx: &Context) -> Option<Forecast> {
     } else {
         links
     };
-    let computing = cx.host.state()?.forecast(outline.estimate(mode).into(), links, *CORES);
+    let machines = cx.workers.machines();
+    let computing = cx.host.state()?.forecast(outline.estimate(mode).into(), links, *CORES, machines);
     let besides = SECONDS_BESIDES + SECONDS_BESIDES_A_SLOT * outline.slots as f64;
-    let lane_bytes = MOST_LANE_BYTES.min(LANE_BYTES_A_SLOT * counted_slots);
     Some(Forecast {
         seconds: (computing.as_secs_f64() + besides).ceil() as u64,
-        memory_bytes: BYTES_OF_AN_IDLE_SERVER + BYTES_A_SLOT * counted_slots + lane_bytes,
+        memory_bytes: memory_bytes(counted_slots, machines),
         memory_limit_bytes: *MEMORY_LIMIT_BYTES,
     })
+}
+
+/// That of the server, which needs more than any of its workers. With those it has half the lanes at most.
+fn memory_bytes(slots: u64, machines: u64) -> u64 {
+    let a_slot = UNDIVIDED_BYTES_A_SLOT + (BYTES_A_SLOT - UNDIVIDED_BYTES_A_SLOT) / machines;
+    let of_lanes = (MOST_LANE_BYTES / machines.min(2)).min(LANE_BYTES_A_SLOT * slots / machines);
+    BYTES_OF_AN_IDLE_SERVER + a_slot * slots + of_lanes
 }
 
 /// The machine's memory, or the least that a control group above this process allows. Only Linux tells.

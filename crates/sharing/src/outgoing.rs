@@ -9,6 +9,7 @@
 //! | The firm that dealt them | [`for_owner`] | All 15 of its book, or those derived for it by a refresh |
 //! | The auditor | [`for_auditor`] | All 15 of an audit, or likewise |
 //! | The replicated log, and so everybody | [`HeldSeeds::for_release`] | All 15 release seeds of a fixed result |
+//! | Its operator's own workers | [`for_worker`] | All 15 of one attempt's checkpoints |
 //! | The server's own disk | [`ForDisk`] | All 15 |
 //!
 //! [`Seeds`], all 21 of an object, can be encoded freely. A firm has those of its own books, and a server
@@ -71,6 +72,12 @@ pub fn for_owner<S: Serializer>(seeds: &HeldSeeds, to: S) -> Result<S::Ok, S::Er
 
 /// Encodes the seeds of an answer to the auditor. It is meant for `#[serde(serialize_with)]`.
 pub fn for_auditor<S: Serializer>(seeds: &HeldSeeds, to: S) -> Result<S::Ok, S::Error> {
+    seeds.serialize_all(to)
+}
+
+/// Encodes the seeds of an attempt's checkpoints, for the operator's other machines, which keep them in memory until
+/// that attempt ends. It is meant for `#[serde(serialize_with)]`.
+pub fn for_worker<S: Serializer>(seeds: &HeldSeeds, to: S) -> Result<S::Ok, S::Error> {
     seeds.serialize_all(to)
 }
 

@@ -72,6 +72,17 @@ pub fn on_each<I: Send, T: Send>(
     })
 }
 
+/// Gives the first shard a whole part of a checkpoint, of whose `vectors` each shard has its `own` rows.
+pub fn whole_part(fabric: &Fabric, own: &Column, vectors: usize) -> Column {
+    let all = fabric.gather([&[own.len() as u64], own.words()].concat()).expect("no shard is lost");
+    let column = |words: &Vec<u64>| Column::from_words(own.planes(), words[0] as usize, words[1..].to_vec());
+    let all = Vec::from_iter(all.iter().flatten().map(column));
+    let rows =
+        |of: &Column, vector: usize| of.window((vector * of.len() / vectors) as isize, of.len() / vectors);
+    let pieces = Vec::from_iter((0..vectors).flat_map(|vector| all.iter().map(move |of| rows(of, vector))));
+    Column::concat(own.planes(), pieces.iter())
+}
+
 /// A committee, and what happens to its messages.
 #[derive(Clone)]
 pub struct Harness {

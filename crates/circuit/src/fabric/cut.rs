@@ -91,7 +91,7 @@ impl Fabric {
     }
 
     /// The first shard has these rows, and the others have none.
-    pub fn at_first(&self, rows: Range<usize>) -> Cut {
+    pub(crate) fn at_first(&self, rows: Range<usize>) -> Cut {
         self.cut(|shard| if shard == 0 { rows.clone() } else { rows.end..rows.end })
     }
 

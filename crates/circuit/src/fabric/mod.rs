@@ -103,16 +103,11 @@ impl Fabric {
 
     /// The first shard's `words`. That shard does not wait.
     pub fn broadcast(&self, words: Vec<u64>) -> Result<Vec<u64>, ShardLost> {
-        self.scatter(|_| words.clone())
-    }
-
-    /// The same with other words for each shard.
-    pub fn scatter(&self, words: impl Fn(usize) -> Vec<u64>) -> Result<Vec<u64>, ShardLost> {
         if self.shard() > 0 {
             return self.recv(0);
         }
-        self.others().for_each(|to| self.send(to, words(to)));
-        self.check().map(|()| words(0))
+        self.others().for_each(|to| self.send(to, words.clone()));
+        self.check().map(|()| words)
     }
 
     /// Gives the first shard the `words` of each. The others get `None`, and do not wait.

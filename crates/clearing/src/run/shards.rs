@@ -1,6 +1,6 @@
 //! A night is the same to the bit, however many shards compute it.
 
-use std::thread;
+use gridlock_mpc_harness::{on_each, whole_part};
 
 use super::tests::night;
 use super::*;
@@ -22,23 +22,19 @@ fn go_on(from: Option<&Checkpoint>, steps: usize, shards: usize, lanes: usize) -
         run.sizes.slice_slots = 200;
         // As in a large night, the join has several slices.
         run.sizes.slice_slots = 100;
-        let mut backend = Clear::new(lanes).on(fabric);
+        let mut backend = Clear::new(lanes).on(fabric.clone());
         for _ in 0..steps {
             if run.is_done() {
                 break;
             }
             run.step(&mut backend).unwrap();
         }
-        (run.cursor(), Vec::from_iter(run.parts().into_iter().map(|id| (id.clone(), run.part(&id)))))
+        let part = |id: PartId| (id.clone(), whole_part(&fabric, &run.part(&id), run.vectors(&id)));
+        (run.cursor(), Vec::from_iter(run.parts().into_iter().map(part)))
     };
-    let ends: Vec<Checkpoint> = thread::scope(|scope| {
-        let threads = Fabric::in_process(shards).into_iter().map(|fabric| scope.spawn(|| shard(fabric)));
-        Vec::from_iter(threads).into_iter().map(|thread| thread.join().unwrap()).collect()
-    });
-    let (cursor, parts) = &ends[0];
-    assert!(ends.iter().all(|(theirs, _)| theirs == cursor));
-    let whole = |part: usize| Column::concat(1, ends.iter().map(|(_, parts)| &parts[part].1));
-    (cursor.clone(), parts.iter().enumerate().map(|(part, (id, _))| (id.clone(), whole(part))).collect())
+    let ends = on_each(Fabric::in_process(shards), shard);
+    assert!(ends.iter().all(|(cursor, _)| *cursor == ends[0].0));
+    ends[0].clone()
 }
 
 /// The statements and the audit, if it is the last.

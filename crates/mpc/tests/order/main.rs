@@ -82,9 +82,7 @@ impl Script {
                 Work::Seal => {
                     let label = Label::new("a part", &[]);
                     let seeds = Seeds::derive(&Seed::from_bytes([0; 32]), &label).held_by(me);
-                    let mark = member.mark(vec![(label, zeros(WIDE_WORDS))])?;
-                    let is_first = member.fabric().shard() == 0;
-                    return Ok(if is_first { mark.seal(&seeds).map(drop) } else { mark.help_to_seal() }?);
+                    return Ok(member.mark(vec![(label, zeros(WIDE_WORDS))])?.seal(&seeds).map(drop)?);
                 }
             }
         }

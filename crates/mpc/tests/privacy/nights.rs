@@ -6,7 +6,7 @@ use gridlock_book::{Book, Entry, FirmTag, MAX_AMOUNT_CENTS, Padding, ReferenceTa
 use gridlock_circuit::{Abort, Backend, Clear, Column};
 use gridlock_clearing::{Coins, Job, Mode, PartId, Participant, Run, rehearse};
 use gridlock_mpc::Committee;
-use gridlock_mpc_harness::{And, Harness};
+use gridlock_mpc_harness::{And, Harness, whole_part};
 use gridlock_sharing::Prg;
 
 use crate::world::{Keyring, PartyIndex, Sealed, World};
@@ -73,13 +73,9 @@ impl Checkpoint {
     /// Seeds go by names without the step, whose number follows from the luck of the join's sort.
     fn seal(party_index: &mut PartyIndex, run: &Run, name: &str) -> Result<Self, Abort> {
         let fabric = party_index.member.fabric();
-        let at_first = |stretch: Vec<Column>| {
-            let held = fabric.even_with(&stretch).unwrap();
-            fabric.recut(stretch, &held, &fabric.at_first(0..held.rows())).unwrap().remove(0)
-        };
         let seal = |id: PartId| {
             party_index
-                .seal(&format!("{name} {}", id.name), &at_first(vec![run.part(&id)]))
+                .seal(&format!("{name} {}", id.name), &whole_part(&fabric, &run.part(&id), run.vectors(&id)))
                 .map(|part| (id, part))
         };
         Ok(Self { cursor: run.cursor(), parts: run.parts().into_iter().map(seal).collect::<Result<_, _>>()? })

@@ -181,9 +181,9 @@ impl RunState {
         Timetable::new(estimate, self.nights.best_for(estimate).cloned().collect())
     }
 
-    /// How long a committee would compute such a run, with these `links` and so many `cores` each.
-    pub fn forecast(&self, estimate: Work, links: LinkSpeed, cores: usize) -> Duration {
-        self.nights.forecast(estimate, links, cores)
+    /// How long a committee would compute such a run, with these `links` and `cores` on each of a member's `machines`.
+    pub fn forecast(&self, estimate: Work, links: LinkSpeed, cores: usize, machines: u64) -> Duration {
+        self.nights.forecast(estimate, links, cores, machines)
     }
 
     /// Who may be at fault, by the evidence of all runs so far.

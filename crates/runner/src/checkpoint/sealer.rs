@@ -7,7 +7,7 @@ use std::{
 
 use gridlock_circuit::Backend;
 use gridlock_clearing::PartId;
-use gridlock_mpc::{Fault, Mark, Member};
+use gridlock_mpc::{Fault, Mark, Member, Part};
 use gridlock_platform::sync::channel::{Receiver, Sender, channel};
 use gridlock_platform::{clock, thread::Scope};
 use gridlock_sharing::HeldSeeds;
@@ -79,10 +79,13 @@ impl<N: Send> Sealer<N> {
         self.wait_for_all_but(0);
         self.sealings += 1;
         let parts: BTreeSet<PartId> = run.parts().into_iter().collect();
-        let fresh = Vec::from_iter(parts.difference(&self.parts).cloned());
+        let fresh =
+            Vec::from_iter(parts.difference(&self.parts).map(|id| (id.clone(), label(id, self.sealings))));
         shards::Order::Mark(fresh.clone()).give(&member.fabric());
-        let mark = member.mark(fresh.iter().map(|id| (label(id, self.sealings), run.part(id))).collect())?;
-        let fresh = (0..).zip(fresh).map(|(part, id)| (id, mark.bits(part), Vec::new())).collect();
+        let part =
+            |(id, label): &(PartId, _)| Part { label: *label, own: run.part(id), vectors: run.vectors(id) };
+        let mark = member.mark(fresh.iter().map(part).collect())?;
+        let fresh = (0..).zip(fresh).map(|(part, (id, _))| (id, mark.bits(part), Vec::new())).collect();
         let checkpoint = Sealed {
             // It follows from opened values alone, and each was verified when it was opened.
             cursor: run.cursor(),

@@ -8,14 +8,14 @@ use std::{
 use gridlock_circuit::{Abort, Backend, Column, Fabric};
 use gridlock_clearing::{Error, Job, Run};
 use gridlock_kernels::memory::KeepFreedPages;
-use gridlock_mpc::Member;
+use gridlock_mpc::{Member, Part};
 use gridlock_platform::{
     clock,
     thread::{self, Scope},
 };
 use gridlock_protocol::{CIRCUIT, Digest};
 use gridlock_rules::run::{Complaint, RunFault};
-use gridlock_sharing::{Label, ServerId};
+use gridlock_sharing::{HeldSeeds, ServerId};
 
 use super::{
     BEAT, Order,
@@ -84,14 +84,14 @@ fn compute(site: &Arc<Site>, me: ServerId, shard: usize, lanes: TlsTransport) ->
     let Assignment { attempt, members, job, .. } = &site.assignment;
     let fabric = site.fabric(shard);
     let local_fault = RunFault::Local.by(me);
-    let Ok(Order::Join { is_far_apart }) = Order::next(&fabric) else { return Err(local_fault) };
+    let Ok(Order::Join { is_far_apart, seeds }) = Order::next(&fabric) else { return Err(local_fault) };
     let tuning = tuning_of_a_shard(job, fabric.shards(), is_far_apart);
     thread::scope(|scope| {
         // Dropping it ends any check that is still running in this scope.
         let mut member =
             Member::shard(me, committee_of(*members), &attempt.0, tuning, Arc::new(lanes), fabric.clone())
                 .map_err(|fault| complaint_of(&fault))?;
-        follow(scope, &fabric, &mut member, job).map_err(|error| match member.fault() {
+        follow(scope, &fabric, &mut member, job, &seeds).map_err(|error| match member.fault() {
             Some(fault) => complaint_of(&fault),
             None => {
                 tracing::info!(%error, "a shard cannot go on");
@@ -101,7 +101,13 @@ fn compute(site: &Arc<Site>, me: ServerId, shard: usize, lanes: TlsTransport) ->
     })
 }
 
-fn follow(scope: &Scope<'_, '_>, fabric: &Fabric, member: &mut Member, job: &Job) -> Result<(), Error> {
+fn follow<'a>(
+    scope: &Scope<'a, '_>,
+    fabric: &Fabric,
+    member: &mut Member,
+    job: &Job,
+    seeds: &'a HeldSeeds,
+) -> Result<(), Error> {
     let nothing = || -> Column { shares::zeros(0) };
     let mut run = None;
     let mut kept_pages = None;
@@ -120,10 +126,10 @@ fn follow(scope: &Scope<'_, '_>, fabric: &Fabric, member: &mut Member, job: &Job
                 run.step(member)?;
             }
             (Order::Mark(ids), Some(run)) => {
-                let parts = ids.iter().map(|id| (Label::new("unused", &[]), run.part(id))).collect();
-                let mark = member.mark(parts).map_err(Abort::from)?;
+                let part = |(id, label)| Part { label, own: run.part(&id), vectors: run.vectors(&id) };
+                let mark = member.mark(ids.into_iter().map(part).collect()).map_err(Abort::from)?;
                 // A fault closes the fabric, and so reaches this thread.
-                scope.spawn(|| mark.help_to_seal().ok());
+                scope.spawn(|| mark.seal(seeds).ok());
             }
             (Order::Finish, _) => {
                 drop(run.ok_or(Error::Failed)?.finish());

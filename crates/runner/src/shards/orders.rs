@@ -3,6 +3,7 @@
 use gridlock_circuit::{Abort, Backend, Column, Fabric, ShardLost};
 use gridlock_clearing::{Coins, Cost, Error, Job, Output, PartId, Run};
 use gridlock_protocol::{decode, encode};
+use gridlock_sharing::{HeldSeeds, Label};
 use serde::{Deserialize, Serialize};
 
 use crate::circuit::{Circuit, Start};
@@ -10,17 +11,19 @@ use crate::circuit::{Circuit, Start};
 /// What the first shard is about to do, in which the others have a part.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Order {
-    /// Agree on keys with the other members.
+    /// Agree on keys with the other members. The `seeds` are those of this attempt's checkpoints.
     Join {
         is_far_apart: bool,
+        #[serde(serialize_with = "gridlock_sharing::outgoing::for_worker")]
+        seeds: Box<HeldSeeds>,
     },
     /// Verify, before the first shard opens something.
     Verify,
     /// Take a part of the input, or of a checkpoint with this cursor and these parts.
     Begin(Coins, Option<(Vec<u8>, Vec<PartId>)>),
     Step,
-    /// Verify, and seal a stretch of each of these parts, in the background.
-    Mark(Vec<PartId>),
+    /// Verify, and seal its rows of these parts under these labels, in the background.
+    Mark(Vec<(PartId, Label)>),
     /// Hand over the result, and verify for the last time.
     Finish,
 }
@@ -100,6 +103,10 @@ impl Circuit for Leader {
 
     fn part(&self, id: &PartId) -> Column {
         self.run.part(id)
+    }
+
+    fn vectors(&self, id: &PartId) -> usize {
+        self.run.vectors(id)
     }
 
     fn finish(self: Box<Self>) -> Output {

@@ -52,6 +52,11 @@ impl Roll {
         fit.map(|worker| worker.address.clone()).collect()
     }
 
+    /// The server, and the workers that the next run could use.
+    pub fn machines(&self) -> u64 {
+        1 + self.statuses(None).iter().filter(|worker| worker.health == WorkerHealth::Ready).count() as u64
+    }
+
     pub fn strike(&self, address: &str, run: RunId) {
         for worker in self.0.iter().filter(|worker| worker.address == address) {
             let mut strikes = worker.strikes.lock();
