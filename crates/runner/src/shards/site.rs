@@ -63,6 +63,8 @@ pub(super) struct Site {
     mailboxes: Vec<Arc<Mailbox>>,
     /// By machine, once it is connected.
     outgoing: Vec<OnceLock<Mutex<Connection>>>,
+    /// By machine. Nothing more is sent to such a one, and no thread waits for it to read.
+    is_lost: Vec<AtomicBool>,
     /// To other operators, and not yet reported.
     pub bytes_sent: Arc<AtomicU64>,
     trouble: OnceLock<Trouble>,
@@ -81,6 +83,7 @@ impl Site {
             machine,
             mailboxes: (0..assignment.placement.shards()).map(|_| Arc::default()).collect(),
             outgoing: (0..assignment.placement.machines()).map(|_| OnceLock::new()).collect(),
+            is_lost: (0..assignment.placement.machines()).map(|_| AtomicBool::new(false)).collect(),
             assignment,
             bytes_sent: Arc::default(),
             trouble: OnceLock::new(),
@@ -174,6 +177,7 @@ impl Site {
             tracing::warn!(worker = self.assignment.placement.address(other), %error, "lost a worker");
         }
         self.halt(RunFault::Local.by(port.me), Some(other));
+        self.is_lost[other].store(true, Relaxed);
     }
 
     /// The lower number makes both calls, so a worker need not be able to call its server. Returns the incoming one.
@@ -228,9 +232,10 @@ impl Site {
 
     /// A line that is broken shows at its receiving ends, as a hang-up or as silence.
     fn send(&self, machine: usize, frame: &Frame, words: &[u64]) {
-        while !self.is_over() {
+        let is_wanted = || !self.is_over() && !self.is_lost[machine].load(Relaxed);
+        while is_wanted() {
             match self.outgoing[machine].get() {
-                Some(wire) => return drop(line::send(&mut wire.lock(), frame, words, || !self.is_over())),
+                Some(wire) => return drop(line::send(&mut wire.lock(), frame, words, is_wanted)),
                 None if self.trouble().is_some() => return,
                 None => thread::sleep(Duration::from_millis(1)),
             }
@@ -260,4 +265,48 @@ impl Outlet for ToShard {
 
     /// [`Site::halt`] does that, once the reason is known.
     fn hang_up(&self, _: usize) {}
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+
+    use gridlock_clearing::Mode;
+    use gridlock_sharing::ServerId;
+
+    use super::*;
+    use crate::{links::TlsNetwork, testing};
+
+    /// The other port takes both calls, and then neither reads nor writes.
+    #[test]
+    fn a_long_message_to_a_paused_machine_holds_its_sender_only_for_the_timeout() {
+        let charter = testing::charter(ServerId::ALL.map(|_| "localhost:1".into()));
+        let key = testing::key(ServerId::ALL[0]);
+        let listeners = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+        let workers = listeners.iter().map(|it| it.local_addr().unwrap().to_string()).collect();
+        let network = |listener| Box::new(TlsNetwork::new(charter.clone(), &key, listener).unwrap());
+        let [own, paused] = listeners.map(|listener| Port::new(&charter, &key, network(listener)).unwrap());
+        let assignment = Assignment {
+            attempt: Digest([0; 32]),
+            members: Servers::default(),
+            job: Job {
+                firms: Vec::new(),
+                mode: Mode::Fixed,
+                audited: false,
+                coins: Default::default(),
+                matching: Default::default(),
+            },
+            timeout: Duration::from_secs(2),
+            least_rate: None,
+            placement: Placement { workers, counterparts: vec![Default::default(); 3] },
+        };
+        let site = Site::new(assignment, 1, None);
+        thread::scope(|scope| {
+            let _running = Running(&site);
+            scope.spawn(|| paused.listen(|| !site.is_over(), |_, _, _| Ok(())));
+            scope.spawn(|| site.keep_line(&own, 2));
+            ToShard { site: site.clone(), to: 2 }.send(1, 0, vec![0; 16 << 20]);
+            assert_eq!(site.trouble().unwrap().culprit, Some(2));
+        });
+    }
 }
