@@ -14,6 +14,11 @@ One entry for each key decision: the problem, the options with their numbers, an
 | Testing | [Economies](economies.md), [the demo](demo.md), [the simulator](the-simulator.md) and [the runner under it](the-runner-under-the-simulator.md), [the promise checker](the-promise-checker.md), [long histories](long-histories.md), [past checks](checks-of-the-promises.md), [adversaries from outside](adversaries-from-outside.md), [planted mistakes and power cuts](planted-mistakes.md), [fuzzing and mutants](fuzzing-and-mutants.md), [the view of whole servers](the-view-of-whole-servers.md), [ranks, schedules and models](checks-instead-of-argument.md), bugs found by [faults](bugs-found-by-faults.md) and by [liars](bugs-found-by-liars.md), [tests side by side](tests-side-by-side.md), [searching a firm's rules](searching-a-firms-rules.md), [a review of the safety changes](review-of-the-safety-changes.md), [the promises on the new design](check-of-the-promises-on-the-new-design.md) |
 | Speed | [The baseline](baseline.md), [all measurements](measurements.md), [the first build](build-time.md), [CPU](engine-speed.md), [full scale](full-scale.md), [layers](layers.md), [exchanges beside gates](overlap.md), [why the links were idle](idle-links.md), [ten times larger](ten-times-larger.md) |
 
+## Checks
+
+- [Results on the list of promises, from 07b5525 to 0471bbe3](results-on-the-list-of-promises.md)
+- [The promises on the new design](check-of-the-promises-on-the-new-design.md)
+
 ## Bugs
 
 One entry for each bug found since `07b5525`: how it showed, what caused it, how it was fixed, and which test shows it. What is open is also among [the known issues](../README.md#known-issues).
