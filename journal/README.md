@@ -1,283 +1,210 @@
 # The journal
 
-One entry for each key decision: the problem, the options with their numbers, and what we got wrong. Figures are those of the commit at the time.
+The journal has the project's [decisions](#decisions), [measurements](#measurements), [checks](#checks) and [bugs](#bugs). A page's figures are those of the commit at the time, and [the manual](../README.md#the-manual) describes today's product.
+Models wrote the project, and made every review and check. None is a person's.
 
-| Area | Entries |
-|---|---|
-| The shape of the system | [Seven store, five compute](five-compute-out-of-seven.md), [sealed values](sealed-values.md), [one way out for seeds](one-way-out-for-seeds.md), [who is who](identity-and-enrolment.md), [replacing a record](replacing-a-record.md), [suspending a firm](suspending-a-firm.md), [amending the charter](amending-the-charter.md), [refreshing the seeds](refreshing-the-seeds.md), [one platform](one-platform.md), [safer defaults](safer-defaults.md), [opening what a release stored](what-a-release-stored.md), [what our libraries promise](what-our-libraries-promise.md), [what the fixes cost](cost-of-fixes.md), [changes before the first release](changes-before-the-first-release.md) |
-| The circuit | [A graph of gates](circuit-as-a-graph.md), [the join](join.md) and [making it cheaper](around-the-solver.md), [the memory of a second night](a-second-night.md), [giants](giants.md), [the solver's boundary](the-solvers-boundary.md), [its coins](the-solvers-coins.md), [the floor](the-floor.md), [long rings](long-rings.md), [the auditor's bound](the-auditors-bound.md), [padding](padding.md), [fewer gates and layers](fewer-gates.md), [the solver](solver.md) and [the search for it](solver-search.md), [a cheaper descent](cheaper-descent.md), [a cheaper settlement](a-cheaper-settlement.md), [adaptive steps](adaptive-steps.md), [sweeps](sweeps.md), [failures stay local](failures-stay-local.md) and [the attacks on that](attacks-on-the-solver.md), [finding the cells](clustering.md), [tolls](tolls.md) and [the attacks on them](more-attacks.md), [the schedule](the-schedule.md), [small cooperatives](small-cooperatives.md), [stopping when balanced](until-balanced.md), [when the schedule is too short](when-the-schedule-is-too-short.md), [choosing and capping a mode](choosing-and-capping-a-mode.md) |
-| The solver | [One method in place of ten](the-interior-point-solver.md), [the tree](the-spanning-tree.md), [the descent](the-descent.md), [the balancing](balancing.md), [its review](review-of-the-interior-point-solver.md), [attacks on it](attacks-on-the-interior-point-solver.md), [its model](interior-point-model/README.md), [the design that lost](trimmed-solver/README.md), [the former solver](the-former-solver.md), [its cells](cells-as-they-were.md) and [its quality](quality-before-the-interior-point-solver.md) |
-| The protocol | [Checking gates](the-and-check.md), [sums of products](sums-of-products.md), [the path of an exchange](exchange-path.md), [checking it](exchange-check.md), [permuting rows](permuting-rows.md), [fewer trips to open](fewer-trips-to-open.md), [hostile reviews](protocol-review.md) |
-| A run | [Committees and strikes](committees-and-strikes.md), [the timetable](the-timetable.md), [nominal time](nominal-time.md), [twenty committees](twenty-committees.md), [checkpoints](checkpoints.md), [the transport](committee-transport.md) and [its send queue](one-send-queue.md), [atomic publication](atomic-publication.md), [bounding what runs cost](bounding-the-runner.md), [changing the circuit](changing-the-circuit.md) |
-| The server | [The log](the-log.md), [bounding it](bounding-the-log.md) and [making it cheaper](a-cheaper-log.md), [two stalls](two-stalls.md), [saving in two steps](saving-in-two-steps.md), [cutoffs](cutoffs.md), [amnesia](amnesia.md), [the store](the-store.md), [night 40](night-forty.md), [formats and upgrades](formats-and-upgrades.md), [packages and monitoring](packages-and-monitoring.md), [bounding requests](bounding-requests.md), [a night under abuse](a-night-under-abuse.md), [abandoning a run](abandoning-a-run.md) |
-| The firm | [The client](the-firms-client.md), [absences and wrong answers](absences-and-wrong-answers.md), [matching and importing](matching-and-importing.md), [catching mistakes early](catching-mistakes-early.md), [paying twice](paying-twice.md), [longest overdue first](longest-overdue-first.md), [reasons](reasons.md), [a notice of one line](a-notice-of-one-line.md), [the page](the-firms-page.md) and [running it in a browser](a-client-in-the-browser.md), [a program for firms alone](a-program-for-firms.md), [a book without a list](a-book-without-a-list.md), [what is booked](what-is-booked.md), [the evidence in a file](evidence-in-a-file.md), [the page says what is so](the-page-says-what-is-so.md) |
-| Testing | [Economies](economies.md), [the demo](demo.md), [the simulator](the-simulator.md) and [the runner under it](the-runner-under-the-simulator.md), [the promise checker](the-promise-checker.md), [long histories](long-histories.md), [past checks](checks-of-the-promises.md), [adversaries from outside](adversaries-from-outside.md), [planted mistakes and power cuts](planted-mistakes.md), [fuzzing and mutants](fuzzing-and-mutants.md), [the view of whole servers](the-view-of-whole-servers.md), [ranks, schedules and models](checks-instead-of-argument.md), bugs found by [faults](bugs-found-by-faults.md) and by [liars](bugs-found-by-liars.md), [tests side by side](tests-side-by-side.md), [searching a firm's rules](searching-a-firms-rules.md), [a review of the safety changes](review-of-the-safety-changes.md), [the promises on the new design](check-of-the-promises-on-the-new-design.md) |
-| Speed | [The baseline](baseline.md), [all measurements](measurements.md), [the first build](build-time.md), [CPU](engine-speed.md), [full scale](full-scale.md), [layers](layers.md), [exchanges beside gates](overlap.md), [why the links were idle](idle-links.md), [ten times larger](ten-times-larger.md) |
+## Decisions
+
+Each has the problem, the options with their numbers, and what we got wrong.
+
+**The cooperative**
+
+- [Seven store, five compute](five-compute-out-of-seven.md)
+- [Sealed values: a public blob and 21 seeds](sealed-values.md)
+- [One way out for seeds](one-way-out-for-seeds.md)
+- [Who is who: the charter, TLS keys and enrolment](identity-and-enrolment.md)
+- [Replacing a firm's record, and what a signer checks](replacing-a-record.md)
+- [Suspending a firm](suspending-a-firm.md)
+- [A million members](a-million-members.md)
+- [Amending the charter, and replacing an operator](amending-the-charter.md)
+- [Refreshing the seeds](refreshing-the-seeds.md)
+- [Defaults that lost or leaked](safer-defaults.md)
+
+**The circuit around the solver**
+
+- [How the circuit is written](circuit-as-a-graph.md)
+- [The join, and clearing accounts rather than invoices](join.md)
+- [Cheaper and shorter steps around the solver](around-the-solver.md)
+- [Short steps in the join and the final check](short-steps-in-the-join.md)
+- [The memory of a second night](a-second-night.md)
+- [Padding, and the cost outside the solver](padding.md)
+- [The same night for fewer gates and layers](fewer-gates.md)
+- [The solver's boundary](the-solvers-boundary.md)
+- [The solver's coins](the-solvers-coins.md)
+
+**The solver**
+
+- [One method in place of ten](the-interior-point-solver.md)
+- [An interior-point solver on a spanning tree](interior-point-model/README.md)
+- [The interior-point descent as a circuit](the-descent.md)
+- [The spanning tree as a circuit](the-spanning-tree.md)
+- [Balancing the interior-point method's flow](balancing.md)
+- [Splitting in blocks, and choices by component](a-cheaper-splitting.md)
+- [Sweeps in place of push-relabel](sweeps.md)
+- [A floor under every night](the-floor.md)
+- [Long rings](long-rings.md)
+- [A bound that tells a good night from a bad one](the-auditors-bound.md)
+- [Stopping when the night is balanced](until-balanced.md)
+- [Choosing and capping a mode](choosing-and-capping-a-mode.md)
+
+**Former solvers**
+
+- [The clearing computation of `f74d5809`](the-former-solver.md)
+- [The solver, as a circuit](solver.md)
+- [The search for a cheaper solver](solver-search.md)
+- [Giants, and sparse economies](giants.md)
+- [A cheaper descent](cheaper-descent.md)
+- [A step for each account, and a scale that waits](adaptive-steps.md)
+- [A cheaper settlement](a-cheaper-settlement.md)
+- [Failures stay local](failures-stay-local.md)
+- [Finding the cells](clustering.md)
+- [The cells as they were released](cells-as-they-were.md)
+- [Tolls in place of cuts](tolls.md)
+- [The schedule: two cuts, and where the minutes go](the-schedule.md)
+- [Small cooperatives that lost most of a night](small-cooperatives.md)
+- [When the schedule is too short](when-the-schedule-is-too-short.md)
+- [Trimming the solver](trimmed-solver/README.md)
+
+**The protocol and its engine**
+
+- [Checking the AND gates](the-and-check.md)
+- [Sums of products](sums-of-products.md)
+- [The path of an exchange, and keeping the links busy](exchange-path.md)
+- [Checking an exchange without leaking it](exchange-check.md)
+- [Permuting millions of rows](permuting-rows.md)
+- [Fewer trips to open](fewer-trips-to-open.md)
+- [Layers at the speed of the links](layers.md)
+- [Exchanges beside the gates](overlap.md)
+- [The committee's transport](committee-transport.md)
+- [One send queue for each peer](one-send-queue.md)
+- [Shards: an operator as several machines](shards.md)
+
+**Runs**
+
+- [The committee that has wasted least sits](least-waste.md)
+- [Committees and strikes](committees-and-strikes.md)
+- [Twenty committees](twenty-committees.md)
+- [The timetable](the-timetable.md)
+- [Nominal time](nominal-time.md)
+- [Checkpoints](checkpoints.md)
+- [Atomic publication](atomic-publication.md)
+- [Abandoning a run](abandoning-a-run.md)
+- [Bounding what runs cost](bounding-the-runner.md)
+
+**The server and the log**
+
+- [The log, and why Simplex from commonware](the-log.md)
+- [The pacemaker](the-pacemaker.md)
+- [A cheaper log](a-cheaper-log.md)
+- [Bounding the log](bounding-the-log.md)
+- [Amnesia](amnesia.md)
+- [Saving in two steps](saving-in-two-steps.md)
+- [Cutoffs](cutoffs.md)
+- [The store](the-store.md)
+- [Making night 40 like night 1](night-forty.md)
+- [Bounding what a request can spend](bounding-requests.md)
+- [One platform under the servers](one-platform.md)
+
+**Releases**
+
+- [Formats and upgrades](formats-and-upgrades.md)
+- [Opening what an earlier release stored](what-a-release-stored.md)
+- [Changing the circuit without keeping the old one](changing-the-circuit.md)
+- [Packages, alerts and the manager's page](packages-and-monitoring.md)
+- [Changes before the first release](changes-before-the-first-release.md)
+
+**A firm's rules**
+
+- [A firm's state is in its newest book](a-book-without-a-list.md)
+- [The firm's client: what to believe, and what to send](the-firms-client.md)
+- [Firms that stay away, and firms that are wrong about what they booked](absences-and-wrong-answers.md)
+- [What is booked, when nobody says](what-is-booked.md)
+- [Paying twice](paying-twice.md)
+- [Longest overdue first](longest-overdue-first.md)
+- [Telling a firm why an invoice did not take part](reasons.md)
+- [A notice of one line](a-notice-of-one-line.md)
+
+**A firm's programs**
+
+- [Matching and importing](matching-and-importing.md)
+- [Reading a file by the evidence that it holds](evidence-in-a-file.md)
+- [Catching a firm's mistakes early](catching-mistakes-early.md)
+- [Setoffs that book themselves](ledgers.md)
+- [A program for firms alone](a-program-for-firms.md)
+- [The firm's page](the-firms-page.md)
+- [A client in the browser](a-client-in-the-browser.md)
+- [The page says only what is so](the-page-says-what-is-so.md)
+
+**Test tools**
+
+- [Economies, and who says what the optimum is](economies.md)
+- [The demo as an instrument](demo.md)
+- [The simulator](the-simulator.md)
+- [The runner under the simulator](the-runner-under-the-simulator.md)
+- [The promise checker](the-promise-checker.md)
+- [Adversaries from outside](adversaries-from-outside.md)
+- [Tests side by side](tests-side-by-side.md)
+
+## Measurements
+
+**Whole nights**
+
+- [The baseline, and what was gained on it](baseline.md)
+- [Measurements, commit by commit](measurements.md)
+- [The first runs at full scale](full-scale.md)
+- [A first full-size night on workers](a-first-night-on-workers.md)
+- [Ten times larger](ten-times-larger.md)
+- [What the fixes cost](cost-of-fixes.md)
+
+**The engine**
+
+- [The CPU that a server spends on a run](engine-speed.md)
+- [Why the links were idle](idle-links.md)
+
+**The solver**
+
+- [How much the solver of `f74d5809` cleared](quality-before-the-interior-point-solver.md)
+
+**The build**
+
+- [The time that a first build takes](build-time.md)
 
 ## Checks
 
+**The promises**
+
+- [The check of the promises on the new design](check-of-the-promises-on-the-new-design.md)
 - [Results on the list of promises, from 07b5525 to 0471bbe3](results-on-the-list-of-promises.md)
-- [The promises on the new design](check-of-the-promises-on-the-new-design.md)
+- [Checks of the promises](checks-of-the-promises.md)
+- [Long histories](long-histories.md)
+- [A night under abuse](a-night-under-abuse.md)
+
+**Privacy and the protocol**
+
+- [A hostile review of the protocol](protocol-review.md)
+- [A hostile review of marks, shards and the long shuffle](review-of-marks-and-shards.md)
+- [A review of the interior-point solver's privacy](review-of-the-interior-point-solver.md)
+- [A review of the changes to seeds, checks and the log since f74d5809](review-of-the-safety-changes.md)
+- [Ranks, schedules and models](checks-instead-of-argument.md)
+- [The view of whole servers](the-view-of-whole-servers.md)
+
+**The solver**
+
+- [Attacks on the interior-point solver](attacks-on-the-interior-point-solver.md)
+- [Attacks on the finished solver](attacks-on-the-solver.md)
+- [Attacks on the tolls](more-attacks.md)
+
+**Tests and libraries**
+
+- [Can the tests fail?](planted-mistakes.md)
+- [Fuzzing and mutants](fuzzing-and-mutants.md)
+- [Where we relied on more than a library promises](what-our-libraries-promise.md)
 
 ## Bugs
 
-One entry for each bug found since `07b5525`: how it showed, what caused it, how it was fixed, and which test shows it. What is open is also among [the known issues](../README.md#known-issues).
+[The index of bugs](bugs.md) has a page for each, by area: [servers](bugs.md#servers), [firms](bugs.md#firms), [clearing](bugs.md#clearing) and [tests](bugs.md#tests). These pages hold several:
 
-Servers:
-
-- [A rescheduling that was signed late back-dated a run](bug-a-late-rescheduling-back-dated-a-run.md)
-- [A request to close a run was confirmed although the run had closed in another mode](bug-a-late-close-was-confirmed.md)
-- [A cutoff was skipped after cutoffs were amended away and back](bug-a-cutoff-was-skipped-after-amendments.md)
-- [A short call that timed out cut off a long upload](bug-a-short-call-cut-a-long-upload.md)
-- [Saves through one shared client blocked each other after a fault](bug-saves-blocked-a-shared-connection.md)
-- [Large books timed out behind each other on one client](bug-large-books-timed-out-behind-each-other.md)
-- [Small books time out behind each other on one client](bug-small-books-time-out-behind-each-other.md)
-- [A client's timeouts grow with the large books that are waiting](bug-timeouts-grow-with-waiting-books.md)
-- [Connections that had said nothing reached the workers](bug-silent-connections-reached-the-workers.md)
-- [A request for a refresh was confirmed and dropped](bug-an-overtaken-refresh-was-confirmed.md)
-- [An old copy of the charter undid later amendments](bug-an-old-copy-undid-an-amendment.md)
-- [`charter amend` enacted nothing from a copy with corrected addresses](bug-corrected-addresses-were-not-enacted.md)
-- [Servers could not restart once their program had been replaced](bug-no-restart-after-the-program-was-replaced.md)
-- [A server that had moved could not start on a new disk](bug-a-moved-server-could-not-recover.md)
-- [`server recover` left a new disk to root](bug-recover-left-the-disk-to-root.md)
-- [`server recover` failed if only root could reach the program](bug-recover-could-not-reach-its-program.md)
-- [Servers see a larger book's rough numbers of invoices and partners](bug-shape-shows-the-size-of-a-book.md) (partly open)
-- [A cut quota ended small books for their padding](bug-padding-ended-small-books.md) (partly open)
-- [A book that a cut in its quota had ended was called expired](bug-an-ended-book-was-called-expired.md)
-- [Padding hid a thin economy from the solver](bug-padding-hid-a-thin-economy.md)
-- [A rehearsal could not repeat a run on firms' own books](bug-rehearsals-did-not-pad.md)
-- [The default padding took some full-size nights over eight hours](bug-padded-nights-over-eight-hours.md)
-- [An interrupted demo left a folder that the next refused](bug-interrupted-demo-blocks-its-folder.md)
-- [A release with newer time zones forked the state, and nothing noticed](bug-time-zones-fork-the-state.md)
-- [An amended expiry skipped standing books](bug-amended-expiry-skips-standing-books.md)
-- [Books could overfill a run for good, and shut out honest ones](bug-books-that-do-not-fit.md) (partly open)
-- [Reserved quotas refused honest firms while the run had room](bug-default-quotas-refused-honest-firms.md) (partly open)
-- [Books got into the wrong run while a close was late](bug-books-in-the-wrong-run.md)
-- [A runner's thread that panicked was gone for good](bug-a-runners-thread-is-gone-for-good.md)
-- [One flipped bit stopped a server at every start](bug-damage-stops-a-server-at-every-start.md)
-- [A long expiry hung all seven servers](bug-long-expiry-hangs-the-servers.md)
-- [Silent calls to the run port took eight times the stated memory](bug-silent-calls-took-gigabytes.md)
-- [One flood through an operator's web server held up all firms that use a browser](bug-flood-through-the-proxy.md)
-- [`charter update` failed while the servers restarted](bug-charter-update-during-a-restart.md)
-- [A small night under constant faults missed the check's limit](bug-a-night-under-faults-misses-its-limit.md) (open)
-- [One liar turned a minute's outage into an hour's standstill](bug-hoarded-timeout.md) (partly open)
-- [One fault of an honest server gave known liars their twenty committees again](bug-known-liars-got-their-committees-back.md)
-- [A healthy committee was judged by a night with another schedule](bug-judged-by-another-schedule.md)
-- [A new operator inherited the suspicions against the one that it replaced](bug-newcomer-inherited-the-blame.md)
-- [An operator signed and submitted a proposal before seeing it](bug-operators-signed-unseen.md)
-- [One server could use a refused abandonment on a later run](bug-refused-request-used-later.md)
-- [Two liars take over the log](bug-two-liars-take-over-the-log.md)
-- [A server never reconnects after an outage](bug-no-redial-after-an-outage.md)
-- [A clock that is set back stops repairs](bug-clock-set-back-stops-repairs.md)
-- [A server says that it serves while its votes do not get out](bug-serving-without-voting.md)
-- [Honest servers are muted and named as liars when an operator is replaced](bug-honest-peers-muted-across-epochs.md)
-- [One failed listing of the journal of votes stalls a log of five](bug-unlisted-journal-stalls-the-log.md)
-- [The journal of votes is dropped before the proof that it may be](bug-journal-dropped-before-its-proof.md)
-- [Liars can outrun the download of a large snapshot](bug-liars-outrun-a-snapshot.md)
-- [Snapshots piled up in memory before a slow disk](bug-snapshots-pile-up.md)
-- [A server that is far behind may find no snapshot, and fill its disk meanwhile](bug-no-snapshot-that-three-list.md) (open)
-- [Stalling leaders make saves slow](bug-stalling-leaders-slow-saves.md) (open)
-- [A sending times out when all disks suddenly become slow](bug-suddenly-slow-disks-fail-a-sending.md) (open)
-- [Two censors can keep the log's timeouts too short for honest leaders](bug-censors-keep-timeouts-short.md)
-- [Three faults at once can lose a book](bug-more-than-two-faults.md) (open)
-- [Two liars can open a result before it is published](bug-liars-open-a-result-early.md) (open)
-- [A server that missed a refresh completes the old seeds](bug-a-server-that-missed-a-refresh.md) (open)
-- [A third lost key cannot be replaced within a year](bug-a-third-operator-waits-a-year.md) (open)
-- [A firm receives more than its own setoffs](bug-firms-are-told-who-is-a-member.md) (open)
-- [Some nights take over 40 minutes](bug-nights-over-forty-minutes.md) (open)
-- [A book that is saved during a refresh keeps its seeds](bug-books-saved-during-a-refresh.md) (partly open)
-- [Servers said `serving` without all their books and seeds](bug-serving-too-soon.md)
-- [A proposal that was made during a restart had lapsed at once](bug-a-proposal-had-lapsed-at-once.md)
-- [A proposal that had lapsed was signed if the servers were slow](bug-a-lapsed-proposal-was-signed-among-slow-servers.md)
-- [`recover --vote-at-once` was used up without effect](bug-a-waiver-was-used-up.md)
-- [Servers said that old seeds were erased while they held them](bug-erased-too-soon.md)
-- [A server downloaded large books for ever](bug-large-books-are-copied-for-ever.md)
-- [One flipped bit brought an old value of the log's store back](bug-a-wrong-sequence-number.md)
-- [A store that had lost its journal forgot later writes](bug-a-lost-journal.md)
-- [The log's store did not notice that an older journal was lost](bug-a-lost-older-journal.md)
-- [One bad sector stopped a server at every start](bug-a-bad-sector.md)
-- [A disk that failed now and then passed for a bad sector](bug-a-flaky-disk-passed-for-a-bad-sector.md)
-- [A failed read passed for damage, or for a counter that was never stored](bug-a-failed-read-is-misread.md)
-- [A read that failed for a moment erased a published result](bug-a-failed-read-erased-a-result.md)
-- [A bad sector in a checkpoint kept its server out of the run](bug-a-bad-sector-in-a-checkpoint.md)
-- [A run's file that could not be opened was never fetched again](bug-a-file-that-cannot-be-opened.md)
-- [A failed read left old seeds on the disk](bug-a-failed-read-left-seeds-behind.md)
-- [A power cut could lose a file of seeds that was being replaced](bug-seeds-erased-before-their-replacement.md)
-- [A crash between two steps could lose a run's file later, or stop a server at every start](bug-crashes-between-two-steps.md)
-- [A large store of books halted its writes for good](bug-a-large-store-halts-for-good.md)
-- [A torn write made a server drop all its books](bug-torn-write-drops-the-store.md)
-- [A power cut after a flush lost every book](bug-power-cut-after-a-flush.md)
-- [A short list of amendments was taken for the whole](bug-a-short-list-of-amendments.md)
-- [A new quota refused a book that was under way as signed by a wrong key](bug-a-new-quota-refused-a-book.md)
-- [A failed check could be reported as an honest server's own fault](bug-a-failed-check-became-a-local-fault.md)
-- [A server that fetched a snapshot could stall, or keep blocks that it did not need](bug-collecting-blocks-after-a-snapshot.md)
-- [A voter that was far behind kept every block](bug-a-voter-kept-every-block.md)
-- [The log's timeouts grew while it was votes that were missing](bug-timeouts-grew-while-votes-were-missing.md)
-- [A rescheduled run used an older book than the one that was saved by its cutoff](bug-a-rescheduled-run-ignored-a-saved-book.md)
-- [Three things that operators were not told](bug-three-things-operators-were-not-told.md)
-- [An amendment undoes an address that was corrected only in a copy](bug-an-amendment-undoes-a-corrected-address.md)
-- [A flood pushes out a call from its own address](bug-a-busy-flood-pushes-out-a-larger-call.md) (open)
-- [A repeated write of a run's seeds was called durable before its name was synced](bug-a-repeated-write-of-seeds-did-not-sync.md)
-- [Seeds that a server was erasing were called damaged](bug-erased-seeds-were-called-damaged.md)
-- [A Python loop over `watch` was told of one setoff twice](bug-a-python-loop-was-told-twice.md) (in part)
-- [Two of the operators' commands said something false on too few servers' word](bug-operators-were-told-on-too-few-words.md)
-- [One file that could not be erased kept a server from erasing the others](bug-one-file-stopped-all-erasure.md)
-- [After a restore from a backup, a book's seeds could outlive every refresh](bug-restored-seeds-outlived-a-refresh.md)
-- [A power cut could empty a charter that had just been updated](bug-an-updated-charter-was-not-synced.md)
-
-Firms:
-
-- [A firm was told that its book had expired, and it was then set off](bug-an-expired-book-came-back.md)
-- [A credit note with an unknown party was passed over](bug-credit-note-with-an-unknown-party.md)
-- [A credit note with a tax number, or a name that two firms have, was passed over](bug-credit-note-with-another-number.md)
-- [A credit note under another VAT id was passed over](bug-a-credit-note-under-another-vat-id.md)
-- [A credit note with a mistyped number was believed](bug-a-credit-note-with-a-mistyped-number.md) (fixed, unless it is another invoice's)
-- [An answer covered a credit note that was reopened](bug-an-answer-covered-a-reopened-credit-note.md)
-- [A debt came back under a third number](bug-a-debt-came-back-under-a-third-number.md)
-- [A correction with a mistyped number leaves its invoice offered](bug-a-correction-with-a-mistyped-number.md) (fixed for invoices that were sent, otherwise open)
-- [A new folder knows nothing of an erased setoff whose invoice had gone](bug-a-new-folder-knows-no-erased-setoff.md) (in part)
-- [A pay day was lost when the date of issue changed](bug-a-changed-date-cost-a-pay-day.md)
-- [A missed pay day hid the due date](bug-a-missed-pay-day-hid-the-due-date.md)
-- [A choice on a second computer dropped the first one's other choices](bug-a-second-computer-dropped-choices.md)
-- [Two equal instalments were counted once](bug-equal-instalments-counted-once.md)
-- [An answer about negative amounts turned the signs of other layouts](bug-an-answer-about-signs-spread.md)
-- [`verify` passed a book with an altered signature](bug-verify-passed-an-altered-signature.md)
-- [A title's own words were not understood](bug-a-titles-own-words-are-not-understood.md) (partly open)
-- [A supplier wrote whole lines into a message](bug-a-supplier-writes-lines-into-a-message.md)
-- [Files were imported wrongly without a word](bug-files-are-imported-wrongly-without-a-word.md)
-- [A small file hung the importer, or took all memory](bug-a-small-file-hangs-the-importer.md)
-- [A PDF was read otherwise than a viewer shows it](bug-a-pdf-is-read-otherwise-than-it-is-shown.md)
-- [Empty blocks in a PDF hung the importer](bug-empty-blocks-hang-the-importer.md)
-- [A bad file cost an invoice its pay day](bug-a-bad-file-costs-a-pay-day.md) (partly open)
-- [One credit note fills the backup's room for credited numbers](bug-one-credit-note-fills-the-backup.md)
-- [A takeover dropped an older format's pay days, a doubt and stricter choices](bug-a-takeover-dropped-three-things.md)
-- [A part of a backup that cannot be read passes for empty](bug-an-unreadable-backup-passes-for-empty.md)
-- [A thief's book can hide another computer's stricter choices from an old folder](bug-a-thief-hides-stricter-choices.md)
-- [A stale folder silently undid a saved book](bug-stale-folder-undid-a-saved-book.md)
-- [`watch` sent a withdrawn invoice again](bug-watch-sent-a-withdrawn-invoice-again.md)
-- [A long list of contacts took minutes](bug-a-long-list-of-contacts-takes-minutes.md)
-- [A supplier's file rewrote the contacts](bug-a-suppliers-file-rewrites-the-contacts.md)
-- [A corrected or credited e-invoice was set off twice](bug-corrected-einvoice-set-off-twice.md)
-- [A debt that was billed anew under another number was set off again](bug-debt-billed-anew.md) (partly open)
-- [The receipts of a late book hid the book that replaced it](bug-receipts-of-a-replaced-late-book.md)
-- [A newer book's credit notes and padding were dropped](bug-a-newer-book-dropped-credit-notes.md)
-- [An edit hit both sides, or was undone by `watch`](bug-an-edit-hit-too-much-or-was-undone.md)
-- [A sending or a takeover raced `watch`](bug-a-sending-raced-watch.md)
-- [Columns that were chosen for another file captured the Python module's](bug-chosen-columns-captured-our-format.md)
-- [A credit note was passed over or forgotten](bug-credit-note-passed-over.md)
-- [A credit note was judged harmless once, by a folder that was behind](bug-a-credit-note-was-judged-once.md)
-- [A credit note that names no invoice lapsed after one run](bug-a-credit-note-without-a-number-lapsed.md)
-- [Once a number had had another date, the old invoice was offered in full again](bug-a-reused-number-forgot-its-setoffs.md)
-- [An amount that once went ahead covered a later merger](bug-an-old-answer-covered-a-later-merger.md)
-- [An export from before a booking brought back a debt that was billed anew](bug-an-old-export-billed-a-debt-anew.md) (partly open)
-- [A refused `--booked-through` stayed on the list](bug-a-refused-run-stayed-on-the-list.md)
-- [An unchanged e-invoice was held back again and again](bug-einvoices-held-back-for-ever.md)
-- [A number that came back with another date lost the old setoff](bug-a-number-with-another-date.md)
-- [A credited or corrected e-invoice came back](bug-a-credited-einvoice-came-back.md)
-- [Repeating a failed sending confirmed what nobody had been shown](bug-a-repeated-sending-confirmed-a-new-debt.md)
-- [A confirmation covered a credit note that came after the question](bug-a-confirmation-covered-a-later-credit-note.md)
-- [Confirming an amount confirmed a debt that was merged into it](bug-a-confirmed-amount-hid-a-merged-debt.md)
-- [Confirming a list that was never sent confirms a merged debt](bug-an-unsent-list-hid-a-merged-debt.md)
-- [A killed sending had all later new invoices held back](bug-a-killed-sending-held-new-invoices-back.md)
-- [A confirmed amount covers a debt that is merged into it at the cutoff](bug-a-confirmation-outlived-the-cutoff.md)
-- [The question whether a debt is new hides a doubt about its amount](bug-a-new-debt-hid-an-unbooked-amount.md)
-- [A booked setoff hid a debt that was merged into its invoice](bug-a-booking-hid-a-merged-debt.md)
-- [A payment hides a debt that is merged into its invoice](bug-a-payment-hides-a-merged-debt.md) (fixed, but for an equal payment during a run)
-- [A confirmation covered what only `watch` had named](bug-a-confirmation-covered-what-watch-named.md)
-- [An answer covered a credit note that another computer saw later](bug-an-answer-covered-another-computers-credit-note.md)
-- [A number that got another date during its run took over that setoff unasked](bug-a-number-was-redated-during-its-run.md)
-- [An invoice was held back without a word](bug-held-back-without-a-word.md)
-- [New invoices waited for setoffs that could not come](bug-new-invoices-waited-for-nothing.md)
-- [`watch` took a payment for a booked setoff](bug-watch-guessed-what-was-booked.md)
-- [With a gap in its statements, a firm booked a setoff twice or never](bug-gap-in-the-statements.md)
-- [`watch` failed if the fifth server was slow](bug-watch-failed-on-a-slow-server.md)
-- [One server set the cutoff that firms were shown](bug-one-server-set-the-cutoff.md)
-- [Two liars and a former operator could forge a notice](bug-former-operator-forged-a-notice.md) (partly open)
-- [The giver of a notice could change a number's letters](bug-notice-binds-a-number-weakly.md) (partly open)
-- [A statement that is first fetched after a refresh has no notice](bug-no-notice-after-a-refresh.md) (open)
-- [Beyond 64 invoices of a pair, the longest overdue was not set off first](bug-order-beyond-64-invoices.md)
-- [A lying server could make a firm read 512 MiB for any answer](bug-liar-sent-long-answers.md)
-- [A thief of the key could lock a firm out, or falsify its statement](bug-thief-locked-a-firm-out.md) (partly open)
-- [A thief could have every later invoice held back, for good](bug-a-thief-had-every-invoice-asked-about.md)
-- [A thief's pay day outlasts the stolen key](bug-a-thiefs-pay-day-outlasts-the-key.md)
-- [A withdrawn bill came back without its pay day](bug-withdraw-forgot-a-pay-day.md)
-- [Altered and damaged files in a firm's folder](bug-altered-files-in-a-firms-folder.md)
-- [The length of a backup told of a book's numbers](bug-backup-length.md)
-- [What is paid can be set off, if both firms misstate it](bug-two-wrong-answers-settle-twice.md) (open)
-- [A credit that only an unknown column marks is read as a debt](bug-an-unmarked-credit-is-a-debt.md) (open)
-- [A slow command for telling stopped `watch`, and its pauses told of setoffs](bug-notify-command-stopped-watch.md) (partly open)
-- [`watch` lost a setoff in Python, or a warning when it was killed](bug-watch-lost-events.md)
-- [Python's `watch` said "saved" of files that it had not sent](bug-an-old-saving-was-told-again.md)
-- [A sending that reached no server was forgotten](bug-a-failed-sending-was-forgotten.md)
-- [A sending that was interrupted was forgotten](bug-an-interrupted-sending-was-forgotten.md)
-- [An interrupted `send --add` is forgotten after another](bug-an-interrupted-addition-is-forgotten.md)
-- [Columns that were chosen for one file took over another](bug-chosen-columns-captured-other-files.md)
-- [The page undid a withdrawal, or a choice that was made elsewhere](bug-the-page-sent-what-it-had-shown.md)
-- [A row that says "paid" left its invoice in the book](bug-a-paid-row-left-its-invoice-in.md)
-- [Python's `watch` lost what an unread saving had left out](bug-python-lost-what-watch-left-out.md)
-- [`recover` dropped an unsaved withdrawal without a word](bug-recover-dropped-an-edit-silently.md)
-- [A pay day that was moved went back, between two computers](bug-a-moved-pay-day-went-back.md)
-- [A paid row was passed over if its contact was not known](bug-a-paid-row-of-an-unknown-contact.md)
-- [A paid row was passed over if it gave another id of the same firm](bug-a-paid-row-under-another-id.md)
-- [A row under another id can still be taken for another firm's](bug-a-row-under-another-id-is-another-firms.md) (open)
-- [`watch` took a file that had not changed for news](bug-watch-took-an-old-file-for-news.md)
-- [`watch` still took old files for news, and missed new ones](bug-watch-still-took-old-files-for-news.md)
-- [A bill that was already paid when `watch` first read it came back](bug-a-row-that-was-paid-when-first-read.md)
-- [Another path to the same folder made its old files new](bug-another-path-made-old-files-new.md)
-- [`watch` forgot what it had read](bug-watch-forgot-what-it-had-read.md)
-- [A sending that met `watch` was forgotten](bug-a-sending-that-met-watch-was-forgotten.md)
-- [A file that was away is news, whatever happened meanwhile](bug-a-file-that-was-away-is-news.md)
-- [An earlier export makes good a sending that failed](bug-an-earlier-export-makes-good-a-sending.md)
-- [A server could tell an edit from another sending](bug-a-server-could-tell-an-edit.md)
-- [A payment or a credit without a minus sign left its invoice in the book](bug-a-payment-without-a-sign.md)
-- [A choice of columns was passed over without a word](bug-a-choice-of-columns-was-passed-over.md)
-- [The page called a withdrawal saved that had matched nothing](bug-a-withdrawal-that-did-nothing.md)
-- [A whole sending forgets withdrawals that are known only by their firm](bug-a-whole-sending-forgets-withdrawals.md) (partly open)
-- [An addition did not list what it withdrew](bug-an-addition-did-not-list-what-it-dropped.md)
-- [Old withdrawals fill the backup, and keep new invoices from `watch`](bug-old-withdrawals-fill-the-backup.md)
-- [An edit revives an expired list](bug-an-edit-revives-an-expired-list.md)
-- [`watch` revives an expired list](bug-watch-revives-an-expired-list.md)
-- [`watch` still revived expired invoices in two cases](bug-watch-still-revived-expired-invoices.md)
-- [After a failed or killed sending, `watch` can still revive expired invoices](bug-a-failed-sending-lets-watch-revive-invoices.md)
-- [An edit revived a book that a cut in its quota had ended](bug-an-edit-revived-an-ended-book.md)
-- [A killed sending passed for another computer's book](bug-a-killed-sending-hid-a-newer-book.md)
-- [Five things that operators, managers and firms were shown were not so](bug-five-untrue-displays.md) (partly open)
-- [A charter from before an amendment misdated a notice](bug-an-old-charter-misdated-a-notice.md)
-- [A raised expiry and an abandonment revived a book](bug-a-raised-expiry-revived-a-book.md)
-- [In an outage, a closed run was not shown](bug-a-closed-run-was-not-shown.md)
-- [Rows that a workbook's filter hides were sent](bug-hidden-rows-were-sent.md)
-- [A hidden row in a hidden sheet refused a workbook](bug-a-hidden-sheet-refused-a-workbook.md)
-- [The Python module needed five servers for a statement](bug-python-needed-five-servers-for-a-statement.md)
-- [One server saw whether a firm's invoices had changed between two sendings](bug-servers-saw-whether-a-list-had-changed.md) (partly open)
-- [After a key was replaced, each sending from the old folder took minutes](bug-sendings-took-minutes-after-a-new-key.md)
-- [Two firms that should look alike sent different numbers of bytes](bug-twins-sent-different-amounts.md) (no leak)
-- [Replacing a newer book dropped an unsaved pay day](bug-a-newer-book-dropped-an-unsaved-pay-day.md)
-- [The standalone page could not be built](bug-the-page-did-not-build.md)
-- [The page sent a file that had been deleted](bug-the-page-kept-deleted-files.md)
-- [A firm was not told that its book had expired, its run was abandoned or it was suspended](bug-firm-not-told-its-standing.md)
-- [Another local page could guess the password, or put back single files](bug-another-local-page.md)
-- [Outside a firm's folder, a charter of any age was trusted](bug-old-charter-outside-a-firms-folder.md)
-- [On Windows a firm's folder is neither synced nor restricted](bug-files-on-windows.md) (open)
-- [A whole export dropped an invoice that another computer had added](bug-a-whole-export-is-only-warned-of.md)
-- [A new member was called an outsider](bug-an-old-list-of-members.md)
-
-Clearing:
-
-- [One receivable slot cut each flow to a bit, and the run was certified](bug-one-slot-cuts-the-flow.md)
-- [Dense bands of colluders take nearly all of a night's clearing](bug-dense-bands.md)
-- [A comb beside groups of giants takes much of a later night's clearing](bug-a-comb-beside-giants.md)
-- [Long circles and giant circles are missed](bug-long-and-giant-circles.md) (partly open)
-- [Pivots on whole accounts could clear less than pair netting](bug-pivots-broke-the-floor.md)
-- [A night that lost much counts as settled](bug-settled-but-short.md)
-- [A rehearsal was called settled without a bound](bug-settled-without-a-bound.md)
-- [Ordinary economies miss the stated figures](bug-ordinary-economies-fall-short.md) (partly open)
-- [Colluders read the typical debt from their own setoffs](bug-setoffs-show-the-scale.md) (open)
-- [A firm's own setoffs show it something of debts between others](bug-setoffs-show-debts-between-others.md) (open)
-
-Tests:
-
-- [Two fault tests timed out beside thirty other cooperatives](bug-fault-tests-shared-the-machine.md)
-- [Two faults of the simulator's tests failed a third of all draws](bug-simulator-tests-failed-by-the-draw.md)
-- [Two tests raced for a port, and two had been weakened](bug-tests-raced-for-a-port.md)
-- [Three tests of the long campaign had three faulty servers](bug-liars-tests-had-three-faults.md)
-- [A test counted its neighbour's memory](bug-a-test-counted-its-neighbours-memory.md)
+- [Bugs found by the fault schedules](bugs-found-by-faults.md)
+- [Bugs found by liars](bugs-found-by-liars.md)
+- [Two stalls of about ten seconds](two-stalls.md)
+- [Paid bills that came back](paid-bills-that-came-back.md)

@@ -44,7 +44,7 @@ At first a leader also waited that long for entries that were there as its view 
 
 ## Three tests were replaced
 
-Somebody who had not written the change checked each.
+A model that had not written the change checked each.
 
 - `an_idle_log_does_not_fill_the_disk` asked for 150 blocks in 100 s. It now lets 200 s pass, and has the same limits.
 - `two_leaders_in_a_row_stall_the_log_only_once` failed. It allowed stalls during five saves, which used to span a round of turns. A save now takes one view, so one liar's *first* stall fell into the sixth.

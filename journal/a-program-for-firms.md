@@ -25,5 +25,5 @@ on Windows itself. On Windows the client does not sync folders after a rename, a
 
 After the client gained the charter's amendments and refreshes, the same was done again, for a whole night of two firms. It is now `tools/night-under-wine`.
 
-**Escaping and money.** `html-escape` replaced two hand-written escapers. A template engine would escape by default, but costs a procedural
+**Escaping and money.** `html-escape` replaced two escapers of our own. A template engine would escape by default, but costs a procedural
 macro in every build for two short pages. The commands' own formatter of money gave way to `Money`.

@@ -1,7 +1,7 @@
 # Attacks on the finished solver
 
 **The problem.** The solver had been attacked only by its authors, whose worst night left honest firms 66%. The README said that colluders could do worse "in rare draws of the solver's coins".
-So somebody who had written none of it read the code, and had 45 minutes to break it.
+So a model that had written none of it read the code, and had 45 minutes to break it.
 
 **It broke.** Two thousand new firms leave a market nothing but pair netting, in every draw of the coins that we tried and in all three modes. We mended the first such attack, and a second was found within five minutes.
 That one, `stranded-comb`, led to [a new way of finding the main cell](tolls.md). This page is about the solver before that. No result was invalid, and the floor held in every run.

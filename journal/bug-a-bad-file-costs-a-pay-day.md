@@ -20,7 +20,7 @@ A day that is over a month past, and further than the firm's margin, stops no in
 There may be any number of them. If they do not fit, the credited numbers are left out, [firm by firm](bug-one-credit-note-fills-the-backup.md), and then the days, and the backup says so. A folder that takes such a book over notes the date, and its own books hand that on.
 It holds back each invoice that comes on the list and is not dated later, until a person confirms it (`earlier_key`). From a book under an earlier key it takes none of them, and asks in the same way. So it does if the servers no longer keep the newest book.
 
-In that last case a stale folder did not ask about the invoices that its own earlier books had, although the lost book may have given them a pay day. The developer of [another fix](bug-a-thiefs-pay-day-outlasts-the-key.md) found that by reading.
+In that last case a stale folder did not ask about the invoices that its own earlier books had, although the lost book may have given them a pay day. The model that wrote [another fix](bug-a-thiefs-pay-day-outlasts-the-key.md) found that by reading.
 Now only later books count for an invoice having gone ahead (`a_stale_folder_asks_about_its_own_invoices_too_…`).
 
 **Undated, or dated ahead.** At first an invoice without a date was asked about for only 31 days, and one that was dated ahead not at all, even if the folder had seen it in the thief's book.
@@ -36,5 +36,5 @@ In the client's `folders.rs`, `a_book_carries_what_is_remembered_…` and `after
 In its `thieves.rs`, `a_thief_cannot_drop_the_pay_day_of_a_bill_that_is_dated_ahead`, `…_without_a_date` and `a_pay_day_that_a_thief_has_left_for_a_later_bill_is_asked_about`.
 Expected to fail: `a_thief_cannot_drop_the_pay_day_of_a_bill_that_no_kept_book_has_and_no_date_shows_as_old`.
 
-A tester attacked the question on real servers with an undated and a postdated bill that a thief had withdrawn, and it held. On the model, the doubt about a book that is gone [did not reach another stale folder](bug-a-takeover-dropped-three-things.md), which is fixed.
-Another tester tried to bring that case about on real servers, and could not: they keep a firm's newest book for good. Three runs after it had expired, with statements kept for one, a stale folder still got its pay day and its choices.
+A review attacked the question on real servers with an undated and a postdated bill that a thief had withdrawn, and it held. On the model, the doubt about a book that is gone [did not reach another stale folder](bug-a-takeover-dropped-three-things.md), which is fixed.
+Another review tried to bring that case about on real servers, and could not: they keep a firm's newest book for good. Three runs after it had expired, with statements kept for one, a stale folder still got its pay day and its choices.

@@ -1,6 +1,6 @@
 # A flood pushes out a call from its own address, and a test of stalled callers met one by chance
 
-**The test is replaced, and the flood is open.** Found by the developer of [the fix for slow uploads](bug-a-short-call-cut-a-long-upload.md), while repeating the network's tests. It is older than that fix.
+**The test is replaced, and the flood is open.** Found by the model that wrote [the fix for slow uploads](bug-a-short-call-cut-a-long-upload.md), while repeating the network's tests. It is older than that fix.
 
 **How it showed.** `stalled_uploads_unread_answers_and_waiting_calls_give_way_to_others_at_their_address` has sixteen hostile connections fill one address's memory, and then makes one honest call from there.
 That call was sometimes answered `Busy`, or lost its connection. With eight copies on two cores, at `c01a30e`, that happened in 59 of about 1,660 runs.
@@ -17,4 +17,4 @@ We changed nothing here. Until a request has been read and checked, the listener
 
 **Test.** `a_call_under_way_outlasts_a_flood_from_its_address` is expected to fail.
 
-A tester who did not write the replacement checked it against the listener's code, and agrees that the old test did not wait and that the new one is as strict. It and the new test each gave the same result in 200 runs, eight at a time on one busy core.
+A review that did not write the replacement checked it against the listener's code, and agrees that the old test did not wait and that the new one is as strict. It and the new test each gave the same result in 200 runs, eight at a time on one busy core.

@@ -1,6 +1,6 @@
 # A pay day was lost when the date of issue changed
 
-**How it showed.** Found by a tester of the clients, on real servers at `15c3f5e`. A firm gave a bill a pay day, and listed it again without its date of issue, with one, or with a corrected one. `send` said that nothing had changed, and the bill was set off on its pay day.
+**How it showed.** Found by a review of the clients, on real servers at `15c3f5e`. A firm gave a bill a pay day, and listed it again without its date of issue, with one, or with a corrected one. `send` said that nothing had changed, and the bill was set off on its pay day.
 
 **Cause.** Pay days were kept by number and date of issue, so that next year's invoice of the same number would not get this year's. Any difference of that text made another invoice.
 

@@ -1,6 +1,6 @@
 # In an outage, a closed run was not shown
 
-**Fixed.** Found by a tester of the clients, on real servers at `640f95c`.
+**Fixed.** Found by a review of the clients, on real servers at `640f95c`.
 
 **How it showed.** All servers restarted during a run, and only four were back on the next day. The page named no run that was being cleared, and said that a bill had dropped out "and is not set off". It was in that run, and was set off when a fifth server came back.
 

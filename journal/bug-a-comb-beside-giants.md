@@ -4,7 +4,7 @@
 
 **Open in nights that have no time for a polish, which includes a market of 400,000 firms. Another form of it also wins, narrowly, against polishes.**
 
-**How it showed.** This attack was written against the solver with splitting and pivots, by somebody who had not written that. It is `comb-beside-giants` in `tools/attacks.py`, and has three parts.
+**How it showed.** This attack was written against the solver with splitting and pivots, by a model that had not written that. It is `comb-beside-giants` in `tools/attacks.py`, and has three parts.
 
 - Groups of five colluders, tied to nobody, owe each other over 2⁴³ cents.
 - A *comb* of 1,000: a band of small debts, whose members owe honest firms and are owed by one hub.

@@ -1,6 +1,6 @@
 # A confirmation covered what only `watch` had named
 
-**How it showed.** Found by a tester of [the fix for confirmations](bug-a-confirmation-outlived-the-cutoff.md), on real servers at `37a3999`. Invoice 41 is set off in full and entered anew as 44. At both firms `watch` sends that export and holds 44 back. A person who has not read that gives `--as-stated` for another invoice's amount. That also confirmed 44, and both firms offered its 1,000.00 again.
+**How it showed.** Found by a review of [the fix for confirmations](bug-a-confirmation-outlived-the-cutoff.md), on real servers at `37a3999`. Invoice 41 is set off in full and entered anew as 44. At both firms `watch` sends that export and holds 44 back. A person who has not read that gives `--as-stated` for another invoice's amount. That also confirmed 44, and both firms offered its 1,000.00 again.
 
 **Cause.** What `watch` had printed or mailed counted as shown, although nobody need have read it.
 

@@ -1,6 +1,6 @@
 # A confirmed amount covers a debt that is merged into it at the cutoff
 
-Found by a tester of [the fix for lists that were never sent](bug-an-unsent-list-hid-a-merged-debt.md), on real servers at `9b488d8`. It is older than that fix.
+Found by a review of [the fix for lists that were never sent](bug-an-unsent-list-hid-a-merged-debt.md), on real servers at `9b488d8`. It is older than that fix.
 
 **How it shows.** Invoice 41 is saved and not yet set off. Both firms merge it into invoice 42, whose amount is in doubt, and confirm that amount. Both sendings are paused or killed before their books are admitted, and go on after the cutoff.
 Nothing is held back, and 2,500.00 were set off on a debt of 1,500.00. If the cutoff comes before the confirmation, 42 is held back.

@@ -4,7 +4,7 @@
 
 ## Under the earlier design
 
-Named as a lead by the author of [the fix for credit notes](bug-a-credit-note-with-a-mistyped-number.md), and shown by a tester of that fix on real servers at `cb1e896`.
+Suspected by the model that wrote [the fix for credit notes](bug-a-credit-note-with-a-mistyped-number.md), and shown by a review of that fix on real servers at `cb1e896`.
 
 **How it shows.** E-invoice 41, of 1,000.00, is corrected to 900.00 by 41-K (type 384), which names "14". Both firms are told that the correction is left out, and both go on offering 41. So 1,000.00 are set off, and 900.00 are owed.
 
@@ -20,4 +20,4 @@ So it was undone. A chain whose earlier link was seen here can be told from a mi
 
 **Tests.** `a_correction_with_a_mistyped_number_holds_back_the_invoice_that_it_may_correct`, which failed without the fix, and `a_correction_with_a_mistyped_number_holds_back_an_invoice_that_was_never_sent`, which is expected to fail.
 
-A tester reran the case on real servers at `0471bbe`, and nothing was set off. It also held with `watch`, with `--add` and in a new folder. A true correction held back nothing else, and one confirmation was enough. The firm's own e-invoices to that partner wait too. The changed test is as strict.
+A review reran the case on real servers at `0471bbe`, and nothing was set off. It also held with `watch`, with `--add` and in a new folder. A true correction held back nothing else, and one confirmation was enough. The firm's own e-invoices to that partner wait too. The changed test is as strict.

@@ -1,6 +1,6 @@
 # A credit note under another VAT id was passed over
 
-Named as a limit by [the fix for tax numbers](bug-credit-note-with-another-number.md), and shown by a tester of that fix on real servers at `37a3999`.
+Named as a limit by [the fix for tax numbers](bug-credit-note-with-another-number.md), and shown by a review of that fix on real servers at `37a3999`.
 
 **How it showed.** E-invoice 41 is set off. The seller credits it under a second VAT id, and then issues it anew as 44 under the first. If no invoice of that seller is among the files when the buyer's program reads the credit note, it does not hold 44 back. The seller's program does not take the credit note for its own.
 
@@ -12,4 +12,4 @@ The buyer's program is enough, since an invoice is set off only if both firms of
 
 **Test.** `a_credit_note_under_the_sellers_other_vat_id_holds_back_what_may_replace`. It also shows that a known supplier's credit note for its own invoice 41 holds back no other's.
 
-A tester read the fix for questions that never end and ran its test, and found nothing.
+A review read the fix for questions that never end and ran its test, and found nothing.

@@ -1,6 +1,6 @@
 # A credit note was judged harmless once, by a folder that was behind
 
-**How it showed.** Found by a tester of the clients, on real servers at `640f95c`. An e-invoice of 1,000.00 was sent from one folder, set off, credited and issued anew. An older folder tried to send the credit note while no server could be reached. After `recover` it sent the new invoice unasked, and 2,000.00 were set off.
+**How it showed.** Found by a review of the clients, on real servers at `640f95c`. An e-invoice of 1,000.00 was sent from one folder, set off, credited and issued anew. An older folder tried to send the credit note while no server could be reached. After `recover` it sent the new invoice unasked, and 2,000.00 were set off.
 
 **Cause.** A credit note that concerned no setoff in the folder's own books was settled for good, whether or not the folder knew all books. Which side it concerns was decided once in the same way.
 

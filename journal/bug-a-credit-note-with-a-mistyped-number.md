@@ -17,4 +17,4 @@ The only check would be to ask a person after every credit note of a firm with w
 **Tests.** `a_credit_note_with_a_mistyped_number_holds_back_einvoices_that_were_never_sent`, and `a_credit_note_that_names_the_wrong_invoice_holds_back_what_may_replace`, which is expected to fail.
 Three earlier tests had a note for an invoice that was nowhere. That invoice is now among their files, so that they still show what they did.
 
-A tester attacked the fix on real servers under `watch`: it held, and one confirmation released later e-invoices too. Two of those three tests were seen to fail still without the code that they guard, and the third was read.
+A review attacked the fix on real servers under `watch`: it held, and one confirmation released later e-invoices too. Two of those three tests were seen to fail still without the code that they guard, and the third was read.

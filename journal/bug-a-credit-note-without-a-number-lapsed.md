@@ -1,6 +1,6 @@
 # A credit note that names no invoice lapsed after one run
 
-**How it showed.** Found by a tester of the clients, by reading, and then shown on real servers. E-invoice 41 is credited by a note that does not name it, and is issued anew as 44. Both were held back. After they had sat out a run, both were offered, though they are one debt.
+**How it showed.** Found by a review of the clients, by reading, and then shown on real servers. E-invoice 41 is credited by a note that does not name it, and is issued anew as 44. Both were held back. After they had sat out a run, both were offered, though they are one debt.
 
 **Cause.** Such a note held invoices back only while a setoff was at stake. But it is not known which invoice it has cancelled, so that one stayed on the list.
 

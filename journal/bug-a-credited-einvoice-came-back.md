@@ -1,6 +1,6 @@
 # A credited or corrected e-invoice came back
 
-**How it showed.** Found by a tester of the clients. A credit note that was given with `send --add` withdrew its invoice. After a run, `watch` sent that invoice again from its folder, and it was set off in full. And a correction that had its invoice's number and named nothing was left out, while the original was sent and set off.
+**How it showed.** Found by a review of the clients. A credit note that was given with `send --add` withdrew its invoice. After a run, `watch` sent that invoice again from its folder, and it was set off in full. And a correction that had its invoice's number and named nothing was left out, while the original was sent and set off.
 
 **Cause.** That withdrawal was not noted for `watch`, and a credit note was forgotten once its invoice was in no standing book. A correction took back only the numbers that it named.
 

@@ -11,4 +11,4 @@
 
 **Tests.** `a_debt_that_is_billed_anew_twice_stays_held_back_after_its_statement_is_erased` and `a_credit_note_for_an_invoice_that_was_held_back_holds_back_what_may_replace`.
 
-A tester read the fix and ran its tests: it held, but [a setoff that left no mark](bug-a-new-folder-knows-no-erased-setoff.md) was still unknown to a new folder.
+A review read the fix and ran its tests: it held, but [a setoff that left no mark](bug-a-new-folder-knows-no-erased-setoff.md) was still unknown to a new folder.

@@ -1,6 +1,6 @@
 # A failed check could be reported as an honest server's own fault
 
-**How it showed.** Found by a tester of the servers, who saw a caught panic in `Program::compile` as a committee aborted in a run with two lanes. A backend that fails at each layer in turn shows it at once.
+**How it showed.** Found by a review of the servers, which saw a caught panic in `Program::compile` as a committee aborted in a run with two lanes. A backend that fails at each layer in turn shows it at once.
 A thread that panics complains of a local fault. So if the abort was a check that failed in the background, an honest member named itself alone, and if its complaint came first, the log learnt of no lie.
 Nothing could be opened: the backend is dead after any error, and a reduction has no right to open.
 

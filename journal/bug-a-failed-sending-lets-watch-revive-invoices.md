@@ -4,7 +4,7 @@
 
 ## Under the earlier design
 
-Found by a tester of [the second fix](bug-watch-still-revived-expired-invoices.md), on real servers at `109a1ec`. Both cases are what is left of that fix's two.
+Found by a review of [the second fix](bug-watch-still-revived-expired-invoices.md), on real servers at `109a1ec`. Both cases are what is left of that fix's two.
 
 **How it shows.**
 - A file that `watch` had never read was older than a person's last sending, and had lower amounts. That book expired. A round of `watch` failed, with three servers down. The next sent the old file's invoices, and 900.00 was set off. Without the failed round they were left out.

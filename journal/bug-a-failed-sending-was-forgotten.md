@@ -1,6 +1,6 @@
 # A sending that reached no server was forgotten
 
-**How it showed.** Found by a tester of the firm's programs. A paid bill had left the file, and `send FILE` failed for lack of a connection. Back online, `status` said that the servers held the book, and a bare `send` saved the old list, paid bill included. The page did the same with files, withdrawals and pay days.
+**How it showed.** Found by a review of the firm's programs. A paid bill had left the file, and `send FILE` failed for lack of a connection. Back online, `status` said that the servers held the book, and a bare `send` saved the old list, paid bill included. The page did the same with files, withdrawals and pay days.
 
 **Cause.** Both first fetch statements, and gave up if no server answered. The list was not changed, and so not marked as unsaved.
 

@@ -4,7 +4,7 @@
 
 ## Under the earlier design
 
-Found by a tester of [the fix for `watch`'s memory](bug-watch-forgot-what-it-had-read.md), on real processes. Both cases are older than that fix.
+Found by a review of [the fix for `watch`'s memory](bug-watch-forgot-what-it-had-read.md), on real processes. Both cases are older than that fix.
 
 **How it showed.** `watch` had sent an e-invoice of 1,000.00. Its folder was then away, so the invoice left the book. When the folder came back, the invoice was listed and set off without a warning, although meanwhile:
 

@@ -10,4 +10,4 @@
 
 **The test** is `a_hidden_row_counts_only_in_a_sheet_that_is_read`.
 
-A tester gave the program six workbooks from another writer, with hidden rows in hidden, very hidden and visible sheets, in either order. Just those with one in a visible sheet were refused.
+A review gave the program six workbooks from another writer, with hidden rows in hidden, very hidden and visible sheets, in either order. Just those with one in a visible sheet were refused.

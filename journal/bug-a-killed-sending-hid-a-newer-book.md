@@ -1,6 +1,6 @@
 # A killed sending passed for another computer's book
 
-**Fixed.** Found by a tester of the clients, on real servers at `640f95c`.
+**Fixed.** Found by a review of the clients, on real servers at `640f95c`.
 
 **How it showed.** The office's second book never reached the servers. A laptop then saved a second book with a new bill, and a third without it. The office sent an export that had the bill, and was not asked whether that is up to date. The bill was set off.
 

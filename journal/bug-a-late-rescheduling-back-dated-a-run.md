@@ -1,6 +1,6 @@
 # A rescheduling that was signed late back-dated a run
 
-**How it showed.** Found by a tester of the operator's tools, on real servers at `15c3f5e`. Operators proposed to move the open run to tonight's cutoff, and the fifth signed the next morning. Meanwhile two firms sent their first books, and one paid an invoice that had dropped out.
+**How it showed.** Found by a review of the operator's tools, on real servers at `15c3f5e`. Operators proposed to move the open run to tonight's cutoff, and the fifth signed the next morning. Meanwhile two firms sent their first books, and one paid an invoice that had dropped out.
 The run closed at once, was dated yesterday, and set off 60.00 of the paid invoice.
 
 **Cause.** The log granted any of the charter's cutoffs, also one in the past.

@@ -1,6 +1,6 @@
 # A missed pay day hid the due date
 
-**How it showed.** Found by a tester of the clients, on real servers at `15c3f5e`. A firm's bills were to drop out seven days before they are due. One had a pay day that had passed without payment, and was set off two days before it was due.
+**How it showed.** Found by a review of the clients, on real servers at `15c3f5e`. A firm's bills were to drop out seven days before they are due. One had a pay day that had passed without payment, and was set off two days before it was due.
 
 **Cause.** The pay day took the due date's place first, and was then discarded as missed.
 

@@ -1,6 +1,6 @@
 # A server that had moved could not start on a new disk
 
-**How it showed.** Found by a tester of the operator's tools, on real servers at `15c3f5e`. After a move and a lost disk, every start failed to listen on the old address.
+**How it showed.** Found by a review of the operator's tools, on real servers at `15c3f5e`. After a move and a lost disk, every start failed to listen on the old address.
 
 **Cause.** The amended charter was only on the lost disk, and a server listens before it asks its peers for amendments.
 

@@ -4,7 +4,7 @@
 
 ## Under the earlier design
 
-Named as a lead by the author of [the fix for third numbers](bug-a-debt-came-back-under-a-third-number.md), and shown by a tester of that fix on real servers, with the client of `cb1e896`.
+Suspected by the model that wrote [the fix for third numbers](bug-a-debt-came-back-under-a-third-number.md), and shown by a review of that fix on real servers, with the client of `cb1e896`.
 
 **How it showed.** Invoice 1 is set off, and both firms cancel it without booking that. They go on sending until the statement is erased, 35 runs later, and both recover into new folders. Only then do they enter the debt anew as 9. It was not held back, and could be set off again. `status` only said that older setoffs may be missing.
 
@@ -15,5 +15,5 @@ The backup's length is the same. If the list has no room, the book says that it 
 
 **The test** is `a_debt_that_is_first_billed_anew_after_its_statement_is_erased_is_held_back_in_a_new_folder`. It failed without the fix.
 
-A tester reran the case on real servers at `0471bbe`, and it held, also with `watch`, after a new key and in a third folder. With the client of `c01a30e` the debt was set off twice. New trade went ahead once the run was booked or a person had confirmed. The changed test is as strict.
+A review reran the case on real servers at `0471bbe`, and it held, also with `watch`, after a new key and in a third folder. With the client of `c01a30e` the debt was set off twice. New trade went ahead once the run was booked or a person had confirmed. The changed test is as strict.
 By reading, the backup's length does not depend on the list. But the list is lost with a book that has no room for it, or that a thief has replaced. A new folder then asks only about invoices that may be old, so a debt that is entered anew with a later date can still pass. No test shows that.

@@ -1,6 +1,6 @@
 # A new quota refused a book that was under way as signed by a wrong key
 
-**How it showed.** Found by a tester of the operator's tools, by reading, and shown in a test of the rules. If the operators changed a firm's quota while its book was being saved, even upwards, the firm was told that its key was wrong. Its earlier book stood.
+**How it showed.** Found by a review of the operator's tools, by reading, and shown in a test of the rules. If the operators changed a firm's quota while its book was being saved, even upwards, the firm was told that its key was wrong. Its earlier book stood.
 
 **The cause.** Any new record but a suspension counted as a new key, which voids what the old key has under way.
 

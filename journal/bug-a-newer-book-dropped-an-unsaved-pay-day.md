@@ -1,6 +1,6 @@
 # Replacing a newer book dropped a pay day or a choice that was not saved yet
 
-**Fixed.** Suspected by a review of the fixes for pay days, and shown by a developer at `640f95c`.
+**Fixed.** Suspected by a review of the fixes for pay days, and shown at `640f95c`.
 
 **How it showed.** A firm gives a pay day on one computer, and the sending fails. Another computer then saves a book. The first is told to send its whole list, and does. That book was saved without the pay day, and nothing said so.
 The bill could then be set off as it was paid. A choice such as `--days-before-paying` was lost likewise.

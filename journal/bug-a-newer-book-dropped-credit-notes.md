@@ -1,6 +1,6 @@
 # A newer book's credit notes and padding were dropped
 
-**How it showed.** Found by a tester of the clients, but for the second.
+**How it showed.** Found by a review of the clients, but for the second.
 - A thief's book left out a credit note that the firm's earlier books carried. After `recover`, nothing held back an invoice that replaced the credited one.
 - A new folder with a new key, which sent its files without `recover`, took over no credit note at all. Found by a review of that.
 - A second computer saved a credit note while the first was sending. The first replaced that book, and offered the replacement.

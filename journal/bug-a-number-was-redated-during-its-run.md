@@ -1,6 +1,6 @@
 # A number that got another date during its run took over that setoff unasked
 
-**How it showed.** Found by reading, by a tester of the firm's program. Invoice 1 is in a run that is being cleared, and a new debt with that number and another date is sent. The run's setoff was then taken from the new debt for good, which was shown as less than is open.
+**How it showed.** Found by reading, by a review of the firm's program. Invoice 1 is in a run that is being cleared, and a new debt with that number and another date is sent. The run's setoff was then taken from the new debt for good, which was shown as less than is open.
 After the run the firm would have been asked. Nothing was set off twice.
 
 **Cause.** Dates were compared only for numbers that had a published setoff, and by then the new date was the last one known.

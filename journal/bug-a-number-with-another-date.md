@@ -1,6 +1,6 @@
 # A number that came back with another date lost the old setoff
 
-**How it showed.** Found by a tester of the clients. Of 1,000.00, 300.00 was set off and not booked, and the rest was paid. The next export had that number with a date a year later, and 500.00. Nobody was asked, and the statement showed 200.00 open.
+**How it showed.** Found by a review of the clients. Of 1,000.00, 300.00 was set off and not booked, and the rest was paid. The next export had that number with a date a year later, and 500.00. Nobody was asked, and the statement showed 200.00 open.
 
 **Cause.** Another date counted only if the old invoice had been missing from a book, set off in full or booked. Otherwise the new amount passed for a payment.
 

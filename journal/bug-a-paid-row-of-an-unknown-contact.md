@@ -1,6 +1,6 @@
 # A paid row was passed over if its contact was not known
 
-**Fixed.** Found by a tester of the clients, on real servers at `c01a30e`.
+**Fixed.** Found by a review of the clients, on real servers at `c01a30e`.
 
 **How it showed.** An export with names and no ids had bill 41 as Paid. Either the supplier had been renamed and the export was sent with `--add`, or the bill was an e-invoice beside it, so that nobody had been asked for that contact. The command succeeded, and 1,000.00 of the paid bill was set off.
 
@@ -11,4 +11,4 @@ This is no error, since a supplier could then stop `watch` by the choice of a nu
 
 **The test** is `a_paid_row_counts_though_its_contact_is_not_known`.
 
-A tester attacked the fix on real servers with rows that have no name, with `watch`, with the page and with numbers that agree by chance, and it held, but [a row with another id](bug-a-paid-row-under-another-id.md) was still passed over.
+A review attacked the fix on real servers with rows that have no name, with `watch`, with the page and with numbers that agree by chance, and it held, but [a row with another id](bug-a-paid-row-under-another-id.md) was still passed over.

@@ -1,6 +1,6 @@
 # A paid row was passed over if it gave another id of the same firm
 
-**Fixed.** Found by a tester of the fix for [a paid row of an unknown contact](bug-a-paid-row-of-an-unknown-contact.md), on real servers at `a3ab573`.
+**Fixed.** Found by a review of the fix for [a paid row of an unknown contact](bug-a-paid-row-of-an-unknown-contact.md), on real servers at `a3ab573`.
 
 **How it showed.** Bill 41 was an e-invoice with the supplier's VAT id. An export had it at 0.00 under the same name, with the supplier's tax number or its other VAT id. Sent beside the e-invoice or with `--add`, that row brought no warning, and 1,000.00 of the paid bill was set off.
 
@@ -10,4 +10,4 @@
 
 **The test** is `a_paid_row_counts_under_another_id_of_the_same_name`.
 
-A tester attacked the fix on real servers with `--add`, `watch`, a corrected id, numbers that agree by chance and a supplier that takes another's name: it held, at its recorded cost that the other's bill is left out once the buyer's own accounts show the impostor's as paid under that name and number.
+A review attacked the fix on real servers with `--add`, `watch`, a corrected id, numbers that agree by chance and a supplier that takes another's name: it held, at its recorded cost that the other's bill is left out once the buyer's own accounts show the impostor's as paid under that name and number.

@@ -4,7 +4,7 @@
 
 ## Under the earlier design
 
-Named as a limit by [the fix for bookings](bug-a-booking-hid-a-merged-debt.md), and shown by a tester of that fix on real servers at `37a3999`.
+Named as a limit by [the fix for bookings](bug-a-booking-hid-a-merged-debt.md), and shown by a review of that fix on real servers at `37a3999`.
 
 **How it showed.** Invoice 41, of 1,000.00, is set off in full, and that is not booked. Both firms merge it into invoice 42, of 2,000.00, and 1,000.00 of 42 are paid before the next export. So 41 is gone and 42 stands as before. Nobody is asked, and all of 42 is offered, of which only half is open.
 
@@ -22,4 +22,4 @@ We tried holding back every row then too. A firm that sends during each run, and
 **Tests.** `a_payment_does_not_hide_a_debt_that_is_merged_into_its_invoice`, the random histories of `nor_does_one_that_also_pays_between_runs`, and in `crates/client/tests/client/accounts.rs` `a_row_that_stands_as_before_is_asked_about_whenever_a_setoff_is_stranded` and the three after it.
 The last, `a_payment_during_a_run_does_not_hide_a_debt_that_is_merged_into_its_invoice`, is expected to fail.
 
-A tester attacked the fix on real servers with a hidden merger, with booking and paying between runs, and with `watch` after a confirmation that had lapsed: it held, and saying what is booked released every row.
+A review attacked the fix on real servers with a hidden merger, with booking and paying between runs, and with `watch` after a confirmation that had lapsed: it held, and saying what is booked released every row.

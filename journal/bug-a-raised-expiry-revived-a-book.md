@@ -1,6 +1,6 @@
 # A raised expiry and an abandonment revived a book
 
-**Fixed.** Found by a tester of the operator's tools, on real servers at `640f95c`.
+**Fixed.** Found by a review of the operator's tools, on real servers at `640f95c`.
 
 **How it showed.** A book's last run closed, and its firm was told that an abandonment would give it one more. The operators raised `book_expiry_runs` to 30 and then abandoned that run.
 The book stood for 30 more, and was set off in the second of them.

@@ -25,4 +25,4 @@ The test is `an_old_copy_outlasts_a_failed_sync_until_one_succeeds_or_its_seeds_
 
 All three tests fail without these fixes. We trust a sync of a folder that succeeds after one that failed.
 
-A tester failed 95 syncs of these folders on two real servers during a night, and then cut the power. Five servers, those two among them, came back with no sign of loss and gave the right statements.
+A review failed 95 syncs of these folders on two real servers during a night, and then cut the power. Five servers, those two among them, came back with no sign of loss and gave the right statements.

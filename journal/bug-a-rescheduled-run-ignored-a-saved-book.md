@@ -1,6 +1,6 @@
 # A rescheduled run used an older book than the one that was saved by its cutoff
 
-**Fixed.** Found by a tester of the operator's tools, on real servers at `640f95c`.
+**Fixed.** Found by a review of the operator's tools, on real servers at `640f95c`.
 
 **How it showed.** A close was late, with two servers down and one clock slow. A firm paid a bill and saved a book without it, which was for the next run. The operators then gave the open run a later cutoff.
 That run was dated after the withdrawal, used the firm's older book, and set the paid bill off.

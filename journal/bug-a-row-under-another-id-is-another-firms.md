@@ -1,6 +1,6 @@
 # A row under another id can still be taken for another firm's
 
-**The first case is open.** Named by the author of [the fix for other ids](bug-a-paid-row-under-another-id.md), and shown by a tester of that fix on real servers at `b12d14e`, who also found the last two cases.
+**The first case is open.** Named by the model that wrote [the fix for other ids](bug-a-paid-row-under-another-id.md), and shown by a review of that fix on real servers at `b12d14e`, which also found the last two cases.
 
 **How it shows.** Bill 41, of 1,000.00, has the supplier's VAT id, and the supplier still offers all of it. The buyer's accounts have a row for 41 under another id of that supplier. All 1,000.00 are set off if that row:
 

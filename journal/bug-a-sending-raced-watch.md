@@ -13,6 +13,6 @@
 
 **The tests** are `a_sending_of_files_neither_undoes_another_command_nor_is_undone_by_watch` and `watch_does_not_undo_a_book_that_is_taken_over_while_it_reads_its_files`.
 
-A tester of the clients showed the first case on real processes too, where 1,000.00 was set off, and found that [a refusal was forgotten](bug-a-sending-that-met-watch-was-forgotten.md).
+A review of the clients showed the first case on real processes too, where 1,000.00 was set off, and found that [a refusal was forgotten](bug-a-sending-that-met-watch-was-forgotten.md).
 
-After the fix, another tester raced `send` against `watch` ten times on real servers, with 1,500 bills. Each sending was refused with `in_use` or stood. `recover` was checked only by reading.
+After the fix, another review raced `send` against `watch` ten times on real servers, with 1,500 bills. Each sending was refused with `in_use` or stood. `recover` was checked only by reading.

@@ -1,6 +1,6 @@
 # A sending that met `watch` was forgotten
 
-**Fixed.** A tester of the clients showed it on real processes at `c01a30e`.
+**Fixed.** A review of the clients showed it on real processes at `c01a30e`.
 
 **How it showed.** A person sent a book without a paid bill while `watch` was saving. That failed with `in_use`, but `status` then said that nothing was unsaved, and the bill was set off.
 
@@ -10,4 +10,4 @@
 
 **The test** is `files_that_met_another_command_are_still_asked_for`.
 
-Another tester saw it fail without the fix, and paused `watch` under its lock on real processes: the fix held, [unless `watch` was listing a new export](bug-an-earlier-export-makes-good-a-sending.md).
+Another review saw it fail without the fix, and paused `watch` under its lock on real processes: the fix held, [unless `watch` was listing a new export](bug-an-earlier-export-makes-good-a-sending.md).

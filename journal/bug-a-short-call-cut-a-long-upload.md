@@ -1,6 +1,6 @@
 # A short call that timed out cut off a long upload
 
-**How it showed.** Found by a tester of the core, on real servers at `640f95c`. With one server down, a firm with 20,000 invoices and 400 kB/s to each
+**How it showed.** Found by a review of the core, on real servers at `640f95c`. With one server down, a firm with 20,000 invoices and 400 kB/s to each
 server could not save. It made 13 connections to each, and gave up after 92 s. With all seven up it took 9 s, but one lost connection could set it off too.
 
 **Cause.** A link gives up its connection when a call times out with nothing heard, in case the other machine has vanished. But a server is just as silent

@@ -1,6 +1,6 @@
 # A thief's pay day outlasts the stolen key
 
-**How it showed.** Found by a review of [the fix that carries pay days in a book](bug-a-bad-file-costs-a-pay-day.md), and shown by a tester on real servers at `89e6fe9`.
+**How it showed.** Found by a review of [the fix that carries pay days in a book](bug-a-bad-file-costs-a-pay-day.md), and shown by a review on real servers at `89e6fe9`.
 A thief moved a bill's pay day 200 days on. The firm sent its own files over that book, had its key replaced, and sent them again from the same folder. Nothing was held back, and the bill was set off on its true pay day.
 It is the same whether or not the bill was on the thief's list. If the key is replaced first, the firm's own day holds.
 
@@ -25,4 +25,4 @@ The question has [limits](bug-a-bad-file-costs-a-pay-day.md).
 **Tests.** `a_pay_day_that_a_thief_has_moved_does_not_outlast_the_stolen_key`, on real servers. In the client's `thieves.rs`, `what_was_taken_over_under_a_stolen_key_is_doubted_under_the_next`,
 `a_stale_folder_that_is_given_a_new_key_asks_about_what_it_has_missed` and `a_folder_that_has_sent_every_book_asks_nothing_under_a_new_key`.
 
-A tester attacked the fix on real servers with two thefts in a row, an early confirmation, `watch` and loosened choices. It held, but a stale folder [missed another computer's stricter choices](bug-a-takeover-dropped-three-things.md), which is fixed.
+A review attacked the fix on real servers with two thefts in a row, an early confirmation, `watch` and loosened choices. It held, but a stale folder [missed another computer's stricter choices](bug-a-takeover-dropped-three-things.md), which is fixed.

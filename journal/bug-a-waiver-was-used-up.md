@@ -1,6 +1,6 @@
 # `recover --vote-at-once` was used up without effect
 
-**How it showed.** Found by a tester of the operator's tools. Three disks were lost and recovered by the guide, on servers whose `charter.toml` was two replacements old. The log stayed stopped until `--vote-at-once` was given again.
+**How it showed.** Found by a review of the operator's tools. Three disks were lost and recovered by the guide, on servers whose `charter.toml` was two replacements old. The log stayed stopped until `--vote-at-once` was given again.
 
 **Cause.** The server erased its waiver, had its counter witnessed by four peers, and only then wrote its first vote log. In between it restarted for the amendments, and the next start had neither. A kill did the same.
 

@@ -17,4 +17,4 @@ The sending that itself replaces a newer book does not do this, since it takes t
 
 **Tests.** `a_whole_sending_without_a_firms_bills_does_not_forget_that_they_were_withdrawn`. Expected to fail is `nor_does_one_with_another_bill_of_that_firm`.
 
-A tester repeated the case on real servers. The withdrawn bill and a new one without a date stayed out and were named. An invoice to that firm and another firm's bill were not left out. Nor was a later bill of that supplier, by [a change that has since been undone](bug-old-withdrawals-fill-the-backup.md). Now that one stays out too.
+A review repeated the case on real servers. The withdrawn bill and a new one without a date stayed out and were named. An invoice to that firm and another firm's bill were not left out. Nor was a later bill of that supplier, by [a change that has since been undone](bug-old-withdrawals-fill-the-backup.md). Now that one stays out too.

@@ -10,4 +10,4 @@
 
 **The test** is `an_addition_lists_what_it_withdraws_as_dropped`.
 
-A tester added a new bill, a paid one whose number an invoice shares, and a credit note twice, on real servers. Each listed just what it withdrew.
+A review added a new bill, a paid one whose number an invoice shares, and a credit note twice, on real servers. Each listed just what it withdrew.

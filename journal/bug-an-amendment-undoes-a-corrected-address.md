@@ -1,6 +1,6 @@
 # An amendment undoes an address that was corrected only in a copy
 
-**Fixed.** Found by a tester of the operator's tools, on real servers. [Signers have been shown it since](bug-three-things-operators-were-not-told.md), which is no fix.
+**Fixed.** Found by a review of the operator's tools, on real servers. [Signers have been shown it since](bug-three-things-operators-were-not-told.md), which is no fix.
 
 **How it shows.** Operators correct a wrong address in their own copies of the charter, and do not enact that. Five then sign an amendment of something else, made from a copy without the correction.
 Every copy gets the wrong address back, and the servers restart with it. That server is cut off until the address is corrected again. No book or result is lost.

@@ -1,6 +1,6 @@
 # An answer about negative amounts turned the signs of other layouts
 
-**How it showed.** Found by a tester of the clients, on real servers at `15c3f5e`. A firm had said that its own export writes bills as negative under the header "Amount". From then on a file in Gridlock's layout had its bills left out, and its credits sent as debts, without an error.
+**How it showed.** Found by a review of the clients, on real servers at `15c3f5e`. A firm had said that its own export writes bills as negative under the header "Amount". From then on a file in Gridlock's layout had its bills left out, and its credits sent as debts, without an error.
 
 **Cause.** The answer was kept under the header alone, and applied to every layout with that header.
 

@@ -9,4 +9,4 @@ The answer comes with a new credit note of a third firm. Reading that reopened t
 
 **Test.** `a_confirmation_answers_for_no_credit_note_that_is_reopened_after_the_question`, which writes the file as such a kill leaves it. We found no way there without one.
 
-A tester read the fix and ran its test, and found nothing.
+A review read the fix and ran its test, and found nothing.

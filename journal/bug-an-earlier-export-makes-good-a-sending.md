@@ -4,7 +4,7 @@
 
 ## Under the earlier design
 
-Found by a tester of [the fix for a sending that met `watch`](bug-a-sending-that-met-watch-was-forgotten.md), on real processes.
+Found by a review of [the fix for a sending that met `watch`](bug-a-sending-that-met-watch-was-forgotten.md), on real processes.
 
 **How it showed.** `watch` was listing a new export when a person sent a book without one of its bills. That failed with `in_use`. `watch` then saved the export with the bill, and `status` said that nothing was unsaved. When `watch` was only adding an e-invoice to files that it had read before, `status` asked for the person's files, as it should.
 

@@ -1,6 +1,6 @@
 # An edit hit both sides, or was undone by `watch`
 
-**How it showed.** Found by a tester of the clients.
+**How it showed.** Found by a review of the clients.
 - If a bill from a firm and an invoice to it had one number, `withdraw` took out both, and `pay-day` gave or took back the day of both.
 - A `watch` that was held up while it listed new files undid a withdrawal or a pay day that was saved meanwhile.
 - Two `watch` commands with `--notify` overwrote each other's waiting texts.

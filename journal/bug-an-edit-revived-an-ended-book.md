@@ -10,6 +10,6 @@
 
 **The test** is `neither_an_edit_nor_watch_brings_back_a_book_that_a_cut_quota_ended`.
 
-A tester of the clients showed it on real processes too, where a paid bill of 1,000.00 was set off.
+A review of the clients showed it on real processes too, where a paid bill of 1,000.00 was set off.
 
-After the fix, another tester tried a withdrawal, a pay day, an addition and `watch` on such a book, on real servers. None brought it back.
+After the fix, another review tried a withdrawal, a pay day, an addition and `watch` on such a book, on real servers. None brought it back.

@@ -13,8 +13,8 @@ Until then an edit is sent, since the book is in a run or may yet be. Like any s
 
 A review of this fix found that `status` then said that the earlier book might be used, and advised sending again, which revives the list. It now asks only for the open invoices (`status_does_not_advise_sending_an_expired_list_again_after_an_edit`). The page went on offering it, with a button that did so. It now asks for the open invoices too, and never sends an expired or ended list again (`the_page_does_not_offer_to_send_an_expired_list_again_after_an_edit`).
 
-A tester of the clients showed the page's offer on real processes and in a browser, where 1,000.00 was set off. The same followed from repeating the failed `withdraw`, which no longer found its invoice and advised a bare `send`. It now fails as it did the first time, or points to `status` if the servers do not answer (`a_repeated_withdrawal_does_not_advise_sending_an_expired_list_again`). The first fix also let [a server tell an edit](bug-a-server-could-tell-an-edit.md).
+A review of the clients showed the page's offer on real processes and in a browser, where 1,000.00 was set off. The same followed from repeating the failed `withdraw`, which no longer found its invoice and advised a bare `send`. It now fails as it did the first time, or points to `status` if the servers do not answer (`a_repeated_withdrawal_does_not_advise_sending_an_expired_list_again`). The first fix also let [a server tell an edit](bug-a-server-could-tell-an-edit.md).
 
-After the fix, another tester opened the page in a browser after a pay day was kept back from an expired book. It asked for the open invoices, and had no button to send the list again.
+After the fix, another review opened the page in a browser after a pay day was kept back from an expired book. It asked for the open invoices, and had no button to send the list again.
 
-Another tester read the change for a repeated withdrawal, saw its test fail without it and pass with it, and found nothing.
+Another review read the change for a repeated withdrawal, saw its test fail without it and pass with it, and found nothing.

@@ -1,6 +1,6 @@
 # A sending that was interrupted was forgotten
 
-**How it showed.** Suspected by the author of [the fix for a sending that reaches no server](bug-a-failed-sending-was-forgotten.md), and shown by a review of it, on real servers at `5f5ce6f`. Without a connection, `send FILE` waits for a minute. It was interrupted.
+**How it showed.** Suspected by the model that wrote [the fix for a sending that reaches no server](bug-a-failed-sending-was-forgotten.md), and shown by a review of it, on real servers at `5f5ce6f`. Without a connection, `send FILE` waits for a minute. It was interrupted.
 Back online, `status` said that the servers held the book, and a bare `send` saved the old list, with a bill that had been paid.
 
 **Cause.** Nothing was written until statements had been fetched. The same held if `--booked-through` named a run that only the servers could confirm. The page did likewise, with withdrawals and pay days too.

@@ -1,6 +1,6 @@
 # A charter from before an amendment misdated a notice
 
-**Fixed.** Found by a tester of the operator's tools, on real servers at `640f95c`.
+**Fixed.** Found by a review of the operator's tools, on real servers at `640f95c`.
 
 **How it showed.** The time zone was amended. Under a charter from before that, a genuine notice was called a forgery, and the same file passed with its date edited by a day. An amended name had every later notice called a forgery.
 

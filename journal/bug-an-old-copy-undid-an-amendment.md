@@ -1,6 +1,6 @@
 # An old copy of the charter undid later amendments
 
-**How it showed.** Found by a tester of the operator's tools, on real servers at `15c3f5e`. A `charter amend` was repeated after a second amendment. It enacted a third, which put the expiry of books back, and so ended a saved book.
+**How it showed.** Found by a review of the operator's tools, on real servers at `15c3f5e`. A `charter amend` was repeated after a second amendment. It enacted a third, which put the expiry of books back, and so ended a saved book.
 
 **Cause.** The command took the terms of the edited file, and ignored which charter that was a copy of.
 

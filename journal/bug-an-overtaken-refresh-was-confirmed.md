@@ -1,6 +1,6 @@
 # A request for a refresh was confirmed and dropped
 
-**How it showed.** Found by two testers, of the core and of the operator's tools, on real servers at `15c3f5e`. A scheduled refresh was published while a request for one was being signed. The last signer was told "Done", and no refresh followed, so newer books kept their seeds.
+**How it showed.** Found by two reviews, of the core and of the operator's tools, on real servers at `15c3f5e`. A scheduled refresh was published while a request for one was being signed. The last signer was told "Done", and no refresh followed, so newer books kept their seeds.
 
 **Cause.** A request names the last refresh before it. Servers confirmed one that named an older refresh, as if it were a repetition.
 

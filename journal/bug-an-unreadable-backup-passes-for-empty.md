@@ -4,7 +4,7 @@
 
 ## Under the earlier design
 
-Found by reading: the second part by a tester of [the fix for other formats](bug-a-takeover-dropped-three-things.md), and the first in a review of the documents. Tests show both against a model of the servers, and nobody has tried real ones.
+Found by reading: the second part by a review of [the fix for other formats](bug-a-takeover-dropped-three-things.md), and the first in a review of the documents. Tests show both against a model of the servers, and nobody has tried real ones.
 
 **How it shows.** A folder takes over a book that another release or another client has made, under the firm's present key. Nobody is asked anything if:
 

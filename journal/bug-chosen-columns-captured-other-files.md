@@ -1,6 +1,6 @@
 # Columns that were chosen for one file took over another
 
-**Fixed.** Found by a tester of the clients, on real servers at `640f95c`.
+**Fixed.** Found by a review of the clients, on real servers at `640f95c`.
 
 **How it showed.** A firm had chosen `Open` as the amount of its bills, and later `Amount` for its sales. Its bills have that column too, and were from then on read by it, without a word. A paid bill was sent whole, and set off.
 Likewise a file with the guide's own header lost its due dates. [An earlier fix](bug-chosen-columns-captured-our-format.md) covered only one header.

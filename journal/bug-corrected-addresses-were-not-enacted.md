@@ -1,6 +1,6 @@
 # `charter amend` enacted nothing from a copy with corrected addresses
 
-**How it showed.** Found by a tester of the operator's tools, on real servers at `15c3f5e`. Operators corrected three addresses in their own copy, as the guide allows, and then amended the charter so that firms would learn them. They were told that these terms were in force already. No firm could save.
+**How it showed.** Found by a review of the operator's tools, on real servers at `15c3f5e`. Operators corrected three addresses in their own copy, as the guide allows, and then amended the charter so that firms would learn them. They were told that these terms were in force already. No firm could save.
 
 **Cause.** The new terms were compared with the operator's own copy, and not with those that were enacted.
 

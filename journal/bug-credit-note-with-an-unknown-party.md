@@ -1,6 +1,6 @@
 # A credit note with an unknown party was passed over
 
-**How it showed.** Found by a tester of the clients, on real servers at `15c3f5e`. An invoice of 1,000.00 was set off. A credit note named it and gave the buyer by name only, which the standard allows, and a new invoice of 900.00 followed.
+**How it showed.** Found by a review of the clients, on real servers at `15c3f5e`. An invoice of 1,000.00 was set off. A credit note named it and gave the buyer by name only, which the standard allows, and a new invoice of 900.00 followed.
 Both firms showed all three files to their programs. Neither held anything back, and 1,900.00 was set off on a debt of 900.00.
 
 **Cause.** A credit note was remembered only if both its parties were known. It was then reported as a credit, which is no error, before the unknown party was.

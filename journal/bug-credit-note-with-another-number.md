@@ -1,6 +1,6 @@
 # A credit note with a tax number, or a name that two firms have, was passed over
 
-**How it showed.** Found by reading [the fix for unknown parties](bug-credit-note-with-an-unknown-party.md), by a tester of the firm's program. A credit note gives a party's tax number where its invoices have the VAT id. Or it gives only a name, and two firms in the files have that name.
+**How it showed.** Found by reading [the fix for unknown parties](bug-credit-note-with-an-unknown-party.md), by a review of the firm's program. A credit note gives a party's tax number where its invoices have the VAT id. Or it gives only a name, and two firms in the files have that name.
 The invoice that it credits was still sent, and one that replaces it was not held back, so the debt could be set off twice.
 
 **Cause.** Any id was taken for a firm of its own, and a name stood for only the last firm that had it.

@@ -1,6 +1,6 @@
 # An unchanged e-invoice was held back again and again
 
-**How it showed.** Found by a tester of the clients. An e-invoice was set off in full, and its file was removed as the guide says. The unchanged one on the other side was then held back as `unconfirmed`. The firm confirmed it, and `watch` held it back again when the next file came.
+**How it showed.** Found by a review of the clients. An e-invoice was set off in full, and its file was removed as the guide says. The unchanged one on the other side was then held back as `unconfirmed`. The firm confirmed it, and `watch` held it back again when the next file came.
 
 **Cause.** An invoice that is set off in full and gone shows its run booked, and that was held against an e-invoice, which can show no setoff. And `watch` kept the run that a person had named, but not the confirmation.
 

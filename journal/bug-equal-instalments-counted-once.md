@@ -1,6 +1,6 @@
 # Two equal instalments were counted once
 
-**How it showed.** Found by a tester of the clients, on real servers at `15c3f5e`. A ledger listed an invoice of 1,000.00 as two rows of 500.00 with two due dates. The second was dropped as a repetition, and the statement said that nothing remained while 500.00 did.
+**How it showed.** Found by a review of the clients, on real servers at `15c3f5e`. A ledger listed an invoice of 1,000.00 as two rows of 500.00 with two due dates. The second was dropped as a repetition, and the statement said that nothing remained while 500.00 did.
 
 **Cause.** Rows of one number were compared by amount and date of issue only, and each only with the first.
 

@@ -13,9 +13,9 @@ With syncs of seed files slowed to 200 ms, the fourth night at `c01a30e` showed 
 
 **The test** is `seeds_that_are_overwritten_and_not_yet_removed_are_missing_and_not_damaged`. The test of power cuts is unchanged.
 
-**A second case** was found by a tester who read this fix, and was not seen on real servers. If a repair put good seeds in the place of the zeros between the two readings, they were called damaged and erased, since the second reading was only compared with zeros.
+**A second case** was found by a review that read this fix, and was not seen on real servers. If a repair put good seeds in the place of the zeros between the two readings, they were called damaged and erased, since the second reading was only compared with zeros.
 Now it is checked like the first. `nor_are_those_that_replace_the_zeros_between_two_readings` fails without that.
 
-That tester found no other way for a sound server to log a sign of loss: by reading each such line, in 34 power cuts at random moments, in nine nights with slow syncs of seeds and a cut after each sealing, and in nine runs of the test.
+That review found no other way for a sound server to log a sign of loss: by reading each such line, in 34 power cuts at random moments, in nine nights with slow syncs of seeds and a cut after each sealing, and in nine runs of the test.
 
-Another tester attacked the second fix by reading alone, and found nothing that it makes worse.
+Another review attacked the second fix by reading alone, and found nothing that it makes worse.

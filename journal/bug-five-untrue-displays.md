@@ -1,6 +1,6 @@
 # Five things that operators, managers and firms were shown were not so
 
-**Fixed.** Found by a tester of the operator's tools, on real servers at `640f95c`. None changed a setoff.
+**Fixed.** Found by a review of the operator's tools, on real servers at `640f95c`. None changed a setoff.
 
 | How it showed | Cause | Fix |
 |---|---|---|

@@ -16,4 +16,4 @@ A sum from a backup now begins after the statements that are here, and has the t
 And a statement beyond a gap made the invoices of earlier books pass as never set off, so that a credit note for one was taken for harmless. Those books now count as standing until the gap is closed.
 In Python, `statements(after=2)` gave a recovered firm the sum of runs 1 to 5, which the guide's loop books whole, and passed over the firm's standing in silence. It now raises `partly_booked`, and warns.
 
-**Tests.** `bin/gridlock-firm/python/test_statements.py`, by hand. In `crates/client/tests/client`: the four `liars_who_…`, and the three `a_sum_…`.
+**Tests.** `bin/gridlock-firm/python/test_statements.py`, outside CI. In `crates/client/tests/client`: the four `liars_who_…`, and the three `a_sum_…`.

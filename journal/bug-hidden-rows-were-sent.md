@@ -1,6 +1,6 @@
 # Rows that a workbook's filter hides were sent
 
-**Fixed.** Found by a tester of the clients, on real servers at `640f95c`.
+**Fixed.** Found by a review of the clients, on real servers at `640f95c`.
 
 **How it showed.** A firm had filtered its paid bills out of a sheet. They were sent without a finding, and set off.
 

@@ -10,4 +10,4 @@
 
 **The test** is `large_books_that_share_a_slow_link_get_time_for_those_before_them`.
 
-A tester read this fix and tried smaller books over a slow link, which [still time out](bug-small-books-time-out-behind-each-other.md).
+A review read this fix and tried smaller books over a slow link, which [still time out](bug-small-books-time-out-behind-each-other.md).

@@ -89,7 +89,7 @@ Passing on the distance from the dead end's last firm was worse than passing on 
 
 **Cause.** The pivots keep upstream of one band, and then follow the next.
 
-**Fix,** by a tester of the solver. Dead ends are [peeled off](the-former-solver.md#pivots) after all, but last, and by what is still unpaid. A largest flow leaves no circle of unpaid debts, so a pair or a market at the far end no longer stops it.
+**Fix,** by a review of the solver. Dead ends are [peeled off](the-former-solver.md#pivots) after all, but last, and by what is still unpaid. A largest flow leaves no circle of unpaid debts, so a pair or a market at the far end no longer stops it.
 A pass moves one bit each way, so 1,024 of them take about the layers of ten pivots. Four pivots in each direction follow. They come after everything that the solver did before but its last netting, and never lower the total. Nothing new is opened.
 
 | A ring of 200 firms, one run each | `640f95c` | With peeling |

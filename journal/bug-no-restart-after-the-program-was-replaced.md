@@ -1,6 +1,6 @@
 # Servers could not restart once their program had been replaced
 
-**How it showed.** Found by a tester of the operator's tools, on real servers at `15c3f5e`. A newer package was installed, which restarts nothing, and an address was amended. All seven servers exited where they should have restarted themselves.
+**How it showed.** Found by a review of the operator's tools, on real servers at `15c3f5e`. A newer package was installed, which restarts nothing, and an address was amended. All seven servers exited where they should have restarted themselves.
 
 **Cause.** A server executed its own path again, and that named a deleted file.
 

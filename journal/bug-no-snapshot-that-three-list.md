@@ -1,6 +1,6 @@
 # A server that is far behind may find no snapshot, and fill its disk meanwhile
 
-**How it shows.** Suspected by the author of [the fix for snapshots that piled up](bug-snapshots-pile-up.md), and shown by a review of it. We have shown both parts only scaled down, in the simulator. Nothing is lost, and nothing is wrong.
+**How it shows.** Suspected by the model that wrote [the fix for snapshots that piled up](bug-snapshots-pile-up.md), and shown by a review of it. We have shown both parts only scaled down, in the simulator. Nothing is lost, and nothing is wrong.
 
 - Two liars fill the log with junk and list no snapshots, and two of the other four peers store snapshots more slowly than the junk brings them. At full size that means under about 80 MB/s, by calculation.
   A server that is far behind then does not catch up until the junk slows down. Meanwhile saves and runs depend on the liars.

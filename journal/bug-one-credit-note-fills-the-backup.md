@@ -14,4 +14,4 @@ That supplier's own invoices are still asked about after each takeover, unless t
 
 **Tests.** `one_partners_credited_numbers_do_not_stop_others_whenever_a_book_is_taken_over` and `after_a_book_without_room_…`, in the client's `folders.rs`.
 
-A tester attacked the fix on real servers with a credit note for 3,000 numbers and two takeovers. It held, and the books kept their length. But its new format [lost an earlier book's pay days](bug-a-takeover-dropped-three-things.md) without a word, which is fixed.
+A review attacked the fix on real servers with a credit note for 3,000 numbers and two takeovers. It held, and the books kept their length. But its new format [lost an earlier book's pay days](bug-a-takeover-dropped-three-things.md) without a word, which is fixed.

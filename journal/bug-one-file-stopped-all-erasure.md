@@ -1,6 +1,6 @@
 # One file that could not be erased kept a server from erasing the others
 
-**Fixed.** Found by a tester of the operator's tools, who attacked [the fix for a directory among the seeds](bug-seeds-erased-before-their-replacement.md), on real servers at `c01a30e`.
+**Fixed.** Found by a review of the operator's tools, which attacked [the fix for a directory among the seeds](bug-seeds-erased-before-their-replacement.md), on real servers at `c01a30e`.
 
 **How it showed.** With a directory under the name of a file of seeds, that server kept other old seeds after a refresh, for good. It rightly never said that it had erased them. By the code it removed no other file of a run either, so its disk would fill. `server recover` did not help.
 
@@ -10,4 +10,4 @@
 
 **The test** is `a_file_that_cannot_be_erased_spares_no_other_and_an_empty_directory_goes`.
 
-A tester gave one real server eight such directories with contents, and another an empty one. Through nine nights with power cuts both kept no more files than their peers, but for those eight.
+A review gave one real server eight such directories with contents, and another an empty one. Through nine nights with power cuts both kept no more files than their peers, but for those eight.

@@ -1,6 +1,6 @@
 # Two of the operators' commands said something false on too few servers' word
 
-**Fixed.** Found by a tester of the operator's tools, on real servers at `c01a30e`.
+**Fixed.** Found by a review of the operator's tools, on real servers at `c01a30e`.
 
 **How it showed.** With no server in reach and a copy of the charter that was one amendment behind, `charter amend` succeeded with "These terms are in force already", although they had been replaced.
 And with one honest server cut off, `gridlock status` said that the open run had three books, where six servers said six. A liar could have chosen that number, or the words for a run's phase.
@@ -11,4 +11,4 @@ And with one honest server cut off, `gridlock status` said that the open run had
 
 **The tests** are `terms_are_not_called_in_force_on_the_word_of_an_old_copy` and `nor_the_number_of_books_or_the_phase`.
 
-A tester tried both commands with seven, three and two real servers, and `status` with five during a run. They held. What liars can do was only read.
+A review tried both commands with seven, three and two real servers, and `status` with five during a run. They held. What liars can do was only read.

@@ -1,6 +1,6 @@
 # The default padding took some full-size nights over eight hours
 
-Found by a tester of the solver, by calculation. No night of this length has been run.
+Found by a review of the solver, by calculation. No night of this length has been run.
 
 **How it showed.** A full-size night must fit in eight hours between far servers. We generated economies of 400,000 firms and 12 million invoices, and gave their books the shapes that clients do.
 The table has the forecast of `dfa1408` for those, by [the formula](../docs/size-a-server.md). *Near* is 2 ms and 300 MB/s, and *far* is 20 ms and 1 Gbit/s. With equal shares the usual shape had 12 slots a side.

@@ -1,6 +1,6 @@
 # The Python module needed five servers for a statement
 
-**Fixed.** Found by a tester of the clients, on real servers at `640f95c`.
+**Fixed.** Found by a review of the clients, on real servers at `640f95c`.
 
 **How it showed.** With three servers down, `statements()` raised `servers_unreachable`, although one server is enough and the command gave the statement.
 

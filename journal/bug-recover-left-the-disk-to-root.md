@@ -1,6 +1,6 @@
 # `server recover` left a new disk to root
 
-**How it showed.** Found by a tester of the operator's tools, on real servers at `15c3f5e`. Root followed the guide for a dead disk, and the packaged server, which runs as its own user, then failed at every start.
+**How it showed.** Found by a review of the operator's tools, on real servers at `15c3f5e`. Root followed the guide for a dead disk, and the packaged server, which runs as its own user, then failed at every start.
 
 **Cause.** A new file system belongs to root, and `recover` closed it to all others.
 

@@ -1,6 +1,6 @@
 # A rehearsal could not repeat a run on firms' own books
 
-Found by a tester of the solver.
+Found by a review of the solver.
 
 **How it showed.** The published seed is said to repeat a run in the clear, and the sizing guide sends operators to `rehearse` for its gates. Both held only for `demo` and `simulate`.
 A firm's own program gives its book [the usual shape](bug-shape-shows-the-size-of-a-book.md), and `rehearse` had no way to do so. With the solver of `640f95c` and one seed, a `plane` of 200 firms and 1,500 invoices

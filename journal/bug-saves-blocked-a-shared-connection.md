@@ -1,6 +1,6 @@
 # Saves through one shared client blocked each other after a fault
 
-**How it showed.** Found by a tester of the core, on real servers at `640f95c`. Firms saved through one client, 100 a second, and three servers were down
+**How it showed.** Found by a review of the core, on real servers at `640f95c`. Firms saved through one client, 100 a second, and three servers were down
 for 5 s. Then all seven served again, but only 30 of 500 books were saved. Firms with clients of their own were not hit, and nothing confirmed was lost.
 
 **Cause.** A new connection has 8 places for calls, and reads no more until one is free. A save kept its place until five servers had that same book, or for 20 s.

@@ -1,6 +1,6 @@
 # After a key was replaced, each sending from the old folder took minutes
 
-**Fixed.** Found by a tester of the operator's tools, on real servers at `c01a30e`.
+**Fixed.** Found by a review of the operator's tools, on real servers at `c01a30e`.
 
 **How it showed.** A firm with 250 books in its folder got a new key, as after a theft. Each sending then took 100 s, where it had taken 1 s. The time grew with the square of the books, and the thief's book stands until that sending ends.
 
@@ -10,4 +10,4 @@
 
 **The test** is `a_book_under_an_earlier_key_is_judged_by_its_own_receipts_alone`.
 
-A tester attacked the fix on real servers, where a thief's book under the earlier key was still doubted and the folder's own was not.
+A review attacked the fix on real servers, where a thief's book under the earlier key was still doubted and the folder's own was not.

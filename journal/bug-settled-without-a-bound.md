@@ -1,6 +1,6 @@
 # A rehearsal was called settled without a bound
 
-Found by a tester of the solver, by reading.
+Found by a review of the solver, by reading.
 
 **How it showed.** At `640f95c`, `rehearse --until-optimal` without `--audit` gave `fell_back` as `false` for nights that it had neither certified nor compared with a bound. *Settled* must mean [within 1% of a bound](bug-settled-but-short.md).
 The nights that we found so had lost at most 2.4e-5, but nothing in the run showed that. Real runs were not affected: only an auditor gets this bit, and an audited run finds the bound.

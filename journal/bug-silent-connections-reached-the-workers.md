@@ -1,6 +1,6 @@
 # Connections that had said nothing reached the workers
 
-**How it showed.** Found by a developer, while testing [another fix](bug-saves-blocked-a-shared-connection.md). On crowded cores,
+**How it showed.** Found while testing [another fix](bug-saves-blocked-a-shared-connection.md). On crowded cores,
 `connections_are_accepted_and_pushed_out_while_the_workers_are_busy` failed in about one run of 150, with that fix and without it.
 
 **Cause.** The listener's own thread is to keep a connection until its first byte has come, so that it can close it however busy the workers are. It waited

@@ -23,7 +23,7 @@ We cut a view from 1.6 s to 0.55 and a proposal from 1.2 s to 0.4, with an idle 
 So the limit is met nearby, but honest servers that are far apart then miss views, and are at times slower than under this attack. `five_voters_of_whom_some_have_restarted_do_not_stall_the_log` failed too, whose limit is four views.
 Where honest views only just fail, a liar that proposes at once could also be the only leader that succeeds, and timeouts are stretched only when no block is final. We did not keep the change.
 
-**After a long stall it is worse.** Found by a tester of the servers, by reading. While five servers reach each other and view after view fails, timeouts double, to 32 times the shortest after about 200 s. They return to the shortest after eight quick blocks.
+**After a long stall it is worse.** Found by a review of the servers, by reading. While five servers reach each other and view after view fails, timeouts double, to 32 times the shortest after about 200 s. They return to the shortest after eight quick blocks.
 In the simulator, after such a stall of 240 s, two stalling leaders held the log once for 103 s. Two servers that were down held it once for 21 s, since their turns are skipped only after a silence that is stretched too.
 The stall itself needs a third fault, or disks or links that are all slow.
 

@@ -6,4 +6,4 @@
 
 **Fix.** In a browser an edit takes no such lock, since no `watch` shares its files.
 
-**Tests.** `tools/build-page` and `tools/browser-test/from-disk.js`, by hand. CI builds nothing for the browser, so run both after a change to the firm's programs.
+**Tests.** `tools/build-page` and `tools/browser-test/from-disk.js`, outside CI. CI builds nothing for the browser, so run both after a change to the firm's programs.

@@ -1,6 +1,6 @@
 # The page sent a file that had been deleted
 
-**How it showed.** Found by a tester of the firm's programs, in Chromium. A firm sent its folder of e-invoices from `firm ui`. It paid a bill, deleted that file, dropped the folder again and sent. The paid bill was in the new book, and was set off. So was one in yesterday's export, if today's had another name.
+**How it showed.** Found by a review of the firm's programs, in Chromium. A firm sent its folder of e-invoices from `firm ui`. It paid a bill, deleted that file, dropped the folder again and sent. The paid bill was in the new book, and was set off. So was one in yesterday's export, if today's had another name.
 
 **Cause.** A file on the page gave way only to another of the same name. Under `firm ui` the files outlive the tab.
 

@@ -1,6 +1,6 @@
 # The page undid a withdrawal, or a choice that was made elsewhere
 
-**Fixed.** Found by a tester of the clients, in Chromium on real servers at `640f95c`.
+**Fixed.** Found by a review of the clients, in Chromium on real servers at `640f95c`.
 
 **How it showed.** A firm sent its files, withdrew a paid bill, and pressed Send again. The review showed no change, but the bill came back and was set off.
 And after another computer had chosen drop-out days, any choice on the page erased them, so that a bill was set off two days before it was due.

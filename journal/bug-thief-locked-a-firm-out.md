@@ -39,7 +39,7 @@ Padding that the firm chose only in a book that is not kept is still lost, and `
 The folder cannot tell how much was chosen, and the most that a book may have is refused when no room is spare. A thief can in any case show servers the firm's size, by sending its list unpadded. What the firm loses is the hiding of later changes.
 No client can bring that padding back: two firms that chose differently in the replaced book leave the same bytes with the servers, and one shape cannot be right for both unless it is the largest.
 Servers could keep each firm's largest shape, which they have seen anyway. That changes the replicated state, and would have a new key begin with whatever a thief had padded to. There was no time to try it.
-A tester read this argument and found it sound for clients. It does not show that no fix is possible.
+A review read this argument and found it sound for clients. It does not show that no fix is possible.
 The question about old invoices has [two limits](bug-a-bad-file-costs-a-pay-day.md), for those that are in no kept book and have no date or were dated ahead.
 A thief can also leave the limits stricter or the padding larger than they were, which `choose` and `padding` undo.
 

@@ -1,6 +1,6 @@
 # Three things that operators were not told
 
-**Fixed.** Found by a tester of the operator's tools, by reading, and then shown on real servers.
+**Fixed.** Found by a review of the operator's tools, by reading, and then shown on real servers.
 
 | How it showed | Cause | Fix |
 |---|---|---|

@@ -1,6 +1,6 @@
 # The log's timeouts grew while it was votes that were missing
 
-**How it showed.** Found by a tester of the servers, by reading, and shown in the simulator. For four minutes three servers answered queries but got no vote out. All stretched their timeouts to 32 times the shortest, and two stalling leaders then held the log for 103 s.
+**How it showed.** Found by a review of the servers, by reading, and shown in the simulator. For four minutes three servers answered queries but got no vote out. All stretched their timeouts to 32 times the shortest, and two stalling leaders then held the log for 103 s.
 
 **The cause.** Timeouts doubled whenever five servers reached each other and no block became final. But if no view ends at all, not even by five votes to skip it, no timeout would help.
 

@@ -1,6 +1,6 @@
 # A client's timeouts grow with the large books that are waiting
 
-**Fixed.** [The fix for large books](bug-large-books-timed-out-behind-each-other.md) brought it. The developer who tried that fix on [small ones](bug-small-books-time-out-behind-each-other.md) found it by calculation. A unit test shows the growing timeouts, and nobody has waited them out on servers.
+**Fixed.** [The fix for large books](bug-large-books-timed-out-behind-each-other.md) brought it. The model that tried that fix on [small ones](bug-small-books-time-out-behind-each-other.md) found it by calculation. A unit test shows the growing timeouts, and nobody has waited them out on servers.
 
 **How it would show.** A program keeps beginning saves of books of over 100 kB through one client, while the servers are silent. Each save waits longer than the last before it fails. If more than 100 kB of such books begin in a second, the timeouts grow without limit, and the outage is reported ever later. Nothing is lost, and no save is called done that is not.
 

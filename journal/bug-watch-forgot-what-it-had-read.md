@@ -1,6 +1,6 @@
 # `watch` forgot what it had read
 
-**Fixed.** Found by a tester of the clients, on real processes at `c01a30e`.
+**Fixed.** Found by a review of the clients, on real processes at `c01a30e`.
 
 **How it showed.** A paid or credited bill of 1,000.00 came back from a file that nobody had touched. It was set off, with no warning, in the first four cases. In the last two only the list was looked at.
 
@@ -21,4 +21,4 @@
 - An e-invoice that `watch` saw before a person last sent is older than that sending, as an export is by its time.
 - A file's side is no part of its digest, and the earlier digests are recognised.
 
-Another tester saw each test in the table fail without the fix, attacked it on real processes with files that were away, credited and written again, and found no new wrong answer, but [two older cases](bug-a-file-that-was-away-is-news.md).
+Another review saw each test in the table fail without the fix, attacked it on real processes with files that were away, credited and written again, and found no new wrong answer, but [two older cases](bug-a-file-that-was-away-is-news.md).

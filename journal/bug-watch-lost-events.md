@@ -1,6 +1,6 @@
 # `watch` lost a setoff in Python, or a warning when it was killed
 
-**How it showed.** Found by a tester of the firm's programs. Two runs had setoffs, and a Python loop over `firm.watch()` ended at the first. No later loop was told of the second.
+**How it showed.** Found by a review of the firm's programs. Two runs had setoffs, and a Python loop over `firm.watch()` ended at the first. No later loop was told of the second.
 And if `watch` was killed just after a save, `--notify` never heard that an invoice was held back.
 
 **Cause.** Both times `watch` noted a thing as done too early: a setoff when it was in the pipe, and a sending before its warnings were stored.

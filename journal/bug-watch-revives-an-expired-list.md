@@ -14,4 +14,4 @@ While the book stands, a new file still starts its runs anew for all invoices, a
 
 **The tests** are `one_new_file_brings_back_no_expired_invoice_of_an_old_one` and `a_fresh_export_whose_sending_failed_does_not_expire_with_the_book_before`.
 
-A tester attacked this on real servers, with three of them down, after a cut quota, after 28 sendings for one run, and with files that `watch` had never read. With three down, `watch` failed after two minutes, and once they were back it sent a fresh export and left an untouched one out. No test in CI waits that long. The last two cases [still brought invoices back](bug-watch-still-revived-expired-invoices.md).
+A review attacked this on real servers, with three of them down, after a cut quota, after 28 sendings for one run, and with files that `watch` had never read. With three down, `watch` failed after two minutes, and once they were back it sent a fresh export and left an untouched one out. No test in CI waits that long. The last two cases [still brought invoices back](bug-watch-still-revived-expired-invoices.md).

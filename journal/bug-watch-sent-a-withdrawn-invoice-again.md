@@ -6,7 +6,7 @@
 
 **Fix.** The folder keeps what a person withdrew there, and what left the list when a newer book was taken over. `watch` leaves those out and says so, until a person sends them again.
 
-**Lost with the folder.** A tester of the firms' programs found at `640f95c` that after `recover` into a new folder, `watch` sent the withdrawn bill from the nightly export, and it was set off.
+**Lost with the folder.** A review of the firms' programs found at `640f95c` that after `recover` into a new folder, `watch` sent the withdrawn bill from the nightly export, and it was set off.
 Now each book's backup carries the withdrawals, [as it does the pay days](bug-a-bad-file-costs-a-pay-day.md).
 
 A firm that only adds files gathers them without end, so they give way first: the backup then names only their firms and sides. `watch` adds no invoice of those until a person has sent a whole list [with an invoice of that firm and side](bug-a-whole-sending-forgets-withdrawals.md).

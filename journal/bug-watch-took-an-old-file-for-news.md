@@ -1,6 +1,6 @@
 # `watch` took a file that had not changed for news
 
-**Fixed.** Found by a tester of the clients, on real servers at `640f95c`.
+**Fixed.** Found by a review of the clients, on real servers at `640f95c`.
 
 **How it showed.** A person sent a fresh export without a paid bill, or lowered one with `--add`. Then another of the watched files changed, and `watch` sent the bill again from the older export. It was set off.
 And any e-invoice that arrived counted as a new sending of all files. So a bill took part again after its pay day, and `--book-stands-days` never ran out.

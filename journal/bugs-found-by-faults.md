@@ -172,7 +172,7 @@ No limit, timing, load or seed changed in the fault schedules, the simulator or 
 | fee8a93: `no_lane_waits_for_the_check_of_another`, new in 548645a, failed once and was replaced | The test was wrong: it withheld the checkers' messages, and the abort that followed raced with the second checker. The old one passed if *any* member began each of the two checks. The new one holds up *each* member's first checker until its second has begun, and the opening must then succeed. Its 60 s only end a failure. The load is the same. Stricter |
 | aaf636f: `any_part_can_be_handled_alone` no longer unseals a part, as that function is gone | It interpolates every bit of the part from three servers' shares at that offset, which is what servers do, and unseals the whole. The cases and sizes are the same. As strict |
 | `founding.rs`: whoever signs for a new key names the firm and the key; one row lacks its last comma | Every old assertion stays, and two refusals are added. A row with an empty quota is still there. Stricter |
-| e50549f: `secrets.rs` reads each server's limit on core dumps | An addition. It passes in silence if the limits cannot be read, so we also read them by hand on separate machines |
+| e50549f: `secrets.rs` reads each server's limit on core dumps | An addition. It passes in silence if the limits cannot be read, so we also read them on separate machines |
 | 23f8e83: an account holds a book's header without its signature, in the firms' model too; the budget is by spender | New interfaces, with the same assertions. Its other changes to tests are additions, two of them in the simulator |
 | cd9077d, 37ac8ab, 0f84cd4: labels, masks beyond one block, overwritten seeds, repeated invoices, the parts of the input | Additions. `the_same_error_in_both_halves_of_the_probe_is_caught` needs 8 GB, and is ignored by default |
 | `crates/promises`; the simulator's world and model; the liar | Two items became private, and three were renamed. Nothing else |

@@ -1,6 +1,6 @@
 # Bugs found by liars
 
-The server and the runner were read by someone who wrote neither, with one question: what can two servers and their
+The server and the runner were read by a model that wrote neither, with one question: what can two servers and their
 firms do? Each suspicion then became a named lie in a real process ([lying servers](../docs/lying-servers.md)).
 
 No attack made a wrong result, a fork or a leak. Everything that arrives is checked against a hash, a commitment or a

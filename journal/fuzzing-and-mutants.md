@@ -28,7 +28,7 @@ and in the first two targets died of our own mistake with SIGPIPE.
 Late changes then outdated the seeds of `firm` and `page`, and left `committee` unable to connect. All three still compiled, so no test said so. Mended, they had 20 minutes more (23f37c3).
 On d13684a every target had only one further minute, and most began again from their seeds. Nothing was found.
 
-**What did find something was reading the libraries, and writing large inputs by hand.** A fuzzer keeps its inputs to a few kilobytes, and does not invent compression.
+**What did find something was reading the libraries, and writing large inputs ourselves.** A fuzzer keeps its inputs to a few kilobytes, and does not invent compression.
 
 | A supplier's file | Took | Now |
 |---|---|---|
@@ -58,7 +58,7 @@ Only tests near a mutant count. Many survivors would have failed a test of whole
 
 These add up several passes over a changing tree, in which what had been caught was not run again. They took 60 core-hours, much of it on survivors and false starts.
 No single pass has been made over all of the final code. On d13684a we repeated the 428 mutants of `book`, `sharing`, `protocol` and `net`: 96 do not compile, 326 fail, 2 hang, and the 4 survivors are explained.
-Five of the 848 were tried by hand. Four of the 51 were only reasoned about, since their tests were not run to the end.
+Five of the 848 were tried one by one. Four of the 51 were only reasoned about, since their tests were not run to the end.
 
 About 200 survived at first and now fail a test. The worst were:
 

@@ -23,7 +23,7 @@ Our first histories blamed the old code for dates that were our own doing: the k
 
 ## On 3c8cc55
 
-A wrong amount is counted once for each firm and invoice. The two longer histories were stopped by hand to spare the machine.
+A wrong amount is counted once for each firm and invoice. The two longer histories were stopped early to spare the machine.
 
 | Check | What it found | Seed 1, 32 nights | Seed 2, 14 nights | The default test's 3 nights |
 |---|---|---|---|---|

@@ -1,6 +1,6 @@
 # Attacks on the tolls
 
-**The problem.** [Tolls](tolls.md) answered [the first attacks](attacks-on-the-solver.md). Our target was that no attack leaves the honest firms under half in more than 2 draws of 20. Somebody who had written none of the solver tried again.
+**The problem.** [Tolls](tolls.md) answered [the first attacks](attacks-on-the-solver.md). Our target was that no attack leaves the honest firms under half in more than 2 draws of 20. A model that had written none of the solver tried again.
 
 **The target is missed.** On the default schedule, 700 new firms leave a market of 400,000 firms 1.3% of its optimum, which is little more than pair netting gives. Under `until-balanced` no run left them under half, but such a night costs several times as much.
 

@@ -1,6 +1,6 @@
 # Can the tests fail?
 
-A reviewer planted eleven mistakes, each of a line or two and each fatal to a promise. Five passed every test, and two more failed only
+A review planted eleven mistakes, each of a line or two and each fatal to a promise. Five passed every test, and two more failed only
 tests of whole servers, far from their crates. The five had two things in common.
 
 - **Honest runs and blind lies do not need a check to be sound.** Our liars flip bits without aiming, so a fixed challenge or fingerprint

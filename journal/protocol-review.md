@@ -1,7 +1,7 @@
 # A hostile review of the protocol
 
 **Problem.** The committee's protocol is put together from published parts in our own way, has been optimised hard, and
-has no proof. Its authors' tests all passed. So somebody who wrote none of it read it as two colluding servers with any
+has no proof. Its authors' tests all passed. So a model that wrote none of it read it as two colluding servers with any
 number of firms. That found **two real breaks**, both present at the tag `baseline` and closed in `b6419b9`.
 
 ## Break 1: two liars could pass the exchange check
@@ -362,7 +362,7 @@ believes a supplier's false name if the true bearer is not in the book.
 
 ## A review of the fixes
 
-Somebody who wrote none of them then read the fixes that bound requests and the log.
+A model that wrote none of them then read the fixes that bound requests and the log.
 
 | Finding | Fix |
 |---|---|
@@ -387,7 +387,7 @@ The clean fix is a call in the library that expires the current view.
 
 # The fifth review
 
-While the solver, the engine and the charter were being rebuilt, one reader who wrote none of it took every change to a protocol, and everything newly opened,
+While the solver, the engine and the charter were being rebuilt, one model that wrote none of it took every change to a protocol, and everything newly opened,
 before it was merged. Each was read as code, by two rushing servers with any firms and former operators. Unless a test is named, an attack was made on paper.
 
 ## Findings
@@ -430,7 +430,7 @@ before it was merged. Each was read as code, by two rushing servers with any fir
 
 # The sixth review
 
-The last changes of the round came quickly: some 130 commits after `5f20a97`. One reader who wrote none of them read them as two rushing servers with any firms, as a supplier who
+The last changes of the round came quickly: some 130 commits after `5f20a97`. One model that wrote none of them read them as two rushing servers with any firms, as a supplier who
 writes part of its customer's files, and as another page on the firm's disk. It also read the firm's page and its client whole.
 
 It found no break of the computation, the log or the stored seeds. **Every finding was in the firm's client**, and four of them touched a promise or a firm's key.

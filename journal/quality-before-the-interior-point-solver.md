@@ -34,7 +34,7 @@ From 64 firms on, the rest follows from the night's *weight*, which is its accou
 
 ## The solver of `640f95c`
 
-It lacks only the peeling, which comes last and never lowers the total. A tester who had not written it took these figures, on fresh seeds. Every result was valid, left no two firms owing each other, and was at least what pair netting gives.
+It lacks only the peeling, which comes last and never lowers the total. A review that had not written it took these figures, on fresh seeds. Every result was valid, left no two firms owing each other, and was at least what pair netting gives.
 
 | Economy | Firms | Polishes | Loss |
 |---|---|---|---|
@@ -60,7 +60,7 @@ In 176 hostile economies of 3 to 70 firms, in all three modes and many with acco
 
 The journal has the runs: [dense bands](bug-dense-bands.md), [long and giant circles](bug-long-and-giant-circles.md), and [ordinary and thin economies](bug-ordinary-economies-fall-short.md).
 
-The figures in this section are for `f46d4e0f`, which had no polishes, like today's heaviest nights. Somebody who had not written the solver took them, on fresh seeds. Every result was valid.
+The figures in this section are for `f46d4e0f`, which had no polishes, like today's heaviest nights. A model that had not written the solver took them, on fresh seeds. Every result was valid.
 
 | Honest economy | Firms | Loss |
 |---|---|---|

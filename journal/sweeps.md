@@ -17,7 +17,7 @@ So imbalance travels any distance in one move, and the arithmetic is paid for ea
 The counts are for market at 400,000 firms.
 
 **The opening is new.** It is safe only if the parents form a forest: with a cycle among them, the opened table would fall apart into pieces whose lengths show which firms hang from it. The prototype relied on the flood for that.
-A reviewer asked for a guard, so the trusted crate now [makes a forest of any arguments](../docs/forest.md), and the solver, bugs included, cannot leak.
+A review asked for a guard, so the trusted crate now [makes a forest of any arguments](../docs/forest.md), and the solver, bugs included, cannot leak.
 
 ## What made them work
 

@@ -61,7 +61,7 @@ themselves, and the annex only adds names.
 
 **It also refused too much.** A firm that sent a book during a run and then stayed away until that run's statement was
 erased was told that its invoices were lost, though the servers had bridged that run and later statements showed it. Found
-by working through the cases by hand, and confirmed by a test before the fix.
+by working through the cases, and confirmed by a test before the fix.
 
 ## Two leaks that were not made
 

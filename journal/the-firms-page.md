@@ -8,7 +8,7 @@ A bookkeeper needs a page, but whoever serves a page can read what is dropped on
 | A desktop toolkit | A large dependency for each platform, and printing to be done by hand. |
 | **A page from `gridlock firm ui` on loopback** | Chosen. The splitting is the same Rust as on the command line, and the key never enters the browser. |
 
-It is hand-written HTML, CSS and JavaScript with no build step, so what an auditor reads is what runs. Amounts reach it as
+It is plain HTML, CSS and JavaScript with no build step, so what an auditor reads is what runs. Amounts reach it as
 text, and text from files reaches the document only as text nodes.
 
 ## Loopback is not private

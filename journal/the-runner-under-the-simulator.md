@@ -58,7 +58,7 @@ The run itself gets stuck in only some of those seeds, since the liars must also
    does not look at the epoch of what it replays. If the server's place among the sorted keys has moved it panics, which a real server survives. If not, it takes old certificates for those of the new views
    of the same number. The vote log would still have kept it from contradicting itself. Each epoch now has its own journal.
    **We first blamed the test for this**, because it came together with the two faults of the test below. It came back after they were mended.
-2. **Damage to a result that nobody read was never found** (by a check that a reviewer asked us to restore from the model). A server checked a blob when it read it, and gave it to peers unchecked. Copies could rot one by one
+2. **Damage to a result that nobody read was never found** (by a check that a review asked us to restore from the model). A server checked a blob when it read it, and gave it to peers unchecked. Copies could rot one by one
    until none was left. Blobs are now scrubbed after each start and weekly, as books are after each start.
 3. **A member voted for a checkpoint whose older parts it had just erased** (seed 4378, one in 34,000). It stalled between reading the log and voting, the run ended meanwhile, and only the parts that it had newly written were pinned.
    That vote could no longer count, so nothing was at risk. We could have taught the check so, but pinning all the parts took one line and keeps the rule simple. The unchanged parts of an archive are still not pinned, which is harmless for the same reason.
