@@ -20,6 +20,9 @@ We hoped to drop it: cut off whatever the sweeps cannot balance, and settle the 
 - **No stronger sweep helped.** We tried 25 more with floods of 9,000 passes, and 25 in which firms follow their largest flows over any distance, each with exact pushes too. None of seven flows balanced.
 - **Most of the loss is the descent's.** Its own flow had given honest firms as little as 0.83.
 
+With the descent that replaced that one, honest firms kept 0.9994 or more in all of seven such tubes, in the real circuit. But the sweeps still failed on one of them, on `comb-with-tree` and on a lattice of 40,000 giants.
+Without splitting, those nights would have cleared only their pairs. Deleting it would leave 0.12e12 gates and 8,500 layers.
+
 We also thought through a small table for the troubled firms alone, with the rest contracted or settled apart. A wrong guess of who is troubled then loses the whole component, and we found no guess that colluders could not mislead. Not built.
 
 ## Fewer sweeps
@@ -36,6 +39,8 @@ Of about 220 saved flows, all but 11 and the longest tubes balanced within three
 
 Three of the four are economies of single cents, with under ten cents left. So we took two cycles, floods of one length and two looks. At full size the sweeps fell from about 23,300 layers to 7,000.
 
+Only links change in a sweep. So their firms now work out the new flows and bit lengths, and the accounts only flip bits. That step fell from 850 to 610 gates an account at 2,000 firms. Cutting a push into three steps cost 3 layers.
+
 ## Blocks
 
 The old round packed its arcs along a secret route, summed each owner's lines across all lanes, and merged the whole table in 23 stages. Now an owner has two lines in each block that its arcs reach into, and what does not match there waits a round.
@@ -50,11 +55,19 @@ The old round packed its arcs along a secret route, summed each owner's lines ac
 A choice among eight is one sum of products. So a block is merged in five stages and scanned in three levels, with no exchange between lanes. Empty rows sort last, so the packing went.
 The sort now takes its pivots from a sample that the level before has sorted.
 
-| A round on 6.2 million rows | Before | Now |
+| A round on 6.2 million rows | Before | In blocks |
 |---|---|---|
 | Gates a row | About 9,000 | 6,900, of which the sort and its undoing take 3,400 |
 | Layers | About 1,350 | 620 |
 | Layers at 2,000 firms | 650 | 320 |
+
+All sorts of a full-size night, by the price that we put on a level:
+
+| Comparisons that a level is worth | Least factor of a level | Gates | Layers |
+|---|---|---|---|
+| 2¹⁹ | 3 | 0.150e12 | 7,100 |
+| 2²³ | 2 | 0.162e12 | 5,600 |
+| **2²¹**, with a twentieth more rows | 2 | 0.127e12 | 8,600 |
 
 | Also tried | Effect |
 |---|---|
@@ -84,10 +97,14 @@ Markets, regions and planes have a flow on only six accounts in ten, and keep wi
 | The table has room for | Rows |
 |---|---|
 | An economy with hubs, as before | 37 million |
-| **That, and any tangle among a tenth of the firms. A tangle of all only if the books' lengths show no hubs.** | 47 million |
+| **That, and any tangle among a tenth of the firms. A tangle of all only if the books' lengths show no hubs.** | 50 million |
 | A tangle of all firms, always | About 90 million |
 
-So closing the overflow took back 0.07e12 of the gates that the blocks had saved.
+So closing the overflow took back about 0.08e12 of the gates that the blocks had saved.
+
+In the model, 40,000 colluders with 4 million accounts beside a full-size market keep within that table. So does a tangle of 400,000 firms with 12 payables each, which loses 1.5e-3 to circles that do not close in time.
+
+**Not tried, with calculated gains:** lines of 44 bits, 0.02e12; undoing a sort along the route of its own shuffle, 0.015e12; room for each length of book apart, 0.05e12, which needs ranks by accounts alone.
 
 ## Choices by component
 
