@@ -136,15 +136,22 @@ fn a_member_that_sends_slowly_does_not_hold_the_run() {
     assert!((1..=3).contains(&(setbacks.intervals_redone + setbacks.handovers)));
 }
 
+/// A small first night's timetable would allow this.
 #[test]
-#[ignore = "waits half a minute for the straggler to be judged"]
-fn a_member_that_is_merely_slow_is_swapped_out_without_losing_work() {
-    let slow = ServerId::ALL[0];
-    let (cooperative, night) = begun_with(SHORT, |cooperative| {
-        cooperative.tamper(slow, Arc::new(|_, _, _| thread::sleep(Duration::from_millis(5))));
-    });
-    let setbacks = cooperative.check(&night, Servers::ALL).setbacks;
-    assert_eq!((setbacks.handovers, setbacks.intervals_redone), (1, 0));
+#[ignore = "plays two nights, and waits half a minute for the reserve to run out"]
+fn a_member_that_is_merely_slow_is_swapped_out_once_the_pace_is_known() {
+    let (mut cooperative, first) = begun_with(SHORT, |_| {});
+    cooperative.check(&first, Servers::ALL);
+    let [slow, .., six, seven] = ServerId::ALL;
+    cooperative.crash(Servers::of([six, seven]));
+    cooperative.tamper(slow, Arc::new(|_, _, _| thread::sleep(Duration::from_millis(5))));
+    let second = first.next();
+    cooperative.close(&second);
+    cooperative.next_checkpoint();
+    [six, seven].into_iter().for_each(|server| cooperative.start(server));
+    while cooperative.next_checkpoint().1.contains(slow) {}
+    assert!(cooperative.state().active().unwrap().attempt_number <= 3);
+    cooperative.check(&second, Servers::ALL);
 }
 
 /// 40 ms a flight is far from overdue, and only one member is ever kept waiting by the liar.
