@@ -155,6 +155,7 @@ Each has the problem, the options with their numbers, and what we got wrong.
 - [A first full-size night on workers](a-first-night-on-workers.md)
 - [Ten times larger](ten-times-larger.md)
 - [What the fixes cost](cost-of-fixes.md)
+- [Figures that the manual once had](figures-from-the-manual.md)
 
 **The engine**
 
@@ -177,6 +178,7 @@ Each has the problem, the options with their numbers, and what we got wrong.
 - [Results on the list of promises, from 07b5525 to 0471bbe3](results-on-the-list-of-promises.md)
 - [Checks of the promises](checks-of-the-promises.md)
 - [Long histories](long-histories.md)
+- [Searching a firm's rules](searching-a-firms-rules.md)
 - [A night under abuse](a-night-under-abuse.md)
 
 **Privacy and the protocol**

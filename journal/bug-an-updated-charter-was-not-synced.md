@@ -1,6 +1,6 @@
 # A power cut could empty a charter that had just been updated
 
-**Fixed.** Found by the model that wrote [the fix for unsynced names](bug-a-repeated-write-of-seeds-did-not-sync.md), who looked for the same mistake elsewhere. It was shown only on a model of a disk.
+**Fixed.** Found by the model that wrote [the fix for unsynced names](bug-a-repeated-write-of-seeds-did-not-sync.md), which looked for the same mistake elsewhere. It was shown only on a model of a disk.
 
 **How it showed.** `charter update` and `charter amend` replace a copy of the charter, which may be a server's own. After a power cut that file could be empty, and the server would not start until it was given another copy.
 

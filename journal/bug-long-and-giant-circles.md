@@ -65,7 +65,7 @@ We first let every solve see all. That also cleared smaller tangles, but 40 coll
 
 ## A ring between two bands
 
-**How it showed.** The author of the fixes above found it. One band of larger debts leads into a ring of 200 firms, and another out of it. At `15c3f5e` that cleared nothing.
+**How it showed.** The model that wrote the fixes above found it. One band of larger debts leads into a ring of 200 firms, and another out of it. At `15c3f5e` that cleared nothing.
 
 **Cause.** The pivots shun one path through a band, and the firms then take the path beside it. With a band on each side, it is no help to follow the debts backwards.
 
@@ -85,7 +85,7 @@ Passing on the distance from the dead end's last firm was worse than passing on 
 
 ## A ring between many bands
 
-**How it showed.** The author of the last fix found it. With four narrow bands on each side, or one that is twelve firms wide, a ring of 200 firms cleared nothing at `640f95c`.
+**How it showed.** The model that wrote the last fix found it. With four narrow bands on each side, or one that is twelve firms wide, a ring of 200 firms cleared nothing at `640f95c`.
 
 **Cause.** The pivots keep upstream of one band, and then follow the next.
 

@@ -61,7 +61,7 @@ The simulator's and the liars' long campaigns were not part of this check. No re
 
 ## On 16648c5 and 5f20a97
 
-A checker who wrote none of the system listed the promises afresh, after the new solver, transport, timetable, amendments and refresh. It added `Floor`, schedules with refreshes and
+A model that wrote none of the system listed the promises afresh, after the new solver, transport, timetable, amendments and refresh. It added `Floor`, schedules with refreshes and
 `until-balanced`, and `tools/amended-history`. It then ran one campaign as the last changes were landing, and another with fresh seeds on 16648c5.
 **No history broke a promise, and none that ran to its end was played twice.** But [several tests of the suite failed](#failures-of-the-test-suite) on the way, and most of those failures have no fix.
 
@@ -107,7 +107,7 @@ with round trips of 23 ms. We stopped it there. Fewer layers for a tiny cooperat
 
 ## On 42cb030
 
-**That code, 42cb030, kept every promise at the first try.** A checker who wrote none of the system listed the promises afresh,
+**That code, 42cb030, kept every promise at the first try.** A model that wrote none of the system listed the promises afresh,
 [read every changed test](bugs-found-by-faults.md#the-tests-that-changed-since-c4b40b9), and ran all of this after the last fix.
 
 | On one overloaded machine | Passed |

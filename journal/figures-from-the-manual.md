@@ -1,0 +1,41 @@
+# Figures that the manual once had
+
+These stood in `docs/` at `70e991c9`. Most were measured on earlier commits, and none has been taken again.
+
+## Economies
+
+Firms' sizes follow a Pareto law, a trading pair has 2.5 invoices on average, and the mean invoice is 750.00.
+The last column is the optimum at 40,000 firms and 1,200,000 invoices, seed 1.
+
+| `--economy` | Who trades with whom | Share of debt that can be cleared |
+|---|---|---|
+| `market` | Anyone with anyone | 30.7% |
+| `wild` | The same, with far more uneven amounts | 4.9% |
+| `tiers` | Supply chains 8 deep; 3% of links go anywhere | 4.1% |
+| `deep` | Supply chains 30 deep | 10.9% |
+| `regions` | Towns of 500 firms on a circle; 2% of links are distant | 30.9% |
+| `circle` | The same without distant links | 30.9% |
+| `nightly` | What exact clearing left of `market` over earlier nights, plus one day's invoices | 1.4% |
+
+These are closer to real networks, or harder for [the solver](../docs/clearing.md). The figures are for 400,000 firms and 6 million invoices.
+
+| `--economy` | What it is |
+|---|---|
+| `payments` | Like a real payment network. A pair has 1.1 invoices, the median firm 3 and the largest over 20,000. Half are round sums, and the largest 1% hold 53% of the value. |
+| `wild-payments` | The same, with 98% of the value in the largest 1% |
+| `spot` | A market with exactly one invoice a pair, which is the dearest kind to clear |
+| `plane` | Firms of one size on a square, trading within two steps |
+| `line`, `river` | Villages of 50 firms in a line. In `river`, three in four of the debts between villages run one way. |
+| `uniform` | Firms of one size, trading with anyone. With 1.5 invoices a firm, its cycles are few and long. |
+
+## The auditor's bound
+
+Ordinary economies showed a gap of under 0.01%, and planar ones up to 0.3%. With the former solver, [good nights showed up to 1.5%](quality-before-the-interior-point-solver.md#the-auditors-bound). It added about 10,000 ANDs an invoice and 5,600 layers at 400,000 firms, or five minutes between far servers.
+
+## A dead disk
+
+With 400,000 books a rebuild took under a minute on one machine. Between machines it copies 1.2 GB and the backups.
+
+## Drop-out days
+
+In [a model](paying-twice.md) of firms that look weekly, seven days bring what is settled twice from 8% of all setoffs to none, and cost 2% of the setoff.
