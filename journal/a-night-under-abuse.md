@@ -75,3 +75,24 @@ These were the runs before that change, in the test profile and at a load of 80 
 
 After it, [six runs on an idle machine](../docs/resources/abuse.md#what-it-has-shown) all passed. We ran neither the old code on an idle machine nor the new code on a starved one,
 so the idle machine alone may explain that. The median save took either about 82 ms or about 345 ms, with both kinds of address, and we do not know why.
+
+## The runs at 6d41c0c and 0801400
+
+It passed in all of six runs at `6d41c0c` and three at `0801400`, in a release build on an idle machine with 32 cores. Memory and disk are the highest among the honest servers.
+
+| Honest firms' addresses | Saved within 2 s | 99th percentile | Published after | Fetched | Peak memory | Peak disk |
+|---|---|---|---|---|---|---|
+| One, at `0801400` | 100% | 0.30, 0.63, 0.64 s | 220, 241, 224 s | 100% | 2.3 GiB | 1.2 GiB |
+| One, at `6d41c0c` | 100% | 0.62, 0.17, 0.64 s | 83, 96, 85 s | 100% | 2.5 GiB | 1.0 GiB |
+| Their own, at `6d41c0c` | 100% | 0.61, 0.16, 0.61 s | 82, 95, 80 s | 100% | 2.8 GiB | 1.1 GiB |
+
+The solver and the committee's transport both changed between the two commits, and we have not found out how much of the longer run is due to each. No interval was redone at `0801400`.
+
+Earlier code failed it on a machine that other work kept busy, and this code has not been tried on such a machine.
+What the test does not show:
+
+- In those runs a slow leader lost its turns. Now it keeps them, and costs [one short timeout in every round](../crates/consensus/README.md#time). Since then only `--only stalls --saves-only --kept-runs 0` has been run, [on six busy cores](the-pacemaker.md#measured).
+  It passed at 100 firms a second, and was at its limit at 250.
+- The hostile firms have addresses of their own. An honest firm at an address that floods a full listener waits with the flood. So does a gateway whose connections
+  last long enough to be pushed out, and it may stay so until the flood ends.
+- These runs were made before quotas were reserved. The benchmark's cap now has room for the hostile firms' quotas too, and it has not been run whole since.

@@ -4,7 +4,7 @@
 So [two stalling leaders held the log for 3.2 s in every round](bug-stalling-leaders-slow-saves.md), and for 103 s after a stall. [Disks that became slow](bug-suddenly-slow-disks-fail-a-sending.md) cost over a minute of failed views.
 The rule for stretching had gained a case for [censors](bug-censors-keep-timeouts-short.md) and one for [missing votes](bug-timeouts-grew-while-votes-were-missing.md).
 
-**The design** is in [the docs](../docs/resources/log.md#time). Leaders still take turns. The library gets timeouts of years, and a clock on which such a wait ends when our pacemaker says. The restarts and both cases are gone.
+**The design** is in [the docs](../crates/consensus/README.md#time). Leaders still take turns. The library gets timeouts of years, and a clock on which such a wait ends when our pacemaker says. The restarts and both cases are gone.
 
 | Change | What it gains by itself, calculated |
 |---|---|
