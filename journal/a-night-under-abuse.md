@@ -73,7 +73,7 @@ These were the runs before that change, in the test profile and at a load of 80 
 | `--own-addresses --saves-only --kept-runs 0` | **96.35%** | 0.56 s | 3.5 s | 5.8 s | | | 1.7 GiB | 0.2 GiB |
 | `--without connections --saves-only` | 99.85% | 0.22 s | 0.89 s | 2.06 s | | | 3.7 GiB | 0.2 GiB |
 
-After it, [six runs on an idle machine](../docs/resources/abuse.md#what-it-has-shown) all passed. We ran neither the old code on an idle machine nor the new code on a starved one,
+After it, [six runs on an idle machine](#the-runs-at-6d41c0c-and-0801400) all passed. We ran neither the old code on an idle machine nor the new code on a starved one,
 so the idle machine alone may explain that. The median save took either about 82 ms or about 345 ms, with both kinds of address, and we do not know why.
 
 ## The runs at 6d41c0c and 0801400

@@ -115,7 +115,7 @@ with round trips of 23 ms. We stopped it there. Fewer layers for a tiny cooperat
 | Schedules 1 to 100, each with 20 firms and three nights | 100 of 100 |
 | `--snapshots`, 1 to 12 | 12 of 12 |
 | Simulator seeds 0 to 1999 | 2,000 of 2,000 |
-| [The liars' campaign](../docs/lying-servers.md#the-tests), and the privacy of whole servers | 23 of 23, and 8 of 8 |
+| [The liars' campaign](../testing/adversary/README.md#the-tests), and the privacy of whole servers | 23 of 23, and 8 of 8 |
 
 The 112 schedules had 1,923,948 answers and 109,870 saved books. Their 336 runs fell short of the optimum by 84 cents in 1,701 million.
 
@@ -162,3 +162,8 @@ partitions, skewed clocks, slow disks, a replaced machine, and an upgrade of one
 The whole campaign was last run on 42cb030: 23 of 23 passed at the first try, in 10 minutes, three at a time. So it did on 14e7833, and on 42e7200 with the fix of 45902bf.
 On 42e7200 every lie at once took 5 aborts, and no night took more than 20. One honest server that vanished in an earlier try is
 [not explained](bugs-found-by-liars.md#7-a-server-vanished-not-explained).
+
+## The outcome before the first release
+
+On 1c3d691, after the last fix, 24 histories of 102 runs on one machine kept every promise. Three fixes earlier, on d13684a, so did 32 histories of 166 runs there, and three of 14 runs on separate machines, with up to 3,000 firms.
+Before that, two of 34 histories on ba615d9 had failed, one on `Largest` and one on `GoesOn`. Their causes were mended.

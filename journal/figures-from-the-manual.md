@@ -39,3 +39,18 @@ With 400,000 books a rebuild took under a minute on one machine. Between machine
 ## Drop-out days
 
 In [a model](paying-twice.md) of firms that look weekly, seven days bring what is settled twice from 8% of all setoffs to none, and cost 2% of the setoff.
+
+## Forests
+
+These are counted on the clear backend, with 13 payables a firm and firms of very different sizes, by
+`cargo test -p gridlock-solver --lib tree::tests::costs -- --ignored --nocapture`. Each part ran alone. A stage of a mend can share all its layers but about 57 with other work.
+
+| Gates; layers | 100 firms | 2,000 firms | 400,000 firms, 20 lanes |
+|---|---|---|---|
+| Subtree sums, 52 bits | 62,000; 60 | 1.2e6; 60 | 0.27e9; 67 |
+| Ancestor sums, 28 bits | 28,000; 33 | 0.56e6; 33 | 0.13e9; 36 |
+| `Forest::new`, with heights as wide as a place | 0.25e6; 84 | 6.3e6; 92 | 1.7e9; 119 |
+| Cut | 0.40e6; 112 | 8.7e6; 120 | 2.1e9; 153 |
+| Round | 0.55e6; 193 | 12e6; 224 | 2.5e9; 312 |
+| Last round | 0.39e6; 220 | 9.1e6; 270 | 2.3e9; 404 |
+| Probe, four sums | 1.2e6; 148 | 23e6; 148 | 3.3e9; 186 |

@@ -4,7 +4,7 @@
 It lived for one step, its sums ran in one lane behind an evaluation, and it trusted the graph that the solver passed. With a graph whose routes were not inverses, servers would have opened
 destinations that were no permutation. A prototype of the mend counted 13.2e9 gates and 1,250 layers for a cut and two rounds.
 
-All figures are counted on the clear backend. Unless they say otherwise they are for 400,000 firms, 5.2 million payables and 20 lanes. [The current ones](../docs/forest.md#costs) are in the docs.
+All figures are counted on the clear backend. Unless they say otherwise they are for 400,000 firms, 5.2 million payables and 20 lanes. [The current ones](figures-from-the-manual.md#forests) are in the docs.
 The prototype ran on a generated market of that size, and ours on a random graph with hubs, so comparisons with it are rough.
 
 ## Keeping the tree between steps

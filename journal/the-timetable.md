@@ -74,7 +74,7 @@ Seven real processes on one loaded machine, with 240,000 invoices on emulated li
 | Night | Minutes | Committees spoilt | Pairs still suspected |
 |---|---|---|---|
 | Healthy | 4.1 | 0 | |
-| Servers 1 and 2 [play for time](../docs/lying-servers.md#running-one), and spoil from halfway on | 18.5 | 18, at about 41 s each once the run was strict | 1+2, 1+3, 6+7 |
+| Servers 1 and 2 [play for time](../testing/adversary/README.md#running-one), and spoil from halfway on | 18.5 | 18, at about 41 s each once the run was strict | 1+2, 1+3, 6+7 |
 | They go on | 9.0 | 1 | 1+2, 6+7 |
 
 That is the calculation in small: 5 minutes of margin and 9 of spoilt committees, and then the margin and one committee. The first three committees cost 73 s each.
