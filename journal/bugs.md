@@ -118,7 +118,7 @@ One page for each bug found since `07b5525`: how it showed, its cause, its fix a
 
 - [Liars add more than a quarter to the first night of a size](bug-a-first-night-has-no-pace.md) (open)
 - [A small night under constant faults missed the check's limit](bug-a-night-under-faults-misses-its-limit.md) (open)
-- [One liar turned a minute's outage into an hour's standstill](bug-hoarded-timeout.md) (partly open)
+- [One liar turned a minute's outage into an hour's standstill](bug-hoarded-timeout.md)
 - [One fault of an honest server gave known liars their twenty committees again](bug-known-liars-got-their-committees-back.md)
 - [A healthy committee was judged by a night with another schedule](bug-judged-by-another-schedule.md)
 - [A new operator inherited the suspicions against the one that it replaced](bug-newcomer-inherited-the-blame.md)

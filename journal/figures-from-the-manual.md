@@ -54,3 +54,33 @@ These are counted on the clear backend, with 13 payables a firm and firms of ver
 | Round | 0.55e6; 193 | 12e6; 224 | 2.5e9; 312 |
 | Last round | 0.39e6; 220 | 9.1e6; 270 | 2.3e9; 404 |
 | Probe, four sums | 1.2e6; 148 | 23e6; 148 | 3.3e9; 186 |
+
+## Sizing a server
+
+| | At 12 million invoices | Grows with |
+|---|---|---|
+| Memory of a member, at the peak | 11 to 12.5 GiB at `d13684a`, and not measured since | slots: about 500 bytes each. An invoice takes two, and padding some more |
+| Memory of a stand-by | 3 to 6 GiB | slots, but it must be ready to become a member |
+| Sent in a run, and as much received | 460 GB, calculated | invoices: about 39 kB each. That is 14 TB a month, so mind a cloud's charges |
+| Cores in use | 3 on average | the speed of the link |
+| Books and log on disk | 3.5 GB | slots. Books that kept statements refer to stay too, so up to that much for each kept run |
+| Checkpoints on disk | about 2 GB at `d13684a`, and not measured since | slots, and trading partners |
+| Results on disk | 0.45 GB for each kept run, 35 by default, and by calculation 16 MB for its notices | slots |
+| Open files | 300 for a run, and one for each firm that is connected, up to 16,384. Allow 20,480, or the server takes fewer firms at once. | |
+
+**Later nights.** Books that stand, and new ones that have booked the last run, cost what a first night does. New books that are a run behind take no more memory, but more time:
+up to 6 minutes if all are. If all are two runs behind, reckon with 14 GiB, and 5 more for each further run. Those figures are [calculated](a-second-night.md), and only one run behind was measured.
+
+If every firm sends a new book every night, 35 kept runs hold up to 240 GB. The store reclaims space late, so allow for twice that. This is calculated: the 1.7 times that we [measured](night-forty.md#measured) were for an [earlier layout](bug-power-cut-after-a-flush.md) of the store. A restart then takes about 40 s, by our estimate. Lower `statement_retention_runs`, or buy the disk.
+
+By [the formula](../docs/size-a-server.md), these are the slowest links on which a run takes seven hours, which leaves time for crashes. The bytes and layers are calculated, with the default padding, and no night of this length has run on real servers.
+
+| Round trip | 2 ms | 20 ms | 40 ms |
+|---|---|---|---|
+| 12 million invoices of `market` (460 GB, 161,000 layers) | 160 Mbit/s | 170 Mbit/s | 180 Mbit/s |
+| 12 million invoices, one for each pair of firms, or in books that are mostly padding (about 900 GB) | 340 Mbit/s | 360 Mbit/s | 390 Mbit/s |
+
+**Leave a margin.** [Our own nights](../docs/performance.md) took about what the formula says, but on busy hosts up to a tenth longer far apart, and a fifth longer nearby. We have not measured links above 2.5 Gbit/s.
+[Liars](../docs/failing-servers.md#how-many-minutes) would need more. Ask for twice the table's rate.
+
+Layers hardly fall with size. So even a few hundred firms need about 20 minutes, and a few dozen 10, if their servers are 20 ms apart. Choose sites in one region.
