@@ -53,10 +53,15 @@ impl Holds {
         }
     }
 
-    /// The views of those that may be neither skipped nor erased.
+    /// The views of those that may not be skipped.
+    pub fn ordered_views(&self, now: SystemTime) -> Vec<u64> {
+        let orders = self.ordered.iter().flatten().filter(|order| now < order.asked_at + HOLD);
+        orders.filter_map(|order| order.view).collect()
+    }
+
+    /// The views of those that may not be erased.
     pub fn views(&self, now: SystemTime) -> Vec<u64> {
-        let ordered = self.ordered.iter().flatten().filter_map(|order| Some((order.view?, order.asked_at)));
-        let all = self.listed.into_iter().flatten().chain(ordered);
-        all.filter(|&(_, asked_at)| now < asked_at + HOLD).map(|(view, _)| view).collect()
+        let listed = self.listed.into_iter().flatten().filter(|&(_, asked_at)| now < asked_at + HOLD);
+        listed.map(|(view, _)| view).chain(self.ordered_views(now)).collect()
     }
 }

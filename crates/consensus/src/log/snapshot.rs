@@ -3,7 +3,7 @@
 //! All servers take them after the same blocks and get the same bytes, so a snapshot that three peers
 //! list is right. Each keeps its last two, and the blocks since the older. Liars can make snapshots follow each other
 //! faster than a large one is fetched, so peers can have one held. If they follow faster than a disk takes
-//! them, only the newest and those that are held wait for it.
+//! them, only the newest and those that are ordered wait for it.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -89,16 +89,16 @@ impl Snapshots {
         let state = self.machine.snapshot();
         position.bytes_to_snapshot = self.every_bytes.max(MAX_REPLAY_BYTES.min(state.len() as u64));
         self.holds.lock().note_taken(position.tip.view);
-        let held = self.held_views();
+        let ordered = self.holds.lock().ordered_views(self.env.platform.now());
         // A server that catches up would make them faster than its disk takes them.
-        if is_outdated && !held.contains(&position.tip.view) {
+        if is_outdated && !ordered.contains(&position.tip.view) {
             return;
         }
         let mut waiting = self.waiting.lock();
         if waiting.is_empty() {
             drop(self.env.platform.spawn(self.clone().keep_waiting_copies()));
         }
-        waiting.retain(|(older, _)| held.contains(&older.tip.view));
+        waiting.retain(|(older, _)| ordered.contains(&older.tip.view));
         waiting.push_back((*position, state));
     }
 

@@ -1,24 +1,19 @@
 //! The consensus library's runtime, which also runs a server's own tasks.
 
+mod bounds;
 mod retimed;
 mod steady;
 
 use std::time::{Duration, SystemTime};
 
-use commonware_runtime::{Clock, Metrics, Spawner, Storage};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use gridlock_platform::sync::Mutex;
 use gridlock_platform::{Executor, Platform};
-use rand_chacha::rand_core::CryptoRng;
 
+pub use self::bounds::Runtime;
 pub(crate) use self::retimed::{Retimed, Timer};
 pub(crate) use self::steady::Steady;
-
-/// commonware's tokio runtime or its deterministic one. Its clock must never step.
-pub trait Runtime: Clock + Spawner + Storage + Metrics + CryptoRng {}
-
-impl<R: Clock + Spawner + Storage + Metrics + CryptoRng> Runtime for R {}
 
 /// Tasks that are spawned through it end when the task that owns `runtime` does.
 pub fn platform_on(runtime: impl Runtime) -> Platform {

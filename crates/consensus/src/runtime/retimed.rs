@@ -11,7 +11,7 @@ use commonware_runtime::{BlobVersion, Clock, Error, Handle, Metrics, Name, Spawn
 use futures::future::BoxFuture;
 use rand_chacha::rand_core::{TryCryptoRng, TryRng};
 
-use super::Runtime;
+use super::bounds::Runtime;
 
 /// A clock that never steps.
 pub(crate) trait Timer: Send + Sync {

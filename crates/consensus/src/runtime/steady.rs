@@ -10,7 +10,7 @@ use std::time::{Instant, SystemTime};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 
-use super::Timer;
+use super::retimed::Timer;
 
 /// It starts at the wall clock's time, and then follows the system's monotonic one.
 pub(crate) struct Steady {
