@@ -46,7 +46,7 @@ We compared the names of all Rust tests before and after, and read the changes t
 
 | Lost or eased | |
 |---|---|
-| `a_member_that_is_merely_slow_is_swapped_out_without_losing_work` | It fails, by its author's word. Its proposed successor takes a second night, and allows three changes and lost work. |
+| `a_member_that_is_merely_slow_is_swapped_out_without_losing_work` | It fails, by the word of the model that ported it. Its proposed successor takes a second night, and allows three changes and lost work. |
 | `when_all_are_slow_each_is_tried_once_and_on_time_none_is` | 20 changes became 63. |
 | `a_head_start_covers_one_long_interval_and_not_two` | The interval to survive went from 90 s to 60. |
 | `liars_who_stand_by_cannot_keep_the_honest_five_short_of_time` | 28 failures became 80, and the longest silence fell from 640 s to 153. |
