@@ -51,6 +51,36 @@ impl Process {
             .insert(manifest.digest, files.iter().chain([&Wanted::Blob(manifest)]).map(name_of).collect());
     }
 
+    /// Two attempts may write different bits under one id. So a checkpoint's parts are its own attempt's, or come from
+    /// the checkpoint before it in the log, and never from one that did not count.
+    pub(super) fn check_lineage(&self, entry: &RunEntry) {
+        let runs = self.node.core.replica.runs.read().clone();
+        let (Vote::Checkpoint { checkpoint, .. }, Some(active)) = (&entry.vote, runs.active()) else {
+            return;
+        };
+        if active.run != entry.run
+            || active.next_checkpoint() != checkpoint.number
+            || self.disk.lock().has_rotted
+        {
+            return;
+        }
+        let parts = |manifest| {
+            let bytes = self.disk.lock().records.get(name_of(&Wanted::Blob(manifest)).as_bytes())?.clone();
+            Some(decode::<CheckpointManifest>(&bytes).unwrap().parts)
+        };
+        let before = active.checkpoint.map_or(Some(Vec::new()), |last| parts(last.manifest));
+        let Some((parts, before)) = parts(checkpoint.manifest).zip(before) else { return };
+        let newest = parts.iter().max_by_key(|part| part.id.step).expect("a checkpoint has parts");
+        for part in parts.iter().filter(|part| part.keys != newest.keys) {
+            let is_inherited = before.iter().any(|old| old.id == part.id && old.blob == part.blob);
+            assert!(
+                is_inherited,
+                "server {} mixed {:?} of another attempt into a checkpoint",
+                self.me, part.id
+            );
+        }
+    }
+
     /// A server signs a result only if it could hand it out.
     pub(super) fn check_signature(&self, entry: &RunEntry) {
         let runs = self.node.core.replica.runs.read().clone();

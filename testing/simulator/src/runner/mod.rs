@@ -185,6 +185,7 @@ impl Host for Log {
             process if process.is_a_liar() => liar::submit(process, entry),
             process => {
                 process.check_vote(&entry.vote);
+                process.check_lineage(&entry);
                 process.check_signature(&entry);
                 process.node.submit(entry);
                 process.world.has_cast_a_late_vote.fetch_or(is_late, Ordering::Relaxed);
