@@ -1,8 +1,8 @@
-//! A setting of the allocator that has no safe interface.
+//! Controls of the allocator that have no safe interface.
 
 use std::ffi::c_long;
 
-use libmimalloc_sys::{mi_option_get, mi_option_set, mi_option_t};
+use libmimalloc_sys::{mi_collect, mi_option_get, mi_option_set, mi_option_t};
 
 /// `mi_option_purge_delay` in `mimalloc.h`, which the bindings do not name.
 const PURGE_DELAY: mi_option_t = 15;
@@ -29,6 +29,13 @@ impl Drop for KeepFreedPages {
     fn drop(&mut self) {
         replace_delay(LONGER_DELAY_MS, USUAL_DELAY_MS);
     }
+}
+
+/// Returns freed pages to the kernel now, and not within a second. It is for work that is about to take gigabytes, which
+/// would not fit the gaps that the last has left.
+pub fn return_freed_pages() {
+    // SAFETY: any thread may call it at any time, and it touches no block that is in use.
+    unsafe { mi_collect(true) }
 }
 
 /// Says whether the delay was `old`.

@@ -10,7 +10,7 @@ use std::{
 use gridlock_circuit::Fabric;
 use gridlock_clearing::{Coins, Job, PartId, lanes_of_a_shard, open_coins};
 use gridlock_custody::{Purpose, deal};
-use gridlock_kernels::memory::KeepFreedPages;
+use gridlock_kernels::memory::{KeepFreedPages, return_freed_pages};
 use gridlock_mpc::{self as committee, Committee, Member, Tuning};
 use gridlock_platform::sync::Mutex;
 use gridlock_platform::sync::channel::RendezvousSender;
@@ -33,6 +33,9 @@ use crate::{
 
 /// From this round trip on, a committee sends more to wait less.
 const FAR_APART: Duration = Duration::from_millis(8);
+
+/// Beyond this, a step of the join may free a good part of a gigabyte just before its checkpoint takes as much.
+const MANY_SLOTS: usize = 1 << 22;
 
 /// A measurement of the link may be a third too high.
 const SURE_SHARE: f64 = 0.75;
@@ -157,6 +160,9 @@ impl Evaluator<'_> {
             kept_pages = run.is_iterating().then(|| kept_pages.unwrap_or_else(KeepFreedPages::for_now));
             // The step comes first, so that every checkpoint is further on than the one before.
             self.step(run)?;
+            if kept_pages.is_none() && context.books.roster.job.slots() > MANY_SLOTS {
+                return_freed_pages();
+            }
             cx.report.set_step(active.attempt_number, run);
             // Or else a liar could hold back its part in a checkpoint, and later throw away all the work since.
             if clock::since(interval.began) >= intervals::USUAL_LENGTH {
