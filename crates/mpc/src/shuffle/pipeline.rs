@@ -5,7 +5,7 @@
 //! Which shuffle worker takes a pass, and where a batch ends, depends only on the order and sizes of the passes.
 
 use gridlock_circuit::Recipient;
-use gridlock_platform::sync::channel::{Receiver, RendezvousSender, channel, rendezvous};
+use gridlock_platform::sync::channel::{Receiver, Sender, channel};
 use gridlock_platform::thread;
 
 use super::check::ShuffleClaims;
@@ -19,6 +19,10 @@ use crate::Fault;
 const BITS_IN_FLIGHT: usize = 1 << 29;
 /// …but to no fewer than it takes to keep all links busy.
 const FEWEST_IN_FLIGHT: usize = 4;
+
+/// A shuffle worker holds a trace of more bits until the check worker takes it, so that they cannot pile up. With a
+/// shorter one it goes on, and need not wait for the long passes before it.
+const LONG_TRACE_BITS: usize = 1 << 23;
 
 /// A pass to be made, which of the claim accumulators is to record it, and who gets its output.
 pub struct Job<'a> {
@@ -35,6 +39,13 @@ struct Notice<'a> {
     worker: usize,
 }
 
+/// How a pass has ended.
+struct Report {
+    trace: Result<Trace, Fault>,
+    /// Dropped when the check worker has it.
+    _receipt: Sender<()>,
+}
+
 /// Starts each job as it comes, and returns when all of them are in the claim accumulators.
 pub fn carry<'a>(
     workers: &mut [ShuffleWorker],
@@ -43,8 +54,8 @@ pub fn carry<'a>(
 ) -> Result<(), Fault> {
     thread::scope(|scope| {
         let start = |worker| {
-            // With no room for traces, a shuffle worker cannot pile them up faster than they are folded.
-            let ((queue, jobs), (report, traces)) = (channel(), rendezvous());
+            let (queue, jobs) = channel();
+            let (report, traces) = channel();
             scope.spawn_pooled(move || run_jobs(worker, jobs, report));
             (queue, traces)
         };
@@ -69,27 +80,31 @@ pub fn carry<'a>(
 
 /// The output goes on before its trace is in a claim accumulator. That is safe, because a check needs the
 /// shuffle workers and the claim accumulators, which [`carry`] holds until then.
-fn run_jobs(worker: &mut ShuffleWorker, jobs: Receiver<Job>, report: RendezvousSender<Result<Trace, Fault>>) {
+fn run_jobs(worker: &mut ShuffleWorker, jobs: Receiver<Job>, report: Sender<Report>) {
     for Job { pass, recipient, .. } in jobs {
+        let is_long = pass.hops.own_rows() * pass.input.len() > LONG_TRACE_BITS;
         let trace = pass.run(worker, recipient);
         let failed = trace.is_err();
-        if report.send(trace).is_err() || failed {
+        let (_receipt, taken) = channel();
+        if report.send(Report { trace, _receipt }).is_err() || failed {
             break;
+        }
+        if is_long {
+            let _ = taken.recv();
         }
     }
 }
 
 fn keep_accumulators(
     notices: Receiver<Notice>,
-    traces: Vec<Receiver<Result<Trace, Fault>>>,
+    traces: Vec<Receiver<Report>>,
     accumulators: &mut [&mut ShuffleClaims],
 ) -> Result<(), Fault> {
     for Notice { hops, accumulator, width, worker } in notices {
         accumulators[accumulator].make_room(hops, width);
-        accumulators[accumulator].record(
-            hops,
-            traces[worker].recv().expect("a shuffle worker reports every pass up to its first fault")?,
-        );
+        let trace =
+            traces[worker].recv().expect("a shuffle worker reports every pass up to its first fault").trace?;
+        accumulators[accumulator].record(hops, trace);
     }
     Ok(())
 }
