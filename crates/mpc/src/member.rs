@@ -231,11 +231,15 @@ impl Member {
         self.alarm.check()?;
         let gates = self.lanes.iter_mut().map(ask_for_claim).collect::<Result<_, _>>()?;
         let exchanges = self.exchanges.take_claims();
+        self.wait_for_latest_check()?;
         let (passed, check) = channel();
-        if let Some(earlier) = self.latest_check.replace(check) {
-            earlier.recv().map_err(|_| self.alarm.raise(Fault::CheckAbandoned))?;
-        }
+        self.latest_check = Some(check);
         Ok(Unverified { gates, exchanges, passed })
+    }
+
+    fn wait_for_latest_check(&mut self) -> Result<(), Fault> {
+        let Some(check) = self.latest_check.take() else { return Ok(()) };
+        check.recv().map_err(|_| self.alarm.raise(Fault::CheckAbandoned))
     }
 }
 
@@ -266,6 +270,7 @@ impl Backend for Member {
     }
 
     fn aim(&mut self, route: RouteId, onward: &[u32]) -> Result<(), Abort> {
+        self.wait_for_latest_check()?;
         Ok(self.exchanges.aim(route, onward)?)
     }
 

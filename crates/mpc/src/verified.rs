@@ -49,7 +49,7 @@ impl<'a> Verified<'a> {
         tuning: Tuning,
     ) -> Result<Self, Fault> {
         party.wire.check()?;
-        let of_exchanges = exchanges.map(|claims| CombinedClaim::new(party, &claims)).transpose()?.flatten();
+        let of_exchanges = exchanges.map(|claims| CombinedClaim::new(party, claims)).transpose()?.flatten();
         let of_gates: Result<Vec<_>, _> = gates.iter().filter_map(|claim| claim.recv().transpose()).collect();
         let of_gates = of_gates.map_err(|_| party.wire.fail(Fault::CheckAbandoned))?;
         let of_gates = Some(of_gates).filter(|claims| !claims.is_empty());

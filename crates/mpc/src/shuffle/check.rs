@@ -6,6 +6,8 @@
 //! again afterwards, so a liar cannot test a guess about the permutation. Going backward, the probe `u`
 //! and its offsets σ take the place of the tags `w` and ρ. See `docs/exchange.md`.
 
+use std::sync::Arc;
+
 use gridlock_circuit::{Column, Fabric, ShardLost};
 use gridlock_kernels::gf64::dot;
 use gridlock_kernels::planes::{Matrix, map, xor};
@@ -70,7 +72,7 @@ pub struct Ends {
 #[derive(Default)]
 pub struct ShuffleClaims {
     /// `None` while the tags themselves are on their way.
-    pub ends: Option<Ends>,
+    pub ends: Option<Arc<Ends>>,
     /// Gives the ends when the first batch is closed.
     awaited_ends: Option<Box<dyn FnOnce() -> Ends + Send>>,
     batch: Vec<Trace>,
@@ -106,17 +108,36 @@ impl ShuffleClaims {
         std::mem::take(&mut self.claims)
     }
 
+    /// The same, but the last batch is left for another thread to close.
+    pub fn set_aside(&mut self, hops: &Arc<Hops>) -> (Vec<u64>, Option<LastBatch>) {
+        let last = (!self.batch.is_empty()).then(|| LastBatch {
+            traces: std::mem::take(&mut self.batch),
+            ends: self.ends.clone().expect("a route has tags"),
+            hops: hops.clone(),
+        });
+        (std::mem::take(&mut self.claims), last)
+    }
+
     fn close_batch(&mut self, hops: &Hops) {
         if !self.batch.is_empty() {
             if let Some(ends) = self.awaited_ends.take() {
-                self.ends = Some(ends());
+                self.ends = Some(ends().into());
             }
-            let (batch, ends) = (std::mem::take(&mut self.batch), self.ends.as_ref());
-            let chunks = (0..hops.own_rows().div_ceil(CHUNK_ROWS)).into_par_iter();
-            let claims = chunks.map(|chunk| claim_of_chunk(&batch, ends, hops, chunk));
-            self.claims.push(claims.reduce(|| 0, |a, b| a ^ b));
+            self.claims.push(claim_of(&std::mem::take(&mut self.batch), self.ends.as_deref(), hops));
         }
     }
+}
+
+/// A batch that takes no more passes, with all that its claim follows from.
+pub struct LastBatch {
+    traces: Vec<Trace>,
+    ends: Arc<Ends>,
+    hops: Arc<Hops>,
+}
+
+fn claim_of(batch: &[Trace], ends: Option<&Ends>, hops: &Hops) -> u64 {
+    let chunks = (0..hops.own_rows().div_ceil(CHUNK_ROWS)).into_par_iter();
+    chunks.map(|chunk| claim_of_chunk(batch, ends, hops, chunk)).reduce(|| 0, |a, b| a ^ b)
 }
 
 fn claim_of_chunk(batch: &[Trace], ends: Option<&Ends>, hops: &Hops, chunk: usize) -> u64 {
@@ -161,6 +182,8 @@ fn for_each_tile<'a>(
 pub(crate) struct ExchangeClaims {
     /// My XOR shares of values that must be zero.
     pub(super) claims: Vec<u64>,
+    /// Each gives one more.
+    pub(super) batches: Vec<LastBatch>,
     /// Of each shuffle worker.
     pub(super) transcripts: Vec<Transcripts>,
 }
@@ -173,8 +196,10 @@ impl CombinedClaim {
     ///
     /// One shard's term of a claim depends on secrets, and only the sum over all shards is zero. So the first shard adds
     /// them up, and the others get `None`. Each sends its terms once it has compared, and so the coin waits for that.
-    pub fn new(party: &mut Party, of_passes: &ExchangeClaims) -> Result<Option<Self>, Fault> {
-        let ExchangeClaims { claims, transcripts } = of_passes;
+    pub fn new(party: &mut Party, of_passes: ExchangeClaims) -> Result<Option<Self>, Fault> {
+        let ExchangeClaims { mut claims, batches, transcripts } = of_passes;
+        claims
+            .extend(batches.into_iter().map(|batch| claim_of(&batch.traces, Some(&batch.ends), &batch.hops)));
         transcripts.iter().for_each(|transcripts| party.adopt_transcripts(transcripts));
         party.compare_transcripts(Topic::ExchangeTranscript)?;
         let terms = party.wire.among_shards(|fabric| fabric.gather(claims.clone()))?;

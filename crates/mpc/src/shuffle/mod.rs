@@ -54,7 +54,8 @@ pub(crate) struct Exchanges {
 
 /// One direction of a route. Its inverse has the same keys, and claims of its own.
 struct Route {
-    hops: Hops,
+    /// A check that is under way may share these, and the accumulator's ends.
+    hops: Arc<Hops>,
     accumulator: ShuffleClaims,
 }
 
@@ -152,15 +153,19 @@ impl Exchanges {
         if destinations.len() != route.hops.cut.rows() || !permutation::is_permutation(destinations) {
             return Err(wire.fail(Fault::NotAPermutation));
         }
-        let ends = route.accumulator.ends.as_mut().expect("a route has tags");
+        let ends = unshared(route.accumulator.ends.as_mut().expect("a route has tags"));
+        let hops = unshared(&mut route.hops);
         // Only this thread may wait for other shards, since they may share the pool.
         rayon::in_place_scope(|scope| {
-            scope.spawn(|_| route.hops.append(destinations));
+            scope.spawn(|_| hops.append(destinations));
             wire.among_shards(|fabric| ends.output.permute(fabric, destinations))
         })?;
         if let Some(mut inverse) = inverse {
-            let ends = inverse.accumulator.ends.as_mut().expect("an inverse has the probe for tags");
-            wire.among_shards(|fabric| inverse.hops.prepend_inverse(fabric, &route.hops, destinations))?;
+            let ends =
+                unshared(inverse.accumulator.ends.as_mut().expect("an inverse has the probe for tags"));
+            wire.among_shards(|fabric| {
+                unshared(&mut inverse.hops).prepend_inverse(fabric, &route.hops, destinations)
+            })?;
             wire.among_shards(|fabric| ends.input.permute(fabric, destinations))?;
             self.routes.insert(id.inverse(), inverse);
         }
@@ -178,9 +183,18 @@ impl Exchanges {
     /// What every shuffle and exchange since the last call comes down to, if there were any.
     pub fn take_claims(&mut self) -> Option<ExchangeClaims> {
         let mut claims = std::mem::take(&mut self.claims);
-        claims.extend(self.routes.values_mut().flat_map(|route| route.accumulator.take_claims(&route.hops)));
+        let mut batches = Vec::new();
+        for route in self.routes.values_mut() {
+            let (closed, last) = route.accumulator.set_aside(&route.hops);
+            claims.extend(closed);
+            batches.extend(last);
+        }
         let transcripts = self.workers.iter().map(|worker| worker.party.pass_transcripts());
-        (!claims.is_empty()).then(|| ExchangeClaims { claims, transcripts: transcripts.collect() })
+        (claims.len() + batches.len() > 0).then(|| ExchangeClaims {
+            claims,
+            batches,
+            transcripts: transcripts.collect(),
+        })
     }
 
     /// Runs random tags backward, and a random probe and the table forward, all side by side.
@@ -225,16 +239,20 @@ impl Exchanges {
         self.claims.extend(of_table);
 
         let inverse = probe.map(|(output, last)| {
-            backward.ends = Some(Ends { input: Tags::new(&last.arrived(), form), output });
-            Route { hops: backward_hops, accumulator: backward }
+            backward.ends = Some(Ends { input: Tags::new(&last.arrived(), form), output }.into());
+            Route { hops: backward_hops.into(), accumulator: backward }
         });
-        let route = Route { hops: forward_hops, accumulator: forward };
+        let route = Route { hops: forward_hops.into(), accumulator: forward };
         Ok((HalfRoute { id, route, inverse, width }, table.arrived()))
     }
 
     fn party(&mut self) -> &mut Party {
         &mut self.workers[0].party
     }
+}
+
+fn unshared<T>(part: &mut Arc<T>) -> &mut T {
+    Arc::get_mut(part).expect("no check is under way while a route changes")
 }
 
 /// Adds the passes of a table to the jobs for the claim accumulator of their direction.
