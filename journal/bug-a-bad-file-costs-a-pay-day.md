@@ -1,6 +1,6 @@
 # A bad file cost an invoice its pay day
 
-**Fixed, but for a theft, by [a book without a list](a-book-without-a-list.md).** Marks always have room. One that was only in a book which a thief replaced, and in a folder that is lost, exists nowhere, and the firm is told to give its marks again. `a_thief_cannot_drop_a_mark_that_was_given_since_the_last_run` is expected to fail. The test is `an_invoice_that_the_files_lacked_comes_back_with_its_pay_day`.
+**Fixed by [a book without a list](a-book-without-a-list.md).** Marks always have room. One that was only in a book which a thief replaced, and in a folder that is lost, exists nowhere. So older invoices then [wait until the firm has given its marks again](paid-bills-that-came-back.md). The test is `an_invoice_that_the_files_lacked_comes_back_with_its_pay_day`.
 
 ## Under the earlier design
 

@@ -48,3 +48,22 @@ A retry used to be the very same book if nothing had changed, since its seeds ca
 The price is that a large retry counts against the firm's limit on writing.
 
 The pauses between requests are still only rounded. A length that never depends on setoffs must hold the longest history that the shape allows, on the slowest computer: 35 runs of 200,000 lines for a large book, at every pause.
+
+## Size and speed
+
+Measured with the seven servers and the client on five cores of a machine that was busy with other work. Each export paid 2% of the invoices, and had as many new ones.
+
+| | Before | Now |
+|---|---|---|
+| A first book of 200,000 invoices | 4.6 and 5.0 s | 3.5, 4.2 and 5.4 s |
+| The second | 5.5 and 5.8 s | 5.3, 5.4 and 5.9 s |
+| A withdrawal right after it | 1.9 s | 2.1 to 2.4 s |
+| Its folder | 31 MB | 7.8 MB |
+| The file of a book of 1,000 invoices | 158 kB | 39 kB, and 52 kB once its traces are full |
+| The 2nd sending of that, and the 250th, by turns | | 0.30 to 0.33 s, and 0.30 to 0.32 s |
+| Its folder after 150 and 250 sendings | | 95 kB both times |
+
+The earlier times are from another run, on other rows. In a first run here the last five sendings took 0.46 to 1.35 s while a compiler ran beside them, so it was repeated by turns with new firms.
+
+The files shrank since a folder now keeps a book without its backup's padding, which it can make again from the seeds.
+A folder still gains a book and a statement for each run. They are the firm's only proof of its setoffs once servers have erased theirs, and a notice is made from all their slots. So nothing deletes them.

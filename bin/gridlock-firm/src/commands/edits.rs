@@ -8,7 +8,7 @@ use jiff::civil::Date;
 use serde_json::json;
 
 use super::{Output, sending};
-use crate::failure::Failure;
+use crate::failure::{Failure, code_of};
 use crate::session::Session;
 
 #[derive(clap::Args)]
@@ -82,14 +82,24 @@ async fn edit(
     key: &str,
     out: &Output,
 ) -> Result<()> {
-    // The importer may have kept the number in a plainer spelling.
-    let plain = number.map(plain_number).filter(|plain| Some(&**plain) != number);
-    session.firm.enqueue(change(number))?;
-    let mut sent = sending::save(session, out).await?;
-    if sent.count == 0 && plain.is_some() {
-        session.firm.enqueue(change(plain.as_deref()))?;
-        sent = sending::save(session, out).await?;
+    // The importer keeps a number in a plainer spelling, and the library as it was given.
+    let plain = number.map(plain_number);
+    let first = change(plain.as_deref());
+    let is_an_undo = matches!(first, Change::Undo(_));
+    session.firm.enqueue(first)?;
+    let mut sent = sending::save(session, out).await;
+    let may_be_the_other = match &sent {
+        Ok(sent) => sent.count == 0 || is_an_undo,
+        Err(error) => code_of(error) == "no_such_invoice",
+    };
+    if may_be_the_other && plain.as_deref() != number {
+        session.firm.enqueue(change(number))?;
+        match sending::save(session, out).await {
+            Err(error) if code_of(&error) == "no_such_invoice" => {}
+            other => sent = other,
+        }
     }
+    let sent = sent?;
     let unlisted = "no such invoice is listed, so check the firm and the number. If they are right, this holds for an \
         invoice that you send within 30 days";
     ensure!(sent.count > 0 || number.is_none(), Failure::new("no_such_invoice", unlisted));

@@ -84,3 +84,19 @@ fn files_that_were_not_sent_need_attention_at_every_look() {
     a.in_folder("D").run("send D/inbox/open.csv");
     assert_eq!(overview(&a, "")[0], json!(["D", true, [], []]));
 }
+
+#[test]
+fn an_empty_inbox_empties_the_book_only_if_it_has_been_in_use() {
+    let a = Desk::new();
+    fs::create_dir(a.folder().join("inbox")).unwrap();
+    a.send("1=1");
+    overview(&a, "--send");
+    assert_eq!(a.offer(), "1=1");
+    a.issue("41=1000");
+    a.rename("inbox/41.xml", "office/inbox/41.xml");
+    overview(&a, "--send");
+    assert_eq!(a.offer(), "41=1000");
+    a.remove("office/inbox/41.xml");
+    overview(&a, "--send");
+    assert_eq!(a.offer(), "");
+}

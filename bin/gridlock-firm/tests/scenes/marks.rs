@@ -191,3 +191,18 @@ fn a_number_that_is_on_both_sides_is_changed_only_on_the_side_that_is_named() {
     }
     assert_eq!((&*a.offer(), a.days_left(">1")), (">1=2", days));
 }
+
+#[test]
+fn a_number_with_a_label_is_withdrawn_and_put_back_whether_or_not_it_was_sent() {
+    for first in ["1=1", "1=1 41=5"] {
+        let a = Desk::new();
+        let withdraw = ["withdraw", "--counterparty", "B", "--number", "Rechnungsnummer 41"];
+        a.send(first);
+        a.type_in(&withdraw, true);
+        a.send("1=1 41=5");
+        assert_eq!(a.offer(), "1=1");
+        assert!(a.type_in(&[&withdraw[..], &["--undo"]].concat(), true).is_success);
+        a.send("1=1 41=5");
+        assert_eq!(a.offer(), "1=1 41=5");
+    }
+}

@@ -1,6 +1,7 @@
 //! Where one client stands: whether it is saved, what it has to book, and what needs attention.
 
 use std::sync::{Arc, Mutex};
+use std::time::SystemTime;
 
 use anyhow::Result;
 use gridlock_bookkeeping::{Money, Source};
@@ -71,8 +72,10 @@ impl Report {
     fn send(&mut self, folder: &Folder) -> Result<()> {
         let [stdout, stderr] = [(); 2].map(|()| Arc::new(Mutex::new(std::io::sink())));
         let silent = Output { json: true, console: Console { stdout, stderr }, outbox: None };
-        let inbox =
-            Some(folder.path.join(INBOX)).filter(|it| it.read_dir().is_ok_and(|mut it| it.next().is_some()));
+        // An inbox that was never used must not empty a book that was sent by hand.
+        let is_in_use =
+            newest_in_the_inbox(folder)?.is_some() || watch::has_sent_files(&folder.open()?.firm)?;
+        let inbox = Some(folder.path.join(INBOX)).filter(|it| is_in_use && it.is_dir());
         watch::round_for_a_client(folder, inbox, folder.path.join(TO_BOOK), &silent)
     }
 
@@ -172,12 +175,17 @@ impl Report {
 
 /// Whether something in its inbox was written after the files from which its book was made.
 fn has_newer_files(folder: &Folder, Session { firm }: &Session) -> Result<bool> {
-    let mut newest_ms = 0;
+    let Some(newest) = newest_in_the_inbox(folder)? else { return Ok(false) };
+    Ok(firm.moment(newest.try_into()?).ms > firm.sheet()?.given_ms)
+}
+
+fn newest_in_the_inbox(folder: &Folder) -> Result<Option<SystemTime>> {
+    let mut newest = None;
     for entry in folder.path.join(INBOX).read_dir().into_iter().flatten() {
         let entry = entry?;
         if !Source::is_hidden(&entry.file_name().to_string_lossy()) {
-            newest_ms = newest_ms.max(firm.moment(entry.metadata()?.modified()?.try_into()?).ms);
+            newest = newest.max(Some(entry.metadata()?.modified()?));
         }
     }
-    Ok(newest_ms > 0 && newest_ms > firm.sheet()?.given_ms)
+    Ok(newest)
 }

@@ -237,6 +237,8 @@ export async function start() {
 
 export async function ask(method, path, name, body) {
   const bytes = new Uint8Array(await new Blob([body ?? ""]).arrayBuffer());
-  if (method === "PUT" && ["file", "contacts"].includes(path)) await run("try_reading", name, bytes);
+  // A long table is the firm's own export, and reading it twice would take seconds.
+  const isALongTable = /\.csv$/i.test(name) && bytes.length > 1 << 20;
+  if (method === "PUT" && ["file", "contacts"].includes(path) && !isALongTable) await run("try_reading", name, bytes);
   return JSON.parse(await run("call", method, path, name, bytes).finally(keep));
 }
