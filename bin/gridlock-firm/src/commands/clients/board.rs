@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use anyhow::anyhow;
 use serde::Serialize;
-use tokio::sync::{Semaphore, oneshot, watch};
-use tokio::time::timeout;
+use tokio::sync::{oneshot, watch};
+use tokio::time::{sleep, timeout};
 
 use super::report::Report;
 use crate::failure::Failure;
@@ -15,8 +15,9 @@ use crate::session::Folder;
 
 /// So many clients are begun at once, since servers limit the connections from one address.
 const AT_ONCE: usize = 25;
-/// One that takes longer makes room for the next.
-const TURN: Duration = Duration::from_secs(5);
+/// The next so many begin this much later. If they began when others had ended, servers would see how long those took
+/// to write their statements, and so who had a setoff.
+const TURN: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Task {
@@ -44,7 +45,6 @@ pub struct Row {
 pub struct Board {
     pub folders: Vec<Folder>,
     rows: watch::Sender<Vec<Row>>,
-    turns: Semaphore,
 }
 
 impl Board {
@@ -56,7 +56,7 @@ impl Board {
             report: Report::default(),
         };
         let rows = watch::Sender::new(folders.iter().map(row).collect());
-        Arc::new(Self { folders, rows, turns: Semaphore::new(AT_ONCE) })
+        Arc::new(Self { folders, rows })
     }
 
     pub fn rows(&self) -> Vec<Row> {
@@ -84,9 +84,9 @@ impl Board {
     }
 
     async fn work(self: Arc<Self>, place: usize, task: Task) {
-        let turn = self.turns.acquire().await;
+        sleep(TURN * (place / AT_ONCE) as u32).await;
         let folder = self.folders[place].clone();
-        let (sender, mut receiver) = oneshot::channel();
+        let (sender, receiver) = oneshot::channel();
         // A runtime would wait for its own blocking threads before it lets the program end.
         std::thread::spawn(move || {
             let report = catch_unwind(AssertUnwindSafe(|| Report::of(&folder, task)));
@@ -96,13 +96,7 @@ impl Board {
                 )
                 .ok();
         });
-        let ended = match timeout(TURN, &mut receiver).await {
-            Err(_) => {
-                drop(turn);
-                timeout(task.deadline(), receiver).await
-            }
-            ended => ended,
-        };
+        let ended = timeout(task.deadline(), receiver).await;
         let too_long =
             || Report::failed(&Failure::new("file", "the work on this folder does not end").into());
         let report = ended.ok().and_then(Result::ok).unwrap_or_else(too_long);

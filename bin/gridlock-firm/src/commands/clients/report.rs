@@ -5,12 +5,13 @@ use std::time::SystemTime;
 
 use anyhow::Result;
 use gridlock_bookkeeping::{Money, Source};
+use gridlock_client::Firm;
 use gridlock_protocol::{Account, RunId};
 use jiff::civil::Date;
 use serde::Serialize;
 
 use super::board::Task;
-use crate::commands::{Console, Output, count, watch};
+use crate::commands::{Console, Output, count, notifier::Notifier, watch};
 use crate::failure::{Failure, code_of};
 use crate::page::sentence;
 use crate::report;
@@ -52,10 +53,7 @@ pub struct Matter {
 impl Report {
     pub fn of(folder: &Folder, task: Task) -> Self {
         let mut report = Self::unknown();
-        if task == Task::Send {
-            report.send(folder).unwrap_or_else(|error| report.note_failure(&error));
-        }
-        report.look(folder).unwrap_or_else(|error| report.note_failure(&error));
+        report.fill_in(folder, task).unwrap_or_else(|error| report.note_failure(&error));
         report
     }
 
@@ -69,33 +67,24 @@ impl Report {
         Self { book: "Not known".into(), ..Self::default() }
     }
 
-    fn send(&mut self, folder: &Folder) -> Result<()> {
-        let [stdout, stderr] = [(); 2].map(|()| Arc::new(Mutex::new(std::io::sink())));
-        let silent = Output { json: true, console: Console { stdout, stderr }, outbox: None };
-        // An inbox that was never used must not empty a book that was sent by hand.
-        let is_in_use =
-            newest_in_the_inbox(folder)?.is_some() || watch::has_sent_files(&folder.open()?.firm)?;
-        let inbox = Some(folder.path.join(INBOX)).filter(|it| is_in_use && it.is_dir());
-        watch::round_for_a_client(folder, inbox, folder.path.join(TO_BOOK), &silent)
-    }
-
-    fn look(&mut self, folder: &Folder) -> Result<()> {
-        let session = Session { firm: folder.open()?.firm.with_timeout(BRIEFLY).at_pace() };
+    /// It calls the servers once, and hangs up before any work that takes longer after setoffs.
+    fn fill_in(&mut self, folder: &Folder, task: Task) -> Result<()> {
+        let session = Session { firm: folder.open()?.firm.at_pace() };
         self.id = Some(session.firm.id().to_string());
-        // Every connection ends with this runtime, before the work that takes longer after setoffs.
-        let fetched = tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
-            let fetched = session.fetch().await;
-            session.firm.client().keep_pace().await;
-            fetched
-        });
-        let unsure =
-            || Failure::new("servers_unreachable", "fewer than five servers agree, so try again later");
-        match fetched.map(|it| it.account) {
-            Ok(Some(account)) => {
-                self.note_standing(&session, &account, has_newer_files(folder, &session)?)?
+        let mut account = None;
+        let outcome = match task {
+            Task::Look => look(&session).map(|agreed| account = Some(agreed)),
+            Task::Send => {
+                let ask =
+                    async |firm: &Firm| account = firm.clone().with_timeout(BRIEFLY).account().await.ok();
+                send(folder, &session.firm, ask)
             }
-            Ok(None) => self.note_failure(&unsure().into()),
-            Err(error) => self.note_failure(&error.into()),
+        };
+        outcome
+            .and_then(|()| account.as_ref().map(drop).ok_or_else(unsure))
+            .unwrap_or_else(|it| self.note_failure(&it));
+        if let Some(account) = account {
+            self.note_standing(&session, &account, has_newer_files(folder, &session)?)?;
         }
         self.note_what_is_here(&session)
     }
@@ -171,6 +160,29 @@ impl Report {
             self.attention.push(matter);
         }
     }
+}
+
+fn look(Session { firm }: &Session) -> Result<Account> {
+    let session = Session { firm: firm.clone().with_timeout(BRIEFLY) };
+    // Every connection ends with this runtime.
+    let network = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let fetched = network.block_on(session.fetch());
+    network.block_on(firm.client().keep_pace());
+    fetched?.account.ok_or_else(unsure)
+}
+
+fn send(folder: &Folder, firm: &Firm, before_hanging_up: impl AsyncFnOnce(&Firm)) -> Result<()> {
+    let [stdout, stderr] = [(); 2].map(|()| Arc::new(Mutex::new(std::io::sink())));
+    let silent = Output { json: true, console: Console { stdout, stderr }, outbox: None };
+    // An inbox that was never used must not empty a book that was sent by hand.
+    let is_in_use = newest_in_the_inbox(folder)?.is_some() || watch::has_sent_files(firm)?;
+    let inbox = Some(folder.path.join(INBOX)).filter(|it| is_in_use && it.is_dir());
+    let args = watch::Args::once(inbox, folder.path.join(TO_BOOK));
+    watch::round(firm.clone(), &args, &silent, &mut Notifier::new(None, firm.clone())?, before_hanging_up)
+}
+
+fn unsure() -> anyhow::Error {
+    Failure::new("servers_unreachable", "fewer than five servers agree, so try again later").into()
 }
 
 /// Whether something in its inbox was written after the files from which its book was made.
