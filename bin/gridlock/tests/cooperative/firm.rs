@@ -149,9 +149,9 @@ fn a_firm_that_stays_away_beyond_retention_is_shown_its_setoffs() {
     assert_eq!(workdir.to_book("A"), [60_000, 0]);
     // The first has fallen by just its setoff, the second not at all, and the third is above its remainder.
     for (amount, booked, offered) in [(400, 0, &[][..]), (1000, 2, &[40_000]), (450, 2, &[40_000])] {
-        workdir
-            .send("A", &format!("payable,b,1,{amount}.00"), &format!(" --booked-through {booked}"))
-            .unwrap();
+        // Without a person's word, an amount that has once fallen to 400 would offer nothing when it rises.
+        let flags = format!(" --booked-through {booked} --as-stated");
+        workdir.send("A", &format!("payable,b,1,{amount}.00"), &flags).unwrap();
         assert_eq!(workdir.offered("A"), offered, "{amount}");
     }
 
