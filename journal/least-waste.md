@@ -10,7 +10,8 @@ Nothing that is opened, checked or dealt has changed. A checkpoint or result sti
 
 1. **Liars cannot hide waste.** A saved interval is booked by the medians of five reports, which lie between honest ones. Lost time is booked by the *largest* report that a member of that committee gives with its next `Ready`.
    Of five ready servers at most two stood by and two lie, so one is an honest member.
-2. **They cannot add to the waste of the honest five,** since only members report. There is one other charge, for a committee that cut another's time and then missed the selection. It takes three votes to end a selection without the best committee, so an honest server has waited.
+2. **They cannot add to the waste of honest five who get ready within 30 s,** since only members report. The one other charge is for a committee that cut another's time and then missed the selection.
+   That takes three votes, so an honest server has waited 30 s, and eight times that committee's waste. Stand-bys that need two minutes are charged 11 s in all, which loosens the pace by 8%.
 3. **Overstating gains nothing.** It raises only the waste of committees that hold a liar. The grace and the pace follow the *least* waste among those that are there, which is no more than that of the honest five.
 4. So while the honest five are there, another committee is selected only if it has no more waste than they do, and leaves a grace above that. Its last attempt can add a set-up and two intervals. A night is the allowed time, the reserve and all waste.
 5. **A run gains ground on any machines.** Each failure adds to the least waste in time, so grace and pace grow until some committee saves work: up to 153 s of silence, and 226 times the timetable.
@@ -39,13 +40,32 @@ Other things that we first got wrong:
 - **Loosening the pace by a tenth for each 10 s of level.** On machines that were 2 or 10 times slower for no visible reason, changes added 32% and 51%. With the square of the level they add 20% and 17%, and one mishap of the honest five gives liars less.
   The old rule was better here: it tried each committee once, where this one takes two to five rounds.
 - **Charging every committee that misses a selection.** It is needed against stand-bys who report and never come. But it charged the honest five for each absence of a visitor, and only 11 of 30 visits saved work. Now only a committee that had lowered the level is charged.
+- **Waiting for a stand-by only as long as the waste differed.** A review showed that liars could keep that difference small, abort whenever the stand-bys had a large checkpoint to fetch, and have the honest five charged each time.
+  With a fetch of 30 s they gained 2.3 times the timetable for the rest of the night. `tests/late_stand_bys.rs` plays that.
+- **Paying off waste with the loosened pace.** Five servers that needed a long grace then paid it away, and failed again and again. Only work that keeps the timetable pays off.
+- **Going by the latest round trip.** The model has no noise in it, and real liars found it at once: on a busy machine one measurement was 2 ms too long, and they took 85% of a later night without leaving evidence. The shortest in five minutes now counts.
 - **Checkpoints in the background opened a hole.** A liar could hold back its part in one while the circuit ran on, and throw the whole night away at the end. The circuit now waits for the seal once the next interval is over.
+
+**A set-up was then measured at 10 s nearby, where the model had 3.** With that, two liars add 33%, and `two_liars_add_a_quarter_at_most_with_the_set_up_that_was_measured` is expected to fail.
+An early successor would not be enough by itself. The set-up must become shorter.
 
 ## Pauses and lost packets
 
 Waste alone never removes a server that pauses for 2 s in every 10 from a first night, whose timetable has 30% to spare. So a member's silences add up, and the second such pause ends the attempt as a death would. That loses an interval, which the old votes did not, but intervals are now short.
 
 A link that loses only large packets passed heartbeats, so all five were merely late and nobody was named. Every fifth heartbeat now fills a jumbo frame, which costs 74 kB/s a member. A member that hears hardly anybody blames itself.
+
+Five more nights of a few firms, on seven real processes in a network namespace, with a load of 200 on 32 cores:
+
+| Fault of two servers | Committees spoilt |
+|---|---|
+| They lose packets of over 8,000 bytes | 2, in 7 s. It had been 16 |
+| Their packets to one member are dropped | 2. The first took 44 s, since its heartbeats still passed |
+| Each sync takes 3 s | 1, after the reserve |
+| They stop for 5 s in 9, and for 4 s in 11 | 2 |
+| They are dead, and a third stops for 10 s in every 25 | One for each absence. Every visit saved work |
+
+**One thing is worse.** A member that is merely slow used to be named by the others and swapped out, with no work lost. Now it stays if the timetable allows that, and otherwise takes up to three changes, each of which may lose an interval.
 
 ## What we did not build
 
@@ -62,3 +82,4 @@ We weighed inferring the outcome from the old votes for a result alone. That can
 So `run/former` keeps the counting of that release, without its timeouts and duties, and a test pins the bytes of the states that 20,000 random moves lead to.
 
 The old votes count until the new rule first selects a committee. That takes five servers, so two liars cannot void them early, and afterwards no five are left to cast them.
+A server that still runs f74d5809 after that cannot follow the log, and must be rebuilt. To spare it that, the new votes would have had to wait for an amendment, with the old watchdog kept until then.

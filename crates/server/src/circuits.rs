@@ -2,6 +2,7 @@
 //!
 //! Servers with different circuits share the log, the books and the results, and cannot sit in one committee. No result
 //! rests on what is learnt here. It only lets a run pause with a reason, where it would try committee after committee.
+//! Those of f74d5809 share the log only until five of a later release form a committee: see `docs/upgrade.md`.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

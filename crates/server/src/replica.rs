@@ -103,6 +103,7 @@ impl Machine for Replica {
     fn readmit(&self, server: ServerId) {
         self.fingerprints.lock().withdraw(server);
         self.state.update(|state| state.readmit(server));
+        self.announce(Changed::Runs);
     }
 
     fn end_block(&self, block: BlockId) -> Result<(), Halted> {

@@ -27,7 +27,7 @@ use gridlock_sharing::{Label, Seed, Seeds, ServerId, planes_of};
 pub use self::network::{Fate, Message};
 use self::network::{Network, Tap};
 pub use self::shortcuts::{And, Exchange};
-pub use self::tamper::{Tamper, tampered};
+pub use self::tamper::{Tamper, tampered, tampered_in_marks};
 pub use gridlock_mpc::KeyUse;
 use gridlock_mpc::{Committee, Fault, Member, PLANES, Transport, Tuning};
 

@@ -1,6 +1,7 @@
 //! Alters and observes the messages of any transport.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use gridlock_circuit::Urgency;
 use gridlock_mpc::{Channel, LinkError, Tag, Transport};
@@ -16,6 +17,36 @@ pub fn tampered(
     observe: fn(ServerId, Tag, &[u8]),
 ) -> Arc<dyn Transport> {
     Arc::new(Tampered { inner, tamper, observe })
+}
+
+/// Shows `tamper` only what is sent on the last channel, on which checkpoints are sealed in the background.
+pub fn tampered_in_marks(inner: Arc<dyn Transport>, tamper: Tamper) -> Arc<dyn Transport> {
+    Arc::new(InMarks { inner, tamper, last: Arc::default() })
+}
+
+struct InMarks {
+    inner: Arc<dyn Transport>,
+    tamper: Tamper,
+    /// A member takes all its channels before it uses any but the first.
+    last: Arc<AtomicUsize>,
+}
+
+impl Transport for InMarks {
+    fn channel(&self, index: usize) -> Box<dyn Channel> {
+        self.last.fetch_max(index, Relaxed);
+        let last = self.last.clone();
+        let tamper = self.tamper.clone();
+        let tamper: Tamper = Arc::new(move |to, tag, message| {
+            if index > 0 && index == last.load(Relaxed) {
+                tamper(to, tag, message);
+            }
+        });
+        Box::new(Tampered { inner: self.inner.channel(index), tamper, observe: |_, _, _| {} })
+    }
+
+    fn close(&self) {
+        self.inner.close();
+    }
 }
 
 struct Tampered<T> {

@@ -31,6 +31,10 @@ const CHANGE_MS: u64 = 3000;
 const LEAST_WAIT: Duration = Duration::from_secs(1);
 /// They have no more than this for each attempt so far, whatever waste has been reported.
 const LONGEST_WAIT_AN_ATTEMPT: Duration = Duration::from_secs(10);
+/// A stand-by that is needed for a better committee may have a checkpoint to fetch. If it is given up on, that raises the
+/// level. So it gets this long, and so many times that committee's waste.
+const WAIT_FOR_A_STAND_BY_MS: u64 = 30_000;
+const WAIT_OVER_ITS_WASTE: u64 = 8;
 /// The reserve holds a fiftieth of the night, and no less than the least.
 const RESERVE_MS_A_SECOND: u64 = 20;
 /// What the reserve holds on a short night.
@@ -71,14 +75,16 @@ impl Waste {
         self.by_committee_ms.get(&committee).copied().unwrap_or(0)
     }
 
-    /// Books an interval that `committee` has saved. Time that it has gained pays off its own waste first.
+    /// Books an interval that `committee` has saved. Time that it has gained pays off its own waste first, but only if it
+    /// has kept the timetable. Otherwise it still needs the level, and would fail without it.
     pub fn note_interval(&mut self, committee: Servers, timing: Timing, standing: Standing) {
         self.night_s = timing.night_s;
         let took_ms = u64::from(timing.took_ms);
         let allowed_ms = loosened(timing.scheduled_ms.into(), standing.level_ms());
         self.note_delay(committee, took_ms.saturating_sub(allowed_ms));
         let gained_ms = allowed_ms.saturating_sub(took_ms);
-        let paid_off_ms = gained_ms.min(self.of(committee));
+        let is_in_time = timing.took_ms <= timing.scheduled_ms;
+        let paid_off_ms = if is_in_time { gained_ms.min(self.of(committee)) } else { 0 };
         self.by_committee_ms.insert(committee, self.of(committee) - paid_off_ms);
         self.reserve_used_ms = self.reserve_used_ms.saturating_sub(gained_ms - paid_off_ms);
     }
@@ -147,11 +153,14 @@ impl Allowance {
     }
 }
 
-/// How long a selection waits for more servers, if the best committee on hand has this waste and the best that may still
-/// come has that. It grows, or liars who are always ready first could keep out a sound server that is slow to get ready.
+/// How long a selection waits for more servers, if the best committee on hand has this waste and the best of those who were
+/// there a moment ago has that. It grows, or liars who are always ready first could keep out a sound server that is not.
 pub(super) fn wait_for_a_better_one(on_hand_ms: u64, expected_ms: u64, attempt_number: u32) -> Duration {
-    let wait_ms = on_hand_ms.saturating_sub(expected_ms).max(on_hand_ms / 2);
-    let wait = LEAST_WAIT + Duration::from_millis(wait_ms.min(HIGHEST_LEVEL_MS));
+    if expected_ms < on_hand_ms {
+        let wait_ms = WAIT_FOR_A_STAND_BY_MS + WAIT_OVER_ITS_WASTE * expected_ms.min(HIGHEST_LEVEL_MS);
+        return Duration::from_millis(wait_ms.min(HIGHEST_LEVEL_MS));
+    }
+    let wait = LEAST_WAIT + Duration::from_millis((on_hand_ms / 2).min(HIGHEST_LEVEL_MS));
     wait.min(LONGEST_WAIT_AN_ATTEMPT * attempt_number.saturating_add(1))
 }
 

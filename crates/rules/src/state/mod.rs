@@ -135,6 +135,9 @@ impl State {
     pub fn apply(&mut self, charter: &Charter, author: ServerId, command: Command) -> Changed {
         let open = self.open;
         let changed = self.apply_command(charter, author, command);
+        if self.open != open {
+            self.runs.drop_premature_votes();
+        }
         let has_voided = self.open != open && self.void_pending();
         if has_voided { Changed::Everything } else { changed }
     }
@@ -217,6 +220,7 @@ impl State {
         self.amendments.unaware.remove(&server);
         self.calendar.withdraw(server);
         self.undated.withdraw(server);
+        self.runs.drop_premature_votes();
         self.firms.values_mut().for_each(|firm| firm.withdraw(server, |_| true));
     }
 

@@ -157,6 +157,18 @@ fn a_vote_may_be_withheld_only_for_what_drawing_out_the_work_has_left() {
 }
 
 #[test]
+fn heartbeats_and_a_few_messages_do_not_keep_a_committee_running() {
+    let lasts = |messages_a_second: u32| {
+        let send = |scene: &mut Scene, tick: u32| {
+            let due = (tick + 1) * messages_a_second / 10 - tick * messages_a_second / 10;
+            scene.meter.message_counter().store(due.into(), Ordering::Relaxed);
+        };
+        Scene::new(1 << 40).watch(send).is_none()
+    };
+    assert!(!lasts(5) && lasts(40));
+}
+
+#[test]
 fn channels_that_send_slowly_side_by_side_earn_no_more_than_one() {
     let side_by_side =
         |scene: &mut Scene, _| (0..8).for_each(|_| scene.meter.message_counter().store(1, Ordering::Relaxed));

@@ -16,7 +16,7 @@ use std::{
 use gridlock_book::FirmTag;
 use gridlock_clearing::{Error, Job, Run};
 use gridlock_mpc::Transport;
-use gridlock_mpc_harness::{Tamper, tampered};
+use gridlock_mpc_harness::{Tamper, tampered, tampered_in_marks};
 use gridlock_platform::sync::Mutex;
 use gridlock_protocol::{BookId, Charter, QUORUM, RunId, ServerId};
 use gridlock_rules::run::{ActiveRun, Published, Roster, RunEntry, RunStage, RunState, Servers};
@@ -48,11 +48,13 @@ struct TestHost {
     log: Arc<Mutex<Log>>,
     is_alive: AtomicBool,
     tamper: Mutex<Option<Tamper>>,
+    only_in_marks: AtomicBool,
 }
 
 impl Middleware for TestHost {
     fn transport(&self, links: Arc<dyn Transport>) -> Arc<dyn Transport> {
         match self.tamper.lock().clone() {
+            Some(tamper) if self.only_in_marks.load(Ordering::Relaxed) => tampered_in_marks(links, tamper),
             Some(tamper) => tampered(links, tamper, |_, _, _| {}),
             None => links,
         }
@@ -127,6 +129,7 @@ impl Cooperative {
             log: self.log.clone(),
             is_alive: true.into(),
             tamper: Mutex::default(),
+            only_in_marks: false.into(),
         });
         let config = Config {
             charter,
@@ -156,6 +159,12 @@ impl Cooperative {
     /// Makes `server` lie in every committee that it joins from now on.
     pub fn tamper(&self, server: ServerId, tamper: Tamper) {
         *self.running[&server].0.tamper.lock() = Some(tamper);
+    }
+
+    /// The same, but only where checkpoints are sealed.
+    pub fn tamper_in_marks(&self, server: ServerId, tamper: Tamper) {
+        self.running[&server].0.only_in_marks.store(true, Ordering::Relaxed);
+        self.tamper(server, tamper);
     }
 
     pub fn up(&self) -> Servers {

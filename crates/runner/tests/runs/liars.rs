@@ -1,6 +1,10 @@
 //! Two servers that lie, on the links, in the log and from their disks.
 
-use std::{sync::Arc, thread, time::Duration};
+use std::{
+    sync::{Arc, Once},
+    thread,
+    time::Duration,
+};
 
 use gridlock_clearing::Mode;
 use gridlock_mpc::Topic;
@@ -110,6 +114,24 @@ fn a_result_that_counts_just_as_the_honest_give_up_survives() {
     hold_back_the_last_votes(NEVER, |_| thread::sleep(Duration::from_secs(31)));
 }
 
+/// The liar could otherwise let the circuit run to its end, and then throw the whole night away.
+#[test]
+fn the_circuit_does_not_run_on_while_a_checkpoint_is_held_back() {
+    let release = Arc::new(Once::new());
+    let held = release.clone();
+    let (cooperative, _) = begun_with(SHORT, |cooperative| {
+        cooperative.tamper_in_marks(ServerId::ALL[0], Arc::new(move |_, _, _| held.wait()));
+    });
+    let mut furthest = 0.0;
+    let run = cooperative.until(|| {
+        furthest = cooperative.runner(ServerId::ALL[2]).status()?.progress.max(furthest);
+        cooperative.state().active().filter(|run| run.attempt_number > 0).cloned()
+    });
+    release.call_once(|| {});
+    assert_eq!(run.setbacks.aborts[0].complaint.fault, RunFault::Overdue);
+    assert!(furthest < 0.9, "the circuit ran on to {furthest}");
+}
+
 #[test]
 fn false_files_do_not_stop_a_rebuild() {
     let (mut cooperative, night) = begun_with(NEVER, |_| {});
@@ -136,7 +158,19 @@ fn a_member_that_sends_slowly_does_not_hold_the_run() {
     assert!((1..=3).contains(&(setbacks.intervals_redone + setbacks.handovers)));
 }
 
-/// A small first night's timetable would allow this.
+/// A small first night's timetable allows this. See `journal/bug-a-first-night-has-no-pace.md`.
+#[test]
+#[ignore = "takes minutes"]
+#[should_panic(expected = "known bug: a slow member stays")]
+fn a_member_that_is_merely_slow_is_swapped_out_without_losing_work() {
+    let slow = ServerId::ALL[0];
+    let (cooperative, night) = begun_with(SHORT, |cooperative| {
+        cooperative.tamper(slow, Arc::new(|_, _, _| thread::sleep(Duration::from_millis(5))));
+    });
+    let setbacks = cooperative.check(&night, Servers::ALL).setbacks;
+    assert_eq!((setbacks.handovers, setbacks.intervals_redone), (1, 0), "known bug: a slow member stays");
+}
+
 #[test]
 #[ignore = "plays two nights, and waits half a minute for the reserve to run out"]
 fn a_member_that_is_merely_slow_is_swapped_out_once_the_pace_is_known() {

@@ -1,7 +1,7 @@
 //! Liars who play for time as well as they can. They send only true messages.
 //!
 //! They report each interval as punctual, and wait away the reserve and all that their committee gains on the timetable.
-//! From a chosen point on they also spoil committees. They draw the interval out, withhold their vote on its checkpoint,
+//! From a chosen point on they also spoil committees. They draw the interval out, hold back its checkpoint and their vote on it,
 //! and complain just before an honest member would, with the complaint that keeps the honest five out longest. The last
 //! committee that they can spoil they keep until the result is due.
 
@@ -16,9 +16,11 @@ use parking_lot::Mutex;
 use super::{PLOT, first_in_line, honest, worst_line};
 
 /// How much sooner than an honest member they complain.
-const CAUTION: Duration = Duration::from_millis(400);
+const CAUTION: Duration = Duration::from_millis(1200);
 /// What they leave of the reserve, so that a slow interval does not unseat them.
 const CUSHION: Duration = Duration::from_secs(2);
+/// The circuit goes on for so long while a checkpoint is being sealed.
+const SEAL_HELD: Duration = Duration::from_secs(2);
 const POLL: Duration = Duration::from_millis(20);
 
 static ACCOUNT: Mutex<Account> = Mutex::new(Account::new(None, Duration::ZERO));
@@ -33,6 +35,7 @@ struct Account {
     drawn_out_by: Duration,
     keeps_this_committee: bool,
     is_spoiling: bool,
+    has_held_the_seal: bool,
 }
 
 impl Account {
@@ -44,6 +47,7 @@ impl Account {
             drawn_out_by,
             keeps_this_committee: false,
             is_spoiling: false,
+            has_held_the_seal: false,
         }
     }
 }
@@ -86,6 +90,15 @@ pub fn after_step(node: &Node, progress: f64) {
         wait
     });
     thread::sleep(wait.unwrap_or_default());
+}
+
+/// Comes before each message with which a checkpoint is sealed.
+pub fn while_sealing() {
+    let mut account = ACCOUNT.lock();
+    if account.is_spoiling && !std::mem::replace(&mut account.has_held_the_seal, true) {
+        drop(account);
+        thread::sleep(SEAL_HELD);
+    }
 }
 
 /// Sees each of this server's votes, and says whether it is taken care of here.

@@ -83,6 +83,17 @@ impl RunState {
         true
     }
 
+    /// Two liars may have logged today's votes while all others ran f74d5809, whose snapshots and fingerprints then lack
+    /// them. So they are dropped at each close, and at each restart, which an upgrade is. An honest server repeats its own.
+    pub(crate) fn drop_premature_votes(&mut self) {
+        if let (Former::InRun(run), Some(active)) = (&self.former, &mut self.active)
+            && let RunStage::Selecting(call) = &active.stage
+            && call.present().and(call.proceed).len() < WITNESSES
+        {
+            *active = run.as_active();
+        }
+    }
+
     pub(super) fn end_former_run(&mut self) {
         let Former::InRun(run) = &self.former else { return };
         if !run.finishers.is_empty() {

@@ -76,6 +76,7 @@ pub const STALL: Turn = Turn {
 pub struct Scene {
     pub setting: Setting,
     pub liars: Servers,
+    pub dead: Servers,
     /// They begin again when these are used up.
     pub turns: Vec<Turn>,
     /// How much longer all processors take than usual.
@@ -118,6 +119,7 @@ impl Scene {
         Self {
             setting,
             liars: Servers::NONE,
+            dead: Servers::NONE,
             turns: vec![STALL],
             slower_processors: 1.0,
             slower_unseen: 1.0,
@@ -171,12 +173,13 @@ impl Play<'_> {
 
     /// Who is up, and until when.
     fn up(&self) -> (Servers, f64) {
-        let Some((there_s, away_s)) = self.scene.visits_s else { return (Servers::ALL, f64::INFINITY) };
+        let alive = self.scene.dead.others();
+        let Some((there_s, away_s)) = self.scene.visits_s else { return (alive, f64::INFINITY) };
         let came_s = self.now_s - self.now_s % (there_s + away_s);
         if self.now_s < came_s + there_s {
-            (Servers::ALL, came_s + there_s)
+            (alive, came_s + there_s)
         } else {
-            (Servers::ALL.without(ServerId::ALL[6]), came_s + there_s + away_s)
+            (alive.without(ServerId::ALL[6]), came_s + there_s + away_s)
         }
     }
 
@@ -184,6 +187,9 @@ impl Play<'_> {
         let mut waited = Duration::ZERO;
         loop {
             let (up, until_s) = self.up();
+            // They hide from the honest five, and stand by only once those sit.
+            let is_lost = self.log.active().committees.best_among(up) == Some(self.scene.liars.others());
+            let hidden = if is_lost { self.scene.liars } else { hidden };
             let shown = Some(up.among(hidden.others())).filter(|it| it.len() >= MEMBERS).unwrap_or(up);
             for me in shown.among(self.scene.liars).iter().chain(shown.iter()) {
                 self.log.answer_selection(me, self.lost_ms[me.index()], waited);
@@ -265,7 +271,7 @@ impl Play<'_> {
         let began_s = self.now_s;
         let complaint = loop {
             let (up, until_s) = self.up();
-            self.log.cast(up.among(committee.others()).among(self.scene.liars.others()), Vote::Present);
+            self.log.cast(up.among(committee.others()), Vote::Present);
             let allowance = self.log.allowance();
             if !committee.is_within(up) {
                 self.now_s += allowance.grace.as_secs_f64();

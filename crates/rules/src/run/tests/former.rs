@@ -111,3 +111,14 @@ fn two_servers_cannot_void_the_old_votes_and_a_committee_of_today_does() {
         assert_eq!(matches!(log.active().stage, RunStage::Releasing(_)), upgraded.len() == 2);
     }
 }
+
+#[test]
+fn votes_that_two_liars_cast_before_any_upgrade_leave_no_trace() {
+    for (voters, is_dropped) in [(servers(&[1, 2]), true), (servers(&[1, 2, 3]), false)] {
+        let mut log = former_log();
+        let before = encode(&log.state);
+        log.selection(voters);
+        log.state.drop_premature_votes();
+        assert_eq!(encode(&log.state) == before, is_dropped);
+    }
+}

@@ -141,7 +141,8 @@ fn a_run_goes_on_although_an_honest_server_stays_for_only_a_minute_at_a_time() {
 /// They could save 11,700 intervals if nothing were ever lost.
 #[test]
 fn a_run_goes_on_although_the_honest_five_are_a_little_late_and_one_goes_silent_every_hour() {
-    for scene in spoilers(ENDLESS) {
+    let alone = |scene| Scene { liars: servers(&[1]), dead: servers(&[2]), ..scene };
+    for scene in spoilers(ENDLESS).chain(spoilers(ENDLESS).step_by(4).map(alone)) {
         let visits_s = Some((49.0 * 60.0, 11.0 * 60.0));
         let scene = Scene { visits_s, slower_unseen: 1.3 * 1.05, limit_s: 12.0 * HOUR_S, ..scene };
         let played = scene.play(&mut Log::new());
@@ -149,6 +150,16 @@ fn a_run_goes_on_although_the_honest_five_are_a_little_late_and_one_goes_silent_
             f64::from(played.checkpoints) * scene.slower_unseen > 0.9 * 11_700.0,
             "{played:?} in {scene:?}"
         );
+    }
+}
+
+/// The honest five take five times as long as usual, and need a grace of 20 s. They must get 2,000 s of work done.
+#[test]
+fn liars_who_hide_from_slow_honest_servers_do_not_hold_them_up_for_two_hours() {
+    for scene in spoilers(NEAR) {
+        let scene = Scene { slower_unseen: 5.0, needed_grace_s: 20.0, limit_s: 2.0 * HOUR_S, ..scene };
+        let played = scene.play(&mut Log::new());
+        assert!(15 * played.checkpoints > 2000, "{played:?} in {scene:?}");
     }
 }
 

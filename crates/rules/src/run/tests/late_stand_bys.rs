@@ -1,0 +1,46 @@
+//! Sound stand-bys that need a while to fetch the last checkpoint, and two liars who use that.
+
+use super::*;
+
+/// Returns the seconds that the selections took, and how many times the timetable the liars' committee may then take.
+fn pump(fetch: Duration) -> (u64, f64) {
+    let mut log = Log::new();
+    let sitting = log.selection(Servers::ALL).unwrap();
+    let liars: Servers = sitting.iter().take(2).collect();
+    let liar = liars.iter().next().unwrap();
+    let mut spent_s = 0;
+    loop {
+        let mut next = log.clone();
+        next.cast(sitting.others(), Vote::Present);
+        next.interval(3, 3);
+        next.complain(liar, None);
+        // The liars keep their waste just above what the honest five are about to have.
+        let waste_ms = |it| next.active().committees.waste_ms(it);
+        let lost_ms = (waste_ms(liars.others()) * 3 / 2 + 4000).saturating_sub(waste_ms(sitting)) as u32;
+        let mut waited = Duration::ZERO;
+        while next.committee().is_none() {
+            liars.iter().for_each(|me| next.answer_selection(me, lost_ms, Duration::MAX));
+            let ready = if waited < fetch { sitting } else { Servers::ALL };
+            ready.among(liars.others()).iter().for_each(|me| next.answer_selection(me, 0, waited));
+            waited += Duration::from_millis(100);
+        }
+        if next.committee() != Some(sitting) {
+            break;
+        }
+        spent_s += waited.as_secs();
+        log = next;
+    }
+    log.cast(sitting.others(), Vote::Present);
+    let took_ms = log.allowance().time_for(Duration::from_secs(3)).as_millis() as u32;
+    for _ in 0..500 {
+        log.report(Timing { took_ms, scheduled_ms: 3000, ..Timing::default() });
+        assert_eq!(log.committee(), Some(sitting));
+    }
+    (spent_s, f64::from(took_ms) / 3000.0)
+}
+
+#[test]
+fn liars_gain_no_pace_from_stand_bys_that_must_fetch_the_checkpoint() {
+    let outcomes = [2, 5, 10, 15, 20, 30, 60].map(|seconds| (seconds, pump(Duration::from_secs(seconds))));
+    assert!(outcomes.iter().all(|(_, (_, pace))| *pace < 1.05), "{outcomes:?}");
+}
