@@ -134,6 +134,7 @@ Each has the problem, the options with their numbers, and what we got wrong.
 - [The firm's page](the-firms-page.md)
 - [A client in the browser](a-client-in-the-browser.md)
 - [The page says only what is so](the-page-says-what-is-so.md)
+- [The page at real sizes](the-page-at-size.md)
 
 **Test tools**
 

@@ -84,3 +84,7 @@ By [the formula](../docs/size-a-server.md), these are the slowest links on which
 [Liars](../docs/failing-servers.md#how-many-minutes) would need more. Ask for twice the table's rate.
 
 Layers hardly fall with size. So even a few hundred firms need about 20 minutes, and a few dozen 10, if their servers are 20 ms apart. Choose sites in one region.
+
+## An accountant's clients
+
+Sending 25 small books took 2.9 s, of which 2 s is the wait for files to settle. That was measured once by `tools/browser-test/daily-work.js`, with the seven servers on the same five busy cores.

@@ -83,3 +83,22 @@ So `run/former` keeps the counting of that release, without its timeouts and dut
 
 The old votes count until the new rule first selects a committee. That takes five servers, so two liars cannot void them early, and afterwards no five are left to cast them.
 A server that still runs f74d5809 after that cannot follow the log, and must be rebuilt. To spare it that, the new votes would have had to wait for an amendment, with the old watchdog kept until then.
+
+## Small nights on real processes
+
+Single nights of 4 firms on seven real processes, in the development profile. They shared six busy cores, so each layer was made to last 5 ms. That gives a night of 102 s, with intervals of 3 s and hardly any set-up.
+Every night gave the setoffs of its rehearsal.
+
+| Fault | Committees changed | Seconds more |
+|---|---|---|
+| None | 0 | |
+| A member freezes for good | 1 | 5 |
+| A member is wiped and restarted. It served again after 2 s | 1 | 5 |
+| A member pauses for 2 s in every 10 | 1 | 7, however long the night |
+
+```sh
+cargo bench -p gridlock-adversary --bench faults -- --firms 4 --layer-ms 5 all-well frozen wiped pausing
+cargo bench -p gridlock-adversary --bench faults -- --firms 4 --layer-ms 5 --later for-time
+```
+
+At full size each change also costs a set-up. Nothing here has been measured on separate machines.

@@ -232,7 +232,7 @@ Each equals its rehearsal. The month end, of 997,285 firms, cleared 99.99997% of
 | Every 10 s another server pauses for 2 s | 119.4 | 0 | 0 |
 | After some 20 s, one member's link gets 10 ms of delay and falls to 100 Mbit/s | 109.2 | 0 | 1, within half a minute |
 
-The last row is quicker than the first, so the noise is at least as large as these costs. [`cargo bench -p gridlock-adversary --bench faults`](../docs/failing-servers.md#measured) plays such nights on one machine.
+The last row is quicker than the first, so the noise is at least as large as these costs. [`cargo bench -p gridlock-adversary --bench faults`](least-waste.md#small-nights-on-real-processes) plays such nights on one machine.
 
 ## The cutoff rush
 
