@@ -29,7 +29,7 @@ fn circles(firms: usize, flow: &Flow, rows: &[usize], lanes: usize) -> Vec<i64> 
 #[test]
 fn any_flow_leaves_a_balanced_part_in_any_tables() {
     let mut random = fastrand::Rng::with_seed(1);
-    for _ in 0..60 {
+    for _ in 0..150 {
         let (firms, bits) = (random.usize(2..60), random.u32(1..56));
         let mut flow = Flow::new();
         for _ in 0..random.usize(..2000) {
@@ -73,7 +73,7 @@ fn small_circles_are_kept_to_the_cent_beside_giants_that_do_not_balance() {
 #[test]
 fn a_long_uneven_ring_keeps_its_least_flow_after_logarithmically_many_rounds() {
     let flow = (0..1000).map(|firm| ((firm, (firm + 1) % 1000), 500 + firm as i64)).collect();
-    assert!(circles(1000, &flow, &[2000; 14], 2) == [500; 1000]);
+    assert!(circles(1000, &flow, &[1000; 13], 2) == [500; 1000]);
 }
 
 /// The share of the honest firms' circles that is kept beside a one-way tangle, in which each of so many firms has so
