@@ -18,7 +18,7 @@ pub const CLASSES: usize = 7;
 /// The same for the sinks, by the bits that they lack of the mean imbalance.
 pub const SINK_CLASSES: usize = 5;
 /// A wide arc has so many bits more than the mean imbalance.
-pub const BITS_OVER_MEAN: i128 = 4;
+pub const BITS_OVER_MEAN: i128 = 2;
 /// An arc's toll is twice what a cent loses along it, as far as so many bits can tell.
 const TOLL_BITS: usize = 2;
 

@@ -38,15 +38,15 @@ pub struct Sweep {
 impl BalanceSchedule {
     /// The schedule for a night of this size.
     pub fn for_census(Census { firms, .. }: Census) -> Self {
-        let [first_cycle, cycle, passes, wait] = match firms {
-            0..=16 => [2, 1, 8, 1],
-            17..=128 => [3, 2, 14, 1],
-            129..=4096 => [4, 3, 20, 2],
-            _ => [5, 3, 28, 3],
+        let [first_cycle, cycle, passes, wait, spare_rounds] = match firms {
+            0..=16 => [2, 1, 8, 1, 2],
+            17..=128 => [3, 2, 14, 1, 2],
+            129..=4096 => [5, 6, 20, 2, 3],
+            _ => [5, 6, 28, 3, 3],
         };
         // Each round but the last takes out at least one firm.
         let firms = firms.max(2);
-        let split_rounds = MOST_ROUNDS.min(2 * firms.ilog2() as usize + 2).min(firms - 1);
+        let split_rounds = MOST_ROUNDS.min(2 * firms.ilog2() as usize + spare_rounds).min(firms - 1);
         Self { sweeps: first_cycle + cycle, first_cycle, cycle, passes, wait, split_rounds }
     }
 
