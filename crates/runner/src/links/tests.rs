@@ -396,3 +396,32 @@ fn a_member_that_is_down_is_named_at_once_and_the_others_are_not_hung_up_on() {
     let silence = wire.unwrap().recv_bytes(&mut [0], Instant::now() + Duration::from_millis(300));
     assert_eq!(silence.unwrap_err().kind(), ErrorKind::TimedOut);
 }
+
+/// A liar names an honest port as the address of its 15 workers. Calling it must not use up the caller's places there.
+#[test]
+fn an_address_with_the_wrong_key_is_not_called_until_it_turns_the_caller_away() {
+    let (charter, ports) = ports();
+    let liar = ServerId::ALL[2];
+    let plan = Plan {
+        attempt: Digest([0; 32]),
+        members: Servers::of([TWO, liar]),
+        channels: 0,
+        least_rate: None,
+        timeout: Duration::from_secs(3),
+        is_wanted: &|| true,
+    };
+    let workers = BTreeMap::from([(liar, charter.operator(ONE).run_address.clone())]);
+    let is_open = AtomicBool::new(true);
+    let next_call = thread::scope(|scope| {
+        scope.spawn(|| ports[0].listen(|| is_open.load(Ordering::Relaxed), |_, _, _| Ok(())));
+        thread::scope(|shards| {
+            for _ in 0..15 {
+                shards.spawn(|| drop(Links::connect_at(&ports[1], &plan, &workers, &Arc::default())));
+            }
+        });
+        let next_call = ports[1].dial(ONE, Instant::now() + Duration::from_secs(60));
+        is_open.store(false, Ordering::Relaxed);
+        next_call
+    });
+    assert_eq!(next_call.err().map(|error| error.kind()), None);
+}
