@@ -85,6 +85,7 @@ impl ClearQueue {
 impl PermutationQueue for ClearQueue {
     fn permute(&mut self, batches: &mut dyn Iterator<Item = (ColumnBatch, Recipient)>) -> Result<(), Abort> {
         for (ColumnBatch { route, table, .. }, recipient) in batches {
+            let table = recipient.rows_to_move(table)?;
             recipient.deliver(&permute(&self.fabric, &table, &self.routes[&route]).into());
         }
         Ok(())

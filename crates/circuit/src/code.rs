@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use crate::Tally;
+use crate::fabric::Sharding;
 use crate::fusion::fuse;
 use crate::gates::{Gates, Operation};
 use crate::schedule::{Step, critical_path, schedule};
@@ -41,10 +42,10 @@ pub(crate) enum Operand {
 
 impl Code {
     /// Yields the registers `results` of the recorded gates.
-    pub fn new(recorded: &Gates, results: &[u32]) -> Self {
+    pub fn new(recorded: &Gates, results: &[u32], sharding: Sharding) -> Self {
         let (gates, results) = fuse(recorded, results);
-        let order = schedule(&gates);
-        let mut cost = Tally { layers: critical_path(&gates, &order) as u64, ..Tally::default() };
+        let order = schedule(&gates, sharding);
+        let mut cost = Tally { layers: critical_path(&gates, sharding, &order) as u64, ..Tally::default() };
         let mut variables = Variables {
             reads: gates.count_reads(&results),
             of_register: vec![0; gates.len()],

@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::sync::Arc;
 
 use crate::code::Code;
+use crate::fabric::Sharding;
 use crate::gates::{Attachment, Gates, Operation};
 use crate::graph::{Extract, Node, WeakNode, extract};
 use crate::schedule::{earliest, latest};
@@ -27,6 +28,7 @@ pub(crate) struct Program {
 struct Compiled {
     gates: Gates,
     results: Vec<u32>,
+    sharding: Sharding,
     code: Arc<Code>,
 }
 
@@ -36,9 +38,14 @@ impl Program {
     /// Also returns the nodes whose values an execution yields: those on the way to the targets, the
     /// targets included, that something outside the program still refers to. They must be given those
     /// values, since all other gates are freed.
-    pub fn compile(targets: &[WeakNode], deferred: &mut Vec<WeakNode>) -> (Self, Vec<Node>) {
-        let Extract { gates, attachments, results, nodes } = extract(targets, deferred, due_with);
-        (Self { code: code_for(gates, results), attachments }, nodes)
+    pub fn compile(
+        targets: &[WeakNode],
+        deferred: &mut Vec<WeakNode>,
+        sharding: Sharding,
+    ) -> (Self, Vec<Node>) {
+        let Extract { gates, attachments, results, nodes } =
+            extract(targets, deferred, |gates, needed| due_with(gates, sharding, needed));
+        (Self { code: code_for(gates, results, sharding), attachments }, nodes)
     }
 
     pub fn has_batches(&self) -> bool {
@@ -46,14 +53,19 @@ impl Program {
     }
 }
 
-fn code_for(gates: Gates, results: Vec<u32>) -> Arc<Code> {
+fn code_for(gates: Gates, results: Vec<u32>, sharding: Sharding) -> Arc<Code> {
     COMPILED.with_borrow_mut(|kept| {
-        let found = kept
-            .iter()
-            .rposition(|it| it.gates.len() == gates.len() && it.results == results && it.gates == gates);
+        let found = kept.iter().rposition(|it| {
+            it.gates.len() == gates.len()
+                && it.results == results
+                && it.sharding == sharding
+                && it.gates == gates
+        });
         let compiled = match found {
             Some(place) => kept.remove(place),
-            None => Compiled { code: Arc::new(Code::new(&gates, &results)), gates, results },
+            None => {
+                Compiled { code: Arc::new(Code::new(&gates, &results, sharding)), gates, results, sharding }
+            }
         };
         let code = kept.push_mut(compiled).code.clone();
         while kept.len() > KEPT_PROGRAMS || kept.iter().map(|it| it.gates.len()).sum::<usize>() > KEPT_GATES {
@@ -65,11 +77,11 @@ fn code_for(gates: Gates, results: Vec<u32>) -> Arc<Code> {
 
 /// Which gates run together with the first `needed`: those that would be due by then if every gate were as late as it
 /// can be. So the products of one sum stay together, and remain one gate.
-fn due_with(gates: &Gates, needed: usize) -> Vec<bool> {
-    let earliest = earliest(gates);
+fn due_with(gates: &Gates, sharding: Sharding, needed: usize) -> Vec<bool> {
+    let earliest = earliest(gates, sharding);
     let [layers, all_layers] =
         [&earliest[..needed], &earliest].map(|done| done.iter().copied().max().unwrap_or(0));
-    let deadlines = latest(gates, |_| all_layers);
+    let deadlines = latest(gates, sharding, |_| all_layers);
     let is_due = |register: usize| register < needed || deadlines[register] <= layers;
     let runs = |register: usize| match gates[register].operation {
         // A batch does not outlive its program.

@@ -27,7 +27,7 @@ pub trait PermutationQueue {
 pub struct ColumnBatch {
     /// Where its rows go.
     pub route: RouteId,
-    /// This shard's rows of the route. A [`PermutationQueue`] takes from one to [`BATCH_COLUMNS`] of them.
+    /// See [`Recipient::rows_to_move`]. A [`PermutationQueue`] takes from one to [`BATCH_COLUMNS`] of them.
     pub table: Vec<Column>,
     /// Of what waits for its arrival.
     pub urgency: Urgency,
@@ -41,6 +41,7 @@ impl ColumnBatch {
 }
 
 /// Those who wait for a batch: each lane for its own rows, or one caller for the whole table.
+#[derive(Default)]
 pub struct Recipient {
     /// Empty for the latter, and if rows must change shards first.
     lanes: Vec<Range<usize>>,
@@ -48,8 +49,11 @@ pub struct Recipient {
     replies: Vec<Option<Sender<Arrival>>>,
     /// The number of the first row that the lanes get, among those of all shards.
     first_row: usize,
-    /// If some rows arrive at another shard than their lane's: a channel, where they arrive, and where they belong.
-    recut: Option<(Fabric, Cut, Cut)>,
+    /// A channel of its own to the other shards.
+    fabric: Fabric,
+    /// If rows must change shards before they leave or after they arrive, who has them and who should.
+    before: Option<[Cut; 2]>,
+    after: Option<[Cut; 2]>,
 }
 
 /// Some rows of a batch that has arrived.
@@ -60,6 +64,15 @@ pub(crate) struct Arrival {
 
 // Whoever has stopped listening has failed, and says so itself.
 impl Recipient {
+    /// Turns the batch's table into this shard's rows of the route. That may wait for other shards, so it is left to the
+    /// thread that moves the batch.
+    pub fn rows_to_move(&self, table: Vec<Column>) -> Result<Vec<Column>, ShardLost> {
+        match &self.before {
+            Some([held, wanted]) => self.fabric.recut(table, held, wanted),
+            None => Ok(table),
+        }
+    }
+
     /// The rows that each lane keeps, among this shard's, in order and without gaps.
     pub fn lanes(&self) -> &[Range<usize>] {
         &self.lanes
@@ -75,7 +88,7 @@ impl Recipient {
 
     /// Gives the table to all who are still waiting.
     pub fn deliver(self, table: &Arc<Vec<Column>>) {
-        let recut = self.recut.map(|(fabric, held, wanted)| fabric.recut(table.to_vec(), &held, &wanted));
+        let recut = self.after.map(|[held, wanted]| self.fabric.recut(table.to_vec(), &held, &wanted));
         let Ok(recut) = recut.transpose() else { return };
         let table = recut.map_or_else(|| table.clone(), Arc::new);
         for reply in self.replies.into_iter().flatten() {
@@ -105,7 +118,7 @@ impl PendingTable {
         let batch = |range: Range<usize>| {
             let (reply, arrival) = channel();
             let recipient =
-                Recipient { lanes: Vec::new(), replies: vec![Some(reply)], first_row: 0, recut: None };
+                Recipient { lanes: Vec::new(), replies: vec![Some(reply)], ..Recipient::default() };
             send(columns.by_ref().take(range.len()).collect(), recipient);
             arrival
         };
@@ -131,20 +144,19 @@ pub(crate) struct Deposit {
 }
 
 /// Puts together the deposits of this shard's lanes, in their order, and trades rows with the other shards.
-pub(crate) fn assemble(
-    fabric: &Fabric,
-    planes: usize,
-    deposits: Vec<Deposit>,
-) -> Result<(ColumnBatch, Recipient), ShardLost> {
+pub(crate) fn assemble(fabric: &Fabric, planes: usize, deposits: Vec<Deposit>) -> (ColumnBatch, Recipient) {
     let Deposit { route, rows, urgency, ref pieces, ref departure, ref arrival, .. } = deposits[0];
     let (held, even) = (fabric.by_lanes(departure, rows), fabric.even(rows));
     let len = held.own().len();
     let column = |column: usize| joined(planes, deposits.iter().map(|lane| &lane.pieces[column]), len);
     let table = (0..pieces.len()).into_par_iter().with_min_len(columns_per_task(len)).map(column).collect();
-    let table = fabric.recut(table, &held, &even)?;
 
-    let mut recipient =
-        Recipient { lanes: Vec::new(), replies: Vec::new(), first_row: even.own().start, recut: None };
+    let mut recipient = Recipient {
+        first_row: even.own().start,
+        fabric: fabric.fork(),
+        before: Some([held, even.clone()]),
+        ..Recipient::default()
+    };
     if fabric.by_lanes(arrival, rows) == even {
         let lanes = arrival.ranges();
         let local = |lane: &Range<usize>| lane.start - even.own().start..lane.end - even.own().start;
@@ -152,8 +164,8 @@ pub(crate) fn assemble(
     } else {
         let wanted = fabric.by_lanes(arrival, arrival.len());
         recipient.first_row = wanted.own().start;
-        recipient.recut = Some((fabric.fork(), even, wanted));
+        recipient.after = Some([even, wanted]);
     }
     recipient.replies = deposits.into_iter().map(|deposit| Some(deposit.reply)).collect();
-    Ok((ColumnBatch { route, table, urgency }, recipient))
+    (ColumnBatch { route, table, urgency }, recipient)
 }

@@ -7,8 +7,8 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use crate::fabric::Sharding;
 use crate::gates::{Gate, Gates, Operation};
-use crate::tally::EXCHANGE_LAYERS;
 
 /// The links carry about this many bits of batches, beside the gates, while a wide layer runs.
 const BATCH_BITS_A_LAYER: usize = 5 << 20;
@@ -49,13 +49,14 @@ struct Stage {
     gates: usize,
 }
 
-pub(crate) fn schedule(gates: &Gates) -> Order {
-    let earliest = earliest(gates);
+pub(crate) fn schedule(gates: &Gates, sharding: Sharding) -> Order {
+    let earliest = earliest(gates, sharding);
     let depth = earliest.iter().copied().max().unwrap_or(0);
-    let deadlines = latest(gates, |_| depth);
+    let deadlines = latest(gates, sharding, |_| depth);
     // A long batch may take longer than we guess, so no gate may put off its departure.
     let is_batch = |register: usize| gates[register].operation == Operation::ColumnBatch;
-    let limits = latest(gates, |register| if is_batch(register) { earliest[register] } else { depth });
+    let limits =
+        latest(gates, sharding, |register| if is_batch(register) { earliest[register] } else { depth });
 
     // Time is counted in layers. A gate that can wait takes the first layer with room to spare, and
     // any other runs as soon as it can. A batch leaves as soon as it can, but if nothing needs it
@@ -70,7 +71,8 @@ pub(crate) fn schedule(gates: &Gates) -> Order {
         let start = gates.operands(gate).iter().map(|&operand| done[operand as usize]).max().unwrap_or(0);
         done[register] = match gate.operation {
             Operation::Sum => {
-                let has_room = |&stage: &u32| stages[stage as usize].gates + size <= LAYER_GATES;
+                let has_room =
+                    |&stage: &u32| stages[stage as usize].gates + size <= LAYER_GATES * sharding.shards;
                 let stage = (start..limits[register]).find(has_room).unwrap_or(start);
                 stages[stage as usize].layer.push(number);
                 stages[stage as usize].gates += size;
@@ -79,9 +81,10 @@ pub(crate) fn schedule(gates: &Gates) -> Order {
             Operation::ColumnBatch => {
                 stages[start as usize].batches.push(number);
                 queued_until_bit = (start as usize * BATCH_BITS_A_LAYER).max(queued_until_bit);
-                queued_until_bit += size * gates.operands(gate).len();
-                let expected = (queued_until_bit / BATCH_BITS_A_LAYER + EXCHANGE_LAYERS) as u32;
-                expected.max(start + layers(gates, gate)).min(deadlines[register])
+                queued_until_bit += sharding.rows_of_a_shard(size) * gates.operands(gate).len();
+                let expected =
+                    (queued_until_bit / BATCH_BITS_A_LAYER + sharding.exchange_layers(size)) as u32;
+                expected.max(start + layers(gates, sharding, gate)).min(deadlines[register])
             }
             _ => start,
         };
@@ -94,13 +97,16 @@ pub(crate) fn schedule(gates: &Gates) -> Order {
 }
 
 /// The round trips that a lane makes or waits for, one after the other.
-pub(crate) fn critical_path(gates: &Gates, order: &Order) -> usize {
+pub(crate) fn critical_path(gates: &Gates, sharding: Sharding, order: &Order) -> usize {
     let mut now = 0;
     let mut arrivals = BTreeMap::new();
     for (step, registers) in order.iter() {
         match step {
             Step::Layer => now += 1,
-            Step::Depart => drop(arrivals.insert(registers[0], now + EXCHANGE_LAYERS)),
+            Step::Depart => {
+                let rows = gates[registers[0] as usize].size as usize;
+                arrivals.insert(registers[0], now + sharding.exchange_layers(rows));
+            }
             Step::Linear => {
                 now = unpacked(gates, registers).map(|batch| arrivals[&batch]).fold(now, usize::max)
             }
@@ -116,28 +122,30 @@ pub(crate) fn unpacked(gates: &Gates, registers: &[u32]) -> impl Iterator<Item =
 }
 
 #[inline]
-fn layers(gates: &Gates, gate: &Gate) -> u32 {
+fn layers(gates: &Gates, sharding: Sharding, gate: &Gate) -> u32 {
     if gate.operation != Operation::ColumnBatch {
         return (gate.operation == Operation::Sum).into();
     }
-    (EXCHANGE_LAYERS + gate.size as usize * (gates.operands(gate).len() + 2) / JOURNEY_BITS_A_LAYER) as u32
+    let rows = gate.size as usize;
+    let bits = sharding.rows_of_a_shard(rows) * (gates.operands(gate).len() + 2);
+    (sharding.exchange_layers(rows) + bits / JOURNEY_BITS_A_LAYER) as u32
 }
 
 /// When each gate is done at the earliest.
-pub(crate) fn earliest(gates: &Gates) -> Vec<u32> {
+pub(crate) fn earliest(gates: &Gates, sharding: Sharding) -> Vec<u32> {
     let mut done: Vec<u32> = Vec::with_capacity(gates.len());
     for gate in gates.iter() {
         let start = gates.operands(gate).iter().fold(0, |start, &operand| done[operand as usize].max(start));
-        done.push(start + layers(gates, gate));
+        done.push(start + layers(gates, sharding, gate));
     }
     done
 }
 
 /// By when each gate must be done, for all to be done when they are `due`.
-pub(crate) fn latest(gates: &Gates, due: impl Fn(usize) -> u32) -> Vec<u32> {
+pub(crate) fn latest(gates: &Gates, sharding: Sharding, due: impl Fn(usize) -> u32) -> Vec<u32> {
     let mut done: Vec<u32> = (0..gates.len()).map(due).collect();
     for (register, gate) in gates.iter().enumerate().rev() {
-        let start = done[register] - layers(gates, gate);
+        let start = done[register] - layers(gates, sharding, gate);
         gates.operands(gate).iter().for_each(|&it| done[it as usize] = done[it as usize].min(start));
     }
     done

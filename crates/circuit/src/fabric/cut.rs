@@ -6,6 +6,7 @@ use rayon::prelude::*;
 
 use super::{Fabric, ShardLost};
 use crate::column::columns_per_task;
+use crate::tally::EXCHANGE_LAYERS;
 use crate::{Column, Span};
 
 /// A range of rows for each shard.
@@ -57,7 +58,34 @@ impl Cut {
     }
 }
 
+/// What a schedule needs to know of the shards.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Sharding {
+    pub shards: usize,
+    fewest_rows: usize,
+}
+
+impl Sharding {
+    /// The most that one has in an [even](Fabric::even) cut.
+    pub fn rows_of_a_shard(self, rows: usize) -> usize {
+        rows.div_ceil(self.shards).max(self.fewest_rows).next_multiple_of(64).min(rows)
+    }
+
+    /// The round trips of a pass. Rows change shards before it and after it, and those of a long table at every hop.
+    pub fn exchange_layers(self, rows: usize) -> usize {
+        match self.shards {
+            1 => EXCHANGE_LAYERS,
+            _ if self.rows_of_a_shard(rows) == rows => EXCHANGE_LAYERS + 2,
+            _ => EXCHANGE_LAYERS + 10,
+        }
+    }
+}
+
 impl Fabric {
+    pub(crate) fn sharding(&self) -> Sharding {
+        Sharding { shards: self.shards(), fewest_rows: self.port.as_ref().map_or(0, |port| port.fewest_rows) }
+    }
+
     /// Which of so many lanes this shard runs.
     pub fn lanes(&self, lanes: usize) -> Range<usize> {
         let each = lanes / self.shards();
@@ -66,8 +94,7 @@ impl Fabric {
 
     /// About equal parts. Shuffles and routes take and give their tables so.
     pub fn even(&self, rows: usize) -> Cut {
-        let fewest = self.port.as_ref().map_or(0, |port| port.fewest_rows);
-        let each = rows.div_ceil(self.shards()).max(fewest).next_multiple_of(64);
+        let each = self.sharding().rows_of_a_shard(rows);
         self.cut(|shard| rows.min(shard * each)..rows.min((shard + 1) * each))
     }
 

@@ -36,7 +36,8 @@ pub struct Trace {
 
 impl Pass<'_> {
     /// The output is delivered before it is checked. Round `r` is the `r`th leg of all three shares. I hold one of them in it, or sit it out.
-    pub fn run(self, worker: &mut ShuffleWorker, mut recipient: Recipient) -> Result<Trace, Fault> {
+    pub fn run(mut self, worker: &mut ShuffleWorker, mut recipient: Recipient) -> Result<Trace, Fault> {
+        self.input = worker.party.wire.among_shards(|_| recipient.rows_to_move(self.input))?;
         let (path, rows, width) = (&self.hops.path, self.hops.own_rows(), self.input.len());
         assert!((1..=BATCH_COLUMNS).contains(&width) && self.input.iter().all(|column| column.len() == rows));
         let (lagrange, pads) = (*worker.party.lagrange(), Masks::draw(&mut worker.party));

@@ -65,7 +65,9 @@ pub fn carry<'a>(
 
         for (number, job) in jobs.enumerate() {
             let Job { pass: Pass { hops, ref input, .. }, accumulator, .. } = job;
-            let affordable = (BITS_IN_FLIGHT / (hops.cut.rows() * input.len()).max(1)).max(FEWEST_IN_FLIGHT);
+            // All shards must choose the same worker, so they go by the first one's rows.
+            let bits = hops.cut.ranges()[0].len() * input.len();
+            let affordable = (BITS_IN_FLIGHT / bits.max(1)).max(FEWEST_IN_FLIGHT);
             let worker = number % affordable.min(queues.len());
             let notice = Notice { hops, accumulator, width: input.len(), worker };
             // Either has stopped only after a fault, which the check worker returns.

@@ -95,7 +95,8 @@ impl<N: Send> Sealer<N> {
             fresh,
         };
         self.parts = parts;
-        let is_large = fresh_bytes(&checkpoint) > MOST_BYTES_IN_THE_BACKGROUND;
+        let is_large =
+            fresh_bytes(&checkpoint) > MOST_BYTES_IN_THE_BACKGROUND * member.fabric().shards().div_ceil(2);
         let order = Order { mark, checkpoint, phase: run.phase(), note };
         self.orders.send(order).map_err(|_| Fault::CheckAbandoned)?;
         self.reports_due = 2;

@@ -24,7 +24,7 @@ mod transport;
 
 use std::{
     collections::BTreeMap,
-    io::ErrorKind,
+    io::{self, ErrorKind},
     sync::{Arc, OnceLock},
     time::{Duration, Instant},
 };
@@ -194,8 +194,7 @@ fn dial(
             Ok(wire) => return Some(wire),
             Err(error) => error,
         };
-        // A flooded port also resets calls. Only a refusal means that nobody is there.
-        if error.kind() == ErrorKind::ConnectionRefused || clock::now() >= deadline || !(plan.is_wanted)() {
+        if is_not_there(&error) || clock::now() >= deadline || !(plan.is_wanted)() {
             tracing::warn!(%peer, %error, "cannot call a member");
             return None;
         }
@@ -203,7 +202,14 @@ fn dial(
     }
 }
 
-/// The same for the member that is dialled.
+/// Whether a call was refused, or taken by the holder of another key. A flooded port also resets calls, so after any
+/// other error it is worth making again.
+pub(crate) fn is_not_there(error: &io::Error) -> bool {
+    error.kind() == ErrorKind::ConnectionRefused
+        || error.get_ref().is_some_and(|cause| cause.is::<rustls::Error>())
+}
+
+/// [`dial`], for the member that is dialled.
 fn claim(
     port: &Port,
     plan: &Plan<'_>,

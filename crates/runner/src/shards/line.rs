@@ -1,12 +1,16 @@
 //! What two machines of one operator send each other in an attempt, on one connection each way.
+//!
+//! Messages leave in pieces, the shortest first, so that no hop waits behind a checkpoint.
 
 use std::{
+    collections::BTreeMap,
     io::{self, ErrorKind, IoSlice},
     time::Duration,
 };
 
 use gridlock_platform::clock;
 use gridlock_platform::network::{Connection, Event, READ_BYTES};
+use gridlock_platform::sync::{Condvar, Mutex};
 use gridlock_protocol::encode;
 use serde::{Deserialize, Serialize};
 
@@ -16,35 +20,109 @@ use super::{
 };
 use crate::links::Messages;
 
-#[derive(Serialize, Deserialize)]
-pub(super) enum Frame {
-    /// A message of the fabric, whose words follow.
-    Message { from: usize, to: usize, channel: u64, words: usize },
-    /// The sender is still there. Its shards have sent so many bytes to other operators since the last beat.
-    Beat { bytes_sent: u64, trouble: Option<Trouble> },
+const PIECE_WORDS: usize = READ_BYTES / 8;
+
+/// The messages with one address arrive in order.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct Address {
+    pub from: usize,
+    pub to: usize,
+    pub channel: u64,
 }
 
-/// Sends a frame and its words. The other end reads without waiting for any shard, so this waits only for the network.
-pub(super) fn send(
-    wire: &mut Connection,
-    frame: &Frame,
-    words: &[u64],
-    is_wanted: impl Fn() -> bool,
-) -> io::Result<()> {
-    let frame = encode(frame);
-    let head = [&(frame.len() as u32).to_le_bytes()[..], &frame].concat();
-    let mut pieces = bytemuck::cast_slice(words).chunks(READ_BYTES).map(IoSlice::new);
-    wire.stream.queue(&Vec::from_iter([IoSlice::new(&head)].into_iter().chain(pieces.next())))?;
-    loop {
-        while !wire.stream.flush()? {
-            if !is_wanted() {
-                return Err(ErrorKind::Interrupted.into());
-            }
-            wire.stream.wait(Event::Writable, BEAT)?;
-        }
-        let Some(piece) = pieces.next() else { return Ok(()) };
-        wire.stream.queue(&[piece])?;
+/// Says that the sender is still there.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Beat {
+    /// By its shards to other operators, since the last one.
+    pub bytes_sent: u64,
+    pub trouble: Option<Trouble>,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Frame {
+    /// So many `words` of a message follow, of which so many are `left`, these included.
+    Piece {
+        address: Address,
+        words: usize,
+        left: usize,
+    },
+    Beat(Beat),
+}
+
+struct Unsent {
+    address: Address,
+    words: Vec<u64>,
+    sent: usize,
+}
+
+/// The sending end.
+#[derive(Default)]
+pub(super) struct Outbox {
+    posted: Mutex<Vec<Unsent>>,
+    changed: Condvar,
+}
+
+impl Outbox {
+    pub fn post(&self, address: Address, words: Vec<u64>) {
+        self.posted.lock().push(Unsent { address, words, sent: 0 });
+        self.changed.notify_one();
     }
+
+    /// Sends what is posted, and beats, until the site's part is over.
+    pub fn send_all(&self, mut wire: Connection, site: &Site, beat: impl Fn() -> Beat) -> io::Result<()> {
+        wire.stream.keep_send_queue_short();
+        let mut unsent = Vec::new();
+        let mut beat_at = clock::now();
+        while !site.is_over() {
+            if !wire.stream.flush()? {
+                wire.stream.wait(Event::Writable, BEAT)?;
+                continue;
+            }
+            let mut posted = self.posted.lock();
+            if posted.is_empty() && unsent.is_empty() {
+                self.changed.wait_until(&mut posted, beat_at);
+            }
+            unsent.append(&mut posted);
+            drop(posted);
+            if clock::now() >= beat_at {
+                beat_at = clock::now() + BEAT;
+                queue(&mut wire, &Frame::Beat(beat()), &[])?;
+            }
+            let mut room = PIECE_WORDS;
+            while let Some(place) = next(&unsent).filter(|_| room > 0) {
+                let Unsent { address, ref words, ref mut sent } = unsent[place];
+                let left = words.len() - *sent;
+                let piece = &words[*sent..][..left.min(room)];
+                queue(&mut wire, &Frame::Piece { address, words: piece.len(), left }, piece)?;
+                *sent += piece.len();
+                room -= piece.len();
+                if piece.len() == left {
+                    site.count_as_sent(unsent.remove(place).words.len());
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The message with the least left to send, of those that no other must precede.
+fn next(unsent: &[Unsent]) -> Option<usize> {
+    let is_first =
+        |&place: &usize| unsent[..place].iter().all(|earlier| earlier.address != unsent[place].address);
+    (0..unsent.len()).filter(is_first).min_by_key(|&place| unsent[place].words.len() - unsent[place].sent)
+}
+
+fn queue(wire: &mut Connection, frame: &Frame, words: &[u64]) -> io::Result<()> {
+    let frame = encode(frame);
+    wire.stream.queue(
+        &[&(frame.len() as u32).to_le_bytes()[..], &frame, bytemuck::cast_slice(words)].map(IoSlice::new),
+    )
+}
+
+/// What the receiving end gets.
+pub(super) enum Arrival {
+    Message(Address, Vec<u64>),
+    Beat(Beat),
 }
 
 /// The receiving end.
@@ -52,31 +130,40 @@ pub(super) struct Receiver<'a> {
     wire: Connection,
     site: &'a Site,
     scratch: Vec<u8>,
+    /// Each has its whole length already.
+    begun: BTreeMap<Address, Vec<u64>>,
 }
 
 impl<'a> Receiver<'a> {
     pub fn new(wire: Connection, site: &'a Site) -> Self {
-        Self { wire, site, scratch: vec![0; READ_BYTES] }
+        Self { wire, site, scratch: vec![0; READ_BYTES], begun: BTreeMap::new() }
     }
 
-    pub fn frame(&mut self) -> io::Result<Frame> {
+    pub fn next(&mut self) -> io::Result<Arrival> {
         loop {
             match self.wire.take_message()? {
-                Some(frame) => return Ok(frame),
                 None => self.read_more()?,
+                Some(Frame::Beat(beat)) => return Ok(Arrival::Beat(beat)),
+                Some(Frame::Piece { address, words, left }) => {
+                    let mut message = self.begun.remove(&address).unwrap_or_else(|| vec![0; left]);
+                    let start = message.len() - left;
+                    self.read(bytemuck::cast_slice_mut(&mut message[start..][..words]))?;
+                    if words == left {
+                        return Ok(Arrival::Message(address, message));
+                    }
+                    self.begun.insert(address, message);
+                }
             }
         }
     }
 
-    pub fn words(&mut self, count: usize) -> io::Result<Vec<u64>> {
-        let mut words = vec![0; count];
-        let bytes: &mut [u8] = bytemuck::cast_slice_mut(&mut words);
+    fn read(&mut self, bytes: &mut [u8]) -> io::Result<()> {
         let mut filled = self.wire.take(bytes);
         while filled < bytes.len() {
             self.read_more()?;
             filled += self.wire.take(&mut bytes[filled..]);
         }
-        Ok(words)
+        Ok(())
     }
 
     fn read_more(&mut self) -> io::Result<()> {
@@ -91,5 +178,21 @@ impl<'a> Receiver<'a> {
             silence += clock::since(began).min(2 * BEAT);
         }
         Err(ErrorKind::TimedOut.into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_short_message_passes_a_long_one_unless_they_have_one_address() {
+        let message = |channel, words| Unsent {
+            address: Address { from: 0, to: 1, channel },
+            words: vec![0; words],
+            sent: 0,
+        };
+        assert_eq!(next(&[message(1, 100), message(1, 1), message(2, 10)]), Some(2));
+        assert_eq!(next(&[message(1, 100), message(1, 1)]), Some(0));
     }
 }

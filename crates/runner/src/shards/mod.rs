@@ -50,6 +50,7 @@ pub(crate) fn with_shards(
     let assignment = site::Assignment {
         attempt: attempt.id,
         members: attempt.members(),
+        operators: cx.charter.terms().operators.clone(),
         job: books.roster.job.clone(),
         timeout: active.allowance(attempt).grace,
         least_rate: compute::least_rate(cx),

@@ -12,6 +12,8 @@ use crate::links::{ControlMessage, TlsChannel};
 
 const _: () = assert!(1 + WorkerStatus::MOST == MOST_SHARDS);
 
+/// Every shard holds all public data, so more might not fit in the smallest member's memory.
+const MOST_SHARDS_A_MACHINE: usize = 4;
 /// A host's name has up to 253 characters.
 const ADDRESS_BYTES: usize = 260;
 
@@ -54,7 +56,8 @@ impl Placement {
         let theirs = control.swap(ControlMessage::Machines.topic(), &[own])?;
         let mut machines = Vec::from_iter(theirs.iter().map(|(_, machines)| machines[0]).chain([own]));
         machines.sort_unstable();
-        let shards = usize::from(machines[machines.len() / 2]).clamp(1, MOST_SHARDS);
+        let most = (MOST_SHARDS_A_MACHINE * usize::from(machines[0].max(1))).min(MOST_SHARDS);
+        let shards = usize::from(machines[machines.len() / 2]).clamp(1, most);
         workers.truncate(shards - 1);
         let mut placement = Self { workers, counterparts: vec![BTreeMap::new(); shards] };
         if shards == 1 {

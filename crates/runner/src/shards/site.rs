@@ -7,7 +7,7 @@ use std::{
     io::{self, ErrorKind},
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -15,31 +15,35 @@ use std::{
 use gridlock_circuit::{Fabric, Mailbox, Outlet};
 use gridlock_clearing::Job;
 use gridlock_platform::network::Connection;
-use gridlock_platform::sync::Mutex;
 use gridlock_platform::{
     clock,
     thread::{self, Scope},
 };
-use gridlock_protocol::{CIRCUIT, Digest};
+use gridlock_protocol::{CIRCUIT, Digest, Operator};
 use gridlock_rules::run::{Complaint, RunFault, Servers};
 use serde::{Deserialize, Serialize};
 
 use super::{
     BEAT, follower,
-    line::{self, Frame, Receiver},
+    line::{Address, Arrival, Beat, Outbox, Receiver},
     placement::Placement,
     worker,
 };
-use crate::links::{Hello, Messages, Meter, Port};
+use crate::links::{Hello, Meter, Port};
 
 /// A hop of so many rows takes about as long as a trip between two machines.
 const FEWEST_ROWS: usize = 1 << 16;
+
+/// A shard waits while its machine has this much to send. Only the dealing of a large input gets there.
+const MOST_UNSENT_WORDS: usize = 32 << 20;
 
 /// What a server tells its workers of an attempt. All of it is public.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Assignment {
     pub attempt: Digest,
     pub members: Servers,
+    /// Who they are now. A worker that has just started may still go by an older charter.
+    pub operators: Vec<Operator>,
     pub job: Job,
     /// After so long a silence, a machine is given up.
     pub timeout: Duration,
@@ -61,10 +65,10 @@ pub(super) struct Site {
     pub machine: usize,
     /// By shard. Only those of this machine are used.
     mailboxes: Vec<Arc<Mailbox>>,
-    /// By machine, once it is connected.
-    outgoing: Vec<OnceLock<Mutex<Connection>>>,
-    /// By machine. Nothing more is sent to such a one, and no thread waits for it to read.
-    is_lost: Vec<AtomicBool>,
+    /// By machine.
+    outboxes: Vec<Outbox>,
+    /// The words in all of those.
+    unsent_words: AtomicUsize,
     /// To other operators, and not yet reported.
     pub bytes_sent: Arc<AtomicU64>,
     trouble: OnceLock<Trouble>,
@@ -82,8 +86,8 @@ impl Site {
         Arc::new(Self {
             machine,
             mailboxes: (0..assignment.placement.shards()).map(|_| Arc::default()).collect(),
-            outgoing: (0..assignment.placement.machines()).map(|_| OnceLock::new()).collect(),
-            is_lost: (0..assignment.placement.machines()).map(|_| AtomicBool::new(false)).collect(),
+            outboxes: (0..assignment.placement.machines()).map(|_| Outbox::default()).collect(),
+            unsent_words: AtomicUsize::new(0),
             assignment,
             bytes_sent: Arc::default(),
             trouble: OnceLock::new(),
@@ -103,7 +107,6 @@ impl Site {
         let placement = &self.assignment.placement;
         for other in (0..placement.machines()).filter(|&other| other != self.machine) {
             scope.spawn(move || self.keep_line(port, other));
-            scope.spawn(move || self.beat(other));
         }
         for shard in (1..placement.shards()).filter(|&shard| placement.machine_of(shard) == self.machine) {
             scope.spawn(move || follower::run(self, port, shard));
@@ -167,9 +170,25 @@ impl Site {
         self.bytes_sent.swap(0, Relaxed)
     }
 
-    /// A worker's part ends when its server hangs up or falls silent.
     fn keep_line(&self, port: &Port, other: usize) {
-        let Err(error) = self.connect(port, other).and_then(|incoming| self.receive(incoming));
+        let [outgoing, incoming] = match self.connect(port, other) {
+            Ok(wires) => wires,
+            Err(error) => return self.lose(port, other, error),
+        };
+        let beat = || Beat {
+            bytes_sent: if other == 0 { self.take_bytes_sent() } else { 0 },
+            trouble: self.trouble(),
+        };
+        thread::scope(|scope| {
+            // A line that is broken shows at its receiving ends, as a hang-up or as silence.
+            scope.spawn(|| self.outboxes[other].send_all(outgoing, self, beat).ok());
+            let Err(error) = self.receive(incoming);
+            self.lose(port, other, error);
+        });
+    }
+
+    /// A worker's part ends when its server hangs up or falls silent.
+    fn lose(&self, port: &Port, other: usize, error: io::Error) {
         if other == 0 {
             return self.end();
         }
@@ -177,11 +196,11 @@ impl Site {
             tracing::warn!(worker = self.assignment.placement.address(other), %error, "lost a worker");
         }
         self.halt(RunFault::Local.by(port.me), Some(other));
-        self.is_lost[other].store(true, Relaxed);
     }
 
-    /// The lower number makes both calls, so a worker need not be able to call its server. Returns the incoming one.
-    fn connect(&self, port: &Port, other: usize) -> io::Result<Connection> {
+    /// The outgoing connection and the incoming one. The lower number makes both calls, so a worker need not be able to
+    /// call its server.
+    fn connect(&self, port: &Port, other: usize) -> io::Result<[Connection; 2]> {
         let Assignment { attempt, timeout, placement, .. } = &self.assignment;
         let deadline = clock::now() + 2 * *timeout;
         let address = placement.address(other).filter(|_| self.machine < other);
@@ -192,30 +211,23 @@ impl Site {
         let connection = |from: usize, to: usize| {
             let index = from * placement.machines() + to;
             if let Some(address) = address {
-                let mut wire = port.dial_at(port.me, address, deadline)?;
-                return wire.send(&Hello::Link { attempt, index }, deadline).map(|()| wire);
+                return worker::call(port, address, &Hello::Link { attempt, index }, deadline);
             }
             let tries = std::iter::repeat_with(|| port.claim(port.me, attempt, index));
             let mut tries = tries.take_while(|_| clock::now() < deadline && !self.is_over());
             tries.find_map(|wire| wire).ok_or(ErrorKind::TimedOut.into())
         };
-        let outgoing = connection(self.machine, other)?;
-        self.outgoing[other].get_or_init(|| outgoing.into());
-        connection(other, self.machine)
+        Ok([connection(self.machine, other)?, connection(other, self.machine)?])
     }
 
     fn receive(&self, incoming: Connection) -> io::Result<std::convert::Infallible> {
         let mut line = Receiver::new(incoming, self);
         loop {
-            match line.frame()? {
-                Frame::Message { from, to, channel, words } => {
-                    self.mailboxes.get(to).ok_or(ErrorKind::InvalidData)?.send(
-                        from,
-                        channel,
-                        line.words(words)?,
-                    );
+            match line.next()? {
+                Arrival::Message(Address { from, to, channel }, words) => {
+                    self.mailboxes[to].send(from, channel, words)
                 }
-                Frame::Beat { bytes_sent, trouble } => {
+                Arrival::Beat(Beat { bytes_sent, trouble }) => {
                     self.bytes_sent.fetch_add(bytes_sent, Relaxed);
                     trouble.into_iter().for_each(|it| self.halt(it.complaint, it.culprit));
                 }
@@ -223,23 +235,18 @@ impl Site {
         }
     }
 
-    fn beat(&self, other: usize) {
-        while self.pause() {
-            let bytes_sent = if other == 0 { self.take_bytes_sent() } else { 0 };
-            self.send(other, &Frame::Beat { bytes_sent, trouble: self.trouble() }, &[]);
+    fn post(&self, machine: usize, address: Address, words: Vec<u64>) {
+        while self.trouble().is_none() {
+            if self.unsent_words.load(Relaxed) < MOST_UNSENT_WORDS {
+                self.unsent_words.fetch_add(words.len(), Relaxed);
+                return self.outboxes[machine].post(address, words);
+            }
+            thread::sleep(Duration::from_millis(1));
         }
     }
 
-    /// A line that is broken shows at its receiving ends, as a hang-up or as silence.
-    fn send(&self, machine: usize, frame: &Frame, words: &[u64]) {
-        let is_wanted = || !self.is_over() && !self.is_lost[machine].load(Relaxed);
-        while is_wanted() {
-            match self.outgoing[machine].get() {
-                Some(wire) => return drop(line::send(&mut wire.lock(), frame, words, is_wanted)),
-                None if self.trouble().is_some() => return,
-                None => thread::sleep(Duration::from_millis(1)),
-            }
-        }
+    pub fn count_as_sent(&self, words: usize) {
+        self.unsent_words.fetch_sub(words, Relaxed);
     }
 }
 
@@ -259,7 +266,7 @@ impl Outlet for ToShard {
         let Self { ref site, to } = *self;
         match site.assignment.placement.machine_of(to) {
             machine if machine == site.machine => site.mailboxes[to].send(from, channel, words),
-            machine => site.send(machine, &Frame::Message { from, to, channel, words: words.len() }, &words),
+            machine => site.post(machine, Address { from, to, channel }, words),
         }
     }
 
@@ -289,6 +296,7 @@ mod tests {
         let assignment = Assignment {
             attempt: Digest([0; 32]),
             members: Servers::default(),
+            operators: Vec::new(),
             job: Job {
                 firms: Vec::new(),
                 mode: Mode::Fixed,
@@ -305,7 +313,8 @@ mod tests {
             let _running = Running(&site);
             scope.spawn(|| paused.listen(|| !site.is_over(), |_, _, _| Ok(())));
             scope.spawn(|| site.keep_line(&own, 2));
-            ToShard { site: site.clone(), to: 2 }.send(1, 0, vec![0; 16 << 20]);
+            let outlet = ToShard { site: site.clone(), to: 2 };
+            (0..2).for_each(|_| outlet.send(1, 0, vec![0; MOST_UNSENT_WORDS]));
             assert_eq!(site.trouble().unwrap().culprit, Some(2));
         });
     }

@@ -21,7 +21,7 @@ use super::{
     BEAT,
     site::{Assignment, Site},
 };
-use crate::links::{Hello, Messages, Port, TlsNetwork};
+use crate::links::{Hello, Messages, Port, TlsNetwork, is_not_there};
 
 pub(super) const RELEASE: &str = env!("CARGO_PKG_VERSION");
 /// How long a server may take over what it has begun to say.
@@ -55,8 +55,18 @@ impl Call {
     }
 
     pub fn make(self, port: &Port, address: &str, deadline: Instant) -> io::Result<Connection> {
-        let mut wire = port.dial_at(port.me, address, deadline)?;
-        wire.send(&Hello::Link { attempt: Self::name(), index: self as usize }, deadline).map(|()| wire)
+        call(port, address, &Hello::Link { attempt: Self::name(), index: self as usize }, deadline)
+    }
+}
+
+/// Calls one of the operator's own workers, again and again while its port is flooded.
+pub(super) fn call(port: &Port, address: &str, hello: &Hello, deadline: Instant) -> io::Result<Connection> {
+    loop {
+        let wire = port.dial_at(port.me, address, deadline);
+        match wire.and_then(|mut wire| wire.send(hello, deadline).map(|()| wire)) {
+            Err(error) if !is_not_there(&error) && clock::now() < deadline => thread::sleep(BEAT),
+            outcome => return outcome,
+        }
     }
 }
 
@@ -116,6 +126,14 @@ impl Worker {
         self.amended.get().is_none()
     }
 
+    /// Whether the charter has the `operators` that the server names. If not, the worker stops, to start again with those.
+    fn knows(&self, operators: &[Operator]) -> bool {
+        if operators != self.charter.terms().operators {
+            self.amended.get_or_init(|| operators.into());
+        }
+        self.is_open()
+    }
+
     /// Each call has a thread, so one that is stale holds up no other.
     fn answer(&self, call: Call, act: fn(&Self, Connection) -> io::Result<()>) {
         thread::scope(|scope| {
@@ -132,8 +150,7 @@ impl Worker {
     fn report(&self, mut wire: Connection) -> io::Result<()> {
         while self.is_open() {
             let operators: Vec<Operator> = wire.recv(clock::now() + PATIENCE)?;
-            if operators != self.charter.terms().operators {
-                self.amended.get_or_init(|| operators);
+            if !self.knows(&operators) {
                 break;
             }
             let unreachable = self.is_unreachable.iter().filter(|it| it.load(Relaxed)).count();
@@ -154,6 +171,9 @@ impl Worker {
         let mut bytes = vec![0; length];
         wire.recv_bytes(&mut bytes, deadline)?;
         let site = Site::new(decode(&bytes).map_err(io::Error::other)?, machine, None);
+        if !self.knows(&site.assignment.operators) {
+            return Ok(());
+        }
         wire.send(&(), deadline)?;
         drop((wire, bytes));
 
