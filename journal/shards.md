@@ -37,6 +37,10 @@ A worker has the server's key. A key of its own would keep a thief from voting, 
 ## What went wrong
 
 - **Sealing on the server alone** was built first, since it needed no change to checkpoints. By calculation the join's table would have taken the server to 7.6 GB at 400,000 firms, against 8.7 for one machine, and all sealed bytes went over its link.
+- **Then the server sent each worker its masks,** so that no worker needed a seed. That was three planes out for one back, all on the server's link. Now a worker gets the seeds of the attempt's checkpoints.
+- **Every level of the sort fetched its rows again.** A shard now keeps its last copies.
+- **A line to a paused machine blocked for good** once its buffer was full, and the attempt could not end.
+- **A liar could name an honest port as its worker's.** Members then redialled it until it locked their address out. Now a call that meets another key is not repeated.
 - **The privacy test accused two pairs** as soon as it ran with two shards, with scores of −13.7 and −10.4, which point to the wrong economy. It knows the sort's opening by its length, and allows for its correlated outcomes. Each shard opens half of them.
 - **Fetching rows took cuts to begin at whole words.** A pooled table's did not.
 - **A worker counted as cut off below four servers.** With two servers down, one slow call would then have cost it its place. Now it is three.
@@ -45,5 +49,23 @@ A worker has the server's key. A key of its own would keep a thief from voting, 
 
 `tools/far/night` takes `MACHINES`, and gives each process an emulated link of its own.
 
-A first try at 10,000 firms, 50 Mbit/s and 2 ms ran on eight cores of a host with a load of 175. Four machines took 74 s for the join where one took 106, and twice as long as one for the descent.
-That measures the scheduler: an exchange waits for twelve inner trips, and each wake-up then took milliseconds. The bytes were 854 MB against 839 after 53 steps.
+On a loaded host its times measure the scheduler, so only bytes and memory count. At 30,000 firms:
+
+| | Steps | To other operators, MB | Inside, MB | Peak memory, MiB |
+|---|---|---|---|---|
+| One machine | 46 | 2,092 | | 2,541 |
+| Four, at first | 46 | 766 + 3 × 435 | 3,198 | 1,365 + 3 × 820 |
+| Four, with kept rows and seeds | 50 | 905 + 3 × 467 | 1,712 | 1,360 + 3 × 800 |
+
+### Four machines were slower than one
+
+The first build ran 400,000 firms on five operators of four machines, with eight cores each. A trip inside an operator took as long as one outside: 2 ms idle, and 5 to 14 ms under load.
+An iteration of the descent took 2.7 to 4.0 s, and 2.1 s once the workers were killed. The cores were 80% idle, and the links used a fifth of their rate.
+
+The schedule expected a pass back after three layers, and across shards it makes fifteen trips. So the lanes stalled with about three passes in flight.
+Now the schedule counts the inner trips, a shard has more shuffle workers, and a line sends its shortest message first.
+
+Two larger changes were considered and not built.
+
+- **One plan for a member's consecutive hops.** Each hop adds pads in its own order of rows, and those would have to cross the shards instead.
+- **Dealing a pass by columns.** It makes two inner trips in place of twelve, but sends about as many bytes, since all three planes go there and back. Neither the plans nor the time of one pass would be divided.
