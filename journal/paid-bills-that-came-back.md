@@ -10,6 +10,7 @@ Several have a true history with the very same inputs. There the bill now waits 
 | An old export is copied, and so gets a new time | A payment bounces | Time runs forward | An amount that has fallen rises only by a person's word (`came_back`). |
 | Monday's export stays beside Tuesday's, and shares no invoice | Two ledgers | Time runs forward | In a folder, only the exports of the last hour count on each side. A file that is named is meant. |
 | An export of a minute ago shares an invoice with a newer one | Overlapping reports | Time runs forward | The older is left out. The slack of five minutes is gone. |
+| Two such exports have the very same time. Only the check on real servers found that, since no two files of a scene share a second. | Either order | Ignorance offers nothing | Only what both have counts. |
 | The credits of a left-out export lingered for 30 days | The newer lists no credits | Time runs forward | They end with it. If its account's invoices have not fallen by as much, those count as paid by it. |
 | An older export right after the upgrade | The usual `export; send` | Ignorance offers nothing | One from the day of the last listing may only restrict. Its new and raised rows wait for the next. |
 | A bill that is not sent yet could not be withdrawn | A mistyped number | Marks outlast files | The mark is saved, and the command still fails with `no_such_invoice`. |

@@ -31,7 +31,14 @@ pub fn describe_superseded(files: &Files) -> Vec<String> {
              file by itself and not their folder, and have no invoice in both."
         )
     };
-    files.superseded().into_iter().map(sentence).collect()
+    let in_part = |name| {
+        format!(
+            "Left out: some invoices of {name}, since an export of the same ledger and the same time lacks them. \
+             Remove the older of the two, and export again."
+        )
+    };
+    let partly = files.partly_superseded().into_iter().map(in_part);
+    files.superseded().into_iter().map(sentence).chain(partly).collect()
 }
 
 /// As the command line says it.

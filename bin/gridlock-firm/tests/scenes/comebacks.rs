@@ -209,3 +209,22 @@ fn an_einvoice_that_had_dropped_out_stays_out_when_it_is_issued_anew() {
         }
     }
 }
+
+/// A folder that is copied gives all its files one time.
+#[test]
+fn of_two_exports_with_one_time_only_what_both_have_counts() {
+    let a = Desk::new();
+    let exports =
+        [("inbox/first.csv", "41=1000 42=5"), ("inbox/second.csv", "42=5 43=7"), ("inbox/other.csv", "9=9")];
+    exports.iter().for_each(|(name, rows)| a.export(name, rows));
+    let time = a.path("inbox/other.csv").metadata().unwrap().modified().unwrap();
+    for (name, _) in exports {
+        std::fs::File::options().write(true).open(a.path(name)).unwrap().set_modified(time).unwrap();
+    }
+    assert!(a.text("watch --once inbox").contains("Left out: some invoices of"));
+    assert_eq!(a.offer(), "42=5 9=9");
+    a.remove("inbox/first.csv");
+    a.export("inbox/second.csv", "42=5 43=7");
+    a.watch("inbox");
+    assert_eq!(a.offer(), "42=5 43=7 9=9");
+}

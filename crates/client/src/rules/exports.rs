@@ -53,9 +53,37 @@ impl Files {
         exports.filter_map(|(export, is_superseded)| is_superseded.then_some(&*export.name)).collect()
     }
 
-    /// Takes those out.
+    /// For each export, its invoices that another of the very same time lacks, although the two share some. Either may
+    /// be the newer, as in a folder that was copied.
+    fn disputed(&self) -> Vec<HashSet<Key>> {
+        let has_a_twin = |export: &Export| {
+            !self.is_as_stated && self.exports.iter().filter(|it| it.written == export.written).count() > 1
+        };
+        let keys_of = |export: &Export| {
+            let invoices = if has_a_twin(export) { &export.invoices[..] } else { &[] };
+            HashSet::<Key>::from_iter(invoices.iter().map(Key::of))
+        };
+        let all = Vec::from_iter(self.exports.iter().map(|export| (export.written, keys_of(export))));
+        let disputed_in = |(written, keys): &(Moment, HashSet<Key>)| {
+            let rivals = all.iter().filter(|(other, theirs)| other == written && !keys.is_disjoint(theirs));
+            rivals.flat_map(|(_, theirs)| keys.difference(theirs)).copied().collect()
+        };
+        all.iter().map(disputed_in).collect()
+    }
+
+    /// The names of the other exports, of which such invoices are left out.
+    pub fn partly_superseded(&self) -> Vec<&str> {
+        let exports = self.exports.iter().zip(self.which_are_superseded()).zip(self.disputed());
+        let partly = exports.filter(|((_, is_superseded), disputed)| !is_superseded && !disputed.is_empty());
+        partly.map(|((export, _), _)| &*export.name).collect()
+    }
+
+    /// Leaves all that out, and gives the exports that go whole.
     pub(super) fn take_the_superseded(&mut self) -> Vec<Export> {
         let mut verdicts = self.which_are_superseded().into_iter();
+        for (disputed, export) in self.disputed().into_iter().zip(&mut self.exports) {
+            export.invoices.retain(|invoice| disputed.is_empty() || !disputed.contains(&Key::of(invoice)));
+        }
         self.exports.extract_if(.., |_| verdicts.next() == Some(true)).collect()
     }
 }
