@@ -1,6 +1,6 @@
 # Liars add more than a quarter to the first night of a size
 
-**This is open.** `two_liars_add_a_quarter_at_most_to_a_first_night` is expected to fail. In its model two liars add 89% nearby and 48% far apart, where a later night gets 24%.
+**This is open.** `two_liars_add_a_quarter_at_most_to_a_first_night` is expected to fail. In its model two liars add 89% nearby and 48% far apart, where a later night gets 24%. On real processes they made a small first night of 102 s last 543 s.
 So is `a_member_that_is_merely_slow_is_swapped_out_without_losing_work`: a member that waits 5 ms before each message stays for a whole small first night, which then took 4.5 minutes.
 
 **The cause.** Liars who sit from the start can be as slow as the timetable allows. With no earlier night it rests on [the nominal time](nominal-time.md), which real steps miss by up to 30%, on links that count as no better than 1 Gbit/s.

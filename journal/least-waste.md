@@ -43,7 +43,7 @@ Other things that we first got wrong:
 - **Waiting for a stand-by only as long as the waste differed.** A review showed that liars could keep that difference small, abort whenever the stand-bys had a large checkpoint to fetch, and have the honest five charged each time.
   With a fetch of 30 s they gained 2.3 times the timetable for the rest of the night. `tests/late_stand_bys.rs` plays that.
 - **Paying off waste with the loosened pace.** Five servers that needed a long grace then paid it away, and failed again and again. Only work that keeps the timetable pays off.
-- **Going by the latest round trip.** The model has no noise in it, and real liars found it at once: on a busy machine one measurement was 2 ms too long, and they took 85% of a later night without leaving evidence. The shortest in five minutes now counts.
+- **Going by the latest round trip.** The model has no noise in it, and real liars found it at once: on a busy machine one measurement was 2 ms too long, and they took 85% of a later night without leaving evidence. With the shortest in five minutes they took 3% and 9%, on two nights.
 - **Checkpoints in the background opened a hole.** A liar could hold back its part in one while the circuit ran on, and throw the whole night away at the end. The circuit now waits for the seal once the next interval is over.
 
 **A set-up was then measured at 10 s nearby, where the model had 3.** With that, two liars add 33%, and `two_liars_add_a_quarter_at_most_with_the_set_up_that_was_measured` is expected to fail.
