@@ -95,9 +95,11 @@ Every night gave the setoffs of its rehearsal.
 | A member freezes for good | 1 | 5 |
 | A member is wiped and restarted. It served again after 2 s | 1 | 5 |
 | A member pauses for 2 s in every 10 | 1 | 7, however long the night |
+| Two liars play for time, on a later night | 10 | 75: the reserve, 9% of the night, and about 4 for each change |
+| The same on a first night, whose timetable is very loose at this size | 20 | 440, with 7.5 for each change |
 
 ```sh
-cargo bench -p gridlock-adversary --bench faults -- --firms 4 --layer-ms 5 all-well frozen wiped pausing
+cargo bench -p gridlock-adversary --bench faults -- --firms 4 --layer-ms 5 all-well frozen wiped pausing for-time
 cargo bench -p gridlock-adversary --bench faults -- --firms 4 --layer-ms 5 --later for-time
 ```
 
