@@ -73,7 +73,9 @@ Each has the problem, the options with their numbers, and what we got wrong.
 - [Checking an exchange without leaking it](exchange-check.md)
 - [Permuting millions of rows](permuting-rows.md)
 - [Fewer trips to open](fewer-trips-to-open.md)
+- [Checkpoints in the background](background-checks.md)
 - [Layers at the speed of the links](layers.md)
+- [What a narrow layer costs](replaying-programs.md)
 - [Exchanges beside the gates](overlap.md)
 - [The committee's transport](committee-transport.md)
 - [One send queue for each peer](one-send-queue.md)
