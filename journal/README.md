@@ -75,7 +75,7 @@ Each has the problem, the options with their numbers, and what we got wrong.
 - [Fewer trips to open](fewer-trips-to-open.md)
 - [Checkpoints in the background](background-checks.md)
 - [Layers at the speed of the links](layers.md)
-- [What a narrow layer costs](replaying-programs.md)
+- [What a narrow layer costs](replaying-programs.md), and [the spinning that lost](spinning.patch)
 - [Exchanges beside the gates](overlap.md)
 - [The committee's transport](committee-transport.md)
 - [One send queue for each peer](one-send-queue.md)
@@ -164,6 +164,7 @@ Each has the problem, the options with their numbers, and what we got wrong.
 
 - [The CPU that a server spends on a run](engine-speed.md)
 - [Why the links were idle](idle-links.md)
+- [The floor of a night, and what keeps us from it](the-floor-of-a-night.md)
 
 **The solver**
 
