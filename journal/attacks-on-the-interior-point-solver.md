@@ -47,4 +47,4 @@ Each of these left honest firms 99.5% or more.
 
 Padding, tubes long enough to wrap prices, and colluders who force the floor's doubt on honest firms with large two-way debts were not tried.
 
-**Tests.** `crates/clearing/tests/clearing/bands.rs` has a tube that is beaten, and the three open cases, which are expected to fail.
+**Since then.** The cases marked open were [traced to the tree and to rounding](a-shorter-descent.md), and mended. `crates/clearing/tests/clearing/bands.rs` has their tests.

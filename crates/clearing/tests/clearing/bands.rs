@@ -71,6 +71,17 @@ fn a_long_supply_chain_of_large_debts_is_cleared() {
     }
 }
 
+#[test]
+#[ignore = "it takes several minutes, most of them for the optima"]
+fn long_tubes_and_supply_chains_are_cleared_in_each_of_eight_draws() {
+    let draw = |seed| {
+        let shares = [share_beside_a_tube(18_000, 2, 5, seed), share_of_a_supply_chain(5e8, seed)];
+        println!("draw {seed}: {shares:?}");
+        assert!(shares[0] >= 0.99 && shares[1] >= 0.999);
+    };
+    std::thread::scope(|scope| (1..=8).for_each(|seed| drop(scope.spawn(move || draw(seed)))));
+}
+
 /// Each firm of a lattice in three dimensions owes each neighbour a cent, or is owed one.
 #[test]
 fn so_is_a_lattice_of_single_cents() {

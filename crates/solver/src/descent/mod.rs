@@ -18,8 +18,8 @@ mod tuning;
 mod weights;
 mod window;
 
-use gridlock_book::Side::{self, Payable, Receivable};
-use gridlock_circuit::{Abort, Coins, Int, Key, SecretState, Vector};
+use gridlock_book::Side::Payable;
+use gridlock_circuit::{Abort, Bits, Coins, Int, Key, SecretState, Vector};
 use gridlock_graph::{Graph, Oblivious, Sides};
 
 use self::point::{Capacities, Point, flow_bits};
@@ -41,7 +41,6 @@ const WEIGHTS: Key<Vector> = Key::new("descent: weights");
 const GAIN_BITS: Key<Vector> = Key::new("descent: lengths of gains at the weighing");
 const FIRM_STEPS: Key<Vector> = Key::new("descent: steps of firms");
 const SUBTREE_STEPS: Key<Vector> = Key::new("descent: steps of subtrees");
-const FIRM_IMBALANCES: Key<Vector> = Key::new("descent: imbalances of firms");
 const LINK_WEIGHTS: Key<Vector> = Key::new("descent: weights of links");
 
 /// Once a descent has ended, each payable's flow in cents.
@@ -88,7 +87,6 @@ impl Descent<'_, '_, '_> {
             let parts = match task {
                 Task::Start => self.start()?,
                 Task::Weigh { step } => self.weigh(step)?,
-                Task::Measure { step } => self.measure(step)?,
                 Task::Probe { step } => self.probe(step)?,
                 Task::Iterate { step, done } => self.iterate(step, done)?,
                 Task::Round => self.round(),
@@ -118,26 +116,36 @@ impl Descent<'_, '_, '_> {
         let capacities = Capacities::load(self.state, self.graph);
         let point = Point::take(self.state, self.graph);
         let (window, weights) = Window::new(self.machine, self.graph, &rule, &capacities, &point)?;
-        Ok([window.parts(), vec![(weights_of(Payable), weights), (GAIN_BITS, point.gain_bits)]].concat())
+        Ok([window.parts(), vec![(WEIGHTS, weights), (GAIN_BITS, point.gain_bits)]].concat())
     }
 
-    /// Finds the firms' divisors, their first imbalances and their first steps.
-    fn measure(&mut self, step: usize) -> Result<Parts, Abort> {
+    /// Finds the divisors of firms and subtrees, and beside that their first imbalances and steps.
+    fn probe(&mut self, step: usize) -> Result<Parts, Abort> {
         let graph = self.graph;
         let rule = self.rule(step);
-        let window = Window::load(self.state, graph);
-        let weights = self.state.get(weights_of(Payable), graph.accounts(Payable).inner());
+        let old_tree = Tree::load(self.machine, self.state)?;
+        if self.schedule.mend(step).is_some() {
+            Tree::adopt_mended(self.machine, self.state)?;
+        }
+        let tree = Tree::load(self.machine, self.state)?;
+        let old_links = Sides::from_fn(|side| Int::from(&old_tree.to_parent(side)));
+        let keeps_link = tree.at_parent_arc(&old_links).bit(0);
+        let weights = self.state.take(WEIGHTS, graph.accounts(Payable).inner());
+        let mut parts = Vec::from_iter(self.schedule.mend(step + 1).map(|_| (MEND_WEIGHTS, weights.clone())));
         let weights = graph.copy_to_reverse_arcs(self.machine, &weights)?;
         let firms = Stepper::of_firms(&weights::firm_divisor(graph, &rule, &weights));
+        let (subtrees, link_weights) = self.set_up_subtrees(step, &tree, &weights, &keeps_link)?;
 
+        let window = Window::load(self.state, graph);
         let latest = prices(self.state, graph);
         let prices = prices::extrapolate(&rule, &latest, &self.state.get(EARLIER_PRICES, &graph.firms));
         let trial = window.trial(&rule, &gains(self.machine, graph, &prices)?);
-        let imbalances = window.sums.imbalance(self.machine, graph, &trial)?;
-        let mut parts = firms.answer(&rule, false, &imbalances).parts(FIRM_STEPS);
+        let of_firms = window.sums.imbalance(self.machine, graph, &trial)?;
+        let of_subtrees = tree.subtree_sums(self.machine, &of_firms)?;
+        parts.extend(firms.answer(&rule, false, &of_firms).parts(FIRM_STEPS));
+        parts.extend(subtrees.answer(&rule, false, &of_subtrees).parts(SUBTREE_STEPS));
         parts.extend([
-            (weights_of(Receivable), weights[Receivable].clone()),
-            (FIRM_IMBALANCES, imbalances),
+            (LINK_WEIGHTS, link_weights),
             (PRICES, prices),
             (EARLIER_PRICES, latest),
             (VELOCITIES, Int::constant(&graph.firms, 0)),
@@ -145,27 +153,25 @@ impl Descent<'_, '_, '_> {
         Ok(parts)
     }
 
-    /// The same for the subtrees of the step's tree.
-    fn probe(&mut self, step: usize) -> Result<Parts, Abort> {
+    /// Also returns the weights of their links.
+    fn set_up_subtrees(
+        &mut self,
+        step: usize,
+        tree: &Tree,
+        weights: &Sides<Int>,
+        keeps_link: &Bits,
+    ) -> Result<(Stepper, Int), Abort> {
         let graph = self.graph;
         let rule = self.rule(step);
-        let old_tree = Tree::load(self.machine, self.state)?;
-        let old_links = Sides::from_fn(|side| Int::from(&old_tree.to_parent(side)));
-        if self.schedule.mend(step).is_some() {
-            Tree::adopt_mended(self.machine, self.state)?;
-        }
-        let tree = Tree::load(self.machine, self.state)?;
-
-        let weights = Sides::from_fn(|side| self.state.take(weights_of(side), graph.accounts(side).inner()));
         let probe = Probe { samples: rule.samples, gain: rule.subtree_gain, number: step };
         // Unless they are deferred, so many exchanges are cut into two evaluations.
-        let mut divisor = self.machine.defer(|machine| tree.probe(machine, &weights, probe, self.coins))?;
-        let link_weights = tree.at_parent_arc(&weights);
+        let mut divisor = self.machine.defer(|machine| tree.probe(machine, weights, probe, self.coins))?;
+        let link_weights = tree.at_parent_arc(weights);
         if step > 0 {
             // The probe is rough. Where the link is the same, what the last step learned corrects it by a few bits.
             let last = Stepper::take(self.state, SUBTREE_STEPS, &graph.firms);
             let learned = &last.divisor + &link_weights - self.state.get(LINK_WEIGHTS, &graph.firms);
-            let applies = tree.at_parent_arc(&old_links).bit(0) & last.is_active();
+            let applies = keeps_link & last.is_active();
             let change = at_most(&at_least(&(learned - &divisor), -rule.learned_below), rule.learned_above);
             divisor = (divisor + change.when(&applies)).positive_part();
         }
@@ -173,11 +179,7 @@ impl Descent<'_, '_, '_> {
         let gain_bits = self.state.take(GAIN_BITS, graph.accounts(Payable).inner());
         let gain_bits = tree.read_links(self.machine, &gain_bits)?;
         let has_child = graph.any(|side| tree.to_child(side).clone());
-        let subtrees = Stepper::of_subtrees(&rule, &divisor, &gain_bits, &has_child);
-        let imbalances = tree.subtree_sums(self.machine, &self.state.take(FIRM_IMBALANCES, &graph.firms))?;
-        let mut parts = subtrees.answer(&rule, false, &imbalances).parts(SUBTREE_STEPS);
-        parts.push((LINK_WEIGHTS, link_weights));
-        Ok(parts)
+        Ok((Stepper::of_subtrees(&rule, &divisor, &gain_bits, &has_child), link_weights))
     }
 
     /// Moves the prices by their steps, and finds the next steps.
@@ -199,9 +201,6 @@ impl Descent<'_, '_, '_> {
         let trial = window.trial(&rule, &gain);
 
         let mut parts = vec![(PRICES, prices)];
-        if (Task::Iterate { step, done }).begins_mend(self.schedule) {
-            parts.push((MEND_WEIGHTS, self.predict_weights(step, &window.moved(&rule, &trial, &gain))));
-        }
         if done + 1 == rule.iterations {
             Window::remove(self.state);
             parts.extend(window.moved(&rule, &trial, &gain).parts());
@@ -217,14 +216,6 @@ impl Descent<'_, '_, '_> {
         Ok(parts)
     }
 
-    /// The weights that the next step would have at this point, but for its new scales.
-    fn predict_weights(&mut self, step: usize, point: &Point) -> Int {
-        let rule = self.rule(step + 1);
-        let size = Capacities::load(self.state, self.graph).size;
-        let slack = weights::floor_slack(&rule, &point.slack, &point.scale, &size);
-        weights::weight(&rule, &point.log_of_room(), &slack, &size)
-    }
-
     fn round(&mut self) -> Parts {
         Capacities::remove(self.state);
         Stepper::take(self.state, SUBTREE_STEPS, &self.graph.firms);
@@ -236,8 +227,4 @@ impl Descent<'_, '_, '_> {
     fn rule(&self, step: usize) -> Rule {
         self.schedule.rule(step, flow_bits(self.graph))
     }
-}
-
-fn weights_of(side: Side) -> Key<Vector> {
-    WEIGHTS.numbered(side as usize)
 }

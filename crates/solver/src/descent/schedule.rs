@@ -7,7 +7,7 @@ use crate::Census;
 use crate::tree::Mend;
 
 /// Fraction bits of a flow. The unit is public, so that no book can change another firm's.
-pub const FLOW_FRACTION: usize = 4;
+pub const FLOW_FRACTION: usize = 5;
 /// Fraction bits of a price or a gain.
 pub const PRICE_FRACTION: usize = 12;
 /// The bits of a price or a gain, its sign included. Prices wrap around, so only their differences mean anything.
@@ -32,10 +32,10 @@ const WORK_OF_A_STAGE: usize = 8_000_000;
 
 /// The bits of an imbalance, its sign included, if those of a flow hold the whole of the largest book.
 ///
-/// So only a subtree's can wrap around, at eight times what one book can hold. Then only that subtree's own step is
-/// wrong, since the sums above it still cancel.
+/// So only a subtree's can wrap around: at eight times what one book can hold, or beyond both that book and 2^56 cents.
+/// Then only that subtree's own step is wrong, since the sums above it still cancel.
 pub fn sum_bits(flow_bits: usize) -> usize {
-    flow_bits + 4
+    1 + (56 + FLOW_FRACTION).clamp(flow_bits, flow_bits + 3)
 }
 
 /// How long a descent runs.

@@ -13,16 +13,14 @@ pub struct DescentStage {
     mend: Option<MendStage>,
 }
 
-/// One evaluation, which has about the gates and the layers of an iteration.
+/// One evaluation, which has about the layers of an iteration.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Task {
     /// Finds the starting point.
     Start,
     /// Sets up the accounts for a Newton step.
     Weigh { step: usize },
-    /// Sets up the firms.
-    Measure { step: usize },
-    /// Sets up the subtrees. It waits until the step's tree is mended.
+    /// Sets up the firms and the subtrees. It waits until the step's tree is mended.
     Probe { step: usize },
     /// One iteration. The step's last moves the accounts.
     Iterate { step: usize, done: usize },
@@ -34,8 +32,7 @@ impl Task {
     fn next(self, schedule: &DescentSchedule) -> Option<Self> {
         Some(match self {
             Self::Start => Self::Weigh { step: 0 },
-            Self::Weigh { step } => Self::Measure { step },
-            Self::Measure { step } => Self::Probe { step },
+            Self::Weigh { step } => Self::Probe { step },
             Self::Probe { step } => Self::Iterate { step, done: 0 },
             Self::Iterate { step, done } if done + 1 < schedule.iterations_of(step) => {
                 Self::Iterate { step, done: done + 1 }
@@ -46,26 +43,21 @@ impl Task {
         })
     }
 
-    /// The mend that may run beside this task, or begin after it.
+    /// The mend that may run beside this task.
     fn mend(self, schedule: &DescentSchedule) -> Option<Mend> {
         match self {
-            Self::Start => schedule.mend(0),
-            Self::Weigh { step } | Self::Measure { step } | Self::Probe { step } => schedule.mend(step),
+            Self::Start | Self::Round => None,
+            Self::Weigh { step } | Self::Probe { step } => schedule.mend(step),
             Self::Iterate { step, .. } => schedule.mend(step + 1),
-            Self::Round => None,
         }
     }
 
-    /// Whether it leaves the weights for that mend.
-    pub fn begins_mend(self, schedule: &DescentSchedule) -> bool {
-        match (self, self.mend(schedule)) {
-            (Self::Start, _) => true,
-            (Self::Iterate { step, done }, Some(mend)) => {
-                // The last two tasks beside a mend are the next step's.
-                let tasks = tasks_beside(MendStage::Cut) + mend.rounds * tasks_beside(MendStage::Round(0));
-                done + 1 == (schedule.iterations_of(step) + 2).saturating_sub(tasks).max(1)
-            }
-            _ => false,
+    /// The mend that begins after it.
+    fn next_mend(self, schedule: &DescentSchedule) -> Option<Mend> {
+        match self {
+            Self::Start => schedule.mend(0),
+            Self::Probe { step } => schedule.mend(step + 1),
+            _ => None,
         }
     }
 }
@@ -83,9 +75,7 @@ impl DescentStage {
     pub fn progress(self, schedule: &DescentSchedule) -> f64 {
         let done = match self.task {
             Task::Start => 0,
-            Task::Weigh { step } | Task::Measure { step } | Task::Probe { step } => {
-                schedule.iterations_before(step)
-            }
+            Task::Weigh { step } | Task::Probe { step } => schedule.iterations_before(step),
             Task::Iterate { step, done } => schedule.iterations_before(step) + done,
             Task::Round => schedule.total_iterations(),
         };
@@ -99,7 +89,7 @@ impl DescentStage {
 
     /// There are none if the stage only waits for its mend.
     pub(super) fn tasks(self, schedule: &DescentSchedule) -> Vec<Task> {
-        let next = |task: &Task| task.next(schedule).filter(|_| !task.begins_mend(schedule));
+        let next = |task: &Task| task.next(schedule).filter(|_| task.next_mend(schedule).is_none());
         std::iter::successors(Some(self.task), next)
             .take_while(|task| self.mend.is_none() || !matches!(task, Task::Probe { .. }))
             .take(self.mend.map_or(schedule.iterations_a_stage.max(1), tasks_beside))
@@ -109,7 +99,7 @@ impl DescentStage {
     /// The stage after this one, given the next stage of the mend that ran beside it.
     pub(super) fn next(self, schedule: &DescentSchedule, mend: Option<MendStage>) -> Option<Self> {
         let Some(last) = self.tasks(schedule).pop() else { return Some(Self { mend, ..self }) };
-        let begun = last.mend(schedule).filter(|_| last.begins_mend(schedule));
+        let begun = last.next_mend(schedule);
         Some(Self { task: last.next(schedule)?, mend: mend.or(begun.map(|mend| mend.first_stage())) })
     }
 }

@@ -63,7 +63,8 @@ impl Window {
         let unit = units[Payable].clone();
         let unit_bits = &unit << DIGIT_BITS.ilog2() as usize;
         let room = in_new_unit(point, &unit);
-        let capacity = capacity_in(capacities, &one_hot(&unit), &unit_bits);
+        let is_unit = one_hot(&unit);
+        let capacity = capacity_in(capacities, &is_unit, &unit_bits);
         let reach = (&reach[Payable] - &unit_bits).assume_range(0..=TRIAL_BITS as i128);
         let most = low(&mask(&reach).min(&capacity), TRIAL_BITS);
 
@@ -75,7 +76,7 @@ impl Window {
         let pull = pull.min(&plus(&slack, rule.pull_over_slack));
         let is_pulled = plus(&log_of_room, LEAST_PULLED_GAP - 1).is_below(size);
         let pulled = low(&(&room + power(&(pull + (&per_gain << 2)), &is_pulled)), TRIAL_BITS);
-        let centre = towards_whole_cents(rule, pulled, &room, &unit);
+        let centre = towards_whole_cents(rule, pulled, &room, &is_unit);
 
         let sums = Sums::new(graph, is_full, &units);
         Ok((Self { unit, room, centre, most, capacity, shifter, scale, slack, sums }, weight))
@@ -172,13 +173,18 @@ fn power(log: &Int, condition: &Bits) -> Int {
 /// Where many flows are optimal, the barrier leads to their middle, which rounding would unbalance. So each room is
 /// pushed a fixed way towards the nearest whole cent, and the solve balances that again, as in a feasibility pump
 /// (Fischetti, Glover and Lodi, 2005). A small fraction loses the larger share, so a cent gathers on one path.
-fn towards_whole_cents(rule: &Rule, centre: Int, room: &Int, unit: &Int) -> Int {
-    const { assert!(FLOW_FRACTION <= DIGIT_BITS, "only the finest unit has fractions of a cent") };
+fn towards_whole_cents(rule: &Rule, centre: Int, room: &Int, unit: &[Bits]) -> Int {
     if rule.rounding == 0 {
         return centre;
     }
-    let has_fraction = low(room, FLOW_FRACTION).is_nonzero() & !unit.is_nonzero();
-    let rises = &has_fraction & room.bit(FLOW_FRACTION - 1);
-    let [up, down] = [rule.rounding, -rule.rounding].map(|push| Int::constant(room.span(), push.into()));
-    wrapped(&(centre + Int::select([(&rises, up), (&(has_fraction ^ &rises), down)])), TRIAL_BITS + 1)
+    let mut pushes = Vec::new();
+    for (unit_bits, is_unit) in (0..FLOW_FRACTION).step_by(DIGIT_BITS).zip(unit) {
+        let fraction_bits = FLOW_FRACTION - unit_bits;
+        let has_fraction = low(room, fraction_bits).is_nonzero() & is_unit;
+        let rises = &has_fraction & room.bit(fraction_bits - 1);
+        let push = i128::from(rule.rounding >> unit_bits).max(1);
+        pushes.extend([(has_fraction ^ &rises, -push), (rises, push)]);
+    }
+    let push = Int::select(pushes.iter().map(|(is, push)| (is, Int::constant(room.span(), *push))));
+    wrapped(&(centre + push), TRIAL_BITS + 1)
 }

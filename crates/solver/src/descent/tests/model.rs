@@ -3,7 +3,6 @@
 use std::ops::{AddAssign, SubAssign};
 
 use super::super::schedule::*;
-use super::super::stage::Task;
 use crate::tree::{Mend, Probe};
 
 /// The accounts of some firms.
@@ -154,9 +153,10 @@ impl Point {
         let is_pulled = log(self.capacity) - room >= 8 && place >= 0;
         let pull = i16::from(is_pulled) << place.clamp(0, TRIAL_BITS as i32 - 2);
         let room = (self.room >> unit_bits) as i16;
-        let fraction = if unit_bits == 0 { room << (16 - FLOW_FRACTION) >> (16 - FLOW_FRACTION) } else { 0 };
+        let fraction = (i128::from(room) << unit_bits << (128 - FLOW_FRACTION)).signum() as i16;
+        let push = (i128::from(rule.rounding) >> unit_bits).max((rule.rounding > 0).into());
         Window {
-            centre: room + pull - fraction.signum() * rule.rounding as i16,
+            centre: room + pull - fraction * push as i16,
             most: ((1 << (reach - unit_bits)) - 1).min(self.capacity >> unit_bits) as i16,
             shift: (PRICE_FRACTION as i32 - per_gain).clamp(rule.least_shift(), rule.least_shift() + 31)
                 as i8,
@@ -314,10 +314,6 @@ pub fn descend(
         let weights = Vec::from_iter(points.iter().map(|point| point.weight(rule)));
         let windows = Vec::from_iter(points.iter().map(|point| point.window(rule)));
         let base = network.imbalance(points.iter().map(|point| point.capacity * i128::from(point.is_full)));
-        let moved = |prices: &[i32]| -> Vec<Point> {
-            let all = points.iter().zip(&windows).zip(network.gains(prices));
-            all.map(|((point, window), gain)| point.moved(rule, window, gain)).collect()
-        };
 
         if let Some(mend) = schedule.mend(step) {
             tree = trees.mend(mend, &mend_weights);
@@ -351,16 +347,14 @@ pub fn descend(
                     wrap_price(((*velocity * rule.momentum(iteration) + 4) >> 3) + own + from_above[firm]);
                 prices[firm] = wrap_price(prices[firm] + *velocity);
             }
-            if (Task::Iterate { step, done: iteration }).begins_mend(schedule) {
-                let next = &schedule.rule(step + 1, flow_bits);
-                mend_weights = moved(&prices).iter().map(|point| point.weight(next)).collect();
-            }
         }
-        points = moved(&prices);
+        let all = points.iter().zip(&windows).zip(network.gains(&prices));
+        points = all.map(|((point, window), gain)| point.moved(rule, window, gain)).collect();
         for (firm, stepper) in subtrees.iter().enumerate() {
             let link = tree.link[firm].filter(|_| stepper.limit > 0);
             learned[firm] = link.map(|(_, account)| (account, stepper.divisor - weights[account as usize]));
         }
+        mend_weights = weights;
     }
     let cents = |point: &Point| {
         let room = ((point.room >> (FLOW_FRACTION - 1)) + 1) >> 1;
