@@ -132,9 +132,11 @@ pub async fn send(session: &Session, args: Send, out: &Output) -> Result<()> {
     let superseded = superseded.unwrap_or_default();
     session.check_members(&mut import).await?;
     let fetched = session.fetch().await;
-    if is_queued && args.add {
+    if args.add {
         // What an addition closes depends on the newest book.
-        session.firm.dequeue()?;
+        if is_queued {
+            session.firm.dequeue()?;
+        }
         args.enqueue(session, &given, &mut import)?;
     }
 

@@ -34,6 +34,17 @@ fn a_paid_einvoice_leaves_the_book_and_stays_out_once_the_statement_has_gone() {
 }
 
 #[test]
+fn a_bank_statement_can_be_added_on_a_computer_that_has_not_seen_the_book() {
+    let a = Desk::new();
+    let laptop = a.another("laptop");
+    a.issue("20001=100 20002=100");
+    a.run("send inbox");
+    laptop.write("bank.xml", PAYS_THE_FIRST);
+    laptop.run("send --add bank.xml");
+    assert_eq!(a.offer(), "20002=100");
+}
+
+#[test]
 fn the_last_einvoice_leaves_the_book_too() {
     let a = Desk::new();
     a.issue("20001=100");
