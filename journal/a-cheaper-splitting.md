@@ -21,7 +21,7 @@ We hoped to drop it: cut off whatever the sweeps cannot balance, and settle the 
 - **Most of the loss is the descent's.** Its own flow had given honest firms as little as 0.83.
 
 With the descent that replaced that one, honest firms kept 0.9994 or more in all of seven such tubes, in the real circuit. But the sweeps still failed on one of them, on `comb-with-tree` and on a lattice of 40,000 giants.
-Without splitting, those nights would have cleared only their pairs. Deleting it would leave 0.12e12 gates and 8,500 layers.
+Without splitting, those nights would have cleared only their pairs. Deleting it would leave 0.14e12 gates and 10,100 layers.
 
 We also thought through a small table for the troubled firms alone, with the rest contracted or settled apart. A wrong guess of who is troubled then loses the whole component, and we found no guess that colluders could not mislead. Not built.
 
@@ -38,6 +38,18 @@ Of about 220 saved flows, all but 11 and the longest tubes balanced within three
 | 9 | 24 | 2 | 5, with a thousand times the imbalance in the worst |
 
 Three of the four are economies of single cents, with under ten cents left. So we took two cycles, floods of one length and two looks. At full size the sweeps fell from about 23,300 layers to 7,000.
+
+**That was too few for the next descent.** With a third fewer iterations, it left lumps worth dozens of accounts under `wide-tied-layers`, `dry-band`, `drawn-long` and `wrap`. In the model, honest firms kept as little as 0.88 under the first.
+Two draws of it, after splitting:
+
+| Sweeps | Honest firms keep |
+|---|---|
+| 4, 3 | 0.88 and 0.92 |
+| The same, if each firm first spills over all its arcs towards a sink | 0.92 and 0.89 |
+| 6, 5 | 0.998 and 0.94 |
+| 6, 5, if a wide arc needs two bits more than the mean, and not four | Over 1 in both |
+
+So nights of over 128 firms have 5 and 6 sweeps, with two bits. Of 32 runs on the eight worst flows but `wrap`'s, two then stayed under 0.99. Nothing helped one draw of `wrap` (0.8), or a plane of 400,000 firms with amounts of any size, which lost 1 to 3%. There 21 long sweeps failed too.
 
 Only links change in a sweep. So their firms now work out the new flows and bit lengths, and the accounts only flip bits. That step fell from 850 to 610 gates an account at 2,000 firms. Cutting a push into three steps cost 3 layers.
 
@@ -67,7 +79,8 @@ All sorts of a full-size night, by the price that we put on a level:
 |---|---|---|---|
 | 2¹⁹ | 3 | 0.150e12 | 7,100 |
 | 2²³ | 2 | 0.162e12 | 5,600 |
-| **2²¹**, with a twentieth more rows | 2 | 0.127e12 | 8,600 |
+| 2²¹, with a twentieth more rows | 2 | 0.127e12 | 8,600 |
+| **2²²**, with those rows | 2 | 0.140e12 | 7,200 |
 
 | Also tried | Effect |
 |---|---|
