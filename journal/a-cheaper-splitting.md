@@ -51,6 +51,17 @@ Two draws of it, after splitting:
 
 So nights of over 128 firms have 5 and 6 sweeps, with two bits. Of 32 runs on the eight worst flows but `wrap`'s, two then stayed under 0.99. Nothing helped one draw of `wrap` (0.8), or a plane of 400,000 firms with amounts of any size, which lost 1 to 3%. There 21 long sweeps failed too.
 
+**`gated` then won,** a band 15 firms wide and 120 long, in the real circuit. No change to the sweeps mended it in the model: not ten more, nor floods of 200 passes, a third cycle, random parents or spilling. More Newton steps did, so all nights of over 512 firms have 28 of 9 iterations.
+
+| Firms | Steps × iterations | Coins under 0.99 | Worst | Layers of a market of 2,000 firms |
+|---|---|---|---|---|
+| 3,000 | 24 × 9 | 5 of 8 | 0.89 | |
+| 3,000 | 26 × 9 | 1 of 8 | 0.96 | |
+| 3,000 | **28 × 9** | 0 of 16 | Over 1 | |
+| 2,450 | 24 × 8 | 6 of 8 | 0.84 | |
+| 2,450 | 28 × 8 | 1 of 8 | 0.88 | 61,800 |
+| 2,450 | **28 × 9** | 0 of 8 | Over 1 | 65,800 |
+
 Only links change in a sweep. So their firms now work out the new flows and bit lengths, and the accounts only flip bits. That step fell from 850 to 610 gates an account at 2,000 firms. Cutting a push into three steps cost 3 layers.
 
 ## Blocks

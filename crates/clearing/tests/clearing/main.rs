@@ -5,6 +5,7 @@ mod bound;
 mod common;
 mod estimates;
 mod fingerprints;
+mod gated_band;
 mod nights;
 mod oblivious;
 mod options;

@@ -127,8 +127,7 @@ impl DescentSchedule {
         let (steps, iterations, tuning) = match census.firms {
             0..=16 => (14, 5, SMALL),
             17..=128 => (16, 6, SMALL),
-            129..=2500 => (24, 8, LARGE),
-            2501..=65_536 => (26, 9, LARGE),
+            129..=512 => (24, 8, LARGE),
             _ => (28, 9, LARGE),
         };
         let weight = census.accounts + ACCOUNTS_A_FIRM * census.firms;
