@@ -37,6 +37,7 @@ Each has the problem, the options with their numbers, and what we got wrong.
 - [One method in place of ten](the-interior-point-solver.md)
 - [An interior-point solver on a spanning tree](interior-point-model/README.md)
 - [The interior-point descent as a circuit](the-descent.md)
+- [A shorter descent that clears long bands](a-shorter-descent.md)
 - [The spanning tree as a circuit](the-spanning-tree.md)
 - [Balancing the interior-point method's flow](balancing.md)
 - [Splitting in blocks, and choices by component](a-cheaper-splitting.md)
