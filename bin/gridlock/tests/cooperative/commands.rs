@@ -66,7 +66,7 @@ fn a_rehearsal_is_not_called_settled_without_a_bound_or_a_proof() {
     let dir = &TempDir::new().unwrap();
     let dir = dir.path();
     // This band is too long for a certificate.
-    let debts = (0..800).flat_map(|firm| [1, 2].map(|ahead| format!("{firm},{}", firm + ahead)));
+    let debts = (0..1500).flat_map(|firm| [1, 2].map(|ahead| format!("{firm},{}", firm + ahead)));
     let row = |(debt, number)| format!("{number},{debt},1099511627775\n");
     let rows = String::from_iter(debts.zip(0..).map(row));
     fs::write(dir.join("e.csv"), format!("invoice,debtor,creditor,amount_cents\n{rows}")).unwrap();
