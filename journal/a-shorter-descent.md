@@ -72,3 +72,18 @@ Flows are now as wide as the largest book needs, which is up to 68 bits. Weights
 
 At its first rate the search walked at random: after 70 rounds one step grew rooms by 8 bits, the last three had no mend, and full-size planes ended ten times further from balance. We then halved the rate, and took the mean of its rounds.
 Economies of 40,000 firms still hide one failure. On planes of 400,000, one late step in three ended with thirty times the imbalance, when the probe was too low for a large subtree. So the last steps are gentler than the search would have them, and trust what they have learned more.
+
+## The schedule
+
+The aim was 1.05e12 gates at full size, which is 24 steps. The model's score was content with that, but it forgave imbalances that the sweeps cannot remove. These are rehearsals of the circuit, with constants that differed a little.
+
+| Steps | Outcome |
+|---|---|
+| 24 | Tubes of 18,000 colluders and supply chains of 12,000 firms passed in 8 draws of 8. But a dense band left honest firms 96%, the attack `gated` 89%, and a full-size `regions` lost 9.6e-6. |
+| 26 | The dense band passed, and the tubes left 99.97% or more. `gated` won one draw of 8. |
+| 28 | `gated` won none of 24. A full-size plane of any amounts lost 7.3e-6. |
+
+So every night of over 512 firms has 28 steps. That is a calculated 1.23e12 gates and 63,000 layers at full size, and a counted 50,900 layers at 2,000 firms.
+
+**What to try next.** Late in a large night the subtrees' divisors end about 3 bits above the probe's, and we think that the rounding of trials causes those halvings. In the model a full-size `regions` still ends with an imbalance of anything from 1e-6 to 3e-5.
+The search should have `gated` and the dense bands among its economies, and count their imbalance far more.
