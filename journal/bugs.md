@@ -37,6 +37,7 @@ One page for each bug found since `07b5525`: how it showed, its cause, its fix a
 - [Snapshots piled up in memory before a slow disk](bug-snapshots-pile-up.md)
 - [A server that is far behind may find no snapshot, and fill its disk meanwhile](bug-no-snapshot-that-three-list.md)
 - [Stalling leaders make saves slow](bug-stalling-leaders-slow-saves.md)
+- [The library's resolver spun once a view had timed out](bug-the-resolver-spun.md)
 - [A sending times out when all disks suddenly become slow](bug-suddenly-slow-disks-fail-a-sending.md)
 - [Two censors can keep the log's timeouts too short for honest leaders](bug-censors-keep-timeouts-short.md)
 - [A server that fetched a snapshot could stall, or keep blocks that it did not need](bug-collecting-blocks-after-a-snapshot.md)

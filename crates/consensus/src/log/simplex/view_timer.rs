@@ -3,32 +3,59 @@
 //! The library's timeouts are fixed when it starts. So it is given ones of years, and a clock on which a wait for so
 //! late a deadline ends when the pacemaker says.
 
-use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use gridlock_platform::Platform;
 
-use super::voter::Voter;
 use crate::runtime::Timer;
 
-/// A timeout of at least this length is left to the pacemaker.
+/// A timeout of one to three times this length is left to the pacemaker.
 pub(super) const PACED: Duration = Duration::from_secs(10 * 365 * 86_400);
+/// A longer wait is no view's. The library's resolver sleeps until the end of time when it has nobody to ask. If that
+/// ended, it would sleep again at once, and never yield its thread.
+const ENDLESS: Duration = PACED.saturating_mul(4);
 
-pub(super) struct ViewTimer(pub Arc<Voter>);
+pub(super) struct ViewTimer<F> {
+    pub platform: Platform,
+    /// Waits until the current view has timed out.
+    pub timed_out: F,
+}
 
-impl Timer for ViewTimer {
+impl<F: Fn() -> BoxFuture<'static, ()> + Send + Sync> Timer for ViewTimer<F> {
     fn now(&self) -> SystemTime {
-        self.0.env.platform.now()
+        self.platform.now()
     }
 
     fn sleep_until(&self, deadline: SystemTime) -> BoxFuture<'static, ()> {
-        let voter = self.0.clone();
         let left = deadline.duration_since(self.now()).unwrap_or_default();
-        if left > PACED / 2 {
-            async move { voter.pacemaker.timed_out().await }.boxed()
+        if left > ENDLESS {
+            std::future::pending().boxed()
+        } else if left > PACED / 2 {
+            (self.timed_out)()
         } else {
-            self.0.env.platform.sleep(left).boxed()
+            self.platform.sleep(left).boxed()
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use commonware_runtime::{Runner, deterministic};
+    use commonware_utils::SystemTimeExt;
+
+    use super::*;
+
+    #[test]
+    fn a_view_that_times_out_ends_no_wait_but_its_own() {
+        deterministic::Runner::default().start(async |runtime| {
+            let platform = crate::runtime::platform_on(runtime);
+            let timer = ViewTimer { platform, timed_out: || async {}.boxed() };
+            let is_over = |deadline| timer.sleep_until(deadline).now_or_never().is_some();
+            assert!((1..=3).all(|times| is_over(timer.now() + times * PACED)));
+            assert!(!is_over(timer.now() + Duration::from_secs(1)));
+            assert!(!is_over(SystemTime::limit()));
+        });
     }
 }
