@@ -44,3 +44,11 @@ fn liars_gain_no_pace_from_stand_bys_that_must_fetch_the_checkpoint() {
     let outcomes = [2, 5, 10, 15, 20, 30, 60].map(|seconds| (seconds, pump(Duration::from_secs(seconds))));
     assert!(outcomes.iter().all(|(_, (_, pace))| *pace < 1.05), "{outcomes:?}");
 }
+
+/// The largest checkpoint has 750 MB, and a liar may serve it at 4 MB/s.
+#[test]
+#[should_panic(expected = "known bug: a long fetch loosens the liars' pace")]
+fn nor_from_stand_bys_that_fetch_it_for_minutes() {
+    let (_, pace) = pump(Duration::from_secs(190));
+    assert!(pace < 1.05, "known bug: a long fetch loosens the liars' pace, to {pace}");
+}
