@@ -173,7 +173,7 @@ impl Nights {
     }
 
     /// The model, corrected by how far it missed the latest night of this size.
-    pub fn forecast(&self, estimate: Work, links: LinkSpeed, cores: usize, machines: u64) -> Duration {
+    pub fn forecast(&self, estimate: Work, links: LinkSpeed, cores: usize) -> Duration {
         let model = |work: Work, links: LinkSpeed| {
             let a_byte =
                 1e-3 / f64::from(links.kilobytes_a_second.max(1)) + CORE_SECONDS_A_BYTE / cores as f64;
@@ -182,10 +182,9 @@ impl Nights {
             let (of_bytes, of_layers) = (a_byte * work.bytes as f64, a_layer * work.layers as f64);
             of_bytes.max(of_layers) + of_bytes.min(of_layers) / 2.0
         };
-        let of_a_machine = Work { bytes: estimate.bytes / machines, ..estimate };
         let latest = self.latest.as_ref().filter(|night| night.is_comparable(estimate));
         let seconds =
-            latest.or_else(|| self.best_for(estimate).last()).map_or(model(of_a_machine, links), |night| {
+            latest.or_else(|| self.best_for(estimate).last()).map_or(model(estimate, links), |night| {
                 let took = night.total().took_ms as f64 / 1e3;
                 // A measurement varies more than a link does, so small differences are ignored.
                 let links = if links.is_about(night.links) { night.links } else { links };
