@@ -89,7 +89,7 @@ impl Meter {
         self.messages.lock().iter().map(|count| count.swap(0, Relaxed)).max().unwrap_or(0)
     }
 
-    fn is_waiting(&self) -> bool {
+    pub fn is_waiting(&self) -> bool {
         self.waiting_threads.load(Relaxed) > 0
     }
 

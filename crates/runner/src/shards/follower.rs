@@ -33,7 +33,7 @@ const CONNECT_TIMEOUTS: u32 = 4;
 /// Returns when the site's part is over, and keeps its connections open until then.
 pub(super) fn run(site: &Arc<Site>, port: &Port, shard: usize) {
     let Assignment { attempt, members, ref job, timeout, least_rate, ref placement, .. } = site.assignment;
-    let meter = Arc::new(Meter::new(site.bytes_sent.clone()));
+    let meter = site.followers[shard].clone();
     let plan = Plan {
         attempt: Digest::of("gridlock v1 links of a shard", &(attempt, CIRCUIT, shard)),
         members,

@@ -35,6 +35,8 @@ pub(super) struct Address {
 pub(super) struct Beat {
     /// By its shards to other operators, since the last one.
     pub bytes_sent: u64,
+    /// See [`Site::is_waiting`].
+    pub is_waiting: bool,
     pub trouble: Option<Trouble>,
 }
 

@@ -71,9 +71,11 @@ pub(crate) fn with_shards(
     })
 }
 
-/// Counts the other shards' bytes as the member's own, and stops them when the member has halted.
+/// Counts the other shards' bytes and waits as the member's own, and stops them when the member has halted.
 fn report(meter: &Meter, site: &Site) {
+    let mut _waiting = None;
     while site.pause() {
+        _waiting = site.is_waiting().then(|| meter.waiting());
         meter.count_bytes_on_the_wire(site.take_bytes_sent());
         meter.verdict().unwrap_or_else(|complaint| site.halt(complaint, None));
     }

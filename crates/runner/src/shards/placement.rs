@@ -18,7 +18,7 @@ const MOST_SHARDS_A_MACHINE: usize = 4;
 const ADDRESS_BYTES: usize = 260;
 
 /// One member's view. Its machines are numbered from 0, which is the server.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Placement {
     /// The addresses of the machines from 1 on. Each has a shard.
     pub workers: Vec<String>,

@@ -38,7 +38,7 @@ const FEWEST_ROWS: usize = 1 << 16;
 const MOST_UNSENT_WORDS: usize = 32 << 20;
 
 /// What a server tells its workers of an attempt. All of it is public.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Assignment {
     pub attempt: Digest,
     pub members: Servers,
@@ -70,7 +70,9 @@ pub(super) struct Site {
     /// The words in all of those.
     unsent_words: AtomicUsize,
     /// To other operators, and not yet reported.
-    pub bytes_sent: Arc<AtomicU64>,
+    bytes_sent: Arc<AtomicU64>,
+    /// By shard. Only those of this machine's followers are used.
+    pub followers: Vec<Arc<Meter>>,
     trouble: OnceLock<Trouble>,
     /// On the server, that of the first shard.
     meter: Option<Arc<Meter>>,
@@ -83,13 +85,16 @@ pub(super) struct Running<'a>(&'a Site);
 
 impl Site {
     pub fn new(assignment: Assignment, machine: usize, meter: Option<Arc<Meter>>) -> Arc<Self> {
+        let bytes_sent = Arc::<AtomicU64>::default();
+        let follower = |_| Arc::new(Meter::new(bytes_sent.clone()));
         Arc::new(Self {
+            followers: (0..assignment.placement.shards()).map(follower).collect(),
             machine,
             mailboxes: (0..assignment.placement.shards()).map(|_| Arc::default()).collect(),
             outboxes: (0..assignment.placement.machines()).map(|_| Outbox::default()).collect(),
             unsent_words: AtomicUsize::new(0),
             assignment,
-            bytes_sent: Arc::default(),
+            bytes_sent,
             trouble: OnceLock::new(),
             meter,
             is_finished: AtomicBool::new(false),
@@ -170,6 +175,12 @@ impl Site {
         self.bytes_sent.swap(0, Relaxed)
     }
 
+    /// Whether one of its followers waits for another operator. That is a wait of the whole member, or else a liar's
+    /// delay there would earn time as [work](Meter::count_processors).
+    pub fn is_waiting(&self) -> bool {
+        self.followers.iter().any(|meter| meter.is_waiting())
+    }
+
     fn keep_line(&self, port: &Port, other: usize) {
         let [outgoing, incoming] = match self.connect(port, other) {
             Ok(wires) => wires,
@@ -177,6 +188,7 @@ impl Site {
         };
         let beat = || Beat {
             bytes_sent: if other == 0 { self.take_bytes_sent() } else { 0 },
+            is_waiting: self.is_waiting(),
             trouble: self.trouble(),
         };
         thread::scope(|scope| {
@@ -222,12 +234,14 @@ impl Site {
 
     fn receive(&self, incoming: Connection) -> io::Result<std::convert::Infallible> {
         let mut line = Receiver::new(incoming, self);
+        let mut _waiting = None;
         loop {
             match line.next()? {
                 Arrival::Message(Address { from, to, channel }, words) => {
                     self.mailboxes[to].send(from, channel, words)
                 }
-                Arrival::Beat(Beat { bytes_sent, trouble }) => {
+                Arrival::Beat(Beat { bytes_sent, is_waiting, trouble }) => {
+                    _waiting = self.meter.as_deref().filter(|_| is_waiting).map(Meter::waiting);
                     self.bytes_sent.fetch_add(bytes_sent, Relaxed);
                     trouble.into_iter().for_each(|it| self.halt(it.complaint, it.culprit));
                 }
@@ -284,15 +298,14 @@ mod tests {
     use super::*;
     use crate::{links::TlsNetwork, testing};
 
-    /// The other port takes both calls, and then neither reads nor writes.
-    #[test]
-    fn a_long_message_to_a_paused_machine_holds_its_sender_only_for_the_timeout() {
+    /// An assignment for a server and two workers, and the workers' ports.
+    fn two_workers() -> (Assignment, [Port; 2]) {
         let charter = testing::charter(ServerId::ALL.map(|_| "localhost:1".into()));
         let key = testing::key(ServerId::ALL[0]);
         let listeners = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
         let workers = listeners.iter().map(|it| it.local_addr().unwrap().to_string()).collect();
         let network = |listener| Box::new(TlsNetwork::new(charter.clone(), &key, listener).unwrap());
-        let [own, paused] = listeners.map(|listener| Port::new(&charter, &key, network(listener)).unwrap());
+        let ports = listeners.map(|listener| Port::new(&charter, &key, network(listener)).unwrap());
         let assignment = Assignment {
             attempt: Digest([0; 32]),
             members: Servers::default(),
@@ -308,6 +321,36 @@ mod tests {
             least_rate: None,
             placement: Placement { workers, counterparts: vec![Default::default(); 3] },
         };
+        (assignment, ports)
+    }
+
+    /// The first worker plays the server, which has the member's meter.
+    #[test]
+    fn a_member_waits_while_a_follower_on_any_of_its_machines_does() {
+        let (assignment, [own, other]) = two_workers();
+        let meter = Arc::<Meter>::default();
+        let near = Site::new(assignment.clone(), 1, Some(meter.clone()));
+        let far = Site::new(assignment, 2, None);
+        let becomes = |is_waiting| (0..600).any(|_| near.pause() && meter.is_waiting() == is_waiting);
+        thread::scope(|scope| {
+            let _running = [Running(&near), Running(&far)];
+            scope.spawn(|| other.listen(|| !far.is_over(), |_, _, _| Ok(())));
+            scope.spawn(|| near.keep_line(&own, 2));
+            scope.spawn(|| far.keep_line(&other, 1));
+            scope.spawn(|| crate::shards::report(&meter, &near));
+            for follower in [&near.followers[1], &far.followers[2]] {
+                let waiting = follower.waiting();
+                assert!(becomes(true));
+                drop(waiting);
+                assert!(becomes(false));
+            }
+        });
+    }
+
+    /// The other port takes both calls, and then neither reads nor writes.
+    #[test]
+    fn a_long_message_to_a_paused_machine_holds_its_sender_only_for_the_timeout() {
+        let (assignment, [own, paused]) = two_workers();
         let site = Site::new(assignment, 1, None);
         thread::scope(|scope| {
             let _running = Running(&site);
