@@ -41,6 +41,7 @@ A worker has the server's key. A key of its own would keep a thief from voting, 
 - **Every level of the sort fetched its rows again.** A shard now keeps its last copies.
 - **A line to a paused machine blocked for good** once its buffer was full, and the attempt could not end.
 - **A liar could name an honest port as its worker's.** Members then redialled it until it locked their address out. Now a call that meets another key is not repeated.
+- **A liar who delayed only the other shards earned time.** The first shard then waited for its own workers, which counted as computing. Now each beat says whether a shard waits for a peer.
 - **The privacy test accused two pairs** as soon as it ran with two shards, with scores of −13.7 and −10.4, which point to the wrong economy. It knows the sort's opening by its length, and allows for its correlated outcomes. Each shard opens half of them.
 - **Fetching rows took cuts to begin at whole words.** A pooled table's did not.
 - **A worker counted as cut off below four servers.** With two servers down, one slow call would then have cost it its place. Now it is three.
@@ -49,7 +50,7 @@ A worker has the server's key. A key of its own would keep a thief from voting, 
 
 `tools/far/night` takes `MACHINES`, and gives each process an emulated link of its own.
 
-On a loaded host its times measure the scheduler, so only bytes and memory count. At 30,000 firms:
+On a loaded host its times measure the scheduler, unless the links are very slow. At 30,000 firms:
 
 | | Steps | To other operators, MB | Inside, MB | Peak memory, MiB |
 |---|---|---|---|---|
@@ -65,7 +66,19 @@ An iteration of the descent took 2.7 to 4.0 s, and 2.1 s once the workers were k
 The schedule expected a pass back after three layers, and across shards it makes fifteen trips. So the lanes stalled with about three passes in flight.
 Now the schedule counts the inner trips, a shard has more shuffle workers, and a line sends its shortest message first.
 
-Two larger changes were considered and not built.
+That took the join from 5.8 minutes to 4.5, and an iteration to about the time of one machine.
 
-- **One plan for a member's consecutive hops.** Each hop adds pads in its own order of rows, and those would have to cross the shards instead.
-- **Dealing a pass by columns.** It makes two inner trips in place of twelve, but sends about as many bytes, since all three planes go there and back. Neither the plans nor the time of one pass would be divided.
+## What to try next
+
+At 5 ms a trip, the 193 layers of an iteration take half of one machine's time. So no design makes four machines 2.4 times as fast on that network, unless the solver needs fewer layers.
+The rest is the exchanges. These counts are calculated for four shards, and neither alternative has been built.
+
+| Design | Inner trips of a pass | A member's inner bits for each bit moved | Catch |
+|---|---|---|---|
+| Rows, as built | 12 | 4.5, and two recuts | |
+| One plan for a member's consecutive hops | 6 | 1.8, two recuts, and the pads | Pads and weights belong to each hop's order of rows, so they must cross the shards instead. They can do so ahead of the data. |
+| Whole passes dealt to the shards in turn | 2 | 4.5 | Every shard holds all plans and tags of a route, and one pass is no shorter. |
+
+1. **Deal whole passes,** for routes whose plans fit in one machine. Short tables already pass their hops on the first shard, so `Recipient` has the recuts. Each shard would need the route's tags, and keeps claims of its own.
+2. **Open several connections on a line.** Dealing and mixing take 4 to 5 s a step at about 100 MB/s, which is what one connection carried. A bucket's rows also lie on one shard, which sends them all.
+3. **Time it where the aim applies:** a site for each operator, and slower links between the sites.
