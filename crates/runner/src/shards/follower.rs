@@ -42,7 +42,10 @@ pub(super) fn run(site: &Arc<Site>, port: &Port, shard: usize) {
         timeout: timeout * CONNECT_TIMEOUTS,
         is_wanted: &|| site.trouble().is_none(),
     };
-    match Links::connect_at(port, &plan, &placement.counterparts[shard], &meter) {
+    let waiting = meter.waiting();
+    let links = Links::connect_at(port, &plan, &placement.counterparts[shard], &meter);
+    drop(waiting);
+    match links {
         Err(failure) => {
             site.halt(failure.complaint, None);
             while site.pause() {}

@@ -324,25 +324,48 @@ mod tests {
         (assignment, ports)
     }
 
-    /// The first worker plays the server, which has the member's meter.
-    #[test]
-    fn a_member_waits_while_a_follower_on_any_of_its_machines_does() {
+    /// Machines 1 and 2, with their lines. The first has the member's meter, as a server does.
+    fn with_two_sites(test: impl FnOnce(&Meter, [&Arc<Site>; 2])) {
         let (assignment, [own, other]) = two_workers();
         let meter = Arc::<Meter>::default();
         let near = Site::new(assignment.clone(), 1, Some(meter.clone()));
         let far = Site::new(assignment, 2, None);
-        let becomes = |is_waiting| (0..600).any(|_| near.pause() && meter.is_waiting() == is_waiting);
         thread::scope(|scope| {
             let _running = [Running(&near), Running(&far)];
             scope.spawn(|| other.listen(|| !far.is_over(), |_, _, _| Ok(())));
             scope.spawn(|| near.keep_line(&own, 2));
             scope.spawn(|| far.keep_line(&other, 1));
             scope.spawn(|| crate::shards::report(&meter, &near));
+            test(&meter, [&near, &far]);
+        });
+    }
+
+    #[test]
+    fn a_member_waits_while_a_follower_on_any_of_its_machines_does() {
+        with_two_sites(|meter, [near, far]| {
+            let becomes = |is_waiting| (0..600).any(|_| near.pause() && meter.is_waiting() == is_waiting);
             for follower in [&near.followers[1], &far.followers[2]] {
                 let waiting = follower.waiting();
                 assert!(becomes(true));
                 drop(waiting);
                 assert!(becomes(false));
+            }
+        });
+    }
+
+    #[test]
+    fn messages_of_many_pieces_arrive_whole_and_in_the_order_of_their_channels() {
+        with_two_sites(|_, [near, far]| {
+            let messages = [(1, 1_000_003), (1, 5), (2, 100_001), (3, 0), (2, 7)]
+                .map(|(channel, len)| (channel, Vec::from_iter(len..2 * len)));
+            let outlet = ToShard { site: near.clone(), to: 2 };
+            messages.iter().for_each(|(channel, words)| outlet.send(0, *channel, words.clone()));
+            let fabric = far.fabric(2);
+            let channels = [fabric.clone(), fabric.fork(), fabric.fork(), fabric.fork()];
+            for (channel, words) in messages {
+                assert!(
+                    channels[channel as usize].broadcast(Vec::new()).is_ok_and(|arrived| arrived == words)
+                );
             }
         });
     }
