@@ -120,7 +120,15 @@ fn the_circuit_does_not_run_on_while_a_checkpoint_is_held_back() {
     let release = Arc::new(Once::new());
     let held = release.clone();
     let (cooperative, _) = begun_with(SHORT, |cooperative| {
-        cooperative.tamper_in_marks(ServerId::ALL[0], Arc::new(move |_, _, _| held.wait()));
+        // A check that is held back would stop the circuit at its next opening anyway.
+        cooperative.tamper_in_marks(
+            ServerId::ALL[0],
+            Arc::new(move |_, tag, _| {
+                if matches!(tag.topic, Topic::OpenShares | Topic::OpenWide) {
+                    held.wait();
+                }
+            }),
+        );
     });
     let mut furthest = 0.0;
     let run = cooperative.until(|| {
