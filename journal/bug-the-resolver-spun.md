@@ -14,4 +14,5 @@ No vote or stored byte depends on it, and no release had it. The simulator has o
 | Give the pacemaker's clock only to the library's task `voter` | It would rest on a label inside the library. If that changed, no view would time out. |
 | Yield before each paced wait | The simulator would go on, and real servers would still spin. |
 
-The test is `a_view_that_times_out_ends_no_wait_but_its_own`. The parts of the library that get this clock sleep in three places: the view's timeout, and the resolver's two deadlines. Read them again when it is upgraded.
+With this change alone, that seed passes at `4842df1d`. The case is rare: on a later commit seeds 0 to 119 passed without the change, and so did 28 scenes with two garbling liars and two minutes of 20 to 50% loss.
+So the test is of the clock itself: `a_view_that_times_out_ends_no_wait_but_its_own`. The parts of the library that get this clock sleep in three places: the view's timeout, and the resolver's two deadlines. Read them again when it is upgraded.
