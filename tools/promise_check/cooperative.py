@@ -385,11 +385,12 @@ class Cooperative:
         self.controls[server][16:] = struct.pack("6q192s", errno, calls, 0, times, 0, 0, path.encode())
         self.controls[server][8:16] = struct.pack("q", action)
 
-    def firewall(self, *rules):
-        """Replaces the rules for incoming packets. Without any, the network is whole."""
+    def firewall(self, *rules, table="t"):
+        """Replaces one table's rules for incoming packets. While no table has any, the network is whole."""
         self.record.add("fault" if rules else "mended", what="firewall", rules=rules)
         chain = "\n".join(["type filter hook input priority 0;", *rules])
-        subprocess.run(["nft", "-f", "-"], input=f"flush ruleset\ntable ip t {{\nchain c {{\n{chain}\n}}\n}}\n",
+        forget = f"add table ip {table}\ndelete table ip {table}"
+        subprocess.run(["nft", "-f", "-"], input=f"{forget}\ntable ip {table} {{\nchain c {{\n{chain}\n}}\n}}\n",
                        text=True, check=True)
 
     def reachable_by_firms(self, *servers):
