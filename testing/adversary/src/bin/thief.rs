@@ -22,8 +22,9 @@ async fn main() -> anyhow::Result<()> {
     let Args { dir } = Args::parse();
     let (firm, key) = (Firm::open(&dir)?, SecretKey::load(&dir.join("firm.key"))?);
     let path = fs::read_dir(dir.join("books"))?.next().context("the firm has no book")??.path();
-    let (SignedHeader { mut header, .. }, body, seeds, _): (_, BookBody, Seeds, Digest) =
+    let (SignedHeader { mut header, .. }, mut body, seeds, _): (_, BookBody, Seeds, Digest) =
         decode(&fs::read(path)?)?;
+    body.pad_backup(&seeds, header.backup_bytes as usize);
     header.sequence += 1;
     header.escrow[0] ^= 1;
     let signed = SignedHeader { signature: key.sign(firm.charter().id(), &header), header };
