@@ -1,10 +1,12 @@
 """What firms do, and what is done to them. A command may refuse, ask or hold an invoice back: only the outcome is judged."""
+import contextlib
 import datetime
 import glob
 import json
 import os
 import re
 import shutil
+import struct
 import subprocess
 import time
 import urllib.request
@@ -15,6 +17,23 @@ from . import scene
 
 BAKER, MILLER, SUPPLIER = "DE526003832", "SI15012557", "DE136695976"
 CIRCLE = [("A", "B", 1, 10000), ("B", "A", 2, 7000)]
+
+
+def length_at_servers(c, saved):
+    """That of a book's record in their journals. The firm's own copy has no padding."""
+    key, lengths = rb"book/.{1,16}" + re.escape(bytes.fromhex(saved["book"])), set()
+    for path in glob.glob("server-?/data/books/**/*.jnl", recursive=True):
+        with contextlib.suppress(FileNotFoundError), open(path, "rb") as file:  # A disk may just have been lost.
+            journal = file.read()
+            if found := re.search(key, journal, re.DOTALL):
+                # A long value's entry has a version, the variant, an id of 16 bytes, and its length as a varint.
+                key_bytes, entry_bytes = struct.unpack_from("<HI", journal, found.start() - 10)
+                entry = journal[found.end():found.end() + entry_bytes]
+                c.need(key_bytes == len(found[0]) and len(entry) > 19 and entry[1] == 1, "the journal has another format")
+                lengths.add(sum((byte & 127) << 7 * place for place, byte in enumerate(entry[18:])))
+    c.need(len(lengths) == 1, f"servers hold one book with the lengths {lengths}")
+    c.record.add("figures", book=saved["book"], bytes=min(lengths))
+    return min(lengths)
 
 
 def pair(debts, a, b):
@@ -131,6 +150,10 @@ def stolen_key(c):
         told = heir.send(CIRCLE, "--booked-through", 1)
         c.require("P59", told.saved, f"the new key saves no book: {told.text[-250:]}")
         c.expect("P59", "pay day" in told.stderr, "the new key is not told what the thief may have dropped")
+        doubts = [it["code"] for it in told.saved["held_back"]]
+        c.expect("P111", doubts == ["missing_marks"] * 2, f"with a book lost that may have withdrawn them, bills are held back as {doubts}")
+        c.expect("P46 P59", heir.insist("withdraw", "--undo", "--all"), "the new key cannot put its invoices back")
+        heir.save(CIRCLE, "--booked-through", 1, rows="P59")
         c.night()
         c.expect("P59", heir.set_off(2, 1) == 7000, "the new key's book did not take part")
 
@@ -502,8 +525,8 @@ def a_supplier_aims_at_pay_days_and_lengths(c):
 
     sizes, [firm] = set(), c.enrol("K")  # One firm, since the length of its tag is in the file too.
     for length in 2, 30:
-        firm.save([(firm.id, MILLER, f"N{n}-{c.random.randbytes(length).hex()}", 100) for n in range(32)])
-        sizes |= set(map(os.path.getsize, glob.glob(f"{firm.folder}/books/*")))
+        saved = firm.save([(firm.id, MILLER, f"N{n}-{c.random.randbytes(length).hex()}", 100) for n in range(32)])
+        sizes.add(length_at_servers(c, saved))
     c.expect("P90", len(sizes) == 1, f"books with short and with long numbers have {sizes} bytes")
 
 
@@ -535,14 +558,16 @@ def firms_that_choose_nothing(c):
                 os.utime(export, (time.time() - age,) * 2)
                 c.expect("P116", not firm.insist("send", export).saved, f"an export that is {age} s old was saved")
             firm.save(debts)
+        sizes = {}
         for firm in x, y:
-            firm.save([("X", "Y", 1, 7000), ("Y", "X", 2, 7000), *(("X", "Y", n, 100, due[5]) for n in range(10, 150))])
+            saved = firm.save([("X", "Y", 1, 7000), ("Y", "X", 2, 7000), *(("X", "Y", n, 100, due[5]) for n in range(10, 150))])
+            sizes[firm] = length_at_servers(c, saved)
         c.night()
         cleared = [days for days in due if b.set_off(1, 100 + days)]
         c.expect("P47 P114", cleared == [-20, 20], f"with nothing chosen, the bills due in {cleared} days were set off")
         for firm in x, y:  # Bill 1 was paid as well, and neither has booked the run.
-            sizes = set(map(os.path.getsize, glob.glob(f"{firm.folder}/books/*")))
-            shown = firm.send([("Y", "X", 2, 7000)], "--booked-through", 0).saved["refunds"]
+            sent = firm.send([("Y", "X", 2, 7000)], "--booked-through", 0).saved
+            shown = sent["refunds"]
             c.expect("P115", [it["amount_cents"] for it in shown] == [7000], f"{firm.id} is shown the refunds {shown}")
-            later = set(map(os.path.getsize, glob.glob(f"{firm.folder}/books/*")))
-            c.expect("P117", min(later) >= min(sizes), f"after its bills were paid, a book of {sizes} bytes has {later}")
+            later = length_at_servers(c, sent["saved"])
+            c.expect("P117", later >= sizes[firm], f"after its bills were paid, a book of {sizes[firm]} bytes has {later}")
