@@ -191,6 +191,7 @@ Each has the problem, the options with their numbers, and what we got wrong.
 - [A hostile review of the protocol](protocol-review.md)
 - [A review of the rule for committees, the log and the ported tests](review-of-committees-and-the-log.md)
 - [A hostile review of marks, shards and the long shuffle](review-of-marks-and-shards.md)
+- [A review of the fixes, the workers' seeds and the firm's ported tests](review-of-the-fixes.md)
 - [A review of the interior-point solver's privacy](review-of-the-interior-point-solver.md)
 - [A review of the changes to seeds, checks and the log since f74d5809](review-of-the-safety-changes.md)
 - [Ranks, schedules and models](checks-instead-of-argument.md)
