@@ -16,3 +16,5 @@ No vote or stored byte depends on it, and no release had it. The simulator has o
 
 With this change alone, that seed passes at `4842df1d`. The case is rare: on a later commit seeds 0 to 119 passed without the change, and so did 28 scenes with two garbling liars and two minutes of 20 to 50% loss.
 So the test is of the clock itself: `a_view_that_times_out_ends_no_wait_but_its_own`. The parts of the library that get this clock sleep in three places: the view's timeout, and the resolver's two deadlines. Read them again when it is upgraded.
+
+With the change, 1,070 seeds ran and all passed: the first 700 of `nights`, 210 of `amendments` and 160 of `scenarios`.
