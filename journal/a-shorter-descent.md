@@ -87,3 +87,9 @@ So every night of over 512 firms has 28 steps. That is a calculated 1.23e12 gate
 
 **What to try next.** Late in a large night the subtrees' divisors end about 3 bits above the probe's, and we think that the rounding of trials causes those halvings. In the model a full-size `regions` still ends with an imbalance of anything from 1e-6 to 3e-5.
 The search should have `gated` and the dense bands among its economies, and count their imbalance far more.
+
+## A tangle of giants
+
+Eight fresh draws of every shape found one that fails: 2,000 firms that each owe three others 10 to 80 of the largest invoices cleared 46 to 56%, and 300 such firms as little as 89%. `e52517d6` cleared 60% and 100%.
+We first blamed the low start, from which a flow only doubles in a step. But with debts a sixteenth as large the night was exact, and such a cliff is an overflow.
+A subtree's imbalance had three bits more than one book's, and that of *n* like firms is about √*n* times one firm's. It now has nine more, still up to 2⁵⁶ cents. So nothing changes in a night whose largest book has 8,192 slots a side, and there many such books can still wrap it.

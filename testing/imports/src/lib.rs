@@ -121,8 +121,9 @@ fn entangled(sources: &Sources) -> BTreeMap<&Module, BTreeSet<&Module>> {
 #[test]
 fn no_files_import_each_other_in_a_circle() {
     let packages = ["bin", "crates"].into_iter().flat_map(|folder| {
-        let entries = fs::read_dir(workspace().join(folder)).unwrap();
-        entries.map(move |entry| format!("{folder}/{}", entry.unwrap().file_name().display()))
+        let entries = fs::read_dir(workspace().join(folder)).unwrap().map(Result::unwrap);
+        let entries = entries.filter(|entry| entry.path().is_dir());
+        entries.map(move |entry| format!("{folder}/{}", entry.file_name().display()))
     });
     let mut circles = String::new();
     for package in packages.filter(|package| !STILL_ENTANGLED.contains(&package.as_str())) {

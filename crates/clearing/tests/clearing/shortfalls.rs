@@ -309,3 +309,27 @@ fn so_does_a_plane() {
     let (share, _) = share(economy.rows().to_vec(), Mode::Fixed);
     assert!(share >= 0.9999, "{share}");
 }
+
+/// Each firm owes three others 10 to 80 of the largest invoices.
+fn share_of_a_tangle_of_giants(firms: u32) -> f64 {
+    let mut random = Rng::with_seed(1);
+    let mut rows = Vec::new();
+    for debtor in (0..firms).flat_map(|firm| [firm; 3]) {
+        let creditor = (debtor + random.u32(1..firms)) % firms;
+        rows.extend(vec![Row::new(debtor, creditor, MAX_AMOUNT_CENTS); random.usize(10..=80)]);
+    }
+    share(rows, Mode::Fixed).0
+}
+
+#[test]
+fn a_subtree_can_be_further_from_balance_than_any_book_can_hold() {
+    let share = share_of_a_tangle_of_giants(1000);
+    assert!(share >= 0.9999, "{share}");
+}
+
+#[test]
+#[should_panic(expected = "known bug: a large tangle")]
+fn two_thousand_firms_that_all_owe_giant_sums_are_cleared() {
+    let share = share_of_a_tangle_of_giants(2000);
+    assert!(share >= 0.999, "known bug: a large tangle of giants cleared {share}");
+}

@@ -32,10 +32,10 @@ const WORK_OF_A_STAGE: usize = 8_000_000;
 
 /// The bits of an imbalance, its sign included, if those of a flow hold the whole of the largest book.
 ///
-/// So only a subtree's can wrap around: at eight times what one book can hold, or beyond both that book and 2^56 cents.
+/// So only a subtree's can wrap around: at 512 times what one book can hold, or beyond both that book and 2^56 cents.
 /// Then only that subtree's own step is wrong, since the sums above it still cancel.
 pub fn sum_bits(flow_bits: usize) -> usize {
-    1 + (56 + FLOW_FRACTION).clamp(flow_bits, flow_bits + 3)
+    1 + (56 + FLOW_FRACTION).clamp(flow_bits, flow_bits + 9)
 }
 
 /// How long a descent runs.
