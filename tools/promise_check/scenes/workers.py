@@ -91,7 +91,8 @@ def open_with_workers(c: Cooperative) -> list[Worker]:
 
 def expect_ready(workers: list[Worker]) -> None:
     for worker in workers:
-        worker.c.expect("P78", worker.process.poll() is None, f"{worker.name} stopped by itself")
+        code = worker.process.poll()
+        worker.c.expect("P78", code is None, f"{worker.name} stopped by itself, with the code {code}")
         worker.expect("Ready")
 
 
