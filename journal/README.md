@@ -157,6 +157,7 @@ Each has the problem, the options with their numbers, and what we got wrong.
 - [Measurements, commit by commit](measurements.md)
 - [The first runs at full scale](full-scale.md)
 - [A first full-size night on workers](a-first-night-on-workers.md)
+- [The nights of d13684a](nights-of-d13684a.md)
 - [Ten times larger](ten-times-larger.md)
 - [What the fixes cost](cost-of-fixes.md)
 - [Figures that the manual once had](figures-from-the-manual.md)
@@ -179,6 +180,7 @@ Each has the problem, the options with their numbers, and what we got wrong.
 
 **The promises**
 
+- [The check of the promises with workers](check-of-the-promises-with-workers.md)
 - [The check of the promises on the new design](check-of-the-promises-on-the-new-design.md)
 - [Results on the list of promises, from 07b5525 to 0471bbe3](results-on-the-list-of-promises.md)
 - [Checks of the promises](checks-of-the-promises.md)

@@ -22,6 +22,15 @@ The last column is from the first trial, after we had killed all 15 workers at o
 A round trip took 2 ms when idle, and 3 to 15 ms under that load. It was the same inside an operator as between two, where the design assumed 0.5 ms and a separate link. [Shards](shards.md) has what follows from that.
 Some machines lost a third of their processor time to their hosts for a while, so small differences mean nothing.
 
-# A whole night on seven machines
+## A whole night on seven machines
 
 **The question.** Does a full-size night with the interior-point solver equal its rehearsal, how long does it take, and what do a dead member and a wiped one cost under the rule of least waste? Seven servers of 10 GiB and 8 cores do not fit on our machine.
+
+It equalled its rehearsal, and took 40.2 minutes. [The manual](../docs/performance.md) has the figures. What they point to:
+
+- **The splitting is the slowest phase for its gates:** 1.7 s for 1e9, against 1.1 in the descent. Its longest steps took 17 to 26 s, and liars would choose those.
+- **A new committee's first step took 15 s longer than usual,** for the graph's route and the tours.
+- A member used 2.9 of its 8 cores, and a third of its link.
+
+**The pilot.** With 26 Newton steps, `demo` at 2,000 firms took 51 to 55 s, against 62 to 65 for `d092e5a`. An attack then called for 28. At `fccca7d` it took 61.9, 58.0 and 57.1 s, against 64.4, 60.4 and 56.7,
+with 23% less processor time and 43% more memory.

@@ -42,3 +42,5 @@ So a larger tangle needs more pivots, and any fixed number only raises the numbe
 One scale for each connected component would fall to a tie of one cent. What is left to try is a solve whose scales are all public, which needs a descent for every 20 bits of an amount.
 
 The polishes add scales of their own, which follow the typical flow through a firm. We have not probed them.
+
+**After a subtree's sums were widened,** the probe with one tie read nothing in eight variants, since the solver had become exact on its giant pairs. Of twenty larger variants one reads the total, and both tests now use that one.

@@ -27,6 +27,7 @@ const STILL_ENTANGLED: &[&str] = &[
     "crates/net",
     "crates/protocol",
     "crates/rules",
+    "crates/runner",
     "crates/server",
     "crates/solver",
 ];
@@ -145,6 +146,16 @@ fn a_planted_circle_is_found() {
         sources.get_mut(&vec!["host".to_string()]).unwrap().push_str(planted);
         assert!(!entangled(&sources).is_empty(), "{planted} makes a circle");
     }
+}
+
+#[test]
+#[should_panic(expected = "known bug: the runner")]
+fn nor_do_those_of_the_runner() {
+    let sources = sources_of("crates/runner");
+    assert!(
+        entangled(&sources).is_empty(),
+        "known bug: the runner's shards and its other files import each other"
+    );
 }
 
 /// A thread that enters one draws predictable seeds. clippy denies that only in a part of a server's crates.

@@ -104,6 +104,9 @@ impl Nights {
         self.cluster.wipe(server(1)).unwrap();
         self.start(1, ENDLESS_INTERVAL_MS, None);
         self.until_whole(&[1], None).await;
+        // It serves once it has the books, and fetches the checkpoint's seeds apart from that.
+        let seeds = ServerDir::new(self.cluster.server_dir(server(1))).data_path().join("runs/keys");
+        self.until(async || fs::read_dir(&seeds).is_ok_and(|mut files| files.next().is_some())).await;
         self
     }
 
