@@ -22,6 +22,7 @@ use crate::{
     input::Books,
     links::{Heartbeats, Links, Meter, Plan},
     member::{MemberContext, complain, computing, give_up},
+    party,
     watchdog::{LONGEST_TICK, TICK, Terms, Watchdog, time_to_connect},
 };
 
@@ -58,8 +59,8 @@ pub(crate) fn serve(
         // A member with another circuit is then unreachable. It would otherwise fail a check, and pass for a liar.
         attempt: Digest::of("gridlock v1 links of an attempt", &(attempt.id, CIRCUIT)),
         members: attempt.members(),
-        channels: compute::tuning(&books.roster.job).channels(),
-        least_rate: compute::least_rate(cx),
+        channels: party::tuning(&books.roster.job).channels(),
+        least_rate: cx.least_rate(),
         timeout: time_to_connect(active.allowance(attempt)),
         is_wanted: &|| computing(cx, active).is_some_and(has_time_to_connect),
     };

@@ -8,56 +8,31 @@ use std::{
 };
 
 use gridlock_circuit::Fabric;
-use gridlock_clearing::{Coins, Job, PartId, lanes_of_a_shard, open_coins};
+use gridlock_clearing::{Coins, Job, PartId, open_coins};
 use gridlock_custody::{Purpose, deal};
 use gridlock_kernels::memory::{KeepFreedPages, return_freed_pages};
-use gridlock_mpc::{self as committee, Committee, Member, Tuning};
+use gridlock_mpc::Member;
 use gridlock_platform::sync::Mutex;
 use gridlock_platform::sync::channel::RendezvousSender;
 use gridlock_platform::{clock, thread};
 use gridlock_protocol::WITNESSES;
-use gridlock_rules::run::{Complaint, LinkSpeed, RunFault, Servers, Timing};
+use gridlock_rules::run::{Complaint, RunFault, Timing};
 
 use crate::{
     checkpoint::{self, Sealer},
     checkpoint_writer::Work,
     circuit::{Circuit, Start},
-    context::Context,
     intervals::{self, Interval},
     links::{ControlMessage, TlsChannel, TlsTransport},
     member::{MemberContext, computing},
+    party::{committee_of, complaint_of, tuning_of_a_shard},
     reseal::{BookSeeds, Resealed},
     results,
     shards::{Leader, Order, with_shards},
 };
 
-/// From this round trip on, a committee sends more to wait less.
-const FAR_APART: Duration = Duration::from_millis(8);
-
 /// Beyond this, a step of the join may free a good part of a gigabyte just before its checkpoint takes as much.
 const MANY_SLOTS: usize = 1 << 22;
-
-/// A measurement of the link may be a third too high.
-const SURE_SHARE: f64 = 0.75;
-
-/// No shard has more channels than this.
-pub(crate) fn tuning(job: &Job) -> Tuning {
-    tuning_of_a_shard(job, 1, false)
-}
-
-pub(crate) fn tuning_of_a_shard(job: &Job, shards: usize, is_far_apart: bool) -> Tuning {
-    let mut tuning = Tuning::for_lanes(lanes_of_a_shard(job, shards)).for_slots(job.slots() / shards);
-    // A pass across shards takes three times as many trips, so more must be on their way. They get the spare channels.
-    tuning.workers += Tuning::for_lanes(lanes_of_a_shard(job, 1)).channels() - tuning.channels();
-    if is_far_apart { tuning.far_apart() } else { tuning }
-}
-
-/// Where the pacer starts. Nearby, or if the run is too small for the link to have been measured, there is none.
-pub(crate) fn least_rate(cx: &Context) -> Option<f64> {
-    let rate = cx.links.lock().kilobytes_a_second;
-    let is_measured = rate != LinkSpeed::default().kilobytes_a_second && rate > 0;
-    (is_measured && *cx.round_trip.lock() >= FAR_APART).then(|| SURE_SHARE * 1e3 * f64::from(rate))
-}
 
 struct Evaluator<'a> {
     context: &'a MemberContext<'a>,
@@ -94,8 +69,7 @@ fn lead(
     let MemberContext { cx, active, attempt, books, .. } = context;
     let job = &books.roster.job;
     let keys = deal(&mut control, cx.me, Purpose::Checkpoints(active.run))?;
-    let seems_far = *cx.round_trip.lock() >= FAR_APART;
-    let is_far_apart = agree(&mut control, seems_far)?;
+    let is_far_apart = agree(&mut control, cx.seems_far_apart())?;
     let tuning = tuning_of_a_shard(job, fabric.shards(), is_far_apart);
     Order::Join { is_far_apart, seeds: keys.seeds.clone().into() }.give(&fabric);
     let transport = cx.middleware.transport(Arc::new(lanes));
@@ -259,29 +233,5 @@ impl Evaluator<'_> {
                 self.context.local_fault()
             }
         }
-    }
-}
-
-pub(crate) fn committee_of(members: Servers) -> Committee {
-    let is_outside = |pair: &gridlock_sharing::Pair| members.iter().all(|member| !pair.contains(member));
-    Committee::without(gridlock_sharing::Pair::all().find(is_outside).expect("five members leave two out"))
-}
-
-/// A failed link or shard has halted the meter already, with a better reason than can be given here.
-pub(crate) fn complaint_of(fault: &committee::Fault) -> Complaint {
-    if let committee::Fault::Link { peer, .. } = *fault {
-        // That is also how an attempt ends that the log has called off.
-        tracing::info!(%fault, "the circuit has stopped");
-        return RunFault::Disconnected.by(peer);
-    }
-    if *fault == committee::Fault::ShardLost {
-        return RunFault::Local.by_someone();
-    }
-    tracing::warn!(%fault, "a check failed");
-    match *fault {
-        committee::Fault::KeysDiffer(peer) | committee::Fault::TranscriptsDiffer { peer, .. } => {
-            RunFault::CheckFailed.by(peer)
-        }
-        _ => RunFault::CheckFailed.by_someone(),
     }
 }

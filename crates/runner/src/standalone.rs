@@ -15,8 +15,8 @@ use gridlock_platform::thread;
 use gridlock_protocol::{Charter, Digest, SecretKey};
 
 use crate::{
-    compute::committee_of,
     links::{Links, Meter, Plan, Port, TlsNetwork},
+    party::committee_of,
 };
 use gridlock_rules::run::Servers;
 

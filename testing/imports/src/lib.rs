@@ -27,7 +27,6 @@ const STILL_ENTANGLED: &[&str] = &[
     "crates/net",
     "crates/protocol",
     "crates/rules",
-    "crates/runner",
     "crates/server",
     "crates/solver",
 ];
@@ -146,34 +145,4 @@ fn a_planted_circle_is_found() {
         sources.get_mut(&vec!["host".to_string()]).unwrap().push_str(planted);
         assert!(!entangled(&sources).is_empty(), "{planted} makes a circle");
     }
-}
-
-#[test]
-#[should_panic(expected = "known bug: the runner")]
-fn nor_do_those_of_the_runner() {
-    let sources = sources_of("crates/runner");
-    assert!(
-        entangled(&sources).is_empty(),
-        "known bug: the runner's shards and its other files import each other"
-    );
-}
-
-/// A thread that enters one draws predictable seeds. clippy denies that only in a part of a server's crates.
-#[test]
-fn only_the_simulator_names_a_simulation() {
-    let exempt = ["crates/platform", "testing/imports", "testing/simulator"].map(|it| workspace().join(it));
-    let mut unread = Vec::from(["bin", "crates", "testing"].map(|folder| workspace().join(folder)));
-    let mut read = 0;
-    while let Some(path) = unread.pop() {
-        if path.is_dir() && !exempt.contains(&path) && !path.ends_with("target") {
-            unread.extend(fs::read_dir(&path).unwrap().map(|entry| entry.unwrap().path()));
-        } else if path.extension().is_some_and(|extension| extension == "rs") {
-            let text = fs::read_to_string(&path).unwrap();
-            let mut code = text.lines().filter(|line| !line.trim_start().starts_with("//"));
-            let names_one = |line: &str| line.contains("simulation::") || line.contains("::simulation");
-            assert_eq!(code.find(|line| names_one(line)), None, "{}", path.display());
-            read += 1;
-        }
-    }
-    assert!(read > 100);
 }

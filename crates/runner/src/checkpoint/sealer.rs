@@ -12,7 +12,7 @@ use gridlock_platform::sync::channel::{Receiver, Sender, channel};
 use gridlock_platform::{clock, thread::Scope};
 use gridlock_sharing::HeldSeeds;
 
-use super::{Sealed, label};
+use super::manifest::{Sealed, label};
 use crate::{circuit::Circuit, shards};
 
 /// The circuit waits for a checkpoint with more fresh bytes than this. Their copy and their blobs take four times as

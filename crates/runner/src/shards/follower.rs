@@ -17,13 +17,10 @@ use gridlock_protocol::{CIRCUIT, Digest};
 use gridlock_rules::run::{Complaint, RunFault};
 use gridlock_sharing::{HeldSeeds, ServerId};
 
-use super::{
-    BEAT, Order,
-    site::{Assignment, Site},
-};
+use super::{assignment::Assignment, line::BEAT, orders::Order, site::Site};
 use crate::{
-    compute::{committee_of, complaint_of, tuning_of_a_shard},
     links::{Heartbeats, Links, Meter, Plan, Port, TlsTransport},
+    party::{committee_of, complaint_of, tuning_of_a_shard},
     shares,
 };
 

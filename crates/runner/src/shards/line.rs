@@ -12,15 +12,33 @@ use gridlock_platform::clock;
 use gridlock_platform::network::{Connection, Event, READ_BYTES};
 use gridlock_platform::sync::{Condvar, Mutex};
 use gridlock_protocol::encode;
+use gridlock_rules::run::Complaint;
 use serde::{Deserialize, Serialize};
 
-use super::{
-    BEAT,
-    site::{Site, Trouble},
-};
 use crate::links::Messages;
 
+/// How often the machines of an attempt tell each other how they are.
+pub(super) const BEAT: Duration = Duration::from_millis(50);
+
 const PIECE_WORDS: usize = READ_BYTES / 8;
+
+/// The machine at this end of a line.
+pub(super) trait End {
+    /// Whether its part in the attempt is over.
+    fn is_over(&self) -> bool;
+    /// After so long a silence, the other end is given up.
+    fn timeout(&self) -> Duration;
+    /// Notes that a message of so many words has left.
+    fn count_as_sent(&self, words: usize);
+}
+
+/// Why an operator's shards have stopped.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Trouble {
+    pub complaint: Complaint,
+    /// The operator's own machine that has failed, if one has.
+    pub culprit: Option<usize>,
+}
 
 /// The messages with one address arrive in order.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -35,7 +53,7 @@ pub(super) struct Address {
 pub(super) struct Beat {
     /// By its shards to other operators, since the last one.
     pub bytes_sent: u64,
-    /// See [`Site::is_waiting`].
+    /// Whether one of its shards waits for another operator.
     pub is_waiting: bool,
     pub trouble: Option<Trouble>,
 }
@@ -71,7 +89,7 @@ impl Outbox {
     }
 
     /// Sends what is posted, and beats, until the site's part is over.
-    pub fn send_all(&self, mut wire: Connection, site: &Site, beat: impl Fn() -> Beat) -> io::Result<()> {
+    pub fn send_all(&self, mut wire: Connection, site: &dyn End, beat: impl Fn() -> Beat) -> io::Result<()> {
         wire.stream.keep_send_queue_short();
         let mut unsent = Vec::new();
         let mut beat_at = clock::now();
@@ -130,14 +148,14 @@ pub(super) enum Arrival {
 /// The receiving end.
 pub(super) struct Receiver<'a> {
     wire: Connection,
-    site: &'a Site,
+    site: &'a dyn End,
     scratch: Vec<u8>,
     /// Each has its whole length already.
     begun: BTreeMap<Address, Vec<u64>>,
 }
 
 impl<'a> Receiver<'a> {
-    pub fn new(wire: Connection, site: &'a Site) -> Self {
+    pub fn new(wire: Connection, site: &'a dyn End) -> Self {
         Self { wire, site, scratch: vec![0; READ_BYTES], begun: BTreeMap::new() }
     }
 
@@ -170,7 +188,7 @@ impl<'a> Receiver<'a> {
 
     fn read_more(&mut self) -> io::Result<()> {
         let mut silence = Duration::ZERO;
-        while !self.site.is_over() && silence < self.site.assignment.timeout {
+        while !self.site.is_over() && silence < self.site.timeout() {
             if self.wire.fill(&mut self.scratch)? {
                 return Ok(());
             }

@@ -3,16 +3,17 @@
 use std::{
     convert::Infallible,
     io,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
 use gridlock_platform::network::Event;
 use gridlock_platform::sync::Mutex;
 use gridlock_platform::{clock, thread};
-use gridlock_protocol::{CIRCUIT, RunId, WorkerHealth, WorkerStatus};
+use gridlock_protocol::{CIRCUIT, Charter, RunId, WorkerHealth, WorkerStatus};
 
-use super::worker::{Call, RELEASE, Report};
-use crate::{context::Context, links::Messages};
+use super::calls::{Call, RELEASE, Report};
+use crate::links::{Messages, Port};
 
 const ASK_EVERY: Duration = Duration::from_millis(500);
 /// Shorter than any attempt's timeout, so a worker whose silence has ended one attempt is not in the next.
@@ -40,9 +41,9 @@ impl Roll {
     }
 
     /// Asks until the runner stops.
-    pub fn keep(cx: &Context) {
+    pub fn keep(&self, port: &Port, charter: &Charter, stopping: &AtomicBool) {
         thread::scope(|scope| {
-            cx.workers.0.iter().for_each(|worker| drop(scope.spawn(|| worker.keep_asking(cx))))
+            self.0.iter().for_each(|worker| drop(scope.spawn(|| worker.keep_asking(port, charter, stopping))))
         });
     }
 
@@ -87,11 +88,11 @@ impl Worker {
         WorkerStatus { health, peak_rss_bytes: report.as_ref().map_or(0, |report| report.peak_rss_bytes) }
     }
 
-    fn keep_asking(&self, cx: &Context) {
+    fn keep_asking(&self, port: &Port, charter: &Charter, stopping: &AtomicBool) {
         let mut is_first = true;
-        while !cx.is_stopping() {
-            let Err(error) = self.ask(cx);
-            if (self.report.lock().take().is_some() || is_first) && !cx.is_stopping() {
+        while !stopping.load(Relaxed) {
+            let Err(error) = self.ask(port, charter, stopping);
+            if (self.report.lock().take().is_some() || is_first) && !stopping.load(Relaxed) {
                 tracing::warn!(worker = self.address, %error, "a worker does not answer");
             }
             is_first = false;
@@ -99,11 +100,11 @@ impl Worker {
         }
     }
 
-    fn ask(&self, cx: &Context) -> io::Result<Infallible> {
+    fn ask(&self, port: &Port, charter: &Charter, stopping: &AtomicBool) -> io::Result<Infallible> {
         let due = || -> Instant { clock::now() + TIME_TO_ANSWER };
-        let mut wire = Call::Roll.make(&cx.port, &self.address, due())?;
-        while !cx.is_stopping() {
-            wire.send(&cx.charter.terms().operators, due())?;
+        let mut wire = Call::Roll.make(port, &self.address, due())?;
+        while !stopping.load(Relaxed) {
+            wire.send(&charter.terms().operators, due())?;
             let report = wire.recv(due())?;
             if self.report.lock().replace(report).is_none() {
                 tracing::info!(worker = self.address, "a worker answers");

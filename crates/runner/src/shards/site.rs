@@ -13,21 +13,18 @@ use std::{
 };
 
 use gridlock_circuit::{Fabric, Mailbox, Outlet};
-use gridlock_clearing::Job;
 use gridlock_platform::network::Connection;
 use gridlock_platform::{
     clock,
     thread::{self, Scope},
 };
-use gridlock_protocol::{CIRCUIT, Digest, Operator};
-use gridlock_rules::run::{Complaint, RunFault, Servers};
-use serde::{Deserialize, Serialize};
+use gridlock_protocol::{CIRCUIT, Digest};
+use gridlock_rules::run::{Complaint, RunFault};
 
 use super::{
-    BEAT, follower,
-    line::{Address, Arrival, Beat, Outbox, Receiver},
-    placement::Placement,
-    worker,
+    assignment::Assignment,
+    calls,
+    line::{Address, Arrival, BEAT, Beat, End, Outbox, Receiver, Trouble},
 };
 use crate::links::{Hello, Meter, Port};
 
@@ -36,29 +33,6 @@ const FEWEST_ROWS: usize = 1 << 16;
 
 /// A shard waits while its machine has this much to send. Only the dealing of a large input gets there.
 const MOST_UNSENT_WORDS: usize = 32 << 20;
-
-/// What a server tells its workers of an attempt. All of it is public.
-#[derive(Clone, Serialize, Deserialize)]
-pub(super) struct Assignment {
-    pub attempt: Digest,
-    pub members: Servers,
-    /// Who they are now. A worker that has just started may still go by an older charter.
-    pub operators: Vec<Operator>,
-    pub job: Job,
-    /// After so long a silence, a machine is given up.
-    pub timeout: Duration,
-    /// See [`Plan::least_rate`](crate::links::Plan::least_rate). A worker is taken to have a link like the server's.
-    pub least_rate: Option<f64>,
-    pub placement: Placement,
-}
-
-/// Why an operator's shards have stopped.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) struct Trouble {
-    pub complaint: Complaint,
-    /// The operator's own machine that has failed, if one has.
-    pub culprit: Option<usize>,
-}
 
 pub(super) struct Site {
     pub assignment: Assignment,
@@ -102,11 +76,12 @@ impl Site {
         })
     }
 
-    /// Starts its lines, and all its shards but the first.
+    /// Starts its lines, and a thread that calls `follow` for each of its shards but the first.
     pub fn start<'scope>(
         self: &'scope Arc<Self>,
         scope: &Scope<'scope, '_>,
         port: &'scope Port,
+        follow: fn(&Arc<Self>, &Port, usize),
     ) -> Running<'scope> {
         let running = Running(self);
         let placement = &self.assignment.placement;
@@ -114,7 +89,7 @@ impl Site {
             scope.spawn(move || self.keep_line(port, other));
         }
         for shard in (1..placement.shards()).filter(|&shard| placement.machine_of(shard) == self.machine) {
-            scope.spawn(move || follower::run(self, port, shard));
+            scope.spawn(move || follow(self, port, shard));
         }
         running
     }
@@ -159,10 +134,6 @@ impl Site {
         self.is_over.store(true, Relaxed);
         // Nobody will hear of this one.
         self.halt(RunFault::Disconnected.by_someone(), None);
-    }
-
-    pub fn is_over(&self) -> bool {
-        self.is_over.load(Relaxed)
     }
 
     /// Sleeps for a beat, and says whether to go on.
@@ -217,13 +188,13 @@ impl Site {
         let deadline = clock::now() + 2 * *timeout;
         let address = placement.address(other).filter(|_| self.machine < other);
         if let Some(address) = address.filter(|_| self.machine == 0) {
-            worker::assign(port, address, &self.assignment, other, deadline)?;
+            calls::assign(port, address, &self.assignment, other, deadline)?;
         }
         let attempt = Digest::of("gridlock v1 lines of an attempt", &(attempt, CIRCUIT));
         let connection = |from: usize, to: usize| {
             let index = from * placement.machines() + to;
             if let Some(address) = address {
-                return worker::call(port, address, &Hello::Link { attempt, index }, deadline);
+                return calls::call(port, address, &Hello::Link { attempt, index }, deadline);
             }
             let tries = std::iter::repeat_with(|| port.claim(port.me, attempt, index));
             let mut tries = tries.take_while(|_| clock::now() < deadline && !self.is_over());
@@ -258,8 +229,18 @@ impl Site {
             thread::sleep(Duration::from_millis(1));
         }
     }
+}
 
-    pub fn count_as_sent(&self, words: usize) {
+impl End for Site {
+    fn is_over(&self) -> bool {
+        self.is_over.load(Relaxed)
+    }
+
+    fn timeout(&self) -> Duration {
+        self.assignment.timeout
+    }
+
+    fn count_as_sent(&self, words: usize) {
         self.unsent_words.fetch_sub(words, Relaxed);
     }
 }
@@ -292,11 +273,12 @@ impl Outlet for ToShard {
 mod tests {
     use std::net::TcpListener;
 
-    use gridlock_clearing::Mode;
+    use gridlock_clearing::{Job, Mode};
+    use gridlock_rules::run::Servers;
     use gridlock_sharing::ServerId;
 
     use super::*;
-    use crate::{links::TlsNetwork, testing};
+    use crate::{links::TlsNetwork, shards::placement::Placement, testing};
 
     /// An assignment for a server and two workers, and the workers' ports.
     fn two_workers() -> (Assignment, [Port; 2]) {
@@ -335,7 +317,7 @@ mod tests {
             scope.spawn(|| other.listen(|| !far.is_over(), |_, _, _| Ok(())));
             scope.spawn(|| near.keep_line(&own, 2));
             scope.spawn(|| far.keep_line(&other, 1));
-            scope.spawn(|| crate::shards::report(&meter, &near));
+            scope.spawn(|| crate::shards::first::report(&meter, &near));
             test(&meter, [&near, &far]);
         });
     }

@@ -8,81 +8,27 @@ use std::{
         Arc, OnceLock,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use gridlock_platform::network::Connection;
 use gridlock_platform::{clock, thread};
-use gridlock_protocol::{CIRCUIT, Charter, Digest, Operator, SecretKey, decode, encode};
+use gridlock_protocol::{CIRCUIT, Charter, Operator, SecretKey, decode};
 use gridlock_sharing::ServerId;
-use serde::{Deserialize, Serialize};
 
 use super::{
-    BEAT,
-    site::{Assignment, Site},
+    calls::{Call, RELEASE, Report},
+    follower,
+    line::BEAT,
+    site::Site,
 };
-use crate::links::{Hello, Messages, Port, TlsNetwork, is_not_there};
+use crate::links::{Hello, Messages, Port, TlsNetwork};
 
-pub(super) const RELEASE: &str = env!("CARGO_PKG_VERSION");
 /// How long a server may take over what it has begun to say.
 const PATIENCE: Duration = Duration::from_secs(20);
 /// How often a worker calls each other server, to see whether it is cut off, and how long that may take.
 const CALL_EVERY: Duration = Duration::from_secs(1);
 const TIME_TO_CALL: Duration = Duration::from_secs(2);
-
-/// Why a server calls its worker.
-#[derive(Clone, Copy)]
-pub(super) enum Call {
-    /// It says who the operators are and gets a [`Report`], again and again.
-    Roll,
-    /// It sends one [`Assignment`], and the worker's number in it.
-    Assignment,
-}
-
-/// How a worker is.
-#[derive(Serialize, Deserialize)]
-pub(super) struct Report {
-    pub release: String,
-    pub circuit: u32,
-    /// Of the other six.
-    pub servers_reached: usize,
-    pub peak_rss_bytes: u64,
-}
-
-impl Call {
-    fn name() -> Digest {
-        Digest::of("gridlock v1 call to a worker", &())
-    }
-
-    pub fn make(self, port: &Port, address: &str, deadline: Instant) -> io::Result<Connection> {
-        call(port, address, &Hello::Link { attempt: Self::name(), index: self as usize }, deadline)
-    }
-}
-
-/// Calls one of the operator's own workers, again and again while its port is flooded.
-pub(super) fn call(port: &Port, address: &str, hello: &Hello, deadline: Instant) -> io::Result<Connection> {
-    loop {
-        let wire = port.dial_at(port.me, address, deadline);
-        match wire.and_then(|mut wire| wire.send(hello, deadline).map(|()| wire)) {
-            Err(error) if !is_not_there(&error) && clock::now() < deadline => thread::sleep(BEAT),
-            outcome => return outcome,
-        }
-    }
-}
-
-pub(super) fn assign(
-    port: &Port,
-    address: &str,
-    assignment: &Assignment,
-    machine: usize,
-    deadline: Instant,
-) -> io::Result<()> {
-    let mut wire = Call::Assignment.make(port, address, deadline)?;
-    let bytes = encode(assignment);
-    wire.send(&(machine, bytes.len()), deadline)?;
-    wire.send_bytes(&bytes, deadline)?;
-    wire.recv(deadline)
-}
 
 struct Worker {
     charter: Arc<Charter>,
@@ -179,7 +125,7 @@ impl Worker {
 
         tracing::info!(machine, shards = site.assignment.placement.shards(), "began an attempt");
         thread::scope(|scope| {
-            let _running = site.start(scope, &self.port);
+            let _running = site.start(scope, &self.port, follower::run);
             while site.pause() && self.is_open() {}
         });
         tracing::info!(is_finished = site.is_finished(), "ended an attempt");

@@ -1,0 +1,59 @@
+//! The server's side of an attempt with several shards.
+
+use gridlock_circuit::Fabric;
+use gridlock_platform::thread;
+use gridlock_rules::run::Complaint;
+
+use super::{assignment::Assignment, follower, placement::Placement, site::Site};
+use crate::{
+    links::{Meter, TlsChannel},
+    member::{MemberContext, computing},
+};
+
+/// Starts the other shards of an attempt, and lends `first` the first shard's way to them.
+///
+/// With several shards it returns only when the log has ended the attempt. A worker that hung up sooner would be blamed.
+pub(crate) fn with_shards(
+    context: &MemberContext<'_>,
+    mut control: TlsChannel,
+    first: impl FnOnce(TlsChannel, Fabric) -> Result<(), Complaint>,
+) -> Result<(), Complaint> {
+    let MemberContext { cx, active, attempt, books, meter, .. } = context;
+    let placement = Placement::agree(&mut control, cx.workers.fit_for(active.run))?;
+    if placement.shards() == 1 {
+        return first(control, Fabric::default());
+    }
+    tracing::info!(shards = placement.shards(), workers = ?placement.workers, "placed the shards");
+    let assignment = Assignment {
+        attempt: attempt.id,
+        members: attempt.members(),
+        operators: cx.charter.terms().operators.clone(),
+        job: books.roster.job.clone(),
+        timeout: active.allowance(attempt).grace,
+        least_rate: cx.least_rate(),
+        placement,
+    };
+    let site = Site::new(assignment, 0, Some(meter.clone()));
+    thread::scope(|scope| {
+        let _running = site.start(scope, &cx.port, follower::run);
+        scope.spawn(|| report(meter, &site));
+        let outcome = first(control, site.fabric(0)).map_err(|complaint| meter.halt(complaint));
+        if outcome.is_ok() {
+            site.finish();
+        }
+        while computing(cx, active).is_some() && cx.pause() {}
+        let culprit = site.trouble().and_then(|trouble| site.assignment.placement.address(trouble.culprit?));
+        culprit.into_iter().for_each(|address| cx.workers.strike(address, active.run));
+        outcome
+    })
+}
+
+/// Counts the other shards' bytes and waits as the member's own, and stops them when the member has halted.
+pub(super) fn report(meter: &Meter, site: &Site) {
+    let mut _waiting = None;
+    while site.pause() {
+        _waiting = site.is_waiting().then(|| meter.waiting());
+        meter.count_bytes_on_the_wire(site.take_bytes_sent());
+        meter.verdict().unwrap_or_else(|complaint| site.halt(complaint, None));
+    }
+}
