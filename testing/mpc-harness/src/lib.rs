@@ -13,6 +13,7 @@
 //! ```
 
 mod network;
+pub mod recorder;
 mod shortcuts;
 mod tamper;
 

@@ -19,7 +19,6 @@ fn go_on(from: Option<&Checkpoint>, steps: usize, shards: usize, lanes: usize) -
                 Run::resume_on(&fabric, &job, &cursor, parts).unwrap()
             }
         };
-        run.sizes.slice_slots = 200;
         // As in a large night, the join has several slices.
         run.sizes.slice_slots = 100;
         let mut backend = Clear::new(lanes).on(fabric.clone());
