@@ -328,8 +328,22 @@ fn a_subtree_can_be_further_from_balance_than_any_book_can_hold() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: a large tangle")]
 fn two_thousand_firms_that_all_owe_giant_sums_are_cleared() {
     let share = share_of_a_tangle_of_giants(2000);
-    assert!(share >= 0.999, "known bug: a large tangle of giants cleared {share}");
+    assert!(share >= 0.999, "{share}");
+}
+
+/// Each firm of a cube has a debt of one cent, in either direction, with each of its six neighbours.
+#[test]
+fn a_lattice_of_single_cents_is_cleared() {
+    const SIDE: u32 = 24;
+    let firms = SIDE.pow(3);
+    let mut random = Rng::with_seed(1);
+    let row = |place: u32| {
+        let mut ends = [place / 3, (place / 3 + SIDE.pow(place % 3)) % firms];
+        random.shuffle(&mut ends);
+        Row::new(ends[0], ends[1], 1)
+    };
+    let (share, _) = share((0..3 * firms).map(row).collect(), Mode::Fixed);
+    assert!(share >= 0.999, "{share}");
 }

@@ -24,6 +24,8 @@ pub const DIGIT_BITS: usize = 4;
 pub const STEP_BITS: usize = PRICE_FRACTION + 7;
 /// A firm's total weight leaves out accounts that are this many bits lighter than its heaviest.
 pub const SUMMED_WEIGHTS: usize = 16;
+/// An account is *tiny* if the logarithm of its capacity, in quarters, is below this. That is 256 cents.
+pub const TINY_SIZE: i32 = 4 * (8 + FLOW_FRACTION as i32);
 
 /// In an iteration, a firm costs as many gates as this many accounts.
 const ACCOUNTS_A_FIRM: usize = 5;
@@ -79,6 +81,9 @@ pub struct Rule {
     /// A slack is at least this, and falls by at most that.
     pub least_slack: i32,
     pub slack_fall: i32,
+    /// The same floor for a [tiny](TINY_SIZE) account. The push towards whole cents acts as a cost in proportion to the
+    /// slack. Under the last steps' high floor it would outweigh the gains there, and leave prices that mean nothing.
+    pub least_tiny_slack: i32,
     /// A gain that leads away from the nearer bound counts for this much less slack.
     pub inward: i32,
     /// A weight is this much more than room over slack.
@@ -196,6 +201,7 @@ impl DescentSchedule {
             scale_fall: quarters(at(&tuning.scale_fall)),
             scale_over: quarters(at(&tuning.scale_over)),
             least_slack: quarters(at(&tuning.least_slack)),
+            least_tiny_slack: quarters(at(&tuning.least_slack).min(tuning.least_tiny_slack)),
             slack_fall: quarters(at(&tuning.slack_fall)),
             inward: quarters(at(&tuning.inward)),
             boost: quarters(at(&tuning.boost)),
@@ -256,7 +262,7 @@ impl Rule {
     /// No account's gain is shifted right by less than this to give its move.
     pub fn least_shift(&self) -> i32 {
         let most_room_bits = (TRIAL_BITS - self.growth) as i32;
-        PRICE_FRACTION as i32 - most_room_bits - (self.boost - self.least_slack + 3).div_euclid(4)
+        PRICE_FRACTION as i32 - most_room_bits - (self.boost - self.least_tiny_slack + 3).div_euclid(4)
     }
 
     /// Whether a subtree's step may double in an iteration.

@@ -11,7 +11,7 @@ use gridlock_circuit::{Bits, Int, Key, SecretState, Span, Vector};
 use super::schedule::{PRICE_FRACTION, Rule, STEP_BITS};
 use crate::numbers::{Shifter, at_least, at_most, low, mask, plus, wrapped};
 
-/// A divisor is below 2 to this power. It starts below 90, and rises by at most one in an iteration.
+/// A divisor is below 2 to this power. It starts below 100, and rises by at most one in an iteration.
 const DIVISOR_BITS: usize = 7;
 const FINE_SHIFT_BITS: usize = 3;
 /// A step that is more than so many bits shorter than the longest is not doubled.

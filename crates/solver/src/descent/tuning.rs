@@ -17,6 +17,7 @@ pub struct Tuning {
     pub squeeze: usize,
     pub below_bound: i32,
     pub first_slack: i32,
+    pub least_tiny_slack: i32,
     pub snap_gain: i32,
     pub snap_room: [i32; SNAPPING_STEPS],
     /// The first tree serves so many steps, in which the flows grow.
@@ -60,6 +61,7 @@ pub const LARGE: Tuning = Tuning {
     squeeze: 1,
     below_bound: 150,
     first_slack: -328,
+    least_tiny_slack: -275,
     snap_gain: -242,
     snap_room: [985, 882, 1031],
     steps_on_first_tree: 3,
@@ -99,6 +101,7 @@ pub const SMALL: Tuning = Tuning {
     squeeze: 1,
     below_bound: 250,
     first_slack: -273,
+    least_tiny_slack: 0,
     snap_gain: -249,
     snap_room: [739, 1786, 1285],
     steps_on_first_tree: 2,

@@ -8,7 +8,7 @@ use gridlock_book::Side::{Payable, Receivable};
 use gridlock_circuit::{Abort, Bits, Int, Machine};
 use gridlock_graph::{Graph, Sides};
 
-use super::schedule::{HEAVIEST, PRICE_FRACTION, Rule, SUMMED_WEIGHTS};
+use super::schedule::{HEAVIEST, PRICE_FRACTION, Rule, SUMMED_WEIGHTS, TINY_SIZE};
 use crate::numbers::{at_least, at_most, largest, log, low, plus};
 
 /// Each payable's new scale. Both scales are logarithms, and `room_bits` is one in whole bits.
@@ -41,7 +41,10 @@ pub fn follow_gain(rule: &Rule, slack: &Int, gain: &Int, is_full: &Bits) -> (Int
 /// The slack is at least the step's floor, and twice what the barrier is at the far bound.
 pub fn floor_slack(rule: &Rule, slack: &Int, scale: &Int, size: &Int) -> Int {
     let below_size = (scale - size).assume_range(-size.range().end()..=0);
-    plus(&below_size, rule.barrier + 4).max(&at_least(slack, rule.least_slack))
+    let [usual, of_tiny] =
+        [rule.least_slack, rule.least_tiny_slack].map(|floor| Int::constant(size.span(), floor.into()));
+    let is_tiny = size.is_below(&Int::constant(size.span(), TINY_SIZE.into()));
+    plus(&below_size, rule.barrier + 4).max(&slack.max(&Int::choose(&is_tiny, &of_tiny, &usual)))
 }
 
 /// In bits, room over slack. It is zero only where `size` is.

@@ -18,7 +18,7 @@ pub(super) const LARGEST_SIZE: i128 = 25;
 /// What is taken off that exponent first.
 pub(super) const SIZE_OFFSET: i128 = 14;
 /// Sums of sizes wrap around at this width.
-pub(super) const SUM_BITS: usize = 30;
+pub(super) const SUM_BITS: usize = 33;
 /// Turns the square of the sum of four samples into a weight, in quarters of a bit.
 pub(super) const DIVISOR_OFFSET: i128 = 99;
 pub(super) const LENGTHS: &str = "lengths of the probe";
@@ -36,8 +36,10 @@ pub struct Probe {
 }
 
 impl Tree<'_> {
-    /// The logarithm of each subtree's stiffness, from 0 to 63. It is at least the weight of the subtree's link, and 63 for a
-    /// tree that nothing leaves. Accounts of weight 0 count for nothing. This only records gates.
+    /// The logarithm of each subtree's stiffness, which many heavy accounts take far beyond the greatest weight. It is at
+    /// least the weight of the subtree's link, and 63 for a tree that nothing leaves. Accounts of weight 0 count for nothing.
+    ///
+    /// This only records gates.
     pub fn probe(
         &self,
         machine: &mut Machine,
@@ -76,7 +78,7 @@ impl Tree<'_> {
 
         let fewer = (8.0 * (probe.samples as f64 / 4.0).log2()).round() as i128;
         let offset = (&length << 3).complement().plus(1 + DIVISOR_OFFSET - i128::from(probe.gain) - fewer);
-        let estimate = (&((&log(&sum) << 1) + offset) >> 2).positive_part().saturate(WEIGHT_BITS);
+        let estimate = (&((&log(&sum) << 1) + offset) >> 2).positive_part();
         let heaviest = Int::constant(&graph.firms, (1 << WEIGHT_BITS) - 1);
         Ok(Int::choose(&sum.is_nonzero(), &estimate.max(&own), &own.xor(&heaviest.when(&!self.has_parent()))))
     }

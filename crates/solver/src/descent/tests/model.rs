@@ -127,7 +127,8 @@ struct Window {
 
 impl Point {
     fn floored_slack(&self, rule: &Rule) -> i32 {
-        self.slack.max(rule.least_slack).max(self.scale - log(self.capacity) + rule.barrier + 4)
+        let floor = if log(self.capacity) < TINY_SIZE { rule.least_tiny_slack } else { rule.least_slack };
+        self.slack.max(floor).max(self.scale - log(self.capacity) + rule.barrier + 4)
     }
 
     fn weight(&self, rule: &Rule) -> i32 {

@@ -150,7 +150,7 @@ impl Trees for PlainTrees<'_> {
         let offset = 99 + 16 - 2 * log(probe.samples as i64) - probe.gain;
         let divisor = |(sum, own): (i64, Option<i32>)| match sum {
             0 => own.unwrap_or(HEAVIEST),
-            _ => ((2 * log(sum) - 8 * length(own) + offset) >> 2).clamp(own.unwrap_or(0), HEAVIEST),
+            _ => ((2 * log(sum) - 8 * length(own) + offset) >> 2).max(own.unwrap_or(0)),
         };
         sums.into_iter().zip(own).map(divisor).collect()
     }

@@ -41,7 +41,7 @@ fn plain_probe(economy: &Economy, parents: &Parents, weights: &[i64], probe: Pro
         0 => own[firm].unwrap_or(63),
         sum => {
             let quarters = 4 * top(sum) + (sum << 2 >> top(sum) & 3);
-            ((2 * quarters - 8 * length[firm] + offset) >> 2).clamp(own[firm].unwrap_or(0), 63)
+            ((2 * quarters - 8 * length[firm] + offset) >> 2).max(own[firm].unwrap_or(0))
         }
     };
     (0..economy.firms).map(divisor).collect()
@@ -69,14 +69,14 @@ fn the_probe_equals_its_plain_model() {
     }
 }
 
-/// Beside a link that weighs 2^40, 256 such accounts make a stiffness of 2^48.
+/// Beside a link that weighs 2^60, 256 such accounts make a stiffness of 2^68, which is more than any weight.
 #[test]
 fn parallel_accounts_add_up() {
     let economy = Economy::new(2, vec![[0, 1]; 257]);
-    let weights = economy.weights(|| 40);
+    let weights = economy.weights(|| 60);
     let mut night = Night::new(&economy, Clear::new(1));
     let child = night.mend(first(1), &weights).iter().position(Option::is_some).unwrap();
     let estimate = |number| probed(&mut night, &weights, Probe { samples: 4, gain: 0, number })[child];
     let mean = (0..32).map(estimate).sum::<i64>() as f64 / 32.0;
-    assert!((46.5..49.5).contains(&mean), "{mean}");
+    assert!((66.5..69.5).contains(&mean), "{mean}");
 }
