@@ -25,8 +25,36 @@ The ceiling grows with the time for which backoff has been needed, so timeouts p
 They can make an honest leader late, by keeping their block from it and sitting on its query. That is worth about 0.9 s, and backoff ends once the timeout covers it.
 They cannot make servers disagree on whether the log is idle, since each goes by its own entries alone. Nor does a block that is both skipped and voted for set the next leader's wait against the others', since all count from it.
 
-**They can shorten it,** to that of the second quickest honest peer, by witnessing at once and not voting. Backoff repairs that within some views up to 2.5 s, and beyond that only after a hundred times what is needed.
-This cannot be told from a stall that two liars stage while a third server is down, so one ceiling must serve both. We chose to make the staged stall cheap, since the other needs an honest server that is very slow as well.
+**They can shorten it,** to that of the second quickest honest peer, by witnessing at once and not voting. Backoff repairs that. Its ceiling is at least twelve times what the slowest peer takes to witness a vote, and no liar can lower that.
+They can raise it, but a ceiling alone lengthens nothing: honest leaders' views must fail too. While a third server is down they can see to that, but then one of them is in every lap, so they had the ceiling already.
+
+## Hidden slowness
+
+At first the ceiling knew nothing of the slowest peer, and beyond 2.5 s the log stood still for a hundred times what a view needed. We had thought that the price of making a staged stall cheap, and had missed the last sentence above.
+In `two_liars_cannot_hide_that_honest_servers_are_slow`, syncs suddenly take 1.5 s at one or two honest servers, and two liars cast no votes. This is how long the first save takes, on one seed:
+
+| | One slow server | Two |
+|---|---|---|
+| Before | 369 s | 634 s |
+| The ceiling follows the slowest witness | 141 s | 234 s |
+| Backoff also goes at once to the third longest view of the last round | 67 s | 86 s |
+
+The second step helps because skipping a view needs the slow servers' votes too, so each step of doubling cost five slow views. Liars who vote to skip take that away, but make the failed views quick.
+We took that length once and not twice, or servers could double each other's timeouts. A client gives up after 60 s, so that first sending must still be repeated.
+
+We also built a cut of the backoff when an absent server comes back. It changed nothing, 16.7 s against 16.5, and was dropped.
+
+## Far apart
+
+The slowest of ten saves in the simulator, on one seed, without cutoffs:
+
+| Round trip | 50 ms | 100 ms | 150 ms | 300 ms |
+|---|---|---|---|---|
+| All honest | 0.5 s | 1.3 s | 1.5 s | 2.7 s |
+| Two leaders in a row stall | 1.8 s | 2.7 s | 3.2 s | 5.3 s |
+
+**This is open.** A liar's view must be given as long as an honest one may need, which is three to four and a half round trips, since each vote is witnessed before it leaves.
+A shorter timeout for a block that has not come would improve this table, but not against liars who send theirs just in time. Only receipts that need no log would, and those could not say for which run a book counts.
 
 ## Measured
 

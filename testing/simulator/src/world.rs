@@ -65,6 +65,10 @@ pub struct NetworkFaults {
     pub withholding: BTreeSet<ServerId>,
     /// What these tell their peers is lost, but their queries are answered.
     pub unheard: BTreeSet<ServerId>,
+    /// These cast no votes, and do all else.
+    pub abstaining: BTreeSet<ServerId>,
+    /// Added to the way of every message between servers.
+    pub distance_ms: u64,
     /// These are sent no blocks, and their queries for some fail at once.
     pub denied_blocks: BTreeSet<ServerId>,
     /// How long a query for a piece of a snapshot is held up. It stands for a large state.
@@ -432,7 +436,8 @@ impl World {
                 || self.rng.below(100) < network_faults.loss_percent;
             (is_lost, network_faults.slow.contains(&from) || network_faults.slow.contains(&to))
         };
-        self.rng.pause(if is_slow { 300..2500 } else { 10..40 }).await;
+        let distance_ms = self.network_faults.lock().distance_ms;
+        self.rng.pause(if is_slow { 300..2500 } else { distance_ms + 10..distance_ms + 40 }).await;
         !is_lost
     }
 
@@ -471,6 +476,10 @@ impl Transport<ServerId> for Wires {
     fn tell(&self, to: ServerId, mut message: Bytes) {
         let (Some(world), place, from) = (self.world.upgrade(), self.place, self.me) else { return };
         if world.network_faults.lock().unheard.contains(&from) {
+            return;
+        }
+        let abstains = world.network_faults.lock().abstaining.contains(&from);
+        if abstains && matches!(decode(&message), Ok(Gossip::Consensus(..))) {
             return;
         }
         let is_withheld = world.network_faults.lock().withholding.contains(&from);

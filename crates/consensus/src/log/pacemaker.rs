@@ -157,6 +157,7 @@ impl Pacemaker {
     fn timeout(&self) -> Duration {
         let mut timeout = self.timeout.lock();
         timeout.note_laps(self.vote_log.laps());
+        timeout.note_slowest_witness(self.vote_log.slowest_witness());
         timeout.length()
     }
 

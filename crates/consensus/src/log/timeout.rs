@@ -2,7 +2,7 @@
 //!
 //! It follows from what this server measures of the disks and links, so it is short where they are quick and grows as
 //! soon as they slow down. Exponential backoff covers what that misses. Nothing that only two servers do or suffer
-//! counts, since they may be lying. `journal/the-pacemaker.md` has the argument.
+//! lengthens it, since they may be lying. `journal/the-pacemaker.md` has the argument.
 
 use std::time::{Duration, SystemTime};
 
@@ -47,6 +47,10 @@ pub(super) struct Timeout {
     laps: Laps,
     /// How long after it was due each leader's last block came.
     lateness: [Duration; SERVERS],
+    /// How long the slowest peer takes to witness a vote. Liars can make the log need that peer, and hide it from the laps.
+    slowest_witness: Duration,
+    /// When the views of the last round began and ended, oldest first.
+    turns: [SystemTime; SERVERS + 1],
     backoff: Duration,
     /// When backoff was last not needed.
     calm_at: SystemTime,
@@ -77,6 +81,8 @@ impl Timeout {
         Self {
             laps: Laps::default(),
             lateness: Default::default(),
+            slowest_witness: Duration::ZERO,
+            turns: [now; SERVERS + 1],
             backoff: Duration::ZERO,
             calm_at: now,
             trial: Trial::new(now),
@@ -101,8 +107,14 @@ impl Timeout {
         self.laps = laps;
     }
 
+    pub fn note_slowest_witness(&mut self, delay: Duration) {
+        self.slowest_witness = delay;
+    }
+
     /// A view has begun.
     pub fn note_view(&mut self, now: SystemTime) {
+        self.turns.rotate_left(1);
+        self.turns[SERVERS] = now;
         if self.backoff < SLACK {
             self.calm_at = now;
         }
@@ -117,14 +129,21 @@ impl Timeout {
     pub fn note_loss(&mut self, leader: ServerId, now: SystemTime) {
         self.trial.losses[leader.index()] += 1;
         if best_five(self.trial.losses).iter().sum::<u32>() >= LOSSES_TO_DOUBLE {
-            self.backoff = self.ceiling(now).min(2 * self.length());
+            self.backoff = self.ceiling(now).min(self.usual_view().max(2 * self.length()));
             self.trial = Trial::new(now);
             tracing::info!(timeout = ?self.length(), "the log's views keep timing out");
         }
     }
 
+    /// The third longest of the last round. If it takes that long to skip a view, a shorter timeout is not worth trying.
+    fn usual_view(&self) -> Duration {
+        let length = |view: usize| self.turns[view + 1].duration_since(self.turns[view]).unwrap_or_default();
+        best_five(std::array::from_fn(length))[QUORUM - 1]
+    }
+
     fn ceiling(&self, now: SystemTime) -> Duration {
-        let measured = self.measured().max(best_five(self.lateness)[QUORUM - 1]);
+        let measured = self.measured().max(LAPS_A_VIEW * self.slowest_witness);
+        let measured = measured.max(best_five(self.lateness)[QUORUM - 1]);
         let needed_for = now.duration_since(self.calm_at).unwrap_or_default();
         LEAST_CEILING.max(CEILING_IN_MEASURED * measured).max(needed_for / BACKOFF_IN_CEILINGS)
     }
@@ -175,6 +194,7 @@ mod tests {
     fn two_leaders_cannot_lengthen_it() {
         let mut scene = Scene::new();
         scene.blocks_are_late(2, 100 * SECOND);
+        scene.timeout.note_slowest_witness(100 * SECOND);
         scene.play(3600, [NEVER, NEVER, QUICK, QUICK, QUICK, QUICK, QUICK]);
         assert_eq!(scene.timeout.length(), SLACK);
     }
@@ -201,6 +221,13 @@ mod tests {
         let mut scene = Scene::new();
         scene.play(800, [7 * SECOND; SERVERS]);
         assert!(scene.play(3600, [7 * SECOND; SERVERS]) > 0.7);
+    }
+
+    #[test]
+    fn it_soon_covers_a_delay_that_one_witness_shows() {
+        let mut scene = Scene::new();
+        scene.timeout.note_slowest_witness(2 * SECOND);
+        assert!(scene.play(60, [7 * SECOND; SERVERS]) > 0.0);
     }
 
     #[test]

@@ -5,8 +5,9 @@
 //! synced ("witnessed") the counter of a version that holds it. Only two of the six can then lack that
 //! counter, so any three correct peers expose a disk that lacks the vote.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use gridlock_platform::disk::{Batch, StoreError};
 use gridlock_platform::sync::Mutex;
@@ -18,6 +19,8 @@ use crate::log::messages::{Counter, Gossip, SignedCounter};
 
 const KEY_PREFIX: &[u8] = b"stamp-";
 const RESEND_AFTER: Duration = Duration::from_millis(150);
+/// A witness that is more counters behind than this is not timed.
+const TIMED_COUNTERS: usize = 1024;
 
 /// This server's newest counter, and who has synced it.
 #[derive(Default)]
@@ -26,10 +29,18 @@ struct Witnesses {
     have_synced: [bool; SERVERS],
 }
 
+/// How long each peer last took to witness a counter.
+#[derive(Default)]
+struct Delays {
+    asked_at: BTreeMap<Counter, SystemTime>,
+    of_peers: [Duration; SERVERS],
+}
+
 /// This server's counter on its peers' disks, and theirs on its own.
 pub(in crate::log) struct Counters {
     env: Arc<Env>,
     witnesses: Watched<Witnesses>,
+    delays: Mutex<Delays>,
     /// Each peer's newest counter that waits to be synced here.
     to_witness: [Watched<Option<SignedCounter>>; SERVERS],
     /// Each peer's newest that is synced here. It is read only at a start, so that no failed read can pass for none.
@@ -41,6 +52,7 @@ impl Counters {
         let counters = Self {
             env: env.clone(),
             witnesses: Watched::default(),
+            delays: Mutex::default(),
             to_witness: Default::default(),
             stored: Mutex::default(),
         };
@@ -56,6 +68,7 @@ impl Counters {
         let signature = self.env.key.sign(self.env.charter.id(), &counter);
         let request = Gossip::Counter(SignedCounter { owner: self.env.me, counter, signature });
         self.witnesses.update(|witnesses| *witnesses = Witnesses { counter, ..Witnesses::default() });
+        self.note_request(counter);
         loop {
             let have_synced = self.witnesses.read().have_synced;
             self.env.peers.tell(self.env.peers.all().filter(|peer| !have_synced[peer.index()]), &request);
@@ -67,8 +80,27 @@ impl Counters {
         }
     }
 
+    fn note_request(&self, counter: Counter) {
+        let asked_at = &mut self.delays.lock().asked_at;
+        asked_at.insert(counter, self.env.platform.now());
+        if asked_at.len() > TIMED_COUNTERS {
+            asked_at.pop_first();
+        }
+    }
+
+    /// The longest that any peer took for its last counter. That peer may be a liar.
+    pub fn slowest_witness(&self) -> Duration {
+        self.delays.lock().of_peers.into_iter().max().unwrap_or_default()
+    }
+
     /// Takes [`Gossip::Witnessed`].
     pub fn hear_witness(&self, from: ServerId, counter: Counter) {
+        {
+            let Delays { asked_at, of_peers } = &mut *self.delays.lock();
+            if let Some(&then) = asked_at.get(&counter) {
+                of_peers[from.index()] = self.env.platform.since(then);
+            }
+        }
         self.witnesses
             .update(|witnesses| witnesses.have_synced[from.index()] |= witnesses.counter == counter);
     }

@@ -149,6 +149,11 @@ impl VoteLog {
         *self.laps.lock()
     }
 
+    /// See [`Counters::slowest_witness`].
+    pub fn slowest_witness(&self) -> Duration {
+        self.counters.slowest_witness()
+    }
+
     /// Erases it for good, in case the next start is among peers that know less.
     pub async fn erase(&self) {
         self.env.sync(Batch::remove([KEY.into()])).await;
