@@ -7,7 +7,7 @@ use anyhow::{anyhow, ensure};
 use gridlock_client::Client;
 use gridlock_cluster::Watch;
 use gridlock_cluster::{Cluster, Founding, Hosts, Lifetime};
-use gridlock_protocol::{ServerId, WorkerHealth, WorkerStatus};
+use gridlock_protocol::{Limits, ServerId, WorkerHealth, WorkerStatus};
 use serde_json::json;
 
 use crate::progress::Progress;
@@ -22,13 +22,16 @@ pub struct Args {
     #[arg(long)]
     dir: PathBuf,
     /// Stop its servers. Their folders stay.
-    #[arg(long, conflicts_with_all = ["audit", "hosts"])]
+    #[arg(long, conflicts_with_all = ["audit", "firms", "hosts"])]
     stop: bool,
     // Off by default, as in a charter, since an auditor learns totals and costs gates. `Terms::auditor` says what
     // it gains. Turn it on to try an auditor's commands. See `journal/the-auditors-bound.md`.
     /// Name an auditor in the charter, whose key is `auditor.key` in the folder.
     #[arg(long)]
     audit: bool,
+    /// Size its limits for so many firms, as `charter assemble --firms` does.
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=i64::from(Limits::MOST_FIRMS)))]
+    firms: Option<u32>,
     /// Found it for these seven machines, and start nothing. Each then needs a copy of its own folder.
     #[arg(long, value_name = "HOST,...", value_delimiter = ',')]
     hosts: Option<Vec<String>>,
@@ -42,13 +45,20 @@ pub struct Args {
     machines: Option<u16>,
 }
 
-pub fn run(Args { dir, stop, audit, hosts, first_port, machines }: Args, json: bool) -> anyhow::Result<()> {
+pub fn run(
+    Args { dir, stop, audit, firms, hosts, first_port, machines }: Args,
+    json: bool,
+) -> anyhow::Result<()> {
     let seven =
         |names: Vec<String>| names.try_into().map_err(|_| anyhow!("--hosts takes exactly seven names"));
     let hosts = hosts.map(seven).transpose()?.map(|names| Hosts { names, first_port });
     let is_elsewhere = hosts.is_some();
     if Cluster::exists(&dir) {
-        ensure!(!audit && !is_elsewhere, "{} has a charter already. Give --dir a new folder", dir.display());
+        ensure!(
+            !audit && firms.is_none() && !is_elsewhere,
+            "{} has a charter already. Give --dir a new folder",
+            dir.display()
+        );
         let founded = Cluster::machines(&dir);
         ensure!(
             machines.is_none_or(|asked| usize::from(asked) == founded),
@@ -57,7 +67,11 @@ pub fn run(Args { dir, stop, audit, hosts, first_port, machines }: Args, json: b
         );
     } else if !stop {
         let machines = machines.unwrap_or(1);
-        Cluster::found(&dir, &Founding { hosts, audited: audit, machines, ..Founding::on_all_cores() })?;
+        let limits = firms.map_or_else(Limits::default, Limits::for_firms);
+        Cluster::found(
+            &dir,
+            &Founding { limits, hosts, audited: audit, machines, ..Founding::on_all_cores() },
+        )?;
     }
 
     let cluster = Cluster::open(&std::env::current_exe()?, &dir, Lifetime::Detached)?;
