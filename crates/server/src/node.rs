@@ -198,7 +198,7 @@ impl Node {
         let core = Arc::new(Core { charter, me, key, platform, peers, replica, log, halt, rate_limits });
         let books = Books::open(core.clone(), book_store.clone());
         let amendments = Arc::new(Amendments::new(core.clone()));
-        let circuits = Arc::new(Circuits::new(core.peers.clone(), core.platform.clone()));
+        let circuits = Arc::new(Circuits::new(core.clone()));
         Ok(Self { amendments, circuits, core, books, log_store, book_store })
     }
 
@@ -246,7 +246,7 @@ impl Node {
             Some(Query::Books { .. }) if self.core.has_a_former_peer() => Vec::new(),
             Some(Query::Books { keys, contents }) => self.books.copies_for(from, &keys, contents),
             Some(Query::Amendments { known, newest }) => self.amendments.answer(known, newest.as_deref()),
-            Some(Query::Circuit) => Circuits::answer(),
+            Some(Query::Circuit) => self.circuits.answer(),
             None => Vec::new(),
         }
     }

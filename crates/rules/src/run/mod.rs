@@ -143,14 +143,10 @@ impl RunState {
     /// Counts one committed entry, or ignores it if it is void. Returns the run that it published,
     /// if it did.
     pub fn apply(&mut self, charter: &Charter, from: ServerId, entry: &RunEntry) -> Option<RunId> {
-        let is_former =
-            entry.vote.was_known_formerly() && self.as_formerly(|run| run.count(charter, from, entry));
+        let is_former = self.count_as_formerly(charter, from, entry);
         let active = self.active.as_mut()?;
         if !is_former && (active.run, active.attempt_number) == (entry.run, entry.attempt_number) {
             active.count(charter, from, &entry.vote);
-        }
-        if matches!(active.stage, RunStage::Computing(_)) {
-            self.former = Former::Over;
         }
         let published = active.publishable()?;
         self.refresh = published.outcome.refresh.map(|manifest| (entry.run, manifest)).or(self.refresh);

@@ -23,7 +23,7 @@ use gridlock_book::FirmTag;
 use gridlock_clearing::Outline;
 use gridlock_protocol::{
     Abandonment, Amendment, Charter, Cutoff, Digest, EarlyClose, Endorsed, Enrolment, Member, MemberPrefix,
-    Night, QUORUM, Refresh, Refusal, Rescheduling, RunId, ServerId,
+    Night, QUORUM, Refresh, Refusal, Rescheduling, RunId, SERVERS, ServerId, Signable,
 };
 use serde::{Deserialize, Serialize};
 
@@ -61,6 +61,19 @@ pub enum Command {
     Fingerprint(RunId, Digest),
     /// I have seen books that five servers hold, by this time.
     Sighted(Sighting),
+    /// All seven servers have signed this.
+    Upgraded(Endorsed<Upgraded>),
+}
+
+/// A server's word that it runs a later release than f74d5809, which cannot read today's votes for a run.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Upgraded {
+    /// The word lapses when this run closes, since a server may go back.
+    pub open_run: RunId,
+}
+
+impl Signable for Upgraded {
+    const NAMESPACE: &'static str = "gridlock v1 upgraded";
 }
 
 /// What an entry may have changed.
@@ -135,9 +148,6 @@ impl State {
     pub fn apply(&mut self, charter: &Charter, author: ServerId, command: Command) -> Changed {
         let open = self.open;
         let changed = self.apply_command(charter, author, command);
-        if self.open != open {
-            self.runs.drop_premature_votes();
-        }
         let has_voided = self.open != open && self.void_pending();
         if has_voided { Changed::Everything } else { changed }
     }
@@ -187,6 +197,12 @@ impl State {
                 self.request_refresh(charter, &request);
                 Changed::Runs
             }
+            Command::Upgraded(proof) => {
+                if proof.message.open_run == self.open && proof.verify(charter, SERVERS).is_ok() {
+                    self.runs.end_former_rules();
+                }
+                Changed::Runs
+            }
             Command::Fingerprint(..) => Changed::Firms(Vec::new()),
             Command::Run(entry) => match self.runs.apply(charter, author, &entry) {
                 Some(published) => {
@@ -220,7 +236,6 @@ impl State {
         self.amendments.unaware.remove(&server);
         self.calendar.withdraw(server);
         self.undated.withdraw(server);
-        self.runs.drop_premature_votes();
         self.firms.values_mut().for_each(|firm| firm.withdraw(server, |_| true));
     }
 

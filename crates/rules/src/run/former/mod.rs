@@ -1,7 +1,8 @@
 //! How release f74d5809 counted the votes of a run. **This is a stored format, and must never change.**
 //!
 //! Each start applies the log again. Under today's rules the old votes would select other committees, and a published
-//! run would get a second result. So they are counted as they were, until today's rules first select a committee.
+//! run would get a second result. So they are counted as they were, and today's not at all, for as long as
+//! an honest server may still run that release. Until then the state has the same bytes in both.
 //! No server casts them any more, and nothing here decides what a server does.
 
 mod attempt;
@@ -34,7 +35,7 @@ pub(super) enum Former {
     #[default]
     BetweenRuns,
     InRun(Box<Run>),
-    /// Today's rules have selected a committee.
+    /// Today's count instead.
     Over,
 }
 
@@ -72,26 +73,29 @@ impl RunState {
     pub(super) fn as_formerly(&mut self, change: impl FnOnce(&mut Run)) -> bool {
         let Former::InRun(run) = &mut self.former else { return false };
         change(run);
-        let mut now = run.as_active();
-        if let Some(before) = self.active.take()
-            && (before.attempt_number, before.checkpoint) == (now.attempt_number, now.checkpoint)
-            && matches!(now.stage, RunStage::Selecting(_))
-        {
-            now.stage = before.stage;
-        }
-        self.active = Some(now);
+        self.active = Some(run.as_active());
         true
     }
 
-    /// Two liars may have logged today's votes while all others ran f74d5809, whose snapshots and fingerprints then lack
-    /// them. So they are dropped at each close, and at each restart, which an upgrade is. An honest server repeats its own.
-    pub(crate) fn drop_premature_votes(&mut self) {
-        if let (Former::InRun(run), Some(active)) = (&self.former, &mut self.active)
-            && let RunStage::Selecting(call) = &active.stage
-            && call.present().and(call.proceed).len() < WITNESSES
-        {
-            *active = run.as_active();
+    /// Whether today's votes are still void. f74d5809 stops at the amendment to version 2, before it applies any more.
+    pub fn awaits_upgrade(&self, charter: &Charter) -> bool {
+        self.former != Former::Over && charter.terms().version < 2
+    }
+
+    /// A fixed result stays. Any other run goes on with a new selection, in which no old vote counts.
+    pub(crate) fn end_former_rules(&mut self) {
+        self.former = Former::Over;
+    }
+
+    /// Does with an entry what f74d5809 does, unless today's rules are to count it.
+    pub(super) fn count_as_formerly(&mut self, charter: &Charter, from: ServerId, entry: &RunEntry) -> bool {
+        if entry.vote.was_known_formerly() {
+            return self.as_formerly(|run| run.count(charter, from, entry));
         }
+        if !self.awaits_upgrade(charter) {
+            self.end_former_rules();
+        }
+        self.former != Former::Over
     }
 
     pub(super) fn end_former_run(&mut self) {

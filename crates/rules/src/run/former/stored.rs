@@ -21,15 +21,15 @@ pub(in crate::run) struct Stored {
 enum InProgress {
     FormerNone,
     FormerSome(Box<Run>),
-    Any(Option<Box<ActiveRun>>, Former, Arc<Nights>),
+    Today(Option<Box<ActiveRun>>, Arc<Nights>),
 }
 
 impl From<RunState> for Stored {
     fn from(RunState { active, former, nights, published, refresh, experience }: RunState) -> Self {
         let in_progress = match former {
             Former::BetweenRuns => InProgress::FormerNone,
-            Former::InRun(run) if active == Some(run.as_active()) => InProgress::FormerSome(run),
-            former => InProgress::Any(active.map(Box::new), former, nights),
+            Former::InRun(run) => InProgress::FormerSome(run),
+            Former::Over => InProgress::Today(active.map(Box::new), nights),
         };
         Self { in_progress, published, refresh, experience }
     }
@@ -43,8 +43,8 @@ impl From<Stored> for RunState {
             InProgress::FormerSome(run) => {
                 Self { active: Some(run.as_active()), former: Former::InRun(run), ..idle }
             }
-            InProgress::Any(active, former, nights) => {
-                Self { active: active.map(|it| *it), former, nights, ..idle }
+            InProgress::Today(active, nights) => {
+                Self { active: active.map(|it| *it), former: Former::Over, nights, ..idle }
             }
         }
     }

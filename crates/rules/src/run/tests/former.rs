@@ -1,6 +1,6 @@
 //! Logs of f74d5809, with every kind of vote, must lead to the very bytes that they led to there.
 
-use gridlock_protocol::{decode, encode};
+use gridlock_protocol::{Terms, decode, encode};
 
 use super::*;
 
@@ -95,30 +95,25 @@ fn every_state_has_the_bytes_that_it_had() {
 }
 
 #[test]
-fn two_servers_cannot_void_the_old_votes_and_a_committee_of_today_does() {
+fn the_last_old_vote_fixes_a_result_only_until_all_are_upgraded() {
     let mut log = former_log();
+    log.charter = Charter::new(Terms { version: 1, ..log.charter.terms().clone() }).unwrap().into();
     log.cast_as_formerly(Servers::ALL, raw(0, [0_u8; 32]));
     let finish = RunEntry { run: RUN, attempt_number: 0, vote: Vote::Finish(log.outcome()) };
     let [first, others @ ..] = ServerId::ALL;
     others.into_iter().for_each(|server| _ = log.state.apply(&log.charter, server, &finish));
     assert!(log.state.worth_keeping(others[0]).contains(&Artifact::Unreleased(*log.outcome())));
 
-    for upgraded in [servers(&[1, 2]), servers(&[3, 4, 5, 6, 7])] {
+    for are_all_upgraded in [false, true] {
         let mut log = log.clone();
-        log.selection(upgraded);
+        if are_all_upgraded {
+            log.state.end_former_rules();
+        }
+        log.selection(servers(&[3, 4, 5, 6, 7]));
+        assert_eq!(matches!(log.active().stage, RunStage::Computing(_)), are_all_upgraded);
         assert_eq!(decode(&encode(&log.state)).as_ref(), Ok(&log.state));
         log.state.apply(&log.charter, first, &finish);
-        assert_eq!(matches!(log.active().stage, RunStage::Releasing(_)), upgraded.len() == 2);
-    }
-}
-
-#[test]
-fn votes_that_two_liars_cast_before_any_upgrade_leave_no_trace() {
-    for (voters, is_dropped) in [(servers(&[1, 2]), true), (servers(&[1, 2, 3]), false)] {
-        let mut log = former_log();
-        let before = encode(&log.state);
-        log.selection(voters);
-        log.state.drop_premature_votes();
-        assert_eq!(encode(&log.state) == before, is_dropped);
+        log.state.end_former_rules();
+        assert_eq!(matches!(log.active().stage, RunStage::Releasing(_)), !are_all_upgraded);
     }
 }
