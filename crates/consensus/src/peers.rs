@@ -19,7 +19,7 @@ use crate::log::messages::{self, BLOCKS_AN_ANSWER, Gossip};
 /// A peer that has been silent for this long counts as unreachable. That decides whom we ask first,
 /// what the status says, and never what is agreed.
 const SILENCE: Duration = Duration::from_secs(4);
-/// The longest report or piece of a snapshot, with room to spare.
+/// The longest report, or piece of a snapshot or book, with room to spare.
 const MAX_PLAIN_ANSWER_BYTES: usize = 4 << 20;
 const MAX_LOG_QUERY_BYTES: usize = 64;
 /// What is taken from one peer, in messages and queries. The rest is dropped unread.
@@ -50,6 +50,13 @@ pub enum Query {
     },
     /// Which [circuit](gridlock_protocol::CIRCUIT) it computes.
     Circuit,
+    /// A piece of the contents of a large book.
+    Piece {
+        /// Which book.
+        key: (FirmTag, BookId),
+        /// Which piece, from 0.
+        number: u32,
+    },
 }
 
 impl Query {
@@ -66,7 +73,9 @@ impl Query {
         let is_in_proportion = match self {
             Self::Books { keys, .. } => list_len(answer)? <= keys.len(),
             Self::Log(messages::Query::Blocks { .. }) => list_len(answer)? <= BLOCKS_AN_ANSWER,
-            Self::Log(_) | Self::Amendments { .. } | Self::Circuit => answer.len() <= MAX_PLAIN_ANSWER_BYTES,
+            Self::Log(_) | Self::Amendments { .. } | Self::Circuit | Self::Piece { .. } => {
+                answer.len() <= MAX_PLAIN_ANSWER_BYTES
+            }
         };
         is_in_proportion.then(|| decode(answer).ok())?
     }
@@ -146,6 +155,19 @@ impl Peers {
         order.rotate_left(self.me.index() % (SERVERS - 1));
         order.sort_by_key(|peer| (!reachable.contains(peer), waited[peer.index()]));
         order
+    }
+
+    /// Has `fetch` try each peer [in turn](Self::in_turn), until one gives what it finds right.
+    pub async fn first_to_give<T, F: Future<Output = Option<T>>>(
+        &self,
+        fetch: impl Fn(ServerId) -> F,
+    ) -> Option<T> {
+        for peer in self.in_turn() {
+            if let Some(checked) = fetch(peer).await {
+                return Some(checked);
+            }
+        }
+        None
     }
 
     /// Sends `gossip` to each of `to`.

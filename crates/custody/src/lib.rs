@@ -69,6 +69,7 @@
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
 mod book_seed_file;
+pub mod book_seeds;
 mod dealing;
 mod repair;
 mod run_seed_store;

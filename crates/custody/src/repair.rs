@@ -5,7 +5,10 @@
 
 use std::collections::BTreeMap;
 
+use gridlock_protocol::{BookBody, BookHeader};
 use gridlock_sharing::{HeldSeeds, Pair, Seed, ServerId, outgoing::ForPeer};
+
+use crate::book_seeds::Offer;
 
 /// The seeds of one object that have been gathered so far. All have been checked.
 pub struct Repair {
@@ -29,6 +32,11 @@ impl Repair {
         // A longer list is malicious, and not worth hashing.
         let offered = offered.into_iter().take(Pair::COUNT).map(ForPeer::into_parts);
         self.seeds.extend(offered.filter(|(pair, seed)| admits(*pair, seed)));
+    }
+
+    /// The same for a book, whose `body` has been checked against its `header`.
+    pub fn add_of_book(&mut self, offered: Offer, header: &BookHeader, body: &BookBody) {
+        self.add(offered.0, |pair, seed| header.admits(body, pair, seed));
     }
 
     /// All 15, once they are there.

@@ -143,7 +143,8 @@ impl BookBody {
         [self.commitments_digest(), Digest::of_bytes(&self.blob), Digest::of_bytes(&self.backup)]
     }
 
-    fn commitments_digest(&self) -> Digest {
+    /// The first of those.
+    pub fn commitments_digest(&self) -> Digest {
         Digest::of("gridlock v1 commitments", &self.commitments)
     }
 

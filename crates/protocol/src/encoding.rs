@@ -23,12 +23,24 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
 
 /// The same as a release would whose [`VERSION`] is `newest`.
 pub fn decode_up_to<T: DeserializeOwned>(newest: u8, bytes: &[u8]) -> Result<T, DecodeError> {
+    match take(newest, bytes)? {
+        (message, []) => Ok(message),
+        _ => Err(DecodeError::Malformed),
+    }
+}
+
+/// Reads the first fields of a message, from its first bytes. The others must need no later version.
+pub fn decode_start<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
+    take(VERSION, bytes).map(|(fields, _)| fields)
+}
+
+fn take<T: DeserializeOwned>(newest: u8, bytes: &[u8]) -> Result<(T, &[u8]), DecodeError> {
     let (&version, rest) = bytes.split_first().ok_or(DecodeError::Malformed)?;
     if version > newest {
         return Err(DecodeError::Version(version));
     }
     match in_version(version, || postcard::take_from_bytes(rest)) {
-        (Ok((message, [])), needed) if needed == version => Ok(message),
+        (Ok(taken), needed) if needed == version => Ok(taken),
         _ => Err(DecodeError::Malformed),
     }
 }

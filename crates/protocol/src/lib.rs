@@ -36,7 +36,7 @@ pub use self::{
     },
     charter::{Charter, CharterError, CharterId, Limits, Operator, Terms, Web},
     deposit::{BookBody, BookHeader, BookId, Deposit, SignedHeader},
-    encoding::{DecodeError, Digest, NotHex, decode, decode_up_to, encode, list_len},
+    encoding::{DecodeError, Digest, NotHex, decode, decode_start, decode_up_to, encode, list_len},
     enrolment::{Enrolment, FirmId, Member, MemberPrefix, MembersDigest},
     keys::{Endorsed, PublicKey, SecretKey, Signable, Signature},
     merkle::{MerklePath, MerkleTree},

@@ -243,10 +243,11 @@ impl Node {
     pub fn answer(&self, from: ServerId, query: &[u8]) -> Vec<u8> {
         match self.core.peers.read_query(from, query) {
             Some(Query::Log(query)) => self.core.log.answer(from, query),
-            Some(Query::Books { .. }) if self.core.has_a_former_peer() => Vec::new(),
+            Some(Query::Books { .. } | Query::Piece { .. }) if self.core.has_a_former_peer() => Vec::new(),
             Some(Query::Books { keys, contents }) => self.books.copies_for(from, &keys, contents),
             Some(Query::Amendments { known, newest }) => self.amendments.answer(known, newest.as_deref()),
             Some(Query::Circuit) => self.circuits.answer(),
+            Some(Query::Piece { key, number }) => encode(&self.books.piece_for(from, key, number)),
             None => Vec::new(),
         }
     }

@@ -242,14 +242,12 @@ impl Snapshots {
     }
 
     async fn fetch_chunk(&self, view: u64, digest: Digest) -> Option<Bytes> {
-        let query = peers::Query::Log(Query::Chunk { view, digest });
-        for peer in self.env.peers.in_turn() {
-            let chunk = self.env.peers.fetch::<Option<Bytes>>(peer, &query, CHUNK_LIMIT).await.flatten();
-            if let Some(chunk) = chunk.filter(|chunk| Digest::of_bytes(chunk) == digest) {
-                return Some(chunk);
-            }
-        }
-        None
+        let query = &peers::Query::Log(Query::Chunk { view, digest });
+        let fetch = |peer| async move {
+            let chunk: Option<Bytes> = self.env.peers.fetch(peer, query, CHUNK_LIMIT).await?;
+            chunk.filter(|chunk| Digest::of_bytes(chunk) == digest)
+        };
+        self.env.peers.first_to_give(fetch).await
     }
 }
 

@@ -6,7 +6,7 @@ use std::fs::File;
 use std::io;
 use std::path::Path;
 
-pub use self::store::{Batch, Failure, Store, StoreError};
+pub use self::store::{Batch, Failure, PIECE_BYTES, Store, StoreError};
 use crate::simulation;
 
 /// Returns once the file's bytes and attributes would survive a power cut.

@@ -7,6 +7,9 @@ use futures::future::BoxFuture;
 
 use crate::sync::Watched;
 
+/// A long value can be read and written in pieces of this length. Only its last may be shorter.
+pub const PIECE_BYTES: usize = 2 << 20;
+
 /// An ordered map on disk.
 pub trait Store: Send + Sync {
     /// The value under `key`.
@@ -15,6 +18,33 @@ pub trait Store: Send + Sync {
     /// About how long the value under `key` is. A store of large values tells without reading it.
     fn size(&self, key: &[u8]) -> Result<Option<u64>, StoreError> {
         Ok(self.get(key)?.map(|value| value.len() as u64))
+    }
+
+    /// The piece at `offset` of that value. A store of large values reads no more than that.
+    fn get_piece(&self, key: &[u8], offset: usize) -> Result<Option<Bytes>, StoreError> {
+        Ok(self
+            .get(key)?
+            .map(|value| value.slice(value.len().min(offset)..value.len().min(offset + PIECE_BYTES))))
+    }
+
+    /// Queues one piece of a value of so many `bytes`, as [`Self::write`] would. The others stay, if the value has that
+    /// length already. Until all are written, the value reads as anything, or as damaged.
+    ///
+    /// As it is given here, it rewrites the whole value, and is fit only for one writer at a time.
+    fn write_piece(
+        &self,
+        key: Vec<u8>,
+        bytes: usize,
+        offset: usize,
+        piece: Bytes,
+    ) -> BoxFuture<'static, Result<(), StoreError>> {
+        let mut value = match self.get(&key) {
+            Ok(value) => Vec::from(value.unwrap_or_default()),
+            Err(error) => return Box::pin(async { Err(error) }),
+        };
+        value.resize(bytes, 0);
+        value[offset..][..piece.len()].copy_from_slice(&piece);
+        self.write(Batch::put(key, value.into()))
     }
 
     /// The keys that start with `prefix`, in order.

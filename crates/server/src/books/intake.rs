@@ -3,9 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use gridlock_protocol::{Deposit, Receipt, Refusal};
 use tokio::sync::oneshot;
 
+use super::contents::is_in_pieces;
 use super::{Books, keys_of};
 use crate::rate_limit::Spending;
 use gridlock_rules::state::{BOOKS_AN_ENTRY, Command, PENDING_A_SERVER, Summary};
@@ -29,7 +31,10 @@ impl Books {
         let turn = self.core.rate_limits.turn(summary.bytes()).await;
         let written = turn.work(|| {
             deposit.body.check(&deposit.signed.header)?;
-            Ok::<_, Refusal>(self.store_deposits(vec![(summary.key(), deposit.clone())]))
+            Ok::<_, Refusal>(match is_in_pieces(&deposit.signed.header) {
+                true => self.store_in_pieces(summary.key(), deposit.clone()).boxed(),
+                false => self.store_deposits(vec![(summary.key(), deposit.clone())]).boxed(),
+            })
         })?;
         let (reply, receipt) = oneshot::channel();
         let books = self.clone();

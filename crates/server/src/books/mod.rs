@@ -9,7 +9,9 @@
 //! read before a server takes part, so neither grows with the nights. `scrub` looks after the older ones,
 //! and erases the seeds of all that a refresh has covered.
 
+mod contents;
 mod intake;
+mod pieces;
 mod reconcile;
 mod records;
 pub mod repair;
@@ -23,10 +25,12 @@ use std::time::{Duration, SystemTime};
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use gridlock_book::FirmTag;
+use gridlock_custody::book_seeds;
 use gridlock_platform::sync::Mutex;
 use gridlock_protocol::{BookHeader, BookId, Deposit, Receipt, Refusal, RunId, ServerId};
 use tokio::sync::oneshot;
 
+pub use self::contents::Keep;
 pub use self::records::Record;
 use crate::node::Core;
 use crate::store::{Batch, Store, StoreError};
@@ -55,8 +59,6 @@ pub struct Books {
     is_scrub_due: Watched<bool>,
     /// The last refresh for which this process has erased the older seeds.
     erased_for: Mutex<Option<RunId>>,
-    /// Held while large books are read for a peer, since the largest takes a gigabyte until it is encoded.
-    copying: Mutex<()>,
     /// Held while any books are read for this peer.
     copying_for: [Mutex<()>; ServerId::COUNT],
 }
@@ -96,6 +98,11 @@ impl Index {
 
     fn holds(&self, key: BookKey) -> bool {
         self.entries.get(&key).is_some_and(|entry| entry.is_durable)
+    }
+
+    /// Whether the book is still missing, and has no pin but that of its repair.
+    fn is_left_to_repair(&self, key: BookKey) -> bool {
+        self.entries.get(&key).is_some_and(|entry| !entry.is_durable && entry.pins == 1)
     }
 }
 
@@ -139,7 +146,6 @@ impl Books {
             is_complete: Default::default(),
             is_scrub_due: Default::default(),
             erased_for: Mutex::default(),
-            copying: Default::default(),
             copying_for: Default::default(),
         })
     }
@@ -188,10 +194,15 @@ impl Books {
     /// A book, checked against its id, and without seeds if a refresh has covered it. One that is missing or has gone
     /// bad is fetched.
     pub fn get(&self, key: BookKey) -> Option<Deposit> {
+        self.get_only(key, Keep::All)
+    }
+
+    /// The same, with only so much of its body.
+    pub fn get_only(&self, key: BookKey, keep: Keep) -> Option<Deposit> {
         if self.index.lock().entries.get(&key).is_some_and(|entry| !entry.is_durable) {
             return None;
         }
-        let found = self.load(key);
+        let found = self.load(key, keep);
         if found.is_none() {
             let mut index = self.index.lock();
             index.entries.entry(key).and_modify(|entry| entry.is_durable = false);
@@ -205,18 +216,19 @@ impl Books {
     /// The header of a book. It reads no large one.
     pub fn header(&self, key: BookKey) -> Option<BookHeader> {
         let kept = self.index.lock().entries.get(&key)?.header.as_deref().cloned();
-        kept.or_else(|| Some(self.get(key)?.signed.header))
+        kept.or_else(|| Some(self.get_only(key, Keep::Head)?.signed.header))
     }
 
     /// The escrow and the seeds alone, of an admitted book that no refresh has covered.
     pub fn seeds(&self, key: BookKey) -> Option<([u8; 32], HeldSeeds)> {
         let found = records::read_seeds(&*self.store, self.core.me, key);
-        let found = found.or_else(|| self.get(key).map(|it| (it.signed.header.escrow, it.seeds)));
+        let found =
+            found.or_else(|| self.get_only(key, Keep::Head).map(|it| (it.signed.header.escrow, it.seeds)));
         found.filter(|_| !is_refreshed(&self.core.replica.state.read(), key))
     }
 
-    fn load(&self, key: BookKey) -> Option<Deposit> {
-        let deposit = records::read_book(&*self.store, self.core.me, key)?;
+    fn load(&self, key: BookKey, keep: Keep) -> Option<Deposit> {
+        let deposit = records::read_book(&*self.store, self.core.me, key, keep)?;
         if is_refreshed(&self.core.replica.state.read(), key) {
             return Some(deposit.without_seeds());
         }
@@ -253,6 +265,7 @@ impl Books {
 
     /// Queues checked deposits for the disk, and leaves a pin on each. The future says when they are there,
     /// and must be polled to its end. If the write fails, the server stops and it never ends.
+    /// A book in pieces must be pinned, and its contents be there already.
     fn store_deposits(
         self: &Arc<Self>,
         deposits: Vec<(BookKey, Deposit)>,
@@ -260,18 +273,20 @@ impl Books {
         let keys: Vec<_> = deposits.iter().map(|(key, _)| *key).collect();
         let encoded: Vec<_> = deposits
             .into_iter()
-            .map(|(key, deposit)| (key, records::encode_records(key, &deposit), deposit))
+            .map(|(key, deposit)| {
+                (key, records::encode_contents(&deposit), book_seeds::to_record(key, &deposit), deposit)
+            })
             .collect();
         // No refresh may come between this look at the state and the write being queued.
         let state = self.core.replica.state.read();
         let (mut index, mut batch) = (self.index.lock(), Batch::default());
-        for (key, [contents, seeds], deposit) in encoded {
+        for (key, contents, seeds, deposit) in encoded {
             let entry = index.entries.entry(key).or_default();
             entry.pins += 1;
             entry.describe(&deposit.signed.header);
             if !entry.is_durable {
-                batch.0.push((Record::Contents.of(key), Some(contents)));
-                batch.0.push((Record::Seeds.of(key), (!is_refreshed(&state, key)).then_some(seeds)));
+                batch.0.extend(contents.map(|contents| (Record::Contents.of(key), Some(contents))));
+                batch.0.push((Record::Seeds.of(key), (!is_refreshed(&state, key)).then_some(seeds.into())));
             }
         }
         let (written, books) = (self.store.write(batch), self.clone());
@@ -284,6 +299,10 @@ impl Books {
                 index.overdue.remove(&key);
             }
         }
+    }
+
+    fn pin(&self, key: BookKey) {
+        self.index.lock().entries.entry(key).or_default().pins += 1;
     }
 
     fn unpin(&self, keys: impl Iterator<Item = BookKey> + Clone) {

@@ -4,10 +4,12 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use gridlock_protocol::{BookBody, Deposit, Digest, ServerId, SignedHeader, decode, encode};
+use gridlock_custody::book_seeds;
+use gridlock_protocol::{BookBody, Deposit, ServerId, SignedHeader, encode};
 use gridlock_rules::state::BookKey;
 use gridlock_sharing::HeldSeeds;
 
+use super::contents::{self, Keep};
 use crate::store::Store;
 
 /// One of the two.
@@ -15,7 +17,7 @@ use crate::store::Store;
 pub enum Record {
     /// The signed header and the body.
     Contents,
-    /// A checksum, a copy of the header's escrow, and last the seeds.
+    /// See [`book_seeds::to_record`].
     Seeds,
 }
 
@@ -37,35 +39,36 @@ impl Record {
     }
 }
 
-/// The contents and the seeds, in that order.
-pub(super) fn encode_records(key: BookKey, deposit: &Deposit) -> [Bytes; 2] {
-    let (escrow, seeds) = (deposit.signed.header.escrow, &deposit.seeds);
-    let of_seeds = encode(&(checksum(key, escrow, seeds), escrow, seeds.for_disk()));
-    [encode(&(&deposit.signed, &deposit.body)).into(), of_seeds.into()]
-}
-
-fn checksum(key: BookKey, escrow: [u8; 32], seeds: &HeldSeeds) -> Digest {
-    Digest::of("gridlock v1 stored seeds", &(key, escrow, seeds.for_disk()))
+/// The contents of a book, unless it is in pieces.
+pub(super) fn encode_contents(deposit: &Deposit) -> Option<Bytes> {
+    (!contents::is_in_pieces(&deposit.signed.header))
+        .then(|| encode(&(&deposit.signed, &deposit.body)).into())
 }
 
 /// A book's escrow and `me`'s seeds, if they are there and intact.
 pub(super) fn read_seeds(store: &dyn Store, me: ServerId, key: BookKey) -> Option<([u8; 32], HeldSeeds)> {
-    let (sum, escrow, seeds): (Digest, _, HeldSeeds) =
-        decode(&store.get(&Record::Seeds.of(key)).ok()??).ok()?;
-    (seeds.server() == me && sum == checksum(key, escrow, &seeds)).then_some((escrow, seeds))
+    book_seeds::from_record(me, key, &store.get(&Record::Seeds.of(key)).ok()??)
 }
 
-/// A book, if its contents are there and intact. Seeds that are not, are given as erased.
-pub(super) fn read_book(store: &dyn Store, me: ServerId, key: BookKey) -> Option<Deposit> {
-    let stored = store.get(&Record::Contents.of(key)).transpose()?;
-    let seeds = read_seeds(store, me, key).map_or_else(|| HeldSeeds::erased(me), |(_, seeds)| seeds);
-    let contents: Option<(SignedHeader, Arc<BookBody>)> = stored.ok().and_then(|bytes| decode(&bytes).ok());
-    let intact = contents.map(|(signed, body)| Deposit { signed, body, seeds }).filter(|deposit| {
-        let header = &deposit.signed.header;
-        (header.firm, header.id()) == key && deposit.check_kept(me).is_ok()
-    });
+/// A book's contents, if they are there and intact.
+pub(super) fn read_contents(
+    store: &dyn Store,
+    key: BookKey,
+    keep: Keep,
+) -> Option<(SignedHeader, Arc<BookBody>)> {
+    let piece_at = |offset| store.get_piece(&Record::Contents.of(key), offset);
+    let first_piece = piece_at(0).transpose()?.ok();
+    let intact =
+        first_piece.and_then(|first| contents::read(key, keep, first, |offset| piece_at(offset).ok()?));
     if intact.is_none() {
         tracing::warn!(book = %key.1, "a stored book is damaged");
     }
-    intact
+    intact.map(|(signed, body)| (signed, body.into()))
+}
+
+/// The same with its seeds. Those that are not there and intact, are given as erased.
+pub(super) fn read_book(store: &dyn Store, me: ServerId, key: BookKey, keep: Keep) -> Option<Deposit> {
+    let (signed, body) = read_contents(store, key, keep)?;
+    let seeds = read_seeds(store, me, key).map_or_else(|| HeldSeeds::erased(me), |(_, seeds)| seeds);
+    Some(Deposit { signed, body, seeds }).filter(|it| it.seeds.is_erased() || it.check_seeds(me).is_ok())
 }

@@ -15,7 +15,7 @@ use gridlock_book::FirmTag;
 use gridlock_consensus::halt::Halted;
 use gridlock_rules::state::Summary;
 
-use super::{Books, Priority, REPAIR_POLL, Record, is_refreshed, keys_of};
+use super::{Books, Keep, Priority, REPAIR_POLL, Record, is_refreshed, keys_of};
 
 /// The comparison waits while this many older books are queued for repair, which bounds the queue's memory.
 const MAX_QUEUED: usize = 1 << 14;
@@ -112,7 +112,7 @@ impl Books {
         for first_byte in 0..=u8::MAX {
             for book in self.older_books(firms_from(first_byte)) {
                 // That lists it for repair if it fails.
-                self.core.rate_limits.turn(book.bytes()).await.work(|| self.get(book.key()));
+                self.core.rate_limits.turn(book.bytes()).await.work(|| self.get_only(book.key(), Keep::Head));
                 bytes += book.bytes();
                 if bytes >= READ_BYTES {
                     self.core.platform.sleep(READ_GAP * (bytes / READ_BYTES) as u32).await;

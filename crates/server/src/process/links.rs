@@ -35,11 +35,12 @@ const ASK_TIMEOUT: Duration = Duration::from_secs(3600);
 const QUERIES_A_PEER: usize = 12;
 /// The longest answer about the log: blocks up to their limit and one more, with room to spare.
 const MAX_LOG_ANSWER_BYTES: usize = 8 << 20;
+/// The same about books. Large ones come in pieces.
+const MAX_BOOKS_ANSWER_BYTES: usize = 16 << 20;
 /// A message gets an empty answer, or a refusal.
 const MAX_ACKNOWLEDGEMENT_BYTES: usize = 4;
 
-/// Three connections to each peer, so that votes and blocks do not queue behind a repair, and only books
-/// may be long.
+/// Three connections to each peer, so that votes and blocks do not queue behind a repair.
 pub struct Links {
     peers: [Arc<PeerLinks>; SERVERS],
     runtime: Handle,
@@ -68,11 +69,15 @@ impl Links {
     pub fn new(charter: &Arc<Charter>, key: &SecretKey) -> Self {
         let peers = ServerId::ALL.map(|peer| {
             let (charter, key) = (charter.clone(), key.clone());
-            let dial = move || Link::to_peer(&charter, peer, &key);
+            let dial = move |max_answer| Link::to_peer(&charter, peer, &key).with_max_answer(max_answer);
+            let redialled = |max_answer| {
+                let dial = dial.clone();
+                Redialled::new(move || dial(max_answer))
+            };
             Arc::new(PeerLinks {
-                gossip: dial().with_max_answer(MAX_ACKNOWLEDGEMENT_BYTES),
-                about_books: Redialled::new(dial.clone()),
-                about_the_log: Redialled::new(move || dial().with_max_answer(MAX_LOG_ANSWER_BYTES)),
+                gossip: dial(MAX_ACKNOWLEDGEMENT_BYTES),
+                about_books: redialled(MAX_BOOKS_ANSWER_BYTES),
+                about_the_log: redialled(MAX_LOG_ANSWER_BYTES),
                 room: Arc::new(Semaphore::new(UNSENT_BYTES)),
             })
         });

@@ -26,6 +26,23 @@ impl<S: Store> Store for BySize<S> {
         self.small.size(key)?.map_or_else(|| self.large.size(key), |size| Ok(Some(size)))
     }
 
+    fn get_piece(&self, key: &[u8], offset: usize) -> Result<Option<Bytes>, StoreError> {
+        self.small
+            .get_piece(key, offset)?
+            .map_or_else(|| self.large.get_piece(key, offset), |it| Ok(Some(it)))
+    }
+
+    fn write_piece(
+        &self,
+        key: Vec<u8>,
+        bytes: usize,
+        offset: usize,
+        piece: Bytes,
+    ) -> BoxFuture<'static, Result<(), StoreError>> {
+        let store = if bytes > self.small_bytes { &self.large } else { &self.small };
+        store.write_piece(key, bytes, offset, piece)
+    }
+
     fn keys(&self, prefix: &[u8]) -> Result<Vec<Vec<u8>>, StoreError> {
         let mut keys = self.small.keys(prefix)?;
         keys.extend(self.large.keys(prefix)?);
@@ -63,6 +80,7 @@ impl<S: Store> Store for BySize<S> {
 #[cfg(test)]
 mod tests {
     use futures::executor::block_on;
+    use gridlock_platform::disk::PIECE_BYTES;
 
     use super::*;
     use crate::store::FjallStore;
@@ -78,6 +96,31 @@ mod tests {
         assert_eq!(store.keys(b"").unwrap(), [b"a", b"b"]);
         assert_eq!(store.large.keys(b"").unwrap(), [b"a"]);
         assert_eq!([b"a", b"b"].map(|key| store.get(key).unwrap().unwrap().len()), [2, 1]);
+    }
+
+    #[test]
+    fn a_piece_is_written_in_order_with_batches_and_leaves_the_others() {
+        let dir = tempfile::tempdir().unwrap();
+        let open = || {
+            let [small, large] =
+                ["small", "large"].map(|name| FjallStore::open(&dir.path().join(name)).unwrap());
+            BySize { small, large, small_bytes: 1 }
+        };
+        let store = open();
+        let write =
+            |offset, piece: Vec<u8>| store.write_piece("a".into(), PIECE_BYTES + 5, offset, piece.into());
+        drop(store.write(Batch::put("a", vec![1; PIECE_BYTES + 5].into())));
+        block_on(write(PIECE_BYTES, vec![2; 5])).unwrap();
+        assert!(store.get(b"a").unwrap().unwrap() == [vec![1; PIECE_BYTES], vec![2; 5]].concat());
+
+        drop(store.write(Batch::remove(["a".into()])));
+        block_on(write(0, vec![3; PIECE_BYTES])).unwrap();
+        assert!(store.get(b"a").is_err());
+        block_on(write(PIECE_BYTES, vec![4; 5])).unwrap();
+        drop(store);
+        let store = open();
+        let pieces = [0, 1, 2].map(|number| store.get_piece(b"a", number * PIECE_BYTES).unwrap().unwrap());
+        assert!(pieces == [vec![3; PIECE_BYTES], vec![4; 5], vec![]]);
     }
 
     /// There are so many that overwriting them takes a while.

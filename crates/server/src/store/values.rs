@@ -4,6 +4,8 @@
 //! fjall can do that itself, but never syncs the folder of the files that it then makes. After a power cut its tables
 //! may refer to files that are gone, and it refuses the whole store.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use fjall::config::CompressionPolicy;
 use fjall::{AbstractTree, Database, Keyspace, OwnedWriteBatch, Slice};
@@ -17,6 +19,7 @@ use super::{StoreError, random_id};
 /// A longer value is kept in pieces.
 const SHORT_BYTES: usize = 1 << 10;
 const PIECE_BYTES: usize = 256 << 10;
+const _: () = assert!(gridlock_platform::disk::PIECE_BYTES.is_multiple_of(PIECE_BYTES));
 /// A key that has no [`Entry`], and that no user of a store has.
 const TOUCHED: &[u8] = b"\xff\xff touched by the store";
 
@@ -75,15 +78,19 @@ impl Values {
         }))
     }
 
-    pub fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
+    /// What the value has within `range`, which parts no piece.
+    pub fn get(&self, key: &[u8], range: Range<usize>) -> Result<Option<Bytes>, StoreError> {
         loop {
             let entry = match self.entry(key)? {
                 None => return Ok(None),
+                Some(Entry::Short(_)) if range.start > 0 => return Ok(Some(Bytes::new())),
                 Some(Entry::Short(value)) => return Ok(Some(value.into())),
                 Some(long) => long,
             };
             let read = |key| self.pieces.get(key).map_err(classify);
-            let pieces: Option<Vec<Slice>> = entry.piece_keys().iter().map(read).collect::<Result<_, _>>()?;
+            let keys =
+                entry.piece_keys().into_iter().take(range.end / PIECE_BYTES).skip(range.start / PIECE_BYTES);
+            let pieces: Option<Vec<Slice>> = keys.map(read).collect::<Result<_, _>>()?;
             if let Some(pieces) = pieces {
                 return Ok(Some(pieces.iter().map(|piece| &piece[..]).collect::<Vec<_>>().concat().into()));
             }
@@ -134,6 +141,29 @@ impl Values {
         for key in self.entry(key)?.iter().flat_map(Entry::piece_keys) {
             group.remove(&self.pieces, key);
         }
+        Ok(())
+    }
+
+    /// Sets a `part` of a value of so many `bytes`, from the piece at `offset` on. The group must not change that key otherwise.
+    pub fn write_part(
+        &self,
+        group: &mut OwnedWriteBatch,
+        key: &[u8],
+        bytes: usize,
+        offset: usize,
+        part: &[u8],
+    ) -> Result<(), StoreError> {
+        let mut old = self.entry(key)?;
+        let same =
+            old.take_if(|old| matches!(*old, Entry::Long { bytes: old_bytes, .. } if old_bytes == bytes));
+        let entry = same.unwrap_or_else(|| Entry::Long { id: random_id(), bytes });
+        for (key, piece) in
+            entry.piece_keys().into_iter().skip(offset / PIECE_BYTES).zip(part.chunks(PIECE_BYTES))
+        {
+            group.insert(&self.pieces, key, piece);
+        }
+        group.insert(&self.entries, key, encode(&entry));
+        old.iter().flat_map(Entry::piece_keys).for_each(|key| group.remove(&self.pieces, key));
         Ok(())
     }
 
