@@ -1,36 +1,8 @@
 //! Running XORs and sums along a whole vector. They only record gates, so adders ripple on through them.
 //!
-//! The lanes hear from each other through a [`Relay`], and not by an evaluation.
+//! The lanes hear from each other through the [relay](crate::relay), and not by an evaluation.
 
-use crate::{Abort, BATCH_COLUMNS, Bits, Int, Leak, Machine, Opener, Route, Segments, Selection, Span};
-
-/// A route on which every lane has one row for every lane.
-#[derive(Clone)]
-pub struct Relay(Route);
-
-impl Relay {
-    /// Sets one up, unless there is only one lane. Its destinations are public.
-    pub fn new(opener: &mut Opener) -> Result<Option<Self>, Abort> {
-        let lanes = opener.lanes();
-        let span = Span::new(vec![lanes; lanes]);
-        let transposed =
-            Int::public(&span, 0..=span.len() as i128 - 1, |row| (row % lanes * lanes + row / lanes) as i64);
-        (lanes > 1).then(|| opener.route(&transposed, &span, Leak::ShuffledPermutation).map(Self)).transpose()
-    }
-
-    /// Frees its route.
-    pub fn forget(self, machine: &mut Machine) -> Result<(), Abort> {
-        machine.relay = None;
-        machine.forget(self.0)
-    }
-}
-
-impl Opener<'_> {
-    /// Lets running sums, and all that is [deferred](Machine::defer), cross the lanes without an evaluation.
-    pub fn use_relay(&mut self, relay: Option<&Relay>) {
-        self.relay = relay.cloned();
-    }
-}
+use crate::{Abort, Bits, Int, Machine, Selection, Span};
 
 impl Machine<'_> {
     /// For each position, the XOR of all values up to and including its own. It costs no gates.
@@ -57,32 +29,11 @@ impl Machine<'_> {
         if count <= 1 {
             return Ok(None);
         }
-        let (all, copies) = self.relay_to_all_lanes(totals)?;
+        let (all, copies) = self.relay_to_all_lanes(totals);
         let is_earlier = Selection::from_fn(copies.inner(), |i| i % count < ranges[i / count].start);
         let in_use = Selection::from_fn(copies.inner(), |i| !ranges[i / count].is_empty());
         let earlier = all.when(&Bits::marking(&is_earlier)).compress(&in_use);
         Ok(Some((earlier.assume_range(totals.range()), Lanes::of(in_use.chosen()))))
-    }
-
-    /// Gives every lane a copy of a vector that has at most one position in each, as one segment.
-    pub(crate) fn relay_to_all_lanes(&mut self, values: &Int) -> Result<(Int, Segments), Abort> {
-        let (lanes, pieces) = (self.lanes(), values.span().pieces());
-        let copies = Segments::new(vec![vec![values.span().len().max(1)]; lanes]);
-        if values.span() == copies.inner() && lanes == 1 {
-            return Ok((values.clone(), copies));
-        }
-        let Some(Relay(route)) = self.relay.clone().filter(|_| !values.span().is_empty()) else {
-            return self.evaluate_for_all_lanes(values);
-        };
-        let senders = Selection::from_fn(&Span::scalar(lanes), |lane| pieces[lane] > 0);
-        let heard = Selection::from_fn(&route.arrival, |row| pieces[row % lanes] > 0);
-        let told = values.expand(&senders).fill(&route.arrival).low_bits(values.bits().len());
-        // The table is tiny, so no column waits for a later one.
-        let together = told.chunk_by(|left, right| left.depth() == right.depth());
-        let batches = together.flat_map(|columns| columns.chunks(BATCH_COLUMNS));
-        let arrived = Vec::from_iter(batches.flat_map(|columns| Bits::arriving(&route, columns)));
-        self.schedule_early(&arrived);
-        Ok((values.with_bits(&Vec::from_iter(arrived.iter().map(|bit| bit.compress(&heard)))), copies))
     }
 }
 

@@ -74,11 +74,15 @@ impl Machine<'_> {
 
     /// Gives every lane a copy of a short vector, as one segment.
     pub(crate) fn copy_to_all_lanes(&mut self, values: &Int) -> Result<(Int, Segments), Abort> {
-        if self.is_deferring { self.relay_to_all_lanes(values) } else { self.evaluate_for_all_lanes(values) }
+        if self.is_deferring {
+            Ok(self.relay_to_all_lanes(values))
+        } else {
+            self.evaluate_for_all_lanes(values)
+        }
     }
 
     /// The same by an evaluation, which ends the ripple of every adder.
-    pub(crate) fn evaluate_for_all_lanes(&mut self, values: &Int) -> Result<(Int, Segments), Abort> {
+    fn evaluate_for_all_lanes(&mut self, values: &Int) -> Result<(Int, Segments), Abort> {
         let len = values.span().len().max(1);
         let copies = Segments::new(vec![vec![len]; self.lanes()]);
         let columns = self.flatten(values.bits(), &self.fabric.everywhere(len))?;

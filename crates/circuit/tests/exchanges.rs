@@ -156,31 +156,24 @@ fn the_inverse_of_a_route_takes_rows_back() {
 }
 
 #[test]
-fn running_sums_and_xors_cross_any_lanes_with_or_without_a_relay() {
+fn running_sums_and_xors_cross_any_lanes_without_an_evaluation() {
     for pieces in [vec![1], vec![200], vec![0, 70], vec![64, 0, 1, 130, 0], vec![3; 20]] {
-        for has_relay in [false, true] {
-            let mut backend = Clear::new(pieces.len());
-            let opener = &mut Opener::new(&mut backend).unwrap();
-            let relay = gridlock_circuit::Relay::new(opener).unwrap().filter(|_| has_relay);
-            opener.use_relay(relay.as_ref());
-            let span = &Span::new(pieces.clone());
-            let value = |i: usize| (i as u64 + 1).wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 44;
-            let public = Int::public(span, 0..=(1 << 20) - 1, |i| value(i) as i64);
-            let values = public.with_bits(&opener.regroup(public.bits(), 0, span).unwrap());
+        let mut backend = Clear::new(pieces.len());
+        let opener = &mut Opener::new(&mut backend).unwrap();
+        let span = &Span::new(pieces.clone());
+        let value = |i: usize| (i as u64 + 1).wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 44;
+        let public = Int::public(span, 0..=(1 << 20) - 1, |i| value(i) as i64);
+        let values = public.with_bits(&opener.regroup(public.bits(), 0, span).unwrap());
 
-            let before = opener.tally();
-            let sums = opener.running_sums(&values, &values.bit(7)).unwrap();
-            let xors = opener.running_xors(&values).unwrap();
-            assert!(!has_relay || opener.tally() == before);
-            let running = |join: fn(u64, u64) -> u64| {
-                Vec::from_iter((1..=span.len()).map(|end| (0..end).map(value).fold(0, join) % (1 << 20)))
-            };
-            let with_carries = running(|sum, value| sum + value + (value >> 7 & 1));
-            assert_eq!(opener.open_rows(sums.bits(), Leak::Optimality).unwrap(), with_carries);
-            assert_eq!(
-                opener.open_rows(xors.bits(), Leak::Optimality).unwrap(),
-                running(|all, one| all ^ one)
-            );
-        }
+        let before = opener.tally();
+        let sums = opener.running_sums(&values, &values.bit(7)).unwrap();
+        let xors = opener.running_xors(&values).unwrap();
+        assert!(opener.tally() == before);
+        let running = |join: fn(u64, u64) -> u64| {
+            Vec::from_iter((1..=span.len()).map(|end| (0..end).map(value).fold(0, join) % (1 << 20)))
+        };
+        let with_carries = running(|sum, value| sum + value + (value >> 7 & 1));
+        assert_eq!(opener.open_rows(sums.bits(), Leak::Optimality).unwrap(), with_carries);
+        assert_eq!(opener.open_rows(xors.bits(), Leak::Optimality).unwrap(), running(|all, one| all ^ one));
     }
 }

@@ -7,7 +7,7 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 
 use gridlock_book::Side::{self, Payable, Receivable};
-use gridlock_circuit::{Abort, Bits, Groups, Int, Machine, OneHot, Opener, Relay, Route, Segments, Span};
+use gridlock_circuit::{Abort, Bits, Groups, Int, Machine, OneHot, Route, Segments, Span};
 
 use crate::forest::ForestCache;
 use crate::rows::Order;
@@ -26,7 +26,6 @@ pub struct Graph {
     pairs: Sides<Groups>,
     capacity: Sides<Int>,
     to_reverse: Sides<Route>,
-    pub(crate) relay: Option<Relay>,
     pub(crate) forests: RefCell<ForestCache>,
     /// The stored orders, by their keys. A checkpoint holds none of this.
     pub(crate) orders: RefCell<BTreeMap<String, Order>>,
@@ -35,29 +34,22 @@ pub struct Graph {
 impl Graph {
     /// Each firm has a segment of `accounts` on each side. `to_reverse` takes the
     /// accounts of one side to their reverse arcs on the other.
-    pub fn new(
-        opener: &mut Opener,
-        accounts: Sides<Segments>,
-        capacity: Sides<Int>,
-        to_reverse: Sides<Route>,
-    ) -> Result<Self, Abort> {
-        Ok(Self {
+    pub fn new(accounts: Sides<Segments>, capacity: Sides<Int>, to_reverse: Sides<Route>) -> Self {
+        Self {
             firms: accounts[Payable].outer().clone(),
             groups: Sides::from_fn(|side| Groups::new(&accounts[side], GROUP_ACCOUNTS)),
             pairs: Sides::from_fn(|side| Groups::new(&accounts[side], 2)),
             accounts,
             capacity,
             to_reverse,
-            relay: Relay::new(opener)?,
             forests: RefCell::default(),
             orders: RefCell::default(),
-        })
+        }
     }
 
     /// Frees the routes.
     pub fn forget(self, machine: &mut Machine) -> Result<(), Abort> {
         self.forests.into_inner().forget(machine)?;
-        self.relay.map_or(Ok(()), |relay| relay.forget(machine))?;
         self.to_reverse.0.into_iter().try_for_each(|route| machine.forget(route))
     }
 

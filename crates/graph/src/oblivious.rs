@@ -24,7 +24,6 @@ pub struct Oblivious<'a, 'b> {
 impl<'a, 'b> Oblivious<'a, 'b> {
     /// Hides an opener, on whose backend the graph was set up.
     pub fn new(opener: &'a mut Opener<'b>, graph: &'a Graph) -> Self {
-        opener.use_relay(graph.relay.as_ref());
         Self { opener, graph }
     }
 

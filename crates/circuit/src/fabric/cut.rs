@@ -9,6 +9,9 @@ use crate::column::columns_per_task;
 use crate::tally::EXCHANGE_LAYERS;
 use crate::{Column, Span};
 
+/// A relay waits for the slowest lane. So much slack lets a lane's non-receivers stay ahead of its trio.
+const RELAY_LAYERS: usize = 2;
+
 /// A range of rows for each shard.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Cut {
@@ -74,6 +77,7 @@ impl Sharding {
     /// The round trips of a pass. Rows change shards before it and after it, and those of a long table at every hop.
     pub fn exchange_layers(self, rows: usize) -> usize {
         match self.shards {
+            _ if rows == 0 => RELAY_LAYERS,
             1 => EXCHANGE_LAYERS,
             _ if self.rows_of_a_shard(rows) == rows => EXCHANGE_LAYERS + 2,
             _ => EXCHANGE_LAYERS + 10,
@@ -134,42 +138,27 @@ impl Fabric {
     /// Turns the rows that this shard has `held` into those that it has `wanted`. No two shards may hold one row, and
     /// a row that none holds is zero. Only shards whose ranges overlap send or wait.
     pub fn recut(&self, table: Vec<Column>, held: &Cut, wanted: &Cut) -> Result<Vec<Column>, ShardLost> {
-        if held == wanted || table.is_empty() {
-            return Ok(table);
+        self.begin_recut(table, held, wanted).finish()
+    }
+
+    /// Sends for that, and does not wait. Those begun on one channel must be finished in the same order.
+    pub fn begin_recut(&self, table: Vec<Column>, held: &Cut, wanted: &Cut) -> Recut {
+        let recut = Recut { fabric: self.clone(), table, held: held.clone(), wanted: wanted.clone() };
+        if recut.changes_nothing() {
+            return recut;
         }
-        let planes = table[0].planes();
-        let overlap = |from: usize, to: usize| {
-            let (held, wanted) = (&held.ranges[from], &wanted.ranges[to]);
-            Some(held.start.max(wanted.start)..held.end.min(wanted.end)).filter(|rows| !rows.is_empty())
-        };
-        let local = |rows: &Range<usize>| rows.start - held.own().start..rows.end - held.own().start;
-        for (to, rows) in self.others().filter_map(|to| Some((to, local(&overlap(self.shard(), to)?)))) {
-            let mut pieces = table.iter().map(|column| column.window(rows.start as isize, rows.len()));
+        for (to, rows) in self.others().filter_map(|to| Some((to, recut.overlap(self.shard(), to)?))) {
+            let rows = recut.among_held(&rows);
+            let mut pieces = recut.table.iter().map(|column| column.window(rows.start as isize, rows.len()));
             let mut words = pieces.next().map(Column::into_words).unwrap_or_default();
-            words.reserve_exact(words.len() * (table.len() - 1));
+            words.reserve_exact(words.len() * (recut.table.len() - 1));
             pieces.for_each(|piece| words.extend_from_slice(piece.words()));
             self.send(to, words);
         }
-        let senders = self.others().filter_map(|from| Some((from, overlap(from, self.shard())?)));
-        let arrived: Vec<_> =
-            senders.map(|(from, rows)| Ok((rows, self.recv(from)?))).collect::<Result<_, _>>()?;
-
-        let own = wanted.own();
-        let join = |(index, column): (usize, Column)| {
-            let mut joined = Column::zeros(planes, own.len());
-            if let Some(rows) = overlap(self.shard(), self.shard()) {
-                joined.paste(rows.start - own.start, &column, local(&rows));
-            }
-            for (rows, words) in &arrived {
-                let pieces = words.chunks(rows.len().div_ceil(64)).skip(index * planes).take(planes);
-                joined.paste_planes(rows.start - own.start, pieces, 0..rows.len());
-            }
-            joined
-        };
-        Ok(table.into_par_iter().enumerate().with_min_len(columns_per_task(own.len())).map(join).collect())
+        recut
     }
 
-    /// The same for a caller that cannot fail. It gets zeros, which reach no gate and no opening: a
+    /// [`Fabric::recut`] for a caller that cannot fail. It gets zeros, which reach no gate and no opening: a
     /// [`Machine`](crate::Machine) and a backend's check both refuse a closed fabric.
     pub(crate) fn recut_or_zeros(&self, column: Column, held: &Cut, wanted: &Cut) -> Column {
         let planes = column.planes();
@@ -182,5 +171,56 @@ impl Fabric {
     /// The first shard's number.
     pub(crate) fn count_of_first(&self, count: usize) -> Result<usize, ShardLost> {
         Ok(self.broadcast(vec![count as u64])?[0] as usize)
+    }
+}
+
+/// A table whose rows are on their way between shards.
+pub struct Recut {
+    fabric: Fabric,
+    table: Vec<Column>,
+    held: Cut,
+    wanted: Cut,
+}
+
+impl Recut {
+    /// Waits for the rows that this shard has wanted.
+    pub fn finish(mut self) -> Result<Vec<Column>, ShardLost> {
+        if self.changes_nothing() {
+            return Ok(self.table);
+        }
+        let table = std::mem::take(&mut self.table);
+        let planes = table[0].planes();
+        let shard = self.fabric.shard();
+        let senders = self.fabric.others().filter_map(|from| Some((from, self.overlap(from, shard)?)));
+        let arrived: Vec<_> =
+            senders.map(|(from, rows)| Ok((rows, self.fabric.recv(from)?))).collect::<Result<_, _>>()?;
+
+        let own = self.wanted.own();
+        let join = |(index, column): (usize, Column)| {
+            let mut joined = Column::zeros(planes, own.len());
+            if let Some(rows) = self.overlap(shard, shard) {
+                joined.paste(rows.start - own.start, &column, self.among_held(&rows));
+            }
+            for (rows, words) in &arrived {
+                let pieces = words.chunks(rows.len().div_ceil(64)).skip(index * planes).take(planes);
+                joined.paste_planes(rows.start - own.start, pieces, 0..rows.len());
+            }
+            joined
+        };
+        Ok(table.into_par_iter().enumerate().with_min_len(columns_per_task(own.len())).map(join).collect())
+    }
+
+    fn changes_nothing(&self) -> bool {
+        self.held == self.wanted || self.table.is_empty()
+    }
+
+    /// The rows that one shard has held and another has wanted, if there are any.
+    fn overlap(&self, from: usize, to: usize) -> Option<Range<usize>> {
+        let (held, wanted) = (&self.held.ranges[from], &self.wanted.ranges[to]);
+        Some(held.start.max(wanted.start)..held.end.min(wanted.end)).filter(|rows| !rows.is_empty())
+    }
+
+    fn among_held(&self, rows: &Range<usize>) -> Range<usize> {
+        rows.start - self.held.own().start..rows.end - self.held.own().start
     }
 }

@@ -10,8 +10,8 @@ use std::sync::{Arc, OnceLock};
 
 use gridlock_platform::sync::Mutex;
 
-pub use self::cut::Cut;
 pub(crate) use self::cut::Sharding;
+pub use self::cut::{Cut, Recut};
 pub use self::mailbox::{MOST_SHARDS, Mailbox, Outlet};
 
 /// One shard's end of one channel to all shards of its party. A clone is the same channel, for the same thread.

@@ -211,7 +211,7 @@ impl<'a> StepContext<'a, '_> {
         let capacity = self.state.get(CAPACITY, accounts[Payable].inner());
         let capacity = Sides([capacity.clone(), self.machine.send(&forth, &capacity)?]);
         self.machine.evaluate(capacity[Receivable].bits())?;
-        Graph::new(self.machine, accounts, capacity, Sides([forth, back]))
+        Ok(Graph::new(accounts, capacity, Sides([forth, back])))
     }
 
     pub(super) fn outstanding_amounts(&mut self) -> Int {

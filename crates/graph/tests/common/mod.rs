@@ -48,5 +48,5 @@ pub fn graph(opener: &mut Opener, firms: usize, debts: &[(usize, usize, i64)]) -
         let places = secret(opener, accounts[side].inner(), &places);
         opener.route(&places, accounts[other].inner(), Leak::ShuffledPermutation).unwrap()
     });
-    Graph::new(opener, accounts, capacity, to_reverse).unwrap()
+    Graph::new(accounts, capacity, to_reverse)
 }

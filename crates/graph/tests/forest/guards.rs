@@ -119,7 +119,7 @@ fn a_forest_on_a_hostile_graph_is_refused_before_anything_is_opened() {
         opener.route(&Int::public(&span, 0..=2, |i| to[i]), &span, Leak::ShuffledPermutation).unwrap()
     }));
     let accounts = Sides::from_fn(|_| Segments::new(vec![vec![1; 3]]));
-    let hostile = Graph::new(opener, accounts, Sides::from_fn(|_| Int::constant(&span, 0)), routes).unwrap();
+    let hostile = Graph::new(accounts, Sides::from_fn(|_| Int::constant(&span, 0)), routes);
 
     // Only the holder of the opener can make such a graph the run's own. That would open a route that is no permutation.
     let machine = &mut Oblivious::new(opener, &hostile);

@@ -114,7 +114,7 @@ impl Case {
         let forth = opener.route(&reverse, &spans[Receivable], Leak::ShuffledPermutation)?;
         let routes = Sides([forth.clone(), forth.inverse(&spans[Payable])]);
         let capacity = Sides::from_fn(|side| Int::constant(&spans[side], 0));
-        Graph::new(opener, accounts, capacity, routes)
+        Ok(Graph::new(accounts, capacity, routes))
     }
 
     /// Each firm's sum over its descendants of one more than their number.
