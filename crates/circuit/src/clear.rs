@@ -85,8 +85,11 @@ impl ClearQueue {
 impl PermutationQueue for ClearQueue {
     fn permute(&mut self, batches: &mut dyn Iterator<Item = (ColumnBatch, Recipient)>) -> Result<(), Abort> {
         for (ColumnBatch { route, table, .. }, recipient) in batches {
-            let table = recipient.rows_to_move(table)?;
-            recipient.deliver(&permute(&self.fabric, &table, &self.routes[&route]).into());
+            let (fabric, sources) = (&self.fabric, &self.routes[&route]);
+            let even = fabric.even(sources.len());
+            let [held, wanted] = recipient.cuts_or(&even);
+            let moved = permute(fabric, &fabric.recut(table, &held, &even)?, sources);
+            recipient.deliver(&fabric.recut(moved, &even, &wanted)?.into());
         }
         Ok(())
     }

@@ -33,7 +33,7 @@ impl Evaluated {
     /// The same for several shards, of which the first has the `whole`.
     pub(crate) fn deal(fabric: &Fabric, whole: &Column, vectors: usize) -> Result<Vec<Self>, ShardLost> {
         let len = fabric.count_of_first(whole.len() / vectors)?;
-        let (held, wanted) = (fabric.at_first(0..len), fabric.even(len));
+        let (held, wanted) = (fabric.only_at(0, len), fabric.even(len));
         let span = Span::new(wanted.ranges().iter().map(Range::len));
         let vector = |i: usize| {
             let column = whole.window((i * len) as isize, held.own().len());

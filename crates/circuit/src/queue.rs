@@ -8,7 +8,7 @@ use rayon::prelude::*;
 
 use crate::column::columns_per_task;
 use crate::evaluated::joined;
-use crate::{Abort, Column, Cut, Fabric, RouteId, ShardLost, Span, Urgency};
+use crate::{Abort, Column, Cut, Fabric, RouteId, Span, Urgency};
 
 /// The most columns in a batch: a byte for each row.
 pub const BATCH_COLUMNS: usize = 8;
@@ -27,7 +27,7 @@ pub trait PermutationQueue {
 pub struct ColumnBatch {
     /// Where its rows go.
     pub route: RouteId,
-    /// See [`Recipient::rows_to_move`]. A [`PermutationQueue`] takes from one to [`BATCH_COLUMNS`] of them.
+    /// This shard's [rows](Recipient::cuts_or) of the columns. A [`PermutationQueue`] takes from one to [`BATCH_COLUMNS`] of them.
     pub table: Vec<Column>,
     /// Of what waits for its arrival.
     pub urgency: Urgency,
@@ -43,17 +43,14 @@ impl ColumnBatch {
 /// Those who wait for a batch: each lane for its own rows, or one caller for the whole table.
 #[derive(Default)]
 pub struct Recipient {
-    /// Empty for the latter, and if rows must change shards first.
+    /// Empty for the latter.
     lanes: Vec<Range<usize>>,
     /// `None` for a lane that has its rows.
     replies: Vec<Option<Sender<Arrival>>>,
     /// The number of the first row that the lanes get, among those of all shards.
     first_row: usize,
-    /// A channel of its own to the other shards.
-    fabric: Fabric,
-    /// If rows must change shards before they leave or after they arrive, who has them and who should.
-    before: Option<[Cut; 2]>,
-    after: Option<[Cut; 2]>,
+    /// The rows that each shard's lanes give, and those that they get.
+    cuts: Option<[Cut; 2]>,
 }
 
 /// Some rows of a batch that has arrived.
@@ -64,13 +61,9 @@ pub(crate) struct Arrival {
 
 // Whoever has stopped listening has failed, and says so itself.
 impl Recipient {
-    /// Turns the batch's table into this shard's rows of the route. That may wait for other shards, so it is left to the
-    /// thread that moves the batch.
-    pub fn rows_to_move(&self, table: Vec<Column>) -> Result<Vec<Column>, ShardLost> {
-        match &self.before {
-            Some([held, wanted]) => self.fabric.recut(table, held, wanted),
-            None => Ok(table),
-        }
+    /// The rows of the route that each shard gives, and those that it gets. For one caller, both are the `even` cut.
+    pub fn cuts_or(&self, even: &Cut) -> [Cut; 2] {
+        self.cuts.clone().unwrap_or_else(|| [even.clone(), even.clone()])
     }
 
     /// The rows that each lane keeps, among this shard's, in order and without gaps.
@@ -88,9 +81,6 @@ impl Recipient {
 
     /// Gives the table to all who are still waiting.
     pub fn deliver(self, table: &Arc<Vec<Column>>) {
-        let recut = self.after.map(|[held, wanted]| self.fabric.recut(table.to_vec(), &held, &wanted));
-        let Ok(recut) = recut.transpose() else { return };
-        let table = recut.map_or_else(|| table.clone(), Arc::new);
         for reply in self.replies.into_iter().flatten() {
             drop(reply.send(Arrival { first_row: self.first_row, table: table.clone() }));
         }
@@ -143,29 +133,22 @@ pub(crate) struct Deposit {
     pub reply: Sender<Arrival>,
 }
 
-/// Puts together the deposits of this shard's lanes, in their order, and trades rows with the other shards.
+/// Puts together the deposits of this shard's lanes, in their order.
 pub(crate) fn assemble(fabric: &Fabric, planes: usize, deposits: Vec<Deposit>) -> (ColumnBatch, Recipient) {
     let Deposit { route, rows, urgency, ref pieces, ref departure, ref arrival, .. } = deposits[0];
-    let (held, even) = (fabric.by_lanes(departure, rows), fabric.even(rows));
+    let [held, wanted] = [departure, arrival].map(|span| fabric.by_lanes(span, rows));
     let len = held.own().len();
     let column = |column: usize| joined(planes, deposits.iter().map(|lane| &lane.pieces[column]), len);
     let table = (0..pieces.len()).into_par_iter().with_min_len(columns_per_task(len)).map(column).collect();
 
-    let mut recipient = Recipient {
-        first_row: even.own().start,
-        fabric: fabric.fork(),
-        before: Some([held, even.clone()]),
-        ..Recipient::default()
+    let first_row = wanted.own().start;
+    let lanes = arrival.ranges();
+    let local = |lane: &Range<usize>| lane.start - first_row..lane.end - first_row;
+    let recipient = Recipient {
+        lanes: lanes[fabric.lanes(lanes.len())].iter().map(local).collect(),
+        replies: deposits.into_iter().map(|deposit| Some(deposit.reply)).collect(),
+        first_row,
+        cuts: Some([held, wanted]),
     };
-    if fabric.by_lanes(arrival, rows) == even {
-        let lanes = arrival.ranges();
-        let local = |lane: &Range<usize>| lane.start - even.own().start..lane.end - even.own().start;
-        recipient.lanes = lanes[fabric.lanes(lanes.len())].iter().map(local).collect();
-    } else {
-        let wanted = fabric.by_lanes(arrival, arrival.len());
-        recipient.first_row = wanted.own().start;
-        recipient.after = Some([even, wanted]);
-    }
-    recipient.replies = deposits.into_iter().map(|deposit| Some(deposit.reply)).collect();
     (ColumnBatch { route, table, urgency }, recipient)
 }

@@ -38,14 +38,14 @@ impl Rows {
         assert_eq!(bits % row_bits, 0);
         let cut = fabric.even(bits / row_bits);
         let column =
-            fabric.recut(vec![column], &fabric.at_first(0..bits), &cut.map(|row| row * row_bits))?.remove(0);
+            fabric.recut(vec![column], &fabric.only_at(0, bits), &cut.map(|row| row * row_bits))?.remove(0);
         Ok(Self { column, row_words, cut, fabric: fabric.clone(), copies: Cell::default() })
     }
 
     /// Undoes [`Rows::deal`]. The first shard gets all rows, and the others an empty column.
     pub fn collect(&self) -> Column {
         let held = self.cut.map(|row| 64 * self.row_words * row);
-        self.fabric.recut_or_zeros(self.column.clone(), &held, &self.fabric.at_first(0..held.rows()))
+        self.fabric.recut_or_zeros(self.column.clone(), &held, &self.fabric.only_at(0, held.rows()))
     }
 
     /// A word for each row of at most 64 columns in the clear.

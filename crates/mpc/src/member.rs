@@ -121,7 +121,7 @@ impl Member {
         let wire = |index| Wire::new(transport.channel(index), lagrange, alarm.clone(), fabric.fork());
         let mut own_wire = wire(0);
         let mut keys = obtain_keys(&mut own_wire)?;
-        own_wire.among_shards(|fabric| keys.share_orders(fabric))?;
+        own_wire.among_shards(|fabric| keys.share_hops(fabric))?;
         let keys = Arc::new(keys);
 
         let party = |index| Party::new(index, wire(index), &keys, tuning);

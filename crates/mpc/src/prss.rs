@@ -3,7 +3,7 @@
 //! Every holder of a key contributes fresh randomness to it. So a key with an honest holder is new,
 //! even if the server was rolled back and is shown an old attempt again.
 //!
-//! Each shard agrees on keys of its own with its four counterparts. Only the permutations must be the same in all.
+//! Each shard agrees on keys of its own with its four counterparts. Only those of the hops must be the same in all.
 
 use gridlock_circuit::{Fabric, ShardLost};
 use gridlock_sharing::{Label, Seed};
@@ -18,9 +18,8 @@ use crate::{Committee, Fault, Topic, Tuning};
 pub(crate) struct PrssKeys {
     pairs: [Option<Seed>; Committee::SIZE],
     trios: [Option<Seed>; Trio::COUNT],
-    hops: [Option<Seed>; Trio::COUNT],
     /// These alone are the same in every shard.
-    orders: [Option<Seed>; Trio::COUNT],
+    hops: [Option<Seed>; Trio::COUNT],
     /// By the one party that lacks it.
     quartets: [Option<Seed>; Committee::SIZE],
 }
@@ -64,7 +63,6 @@ impl PrssKeys {
                 [a, b, c] => {
                     let trio = Trio::new([a, b, c]).index();
                     (keys.trios[trio], keys.hops[trio]) = (pads, Some(key(KeyUse::Hops, &holders)));
-                    keys.orders[trio] = keys.hops[trio].clone();
                 }
                 _ => {
                     let non_receiver =
@@ -76,10 +74,10 @@ impl PrssKeys {
         keys
     }
 
-    /// Takes the keys of the permutations from the first shard.
-    pub fn share_orders(&mut self, fabric: &Fabric) -> Result<(), ShardLost> {
-        for key in self.orders.iter_mut().flatten() {
-            let own = key.prg(&Label::new("orders of all shards", &[])).words(4);
+    /// Takes the keys of the hops from the first shard.
+    pub fn share_hops(&mut self, fabric: &Fabric) -> Result<(), ShardLost> {
+        for key in self.hops.iter_mut().flatten() {
+            let own = key.prg(&Label::new("hops of all shards", &[])).words(4);
             let first = Zeroizing::new(fabric.broadcast(own)?);
             *key = Seed::from_bytes(bytemuck::pod_read_unaligned(bytemuck::cast_slice(&first)));
         }
@@ -96,12 +94,7 @@ impl PrssKeys {
         self.trios[trio.index()].as_ref()
     }
 
-    /// The key of `trio`'s permutations, if I am in it.
-    pub fn orders(&self, trio: Trio) -> Option<&Seed> {
-        self.orders[trio.index()].as_ref()
-    }
-
-    /// The key of the offsets of `trio`'s hops, if I am in it.
+    /// The key of `trio`'s permutations and offsets, if I am in it.
     pub fn hops(&self, trio: Trio) -> Option<&Seed> {
         self.hops[trio.index()].as_ref()
     }

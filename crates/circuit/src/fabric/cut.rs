@@ -65,29 +65,27 @@ impl Cut {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Sharding {
     pub shards: usize,
-    fewest_rows: usize,
 }
 
 impl Sharding {
     /// The most that one has in an [even](Fabric::even) cut.
     pub fn rows_of_a_shard(self, rows: usize) -> usize {
-        rows.div_ceil(self.shards).max(self.fewest_rows).next_multiple_of(64).min(rows)
+        rows.div_ceil(self.shards).next_multiple_of(64).min(rows)
     }
 
-    /// The round trips of a pass. Rows change shards before it and after it, and those of a long table at every hop.
+    /// The round trips of a pass. Its rows go to their carriers before the hops, and come back after them.
     pub fn exchange_layers(self, rows: usize) -> usize {
         match self.shards {
             _ if rows == 0 => RELAY_LAYERS,
             1 => EXCHANGE_LAYERS,
-            _ if self.rows_of_a_shard(rows) == rows => EXCHANGE_LAYERS + 2,
-            _ => EXCHANGE_LAYERS + 10,
+            _ => EXCHANGE_LAYERS + 2,
         }
     }
 }
 
 impl Fabric {
     pub(crate) fn sharding(&self) -> Sharding {
-        Sharding { shards: self.shards(), fewest_rows: self.port.as_ref().map_or(0, |port| port.fewest_rows) }
+        Sharding { shards: self.shards() }
     }
 
     /// Which of so many lanes this shard runs.
@@ -121,9 +119,10 @@ impl Fabric {
         self.cut(|shard| start(shard)..start(shard + 1))
     }
 
-    /// The first shard has these rows, and the others have none.
-    pub(crate) fn at_first(&self, rows: Range<usize>) -> Cut {
-        self.cut(|shard| if shard == 0 { rows.clone() } else { rows.end..rows.end })
+    /// One shard has them all.
+    pub fn only_at(&self, holder: usize, rows: usize) -> Cut {
+        let start = |shard: usize| if shard > holder { rows } else { 0 };
+        self.cut(|shard| start(shard)..start(shard + 1))
     }
 
     /// Every shard has them all.

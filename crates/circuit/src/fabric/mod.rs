@@ -27,7 +27,6 @@ struct Port {
     shard: usize,
     mailbox: Arc<Mailbox>,
     outlets: Vec<Arc<dyn Outlet>>,
-    fewest_rows: usize,
     channels: Mutex<u64>,
     on_close: OnceLock<Box<dyn Fn() + Send + Sync>>,
 }
@@ -39,18 +38,9 @@ pub struct ShardLost;
 
 impl Fabric {
     /// The end of `shard`, which receives in `mailbox`. There is an outlet for each shard, itself included.
-    ///
-    /// An [even](Self::even) cut gives a shard so many rows before the next gets any. A short table then passes its
-    /// hops on one shard, without waiting for the others.
-    pub fn new(
-        shard: usize,
-        mailbox: Arc<Mailbox>,
-        outlets: Vec<Arc<dyn Outlet>>,
-        fewest_rows: usize,
-    ) -> Self {
+    pub fn new(shard: usize, mailbox: Arc<Mailbox>, outlets: Vec<Arc<dyn Outlet>>) -> Self {
         assert!(shard < outlets.len() && outlets.len() <= MOST_SHARDS);
-        let port =
-            Port { shard, mailbox, outlets, fewest_rows, channels: Mutex::new(0), on_close: OnceLock::new() };
+        let port = Port { shard, mailbox, outlets, channels: Mutex::new(0), on_close: OnceLock::new() };
         Self { port: Some(port).filter(|port| port.outlets.len() > 1).map(Arc::new), channel: 0 }
     }
 
@@ -58,7 +48,7 @@ impl Fabric {
     pub fn in_process(shards: usize) -> Vec<Self> {
         let mailboxes = Vec::from_iter((0..shards).map(|_| Arc::new(Mailbox::default())));
         let outlets = Vec::from_iter(mailboxes.iter().map(|mailbox| mailbox.clone() as Arc<dyn Outlet>));
-        (0..shards).map(|shard| Self::new(shard, mailboxes[shard].clone(), outlets.clone(), 0)).collect()
+        (0..shards).map(|shard| Self::new(shard, mailboxes[shard].clone(), outlets.clone())).collect()
     }
 
     /// This shard's number.

@@ -6,6 +6,7 @@
 //! again afterwards, so a liar cannot test a guess about the permutation. Going backward, the probe `u`
 //! and its offsets σ take the place of the tags `w` and ρ. See `docs/exchange.md`.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use gridlock_circuit::{Column, Fabric, ShardLost};
@@ -87,7 +88,7 @@ impl ShuffleClaims {
 
     /// Closes the batch if it cannot take `columns` more.
     pub fn make_room(&mut self, hops: &Hops, columns: usize) {
-        if self.columns() + columns > batch_columns(hops.cut.rows()) {
+        if self.columns() + columns > batch_columns(hops.rows()) {
             self.close_batch(hops);
         }
     }
@@ -135,29 +136,36 @@ pub struct LastBatch {
     hops: Arc<Hops>,
 }
 
+/// This shard's term: that of the hops for the columns that it carried, and that of the ends for its rows.
 fn claim_of(batch: &[Trace], ends: Option<&Ends>, hops: &Hops) -> u64 {
-    let chunks = (0..hops.own_rows().div_ceil(CHUNK_ROWS)).into_par_iter();
-    chunks.map(|chunk| claim_of_chunk(batch, ends, hops, chunk)).reduce(|| 0, |a, b| a ^ b)
+    let chunks = |rows: usize| (0..rows.div_ceil(CHUNK_ROWS)).into_par_iter();
+    let of_hops = chunks(hops.rows()).map(|chunk| claim_of_hops(batch, hops, chunk));
+    let of_ends = chunks(hops.cut.own().len()).filter_map(|chunk| Some(claim_of_ends(batch, ends?, chunk)));
+    of_hops.chain(of_ends).reduce(|| 0, |a, b| a ^ b)
 }
 
-fn claim_of_chunk(batch: &[Trace], ends: Option<&Ends>, hops: &Hops, chunk: usize) -> u64 {
-    let (first, len) = (chunk * CHUNK_ROWS, rows_of(chunk, hops.own_rows()).len());
+fn claim_of_hops(batch: &[Trace], hops: &Hops, chunk: usize) -> u64 {
     let (mut claim, mut tile) = (0, vec![0; TILE_ROWS]);
-    for hop in (0..HOPS).filter(|&hop| batch[0].entering[hop].is_some()) {
-        let matrices = batch.iter().flat_map(|trace| &trace.entering[hop]);
+    for hop in (0..HOPS).filter(|&hop| batch.iter().any(|trace| trace.entering[hop].is_some())) {
+        let planes = batch.iter().flat_map(|trace| trace.planes_entering(hop, chunk));
         let mut weights = hops.weights(hop, chunk);
-        for_each_tile(matrices.flat_map(|matrix| matrix.planes(chunk)), len, |_, rows| {
+        for_each_tile(planes, rows_of(chunk, hops.rows()).len(), |_, rows| {
             weights.fill(&mut tile[..rows.len()]);
             claim ^= dot(rows, &tile);
         });
     }
-    let Some(ends) = ends else { return claim };
+    claim
+}
+
+fn claim_of_ends(batch: &[Trace], ends: &Ends, chunk: usize) -> u64 {
+    let Range { start: first, end } = rows_of(chunk, batch[0].input[0].len());
+    let mut claim = 0;
     let inputs: Vec<&Column> = batch.iter().flat_map(|trace| &trace.input).collect();
     let outputs: Vec<&Column> = batch.iter().flat_map(|trace| trace.output.iter()).collect();
     for (table, tags) in [(inputs, &ends.input), (outputs, &ends.output)] {
         for (plane, tags) in tags.0.iter().enumerate() {
             let planes = table.iter().map(|column| chunk_of(column.plane(plane), chunk));
-            for_each_tile(planes, len, |start, rows| claim ^= dot(rows, &tags[first + start..]));
+            for_each_tile(planes, end - first, |start, rows| claim ^= dot(rows, &tags[first + start..]));
         }
     }
     claim

@@ -1,19 +1,20 @@
 //! The secrets of one shuffle or route, as far as one member knows them.
 
-use gridlock_circuit::{Cut, Fabric, ShardLost};
+use gridlock_circuit::Cut;
 use gridlock_sharing::{Label, Prg, Seed};
 use rayon::prelude::*;
 
 use super::masks::keystream;
 use super::matrix::{CHUNK_ROWS, rows_of};
 use super::path::{Direction, HOPS, Path};
-use super::permutation::{draw, move_words};
+use super::permutation::draw;
 use super::plan::Plan;
 use crate::prss::PrssKeys;
 
 /// Ten permutations, of which I know the six whose trios I am in. Hops are numbered in the order
 /// in which they are visited, so the inverse numbers them the other way.
 pub struct Hops {
+    /// The rows for which each shard has the tags. All else is the same in every shard.
     pub cut: Cut,
     pub path: Path,
     pub direction: Direction,
@@ -52,16 +53,15 @@ impl Hops {
         let path = Path::new(serial as usize);
         let known = std::array::from_fn(|hop| {
             let label = |purpose| Label::new(purpose, &[&serial.to_le_bytes()]);
-            let order = keys.orders(path.trio(hop))?.derive(&label("order of a hop"));
+            let order = keys.hops(path.trio(hop))?.derive(&label("order of a hop"));
             let offsets = keys.hops(path.trio(hop))?.derive(&label("offsets of a hop"));
-            Some(Hop { plan: Plan::new(&cut, &draw(&order, rows)), order, offsets, moved_weights: None })
+            Some(Hop { plan: Plan::new(&draw(&order, rows)), order, offsets, moved_weights: None })
         });
         Self { cut, path, direction: Direction::Forward, known }
     }
 
-    /// How many rows this shard has. What all shards must do alike goes by the rows of the whole cut instead.
-    pub fn own_rows(&self) -> usize {
-        self.cut.own().len()
+    pub fn rows(&self) -> usize {
+        self.cut.rows()
     }
 
     /// The same hops, for passes that run the other way.
@@ -79,30 +79,24 @@ impl Hops {
     /// Makes the last hop go on to move row `i` to row `public[i]`. At most once, going forward.
     pub fn append(&mut self, public: &[u32]) {
         if let Some(last) = &mut self.known[HOPS - 1] {
-            let mut destinations = draw(&last.order, self.cut.rows());
+            let mut destinations = draw(&last.order, public.len());
             destinations.par_iter_mut().for_each(|row| *row = public[*row as usize]);
-            last.plan = Plan::new(&self.cut, &destinations);
+            last.plan = Plan::new(&destinations);
         }
     }
 
     /// Makes these the inverse of `forward` again, after `public` was appended to that. The probe's last
     /// offsets were added before `public` moved the rows, so they have to move too.
-    pub fn prepend_inverse(
-        &mut self,
-        fabric: &Fabric,
-        forward: &Self,
-        public: &[u32],
-    ) -> Result<(), ShardLost> {
+    pub fn prepend_inverse(&mut self, forward: &Self, public: &[u32]) {
         if let Some(first) = &mut self.known[0] {
-            let mut weights = vec![0; forward.own_rows()];
-            weights.par_chunks_mut(CHUNK_ROWS).enumerate().for_each(|(chunk, weights)| {
-                forward.offsets(HOPS - 1, Direction::Forward, chunk).fill(weights)
-            });
-            move_words(fabric, std::slice::from_mut(&mut weights), public)?;
+            let mut weights = vec![0; public.len()];
+            for (chunk, rows) in public.chunks(CHUNK_ROWS).enumerate() {
+                let offsets = forward.offsets(HOPS - 1, Direction::Forward, chunk).words(rows.len());
+                rows.iter().zip(offsets).for_each(|(&row, offset)| weights[row as usize] = offset);
+            }
             first.moved_weights = Some(weights);
             first.plan = forward.plan(HOPS - 1).inverse();
         }
-        Ok(())
     }
 
     pub fn plan(&self, hop: usize) -> &Plan {
@@ -119,7 +113,7 @@ impl Hops {
     /// opposite direction.
     pub fn weights(&self, hop: usize, chunk: usize) -> Weights<'_> {
         match &self.hop(hop).moved_weights {
-            Some(weights) => Weights::Stored(&weights[rows_of(chunk, self.own_rows())]),
+            Some(weights) => Weights::Stored(&weights[rows_of(chunk, self.rows())]),
             None => Weights::Drawn(Box::new(self.offsets(hop, self.direction.opposite(), chunk))),
         }
     }

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use gridlock_circuit::Column;
 use rayon::prelude::*;
 
 /// Rows in a chunk: the most that a 16-bit index can tell apart, and few enough to stay in cache.
@@ -31,6 +32,28 @@ impl BitMatrix {
             words
         });
         Self { width, chunks: chunks.collect() }
+    }
+
+    /// Calls `change` on every chunk in the same way.
+    pub fn update(&mut self, change: impl Fn(usize, &mut [u64]) + Sync) {
+        let chunks = self.chunks.par_iter_mut().with_min_len(TASK_PLANES.div_ceil(self.width));
+        chunks.enumerate().for_each(|(chunk, words)| change(chunk, words));
+    }
+
+    /// From some columns of one plane each.
+    pub fn from_columns(table: &[Column]) -> Self {
+        let chunk =
+            |chunk| Vec::from_iter(table.iter().map(|column| chunk_of(column.words(), chunk))).concat();
+        Self { width: table.len(), chunks: (0..table[0].len().div_ceil(CHUNK_ROWS)).map(chunk).collect() }
+    }
+
+    /// Some of its planes, as columns of so many `rows`.
+    pub fn columns(&self, planes: Range<usize>, rows: usize) -> Vec<Column> {
+        let column = |plane| {
+            let pieces = (0..self.chunks.len()).filter_map(|chunk| self.planes(chunk).nth(plane));
+            Column::from_words(1, rows, Vec::from_iter(pieces).concat())
+        };
+        planes.map(column).collect()
     }
 
     /// These words of each plane, end to end.

@@ -5,9 +5,11 @@
 //!
 //! - [`path`] says who holds the data when, and [`hops`] what each trio does to it.
 //! - [`pass`] takes up to eight columns along, with [`masks`] and a [`worker`], and ends with a [`reshare`].
+//! - [`carriers`] deals a pass's columns to a member's shards.
 //! - [`pipeline`] runs many passes at once, and [`check`] holds them to account.
 //! - [`permutation`] draws an order, and a [`plan`] applies it to a [`matrix`].
 
+mod carriers;
 mod check;
 mod hops;
 mod masks;
@@ -29,6 +31,7 @@ use gridlock_circuit::{
 use gridlock_kernels::gf64::dot;
 use gridlock_kernels::transpose::to_rows;
 
+use self::carriers::Rota;
 pub(crate) use self::check::{CombinedClaim, ExchangeClaims};
 use self::check::{Ends, ShuffleClaims, TAG_COLUMNS, Tags};
 use self::hops::Hops;
@@ -44,6 +47,7 @@ use crate::{Fault, PLANES};
 pub(crate) struct Exchanges {
     keys: Arc<PrssKeys>,
     workers: Vec<ShuffleWorker>,
+    rota: Rota,
     routes: BTreeMap<RouteId, Route>,
     unaimed: BTreeSet<RouteId>,
     /// How many sets of hop keys have been made.
@@ -70,10 +74,12 @@ pub(crate) struct HalfRoute {
 
 impl Exchanges {
     pub fn new(keys: Arc<PrssKeys>, parties: Vec<Party>) -> Self {
+        let rota = Rota::new(parties[0].wire.fabric.shards());
         let workers = parties.into_iter().map(ShuffleWorker::new).collect();
         Self {
             keys,
             workers,
+            rota,
             routes: BTreeMap::new(),
             unaimed: BTreeSet::new(),
             serial: 0,
@@ -146,7 +152,7 @@ impl Exchanges {
         &mut self,
         id: RouteId,
         mut route: Route,
-        inverse: Option<Route>,
+        mut inverse: Option<Route>,
         destinations: &[u32],
     ) -> Result<(), Fault> {
         let wire = &self.workers[0].party.wire;
@@ -155,18 +161,23 @@ impl Exchanges {
         }
         let ends = unshared(route.accumulator.ends.as_mut().expect("a route has tags"));
         let hops = unshared(&mut route.hops);
+        let (inverse_hops, inverse_ends) =
+            Option::unzip(inverse.as_mut().map(|Route { hops, accumulator }| {
+                (
+                    unshared(hops),
+                    unshared(accumulator.ends.as_mut().expect("an inverse has the probe for tags")),
+                )
+            }));
         // Only this thread may wait for other shards, since they may share the pool.
         rayon::in_place_scope(|scope| {
-            scope.spawn(|_| hops.append(destinations));
-            wire.among_shards(|fabric| ends.output.permute(fabric, destinations))
+            scope.spawn(|_| {
+                hops.append(destinations);
+                inverse_hops.into_iter().for_each(|inverse| inverse.prepend_inverse(hops, destinations));
+            });
+            let mut tags = [&mut ends.output].into_iter().chain(inverse_ends.map(|ends| &mut ends.input));
+            wire.among_shards(|fabric| tags.try_for_each(|tags| tags.permute(fabric, destinations)))
         })?;
-        if let Some(mut inverse) = inverse {
-            let ends =
-                unshared(inverse.accumulator.ends.as_mut().expect("an inverse has the probe for tags"));
-            wire.among_shards(|fabric| {
-                unshared(&mut inverse.hops).prepend_inverse(fabric, &route.hops, destinations)
-            })?;
-            wire.among_shards(|fabric| ends.input.permute(fabric, destinations))?;
+        if let Some(inverse) = inverse {
             self.routes.insert(id.inverse(), inverse);
         }
         self.routes.insert(id, route);
@@ -219,11 +230,11 @@ impl Exchanges {
         let first_probe = (ways == Ways::Both).then(|| Tags::new(&probe, form));
 
         let mut jobs = Vec::new();
-        let tags = enqueue(&backward_hops, tags, true, &mut jobs);
-        let last_probe = enqueue(&forward_hops, probe, true, &mut jobs);
+        let tags = enqueue(&backward_hops, tags, true, &mut self.rota, &mut jobs);
+        let last_probe = enqueue(&forward_hops, probe, true, &mut self.rota, &mut jobs);
         // Every probe travels. Only an inverse needs its ends afterwards.
         let probe = first_probe.zip(Some(last_probe));
-        let table = enqueue(&forward_hops, table, false, &mut jobs);
+        let table = enqueue(&forward_hops, table, false, &mut self.rota, &mut jobs);
         let mut forward = ShuffleClaims::awaiting(move || Ends {
             input: Tags::new(&tags.arrived(), form),
             output: last_tags,
@@ -262,15 +273,17 @@ fn enqueue<'a>(
     hops: &'a Hops,
     table: Vec<Column>,
     with_offsets: bool,
+    rota: &mut Rota,
     jobs: &mut Vec<Job<'a>>,
 ) -> PendingTable {
     let mut bytes = 0..;
-    PendingTable::new(hops.cut.rows(), table, |input, recipient| {
+    PendingTable::new(hops.rows(), table, |input, recipient| {
         // Each pass is a hand-over ahead of the next, so that they do not all want the same links at once.
-        let lead = Urgency::of_hand_overs(1, hops.own_rows() * input.len());
+        let lead = Urgency::of_hand_overs(1, hops.rows() * input.len());
         jobs.iter_mut().for_each(|earlier| earlier.pass.urgency = earlier.pass.urgency + lead);
         let offset_byte = bytes.next().filter(|_| with_offsets);
-        let pass = Pass { hops, input, offset_byte, urgency: Urgency::default() };
+        let pass =
+            Pass { hops, carriers: rota.whole(input.len()), input, offset_byte, urgency: Urgency::default() };
         jobs.push(Job { pass, accumulator: hops.direction as usize, recipient });
     })
 }
@@ -286,8 +299,10 @@ impl PermutationQueue for Exchanges {
         let job = |(ColumnBatch { route, table, urgency }, recipient)| {
             let accumulator =
                 known.iter().position(|&(id, _)| id == route).expect("a route that is not forgotten");
+            let hops = known[accumulator].1;
+            let carriers = self.rota.split(table.len(), hops.rows());
             Job {
-                pass: Pass { hops: known[accumulator].1, input: table, offset_byte: None, urgency },
+                pass: Pass { hops, input: table, carriers, offset_byte: None, urgency },
                 accumulator,
                 recipient,
             }

@@ -1,26 +1,29 @@
 //! A few columns on their way through the ten hops.
 
+use std::ops::Range;
 use std::sync::Arc;
 
-use gridlock_circuit::{BATCH_COLUMNS, Column, Fabric, Recipient, ShardLost, Urgency};
+use gridlock_circuit::{BATCH_COLUMNS, Column, Cut, Fabric, Recipient, ShardLost, Urgency};
 use gridlock_kernels::planes::xor;
 use gridlock_kernels::transpose::to_planes;
 use gridlock_sharing::{Gf8, Prg};
 
+use super::carriers::Carriers;
 use super::hops::Hops;
 use super::masks::Masks;
-use super::matrix::{BitMatrix, chunk_of, planes_mut};
+use super::matrix::{BitMatrix, CHUNK_WORDS, chunk_of, planes_mut};
 use super::path::HOPS;
 use super::reshare::Reshare;
 use super::worker::{Packing, ShuffleWorker};
 use crate::Fault;
-use crate::committee::{LagrangeConstants, Trio, add_plane, planes};
+use crate::committee::{LagrangeConstants, PartyIndex, Trio, add_plane, planes};
 
 /// Some columns to be moved.
 pub struct Pass<'a> {
     pub hops: &'a Hops,
     pub input: Vec<Column>,
-    /// For tags and the probe, which byte of each hop's offsets these columns take up.
+    pub carriers: Carriers,
+    /// For tags and the probe, which byte of each hop's offsets these columns take up. They have one carrier.
     pub offset_byte: Option<usize>,
     /// Of what waits for the output.
     pub urgency: Urgency,
@@ -28,86 +31,113 @@ pub struct Pass<'a> {
 
 /// What I held during a pass, which is what the check needs.
 pub struct Trace {
+    /// Of this and the output, a shard has the rows for which it has tags.
     pub input: Vec<Column>,
-    /// My XOR share on entering each hop that I took part in.
-    pub entering: [Option<BitMatrix>; HOPS],
     pub output: Arc<Vec<Column>>,
+    /// My XOR share of the `carried` columns, on entering each hop that I took part in.
+    pub entering: [Option<BitMatrix>; HOPS],
+    carried: Range<usize>,
+}
+
+impl Trace {
+    /// One chunk of each column. Those that other shards carried are zero.
+    pub fn planes_entering(&self, hop: usize, chunk: usize) -> impl Iterator<Item = &[u64]> {
+        let mut own = self.entering[hop].iter().flat_map(move |share| share.planes(chunk));
+        let plane = move |column| self.carried.contains(&column).then(|| own.next()).flatten();
+        (0..self.input.len()).map(plane).map(|plane| plane.unwrap_or(&[0; CHUNK_WORDS]))
+    }
 }
 
 impl Pass<'_> {
     /// The output is delivered before it is checked. Round `r` is the `r`th leg of all three shares. I hold one of them in it, or sit it out.
-    pub fn run(mut self, worker: &mut ShuffleWorker, mut recipient: Recipient) -> Result<Trace, Fault> {
-        self.input = worker.party.wire.among_shards(|_| recipient.rows_to_move(self.input))?;
-        let (path, rows, width) = (&self.hops.path, self.hops.own_rows(), self.input.len());
-        assert!((1..=BATCH_COLUMNS).contains(&width) && self.input.iter().all(|column| column.len() == rows));
+    pub fn run(self, worker: &mut ShuffleWorker, mut recipient: Recipient) -> Result<Trace, Fault> {
+        let (path, width) = (&self.hops.path, self.input.len());
+        let [held, wanted] = recipient.cuts_or(&self.hops.cut);
+        assert!((1..=BATCH_COLUMNS).contains(&width));
+        assert!(self.input.iter().all(|column| column.len() == held.own().len()));
         let (lagrange, pads) = (*worker.party.lagrange(), Masks::draw(&mut worker.party));
-        let legs = path.legs(lagrange.me());
-        let mut entering = [const { None }; HOPS];
-        worker.begin_pass()?;
+        let me = lagrange.me();
+        let carried = self.carriers.columns_of(held.shard());
+        let legs = path.legs(me).map(|leg| leg.filter(|_| !carried.is_empty()));
+        let on_the_way = Packing { width: carried.len(), rows: self.hops.rows() };
+        let returned = Packing { width, rows: wanted.own().len() };
+        let reshare = Reshare::new(path.holders(HOPS - 1), returned, recipient.lanes(), worker.party.tuning);
 
-        let (packing, mut share, mut mask) = (Packing { width, rows }, None, None);
-        let reshare = Reshare::new(path.holders(HOPS - 1), packing, recipient.lanes(), worker.party.tuning);
+        let mut share = None;
+        if path.trio(0).contains(me) {
+            let own = BitMatrix::build(width, held.own().len(), |chunk, words| {
+                add_xor_share(words, &self.input, chunk, path.trio(0), &lagrange)
+            });
+            share = worker.party.wire.among_shards(|fabric| self.carriers.gather(fabric, own, &held))?;
+        }
+        worker.begin_pass()?;
+        let mut entering = [const { None }; HOPS];
+        let mut mask = None;
         for (round, leg) in legs.iter().enumerate() {
-            let hand_overs_left = Urgency::of_hand_overs(legs.len() - round, rows * width);
+            let hand_overs_left = Urgency::of_hand_overs(legs.len() - round, on_the_way.rows * carried.len());
             worker.party.wire.set_urgency(self.urgency + hand_overs_left);
             // The output's mask is drawn while I have no share that anyone could be waiting for.
             if leg.is_none() && mask.is_none() {
-                let table = mask.insert(pads.random_table(width, rows));
-                reshare.lanes_without(lagrange.me()).for_each(|lane| recipient.deliver_to(lane, table));
-            }
-            if round == 0 && leg.is_some() {
-                share = Some(BitMatrix::build(width, rows, |chunk, words| {
-                    add_xor_share(words, &self.input, chunk, path.trio(0), &lagrange)
-                }));
+                let table = mask.insert(pads.random_table(width, returned.rows));
+                reshare.lanes_without(me).for_each(|lane| recipient.deliver_to(lane, table));
             }
             for hop in leg.iter().flat_map(|leg| leg.hops.clone()) {
-                entering[hop] = share.take();
-                let entered = entering[hop].as_ref().expect("whoever has a leg holds a share");
-                let permute = |fabric: &_| self.hop(fabric, hop, entered, &pads, mask.as_deref(), &lagrange);
-                share = Some(worker.party.wire.among_shards(permute)?);
+                let entered = entering[hop].insert(share.expect("whoever has a leg holds a share"));
+                share = Some(self.hop(hop, entered, &pads, me));
             }
-            if let Some(next) = legs.get(round + 1) {
+            if let Some(next) = legs.get(round + 1).filter(|_| !carried.is_empty()) {
                 let (to, from) =
                     (leg.as_ref().and_then(|leg| leg.to), next.as_ref().and_then(|leg| leg.from));
-                share = worker.relay(packing, to.zip(share), from)?;
+                share = worker.relay(on_the_way, to.zip(share), from)?;
             }
         }
 
         let mut output = mask.expect("every member sits out a round");
+        let last = path.trio(HOPS - 1);
+        if last.contains(me) {
+            let scatter = |fabric: &_| self.carriers.scatter(fabric, share.take(), &wanted);
+            let mut own = worker.party.wire.among_shards(scatter)?;
+            own.update(|chunk, words| add_xor_share(words, &output, chunk, last, &lagrange));
+            share = Some(own);
+        }
         let deliver = |lane, table: &[Column]| recipient.deliver_to(lane, table);
         reshare.run(&mut worker.party, share.as_ref(), &pads, &mut output, deliver)?;
         let output = Arc::new(output);
         recipient.deliver(&output);
-        worker.end_pass(width * rows.div_ceil(64))?;
-        Ok(Trace { input: self.input, entering, output })
+        worker.end_pass(on_the_way.matrix_words().max(returned.matrix_words()))?;
+        let trace = Trace { input: self.input, output, entering, carried };
+        worker.party.wire.among_shards(|fabric| to_the_tags(fabric, trace, [&held, &wanted], &self.hops.cut))
     }
 
-    /// Permutes my share, and pads it for the change of holders that follows. After the last hop it
-    /// also takes my part of the output's mask.
-    fn hop(
-        &self,
-        fabric: &Fabric,
-        hop: usize,
-        share: &BitMatrix,
-        pads: &Masks,
-        mask: Option<&[Column]>,
-        lagrange: &LagrangeConstants,
-    ) -> Result<BitMatrix, ShardLost> {
-        let (hops, me) = (self.hops, lagrange.me());
+    /// Permutes my share, and pads it for the change of holders that follows.
+    fn hop(&self, hop: usize, share: &BitMatrix, pads: &Masks, me: PartyIndex) -> BitMatrix {
+        let hops = self.hops;
         let partners = hops.path.pad_partners(hop, me);
         // One of the three adds the offsets. They take turns, to share the work.
         let offset_byte = self.offset_byte.filter(|_| hops.path.holders(hop)[hop % 3] == me);
-        let mask = (hop == HOPS - 1).then(|| mask.expect("the last holders have sat out an earlier round"));
-        hops.plan(hop).apply(fabric, share, |chunk, words| {
+        hops.plan(hop).apply(share, |chunk, words| {
             partners.iter().for_each(|&partner| pads.pair(partner, hop, chunk).mask(words));
             if let Some(byte) = offset_byte {
                 add_offsets(words, hops.offsets(hop, hops.direction, chunk), byte);
             }
-            if let Some(mask) = mask {
-                add_xor_share(words, mask, chunk, hops.path.trio(hop), lagrange);
-            }
         })
     }
+}
+
+/// Takes the rows of both ends to the shards that have their tags. Few move, since the lanes have about equal parts.
+fn to_the_tags(
+    fabric: &Fabric,
+    mut trace: Trace,
+    [held, wanted]: [&Cut; 2],
+    tags: &Cut,
+) -> Result<Trace, ShardLost> {
+    let input = fabric.begin_recut(trace.input, held, tags);
+    let output = (wanted != tags).then(|| fabric.begin_recut(trace.output.to_vec(), wanted, tags));
+    trace.input = input.finish()?;
+    if let Some(output) = output {
+        trace.output = output.finish()?.into();
+    }
+    Ok(trace)
 }
 
 /// Adds my part of `trio`'s XOR sharing of one chunk of a Shamir-shared table.

@@ -87,14 +87,17 @@ pub fn move_words(fabric: &Fabric, vectors: &mut [Vec<u64>], destinations: &[u32
         messages
     };
     let messages: Vec<_> = vectors.par_iter_mut().map(keep_or_send).collect();
-    let arrived: Vec<_> =
-        messages.into_iter().map(|messages| fabric.all_to_all(messages)).collect::<Result<_, _>>()?;
+    let to_shard = |shard: usize| Vec::from_iter(messages.iter().map(|it| &it[shard][..])).concat();
+    let arrived = fabric.all_to_all((0..fabric.shards()).map(to_shard).collect())?;
+    drop(messages);
 
     let of_others =
         destinations[..own.start].par_iter().chain(&destinations[own.end..]).with_min_len(CHUNK_ROWS);
     let rows: Vec<u32> = of_others.copied().filter(|&row| own.contains(&(row as usize))).collect();
-    vectors.par_iter_mut().zip(arrived).for_each(|(vector, words)| {
-        words.iter().flatten().zip(&rows).for_each(|(&word, &row)| vector[row as usize - own.start] = word);
+    let count = vectors.len();
+    vectors.par_iter_mut().enumerate().for_each(|(index, vector)| {
+        let words = arrived.iter().flat_map(|all| &all[index * all.len() / count..][..all.len() / count]);
+        words.zip(&rows).for_each(|(&word, &row)| vector[row as usize - own.start] = word);
     });
     Ok(())
 }

@@ -84,7 +84,7 @@ pub fn carry<'a>(
 /// shuffle workers and the claim accumulators, which [`carry`] holds until then.
 fn run_jobs(worker: &mut ShuffleWorker, jobs: Receiver<Job>, report: Sender<Report>) {
     for Job { pass, recipient, .. } in jobs {
-        let is_long = pass.hops.own_rows() * pass.input.len() > LONG_TRACE_BITS;
+        let is_long = pass.hops.cut.own().len() * pass.input.len() > LONG_TRACE_BITS;
         let trace = pass.run(worker, recipient);
         let failed = trace.is_err();
         let (_receipt, taken) = channel();

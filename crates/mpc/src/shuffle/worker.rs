@@ -31,6 +31,10 @@ pub struct Packing {
 }
 
 impl Packing {
+    pub fn matrix_words(self) -> usize {
+        self.width * self.rows.div_ceil(64)
+    }
+
     pub fn chunks_a_message(self) -> usize {
         MAX_MESSAGE_BYTES / (8 * CHUNK_WORDS * self.width)
     }

@@ -28,9 +28,6 @@ use super::{
 };
 use crate::links::{Hello, Meter, Port};
 
-/// A hop of so many rows takes about as long as a trip between two machines.
-const FEWEST_ROWS: usize = 1 << 16;
-
 /// A shard waits while its machine has this much to send. Only the dealing of a large input gets there.
 const MOST_UNSENT_WORDS: usize = 32 << 20;
 
@@ -97,12 +94,7 @@ impl Site {
     /// The end of one of its shards.
     pub fn fabric(self: &Arc<Self>, shard: usize) -> Fabric {
         let outlet = |to| Arc::new(ToShard { site: self.clone(), to }) as Arc<dyn Outlet>;
-        Fabric::new(
-            shard,
-            self.mailboxes[shard].clone(),
-            (0..self.mailboxes.len()).map(outlet).collect(),
-            FEWEST_ROWS,
-        )
+        Fabric::new(shard, self.mailboxes[shard].clone(), (0..self.mailboxes.len()).map(outlet).collect())
     }
 
     /// Stops all shards of this operator. Only the first reason counts.
