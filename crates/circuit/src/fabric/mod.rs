@@ -67,12 +67,17 @@ impl Fabric {
         (0..self.shards()).filter(move |&shard| shard != own)
     }
 
-    /// A new channel, for another thread. Only the thread that records the circuit may ask for one.
+    /// A new channel, for another thread. All shards must ask for as many, in the same order.
     pub fn fork(&self) -> Self {
         let Some(port) = &self.port else { return Self::default() };
         let mut channels = port.channels.lock();
         *channels += 1;
         Self { port: self.port.clone(), channel: *channels }
+    }
+
+    /// The channel that is set aside for the [relay](crate::relay).
+    pub(crate) fn for_relay(&self) -> Self {
+        Self { port: self.port.clone(), channel: u64::MAX }
     }
 
     /// Gives each shard its message, and returns the one from each. With fewer messages, only that many shards take part.
