@@ -163,25 +163,30 @@ fn a_shard_that_is_lost_stops_all_others() {
     assert!(outcomes.iter().flatten().all(Result::is_err));
 }
 
-/// The table arrives undamaged, so only the offsets of the hop in between can give this away. If both shards had the
-/// same offsets, their terms would cancel. No message would show that, since all are padded.
+/// The table arrives undamaged, so only the offsets of the hop in between can give this away, in the shard that carries
+/// the column. If two shards weighed their columns alike, their terms would cancel.
 #[test]
-fn flipping_every_row_of_two_shards_before_a_hop_and_after_it_is_caught() {
-    const ROWS_A_SHARD: usize = 128;
+fn flipping_every_row_in_either_shard_or_both_before_a_hop_and_after_it_is_caught() {
+    const ROWS: usize = 256;
+    const COLUMNS_A_SHARD: usize = 5;
     let members = Harness::new(1).committee.members();
-    let harness = Harness::new(1).tap(move |message| {
-        let is_around =
-            [(members[0], members[4]), (members[1], members[3])].contains(&(message.from, message.to));
-        if is_around && message.tag.topic == Topic::ExchangeHop && message.payload.len() == ROWS_A_SHARD / 8 {
-            message.payload.iter_mut().for_each(|byte| *byte = !*byte);
-        }
-        Fate::Deliver
-    });
-    let table = Table::new(1, &[0; 2 * ROWS_A_SHARD]);
-    let outcomes = harness.run_shards(2, |me, member| {
-        let shuffled = member.shuffle(own(&table, me, member))?;
-        open(member, &shuffled)
-    });
-    let outcomes = outcomes.concat();
-    assert!(outcomes.iter().all(Result::is_err) && outcomes.contains(&Err(Fault::WrongExchange)));
+    for shards in [0..1, 1..2, 0..2] {
+        let harness = Harness::new(1).tap(move |message| {
+            let is_around =
+                [(members[0], members[4]), (members[1], members[3])].contains(&(message.from, message.to));
+            let is_of_the_table = message.tag.topic == Topic::ExchangeHop
+                && message.payload.len() == COLUMNS_A_SHARD * ROWS / 8;
+            if is_around && is_of_the_table && shards.contains(&message.shard) {
+                message.payload.iter_mut().for_each(|byte| *byte = !*byte);
+            }
+            Fate::Deliver
+        });
+        let table = Table::new(2 * COLUMNS_A_SHARD, &[0; ROWS]);
+        let outcomes = harness.run_shards(2, |me, member| {
+            let shuffled = member.shuffle(own(&table, me, member))?;
+            open(member, &shuffled)
+        });
+        let outcomes = outcomes.concat();
+        assert!(outcomes.iter().all(Result::is_err) && outcomes.contains(&Err(Fault::WrongExchange)));
+    }
 }
