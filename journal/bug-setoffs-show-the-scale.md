@@ -2,6 +2,23 @@
 
 **Closed for the typical and the largest debt. Closed for colluders who trade with nobody else. Open for one bit a night, about the total of those they are connected to.**
 
+## Why the last bit stays
+
+The bit comes from the promise that no total is below pair netting's. Say the solver leaves some colluders *d* cents below their own pairs, and the firms that they trade with *h* cents above theirs.
+If *h* < *d*, the promise makes the run change its result. To hide whether that is so, the colluders' setoffs must be changed in the same way when *h* ≥ *d*, while the others keep theirs. That needs one of these:
+
+| Way | Why not |
+|---|---|
+| No solver error, so that *d* is 0 | We know no exact method with a fixed schedule of this length. |
+| Always take the pairs first, and solve the rest | Every ordinary night [loses 1.3 to 11%](the-floor.md#with-the-interior-point-solver). |
+| Always take the pairs above a fixed size first | That closes the probe below, but not the bit: colluders who make the sweeps fail can lose as much as they like on smaller pairs. Honest firms who trade both ways in large sums lost 9 to 15% by it. |
+| Choose for each component of the *changed* accounts, and not of all debts | That parts colluders who have one tie. A circle of one cent through an honest firm joins them again. |
+| Part the two at their small accounts | Then neither part balances. Making them balance is a second settlement, which can fail and needs the same comparison after it. Colluders can also step their sizes down gradually. |
+| Blur the threshold by secret noise | It must still be at least *d*. Noise of a factor *k* only makes the answer coarser, and lets colluders force pair netting with a *k*th of the loss. |
+| Give up the promise | A night could then serve two firms worse than a telephone call. |
+
+This is an argument over the ways that we could think of, and no proof. An exact solver would also [show colluders something](bug-setoffs-show-debts-between-others.md) of the firms that they trade with.
+
 ## Choices by component
 
 The floor, its doubt and the splitting's result are now chosen [for each connected component](a-cheaper-splitting.md#choices-by-component). So the probe below needs a confirmed invoice with an honest firm.

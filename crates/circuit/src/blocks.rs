@@ -2,7 +2,9 @@
 //!
 //! A choice among eight is one sum of products, so the trees over a block have only three levels.
 
-use crate::{Bits, Int, Selection, Shift, Span};
+use std::ops::RangeInclusive;
+
+use crate::{Bits, Column, Int, Selection, Shift, Span};
 
 /// The positions of a block.
 pub const BLOCK_LEN: usize = 8usize.pow(LEVELS);
@@ -10,6 +12,8 @@ const LEVELS: u32 = 3;
 /// In vectors up to this long, sums are cut into [`DIGITS`] that ripple side by side. That takes twice the gates.
 const SHORT: usize = 1 << 19;
 const DIGITS: usize = 4;
+/// With their carries, a block of the largest digits adds up to a power of two.
+const GROWTH_BITS: usize = BLOCK_LEN.ilog2() as usize + 1;
 
 /// A vector of whole blocks.
 pub struct Blocks {
@@ -23,7 +27,7 @@ pub struct Octets([Selection; 8]);
 
 impl Octets {
     fn of(span: &Span) -> Self {
-        Self(std::array::from_fn(|place| Selection::from_fn(span, |i| i % 8 == place)))
+        Self(std::array::from_fn(|place| periodic(span, |i| i % 8 == place)))
     }
 
     /// Gives each octet's number to all its positions. This is free.
@@ -51,14 +55,19 @@ impl Blocks {
         for below in 0..LEVELS as usize - 1 {
             levels.push(Octets::of(levels[below].0[0].chosen()));
         }
-        let early = Selection::from_fn(span, |i| i % BLOCK_LEN < BLOCK_LEN - 1);
-        let late = Selection::from_fn(span, |i| i % BLOCK_LEN > 0);
+        let early = periodic(span, |i| i < BLOCK_LEN - 1);
+        let late = periodic(span, |i| i > 0);
         Self { levels, next: Shift { early, late } }
     }
 
     /// The span of the positions.
     pub fn span(&self) -> &Span {
         self.next.early.whole()
+    }
+
+    /// The positions for which `keep(place in its block)` holds.
+    pub fn select(&self, keep: impl Fn(usize) -> bool) -> Selection {
+        periodic(self.span(), keep)
     }
 
     /// The positions by eights.
@@ -94,6 +103,15 @@ impl Blocks {
     }
 }
 
+/// Repeats the choice among a block's places all along each lane.
+fn periodic(span: &Span, keep: impl Fn(usize) -> bool) -> Selection {
+    let block: Column = (0..BLOCK_LEN).map(keep).collect();
+    let lane = |&len: &usize| {
+        Column::from_words(1, len, block.words().iter().copied().cycle().take(len.div_ceil(64)).collect())
+    };
+    Selection::from_masks(span.pieces().iter().map(lane).collect())
+}
+
 /// Blocks that are cut into *runs* at secret places.
 pub struct BlockRuns<'a> {
     /// The first position of each run.
@@ -107,47 +125,77 @@ pub struct BlockRuns<'a> {
 impl BlockRuns<'_> {
     /// Gives each position the first number of its run.
     pub fn first(&self, values: &Int) -> Int {
-        self.from_first.send(0, values)
+        self.from_first.send(0, values, &Bits::constant(values.span(), true))
     }
 
     /// Gives each position the last number of its run.
     pub fn last(&self, values: &Int) -> Int {
-        self.from_last.send(0, values)
+        self.from_last.send(0, values, &Bits::constant(values.span(), true))
     }
 
-    /// For each position, the sum of the `values` and `carries` of its run up to and including its own, wrapped around
-    /// to the range of `values`.
-    pub fn sums(&self, values: &Int, carries: &Bits) -> Int {
-        let width = values.bits().len();
-        // With their carries, a block of the largest digits adds up to a power of two.
-        let growth = BLOCK_LEN.ilog2() as usize + 1;
-        let digit_bits = width.div_ceil(DIGITS);
-        if values.span().len() > SHORT || digit_bits < growth {
-            return values.with_bits(&self.rippled(values.bits(), carries));
-        }
-        // The sum of a digit reaches only into the next, so all fit into two numbers.
-        let mut halves = [(); 2].map(|()| Int::constant(values.span(), 0));
-        let mut carries = carries.clone();
-        for (number, digit) in values.bits().chunks(digit_bits).enumerate() {
-            let sums = self.rippled(&Int::unsigned(digit).low_bits(digit_bits + growth), &carries);
-            halves[number % 2] = halves[number % 2].xor(&(&Int::unsigned(&sums) << (number * digit_bits)));
-            carries = Bits::constant(values.span(), false);
-        }
-        halves[0].shallow_add(&halves[1]).assume_range(values.range())
+    /// For each position, the sum of its run up to and including itself.
+    pub fn sums(&self, terms: &Terms) -> Int {
+        terms.differences(|before, after| [after.clone(), self.first(before)])
     }
 
-    /// One bit of all running sums in a lane is a running XOR. Each run takes off what came before it.
-    fn rippled(&self, bits: &[Bits], carries: &Bits) -> Vec<Bits> {
-        let mut carry = carries.clone();
-        let add = |bit: &Bits| {
-            let change = bit ^ &carry;
-            let before = change.earlier_parity();
-            carry = &carry ^ (&change & (&before ^ &carry));
-            (&before ^ change, before)
+    /// The same, but where it `is_backward` the sum from itself to the end of its run.
+    pub fn sums_either_way(&self, terms: &Terms, is_backward: &Bits) -> Int {
+        terms.differences(|before, after| {
+            let own = Int::choose(is_backward, before, after);
+            let start = self.from_first.send(0, before, &!is_backward);
+            let far = start.xor(&self.from_last.send(0, after, is_backward));
+            // The complements have the opposite difference.
+            [own, far].map(|sum| sum.moved(|bit| bit ^ is_backward))
+        })
+    }
+}
+
+/// Numbers that are ready to be added up in any runs. All sums wrap around to the range of the numbers.
+pub struct Terms {
+    range: RangeInclusive<i128>,
+    digit_bits: usize,
+    /// For each digit, its running sums in each lane, without and with each position's own.
+    digits: Vec<[Int; 2]>,
+}
+
+impl Terms {
+    /// Each term is a value plus a carry.
+    pub fn new(values: &Int, carries: &Bits) -> Self {
+        let range = values.range();
+        let digit_bits = values.bits().len().div_ceil(DIGITS);
+        if values.span().len() > SHORT || digit_bits < GROWTH_BITS {
+            return Self { range, digit_bits, digits: vec![running_sums(values.bits(), carries.clone())] };
+        }
+        let digit = |(number, bits)| {
+            let carries = carries & Bits::constant(values.span(), number == 0);
+            running_sums(&Int::unsigned(bits).low_bits(digit_bits + GROWTH_BITS), carries)
         };
-        let (after, before): (Vec<_>, Vec<_>) = bits.iter().map(add).unzip();
-        (Int::unsigned(&after) - self.first(&Int::unsigned(&before))).low_bits(bits.len())
+        Self { range, digit_bits, digits: values.bits().chunks(digit_bits).enumerate().map(digit).collect() }
     }
+
+    /// The first of two running sums less the second. `ends` picks both from those before and after each position.
+    fn differences(&self, ends: impl Fn(&Int, &Int) -> [Int; 2]) -> Int {
+        // The sum of a digit reaches only into the next, so all fit into two numbers.
+        let mut halves = [(); 2].map(|()| Int::constant(self.digits[0][0].span(), 0));
+        for (number, [before, after]) in self.digits.iter().enumerate() {
+            let [more, less] = ends(before, after);
+            let sum = (more - less).assume_range(before.range());
+            halves[number % 2] = halves[number % 2].xor(&(&sum << (number * self.digit_bits)));
+        }
+        halves[0].shallow_add(&halves[1]).assume_range(self.range.clone())
+    }
+}
+
+/// One bit of all running sums in a lane is a running XOR.
+fn running_sums(bits: &[Bits], mut carry: Bits) -> [Int; 2] {
+    let add = |bit: &Bits| {
+        let change = bit ^ &carry;
+        let before = change.earlier_parity();
+        carry = &carry ^ (&change & (&before ^ &carry));
+        (&before ^ change, before)
+    };
+    let (after, before): (Vec<_>, Vec<_>) = bits.iter().map(add).unzip();
+    [Int::unsigned(&before), Int::unsigned(&after)]
 }
 
 /// Takes numbers from the marked positions to those that follow in some direction.
@@ -188,15 +236,18 @@ impl<'a> Broadcast<'a> {
         Self(levels.iter().enumerate().map(level).collect())
     }
 
-    fn send(&self, height: usize, values: &Int) -> Int {
+    /// All but the `recipients` get zero.
+    fn send(&self, height: usize, values: &Int, recipients: &Bits) -> Int {
         let Level { octets, passes_on, takes } = &self.0[height];
+        let takes = Vec::from_iter(takes.iter().map(|takes| takes & recipients));
         let places = octets.0.each_ref().map(|place| values.compress(place));
         let within = Int::select(takes.iter().zip(places.iter().map(|place| octets.spread(place))));
         if height + 1 == self.0.len() {
             return within;
         }
-        let from_before = self.send(height + 1, &Int::select(passes_on.iter().zip(places)));
-        let takes_none = !Bits::parity_of(values.span(), takes.iter().cloned());
+        let passed_on = Int::select(passes_on.iter().zip(places));
+        let from_before = self.send(height + 1, &passed_on, &Bits::constant(passed_on.span(), true));
+        let takes_none = recipients ^ Bits::parity_of(values.span(), takes);
         within.xor(&octets.spread(&from_before).when(&takes_none)).assume_range(within.range())
     }
 }

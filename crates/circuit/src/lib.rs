@@ -59,7 +59,7 @@ mod urgency;
 
 pub use backend::{Abort, Backend, Lane, Product, RouteId, Ways};
 pub use bits::Bits;
-pub use blocks::{BLOCK_LEN, BlockRuns, Blocks, Octets};
+pub use blocks::{BLOCK_LEN, BlockRuns, Blocks, Octets, Terms};
 pub use clear::Clear;
 pub use coins::{BadSeed, Coins};
 pub use column::Column;

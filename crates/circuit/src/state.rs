@@ -159,10 +159,12 @@ impl SecretState {
 
     /// Lends untrusted code a state that has only the parts that were written in earlier loans. It is a panic if
     /// that code takes the name of any other part, or changes the count of steps.
-    pub fn lend<T>(&mut self, borrower: impl FnOnce(&mut Self) -> T) -> T {
+    ///
+    /// The second argument of `borrower` has all other parts, and is only for trusted code.
+    pub fn lend<T>(&mut self, borrower: impl FnOnce(&mut Self, &mut Self) -> T) -> T {
         let parts = self.parts.extract_if(.., |_, (description, _)| description.is_borrowers).collect();
         let mut lent = Self { step: self.step, parts };
-        let result = borrower(&mut lent);
+        let result = borrower(&mut lent, self);
         assert_eq!(lent.step, self.step, "a borrower changed the count of steps");
         for (name, (description, secret)) in lent.parts {
             assert!(!self.parts.contains_key(&name), "a borrower wrote to `{name}`");
@@ -305,10 +307,10 @@ mod tests {
     fn a_borrower_has_only_its_own_parts_even_after_a_checkpoint() {
         let mut state = SecretState::default();
         write(&mut state, OWN);
-        state.lend(|state| write(state, BORROWERS));
+        state.lend(|state, _| write(state, BORROWERS));
         let parts = state.ids().into_iter().map(|id| (id.clone(), state.export(&id))).collect();
         let mut state = SecretState::import(state.step, state.catalogue(), parts).unwrap();
-        state.lend(|state| {
+        state.lend(|state, _| {
             assert!(state.has(BORROWERS) && !state.has(OWN));
             *state = SecretState::default();
         });
@@ -320,6 +322,6 @@ mod tests {
     fn a_borrower_cannot_replace_a_part_of_the_lender() {
         let mut state = SecretState::default();
         write(&mut state, OWN);
-        state.lend(|state| write(state, OWN));
+        state.lend(|state, _| write(state, OWN));
     }
 }

@@ -1,6 +1,6 @@
 //! Runs within blocks, against plain loops.
 
-use gridlock_circuit::{BLOCK_LEN, Bits, Blocks, Clear, Int, Leak, Opener};
+use gridlock_circuit::{BLOCK_LEN, Bits, Blocks, Clear, Int, Leak, Opener, Terms};
 
 /// The last vector is too long for its sums to be cut into digits.
 #[test]
@@ -18,18 +18,24 @@ fn runs_give_their_first_and_last_numbers_and_their_sums() {
         let public = Int::public(span, 0..=(4 << width) - 1, |i| rows[i]);
         let secret = Int::unsigned(&opener.regroup(public.bits(), 0, span).unwrap());
 
-        let mut expected = [(); 3].map(|()| Vec::new());
+        let mut expected = [(); 4].map(|()| Vec::new());
         for run in rows.chunks(BLOCK_LEN).flat_map(|block| block.chunk_by(|_, next| next & 1 == 0)) {
+            let term = |row: &i64| (row >> 2) + (row >> 1 & 1);
+            let total: i64 = run.iter().map(term).sum();
             let mut sum = 0;
             for row in run {
-                sum = (sum + (row >> 2) + (row >> 1 & 1)) % (1 << width);
-                let numbers = [run[0] >> 2, run[run.len() - 1] >> 2, sum];
+                let to_the_end = total - sum;
+                sum += term(row);
+                let either = if row >> 2 & 1 == 1 { to_the_end } else { sum };
+                let numbers = [run[0] >> 2, run[run.len() - 1] >> 2, sum, either].map(|it| it % (1 << width));
                 expected.iter_mut().zip(numbers).for_each(|(all, number)| all.push(number as u64));
             }
         }
         let runs = blocks.runs(&secret.bit(0));
         let values = &secret >> 2;
-        let results = [runs.first(&values), runs.last(&values), runs.sums(&values, &secret.bit(1))];
+        let terms = Terms::new(&values, &secret.bit(1));
+        let either = runs.sums_either_way(&terms, &values.bit(0));
+        let results = [runs.first(&values), runs.last(&values), runs.sums(&terms), either];
         let opened = results.map(|result| opener.open_rows(result.bits(), Leak::Optimality).unwrap());
         assert!(opened == expected, "{len} positions");
     }
@@ -42,6 +48,6 @@ fn a_whole_block_of_ones_and_carries_adds_up_to_zero() {
     let opener = &mut Opener::new(&mut backend).unwrap();
     let blocks = Blocks::new(1, BLOCK_LEN);
     let ones = Int::unsigned(&vec![Bits::constant(blocks.span(), true); 52]);
-    let sums = blocks.runs(&!ones.bit(0)).sums(&ones, &ones.bit(0));
+    let sums = blocks.runs(&!ones.bit(0)).sums(&Terms::new(&ones, &ones.bit(0)));
     assert!(opener.open_rows(sums.bits(), Leak::Optimality).unwrap() == [0; BLOCK_LEN]);
 }

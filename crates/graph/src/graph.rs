@@ -4,14 +4,13 @@
 //! creditor, and as a receivable account of the creditor, which is the reverse arc.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
 
 use gridlock_book::Side::{self, Payable, Receivable};
 use gridlock_circuit::{Abort, Bits, Groups, Int, Machine, OneHot, Route, Segments, Span};
 
 use crate::forest::ForestCache;
-use crate::rows::Order;
 use crate::sides::Sides;
+use crate::sort::Progress;
 
 /// The accounts in a group.
 pub(crate) const GROUP_ACCOUNTS: usize = 1 << GROUP_BITS;
@@ -27,8 +26,8 @@ pub struct Graph {
     capacity: Sides<Int>,
     to_reverse: Sides<Route>,
     pub(crate) forests: RefCell<ForestCache>,
-    /// The stored orders, by their keys. A checkpoint holds none of this.
-    pub(crate) orders: RefCell<BTreeMap<String, Order>>,
+    /// What follows from the outcomes of the sort that is under way. A checkpoint holds only those.
+    pub(crate) sort: RefCell<Option<Progress>>,
 }
 
 impl Graph {
@@ -43,7 +42,7 @@ impl Graph {
             capacity,
             to_reverse,
             forests: RefCell::default(),
-            orders: RefCell::default(),
+            sort: RefCell::default(),
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::ops::{Deref, DerefMut};
 
-use gridlock_circuit::{Machine, Opener};
+use gridlock_circuit::{Machine, Opener, SecretState};
 
 use crate::Graph;
 
@@ -19,12 +19,23 @@ pub struct Oblivious<'a, 'b> {
     pub(crate) opener: &'a mut Opener<'b>,
     /// The run's own graph, whose routes are known to be each other's inverse.
     pub(crate) graph: &'a Graph,
+    vault: Option<&'a mut SecretState>,
 }
 
 impl<'a, 'b> Oblivious<'a, 'b> {
     /// Hides an opener, on whose backend the graph was set up.
     pub fn new(opener: &'a mut Opener<'b>, graph: &'a Graph) -> Self {
-        Self { opener, graph }
+        Self { opener, graph, vault: None }
+    }
+
+    /// Adds a *vault*: a part of the checkpoints that the solver cannot reach. [Sorts](crate::Sort), their
+    /// [orders](crate::Order) and [links](crate::Links) are kept there, and panic without one. A graph must always get the same.
+    pub fn with_vault(self, vault: &'a mut SecretState) -> Self {
+        Self { vault: Some(vault), ..self }
+    }
+
+    pub(crate) fn opener_and_vault(&mut self) -> (&mut Opener<'b>, &mut SecretState) {
+        (self.opener, self.vault.as_mut().expect("this machine has no vault"))
     }
 
     /// The run's own graph.

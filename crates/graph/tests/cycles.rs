@@ -2,34 +2,25 @@
 //! would refuse it.
 
 use gridlock_book::Side::Payable;
-use gridlock_circuit::{Abort, Clear, Int, Opener};
-use gridlock_graph::{Oblivious, Sides, fold_links};
+use gridlock_circuit::{Clear, Int, Opener, SecretState};
+use gridlock_graph::{Graph, Links, Oblivious, Sides};
 
 mod common;
 use common::{graph, read, secret};
 
-fn cycle_minima(
-    machine: &mut Oblivious,
-    ports: usize,
-    priority: &Sides<Int>,
-    values: &Int,
-) -> Result<Int, Abort> {
-    let [least] =
-        fold_links(
-            machine,
-            ports,
-            priority,
-            std::array::from_ref(values),
-            |[one], [other]| [one.min(other)],
-        )?;
-    Ok(least)
+fn cycle_minima(opener: &mut Opener, graph: &Graph, priority: &Sides<Int>) -> Int {
+    let vault = &mut SecretState::default();
+    let machine = &mut Oblivious::new(opener, graph).with_vault(vault);
+    let values = [graph.capacity(Payable).clone()];
+    let [least] = Links::fold(machine, priority, &values, |[one], [other]| [one.min(other)]).unwrap();
+    least
 }
 
 #[test]
 fn any_priorities_give_a_circulation_within_the_values() {
     let (mut random, mut cleared) = (fastrand::Rng::with_seed(2), 0);
-    for case in 0..150 {
-        let (firms, ports) = (random.usize(1..12), 1 + case % 3);
+    for _ in 0..150 {
+        let firms = random.usize(1..12);
         let mut debts = Vec::from_iter(
             (0..random.usize(..30))
                 .map(|_| (random.usize(..firms), random.usize(..firms), random.i64(1..99))),
@@ -44,7 +35,7 @@ fn any_priorities_give_a_circulation_within_the_values() {
             secret(opener, span, &Vec::from_iter((0..span.len()).map(|_| random.i64(0..3))))
         });
         let capacity = graph.capacity(Payable);
-        let flow = cycle_minima(&mut Oblivious::new(opener, &graph), ports, &priority, capacity).unwrap();
+        let flow = cycle_minima(opener, &graph, &priority);
         let imbalance = graph.imbalance(&graph.copy_to_reverse_arcs(opener, &flow).unwrap());
         assert!(read(opener, &imbalance).iter().all(|&imbalance| imbalance == 0));
         assert!(read(opener, &(capacity - &flow)).iter().all(|&residual| residual >= 0));
@@ -64,8 +55,7 @@ fn a_ring_of_all_firms_carries_its_least_debt_and_a_chain_nothing() {
         let opener = &mut Opener::new(&mut backend).unwrap();
         let graph = graph(opener, firms, &debts);
         let priority = Sides::from_fn(|side| graph.capacity(side).clone());
-        let flow =
-            cycle_minima(&mut Oblivious::new(opener, &graph), 1, &priority, &priority[Payable]).unwrap();
+        let flow = cycle_minima(opener, &graph, &priority);
         assert_eq!(read(opener, &flow).iter().sum::<i64>(), if is_closed { 1000 * firms as i64 } else { 0 });
     }
 }

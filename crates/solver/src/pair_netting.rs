@@ -11,15 +11,63 @@ use gridlock_circuit::{
     Abort, Bits, Int, Key, Machine, SecretState, Segments, Selection, Shift, Span, Vector,
 };
 use gridlock_graph::{Graph, Sides};
+use serde::{Deserialize, Serialize};
+
+use crate::stages::BEST;
 
 /// Numbered by the layer of the network.
 const SWAPS: Key<Vector> = Key::new("pairs: swaps");
 /// Whether each two neighbours in the sorted lists have the same counterparty.
 const ARE_PAIRED: Key<Vector> = Key::new("pairs: paired neighbours");
 
+/// See [`Pairs::lesser`].
+const LESSER: Key<Vector> = Key::new("pairs: lesser debts");
+/// What the best flow leaves of each account.
+const UNPAID: Sides<Key<Vector>> =
+    Sides([Key::new("pairs: unpaid payables"), Key::new("pairs: unpaid receivables")]);
+
+/// The next step in netting what pairs of firms still owe each other.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum PairStage {
+    /// Finds what the best flow leaves of each debt.
+    Subtract,
+    /// Finds the lesser in each pair.
+    Compare,
+    /// Adds that to the best flow.
+    Add,
+}
+
+/// Does one stage and returns the next.
+pub fn step(
+    machine: &mut Machine,
+    state: &mut SecretState,
+    graph: &Graph,
+    stage: PairStage,
+) -> Result<Option<PairStage>, Abort> {
+    let capacity = graph.capacity(Payable);
+    let flow = state.get(BEST, capacity.span());
+    Ok(match stage {
+        PairStage::Subtract => {
+            let unpaid =
+                graph.copy_to_reverse_arcs(machine, &(capacity - flow).assume_range(capacity.range()))?;
+            state.put(machine, &Side::BOTH.map(|side| UNPAID[side].with(&unpaid[side])))?;
+            Some(PairStage::Compare)
+        }
+        PairStage::Compare => {
+            let unpaid = Sides::from_fn(|side| state.take(UNPAID[side], graph.accounts(side).inner()));
+            Pairs::load(state, graph).compare(machine, state, &unpaid)?;
+            Some(PairStage::Add)
+        }
+        PairStage::Add => {
+            let mutual = Pairs::load(state, graph).take_mutual(state);
+            state.put(machine, &[BEST.with(&(flow + mutual).assume_range(capacity.range()))])?;
+            None
+        }
+    })
+}
+
 /// Each firm's accounts of both sides in one list, and the way to sort it by counterparty.
-pub struct Pairs<'a> {
-    graph: &'a Graph,
+pub struct Pairs {
     on_side: Sides<Selection>,
     network: Vec<Comparators>,
     /// Of two neighbours in a sorted list, exactly one is at an odd place. It does the pair's arithmetic.
@@ -35,7 +83,7 @@ struct Comparators {
     swaps: Bits,
 }
 
-impl<'a> Pairs<'a> {
+impl Pairs {
     /// Sets the network, and stores it for the rest of the run.
     pub fn find(machine: &mut Machine, state: &mut SecretState, graph: &Graph) -> Result<(), Abort> {
         let lists = Lists::new(graph);
@@ -53,7 +101,7 @@ impl<'a> Pairs<'a> {
     }
 
     /// What [`Pairs::find`] has stored.
-    pub fn load(state: &mut SecretState, graph: &'a Graph) -> Self {
+    pub fn load(state: &mut SecretState, graph: &Graph) -> Self {
         let lists = Lists::new(graph);
         let both = lists.segments();
         let next = both.shift(1);
@@ -63,7 +111,6 @@ impl<'a> Pairs<'a> {
             places,
         };
         Self {
-            graph,
             on_side: lists.on_side(),
             network: lists.layers().enumerate().map(set).collect(),
             odd: both.select(|place, _| place % 2 == 1),
@@ -72,17 +119,19 @@ impl<'a> Pairs<'a> {
         }
     }
 
-    /// For each payable, the lesser of its debt and the debt that its creditor owes back. That is a valid flow.
-    pub fn floor(&self) -> Int {
-        self.at_payables(&self.lesser(&Sides::from_fn(|side| self.graph.capacity(side).clone())))
+    /// Finds what each pair of firms can net of these `debts`, and stores it.
+    pub fn compare(
+        &self,
+        machine: &mut Machine,
+        state: &mut SecretState,
+        debts: &Sides<Int>,
+    ) -> Result<(), Abort> {
+        state.put(machine, &[LESSER.with(&self.lesser(debts))])
     }
 
-    /// Adds to a valid flow all that pairs of firms still owe each other.
-    pub fn net(&self, machine: &mut Machine, flow: &Int) -> Result<Int, Abort> {
-        let capacity = self.graph.capacity(Payable);
-        let residual = capacity.complement().shallow_add(flow).complement().assume_range(capacity.range());
-        let mutual = self.at_payables(&self.lesser(&self.graph.copy_to_reverse_arcs(machine, &residual)?));
-        Ok((flow + mutual).assume_range(capacity.range()))
+    /// Then gives each payable the lesser of its debt and the debt that its creditor owes back. That is a valid flow.
+    pub fn take_mutual(&self, state: &mut SecretState) -> Int {
+        self.at_payables(&state.take(LESSER, self.odd.chosen()))
     }
 
     /// For each odd place, the lesser of its pair's two amounts, or zero if it is in no pair.
@@ -217,7 +266,9 @@ mod tests {
                 graph(opener, firms, &Vec::from_iter(debts.iter().map(|(&(u, v), &debt)| (u, v, debt))));
             let state = &mut SecretState::default();
             Pairs::find(opener, state, &graph).unwrap();
-            let flow = Pairs::load(state, &graph).floor();
+            let pairs = Pairs::load(state, &graph);
+            pairs.compare(opener, state, &Sides::from_fn(|side| graph.capacity(side).clone())).unwrap();
+            let flow = pairs.take_mutual(state);
             let mut expected = vec![0; debts.len() + firms];
             for (place, (&(debtor, creditor), &debt)) in debts.iter().enumerate() {
                 // Each earlier firm has one account of padding.

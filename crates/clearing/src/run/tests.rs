@@ -3,7 +3,7 @@
 use gridlock_book::{Book, Day, Entry, FirmTag, Options, Padding, ReferenceTag, Side};
 use gridlock_economies::generate::{Kind, Recipe, Variations};
 use gridlock_economies::optimum;
-use gridlock_solver::{Census, Schedule, SolverStage};
+use gridlock_solver::{Census, PairStage, Schedule, SolverStage};
 
 use super::*;
 use crate::sizes::Sizes;
@@ -92,7 +92,11 @@ impl Trace {
             let stage = run.stage.clone().unwrap();
             let is_landmark = match stage {
                 Stage::Join(None) | Stage::Done(_) => true,
-                Stage::Solve(SolverStage::BeginBalancing { .. } | SolverStage::NetPairs { .. }, _) => true,
+                Stage::Solve(
+                    SolverStage::BeginBalancing { .. }
+                    | SolverStage::NetPairs { stage: PairStage::Subtract, .. },
+                    _,
+                ) => true,
                 Stage::Solve(..) => was_joining,
                 _ => false,
             };

@@ -314,7 +314,7 @@ fn assert_backends_do_not_matter((job, input): (Job, Vec<u8>), mode: Mode) {
 }
 
 /// Counted work can differ between two runs of one job in two ways only. After a takeover, the graph and the stored
-/// forests and orders are set up again.
+/// forests are set up again.
 #[test]
 fn only_the_sorts_and_setting_up_again_change_the_cost() {
     let (job, input) = economies().remove(3);

@@ -19,7 +19,7 @@ use std::thread;
 use distinguisher::{Clue, in_blobs, in_messages};
 use gridlock_mpc::{Committee, Tag, Topic};
 use gridlock_sharing::{Pair, Prg, ServerId};
-use nights::{PAYABLES_OF_MANY, SLOTS, night, squares, tree_and_splitting};
+use nights::{ARCS_OF_MANY, SLOTS, night, squares, tree_and_splitting};
 use world::{Keyring, Kind, World};
 
 /// The allocator of the program itself. Building circuits is mostly small allocations.
@@ -139,7 +139,7 @@ fn nor_can_they_if_each_is_two_shards() {
 #[test]
 fn nor_can_they_by_the_growing_tree_or_a_round_of_splitting() {
     let script = |is_busy, keyring| tree_and_splitting(is_busy, keyring, [[1, 2], [3, 4]].map(without));
-    let game = Game { sorted_rows: PAYABLES_OF_MANY, ..Game::new(script) };
+    let game = Game { sorted_rows: ARCS_OF_MANY, ..Game::new(script) };
     assert_is_chance(game.every_pair_guesses(0), 21);
     let clue = game.play(&servers([5, 7]), Some(Kind::Hop), 1).best();
     assert!(clue.is_proof() && clue.score > 0.0, "shuffles that hide nothing went unnoticed");

@@ -18,8 +18,8 @@ pub const SLOTS: usize = (2 * FIRMS * SLOTS_A_SIDE) as usize;
 
 /// Enough firms for trees and paths of some depth. Each has two slots a side.
 const MANY_FIRMS: u64 = 129;
-/// These too are few enough for a sort to compare all pairs at once.
-pub const PAYABLES_OF_MANY: usize = 2 * MANY_FIRMS as usize;
+/// The splitting sorts each firm's two payables and its imbalance. These too are few enough to compare all pairs at once.
+pub const ARCS_OF_MANY: usize = 3 * MANY_FIRMS as usize;
 
 /// Either no invoices at all, or full books in which everybody owes everybody large sums.
 pub fn economy(is_busy: bool, slots_a_side: u64) -> (Job, Vec<u8>) {
@@ -170,7 +170,7 @@ pub fn tree_and_splitting(is_busy: bool, keyring: Keyring, committees: [Committe
     static STARTS: LazyLock<[Starts; 2]> =
         LazyLock::new(|| [false, true].map(starts_of_descent_and_splitting));
     let ((job, starts), mut world) = (&STARTS[usize::from(is_busy)], World::new(keyring));
-    for (((cursor, parts), committee), steps) in starts.iter().zip(committees).zip([4, 3]) {
+    for (((cursor, parts), committee), steps) in starts.iter().zip(committees).zip([4, 1]) {
         let mut harness = Harness::new(1);
         (harness.committee, harness.tuning.workers) = (committee, 1);
         let deposit =

@@ -26,16 +26,23 @@ pub struct Flows<'a> {
 }
 
 impl<'a> Flows<'a> {
-    /// Stores the payables' `capacity`, and returns a flow within it.
+    /// From now on these count, and not the graph's.
+    pub fn lower_capacities(
+        machine: &mut Machine,
+        state: &mut SecretState,
+        capacity: &Sides<Int>,
+    ) -> Result<(), Abort> {
+        state.put(machine, &Side::BOTH.map(|side| CAPACITY[side].with(&capacity[side])))
+    }
+
+    /// The payables' `flow` must be within the capacities.
     pub fn begin(
         machine: &mut Machine,
         state: &mut SecretState,
         graph: &'a Graph,
-        capacity: &Int,
         flow: &Int,
     ) -> Result<Self, Abort> {
-        let capacity = graph.copy_to_reverse_arcs(machine, capacity)?;
-        state.put(machine, &Side::BOTH.map(|side| CAPACITY[side].with(&capacity[side])))?;
+        let capacity = capacities(state, graph);
         let flow = flow.assume_range(capacity[Payable].range());
         let widths = widths(&flow, &capacity[Payable]);
         Self::new(machine, graph, capacity, &flow, &widths)
@@ -54,7 +61,8 @@ impl<'a> Flows<'a> {
     }
 
     pub fn load(state: &mut SecretState, graph: &'a Graph) -> Self {
-        let [capacity, flow, widths] = [CAPACITY, FLOW, WIDTHS]
+        let capacity = capacities(state, graph);
+        let [flow, widths] = [FLOW, WIDTHS]
             .map(|keys| Sides::from_fn(|side| state.get(keys[side], graph.accounts(side).inner())));
         Self { graph, capacity, flow, widths, surplus: state.get(SURPLUS, &graph.firms) }
     }
@@ -133,6 +141,13 @@ impl<'a> Flows<'a> {
         let new_widths = flip(&self.widths[Payable], old_widths.xor(&widths(&moved, &capacity)))?;
         Self::new(machine, self.graph, self.capacity.clone(), &new_flow, &new_widths)
     }
+}
+
+fn capacities(state: &mut SecretState, graph: &Graph) -> Sides<Int> {
+    Sides::from_fn(|side| match state.has(CAPACITY[side]) {
+        true => state.get(CAPACITY[side], graph.accounts(side).inner()),
+        false => graph.capacity(side).clone(),
+    })
 }
 
 fn widths(flow: &Int, capacity: &Int) -> Int {

@@ -78,7 +78,7 @@ impl<'a, 'b> Balancing<'_, 'a, 'b> {
         price: &Int,
     ) -> Result<BalanceStage, Abort> {
         let graph = machine.graph();
-        let flows = Flows::begin(machine, state, graph, graph.capacity(Payable), flow)?;
+        let flows = Flows::begin(machine, state, graph, flow)?;
         flows.schedule_early(machine);
         Lengths::prepare(machine, state, &flows, price)?;
         flows.store(machine, state)?;
@@ -98,7 +98,8 @@ impl<'a, 'b> Balancing<'_, 'a, 'b> {
             BalanceStage::Tour { sweep } => self.tour(sweep)?,
             BalanceStage::Push { sweep } => self.push(sweep)?,
             BalanceStage::Move { sweep } => self.move_along_paths(sweep)?,
-            BalanceStage::Rank => self.begin_splitting()?,
+            BalanceStage::Rank => self.rank()?,
+            BalanceStage::Fill => self.fill()?,
             BalanceStage::Split(stage) => return self.split(stage),
         }))
     }
@@ -113,13 +114,19 @@ impl<'a, 'b> Balancing<'_, 'a, 'b> {
         Flows::load(self.state, self.graph).surplus
     }
 
-    /// Goes on with the flow and the capacities that lie beyond a `valid` flow, which the caller adds back at the end.
-    /// Only once, and only before a cycle that mends the tree.
-    pub fn set_aside(&mut self, valid: &Int) -> Result<(), Abort> {
+    /// Goes on with the capacities that lie beyond a `valid` flow, which the caller adds back at the end. Only once, and
+    /// only before a cycle that mends the tree. [`Balancing::set_aside`] must follow.
+    pub fn lower_capacities(&mut self, valid: &Int) -> Result<(), Abort> {
         let capacity = self.graph.capacity(Payable);
         let capacity = (capacity - valid).assume_range(capacity.range());
+        let capacity = self.graph.copy_to_reverse_arcs(self.machine, &capacity)?;
+        Flows::lower_capacities(self.machine, self.state, &capacity)
+    }
+
+    /// The same for the flow.
+    pub fn set_aside(&mut self, valid: &Int) -> Result<(), Abort> {
         let flow = (self.flow() - valid).positive_part();
-        Flows::begin(self.machine, self.state, self.graph, &capacity, &flow)?.store(self.machine, self.state)
+        Flows::begin(self.machine, self.state, self.graph, &flow)?.store(self.machine, self.state)
     }
 
     /// A scalar: whether every firm balances under [`Balancing::flow`].
@@ -239,12 +246,15 @@ impl<'a, 'b> Balancing<'_, 'a, 'b> {
         Ok(BalanceStage::Rank)
     }
 
-    fn begin_splitting(&mut self) -> Result<BalanceStage, Abort> {
-        let tree = Tree::load(self.machine, self.state)?;
-        let flows = Flows::load(self.state, self.graph);
-        let place = tree.seniority();
+    fn rank(&mut self) -> Result<BalanceStage, Abort> {
+        let place = Tree::load(self.machine, self.state)?.seniority();
         let coins = self.coins;
-        self.splitting().begin(&flows.flow, &place, coins).map(BalanceStage::Split)
+        self.splitting().rank(&place, coins).map(|()| BalanceStage::Fill)
+    }
+
+    fn fill(&mut self) -> Result<BalanceStage, Abort> {
+        let flow = self.flow();
+        self.splitting().fill(&flow).map(BalanceStage::Split)
     }
 
     fn split(&mut self, stage: SplitStage) -> Result<Option<BalanceStage>, Abort> {

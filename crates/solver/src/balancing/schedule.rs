@@ -3,7 +3,7 @@
 use super::splitting::Shape;
 use crate::schedule::Census;
 
-const MOST_ROUNDS: usize = 29;
+const MOST_ROUNDS: usize = 26;
 
 /// The counts for one balancing.
 #[derive(Clone, Debug)]
@@ -41,10 +41,10 @@ impl BalanceSchedule {
         let [first_cycle, cycle, passes, wait, spare_rounds] = match firms {
             0..=16 => [2, 1, 8, 1, 2],
             17..=128 => [3, 2, 14, 1, 2],
-            129..=4096 => [5, 6, 20, 2, 3],
-            _ => [5, 6, 28, 3, 3],
+            129..=4096 => [5, 6, 20, 2, 1],
+            _ => [5, 6, 28, 3, 1],
         };
-        // Each round but the last takes out at least one firm.
+        // Each round but the last takes out at least one firm, and the last nets what joins two.
         let firms = firms.max(2);
         let split_rounds = MOST_ROUNDS.min(2 * firms.ilog2() as usize + spare_rounds).min(firms - 1);
         Self { sweeps: first_cycle + cycle, first_cycle, cycle, passes, wait, split_rounds }
@@ -52,7 +52,7 @@ impl BalanceSchedule {
 
     /// For estimates: the rows in each round of splitting, if the books' lengths are as uneven as a market's.
     pub fn usual_split_rows(&self, Census { firms, accounts }: Census) -> Vec<usize> {
-        Shape { firms, payables: accounts, of_colluders: 2 * accounts / 5 }.rows(self.split_rounds)
+        Shape::usual(firms, accounts).rows(self.split_rounds)
     }
 
     /// How many sweeps come before the last whole cycle.

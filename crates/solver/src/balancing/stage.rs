@@ -54,8 +54,10 @@ pub enum BalanceStage {
         /// How many came before.
         sweep: usize,
     },
-    /// Ranks the firms for the splitting, and fills its table.
+    /// Ranks the firms for the splitting.
     Rank,
+    /// Fills its table.
+    Fill,
     /// Takes the circles out of the flow.
     Split(SplitStage),
 }
@@ -84,7 +86,7 @@ impl BalanceStage {
             Self::Tour { sweep } | Self::Push { sweep } | Self::Move { sweep } => {
                 swept.min((before(sweep + 1) - PASSES_A_PUSH) as f64)
             }
-            Self::Rank => swept,
+            Self::Rank | Self::Fill => swept,
             Self::Split(stage) => swept + splitting * stage.progress(schedule.split_rounds),
         };
         done / (swept + splitting)

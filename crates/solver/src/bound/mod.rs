@@ -10,7 +10,7 @@ mod tightening;
 
 use gridlock_book::Side::{Payable, Receivable};
 use gridlock_circuit::{Abort, Bits, Int, Key, Scalar, SecretState, Vector};
-use gridlock_graph::{Graph, Oblivious, fold_links};
+use gridlock_graph::{Graph, Links, Oblivious};
 use serde::{Deserialize, Serialize};
 
 use self::prices::Prices;
@@ -120,7 +120,7 @@ fn tighten_along_links(machine: &mut Oblivious, graph: &Graph, capacity: &Int) -
             is_whole.when(&own_is_whole.bit(0)),
         ]
     };
-    let [loss, ..] = fold_links(machine, 1, &priority, &link, join)?;
+    let [loss, ..] = Links::fold(machine, &priority, &link, join)?;
     Ok((capacity - loss).assume_range(capacity.range()))
 }
 
@@ -167,8 +167,12 @@ mod tests {
             let opener = &mut Opener::new(&mut backend).unwrap();
             let graph = graph(opener, firms, &debts);
             let capacity = graph.capacity(Payable);
-            let along_links =
-                tighten_along_links(&mut Oblivious::new(opener, &graph), &graph, capacity).unwrap();
+            let along_links = tighten_along_links(
+                &mut Oblivious::new(opener, &graph).with_vault(&mut SecretState::default()),
+                &graph,
+                capacity,
+            )
+            .unwrap();
             let limit = tighten(opener, &graph, capacity, 2 * firms).unwrap();
             let (along_links, limit) = (read(opener, &along_links), read(opener, &limit));
             assert!(along_links.iter().zip(&limit).all(|(ours, limit)| ours >= limit));

@@ -1,11 +1,11 @@
 //! The rows of the splitting's table.
 
-use gridlock_circuit::{Abort, Bits, Entry, Int, Key, Machine, SecretState, Span, Vector};
+use gridlock_circuit::{Bits, Int};
 
 use crate::numbers::low;
 
-const ENDS: Key<Vector> = Key::new("splitting: ends");
-const SIZE: Key<Vector> = Key::new("splitting: sizes");
+/// In a table up to this long, a ripple's layers cost more than a shallow adder's gates.
+const SHORT_TABLE: usize = 1 << 21;
 
 /// Firms go by their ranks, which count from 1. An empty row has the rank 0 at both ends.
 pub struct Arcs {
@@ -29,8 +29,7 @@ impl Arcs {
         self.ends.bit(0)
     }
 
-    /// The same for all arcs between two firms.
-    pub fn firms(&self) -> Int {
+    fn firms(&self) -> Int {
         &self.ends >> 1
     }
 
@@ -45,19 +44,11 @@ impl Arcs {
     fn rank_bits(&self) -> usize {
         self.ends.bits().len() / 2
     }
+}
 
-    /// Also stores `more`, in the same layers.
-    pub fn store(
-        &self,
-        machine: &mut Machine,
-        state: &mut SecretState,
-        more: Vec<Entry>,
-    ) -> Result<(), Abort> {
-        let own = [ENDS.with(&self.ends), SIZE.with(&self.size)];
-        state.put(machine, &Vec::from_iter(more.into_iter().chain(own)))
-    }
-
-    pub fn take(state: &mut SecretState, span: &Span) -> Self {
-        Self { ends: state.take(ENDS, span), size: state.take(SIZE, span) }
-    }
+/// `more - less`, wrapped around to the width of `more`.
+pub fn difference(more: &Int, less: &Int) -> Int {
+    let is_short = more.span().len() <= SHORT_TABLE;
+    let difference = if is_short { more.complement().shallow_add(less).complement() } else { more - less };
+    low(&difference, more.bits().len())
 }

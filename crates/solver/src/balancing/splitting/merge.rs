@@ -1,93 +1,52 @@
-//! Merges two interleaved lists within each block, by a Beneš network of switches with eight ways. It opens nothing.
+//! A bitonic merge (Batcher, 1968) within each block, by switches with eight ways. It opens nothing.
 //!
-//! A row's place in its block has three octal digits, and each *stage* gives it one new digit. The first two stages lay
-//! one list forwards and the other backwards. The keys then rise and fall, so the other three are a bitonic merge
-//! (Batcher, 1968).
+//! A row's place in its block has three octal digits. Each *stage* sorts the rows that differ only in the highest. Their
+//! new digit is put in as the lowest, because that is free, so after three stages all are in order again.
 
-use gridlock_circuit::{Bits, Blocks, Int, Selection};
+use gridlock_circuit::{Blocks, Int, Selection};
 
 use crate::numbers::{low, one_hot};
 
+pub const STAGES: usize = 3;
 const DIGIT_BITS: usize = 3;
-/// The digit that each stage takes out of a row's position. Its new digit is put in as the lowest, because that is free.
-/// So these are digits 0, 1, 2, 1 and 0 of the place, and in the end all are in order again.
-const STAGES: [usize; 5] = [0, 1, 2, 1, 2];
-const LAYING_STAGES: usize = 2;
 
-/// The wiring.
-pub struct Network<'a> {
-    blocks: &'a Blocks,
-    /// The positions at which each digit has each value.
-    inputs: [[Selection; 8]; 3],
+/// One stage. The keys are the table's lowest `key_bits`, and before the first stage they rise and then fall in each block.
+/// Each row's old digit is added at the top of the table, as its *way back*.
+pub fn stage(blocks: &Blocks, table: &Int, key_bits: usize) -> Int {
+    let noted = |(way, at): (i128, Selection)| {
+        let input = table.compress(&at);
+        Int::unsigned(&[input.bits(), &Int::constant(input.span(), way).low_bits(DIGIT_BITS)].concat())
+    };
+    let inputs = Vec::from_iter((0..).zip(by_digit(blocks, STAGES - 1)).map(noted));
+    switch(blocks, &inputs, &ranks(&inputs, key_bits))
 }
 
-/// A table whose blocks are in ascending order of its keys.
-pub struct Merged {
-    pub table: Int,
-    /// For [`Network::undo`]: each row's digits before the stages, last stage first.
-    pub ways_back: Int,
+/// Takes a number of each merged row, which is not negative, to where that row came from.
+pub fn undo(blocks: &Blocks, values: &Int, ways_back: &Int) -> Int {
+    let digits: [_; STAGES] = std::array::from_fn(|digit| by_digit(blocks, digit));
+    let bits = ways_back.bits().rchunks(DIGIT_BITS).flatten().chain(values.bits());
+    let mut rows = Int::unsigned(&Vec::from_iter(bits.cloned()));
+    for digit in &digits {
+        let inputs = digit.each_ref().map(|at| rows.compress(at));
+        let outputs = inputs.each_ref().map(|input| low(input, DIGIT_BITS));
+        rows = switch(blocks, &inputs.map(|input| &input >> DIGIT_BITS), &outputs);
+    }
+    // The digits are now in reverse order. So the lowest moves to the top, and the next to the middle.
+    digits[1..].iter().rfold(rows, |rows, digit| {
+        let parts = digits[0].iter().zip(digit).map(|(from, to)| rows.compress(from).expand(to));
+        parts.reduce(|all, part| all.xor(&part)).expect("a digit has values")
+    })
 }
 
-impl<'a> Network<'a> {
-    pub fn new(blocks: &'a Blocks) -> Self {
-        let input = |digit: usize, value| {
-            Selection::from_fn(blocks.span(), |row| row >> (DIGIT_BITS * digit) & 7 == value)
-        };
-        Self { blocks, inputs: [0, 1, 2].map(|digit| std::array::from_fn(|value| input(digit, value))) }
-    }
+/// The positions at which a digit has each value.
+fn by_digit(blocks: &Blocks, digit: usize) -> [Selection; 8] {
+    std::array::from_fn(|value| blocks.select(|place| place >> (DIGIT_BITS * digit) & 7 == value))
+}
 
-    /// The keys are the table's lowest `key_bits`. Within a block, they must not fall along either list.
-    pub fn merge(&self, table: &Int, key_bits: usize, is_in_second: &Bits) -> Merged {
-        let width = table.bits().len();
-        let mut rows = Int::unsigned(&[self.laid_places(is_in_second).bits(), table.bits()].concat());
-        for (stage, digit) in STAGES.into_iter().enumerate() {
-            let noted = |(way, input): (i128, Int)| {
-                Int::unsigned(
-                    &[input.bits(), &Int::constant(input.span(), way).low_bits(DIGIT_BITS)].concat(),
-                )
-            };
-            let inputs = Vec::from_iter((0..).zip(self.gather(digit, &rows)).map(noted));
-            rows = match stage < LAYING_STAGES {
-                true => self.follow(&inputs),
-                false => self.switch(&inputs, &ranks(&inputs, key_bits)),
-            };
-        }
-        let ways_back = Vec::from_iter(rows.bits()[width..].rchunks(DIGIT_BITS).flatten().cloned());
-        Merged { table: low(&rows, width), ways_back: Int::unsigned(&ways_back) }
-    }
-
-    /// Takes a number of each merged row, which is not negative, to where that row came from.
-    pub fn undo(&self, values: &Int, ways_back: &Int) -> Int {
-        let rows = Int::unsigned(&[ways_back.bits(), values.bits()].concat());
-        STAGES.into_iter().fold(rows, |rows, digit| self.follow(&self.gather(digit, &rows)))
-    }
-
-    /// The low digits of each row's place, if the first list counts up from the front and the second down from the back.
-    /// The highest is not needed, since the next stage sorts the rows that differ only in that.
-    fn laid_places(&self, is_in_second: &Bits) -> Int {
-        let span = self.blocks.span();
-        let zero = low(&Int::constant(span, 0), LAYING_STAGES * DIGIT_BITS);
-        let whole_blocks = self.blocks.runs(&Bits::constant(span, false));
-        let in_first = whole_blocks.sums(&zero, &!is_in_second);
-        (in_first + Int::positions(span).when(is_in_second).complement()).assume_range(zero.range())
-    }
-
-    /// The eight inputs of every switch.
-    fn gather(&self, digit: usize, rows: &Int) -> Vec<Int> {
-        self.inputs[digit].iter().map(|input| rows.compress(input)).collect()
-    }
-
-    /// Each input goes to the output that its lowest digit names, and loses that digit.
-    fn follow(&self, inputs: &[Int]) -> Int {
-        let outputs = Vec::from_iter(inputs.iter().map(|input| low(input, DIGIT_BITS)));
-        self.switch(&Vec::from_iter(inputs.iter().map(|input| input >> DIGIT_BITS)), &outputs)
-    }
-
-    fn switch(&self, inputs: &[Int], outputs: &[Int]) -> Int {
-        let octets = self.blocks.octets();
-        let takes = Vec::from_iter(outputs.iter().map(|output| octets.join(&one_hot(output))));
-        Int::select(takes.iter().zip(inputs.iter().map(|input| octets.spread(input))))
-    }
+fn switch(blocks: &Blocks, inputs: &[Int], outputs: &[Int]) -> Int {
+    let octets = blocks.octets();
+    let takes = Vec::from_iter(outputs.iter().map(|output| octets.join(&one_hot(output))));
+    Int::select(takes.iter().zip(inputs.iter().map(|input| octets.spread(input))))
 }
 
 /// For each input of a switch, how many come before it in the order of the keys.

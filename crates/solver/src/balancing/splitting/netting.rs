@@ -1,49 +1,71 @@
 //! All arcs of a block that join the same two firms become one. What cancels lies on closed circles.
 
-use gridlock_circuit::{Bits, Blocks, Int, Key, SecretState, Vector};
+use gridlock_circuit::{Bits, Blocks, Int, Terms};
 
-use super::arcs::Arcs;
+use super::arcs::{Arcs, difference};
 use crate::numbers::{complemented_when, low, wrapped};
-
-/// Numbered by round, for the way back: [`Netted::record`].
-pub const NETTING: Key<Vector> = Key::new("splitting: netting");
 
 /// The sorted arcs. The last between two firms stands for all.
 pub struct Netted {
     /// What this arc and the earlier ones between its two firms bring to their owner, less what they take from it.
     pub sum: Int,
-    pub is_last: Bits,
-    is_first: Bits,
-    leaves: Bits,
+    pub is_first: Bits,
+    /// Whether all those between the two take more than they bring.
+    pub leaves: Bits,
+    /// Whether this arc leads the other way.
+    is_against: Bits,
+    /// Whether the other firm is a real one, and not the outside.
+    is_inside: Bits,
+}
+
+/// What the same sums tell of the owners.
+pub struct Owners {
+    /// Each one's first arc in each block.
+    pub firsts: Bits,
+    /// Whether its arcs there take more than they bring.
+    pub lose: Bits,
+}
+
+pub fn net(blocks: &Blocks, arcs: &Arcs, outside: i128) -> (Netted, Owners) {
+    let is_new = |firm: Int| Bits::differ(firm.bits(), blocks.before(&firm).bits());
+    let by_owner = blocks.runs(&is_new(arcs.owner()));
+    let parallel = blocks.runs(&(&by_owner.firsts | is_new(arcs.other())));
+    let terms = Terms::new(&complemented_when(&arcs.size, &arcs.leaves()), &arcs.leaves());
+    let sum = parallel.sums(&terms);
+    let leaves = parallel.last(&Int::from(&sum.is_negative())).bit(0);
+    let lose = by_owner.last(&Int::from(&by_owner.sums(&terms).is_negative())).bit(0);
+    let is_against = arcs.leaves() ^ &leaves;
+    let is_inside = arcs.other().xor(&Int::constant(blocks.span(), outside)).is_nonzero();
+    let netted = Netted { sum, is_first: parallel.firsts, leaves, is_against, is_inside };
+    (netted, Owners { firsts: by_owner.firsts, lose })
 }
 
 impl Netted {
-    pub fn of(blocks: &Blocks, arcs: &Arcs) -> Self {
-        let parallel = blocks.runs_of(&arcs.firms());
-        let leaves = arcs.leaves();
-        let sum = parallel.sums(&complemented_when(&arcs.size, &leaves), &leaves);
-        Self { sum, is_last: parallel.lasts, is_first: parallel.firsts, leaves }
+    pub fn packed(&self) -> Int {
+        let flags = [&self.is_first, &self.leaves, &self.is_against, &self.is_inside].map(Bits::clone);
+        Int::unsigned(&[&flags, self.sum.bits()].concat())
     }
 
-    pub fn record(&self) -> Int {
-        Int::unsigned(&[&[self.leaves.clone(), self.is_first.clone()], self.sum.bits()].concat())
+    pub fn unpack(packed: &Int) -> Self {
+        let (flags, sum) = packed.bits().split_first_chunk().expect("it has its flags");
+        let [is_first, leaves, is_against, is_inside] = flags.clone();
+        Self { sum: wrapped(&Int::unsigned(sum), sum.len()), is_first, leaves, is_against, is_inside }
     }
-}
 
-/// Shares out what is `dropped` of each netted arc.
-pub fn undo(state: &mut SecretState, blocks: &Blocks, round: usize, dropped: &Int) -> Int {
-    let size_bits = dropped.bits().len();
-    let record = state.take(NETTING.numbered(round), blocks.span());
-    let [leaves, is_first] = [0, 1].map(|i| record.bit(i));
-    let sum = wrapped(&(&record >> 2), size_bits + 1);
-    let parallel = blocks.runs(&is_first);
-    let netted_leaves = parallel.last(&Int::from(&sum.is_negative())).bit(0);
-
-    // The sums so far are held between zero and what their netted arc drops. Each arc drops what it adds to those.
-    let ahead = low(&sum.negated_when(&netted_leaves).positive_part(), size_bits);
-    let held = ahead.min(&parallel.last(dropped));
-    let before = blocks.before(&held).when(&!is_first);
-    let is_against = leaves ^ netted_leaves;
-    let [more, less] = [held, before].map(|held| complemented_when(&held, &is_against));
-    low(&more.complement().shallow_add(&less).complement(), size_bits)
+    /// Shares out what is `dropped` of each netted arc.
+    ///
+    /// The sums so far are held between zero and that, and each arc drops what it changes of them. Those of arcs to or from
+    /// the outside are not held, so these are dropped whole.
+    pub fn undo(&self, blocks: &Blocks, dropped: &Int) -> Int {
+        let most = blocks.runs(&self.is_first).last(dropped);
+        let width = self.sum.bits().len();
+        let minus_one = Int::unsigned(&vec![self.leaves.clone(); width]);
+        let ahead = wrapped(&difference(&low(&self.sum, width).xor(&minus_one), &minus_one), width);
+        let is_under = &self.is_inside & ahead.is_negative();
+        let is_over = &self.is_inside & most.is_below(&ahead);
+        let held = Int::select([(&!(is_under ^ &is_over), low(&ahead, most.bits().len())), (&is_over, most)]);
+        let before = blocks.before(&held).when(&!&self.is_first);
+        let [more, less] = [held, before].map(|held| held.moved(|bit| bit ^ &self.is_against));
+        difference(&more, &less)
+    }
 }

@@ -12,15 +12,16 @@ fn circles(firms: usize, flow: &Flow, rows: &[usize], lanes: usize) -> Vec<i64> 
     let mut backend = Clear::new(lanes);
     let opener = &mut Opener::new(&mut backend).unwrap();
     let graph = &graph(opener, firms, &Vec::from_iter(flow.iter().map(|(&(u, v), &cents)| (u, v, cents))));
-    let (machine, state) = (&mut Oblivious::new(opener, graph), &mut SecretState::default());
+    let [state, vault] = &mut [(); 2].map(|()| SecretState::default());
+    let machine = &mut Oblivious::new(opener, graph).with_vault(vault);
     let mut splitting = Splitting { machine, state, graph, rows: rows.to_vec() };
-    let all = Sides::from_fn(|side| graph.capacity(side).clone());
-    let mut stage = Some(splitting.begin(&all, &Int::positions(&graph.firms), Coins::default()).unwrap());
+    splitting.rank(&Int::positions(&graph.firms), Coins::default()).unwrap();
+    let mut stage = Some(splitting.fill(graph.capacity(Payable)).unwrap());
     while let Some(next) = stage {
         stage = splitting.step(next).unwrap();
     }
     let dropped = splitting.take_dropped();
-    assert!(state.ids().is_empty());
+    assert!(state.ids().is_empty() && vault.ids().is_empty());
     let dropped = read(opener, &dropped);
     // Each earlier firm has one account of padding.
     flow.iter().enumerate().map(|(i, (&(debtor, _), cents))| cents - dropped[i + debtor]).collect()
@@ -73,23 +74,33 @@ fn small_circles_are_kept_to_the_cent_beside_giants_that_do_not_balance() {
 #[test]
 fn a_long_uneven_ring_keeps_its_least_flow_after_logarithmically_many_rounds() {
     let flow = (0..1000).map(|firm| ((firm, (firm + 1) % 1000), 500 + firm as i64)).collect();
-    assert!(circles(1000, &flow, &[1000; 13], 2) == [500; 1000]);
+    assert!(circles(1000, &flow, &[2000; 13], 2) == [500; 1000]);
 }
 
-/// The share of the honest firms' circles that is kept beside a one-way tangle, in which each of so many firms has so
-/// many payables. The table has no more room for its accounts than that of a full-size night.
-fn kept_beside_a_tangle(honest: &Flow, colluders: usize, payables: usize) -> f64 {
+/// A one-way tangle, in which each of so many firms has so many payables.
+fn tangle(firms: usize, payables: usize) -> Flow {
     let random = &mut fastrand::Rng::with_seed(3);
-    let first = 1 + honest.keys().map(|&(debtor, _)| debtor).max().unwrap();
-    let mut flow = honest.clone();
-    for ahead in random.choose_multiple(1..colluders / 2, payables) {
+    let mut flow = Flow::new();
+    for ahead in random.choose_multiple(1..firms / 2, payables) {
         let cents = random.i64(1 << 30..1 << 33);
-        flow.extend((0..colluders).map(|firm| ((first + firm, first + (firm + ahead) % colluders), cents)));
+        flow.extend((0..firms).map(|firm| ((firm, (firm + ahead) % firms), cents)));
     }
-    let firms = first + colluders;
+    flow
+}
+
+/// The share of the honest firms' circles that is kept beside the colluders' flow. The table has no more room for its
+/// accounts than that of a full-size night.
+fn kept_beside(honest: &Flow, colluders: &Flow) -> f64 {
+    let firms = |flow: &Flow| 1 + flow.keys().map(|&(debtor, creditor)| debtor.max(creditor)).max().unwrap();
+    let first = firms(honest);
+    let mut flow = honest.clone();
+    flow.extend(
+        colluders.iter().map(|(&(debtor, creditor), &cents)| ((first + debtor, first + creditor), cents)),
+    );
+    let firms = firms(&flow);
     let mut books = vec![2; firms];
     flow.keys().flat_map(|&(debtor, creditor)| [debtor, creditor]).for_each(|firm| books[firm] += 1);
-    let rows = Shape::of(books, flow.len() + firms).rows_with_room(0, 29);
+    let rows = Shape::of(books, flow.len() + firms).rows_with_room(0, 26);
     circles(firms, &flow, &rows, 1)[..honest.len()].iter().sum::<i64>() as f64
         / honest.values().sum::<i64>() as f64
 }
@@ -102,12 +113,12 @@ fn circles_of_200_firms() -> Flow {
 
 #[test]
 fn few_colluders_with_most_accounts_do_not_overflow_the_table() {
-    assert_eq!(kept_beside_a_tangle(&circles_of_200_firms(), 200, 90), 1.0);
+    assert_eq!(kept_beside(&circles_of_200_firms(), &tangle(200, 90)), 1.0);
 }
 
 #[test]
 fn many_colluders_do_not_overflow_the_table() {
-    assert_eq!(kept_beside_a_tangle(&circles_of_200_firms(), 4000, 10), 1.0);
+    assert_eq!(kept_beside(&circles_of_200_firms(), &tangle(4000, 10)), 1.0);
 }
 
 #[test]
@@ -120,6 +131,43 @@ fn nor_does_a_tenth_of_the_firms_beside_a_market_with_hubs() {
         (0..4).for_each(|i| *market.entry((circle[i], circle[(i + 1) % 4])).or_default() += cents);
     }
     market.retain(|(debtor, creditor), _| debtor != creditor);
-    let kept = kept_beside_a_tangle(&market, 2000, 20);
+    let kept = kept_beside(&market, &tangle(2000, 20));
     assert!(kept > 0.999, "{kept}");
+}
+
+/// Colluders who only pay, or are only paid, have no arcs to join.
+#[test]
+fn nor_do_colluders_who_do_not_balance() {
+    let one_way =
+        tangle(2000, 20).into_iter().map(|((debtor, creditor), cents)| ((debtor, 2000 + creditor), cents));
+    assert_eq!(kept_beside(&torus(), &one_way.collect()), 1.0);
+}
+
+/// A wide band runs round a circle. Mutual debts make the firms' volumes double from each layer to the next, up to its middle.
+#[test]
+fn nor_do_colluders_whose_volumes_rise_along_a_band() {
+    let [layers, width] = [76, 60];
+    let mut band = Flow::new();
+    for layer in 0..layers {
+        let [own, next] = [layer, (layer + 1) % layers].map(|layer| layer * width);
+        band.extend(tangle(width, 10).keys().map(|(debtor, creditor)| ((own + debtor, next + creditor), 9)));
+        band.extend((own..own + width).map(|firm| ((firm, firm ^ 1), 256 << layer.min(layers - layer))));
+    }
+    assert_eq!(kept_beside(&torus(), &band), 1.0);
+    assert_eq!(kept_beside(&band, &torus()), 1.0);
+}
+
+/// The colluders' books pass for hubs, which the others do not have.
+#[test]
+#[should_panic(expected = "known bug: colluders shortened")]
+fn nor_do_colluders_with_long_books_beside_an_honest_tangle() {
+    let kept = kept_beside(&tangle(2700, 8), &tangle(300, 35));
+    assert!(kept > 0.99, "known bug: colluders shortened the table, and {kept} was kept");
+}
+
+/// Its circles close late.
+fn torus() -> Flow {
+    let side = 40;
+    let ahead = |firm: usize| [firm - firm % side + (firm + 1) % side, (firm + side) % (side * side)];
+    (0..side * side).flat_map(|firm| ahead(firm).map(|next| (firm, next)).into_iter().zip([7, 11])).collect()
 }

@@ -32,13 +32,19 @@ fn what_each_stage_costs() {
     let mut next = Next::Continue(SolverStage::FIRST);
     while let Next::Continue(mut stage) = next {
         if let SolverStage::Descend { solve, .. } = stage {
-            stage = SolverStage::Balance { solve, stage: case.begin(opener, &mut state, graph) };
+            stage = SolverStage::Balance {
+                solve,
+                stage: state.lend(|state, _| case.begin(opener, state, graph)),
+            };
             let price = Int::constant(&graph.firms, 0);
-            state.put(opener, &[ROUGH.with(graph.capacity(Payable)), PRICE.with(&price)]).unwrap();
+            let parts = [ROUGH.with(graph.capacity(Payable)), PRICE.with(&price)];
+            state.lend(|state, _| state.put(opener, &parts).unwrap());
         }
         let before = opener.tally();
-        let machine = &mut Oblivious::new(opener, graph);
-        next = Solver { machine, state: &mut state, graph, schedule, coins: COINS }.step(stage).unwrap();
+        next = state.lend(|state, vault| {
+            let machine = &mut Oblivious::new(opener, graph).with_vault(vault);
+            Solver { machine, state, graph, schedule, coins: COINS }.step(stage).unwrap()
+        });
         let cost = [opener.tally().and_gates() - before.and_gates(), opener.tally().layers - before.layers];
         let name = match stage {
             SolverStage::Balance { stage, .. } => format!("{stage:?}"),

@@ -90,7 +90,7 @@ impl Case {
         let opener = &mut Opener::new(&mut backend).unwrap();
         let mut graph = self.graph(opener);
         let mut state = SecretState::default();
-        let first = self.begin(opener, &mut state, &graph);
+        let first = state.lend(|state, _| self.begin(opener, state, &graph));
         let (mut next, mut progress) = (Some(first), 0.0);
         while let Some(stage) = next {
             assert!((progress..1.0).contains(&stage.progress(schedule)));
@@ -100,14 +100,15 @@ impl Case {
                 state = SecretState::import(state.step, state.catalogue(), parts).unwrap();
                 graph = self.graph(opener);
             }
-            let machine = &mut Oblivious::new(opener, &graph);
-            next = Balancing { machine, state: &mut state, graph: &graph, schedule, coins: COINS }
-                .step(stage)
-                .unwrap();
+            next = state.lend(|state, vault| {
+                let machine = &mut Oblivious::new(opener, &graph).with_vault(vault);
+                Balancing { machine, state, graph: &graph, schedule, coins: COINS }.step(stage).unwrap()
+            });
         }
         let machine = &mut Oblivious::new(opener, &graph);
-        let balanced = Balancing { machine, state: &mut state, graph: &graph, schedule, coins: COINS }.take();
-        Tree::remove(machine, &mut state);
+        let balanced =
+            state.lend(|state, _| Balancing { machine, state, graph: &graph, schedule, coins: COINS }.take());
+        state.lend(|state, _| Tree::remove(machine, state));
         assert_eq!(state.ids(), []);
 
         let mut model = self.model();

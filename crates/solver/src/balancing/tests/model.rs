@@ -6,7 +6,6 @@ use gridlock_graph::Sides;
 use crate::balancing::Sweep;
 use crate::balancing::flood::{LENGTHS, joins_at};
 use crate::balancing::lengths::{BITS_OVER_MEAN, CLASSES, SINK_CLASSES};
-use crate::balancing::push::LOOKS;
 
 /// One account as one of its firms sees it.
 #[derive(Clone, Copy)]
@@ -158,11 +157,8 @@ impl Model {
         self.mean_bits = self.measure();
         let excess = Vec::from_iter(self.surplus().iter().map(|it| it * sign));
         let most = Vec::from_iter(forest.iter().map(|link| link.map_or(0, |arc| self.residual(arc, sign))));
-        let mut inflow = vec![0; self.firms];
-        for _ in 0..LOOKS {
-            let added = |firm: usize| excess[firm].clamp(-inflow[firm].max(0), most[firm] - inflow[firm]);
-            inflow = descendant_sums(&forest, &Vec::from_iter((0..self.firms).map(added)));
-        }
+        let added = Vec::from_iter((0..self.firms).map(|firm| excess[firm].clamp(0, most[firm])));
+        let inflow = descendant_sums(&forest, &added);
         for &link in forest.iter().flatten() {
             self.send(link, sign, (excess[link.firm] + inflow[link.firm]).clamp(0, most[link.firm]));
         }
