@@ -17,3 +17,5 @@ A workbook of 0.9 MB that was all headings also took 24 s in a development build
 **Still open.** In those places a word that is on no list is still passed over. Asking about all of them would ask about every heading and every column. Expected to fail: `a_unit_in_any_language_is_seen_in_a_heading`.
 
 **Tests.** `a_currency_or_a_scale_that_a_title_spells_out_is_seen`, `a_unit_is_seen_in_a_known_report_a_header_a_heading_a_column_and_a_sheets_name` and `a_title_is_asked_about_once_whatever_its_date`.
+
+**Narrowed since.** Headings that can be no names, and titles added to a package's report, [are asked about](check-of-the-firms-side.md#units). The test that is expected to fail is now `a_unit_is_told_from_a_town`.

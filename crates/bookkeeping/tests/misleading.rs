@@ -543,10 +543,42 @@ fn no_sign_scale_or_word_of_a_title_is_taken_for_part_of_its_date() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: a heading's unlisted words are passed over")]
 fn a_unit_in_any_language_is_seen_in_a_heading() {
-    let read = read("Firm,Ref,Open\n千円,,\nMill,1,100.00");
-    assert_ne!(read, "Payable 1 10000", "known bug: a heading's unlisted words are passed over");
+    for heading in ["千円", "Tugrik"] {
+        assert_eq!(
+            read(format!("Firm,Ref,Open\n{heading},,\nMill,1,100.00")),
+            "unknown_meaning",
+            "{heading}"
+        );
+    }
+    for heading in ["千円", "тыс. руб.", "Ulm (tugrik)"] {
+        assert!(!is_read_beside_a_town(heading), "{heading}");
+    }
+    for heading in ["Bad Ems", "Northern region", "91 or more days past due", "Supplier 4711 mill"] {
+        assert!(is_read_beside_a_town(heading), "{heading}");
+    }
+}
+
+fn is_read_beside_a_town(heading: &str) -> bool {
+    read(format!("Firm,Ref,Open\nKöln,,\nMill,1,1.00\n{heading},,\nMill,2,1.00")).contains("Payable 2 100")
+}
+
+#[test]
+fn a_title_that_is_added_to_a_known_report_is_asked_about() {
+    let rows = "Transaction Type,Num,Name,Open Balance\nBill,2,Mill,2.00\n";
+    for name in ["Corner Bakery", "Baker Ltd"] {
+        assert_eq!(read(format!("{name}\nA/P Aging Detail\n{rows}")), "Payable 2 200");
+        assert_eq!(read(format!("{name}\nA/P Aging Detail\nTugrik\n{rows}")), "unknown_meaning");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug: an unlisted unit that is spelt like a name is passed over")]
+fn a_unit_is_told_from_a_town() {
+    assert!(
+        !is_read_beside_a_town("Tugrik"),
+        "known bug: an unlisted unit that is spelt like a name is passed over"
+    );
 }
 
 #[test]

@@ -7,9 +7,13 @@ use std::collections::{HashMap, HashSet};
 
 use gridlock_book::Side;
 
-use super::outline::{Role, rest_of_label};
+use super::outline::{Group, MAX_DEPTH, Role, rest_of_label};
+use super::sides::side_of_label;
 use super::sums::{Sum, spread};
-use super::wording::{self, currency_alone_in, is_plain, is_scale, is_unit, may_name_unit, wording};
+use super::wording::{
+    self, currency_alone_in, has_a_firms_name, is_a_remark, is_plain, is_scale, is_unit, may_name_unit,
+    wording,
+};
 use super::{Row, Table};
 use crate::meaning::Meaning;
 use crate::money::{Amount, CODES, currency_named_in, denotes, is_sign, parse_amount};
@@ -243,7 +247,12 @@ impl Table<'_> {
 
         // Each text, with whether it is doubtful for another reason than its units.
         let mut texts =
-            Vec::from_iter(titles.iter().flat_map(Row::filled).map(|it| (it.to_owned(), is_unknown(it))));
+            Vec::from_iter(titles.iter().flat_map(Row::filled).map(|it| (it.to_owned(), !is_plain(it, own))));
+        // A package's report has one title that can be any words: the firm's name.
+        let names = texts.iter().filter(|(text, is_doubtful)| *is_doubtful || has_a_firms_name(text));
+        if self.layout.is_known_report && names.count() <= 1 {
+            texts.iter_mut().for_each(|(_, is_doubtful)| *is_doubtful = false);
+        }
         texts.push((sheet.to_owned(), false));
         match amounts_are {
             Some(Mark::Home) if is_conversion_shown => {}
@@ -252,6 +261,7 @@ impl Table<'_> {
         }
         let footnotes =
             self.outline.roles.iter().rposition(|role| *role == Role::Entry).unwrap_or(self.body.len());
+        let sole_heading = self.sole_heading(footnotes);
         // A workbook can repeat one long text in every row for a few bytes.
         let mut seen = HashSet::new();
         for group in self.outline.groups.iter().filter(|it| seen.insert((it.heading, it.start > footnotes))) {
@@ -259,7 +269,12 @@ impl Table<'_> {
             if !self.headings.is_contact(group.heading)
                 && (is_footnote || self.currency_of_heading(group.heading).is_none())
             {
-                texts.push((group.heading.to_owned(), is_footnote && is_unknown(group.heading)));
+                let is_doubtful = if is_footnote {
+                    is_unknown(group.heading)
+                } else {
+                    self.is_a_remark(group, sole_heading == Some(group.start))
+                };
+                texts.push((group.heading.to_owned(), is_doubtful));
             }
         }
         for sum in sums.iter().filter(|sum| !self.outline.named.contains_key(&sum.at)) {
@@ -276,6 +291,28 @@ impl Table<'_> {
             doubtful.map(|(text, _)| wording(text)).collect(),
             texts.iter().map(|(text, _)| wording(text)).collect(),
         )
+    }
+
+    /// Its place, if only one heading comes before this row.
+    fn sole_heading(&self, before: usize) -> Option<usize> {
+        let mut starts = self.outline.groups.iter().map(|it| it.start).filter(|&start| start < before);
+        starts.next().filter(|_| starts.next().is_none())
+    }
+
+    /// Whether a heading is not understood, and is no name either. Where rows have their own contacts, one of several
+    /// headings may still be a town's or a project's, if it is spelt so.
+    fn is_a_remark(&self, group: &Group, is_sole: bool) -> bool {
+        let below = group.start + 1..self.body.len().min(group.start + 1 + MAX_DEPTH);
+        let Some(first) = below.into_iter().find(|&at| self.outline.roles[at] == Role::Entry) else {
+            return false;
+        };
+        let contacts =
+            [Field::Name, Field::Counterparty].map(|it| key(self.layout.cell(&self.body[first], it)));
+        let mut contacts = contacts.iter().filter(|it| !it.is_empty()).peekable();
+        contacts.peek().is_some()
+            && !contacts.any(|contact| key(group.heading).contains(contact))
+            && side_of_label(group.heading).is_none()
+            && is_a_remark(group.heading, self.reader.currency, is_sole)
     }
 
     /// Other currencies that are shown where they may or may not be meant for every amount: in another header, on the

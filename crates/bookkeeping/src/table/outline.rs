@@ -18,7 +18,7 @@ static SUBTOTAL_WORDS: WordList = WordList::new("SUBTOTAL SOUSTOTAL ZWISCHENSUMM
 /// The last word of a sum in a pivot table.
 static LAST_WORDS: WordList = WordList::new("TOTAL SUBTOTAL ERGEBNIS SUMME");
 /// Deeper headings count as neighbours, so that no row has a long chain of them.
-const MAX_DEPTH: usize = 4;
+pub(super) const MAX_DEPTH: usize = 4;
 
 /// What a row is for.
 #[derive(Clone, Copy, PartialEq)]

@@ -52,7 +52,8 @@ static PLAIN_WORDS: WordList = WordList::new(
      DATES DAYS DEBTORS DETAIL DETAILS DUE END EXPORT EXPORTED FOR FROM GENERATED INVOICES ITEMS LIST OF ON OPEN \
      OUTSTANDING OVER OVERDUE PAGE PAST PAYABLE PAYABLES PRINTED RECEIVABLE RECEIVABLES REPORT RUN SUPPLIER \
      SUPPLIERS TIME TO UNPAID VENDOR VENDORS BIS DATUM DEBITOREN DEN DRUCKDATUM ERSTELLT GEDRUCKT KREDITOREN \
-     KUNDEN LIEFERANTEN LISTE OFFENE OP PER POSTEN RECHNUNGEN SEITE STAND STICHTAG UM VOM VON ZUM AU IMPRIME LE",
+     KUNDEN LIEFERANTEN LISTE OFFENE OP PER POSTEN RECHNUNGEN SEITE STAND STICHTAG UM VOM VON ZUM AU IMPRIME LE \
+     OR MORE LESS THAN NOT YET OLDER MONTH MONTHS WEEK WEEKS INVOICE SUMMARY TAGE NICHT FALLIG UBERFALLIG",
 );
 /// They change with the time of day or of year.
 static TIME_WORDS: WordList = WordList::new(
@@ -147,6 +148,18 @@ pub(super) fn is_plain(text: &str, own: &str) -> bool {
     text.starts_with("sep=") || (pieces(text).all(is_plain) && !may_name_unit(text, own))
 }
 
+/// Whether a heading has a word that is not understood, and is not spelt as a name. The only one of a table groups
+/// nothing, so it is judged as a title.
+pub(super) fn is_a_remark(heading: &str, own: &str, is_sole: bool) -> bool {
+    let is_strange =
+        |piece: &str| words(piece).iter().find(|it| !is_filler(it)).is_some_and(|it| !may_be_in_a_name(it));
+    (is_sole || pieces(heading).any(is_strange)) && !is_plain(heading, own)
+}
+
+pub(super) fn has_a_firms_name(text: &str) -> bool {
+    pieces(text).any(|piece| firm_name_length(&words(piece)) > 0)
+}
+
 /// Such as the heading `31 - 60 days past due`, which is nobody's name.
 pub(super) fn is_only_plain_words(text: &str) -> bool {
     let words = words(text);
@@ -171,7 +184,7 @@ fn is_letterhead(text: &str) -> bool {
             && words(date).iter().all(|word| is_filler(word))
             && words(place).iter().all(is_name)
     });
-    is_dated || pieces(text).any(|piece| firm_name_length(&words(piece)) > 0 || has_postal_code(piece))
+    is_dated || has_a_firms_name(text) || pieces(text).any(has_postal_code)
 }
 
 /// The parts between brackets, commas and dashes.
