@@ -74,16 +74,22 @@ fn watch_tells_of_an_abandoned_run_however_late_it_looks() {
     assert!(a.watch("").is_empty());
 }
 
+/// A moment later the queue is empty too, and nothing but the warning is left to do.
 #[test]
 fn a_warning_is_told_although_watch_is_killed_as_its_book_is_saved() {
-    let a = Desk::new();
-    a.send("1=1 2=2");
-    a.withdraw("1");
-    a.export("open.csv", "1=1 2=2");
-    a.killed("watch --once open.csv --notify false", Fate::Admitted);
-    let notify = format!("cat >>{}", a.path("told").display());
-    assert!(a.type_in(&["watch", "--once", "open.csv", "--notify", &notify], false).is_success);
-    assert!(a.read("told").contains("withdrawn"));
+    for is_queue_empty in [false, true] {
+        let a = Desk::new();
+        a.send("1=1 2=2");
+        a.withdraw("1");
+        a.export("open.csv", "1=1 2=2");
+        a.killed("watch --once open.csv --notify false", Fate::Admitted);
+        if is_queue_empty {
+            a.run("send");
+        }
+        let notify = format!("cat >>{}", a.path("told").display());
+        assert!(a.type_in(&["watch", "--once", "open.csv", "--notify", &notify], false).is_success);
+        assert!(a.read("told").contains("withdrawn"));
+    }
 }
 
 /// The Python module reads events from there, since those in a pipe are lost with their reader.
