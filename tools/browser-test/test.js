@@ -180,14 +180,16 @@ async function bookkeeping(page, link, bakery) {
     assert.equal(JSON.parse(await download("JSON")).payables.setoff_cents, 279040);
   });
 
-  await step("yesterday's files are not set off twice", async () => {
-    await page.locator("#booked").selectOption("0");
-    await press("Send 9 invoices");
-    await see("Saved for run 2");
-    operators("close");
-    await see("Run 2 ·", 300_000);
-    const { payables } = gridlock("firm", "statement", "--dir", BAKERY, "--run", "2");
-    assert.deepEqual(payables, { open_cents: 482310 - 279040, setoff_cents: 0, remainder_cents: 482310 - 279040 });
+  await step("yesterday's files cannot be passed off as booked, and are not set off twice", async () => {
+    for (const [booked, run] of [["1", "2"], ["0", "3"]]) {
+      await page.locator("#booked").selectOption(booked);
+      await press("Send 9 invoices");
+      await see(`Saved for run ${run}`);
+      operators("close");
+      await see(`Run ${run} ·`, 300_000);
+      const { payables } = gridlock("firm", "statement", "--dir", BAKERY, "--run", run);
+      assert.deepEqual(payables, { open_cents: 482310 - 279040, setoff_cents: 0, remainder_cents: 482310 - 279040 });
+    }
   });
 
   await step("the page fits a narrow window", async () => {

@@ -210,6 +210,20 @@ class Ledgers(unittest.TestCase):
         del self.open[MILL, own_number]
         self.check(self.mill)
 
+    def test_a_bank_statement_that_is_imported_twice_is_booked_once(self):
+        self.found()
+        self.trade(500, "7")
+        self.trade(300)
+        self.assertEqual(self.connect(self.both), [])
+        self.night()
+        file = self.folder / "statement.xml"
+        self.firm(BAKER).run("statement", out=file)
+        self.baker.import_statement(file, "camt_053_001")
+        self.check(self.baker)
+        self.baker.import_statement(file, "camt_053_001")
+        with self.assertRaises(AssertionError, msg="known bug: Tryton books a reference again"):
+            self.check(self.baker)
+
     def test_what_needs_a_person_is_told_and_nothing_is_booked_twice(self):
         self.found()
         self.assertEqual(self.connect(self.both), [], "there are no invoices yet")

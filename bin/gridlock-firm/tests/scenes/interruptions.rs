@@ -101,6 +101,8 @@ fn a_command_that_meets_another_is_neither_lost_nor_undone() {
     for first in ["watch --once open.csv", "send open.csv"] {
         for (second, offer) in [
             ("withdraw --counterparty B --number 1", "2=2"),
+            (&format!("pay-day --counterparty B --number 1 {}", Desk::new().date(1)), "2=2"),
+            ("recover", "1=1 2=2"),
             ("send later.csv", "2=1"),
             ("send --add later.csv", "1=1 2=1"),
         ] {

@@ -53,6 +53,7 @@ fn no_edit_of_a_lapsed_book_brings_an_invoice_back() {
         {
             a.attempt(edit);
             assert_eq!(a.offer(), "", "{edit}");
+            assert_eq!(a.run("status")["has_unsaved_changes"], false, "no advice to send again after {edit}");
         }
         a.send("1=1 2=2");
         assert_eq!(a.offer(), "2=2");

@@ -4,7 +4,7 @@ use std::{fs, path::PathBuf};
 
 use jiff::SignedDuration;
 
-use crate::desk::Desk;
+use crate::desk::{Desk, short_memory};
 
 fn files_under(folder: PathBuf) -> Vec<PathBuf> {
     let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
@@ -139,4 +139,18 @@ fn a_clock_that_was_ahead_shuts_out_no_export_for_good() {
     a.run("send open.csv --as-stated");
     a.send("2=1");
     assert_eq!(a.offer(), "2=1");
+}
+
+#[test]
+#[should_panic(expected = "known bug: a folder keeps every statement and its book")]
+fn a_folder_stops_growing_with_the_runs() {
+    let a = Desk::with(short_memory());
+    let files_after = |nights: u32| {
+        for _ in 0..nights {
+            a.send("1=1");
+            a.quiet_nights(1);
+        }
+        count(&a, "")
+    };
+    assert_eq!(files_after(40), files_after(5), "known bug: a folder keeps every statement and its book");
 }

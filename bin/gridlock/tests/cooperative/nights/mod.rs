@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::path::Path;
 
 use gridlock_book::{Book, Invoice, Options, Padding, normalise_number, read_book};
-use gridlock_client::{Basis, Draft, Error, Firm, HeldBack, Owner, SealedBook};
+use gridlock_client::{Basis, Draft, Error, Firm, HeldBack, Owner, SealedBook, rules::Reason};
 use gridlock_cluster::Founding;
 use gridlock_cluster::Watch;
 use gridlock_economies::{Economy, check, optimum};
@@ -115,11 +115,14 @@ impl Nights {
             .unwrap();
         let saved = self.bookkeeper.send(|_| {}).await.unwrap();
         self.record(BOOKKEEPER, run - 1, run, &saved);
+        let mut covering = Vec::new();
         for HeldBack { invoice, reason, .. } in self.bookkeeper.held_back(saved.admission.book).unwrap() {
             let number = invoice.number.parse().unwrap();
             assert!(self.model.may_hold_back(number, reason), "invoice {number}, run {run}: {reason:?}");
             self.model.books[BOOKKEEPER].last_mut().unwrap().amounts.remove(&number);
+            covering.extend((reason == Reason::Shortfall).then_some(number));
         }
+        assert!(self.model.are_needed_to_cover(&covering), "invoices {covering:?}, run {run}");
         refusals
     }
 

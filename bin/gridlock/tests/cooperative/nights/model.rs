@@ -115,6 +115,18 @@ impl Model {
         }
     }
 
+    /// Whether in each account these invoices, without the largest, fall short of the setoffs on those that have gone.
+    pub fn are_needed_to_cover(&self, numbers: &[usize]) -> bool {
+        let held_back = || numbers.iter().map(|&number| &self.debts[number]);
+        held_back().all(|debt| {
+            let is_beside = |it: &&Debt| (it.debtor, it.creditor) == (debt.debtor, debt.creditor);
+            let gone = self.debts.iter().filter(is_beside).filter(|it| it.is_withdrawn);
+            let shortfall: u64 = gone.map(|it| it.set_off_in(..)).sum();
+            let amounts = || held_back().filter(is_beside).map(|it| it.open_after(u64::MAX));
+            amounts().sum::<u64>() - amounts().max().unwrap() < shortfall
+        })
+    }
+
     /// The firm's newest book that was in time for `run`, unless that has expired.
     pub fn book_in(&self, firm: usize, run: u64) -> Option<&SavedBook> {
         let newest = self.books[firm].iter().rfind(|book| book.first_run <= run);
