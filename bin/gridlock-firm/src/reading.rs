@@ -77,6 +77,7 @@ pub fn files(firm: &Firm, given: &Given, import: &Import, booked_through: Option
         einvoices,
         notes: import.amendments.iter().map(|it| note(it, import)).collect(),
         closed: import.closed.iter().map(|(side, id, number)| key(*side, id, number)).collect(),
+        unpaid_cents: import.unpaid_cents.iter().map(|(invoice, cents)| (Key::of(invoice), *cents)).collect(),
         respelled: import
             .respelled
             .iter()

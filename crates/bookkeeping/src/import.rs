@@ -44,6 +44,8 @@ pub struct Import {
     /// The side, firm and number of each invoice that a row shows as paid, cancelled or reduced, or a bank statement as
     /// paid. None of them is an item.
     pub closed: Vec<(Side, String, String)>,
+    /// Those of them whose payment a bank statement plainly shows, each with what that left of its amount.
+    pub unpaid_cents: Vec<(Invoice, u64)>,
     /// Each row that has an invoice as open although it is [closed](Self::closed), and each of a ledger that an
     /// amendment names.
     pub contradicted: Vec<Item>,
@@ -168,6 +170,7 @@ impl Import {
         for invoice in listed.into_iter().filter(|it| !decided.contains(&identity(it))) {
             if let Some(by) = paid.as_ref().and_then(|paid| paid.by(invoice)) {
                 self.closed.push(identity(invoice));
+                self.unpaid_cents.extend(paid.as_ref().and_then(|paid| paid.with_unpaid_cents(invoice)));
                 let problem = Problem::Paid { number: invoice.number.clone(), by: by.clone() };
                 self.findings.push(Finding { place: by.clone(), problem });
                 continue;
@@ -231,6 +234,7 @@ pub fn import(sources: &[Source], firm: Firm, settings: &Settings) -> Import {
                 review.report(at(line), problem);
             }
             payments.add(&name, reading.payments);
+            payments.learn(reading.aliases);
             for record in reading.records {
                 let place = at(record.line);
                 if matches!(record.parties, Parties::Document { .. }) {

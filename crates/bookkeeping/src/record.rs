@@ -3,7 +3,7 @@
 use gridlock_book::Side;
 use jiff::civil::Date;
 
-use crate::bank::Payment;
+use crate::bank::{Alias, Payment};
 use crate::{Preview, Problem};
 
 /// One file, read.
@@ -14,6 +14,8 @@ pub(crate) struct Reading {
     pub records: Vec<Record>,
     /// Those of a bank statement.
     pub payments: Vec<Payment>,
+    /// Those of an e-invoice.
+    pub aliases: Vec<Alias>,
     /// Each with its line.
     pub problems: Vec<(usize, Problem)>,
     /// Titles, headings, totals and the further items of an invoice.

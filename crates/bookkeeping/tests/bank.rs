@@ -1,8 +1,10 @@
 //! Which e-invoices a bank's statement takes out of the book.
 
+use gridlock_book::Side;
 use gridlock_bookkeeping::{Firm, Import, Settings, Severity, Source, import};
 
 const UBL: &str = include_str!("fixtures/einvoices/ubl.xml");
+const CII: &str = include_str!("fixtures/einvoices/cii.xml");
 const CAMT: &str = include_str!("fixtures/camt.053.xml");
 
 /// Name, id, number, amount and date of issue.
@@ -112,4 +114,56 @@ fn a_batch_is_read_payment_by_payment_or_is_an_error() {
     ] {
         assert!(findings(CAMT.replace(old, new))[0].starts_with(words), "{words}");
     }
+}
+
+#[test]
+fn the_account_or_reference_that_an_einvoice_asks_for_tells_its_firm_under_any_name() {
+    let ubl = "<cac:PaymentMeans><cbc:PaymentID>RF18 5390 0754</cbc:PaymentID><cac:PayeeFinancialAccount>\
+        <cbc:ID>DE02 1203 0000</cbc:ID></cac:PayeeFinancialAccount></cac:PaymentMeans><cac:LegalMonetaryTotal>";
+    let cii = "<ram:PaymentReference>RF18 5390 0754</ram:PaymentReference><ram:SpecifiedTradeSettlementPaymentMeans>\
+        <ram:PayeePartyCreditorFinancialAccount><ram:IBANID>DE0212030000</ram:IBANID>\
+        </ram:PayeePartyCreditorFinancialAccount><ram:PayerPartyDebtorFinancialAccount>\
+        <ram:IBANID>DE0212030000</ram:IBANID></ram:PayerPartyDebtorFinancialAccount>\
+        </ram:SpecifiedTradeSettlementPaymentMeans><ram:InvoiceCurrencyCode>";
+    let buyer = "<ram:BuyerTradeParty>";
+    let id = "<ram:SpecifiedTaxRegistration><ram:ID schemeID='VA'>DE833333333</ram:ID></ram:SpecifiedTaxRegistration>";
+    let sale = CII.replace(buyer, &format!("{buyer}{id}"));
+    for einvoice in
+        [UBL.replace("<cac:LegalMonetaryTotal>", ubl), sale.replace("<ram:InvoiceCurrencyCode>", cii)]
+    {
+        let side = read([einvoice.clone()]).items[0].invoice.side;
+        let is_paid = |account: &str, text| {
+            let account = format!("</Cdtr><CdtrAcct><Id><IBAN>{account}</IBAN></Id></CdtrAcct>");
+            let mut statement = payment("J. Smith", "12.34", text).replace("</Cdtr>", &account);
+            if side == Side::Receivable {
+                statement = statement.replace("DBIT", "CRDT").replace("Cdtr", "Dbtr");
+            }
+            read([einvoice.clone(), statement]).closed.len() == 1
+        };
+        assert!(is_paid("DE0212030000", "Thanks"));
+        assert!(is_paid("DE9999999999", "RF1853900754"));
+        assert!(!is_paid("DE9999999999", "Thanks"));
+    }
+}
+
+#[test]
+fn what_a_payment_leaves_of_an_invoice_is_told_only_where_that_is_plain() {
+    for (name, amount, text, unpaid) in [
+        ("MUELLER MUEHLE", "300.00", "RE-2026-0041 RE-2026-0042", &[0, 0][..]),
+        ("MUELLER MUEHLE", "98.00", "RE-2026-0041", &[200]),
+        ("MUELLER MUEHLE", "250.00", "RE-2026-0041 RE-2026-0042", &[]),
+        ("MUELLER MUEHLE", "100.00", "On account", &[]),
+        ("A payment service", "60.00", "RE-2026-0041", &[]),
+    ] {
+        let statement = payment(name, amount, text);
+        let found = read(bills().chain([statement.clone(), statement]));
+        assert_eq!(Vec::from_iter(found.unpaid_cents.iter().map(|it| it.1)), unpaid, "{amount} for {text}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug: a payment that shares nothing with its invoice is missed")]
+fn a_payment_counts_under_another_name_account_and_amount_and_without_a_number() {
+    let paid = paid_by(&payment("J. Smith", "70.00", "Milk"));
+    assert!(paid.contains(&5), "known bug: a payment that shares nothing with its invoice is missed");
 }

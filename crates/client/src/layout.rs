@@ -17,8 +17,8 @@ pub struct Layout {
     pub backup: Vec<u8>,
 }
 
-/// If the book would be over the quota, it gives up its peaks, then the slots of what is withdrawn, and then the
-/// numbers of those marks. So a firm can always withdraw.
+/// If the book would be over the quota, it gives up its peaks, then the slots of what is withdrawn, then the oldest
+/// [barred](crate::rules::Barred) numbers, and then the numbers of its marks. So a firm can always withdraw.
 pub fn lay_out(
     mut sheet: Sheet,
     offer: &Offer,
@@ -27,11 +27,13 @@ pub fn lay_out(
     quota: u32,
 ) -> Result<Layout, Error> {
     let today = facts.now.day;
-    let mut savings =
-        [|_: &mut Sheet| {}, Sheet::make_marks_of_the_withdrawn, Sheet::withdraw_by_account].into_iter();
+    let mut harmless = [|_: &mut Sheet| {}, Sheet::make_marks_of_the_withdrawn].into_iter();
+    let forget: fn(&mut Sheet) = |sheet| sheet.barred.forget_the_older_half();
+    let mut last: Option<fn(&mut Sheet)> = Some(Sheet::withdraw_by_account);
     let mut book = slots(&sheet, offer, limits.usual_slots_within(quota))?;
     while counted_slots(book.shape) > quota.into()
-        && let Some(save) = savings.next()
+        && let Some(save) =
+            harmless.next().or((!sheet.barred.is_empty()).then_some(forget)).or_else(|| last.take())
     {
         save(&mut sheet);
         sheet.peaks = vec![sheet.need(today)];
@@ -124,9 +126,9 @@ mod tests {
     use crate::rules::{Credit, CreditSource, EInvoice, Moment, apply};
 
     #[test]
-    fn a_backup_full_of_marks_or_of_credits_has_the_usual_length() {
+    fn a_backup_full_of_marks_credits_or_barred_numbers_has_the_usual_length() {
         let mut rng = fastrand::Rng::with_seed(1);
-        let (mut marks, mut credits) = <(Sheet, Sheet)>::default();
+        let [mut marks, mut credits, mut barred] = <[Sheet; 3]>::default();
         for side in Side::BOTH.repeat(2048) {
             let key = Key { side, partner: FirmTag(rng.u64(..)), number: rng.u64(..) >> 1 };
             let seen = Day(rng.u16(20_000..20_030));
@@ -142,8 +144,9 @@ mod tests {
                 is_a_guess: false,
             };
             credits.credits.insert(key, Credit { number: rng.u64(..) >> 1, cents, source });
+            (0..4).for_each(|_| barred.barred.add(Key { number: rng.u64(..), ..key }, Day(rng.u16(..))));
         }
-        for sheet in [marks, credits] {
+        for sheet in [marks, credits, barred] {
             let facts = Facts::at(Moment::default());
             let (sheet, _) = apply(sheet, Vec::new(), &facts);
             let layout = lay_out(sheet, &Offer::default(), &facts, &Limits::default(), u32::MAX).unwrap();

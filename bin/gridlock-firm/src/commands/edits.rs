@@ -100,8 +100,8 @@ async fn edit(
         }
     }
     let sent = sent?;
-    let unlisted = "no such invoice is listed, so check the firm and the number. If they are right, this holds for an \
-        invoice that you send within 30 days";
+    let unlisted = "no such invoice is listed, so check the firm and the number. If they are right, this holds \
+        whenever you send that invoice";
     ensure!(sent.count > 0 || number.is_none(), Failure::new("no_such_invoice", unlisted));
     sending::tell(session, &sent, json!({key: sent.count}), false, out).map(drop)
 }

@@ -82,3 +82,17 @@ fn statements_have_the_ledgers_ids_after_the_invoices_have_left_it() {
     let without_ids = ofx.replace("B&lt;17&gt;", "7").replace("S-8", "8");
     assert_eq!(statement(&a.recovered("laptop"), "s.ofx"), without_ids);
 }
+
+#[test]
+fn an_einvoice_that_is_paid_in_full_after_a_setoff_is_shown_as_a_refund() {
+    for command in ["watch --once inbox", "send inbox", "send --add inbox/bank.xml"] {
+        let a = Desk::new().with_a_sale();
+        a.issue("20001=100");
+        a.watch("inbox");
+        a.night("20001=30");
+        a.write("inbox/bank.xml", &PAYS_THE_FIRST.replace(">70<", ">100<"));
+        a.run(command);
+        a.remove("inbox/bank.xml");
+        assert_eq!(a.run("send inbox")["refunds"][0]["amount_cents"], 3000, "{command}");
+    }
+}

@@ -91,7 +91,7 @@ fn watch_in_a_new_folder_does_not_send_again_what_was_withdrawn() {
 }
 
 #[test]
-fn old_withdrawals_keep_no_new_invoice_from_watch_and_end_a_month_after_their_files() {
+fn old_withdrawals_keep_no_new_invoice_from_watch_and_last_until_a_person_lifts_them() {
     let a = Desk::new();
     a.send(&many(3000));
     a.run("withdraw --all");
@@ -101,8 +101,50 @@ fn old_withdrawals_keep_no_new_invoice_from_watch_and_end_a_month_after_their_fi
     assert_eq!(a.offer(), "kept=1 new=1");
     a.quiet_nights(32);
     heir.watch_export("kept=1");
-    heir.send_as_stated("7=5");
-    assert_eq!(a.offer(), "7=5");
+    heir.run("withdraw --undo --counterparty B --number 8");
+    heir.send_as_stated("7=5 8=5");
+    assert_eq!(a.offer(), "8=5");
+    heir.run("withdraw --undo --all");
+    heir.send_as_stated("7=5 9=5");
+    assert_eq!(a.offer(), "7=5 9=5");
+}
+
+#[test]
+fn a_withdrawn_or_credited_einvoice_stays_out_however_long_it_was_away_and_under_a_new_key() {
+    for has_a_new_key in [false, true] {
+        let a = Desk::new();
+        a.issue("disputed=1 credited=2 kept=3");
+        a.credit("C1=2", Some("credited"));
+        a.run("send inbox");
+        a.withdraw("disputed");
+        a.discard("disputed credited C1");
+        for _ in 0..4 {
+            a.run("send inbox");
+            a.quiet_nights(25);
+        }
+        if has_a_new_key {
+            a.replace_key();
+        }
+        a.issue("disputed=1 credited=2");
+        assert_eq!(held_back(&a.run("send inbox")), ["credited", "disputed"]);
+        assert_eq!(a.offer(), "kept=3");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug: a book that is over its quota forgets old withdrawals")]
+fn an_old_withdrawal_outlasts_a_cut_in_the_quota() {
+    let a = Desk::new();
+    a.send(&many(1000));
+    a.run("withdraw --all");
+    a.send("kept=1");
+    a.quiet_nights(32);
+    a.send("kept=1");
+    a.cooperative.set_quota("A", 32);
+    a.withdraw("kept");
+    a.cooperative.set_quota("A", 2000);
+    a.send_as_stated(&many(1000));
+    assert!(a.offer().is_empty(), "known bug: a book that is over its quota forgets old withdrawals");
 }
 
 #[test]

@@ -198,6 +198,26 @@ fn a_thief_cannot_drop_a_mark_that_was_given_since_the_last_run() {
     assert!(keeps_its_marks(&heir));
 }
 
+/// It may have been in the book that the thief replaced, whatever its date says and however late it returns.
+#[test]
+fn a_thief_cannot_drop_the_mark_of_a_bill_that_is_dated_ahead_or_comes_back_a_month_later() {
+    let mut offered = Vec::new();
+    for nights in [2, 32] {
+        let heir = heir_of(&robbed(false), false);
+        heir.send("3=5");
+        heir.quiet_nights(nights);
+        heir.send("3=5");
+        let [soon, today] = [5, 0].map(|days| heir.date(days));
+        let rows = format!("old=1@2020-01-04 ahead=1@2130-01-01 undated=1 soon=1@{soon} new=1@{today}");
+        for _ in 0..2 {
+            heir.send(&rows);
+            offered.push(heir.offer());
+            heir.quiet_nights(6);
+        }
+    }
+    assert_eq!(offered, ["new=1"; 4]);
+}
+
 #[test]
 #[should_panic(expected = "known bug: a thief can drop padding that no kept book has")]
 fn a_thief_cannot_drop_padding_that_was_chosen_since_the_last_run() {

@@ -61,7 +61,15 @@ fn payments(entry: Node, line: usize, currency: &str) -> Result<Vec<Payment>, Pr
             cents = cents.or(amount(entry, currency)?);
             texts.push(text_at(entry, "AddtlNtryInf"));
         }
-        Ok(Payment { line, side, cents, date, names: names(transaction, side), texts })
+        Ok(Payment {
+            line,
+            side,
+            cents,
+            date,
+            names: names(transaction, side),
+            account: account(transaction, side),
+            texts,
+        })
     };
     if transactions.is_empty() { vec![entry] } else { transactions }.into_iter().map(payment).collect()
 }
@@ -90,6 +98,14 @@ fn names(transaction: Node, side: Side) -> Vec<String> {
         .filter_map(|party| select(party, "Nm").pop().or(select(party, "Pty/Nm").pop()))
         .map(text)
         .collect()
+}
+
+fn account(transaction: Node, side: Side) -> String {
+    let paths = match side {
+        Side::Payable => ["RltdPties/CdtrAcct/Id/IBAN", "RltdPties/CdtrAcct/Id/Othr/Id"],
+        Side::Receivable => ["RltdPties/DbtrAcct/Id/IBAN", "RltdPties/DbtrAcct/Id/Othr/Id"],
+    };
+    paths.map(|path| text_at(transaction, path)).concat()
 }
 
 fn texts(transaction: Node) -> Vec<String> {

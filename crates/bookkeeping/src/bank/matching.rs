@@ -7,11 +7,12 @@
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
-use gridlock_book::{Invoice, Side, normalise_number};
+use gridlock_book::{Entry, Invoice, Side, normalise_number};
 use jiff::civil::Date;
 
-use super::Payment;
+use super::{Alias, Payment};
 use crate::Place;
+use crate::settings::key;
 use crate::words::stem_of_name;
 
 /// Of words and groups of digits in one number.
@@ -44,22 +45,57 @@ impl Group {
     }
 }
 
-/// Those of all statements, each with its file's name.
 #[derive(Default)]
-pub(crate) struct Payments(Vec<(Arc<str>, Payment)>);
+pub(crate) struct Payments {
+    /// Those of all statements, each with its file's name.
+    all: Vec<(Arc<str>, Payment)>,
+    /// By the [`key`] of each [`Alias`], the stems of its firms' names.
+    aliases: HashMap<(Side, String), HashSet<String>>,
+}
 
-/// For each group that payments point at: the latest date of issue that they reach, and where.
 #[derive(Default)]
-pub(crate) struct Paid(HashMap<(Side, Group), (Date, Place)>);
+pub(crate) struct Paid {
+    /// For each group that payments point at: the latest date of issue that they reach, and where.
+    reached: HashMap<(Side, Group), (Date, Place)>,
+    /// The largest payment that is plainly for an invoice. They are not added up, since two files may show the same.
+    cents: HashMap<Entry, u64>,
+}
+
+/// What one payment is for.
+struct Purpose {
+    /// Each with the latest date of issue that it reaches.
+    groups: Vec<(Group, Date)>,
+    /// How much of it is for which invoice, where that is plain.
+    shares: Vec<(Entry, u64)>,
+}
 
 impl Payments {
     pub fn add(&mut self, file: &Arc<str>, payments: Vec<Payment>) {
-        self.0.extend(payments.into_iter().map(|payment| (file.clone(), payment)));
+        self.all.extend(payments.into_iter().map(|payment| (file.clone(), payment)));
+    }
+
+    pub fn learn(&mut self, aliases: Vec<Alias>) {
+        let is_telling = |it: &Alias| it.text.matches(char::is_numeric).count() >= UNMISTAKABLE_LENGTH;
+        for Alias { side, text, name } in aliases.into_iter().filter(is_telling) {
+            self.aliases.entry((side, key(&text))).or_default().insert(stem_of_name(&name));
+        }
+    }
+
+    /// The stems of the names of the firms that a payment may be with. Several may share an account, so that counts
+    /// only if no name is known.
+    fn firms(&self, payment: &Payment, is_known: impl Fn(&String) -> bool) -> HashSet<String> {
+        let named = HashSet::from_iter(payment.names.iter().map(|it| stem_of_name(it)).filter(&is_known));
+        if !named.is_empty() {
+            return named;
+        }
+        let texts = payment.texts.iter().chain([&payment.account]);
+        let aliased = texts.filter_map(|text| self.aliases.get(&(payment.side, key(text))));
+        aliased.flatten().filter(|firm| is_known(firm)).cloned().collect()
     }
 
     /// Matches them with these invoices, unless there are no payments.
     pub fn against<'a>(&self, invoices: impl Iterator<Item = &'a Invoice>) -> Option<Paid> {
-        if self.0.is_empty() {
+        if self.all.is_empty() {
             return None;
         }
         let mut smallest = HashMap::<_, &Invoice>::new();
@@ -70,12 +106,19 @@ impl Payments {
             }
         }
         let mut paid = Paid::default();
-        for (file, payment) in &self.0 {
+        for (file, payment) in &self.all {
             let find = |group: &Group| smallest.get(&(payment.side, group.clone())).copied();
-            for (group, until) in payment.groups(find) {
+            let firms =
+                self.firms(payment, |firm| !firm.is_empty() && find(&Group::Firm(firm.clone())).is_some());
+            let Purpose { groups, shares } = payment.purpose(&firms, find);
+            for (entry, cents) in shares {
+                let largest = paid.cents.entry(entry).or_default();
+                *largest = cents.max(*largest);
+            }
+            for (group, until) in groups {
                 let group = (payment.side, group);
-                if paid.0.get(&group).is_none_or(|(other, _)| *other < until) {
-                    paid.0.insert(group, (until, Place { file: file.clone(), line: payment.line }));
+                if paid.reached.get(&group).is_none_or(|(other, _)| *other < until) {
+                    paid.reached.insert(group, (until, Place { file: file.clone(), line: payment.line }));
                 }
             }
         }
@@ -87,16 +130,25 @@ impl Paid {
     /// Where a payment is that may be for this invoice.
     pub fn by(&self, invoice: &Invoice) -> Option<&Place> {
         let issued = invoice.issued.parse().unwrap_or(Date::MIN);
-        let mut reached = Group::all_of(invoice).into_iter().filter_map(|it| self.0.get(&(invoice.side, it)));
+        let mut reached =
+            Group::all_of(invoice).into_iter().filter_map(|it| self.reached.get(&(invoice.side, it)));
         reached.find(|(until, _)| issued <= *until).map(|(_, place)| place)
+    }
+
+    /// The invoice, with what is left of it, if a payment is plainly for it.
+    pub fn with_unpaid_cents(&self, invoice: &Invoice) -> Option<(Invoice, u64)> {
+        let paid = self.cents.get(&invoice.entry())?;
+        Some((invoice.clone(), invoice.amount_cents.saturating_sub(*paid)))
     }
 }
 
 impl Payment {
     /// `smallest` gives a group's smallest invoice, if it has any.
-    fn groups<'a>(&self, smallest: impl Fn(&Group) -> Option<&'a Invoice>) -> Vec<(Group, Date)> {
-        let is_known = |firm: &String| !firm.is_empty() && smallest(&Group::Firm(firm.clone())).is_some();
-        let firms = HashSet::<_>::from_iter(self.names.iter().map(|it| stem_of_name(it)).filter(is_known));
+    fn purpose<'a>(
+        &self,
+        firms: &HashSet<String>,
+        smallest: impl Fn(&Group) -> Option<&'a Invoice>,
+    ) -> Purpose {
         let mut numbers = HashMap::<String, bool>::new();
         for text in &self.texts {
             for_each_number(text, |number, is_whole| {
@@ -108,7 +160,7 @@ impl Payment {
 
         let mut groups = Vec::new();
         let mut suspects = Vec::from_iter(firms.iter().cloned().map(Group::Firm));
-        let mut named_cents = 0;
+        let mut named = Vec::new();
         let mut plainly_named_cents = 0;
         for (number, is_whole) in numbers {
             let of_firms = firms.iter().map(|firm| Group::FirmAndNumber(firm.clone(), number.clone()));
@@ -121,21 +173,28 @@ impl Payment {
                 suspects.push(Group::Firm(stem_of_name(&invoice.name)));
             }
             if is_whole && (firms.is_empty() || matches!(group, Group::FirmAndNumber(..))) {
-                named_cents += invoice.amount_cents;
+                named.push(invoice.entry());
                 plainly_named_cents += if number.len() >= TELLING_LENGTH { invoice.amount_cents } else { 0 };
             }
             // It may have been paid in advance.
             groups.push((group, Date::MAX));
         }
         // Less than the invoices is paid after a setoff, or with a discount.
-        if self.cents.is_some_and(|cents| cents == named_cents || cents <= plainly_named_cents) {
-            return groups;
+        let named_cents: u64 = named.iter().map(|it| it.amount_cents).sum();
+        if let Some(cents) = self.cents.filter(|&cents| cents == named_cents || cents <= plainly_named_cents)
+        {
+            let shares = match named[..] {
+                _ if cents == named_cents => named.iter().map(|&it| (it, it.amount_cents)).collect(),
+                [only] if !firms.is_empty() => vec![(only, cents)],
+                _ => Vec::new(),
+            };
+            return Purpose { groups, shares };
         }
         if firms.is_empty() {
             suspects.extend(self.cents.map(Group::Cents));
         }
         groups.extend(suspects.into_iter().map(|group| (group, self.date.unwrap_or(Date::MAX))));
-        groups
+        Purpose { groups, shares: Vec::new() }
     }
 }
 

@@ -19,6 +19,17 @@ pub(crate) struct Payment {
     pub date: Option<Date>,
     /// Of the other party, and of any for which that acts.
     pub names: Vec<String>,
+    /// The other party's, or nothing.
+    pub account: String,
     /// All that may name an invoice.
     pub texts: Vec<String>,
+}
+
+/// An account or a reference that an e-invoice asks its payment to have. It tells the firm under any name.
+pub(crate) struct Alias {
+    /// That of the payments in which it does.
+    pub side: Side,
+    pub text: String,
+    /// The firm's, as the e-invoice has it.
+    pub name: String,
 }

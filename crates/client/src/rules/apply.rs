@@ -2,12 +2,12 @@
 
 use std::collections::{BTreeSet, HashSet};
 
-use gridlock_book::{Day, Padding, Side};
+use gridlock_book::{Day, Padding};
 use gridlock_protocol::RunId;
 
 use super::{
-    Change, Credit, CreditSource, EInvoice, Export, Extent, Facts, Files, Key, Moment, OFFER_DAYS, Outcome,
-    Peak, Queued, Rejection, Row, SHAPE_DAYS, Sheet, Which, booked, comebacks, einvoices, exports,
+    Barred, Change, Credit, CreditSource, EInvoice, Export, Extent, Facts, Files, Key, Moment, OFFER_DAYS,
+    Outcome, Peak, Queued, Rejection, Row, SHAPE_DAYS, Sheet, Which, booked, comebacks, einvoices, exports,
 };
 use crate::Choices;
 
@@ -110,10 +110,13 @@ impl Sheet {
             files.einvoices.retain(is_listed);
             files.exports.iter_mut().for_each(|export| export.invoices.retain(is_listed));
         }
+        let in_doubt =
+            HashSet::<_>::from_iter(self.rows.iter().filter(|it| it.1.lacks_marks).map(|it| *it.0));
         let left_the_ledger = self.read_exports(&mut files, &unread, facts);
         einvoices::read(self, &files, &left_the_ledger, facts);
-        for row in self.rows.values_mut().filter(|row| row.lacks_marks) {
-            row.lacks_marks = row.issued() <= self.fresh_start;
+        for (_, row) in self.rows.iter_mut().filter(|(key, row)| row.lacks_marks && !in_doubt.contains(key)) {
+            // A date that lies ahead does not show that an invoice is new.
+            row.lacks_marks = row.issued() <= self.fresh_start || row.issued() > Some(files.given.day);
         }
         if files.extent != Extent::Addition {
             self.awaits_files = false;
@@ -159,20 +162,30 @@ impl Sheet {
         }
     }
 
-    /// A mark ends when files still lack its invoice after any that had it has ceased to count.
+    /// A mark ends when files still lack its invoice after any that had it has ceased to count. A withdrawn or
+    /// credited number is [barred](Barred) from then on.
     fn forget_what_is_spent(&mut self, today: Day) {
         let is_recent = |seen: Day| today.0 <= seen.0.saturating_add(OFFER_DAYS);
-        self.lacks_marks &= self.fresh_start.is_some_and(is_recent);
-        self.rows.retain(|_, row| {
+        self.rows.retain(|&key, row| {
             let is_marked = row.may_be_paid() || row.einvoice.is_some();
             let last_needed = row.seen.max(row.pay_day.unwrap_or_default());
-            row.invoice.is_some() || row.exported.is_some() || (is_marked && is_recent(last_needed))
+            let stays =
+                row.invoice.is_some() || row.exported.is_some() || (is_marked && is_recent(last_needed));
+            if !stays && row.is_withdrawn && key != key.account() {
+                self.barred.add(key, today);
+            }
+            stays
         });
         self.credits.retain(|own, credit| match credit.source {
             CreditSource::Ledger(_) => true,
             CreditSource::Note { seen, .. } => {
-                let named = self.rows.get(&Key { number: credit.number, ..*own });
-                is_recent(seen) || named.is_some_and(|row| row.einvoice.is_some())
+                let named = Key { number: credit.number, ..*own };
+                let row = self.rows.get(&named);
+                let stays = is_recent(seen) || row.is_some_and(|row| row.einvoice.is_some());
+                if !stays && row.is_none() && named != *own {
+                    self.barred.add(named, today);
+                }
+                stays
             }
         });
     }
@@ -180,11 +193,8 @@ impl Sheet {
     /// The invoices that a person means. A number that is not listed is taken on trust, since its file may yet come.
     fn to_mark(&self, which: &Which) -> Result<Vec<Key>, Rejection> {
         match (self.named(which, |row| row.invoice.is_some(), Rejection::NoSuchInvoice), which) {
-            (Err(Rejection::NoSuchInvoice), &Which::With { partner, number: Some(number), .. }) => {
-                let on_both_sides = Side::BOTH.into_iter().map(|side| Key { side, partner, number });
-                Ok(on_both_sides.filter(|key| which.names(key)).collect())
-            }
-            (_, Which::These(keys)) if self.knows_none() => Ok(keys.iter().copied().collect()),
+            (Err(Rejection::NoSuchInvoice), Which::With { number: Some(_), .. }) => Ok(which.keys()),
+            (_, Which::These(_)) if self.knows_none() => Ok(which.keys()),
             (listed, _) => listed,
         }
     }
@@ -227,6 +237,9 @@ impl Sheet {
     }
 
     fn undo(&mut self, which: &Which, is_overtaken: bool, facts: &Facts) -> Outcome {
+        let barred =
+            Vec::from_iter(which.keys().into_iter().filter(|&key| !is_overtaken && self.barred.has(key)));
+        self.mark(&barred, facts, |row| row.is_withdrawn = true);
         // Whoever undoes many means those that are only in doubt, and not the marks that are known.
         let ends_the_doubt = self.lacks_marks && matches!(which, Which::All);
         let is_in_doubt = |(key, row): (&Key, &Row)| row.lacks_marks && which.names(key);
@@ -250,6 +263,9 @@ impl Sheet {
         }
         self.credits.retain(|own, _| !notes.contains(own));
         self.lacks_marks &= !ends_the_doubt;
+        if matches!(which, Which::All) && !is_only_in_doubt {
+            self.barred = Barred::default();
+        }
         self.mark(&keys, facts, |row| {
             row.lacks_marks = false;
             if !is_only_in_doubt {
@@ -297,8 +313,7 @@ impl Sheet {
             let ours = self.rows.get(&key).and_then(|row| row.pay_day);
             let has_a_pay_day =
                 theirs.pay_day.is_some_and(|day| is_recent(day) && ours.is_none_or(|ours| ours > day));
-            if has_a_pay_day || (theirs.is_withdrawn && (is_recent(theirs.seen) || theirs.invoice.is_some()))
-            {
+            if has_a_pay_day || theirs.is_withdrawn {
                 let row = self.row(key);
                 row.is_withdrawn = true;
                 row.seen = today;
@@ -316,6 +331,10 @@ impl Sheet {
                 };
                 row.seen = today;
             }
+        }
+        self.barred.add_all(&other.barred);
+        for (&key, row) in &mut self.rows {
+            row.is_withdrawn |= self.barred.remove(key);
         }
         for (&own, &credit) in
             other.credits.iter().filter(|it| matches!(it.1.source, CreditSource::Note { .. }))

@@ -91,6 +91,18 @@ impl Which {
         }
     }
 
+    /// Those that it names by number.
+    pub(super) fn keys(&self) -> Vec<Key> {
+        match *self {
+            Self::With { partner, number: Some(number), .. } => {
+                let on_both_sides = Side::BOTH.into_iter().map(|side| Key { side, partner, number });
+                on_both_sides.filter(|key| self.names(key)).collect()
+            }
+            Self::These(ref keys) => keys.iter().copied().collect(),
+            _ => Vec::new(),
+        }
+    }
+
     pub(super) fn is_by_number(&self) -> bool {
         matches!(self, Self::These(_) | Self::With { number: Some(_), .. })
     }
@@ -160,6 +172,8 @@ pub struct Files {
     pub notes: Vec<Note>,
     /// The invoices that a row shows as paid or cancelled.
     pub closed: Vec<Key>,
+    /// Those of them whose payment a bank statement plainly shows, each with what that left of its amount as issued.
+    pub unpaid_cents: Vec<(Key, u64)>,
     /// Each [number](Key::number) that was read without its label, and the one that release f74d5809 read there.
     pub respelled: BTreeSet<(u64, u64)>,
 }

@@ -15,12 +15,12 @@ const TRACES_A_SLOT: usize = 2;
 const SPARE_TRACES: usize = 64;
 
 /// What is kept of a number that has left the ledger. Unlike a mark it takes no room in the book's shape.
-#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Trace([u8; 6]);
 
 impl Trace {
     /// Tags are hashes already.
-    fn of(key: &Key) -> Self {
+    pub(super) fn of(key: &Key) -> Self {
         let [digest @ .., _, _] =
             (key.partner.0.rotate_left(32) ^ key.number ^ key.side as u64).to_le_bytes();
         Self(digest)

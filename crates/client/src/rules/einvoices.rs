@@ -56,6 +56,13 @@ pub(super) fn read(sheet: &mut Sheet, files: &Files, left_the_ledger: &HashSet<K
         }
     }
 
+    // Setoffs beyond what a payment has left were settled twice, and take the line below zero.
+    for &(key, cents) in &files.unpaid_cents {
+        if let Some(einvoice) = sheet.rows.get_mut(&key).and_then(|row| row.einvoice.as_mut()) {
+            einvoice.cents = einvoice.cents.min(cents);
+        }
+    }
+
     for (own, credit) in sheet.credits.iter_mut().filter(|_| is_whole) {
         if let CreditSource::Note { came_ms, is_in_files, .. } = &mut credit.source {
             *is_in_files &=

@@ -6,7 +6,7 @@ use gridlock_book::{Day, Entry, FirmTag, Invoice, Padding, ReferenceTag, Side};
 use gridlock_protocol::{RunId, day_of};
 use serde::{Deserialize, Serialize};
 
-use super::{Facts, Missing, Moment, REMAINDER_RUNS, Trace};
+use super::{Barred, Facts, Missing, Moment, REMAINDER_RUNS, Trace};
 use crate::Choices;
 
 /// So many marks take the room of one slot in a backup.
@@ -14,6 +14,9 @@ const MARKS_A_SLOT: usize = 4;
 
 /// A credit has a third tag, and a time.
 const MARKS_A_CREDIT: usize = 2;
+
+/// So many [barred](Barred) numbers take the room of one mark.
+const BARRED_A_MARK: usize = 4;
 
 /// What makes two invoices the same one. The amount is no part of it, since it may be corrected.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -98,6 +101,8 @@ pub struct Sheet {
     pub peaks: Vec<Peak>,
     /// Of the numbers that have left the ledger, oldest first.
     pub traces: Vec<Trace>,
+    /// See [`Barred`].
+    pub barred: Barred,
     /// Unallocated credits and credit notes, by their own numbers.
     pub credits: BTreeMap<Key, Credit>,
     /// The invoices and the marks.
@@ -346,7 +351,8 @@ impl Sheet {
 
     /// The row of this number, which is made if it is new.
     pub(crate) fn row(&mut self, key: Key) -> &mut Row {
-        let is_withdrawn = self.rows.get(&key.account()).is_some_and(|account| account.is_withdrawn);
+        let is_withdrawn = self.barred.remove(key)
+            || self.rows.get(&key.account()).is_some_and(|account| account.is_withdrawn);
         self.rows.entry(key).or_insert_with(|| Row {
             is_withdrawn,
             lacks_marks: self.lacks_marks,
@@ -362,7 +368,8 @@ impl Sheet {
             let mut partners =
                 Vec::from_iter(rows().filter(|it| it.1.invoice.is_some()).map(|it| it.0.partner));
             let marks = rows().count() - partners.len()
-                + MARKS_A_CREDIT * self.credits.keys().filter(|key| key.side == side).count();
+                + MARKS_A_CREDIT * self.credits.keys().filter(|key| key.side == side).count()
+                + self.barred.count(side).div_ceil(BARRED_A_MARK);
             need.slots[side as usize] = (partners.len() + marks.div_ceil(MARKS_A_SLOT)) as u32;
             partners.dedup();
             need.accounts[side as usize] = partners.len() as u32;
