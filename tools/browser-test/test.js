@@ -273,9 +273,9 @@ try {
   await attacks(browser, link);
   await step("the key alone recovers the book and the statements, which verify with no server", () => {
     init("new", BAKERY, "--key", `${BAKERY}/firm.key`);
-    assert.deepEqual(gridlock("firm", "recover", "--dir", "new"), { invoices: 9, statements: [1, 2] });
+    assert.deepEqual(gridlock("firm", "recover", "--dir", "new"), { invoices: 9, statements: [1, 2, 3] });
     gridlock("local", "--dir", "coop", "--stop");
-    assert.deepEqual(gridlock("firm", "verify", "--dir", "new").statements, [1, 2]);
+    assert.deepEqual(gridlock("firm", "verify", "--dir", "new").statements, [1, 2, 3]);
     const [recovered, original] = ["new", BAKERY].map((folder) => gridlock("firm", "statement", "--dir", folder, "--run", "1"));
     assert.deepEqual(recovered.invoices, original.invoices);
   });
