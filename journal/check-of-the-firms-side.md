@@ -9,7 +9,7 @@ Most were. Two lost assertions had each hidden a fault. Both restored tests were
 | Tests | Verdict |
 |---|---|
 | The client's `thieves.rs` | **Weaker, and hid a wrong answer.** Three tests of bills that are dated ahead, or return a month after a theft, had no successor. Such bills were offered, although a lost book may have withdrawn them. The doubt now lasts until a person ends it, and only a bill that first appears with a date between the new key and today escapes it. |
-| `watching.rs` | **Weaker, and hid a lost warning.** The kill had moved to before the queue is emptied. After that moment, `watch` never told what it had held back. It now notes that a book has set out until its warnings are stored. Also restored: `status` advises no resending of an expired book, and `pay-day` and `recover` meet a sending. |
+| `watching.rs` | **Weaker, and hid a lost warning.** The kill had moved to before the queue is emptied. After that moment, `watch` never told what it had held back. It now notes that a book has set out until its warnings are stored, and tells them in the next round. A first fix sent the book again, and so reported a saving twice. Also restored: `status` advises no resending of an expired book, and `pay-day` and `recover` meet a sending. |
 | The client's `folders.rs` | As strict, where the mechanism is left. The length of a backup full of marks is now a unit test of the layout. Four tests of doubts about books that servers no longer keep were compared by name only. |
 | The ten nights' model | Weaker: one setoff on a number that had gone excused holding back a whole account. It now allows no more invoices than the shortfall needs. |
 | The browser's | Weaker: the half that passed yesterday's files off as booked was dropped with its error message. It is back, and asserts the night's amounts. The other changes follow the design. |
@@ -28,7 +28,7 @@ A withdrawal ended 30 days after the last file that had its invoice. So a disput
 | Keep the mark for ever | The guide has firms withdraw each bill before they pay. At four marks a slot, 1,000 bills a year add 250 slots a year (calculated). |
 | Put it among the traces of paid bills | Those make room for newer ones. |
 | Let the backup grow | Its length would tell of something beyond the shape. |
-| **Keep six bytes and a day, sixteen to a slot** | That firm gains 63 slots a year (calculated). A number that returns is withdrawn. `withdraw --undo --all` ends them all. |
+| **Keep six bytes, twenty to a slot** | That firm gains 50 slots a year (calculated). A number that returns is withdrawn. `withdraw --undo --all` ends them all. |
 
 A firm must always be able to withdraw. So a book that is over its quota still forgets the oldest, without a word.
 

@@ -92,3 +92,7 @@ pub fn describe_dropped(rejection: &Rejection) -> String {
 pub fn dropped(all: &[Rejection]) -> Value {
     all.iter().map(|it| json!({"code": it.code(), "message": describe_dropped(it)})).collect()
 }
+
+pub fn warning_of_held_back(held_back: &HeldBack) -> String {
+    format!("Held back: {}.", describe_held_back(held_back))
+}

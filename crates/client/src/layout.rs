@@ -144,7 +144,7 @@ mod tests {
                 is_a_guess: false,
             };
             credits.credits.insert(key, Credit { number: rng.u64(..) >> 1, cents, source });
-            (0..4).for_each(|_| barred.barred.add(Key { number: rng.u64(..), ..key }, Day(rng.u16(..))));
+            (0..5).for_each(|_| barred.barred.add(Key { number: rng.u64(..), ..key }));
         }
         for sheet in [marks, credits, barred] {
             let facts = Facts::at(Moment::default());

@@ -243,8 +243,7 @@ pub fn tell(
         - held_back.iter().filter(|it| !it.reason.is_final() && it.reason != Reason::Raised).count();
     held_back.retain(|it| has_files || !it.reason.is_final());
 
-    let mut warnings =
-        Vec::from_iter(held_back.iter().map(|it| format!("Held back: {}.", report::describe_held_back(it))));
+    let mut warnings = Vec::from_iter(held_back.iter().map(report::warning_of_held_back));
     warnings.extend(dropped.iter().map(report::describe_dropped));
     warnings.extend(report::describe_book_before(sent));
     warnings.iter().for_each(|warning| out.warn(warning));

@@ -172,7 +172,7 @@ impl Sheet {
             let stays =
                 row.invoice.is_some() || row.exported.is_some() || (is_marked && is_recent(last_needed));
             if !stays && row.is_withdrawn && key != key.account() {
-                self.barred.add(key, today);
+                self.barred.add(key);
             }
             stays
         });
@@ -183,7 +183,7 @@ impl Sheet {
                 let row = self.rows.get(&named);
                 let stays = is_recent(seen) || row.is_some_and(|row| row.einvoice.is_some());
                 if !stays && row.is_none() && named != *own {
-                    self.barred.add(named, today);
+                    self.barred.add(named);
                 }
                 stays
             }

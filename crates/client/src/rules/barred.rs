@@ -3,18 +3,37 @@
 
 use std::collections::BTreeMap;
 
-use gridlock_book::{Day, Side};
+use gridlock_book::Side;
 use serde::{Deserialize, Serialize};
 
 use super::{Key, Trace};
 
-/// Among payables and among receivables: such numbers, each with the day on which its mark ended.
+/// Among payables and among receivables: such numbers, each with its place by age. Only their order is stored.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Barred([BTreeMap<Trace, Day>; 2]);
+#[serde(from = "OldestFirst", into = "OldestFirst")]
+pub struct Barred([BTreeMap<Trace, usize>; 2]);
+
+type OldestFirst = [Vec<Trace>; 2];
+
+impl From<OldestFirst> for Barred {
+    fn from(sides: OldestFirst) -> Self {
+        Self(sides.map(|traces| traces.into_iter().zip(0..).collect()))
+    }
+}
+
+impl From<Barred> for OldestFirst {
+    fn from(barred: Barred) -> Self {
+        barred.0.map(|places| {
+            let mut traces = Vec::from_iter(places.keys().copied());
+            traces.sort_by_cached_key(|trace| places[trace]);
+            traces
+        })
+    }
+}
 
 impl Barred {
-    pub(crate) fn add(&mut self, key: Key, today: Day) {
-        self.0[key.side as usize].insert(Trace::of(&key), today);
+    pub(crate) fn add(&mut self, key: Key) {
+        self.0[key.side as usize].insert(Trace::of(&key), usize::MAX);
     }
 
     pub(super) fn add_all(&mut self, other: &Self) {
@@ -39,10 +58,7 @@ impl Barred {
     }
 
     pub(crate) fn forget_the_older_half(&mut self) {
-        for traces in &mut self.0 {
-            let mut by_age = Vec::from_iter(std::mem::take(traces));
-            by_age.sort_by_key(|&(_, day)| day);
-            traces.extend(by_age.split_off(by_age.len().div_ceil(2)));
-        }
+        let sides = OldestFirst::from(std::mem::take(self));
+        *self = sides.map(|mut traces| traces.split_off(traces.len().div_ceil(2))).into();
     }
 }

@@ -16,7 +16,7 @@ const MARKS_A_SLOT: usize = 4;
 const MARKS_A_CREDIT: usize = 2;
 
 /// So many [barred](Barred) numbers take the room of one mark.
-const BARRED_A_MARK: usize = 4;
+const BARRED_A_MARK: usize = 5;
 
 /// What makes two invoices the same one. The amount is no part of it, since it may be corrected.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
