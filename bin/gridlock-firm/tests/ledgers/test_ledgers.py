@@ -212,7 +212,7 @@ class Ledgers(unittest.TestCase):
 
     def test_a_bank_statement_that_is_imported_twice_is_booked_once(self):
         self.found()
-        self.trade(500, "7")
+        self.trade(5000, "7")
         self.trade(300)
         self.assertEqual(self.connect(self.both), [])
         self.night()
