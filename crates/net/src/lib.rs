@@ -17,6 +17,10 @@ mod bucket;
 #[cfg(not(target_family = "wasm"))]
 mod budget;
 mod frame;
+#[cfg(not(target_family = "wasm"))]
+mod gate;
+#[cfg(not(target_family = "wasm"))]
+mod hand_over;
 mod link;
 #[cfg(not(target_family = "wasm"))]
 mod listener;
@@ -31,6 +35,7 @@ pub use self::link::{Link, NetError};
 #[cfg(not(target_family = "wasm"))]
 pub use self::{
     bucket::{Rate, Time, TokenBucket},
+    hand_over::hand_over,
     listener::{Caller, ListenerLimits, give_back_place, serve, serve_api},
     names::look_up_by,
 };

@@ -20,13 +20,14 @@ use tokio::{
     runtime::{self, Handle},
     sync::{Notify, Semaphore, mpsc, oneshot},
     task::JoinSet,
-    time::{Instant, sleep, timeout, timeout_at},
+    time::{Instant, timeout},
 };
 use tokio_rustls::TlsAcceptor;
 
 use crate::{
     budget::{Budget, Charge, Spender},
     frame::{self, Frame, Kind, SMALL},
+    gate::{Admitted, Gate, in_time},
     throttle::Throttle,
     tls::{self, Audience},
     websocket,
@@ -41,11 +42,6 @@ const FALSE_CALL_BYTES: usize = 8 * UNPAID_CALL_BYTES;
 /// For each [`UNPAID_CALL_BYTES`], such a call keeps its place for this long at most. A caller that asks for
 /// a status now and then must not be held up for long by a flood from others.
 const UNPAID_CALL_WAIT: Duration = Duration::from_secs(1);
-/// Handshakes a second for all addresses together that flood a full listener. Their other connections are
-/// pushed out before a handshake, which costs far less.
-const FLOODING_HANDSHAKES: u32 = 256;
-/// Connections that have been pushed out, and whose tasks have yet to close them.
-const CLOSING_SOCKETS: usize = 256;
 
 /// What a listener will spend.
 #[derive(Clone, Copy, Debug)]
@@ -233,11 +229,15 @@ async fn listen<Answer: Future<Output = Answered> + Send + 'static>(
         inbound: Throttle::new(limits.bytes_a_second),
         outbound: Throttle::new(limits.bytes_a_second),
         unpaid: Throttle::new(limits.bytes_a_second),
-        flooding_handshakes: Throttle::new(Some(FLOODING_HANDSHAKES)),
         handler,
     });
-    let (socket, workers) = (socket.into_std().expect("the socket is registered"), Handle::current());
-    let _accepting = OwnThread::spawn("accept", listener.accept(socket, workers));
+    let ListenerLimits { connections, connections_an_address, handshake, .. } = limits;
+    let gate = Gate { connections, connections_an_address, handshake, workers: Handle::current() };
+    let socket = socket.into_std().expect("the socket is registered");
+    let _accepting = OwnThread::spawn(
+        "accept",
+        gate.accept(socket, |_| true, drop, move |it| listener.clone().converse(it)),
+    );
     std::future::pending().await
 }
 
@@ -281,7 +281,6 @@ struct Listener<Handler> {
     inbound: Throttle,
     outbound: Throttle,
     unpaid: Throttle,
-    flooding_handshakes: Throttle,
     handler: Handler,
 }
 
@@ -315,68 +314,8 @@ where
     Handler: Fn(Caller, Vec<u8>) -> Answer + Send + Sync + 'static,
     Answer: Future<Output = Answered> + Send + 'static,
 {
-    /// Runs on a thread of its own. Among the workers' thousands of tasks it would get too few turns to empty
-    /// the kernel's queue, where honest callers wait behind a flood.
-    async fn accept(self: Arc<Self>, socket: std::net::TcpListener, workers: Handle) {
-        let (socket, limits) = (TcpListener::from_std(socket).expect("the socket is open"), self.limits);
-        let connections = Budget::new(limits.connections, limits.connections_an_address, limits.grace);
-        let mut tasks = JoinSet::new();
-        loop {
-            while tasks.try_join_next().is_some() {}
-            // A flood must not take the file descriptors that the stores need.
-            if tasks.len() >= limits.connections + CLOSING_SOCKETS {
-                tasks.join_next().await;
-            }
-            let Ok((stream, address)) = socket.accept().await else {
-                // Most likely out of file descriptors. Connections wait in the backlog meanwhile.
-                sleep(Duration::from_millis(50)).await;
-                continue;
-            };
-            let charge = connections.open(Spender::at(address.ip()));
-            if charge.grow(1) {
-                tasks.spawn(self.clone().admit(stream, address, charge, workers.clone()));
-            }
-        }
-    }
-
-    /// Keeps a connection from the workers until it is due a handshake, so one that is pushed out
-    /// before then costs them nothing. Ends when the connection does.
-    async fn admit(
-        self: Arc<Self>,
-        stream: TcpStream,
-        address: SocketAddr,
-        charge: Charge,
-        workers: Handle,
-    ) -> io::Result<()> {
-        let deadline = Instant::now() + self.limits.handshake;
-        let is_due = async {
-            // Not `readable`, which can say so of a socket on which nothing has come.
-            stream.peek(&mut [0]).await?;
-            if charge.is_part_of_a_flood() {
-                self.flooding_handshakes.take(1).await;
-            }
-            io::Result::Ok(())
-        };
-        tokio::select! {
-            biased;
-            () = charge.pushed_out() => return Ok(()),
-            is_due = timeout_at(deadline, is_due) => is_due??,
-        }
-        // Dropping the set aborts its task.
-        let mut conversation = JoinSet::new();
-        conversation.spawn_on(self.converse(stream.into_std()?, address, charge, deadline), &workers);
-        conversation.join_next().await;
-        Ok(())
-    }
-
-    async fn converse(
-        self: Arc<Self>,
-        stream: std::net::TcpStream,
-        address: SocketAddr,
-        charge: Charge,
-        handshake_deadline: Instant,
-    ) -> io::Result<()> {
-        stream.set_nodelay(true)?;
+    async fn converse(self: Arc<Self>, admitted: Admitted) -> io::Result<()> {
+        let Admitted { stream, address, charge, deadline: handshake_deadline } = admitted;
         let (stream, mut first) = (TcpStream::from_std(stream)?, [0]);
         let mut forwarded_for = None;
         // TLS begins with the byte 22, and a browser's request for a WebSocket with "GET".
@@ -389,11 +328,7 @@ where
                 _ => Either::Left(stream),
             })
         };
-        let opened = tokio::select! {
-            biased;
-            () = charge.pushed_out() => return Ok(()),
-            opened = timeout_at(handshake_deadline, opening) => opened??,
-        };
+        let opened = in_time(&charge, handshake_deadline, opening).await?;
         let is_proxied = self.limits.proxy.is_some_and(|it| it.to_canonical() == address.ip().to_canonical());
         let address = forwarded_for.filter(|_| is_proxied).map_or(address, |it| (it, address.port()).into());
         let Some(charge) = charge.pass_to(Spender::at(address.ip())) else { return Ok(()) };
@@ -415,12 +350,7 @@ where
         charge: Charge,
         handshake_deadline: Instant,
     ) -> io::Result<()> {
-        let handshake = self.acceptor.accept(stream);
-        let stream = tokio::select! {
-            biased;
-            () = charge.pushed_out() => return Ok(()),
-            stream = timeout_at(handshake_deadline, handshake) => stream??,
-        };
+        let stream = in_time(&charge, handshake_deadline, self.acceptor.accept(stream)).await?;
         let (_, tls) = stream.get_ref();
         let caller = Caller { server: tls::peer(&self.charter, tls), session: tls::session(tls)?, address };
         let Some(charge) = charge.pass_to(caller.spender()) else { return Ok(()) };

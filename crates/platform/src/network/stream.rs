@@ -63,7 +63,12 @@ impl<S: Stream + 'static> Connection<S> {
 impl<S: Stream + ?Sized> Connection<S> {
     /// With nothing received yet.
     pub fn new(stream: Box<S>) -> Self {
-        Self { stream, inbox: VecDeque::new() }
+        Self::with_inbox(stream, VecDeque::new())
+    }
+
+    /// With this received already.
+    pub fn with_inbox(stream: Box<S>, inbox: VecDeque<u8>) -> Self {
+        Self { stream, inbox }
     }
 
     /// See [`Stream::fill`].

@@ -322,10 +322,15 @@ fn a_panic_in_a_handshake_costs_only_that_call() {
             Box::new(tls)
         })),
     );
+    let deadline = Instant::now() + Duration::from_secs(120);
+    let ask = |mut wire: Connection| {
+        wire.send(&Hello::Probe { bytes: 0 }, deadline).and_then(|()| wire.recv::<()>(deadline))
+    };
     thread::scope(|scope| {
-        scope.spawn(|| called.listen(&|| is_open.load(Ordering::Relaxed), &|_, _, _| Ok(())));
-        let deadline = Instant::now() + Duration::from_secs(120);
-        let answered = (0..=PANICS).filter(|_| caller.dial(ONE, deadline).is_ok()).count();
+        scope.spawn(|| {
+            called.listen(&|| is_open.load(Ordering::Relaxed), &|_, _, mut wire| wire.send(&(), deadline))
+        });
+        let answered = (0..=PANICS).filter(|_| caller.dial(ONE, deadline).and_then(ask).is_ok()).count();
         is_open.store(false, Ordering::Relaxed);
         assert_eq!(answered, 1);
     });

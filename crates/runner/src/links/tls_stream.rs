@@ -33,8 +33,8 @@ impl Session for rustls::Connection {
     }
 
     fn decrypt(&mut self, mut arrived: &[u8], inbox: &mut VecDeque<u8>) -> io::Result<()> {
-        while !arrived.is_empty() {
-            if self.read_tls(&mut arrived)? == 0 {
+        loop {
+            if !arrived.is_empty() && self.read_tls(&mut arrived)? == 0 {
                 return Err(ErrorKind::UnexpectedEof.into());
             }
             let mut plain = self.process_new_packets().map_err(io::Error::other)?.plaintext_bytes_to_read();
@@ -46,8 +46,10 @@ impl Session for rustls::Connection {
                 reader.consume(count);
                 plain -= count;
             }
+            if arrived.is_empty() {
+                return Ok(());
+            }
         }
-        Ok(())
     }
 }
 
@@ -63,13 +65,13 @@ impl TlsStream {
         session: Box<dyn Session>,
         deadline: Instant,
     ) -> io::Result<Connection<Self>> {
-        let mut wire = Self::begin(socket, session)?;
+        let mut wire = Self::take_over(socket, session)?;
         wire.drive(deadline, |wire| !wire.stream.tls().is_handshaking())?;
         Ok(wire)
     }
 
-    /// Leaves the handshake to the caller.
-    pub fn begin(socket: Arc<TcpStream>, mut session: Box<dyn Session>) -> io::Result<Connection<Self>> {
+    /// Goes on from wherever the `session` is, with what it has decrypted already.
+    pub fn take_over(socket: Arc<TcpStream>, mut session: Box<dyn Session>) -> io::Result<Connection<Self>> {
         socket.set_nodelay(true)?;
         socket.set_nonblocking(true)?;
         // CUBIC takes every lost packet for congestion, and one in a thousand halves a run's speed.
@@ -81,7 +83,9 @@ impl TlsStream {
         }
         // Our callers bound what they queue, by flushing after each message.
         session.tls_mut().set_buffer_limit(None);
-        Ok(Connection::new(Box::new(Self { socket, session })))
+        let mut inbox = VecDeque::new();
+        session.decrypt(&[], &mut inbox)?;
+        Ok(Connection::with_inbox(Box::new(Self { socket, session }), inbox))
     }
 
     pub fn tls(&self) -> &rustls::Connection {
