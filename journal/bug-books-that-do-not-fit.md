@@ -27,6 +27,12 @@ That changes how a run takes and checks its input, and has not been built. The c
 We tried admitting such books regardless. `whatever_happens_the_sums_are_right_and_a_run_fits` then found runs over the cap, which is the first bug of this page, and worse than a refusal.
 Reserving twice each quota would cover two waiting runs and no more, and by calculation a month end would then not fit. Until the runs are published or abandoned, a refused firm's earlier book stands, unless the operators [end it](../docs/enrol-a-firm.md#end-a-firms-book).
 
+**Why no rule of the log mends it.** Behind *k* closed runs, a firm may have had *k* books with no invoice in common, and its new book may list any of those. Servers cannot see which, so the run must read all *k*.
+Admitting the book and leaving it out of a full run does not help, since it needs the same *k* in every later run.
+
+What would mend it is a catch-up from the last book alone, whose statement would have to give all that was set off since the run that the firm accounts for. The client would then have to hold back, always, any invoice that an earlier waiting book had and the last one lacks.
+That changes the circuit, the client and the charter's version together, and a mistake in it settles a debt twice. It is not built.
+
 `max_run_slots` counts for 400 million at most, since the circuit numbers the words of its input in 32 bits: `max_run_slots_counts_only_as_far_as_the_circuit_can_number_its_input`.
 
 **The tests** are in `crates/rules/src/state/tests/room.rs`, and `a_cut_quota_ends_a_book_and_its_firm_can_come_back` uses real processes. They replace those of the earlier rule, most of which asserted that books within their quotas are refused.

@@ -26,6 +26,10 @@ These figures are calculated from generated economies of a tenth the size. The c
 By calculation for 400,000 firms, six hostile ones leave room for a new book of about 17,000 slots, and two thousand for little beyond the share. No rule can keep the old promise. Servers cannot tell padding from invoices, 69 such books fill the run,
 and a saved book cannot be put out again. Handing out all spare room in 256ths would take more hostile firms, but would refuse the largest honest books every night. `a_few_firms_cannot_shut_out_the_large_book_of_a_firm_without_a_quota` is expected to fail.
 
+**Why no default mends it.** Before it sends, a firm without a quota is to the servers like any other. So whatever books honest firms may save on some night, hostile firms may save in the same order, and nothing can tell the nights apart.
+A default that takes a month end, with 64 of the 72 million slots, therefore lets a fifth of the firms take most of the room. What is then left for each of the others is all that can be promised, and it is never above 180.
+The table shows the price of more than 60: at 90 a month end has 1% to spare, and at 180 an ordinary night does not fit. Putting out the largest saved book instead would break its receipt. Only knowledge of the firms breaks the tie, and that is what a quota is.
+
 A check of the changed tests found that one of `07b5525` had come back looser. It had a hundred hostile firms leave room for forty equal shares among 40,000 firms, and its successor had 400,000. What they leave is about a 6,000th of the room,
 which is forty shares only from about 240,000 firms on (calculated). A reserve that is large enough for 40,000 would be over a quarter of the room, and the month end above would not fit beside it. So
 `nor_can_a_hundred_firms_use_up_that_room_in_a_tenth_of_the_cooperative` is expected to fail too.
