@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use gridlock_protocol::{Deposit, Receipt, Refusal};
-use tokio::sync::oneshot;
+use tokio::sync::{Semaphore, oneshot};
 
 use super::contents::is_in_pieces;
 use super::{Books, keys_of};
@@ -21,8 +21,10 @@ const MAX_PINS_A_FIRM: u32 = 2 * PENDING_A_SERVER as u32;
 /// Calls that wait for one book's receipt. A further one takes the place of the oldest.
 const MAX_WAITING_A_BOOK: usize = 4;
 /// Entries under way at once. While they are, the next one fills up, so batches grow with the load.
-const ENTRIES_IN_FLIGHT: usize = 3;
+const ENTRIES_IN_FLIGHT: usize = 12;
 const ENTRY_GAP: Duration = Duration::from_millis(5);
+/// For each entry under way, so that they are spread over a second in which two leaders stall.
+const FURTHER_GAP: Duration = Duration::from_millis(15);
 
 impl Books {
     /// Saves a firm's book. The future may be dropped: once the write has begun, the log is told regardless.
@@ -108,22 +110,24 @@ impl Books {
 
     /// Tells the log of the stored books, thousands under one signature.
     pub(super) async fn log_stored(self: Arc<Self>) {
-        futures::future::join_all((0..ENTRIES_IN_FLIGHT).map(|_| self.log_batches())).await;
-    }
-
-    async fn log_batches(&self) {
+        let places = Arc::new(Semaphore::new(ENTRIES_IN_FLIGHT));
         loop {
             self.unlogged.when(|unlogged| !unlogged.is_empty()).await;
-            self.core.platform.sleep(ENTRY_GAP).await;
+            let in_flight = ENTRIES_IN_FLIGHT - places.available_permits();
+            self.core.platform.sleep(ENTRY_GAP + FURTHER_GAP * in_flight as u32).await;
+            let place = places.clone().acquire_owned().await;
             let batch: Vec<_> = self
                 .unlogged
                 .update(|unlogged| unlogged.drain(..unlogged.len().min(BOOKS_AN_ENTRY)).collect());
-            if !batch.is_empty()
-                && let Some(ticket) = self.core.submit(&Command::Stored(batch.clone()))
-            {
-                self.core.log.applied(ticket).await;
-            }
-            self.unpin(batch.iter().map(Summary::key));
+            let ticket = self.core.submit(&Command::Stored(batch.clone()));
+            let books = self.clone();
+            drop(self.core.platform.spawn(async move {
+                if let Some(ticket) = ticket {
+                    books.core.log.applied(ticket).await;
+                }
+                books.unpin(batch.iter().map(Summary::key));
+                drop(place);
+            }));
         }
     }
 }
