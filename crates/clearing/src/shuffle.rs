@@ -17,12 +17,16 @@ const MIXED: Key<Table> = Key::new("mixed bucket");
 /// A block has too few dummies for a bucket with a probability below e to the minus this, which is 2^-92.
 const SURETY: usize = 64;
 
+/// A dealt block is parted in so many equal stripes, each by itself. Its rows then stay on their shards, and every shard has
+/// its share of every bucket.
+const STRIPES: usize = gridlock_circuit::MOST_SHARDS;
+
 /// The public state of a shuffle. A run has one at a time.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Shuffle {
     blocks: usize,
     width: usize,
-    /// For each block that is dealt, where each bucket's rows begin, and where the last one's end.
+    /// For each block that is dealt, where the rows of each bucket of each stripe begin, and where the last ones end.
     bounds: Vec<Vec<usize>>,
     mixed: usize,
 }
@@ -62,6 +66,12 @@ impl Shuffle {
         self.mixed == self.buckets()
     }
 
+    /// Those of a dealt block's rows that are in a bucket.
+    fn rows_of(&self, block: usize, bucket: usize) -> Vec<usize> {
+        let stripes = self.bounds[block].windows(2).skip(bucket).step_by(self.buckets());
+        stripes.flat_map(|ends| ends[0]..ends[1]).collect()
+    }
+
     /// Takes the next block. A lone one is shuffled straight into `result`.
     pub fn deal(
         &mut self,
@@ -93,9 +103,11 @@ impl Shuffle {
         let table = opener.shuffle(table)?;
         let opened =
             opener.open_rows(&table.pick(&span, bucket_bits, |row| row), Leak::BucketsOfShuffledRows)?;
-        let mut rows = vec![Vec::new(); self.buckets() + 1];
-        opened.iter().enumerate().for_each(|(row, &bucket)| rows[bucket as usize].push(row));
-        rows.pop();
+        let mut rows = vec![Vec::new(); STRIPES * self.buckets()];
+        for (row, &bucket) in opened.iter().enumerate().filter(|&(_, &bucket)| bucket < self.buckets() as u64)
+        {
+            rows[row * STRIPES / opened.len() * self.buckets() + bucket as usize].push(row);
+        }
         self.bounds.push((0..=rows.len()).map(|end| rows[..end].iter().map(Vec::len).sum()).collect());
         let rows = rows.concat();
         let parted = table.pick(&Span::even(opener.lanes(), rows.len()), width, |i| rows[i]);
@@ -112,12 +124,12 @@ impl Shuffle {
     ) -> Result<(), Abort> {
         // The first column tells rows from dummies.
         let width = 1 + self.width;
-        let piece = |(block, bounds): (usize, &Vec<usize>)| {
-            let rows = bounds[self.mixed]..bounds[self.mixed + 1];
+        let piece = |block| {
+            let rows = self.rows_of(block, self.mixed);
             let span = Span::even(opener.lanes(), rows.len());
-            state.rows(DEALT.numbered(block)).pick(&span, width, |i| rows.start + i)
+            state.rows(DEALT.numbered(block)).pick(&span, width, |i| rows[i])
         };
-        let table = stacked(self.bounds.iter().enumerate().map(piece).collect());
+        let table = stacked((0..self.blocks).map(piece).collect());
         let span = table[0].span().clone();
         let table = opener.shuffle(table)?;
         let is_row = opener.open(&table.pick(&span, 1, |row| row)[0], Leak::BucketsOfShuffledRows)?;
@@ -189,8 +201,8 @@ mod tests {
 
     const RESULT: Key<Table> = Key::new("result");
 
-    /// The shuffled numbers of the rows, and the bounds of the buckets.
-    fn shuffled(blocks: &[usize], backend: &mut dyn Backend) -> (Vec<u64>, Vec<Vec<usize>>) {
+    /// The shuffled numbers of the rows, and the shuffle.
+    fn shuffled(blocks: &[usize], backend: &mut dyn Backend) -> (Vec<u64>, Shuffle) {
         let state = &mut SecretState::default();
         let opener = &mut Opener::new(backend).unwrap();
         let lanes = opener.lanes();
@@ -205,18 +217,18 @@ mod tests {
         }
         assert_eq!(state.ids().len(), 1);
         let rows = state.rows(RESULT).pick(&Span::even(lanes, blocks.iter().sum()), 21, |row| row);
-        (opener.open_rows(&rows, Leak::ShuffledPermutation).unwrap(), shuffle.bounds)
+        (opener.open_rows(&rows, Leak::ShuffledPermutation).unwrap(), shuffle)
     }
 
     #[test]
     fn on_shares_every_row_arrives_and_each_block_gives_all_buckets_as_many() {
         let blocks = [30_000, 1, 7_000, 64, 20_000];
-        let (mut rows, bounds) = Harness::new(3).run_honestly(|_, member| Ok(shuffled(&blocks, member)));
+        let (mut rows, shuffle) = Harness::new(3).run_honestly(|_, member| Ok(shuffled(&blocks, member)));
         assert!(!rows.is_sorted());
         rows.sort_unstable();
         assert!(rows.into_iter().eq(0..57_065));
-        for (bounds, len) in bounds.iter().zip(blocks) {
-            assert!(bounds.iter().copied().eq((0..=8).map(|bucket| bucket * (len / 8 + margin(len / 8)))));
+        for (block, len) in blocks.into_iter().enumerate() {
+            assert!((0..8).all(|bucket| shuffle.rows_of(block, bucket).len() == len / 8 + margin(len / 8)));
         }
     }
 
@@ -251,7 +263,8 @@ mod tests {
         let state = &mut SecretState::default();
         let mut shuffle = Shuffle::new(opener, state, &[1024, 1]).unwrap();
         shuffle.deal(opener, state, Int::positions(&Span::even(1, 1024)).bits().to_vec(), RESULT).unwrap();
-        let bucket = state.rows(DEALT.numbered(0)).pick(&Span::even(1, shuffle.bounds[0][1]), 11, |row| row);
+        let rows = shuffle.rows_of(0, 0);
+        let bucket = state.rows(DEALT.numbered(0)).pick(&Span::even(1, rows.len()), 11, |i| rows[i]);
         let mut rows = opener.open_rows(&bucket, Leak::ShuffledPermutation).unwrap();
         rows.retain(|row| row & 1 == 1);
         let rises = rows.windows(2).filter(|pair| pair[0] < pair[1]).count();
