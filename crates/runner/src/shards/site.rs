@@ -265,7 +265,10 @@ impl Outlet for ToShard {
 mod tests {
     use std::net::TcpListener;
 
+    use gridlock_circuit::{Int, Leak, Opener, Span};
     use gridlock_clearing::{Job, Mode};
+    use gridlock_mpc::Member;
+    use gridlock_mpc_harness::Harness;
     use gridlock_rules::run::Servers;
     use gridlock_sharing::ServerId;
 
@@ -341,6 +344,36 @@ mod tests {
                     channels[channel as usize].broadcast(Vec::new()).is_ok_and(|arrived| arrived == words)
                 );
             }
+        });
+    }
+
+    /// Each pass has two carriers, and its messages have many pieces.
+    #[test]
+    fn an_exchange_goes_there_and_back_over_a_line() {
+        const ROWS: usize = 400_003;
+        let destination = |row: usize| row * 7919 % ROWS;
+        with_two_sites(|_, sites| {
+            let harness = Harness::new(1);
+            let join = |me, transport, mut fabric: Fabric| {
+                if me == harness.committee.members()[0] {
+                    let site = sites[fabric.shard()];
+                    let outlets = [1, 2].map(|to| Arc::new(ToShard { site: site.clone(), to }) as _);
+                    fabric =
+                        Fabric::new(fabric.shard(), site.mailboxes[site.machine].clone(), outlets.into());
+                }
+                Member::shard(me, harness.committee, &[0; 32], harness.tuning, transport, fabric)
+            };
+            let outcomes = harness.run_shards_with(2, join, |_, member| {
+                let opener = &mut Opener::new(member)?;
+                let [from, to] = [100_001, 250_000].map(|first| Span::new([first, ROWS - first]));
+                let index = Int::public(&from, 0..=ROWS as i128, |row| destination(row) as i64);
+                let route = opener.route(&index, &to, Leak::ShuffledPermutation)?;
+                let there = opener.send(&route, &Int::positions(&from))?;
+                let back = opener.send(&route.inverse(&from), &there.xor(&Int::positions(&to)))?;
+                opener.open_rows(back.bits(), Leak::Optimality)
+            });
+            let expected = Vec::from_iter((0..ROWS).map(|row| (row ^ destination(row)) as u64));
+            assert!(outcomes.iter().flatten().all(|rows| rows.as_ref() == Ok(&expected)));
         });
     }
 
