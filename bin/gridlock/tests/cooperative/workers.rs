@@ -1,9 +1,10 @@
 //! Operators that are several machines, as in `docs/shards.md`.
 
-use std::fs;
+use std::net::{Shutdown, TcpListener, TcpStream};
 use std::path::Path;
+use std::{fs, io};
 
-use gridlock_cluster::{Cluster, Lifetime};
+use gridlock_cluster::{Cluster, Founding, Lifetime};
 use gridlock_protocol::ServerId;
 use gridlock_server::ServerDir;
 use rustix::process::Signal;
@@ -108,6 +109,40 @@ fn workers_that_are_killed_or_paused_cost_one_attempt_and_never_the_result() {
     [1, 2].into_iter().for_each(|worker| night.cluster.signal_worker(second, worker, Signal::CONT));
     gridlock(night.dir.path(), "local --dir d");
     wait_for("all to be back", || night.status("").contains("14 of 14 workers are ready"));
+}
+
+/// The worker is listed behind a door that lets one call through at a time, which is its server's.
+#[test]
+#[should_panic(expected = "known bug: a worker that no other operator can call counts as ready")]
+fn a_worker_that_only_its_server_reaches_is_not_ready() {
+    let dir = TempDir::new().unwrap();
+    Cluster::found(dir.path(), &Founding { machines: 2, ..Founding::default() }).unwrap();
+    let cluster = Cluster::open(BINARY.as_ref(), dir.path(), Lifetime::WithUs).unwrap();
+    let server = ServerDir::new(cluster.server_dir(ServerId::ALL[0]));
+    let worker = server.settings().unwrap().workers.remove(0);
+    let door = TcpListener::bind("127.0.0.1:0").unwrap();
+    let settings = fs::read_to_string(server.settings_path()).unwrap();
+    fs::write(server.settings_path(), settings.replace(&worker, &door.local_addr().unwrap().to_string()))
+        .unwrap();
+    let status = || gridlock(dir.path(), "status --charter charter.toml");
+    gridlock(dir.path(), "local --dir .");
+
+    std::thread::spawn(move || {
+        let forward = |mut from: &TcpStream, mut to: &TcpStream| {
+            io::copy(&mut from, &mut to).ok();
+            to.shutdown(Shutdown::Both).ok();
+        };
+        for caller in door.incoming().flatten() {
+            let Ok(worker) = TcpStream::connect(&worker) else { continue };
+            std::thread::scope(|scope| {
+                scope.spawn(|| forward(&caller, &worker));
+                forward(&worker, &caller);
+            });
+        }
+    });
+    wait_for("its answer", || !status().contains("Worker 1 of server 1 does not answer"));
+    let is_named = status().contains("Worker 1 of server 1");
+    assert!(is_named, "known bug: a worker that no other operator can call counts as ready");
 }
 
 fn refusal(dir: &Path, words: &str) -> String {
