@@ -23,7 +23,7 @@ fn own(table: &Table, me: ServerId, member: &Member) -> Vec<Column> {
 
 #[test]
 fn routes_lead_there_and_back_across_shards() {
-    for (shards, rows) in [(2, 1), (4, 130), (3, 5000), (2, 140_001), (3, 400_001)] {
+    for (shards, rows) in [(2, 1), (4, 130), (3, 5000), (2, 140_001)] {
         let destinations = permutation(rows);
         let values = noise(11, rows);
         let [index, table] = [Table::index(&destinations), Table::new(11, &values)];

@@ -10,7 +10,7 @@ use gridlock_circuit::{Cut, Fabric, Recut, ShardLost};
 use super::matrix::BitMatrix;
 
 /// Fewer bits than this take less time on a link than a trip does, and are not worth another carrier.
-const BITS_A_CARRIER: usize = 1 << 20;
+const BITS_A_CARRIER: usize = 1 << 18;
 
 /// Gives the shards their turns. It goes by public sizes alone, so all shards of all members choose alike.
 pub struct Rota {

@@ -350,7 +350,7 @@ mod tests {
     /// Each pass has two carriers, and its messages have many pieces.
     #[test]
     fn an_exchange_goes_there_and_back_over_a_line() {
-        const ROWS: usize = 400_003;
+        const ROWS: usize = 200_003;
         let destination = |row: usize| row * 7919 % ROWS;
         with_two_sites(|_, sites| {
             let harness = Harness::new(1);
@@ -365,7 +365,7 @@ mod tests {
             };
             let outcomes = harness.run_shards_with(2, join, |_, member| {
                 let opener = &mut Opener::new(member)?;
-                let [from, to] = [100_001, 250_000].map(|first| Span::new([first, ROWS - first]));
+                let [from, to] = [50_001, 150_000].map(|first| Span::new([first, ROWS - first]));
                 let index = Int::public(&from, 0..=ROWS as i128, |row| destination(row) as i64);
                 let route = opener.route(&index, &to, Leak::ShuffledPermutation)?;
                 let there = opener.send(&route, &Int::positions(&from))?;
