@@ -22,7 +22,7 @@ const SURETY: usize = 64;
 const STRIPES: usize = gridlock_circuit::MOST_SHARDS;
 
 /// The public state of a shuffle. A run has one at a time.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Shuffle {
     blocks: usize,
     width: usize,
