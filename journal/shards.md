@@ -68,17 +68,6 @@ Now the schedule counts the inner trips, a shard has more shuffle workers, and a
 
 That took the join from 5.8 minutes to 4.5, and an iteration to about the time of one machine.
 
-## What to try next
+## What came next
 
-At 5 ms a trip, the 193 layers of an iteration take half of one machine's time. So no design makes four machines 2.4 times as fast on that network, unless the solver needs fewer layers.
-The rest is the exchanges. These counts are calculated for four shards, and neither alternative has been built.
-
-| Design | Inner trips of a pass | A member's inner bits for each bit moved | Catch |
-|---|---|---|---|
-| Rows, as built | 12 | 4.5, and two recuts | |
-| One plan for a member's consecutive hops | 6 | 1.8, two recuts, and the pads | Pads and weights belong to each hop's order of rows, so they must cross the shards instead. They can do so ahead of the data. |
-| Whole passes dealt to the shards in turn | 2 | 4.5 | Every shard holds all plans and tags of a route, and one pass is no shorter. |
-
-1. **Deal whole passes,** for routes whose plans fit in one machine. Short tables already pass their hops on the first shard, so `Recipient` has the recuts. Each shard would need the route's tags, and keeps claims of its own.
-2. **Open several connections on a line.** Dealing and mixing take 4 to 5 s a step at about 100 MB/s, which is what one connection carried. A bucket's rows also lie on one shard, which sends them all.
-3. **Time it where the aim applies:** a site for each operator, and slower links between the sites.
+[Columns are now dealt to the shards](dealing-columns.md), and no hop crosses them.

@@ -11,7 +11,7 @@ pub(crate) fn tuning(job: &Job) -> Tuning {
 
 pub(crate) fn tuning_of_a_shard(job: &Job, shards: usize, is_far_apart: bool) -> Tuning {
     let mut tuning = Tuning::for_lanes(lanes_of_a_shard(job, shards)).for_slots(job.slots() / shards);
-    // A pass across shards takes three times as many trips, so more must be on their way. They get the spare channels.
+    // A pass takes a worker in every shard, and two more trips, so more must be on their way. They get the spare channels.
     tuning.workers += Tuning::for_lanes(lanes_of_a_shard(job, 1)).channels() - tuning.channels();
     if is_far_apart { tuning.far_apart() } else { tuning }
 }
