@@ -67,6 +67,8 @@ pub type Product<'a> = (&'a Column, &'a Column);
 pub trait Lane: Send {
     /// One layer. Each gate is the XOR of one or more products, and costs as much traffic as a lone
     /// AND. All columns of a gate have the same length, which may be zero. Gates differ in length.
+    ///
+    /// A column that several products refer to is verified at less cost. All members must agree on which those are.
     fn multiply(&mut self, gates: &[&[Product]]) -> Result<Vec<Column>, Abort>;
 
     /// Fresh random bits that nobody knows. They cost no messages.

@@ -67,13 +67,19 @@ pub(crate) fn reduce(product: u128) -> u64 {
 #[inline(always)]
 pub(crate) fn mul_lanes<V: Vector>(a: V, b: V) -> V {
     let (low, high) = a.clmul(b);
+    reduce_lanes(low, high)
+}
+
+#[inline(always)]
+pub(crate) fn reduce_lanes<V: Vector>(low: V, high: V) -> V {
     // A product has degree 126 at most, so the `high >> 63` of `reduce` is zero.
     low.xor(times_x64(high.xor(high.shr(60)).xor(high.shr(61))))
 }
 
+/// `a · Xʲ`, for `j` below 64.
 #[inline(always)]
-pub(crate) fn times_x<V: Vector>(a: V) -> V {
-    a.shl(1).xor(times_x64(a.shr(63)))
+pub(crate) fn times_power_of_x<V: Vector>(a: V, j: u32) -> V {
+    reduce_lanes(a.shl(j), a.shr(1).shr(63 - j))
 }
 
 /// The low word of `a · (X⁴ + X³ + X + 1)`.

@@ -17,6 +17,7 @@ use crate::committee::planes;
 use crate::party::{Audience, Party, ReceiverSchedule};
 use crate::verify::batch::Batch;
 use crate::verify::checker::{Checker, PendingClaim};
+use crate::verify::group::{FEWEST_WORDS, Group};
 use crate::verify::tile_buffer::{Gates, TileBuffer};
 use crate::{Fault, PLANES, Topic, Tuning};
 
@@ -149,6 +150,7 @@ impl Lane {
         });
 
         let form = self.party.lagrange().product_form();
+        let mut wide = Vec::new();
         for (stretch, place) in places(window) {
             xor_share[place.clone()].fill(0);
             for (x, y) in gates[stretch.gate] {
@@ -164,10 +166,26 @@ impl Lane {
         for (stretch, place) in places(window) {
             let (gate, z) = (gates[stretch.gate], shares.each_ref().map(|plane| &plane[place.clone()]));
             stretch.put(z, &mut sums[stretch.gate], gate[0].0.plane_words());
-            self.log(Gates { pairs: gate.iter().map(|(x, y)| [stretch.of(x), stretch.of(y)]).collect(), z })?;
+            let gates =
+                Gates { pairs: gate.iter().map(|(x, y)| [stretch.of(x), stretch.of(y)]).collect(), z };
+            match gates.len() {
+                ..FEWEST_WORDS => self.log(gates)?,
+                _ => wide.push(gates),
+            }
         }
+        Group::all_of(wide).iter().try_for_each(|group| self.log_group(group))?;
         self.scratch = scratch;
         Ok(())
+    }
+
+    fn log_group(&mut self, group: &Group) -> Result<(), Fault> {
+        for tile in 0..group.tiles() {
+            self.batch.push(group, tile);
+            if self.batch.is_full() {
+                self.hand_over()?;
+            }
+        }
+        group.rest().try_for_each(|gates| self.log(gates))
     }
 
     fn log(&mut self, mut gates: Gates) -> Result<(), Fault> {

@@ -235,6 +235,47 @@ fn errors_in_sums_of_products_do_not_cancel() {
     assert!(caught.into_inner() >= 2 * gaps.len());
 }
 
+/// A shifter's gates have their operands in common, and so share the elements of a claim. Its last tile is padded.
+#[test]
+fn gates_with_common_operands_are_right_and_their_errors_do_not_cancel() {
+    const WORDS: usize = 900;
+    const GATES: usize = 8;
+    let bits = Vec::from_iter((0..9).map(|seed| Prg::new(&[seed; 32]).words(WORDS)));
+    let secrets = Vec::from_iter(bits.iter().map(|words| Secret::new(64 * WORDS, words)));
+    let operands =
+        |gate: usize| (0..3).map(move |shift| (shift, 3 + gate - shift)).filter(|it| (3..9).contains(&it.1));
+    let one_error = (0..GATES).flat_map(|gate| [0, WORDS - 1].map(|word| vec![gate * WORDS + word]));
+    let two_errors = (1..GATES).flat_map(|gate| [0, WORDS - 1].map(|word| vec![word, gate * WORDS + word]));
+    let cases = Vec::from_iter(one_error.chain(two_errors).chain([Vec::new()]));
+    in_parallel(&cases, |case| {
+        // It is outside the trio, so all hear it alike.
+        let liar = members()[0];
+        let errors = case.clone();
+        let mut harness = Harness::new(1).tap(move |message| {
+            if message.from == liar && message.tag.topic == Topic::And {
+                errors.iter().for_each(|word| message.payload[8 * word] ^= 1);
+            }
+            Fate::Deliver
+        });
+        harness.tuning.one_trip_words = GATES * WORDS;
+        let outcomes = harness.run(|me, member| {
+            let shares = Vec::from_iter(secrets.iter().map(|secret| secret.share(me)));
+            let products = |gate| Vec::from_iter(operands(gate).map(|(x, y)| (&shares[x], &shares[y])));
+            let gates = Vec::from_iter((0..GATES).map(products));
+            let sums = member.lanes()[0].multiply(&Vec::from_iter(gates.iter().map(Vec::as_slice)))?;
+            member.open(&sums[4])
+        });
+        let sum = |word: usize| operands(4).fold(0, |sum, (x, y)| sum ^ bits[x][word] & bits[y][word]);
+        match case.is_empty() {
+            true => assert!(outcomes.iter().all(|outcome| *outcome == Ok((0..WORDS).map(sum).collect()))),
+            false => assert!(
+                outcomes.iter().all(Result::is_err) && outcomes.contains(&Err(Fault::WrongProduct)),
+                "{case:?}"
+            ),
+        }
+    });
+}
+
 #[test]
 fn a_wrong_gate_is_caught_in_any_batch_of_any_lane() {
     // This party index is outside the trio of the second lane's only layer, so it never sees its own lie.

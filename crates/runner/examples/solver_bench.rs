@@ -69,7 +69,10 @@ fn start(args: &Args, job: &Job) -> Result<Checkpoint, Box<dyn Error>> {
     if let Some(bytes) = path.as_ref().and_then(|path| fs::read(path).ok()) {
         return Ok(decode(&bytes)?);
     }
-    let mut run = mock_up(job, landmark)?;
+    // A run that is resumed sets up its routes again, on this backend.
+    let mock_up = mock_up(job, landmark)?;
+    let parts = mock_up.parts().into_iter().map(|id| (id.clone(), mock_up.part(&id))).collect();
+    let mut run = Run::resume(job, &mock_up.cursor(), parts)?;
     let mut clear = Clear::new(rayon::current_num_threads());
     (0..args.skip).try_for_each(|_| run.step(&mut clear))?;
     let export = |id: PartId| {

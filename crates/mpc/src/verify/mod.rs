@@ -4,4 +4,5 @@
 pub mod batch;
 pub mod checker;
 pub mod claim;
+pub mod group;
 pub mod tile_buffer;

@@ -4,10 +4,11 @@ use gridlock_kernels::gram::TILE_WORDS;
 
 use super::batch::Batch;
 use super::claim::{Planes, slices};
+use super::group::Group;
 use crate::PLANES;
 
 /// Some words of a share.
-type Words<'a> = [&'a [u64]; PLANES];
+pub(crate) type Words<'a> = [&'a [u64]; PLANES];
 
 /// Shares of some words of gates, in which `z` should be the XOR of the ANDs of the pairs.
 pub(crate) struct Gates<'a> {
@@ -16,7 +17,7 @@ pub(crate) struct Gates<'a> {
 }
 
 impl<'a> Gates<'a> {
-    fn len(&self) -> usize {
+    pub fn len(&self) -> usize {
         self.z[0].len()
     }
 
@@ -46,10 +47,6 @@ impl TileBuffer {
 
     /// Takes words from the front of `gates`, until it has none or `batch` has got a tile.
     pub fn pour(&mut self, gates: &mut Gates, batch: &mut Batch) {
-        if gates.len() >= TILE_WORDS {
-            batch.push(gates);
-            return gates.skip(TILE_WORDS);
-        }
         let taken = gates.len().min(TILE_WORDS - self.len());
         self.planes().zip(gates.planes()).for_each(|(kept, new)| kept.extend_from_slice(&new[..taken]));
         gates.skip(taken);
@@ -63,7 +60,7 @@ impl TileBuffer {
         if self.len() > 0 {
             self.planes().for_each(|plane| plane.resize(TILE_WORDS, 0));
             let pairs = self.pairs.iter().map(|pair| pair.each_ref().map(slices)).collect();
-            batch.push(&Gates { pairs, z: slices(&self.z) });
+            batch.push(&Group::of(&Gates { pairs, z: slices(&self.z) }), 0);
             self.planes().for_each(Vec::clear);
         }
     }

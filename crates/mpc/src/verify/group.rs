@@ -1,0 +1,168 @@
+//! Finds the gates of a layer that have operands in common, so that a batch logs and blends each operand once.
+//!
+//! A multiplexer multiplies one control by every bit of a number, and a shifter every control by every bit. Which
+//! operands are the same column follows from the circuit, so all members find the same groups.
+
+use std::collections::BTreeMap;
+
+use gridlock_kernels::gram::{TILE_WORDS, Term};
+
+use super::tile_buffer::{Gates, Words};
+
+/// Shorter gates are never worth padding to a tile.
+pub(crate) const FEWEST_WORDS: usize = TILE_WORDS / 4;
+/// A group's tiles should stay in the L2 cache, and take a batch only a little past its size.
+const MOST_COLUMNS: usize = 32;
+
+/// Gates of one length, with each of their operands once.
+#[derive(Default)]
+pub(crate) struct Group<'a> {
+    /// There are no fewer of these than of `y`.
+    pub x: Vec<Words<'a>>,
+    pub y: Vec<Words<'a>>,
+    pub z: Vec<Words<'a>>,
+    /// The products, by places in those three, in the order of `z`.
+    pub terms: Vec<Term>,
+}
+
+impl<'a> Group<'a> {
+    /// Every gate is in exactly one.
+    pub fn all_of(mut layer: Vec<Gates<'a>>) -> Vec<Self> {
+        let mut uses = BTreeMap::<_, usize>::new();
+        for operand in layer.iter().flat_map(|gates| gates.pairs.as_flattened()) {
+            *uses.entry(identity(operand)).or_default() += 1;
+        }
+        // Gates are in one family if a chain of common `y` links them. It has the number of its first gate.
+        let mut parents = Vec::from_iter(0..layer.len());
+        let mut first_users = BTreeMap::new();
+        for (number, gates) in layer.iter_mut().enumerate() {
+            for pair in &mut gates.pairs {
+                pair.sort_by_key(|operand| uses[&identity(operand)]);
+                let first_user = *first_users.entry(identity(&pair[1])).or_insert(number);
+                let [theirs, ours] = [first_user, number].map(|gate| root(&parents, gate));
+                parents[theirs.max(ours)] = theirs.min(ours);
+            }
+        }
+        let mut order = Vec::from_iter((0..layer.len()).map(|gate| (root(&parents, gate), gate)));
+        order.sort_unstable();
+
+        let mut groups = Vec::new();
+        for family in order.chunk_by(|left, right| left.0 == right.0) {
+            let mut group = Self::default();
+            for &(_, gate) in family {
+                if group.x.len().max(group.y.len()).max(group.z.len()) >= MOST_COLUMNS {
+                    groups.push(std::mem::take(&mut group).with_fewer_y());
+                }
+                group.add(&layer[gate]);
+            }
+            groups.push(group.with_fewer_y());
+        }
+        groups
+    }
+
+    /// One gate by itself.
+    pub fn of(gates: &Gates<'a>) -> Self {
+        let mut group = Self::default();
+        group.add(gates);
+        group.with_fewer_y()
+    }
+
+    fn add(&mut self, gates: &Gates<'a>) {
+        for [x, y] in &gates.pairs {
+            self.terms.push(Term { x: place(&mut self.x, x), y: place(&mut self.y, y), z: self.z.len() });
+        }
+        self.z.push(gates.z);
+    }
+
+    fn with_fewer_y(mut self) -> Self {
+        if self.x.len() < self.y.len() {
+            std::mem::swap(&mut self.x, &mut self.y);
+            self.terms.iter_mut().for_each(|term| std::mem::swap(&mut term.x, &mut term.y));
+        }
+        self
+    }
+
+    /// How many tiles are logged as a group. The last is padded, if that is less work than its gates one by one.
+    pub fn tiles(&self) -> usize {
+        let len = self.z[0][0].len();
+        // A product's part of the Gram matrix, blending a tile and merging a pair each take about as long.
+        let work = |x: usize, y: usize| self.terms.len() + x + 2 * y;
+        let padded = TILE_WORDS * work(self.x.len(), self.y.len());
+        len / TILE_WORDS + usize::from(padded < len % TILE_WORDS * work(self.terms.len(), self.terms.len()))
+    }
+
+    /// The words after those tiles, gate by gate.
+    pub fn rest(&self) -> impl Iterator<Item = Gates<'a>> {
+        let start = self.tiles() * TILE_WORDS;
+        let rest = move |words: Words<'a>| words.map(|plane| &plane[start..]);
+        let terms = if start < self.z[0][0].len() { &self.terms[..] } else { &[] };
+        terms.chunk_by(|left, right| left.z == right.z).map(move |terms| Gates {
+            pairs: terms.iter().map(|term| [self.x[term.x], self.y[term.y]].map(rest)).collect(),
+            z: rest(self.z[terms[0].z]),
+        })
+    }
+}
+
+/// Addresses differ among members, so they may only be tested for equality.
+fn identity(operand: &Words) -> (usize, usize) {
+    (operand[0].as_ptr().addr(), operand[0].len())
+}
+
+/// Where `operand` is among `operands`, to which it is added if need be.
+fn place<'a>(operands: &mut Vec<Words<'a>>, operand: &Words<'a>) -> usize {
+    operands.iter().position(|known| identity(known) == identity(operand)).unwrap_or_else(|| {
+        operands.push(*operand);
+        operands.len() - 1
+    })
+}
+
+fn root(parents: &[usize], mut gate: usize) -> usize {
+    while parents[gate] != gate {
+        gate = parents[gate];
+    }
+    gate
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        /// Each word holds its column's number and its own, so a product that is lost or moved shows.
+        #[test]
+        fn every_word_of_every_product_is_logged_once(
+            layer in prop::collection::vec((0..3usize, prop::collection::vec([0..40usize, 0..9usize], 1..6)), 0..70),
+        ) {
+            let column = |len: u64, number: usize| Vec::from_iter((0..len).map(|word| (number as u64) << 32 | word));
+            let lengths = [130, 400, 1100];
+            let operands = lengths.map(|len| Vec::from_iter((0..40).map(|number| column(len, number))));
+            let sums = Vec::from_iter(layer.iter().enumerate().map(|(number, gate)| column(lengths[gate.0], number)));
+            let layer = Vec::from_iter(layer.iter().zip(&sums).map(|((length, pairs), sum)| Gates {
+                pairs: pairs.iter().map(|pair| pair.map(|number| [&operands[*length][number][..]; 3])).collect(),
+                z: [sum; 3],
+            }));
+            let product = |[x, y, z]: [Words; 3], words: usize| {
+                let [x, y, z] = [x[0], y[0], z[0]];
+                Vec::from_iter((0..words.min(z.len())).map(|i| [z[i], x[i].min(y[i]), x[i].max(y[i])]))
+            };
+            let products = |gates: &Gates| {
+                Vec::from_iter(gates.pairs.iter().flat_map(|&[x, y]| product([x, y, gates.z], usize::MAX)))
+            };
+            let mut expected = Vec::from_iter(layer.iter().flat_map(products));
+            let mut logged = Vec::new();
+            for group in Group::all_of(layer) {
+                prop_assert!(group.x.len() >= group.y.len());
+                for term in &group.terms {
+                    let columns = [group.x[term.x], group.y[term.y], group.z[term.z]];
+                    logged.extend(product(columns, group.tiles() * TILE_WORDS));
+                }
+                logged.extend(group.rest().flat_map(|gates| products(&gates)));
+            }
+            expected.sort_unstable();
+            logged.sort_unstable();
+            prop_assert!(logged == expected);
+        }
+    }
+}
