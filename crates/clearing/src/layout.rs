@@ -1,6 +1,7 @@
 //! Where every firm and slot sits. All of it is public.
 
 use std::ops::Range;
+use std::sync::{Arc, LazyLock};
 
 use gridlock_book::Shape;
 use gridlock_book::Side::{self, Payable, Receivable};
@@ -9,15 +10,18 @@ use gridlock_graph::Sides;
 
 use crate::Job;
 
+/// Worked out when it is first needed. A run that is resumed in the solver does not wait for it.
+type Lazy<T> = LazyLock<T, Box<dyn FnOnce() -> T + Send>>;
+
 /// Whole books are dealt to the lanes in order, so that sums within a firm stay in one lane.
 pub struct Layout {
-    shapes: Vec<Shape>,
+    shapes: Arc<[Shape]>,
     /// One position for each book.
     pub firms: Span,
     /// All slots, with one segment for each side of each book.
-    pub slots: Segments,
+    pub slots: Lazy<Segments>,
     /// The slots of each side, among all slots.
-    pub on_side: Sides<Selection>,
+    pub on_side: Lazy<Sides<Selection>>,
 }
 
 impl Layout {
@@ -47,8 +51,13 @@ impl Layout {
     }
 
     fn in_lanes(shapes: Vec<Shape>, firms: Span) -> Self {
-        let slots = segments(&shapes, &firms, |shape| Side::BOTH.map(|side| shape.slots_on(side)));
-        let on_side = Sides::from_fn(|wanted| select(&shapes, &firms, |_, side, _| side == wanted));
+        let shapes = Arc::from(shapes);
+        let slots = lazily(&shapes, &firms, |shapes, firms| {
+            segments(shapes, firms, |shape| Side::BOTH.map(|side| shape.slots_on(side)))
+        });
+        let on_side = lazily(&shapes, &firms, |shapes, firms| {
+            Sides::from_fn(|wanted| select(shapes, firms, |_, side, _| side == wanted))
+        });
         Self { shapes, firms, slots, on_side }
     }
 
@@ -95,6 +104,12 @@ pub fn slots_of(shapes: impl Iterator<Item = Shape>, books: impl Iterator<Item =
         starts.push(starts[starts.len() - 1] + shape.slots() as u32);
     }
     books.flat_map(|book| starts[book]..starts[book + 1]).collect()
+}
+
+fn lazily<T: 'static>(shapes: &Arc<[Shape]>, firms: &Span, make: fn(&[Shape], &Span) -> T) -> Lazy<T> {
+    let shapes = shapes.clone();
+    let firms = firms.clone();
+    LazyLock::new(Box::new(move || make(&shapes, &firms)))
 }
 
 fn segments<const N: usize>(

@@ -199,10 +199,16 @@ impl SortJoin {
     /// Opens the groups and all outcomes so far again.
     fn sort_so_far(&self, opener: &mut Opener, state: &mut SecretState, sizes: Sizes) -> Result<Sort, Abort> {
         let mut sort = self.open_groups(opener, state)?;
+        let mut last: Option<Vec<bool>> = None;
         for (level, &len) in self.levels.iter().enumerate() {
             let below = state.get(OUTCOMES.numbered(level), &Span::even(opener.lanes(), len));
-            sort.advance(sizes, &opener.open(&below.bit(0), Leak::OrderOfShuffledKeys)?);
+            // One level's rows are moved while the next is opened.
+            last = Some(rayon::in_place_scope(|scope| {
+                scope.spawn(|_| last.iter().for_each(|outcomes| sort.advance(sizes, outcomes)));
+                opener.open(&below.bit(0), Leak::OrderOfShuffledKeys)
+            })?);
         }
+        last.iter().for_each(|outcomes| sort.advance(sizes, outcomes));
         Ok(sort)
     }
 

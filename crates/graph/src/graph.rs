@@ -34,10 +34,15 @@ impl Graph {
     /// Each firm has a segment of `accounts` on each side. `to_reverse` takes the
     /// accounts of one side to their reverse arcs on the other.
     pub fn new(accounts: Sides<Segments>, capacity: Sides<Int>, to_reverse: Sides<Route>) -> Self {
+        let in_groups = |size| {
+            let of = |side| Groups::new(&accounts[side], size);
+            Sides(rayon::join(|| of(Payable), || of(Receivable)).into())
+        };
+        let (groups, pairs) = rayon::join(|| in_groups(GROUP_ACCOUNTS), || in_groups(2));
         Self {
             firms: accounts[Payable].outer().clone(),
-            groups: Sides::from_fn(|side| Groups::new(&accounts[side], GROUP_ACCOUNTS)),
-            pairs: Sides::from_fn(|side| Groups::new(&accounts[side], 2)),
+            groups,
+            pairs,
             accounts,
             capacity,
             to_reverse,

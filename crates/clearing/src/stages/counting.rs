@@ -25,7 +25,7 @@ impl StepContext<'_, '_> {
         let sent = self.outstanding_amounts().compress(&slice.slots).when(&is_offered);
         // The creditor's copy of a match has the same amount.
         let matched = self.confirmed(slice, Payable);
-        let volumes = [(&layout.slots, sent), (&layout.slots_on(Payable), matched)]
+        let volumes = [(&*layout.slots, sent), (&layout.slots_on(Payable), matched)]
             .map(|(books, cents)| [books.sum(&Int::from(&cents.is_nonzero())), books.sum(&cents)]);
         let all: Vec<Bits> = volumes.iter().flatten().flat_map(Int::bits).cloned().collect();
         self.machine.schedule_early(&all);

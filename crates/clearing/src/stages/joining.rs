@@ -30,6 +30,8 @@ const IS_LINKED: Sides<Key<Vector>> = Sides([Key::new("linked payables"), Key::n
 const LINKS: Key<Vector> = Key::new("links");
 /// Of the payables. At first each slice has its own.
 pub const CAPACITY: Key<Vector> = Key::new("capacities");
+/// The same at the reverse arcs, so that a resumed run need not send them again.
+const CAPACITY_OF_RECEIVABLES: Key<Vector> = Key::new("capacities of receivables");
 pub const REVERSE_ARCS: Key<Vector> = Key::new("mates");
 
 /// For each batch, the names and setoffs of its old books.
@@ -209,8 +211,12 @@ impl<'a> StepContext<'a, '_> {
             self.machine.route(&reverse_arcs, accounts[Receivable].inner(), Leak::ShuffledPermutation)?;
         let back = forth.inverse(accounts[Payable].inner());
         let capacity = self.state.get(CAPACITY, accounts[Payable].inner());
-        let capacity = Sides([capacity.clone(), self.machine.send(&forth, &capacity)?]);
-        self.machine.evaluate(capacity[Receivable].bits())?;
+        if !self.state.has(CAPACITY_OF_RECEIVABLES) {
+            let arrived = self.machine.send(&forth, &capacity)?;
+            self.state.put(self.machine, &[CAPACITY_OF_RECEIVABLES.with(&arrived)])?;
+        }
+        let capacity =
+            Sides([capacity, self.state.get(CAPACITY_OF_RECEIVABLES, accounts[Receivable].inner())]);
         Ok(Graph::new(accounts, capacity, Sides([forth, back])))
     }
 

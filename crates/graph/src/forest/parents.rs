@@ -30,11 +30,16 @@ pub fn leads_up(machine: &mut Machine, graph: &Graph, height: &Int) -> Result<Si
 impl Parents {
     /// The `marks` must have passed a guard.
     pub fn new(machine: &mut Machine, graph: &Graph, marks: Sides<OneHot>) -> Result<Self, Abort> {
-        let has_parent =
-            graph.lone(|side| graph.groups(side).by_segment().xor(&Int::from(&marks[side].groups()))).bit(0);
         let marked = Sides::from_fn(|side| vec![graph.groups(side).marked(&marks[side])]);
         let arrived = graph.swap(machine, &marked)?;
-        Ok(Self { marks, has_parent, to_child: Sides::from_fn(|side| arrived[side][0].clone()) })
+        Ok(Self::with_children(graph, marks, Sides::from_fn(|side| arrived[side][0].clone())))
+    }
+
+    /// The same for nothing, if the reverse arcs of the `marks` are known.
+    pub fn with_children(graph: &Graph, marks: Sides<OneHot>, to_child: Sides<Bits>) -> Self {
+        let has_parent =
+            graph.lone(|side| graph.groups(side).by_segment().xor(&Int::from(&marks[side].groups()))).bit(0);
+        Self { marks, has_parent, to_child }
     }
 
     pub fn places(&self, machine: &mut Machine, graph: &Graph) -> Result<Places, Abort> {

@@ -1,16 +1,23 @@
 //! Keeps a forest from one step to the next.
 //!
-//! The state holds only candidates and heights, which the solver could alter. So a run that was resumed puts them
-//! through the guard again. Any other finds the forest in its graph, where the solver cannot write.
+//! A run finds the forest in its graph, where the solver cannot write. One that was resumed takes it from the state, and
+//! puts it through the guard again if anything else has written to its parts.
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use gridlock_book::Side::{self, Payable, Receivable};
-use gridlock_circuit::{Abort, Int, Key, Machine, SecretState, Vector};
+use gridlock_book::Side;
+use gridlock_circuit::{Abort, Int, Key, Machine, OneHot, SecretState, Vector};
 
+use super::parents::Parents;
+use super::tour::{Tour, stops_of};
 use super::{Forest, Shape};
 use crate::{Oblivious, Sides};
+
+/// The [numbers](Key::numbered) of a stored forest's parts.
+const TO_PARENT: Sides<usize> = Sides([0, 1]);
+const TO_CHILD: Sides<usize> = Sides([2, 3]);
+const POSITIONS: usize = 4;
 
 /// What forests leave in the backend from one step to the next. A checkpoint holds none of it.
 #[derive(Default)]
@@ -32,22 +39,28 @@ impl ForestCache {
 }
 
 impl<'a> Forest<'a> {
-    /// Keeps the forest for later steps, under `key` and its first two [numbers](Key::numbered). Nothing else may write
+    /// Keeps the forest for later steps, under `key` and its first five [numbers](Key::numbered). Nothing else may write
     /// there: a resumed run would go on with another forest.
     pub fn store(
         &self,
-        machine: &mut Machine,
+        machine: &mut Oblivious,
         state: &mut SecretState,
         key: Key<Vector>,
     ) -> Result<(), Abort> {
+        assert!(std::ptr::eq(self.graph, machine.graph), "this forest is on another graph");
         self.graph.forests.borrow_mut().stored.insert(key.name(), self.shape.clone());
-        let marks = Sides::from_fn(|side| Int::from(&self.to_parent(side)));
-        let [payables, receivables] =
-            [Payable, Receivable].map(|side| marks_key(key, side).with(&marks[side]));
-        state.put(machine, &[payables, receivables, key.with(&self.seniority())])
+        let mut parts = vec![(POSITIONS, self.shape.tour.positions.clone())];
+        for side in Side::BOTH {
+            parts.push((TO_PARENT[side], Int::from(&self.to_parent(side))));
+            parts.push((TO_CHILD[side], Int::from(self.to_child(side))));
+        }
+        let entries = Vec::from_iter(parts.iter().map(|(number, part)| key.numbered(*number).with(part)));
+        state.put_vouched(machine.opener, &entries)?;
+        // This name might be that of another forest's part, so nobody vouches for it.
+        state.put(machine, &[key.with(&self.seniority())])
     }
 
-    /// Undoes [`Forest::store`]. This is free, except that a run that was resumed makes the same tour again.
+    /// Undoes [`Forest::store`]. This is free, except that a run that was resumed sets up the route of its tour again.
     pub fn load(
         machine: &mut Oblivious<'a, '_>,
         state: &mut SecretState,
@@ -57,9 +70,23 @@ impl<'a> Forest<'a> {
         if let Some(shape) = graph.forests.borrow().stored.get(&key.name()) {
             return Ok(Self { graph, shape: shape.clone() });
         }
-        let marks =
-            Sides::from_fn(|side| state.get(marks_key(key, side), graph.accounts(side).inner()).bit(0));
-        let forest = Self::new(machine, &marks, &state.get(key, &graph.firms))?;
+        let [to_parent, to_child] =
+            [TO_PARENT, TO_CHILD].map(|numbers| Sides::from_fn(|side| key.numbered(numbers[side])));
+        let is_intact = (0..=POSITIONS).all(|number| state.is_vouched(key.numbered(number)));
+        let mut bits = |keys: Sides<_>| {
+            Sides::from_fn(|side| state.get(keys[side], graph.accounts(side).inner()).bit(0))
+        };
+        let to_parent = bits(to_parent);
+        let forest = if is_intact {
+            let marks = Sides::from_fn(|side| OneHot::new(graph.groups(side), &to_parent[side]));
+            let parents = Parents::with_children(graph, marks, bits(to_child));
+            let positions = state.get(key.numbered(POSITIONS), &stops_of(&graph.firms));
+            let shape = Rc::new(Shape { parents, tour: Tour::again(machine.opener, positions)? });
+            graph.forests.borrow_mut().all.push(shape.clone());
+            Self { graph, shape }
+        } else {
+            Self::new(machine, &to_parent, &state.get(key, &graph.firms))?
+        };
         graph.forests.borrow_mut().stored.insert(key.name(), forest.shape.clone());
         Ok(forest)
     }
@@ -67,12 +94,7 @@ impl<'a> Forest<'a> {
     /// Drops a stored forest, if there is one.
     pub fn remove(machine: &Oblivious, state: &mut SecretState, key: Key<Vector>) {
         machine.graph.forests.borrow_mut().stored.remove(&key.name());
-        [key, marks_key(key, Payable), marks_key(key, Receivable)]
-            .into_iter()
-            .for_each(|key| state.remove(key));
+        state.remove(key);
+        (0..=POSITIONS).for_each(|number| state.remove(key.numbered(number)));
     }
-}
-
-fn marks_key(key: Key<Vector>, side: Side) -> Key<Vector> {
-    key.numbered(side as usize)
 }

@@ -98,3 +98,25 @@ fn they_stay_forests_whatever_is_written_into_the_state() {
     let links = (0..40).flat_map(|seed| links_of_a_series(seed, [2, 1, 3, 1], true));
     assert!(links.flatten().filter(|&is_link| is_link).count() > 1000);
 }
+
+#[test]
+fn a_resumed_run_skips_the_guard_only_if_no_part_of_the_forest_was_written() {
+    let case = Case::random(&mut Rng::with_seed(1));
+    let gates_to_resume = |overwritten: Option<usize>| {
+        let mut state = SecretState::default();
+        let mut backend = Clear::new(2);
+        let opener = &mut Opener::new(&mut backend).unwrap();
+        let [before, after] = [(); 2].map(|()| case.graph(opener).unwrap());
+        let machine = &mut Oblivious::new(opener, &before);
+        case.forest(machine).unwrap().store(machine, &mut state, KEYS[0]).unwrap();
+        if let Some(number) = overwritten {
+            let ones = Int::from(&Bits::constant(before.accounts(Side::BOTH[number % 2]).inner(), true));
+            state.put(machine, &[KEYS[0].numbered(number).with(&ones)]).unwrap();
+        }
+        let gates = opener.tally().gates;
+        Forest::load(&mut Oblivious::new(opener, &after), &mut state, KEYS[0]).unwrap();
+        opener.tally().gates - gates
+    };
+    assert_eq!(gates_to_resume(None), 0);
+    assert!((0..5).all(|number| gates_to_resume(Some(number)) > 0));
+}
