@@ -1,15 +1,28 @@
 # Liars add more than a quarter to the first night of a size
 
-**This is open.** `two_liars_add_a_quarter_at_most_to_a_first_night` is expected to fail. In its model two liars add 89% nearby and 48% far apart, where a later night gets 24%. On real processes they made a small first night of 102 s last 543 s.
-So is `a_member_that_is_merely_slow_is_swapped_out_without_losing_work`: a member that waits 5 ms before each message stays for a whole small first night, which then took 4.5 minutes.
+**This is open.** `two_liars_add_a_quarter_at_most_to_a_first_night` is expected to fail. In its model two liars add 52% nearby and 50% far apart, where a later night gets 24%. On real processes they made a small first night of 102 s last 543 s.
 
-**The cause.** Liars who sit from the start can be as slow as the timetable allows. With no earlier night it rests on [the nominal time](nominal-time.md), which real steps miss by up to 30%, on links that count as no better than 1 Gbit/s.
+**The cause.** Liars who sit from the start can be as slow as the timetable allows. With no earlier night it rests on [the nominal time](nominal-time.md), which real steps miss by up to 30%, on links that count as no better than 1.6 Gbit/s.
 An honest member cannot tell such liars from a night that is simply slow.
+
+**No rule can meet both aims.** A rule that replaces no healthy committee must accept the slowest healthy pace, and liars can copy that pace on a quick night. Rented machines of one kind ran the descent about 40% slower at a busy hour than at a quiet one, and neither their probes nor their processor time showed it.
+These are the timetables that two full-size nights would have got, over the time that they took:
+
+| Links count as no better than | A quiet hour | A busy hour's descent | Liars add, in the model |
+|---|---|---|---|
+| What was measured | 1.09 | 0.76 | 35% |
+| 2 Gbit/s and 3 ms | 1.23 | 0.85 | |
+| **1.6 Gbit/s and 4 ms** | 1.39 | 0.97 | 52% |
+| 1 Gbit/s and 4 ms, as before | 1.90 | 1.34 | 89% |
+
+We built the first row, and at the busy hour it replaced committee after committee. Healthy first nights are far more common than liars, so we took the tightest that the reserve about covers.
 
 | Option | Verdict |
 |---|---|
-| A tighter first timetable | Where it is 15% too tight, a healthy night replaces some 40 committees and takes a tenth longer. Healthy first nights are far more common than liars. Worth doing once the nominal time has been fitted to full-size nights of today's circuit. |
-| Let all 21 committees sit once, and keep the best pace | 20 set-ups, about 5% of every first night. Each would be timed on another kind of step, so the pace would still be known only to 30%. |
+| A first night's timetable gives way sooner once all committees have been late | **Built.** Machines that are twice as slow for no visible reason now take 21 changes, which add 7%. |
+| Hold each committee to the best pace shown so far tonight | Liars are then slow from the first step. |
+| Let all 21 committees sit once in the join, where a change is cheapest | The join took 0.91 of its nominal time, the descent 1.17, the splitting 1.10 and the settlement 1.30. So its pace says no more of theirs than the guess does. |
+| The same in the descent | 20 changes add about a tenth to every healthy first night, and the pace of one minute may not be that of the next. |
 | Allow each member's own busy time, and a round trip for each layer | Healthy steps took 0.7 to 1.4 times that. |
 
 One night on which the liars stand by, or do not play for time, ends it for all nights of half to twice that size.

@@ -1,16 +1,20 @@
-# A stand-by's long fetch helps two liars
+# A stand-by's long fetch helped two liars
 
-**This is open.** `nor_from_stand_bys_that_fetch_it_for_minutes` is expected to fail.
-
-Two liars can abort just when the honest stand-bys lack a large checkpoint. The largest has 750 MB, which needs 200 Mbit/s to arrive in 30 s, and a liar may serve a file at 4 MB/s.
+Two liars could abort just when the honest stand-bys lacked a large checkpoint. The largest has 750 MB, which needs 200 Mbit/s to arrive in 30 s, and a liar could serve a file at 4 MB/s.
 
 | A fetch takes | What it costs |
 |---|---|
 | Up to 30 s | The selection waits for it. Twenty such waits are 10 minutes, which [the model](../docs/failing-servers.md#how-many-minutes) leaves out. |
 | 120, 190 or 300 s | The honest five are charged for being absent. On the real rules, the liars may then take 1.08, 1.38 or 1.71 times the timetable for the rest of the night. |
 
+**The fix has two parts.** While a run waits for its next committee, a peer that falls behind a third of the link's rate is *raced* by the next, up to three at once. One of those is honest, so liars no longer set the rate.
+And a selection waits for as long as the whole checkpoint takes at that rate, on top of the 30 s.
+
 | Option, not built | Verdict |
 |---|---|
-| Wait longer before an absence is charged | A dead server would cost that wait too. |
-| Fetch pieces from all holders at once, and ask the quickest again for those that lag | It would take the rate out of the liars' hands. This is the one to build. |
-| Let the time that a looser pace grants pay off charges for absence | The honest five would be tried again. The count of 20 committees would need a new argument. |
+| Fetch pieces from all holders at once | A blob has one hash, so a false piece would name nobody. |
+| Race at all times | A member sends files only in the gaps of its link, so stand-bys would triple that load all night. |
+| Let the time that a looser pace grants pay off charges for absence | The count of 20 committees would need a new argument. |
+
+**What is left** is the copy itself. Liars can still abort just after a large checkpoint, and the night then waits for what the stand-bys lack: 6 to 18 s for 750 MB at 1 Gbit/s, by calculation. A byte is waited for only once by each stand-by.
+In the join of a full-size night nearby, honest stand-bys were ready after 2.8 s at most in the changes that we looked at.

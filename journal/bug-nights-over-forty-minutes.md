@@ -11,7 +11,7 @@ Those figures are for the solver of `d13684a`. Today's clears more, and [by calc
 **What was tried.** [Fewer committees, and cheaper ones](twenty-committees.md). None of those designs came near, and the best lead would slow every night. That is no argument that there is no fix.
 
 **The test** is `a_night_takes_40_minutes_whatever_two_servers_do` in `testing/models/tests/no_fix.rs`, which is expected to fail. It counts the committees that two liars spoil under the real rules,
-and multiplies by the documented time of each, with the shorter night of `d13684a`. It measures no time, and the month end has no such test.
+and multiplies by the documented time of each, with the night that was last measured. It measures no time, and the month end has no such test.
 
 **With [the interior-point solver](the-interior-point-solver.md)** a market of that size is calculated at 61 minutes near and 115 far.
 With a shorter schedule, [one was measured](../docs/performance.md) at 40.2 minutes near, with two crashes and no liar.

@@ -18,6 +18,8 @@ Nothing that is opened, checked or dealt has changed. A checkpoint or result sti
 
 A failed check rules a committee out only for a minute of waste. So a liar has further tries at a check if the honest five waste that much, as it had after a refill of the old list.
 
+[Cheaper takeovers](cheap-takeovers.md) have since shortened the set-up, changed the waits of point 2, and brought back the swap of a slow member.
+
 ## What the search changed
 
 `tests/clocked.rs` plays the real rules by a clock, and `tests/longest_night.rs` climbs from the plain plans to worse ones. Each row adds one change to the row before. The figures are what two liars add to a later night, near and far.

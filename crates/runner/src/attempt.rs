@@ -114,15 +114,18 @@ impl MemberContext<'_> {
     fn heed_the_watchdog(&self, heartbeats: &mut Heartbeats) -> Result<(), Complaint> {
         let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
         let mut last = clock::now();
-        let mut used = self.cx.middleware.processor_time();
+        let middleware = &self.cx.middleware;
+        let used_of_each = || middleware.processor_time() / cores + middleware.stolen_time();
+        let mut used = used_of_each();
         while let Some((now, attempt)) = computing(self.cx, self.active) {
             self.meter.verdict()?;
             let tick = clock::since(std::mem::replace(&mut last, clock::now())).min(LONGEST_TICK);
-            let used_before = std::mem::replace(&mut used, self.cx.middleware.processor_time());
-            self.meter.count_processors(tick, used.saturating_sub(used_before) / cores);
+            let used_before = std::mem::replace(&mut used, used_of_each());
+            self.meter.count_processors(tick, used.saturating_sub(used_before));
             let liveness = heartbeats.beat(tick)?;
             let terms = Terms { allowance: now.allowance(&attempt), saved: self.saved(&now) };
-            let time_for = |work| self.timetable.time_for(work, self.progress_ppm(), *self.cx.links.lock());
+            let time_for =
+                |work| self.timetable.time_for_part(work, self.progress_ppm(), *self.cx.links.lock());
             let verdict = self.watchdog.lock().tick(tick, terms, &liveness, &self.meter, time_for);
             verdict.map_err(|it| {
                 if it.fault == RunFault::DidNotAttest { attempt.complaint_of_delay() } else { it }

@@ -10,7 +10,7 @@ use std::{
 use gridlock_circuit::Fabric;
 use gridlock_clearing::{Coins, Job, PartId, open_coins};
 use gridlock_custody::{Purpose, deal};
-use gridlock_kernels::memory::{KeepFreedPages, return_freed_pages};
+use gridlock_kernels::memory::return_freed_pages;
 use gridlock_mpc::Member;
 use gridlock_platform::sync::Mutex;
 use gridlock_platform::sync::channel::RendezvousSender;
@@ -109,7 +109,8 @@ fn lead(
         let sealer = Sealer::start(scope, &keys.seeds, sealed, deliver);
         // The sealer's thread may be waiting for a peer, or for the writer.
         evaluator.take_all_steps(&mut *run, sealer).map_err(|complaint| context.meter.halt(complaint))
-    })?;
+    })
+    .inspect_err(|_| cx.pages.keep_freed(true))?;
     write(evaluator.seal_result(run, coins)?)
 }
 
@@ -131,12 +132,12 @@ impl Evaluator<'_> {
     fn take_all_steps(&mut self, run: &mut dyn Circuit, mut sealer: Sealer<Timing>) -> Result<(), Complaint> {
         let context @ MemberContext { cx, active, .. } = self.context;
         let mut interval = Interval::first(context.selected_at);
-        let mut kept_pages = None;
         while !run.is_done() {
-            kept_pages = run.is_iterating().then(|| kept_pages.unwrap_or_else(KeepFreedPages::for_now));
+            let is_iterating = run.is_iterating();
+            cx.pages.keep_freed(is_iterating);
             // The step comes first, so that every checkpoint is further on than the one before.
             self.step(run)?;
-            if kept_pages.is_none() && context.books.roster.job.slots() > MANY_SLOTS {
+            if !is_iterating && context.books.roster.job.slots() > MANY_SLOTS {
                 return_freed_pages();
             }
             cx.report.set_step(active.attempt_number, run);

@@ -54,6 +54,12 @@ fn memory_bytes(slots: u64, machines: u64) -> u64 {
     BYTES_OF_AN_IDLE_SERVER + a_slot * slots + of_lanes
 }
 
+/// What a stand-by keeps mapped: most of what the solver needs. A gigabyte is touched soon enough.
+pub(crate) fn bytes_of_a_stand_by(slots: u64, machines: u64) -> u64 {
+    let of_a_member = memory_bytes(slots, machines).min(MEMORY_LIMIT_BYTES.unwrap_or(0));
+    (of_a_member / 3 * 2).saturating_sub(1 << 30)
+}
+
 /// The machine's memory, or the least that a control group above this process allows. Only Linux tells.
 fn memory_limit_bytes() -> Option<u64> {
     let read = |path: &str| fs::read_to_string(path).unwrap_or_default();

@@ -32,6 +32,7 @@ impl Interval {
         let (total, links) = (context.meter.work(), *context.cx.links.lock());
         let work = total - mem::replace(&mut self.work_before, total);
         let took = clock::since(mem::replace(&mut self.began, clock::now()));
-        context.timetable.timing(took, work, context.progress_ppm(), links)
+        let busy_ms = work.processor_ms.try_into().unwrap_or(u32::MAX);
+        Timing { busy_ms, ..context.timetable.timing(took, work, context.progress_ppm(), links) }
     }
 }

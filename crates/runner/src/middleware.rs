@@ -43,6 +43,11 @@ pub trait Middleware: Send + Sync {
         clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
     }
 
+    /// How long the average processor of this virtual machine has waited for a real one. Only Linux tells.
+    fn stolen_time(&self) -> Duration {
+        stolen_time(&std::fs::read_to_string("/proc/stat").unwrap_or_default()).unwrap_or_default()
+    }
+
     /// Answers a request for a file.
     fn serve(
         &self,
@@ -56,3 +61,21 @@ pub trait Middleware: Send + Sync {
 }
 
 impl Middleware for () {}
+
+/// The first line has the sums over all processors, in hundredths of a second, and each has a line of its own.
+fn stolen_time(stat: &str) -> Option<Duration> {
+    let hundredths: u64 = stat.split_whitespace().nth(8)?.parse().ok()?;
+    let processors = stat.lines().skip(1).filter(|line| line.starts_with("cpu")).count();
+    Duration::from_millis(10 * hundredths).checked_div(processors as u32)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn stolen_time_is_that_of_the_average_processor() {
+        let stat = "cpu  1 2 3 4 5 6 7 800 9 10\ncpu0 0\ncpu1 0\nintr 5\n";
+        assert_eq!([stat, ""].map(stolen_time), [Some(Duration::from_secs(4)), None]);
+    }
+}

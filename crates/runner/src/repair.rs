@@ -1,5 +1,4 @@
-//! Copying the files of runs between servers. Whatever arrives is checked, a blob by its hash and a
-//! seed by its commitment, so one honest holder is enough and a liar can only waste time.
+//! Handing the files of runs to other servers.
 //!
 //! The links set a run's time, so a peer gets at full speed only what an honest stand-by needs: one copy
 //! of the newest checkpoint or result. All else that it asks for is rate limited. A member moreover sends files in
@@ -7,34 +6,34 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    io::{self, ErrorKind, Read, Write},
+    io::{self, ErrorKind, Read},
     sync::atomic::Ordering,
     time::{Duration, Instant},
 };
 
-use gridlock_custody::{Repair, SeedsRef};
 use gridlock_net::{Rate, TokenBucket};
 use gridlock_platform::network::Connection;
 use gridlock_platform::sync::Mutex;
 use gridlock_platform::{clock, thread};
 use gridlock_protocol::Digest;
-use gridlock_rules::run::{BlobRef, LinkSpeed, Servers};
-use gridlock_sharing::{ServerId, outgoing::ForPeer};
+use gridlock_rules::run::{BlobRef, LinkSpeed};
+use gridlock_sharing::ServerId;
 
 use crate::{
     artifact::OnDisk,
     context::Context,
-    links::{Hello, Messages, Wanted},
+    links::{Messages, Wanted},
 };
 
-const PIECE_BYTES: usize = 128 << 10;
+pub(crate) const PIECE_BYTES: usize = 128 << 10;
 /// A peer has this long to answer, and this much more for each piece, which asks for 4 MB/s. Both are
 /// stretched while no peer can keep to them.
-const ANSWER_TIME: Duration = Duration::from_secs(3);
-const PIECE_TIME: Duration = Duration::from_millis(32);
-const MAX_STRETCH: u32 = 64;
-const MAX_STRETCH_OF_AN_ANSWER: u32 = 3;
-const FILES_AT_ONCE_A_PEER: usize = 3;
+pub(crate) const ANSWER_TIME: Duration = Duration::from_secs(3);
+pub(crate) const PIECE_TIME: Duration = Duration::from_millis(32);
+pub(crate) const MAX_STRETCH: u32 = 64;
+/// A server has two threads that fetch, each so many files at once.
+pub(crate) const FILES_AT_ONCE: usize = 3;
+const FILES_AT_ONCE_A_PEER: usize = 2 * FILES_AT_ONCE + 1;
 /// Bytes for each peer, beyond one copy of the newest files. The rate is a little over what [`PIECE_TIME`]
 /// asks for, and a twentieth of a link. The burst holds two results of 12 million invoices.
 const FILE_BYTES_A_PEER: Rate = Rate { a_second: 5_000_000, burst: 1 << 30 };
@@ -42,8 +41,6 @@ const FILE_BYTES_A_PEER: Rate = Rate { a_second: 5_000_000, burst: 1 << 30 };
 /// not for so long that the peer would give up.
 const BUSY_LINK_PERCENT: u64 = 85;
 const LONGEST_WAIT_FOR_A_GAP: Duration = Duration::from_millis(25);
-/// A peer that ran out of time goes to the back of the queue for this long.
-const DEMOTION: Duration = Duration::from_secs(60);
 
 /// Answers requests for files, a few at a time for each peer.
 #[derive(Default)]
@@ -63,17 +60,6 @@ struct Allowance {
 struct Uplink {
     bucket: TokenBucket,
     bytes_counted: u64,
-}
-
-/// Asks for them.
-#[derive(Default)]
-pub(crate) struct Fetcher {
-    /// How long each peer has kept us waiting, in all. The least is asked first, which spreads the load
-    /// and keeps a liar who delivers at the slowest pace allowed from setting ours.
-    waited: [Duration; ServerId::COUNT],
-    /// How many times more than the usual time a peer gets.
-    stretch: u32,
-    timed_out_at: [Option<Instant>; ServerId::COUNT],
 }
 
 impl Source {
@@ -160,91 +146,6 @@ impl Allowance {
             }
             _ => self.bucket.reserve(bytes, now),
         }
-    }
-}
-
-impl Fetcher {
-    /// Tries each peer once, and says whether the file is now on disk.
-    pub fn fetch(&mut self, cx: &Context, wanted: &Wanted) -> bool {
-        let mut peers: Vec<_> = Servers::ALL.without(cx.me).iter().collect();
-        peers.rotate_left(cx.me.index() % (ServerId::COUNT - 1));
-        let is_demoted =
-            |peer: &ServerId| self.timed_out_at[peer.index()].is_some_and(|at| clock::since(at) < DEMOTION);
-        peers.sort_by_cached_key(|peer| (is_demoted(peer), self.waited[peer.index()]));
-
-        let (mut seeds, mut too_slow) = (Repair::new(cx.me), false);
-        for peer in peers.into_iter().take_while(|_| !cx.is_stopping()) {
-            let began = clock::now();
-            let outcome = self.ask(cx, peer, wanted, &mut seeds);
-            self.waited[peer.index()] += clock::since(began);
-            match outcome {
-                Ok(true) => {
-                    self.stretch /= 2;
-                    return true;
-                }
-                Ok(false) => {}
-                Err(error) => {
-                    tracing::debug!(%peer, %error, "a peer did not deliver a file");
-                    if error.kind() == ErrorKind::TimedOut {
-                        (too_slow, self.timed_out_at[peer.index()]) = (true, Some(clock::now()));
-                    }
-                }
-            }
-        }
-        if too_slow {
-            self.stretch = (2 * self.stretch + 1).min(MAX_STRETCH);
-        }
-        false
-    }
-
-    /// Says whether the file is now on disk. Seeds take several peers, and gather in `seeds`.
-    fn ask(&self, cx: &Context, peer: ServerId, wanted: &Wanted, seeds: &mut Repair) -> io::Result<bool> {
-        let deadline = clock::now() + ANSWER_TIME * (1 + self.stretch.min(MAX_STRETCH_OF_AN_ANSWER));
-        let mut wire = cx.port.dial(peer, deadline)?;
-        wire.send(&Hello::Fetch(wanted.clone()), deadline)?;
-        match wanted {
-            Wanted::Blob(blob) => self.receive_blob(cx, *blob, wire, deadline).map(|()| true),
-            Wanted::Seeds(keys) => collect_seeds(cx, keys, wire.recv(deadline)?, seeds),
-        }
-    }
-
-    fn receive_blob(
-        &self,
-        cx: &Context,
-        blob: BlobRef,
-        mut wire: Connection,
-        mut due: Instant,
-    ) -> io::Result<()> {
-        let (mut draft, mut hasher, mut piece) =
-            (cx.store.draft()?, blake3::Hasher::new(), vec![0; PIECE_BYTES]);
-        for offset in (0..blob.bytes).step_by(PIECE_BYTES).take_while(|_| !cx.is_stopping()) {
-            let piece = &mut piece[..(blob.bytes - offset).min(PIECE_BYTES as u64) as usize];
-            // A fast start buys no long silence later.
-            due = due.min(clock::now() + ANSWER_TIME) + PIECE_TIME * (1 + self.stretch);
-            wire.recv_bytes(piece, due)?;
-            let received = clock::now();
-            hasher.update(piece);
-            draft.write_all(piece)?;
-            due += clock::since(received);
-        }
-        if hasher.finalize() != blob.digest.0 {
-            return Err(io::Error::new(ErrorKind::InvalidData, "the blob does not match its hash"));
-        }
-        cx.store.keep_blob(blob, draft)
-    }
-}
-
-/// Adds the good seeds among those `offered`, and stores them once all 15 are there.
-fn collect_seeds(
-    cx: &Context,
-    keys: &SeedsRef,
-    offered: Vec<ForPeer>,
-    seeds: &mut Repair,
-) -> io::Result<bool> {
-    seeds.add(offered, |pair, seed| keys.admits(pair, seed));
-    match seeds.complete() {
-        Some(held) => cx.store.keep_seeds(keys, &held).map(|()| true),
-        None => Ok(false),
     }
 }
 

@@ -66,12 +66,13 @@ fn nobody_can_open_a_result_before_every_firm_can() {
     );
 }
 
-/// The times are those of docs/failing-servers.md, for 12 million invoices in one region.
+/// For 12 million invoices in one region: the night of docs/performance.md, and a set-up, two intervals and 4 s from
+/// docs/failing-servers.md.
 #[test]
 #[should_panic(expected = "known bug: two liars can make a night last over 40 minutes")]
 fn a_night_takes_40_minutes_whatever_two_servers_do() {
-    const HEALTHY_NIGHT_S: u32 = 19 * 60;
-    const SPOILT_COMMITTEE_S: u32 = 90;
+    const HEALTHY_NIGHT_S: u32 = 39 * 60;
+    const SPOILT_COMMITTEE_S: u32 = 16;
     let (mut run, mut spoilt) = (Run::begin(), 0);
     let liars = run.liars;
     while let Some(liar) = run.select().iter().find(|&member| liars.contains(member)) {

@@ -63,6 +63,8 @@ pub enum Vote {
         /// Of the work since the checkpoint before.
         timing: Timing,
     },
+    /// My machine was short of processors when I last sat. Of equal committees, prefer one without me.
+    Starved,
 }
 
 impl Vote {
@@ -73,7 +75,10 @@ impl Vote {
 
     /// Whether f74d5809 could read it.
     pub(super) fn was_known_formerly(&self) -> bool {
-        !matches!(self, Self::Ready { .. } | Self::Proceed | Self::Present | Self::Checkpoint { .. })
+        !matches!(
+            self,
+            Self::Ready { .. } | Self::Proceed | Self::Present | Self::Checkpoint { .. } | Self::Starved
+        )
     }
 }
 

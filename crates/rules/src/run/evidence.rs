@@ -28,8 +28,8 @@ pub(super) struct Evidence {
     failures: BTreeSet<Servers>,
     /// Those whom another member has found gone. A crash is likelier than a false report of one.
     missed: Servers,
-    /// Those whom members of f74d5809 saw pause again and again.
-    pausers: Servers,
+    /// Those who were a bottleneck or starved by their own word, or whom members of f74d5809 saw pause again and again.
+    pub pausers: Servers,
     /// Committees that lagged. Each holds a slow server, unless all are slow.
     lags: BTreeSet<Servers>,
     /// The suspects of the latest failure, until the selection has shown whether one of them is gone.

@@ -13,7 +13,7 @@
 //! |---|---|
 //! | `entry` | The votes that a server can log |
 //! | `selection`, `attempt`, `release` | How votes are counted in each [`RunStage`] |
-//! | `waste`, `committees` | Which committee sits, and for how long |
+//! | `waste`, `committees`, `loads` | Which committee sits, and for how long |
 //! | `evidence`, `suspicions` | What is known against each, which breaks ties |
 //! | `work`, `timing`, `nights`, `timetable` | How long work should take |
 //! | `setbacks` | What operators are shown of aborts and handovers |
@@ -27,6 +27,7 @@ mod duty;
 mod entry;
 mod evidence;
 mod former;
+mod loads;
 mod nights;
 mod release;
 mod roster;
@@ -49,7 +50,7 @@ use serde::{Deserialize, Serialize};
 
 pub use attempt::Attempt;
 use committees::Committees;
-pub use duty::Artifact;
+pub use duty::{Artifact, Wait};
 pub use entry::{BlobRef, Checkpoint, Complaint, Nonce, Outcome, RevealedSeed, RunEntry, RunFault, Vote};
 use evidence::Evidence;
 use former::Former;
@@ -254,6 +255,7 @@ impl ActiveRun {
                 call.count_ready(from, *nonce, *lost_ms, &mut self.committees.waste);
             }
             (_, Vote::Far(far)) => self.committees.evidence.note_far(from, *far),
+            (_, Vote::Starved) => self.committees.evidence.pausers.insert(from),
             (RunStage::Selecting(call), Vote::Proceed) => call.proceed.insert(from),
             (RunStage::Computing(attempt), _) if attempt.members().contains(from) => {
                 return self.count_member(from, vote);

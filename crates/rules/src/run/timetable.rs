@@ -13,10 +13,14 @@ use super::{LinkSpeed, Timing, Work, nights::Night};
 pub(super) const MARGIN: f64 = 0.05;
 /// Where no earlier night tells, work may take this many times its nominal time.
 const PACE: f64 = 1.3;
-/// On a first night, links count as no better than these.
-const FIRST_NIGHT_LINKS: LinkSpeed = LinkSpeed { kilobytes_a_second: 120_000, round_trip_us: 4000 };
+/// On a first night, links count as no better than these. A probe of a second or two promises more than an hour keeps.
+const FIRST_NIGHT_LINKS: LinkSpeed = LinkSpeed { kilobytes_a_second: 200_000, round_trip_us: 4000 };
+/// Of what it promises beyond a gigabit, half counts.
+const GIGABIT_KILOBYTES_A_SECOND: u32 = 120_000;
 /// A [small](Work::is_small) run may be on machines that have other work, and is short anyway.
 const FIRST_SMALL_NIGHT_LINKS: LinkSpeed = LinkSpeed { kilobytes_a_second: 25_000, round_trip_us: 12_500 };
+/// And its committee is aborted only if it takes this many times longer still. Short of that it hands over.
+const FIRST_SMALL_NIGHT_PATIENCE: f64 = 2.5;
 /// Floods keep processors busy too, so their time counts only as far as the circuit could need it. These are about ten
 /// times what eight cores take. The last is for steps that send nothing, in proportion to the whole run.
 const MOST_PROCESSOR_NS_A_BYTE: u64 = 50;
@@ -48,6 +52,8 @@ impl Timetable {
             took_ms: millis(took),
             scheduled_ms: millis(self.time_for(work, progress_ppm, links)),
             night_s: night_s as u32,
+            is_a_guess: self.nights.is_empty(),
+            busy_ms: 0,
             work,
             links,
             estimate: self.estimate,
@@ -64,6 +70,13 @@ impl Timetable {
             }
             None => self.first_night_seconds(work, links),
         })
+    }
+
+    /// The same for work that is not saved yet, and would be lost if the committee were stopped.
+    pub fn time_for_part(&self, work: Work, progress_ppm: u32, links: LinkSpeed) -> Duration {
+        let is_a_wild_guess = self.nights.is_empty() && self.estimate.is_small();
+        let patience = if is_a_wild_guess { FIRST_SMALL_NIGHT_PATIENCE } else { 1.0 };
+        duration(patience * self.time_for(work, progress_ppm, links).as_secs_f64())
     }
 
     fn as_far_as_needed(&self, work: Work) -> Work {
@@ -85,6 +98,9 @@ impl Timetable {
 
     fn first_night_seconds(&self, work: Work, links: LinkSpeed) -> f64 {
         let best_links = if self.estimate.is_small() { FIRST_SMALL_NIGHT_LINKS } else { FIRST_NIGHT_LINKS };
+        let rate = links.kilobytes_a_second;
+        let links =
+            LinkSpeed { kilobytes_a_second: rate.min(rate.midpoint(GIGABIT_KILOBYTES_A_SECOND)), ..links };
         PACE * links.worse(best_links).nominal_seconds(work)
     }
 }

@@ -13,6 +13,10 @@ pub struct Timing {
     pub scheduled_ms: u32,
     /// About what the timetable gives the whole run.
     pub night_s: u32,
+    /// Whether no earlier night stands behind those two.
+    pub is_a_guess: bool,
+    /// The member's processor time in it, even beyond what the circuit could need.
+    pub busy_ms: u32,
     /// What was done in it.
     pub work: Work,
     /// The links on which it was done.
@@ -33,6 +37,8 @@ impl Timing {
             took_ms: median(reports.iter().map(|it| it.took_ms)),
             scheduled_ms: median(reports.iter().map(|it| it.scheduled_ms)),
             night_s: median(reports.iter().map(|it| it.night_s)),
+            is_a_guess: median(reports.iter().map(|it| it.is_a_guess)),
+            busy_ms: median(reports.iter().map(|it| it.busy_ms)),
             work: work(|it| it.work),
             links: LinkSpeed {
                 kilobytes_a_second: median(reports.iter().map(|it| it.links.kilobytes_a_second)),

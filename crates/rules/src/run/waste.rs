@@ -21,6 +21,8 @@ const LEVEL_OVER_GRACE: u64 = 4;
 /// At this level, work is allowed twice what the timetable gives it. The extra grows with the square, so that one
 /// mishap of the honest five gives liars little, and any real slowness is soon allowed for.
 const LEVEL_OF_HALF_SPEED_MS: u64 = 40_000;
+/// A timetable that is a guess is likelier to be wrong. So it also gives way at once, by its whole time at this level.
+const LEVEL_OF_A_WRONG_GUESS_MS: u64 = 20_000;
 /// Liars can overstate the waste of their own committees, so more than this buys no time.
 const HIGHEST_LEVEL_MS: u64 = 600_000;
 /// The grace at that level.
@@ -31,14 +33,16 @@ const CHANGE_MS: u64 = 3000;
 const LEAST_WAIT: Duration = Duration::from_secs(1);
 /// They have no more than this for each attempt so far, whatever waste has been reported.
 const LONGEST_WAIT_AN_ATTEMPT: Duration = Duration::from_secs(10);
-/// A stand-by that is needed for a better committee may have a checkpoint to fetch. If it is given up on, that raises the
-/// level. So it gets this long, and so many times that committee's waste.
+/// If a stand-by that is needed for a better committee is given up on, that raises the level. So beside the time to copy
+/// the checkpoint it gets this long, and so many times that committee's waste.
 const WAIT_FOR_A_STAND_BY_MS: u64 = 30_000;
-const WAIT_OVER_ITS_WASTE: u64 = 8;
+const WAIT_OVER_ITS_WASTE: u64 = 5;
 /// The reserve holds a fiftieth of the night, and no less than the least.
 const RESERVE_MS_A_SECOND: u64 = 20;
 /// What the reserve holds on a short night.
 pub const LEAST_RESERVE: Duration = Duration::from_secs(30);
+/// See [`Waste::note_interval`].
+const SETTLING_IN_MS_A_SECOND: u64 = 40;
 
 /// The accounts of one run.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,6 +52,8 @@ pub(super) struct Waste {
     reserve_used_ms: u64,
     /// About what the timetable gives the whole run.
     night_s: u32,
+    /// Whether members have reported that an earlier night stands behind it.
+    is_pace_known: bool,
 }
 
 /// The waste of the sitting committee, beside that of the others.
@@ -67,7 +73,14 @@ pub struct Allowance {
     pub grace: Duration,
     /// How far its work may fall behind.
     pub in_hand: Duration,
+    pace: Pace,
+}
+
+/// How much longer than the timetable says work may take.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Pace {
     level_ms: u64,
+    is_known: bool,
 }
 
 impl Waste {
@@ -77,11 +90,24 @@ impl Waste {
 
     /// Books an interval that `committee` has saved. Time that it has gained pays off its own waste first, but only if it
     /// has kept the timetable. Otherwise it still needs the level, and would fail without it.
-    pub fn note_interval(&mut self, committee: Servers, timing: Timing, standing: Standing) {
+    ///
+    /// A committee that `is_settling_in` is let off a part of the night beyond the reserve. Its time holds a set-up, which
+    /// a successor would need too, and if the last committee was slow here as well then the step is likelier at fault.
+    /// That adds nothing to the time in hand. Liars get it only by giving up an abort, which would have cost more.
+    pub fn note_interval(
+        &mut self,
+        committee: Servers,
+        timing: Timing,
+        standing: Standing,
+        is_settling_in: bool,
+    ) {
         self.night_s = timing.night_s;
+        self.is_pace_known = !timing.is_a_guess;
         let took_ms = u64::from(timing.took_ms);
-        let allowed_ms = loosened(timing.scheduled_ms.into(), standing.level_ms());
-        self.note_delay(committee, took_ms.saturating_sub(allowed_ms));
+        let allowed_ms = self.pace(standing).loosened(timing.scheduled_ms.into());
+        let delay_ms = took_ms.saturating_sub(allowed_ms);
+        let let_off_ms = if is_settling_in { SETTLING_IN_MS_A_SECOND * u64::from(self.night_s) } else { 0 };
+        self.note_delay(committee, delay_ms - delay_ms.saturating_sub(self.reserve_ms()).min(let_off_ms));
         let gained_ms = allowed_ms.saturating_sub(took_ms);
         let is_in_time = timing.took_ms <= timing.scheduled_ms;
         let paid_off_ms = if is_in_time { gained_ms.min(self.of(committee)) } else { 0 };
@@ -113,8 +139,12 @@ impl Waste {
         Allowance {
             grace: Duration::from_millis(grace_ms),
             in_hand: Duration::from_millis(self.reserve_ms() + room_ms + grace_ms / 2),
-            level_ms: standing.level_ms(),
+            pace: self.pace(standing),
         }
+    }
+
+    fn pace(&self, standing: Standing) -> Pace {
+        Pace { level_ms: standing.level_ms(), is_known: self.is_pace_known }
     }
 
     fn reserve_ms(&self) -> u64 {
@@ -149,17 +179,19 @@ impl Standing {
 impl Allowance {
     /// The time allowed for work to which the timetable gives `scheduled`.
     pub fn time_for(self, scheduled: Duration) -> Duration {
-        Duration::from_micros(loosened(scheduled.as_micros().try_into().unwrap_or(u64::MAX), self.level_ms))
+        Duration::from_micros(self.pace.loosened(scheduled.as_micros().try_into().unwrap_or(u64::MAX)))
     }
 }
 
-/// How long a selection waits for more servers, if the best committee on hand has this waste and the best of those who were
-/// there a moment ago has that. It grows, or liars who are always ready first could keep out a sound server that is not.
-pub(super) fn wait_for_a_better_one(on_hand_ms: u64, expected_ms: u64, attempt_number: u32) -> Duration {
-    if expected_ms < on_hand_ms {
-        let wait_ms = WAIT_FOR_A_STAND_BY_MS + WAIT_OVER_ITS_WASTE * expected_ms.min(HIGHEST_LEVEL_MS);
-        return Duration::from_millis(wait_ms.min(HIGHEST_LEVEL_MS));
-    }
+/// How long a selection waits for a better committee than those on hand, which has this waste and was there a moment ago.
+pub(super) fn wait_for_stand_bys(expected_ms: u64) -> Duration {
+    let wait_ms = WAIT_FOR_A_STAND_BY_MS + WAIT_OVER_ITS_WASTE * expected_ms.min(HIGHEST_LEVEL_MS);
+    Duration::from_millis(wait_ms.min(HIGHEST_LEVEL_MS))
+}
+
+/// How long it waits otherwise, if the best on hand has this waste. It grows, or liars who are always ready first could keep
+/// out a sound server that is not.
+pub(super) fn wait_for_latecomers(on_hand_ms: u64, attempt_number: u32) -> Duration {
     let wait = LEAST_WAIT + Duration::from_millis((on_hand_ms / 2).min(HIGHEST_LEVEL_MS));
     wait.min(LONGEST_WAIT_AN_ATTEMPT * attempt_number.saturating_add(1))
 }
@@ -168,8 +200,13 @@ fn grace_ms(level_ms: u64) -> u64 {
     GRACE_MS + level_ms.min(HIGHEST_LEVEL_MS) / LEVEL_OVER_GRACE
 }
 
-fn loosened(time: u64, level_ms: u64) -> u64 {
-    time.saturating_add(
-        time.saturating_mul(level_ms * level_ms / LEVEL_OF_HALF_SPEED_MS) / LEVEL_OF_HALF_SPEED_MS,
-    )
+impl Pace {
+    fn loosened(self, time: u64) -> u64 {
+        let Self { level_ms, is_known } = self;
+        let doubt_ms = if is_known { 0 } else { level_ms.min(LEVEL_OF_A_WRONG_GUESS_MS) };
+        let time = time.saturating_add(time.saturating_mul(doubt_ms) / LEVEL_OF_A_WRONG_GUESS_MS);
+        time.saturating_add(
+            time.saturating_mul(level_ms * level_ms / LEVEL_OF_HALF_SPEED_MS) / LEVEL_OF_HALF_SPEED_MS,
+        )
+    }
 }

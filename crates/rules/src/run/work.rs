@@ -2,7 +2,10 @@
 //!
 //! The floating-point numbers here only inform a server's own clock and status. None enters the replicated state.
 
-use std::ops::{AddAssign, Sub};
+use std::{
+    ops::{AddAssign, Sub},
+    time::Duration,
+};
 
 use gridlock_clearing::Estimate;
 use serde::{Deserialize, Serialize};
@@ -14,6 +17,8 @@ const FASTEST_KILOBYTES_A_SECOND: u32 = 400_000;
 const SHORTEST_ROUND_TRIP_US: u32 = 2000;
 /// The slowest member sets the pace, and equal machines differ by half from one host to the next.
 const SLOWEST_PROCESSORS: f64 = 1.5;
+/// A file may come from three peers at once, of whom two lie.
+const COPIES_AT_ONCE: u64 = 3;
 const BYTES_OF_A_SMALL_RUN: u64 = 10_000_000_000;
 
 /// What a member sends, how often it must wait for the others, and how long it computes.
@@ -105,6 +110,12 @@ impl LinkSpeed {
             SLOWEST_PROCESSORS * work.processor_ms as f64 / 1e3,
         ];
         (times.iter().sum::<f64>() + times.into_iter().fold(0.0, f64::max)) / 2.0
+    }
+
+    /// How long a copy of so many bytes may take, while no committee is using the links.
+    pub fn time_to_copy(self, bytes: u64) -> Duration {
+        let work = Work { bytes: bytes.saturating_mul(COPIES_AT_ONCE), ..Work::default() };
+        Duration::from_micros(self.microseconds(work).try_into().unwrap_or(u64::MAX))
     }
 
     /// Whether neither figure differs from the other's by more than half.

@@ -16,6 +16,7 @@ struct Scene {
     meter: Meter,
     terms: Terms,
     links: LinkSpeed,
+    bytes_of_the_run: u64,
     /// Who misses which heartbeat.
     is_paused: fn(ServerId, u32) -> bool,
 }
@@ -35,7 +36,14 @@ impl Scene {
         let meter = Meter::default();
         meter.layers.store(layers, Ordering::Relaxed);
         let terms = Terms { allowance, saved: 0 };
-        Self { watchdog: Watchdog::new(ME), meter, terms, links: FAR, is_paused: |_, _| false }
+        Self {
+            watchdog: Watchdog::new(ME),
+            meter,
+            terms,
+            links: FAR,
+            bytes_of_the_run: 130 << 30,
+            is_paused: |_, _| false,
+        }
     }
 
     fn pausing(is_paused: fn(ServerId, u32) -> bool) -> Self {
@@ -44,7 +52,8 @@ impl Scene {
 
     /// Watches for five minutes, or gives the tick in which it complains.
     fn watch(&mut self, mut each_tick: impl FnMut(&mut Self, u32)) -> Option<(u32, Complaint)> {
-        let timetable = RunState::default().timetable(Work { bytes: 130 << 30, ..Work::default() });
+        let timetable =
+            RunState::default().timetable(Work { bytes: self.bytes_of_the_run, ..Work::default() });
         (0..3000).find_map(|tick| {
             each_tick(self, tick);
             let is_paused = self.is_paused;
@@ -52,7 +61,7 @@ impl Scene {
                 let missed = (0..tick).rev().take_while(|&earlier| is_paused(peer, earlier)).count() as u32;
                 Liveness { peer, silence: TICK * (missed + 1), is_heard: !is_paused(peer, tick) }
             });
-            let time_for = |work| timetable.time_for(work, 0, self.links);
+            let time_for = |work| timetable.time_for_part(work, 0, self.links);
             Some(tick).zip(self.watchdog.tick(TICK, self.terms, &liveness, &self.meter, time_for).err())
         })
     }
@@ -158,14 +167,18 @@ fn a_vote_may_be_withheld_only_for_what_drawing_out_the_work_has_left() {
 
 #[test]
 fn heartbeats_and_a_few_messages_do_not_keep_a_committee_running() {
-    let lasts = |messages_a_second: u32| {
-        let send = |scene: &mut Scene, tick: u32| {
+    let fate = |mut scene: Scene, messages_a_second: u32| {
+        scene.watch(|scene, tick| {
             let due = (tick + 1) * messages_a_second / 10 - tick * messages_a_second / 10;
             scene.meter.message_counter().store(due.into(), Ordering::Relaxed);
-        };
-        Scene::new(1 << 40).watch(send).is_none()
+        })
     };
-    assert!(!lasts(5) && lasts(40));
+    let large = || Scene::new(1 << 40);
+    let small = || Scene { links: LinkSpeed::default(), bytes_of_the_run: 0, ..large() };
+    assert_eq!([fate(large(), 40), fate(small(), 25)], [None; 2]);
+    for (tick, complaint) in [fate(large(), 5), fate(small(), 5), fate(small(), 10)].map(Option::unwrap) {
+        assert!(tick < 1000 && complaint == RunFault::Overdue.by_someone());
+    }
 }
 
 #[test]

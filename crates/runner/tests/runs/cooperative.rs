@@ -17,10 +17,10 @@ use gridlock_book::FirmTag;
 use gridlock_clearing::{Error, Job, Run};
 use gridlock_mpc::Transport;
 use gridlock_mpc_harness::{Tamper, tampered, tampered_in_marks};
-use gridlock_platform::sync::Mutex;
+use gridlock_platform::{network::Connection, sync::Mutex};
 use gridlock_protocol::{BookId, Charter, QUORUM, RunId, ServerId};
 use gridlock_rules::run::{ActiveRun, Published, Roster, RunEntry, RunStage, RunState, Servers};
-use gridlock_runner::{Circuit, Config, HeldBook, Host, Middleware, Runner, Start};
+use gridlock_runner::{Circuit, Config, FileServer, HeldBook, Host, Middleware, Runner, Start, Wanted};
 
 use crate::night::{Counted, Night, StoredBook, counted};
 use crate::testing;
@@ -31,11 +31,15 @@ const TIME_LIMIT: Duration = Duration::from_secs(600);
 /// Sees each entry before it is committed, and may change it or the state. `false` drops the entry.
 pub type Meddler = Box<dyn FnMut(&Charter, &mut RunState, ServerId, &mut RunEntry) -> bool + Send>;
 
+/// Sees each request for a file, and the server that has got it.
+pub type BeforeServing = Arc<dyn Fn(ServerId, &Wanted) + Send + Sync>;
+
 #[derive(Default)]
 pub struct Log {
     pub state: Arc<RunState>,
     pub entries: Vec<(ServerId, RunEntry)>,
     pub meddler: Option<Meddler>,
+    pub before_serving: Option<BeforeServing>,
     up: Servers,
     resumed_at: BTreeSet<Counted>,
     roster: Option<Roster>,
@@ -58,6 +62,18 @@ impl Middleware for TestHost {
             Some(tamper) => tampered(links, tamper, |_, _, _| {}),
             None => links,
         }
+    }
+
+    fn serve(
+        &self,
+        peer: ServerId,
+        wanted: Wanted,
+        wire: Connection,
+        files: FileServer<'_>,
+    ) -> io::Result<()> {
+        let before = self.log.lock().before_serving.clone();
+        before.inspect(|before| before(self.me, &wanted));
+        files(peer, wanted, wire)
     }
 
     fn circuit(&self, job: &Job, start: Start) -> Result<Box<dyn Circuit>, Error> {

@@ -1,7 +1,7 @@
 //! Two servers that lie, on the links, in the log and from their disks.
 
 use std::{
-    sync::{Arc, Once},
+    sync::{Arc, Once, mpsc},
     thread,
     time::Duration,
 };
@@ -155,6 +155,30 @@ fn false_files_do_not_stop_a_rebuild() {
     cooperative.check(&night, only(wiped));
 }
 
+/// A peer has 3 s to answer. Server 7 asks the liars first.
+#[test]
+fn a_stand_by_that_a_run_waits_for_does_not_wait_for_slow_liars() {
+    let first: Servers = ServerId::ALL[..5].to_vec().into();
+    let mut cooperative = Cooperative::new(first, SHORT);
+    cooperative.close(&Night::first(FIRMS, Mode::Fixed));
+    cooperative.next_checkpoint();
+    cooperative.crash(only(ServerId::ALL[4]));
+    let (answer, answers) = mpsc::channel();
+    let mut log = cooperative.log.lock();
+    let complaint = log.state.active().unwrap().entry(Vote::Complain(RunFault::Silent.by(ServerId::ALL[4])));
+    Arc::make_mut(&mut log.state).apply(&cooperative.charter, ServerId::ALL[2], &complaint);
+    log.before_serving = Some(Arc::new(move |server, _| {
+        if liars().contains(server) {
+            thread::sleep(Duration::from_millis(2800));
+        }
+        answer.send(server).ok();
+    }));
+    drop(log);
+    cooperative.start(ServerId::ALL[6]);
+    assert!(!liars().contains(answers.recv().unwrap()));
+    assert!(cooperative.next_checkpoint().1.contains(ServerId::ALL[6]));
+}
+
 #[test]
 #[ignore = "waits half a minute for each committee to be overdue"]
 fn a_member_that_sends_slowly_does_not_hold_the_run() {
@@ -166,17 +190,15 @@ fn a_member_that_sends_slowly_does_not_hold_the_run() {
     assert!((1..=3).contains(&(setbacks.intervals_redone + setbacks.handovers)));
 }
 
-/// A small first night's timetable allows this. See `journal/bug-a-first-night-has-no-pace.md`.
 #[test]
-#[ignore = "takes minutes"]
-#[should_panic(expected = "known bug: a slow member stays")]
+#[ignore = "waits for a member to have been slow for long"]
 fn a_member_that_is_merely_slow_is_swapped_out_without_losing_work() {
     let slow = ServerId::ALL[0];
     let (cooperative, night) = begun_with(SHORT, |cooperative| {
         cooperative.tamper(slow, Arc::new(|_, _, _| thread::sleep(Duration::from_millis(5))));
     });
     let setbacks = cooperative.check(&night, Servers::ALL).setbacks;
-    assert_eq!((setbacks.handovers, setbacks.intervals_redone), (1, 0), "known bug: a slow member stays");
+    assert_eq!((setbacks.handovers, setbacks.intervals_redone), (1, 0));
 }
 
 #[test]

@@ -3,11 +3,12 @@
 //! They report each interval as punctual, and wait away the reserve and all that their committee gains on the timetable.
 //! From a chosen point on they also spoil committees. They draw the interval out, hold back its checkpoint and their vote on it,
 //! and complain just before an honest member would, with the complaint that keeps the honest five out longest. The last
-//! committee that they can spoil they keep until the result is due.
+//! committee that they can spoil they keep until the result is due. Meanwhile they keep stand-bys waiting for files.
 
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use gridlock_mpc::Topic;
 use gridlock_rules::run::{ActiveRun, Allowance, RunEntry, RunStage, Timing, Vote};
 use gridlock_runner::Host;
 use gridlock_server::node::Node;
@@ -19,8 +20,10 @@ use super::{PLOT, first_in_line, honest, worst_line};
 const CAUTION: Duration = Duration::from_millis(1200);
 /// What they leave of the reserve, so that a slow interval does not unseat them.
 const CUSHION: Duration = Duration::from_secs(2);
-/// The circuit goes on for so long while a checkpoint is being sealed.
-const SEAL_HELD: Duration = Duration::from_secs(2);
+/// While a checkpoint is being sealed, the circuit goes on to the end of the first step after this long.
+const NEXT_INTERVAL: Duration = Duration::from_secs(2);
+/// If no step has ended for so long, the circuit is waiting for the seal.
+const LONGEST_STEP: Duration = Duration::from_millis(2700);
 const POLL: Duration = Duration::from_millis(20);
 
 static ACCOUNT: Mutex<Account> = Mutex::new(Account::new(None, Duration::ZERO));
@@ -36,6 +39,7 @@ struct Account {
     keeps_this_committee: bool,
     is_spoiling: bool,
     has_held_the_seal: bool,
+    stepped_at: Option<Instant>,
 }
 
 impl Account {
@@ -48,6 +52,7 @@ impl Account {
             keeps_this_committee: false,
             is_spoiling: false,
             has_held_the_seal: false,
+            stepped_at: None,
         }
     }
 }
@@ -72,6 +77,7 @@ fn with_account<T>(node: &Node, act: impl FnOnce(&mut Account, &ActiveRun, u32) 
 /// Waits after a step that has taken the run to `progress`. Of two liars in one committee, the first does.
 pub fn after_step(node: &Node, progress: f64) {
     let wait = with_account(node, |account, active, spoils_from_ppm| {
+        account.stepped_at = Some(Instant::now());
         let RunStage::Computing(attempt) = &active.stage else { return Duration::ZERO };
         let first_liar = attempt.members().among(honest(node).others()).iter().next();
         if account.is_spoiling || first_liar != Some(node.core.me) {
@@ -92,13 +98,28 @@ pub fn after_step(node: &Node, progress: f64) {
     thread::sleep(wait.unwrap_or_default());
 }
 
-/// Comes before each message with which a checkpoint is sealed.
-pub fn while_sealing() {
+/// Comes before each message with which a checkpoint is sealed. They let its check through, or the circuit would stop.
+pub fn while_sealing(topic: Topic) {
     let mut account = ACCOUNT.lock();
-    if account.is_spoiling && !std::mem::replace(&mut account.has_held_the_seal, true) {
-        drop(account);
-        thread::sleep(SEAL_HELD);
+    let is_the_seal = matches!(topic, Topic::OpenShares | Topic::OpenWide);
+    if !(is_the_seal && account.is_spoiling) || std::mem::replace(&mut account.has_held_the_seal, true) {
+        return;
     }
+    let began = Instant::now();
+    drop(account);
+    loop {
+        let stepped_at = ACCOUNT.lock().stepped_at.map_or(began, |at| at.max(began));
+        if stepped_at > began + NEXT_INTERVAL || stepped_at.elapsed() > LONGEST_STEP {
+            return;
+        }
+        thread::sleep(POLL);
+    }
+}
+
+/// Whether a committee has been spoilt in the run in progress.
+pub fn is_spoiling_tonight(node: &Node) -> bool {
+    let plays = PLOT.get().is_some_and(|plot| plot.plays_for_time.is_some() && !plot.truce_file.exists());
+    plays && node.state().is_some_and(|state| state.active().is_some_and(|run| run.attempt_number > 0))
 }
 
 /// Sees each of this server's votes, and says whether it is taken care of here.
@@ -124,7 +145,7 @@ pub fn takes_over(node: &'static Node, entry: &mut RunEntry) -> bool {
         }
         // That pulls the medians of the five timings as far as they go.
         if let Vote::Checkpoint { timing, .. } = &mut entry.vote {
-            *timing = Timing { took_ms: 0, scheduled_ms: u32::MAX, night_s: u32::MAX, ..*timing };
+            *timing = Timing { took_ms: 0, busy_ms: 0, scheduled_ms: u32::MAX, night_s: u32::MAX, ..*timing };
         }
         spoils
     });
@@ -148,7 +169,7 @@ fn first_honest_vote(node: &Node, active: &ActiveRun) -> Option<(Allowance, Timi
 /// They have `waited` so long in the interval.
 fn spoil(node: &Node, active: &ActiveRun, waited: Duration) -> Option<()> {
     let (allowance, timing) = first_honest_vote(node, active)?;
-    let voted_at = std::time::Instant::now();
+    let voted_at = Instant::now();
     let (complaint, spoilt) = worst_line::search(&node.core.charter, &*node.state()?, honest(node).others())?;
     let took = Duration::from_millis(timing.took_ms.into());
     let allowed = allowance.time_for(Duration::from_millis(timing.scheduled_ms.into()));

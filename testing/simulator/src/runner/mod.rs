@@ -155,6 +155,10 @@ impl Middleware for Process {
         Duration::ZERO
     }
 
+    fn stolen_time(&self) -> Duration {
+        Duration::ZERO
+    }
+
     fn circuit(&self, job: &Job, start: Start) -> Result<Box<dyn Circuit>, Error> {
         Ok(Box::new(Mixer::new(job, start)))
     }

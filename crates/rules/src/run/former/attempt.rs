@@ -209,7 +209,7 @@ impl Attempt {
     fn timing(&self) -> Timing {
         let reports = self.reports().map(|(_, report)| {
             let CheckpointVote { took_ms, scheduled_ms, night_s, work, links, estimate, .. } = *report;
-            Timing { took_ms, scheduled_ms, night_s, work, links, estimate }
+            Timing { took_ms, scheduled_ms, night_s, work, links, estimate, ..Timing::default() }
         });
         Timing::median(&Vec::from_iter(reports))
     }

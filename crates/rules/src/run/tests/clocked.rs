@@ -238,11 +238,12 @@ impl Play<'_> {
         let progress_ppm = |saved: u32| (u64::from(saved) * 1_000_000 / u64::from(intervals)) as u32;
         let began_ppm = progress_ppm(self.saved());
         let scheduled = self.timetable.time_for(work, began_ppm, links);
+        let unsaved = self.timetable.time_for_part(work, began_ppm, links);
 
         // How long it lasts, and why it fails if it does.
         let fate = |allowance: Allowance| {
-            let in_hand_s = allowance.in_hand.as_secs_f64();
             let allowed_s = allowance.time_for(scheduled).as_secs_f64();
+            let in_hand_s = (allowance.in_hand + allowance.time_for(unsaved)).as_secs_f64() - allowed_s;
             let (took_s, fault) = match turn {
                 None if allowance.grace.as_secs_f64() < self.scene.needed_grace_s => {
                     return (allowance.grace.as_secs_f64(), Some(RunFault::Overdue));
@@ -256,7 +257,7 @@ impl Play<'_> {
                     (honest_s.max(allowed_s + share * in_hand_s), None)
                 }
                 Some(Turn { ending: Ending::Spoilt(fault), share, .. }) => {
-                    let next = self.timetable.time_for(self.scene.setting.work, began_ppm, links);
+                    let next = self.timetable.time_for_part(self.scene.setting.work, began_ppm, links);
                     let meanwhile_s = allowance.time_for(next).as_secs_f64();
                     return (allowed_s + meanwhile_s + share * in_hand_s + storing_s + log_s, Some(fault));
                 }

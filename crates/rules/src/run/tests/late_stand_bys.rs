@@ -3,7 +3,8 @@
 use super::*;
 
 /// Returns the seconds that the selections took, and how many times the timetable the liars' committee may then take.
-fn pump(fetch: Duration) -> (u64, f64) {
+/// By its size and the links, the checkpoint may need `copying`.
+fn pump(fetch: Duration, copying: Duration) -> (u64, f64) {
     let mut log = Log::new();
     let sitting = log.selection(Servers::ALL).unwrap();
     let liars: Servers = sitting.iter().take(2).collect();
@@ -21,7 +22,8 @@ fn pump(fetch: Duration) -> (u64, f64) {
         while next.committee().is_none() {
             liars.iter().for_each(|me| next.answer_selection(me, lost_ms, Duration::MAX));
             let ready = if waited < fetch { sitting } else { Servers::ALL };
-            ready.among(liars.others()).iter().for_each(|me| next.answer_selection(me, 0, waited));
+            let wait = Wait { copying, ..waited.into() };
+            ready.among(liars.others()).iter().for_each(|me| next.answer_selection(me, 0, wait));
             waited += Duration::from_millis(100);
         }
         if next.committee() != Some(sitting) {
@@ -41,14 +43,15 @@ fn pump(fetch: Duration) -> (u64, f64) {
 
 #[test]
 fn liars_gain_no_pace_from_stand_bys_that_must_fetch_the_checkpoint() {
-    let outcomes = [2, 5, 10, 15, 20, 30, 60].map(|seconds| (seconds, pump(Duration::from_secs(seconds))));
+    let outcomes = [2, 5, 10, 15, 20, 30, 60]
+        .map(|seconds| (seconds, pump(Duration::from_secs(seconds), Duration::ZERO)));
     assert!(outcomes.iter().all(|(_, (_, pace))| *pace < 1.05), "{outcomes:?}");
 }
 
-/// The largest checkpoint has 750 MB, and a liar may serve it at 4 MB/s.
+/// The largest checkpoint has 750 MB, and liars can keep a copy to a third of the links' rate: here 4 MB/s.
 #[test]
-#[should_panic(expected = "known bug: a long fetch loosens the liars' pace")]
 fn nor_from_stand_bys_that_fetch_it_for_minutes() {
-    let (_, pace) = pump(Duration::from_secs(190));
-    assert!(pace < 1.05, "known bug: a long fetch loosens the liars' pace, to {pace}");
+    let links = LinkSpeed { kilobytes_a_second: 12_000, round_trip_us: 20_000 };
+    let (_, pace) = pump(Duration::from_secs(190), links.time_to_copy(750_000_000));
+    assert!(pace < 1.05, "a long fetch loosens the liars' pace, to {pace}");
 }

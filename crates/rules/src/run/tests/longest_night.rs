@@ -91,12 +91,12 @@ fn they_add_little_more_on_slower_machines_or_if_they_hold_each_vote_up_for_a_se
     }
 }
 
-/// At full size nearby, an iteration was measured at 2.1 s and a set-up at 10 s.
+/// At full size nearby, an iteration was measured at 2.1 s and a set-up at 7.7 s, with getting ready.
 #[test]
 #[should_panic(expected = "known bug: twenty set-ups take too long")]
 fn two_liars_add_a_quarter_at_most_with_the_set_up_that_was_measured() {
     let work = Work { bytes: 210_000_000, layers: 119, processor_ms: 889 };
-    let setting = Setting { work, intervals: 800, set_up: 10.0 / 2.1, ..NEAR };
+    let setting = Setting { work, intervals: 800, set_up: 7.7 / 2.1, ..NEAR };
     let added = most_added(&after_a_healthy_night(setting), Scene::healthy(setting), CHANGES_TRIED / 3);
     assert!(added <= 25.0, "known bug: twenty set-ups take too long");
 }
@@ -105,7 +105,7 @@ fn two_liars_add_a_quarter_at_most_with_the_set_up_that_was_measured() {
 #[test]
 #[should_panic(expected = "known bug: liars add more to a first night")]
 fn two_liars_add_a_quarter_at_most_to_a_first_night() {
-    let added = [NEAR, FAR].map(|it| most_added(&Log::new(), Scene::healthy(it), 0));
+    let added = [NEAR, FAR].map(|it| most_added(&Log::new(), Scene::healthy(it), CHANGES_TRIED));
     assert!(added.iter().all(|&percent| percent <= 25.0), "known bug: liars add more to a first night");
 }
 
@@ -126,11 +126,12 @@ fn a_night_that_is_slow_for_no_visible_reason_loses_little_in_looking_for_a_bett
     for (setting, slower_unseen) in
         [NEAR, FAR].into_iter().flat_map(|it| [1.15, 2.0, 10.0].map(|by| (it, by)))
     {
-        let log = after_a_healthy_night(setting);
-        let least_s = slower_unseen * Scene::healthy(setting).play(&mut log.clone()).seconds;
-        let played = Scene { slower_unseen, ..Scene::healthy(setting) }.play(&mut log.clone());
-        let added = 100.0 * (played.seconds / least_s - 1.0);
-        println!("{slower_unseen} times slower: {} changes add {added:.1}%", played.changes);
-        assert!(added <= 25.0);
+        for log in [after_a_healthy_night(setting), Log::new()] {
+            let least_s = slower_unseen * Scene::healthy(setting).play(&mut log.clone()).seconds;
+            let played = Scene { slower_unseen, ..Scene::healthy(setting) }.play(&mut log.clone());
+            let added = 100.0 * (played.seconds / least_s - 1.0);
+            println!("{slower_unseen} times slower: {} changes add {added:.1}%", played.changes);
+            assert!(added <= 25.0);
+        }
     }
 }

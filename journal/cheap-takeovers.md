@@ -1,0 +1,42 @@
+# A takeover must be cheap
+
+**The problem.** On a full-size night a dead member cost 22 and 26 s, and two liars can cause twenty takeovers.
+
+**The question for seven machines:** what does a dead member cost at full size, and where does the time go? One member needs 12 GB and eight cores, and the first touch of memory depends on the virtual machine, so one host cannot tell.
+
+## Where the time went
+
+The logs gave 2.3 s until the next committee was selected, and 15 s of set-up in its first step. That sent 1.1 GB in 290 layers, which explains only 7 s.
+A profile showed the rest: a third of the processor time went on the kernel's clearing of fresh pages. A rented machine touches new memory at about 0.3 GB/s a thread.
+
+| Change | What it gains by itself |
+|---|---|
+| A stored forest is restored by one route, where it went through its guard and made its tour again | About 265 MB and 100 layers for each of up to two forests, by count |
+| The capacities of the receivables are in the checkpoint | 95 MB, by count |
+| Members keep their freed pages after a failure, and stand-bys keep two thirds of a member's memory touched | With the two above, the set-up fell from 15 s to about 6.7 s |
+| They hold it in blocks of 256 KiB. **We first used 64 MiB,** and the allocator left a third of its address range untouched between those, which cost the newcomer 1.5 s | A test program's next 2 GB touched nothing new, where they had touched 770 MB |
+| Stand-bys fetch three small files at once, and nobody waits for a server that takes no calls | The selection took 1.5 to 1.6 s. The last 0.7 to 0.9 s came after all six were ready |
+| A resumed join moves one level's rows while it opens the next | Not timed. Doing the levels again had taken up to 7 s |
+
+What remains is the graph's route: 128 columns of tags and the destinations, on six million rows. It lives in the keys of the committee's ten trios, so a new committee needs its own.
+A successor that sets up early would hide only the grace of 3 s, since liars give no earlier warning, and three or four servers would hold two routes.
+
+## A starved machine
+
+In the first trial, the hosts of two servers took up to five of their eight processors away in the middle of the join. The rule did what it promises for two faulty servers: it went through 14 committees in under three minutes, until it had the other five.
+But each knew very well that it was the slow one. So stolen time now counts as processor time, a member that is far busier than the others makes way at a checkpoint, and after a failure a starved one asks to stand by.
+
+## The argument
+
+**What is opened.** A resumed forest opens one shuffled permutation where it opened that and a tour. [The forest's page](../docs/forest.md#conditions-and-where-they-are-kept) has the condition.
+The five parts that are vouched for have numbered names and are written together, so any two stores share all of them or none. The part with the bare name, which could be another forest's, is not vouched for.
+The flags are in the public catalogue, to which all five members attest. Nothing else that is opened, checked or dealt has changed. The rest bears only on time.
+
+1. **A bottleneck and a starved server name only themselves.** Two liars can pull the middle of five loads down to the least honest one, and no further, and then they sit in the committee that is charged.
+   A swap needs a committee with no waste and none of those named so far, so there are two a night at most. It is booked like any handover, so it is one of the twenty.
+2. **The first interval is let off only where the log books it.** Members still give up at the same moment, so liars gain half a grace. They get that only after a handover, which has cost the night two intervals less than an abort.
+3. **A server that takes no calls is not waited for** only if three servers find so, all others are ready, an untried committee is among them, and no better one was expected. So a flood can change the order of the twenty, and not their number.
+4. **The long wait and the charge for absence now go together:** both apply only if the committee on hand is no better than the last one was. With all seven there, that is always so.
+   Before, a liar who reported and never came could have a returning server's whole visit spent on waiting for it. The model found that once the first timetable was tighter: 1 of 30 visits saved work.
+5. **That wait has the time to copy the checkpoint in it,** so it grows by five times the waste and no longer by eight. With eight, slow honest servers passed or failed their two-hour test by the choice of an unrelated constant.
+6. **A first night's timetable doubles by a level of 20 s.** The level is zero until the honest five have been late themselves.
