@@ -13,7 +13,9 @@ use crate::{Abort, Column, Cut, Fabric, RouteId, Span, Urgency};
 /// The most columns in a batch: a byte for each row.
 pub const BATCH_COLUMNS: usize = 8;
 /// From this length on, a batch takes longer to send than to cross the network.
-const LONG_ROWS: usize = 1 << 19;
+pub(crate) const LONG_ROWS: usize = 1 << 19;
+/// A long table that travels beside gates is cut into so many batches, if it has the columns.
+const BATCHES_BESIDE_GATES: usize = 32;
 
 /// The part of a backend that moves batches.
 pub trait PermutationQueue {
@@ -87,10 +89,20 @@ impl Recipient {
     }
 }
 
+/// Cuts a table that travels beside gates. Adders make and use its columns one by one, and the narrower a batch is, the
+/// less they wait for each other. Each of the `shards` still gets a column to carry.
+pub(crate) fn batches_beside_gates(
+    rows: usize,
+    columns: usize,
+    shards: usize,
+) -> impl Iterator<Item = Range<usize>> {
+    batch_ranges(rows, columns, (columns / shards).min(BATCHES_BESIDE_GATES))
+}
+
 /// Cuts a table into batches of about equal width. Few batches take the least CPU. But a long table
-/// spends its time on the links, and it takes several batches to keep them all busy.
-pub(crate) fn batch_ranges(rows: usize, columns: usize) -> impl Iterator<Item = Range<usize>> {
-    let to_fill_links = if rows < LONG_ROWS { 0 } else { (columns / 2).min(8) };
+/// spends its time on the links, and it takes several batches to keep them all busy, or more if they are `wanted`.
+fn batch_ranges(rows: usize, columns: usize, wanted: usize) -> impl Iterator<Item = Range<usize>> {
+    let to_fill_links = if rows < LONG_ROWS { 0 } else { (columns / 2).min(8).max(wanted) };
     let count = columns.div_ceil(BATCH_COLUMNS).max(to_fill_links);
     let (width, wider) = (columns / count.max(1), columns % count.max(1));
     let start = move |batch: usize| batch * width + batch.min(wider);
@@ -103,7 +115,7 @@ pub struct PendingTable(Vec<Receiver<Arrival>>);
 impl PendingTable {
     /// Cuts up this shard's part of a table of so many `rows`, and hands the contents of each batch to `send`.
     pub fn new(rows: usize, table: Vec<Column>, mut send: impl FnMut(Vec<Column>, Recipient)) -> Self {
-        let ranges = batch_ranges(rows, table.len());
+        let ranges = batch_ranges(rows, table.len(), 0);
         let mut columns = table.into_iter();
         let batch = |range: Range<usize>| {
             let (reply, arrival) = channel();
