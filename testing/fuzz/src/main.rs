@@ -5,6 +5,7 @@
 
 #![cfg_attr(fuzzing, no_main)]
 
+mod checkpoint;
 mod firm;
 #[path = "../../../bin/gridlock/src/charter/firm_list.rs"]
 mod firm_list;
@@ -15,6 +16,7 @@ mod run_files;
 mod server;
 mod sockets;
 mod state;
+mod worker;
 
 use std::{fs, path::Path, process::exit};
 
@@ -47,6 +49,8 @@ const TARGETS: &[Target] = &[
     sockets::ANSWERS,
     sockets::RUN_PORT,
     sockets::COMMITTEE,
+    worker::TARGET,
+    checkpoint::TARGET,
     run_files::TARGET,
     run_files::MANIFESTS,
     firm::DIRECTORY,

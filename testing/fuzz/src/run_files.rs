@@ -5,12 +5,11 @@ use std::sync::{Arc, LazyLock};
 use std::{fs, io, net::TcpListener, path::Path};
 
 use gridlock_book::FirmTag;
-use gridlock_clearing::{Coins, Job, Mode, Run};
 use gridlock_custody::{BookSeedFile, Purpose, SeedsRef};
 use gridlock_fixtures as fixtures;
 use gridlock_protocol::*;
 use gridlock_rules::run::{BlobRef, Outcome, Roster, RunEntry, RunState, Vote};
-use gridlock_runner::{CheckpointManifest, Config, HeldBook, Host, ResultManifest, Runner};
+use gridlock_runner::{Config, HeldBook, Host, ResultManifest, Runner};
 use gridlock_sharing::{Label, Seed, Seeds};
 use tempfile::TempDir;
 
@@ -26,16 +25,7 @@ pub const TARGET: Target = Target {
     run: |input| {
         let Stored { runner, files, dir, slices } = &*STORED;
         let (damaged, bytes) = records::split(input).next().unwrap_or_default();
-        _ = decode::<CheckpointManifest>(bytes).inspect(round_trip).map(|it| it.files());
         _ = decode::<ResultManifest>(bytes).inspect(round_trip).map(|it| it.files(RunId::FIRST));
-        let job = Job {
-            firms: Vec::new(),
-            mode: Mode::Fixed,
-            audited: false,
-            coins: Coins::default(),
-            matching: Default::default(),
-        };
-        _ = Run::resume(&job, bytes, Vec::new());
 
         for (place, (name, intact)) in files.iter().enumerate() {
             let is_damaged = place == usize::from(damaged) % files.len();
@@ -144,7 +134,8 @@ fn after_publishing(outcome: Box<Outcome>) -> RunState {
 
 /// A runner whose log stays at `state`.
 pub fn runner(me: ServerId, listener: TcpListener, dir: &Path, state: Arc<RunState>) -> Runner {
-    let (charter, key) = (COOPERATIVE.clone().into(), fixtures::operator_key(me));
+    let charter = crate::sockets::AMONG_MUTE_PEERS.clone();
+    let key = fixtures::operator_key(me);
     let config = Config { charter, key, listener, dir: dir.into(), interval: None, workers: Vec::new() };
     Runner::start(config, Arc::new(StoppedLog(state))).unwrap()
 }

@@ -8,8 +8,8 @@ use bytes::Bytes;
 use commonware_runtime::{Runner as _, Supervisor as _, deterministic};
 use futures::future::{BoxFuture, FutureExt, ready};
 use gridlock_book::FirmTag;
-use gridlock_consensus::log;
 use gridlock_consensus::runtime::platform_on;
+use gridlock_consensus::{log, peers};
 use gridlock_platform::network::Transport;
 use gridlock_protocol::*;
 use gridlock_rules::state::Command;
@@ -42,7 +42,14 @@ pub const LIVE: Target = Target {
     seeds: || {
         let requests = requests().into_iter().map(|request| (REQUEST, encode(&request)));
         let heard = record().into_iter().filter(|(kind, _)| *kind < ANSWER);
-        let all = requests.chain(heard).chain([(ENTRY, encode(&Command::Clock(1)))]);
+        // Nobody asks these unless it catches up from a snapshot.
+        let rare = [
+            log::Query::Order { from_view: 1 },
+            log::Query::Hold { view: 1 },
+            log::Query::Chunk { view: 1, digest: Digest([0; 32]) },
+        ];
+        let rare = rare.map(|query| (QUERY, encode(&peers::Query::Log(query))));
+        let all = requests.chain(heard).chain(rare).chain([(ENTRY, encode(&Command::Clock(1)))]);
         all.map(|(kind, bytes)| records::one(kind, &bytes)).collect()
     },
     run: |input| {

@@ -19,7 +19,22 @@ use crate::messages::COOPERATIVE;
 use crate::{Target, records};
 
 /// It has the highest number in the first committee, so the other members dial it for heartbeats.
-const VICTIM: ServerId = ServerId::ALL[4];
+pub const VICTIM: ServerId = ServerId::ALL[4];
+
+/// For a runner or a worker, which calls its peers by itself. They are ports of this process, and never answer.
+pub static AMONG_MUTE_PEERS: LazyLock<Arc<Charter>> = LazyLock::new(|| {
+    static PEERS: LazyLock<[TcpListener; 7]> = LazyLock::new(|| std::array::from_fn(|_| listen()));
+    with_run_ports(&*PEERS)
+});
+
+/// The cooperative's charter, in which the first servers have these ports.
+fn with_run_ports(ports: &[TcpListener]) -> Arc<Charter> {
+    let mut terms = COOPERATIVE.terms().clone();
+    for (operator, port) in terms.operators.iter_mut().zip(ports) {
+        operator.run_address = port.local_addr().unwrap().to_string();
+    }
+    Charter::new(terms).unwrap().into()
+}
 
 static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
     tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap()
@@ -93,9 +108,13 @@ pub const ANSWERS: Target = Target {
     memory: (4, 16),
 };
 
-/// The run port's first message has its length in front.
-fn hello(variant: u8, fields: impl serde::Serialize) -> Vec<u8> {
-    let message = encode(&(variant, fields));
+/// The run port's first message, or any other that is one variant of an enum.
+pub fn hello(variant: u8, fields: impl serde::Serialize) -> Vec<u8> {
+    with_length((variant, fields))
+}
+
+pub fn with_length(message: impl serde::Serialize) -> Vec<u8> {
+    let message = encode(&message);
     [&(message.len() as u32).to_le_bytes()[..], &message].concat()
 }
 
@@ -137,13 +156,7 @@ pub const COMMITTEE: Target = Target {
     },
     run: |input| {
         static PEERS: LazyLock<[TcpListener; 4]> = LazyLock::new(|| std::array::from_fn(|_| listen()));
-        static CHARTER: LazyLock<Arc<Charter>> = LazyLock::new(|| {
-            let mut terms = COOPERATIVE.terms().clone();
-            for (operator, port) in terms.operators.iter_mut().zip(&*PEERS) {
-                operator.run_address = port.local_addr().unwrap().to_string();
-            }
-            Charter::new(terms).unwrap().into()
-        });
+        static CHARTER: LazyLock<Arc<Charter>> = LazyLock::new(|| with_run_ports(&*PEERS));
         let port = listen();
         let (address, members) = (port.local_addr().unwrap(), &ServerId::ALL[..=VICTIM.index()]);
         let member = thread::spawn(move || {
@@ -169,7 +182,7 @@ pub const COMMITTEE: Target = Target {
     memory: (64, 200),
 };
 
-fn listen() -> TcpListener {
+pub fn listen() -> TcpListener {
     TcpListener::bind("127.0.0.1:0").unwrap()
 }
 
@@ -189,7 +202,7 @@ fn client(peer: Option<ServerId>) -> ClientConnection {
     ClientConnection::new(config, tls::server_name()).unwrap()
 }
 
-fn send(
+pub fn send(
     address: SocketAddr,
     peer: Option<ServerId>,
     bytes: &[u8],
@@ -200,6 +213,6 @@ fn send(
 }
 
 /// Waits until the other end has dealt with all that was sent, and has hung up too.
-fn drain(mut socket: TcpStream) {
+pub fn drain(mut socket: TcpStream) {
     _ = (socket.shutdown(Shutdown::Write), std::io::copy(&mut socket, &mut std::io::sink()));
 }

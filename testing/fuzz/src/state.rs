@@ -26,6 +26,7 @@ const FINISH: u8 = 9;
 const RELEASE: u8 = 10;
 const OPERATORS: u8 = 11;
 const KINDS: u8 = 12;
+const AS_FORMERLY: u8 = 1;
 
 /// Two liars log any bytes, between the steps of five honest servers.
 pub const COMMANDS: Target =
@@ -34,7 +35,15 @@ pub const COMMANDS: Target =
 /// A snapshot is checked by its hash, so any that is read was written by this code. It must only be read safely.
 pub const SNAPSHOT: Target = Target {
     name: "snapshot",
-    seeds: || histories().iter().map(|history| play(history).replica.snapshot()).collect(),
+    seeds: || {
+        let mut snapshots = std::collections::BTreeSet::new();
+        for history in histories() {
+            let steps = Vec::from_iter(records::split(&history).map(|(kind, bytes)| (kind, bytes.to_vec())));
+            let after = |taken| play(&records::join(steps[..taken].to_vec())).replica.snapshot();
+            snapshots.extend((1..=steps.len()).map(after));
+        }
+        snapshots.into_iter().collect()
+    },
     run: |input| _ = decode::<State>(input).inspect(round_trip),
     memory: (4, 400),
 };
@@ -63,7 +72,8 @@ fn histories() -> Vec<Vec<u8>> {
         let operators = (OPERATORS, vec![at as u8]);
         records::join([&night[..], &[operators], &night[..at % 8], &[lie], &night[at % 8..]].concat())
     };
-    lies.zip([0, 1, 2, 3, 11, 4, 5, 7, 6]).map(history).collect()
+    let upgraded = records::join([&night[..3], &[(GET_READY, vec![AS_FORMERLY])], &night[3..]].concat());
+    lies.zip([0, 1, 2, 3, 11, 4, 5, 7, 6]).map(history).chain([upgraded]).collect()
 }
 
 fn checkpoint(number: u32, seconds: u8) -> Vote {
@@ -134,6 +144,12 @@ impl History {
             PASS_TIME => {
                 self.now_ms += HOUR_MS * i64::from(choice);
                 all().for_each(|server| say(server, Command::Clock(self.now_ms)));
+            }
+            // As in a log that release f74d5809 stored.
+            GET_READY if choice == AS_FORMERLY => {
+                for it in [Vote::FormerReady([choice; 32]), Vote::FormerProceed] {
+                    all().for_each(|server| vote(server, it.clone()));
+                }
             }
             GET_READY => {
                 for it in [Vote::ready([choice; 32]), Vote::Proceed, Vote::Present] {
