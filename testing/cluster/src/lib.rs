@@ -5,10 +5,12 @@
 mod cluster;
 mod firms;
 mod operators;
+mod preload;
 mod watch;
 
 pub use cluster::*;
 pub use firms::{Arrivals, BookVersion, Fetched, FirmOutcome, SimulatedFirms};
 pub use gridlock_server::allow_many_connections;
 pub use operators::Operators;
+pub use preload::preloaded;
 pub use watch::{RunCosts, Watch};

@@ -3,12 +3,15 @@
 //! Firms are numbered from 0, and a book is known by its firm and its sequence number. The recorder
 //! checks signatures and unseals statements; every other judgement is left to the checker.
 
+use std::fmt;
 use std::fs::File;
 use std::io::{BufRead, BufReader};
 use std::path::Path;
 
 use anyhow::Context;
-use gridlock_book::{Day, Entry, FirmTag, Options, ReferenceTag, Side};
+use gridlock_book::{
+    Book as Layout, BookError, Day, Entry, FirmTag, Options, Padding, ReferenceTag, Shape, Side,
+};
 use gridlock_protocol::{Digest, Limits, Refusal, ScheduleMode, ServerId, Status};
 use serde::{Deserialize, Serialize};
 
@@ -94,6 +97,27 @@ pub struct Book {
     pub accounts_for: Run,
     /// Its invoices.
     pub items: Vec<Item>,
+    /// Its shape, unless that is the least which holds them.
+    pub padded_to: Option<Shape>,
+}
+
+impl Book {
+    /// Its slots, with these amounts for its items.
+    pub fn lay_out(&self, ids: &[String], cents: impl Iterator<Item = u64>) -> Result<Layout, BookError> {
+        let entry = |(item, cents): (&Item, u64)| item.invoice.entry(self.firm, ids, cents);
+        let entries = Vec::from_iter(self.items.iter().zip(cents).map(entry));
+        let options = |place: usize| self.items[place].options();
+        let least = |count: fn(&Shape, Side) -> usize| {
+            Side::BOTH.map(|side| self.padded_to.map_or(0, |shape| count(&shape, side) as u32))
+        };
+        Layout::lay_out_at_least(
+            &entries,
+            options,
+            Padding::default(),
+            least(Shape::slots_on),
+            least(Shape::accounts_on),
+        )
+    }
 }
 
 /// An invoice, as one book lists it.
@@ -151,7 +175,18 @@ pub struct Invoice {
     pub number: u32,
 }
 
+impl fmt::Display for Invoice {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "invoice {} (firm {} owes firm {})", self.number, self.debtor, self.creditor)
+    }
+}
+
 impl Invoice {
+    /// The debtor and the creditor.
+    pub fn firms(self) -> [Firm; 2] {
+        [self.debtor, self.creditor]
+    }
+
     /// Its debtor if `firm` is the creditor, and else its creditor.
     pub fn other_than(&self, firm: Firm) -> Firm {
         if firm == self.creditor { self.debtor } else { self.creditor }

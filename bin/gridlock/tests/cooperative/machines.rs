@@ -1,12 +1,10 @@
 //! Machines whose clocks step, or whose name servers are slow. A preloaded library makes them so.
 
-use std::fs::{self, File, Permissions};
-use std::os::unix::fs::{FileExt, PermissionsExt};
-use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::fs::File;
+use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
-use gridlock_cluster::{Founding, Hosts, SimulatedFirms, Watch};
+use gridlock_cluster::{Founding, Hosts, SimulatedFirms, Watch, preloaded};
 use gridlock_economies::Books;
 use gridlock_protocol::{Health, RunId, ServerId};
 use tempfile::TempDir;
@@ -15,20 +13,6 @@ use crate::disks::triangle;
 use crate::{BINARY, Cooperative, PATIENCE};
 
 const HOUR_S: i64 = 3600;
-
-/// Writes a script that runs `gridlock` with `source` preloaded, and with these variables.
-fn preloaded(dir: &Path, source: &str, variables: &str) -> PathBuf {
-    fs::write(dir.join("preload.c"), source).unwrap();
-    let flags = ["-shared", "-fPIC", "-o", "preload.so", "preload.c", "-ldl"];
-    assert!(Command::new("cc").args(flags).current_dir(dir).status().unwrap().success());
-    let (library, script) = (dir.join("preload.so"), dir.join("gridlock"));
-    let text = format!("#!/bin/sh\nLD_PRELOAD={library:?} {variables} exec {BINARY:?} \"$@\"\n");
-    // Copied by another process: a file that we have had open for writing may be open in a child, and will not run.
-    fs::write(dir.join("script"), text).unwrap();
-    assert!(Command::new("cp").arg(dir.join("script")).arg(&script).status().unwrap().success());
-    fs::set_permissions(&script, Permissions::from_mode(0o755)).unwrap();
-    script
-}
 
 /// Every wait of the servers has a step in it: those before a repair, for a dead leader, and before a stall is reported.
 #[tokio::test(flavor = "multi_thread")]
@@ -39,7 +23,7 @@ async fn clocks_that_keep_stepping_hold_up_neither_repairs_nor_the_log_nor_the_s
         let offsets = File::create(&path).unwrap();
         offsets.set_len(64).unwrap();
         let source = include_str!("../../../../testing/promises/src/nights/clock.c");
-        let binary = preloaded(dir.path(), source, &format!("CLOCK_FILE={path:?}"));
+        let binary = preloaded(BINARY.as_ref(), dir.path(), source, &format!("CLOCK_FILE={path:?}")).unwrap();
         let cooperative = Cooperative::start_with(&binary, &Founding::default()).await;
         let stepping = tokio::spawn(async move {
             for steps in 1.. {
@@ -67,7 +51,7 @@ async fn clocks_that_keep_stepping_hold_up_neither_repairs_nor_the_log_nor_the_s
 #[tokio::test(flavor = "multi_thread")]
 async fn a_run_is_published_although_every_name_takes_five_seconds_to_look_up() {
     let dir = TempDir::new().unwrap();
-    let binary = preloaded(dir.path(), include_str!("slow_names.c"), "");
+    let binary = preloaded(BINARY.as_ref(), dir.path(), include_str!("slow_names.c"), "").unwrap();
     let hosts = Hosts { names: ServerId::ALL.map(|_| "localhost".into()), ..Hosts::loopback().unwrap() };
     let settings = gridlock_server::Settings { threads: Some(2), ..Default::default() };
     let founding = Founding { hosts: Some(hosts), settings, ..Founding::default() };

@@ -2,17 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use gridlock_book::{Book as Layout, Day, FirmTag, Padding, read_statement};
+use gridlock_book::{Day, FirmTag, read_statement};
 use gridlock_clearing::{Coins, Job, Matching, Mode, Participant, rehearse};
-use gridlock_economies::{Row, optimum};
 use gridlock_protocol::ScheduleMode;
 
-use super::floor::Accounts;
+use super::result::{self, Lines, Totals};
 use super::{Facts, Promise, Verdict, extras};
-use crate::history::{Answer, Firm, Invoice, Item, Run, Statement, What};
-
-/// What one firm's statement says of one invoice: what was outstanding, and the setoff.
-pub(super) type Lines = BTreeMap<(Invoice, Firm), (u64, u64)>;
+use crate::history::{Answer, Item, Run, Statement, What};
 
 pub(super) fn check(facts: &Facts, verdict: &mut Verdict) {
     one_result(facts, verdict);
@@ -28,9 +24,11 @@ pub(super) fn check(facts: &Facts, verdict: &mut Verdict) {
             lines.extend(items.map(|(item, line)| ((item.invoice, statement.firm), line)));
         }
         let taking_part = extras::taking_part(facts, &statements, verdict);
-        both_sides(run, &taking_part, verdict);
-        floor(run, &taking_part, verdict);
-        largest(facts, run, &statements, &taking_part, verdict);
+        let is_proved = statements.iter().any(|statement| statement.certified == Some(true));
+        let is_month_end =
+            facts.closes.get(&run).is_some_and(|close| close.mode == ScheduleMode::UntilOptimal);
+        let totals = result::check(run, &taking_part, is_proved || is_month_end, verdict);
+        true_audit(facts, run, totals, verdict);
         extras::overdue_first(facts, &statements, &taking_part, verdict);
         extras::true_reasons(facts, &statements, &taking_part, verdict);
         if facts.setting.alone {
@@ -93,53 +91,7 @@ fn carried_forward(
     }
 }
 
-/// What the other side's statement says of an invoice, if its book agrees on the outstanding amount.
-pub(super) fn counterpart(lines: &Lines, invoice: Invoice, firm: Firm) -> Option<(u64, u64)> {
-    lines
-        .get(&(invoice, invoice.other_than(firm)))
-        .copied()
-        .filter(|&(outstanding, _)| outstanding == lines[&(invoice, firm)].0)
-}
-
-fn both_sides(run: Run, lines: &Lines, verdict: &mut Verdict) {
-    for (&(invoice, firm), &(_, setoff)) in lines {
-        let counterpart = counterpart(lines, invoice, firm);
-        verdict.require(setoff == counterpart.map_or(0, |(_, setoff)| setoff), Promise::BothSides, || {
-            format!("run {run} set off {setoff} on {invoice:?} for firm {firm}; the other side has {counterpart:?}")
-        });
-    }
-}
-
-fn floor(run: Run, lines: &Lines, verdict: &mut Verdict) {
-    let mut accounts = Accounts::default();
-    for (&(invoice, firm), &(outstanding, setoff)) in lines {
-        if firm == invoice.debtor && counterpart(lines, invoice, firm).is_some() {
-            accounts.add(invoice.debtor, invoice.creditor, outstanding, setoff);
-        }
-    }
-    accounts.check_floor(run, verdict);
-}
-
-fn largest(facts: &Facts, run: Run, statements: &[&Statement], lines: &Lines, verdict: &mut Verdict) {
-    let payables = || lines.iter().filter(|&(&(invoice, firm), _)| firm == invoice.debtor);
-    let rows: Vec<_> = payables()
-        .filter(|&(&(invoice, firm), _)| counterpart(lines, invoice, firm).is_some())
-        .map(|(&(invoice, _), &(outstanding, _))| {
-            Row::new(invoice.debtor as u32, invoice.creditor as u32, outstanding)
-        })
-        .collect();
-    let best: u128 = optimum::setoffs(&rows).into_iter().map(u128::from).sum();
-    let cleared: u128 = payables().map(|(_, &(_, setoff))| u128::from(setoff)).sum();
-    let is_proved = statements.iter().any(|statement| statement.certified == Some(true));
-    let is_month_end = facts.closes.get(&run).is_some_and(|close| close.mode == ScheduleMode::UntilOptimal);
-    let shortfall = if is_proved || is_month_end { 0 } else { best / 10_000 };
-    verdict.require(cleared + shortfall >= best, Promise::Largest, || {
-        format!("run {run} cleared {cleared} of {best}")
-    });
-    verdict.runs += 1;
-    verdict.cleared_cents += cleared;
-    verdict.optimum_cents += best;
-
+fn true_audit(facts: &Facts, run: Run, Totals { cleared, best }: Totals, verdict: &mut Verdict) {
     for event in facts.events {
         if let What::Audited { run: audited, total_cents, upper_bound_cents } = event.what
             && audited == run
@@ -161,11 +113,8 @@ fn same_as_rehearsal(facts: &Facts, run: Run, mut statements: Vec<&Statement>, v
     let rehearsal = || -> anyhow::Result<bool> {
         let (mut firms, mut layouts) = (Vec::new(), Vec::new());
         for &statement in &statements {
-            let entry =
-                |(item, (outstanding, _)): (&Item, _)| item.invoice.entry(statement.firm, ids, outstanding);
-            let entries: Vec<_> = items(facts, statement).map(entry).collect();
-            let options = |place: usize| facts.book_of(statement).book.items[place].options();
-            let layout = Layout::lay_out_with(&entries, options, Padding::default())?;
+            let outstanding = statement.lines.iter().map(|&(outstanding, _)| outstanding);
+            let layout = facts.book_of(statement).book.lay_out(ids, outstanding)?;
             firms.push(Participant::up_to_date(FirmTag::of(&ids[statement.firm]), layout.shape));
             layouts.push(layout);
         }

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use gridlock_protocol::Refusal;
 
-use super::clearing::{Lines, counterpart, items};
+use super::clearing::items;
+use super::result::{Lines, counterpart};
 use super::{Facts, Promise, Verdict};
 use crate::history::{Answer, Asked, Firm, Proved, Run, Statement, What};
 

@@ -4,8 +4,8 @@ mod atomicity;
 mod clearing;
 mod extras;
 mod facts;
-pub(crate) mod floor;
 mod privacy;
+pub(crate) mod result;
 mod saving;
 #[cfg(test)]
 mod tests;

@@ -88,7 +88,7 @@ impl History {
             }
         };
         let items = invoices.iter().map(item).collect();
-        self.at(ms, What::Wrote(Book { firm, sequence, accounts_for: 0, items }));
+        self.at(ms, What::Wrote(Book { firm, sequence, accounts_for: 0, items, padded_to: None }));
         for server in 1..=5 {
             self.answer(ms + 20, server, Some(firm), Asked::Save { firm, sequence }, Answer::Receipt { run });
         }

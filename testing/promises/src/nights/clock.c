@@ -1,7 +1,7 @@
 /* Preloaded into every gridlock process of a long history, to shift its wall clock.
  *
  * CLOCK_FILE holds eight offsets in seconds: that of the true time, then each server's error.
- * CLOCK_SERVER is 1 to 7 in a server, and unset in a client. Monotonic clocks are left alone. */
+ * CLOCK_SERVER is 1 to 7 in a server, and unset or empty in a client. Monotonic clocks are left alone. */
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <fcntl.h>

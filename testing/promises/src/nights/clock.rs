@@ -1,39 +1,31 @@
 //! The wall clocks of all processes, which `clock.c` shifts by offsets in a shared file.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::process::Command;
 use std::sync::atomic::{AtomicI64, Ordering};
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
+use gridlock_protocol::ServerId;
 use jiff::{SignedDuration, Timestamp};
 
 /// The true time of a history, and each server's error.
 pub(super) struct Clock {
-    dir: PathBuf,
+    /// `gridlock`, reading this clock.
+    pub program: PathBuf,
     offsets: File,
     offset_s: AtomicI64,
 }
 
 impl Clock {
-    /// Compiles the library into `dir`. All clocks start at this machine's time.
-    pub fn new(dir: &Path) -> anyhow::Result<Self> {
-        fs::write(dir.join("clock.c"), include_str!("clock.c"))?;
-        let flags = ["-shared", "-fPIC", "-O2", "-o", "clock.so", "clock.c", "-ldl"];
-        let compiled = Command::new("cc").args(flags).current_dir(dir).status().context("running cc")?;
-        ensure!(compiled.success(), "clock.c did not compile");
-        let offsets = File::create(dir.join("clock.offsets"))?;
+    /// All clocks start at this machine's time. The files that it takes go into `dir`.
+    pub fn new(binary: &Path, dir: &Path) -> anyhow::Result<Self> {
+        let path = dir.join("clock.offsets");
+        let offsets = File::create(&path)?;
         offsets.write_all_at(&[0; 64], 0)?;
-        Ok(Self { dir: dir.into(), offsets, offset_s: AtomicI64::new(0) })
-    }
-
-    /// A command that will read this clock.
-    pub fn command(&self, program: &Path) -> Command {
-        let mut command = Command::new(program);
-        command.env("LD_PRELOAD", self.dir.join("clock.so"));
-        command.env("CLOCK_FILE", self.dir.join("clock.offsets"));
-        command
+        let variables = format!(r#"CLOCK_FILE={path:?} CLOCK_SERVER=$([ "$2" = run ] && echo "${{4##*-}}")"#);
+        let program = gridlock_cluster::preloaded(binary, dir, include_str!("clock.c"), &variables)?;
+        Ok(Self { program, offsets, offset_s: AtomicI64::new(0) })
     }
 
     pub fn now(&self) -> Timestamp {
@@ -48,7 +40,7 @@ impl Clock {
         Ok(self.offsets.write_all_at(&offset_s.to_ne_bytes(), 0)?)
     }
 
-    pub fn set_error(&self, server: usize, seconds: i64) -> anyhow::Result<()> {
-        Ok(self.offsets.write_all_at(&seconds.to_ne_bytes(), 8 * server as u64)?)
+    pub fn set_error(&self, server: ServerId, seconds: i64) -> anyhow::Result<()> {
+        Ok(self.offsets.write_all_at(&seconds.to_ne_bytes(), 8 * u64::from(server.get()))?)
     }
 }

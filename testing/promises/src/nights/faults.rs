@@ -4,10 +4,10 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use fastrand::Rng;
+use gridlock_protocol::{SERVERS, ServerId};
 use jiff::SignedDuration;
-use rustix::process::Signal;
 
-use super::cooperative::{Cooperative, SERVERS};
+use super::cooperative::Cooperative;
 use super::history::What;
 
 const HOUR_S: i64 = 3_600;
@@ -69,13 +69,13 @@ impl Fault {
 pub(super) struct Episode<'a> {
     cooperative: &'a Cooperative,
     fault: Fault,
-    victims: [usize; 7],
+    victims: [ServerId; SERVERS],
     clock_error_s: i64,
 }
 
 impl<'a> Episode<'a> {
     pub fn new(cooperative: &'a Cooperative, fault: Fault, rng: &mut Rng) -> Self {
-        let mut victims = SERVERS;
+        let mut victims = ServerId::ALL;
         rng.shuffle(&mut victims);
         let clock_error_s = match fault {
             Fault::OneClock => [YEAR_S, 24 * HOUR_S, -YEAR_S][rng.usize(..3)],
@@ -114,7 +114,7 @@ impl<'a> Episode<'a> {
         if self.fault == Fault::Rescheduled {
             let mistake = self.cooperative.clock.now() + SignedDuration::from_secs(YEAR_S);
             self.cooperative.decide(&format!("reschedule --after {mistake}"))?;
-            self.cooperative.until(SERVERS.len(), "have moved the cutoff", |status| {
+            self.cooperative.until(SERVERS, "have moved the cutoff", |status| {
                 status["next_cutoff"]["at"].as_str().and_then(|at| at.parse().ok()) > Some(mistake)
             })?;
             self.cooperative.decide("reschedule")?;
@@ -165,9 +165,9 @@ impl<'a> Episode<'a> {
                 self.start_all()?;
             }
             Fault::Pause => {
-                cooperative.signal(self.victims[0], Signal::STOP)?;
+                cooperative.cluster.pause(self.victims[0]);
                 sleep(BRIEFLY);
-                cooperative.signal(self.victims[0], Signal::CONT)?;
+                cooperative.cluster.resume(self.victims[0]);
             }
             Fault::LateClose => {
                 sleep(BRIEFLY);
@@ -186,7 +186,7 @@ impl<'a> Episode<'a> {
     }
 
     pub fn start_all(&self) -> anyhow::Result<()> {
-        SERVERS.into_iter().try_for_each(|server| self.cooperative.start(server))
+        ServerId::ALL.into_iter().try_for_each(|server| self.cooperative.start(server))
     }
 
     fn kill(&self, count: usize) {

@@ -1,44 +1,14 @@
 //! The record of a long history: what firms owed, sent, were shown and booked, in order.
 
 use std::collections::BTreeMap;
-use std::fmt;
 use std::path::Path;
 
 use jiff::civil::Date;
 use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
 
-/// A firm's place in the list of firms.
-pub type FirmIndex = usize;
-
-/// What identifies an invoice. One that reuses a number continues the old one's account.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Invoice {
-    /// Who owes.
-    pub debtor: FirmIndex,
-    /// To whom.
-    pub creditor: FirmIndex,
-    /// The creditor's number for it.
-    pub number: u32,
-}
-
-impl Invoice {
-    /// The debtor and the creditor.
-    pub fn firms(self) -> [FirmIndex; 2] {
-        [self.debtor, self.creditor]
-    }
-
-    /// Its creditor if `firm` is the debtor, and else its debtor.
-    pub fn other_than(self, firm: FirmIndex) -> FirmIndex {
-        if firm == self.debtor { self.creditor } else { self.debtor }
-    }
-}
-
-impl fmt::Display for Invoice {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "invoice {} (firm {} owes firm {})", self.number, self.debtor, self.creditor)
-    }
-}
+/// An invoice that reuses a number continues the old one's account.
+pub use crate::history::{Firm as FirmIndex, Invoice};
 
 /// Why an amount changed, other than by a setoff.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -111,7 +81,7 @@ pub enum What {
     /// Every firm's copy has been asked for this run's statement.
     Published { run: u32 },
     /// What a server said while all clocks were right, and before the open run's cutoff.
-    Calendar { server: usize, open_run: u32, next_cutoff: Option<Timestamp> },
+    Calendar { server: u8, open_run: u32, next_cutoff: Option<Timestamp> },
     /// What the servers said after fewer than five had been up since before a cutoff.
     Outage { published: u32 },
     /// A fault of servers or a mishap of a firm, for the reader.

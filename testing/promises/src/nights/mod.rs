@@ -1,6 +1,6 @@
 //! Long histories: many nights by the clock, with each firm's own accounts.
 //!
-//! Servers and firms are processes of any `gridlock` binary, driven by their command line and read by
+//! Servers and firms are processes of `gridlock`, driven by their command line and read by
 //! their JSON. Their wall clocks jump from morning to cutoff to morning, so only the runs take time.
 //! [`play`] writes a [`history`], and [`check`] judges it knowing nothing else.
 
@@ -16,12 +16,13 @@ use std::path::Path;
 use std::{fs, thread};
 
 use fastrand::Rng;
+use gridlock_protocol::{SERVERS, ServerId};
 use jiff::tz::TimeZone;
 use jiff::{SignedDuration, Timestamp};
 use serde_json::from_value;
 
 pub use self::check::check;
-use self::cooperative::{CUTOFF_HOUR, Cooperative, SERVERS};
+use self::cooperative::{CUTOFF_HOUR, Cooperative};
 use self::faults::Episode;
 pub use self::faults::Fault;
 use self::firm::{Firm, Habit};
@@ -90,13 +91,13 @@ pub fn play(gridlock: &Path, dir: &Path, plan: &Plan) -> anyhow::Result<Verdict>
 }
 
 fn enrol(cooperative: &Cooperative, plan: &Plan) -> anyhow::Result<Vec<Firm>> {
-    SERVERS.into_iter().try_for_each(|server| cooperative.start(server))?;
+    ServerId::ALL.into_iter().try_for_each(|server| cooperative.start(server))?;
     let joined = (0..plan.firms).map(|index| Firm::join(cooperative, index, plan.extras));
     let (firms, rows): (Vec<_>, String) = joined.collect::<anyhow::Result<_>>()?;
     fs::write(cooperative.dir.join("firms.csv"), format!("id,key\n{rows}"))?;
-    cooperative.until_serving(SERVERS.len())?;
+    cooperative.until_serving(SERVERS)?;
     cooperative.decide("enrol --firms firms.csv")?;
-    cooperative.until(SERVERS.len(), "know the first cutoff", |status| !status["next_cutoff"].is_null())?;
+    cooperative.until(SERVERS, "know the first cutoff", |status| !status["next_cutoff"].is_null())?;
     Ok(firms)
 }
 
@@ -131,7 +132,7 @@ impl World<'_> {
             self.evening(&habits, &episode, run)?;
             self.observe(run);
             episode.start_all()?;
-            cooperative.until_serving(SERVERS.len())?;
+            cooperative.until_serving(SERVERS)?;
         }
         // Everybody comes back.
         let cutoff = history::cutoff(self.first_cutoff, nights + 1);
@@ -157,7 +158,7 @@ impl World<'_> {
             let open_run = from_value(status["open_run"].take())?;
             let next_cutoff: Option<Timestamp> = from_value(status["next_cutoff"]["at"].take())?;
             is_expected |= next_cutoff.is_some_and(|next| next <= cutoff);
-            self.cooperative.record(What::Calendar { server, open_run, next_cutoff });
+            self.cooperative.record(What::Calendar { server: server.get(), open_run, next_cutoff });
         }
         anyhow::ensure!(is_expected, "no server expects the cutoff of {cutoff}");
         Ok(())

@@ -33,25 +33,12 @@ pub(super) struct Clients {
 }
 
 impl Clients {
-    /// The client library, recorded under this firm's name.
     pub fn client_of(&self, asker: Option<Firm>) -> Client {
-        let recorder = self.recorder.clone();
-        self.client.observed_by(Arc::new(move |server, request, took, outcome| {
-            recorder.exchange(server, asker, request, took, outcome);
-        }))
+        self.recorder.client_of(asker)
     }
 
-    /// Fetches a firm's setoffs with the library.
     pub async fn fetch(&self, firm: Firm, run: Run) -> Result<Vec<(Invoice, u64)>, Error> {
-        let from_ms = self.recorder.now_ms();
-        let bundle = self.client_of(Some(firm)).statement(&self.owners[firm], RunId(run)).await;
-        let bundle =
-            bundle.inspect_err(|error| self.failed(from_ms, firm, Asked::Statement { firm, run }, error))?;
-        self.recorder.note_since(from_ms, What::Fetched { firm, run, had_book: bundle.is_some() });
-        let read = bundle
-            .and_then(|bundle| self.recorder.book(bundle.slice.book).zip(self.recorder.unseal(&bundle).ok()));
-        let Some((book, statement)) = read else { return Ok(Vec::new()) };
-        Ok(book.items.iter().zip(statement.lines).map(|(item, (_, setoff))| (item.invoice, setoff)).collect())
+        self.recorder.fetch(firm, &self.owners[firm], run).await
     }
 
     /// Asks the library where a firm stands.
@@ -61,13 +48,8 @@ impl Clients {
             Ok(account) => {
                 self.recorder.note_since(from_ms, What::Account { firm, sequence: account.sequence })
             }
-            Err(error) => self.failed(from_ms, firm, Asked::Account { firm }, &error),
+            Err(error) => self.recorder.failed(from_ms, firm, Asked::Account { firm }, &error),
         }
-    }
-
-    pub fn failed(&self, from_ms: u64, firm: Firm, asked: Asked, error: &Error) {
-        let refusal = if let Error::Refused(refusal) = error { Some(refusal.clone()) } else { None };
-        self.recorder.note_since(from_ms, What::Failed { firm, asked, refusal, error: error.to_string() });
     }
 
     /// Puts a question to one server, once, signed by `asker` whether or not it may ask that.

@@ -33,7 +33,7 @@ pub(super) async fn list_members(clients: &Clients, firm: Firm) {
         match client.members_after(&clients.owners[firm], members.len() as u32).await {
             Ok(more) if more.is_empty() => break,
             Ok(more) => members.extend(more),
-            Err(error) => return clients.failed(from_ms, firm, Asked::Members { firm }, &error),
+            Err(error) => return clients.recorder.failed(from_ms, firm, Asked::Members { firm }, &error),
         }
     }
     let (listed, members) = (members.len(), HashSet::<_>::from_iter(members));
@@ -50,7 +50,7 @@ pub(super) async fn give_notice(clients: &Clients, firm: Firm, run: Run) -> Resu
     let (from_ms, client) = (clients.recorder.now_ms(), clients.client_of(Some(firm)));
     let attested = client.attestations(&clients.owners[firm], &sealed, &bundle).await;
     let attested = match attested
-        .inspect_err(|it| clients.failed(from_ms, firm, Asked::Attestation { firm, run }, it))
+        .inspect_err(|it| clients.recorder.failed(from_ms, firm, Asked::Attestation { firm, run }, it))
     {
         Err(Error::Refused(Refusal::NotKept)) => return Ok(()),
         outcome => outcome?,

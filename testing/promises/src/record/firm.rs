@@ -5,14 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fastrand::Rng;
-use gridlock_book::{Book as Layout, Padding};
-use gridlock_client::{Draft, Error, SealedBook};
-use gridlock_protocol::{Refusal, RunId};
+use gridlock_client::Error;
+use gridlock_protocol::Refusal;
 use tokio::time::sleep;
 
-use super::recorder::Reading;
 use super::{Clients, extras};
-use crate::history::{Asked, Book, Firm, Invoice, Item, Run, What};
+use crate::history::{Book, Firm, Invoice, Item, Run};
 
 /// How a firm goes about its business.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -88,37 +86,21 @@ impl Bookkeeper {
             }
         }
         self.sequence += 1;
-        Book { firm: self.firm, sequence: self.sequence, accounts_for: self.booked_through, items }
+        Book {
+            firm: self.firm,
+            sequence: self.sequence,
+            accounts_for: self.booked_through,
+            items,
+            padded_to: None,
+        }
     }
 
     async fn send(&mut self) {
-        let (book, clients) = (self.write(), self.clients.clone());
-        let (firm, sequence, owner) = (self.firm, book.sequence, &clients.owners[self.firm]);
-        let entry = |item: &Item| item.invoice.entry(firm, &clients.ids, item.cents);
-        let entries: Vec<_> = book.items.iter().map(entry).collect();
-        let Layout { shape, bytes, slot_of } =
-            Layout::lay_out_with(&entries, |place| book.items[place].options(), Padding::default())
-                .expect("the made-up amounts are small");
-        let accounts_for = (book.accounts_for > 0).then_some(RunId(book.accounts_for));
-        let draft = Draft { sequence, accounts_for, shape, slots: bytes, backup: vec![0; 64] };
-        let sealed = Arc::new(SealedBook::seal(clients.client.charter(), owner, draft));
-        let seeds = owner.seeds(sealed.header().salt);
-        clients.recorder.wrote(sealed.id(), Reading { book, sealed: sealed.clone(), slot_of, seeds });
-
-        let from_ms = clients.recorder.now_ms();
-        match clients.client_of(Some(firm)).save(&sealed).await {
-            Ok(saved) => {
-                clients
-                    .recorder
-                    .note_since(from_ms, What::Saved { firm, sequence, run: saved.admission.run.0 });
-                clients.newest_saved.lock()[firm] = Some(sealed.id());
-            }
-            Err(error) => {
-                clients.failed(from_ms, firm, Asked::Save { firm, sequence }, &error);
-                if matches!(error, Error::Refused(Refusal::TooFarBehind { .. })) {
-                    self.book_statements().await;
-                }
-            }
+        let book = self.write();
+        match self.clients.recorder.save(&self.clients.owners[self.firm], book).await {
+            Ok(saved) => self.clients.newest_saved.lock()[self.firm] = Some(saved.admission.book),
+            Err(Error::Refused(Refusal::TooFarBehind { .. })) => self.book_statements().await,
+            Err(_) => {}
         }
     }
 }

@@ -7,6 +7,7 @@
 mod clients;
 mod extras;
 mod firm;
+mod library;
 mod probes;
 mod recorder;
 mod trade;
@@ -31,7 +32,7 @@ use tokio::time::{sleep, timeout};
 
 use self::clients::Clients;
 pub use self::recorder::Recorder;
-use crate::history::{Run, Setting, What};
+use crate::history::{Run, What};
 
 const POLL: Duration = Duration::from_millis(5);
 const RETRY: Duration = Duration::from_millis(200);
@@ -120,19 +121,11 @@ impl<'a> Recording<'a> {
         let first_run = before.open_run.map_or(1, |run| run.0);
         let ids: Vec<_> = (0..load.firms).map(|firm| format!("P{}N{firm}", before.firms)).collect();
         let owner = |id: &String| Owner { tag: FirmTag::of(id), key: SecretKey::generate() };
-        let recorder = Recorder::create(path, client.clone(), &ids)
+        let recorder = Recorder::create(path, client.clone(), &ids, before.firms == 0, liars)
             .with_context(|| format!("cannot create {}", path.display()))?;
-        recorder.note(What::Began(Setting {
-            firms: ids.clone(),
-            alone: before.firms == 0,
-            audited: charter.terms().auditor.is_some(),
-            gives_reasons: charter.terms().gives_reasons,
-            limits: *charter.limits(),
-            liars: liars.into(),
-        }));
         let clients = Arc::new(Clients {
             load: load.clone(),
-            recorder: Arc::new(recorder),
+            recorder,
             links: ServerId::ALL.map(|server| Link::to_api(charter, server)),
             client,
             owners: ids.iter().map(owner).collect(),

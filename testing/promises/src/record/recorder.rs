@@ -17,12 +17,13 @@ use gridlock_protocol::{
 use gridlock_sharing::Seeds;
 use parking_lot::Mutex;
 
-use crate::history::{Answer, Asked, Book, Event, Firm, Run, Statement, What};
+use crate::history::{Answer, Asked, Book, Event, Firm, Run, Setting, Statement, What};
 
 /// Writes one history.
 pub struct Recorder {
     /// Answers are verified under the newest charter that it has learnt.
-    client: Client,
+    pub(super) client: Client,
+    pub(super) ids: Vec<String>,
     firms: HashMap<FirmTag, Firm>,
     books: Mutex<HashMap<BookId, Reading>>,
     /// The first valid copy of each statement.
@@ -42,15 +43,34 @@ pub(super) struct Reading {
 }
 
 impl Recorder {
-    pub(super) fn create(path: &Path, client: Client, ids: &[String]) -> io::Result<Self> {
-        Ok(Self {
+    /// Begins a history of the firms with these `ids`. See [`Setting`] for the rest.
+    pub fn create(
+        path: &Path,
+        client: Client,
+        ids: &[String],
+        alone: bool,
+        liars: &[ServerId],
+    ) -> io::Result<Arc<Self>> {
+        let terms = client.charter().terms();
+        let setting = Setting {
+            firms: ids.into(),
+            alone,
+            audited: terms.auditor.is_some(),
+            gives_reasons: terms.gives_reasons,
+            limits: *client.charter().limits(),
+            liars: liars.into(),
+        };
+        let recorder = Self {
             client,
+            ids: ids.into(),
             firms: ids.iter().enumerate().map(|(firm, id)| (FirmTag::of(id), firm)).collect(),
             books: Mutex::default(),
             bundles: Mutex::default(),
             origin: (Instant::now(), SystemTime::UNIX_EPOCH.elapsed().map_err(io::Error::other)?),
             file: Mutex::new(File::create(path)?),
-        })
+        };
+        recorder.note(What::Began(setting));
+        Ok(Arc::new(recorder))
     }
 
     /// The history's clock.

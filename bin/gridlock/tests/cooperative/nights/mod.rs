@@ -1,20 +1,22 @@
-//! Ten nights of changing books, against a plaintext model.
+//! Ten nights of changing books, by a script. The checker of promises judges their history.
 
-mod model;
+mod trade;
 
 use std::ops::Range;
 use std::path::Path;
+use std::sync::Arc;
 
-use gridlock_book::{Book, Invoice, Options, Padding, normalise_number, read_book};
-use gridlock_client::{Basis, Draft, Error, Firm, HeldBack, Owner, SealedBook, rules::Reason};
-use gridlock_cluster::Founding;
-use gridlock_cluster::Watch;
-use gridlock_economies::{Economy, check, optimum};
-use gridlock_protocol::{FirmId, Member, Refusal, RunId, Saved, ScheduleMode, SecretKey, ServerId};
+use gridlock_client::{Basis, Error, Firm, HeldBack, Owner, rules::Reason};
+use gridlock_cluster::{Founding, Watch};
+use gridlock_promises::history::{self, Book, What};
+use gridlock_promises::{check::check, record::Recorder};
+use gridlock_protocol::{Admission, FirmId, Member, Refusal, RunId, ScheduleMode, SecretKey, ServerId};
 
-use self::model::{EXPIRY_RUNS, FIRMS, Model, SavedBook, firm_id};
+use self::trade::{FIRMS, Trade, firm_id};
 use crate::{Cooperative, PATIENCE};
 
+const HISTORY: &str = "history.jsonl";
+const EXPIRY_RUNS: u64 = 3;
 const NIGHTS: u64 = 10;
 const RETENTION_RUNS: u64 = 4;
 
@@ -35,20 +37,25 @@ struct Nights {
     cooperative: Cooperative,
     owners: Vec<Owner>,
     bookkeeper: Firm,
-    model: Model,
+    recorder: Arc<Recorder>,
+    trade: Trade,
+    /// Those that were saved, oldest first.
+    books: Vec<(Book, Admission)>,
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn ten_nights_follow_the_model_and_no_cent_is_set_off_twice() {
+async fn ten_nights_keep_every_promise_and_no_cent_is_set_off_twice() {
     let mut nights = Nights::start().await;
     let mut random = fastrand::Rng::with_seed(1);
     let (mut stale_on_both_sides, mut refusals, mut saved_mid_run, mut files) = (0, 0, 0, Vec::new());
     for run in 1..=NIGHTS {
-        nights.model.trade(&mut random);
+        nights.trade.go_on(&mut random);
         refusals += nights.send_the_days_books(run).await;
         let mode = if run % 2 == 0 { ScheduleMode::Fixed } else { ScheduleMode::UntilOptimal };
         let Cooperative { cluster, client, .. } = &nights.cooperative;
+        let from_ms = nights.recorder.now_ms();
         cluster.operators().close(client, RunId(run), mode).await.unwrap();
+        nights.recorder.note_since(from_ms, What::Closed { run, mode });
         for firm in LATE {
             nights.send(firm, run - 1, run + 1).await.unwrap();
         }
@@ -56,15 +63,14 @@ async fn ten_nights_follow_the_model_and_no_cent_is_set_off_twice() {
         saved_mid_run += usize::from(account.published < Some(RunId(run)));
 
         nights.cooperative.until_published(RunId(run)).await;
-        stale_on_both_sides += nights.model.stale_on_both_sides(run);
-        nights.check_run(run, mode).await;
+        stale_on_both_sides += nights.stale_on_both_sides(run);
+        nights.fetch(run).await;
         files.push(nights.run_files());
     }
     assert!(stale_on_both_sides > 0 && refusals > 0 && saved_mid_run > 0, "the test missed its cases");
-    assert!(nights.model.book_in(ABSENT, 1 + EXPIRY_RUNS).is_none());
-    for debt in &nights.model.debts {
-        assert!(debt.setoffs.values().sum::<u64>() <= debt.issued_cents);
-    }
+    nights.recorder.note(What::Calm);
+    let verdict = check(&history::read(&nights.cooperative.dir.path().join(HISTORY)).unwrap()).unwrap();
+    assert!(verdict.violations.is_empty() && verdict.runs == NIGHTS as usize, "{verdict}");
     nights.check_erasure(files[RETENTION_RUNS as usize]).await;
 }
 
@@ -82,11 +88,14 @@ impl Nights {
         cluster.operators().enrol(client, &(0..FIRMS).map(member).collect::<Vec<_>>()).await.unwrap();
         let bookkeeper =
             Firm::create(&dir.path().join("firm"), client.charter(), id(BOOKKEEPER), &owners[BOOKKEEPER].key);
+        let ids = Vec::from_iter((0..FIRMS).map(firm_id));
         Self {
+            recorder: Recorder::create(&dir.path().join(HISTORY), client.clone(), &ids, true, &[]).unwrap(),
             cooperative,
             owners,
             bookkeeper: bookkeeper.unwrap().with_timeout(PATIENCE),
-            model: Model::default(),
+            trade: Trade::default(),
+            books: Vec::new(),
         }
     }
 
@@ -98,7 +107,8 @@ impl Nights {
         }
         let mut refusals = 0;
         for firm in FORGETFUL {
-            let known = self.model.books[firm].last().map_or(0, |book| book.known);
+            let last = self.books.iter().rfind(|(book, _)| book.firm == firm);
+            let known = last.map_or(0, |(book, _)| book.accounts_for);
             match self.send(firm, known, run).await {
                 Err(Error::Refused(Refusal::TooFarBehind { run: needed }))
                     if (known + 1..run).contains(&needed.0) =>
@@ -109,89 +119,59 @@ impl Nights {
                 outcome => outcome.unwrap(),
             }
         }
-        let as_issued = self.model.amounts(BOOKKEEPER, 0);
-        self.bookkeeper
-            .replace_invoices(self.model.invoices(BOOKKEEPER, &as_issued), Basis::AsIssued)
-            .unwrap();
+        self.bookkeeper.replace_invoices(self.trade.as_issued(BOOKKEEPER), Basis::AsIssued).unwrap();
         let saved = self.bookkeeper.send(|_| {}).await.unwrap();
-        self.record(BOOKKEEPER, run - 1, run, &saved);
+        let mut book = self.trade.book(BOOKKEEPER, run - 1, run);
         let mut covering = Vec::new();
         for HeldBack { invoice, reason, .. } in self.bookkeeper.held_back(saved.admission.book).unwrap() {
             let number = invoice.number.parse().unwrap();
-            assert!(self.model.may_hold_back(number, reason), "invoice {number}, run {run}: {reason:?}");
-            self.model.books[BOOKKEEPER].last_mut().unwrap().amounts.remove(&number);
+            assert!(self.trade.may_hold_back(number, reason), "invoice {number}, run {run}: {reason:?}");
+            book.items.retain(|item| item.invoice.number != number);
             covering.extend((reason == Reason::Shortfall).then_some(number));
         }
-        assert!(self.model.are_needed_to_cover(&covering), "invoices {covering:?}, run {run}");
+        assert!(self.trade.are_needed_to_cover(&covering), "invoices {covering:?}, run {run}");
+        book.items.extend(self.trade.left_out_of(&book));
+        self.recorder.saved_by_its_program(&self.owners[BOOKKEEPER], book, &saved).await.unwrap();
+        assert_eq!(saved.admission.run, RunId(run));
         refusals
     }
 
     /// Sends a book that shows the runs up to `known`, and that must be saved for `run`.
     async fn send(&mut self, firm: usize, known: u64, run: u64) -> Result<(), Error> {
-        let invoices = self.model.invoices(firm, &self.model.amounts(firm, known));
-        let entries: Vec<_> = invoices.iter().map(Invoice::entry).collect();
-        let options = |place: usize| Options::for_number(&normalise_number(&invoices[place].number));
-        let book = Book::lay_out_with(&entries, options, Padding::default())?;
-        let accounts_for = (known > 0).then_some(RunId(known));
-        let draft =
-            Draft { sequence: run, accounts_for, shape: book.shape, slots: book.bytes, backup: Vec::new() };
-        let client = &self.cooperative.client;
-        let saved = client.save(&SealedBook::seal(client.charter(), &self.owners[firm], draft)).await?;
-        self.record(firm, known, run, &saved);
+        let book = self.trade.book(firm, known, run);
+        let saved = self.recorder.save(&self.owners[firm], book.clone()).await?;
+        assert_eq!(saved.admission.run, RunId(run));
+        self.books.push((book, saved.admission));
         Ok(())
     }
 
-    fn record(&mut self, firm: usize, known: u64, run: u64, saved: &Saved) {
-        assert_eq!(saved.admission.run, RunId(run));
-        let amounts = self.model.amounts(firm, known);
-        self.model.books[firm].push(SavedBook { id: saved.admission.book, first_run: run, known, amounts });
-    }
-
     /// Reads every firm's statement over its shoulder, so that the firm itself learns nothing.
-    async fn check_run(&mut self, run: u64, mode: ScheduleMode) {
-        let economy = Economy::numbered(self.model.rows(run));
-        let mut told = vec![Vec::new(); economy.rows().len()];
-        for firm in 0..FIRMS {
-            for (number, setoff_cents) in self.read_statement(firm, run).await {
-                told[number].push(setoff_cents);
-            }
+    async fn fetch(&mut self, run: u64) {
+        for (firm, owner) in self.owners.iter().enumerate() {
+            let setoffs = self.recorder.fetch(firm, owner, run).await.unwrap();
+            assert!((firm, run) != (ABSENT, 1 + EXPIRY_RUNS) || setoffs.is_empty());
+            setoffs.into_iter().for_each(|(invoice, cents)| self.trade.set_off(invoice, run, cents));
         }
-        assert!(told.iter().all(|sides| sides.first() == sides.last()), "run {run}");
-        let setoffs: Vec<u64> = told.iter().map(|sides| sides.first().copied().unwrap_or(0)).collect();
-        let total = check(&economy, &setoffs).unwrap().cleared_cents;
-        let best: u128 = optimum::setoffs(economy.rows()).into_iter().map(u128::from).sum();
-        assert!(total > 0 && (total == best || mode == ScheduleMode::Fixed), "run {run}: {total} of {best}");
-
         let Cooperative { cluster, client, .. } = &self.cooperative;
         let audit = cluster.operators().audit(client, RunId(run)).await.unwrap().unwrap();
-        assert!(audit.total_cents == total && audit.upper_bound_cents >= best, "run {run}: {audit:?}");
-        for (debt, setoff_cents) in self.model.debts.iter_mut().zip(setoffs) {
-            debt.setoffs.insert(run, setoff_cents);
-        }
+        assert!(audit.total_cents > 0, "run {run} set nothing off");
+        self.recorder.note(What::Audited {
+            run,
+            total_cents: audit.total_cents,
+            upper_bound_cents: audit.upper_bound_cents,
+        });
     }
 
-    /// Checks which book was in the run and what was open in it, and returns each invoice's setoff.
-    async fn read_statement(&self, firm: usize, run: u64) -> Vec<(usize, u64)> {
-        let (client, owner) = (&self.cooperative.client, &self.owners[firm]);
-        let bundle = client.statement(owner, RunId(run)).await.unwrap();
-        let expected = self.model.book_in(firm, run);
-        assert_eq!(
-            bundle.as_ref().map(|bundle| bundle.slice.book),
-            expected.map(|book| book.id),
-            "firm {firm}, run {run}"
-        );
-        let (Some(bundle), Some(expected)) = (bundle, expected) else { return Vec::new() };
-
-        let sealed = client.book(owner, expected.id).await.unwrap();
-        let slots = read_book(sealed.header().shape, &sealed.unseal().slots).unwrap();
-        let lines = sealed.read(&bundle).unwrap();
-        let read = |(&number, invoice): (&usize, Invoice)| {
-            let line = lines[slots.iter().position(|&slot| slot == invoice.entry()).unwrap()];
-            let open_cents = self.model.open_cents(firm, number, run);
-            assert_eq!(Some(line.open_cents), open_cents, "firm {firm}, invoice {number}, run {run}");
-            (number, line.setoff_cents)
-        };
-        expected.amounts.keys().zip(self.model.invoices(firm, &expected.amounts)).map(read).collect()
+    /// How many invoices come to `run` in two new books that both overlook the same setoff. Taken at
+    /// face value, they would match and could be set off again.
+    fn stale_on_both_sides(&self, run: u64) -> usize {
+        let new = self.books.iter().filter(|(_, admission)| admission.run == RunId(run));
+        let stale = new.flat_map(|(book, _)| {
+            book.items.iter().filter(|item| self.trade.is_set_off_after(item.invoice, book.accounts_for))
+        });
+        let mut stale = Vec::from_iter(stale.map(|item| (item.invoice, item.cents)));
+        stale.sort_unstable();
+        stale.windows(2).filter(|pair| pair[0] == pair[1]).count()
     }
 
     /// The most files that any server keeps for runs: checkpoints, results and their keys.
@@ -212,7 +192,7 @@ impl Nights {
         assert!(client.statement(owner, RunId(last_erased + 1)).await.unwrap().is_some());
         let statement = client.statement(owner, RunId(last_erased)).await;
         assert!(matches!(statement, Err(Error::Refused(Refusal::NotKept))));
-        let book = client.book(owner, self.model.books[DILIGENT.start][0].id).await;
+        let book = client.book(owner, self.books[0].1.book).await;
         assert!(matches!(book, Err(Error::Refused(Refusal::NotKept))));
         let has_tidied =
             Watch::start(client).until(1, |_| self.run_files() <= files_when_full, PATIENCE).await;

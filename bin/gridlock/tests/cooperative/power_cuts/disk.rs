@@ -12,17 +12,8 @@ const SYNCED: &str = "synced";
 
 /// Makes a program in `dir` that does what `binary server run --dir DIR` does, with its syncs recorded.
 pub fn recording_binary(binary: &str, dir: &Path) -> PathBuf {
-    let (source, library) = (dir.join("record_syncs.c"), dir.join("record_syncs.so"));
-    fs::write(&source, include_str!("record_syncs.c")).unwrap();
-    let mut compile = Command::new("cc");
-    run(compile.args(["-shared", "-fPIC", "-pthread", "-o"]).args([&library, &source]).arg("-ldl"));
-
-    let (text, script) = (dir.join("recording.txt"), dir.join("recording"));
-    let environment = format!(r#"DISK="$4/data" SYNCED="$4/{SYNCED}" LD_PRELOAD='{}'"#, library.display());
-    fs::write(&text, format!("#!/bin/sh\n{environment} exec '{binary}' \"$@\"\n")).unwrap();
-    // A file that we wrote ourselves could still be open in another test's fork, and then cannot be run.
-    run(Command::new("install").args([&text, &script]));
-    script
+    let variables = format!(r#"DISK="$4/data" SYNCED="$4/{SYNCED}""#);
+    gridlock_cluster::preloaded(binary.as_ref(), dir, include_str!("record_syncs.c"), &variables).unwrap()
 }
 
 fn run(command: &mut Command) {

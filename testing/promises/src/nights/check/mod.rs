@@ -8,14 +8,12 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::bail;
-use gridlock_economies::{Row, optimum};
 use jiff::Timestamp;
 use jiff::civil::Date;
 use jiff::tz::TimeZone;
 
 use super::history::{Change, Event, FirmIndex, Invoice, Line, Statement, What, cutoff};
-use crate::check::floor::Accounts;
-use crate::check::{Promise, Verdict};
+use crate::check::{Promise, Verdict, result};
 
 /// An export counts for so many days from its date, unless the firm chooses fewer.
 const OFFER_DAYS: u32 = 30;
@@ -204,7 +202,7 @@ impl Checker {
     }
 
     fn published(&mut self, run: u32) {
-        let mut stated = BTreeMap::new();
+        let mut stated = result::Lines::new();
         for firm in self.books.keys().copied().collect::<Vec<_>>() {
             let newest = self.books[&firm].iter().rfind(|book| book.first_run <= run);
             let book = newest.filter(|book| run < book.first_run + self.expiry_runs).cloned();
@@ -216,7 +214,10 @@ impl Checker {
                 let book = book.unwrap_or_default();
                 self.statement(firm, run, &book, &lines);
                 if book.last_run.is_none_or(|last| run <= last) {
-                    stated.extend(lines.into_iter().map(|line| ((firm, line.invoice), line)));
+                    // An amount below zero has been reported.
+                    let cents =
+                        |line: &Line| (line.open_cents.max(0) as u64, line.setoff_cents.max(0) as u64);
+                    stated.extend(lines.iter().map(|line| ((line.invoice, firm), cents(line))));
                 } else {
                     self.verdict.require(
                         lines.iter().all(|line| line.setoff_cents == 0),
@@ -226,36 +227,14 @@ impl Checker {
                 }
             }
         }
-        let mut matched = Vec::new();
-        let mut accounts = Accounts::default();
-        let mut cleared = 0;
-        for (&(firm, invoice), line) in &stated {
-            let other = invoice.other_than(firm);
-            let theirs = stated.get(&(other, invoice)).filter(|theirs| theirs.open_cents == line.open_cents);
-            let agreed = theirs.map_or(0, |theirs| theirs.setoff_cents);
-            self.require(line.setoff_cents == agreed, Promise::BothSides, (firm, invoice), || {
-                format!("run {run} says {line:?}, and to the other firm {theirs:?}")
-            });
-            if firm == invoice.debtor {
-                *self.set_off.entry(invoice).or_default() += line.setoff_cents;
-                if line.setoff_cents > 0 {
-                    self.setoffs.entry(invoice).or_default().insert(run, line.setoff_cents);
-                }
-                cleared += line.setoff_cents.max(0) as u128;
-                let cents = theirs.map_or(0, |_| line.open_cents.max(0) as u64);
-                matched.push(Row::new(invoice.debtor as u32, invoice.creditor as u32, cents));
-                accounts.add(invoice.debtor, invoice.creditor, cents, line.setoff_cents.max(0) as u64);
+        for (&(invoice, _), &(_, setoff)) in stated.iter().filter(|((it, firm), _)| *firm == it.debtor) {
+            *self.set_off.entry(invoice).or_default() += setoff as i64;
+            if setoff > 0 {
+                self.setoffs.entry(invoice).or_default().insert(run, setoff as i64);
             }
         }
-        accounts.check_floor(run.into(), &mut self.verdict);
-        let optimum: u128 = optimum::setoffs(&matched).into_iter().map(u128::from).sum();
-        self.verdict.require(cleared >= optimum - optimum / 10_000, Promise::Largest, || {
-            format!("run {run} cleared {cleared} of {optimum}")
-        });
+        result::check(run.into(), &stated, false, &mut self.verdict);
         self.published = run;
-        self.verdict.runs += 1;
-        self.verdict.cleared_cents += cleared;
-        self.verdict.optimum_cents += optimum;
     }
 
     /// Checks one firm's statement against the book that should be in force, before the run's setoffs count.
