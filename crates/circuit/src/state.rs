@@ -297,6 +297,7 @@ impl SecretState {
             let description = catalogue.remove(&id.name).filter(|description| description.step == id.step)?;
             let secret = match description.format {
                 Format::Rows { row_words } => {
+                    column.len().checked_rem(row_words.checked_mul(64)?).filter(|&rest| rest == 0)?;
                     Secret::Rows(Rc::new(Rows::deal(fabric, column, row_words).ok()?))
                 }
                 Format::Int { min, max } => {
@@ -334,6 +335,21 @@ mod tests {
             *state = SecretState::default();
         });
         assert!(state.has(OWN) && !state.has(BORROWERS));
+    }
+
+    #[test]
+    fn a_part_that_is_not_whole_rows_is_refused() {
+        for (row_words, is_whole) in [(0, false), (2, false), (3, true), (usize::MAX, false)] {
+            let description = Description {
+                step: 0,
+                format: Format::Rows { row_words },
+                is_borrowers: false,
+                is_vouched: false,
+            };
+            let catalogue = Catalogue([("table".into(), description)].into());
+            let part = (PartId { name: "table".into(), step: 0 }, Column::from_bytes(&[0; 24]));
+            assert_eq!(SecretState::import(0, catalogue, vec![part]).is_some(), is_whole);
+        }
     }
 
     #[test]

@@ -21,6 +21,8 @@ use crate::links::Messages;
 pub(super) const BEAT: Duration = Duration::from_millis(50);
 
 const PIECE_WORDS: usize = READ_BYTES / 8;
+/// A message gets room for at most so many times what has come of it, whatever length it claims.
+const ROOM_AHEAD: usize = 128;
 
 /// The machine at this end of a line.
 pub(super) trait End {
@@ -150,8 +152,8 @@ pub(super) struct Receiver<'a> {
     wire: Connection,
     site: &'a dyn End,
     scratch: Vec<u8>,
-    /// Each has its whole length already.
-    begun: BTreeMap<Address, Vec<u64>>,
+    /// What has come of each, and how many words have not.
+    begun: BTreeMap<Address, (Vec<u64>, usize)>,
 }
 
 impl<'a> Receiver<'a> {
@@ -165,13 +167,20 @@ impl<'a> Receiver<'a> {
                 None => self.read_more()?,
                 Some(Frame::Beat(beat)) => return Ok(Arrival::Beat(beat)),
                 Some(Frame::Piece { address, words, left }) => {
-                    let mut message = self.begun.remove(&address).unwrap_or_else(|| vec![0; left]);
-                    let start = message.len() - left;
-                    self.read(bytemuck::cast_slice_mut(&mut message[start..][..words]))?;
+                    let (mut message, due) = self.begun.remove(&address).unwrap_or((Vec::new(), left));
+                    if left != due || words > left.min(PIECE_WORDS) {
+                        return Err(io::Error::new(ErrorKind::InvalidData, "a piece fits no message"));
+                    }
+                    let start = message.len();
+                    if message.capacity() < start + words {
+                        message.reserve_exact(left.min(ROOM_AHEAD * (start + words)));
+                    }
+                    message.resize(start + words, 0);
+                    self.read(bytemuck::cast_slice_mut(&mut message[start..]))?;
                     if words == left {
                         return Ok(Arrival::Message(address, message));
                     }
-                    self.begun.insert(address, message);
+                    self.begun.insert(address, (message, left - words));
                 }
             }
         }

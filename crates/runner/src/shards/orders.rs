@@ -40,7 +40,7 @@ impl Order {
     pub(super) fn next(fabric: &Fabric) -> Result<Self, Abort> {
         let mut words = fabric.broadcast(Vec::new())?;
         let bytes = words.pop().ok_or(ShardLost)? as usize;
-        decode(&bytemuck::cast_slice(&words)[..bytes]).map_err(Abort::new)
+        decode(bytemuck::cast_slice(&words).get(..bytes).ok_or(ShardLost)?).map_err(Abort::new)
     }
 }
 

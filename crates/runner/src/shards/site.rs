@@ -201,7 +201,7 @@ impl Site {
         loop {
             match line.next()? {
                 Arrival::Message(Address { from, to, channel }, words) => {
-                    self.mailboxes[to].send(from, channel, words)
+                    self.mailboxes.get(to).ok_or(ErrorKind::InvalidData)?.send(from, channel, words)
                 }
                 Arrival::Beat(Beat { bytes_sent, is_waiting, trouble }) => {
                     _waiting = self.meter.as_deref().filter(|_| is_waiting).map(Meter::waiting);
@@ -374,6 +374,18 @@ mod tests {
             });
             let expected = Vec::from_iter((0..ROWS).map(|row| (row ^ destination(row)) as u64));
             assert!(outcomes.iter().flatten().all(|rows| rows.as_ref() == Ok(&expected)));
+        });
+    }
+
+    #[test]
+    fn a_message_for_no_shard_ends_the_line_and_an_order_that_is_cut_short_is_refused() {
+        with_two_sites(|_, [near, far]| {
+            ToShard { site: near.clone(), to: 2 }.send(0, 0, vec![0, 9]);
+            assert!(crate::shards::Order::next(&far.fabric(2)).is_err());
+            assert!(far.trouble().is_none());
+            near.post(2, Address { from: 1, to: 3, channel: 0 }, vec![0]);
+            assert!((0..600).any(|_| far.pause() && far.trouble().is_some()));
+            assert_eq!(far.trouble().unwrap().culprit, Some(1));
         });
     }
 

@@ -26,6 +26,8 @@ use crate::links::{Hello, Messages, Port, TlsNetwork};
 
 /// How long a server may take over what it has begun to say.
 const PATIENCE: Duration = Duration::from_secs(20);
+/// Far more than the list of a million firms takes.
+const MOST_ASSIGNMENT_BYTES: usize = 1 << 30;
 /// How often a worker calls each other server, to see whether it is cut off, and how long that may take.
 const CALL_EVERY: Duration = Duration::from_secs(1);
 const TIME_TO_CALL: Duration = Duration::from_secs(2);
@@ -114,9 +116,15 @@ impl Worker {
     fn work(&self, mut wire: Connection) -> io::Result<()> {
         let deadline = clock::now() + PATIENCE;
         let (machine, length) = wire.recv(deadline)?;
+        if length > MOST_ASSIGNMENT_BYTES {
+            return Err(io::Error::new(ErrorKind::InvalidData, "the assignment is too long"));
+        }
         let mut bytes = vec![0; length];
         wire.recv_bytes(&mut bytes, deadline)?;
         let site = Site::new(decode(&bytes).map_err(io::Error::other)?, machine, None);
+        if site.assignment.placement.address(machine).is_none() {
+            return Err(io::Error::new(ErrorKind::InvalidData, "the assignment has no such worker"));
+        }
         if !self.knows(&site.assignment.operators) {
             return Ok(());
         }
