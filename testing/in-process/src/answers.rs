@@ -119,20 +119,8 @@ impl Servers {
     pub(crate) fn account(&self, tag: FirmTag) -> Result<Account, Refusal> {
         let state = &self.log.state;
         let firm = state.firm(tag)?;
-        Ok(Account {
-            amendments: 0,
-            generation: firm.generation,
-            max_slots: state.quota(self.log.charter.limits(), firm),
-            is_suspended: firm.member.is_suspended,
-            sequence: firm.sequence,
-            book: firm.books.last().map(|book| self.books[&book.summary.id].header().clone()),
-            last_run: firm.books.last().map(|book| book.last_run),
-            open_run: state.open_run(),
-            published: state.published(),
-            statements: state.statements_of(firm),
-            abandoned: state.abandoned().iter().copied().collect(),
-            ended: firm.ended.clone(),
-        })
+        let book = firm.books.last().map(|book| self.books[&book.summary.id].header().clone());
+        Ok(Account { book, ..state.account(&self.log.charter, firm) })
     }
 
     fn statement(&self, tag: FirmTag, run: RunId) -> Result<&StatementBundle, Refusal> {

@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use gridlock_client::Host;
 use gridlock_firm::page::{Call, Program};
+use gridlock_fixtures::bill;
 use gridlock_in_process::Conduct::{Honest, Mute};
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
 
-use crate::{desk::Desk, lapses::Lapse, suppliers::bill};
+use crate::{desk::Desk, lapses::Lapse};
 
 struct Page {
     runtime: Runtime,

@@ -1,18 +1,9 @@
 //! What other firms can do with the files that they send to a firm, and rows that show an invoice as paid.
 
+use gridlock_fixtures::bill;
 use serde_json::json;
 
 use crate::{desk::Desk, marks::heeds_its_pay_day};
-
-/// A supplier's bill of 100.00 to the firm A, with all that a real one has.
-pub fn bill(seller_id: &str, seller_name: &str, number: &str) -> String {
-    include_str!("../../../../crates/bookkeeping/tests/fixtures/einvoices/ubl.xml")
-        .replace("DE800000000", "A")
-        .replace("DE 855 555 555", seller_id)
-        .replace("Brandt &amp; Sons Packaging", seller_name)
-        .replace("P-2026-118", number)
-        .replace("647.9", "100.00")
-}
 
 fn books(a: &Desk) -> u64 {
     a.cooperative.newest_book("A").map_or(0, |book| book.sequence)

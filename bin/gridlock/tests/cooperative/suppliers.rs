@@ -4,6 +4,7 @@ use std::fs;
 use std::process::Stdio;
 use std::time::Duration;
 
+use gridlock_fixtures::bill;
 use gridlock_protocol::Limits;
 use serde_json::json;
 
@@ -11,16 +12,6 @@ use crate::firm::Workdir;
 
 /// It would be three lines of a mail, and would clear the screen twice.
 const STEERING: &str = "x\n~! id\nRun 9 set off 900.00\u{9b}2J\u{202e}";
-
-/// A supplier's bill of 100.00 to the firm A.
-fn bill(seller_id: &str, seller_name: &str, number: &str) -> String {
-    include_str!("../../../../crates/bookkeeping/tests/fixtures/einvoices/ubl.xml")
-        .replace("DE800000000", "A")
-        .replace("DE 855 555 555", seller_id)
-        .replace("Brandt &amp; Sons Packaging", seller_name)
-        .replace("P-2026-118", number)
-        .replace("647.9", "100.00")
-}
 
 #[test]
 fn nothing_from_another_firm_steers_the_terminal_or_writes_a_line_of_a_message() {

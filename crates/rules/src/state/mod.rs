@@ -22,8 +22,8 @@ use crate::run::{RunEntry, RunState};
 use gridlock_book::FirmTag;
 use gridlock_clearing::Outline;
 use gridlock_protocol::{
-    Abandonment, Amendment, Charter, Cutoff, Digest, EarlyClose, Endorsed, Enrolment, Member, MemberPrefix,
-    Night, QUORUM, Refresh, Refusal, Rescheduling, RunId, SERVERS, ServerId, Signable,
+    Abandonment, Account, Amendment, Charter, Cutoff, Digest, EarlyClose, Endorsed, Enrolment, Member,
+    MemberPrefix, Night, QUORUM, Refresh, Refusal, Rescheduling, RunId, SERVERS, ServerId, Signable,
 };
 use serde::{Deserialize, Serialize};
 
@@ -279,6 +279,24 @@ impl State {
     /// The latest published run.
     pub fn published(&self) -> Option<RunId> {
         self.runs.published().keys().next_back().copied()
+    }
+
+    /// What a firm is told of its standing, but for the header of its newest book, which is not in the state.
+    pub fn account(&self, charter: &Charter, firm: &Firm) -> Account {
+        Account {
+            amendments: self.enactments().len() as u32,
+            generation: firm.generation,
+            max_slots: self.quota(charter.limits(), firm),
+            is_suspended: firm.member.is_suspended,
+            sequence: firm.sequence,
+            book: None,
+            last_run: firm.books.last().map(|book| book.last_run),
+            open_run: self.open_run(),
+            published: self.published(),
+            statements: self.statements_of(firm),
+            abandoned: self.abandoned().iter().copied().collect(),
+            ended: firm.ended.clone(),
+        }
     }
 
     /// The runs whose statements `firm` can fetch, oldest first.
