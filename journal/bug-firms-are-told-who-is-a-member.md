@@ -2,7 +2,7 @@
 
 **Open.**
 
-**How it shows.** The brief says that a firm receives only its own invoices' setoff amounts. Every member is also given the list of members, and is warned of a partner that is not on it.
+**How it shows.** The specification says that a firm receives only its own invoices' setoff amounts. Every member is also given the list of members, and is warned of a partner that is not on it.
 If the charter and the other firm agree, it is also told why an invoice did not match.
 
 **The cause.** Both were added on purpose, to [catch mistakes early](catching-mistakes-early.md) and to give [reasons](reasons.md). Neither shows an invoice between other firms. Reasons are off by default, and the list is on.

@@ -3,7 +3,7 @@
 **Open, and argued to have no fix.**
 
 **How it shows.** A run's result is fixed, and the servers send the seeds of its release pad to the log. Two liars lack only one of the 21, and every honest server's entry has it. If they were in the committee they
-also hold the slices, so they can give a friendly firm its statement. If the network splits just then, that firm is ahead of the others for as long as the split lasts. The brief says that every firm can fetch a result or none can.
+also hold the slices, so they can give a friendly firm its statement. If the network splits just then, that firm is ahead of the others for as long as the split lasts. The specification says that every firm can fetch a result or none can.
 
 **The cause.** Some honest server must be the first to send the last seed, and the network may deliver only that message.
 

@@ -2,7 +2,7 @@
 
 **Open, and argued to have no fix.**
 
-**How it shows.** Each of these takes three to five faulty servers, and the brief allows two.
+**How it shows.** Each of these takes three to five faulty servers, and the specification allows two.
 
 - Five servers save a book, and three of them lose their disks before the other two have copied it. One of its seeds is gone. Three lost disks also stop the log until [their operators act](../docs/replace-a-dead-disk.md#three-disks-at-once).
 - Two liars and a lost disk can strand a run.

@@ -2,7 +2,7 @@
 
 **Open.**
 
-**How it shows.** The brief asks for a run of about 40 minutes, whatever two servers do. By calculation, two liars can add [36 minutes to one night, or 48 to a first one](../docs/failing-servers.md#how-many-minutes),
+**How it shows.** The specification asks for a run of about 40 minutes, whatever two servers do. By calculation, two liars can add [36 minutes to one night, or 48 to a first one](../docs/failing-servers.md#how-many-minutes),
 and a month end of 30 million invoices takes over 40 minutes too. The result is the same.
 Those figures are for the solver of `d13684a`. Today's clears more, and [by calculation](cost-of-fixes.md#clearing) takes hours on every full-size night. Our limit is now eight hours, and [some nights only just keep that](bug-padded-nights-over-eight-hours.md).
 

@@ -114,12 +114,12 @@ would not notice an altered list that still parses.
   is stricter on a hang or a livelock, and says nothing of speed. The same commit cut the firms from 20 to 12, which halves
   a run's round trips. Seeds 1 to 7 had begun under the old limit and load, and passed under them.
 
-A second checker, who wrote none of these three changes, read them. The new limit on waiting is stricter on a hang. Going from 20
+A second model, which wrote none of these three changes, read them. The new limit on waiting is stricter on a hang. Going from 20
 firms to 12 did lighten the load, so the check on separate machines uses 100.
 A lighter load was the wrong answer to a busy machine, so the 20 firms and the limit of 300 s are back, beside the limit on standing still. Seeds 1 to 32
 then passed. The campaigns between f06f678 and 7d77538, the 160 schedules of the last round included, ran with 12 firms.
 
-**A third checker, who wrote none of this, read that restoration** (6d7d6bc) against the code before f06f678. The firms, their invoices, their
+**A third model, which wrote none of this, read that restoration** (6d7d6bc) against the code before f06f678. The firms, their invoices, their
 pause, the nights, the seeds and the 300 s for each wait are as they were, and no assertion was touched. The 120 s of standing still come on top, and
 bound the first status too, so the test is now stricter. The checker then read every change to the fault tests since each was written:
 
@@ -141,7 +141,7 @@ still being fetched", and finished rightly once the two crashed servers came bac
 
 ## The tests that changed since 2e59a66
 
-A fourth checker, who wrote none of them, compared every test and harness with 2e59a66. No test was removed. Two had become weaker.
+A fourth model, which wrote none of them, compared every test and harness with 2e59a66. No test was removed. Two had become weaker.
 
 | Change | Verdict |
 |---|---|
@@ -164,7 +164,7 @@ A fourth checker, who wrote none of them, compared every test and harness with 2
 
 ## The tests that changed since c4b40b9
 
-A fifth checker, who wrote none of them, compared every test and harness of 42cb030 with c4b40b9. None was removed or became weaker, and none that ran by default is now ignored.
+A fifth model, which wrote none of them, compared every test and harness of 42cb030 with c4b40b9. None was removed or became weaker, and none that ran by default is now ignored.
 No limit, timing, load or seed changed in the fault schedules, the simulator or the liars' trials.
 
 | Change | Verdict |
@@ -181,7 +181,7 @@ No limit, timing, load or seed changed in the fault schedules, the simulator or 
 
 ## The tests that changed since 07b5525
 
-A sixth checker, who wrote none of them, compared the tests and harnesses of c01a30e with 07b5525, by their diffs. None that ran by default is now ignored. The tests of room and `cutoff.rs` had been checked by others.
+A sixth model, which wrote none of them, compared the tests and harnesses of c01a30e with 07b5525, by their diffs. None that ran by default is now ignored. The tests of room and `cutoff.rs` had been checked by others.
 
 | Change | Verdict |
 |---|---|

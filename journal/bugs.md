@@ -46,6 +46,7 @@ One page for each bug found since `07b5525`: how it showed, its cause, its fix a
 
 ### Disks and recovery
 
+- [A book that does not fit in memory keeps a server down](bug-a-large-book-is-copied-whole.md)
 - [A server that had moved could not start on a new disk](bug-a-moved-server-could-not-recover.md)
 - [`server recover` left a new disk to root](bug-recover-left-the-disk-to-root.md)
 - [`server recover` failed if only root could reach the program](bug-recover-could-not-reach-its-program.md)

@@ -4,7 +4,7 @@ The results of each campaign of the [checks](../docs/promises.md), newest first.
 
 ## From ba615d9 to 1c3d691
 
-Two checkers who wrote none of the system listed the promises afresh, one after the other. The first added `--extras`, and the second [more promises and a list of what is not promised](../docs/known-issues.md).
+Two models that wrote none of the system listed the promises afresh, one after the other. The first added `--extras`, and the second [more promises and a list of what is not promised](../docs/known-issues.md).
 **Two histories failed on ba615d9, and led to three fixes. None has failed since.** The whole check then ran on d13684a, on one machine and on separate ones. Three more fixes followed, to `watch`, to the runner and to `status`,
 so the part on one machine was repeated on 04f619c and on 1c3d691. No limit, workload or seed was changed, and no history was played twice on the same code.
 

@@ -33,4 +33,4 @@ have both releases in the committee. It passed at the first try, in 107 s. It do
 
 On `c9407af` the rolling upgrade failed three times of three: the wiped server caught up from blocks, where the test demands a snapshot. The server was right, as its peers had only one snapshot and so still held every block.
 The test enrolled 32,000 firms to cause two, which is enough only if the first comes almost as soon as it is due, at 4.2 MB. It came at 5.0, at the end of a large block, and the second is due only after as much again.
-The test now enrols 64,000, which suffices wherever the blocks end. Its assertions are unchanged, and somebody else checked the change.
+The test now enrols 64,000, which suffices wherever the blocks end. Its assertions are unchanged, and another model checked the change.

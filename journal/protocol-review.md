@@ -145,7 +145,7 @@ They are as strict as they claim. One caveat: the first shows that no wrong valu
 
 # The second review
 
-Somebody else again, who also wrote none of it, read what the first review had not seen: every speed-up since `b6419b9`, all of
+Yet another model, which also wrote none of it, read what the first review had not seen: every speed-up since `b6419b9`, all of
 `clearing`, and the runner's, the server's and the network's handling of strangers and secrets. The last commit read was `7cb373a`.
 Left unread were the consensus library, and the firm's page and importers.
 
@@ -219,7 +219,7 @@ liar now never copies the first, here and in the gates' test. Every other copy c
 
 # The third review
 
-A third reader, who wrote none of it, took the last speed-ups and the new rules of the log, from `2e59a66` to `e47de67`. Left unread
+A third model, which wrote none of it, took the last speed-ups and the new rules of the log, from `2e59a66` to `e47de67`. Left unread
 were the consensus library, the kernels, the simulator and the test tools. The new arithmetic was read, and not fuzzed.
 
 It found no way for servers to a secret, and none to a wrong run. It found one leak to firms, which is left open, and two faults, each first shown by a failing test. Both faults came from a change
@@ -278,7 +278,7 @@ All on paper, against the code.
 
 # The fourth review
 
-A fourth reader, who wrote none of it, read the computation on shares whole at `c4b40b9`, and then the changes to it up to `64ebb77`, but for most renames and moves: `sharing`, `committee`, `circuit`,
+A fourth model, which wrote none of it, read the computation on shares whole at `c4b40b9`, and then the changes to it up to `64ebb77`, but for most renames and moves: `sharing`, `committee`, `circuit`,
 `clearing`, `book`, `kernels` and the runner. Left unread were their test harnesses, examples and counters of cost, and most of their tests.
 The solver was read for what it opens and for its bounds, and not for how well it clears. Nobody measured timing.
 
@@ -328,7 +328,7 @@ All on paper, against the code.
 
 ## Around the computation
 
-Somebody else, who also wrote none of it, read `net`, `charter`, `server`, `runner`, `firm` and `ledgers` whole at `c4b40b9`, with the firm's page and the commands
+Another model, which also wrote none of it, read `net`, `charter`, `server`, `runner`, `firm` and `ledgers` whole at `c4b40b9`, with the firm's page and the commands
 of firms and signers, and then the changes to them up to `817b96f`. Left unread were the simulator's checker, the lying server, most tests, `demo`, `simulate`, `local`,
 the assembling of a charter, and all libraries: consensus, TLS, the store, CSV and XML. Nothing was fuzzed.
 
@@ -442,7 +442,7 @@ It found no break of the computation, the log or the stored seeds. **Every findi
 | **Any other HTML file on the disk could take a firm's key, or plant a firm.** Chromium gives all such pages one IndexedDB, and our password was optional. | A password of 12 characters is required, and no plain record is read. Setting up clears the store. | `from-disk.js` |
 | **A firm that joined compared only the charter's id.** That is the hash of the founding terms. So an old copy passed, and so would a history forged with five former operators' keys, whose servers would be sent all 21 seeds. Renewing a charter already compared more. | `init` and the page show the digest of the whole history, which operators publish after each amendment. | `cooperative/amendments.rs`, `from-disk.js` |
 | **After a failed sending, the page showed the changed list under "Saved".** A firm could withdraw a bill, pay it, and have it set off too. That is against promise 1. | A mark is written before any change and cleared after five receipts. The page warns until it is sent again, and `status` uses the same mark. | `client/nights.rs`, `from-disk.js` |
-| **`watch` showed the servers whether its firm had had a setoff**, against promise 5. It ran the firm's mail command only then, and waited for it before its next request. | It sends and hangs up before it tells, and its rounds begin at fixed times. Our first fix only changed the order. A second reader found the seven connections still open during the command, so that the hang-up told as much. | `cooperative/taking_part.rs`, for the order and the connections |
+| **`watch` showed the servers whether its firm had had a setoff**, against promise 5. It ran the firm's mail command only then, and waited for it before its next request. | It sends and hangs up before it tells, and its rounds begin at fixed times. Our first fix only changed the order. A second model found the seven connections still open during the command, so that the hang-up told as much. | `cooperative/taking_part.rs`, for the order and the connections |
 | Recovery dropped a firm's padding, without a word on the page. Its next book showed its true size. | The padding is in the book's backup. | `client/nights.rs` |
 | A supplier whose name or number held the line that precedes a notice's proof made the page refuse the whole export, as a false notice. Paid invoices then stayed in the book. | A notice is known by its first words. | `notice.rs` |
 | With four servers up, the page said that none answered, since all four were paused. We saw that in a screenshot. | Paused servers count. | `from-disk.js` |

@@ -168,7 +168,7 @@ These are random sparse graphs, with 1.2 to 8 invoices a firm and amounts spread
 
 The figure is what invoices between honest firms cleared, over their optimum without the colluders. It can exceed 100%, since circles may pass through colluders.
 
-**Dense bands win.** They were [written against this solver](more-attacks.md) by somebody else, and measured on other seeds.
+**Dense bands win.** They were [written against this solver](more-attacks.md) by another model, and measured on other seeds.
 
 | Honest firms | Colluders | `fixed` | `until-balanced` |
 |---|---|---|---|

@@ -84,7 +84,7 @@ There were 74 runs, 1,249 commands of firms, 492 rounds of load and 428 faults. 
 
 `nights-of-trade` and the run under faults each had three cores to themselves. The five nights took 51, 31, 72, 74 and 51 s of the 240 allowed, and the run's whole scene 220 s.
 In the rush, two servers were down, and 145 firms a second sent 30 invoices each on average, through a cutoff. All 11,601 were saved, 99% within 2.1 s. The 8,707 that were saved before the cutoff were in its run, by their receipts, and none of the 2,845 that began after it.
-That run began by itself, and was not waited for. The brief's 30,000 need more cores.
+That run began by itself, and was not waited for. The specification's 30,000 need more cores.
 
 `watch-with-a-gap-in-the-statements` now sends its new debts twice, since a confirmation counts only after the question. What it requires is unchanged, and it still fails at 07b5525.
 Four new scenes were played twice, after mistakes of their own. Three misread the form of a cutoff in the status, and `spies-and-impostors` took servers that had died three seconds before for impostors.
@@ -212,29 +212,29 @@ The 8,762 from before the cutoff were in its run, by their receipts, and none of
 Not played: floods of the firms' and the peers' ports, colluding firms, hostile books other than by padding or a false escrow, and a run of anything near full size.
 Power cuts lose only unsynced names among the books' files, or one page of a write. Privacy is checked only by searches for seeds and plain text, and by comparing sizes. Where a known issue breaks a row in a way that no scene plays, the row says so.
 
-## The brief, in its own strength
+## The specification, in its own strength
 
 | | Promise | Source | At 07b5525 | At 5314d9f | At 4a06697, with the new solver | At f46d4e0f | At 15c3f5e | At 66e42cc | At 640f95c | At 8dbce6d | At 8dbce6d, second playing | At c01a30e | At 0471bbe3 |
 |---|---|---|---|---|---|---|---|---|---|---|---|---|---|
-| P1 | An invoice counts as saved only once its firm holds receipts from at least 5 of the 7 servers. | brief, promise 1 | kept: histories, by the servers that each saved book's receipts name, and `verify` | kept (229) | kept (229) | kept (270) | kept (381) | kept (426) | kept (450) | kept (326) | kept (166) | kept (476) | kept (519) |
-| P2 | A saved invoice survives any 2 servers losing their disks. | brief, promise 1 | **BROKEN**: an older folder undoes a saved book. Otherwise kept: histories, with 173 disks that were lost or rolled back | kept (4,379). Not against three faults | kept (4,287). Not against three faults | kept (4,435). Not against three faults | kept (928). Not against three faults | **BROKEN** in `books-race-crashes-of-all-seven`, `books-race-the-close`. As for P20. The scenes tell a run's book by its setoffs, which lack just the rows that were held back | kept (1,044). Not against three faults | kept (373) | kept (363) | kept (1,085). Not against three faults | kept (1,238). Not against three faults |
-| P3 | An invoice enters a run only if both the debtor and the creditor confirmed it. Otherwise it is excluded whole. | brief, promise 2 | kept: histories, with omitted and disputed invoices | kept (378) | kept (437) | kept (461) | kept (2,257) | kept (2,277) | kept (2,169) | kept (2,228) | kept (227) | kept (2,178) | kept (1,987) |
-| P4 | Both confirmations must have come before the cutoff. | brief, promise 2 | **BROKEN**: a book that is completed after the cutoff gets into the run | kept (2). **BROKEN** still, as a known issue says: for a few blocks after the cutoff | kept (2). **BROKEN** still, as a known issue says: for a few blocks after the cutoff | kept (2,847) | kept (3,737). **BROKEN** by a review's report: a late `reschedule` back-dates a run | kept (2,974) | kept (3,689) | kept (2,209) | not checked | kept (3,044) | kept (3,110) |
-| P5 | No setoff exceeds its invoice, in one run or over all runs. | brief, promise 3 | **BROKEN**: `watch` guesses what is booked, and a corrected e-invoice is set off again. Kept within each single run | kept (3,603). **BROKEN** still, as known issues say: by a debt that is billed anew, and by two wrong answers | kept (3,213). **BROKEN** still, as known issues say: by a debt that is billed anew, and by two wrong answers | kept (3,792). **BROKEN** still, as known issues say: by a debt that is billed anew, a credit note that is passed over, a thief's word, and two wrong answers | kept (9,560). **BROKEN** still, as a known issue says: by a debt that is billed anew, and by two wrong answers. **BROKEN** by a review's report: a credit note without a VAT id, and two more ways to bill anew | kept (9,013). **BROKEN** still, as known issues say: by a debt that is billed anew, by two wrong answers, and by confirmations that cover too much | **BROKEN** in `two-numbers-and-two-wrong-answers`. Those are known issues, and so are confirmations that cover too much. **BROKEN** by a review's report: a paid row, a changed date, a merged debt, and a credit note in an outage | kept (5,854). **BROKEN** still, as known issues say: two numbers, two wrong answers, a merged debt that a payment hides, and debts that are billed anew | **BROKEN** in `two-numbers-and-two-wrong-answers` | **BROKEN** in `two-numbers-and-two-wrong-answers`. Those are known issues, and so are a merged debt that a payment hides, a credit note under another VAT id, and debts that are billed anew | **BROKEN** in `two-numbers-and-two-wrong-answers`. Those are known issues, and so are a merged debt that a payment hides, a correction with a mistyped number, a setoff that a new folder cannot learn of, and debts that are billed anew |
-| P6 | Each firm's net position is unchanged by every published run. | brief, promise 3 | **BROKEN**: after `recover`, a one-sided sum is called whole. Kept in every certified statement | kept (345) | kept (338) | kept (399) | kept (502) | kept (491) | kept (559) | kept (209) | kept (293) | kept (558) | kept (548) |
-| P7 | Each run id has exactly one result. | brief, promise 3 | kept: histories, from two folders of each firm, and from each server alone | kept (343) | kept (336) | kept (397) | kept (498) | kept (487) | kept (555) | kept (207) | kept (291) | kept (554) | kept (544) |
-| P8 | Either every firm can fetch a run's result or none can. | brief, promise 4 | **BROKEN**, as the documents admit: two liars can show a result early (not repeated). Kept in histories | kept (7). **BROKEN** still, as a known issue says: two liars can open a result early | kept (8). **BROKEN** still, as a known issue says: two liars can open a result early | kept (11). **BROKEN** still, as a known issue says: two liars can open a result early | kept (13). **BROKEN** still, as a known issue says: two liars can open a result early | kept (13). **BROKEN** still, as a known issue says: two liars can open a result early | kept (15). **BROKEN** still, as a known issue says: two liars can open a result early | kept (4). **BROKEN** still, as a known issue says: two liars can open a result early | kept (8) | kept (15). **BROKEN** still, as a known issue says: two liars can open a result early | kept (15). **BROKEN** still, as a known issue says: two liars can open a result early |
-| P9 | While fewer than 5 servers are reachable, the run pauses and never publishes partially. | brief, promise 4 | kept: histories, in 148 outages | kept (3) | kept (3) | kept (3) | kept (3) | kept (3) | kept (4) | **BROKEN** in `outages-of-three-and-of-seven` | kept (3) | kept (4) | kept (4) |
-| P10 | A firm receives only its own invoices' setoff amounts. | brief, promise 5 | **BROKEN**, as the documents admit: reasons and the list of members. No statement in a history showed another firm's invoice | kept (1). **BROKEN** still, as a known issue says: the list of members, and reasons | kept (1). **BROKEN** still, as a known issue says: the list of members, and reasons | kept (1). **BROKEN** still, as a known issue says: the list of members, and reasons | kept (3,954). **BROKEN** still, as a known issue says: the list of members, reasons, and the scale of debts | kept (3,674). **BROKEN** still, as a known issue says: the list of members, reasons, and the scale of debts | kept (4,021). **BROKEN** still, as a known issue says: the list of members, reasons, and the scale of debts | kept (1,861). **BROKEN** still, as a known issue says: the list of members, reasons, and the scale of debts | kept (1,682) | kept (3,744). **BROKEN** still, as a known issue says: the list of members, reasons, and the scale of debts | kept (3,809). **BROKEN** still, as a known issue says: the list of members, reasons, and the scale of debts |
-| P11 | Transcripts seen by any 2 servers are unchanged when other firms' inputs change. | brief, promise 5 | **BROKEN**, as the documents admit: the padded sizes, and the modes that stop early (not repeated) | **BROKEN**, as a known issue says: the padded sizes. Not played | **BROKEN**, as a known issue says: the padded sizes. Not played | **BROKEN**, as a known issue says: the padded sizes. Not played | **BROKEN**, as a known issue says: the padded sizes of larger books. Not played | **BROKEN**, as a known issue says: the padded sizes of larger books. Not played | **BROKEN** in `an-export-that-has-not-changed`. One server sees whether a firm's invoices have changed between two sendings. The padded sizes of larger books are a known issue | kept (1). **BROKEN** still, as known issues say: the padded sizes of larger books, and whether a list has changed, from a run's 26th sending on or in a retry | **BROKEN** in `two-economies-look-alike` | kept (12). **BROKEN** still, as known issues say: the padded sizes of larger books, and whether a list has changed, from a run's 26th sending on or in a retry | kept (12). **BROKEN** still, as known issues say: the padded sizes of larger books, and whether a list has changed, from a run's 26th sending on or in a retry |
-| P12 | No firm or operator sees anyone else's invoices. | brief, first paragraph | not checked | kept (503). That is only a search of the disks for one invoice in the clear | kept (511). That is only a search of the disks for one invoice in the clear | kept (468). That is only a search of the disks for one invoice in the clear | kept (496). That is only a search of the disks for one invoice in the clear | kept (489). That is only a search of the disks for one invoice in the clear | **BROKEN** in `an-export-that-has-not-changed`. A supplier and one server can test a guess of another firm's invoice. No server's memory or disk had one in the clear | kept (27). **BROKEN** still, as a known issue says: a supplier who causes 25 sendings can test guesses with one server | kept (491) | kept (508). No server's memory or disk had an invoice in the clear. **BROKEN** still, as a known issue says: a supplier who causes 25 sendings can test guesses with one server | kept (527). No server's memory or disk had an invoice in the clear. **BROKEN** still, as a known issue says: a supplier who causes 25 sendings can test guesses with one server |
-| P13 | A run finds the largest set of partial setoffs that leaves every net position unchanged. | brief, first paragraph | **BROKEN**, as the documents admit: 99.93% of a plane of 1,500 firms. Histories lost one cent in all. Colluders, and some honest shapes, lose nearly everything | **BROKEN** in `honest-shapes`. That is a known issue | kept (3). **BROKEN** still, as known issues say: other long and giant circles, and planes | kept (3). **BROKEN** still, as known issues say: other long and giant circles, and planes | kept (24). **BROKEN** still, as known issues say: long and giant circles, colluders, and planes | kept (24). **BROKEN** still, as known issues say: long and giant circles, colluders, and planes | kept (24). **BROKEN** still, as known issues say: long and giant circles, colluders, and planes | kept (12). **BROKEN** still, as known issues say: long and giant circles, colluders, and planes | kept (8) | kept (24). **BROKEN** still, as known issues say: long and giant circles, colluders, and planes | kept (24). **BROKEN** still, as known issues say: long and giant circles, colluders, and planes |
-| P14 | There is one full run each night, and a larger one at month end. | brief, first paragraph | kept: histories, by the clock, over a month end | kept (2) | kept (2) | kept (3) | kept (4). **BROKEN** by a review's report: as for P31 | kept (4) | kept (16) | **BROKEN** in `last-days-over-summer-time-and-a-month-end`, `outage-over-three-cutoffs` | kept (13) | kept (16) | kept (16) |
-| P15 | It serves 400,000 firms and 12 million invoices, in a run of about 40 minutes. | brief | **BROKEN**, as the documents admit for lying servers and month ends (not repeated) | **BROKEN**, as a known issue says, by calculation. Not played | **BROKEN**, as a known issue says, by calculation. Not played | **BROKEN**, as a known issue says, by calculation. Not played | **BROKEN**, as a known issue says, by calculation. Not played | **BROKEN**, as a known issue says, by calculation. Not played | **BROKEN**, as a known issue says, by calculation. Not played | **BROKEN**, as a known issue says, by calculation. Not played | not checked | **BROKEN**, as a known issue says, by calculation. Not played | **BROKEN**, as a known issue says, by calculation. Not played |
-| P16 | Any 2 servers may crash, lie or collude without learning or corrupting anything. | brief, second paragraph | kept as far as results go: three histories with one or two liars. What they learn was not checked | kept (13). What liars learn was not checked | kept (14). What liars learn was not checked | kept (22). What liars learn was not checked | kept (32). What liars learn was not checked | kept (36). What liars learn was not checked | **BROKEN** in `an-export-that-has-not-changed`. As for P11. No result was corrupted | **BROKEN** in `two-liars-forge-answers-and-receipts`, `two-liars-tell-a-firm-the-same-story`. **BROKEN** still, as known issues say: as for P11 | kept (8) | kept (56). No result was corrupted. **BROKEN** still, as known issues say: as for P11 | kept (52). No result was corrupted. **BROKEN** still, as known issues say: as for P11 |
-| P17 | A server that pauses for 2 seconds does not stall every round of the run. | brief, failures at scale | not checked for time. Runs finished with servers paused again and again | **BROKEN** in `a-run-under-faults-equals-its-rehearsal`, by its limit of time alone: see above. Other runs finished with servers paused | kept (2). Not for the time of a round | kept (3). One run had a member paused for 2 s in every 2.5 | kept (3). One run had a member paused for 2 s in every 2.5 | kept (3). One run had a member paused for 2 s in every 2.5 | kept (3). One run had a member paused for 2 s in every 2.5 | **BROKEN** in `a-run-under-faults-equals-its-rehearsal` | not checked | kept (3). One run had a member paused for 2 s in every 2.5 | kept (3). One run had a member paused for 2 s in every 2.5 |
-| P18 | A server may die halfway. Rebuilding its shares neither restarts the run nor leaks anything. | brief, failures at scale | kept: `demo` with one killed and one wiped at 40% redid one interval. Leaks were not checked | **BROKEN** in `a-run-under-faults-equals-its-rehearsal`, by its limit of time alone: see above. That run never began again. Leaks were not checked | kept (2). Leaks were not checked | kept (5). Leaks were not checked | kept (5). Leaks were not checked | kept (5). Leaks were not checked | kept (27). No rebuilt server had a seed that it must lack | **BROKEN** in `a-run-under-faults-equals-its-rehearsal` | not checked | kept (26). No rebuilt server had a seed that it must lack | kept (26). No rebuilt server had a seed that it must lack |
-| P19 | 30,000 firms can submit within the minute before the cutoff, and those that never confirm hold nothing up. | brief, failures at scale | kept, but for the minute: 30,000 of 30,000 were saved with two servers down, in 78 s on seven busy cores | kept (1). Only 200 firms, and not for time | kept (1). Only 200 firms, and not for time | kept (4). Only at 8,707 firms in the minute, on four cores: see above | kept (4). Only at 10,824 firms in the minute, on five cores | kept (4). Only at 8,759 firms in the minute, on four cores | kept (4). Only at 10,890 firms in the minute, on five cores | kept (4). Only at 6,522 firms in the minute, on three cores | not checked | kept (4). Only at 8,711 firms in the minute, on four cores | kept (4). Only at 8,762 firms in the minute, on four cores |
+| P1 | An invoice counts as saved only once its firm holds receipts from at least 5 of the 7 servers. | specification, promise 1 | kept: histories, by the servers that each saved book's receipts name, and `verify` | kept (229) | kept (229) | kept (270) | kept (381) | kept (426) | kept (450) | kept (326) | kept (166) | kept (476) | kept (519) |
+| P2 | A saved invoice survives any 2 servers losing their disks. | specification, promise 1 | **BROKEN**: an older folder undoes a saved book. Otherwise kept: histories, with 173 disks that were lost or rolled back | kept (4,379). Not against three faults | kept (4,287). Not against three faults | kept (4,435). Not against three faults | kept (928). Not against three faults | **BROKEN** in `books-race-crashes-of-all-seven`, `books-race-the-close`. As for P20. The scenes tell a run's book by its setoffs, which lack just the rows that were held back | kept (1,044). Not against three faults | kept (373) | kept (363) | kept (1,085). Not against three faults | kept (1,238). Not against three faults |
+| P3 | An invoice enters a run only if both the debtor and the creditor confirmed it. Otherwise it is excluded whole. | specification, promise 2 | kept: histories, with omitted and disputed invoices | kept (378) | kept (437) | kept (461) | kept (2,257) | kept (2,277) | kept (2,169) | kept (2,228) | kept (227) | kept (2,178) | kept (1,987) |
+| P4 | Both confirmations must have come before the cutoff. | specification, promise 2 | **BROKEN**: a book that is completed after the cutoff gets into the run | kept (2). **BROKEN** still, as a known issue says: for a few blocks after the cutoff | kept (2). **BROKEN** still, as a known issue says: for a few blocks after the cutoff | kept (2,847) | kept (3,737). **BROKEN** by a review's report: a late `reschedule` back-dates a run | kept (2,974) | kept (3,689) | kept (2,209) | not checked | kept (3,044) | kept (3,110) |
+| P5 | No setoff exceeds its invoice, in one run or over all runs. | specification, promise 3 | **BROKEN**: `watch` guesses what is booked, and a corrected e-invoice is set off again. Kept within each single run | kept (3,603). **BROKEN** still, as known issues say: by a debt that is billed anew, and by two wrong answers | kept (3,213). **BROKEN** still, as known issues say: by a debt that is billed anew, and by two wrong answers | kept (3,792). **BROKEN** still, as known issues say: by a debt that is billed anew, a credit note that is passed over, a thief's word, and two wrong answers | kept (9,560). **BROKEN** still, as a known issue says: by a debt that is billed anew, and by two wrong answers. **BROKEN** by a review's report: a credit note without a VAT id, and two more ways to bill anew | kept (9,013). **BROKEN** still, as known issues say: by a debt that is billed anew, by two wrong answers, and by confirmations that cover too much | **BROKEN** in `two-numbers-and-two-wrong-answers`. Those are known issues, and so are confirmations that cover too much. **BROKEN** by a review's report: a paid row, a changed date, a merged debt, and a credit note in an outage | kept (5,854). **BROKEN** still, as known issues say: two numbers, two wrong answers, a merged debt that a payment hides, and debts that are billed anew | **BROKEN** in `two-numbers-and-two-wrong-answers` | **BROKEN** in `two-numbers-and-two-wrong-answers`. Those are known issues, and so are a merged debt that a payment hides, a credit note under another VAT id, and debts that are billed anew | **BROKEN** in `two-numbers-and-two-wrong-answers`. Those are known issues, and so are a merged debt that a payment hides, a correction with a mistyped number, a setoff that a new folder cannot learn of, and debts that are billed anew |
+| P6 | Each firm's net position is unchanged by every published run. | specification, promise 3 | **BROKEN**: after `recover`, a one-sided sum is called whole. Kept in every certified statement | kept (345) | kept (338) | kept (399) | kept (502) | kept (491) | kept (559) | kept (209) | kept (293) | kept (558) | kept (548) |
+| P7 | Each run id has exactly one result. | specification, promise 3 | kept: histories, from two folders of each firm, and from each server alone | kept (343) | kept (336) | kept (397) | kept (498) | kept (487) | kept (555) | kept (207) | kept (291) | kept (554) | kept (544) |
+| P8 | Either every firm can fetch a run's result or none can. | specification, promise 4 | **BROKEN**, as the documents admit: two liars can show a result early (not repeated). Kept in histories | kept (7). **BROKEN** still, as a known issue says: two liars can open a result early | kept (8). **BROKEN** still, as a known issue says: two liars can open a result early | kept (11). **BROKEN** still, as a known issue says: two liars can open a result early | kept (13). **BROKEN** still, as a known issue says: two liars can open a result early | kept (13). **BROKEN** still, as a known issue says: two liars can open a result early | kept (15). **BROKEN** still, as a known issue says: two liars can open a result early | kept (4). **BROKEN** still, as a known issue says: two liars can open a result early | kept (8) | kept (15). **BROKEN** still, as a known issue says: two liars can open a result early | kept (15). **BROKEN** still, as a known issue says: two liars can open a result early |
+| P9 | While fewer than 5 servers are reachable, the run pauses and never publishes partially. | specification, promise 4 | kept: histories, in 148 outages | kept (3) | kept (3) | kept (3) | kept (3) | kept (3) | kept (4) | **BROKEN** in `outages-of-three-and-of-seven` | kept (3) | kept (4) | kept (4) |
+| P10 | A firm receives only its own invoices' setoff amounts. | specification, promise 5 | **BROKEN**, as the documents admit: reasons and the list of members. No statement in a history showed another firm's invoice | kept (1). **BROKEN** still, as a known issue says: the list of members, and reasons | kept (1). **BROKEN** still, as a known issue says: the list of members, and reasons | kept (1). **BROKEN** still, as a known issue says: the list of members, and reasons | kept (3,954). **BROKEN** still, as a known issue says: the list of members, reasons, and the scale of debts | kept (3,674). **BROKEN** still, as a known issue says: the list of members, reasons, and the scale of debts | kept (4,021). **BROKEN** still, as a known issue says: the list of members, reasons, and the scale of debts | kept (1,861). **BROKEN** still, as a known issue says: the list of members, reasons, and the scale of debts | kept (1,682) | kept (3,744). **BROKEN** still, as a known issue says: the list of members, reasons, and the scale of debts | kept (3,809). **BROKEN** still, as a known issue says: the list of members, reasons, and the scale of debts |
+| P11 | Transcripts seen by any 2 servers are unchanged when other firms' inputs change. | specification, promise 5 | **BROKEN**, as the documents admit: the padded sizes, and the modes that stop early (not repeated) | **BROKEN**, as a known issue says: the padded sizes. Not played | **BROKEN**, as a known issue says: the padded sizes. Not played | **BROKEN**, as a known issue says: the padded sizes. Not played | **BROKEN**, as a known issue says: the padded sizes of larger books. Not played | **BROKEN**, as a known issue says: the padded sizes of larger books. Not played | **BROKEN** in `an-export-that-has-not-changed`. One server sees whether a firm's invoices have changed between two sendings. The padded sizes of larger books are a known issue | kept (1). **BROKEN** still, as known issues say: the padded sizes of larger books, and whether a list has changed, from a run's 26th sending on or in a retry | **BROKEN** in `two-economies-look-alike` | kept (12). **BROKEN** still, as known issues say: the padded sizes of larger books, and whether a list has changed, from a run's 26th sending on or in a retry | kept (12). **BROKEN** still, as known issues say: the padded sizes of larger books, and whether a list has changed, from a run's 26th sending on or in a retry |
+| P12 | No firm or operator sees anyone else's invoices. | specification, first paragraph | not checked | kept (503). That is only a search of the disks for one invoice in the clear | kept (511). That is only a search of the disks for one invoice in the clear | kept (468). That is only a search of the disks for one invoice in the clear | kept (496). That is only a search of the disks for one invoice in the clear | kept (489). That is only a search of the disks for one invoice in the clear | **BROKEN** in `an-export-that-has-not-changed`. A supplier and one server can test a guess of another firm's invoice. No server's memory or disk had one in the clear | kept (27). **BROKEN** still, as a known issue says: a supplier who causes 25 sendings can test guesses with one server | kept (491) | kept (508). No server's memory or disk had an invoice in the clear. **BROKEN** still, as a known issue says: a supplier who causes 25 sendings can test guesses with one server | kept (527). No server's memory or disk had an invoice in the clear. **BROKEN** still, as a known issue says: a supplier who causes 25 sendings can test guesses with one server |
+| P13 | A run finds the largest set of partial setoffs that leaves every net position unchanged. | specification, first paragraph | **BROKEN**, as the documents admit: 99.93% of a plane of 1,500 firms. Histories lost one cent in all. Colluders, and some honest shapes, lose nearly everything | **BROKEN** in `honest-shapes`. That is a known issue | kept (3). **BROKEN** still, as known issues say: other long and giant circles, and planes | kept (3). **BROKEN** still, as known issues say: other long and giant circles, and planes | kept (24). **BROKEN** still, as known issues say: long and giant circles, colluders, and planes | kept (24). **BROKEN** still, as known issues say: long and giant circles, colluders, and planes | kept (24). **BROKEN** still, as known issues say: long and giant circles, colluders, and planes | kept (12). **BROKEN** still, as known issues say: long and giant circles, colluders, and planes | kept (8) | kept (24). **BROKEN** still, as known issues say: long and giant circles, colluders, and planes | kept (24). **BROKEN** still, as known issues say: long and giant circles, colluders, and planes |
+| P14 | There is one full run each night, and a larger one at month end. | specification, first paragraph | kept: histories, by the clock, over a month end | kept (2) | kept (2) | kept (3) | kept (4). **BROKEN** by a review's report: as for P31 | kept (4) | kept (16) | **BROKEN** in `last-days-over-summer-time-and-a-month-end`, `outage-over-three-cutoffs` | kept (13) | kept (16) | kept (16) |
+| P15 | It serves 400,000 firms and 12 million invoices, in a run of about 40 minutes. | specification | **BROKEN**, as the documents admit for lying servers and month ends (not repeated) | **BROKEN**, as a known issue says, by calculation. Not played | **BROKEN**, as a known issue says, by calculation. Not played | **BROKEN**, as a known issue says, by calculation. Not played | **BROKEN**, as a known issue says, by calculation. Not played | **BROKEN**, as a known issue says, by calculation. Not played | **BROKEN**, as a known issue says, by calculation. Not played | **BROKEN**, as a known issue says, by calculation. Not played | not checked | **BROKEN**, as a known issue says, by calculation. Not played | **BROKEN**, as a known issue says, by calculation. Not played |
+| P16 | Any 2 servers may crash, lie or collude without learning or corrupting anything. | specification, second paragraph | kept as far as results go: three histories with one or two liars. What they learn was not checked | kept (13). What liars learn was not checked | kept (14). What liars learn was not checked | kept (22). What liars learn was not checked | kept (32). What liars learn was not checked | kept (36). What liars learn was not checked | **BROKEN** in `an-export-that-has-not-changed`. As for P11. No result was corrupted | **BROKEN** in `two-liars-forge-answers-and-receipts`, `two-liars-tell-a-firm-the-same-story`. **BROKEN** still, as known issues say: as for P11 | kept (8) | kept (56). No result was corrupted. **BROKEN** still, as known issues say: as for P11 | kept (52). No result was corrupted. **BROKEN** still, as known issues say: as for P11 |
+| P17 | A server that pauses for 2 seconds does not stall every round of the run. | specification, failures at scale | not checked for time. Runs finished with servers paused again and again | **BROKEN** in `a-run-under-faults-equals-its-rehearsal`, by its limit of time alone: see above. Other runs finished with servers paused | kept (2). Not for the time of a round | kept (3). One run had a member paused for 2 s in every 2.5 | kept (3). One run had a member paused for 2 s in every 2.5 | kept (3). One run had a member paused for 2 s in every 2.5 | kept (3). One run had a member paused for 2 s in every 2.5 | **BROKEN** in `a-run-under-faults-equals-its-rehearsal` | not checked | kept (3). One run had a member paused for 2 s in every 2.5 | kept (3). One run had a member paused for 2 s in every 2.5 |
+| P18 | A server may die halfway. Rebuilding its shares neither restarts the run nor leaks anything. | specification, failures at scale | kept: `demo` with one killed and one wiped at 40% redid one interval. Leaks were not checked | **BROKEN** in `a-run-under-faults-equals-its-rehearsal`, by its limit of time alone: see above. That run never began again. Leaks were not checked | kept (2). Leaks were not checked | kept (5). Leaks were not checked | kept (5). Leaks were not checked | kept (5). Leaks were not checked | kept (27). No rebuilt server had a seed that it must lack | **BROKEN** in `a-run-under-faults-equals-its-rehearsal` | not checked | kept (26). No rebuilt server had a seed that it must lack | kept (26). No rebuilt server had a seed that it must lack |
+| P19 | 30,000 firms can submit within the minute before the cutoff, and those that never confirm hold nothing up. | specification, failures at scale | kept, but for the minute: 30,000 of 30,000 were saved with two servers down, in 78 s on seven busy cores | kept (1). Only 200 firms, and not for time | kept (1). Only 200 firms, and not for time | kept (4). Only at 8,707 firms in the minute, on four cores: see above | kept (4). Only at 10,824 firms in the minute, on five cores | kept (4). Only at 8,759 firms in the minute, on four cores | kept (4). Only at 10,890 firms in the minute, on five cores | kept (4). Only at 6,522 firms in the minute, on three cores | not checked | kept (4). Only at 8,711 firms in the minute, on four cores | kept (4). Only at 8,762 firms in the minute, on four cores |
 
 ## Saving a book
 

@@ -63,7 +63,7 @@ The run itself gets stuck in only some of those seeds, since the liars must also
 3. **A member voted for a checkpoint whose older parts it had just erased** (seed 4378, one in 34,000). It stalled between reading the log and voting, the run ended meanwhile, and only the parts that it had newly written were pinned.
    That vote could no longer count, so nothing was at risk. We could have taught the check so, but pinning all the parts took one line and keeps the rule simple. The unchanged parts of an archive are still not pinned, which is harmless for the same reason.
 
-**Faults of the test**, each checked by somebody else to be no weaker once mended:
+**Faults of the test**, each checked by another model to be no weaker once mended:
 - One task started a server while another was replacing its disks, and the library found its journal gone. The old simulator had this race too.
 - The disk of the runs stayed full after the faults had ended. With a liar and an operator being replaced, that made three.
 - A fault filled a new operator's disk while the test was founding its log, and the test took the refusal for a failure (seed 77290). It now makes room, as at any start.

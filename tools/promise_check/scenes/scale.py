@@ -1,4 +1,4 @@
-"""The brief's failures at scale, floods and upgrades, as large as one machine allows."""
+"""The specification's failures at scale, floods and upgrades, as large as one machine allows."""
 import contextlib
 import itertools
 import json
@@ -40,7 +40,7 @@ def run_at(c, progress):
 
 @scene("rush", minutes=4, is_slow=True)
 def rush_before_a_cutoff(c):
-    """Play it alone. 2,000 firms a core, up to the brief's 30,000, are due in 55 s. More keep coming past the cutoff."""
+    """Play it alone. 2,000 firms a core, up to the specification's 30,000, are due in 55 s. More keep coming past the cutoff."""
     firms = min(30_000, 2000 * len(os.sched_getaffinity(0)))
     rate, cutoff = firms / 55, (time.time() + 3600) // 60 * 60
     c.open(edit=with_cutoff(cutoff))
