@@ -66,7 +66,7 @@ enum Command {
         /// Where to listen. By default, at `listen_runs` in that directory's server.toml, or else at 0.0.0.0:7402.
         #[arg(long, value_name = "HOST:PORT")]
         listen: Option<String>,
-        // Off by default, as for `run`.
+        // Off by default, and turned on by the demo and the tests, as for `run`. See `journal/demo.md`.
         /// Exit when stdin closes.
         #[arg(long, hide = true)]
         exit_with_stdin: bool,

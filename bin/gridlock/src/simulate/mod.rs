@@ -65,10 +65,10 @@ pub struct Args {
     // without it took 69 s and 1.5 GB a server. The saving itself was not measured. Turn it on to fit a full-size
     // economy on one machine. See `journal/the-log.md`.
     /// Leave out the encrypted backup, in which a real firm stores names and dates.
-    #[arg(long, alias = "no-annex")]
+    #[arg(long)]
     no_backup: bool,
     /// How long a firm keeps trying.
-    #[arg(long, value_name = "SECONDS", default_value_t = 300, alias = "patience")]
+    #[arg(long, value_name = "SECONDS", default_value_t = 300)]
     timeout: u32,
     /// Write `invoice,setoff_cents` for the rows whose debtor is in this part, as the debtors fetched them.
     #[arg(long, value_name = "FILE")]

@@ -32,8 +32,13 @@ pub struct Settings {
     pub allow_swap: Option<bool>,
     /// How many threads compute. By default, one for each core.
     pub threads: Option<usize>,
+    // Off by default, since shorter intervals cost traffic and longer ones lose more at a crash. It gives a run of a few
+    // firms many checkpoints, a gain that has no measure. Turn it on only in tests. See `journal/checkpoints.md`.
     /// The time between a run's checkpoints that this server would like.
     pub segment_ms: Option<u64>,
+    // Off by default, since each worker is one more machine that holds the server's key. Four machines need about half
+    // the memory each, and `docs/shards.md` has their speed. Turn it on if a night does not fit in one machine, or
+    // waits for its link. See `journal/shards.md`.
     /// The operator's other machines, each as the `HOST:PORT` at which all operators reach its `gridlock server work`.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub workers: Vec<String>,
