@@ -5,7 +5,7 @@ that the tests catch what somebody thought of.
 
 ## Fuzzing
 
-`tools/fuzz` runs 25 targets under libFuzzer. `cargo fuzz` wants a nightly compiler for its sanitizers, but coverage needs only flags that the stable one passes
+`tools/fuzz` runs 29 targets under libFuzzer. `cargo fuzz` wants a nightly compiler for its sanitizers, but coverage needs only flags that the stable one passes
 to LLVM. So there is no AddressSanitizer, and the targets check other things: no panic or overflow, a bound on memory in proportion to the input, and that what is
 decoded survives being written again.
 
@@ -40,6 +40,35 @@ Neither library takes a limit on what it inflates. `lopdf` has one for each stre
 
 No target covers the parts of an archive or of a refresh, which are checked by their hash first, nor the HTTP in front of `firm ui`, nor the small notes that programs keep for themselves, such as that of `watch`.
 `page` has no servers, so it follows a request only until that would wait for one.
+
+### After f74d5809
+
+**Two new formats had no target that reached them.** Nothing spoke to a worker. Cursors had a decoder in `run-files`, but no valid input to start from.
+`worker` now plays a server to a real worker, and `checkpoint` starts from the cursors and parts of a real run. Each failed within 20 s.
+
+| Found | How | Now |
+|---|---|---|
+| An order that claims more bytes than it has made a shard panic | `worker`, at its 46th input | Refused |
+| A cursor whose rows do not divide its part made the run panic | `checkpoint`, after 31,080 inputs | A bad checkpoint |
+| A piece could claim any length, or name a shard that does not exist. An assignment could do likewise. | By reading, after the first | Refused. A message gets room for at most 128 times what has come of it. The cost of growing it was not measured. |
+
+None is open to a liar: each takes the operator's own key, or bytes with the hash that the log names.
+We also added seeds for the log's queries about snapshots, for states in mid-run, and for the votes of f74d5809.
+
+**The campaign was short.** Each of the 29 targets had 150 or 200 s, on four cores that tests kept busy, with the decoders of a90c7f3c. Nothing else was found.
+
+| Target | Inputs | Target | Inputs |
+|---|---|---|---|
+| `request`, `response` | 1.1 and 1.2 million | `firm-queue` | 26,000 |
+| `checkpoint`, once mended | 442,000 | `server` | 12,000 |
+| `snapshot` | 349,000 | `commands` | 6,200 |
+| `charter` | 337,000 | `worker`, once mended | 3,600 |
+| `bank-statement` | 161,000 | `firm`, which has the book's private part | 2,900, and then 4,800 more |
+| `restart` | 37,000 | `committee` | 319 |
+
+A few thousand inputs show little. `worker` decodes orders but carries none out, since its committee has no other member.
+`workbook` at first broke its bound of 5.2 s by the clock on one of its own seeds, which takes 1.3 s of a processor: it ran at a low priority there.
+At the usual priority, and with the same bound, it took 18,000 inputs.
 
 ## Mutants
 

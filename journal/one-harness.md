@@ -11,7 +11,10 @@ The test of ten nights accepted any result above zero on a fixed night, where th
 | The model in the test of ten nights | The same script writes a history, and `promises::check` judges it. It gains the floor, the rehearsal and that bound. |
 | The copy of a firm's account in `testing/in-process` | `State::account`, which the server calls too |
 
-That deleted about 680 lines and added about 630, of which many only moved. We had expected more. Most of a harness turned out to be its workload, and every scene had to stay.
+That deleted about 690 lines and added about 650, of which many only moved. We had expected more. Most of a harness turned out to be its workload, and every scene had to stay.
+
+**Our first port of the ten nights failed.** Eight runs were optimal but differed from their rehearsals. A firm's program keeps a slot for an invoice that is settled, and the record lacked those.
+Slots of no cents can change which of several optima is found. The record must now equal the saved book slot for slot.
 
 **One trap.** The cluster starts any server that is not running. The long histories start all seven each morning, so a server that had crashed by itself would have come back unnoticed.
 They therefore still note which servers they stopped, and start only those.
