@@ -35,6 +35,15 @@ pub fn at_most(value: &Int, most: i32) -> Int {
     value.min(&Int::constant(value.span(), most.into()))
 }
 
+/// The nearest number from `least` to `most` where `condition` is set, and zero elsewhere.
+pub fn clamped(value: &Int, least: i32, most: i32, condition: &Bits) -> Int {
+    let range = least.min(0).into()..=most.max(0).into();
+    let [least, most] = [least, most].map(|bound| Int::constant(value.span(), bound.into()));
+    let [is_under, is_over] = [value.is_below(&least), most.is_below(value)].map(|is| is & condition);
+    let is_within = condition ^ &is_under ^ &is_over;
+    Int::select([(&is_under, least), (&is_over, most), (&is_within, value.clone())]).assume_range(range)
+}
+
 /// Vector `k` says where the number is `k`.
 pub fn one_hot(value: &Int) -> Vec<Bits> {
     value.one_hot(&Bits::constant(value.span(), true))
@@ -50,7 +59,11 @@ pub fn mask(value: &Int) -> Int {
 
 /// The logarithm in quarters of a bit: the place of the highest one, and the two bits after it. That of zero is zero.
 pub fn log(value: &Int) -> Int {
-    let ones = value.shallow_thermometer();
+    log_by(value, &value.shallow_thermometer())
+}
+
+/// The same from the number's thermometer.
+pub fn log_by(value: &Int, ones: &Int) -> Int {
     let after_highest = |distance: usize| {
         let case = |i: usize| (ones.bit(i) ^ ones.bit(i + 1)) & value.bit(i - distance);
         Bits::parity_of(value.span(), (distance..value.bits().len()).map(case))

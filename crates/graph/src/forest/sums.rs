@@ -28,13 +28,32 @@ impl Forest<'_> {
 
     /// For each firm, the sum over itself and all firms above it, wrapped around to the range of `values`.
     pub fn ancestor_sums(&self, machine: &mut Machine, values: &Int) -> Result<Int, Abort> {
-        // An exit takes back what its entry added: it adds the complement, and one.
-        let is_exit = &self.shape.tour.is_exit;
         let walked = self.to_walk(machine, values, values)?;
-        let walked = Int::from_fn(values.range(), |i| walked.bit(i) ^ is_exit);
-        let sums = machine.running_sums(&walked, is_exit)?;
+        let is_negative = Bits::constant(walked.span(), false);
+        self.sums_from_roots(machine, &walked.assume_range(values.range()), &is_negative)
+    }
+
+    /// The same for numbers that have a sign apart, in `width` bits with the sign. Only their own bits are sent out.
+    pub fn signed_ancestor_sums(
+        &self,
+        machine: &mut Machine,
+        magnitudes: &Int,
+        is_negative: &Bits,
+        width: usize,
+    ) -> Result<Int, Abort> {
+        let both = Int::unsigned(&[std::slice::from_ref(is_negative), magnitudes.bits()].concat());
+        let walked = self.to_walk(machine, &both, &both)?;
+        let range = -1 << (width - 1)..=(1 << (width - 1)) - 1;
+        self.sums_from_roots(machine, &(&walked >> 1).assume_range(range), &walked.bit(0))
+    }
+
+    fn sums_from_roots(&self, machine: &mut Machine, walked: &Int, is_negative: &Bits) -> Result<Int, Abort> {
+        // An exit takes back what its entry added. To subtract is to add the complement, and one.
+        let subtracts = &self.shape.tour.is_exit ^ is_negative;
+        let terms = Int::from_fn(walked.range(), |i| walked.bit(i) ^ &subtracts);
+        let sums = machine.running_sums(&terms, &subtracts)?;
         let [at_entry, _] = self.from_walk(machine, &sums)?;
-        Ok(at_entry.assume_range(values.range()))
+        Ok(at_entry.assume_range(walked.range()))
     }
 
     /// For each firm, the bitwise XOR over itself and all firms below it.

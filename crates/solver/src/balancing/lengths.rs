@@ -10,7 +10,7 @@ use gridlock_graph::{Graph, Sides};
 
 use super::flows::Flows;
 use super::schedule::Sweep;
-use crate::descent::{PRICE_FRACTION, gains};
+use crate::descent::{GAIN_FRACTION, gains};
 use crate::labels::Direction;
 
 /// The last class has all arcs that lack more.
@@ -56,7 +56,7 @@ impl Lengths {
         let own = graph.copy_to_reverse_arcs(machine, &own)?;
 
         let gain = gains(machine, graph, price)?;
-        let quarters = (&gain.magnitude() >> (PRICE_FRACTION - 2)).saturate(TOLL_BITS + 1);
+        let quarters = (&gain.magnitude() >> (GAIN_FRACTION - 2)).saturate(TOLL_BITS + 1);
         let toll = (&quarters.plus(1) >> 1).saturate(TOLL_BITS);
         let toll = Int::unsigned(&[&[gain.is_negative()], toll.bits()].concat());
         let toll = graph.copy_to_reverse_arcs(machine, &toll)?;

@@ -11,6 +11,7 @@ mod prices;
 mod schedule;
 mod stage;
 mod steps;
+mod subtrees;
 mod sums;
 #[cfg(test)]
 mod tests;
@@ -19,29 +20,30 @@ mod weights;
 mod window;
 
 use gridlock_book::Side::Payable;
-use gridlock_circuit::{Abort, Bits, Coins, Int, Key, SecretState, Vector};
+use gridlock_circuit::{Abort, Coins, Int, Key, SecretState, Vector};
 use gridlock_graph::{Graph, Oblivious, Sides};
 
 use self::point::{Capacities, Point, flow_bits};
 pub use self::prices::gains;
 use self::schedule::Rule;
-pub use self::schedule::{DescentSchedule, PRICE_BITS, PRICE_FRACTION};
+pub use self::schedule::{DescentSchedule, GAIN_FRACTION, PRICE_BITS, PRICE_FRACTION};
 pub use self::stage::DescentStage;
 use self::stage::Task;
-use self::steps::Stepper;
+use self::steps::{FIRM_STEPS, SUBTREE_STEPS, Step, Stepper};
+use self::subtrees::Subtrees;
+use self::sums::Sums;
 use self::window::Window;
-use crate::numbers::{at_least, at_most, wrapped};
-use crate::tree::{MEND_WEIGHTS, Probe, Tree};
+use crate::numbers::{log_by, wrapped};
+use crate::tree::{MEND_WEIGHTS, Tree};
 
 const FLOW: Key<Vector> = Key::new("descent: flows");
 const PRICES: Key<Vector> = Key::new("descent: prices");
-const EARLIER_PRICES: Key<Vector> = Key::new("descent: prices a step ago");
 const VELOCITIES: Key<Vector> = Key::new("descent: last moves of prices");
 const WEIGHTS: Key<Vector> = Key::new("descent: weights");
-const GAIN_BITS: Key<Vector> = Key::new("descent: lengths of gains at the weighing");
-const FIRM_STEPS: Key<Vector> = Key::new("descent: steps of firms");
-const SUBTREE_STEPS: Key<Vector> = Key::new("descent: steps of subtrees");
-const LINK_WEIGHTS: Key<Vector> = Key::new("descent: weights of links");
+/// At the end of the last Newton step, the gains and the places of their highest bits.
+const GAINS: Key<Vector> = Key::new("descent: gains");
+const GAIN_PLACES: Key<Vector> = Key::new("descent: lengths of gains");
+const TRIALS: Key<Vector> = Key::new("descent: trials");
 
 /// Once a descent has ended, each payable's flow in cents.
 pub fn flow(state: &mut SecretState, graph: &Graph) -> Int {
@@ -77,8 +79,17 @@ pub struct Descent<'s, 'a, 'b> {
 type Parts = Vec<(Key<Vector>, Int)>;
 
 impl Descent<'_, '_, '_> {
-    /// Does one stage, and returns the next if there is one.
+    /// Does as many stages as the schedule puts between two checkpoints, and returns the next if there is one.
     pub fn step(&mut self, stage: DescentStage) -> Result<Option<DescentStage>, Abort> {
+        let mut next = self.run(stage)?;
+        for _ in 1..self.schedule.iterations_a_stage {
+            let Some(stage) = next else { break };
+            next = self.run(stage)?;
+        }
+        Ok(next)
+    }
+
+    fn run(&mut self, stage: DescentStage) -> Result<Option<DescentStage>, Abort> {
         let schedule = self.schedule;
         let mending = (stage.mend(schedule))
             .map(|(mend, at)| mend.record(self.machine, self.state, self.coins, at))
@@ -87,15 +98,20 @@ impl Descent<'_, '_, '_> {
             let parts = match task {
                 Task::Start => self.start()?,
                 Task::Weigh { step } => self.weigh(step)?,
+                Task::Survey { step } => self.survey(step)?,
                 Task::Probe { step } => self.probe(step)?,
-                Task::Iterate { step, done } => self.iterate(step, done)?,
+                Task::Try { step, done } => self.try_prices(step, done)?,
+                Task::Answer { step, done } => {
+                    let subtrees = Stepper::take(self.state, SUBTREE_STEPS, &self.graph.firms);
+                    self.answer(step, done, &subtrees)?
+                }
                 Task::Round => self.round(),
             };
             self.state
                 .put(self.machine, &Vec::from_iter(parts.iter().map(|(key, value)| key.with(value))))?;
         }
         let mend = mending.map(|mending| mending.finish(self.machine, self.state)).transpose()?;
-        Ok(stage.next(schedule, mend.flatten()))
+        Ok(stage.next(schedule, mend))
     }
 
     fn start(&mut self) -> Result<Parts, Abort> {
@@ -106,8 +122,13 @@ impl Descent<'_, '_, '_> {
         let exists = capacities.size.is_nonzero();
         let mut parts = Point::start(&self.schedule.start(), &bound, &exists).parts();
         // The first tree follows the accounts that will be heavy once the flows have grown.
-        parts.push((MEND_WEIGHTS, weights::clamped(&(&bound >> 2), &exists)));
-        parts.extend([PRICES, EARLIER_PRICES].map(|key| (key, Int::constant(&self.graph.firms, 0))));
+        parts.push((MEND_WEIGHTS, weights::nearest(&(&bound >> 2), &exists)));
+        parts.extend(Sums::capacities_of_pairs(self.graph));
+        parts.extend([
+            (PRICES, Int::constant(&self.graph.firms, 0)),
+            (GAINS, Int::constant(bound.span(), 1 << GAIN_FRACTION)),
+            (GAIN_PLACES, Int::constant(bound.span(), GAIN_FRACTION as i128)),
+        ]);
         Ok(parts)
     }
 
@@ -116,111 +137,86 @@ impl Descent<'_, '_, '_> {
         let capacities = Capacities::load(self.state, self.graph);
         let point = Point::take(self.state, self.graph);
         let (window, weights) = Window::new(self.machine, self.graph, &rule, &capacities, &point)?;
-        Ok([window.parts(), vec![(WEIGHTS, weights), (GAIN_BITS, point.gain_bits)]].concat())
+        Ok([window.parts(), vec![(WEIGHTS, weights)]].concat())
     }
 
-    /// Finds the divisors of firms and subtrees, and beside that their first imbalances and steps.
-    fn probe(&mut self, step: usize) -> Result<Parts, Abort> {
+    fn survey(&mut self, step: usize) -> Result<Parts, Abort> {
         let graph = self.graph;
-        let rule = self.rule(step);
+        let rule = &self.rule(step);
         let old_tree = Tree::load(self.machine, self.state)?;
         if self.schedule.mend(step).is_some() {
             Tree::adopt_mended(self.machine, self.state)?;
         }
-        let tree = Tree::load(self.machine, self.state)?;
+        let tree = &Tree::load(self.machine, self.state)?;
         let old_links = Sides::from_fn(|side| Int::from(&old_tree.to_parent(side)));
-        let keeps_link = tree.at_parent_arc(&old_links).bit(0);
-        let weights = self.state.take(WEIGHTS, graph.accounts(Payable).inner());
+        let keeps_link = (step > 0).then(|| tree.at_parent_arc(&old_links).bit(0));
+        let [weights, gain, gain_bits] =
+            [WEIGHTS, GAINS, GAIN_PLACES].map(|key| self.state.take(key, graph.accounts(Payable).inner()));
         let mut parts = Vec::from_iter(self.schedule.mend(step + 1).map(|_| (MEND_WEIGHTS, weights.clone())));
         let weights = graph.copy_to_reverse_arcs(self.machine, &weights)?;
-        let firms = Stepper::of_firms(&weights::firm_divisor(graph, &rule, &weights));
-        let (subtrees, link_weights) = self.set_up_subtrees(step, &tree, &weights, &keeps_link)?;
+        parts.extend(Stepper::of_firms(&weights::firm_divisor(graph, rule, &weights)).parts(FIRM_STEPS));
+        let subtrees = Subtrees { tree, rule, coins: self.coins };
+        parts.extend(subtrees.survey(self.machine, self.state, &weights, &gain_bits, keeps_link)?);
 
         let window = Window::load(self.state, graph);
-        let latest = prices(self.state, graph);
-        let prices = prices::extrapolate(&rule, &latest, &self.state.get(EARLIER_PRICES, &graph.firms));
-        let trial = window.trial(&rule, &gains(self.machine, graph, &prices)?);
-        let of_firms = window.sums.imbalance(self.machine, graph, &trial)?;
-        let of_subtrees = tree.subtree_sums(self.machine, &of_firms)?;
-        parts.extend(firms.answer(&rule, false, &of_firms).parts(FIRM_STEPS));
-        parts.extend(subtrees.answer(&rule, false, &of_subtrees).parts(SUBTREE_STEPS));
-        parts.extend([
-            (LINK_WEIGHTS, link_weights),
-            (PRICES, prices),
-            (EARLIER_PRICES, latest),
-            (VELOCITIES, Int::constant(&graph.firms, 0)),
-        ]);
+        parts
+            .extend(Sums::new(self.machine, self.state, graph, rule, &window.is_full, &window.unit)?.parts());
+        parts.extend([(TRIALS, window.trial(rule, &gain)), (VELOCITIES, Int::constant(&graph.firms, 0))]);
         Ok(parts)
     }
 
-    /// Also returns the weights of their links.
-    fn set_up_subtrees(
-        &mut self,
-        step: usize,
-        tree: &Tree,
-        weights: &Sides<Int>,
-        keeps_link: &Bits,
-    ) -> Result<(Stepper, Int), Abort> {
-        let graph = self.graph;
-        let rule = self.rule(step);
-        let probe = Probe { samples: rule.samples, gain: rule.subtree_gain, number: step };
-        // Unless they are deferred, so many exchanges are cut into two evaluations.
-        let mut divisor = self.machine.defer(|machine| tree.probe(machine, weights, probe, self.coins))?;
-        let link_weights = tree.at_parent_arc(weights);
-        if step > 0 {
-            // The probe is rough. Where the link is the same, what the last step learned corrects it by a few bits.
-            let last = Stepper::take(self.state, SUBTREE_STEPS, &graph.firms);
-            let learned = &last.divisor + &link_weights - self.state.get(LINK_WEIGHTS, &graph.firms);
-            let applies = keeps_link & last.is_active();
-            let change = at_most(&at_least(&(learned - &divisor), -rule.learned_below), rule.learned_above);
-            divisor = (divisor + change.when(&applies)).positive_part();
-        }
-
-        let gain_bits = self.state.take(GAIN_BITS, graph.accounts(Payable).inner());
-        let gain_bits = tree.read_links(self.machine, &gain_bits)?;
-        let has_child = graph.any(|side| tree.to_child(side).clone());
-        Ok((Stepper::of_subtrees(&rule, &divisor, &gain_bits, &has_child), link_weights))
+    fn probe(&mut self, step: usize) -> Result<Parts, Abort> {
+        let tree = &Tree::load(self.machine, self.state)?;
+        let subtrees = Subtrees { tree, rule: &self.rule(step), coins: self.coins };
+        let stepper = subtrees.stepper(self.machine, self.state)?;
+        self.answer(step, 0, &stepper)
     }
 
-    /// Moves the prices by their steps, and finds the next steps.
-    fn iterate(&mut self, step: usize, done: usize) -> Result<Parts, Abort> {
+    fn answer(&mut self, step: usize, done: usize, subtrees: &Stepper) -> Result<Parts, Abort> {
         let graph = self.graph;
-        let rule = self.rule(step);
+        let rule = &self.rule(step);
         let tree = Tree::load(self.machine, self.state)?;
-        let window = Window::load(self.state, graph);
-        let [firms, subtrees] =
-            [FIRM_STEPS, SUBTREE_STEPS].map(|key| Stepper::take(self.state, key, &graph.firms));
+        let trial = self.state.take(TRIALS, graph.accounts(Payable).inner());
+        let of_firms = Sums::load(self.state, graph).imbalance(self.machine, graph, &trial)?;
+        let of_subtrees = tree.subtree_sums(self.machine, &of_firms)?;
+        let firms = Stepper::take(self.state, FIRM_STEPS, &graph.firms).answer(rule, false, &of_firms);
+        let subtrees = subtrees.answer(rule, rule.may_double(done), &of_subtrees);
+        Ok([firms.parts(FIRM_STEPS), subtrees.parts(SUBTREE_STEPS)].concat())
+    }
 
+    fn try_prices(&mut self, step: usize, done: usize) -> Result<Parts, Abort> {
+        let graph = self.graph;
+        let rule = &self.rule(step);
+        let tree = Tree::load(self.machine, self.state)?;
+        let own = Stepper::last_step(self.state, FIRM_STEPS, &graph.firms);
         // A firm's first step counts half.
-        let own = &firms.step >> usize::from(done == 0);
-        let from_above = tree.ancestor_sums(self.machine, &wrapped(&subtrees.step, PRICE_BITS))?;
+        let own = Step { length: &own.length >> usize::from(done == 0), ..own };
+        let Step { length, falls } = Stepper::last_step(self.state, SUBTREE_STEPS, &graph.firms);
+        let from_above = tree.signed_ancestor_sums(self.machine, &length, &falls, PRICE_BITS)?;
         let last_move = self.state.take(VELOCITIES, &graph.firms);
         let velocity = prices::velocity(&last_move, rule.momentum(done), &own, &from_above);
         let prices = wrapped(&(prices(self.state, graph) + &velocity), PRICE_BITS);
         let gain = gains(self.machine, graph, &prices)?;
-        let trial = window.trial(&rule, &gain);
-
-        let mut parts = vec![(PRICES, prices)];
-        if done + 1 == rule.iterations {
-            Window::remove(self.state);
-            parts.extend(window.moved(&rule, &trial, &gain).parts());
-            parts.extend(subtrees.parts(SUBTREE_STEPS));
-        } else {
-            let of_firms = window.sums.imbalance(self.machine, graph, &trial)?;
-            let of_subtrees = tree.subtree_sums(self.machine, &of_firms)?;
-            parts.extend(firms.answer(&rule, false, &of_firms).parts(FIRM_STEPS));
-            parts
-                .extend(subtrees.answer(&rule, rule.may_double(done + 1), &of_subtrees).parts(SUBTREE_STEPS));
-            parts.push((VELOCITIES, velocity));
+        let window = Window::load(self.state, graph);
+        let trial = window.trial(rule, &gain);
+        if done + 1 < rule.iterations {
+            return Ok(vec![(PRICES, prices), (VELOCITIES, velocity), (TRIALS, trial)]);
         }
-        Ok(parts)
+
+        Window::remove(self.state);
+        Sums::remove(self.state);
+        Stepper::take(self.state, FIRM_STEPS, &graph.firms);
+        // The trials take as many layers as this plain thermometer.
+        let log_of_gain = log_by(&gain.magnitude(), &gain.magnitude().thermometer());
+        let point = window.moved(rule, &trial, &gain.is_negative(), &log_of_gain);
+        Ok([point.parts(), vec![(PRICES, prices), (GAIN_PLACES, &log_of_gain >> 2), (GAINS, gain)]].concat())
     }
 
     fn round(&mut self) -> Parts {
         Capacities::remove(self.state);
-        Stepper::take(self.state, SUBTREE_STEPS, &self.graph.firms);
-        self.state.remove(LINK_WEIGHTS);
-        self.state.remove(EARLIER_PRICES);
+        Sums::remove_capacities_of_pairs(self.state);
+        Subtrees::remove(self.state, &self.graph.firms);
+        [GAINS, GAIN_PLACES].into_iter().for_each(|key| self.state.remove(key));
         vec![(FLOW, Point::take(self.state, self.graph).flow(self.graph))]
     }
 

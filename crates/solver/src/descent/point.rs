@@ -4,7 +4,7 @@ use gridlock_book::Side::{Payable, Receivable};
 use gridlock_circuit::{Abort, Bits, Int, Key, Machine, SecretState, Vector};
 use gridlock_graph::Graph;
 
-use super::schedule::{DIGIT_BITS, FLOW_FRACTION, PRICE_FRACTION, Snap, Start, TRIAL_BITS};
+use super::schedule::{DIGIT_BITS, FLOW_FRACTION, Snap, Start};
 use crate::numbers::{at_least, at_most, largest, log, low, one_hot, plus};
 
 /// For each payable, where its flow is. Logarithms are in quarters of a bit.
@@ -18,8 +18,6 @@ pub struct Point {
     pub scale: Int,
     /// The logarithm of its dual slack, before the floors of the next step.
     pub slack: Int,
-    /// The place of the highest bit of its gain.
-    pub gain_bits: Int,
 }
 
 /// The accounts' capacities, as the descent sees them.
@@ -31,13 +29,12 @@ pub struct Capacities {
 }
 
 const SIZE: Key<Vector> = Key::new("descent: sizes");
-const POINT: [Key<Vector>; 6] = [
+const POINT: [Key<Vector>; 5] = [
     Key::new("descent: nearer bounds"),
     Key::new("descent: rooms"),
     Key::new("descent: units"),
     Key::new("descent: scales"),
     Key::new("descent: slacks"),
-    Key::new("descent: lengths of gains"),
 ];
 
 /// The bits of a capacity, in units of flow.
@@ -80,11 +77,10 @@ impl Point {
         let span = bound.span();
         Self {
             is_full: Bits::constant(span, false),
-            room: low(&Int::unsigned(&room), TRIAL_BITS),
+            room: Int::unsigned(&room),
             unit: &bits >> DIGIT_BITS.ilog2() as usize,
             scale,
             slack: Int::constant(span, start.slack.into()),
-            gain_bits: Int::constant(span, PRICE_FRACTION as i128),
         }
     }
 
@@ -96,9 +92,9 @@ impl Point {
 
     /// The same, with no room left where the gain and the room both show that the optimum has none. Like a crossover,
     /// this makes the result exact, where the barrier alone would leave a little on every account.
-    pub fn snapped(self, snap: Snap, gain: &Int) -> Self {
-        let least_gain = Int::constant(gain.span(), 1 << snap.gain_bits);
-        let is_pressed = (gain.is_negative() ^ &self.is_full) & !gain.magnitude().is_below(&least_gain);
+    pub fn snapped(self, snap: Snap, leads_outward: &Bits, log_of_gain: &Int) -> Self {
+        let least_gain = Int::constant(log_of_gain.span(), 4 * snap.gain_bits as i128);
+        let is_pressed = leads_outward & !log_of_gain.is_below(&least_gain);
         let is_near = !plus(&self.scale, -snap.room).is_below(&self.log_of_room());
         Self { room: self.room.when(&!(is_pressed & is_near)), ..self }
     }
@@ -112,17 +108,14 @@ impl Point {
     }
 
     pub fn parts(&self) -> Vec<(Key<Vector>, Int)> {
-        let Self { is_full, room, unit, scale, slack, gain_bits } = self;
-        POINT
-            .into_iter()
-            .zip([&Int::from(is_full), room, unit, scale, slack, gain_bits].map(Int::clone))
-            .collect()
+        let Self { is_full, room, unit, scale, slack } = self;
+        POINT.into_iter().zip([&Int::from(is_full), room, unit, scale, slack].map(Int::clone)).collect()
     }
 
     pub fn take(state: &mut SecretState, graph: &Graph) -> Self {
-        let [is_full, room, unit, scale, slack, gain_bits] =
+        let [is_full, room, unit, scale, slack] =
             POINT.map(|key| state.take(key, graph.accounts(Payable).inner()));
-        Self { is_full: is_full.bit(0), room, unit, scale, slack, gain_bits }
+        Self { is_full: is_full.bit(0), room, unit, scale, slack }
     }
 }
 

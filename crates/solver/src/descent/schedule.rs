@@ -4,25 +4,26 @@
 
 use super::tuning::{LARGE, SMALL, Tuning};
 use crate::Census;
-use crate::tree::Mend;
+use crate::tree::{Mend, Probe};
 
 /// Fraction bits of a flow. The unit is public, so that no book can change another firm's.
 pub const FLOW_FRACTION: usize = 5;
-/// Fraction bits of a price or a gain.
+/// Fraction bits of a price.
 pub const PRICE_FRACTION: usize = 12;
-/// The bits of a price or a gain, its sign included. Prices wrap around, so only their differences mean anything.
+/// The bits of a price, its sign included. Prices wrap around, so only their differences mean anything.
 pub const PRICE_BITS: usize = 28;
+/// The same for a gain. A price needs more, since it adds up many short steps.
+pub const GAIN_FRACTION: usize = 8;
+pub const GAIN_BITS: usize = PRICE_BITS - PRICE_FRACTION + GAIN_FRACTION;
 /// The most fraction bits that a weight has.
 const WEIGHT_FRACTION: i32 = 8;
 /// The greatest weight. Only an account with no capacity has weight 0.
 pub const HEAVIEST: i32 = 63;
-/// The bits of a trial room, in its account's unit.
-pub const TRIAL_BITS: usize = 13;
 /// An account's unit is 2 to a multiple of this.
 pub const DIGIT_BITS: usize = 4;
 /// The bits of a step of a price, without its sign.
 pub const STEP_BITS: usize = PRICE_FRACTION + 7;
-/// A firm's total weight leaves out accounts that are this many bits lighter than its heaviest.
+/// In a firm's total weight, its accounts have one of so many weights, down from its heaviest. Lighter ones count too much.
 pub const SUMMED_WEIGHTS: usize = 16;
 /// An account is *tiny* if the logarithm of its capacity, in quarters, is below this. That is 256 cents.
 pub const TINY_SIZE: i32 = 4 * (8 + FLOW_FRACTION as i32);
@@ -31,6 +32,8 @@ pub const TINY_SIZE: i32 = 4 * (8 + FLOW_FRACTION as i32);
 const ACCOUNTS_A_FIRM: usize = 5;
 /// A stage has about this many iterations of an account, which is 3e9 gates, and at least one of all.
 const WORK_OF_A_STAGE: usize = 8_000_000;
+/// That is about 450 layers.
+const MOST_ITERATIONS_A_STAGE: usize = 3;
 
 /// The bits of an imbalance, its sign included, if those of a flow hold the whole of the largest book.
 ///
@@ -72,12 +75,10 @@ pub struct Rule {
     pub iterations: usize,
     /// A weight of `w` moves 2^(`w` − this) units of flow for a gain of 1.
     pub weight_fraction: i32,
-    /// The barrier parameter μ, over an account's scale.
-    pub barrier: i32,
-    /// A scale is at least this, falls by at most that, and is this far over the rooms at its firms.
-    pub least_scale: i32,
-    pub scale_fall: i32,
-    pub scale_over: i32,
+    /// The bits of a trial room, in its account's unit.
+    pub trial_bits: usize,
+    /// The last steps have none, and keep the scales of the last that had.
+    pub pull: Option<Pull>,
     /// A slack is at least this, and falls by at most that.
     pub least_slack: i32,
     pub slack_fall: i32,
@@ -88,9 +89,6 @@ pub struct Rule {
     pub inward: i32,
     /// A weight is this much more than room over slack.
     pub boost: i32,
-    /// The barrier's pull is at most this, and at most that over the slack.
-    pub most_pull: i32,
-    pub pull_over_slack: i32,
     /// In bits, how far a room may shrink, and how far it may grow.
     pub keep: usize,
     pub growth: usize,
@@ -99,22 +97,30 @@ pub struct Rule {
     pub snap: Option<Snap>,
     /// In units of flow, how far a room is pushed towards the nearest whole cent.
     pub rounding: i32,
-    /// The random sums from which a subtree's stiffness is estimated.
-    pub samples: usize,
+    /// It estimates each subtree's stiffness.
+    pub probe: Probe,
     /// In bits, how far the last step's divisor can move that estimate, either way.
     pub learned_below: i32,
     pub learned_above: i32,
-    /// How much longer than a Jacobi step a firm's step is, and a subtree's.
+    /// How much longer than a Jacobi step a firm's step is.
     pub firm_gain: i32,
-    pub subtree_gain: i32,
     /// In bits, a subtree's longest step over its link's gain, and the least that this can be.
     pub limit: i32,
     pub least_limit: i32,
-    /// The step begins by repeating this many eighths of the last one's change of prices.
-    pub lead: i32,
     momentum: i32,
     ramp: i32,
     calm_iterations: usize,
+}
+
+/// How the barrier pulls an account off its bound.
+pub struct Pull {
+    /// The barrier parameter μ, over an account's scale.
+    pub barrier: i32,
+    /// A scale is this far over the rooms at its firms.
+    pub scale_over: i32,
+    /// The pull is at most this, and at most that over the slack.
+    pub most: i32,
+    pub over_slack: i32,
 }
 
 /// In the last steps an account goes right to its bound, if it is clear that it belongs there.
@@ -139,7 +145,7 @@ impl DescentSchedule {
         Self {
             steps,
             iterations,
-            iterations_a_stage: (WORK_OF_A_STAGE / weight.max(1)).max(1),
+            iterations_a_stage: (WORK_OF_A_STAGE / weight.max(1)).clamp(1, MOST_ITERATIONS_A_STAGE),
             first_rounds: census.firms.max(8).ilog2().min(8) as usize,
             tightenings: 2,
             tuning,
@@ -196,34 +202,37 @@ impl DescentSchedule {
             iterations: self.iterations_of(step),
             // The heaviest weight moves a quarter of the largest flow.
             weight_fraction: WEIGHT_FRACTION.min(HEAVIEST + 2 - flow_bits as i32),
-            barrier: quarters(at(&tuning.barrier)),
-            least_scale: quarters(at(&tuning.least_scale)),
-            scale_fall: quarters(at(&tuning.scale_fall)),
-            scale_over: quarters(at(&tuning.scale_over)),
+            trial_bits: tuning.trial_bits,
+            pull: (100 * step < tuning.pulled_steps * self.steps).then(|| Pull {
+                barrier: quarters(at(&tuning.barrier)),
+                scale_over: quarters(at(&tuning.scale_over)),
+                most: quarters(at(&tuning.most_pull)),
+                over_slack: quarters(at(&tuning.pull_over_slack)),
+            }),
             least_slack: quarters(at(&tuning.least_slack)),
             least_tiny_slack: quarters(at(&tuning.least_slack).min(tuning.least_tiny_slack)),
             slack_fall: quarters(at(&tuning.slack_fall)),
             inward: quarters(at(&tuning.inward)),
             boost: quarters(at(&tuning.boost)),
-            most_pull: quarters(at(&tuning.most_pull)),
-            pull_over_slack: quarters(at(&tuning.pull_over_slack)),
             // The last step may go all the way to the bounds.
             keep: if steps_left == 0 { 20 } else { dithered(&tuning.keep).max(1) as usize },
             growth: self.growth(step),
             most_reach: (self.start().most_bits(flow_bits) + grown).min(flow_bits as i32),
             snap: (tuning.snap_room.get(steps_left)).map(|&room| Snap {
-                gain_bits: (PRICE_FRACTION as i32 + whole(tuning.snap_gain)) as usize,
+                gain_bits: (GAIN_FRACTION as i32 + whole(tuning.snap_gain)) as usize,
                 room: quarters(room),
             }),
             rounding: dithered(&tuning.rounding).max(0),
-            samples: dithered(&tuning.samples).max(1) as usize,
+            probe: Probe {
+                samples: dithered(&tuning.samples).max(1) as usize,
+                gain: quarters(at(&tuning.subtree_gain)),
+                number: step,
+            },
             learned_below: dithered(&tuning.learned_below).max(0),
             learned_above: dithered(&tuning.learned_above).max(0),
             firm_gain: quarters(at(&tuning.firm_gain)),
-            subtree_gain: quarters(at(&tuning.subtree_gain)),
             limit: dithered(&tuning.limit),
             least_limit: dithered(&tuning.least_limit).max(1),
-            lead: whole(at(&tuning.lead)).max(0),
             momentum: at(&tuning.momentum),
             ramp: at(&tuning.ramp),
             calm_iterations: tuning.calm_iterations,
@@ -261,8 +270,8 @@ impl Start {
 impl Rule {
     /// No account's gain is shifted right by less than this to give its move.
     pub fn least_shift(&self) -> i32 {
-        let most_room_bits = (TRIAL_BITS - self.growth) as i32;
-        PRICE_FRACTION as i32 - most_room_bits - (self.boost - self.least_tiny_slack + 3).div_euclid(4)
+        let most_room_bits = (self.trial_bits - self.growth) as i32;
+        GAIN_FRACTION as i32 - most_room_bits - (self.boost - self.least_tiny_slack + 3).div_euclid(4)
     }
 
     /// Whether a subtree's step may double in an iteration.

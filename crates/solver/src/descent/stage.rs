@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::DescentSchedule;
 use crate::tree::{Mend, MendStage};
 
-/// A descent's next stage. All of it is public.
+/// A descent's next stage, which has about the gates of an iteration. All of it is public.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct DescentStage {
     /// The first of its tasks.
@@ -13,17 +13,21 @@ pub struct DescentStage {
     mend: Option<MendStage>,
 }
 
-/// One evaluation, which has about the layers of an iteration.
+/// One evaluation.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Task {
     /// Finds the starting point.
     Start,
     /// Sets up the accounts for a Newton step.
     Weigh { step: usize },
-    /// Sets up the firms and the subtrees. It waits until the step's tree is mended.
+    /// Sets up the firms and begins the probe, beside the step's first trials. It waits until the step's tree is mended.
+    Survey { step: usize },
+    /// Ends the probe, and answers those trials.
     Probe { step: usize },
-    /// One iteration. The step's last moves the accounts.
-    Iterate { step: usize, done: usize },
+    /// Half of an iteration: moves the prices, and finds the trials. The step's last moves the accounts there.
+    Try { step: usize, done: usize },
+    /// The other half: finds the imbalances, and the steps against them.
+    Answer { step: usize, done: usize },
     /// Rounds the flow to cents.
     Round,
 }
@@ -32,23 +36,29 @@ impl Task {
     fn next(self, schedule: &DescentSchedule) -> Option<Self> {
         Some(match self {
             Self::Start => Self::Weigh { step: 0 },
-            Self::Weigh { step } => Self::Probe { step },
-            Self::Probe { step } => Self::Iterate { step, done: 0 },
-            Self::Iterate { step, done } if done + 1 < schedule.iterations_of(step) => {
-                Self::Iterate { step, done: done + 1 }
+            Self::Weigh { step } => Self::Survey { step },
+            Self::Survey { step } => Self::Probe { step },
+            Self::Probe { step } => Self::Try { step, done: 0 },
+            Self::Try { step, done } if done + 1 < schedule.iterations_of(step) => {
+                Self::Answer { step, done: done + 1 }
             }
-            Self::Iterate { step, .. } if step + 1 < schedule.steps => Self::Weigh { step: step + 1 },
-            Self::Iterate { .. } => Self::Round,
+            Self::Try { step, .. } if step + 1 < schedule.steps => Self::Weigh { step: step + 1 },
+            Self::Try { .. } => Self::Round,
+            Self::Answer { step, done } => Self::Try { step, done },
             Self::Round => return None,
         })
+    }
+
+    fn is_half(self) -> bool {
+        matches!(self, Self::Try { .. } | Self::Answer { .. })
     }
 
     /// The mend that may run beside this task.
     fn mend(self, schedule: &DescentSchedule) -> Option<Mend> {
         match self {
-            Self::Start | Self::Round => None,
-            Self::Weigh { step } | Self::Probe { step } => schedule.mend(step),
-            Self::Iterate { step, .. } => schedule.mend(step + 1),
+            Self::Start | Self::Probe { .. } | Self::Round => None,
+            Self::Weigh { step } | Self::Survey { step } => schedule.mend(step),
+            Self::Try { step, .. } | Self::Answer { step, .. } => schedule.mend(step + 1),
         }
     }
 
@@ -75,8 +85,10 @@ impl DescentStage {
     pub fn progress(self, schedule: &DescentSchedule) -> f64 {
         let done = match self.task {
             Task::Start => 0,
-            Task::Weigh { step } | Task::Probe { step } => schedule.iterations_before(step),
-            Task::Iterate { step, done } => schedule.iterations_before(step) + done,
+            Task::Weigh { step } | Task::Survey { step } | Task::Probe { step } => {
+                schedule.iterations_before(step)
+            }
+            Task::Try { step, done } | Task::Answer { step, done } => schedule.iterations_before(step) + done,
             Task::Round => schedule.total_iterations(),
         };
         done as f64 / schedule.total_iterations() as f64
@@ -84,30 +96,30 @@ impl DescentStage {
 
     /// The stage of a mend that runs beside this one.
     pub(super) fn mend(self, schedule: &DescentSchedule) -> Option<(Mend, MendStage)> {
-        self.task.mend(schedule).zip(self.mend)
+        let (mend, stage) = self.task.mend(schedule).zip(self.mend)?;
+        // An answer hides more layers than a try. So a tour waits for one, if the mend still ends in time.
+        let waits = match self.task {
+            Task::Try { step, done } => done + mend.stages_from(stage) < schedule.iterations_of(step),
+            _ => false,
+        };
+        (!(waits && stage.has_tour())).then_some((mend, stage))
     }
 
     /// There are none if the stage only waits for its mend.
     pub(super) fn tasks(self, schedule: &DescentSchedule) -> Vec<Task> {
-        let next = |task: &Task| task.next(schedule).filter(|_| task.next_mend(schedule).is_none());
-        std::iter::successors(Some(self.task), next)
-            .take_while(|task| self.mend.is_none() || !matches!(task, Task::Probe { .. }))
-            .take(self.mend.map_or(schedule.iterations_a_stage.max(1), tasks_beside))
-            .collect()
+        if self.mend.is_some() && matches!(self.task, Task::Survey { .. }) {
+            return Vec::new();
+        }
+        let takes_two = self.task.is_half() && !self.mend.is_some_and(MendStage::has_tour);
+        let second = self.task.next(schedule).filter(|next| takes_two && next.is_half());
+        [self.task].into_iter().chain(second).collect()
     }
 
-    /// The stage after this one, given the next stage of the mend that ran beside it.
-    pub(super) fn next(self, schedule: &DescentSchedule, mend: Option<MendStage>) -> Option<Self> {
+    /// The stage after this one, given the next stage of any mend that ran beside it.
+    pub(super) fn next(self, schedule: &DescentSchedule, mend: Option<Option<MendStage>>) -> Option<Self> {
+        let mend = mend.unwrap_or(self.mend);
         let Some(last) = self.tasks(schedule).pop() else { return Some(Self { mend, ..self }) };
         let begun = last.next_mend(schedule);
         Some(Self { task: last.next(schedule)?, mend: mend.or(begun.map(|mend| mend.first_stage())) })
-    }
-}
-
-/// A mend's cut is as deep as one task, and each of its rounds as two.
-fn tasks_beside(stage: MendStage) -> usize {
-    match stage {
-        MendStage::Cut => 1,
-        MendStage::Round(_) => 2,
     }
 }

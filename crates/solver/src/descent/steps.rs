@@ -9,13 +9,19 @@
 use gridlock_circuit::{Bits, Int, Key, SecretState, Span, Vector};
 
 use super::schedule::{PRICE_FRACTION, Rule, STEP_BITS};
-use crate::numbers::{Shifter, at_least, at_most, low, mask, plus, wrapped};
+use crate::numbers::{Shifter, low};
 
 /// A divisor is below 2 to this power. It starts below 100, and rises by at most one in an iteration.
 const DIVISOR_BITS: usize = 7;
 const FINE_SHIFT_BITS: usize = 3;
 /// A step that is more than so many bits shorter than the longest is not doubled.
 const SHRUNK_BITS: usize = 2;
+
+/// A change of each price.
+pub struct Step {
+    pub length: Int,
+    pub falls: Bits,
+}
 
 /// For each firm, the state of the steps that its own price takes, or those that its whole subtree's take.
 pub struct Stepper {
@@ -25,36 +31,39 @@ pub struct Stepper {
     limit: Int,
     /// As many ones as the longest step so far would have bits under today's divisor.
     longest: Int,
-    /// The direction of the last step.
-    fell: Bits,
     was_halved: Bits,
     /// The last step.
-    pub step: Int,
+    step: Step,
 }
 
-const PARTS: usize = 6;
+pub const FIRM_STEPS: Key<Vector> = Key::new("descent: steps of firms");
+pub const SUBTREE_STEPS: Key<Vector> = Key::new("descent: steps of subtrees");
+const PARTS: usize = 5;
+
+impl Step {
+    /// As one number, for the state.
+    fn packed(&self) -> Int {
+        Int::unsigned(&[std::slice::from_ref(&self.falls), self.length.bits()].concat())
+    }
+
+    fn unpack(packed: &Int) -> Self {
+        Self { length: packed >> 1, falls: packed.bit(0) }
+    }
+}
 
 impl Stepper {
     pub fn of_firms(divisor: &Int) -> Self {
         Self::new(divisor, Int::constant(divisor.span(), (1 << STEP_BITS) - 1))
     }
 
-    /// A subtree's step is limited by the gain of its link, whose highest bit is at `gain_bits`. A leaf takes none,
-    /// since it would repeat the firm's own.
-    pub fn of_subtrees(rule: &Rule, divisor: &Int, gain_bits: &Int, has_child: &Bits) -> Self {
-        let bits = at_most(&at_least(&plus(gain_bits, rule.limit), rule.least_limit), STEP_BITS as i32);
-        Self::new(divisor, mask(&bits).when(has_child))
-    }
-
-    fn new(divisor: &Int, limit: Int) -> Self {
+    pub fn new(divisor: &Int, limit: Int) -> Self {
         let span = divisor.span();
         Self {
             divisor: low(divisor, DIVISOR_BITS),
             limit,
             longest: Int::constant(span, 0),
-            fell: Bits::constant(span, false),
             was_halved: Bits::constant(span, false),
-            step: Int::constant(span, 0),
+            step: Step { length: Int::constant(span, 0), falls: Bits::constant(span, false) },
         }
     }
 
@@ -77,54 +86,69 @@ impl Stepper {
         let is_at_limit = is_as_long(&ones, limit) | &overflows;
         let is_over_limit = is_longer(&ones, limit) | &overflows;
         let is_longest = is_longer(&ones, longest) | &overflows;
-        let has_turned = &falls ^ &self.fell;
-        let halves = (has_moved & &has_turned) & was_at_limit.choose(&is_at_limit, &is_longest);
+        let has_turned = &falls ^ &self.step.falls;
+        let is_back = has_moved & &has_turned;
+        let halves = &is_back & was_at_limit.choose(&is_at_limit, &is_longest);
         let may_double = Bits::constant(span, may_double) & !&self.was_halved & self.divisor.is_nonzero();
         let persists = is_as_long(&lengthened(&ones, SHRUNK_BITS), longest);
-        let doubles = may_double & !was_at_limit & !has_turned & persists & !is_at_limit;
+        let doubles = may_double & !was_at_limit & !has_turned & persists & !&is_at_limit;
         let stays = !(&halves ^ &doubles);
-        let adapt = |value: &Int, doubled: Int| {
-            Int::select([(&halves, value >> 1), (&doubles, doubled), (&stays, value.clone())])
-        };
 
-        let is_negated = &falls & self.is_active();
-        let signed_limit = negated(limit, |_| is_negated.clone());
-        let any_lower = reversed(&reversed(&length).shallow_thermometer());
-        let signed_length = negated(&length, |place| &falls & any_lower.bit(place));
-        let step = Int::choose(&is_over_limit, &signed_limit, &signed_length);
-        let is_between = &is_longest ^ &is_over_limit;
+        // What is halved is the longest step so far, and what is doubled is below the limit.
+        let halves_limit = &is_back & &is_over_limit;
+        let halves_length = &halves ^ &halves_limit;
+        let step = Int::select([
+            (&halves_limit, limit >> 1),
+            (&(&is_over_limit ^ &halves_limit), limit.clone()),
+            (&halves_length, &length >> 1),
+            (&doubles, &length << 1),
+            (&!(&is_over_limit ^ &halves_length ^ &doubles), length.clone()),
+        ]);
+        let halves_at_limit = &is_back & &is_at_limit;
+        let halves_between = &halves ^ &halves_at_limit;
+        let is_between = &is_longest & self.is_active() & !&is_at_limit;
+        let doubles_between = &doubles & &is_longest;
+        let doubles_old = &doubles ^ &doubles_between;
         let longest = Int::select([
-            (&is_over_limit, limit.clone()),
-            (&is_between, ones),
-            (&!is_longest, longest.clone()),
+            (&halves_at_limit, limit >> 1),
+            (&(&is_at_limit ^ &halves_at_limit), limit.clone()),
+            (&halves_between, &ones >> 1),
+            (&doubles_between, lengthened(&ones, 1)),
+            (&(&is_between ^ &halves_between ^ &doubles_between), ones.clone()),
+            (&doubles_old, lengthened(longest, 1)),
+            (&!(&is_at_limit ^ &is_between ^ &doubles_old), longest.clone()),
         ]);
         let divisors =
             [(&halves, 1), (&doubles, -1), (&stays, 0)].map(|(is, more)| (is, self.divisor.plus(more)));
         Self {
             divisor: low(&Int::select(divisors), DIVISOR_BITS),
             limit: limit.clone(),
-            longest: low(&adapt(&longest, lengthened(&longest, 1)), STEP_BITS),
-            fell: falls,
-            step: wrapped(&adapt(&step, &step << 1), STEP_BITS + 1),
+            longest: low(&longest, STEP_BITS),
             was_halved: &self.was_halved | &halves,
+            step: Step { length: low(&step, STEP_BITS), falls },
         }
     }
 
     pub fn parts(&self, key: Key<Vector>) -> Vec<(Key<Vector>, Int)> {
-        let Self { divisor, limit, longest, fell, was_halved, step } = self;
-        let parts: [_; PARTS] = [divisor, limit, longest, &fell.into(), &was_halved.into(), step];
+        let Self { divisor, limit, longest, was_halved, step } = self;
+        let parts: [_; PARTS] = [divisor, limit, longest, &was_halved.into(), &step.packed()];
         parts.into_iter().enumerate().map(|(i, part)| (key.numbered(i), part.clone())).collect()
     }
 
     pub fn take(state: &mut SecretState, key: Key<Vector>, firms: &Span) -> Self {
-        let [divisor, limit, longest, fell, was_halved, step]: [_; PARTS] =
+        let [divisor, limit, longest, was_halved, step]: [_; PARTS] =
             std::array::from_fn(|i| state.take(key.numbered(i), firms));
         // A public limit stays public, and then costs no gates.
         let limit = match limit.range().into_inner() {
             (least, most) if least == most => Int::constant(firms, most),
             _ => limit,
         };
-        Self { divisor, limit, longest, fell: fell.bit(0), was_halved: was_halved.bit(0), step }
+        Self { divisor, limit, longest, was_halved: was_halved.bit(0), step: Step::unpack(&step) }
+    }
+
+    /// The last step of the one in the state.
+    pub fn last_step(state: &mut SecretState, key: Key<Vector>, firms: &Span) -> Step {
+        Step::unpack(&state.get(key.numbered(PARTS - 1), firms))
     }
 }
 
@@ -142,17 +166,4 @@ fn is_longer(ones: &Int, other: &Int) -> Bits {
 /// A number in unary, plus `count`.
 fn lengthened(ones: &Int, count: usize) -> Int {
     Int::unsigned(&[&vec![Bits::constant(ones.span(), true); count], ones.bits()].concat())
-}
-
-/// A length as a signed step. To negate it, all bits above its lowest one are flipped: those for which `flips_above` holds
-/// of the place below.
-fn negated(length: &Int, flips_above: impl Fn(usize) -> Bits) -> Int {
-    Int::from_fn(-1 << STEP_BITS..=(1 << STEP_BITS) - 1, |place| match place {
-        0 => length.bit(0),
-        _ => length.bit(place) ^ flips_above(place - 1),
-    })
-}
-
-fn reversed(value: &Int) -> Int {
-    Int::unsigned(&Vec::from_iter(value.bits().iter().rev().cloned()))
 }

@@ -9,76 +9,99 @@ use gridlock_circuit::{Abort, Bits, Int, Key, Machine, SecretState, Vector};
 use gridlock_graph::{Graph, Sides};
 
 use super::point::{flow_bits, widen};
-use super::schedule::{DIGIT_BITS, FLOW_FRACTION, TRIAL_BITS, sum_bits};
-use crate::numbers::{one_hot, wrapped};
+use super::schedule::{DIGIT_BITS, FLOW_FRACTION, Rule, sum_bits};
+use crate::numbers::{complemented_when, low, one_hot, wrapped};
 
 /// What stays the same for all sums of one Newton step.
 pub struct Sums {
-    /// The trial of a full account counts down, so its bits are flipped.
-    pub is_full: Sides<Bits>,
     pairs: Sides<Pairs>,
-    /// Each firm's imbalance if all those bits were zero.
+    /// Each firm's imbalance if all its pairs added nothing.
     base: Int,
 }
 
 /// The units of one side's accounts, two by two.
 struct Pairs {
     is_second_coarser: Bits,
+    /// For the coarser account and for the finer. The trial of a full account is subtracted.
+    is_full: [Bits; 2],
     /// One-hot: the coarser unit, the finer one, and their distance if they overlap.
     coarse: Vec<Bits>,
     fine: Vec<Bits>,
     distance: Vec<Bits>,
 }
 
-const IS_FULL: Key<Vector> = Key::new("descent: nearer bounds at both ends");
 const PAIRS: [Key<Vector>; 4] = [
-    Key::new("descent: order in pairs"),
+    Key::new("descent: order and bounds in pairs"),
     Key::new("descent: coarser units"),
     Key::new("descent: finer units"),
     Key::new("descent: distances of units"),
 ];
 const BASE: Key<Vector> = Key::new("descent: fixed imbalances");
+const CAPACITIES: Sides<Key<Vector>> = Sides([
+    Key::new("descent: capacities of two payables"),
+    Key::new("descent: capacities of two receivables"),
+]);
 
 impl Sums {
-    pub fn new(graph: &Graph, is_full: Sides<Bits>, unit: &Sides<Int>) -> Self {
-        let of_full = |side: Side, values: &Int| graph.accounts(side).sum(&values.when(&is_full[side]));
-        let capacities = Sides::from_fn(|side| of_full(side, graph.capacity(side)));
-        let units = Sides::from_fn(|side| {
-            let one = Int::constant(unit[side].span(), 1);
-            let width = DIGIT_BITS * *unit[side].range().end() as usize + 1;
-            graph.accounts(side).sum(&widen(&one, &unit[side].one_hot(&is_full[side]), width))
+    /// These serve all steps. With them, the capacity of a pair's full accounts is one choice among three.
+    pub fn capacities_of_pairs(graph: &Graph) -> [(Key<Vector>, Int); 2] {
+        Side::BOTH.map(|side| {
+            let capacities = graph.pairs(side).split(graph.capacity(side));
+            (CAPACITIES[side], &capacities[0] + &capacities[1])
+        })
+    }
+
+    pub fn remove_capacities_of_pairs(state: &mut SecretState) {
+        CAPACITIES.0.into_iter().for_each(|key| state.remove(key));
+    }
+
+    /// For payables with these nearer bounds and units.
+    pub fn new(
+        machine: &mut Machine,
+        state: &mut SecretState,
+        graph: &Graph,
+        rule: &Rule,
+        is_full: &Bits,
+        unit: &Int,
+    ) -> Result<Self, Abort> {
+        let (unit, is_full) =
+            graph.copy_to_reverse_arcs_with(machine, unit, std::slice::from_ref(is_full))?;
+        let is_full = Sides::from_fn(|side| graph.pairs(side).split(&Int::unsigned(&is_full[side])));
+        let pairs =
+            Sides::from_fn(|side| Pairs::new(rule, &graph.pairs(side).split(&unit[side]), &is_full[side]));
+        let bases = Sides::from_fn(|side| {
+            let [first, second] = [0, 1].map(|place| is_full[side][place].bit(0));
+            let both = &first & &second;
+            let capacities = graph.pairs(side).split(graph.capacity(side));
+            let capacity = Int::select([
+                (&(first ^ &both), capacities[0].clone()),
+                (&(second ^ &both), capacities[1].clone()),
+                (&both, state.get(CAPACITIES[side], both.span())),
+            ]);
+            // The finer trial is only complemented, which subtracts one too many.
+            let base = (&capacity << FLOW_FRACTION).xor(&Int::from(&pairs[side].is_full[1]));
+            graph.pairs(side).by_segment().sum(&Int::unsigned(base.bits()))
         });
-        // capacity − trial = capacity − (2^TRIAL_BITS − 1) + flipped trial
-        let units = &units[Payable] - &units[Receivable];
-        let base = (&(&capacities[Payable] - &capacities[Receivable]) << FLOW_FRACTION) + &units
-            - (&units << TRIAL_BITS);
-        Self {
-            pairs: Sides::from_fn(|side| Pairs::new(graph, side, &unit[side])),
-            base: wrapped(&base, sum_bits(flow_bits(graph))),
-            is_full,
-        }
+        Ok(Self { pairs, base: wrapped(&(&bases[Payable] - &bases[Receivable]), sum_bits(flow_bits(graph))) })
     }
 
     /// What each firm's payables would carry beyond its receivables, in units of flow.
     pub fn imbalance(&self, machine: &mut Machine, graph: &Graph, trial: &Int) -> Result<Int, Abort> {
-        let width = sum_bits(flow_bits(graph));
-        let flipped =
-            Vec::from_iter(trial.low_bits(TRIAL_BITS).iter().map(|bit| bit ^ &self.is_full[Payable]));
-        let flipped = graph.copy_to_reverse_arcs(machine, &Int::unsigned(&flipped))?;
+        let trial = graph.copy_to_reverse_arcs(machine, trial)?;
         let sums = Sides::from_fn(|side| {
             let pairs = graph.pairs(side);
-            pairs.by_segment().sum(&self.pairs[side].add(&pairs.split(&flipped[side]), width))
+            pairs.by_segment().sum(&self.pairs[side].add(&pairs.split(&trial[side])))
         });
-        Ok(wrapped(&(&self.base + &sums[Payable] - &sums[Receivable]), width))
+        Ok(wrapped(&(&self.base + &sums[Payable] - &sums[Receivable]), sum_bits(flow_bits(graph))))
     }
 
     pub fn parts(&self) -> Vec<(Key<Vector>, Int)> {
         let mut parts = vec![(BASE, self.base.clone())];
         for side in Side::BOTH {
-            let Pairs { is_second_coarser, coarse, fine, distance } = &self.pairs[side];
-            let values = [std::slice::from_ref(is_second_coarser), coarse, fine, distance].map(Int::unsigned);
+            let Pairs { is_second_coarser, is_full, coarse, fine, distance } = &self.pairs[side];
+            let flags = [std::slice::from_ref(is_second_coarser), is_full].concat();
+            let values = [&flags, coarse, fine, distance].map(|bits| Int::unsigned(bits));
             parts.extend(PAIRS.map(|key| key.numbered(side as usize)).into_iter().zip(values));
-            parts.push((IS_FULL.numbered(side as usize), Int::from(&self.is_full[side])));
         }
         parts
     }
@@ -86,46 +109,59 @@ impl Sums {
     pub fn load(state: &mut SecretState, graph: &Graph) -> Self {
         let pairs = Sides::from_fn(|side| {
             let span = graph.pairs(side).by_segment().inner();
-            let [order, coarse, fine, distance] =
+            let [flags, coarse, fine, distance] =
                 PAIRS.map(|key| state.get(key.numbered(side as usize), span).bits().to_vec());
-            Pairs { is_second_coarser: order[0].clone(), coarse, fine, distance }
+            let [is_second_coarser, is_full @ ..] = [0, 1, 2].map(|flag| flags[flag].clone());
+            Pairs { is_second_coarser, is_full, coarse, fine, distance }
         });
-        let is_full = Sides::from_fn(|side| {
-            state.get(IS_FULL.numbered(side as usize), graph.accounts(side).inner()).bit(0)
-        });
-        Self { is_full, pairs, base: state.get(BASE, &graph.firms) }
+        Self { pairs, base: state.get(BASE, &graph.firms) }
     }
 
     pub fn remove(state: &mut SecretState) {
         state.remove(BASE);
-        for key in PAIRS.into_iter().chain([IS_FULL]) {
+        for key in PAIRS {
             Side::BOTH.into_iter().for_each(|side| state.remove(key.numbered(side as usize)));
         }
     }
 }
 
 impl Pairs {
-    fn new(graph: &Graph, side: Side, unit: &Int) -> Self {
-        let units = graph.pairs(side).split(unit);
+    fn new(rule: &Rule, units: &[Int], is_full: &[Int]) -> Self {
+        let range = units[0].range();
         let is_second_coarser = units[0].is_below(&units[1]);
-        let [coarse, fine] =
-            ordered(&units, &is_second_coarser).map(|value| value.assume_range(unit.range()));
-        let distance = (&coarse - &fine).assume_range(0..=*unit.range().end());
-        let mut distance = one_hot(&distance);
-        distance.truncate(TRIAL_BITS.div_ceil(DIGIT_BITS));
-        Self { is_second_coarser, coarse: one_hot(&coarse), fine: one_hot(&fine), distance }
+        let [coarse, fine] = ordered(units, &is_second_coarser).map(|unit| unit.assume_range(range.clone()));
+        let mut distance = one_hot(&(&coarse - &fine).assume_range(range));
+        distance.truncate(rule.trial_bits.div_ceil(DIGIT_BITS));
+        let is_full = ordered(is_full, &is_second_coarser).map(|is_full| is_full.bit(0));
+        Self { is_second_coarser, is_full, coarse: one_hot(&coarse), fine: one_hot(&fine), distance }
     }
 
-    /// The lowest `width` bits of each pair's sum, in units of flow.
-    fn add(&self, values: &[Int], width: usize) -> Int {
-        let [coarse, fine] = ordered(values, &self.is_second_coarser);
+    /// Each pair's sum, in units of flow.
+    fn add(&self, trials: &[Int]) -> Int {
+        let [coarse, fine] = ordered(trials, &self.is_second_coarser);
+        let [subtracts_coarse, subtracts_fine] = &self.is_full;
         let shifts =
             self.distance.iter().enumerate().map(|(digits, is)| (is, &fine >> (DIGIT_BITS * digits)));
-        let overlap = Int::select(shifts);
-        let width = width.min(DIGIT_BITS * (self.coarse.len() - 1) + TRIAL_BITS + 1);
+        let overlap = complemented_when(&Int::select(shifts), subtracts_fine);
+        let sum = complemented_when(&coarse, subtracts_coarse).add_with_carry(&overlap, subtracts_coarse);
         // The finer number is put in whole, so its overlap is taken out of the sum again.
-        widen(&(coarse + &overlap).xor(&overlap), &self.coarse, width).xor(&widen(&fine, &self.fine, width))
+        let change = widen_signed(&sum.xor(&overlap), &self.coarse);
+        change.xor(&complemented_when(&widen(&fine, &self.fine, change.bits().len() - 1), subtracts_fine))
     }
+}
+
+/// [`widen`] for a number with a sign, which fills all places above the number's own.
+fn widen_signed(value: &Int, unit: &[Bits]) -> Int {
+    let own_bits = value.bits().len() - 1;
+    let width = DIGIT_BITS * (unit.len() - 1) + own_bits;
+    let unsigned = widen(&low(value, own_bits), unit, width);
+    let mut is_above = Bits::constant(value.span(), false);
+    Int::from_fn(-1 << width..=(1 << width) - 1, |place| {
+        if let Some(beyond) = place.checked_sub(own_bits).filter(|beyond| beyond % DIGIT_BITS == 0) {
+            is_above = &is_above ^ &unit[beyond / DIGIT_BITS];
+        }
+        unsigned.bit(place) ^ (&is_above & value.is_negative())
+    })
 }
 
 /// Two numbers, exchanged where `swaps` is set.

@@ -13,6 +13,10 @@ pub type FineCurve = [i32; 7];
 /// Here they are in hundredths, and logarithms are in bits.
 #[derive(Clone, Debug)]
 pub struct Tuning {
+    /// In whole bits.
+    pub trial_bits: usize,
+    /// The share of the steps that have a pull.
+    pub pulled_steps: usize,
     pub knee: i32,
     pub squeeze: usize,
     pub below_bound: i32,
@@ -35,8 +39,6 @@ pub struct Tuning {
     pub keep: FineCurve,
     pub growth: FineCurve,
     pub rounding: FineCurve,
-    pub least_scale: Curve,
-    pub scale_fall: Curve,
     pub scale_over: Curve,
     pub slack_fall: Curve,
     pub inward: Curve,
@@ -52,11 +54,12 @@ pub struct Tuning {
     pub least_limit: Curve,
     pub momentum: Curve,
     pub ramp: Curve,
-    pub lead: Curve,
 }
 
 /// For nights of over 128 firms. It is cautious enough for long bands and wide meshes, whose Newton steps stay rough.
 pub const LARGE: Tuning = Tuning {
+    trial_bits: 11,
+    pulled_steps: 69,
     knee: 980,
     squeeze: 1,
     below_bound: 150,
@@ -73,10 +76,8 @@ pub const LARGE: Tuning = Tuning {
     barrier: [235, -368, -641, -932, -1141, -1663, -2010],
     least_slack: [-338, -295, -330, -260, -230, -60, 230],
     keep: [133, 119, 112, 111, 131, 215, 184],
-    growth: [557, 487, 539, 554, 602, 461, 466],
+    growth: [457, 387, 439, 454, 502, 361, 366],
     rounding: [-148, 91, 238, 281, 277, 250, 254],
-    least_scale: [-52, 161, 350, -10],
-    scale_fall: [307, 371, 505, 455],
     scale_over: [45, 76, 86, -148],
     slack_fall: [153, 236, 163, 72],
     inward: [228, 277, 357, 232],
@@ -92,11 +93,12 @@ pub const LARGE: Tuning = Tuning {
     least_limit: [22, 201, 175, 107],
     momentum: [60, 50, 63, 53],
     ramp: [69, 52, 57, 51],
-    lead: [229, 20, 130, -65],
 };
 
 /// For nights so small that a few iterations solve each Newton step well.
 pub const SMALL: Tuning = Tuning {
+    trial_bits: 13,
+    pulled_steps: 78,
     knee: 1407,
     squeeze: 1,
     below_bound: 250,
@@ -115,8 +117,6 @@ pub const SMALL: Tuning = Tuning {
     keep: [98, 146, 194, 224, 254, 248, 241],
     growth: [624, 615, 605, 550, 494, 503, 513],
     rounding: [-233, -1, 174, 346, 381, 427, 406],
-    least_scale: [259, 376, 116, 368],
-    scale_fall: [592, 895, 486, 615],
     scale_over: [144, 91, 193, 317],
     slack_fall: [68, 192, 128, 50],
     inward: [370, 476, 356, 442],
@@ -132,5 +132,4 @@ pub const SMALL: Tuning = Tuning {
     least_limit: [154, 154, 154, 154],
     momentum: [41, 26, 28, -4],
     ramp: [58, 59, 59, 60],
-    lead: [75, 28, -138, -121],
 };

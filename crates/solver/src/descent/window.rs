@@ -4,13 +4,12 @@
 
 use gridlock_book::Side::Payable;
 use gridlock_circuit::{Abort, Bits, Int, Key, Machine, SecretState, Vector};
-use gridlock_graph::{Graph, Sides};
+use gridlock_graph::Graph;
 
 use super::point::{Capacities, Point};
-use super::schedule::{DIGIT_BITS, FLOW_FRACTION, PRICE_FRACTION, Rule, TRIAL_BITS};
-use super::sums::Sums;
+use super::schedule::{DIGIT_BITS, FLOW_FRACTION, GAIN_FRACTION, Rule};
 use super::weights;
-use crate::numbers::{Shifter, at_least, at_most, complemented_when, low, mask, one_hot, plus, wrapped};
+use crate::numbers::{Shifter, at_most, complemented_when, low, mask, one_hot, plus, wrapped};
 
 /// The bits of the amount by which a gain is shifted, and of its lower digit.
 const SHIFT_BITS: usize = 5;
@@ -20,22 +19,22 @@ const LEAST_PULLED_GAP: i32 = 8;
 
 /// The constants of all accounts during one step. Amounts are in each account's unit.
 pub struct Window {
-    unit: Int,
+    pub is_full: Bits,
+    pub unit: Int,
     room: Int,
     /// The trial at a gain of zero, and the greatest trial.
     centre: Int,
     most: Int,
-    /// Exact if it is below `2^(TRIAL_BITS + 1)`, and otherwise at least that.
+    /// Exact if it is below `2^(trial_bits + 1)`, and otherwise at least that.
     capacity: Int,
     /// From a gain to a move.
     shifter: Shifter,
     scale: Int,
     slack: Int,
-    pub sums: Sums,
 }
 
 const WINDOWS: Key<Vector> = Key::new("descent: windows");
-const PARTS: usize = 9;
+const PARTS: usize = 10;
 
 impl Window {
     /// Also returns the weights.
@@ -49,37 +48,36 @@ impl Window {
         let size = &capacities.size;
         let log_of_room = point.log_of_room().assume_range(0..=*size.range().end());
         let room_bits = &plus(&log_of_room, 2) >> 2;
-        let (room_bits, flags) =
-            graph.copy_to_reverse_arcs_with(machine, &room_bits, std::slice::from_ref(&point.is_full))?;
-        let is_full = Sides::from_fn(|side| flags[side][0].clone());
-        let scale = weights::rescale(machine, graph, rule, size, &point.scale, &room_bits)?;
+        let scale = match &rule.pull {
+            Some(pull) => weights::scale(machine, graph, pull, size, &room_bits)?,
+            None => point.scale.clone(),
+        };
         let slack = weights::floor_slack(rule, &point.slack, &scale, size);
         let weight = weights::weight(rule, &log_of_room, &slack, size);
 
         // No trial reaches 2^reach units of flow.
-        let reach =
-            Sides::from_fn(|side| at_most(&plus(&room_bits[side], rule.growth as i32), rule.most_reach));
-        let units = Sides::from_fn(|side| unit_for(&reach[side]));
-        let unit = units[Payable].clone();
+        let reach = at_most(&plus(&room_bits, rule.growth as i32), rule.most_reach);
+        let unit = unit_for(rule, &reach);
         let unit_bits = &unit << DIGIT_BITS.ilog2() as usize;
-        let room = in_new_unit(point, &unit);
+        let room = low(&in_new_unit(point, &unit), rule.trial_bits - 1);
         let is_unit = one_hot(&unit);
-        let capacity = capacity_in(capacities, &is_unit, &unit_bits);
-        let reach = (&reach[Payable] - &unit_bits).assume_range(0..=TRIAL_BITS as i128);
-        let most = low(&mask(&reach).min(&capacity), TRIAL_BITS);
+        let capacity = capacity_in(rule, capacities, &is_unit, &unit_bits);
+        let reach = (reach - &unit_bits).assume_range(0..=rule.trial_bits as i128);
+        let most = low(&mask(&reach).min(&capacity), rule.trial_bits);
 
         let per_gain = &weight - plus(&unit_bits, rule.weight_fraction);
         let shift =
-            Int::constant(size.span(), (PRICE_FRACTION as i32 - rule.least_shift()).into()) - &per_gain;
+            Int::constant(size.span(), (GAIN_FRACTION as i32 - rule.least_shift()).into()) - &per_gain;
         let shifter = Shifter::new(&shift.positive_part().saturate(SHIFT_BITS), FINE_SHIFT_BITS);
-        let pull = at_most(&(&scale - plus(&log_of_room, -rule.barrier)), rule.most_pull);
-        let pull = pull.min(&plus(&slack, rule.pull_over_slack));
-        let is_pulled = plus(&log_of_room, LEAST_PULLED_GAP - 1).is_below(size);
-        let pulled = low(&(&room + power(&(pull + (&per_gain << 2)), &is_pulled)), TRIAL_BITS);
+        let pulled = rule.pull.as_ref().map_or(room.clone(), |pull| {
+            let gain = at_most(&(&scale - plus(&log_of_room, -pull.barrier)), pull.most);
+            let gain = gain.min(&plus(&slack, pull.over_slack));
+            let is_pulled = plus(&log_of_room, LEAST_PULLED_GAP - 1).is_below(size);
+            low(&(&room + power(rule, &(gain + (&per_gain << 2)), &is_pulled)), rule.trial_bits)
+        });
         let centre = towards_whole_cents(rule, pulled, &room, &is_unit);
-
-        let sums = Sums::new(graph, is_full, &units);
-        Ok((Self { unit, room, centre, most, capacity, shifter, scale, slack, sums }, weight))
+        let is_full = point.is_full.clone();
+        Ok((Self { is_full, unit, room, centre, most, capacity, shifter, scale, slack }, weight))
     }
 
     /// Each payable's trial room at this gain.
@@ -89,82 +87,75 @@ impl Window {
             Ok(shift) => gain >> shift,
             Err(_) => gain << (1 - rule.least_shift()) as usize,
         };
-        let (length, is_far) = self.shifter.right(&aligned.magnitude(), TRIAL_BITS + 1);
-        let shrinks = gain.is_negative() ^ &self.sums.is_full[Payable];
+        let (length, is_far) = self.shifter.right(&aligned.magnitude(), rule.trial_bits + 1);
+        let shrinks = gain.is_negative() ^ &self.is_full;
         let trial = self.centre.plus_rounded(&complemented_when(&length, &shrinks), 1);
         let is_under = is_far.choose(&shrinks, &trial.is_negative());
         let is_over = is_far.choose(&!shrinks, &self.most.is_below(&trial));
-        Int::select([(&is_over, self.most.clone()), (&!(&is_over ^ is_under), low(&trial, TRIAL_BITS))])
+        Int::select([(&is_over, self.most.clone()), (&!(&is_over ^ is_under), low(&trial, rule.trial_bits))])
     }
 
     /// The point at these trials. Each account keeps a share of its distance from both bounds.
-    pub fn moved(&self, rule: &Rule, trial: &Int, gain: &Int) -> Point {
+    pub fn moved(&self, rule: &Rule, trial: &Int, loses: &Bits, log_of_gain: &Int) -> Point {
         let Self { room, capacity, .. } = self;
-        let beyond = (capacity - room).assume_range(capacity.range());
-        let most = (capacity - (&beyond >> rule.keep)).assume_range(capacity.range());
-        let room = trial.max(&(room >> rule.keep)).min(&most);
-        let rest = (capacity - &room).assume_range(capacity.range());
-        let crosses = rest.is_below(&room);
-        let is_full = &self.sums.is_full[Payable] ^ &crosses;
-        let (slack, gain_bits) = weights::follow_gain(rule, &self.slack, gain, &is_full);
-        let point = Point {
-            is_full,
-            room: low(&Int::choose(&crosses, &rest, &room), TRIAL_BITS),
-            unit: self.unit.clone(),
-            scale: self.scale.clone(),
-            slack,
-            gain_bits,
-        };
+        let rest = (capacity - trial).assume_range(capacity.range());
+        let crosses = rest.is_below(trial);
+        let from_nearer = |far: &Int, near: &Int| low(&Int::choose(&crosses, far, near), rule.trial_bits + 1);
+        let kept = &from_nearer(&(capacity - room), room) >> rule.keep;
+        let room = low(&from_nearer(&rest, trial), rule.trial_bits).max(&kept);
+        let is_full = &self.is_full ^ &crosses;
+        let leads_outward = loses ^ &is_full;
+        let slack = weights::follow_gain(rule, &self.slack, log_of_gain, &leads_outward);
+        let point = Point { is_full, room, unit: self.unit.clone(), scale: self.scale.clone(), slack };
         match rule.snap {
-            Some(snap) => point.snapped(snap, gain),
+            Some(snap) => point.snapped(snap, &leads_outward, log_of_gain),
             None => point,
         }
     }
 
     pub fn parts(&self) -> Vec<(Key<Vector>, Int)> {
-        let Self { unit, room, centre, most, capacity, shifter, scale, slack, sums } = self;
+        let Self { is_full, unit, room, centre, most, capacity, shifter, scale, slack } = self;
         let [coarse, fine] = [&shifter.coarse, &shifter.fine].map(|digit| Int::unsigned(digit));
-        let parts: [_; PARTS] = [unit, room, centre, most, capacity, &coarse, &fine, scale, slack];
-        let parts = parts.into_iter().enumerate().map(|(i, part)| (WINDOWS.numbered(i), part.clone()));
-        parts.chain(sums.parts()).collect()
+        let parts: [_; PARTS] =
+            [&is_full.into(), unit, room, centre, most, capacity, &coarse, &fine, scale, slack];
+        parts.into_iter().enumerate().map(|(i, part)| (WINDOWS.numbered(i), part.clone())).collect()
     }
 
     pub fn load(state: &mut SecretState, graph: &Graph) -> Self {
-        let [unit, room, centre, most, capacity, coarse, fine, scale, slack]: [_; PARTS] =
+        let [is_full, unit, room, centre, most, capacity, coarse, fine, scale, slack]: [_; PARTS] =
             std::array::from_fn(|i| state.get(WINDOWS.numbered(i), graph.accounts(Payable).inner()));
         let shifter = Shifter { coarse: coarse.bits().to_vec(), fine: fine.bits().to_vec() };
-        Self { unit, room, centre, most, capacity, shifter, scale, slack, sums: Sums::load(state, graph) }
+        Self { is_full: is_full.bit(0), unit, room, centre, most, capacity, shifter, scale, slack }
     }
 
     pub fn remove(state: &mut SecretState) {
         (0..PARTS).for_each(|i| state.remove(WINDOWS.numbered(i)));
-        Sums::remove(state);
     }
 }
 
-/// The finest unit in which [`TRIAL_BITS`] reach so many bits.
-fn unit_for(reach: &Int) -> Int {
-    at_least(&(&plus(reach, DIGIT_BITS as i32 - 1 - TRIAL_BITS as i32) >> DIGIT_BITS.ilog2() as usize), 0)
+/// The finest unit in which a trial reaches so many bits.
+fn unit_for(rule: &Rule, reach: &Int) -> Int {
+    (&plus(reach, DIGIT_BITS as i32 - 1 - rule.trial_bits as i32) >> DIGIT_BITS.ilog2() as usize)
+        .positive_part()
 }
 
 /// A room's new unit is within two digits of its last, unless it is zero.
 fn in_new_unit(point: &Point, unit: &Int) -> Int {
     let raised = &point.room << (2 * DIGIT_BITS);
     let change = one_hot(&low(&(unit - &point.unit).plus(2), 3));
-    let cases = change.iter().take(5).enumerate().map(|(digit, is)| (is, &raised >> (DIGIT_BITS * digit)));
-    low(&Int::select(cases), TRIAL_BITS - 1)
+    Int::select(change.iter().take(5).enumerate().map(|(digit, is)| (is, &raised >> (DIGIT_BITS * digit))))
 }
 
-fn capacity_in(capacities: &Capacities, unit: &[Bits], unit_bits: &Int) -> Int {
+fn capacity_in(rule: &Rule, capacities: &Capacities, unit: &[Bits], unit_bits: &Int) -> Int {
     let digits = unit.iter().enumerate().map(|(digit, is)| (is, &capacities.amount >> (DIGIT_BITS * digit)));
-    let mut bits = Int::select(digits).low_bits(TRIAL_BITS + 1);
-    bits.push(unit_bits.plus(TRIAL_BITS as i128).is_below(&(&capacities.size >> 2)));
+    let mut bits = Int::select(digits).low_bits(rule.trial_bits + 1);
+    bits.push(unit_bits.plus(rule.trial_bits as i128).is_below(&(&capacities.size >> 2)));
     Int::unsigned(&bits)
 }
 
 /// The nearest power of two to a logarithm in quarters, where `condition` is set. It is less than half of the greatest trial.
-fn power(log: &Int, condition: &Bits) -> Int {
-    let most = TRIAL_BITS as i32 - 2;
+fn power(rule: &Rule, log: &Int, condition: &Bits) -> Int {
+    let most = rule.trial_bits as i32 - 2;
     let place = &plus(log, 2) >> 2;
     let cases = at_most(&place, most).assume_range(0..=most.into());
     Int::unsigned(&cases.one_hot(&(condition & !place.is_negative())))
@@ -186,5 +177,5 @@ fn towards_whole_cents(rule: &Rule, centre: Int, room: &Int, unit: &[Bits]) -> I
         pushes.extend([(has_fraction ^ &rises, -push), (rises, push)]);
     }
     let push = Int::select(pushes.iter().map(|(is, push)| (is, Int::constant(room.span(), *push))));
-    wrapped(&(centre + push), TRIAL_BITS + 1)
+    wrapped(&(centre + push), rule.trial_bits + 1)
 }

@@ -51,7 +51,7 @@ impl<'a> Tree<'a> {
     pub fn remove(machine: &Oblivious, state: &mut SecretState) {
         Forest::remove(machine, state, IN_USE);
         Forest::remove(machine, state, MENDED);
-        state.remove(MEND_WEIGHTS);
+        Mend::remove(state);
     }
 
     /// For each firm, the number of the payable that is its link, or zero.

@@ -5,16 +5,16 @@
 //! random length near the root of its resistance, so an account's two ends lie about the root of its path's apart.
 
 use gridlock_book::Side::Payable;
-use gridlock_circuit::{Abort, Coins, Int, Machine};
+use gridlock_circuit::{Abort, Bits, Coins, Int, Machine};
 use gridlock_graph::Sides;
 
 use super::{Tree, WEIGHT_BITS};
-use crate::numbers::{log, low, one_hot, wrapped};
+use crate::numbers::{clamped, log, one_hot, wrapped};
 
 /// Sums of lengths wrap around at this width. It takes a path of 10,000 of the lightest links to get there.
 pub(super) const HEIGHT_BITS: usize = 24;
 /// An account's size is a power of two. Its exponent is at most this.
-pub(super) const LARGEST_SIZE: i128 = 25;
+pub(super) const LARGEST_SIZE: i32 = 25;
 /// What is taken off that exponent first.
 pub(super) const SIZE_OFFSET: i128 = 14;
 /// Sums of sizes wrap around at this width.
@@ -36,28 +36,43 @@ pub struct Probe {
 }
 
 impl Tree<'_> {
-    /// The logarithm of each subtree's stiffness, which many heavy accounts take far beyond the greatest weight. It is at
-    /// least the weight of the subtree's link, and 63 for a tree that nothing leaves. Accounts of weight 0 count for nothing.
+    /// The first half of a probe: one more than the exponent of each payable's size. Links and accounts of weight 0 get zero.
     ///
-    /// This only records gates.
-    pub fn probe(
+    /// Both halves only record gates.
+    pub fn sizes(
         &self,
         machine: &mut Machine,
-        weights: &Sides<Int>,
+        weights: &Int,
+        link_weights: &Int,
         probe: Probe,
         coins: Coins,
     ) -> Result<Int, Abort> {
         let graph = self.graph();
-        let weights = Sides::from_fn(|side| low(&weights[side], WEIGHT_BITS));
-        let own = self.at_parent_arc(&weights);
-        let length =
-            Int::unsigned(&Vec::from_iter((2..WEIGHT_BITS).map(|i| !own.bit(i) & self.has_parent())));
-        let steps = (&coins.draw(LENGTHS, probe.number, &graph.firms, 2) << 1).plus(-3);
-        let height = self.ancestor_sums(machine, &wrapped(&steps.shifted_left(&length), HEIGHT_BITS))?;
+        // Two coins choose among −3, −1, 1 and 3 times the link's length.
+        let coins = coins.draw(LENGTHS, probe.number, &graph.firms, 2);
+        let factor = Int::unsigned(&[Bits::constant(&graph.firms, true), !(coins.bit(0) ^ coins.bit(1))]);
+        let rise = factor.shifted_left(&self.lengths(link_weights));
+        let height = self.signed_ancestor_sums(machine, &rise, &!coins.bit(1), HEIGHT_BITS)?;
 
-        let size = self.sizes(machine, &height, &weights[Payable])?;
-        let signs = coins.draw(SIGNS, probe.number, size.span(), probe.samples);
-        let (size, signs) = graph.copy_to_reverse_arcs_with(machine, &size, signs.bits())?;
+        let apart = wrapped(&graph.difference(machine, &height)?, HEIGHT_BITS).magnitude();
+        let top = Int::reading(&apart.prompt_thermometer().bits()[1..]);
+        let size = top + (weights >> 1).plus(1 - SIZE_OFFSET);
+        Ok(clamped(&size, 1, LARGEST_SIZE + 1, &(weights.is_nonzero() & !self.is_link(Payable))))
+    }
+
+    /// The second half: the logarithm of each subtree's stiffness, which many heavy accounts take far beyond the greatest
+    /// weight. It is at least the weight of the subtree's link, and 63 for a tree that nothing leaves.
+    pub fn stiffness(
+        &self,
+        machine: &mut Machine,
+        sizes: &Int,
+        link_weights: &Int,
+        probe: Probe,
+        coins: Coins,
+    ) -> Result<Int, Abort> {
+        let graph = self.graph();
+        let signs = coins.draw(SIGNS, probe.number, sizes.span(), probe.samples);
+        let (size, signs) = graph.copy_to_reverse_arcs_with(machine, sizes, signs.bits())?;
         let size = Sides::from_fn(|side| one_hot(&size[side]));
         let samples = (0..probe.samples).map(|sample| {
             let sign = Sides::from_fn(|side| Int::from(&signs[side][sample]));
@@ -77,22 +92,16 @@ impl Tree<'_> {
         let sum = Int::shallow_sum(&terms);
 
         let fewer = (8.0 * (probe.samples as f64 / 4.0).log2()).round() as i128;
+        let length = self.lengths(link_weights);
         let offset = (&length << 3).complement().plus(1 + DIVISOR_OFFSET - i128::from(probe.gain) - fewer);
         let estimate = (&((&log(&sum) << 1) + offset) >> 2).positive_part();
         let heaviest = Int::constant(&graph.firms, (1 << WEIGHT_BITS) - 1);
-        Ok(Int::choose(&sum.is_nonzero(), &estimate.max(&own), &own.xor(&heaviest.when(&!self.has_parent()))))
+        let alone = link_weights.xor(&heaviest.when(&!self.has_parent()));
+        Ok(Int::choose(&sum.is_nonzero(), &estimate.max(link_weights), &alone))
     }
 
-    /// One more than the exponent of each payable's size. Links and accounts of weight 0 get zero.
-    fn sizes(&self, machine: &mut Machine, height: &Int, weights: &Int) -> Result<Int, Abort> {
-        let apart = wrapped(&self.graph().difference(machine, height)?, HEIGHT_BITS).magnitude();
-        let top = Int::reading(&apart.prompt_thermometer().bits()[1..]);
-        let size = top + (weights >> 1).plus(1 - SIZE_OFFSET);
-        let [least, most] = [1, LARGEST_SIZE + 1].map(|bound| Int::constant(size.span(), bound));
-        let counts = weights.is_nonzero() & !self.is_link(Payable);
-        let [is_under, is_over] = [size.is_below(&least), most.is_below(&size)].map(|is| is & &counts);
-        let is_within = counts ^ &is_under ^ &is_over;
-        Ok(Int::select([(&is_under, least), (&is_over, most), (&is_within, size)])
-            .assume_range(0..=LARGEST_SIZE + 1))
+    /// The logarithm of each link's length.
+    fn lengths(&self, link_weights: &Int) -> Int {
+        Int::unsigned(&Vec::from_iter((2..WEIGHT_BITS).map(|i| !link_weights.bit(i) & self.has_parent())))
     }
 }

@@ -6,7 +6,7 @@
 
 use gridlock_book::Side::Payable;
 use gridlock_circuit::{Abort, Bits, Int, Machine, Reduction, Runs};
-use gridlock_graph::{Forest, PlannedForest, Ranking, Sides};
+use gridlock_graph::{Forest, Sides};
 
 use super::WEIGHT_BITS;
 use crate::numbers::{contest, low};
@@ -19,13 +19,13 @@ const TAG_BITS: usize = 6;
 /// Each piece chooses its heaviest account, and of those one to the highest tag. A piece has its root's name.
 ///
 /// If A chooses B, then B's choice is at least as good for it as A. So the weight rises, or the sum of the two tags, or
-/// B has chosen A's tag. Then the piece with the lower tag joins the other.
-pub(super) fn join_any<'a>(
+/// B has chosen A's tag. Then the piece with the lower tag joins the other. Returns the candidates for links, and such ranks.
+pub(super) fn choose_any(
     machine: &mut Machine,
-    pieces: &Forest<'a>,
+    pieces: &Forest,
     weights: &Int,
     names: &Int,
-) -> Result<PlannedForest<'a>, Abort> {
+) -> Result<(Sides<Bits>, Int), Abort> {
     let graph = pieces.graph();
     let name = pieces.ancestor_xors(machine, &names.when(&!pieces.has_parent()))?;
     let tag = low(&name, TAG_BITS);
@@ -41,28 +41,36 @@ pub(super) fn join_any<'a>(
     let Choice { candidates, key } = choose(machine, pieces, &runs, &keys)?;
     let far = low(&key, TAG_BITS);
     let rank = [&[far.is_below(&tag)], (&far + &tag).bits(), &key.bits()[TAG_BITS..]].concat();
-    Ranking::new(machine, pieces, &Int::unsigned(&rank))?.plan(machine, &candidates)
+    Ok((candidates, Int::unsigned(&rank)))
 }
 
-/// Each piece chooses its heaviest account to a piece of greater seniority. A piece has that of its most senior firm.
+/// For each firm, the greatest seniority in its piece. A firm's is the number of firms below it in the `old` forest, so
+/// that small pieces have the widest choice.
+pub(super) fn seniority(machine: &mut Machine, pieces: &Forest, old: &Forest) -> Result<Int, Abort> {
+    let firms = &pieces.graph().firms;
+    let [entry, exit] = old.from_walk(machine, &Int::positions(old.walk()))?;
+    let own = (&(exit - entry) >> 1).assume_range(0..=firms.len() as i128 - 1);
+    let walked = pieces.to_walk(machine, &own, &Int::constant(firms, 0))?;
+    let greatest = runs(machine, pieces)?.reduce(machine, &[(Reduction::Max, walked)])?.remove(0);
+    pieces.from_walk(machine, &greatest).map(|[at_entry, _]| at_entry)
+}
+
+/// Each piece chooses its heaviest account to a piece of greater [`seniority`].
 ///
-/// That firm's link in the old forest is such an account, so no old tree stays in pieces.
-pub(super) fn join_seniors<'a>(
+/// Its most senior firm's link in the old forest is such an account, so no old tree stays in pieces.
+pub(super) fn choose_seniors(
     machine: &mut Machine,
-    pieces: &Forest<'a>,
+    pieces: &Forest,
     weights: &Int,
     seniority: &Int,
-) -> Result<PlannedForest<'a>, Abort> {
+) -> Result<Sides<Bits>, Abort> {
     let graph = pieces.graph();
+    let of_creditors = graph.of_creditors(machine, seniority)?;
+    let (rises, is_level) = graph.accounts(Payable).spread(seniority).compare(&of_creditors);
+    let Sides([_, of_receivables]) =
+        graph.copy_to_reverse_arcs(machine, &weights.when(&!(&rises ^ is_level)))?;
     let runs = runs(machine, pieces)?;
-    let walked = pieces.to_walk(machine, seniority, &Int::constant(&graph.firms, 0))?;
-    let greatest = runs.reduce(machine, &[(Reduction::Max, walked)])?.remove(0);
-    let [seniority, _] = pieces.from_walk(machine, &greatest)?;
-    let ranking = Ranking::new(machine, pieces, &seniority)?;
-    let weights = graph.copy_to_reverse_arcs(machine, weights)?;
-    let keys = Sides::from_fn(|side| weights[side].when(&ranking.leads_up()[side]));
-    let Choice { candidates, .. } = choose(machine, pieces, &runs, &keys)?;
-    ranking.plan(machine, &candidates)
+    Ok(choose(machine, pieces, &runs, &Sides([weights.when(&rises), of_receivables]))?.candidates)
 }
 
 /// The pieces, as runs of the walk.

@@ -64,7 +64,11 @@ impl Network {
     }
 
     fn gains<'a>(&'a self, prices: &'a [i32]) -> impl Iterator<Item = i32> + 'a {
-        self.ends().map(|(from, to)| wrap_price(prices[to] - prices[from] + (1 << PRICE_FRACTION)))
+        self.ends().map(|(from, to)| {
+            let dropped = PRICE_FRACTION - GAIN_FRACTION;
+            let gain = (prices[to] >> dropped) - (prices[from] >> dropped) + (1 << GAIN_FRACTION);
+            wrap_price(gain << dropped) >> dropped
+        })
     }
 }
 
@@ -128,7 +132,8 @@ struct Window {
 impl Point {
     fn floored_slack(&self, rule: &Rule) -> i32 {
         let floor = if log(self.capacity) < TINY_SIZE { rule.least_tiny_slack } else { rule.least_slack };
-        self.slack.max(floor).max(self.scale - log(self.capacity) + rule.barrier + 4)
+        let at_far_bound = rule.pull.as_ref().map(|pull| self.scale - log(self.capacity) + pull.barrier + 4);
+        self.slack.max(floor).max(at_far_bound.unwrap_or(floor))
     }
 
     fn weight(&self, rule: &Rule) -> i32 {
@@ -138,29 +143,33 @@ impl Point {
 
     fn rescale(&mut self, rule: &Rule, at_debtor: i32, at_creditor: i32) {
         let narrower = (at_debtor.min(at_creditor) + 2) & !3;
-        let least = rule.least_scale.max(self.scale - rule.scale_fall);
-        self.scale = least.max(narrower + rule.scale_over).min(log(self.capacity));
+        if let Some(pull) = &rule.pull {
+            self.scale = (narrower + pull.scale_over).min(log(self.capacity));
+        }
         self.slack = self.floored_slack(rule);
     }
 
     fn window(&self, rule: &Rule) -> Window {
         let room = log(self.room);
         let reach = (((room + 2) >> 2) + rule.growth as i32).min(rule.most_reach);
-        let unit_bits = (reach + DIGIT_BITS as i32 - 1 - TRIAL_BITS as i32).max(0) & -(DIGIT_BITS as i32);
+        let unit_bits =
+            (reach + DIGIT_BITS as i32 - 1 - rule.trial_bits as i32).max(0) & -(DIGIT_BITS as i32);
         let per_gain = self.weight(rule) - rule.weight_fraction - unit_bits;
-        let pull =
-            (self.scale + rule.barrier - room).min(rule.most_pull).min(self.slack + rule.pull_over_slack);
-        let place = (pull + 4 * per_gain + 2) >> 2;
+        let place = rule.pull.as_ref().map_or(-1, |pull| {
+            ((self.scale + pull.barrier - room).min(pull.most).min(self.slack + pull.over_slack)
+                + 4 * per_gain
+                + 2)
+                >> 2
+        });
         let is_pulled = log(self.capacity) - room >= 8 && place >= 0;
-        let pull = i16::from(is_pulled) << place.clamp(0, TRIAL_BITS as i32 - 2);
+        let pull = i16::from(is_pulled) << place.clamp(0, rule.trial_bits as i32 - 2);
         let room = (self.room >> unit_bits) as i16;
         let fraction = (i128::from(room) << unit_bits << (128 - FLOW_FRACTION)).signum() as i16;
         let push = (i128::from(rule.rounding) >> unit_bits).max((rule.rounding > 0).into());
         Window {
             centre: room + pull - fraction * push as i16,
             most: ((1 << (reach - unit_bits)) - 1).min(self.capacity >> unit_bits) as i16,
-            shift: (PRICE_FRACTION as i32 - per_gain).clamp(rule.least_shift(), rule.least_shift() + 31)
-                as i8,
+            shift: (GAIN_FRACTION as i32 - per_gain).clamp(rule.least_shift(), rule.least_shift() + 31) as i8,
             unit_bits: unit_bits as u8,
             is_full: self.is_full,
         }
@@ -169,11 +178,13 @@ impl Point {
     fn moved(&self, rule: &Rule, window: &Window, gain: i32) -> Self {
         let capacity = self.capacity >> window.unit_bits;
         let was = self.room >> window.unit_bits;
-        let room = window.trial(gain).max(was >> rule.keep).min(capacity - ((capacity - was) >> rule.keep));
-        let is_full = self.is_full ^ (2 * room > capacity);
+        let trial = window.trial(gain);
+        let crosses = 2 * trial > capacity;
+        let from_nearer = |room: i128| if crosses { capacity - room } else { room };
+        let is_full = self.is_full ^ crosses;
         let size = log(magnitude(gain.into()));
         let inward = if (gain < 0) == is_full { rule.inward } else { 0 };
-        let room = room.min(capacity - room) << window.unit_bits;
+        let room = from_nearer(trial).max(from_nearer(was) >> rule.keep) << window.unit_bits;
         let snaps = rule.snap.is_some_and(|snap| {
             let is_pressed = (gain < 0) != is_full && size >> 2 >= snap.gain_bits as i32;
             is_pressed && log(room) <= self.scale - snap.room
@@ -181,7 +192,7 @@ impl Point {
         Self {
             room: if snaps { 0 } else { room },
             is_full,
-            slack: (size - 4 * PRICE_FRACTION as i32 - inward).max(self.slack - rule.slack_fall),
+            slack: (size - 4 * GAIN_FRACTION as i32 - inward).max(self.slack - rule.slack_fall),
             gain_bits: size >> 2,
             ..*self
         }
@@ -231,7 +242,7 @@ impl Stepper {
         let [halves, doubles] = [halves, doubles].map(i32::from);
         self.longest = longest + doubles - halves;
         self.divisor += halves - doubles;
-        (if falls { -length } else { length }) << doubles >> halves
+        (length << doubles >> halves) * if falls { -1 } else { 1 }
     }
 }
 
@@ -250,7 +261,7 @@ fn start(network: &Network, schedule: &DescentSchedule) -> (Vec<Point>, Vec<i32>
     let point = |(capacity, bound): (i128, i32)| {
         let scale = bound.min(start.knee) + ((bound - start.knee).max(0) >> start.squeeze);
         let room = i128::from(capacity > 0) << ((scale + 2 - start.below_bound) >> 2).max(0);
-        Point { capacity, room, is_full: false, scale, slack: start.slack, gain_bits: PRICE_FRACTION as i32 }
+        Point { capacity, room, is_full: false, scale, slack: start.slack, gain_bits: GAIN_FRACTION as i32 }
     };
     let weight = |(capacity, bound): (i128, i32)| (bound >> 2).clamp(1, HEAVIEST) * i32::from(capacity > 0);
     capacities.into_iter().zip(bounds).map(|account| (point(account), weight(account))).unzip()
@@ -261,7 +272,8 @@ fn firm_steppers(network: &Network, rule: &Rule, weights: &[i32]) -> Vec<Stepper
     let mut totals = vec![0; network.firms];
     for ((from, to), weight) in network.ends().zip(weights) {
         for firm in [from, to] {
-            totals[firm] += 1_i64 << (SUMMED_WEIGHTS - 1) >> (heaviest[firm] - weight);
+            totals[firm] +=
+                1_i64 << (SUMMED_WEIGHTS - 1) >> (heaviest[firm] - weight).min(SUMMED_WEIGHTS as i32 - 1);
         }
     }
     let stepper = |(total, heaviest): (i64, i32)| {
@@ -287,7 +299,8 @@ fn subtree_steppers(rule: &Rule, tree: &PlainTree, divisors: &[i32], points: &[P
     tree.link.iter().flatten().for_each(|&(parent, _)| has_child[parent as usize] = true);
     let stepper = |firm: usize| {
         let gain_bits = tree.link[firm].map_or(0, |(_, account)| points[account as usize].gain_bits);
-        let limit = (gain_bits + rule.limit).clamp(rule.least_limit, STEP_BITS as i32);
+        let over_gain = rule.limit + (PRICE_FRACTION - GAIN_FRACTION) as i32;
+        let limit = (gain_bits + over_gain).clamp(rule.least_limit, STEP_BITS as i32);
         Stepper::new(divisors[firm], if has_child[firm] { limit } else { 0 })
     };
     (0..divisors.len()).map(stepper).collect()
@@ -303,7 +316,6 @@ pub fn descend(
     let wrap = |sum: i128| sum << (128 - sum_bits(flow_bits)) >> (128 - sum_bits(flow_bits));
     let (mut points, mut mend_weights) = start(network, schedule);
     let mut prices = vec![0; network.firms];
-    let mut earlier = prices.clone();
     let mut tree = PlainTree::default();
     let mut learned = vec![None; network.firms];
     for step in 0..schedule.steps {
@@ -319,18 +331,13 @@ pub fn descend(
         if let Some(mend) = schedule.mend(step) {
             tree = trees.mend(mend, &mend_weights);
         }
-        let probe = Probe { samples: rule.samples, gain: rule.subtree_gain, number: step };
-        let mut divisors = trees.probe(probe, &weights);
+        let mut divisors = trees.probe(rule.probe, &weights);
         for (firm, divisor) in divisors.iter_mut().enumerate() {
             *divisor = corrected(rule, *divisor, tree.link[firm], learned[firm], &weights);
         }
         let mut firms = firm_steppers(network, rule, &weights);
         let mut subtrees = subtree_steppers(rule, &tree, &divisors, &points);
         let mut velocities = vec![0; network.firms];
-        for (price, earlier) in prices.iter_mut().zip(&mut earlier) {
-            let change = wrap_price(*price - std::mem::replace(earlier, *price));
-            *price = wrap_price(*price + ((change * rule.lead) >> 3));
-        }
 
         for iteration in 0..rule.iterations {
             let changes =
@@ -343,7 +350,7 @@ pub fn descend(
             let steps = subtrees.iter_mut().zip(below).map(answer).collect();
             let from_above = tree.down(steps, |above, own| wrap_price(above + own));
             for (firm, velocity) in velocities.iter_mut().enumerate() {
-                let own = firms[firm].answer(rule, false, own[firm]) >> i32::from(iteration == 0);
+                let own = firms[firm].answer(rule, false, own[firm]) / if iteration == 0 { 2 } else { 1 };
                 *velocity =
                     wrap_price(((*velocity * rule.momentum(iteration) + 4) >> 3) + own + from_above[firm]);
                 prices[firm] = wrap_price(prices[firm] + *velocity);

@@ -115,7 +115,7 @@ fn a_larger_night_never_gets_a_shorter_descent() {
         let schedule = DescentSchedule::for_census(Census { firms, accounts: 30 * firms });
         let steps = 0..schedule.steps;
         let rounds = steps.clone().filter_map(|step| schedule.mend(step)).map(|mend| mend.rounds).sum();
-        let samples = steps.map(|step| schedule.rule(step, 50).samples).sum();
+        let samples = steps.map(|step| schedule.rule(step, 50).probe.samples).sum();
         [schedule.steps, schedule.total_iterations(), rounds, samples, schedule.tightenings]
     };
     for firms in (1..5000).chain((13..22).map(|bits| 1 << bits)) {

@@ -16,15 +16,13 @@ const TOLERANCE: f64 = 2e-6;
 
 /// Each constant that costs nothing, and how far it is perturbed.
 fn constants(tuning: &mut Tuning) -> impl Iterator<Item = (&mut i32, i32)> {
-    let groups: [(&mut [i32], i32); 29] = [
+    let groups: [(&mut [i32], i32); 26] = [
         (from_mut(&mut tuning.knee), 250),
         (from_mut(&mut tuning.below_bound), 60),
         (from_mut(&mut tuning.first_slack), 60),
         (from_mut(&mut tuning.snap_gain), 60),
         (&mut tuning.snap_room, 150),
         (&mut tuning.barrier, 80),
-        (&mut tuning.least_scale, 80),
-        (&mut tuning.scale_fall, 80),
         (&mut tuning.scale_over, 40),
         (&mut tuning.least_slack, 60),
         (&mut tuning.slack_fall, 25),
@@ -44,7 +42,6 @@ fn constants(tuning: &mut Tuning) -> impl Iterator<Item = (&mut i32, i32)> {
         (&mut tuning.learned_above, 60),
         (&mut tuning.least_limit, 80),
         (&mut tuning.weaker_in_turn, 100),
-        (&mut tuning.lead, 40),
         (&mut tuning.weak, 40),
     ];
     groups.into_iter().flat_map(|(values, distance)| values.iter_mut().map(move |value| (value, distance)))

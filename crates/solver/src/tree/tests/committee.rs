@@ -2,7 +2,6 @@ use gridlock_circuit::{Backend, Leak};
 use gridlock_mpc_harness::Harness;
 
 use super::*;
-use crate::tree::Probe;
 
 /// Makes a tree and mends it, and opens each firm's link and divisor.
 fn mended_and_probed(backend: &mut dyn Backend) -> Vec<u64> {

@@ -1,5 +1,4 @@
 use super::*;
-use crate::tree::Probe;
 
 fn count(night: &mut Night, name: &str, work: impl FnOnce(&mut Oblivious, &mut SecretState)) {
     let tally = night.step(|machine, state| {
@@ -35,7 +34,7 @@ fn print_costs(firms: usize, lanes: usize, first_rounds: usize) {
 
     weights.iter_mut().filter(|weight| **weight > 0).for_each(|weight| *weight += rng.i64(0..8));
     night.set_weights(&weights);
-    for stage in [MendStage::Cut, MendStage::Round(0), MendStage::Round(1)] {
+    for stage in STAGES {
         count(night, &format!("{stage:?}"), |machine, state| {
             _ = later(1, 2).step(machine, state, COINS, stage).unwrap()
         });

@@ -127,7 +127,7 @@ fn a_stage_shares_its_layers_with_sums_along_the_old_tree() {
         night.set_weights(&weights[1]);
         let mut sums = Int::positions(&night.graph.firms).assume_range(0..=(1 << 40) - 1);
         let mut layers = 0;
-        for stage in [MendStage::Cut, MendStage::Round(0), MendStage::Round(1)] {
+        for stage in STAGES {
             night.step(|machine, state| {
                 let tree = Tree::load(machine, state).unwrap();
                 let mut mending = Some(later(1, 2).record(machine, state, COINS, stage).unwrap());

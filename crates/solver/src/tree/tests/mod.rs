@@ -7,10 +7,10 @@ mod probe;
 
 use fastrand::Rng;
 use gridlock_book::Side::Payable;
-use gridlock_circuit::{Abort, Clear, Coins, Int, Opener, SecretState, Span};
-use gridlock_graph::{Graph, Oblivious};
+use gridlock_circuit::{Abort, Clear, Coins, Int, Machine, Opener, SecretState, Span};
+use gridlock_graph::{Graph, Oblivious, Sides};
 
-use super::{MEND_WEIGHTS, Mend, MendStage, Tree};
+use super::{MEND_WEIGHTS, Mend, MendStage, Probe, Tree};
 use crate::test_graphs::{self, read, secret};
 
 const COINS: Coins = Coins { seed: [7; 32] };
@@ -27,6 +27,31 @@ impl Mend {
         self.record(machine, state, coins, stage)?.finish(machine, state)
     }
 }
+
+impl Tree<'_> {
+    /// Both halves of a probe.
+    pub fn probe(
+        &self,
+        machine: &mut Machine,
+        weights: &Sides<Int>,
+        probe: Probe,
+        coins: Coins,
+    ) -> Result<Int, Abort> {
+        let link_weights = self.at_parent_arc(weights);
+        let sizes = self.sizes(machine, &weights[Payable], &link_weights, probe, coins)?;
+        self.stiffness(machine, &sizes, &link_weights, probe, coins)
+    }
+}
+
+/// Those of a mend of two rounds that is not the first.
+const STAGES: [MendStage; 6] = [
+    MendStage::Cut,
+    MendStage::Choose(0),
+    MendStage::Join(0),
+    MendStage::Rank,
+    MendStage::Choose(1),
+    MendStage::Join(1),
+];
 
 /// A graph in the clear. Each firm also gets two accounts of padding.
 #[derive(Clone)]

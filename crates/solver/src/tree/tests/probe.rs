@@ -1,5 +1,4 @@
 use super::*;
-use crate::tree::Probe;
 use crate::tree::probe::{HEIGHT_BITS, LENGTHS, SIGNS, SUM_BITS};
 
 fn top(value: i64) -> i64 {
