@@ -249,7 +249,7 @@ impl Int {
     pub fn negated_when(&self, condition: &Bits) -> Self {
         let zero = Self::constant(self.span(), 0);
         let bound = self.max.max(-self.min);
-        ripple(-bound..=bound, |i| self.bit(i) ^ condition, &zero, condition.clone())
+        adder(-bound..=bound, |i| self.bit(i) ^ condition, &zero, condition.clone())
     }
 
     /// `-1 - self`. This is free.
@@ -269,7 +269,13 @@ impl Int {
 
     /// `self + other + carry`, for the price of one addition.
     pub fn add_with_carry(&self, other: &Self, carry: &Bits) -> Self {
-        ripple(self.min + other.min..=self.max + other.max + 1, |i| self.bit(i), other, carry.clone())
+        adder(self.min + other.min..=self.max + other.max + 1, |i| self.bit(i), other, carry.clone())
+    }
+
+    /// The sum in the fewest gates, however short the vector. It is for results that are read one bit a layer anyway.
+    pub fn ripple_add(&self, other: &Self) -> Self {
+        let range = self.min + other.min..=self.max + other.max;
+        ripple(range, |i| other.bit(i), self, Bits::constant(self.span(), false))
     }
 
     /// The product with a number that is not negative, and that should be the shorter of the two.
@@ -280,11 +286,16 @@ impl Int {
     }
 }
 
-/// A ripple-carry adder, at one AND for each bit (Boyar, Peralta and Pochuev, 2000). Short vectors spend gates to save layers.
-fn ripple(range: RangeInclusive<i128>, left: impl Fn(usize) -> Bits, right: &Int, mut carry: Bits) -> Int {
-    if is_short(right.span()) {
-        return carry_increment(range, left, right, carry);
+/// Short vectors spend gates to save layers.
+fn adder(range: RangeInclusive<i128>, left: impl Fn(usize) -> Bits, right: &Int, carry: Bits) -> Int {
+    match is_short(right.span()) {
+        true => carry_increment(range, left, right, carry),
+        false => ripple(range, left, right, carry),
     }
+}
+
+/// A ripple-carry adder, at one AND for each bit (Boyar, Peralta and Pochuev, 2000).
+fn ripple(range: RangeInclusive<i128>, left: impl Fn(usize) -> Bits, right: &Int, mut carry: Bits) -> Int {
     Int::from_fn(range, |i| {
         let (left, right) = (left(i), right.bit(i));
         let partial = &left ^ &carry;
@@ -309,7 +320,7 @@ impl Add for &Int {
 
     fn add(self, other: Self) -> Int {
         let range = self.min + other.min..=self.max + other.max;
-        ripple(range, |i| other.bit(i), self, Bits::constant(self.span(), false))
+        adder(range, |i| other.bit(i), self, Bits::constant(self.span(), false))
     }
 }
 
@@ -318,7 +329,7 @@ impl Sub for &Int {
 
     fn sub(self, other: Self) -> Int {
         let range = self.min - other.max..=self.max - other.min;
-        ripple(range, |i| !other.bit(i), self, Bits::constant(self.span(), true))
+        adder(range, |i| !other.bit(i), self, Bits::constant(self.span(), true))
     }
 }
 

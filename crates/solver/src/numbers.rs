@@ -2,10 +2,10 @@
 
 use gridlock_book::Side;
 use gridlock_circuit::{Bits, Int};
-use gridlock_graph::Graph;
+use gridlock_graph::{Graph, Sides};
 
 /// A vector this long is bound by its gates, and a shorter one by its layers.
-const LONG_VECTOR: usize = 1 << 19;
+pub const LONG_VECTOR: usize = 1 << 19;
 
 /// The lowest bits, read as a number from zero up.
 pub fn low(value: &Int, width: usize) -> Int {
@@ -71,6 +71,11 @@ pub fn log_by(value: &Int, ones: &Int) -> Int {
     let place = Int::reading(&ones.bits()[1..]);
     let bits = [&[after_highest(2), after_highest(1)], place.bits()].concat();
     Int::unsigned(&bits).assume_range(0..=4 * place.range().end() + 3)
+}
+
+/// What a firm's `sums` of payables have beyond those of its receivables, in the fewest gates.
+pub fn excess(sums: &Sides<Int>) -> Int {
+    sums[Side::Payable].complement().ripple_add(&sums[Side::Receivable]).complement()
 }
 
 /// Each firm's largest number on one side. None is negative.

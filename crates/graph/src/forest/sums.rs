@@ -13,7 +13,22 @@ impl Forest<'_> {
         self.sums_between_stops(machine, &walked.assume_range(values.range()))
     }
 
-    /// The same without the firm itself.
+    /// The same for two numbers of one range. They travel together, the lowest bits of both first.
+    pub fn subtree_sums_of_both(&self, machine: &mut Machine, values: &[Int; 2]) -> Result<[Int; 2], Abort> {
+        let zip = |[one, other]: &[Int; 2]| {
+            let pairs = one.bits().iter().zip(other.bits());
+            Int::unsigned(&Vec::from_iter(pairs.flat_map(<[&Bits; 2]>::from).cloned()))
+        };
+        let unzip =
+            |both: &Int| [0, 1].map(|first| Int::from_fn(values[0].range(), |i| both.bit(2 * i + first)));
+        let walked = self.to_walk(machine, &Int::constant(values[0].span(), 0), &zip(values))?;
+        let no_carries = Bits::constant(walked.span(), false);
+        let [one, other] = unzip(&walked).map(|walked| machine.running_sums(&walked, &no_carries));
+        let [at_entry, at_exit] = self.from_walk(machine, &zip(&[one?, other?]))?.each_ref().map(unzip);
+        Ok([0, 1].map(|i| (&at_exit[i] - &at_entry[i]).assume_range(values[0].range())))
+    }
+
+    /// [`Forest::subtree_sums`] without the firm itself.
     pub fn descendant_sums(&self, machine: &mut Machine, values: &Int) -> Result<Int, Abort> {
         let walked = self.to_walk(machine, values, &Int::constant(values.span(), 0))?;
         self.sums_between_stops(machine, &walked.assume_range(values.range()))

@@ -177,8 +177,8 @@ impl Descent<'_, '_, '_> {
         let rule = &self.rule(step);
         let tree = Tree::load(self.machine, self.state)?;
         let trial = self.state.take(TRIALS, graph.accounts(Payable).inner());
-        let of_firms = Sums::load(self.state, graph).imbalance(self.machine, graph, &trial)?;
-        let of_subtrees = tree.subtree_sums(self.machine, &of_firms)?;
+        let [of_firms, of_subtrees] =
+            Sums::load(self.state, graph).imbalances(self.machine, &tree, &trial)?;
         let firms = Stepper::take(self.state, FIRM_STEPS, &graph.firms).answer(rule, false, &of_firms);
         let subtrees = subtrees.answer(rule, rule.may_double(done), &of_subtrees);
         Ok([firms.parts(FIRM_STEPS), subtrees.parts(SUBTREE_STEPS)].concat())

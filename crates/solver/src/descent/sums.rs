@@ -6,11 +6,11 @@
 
 use gridlock_book::Side::{self, Payable, Receivable};
 use gridlock_circuit::{Abort, Bits, Int, Key, Machine, SecretState, Vector};
-use gridlock_graph::{Graph, Sides};
+use gridlock_graph::{Forest, Graph, Sides};
 
 use super::point::{flow_bits, widen};
 use super::schedule::{DIGIT_BITS, FLOW_FRACTION, Rule, sum_bits};
-use crate::numbers::{complemented_when, low, one_hot, wrapped};
+use crate::numbers::{LONG_VECTOR, complemented_when, excess, low, one_hot, wrapped};
 
 /// What stays the same for all sums of one Newton step.
 pub struct Sums {
@@ -80,19 +80,34 @@ impl Sums {
             ]);
             // The finer trial is only complemented, which subtracts one too many.
             let base = (&capacity << FLOW_FRACTION).xor(&Int::from(&pairs[side].is_full[1]));
-            graph.pairs(side).by_segment().sum(&Int::unsigned(base.bits()))
+            graph.pairs(side).by_segment().reduce(&Int::unsigned(base.bits()), Int::ripple_add)
         });
-        Ok(Self { pairs, base: wrapped(&(&bases[Payable] - &bases[Receivable]), sum_bits(flow_bits(graph))) })
+        Ok(Self { pairs, base: wrapped(&excess(&bases), sum_bits(flow_bits(graph))) })
     }
 
-    /// What each firm's payables would carry beyond its receivables, in units of flow.
-    pub fn imbalance(&self, machine: &mut Machine, graph: &Graph, trial: &Int) -> Result<Int, Abort> {
+    /// What the payables of each firm, and of each subtree, would carry beyond its receivables, in units of flow.
+    pub fn imbalances(&self, machine: &mut Machine, tree: &Forest, trial: &Int) -> Result<[Int; 2], Abort> {
+        let graph = tree.graph();
+        let width = sum_bits(flow_bits(graph));
         let trial = graph.copy_to_reverse_arcs(machine, trial)?;
-        let sums = Sides::from_fn(|side| {
-            let pairs = graph.pairs(side);
-            pairs.by_segment().sum(&self.pairs[side].add(&pairs.split(&trial[side])))
-        });
-        Ok(wrapped(&(&self.base + &sums[Payable] - &sums[Receivable]), sum_bits(flow_bits(graph))))
+        let words = Sides::from_fn(|side| self.pairs[side].add(&graph.pairs(side).split(&trial[side])));
+        let of_firms = |limb: &dyn Fn(&Int) -> Int, width: usize| {
+            let sum = |side| graph.pairs(side).by_segment().reduce(&limb(&words[side]), Int::ripple_add);
+            wrapped(&excess(&Sides::from_fn(sum)).ripple_add(&limb(&self.base)), width)
+        };
+        if trial[Payable].span().len() > LONG_VECTOR {
+            let own = of_firms(&Int::clone, width);
+            return tree.subtree_sums(machine, &own).map(|below| [own, below]);
+        }
+
+        // A sum takes a layer for each bit. So two limbs are summed side by side, and the lower has room for all its carries.
+        let terms = graph.firms.len() + words[Payable].span().len().max(words[Receivable].span().len());
+        let headroom = 1 + terms.next_power_of_two().ilog2() as usize;
+        let cut = (width.saturating_sub(headroom) / 2).max(1);
+        let limb_bits = (cut + headroom).max(width - cut);
+        let own = [of_firms(&|word| low(word, cut), limb_bits), of_firms(&|word| word >> cut, limb_bits)];
+        let below = tree.subtree_sums_of_both(machine, &own)?;
+        Ok([own, below].map(|[lower, upper]| wrapped(&(lower + (&upper << cut)), width)))
     }
 
     pub fn parts(&self) -> Vec<(Key<Vector>, Int)> {

@@ -9,16 +9,16 @@ use gridlock_circuit::{Abort, Bits, Coins, Int, Machine};
 use gridlock_graph::Sides;
 
 use super::{Tree, WEIGHT_BITS};
-use crate::numbers::{clamped, log, one_hot, wrapped};
+use crate::numbers::{clamped, complemented_when, excess, log, one_hot, wrapped};
 
 /// Sums of lengths wrap around at this width. It takes a path of 10,000 of the lightest links to get there.
 pub(super) const HEIGHT_BITS: usize = 24;
 /// An account's size is a power of two. Its exponent is at most this.
-pub(super) const LARGEST_SIZE: i32 = 25;
+pub(super) const LARGEST_SIZE: i32 = 23;
 /// What is taken off that exponent first.
 pub(super) const SIZE_OFFSET: i128 = 14;
 /// Sums of sizes wrap around at this width.
-pub(super) const SUM_BITS: usize = 33;
+pub(super) const SUM_BITS: usize = 32;
 /// Turns the square of the sum of four samples into a weight, in quarters of a bit.
 pub(super) const DIVISOR_OFFSET: i128 = 99;
 pub(super) const LENGTHS: &str = "lengths of the probe";
@@ -78,11 +78,9 @@ impl Tree<'_> {
             let sign = Sides::from_fn(|side| Int::from(&signs[side][sample]));
             let complemented = Sides::from_fn(|side| {
                 let size = Int::unsigned(&size[side][1..]);
-                Int::from_fn(-(2 << LARGEST_SIZE)..=(2 << LARGEST_SIZE) - 1, |i| {
-                    size.bit(i) ^ sign[side].bit(0)
-                })
+                graph.accounts(side).reduce(&complemented_when(&size, &sign[side].bit(0)), Int::ripple_add)
             });
-            wrapped(&(graph.imbalance(&complemented) + graph.imbalance(&sign)), SUM_BITS)
+            wrapped(&excess(&complemented).ripple_add(&graph.imbalance(&sign)), SUM_BITS)
         });
         let mut terms = Vec::new();
         for sample in samples {

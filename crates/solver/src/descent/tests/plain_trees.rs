@@ -135,7 +135,7 @@ impl Trees for PlainTrees<'_> {
         let heights = own.iter().map(|&weight| (2 * random.i64(0..4) - 3) << length(weight));
         let heights = tree.down(heights.collect(), i64::wrapping_add);
         let size = |((from, to), &weight): ((usize, usize), &i32)| {
-            i64::from(weight > 0) << (top((heights[from] - heights[to]).abs()) + weight / 2 - 14).clamp(0, 25)
+            i64::from(weight > 0) << (top((heights[from] - heights[to]).abs()) + weight / 2 - 14).clamp(0, 23)
         };
         let mut sizes = Vec::from_iter(network.ends().zip(weights).map(size));
         tree.link.iter().flatten().for_each(|&(_, account)| sizes[account as usize] = 0);

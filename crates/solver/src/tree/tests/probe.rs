@@ -20,7 +20,7 @@ fn plain_probe(economy: &Economy, parents: &Parents, weights: &[i64], probe: Pro
         let apart = wrapped(height(debtor) - height(creditor), HEIGHT_BITS);
         let is_link =
             [debtor, creditor].iter().any(|&firm| parents[firm].is_some_and(|(_, link)| link == account));
-        let exponent = (top(apart.max(!apart)) + weights[account] / 2 - 14).clamp(0, 25);
+        let exponent = (top(apart.max(!apart)) + weights[account] / 2 - 14).clamp(0, 23);
         i64::from(!is_link && weights[account] > 0) << exponent
     };
     let signs = drawn(SIGNS, probe.number, weights.len(), probe.samples);
