@@ -117,6 +117,13 @@ impl RateLimits {
 }
 
 impl Turn {
+    /// Keeps only the room for the item's `bytes`, once the work on it is done. So many can wait for one sync.
+    pub fn step_aside(&mut self, bytes: u64) {
+        if let Some(room) = &mut self.0 {
+            drop(room.split(room.num_permits().saturating_sub(bytes as usize)));
+        }
+    }
+
     /// Hashes, copies or reads the item. If it is large, the thread first hands its other tasks over.
     pub fn work<T>(&self, work: impl FnOnce() -> T) -> T {
         if self.0.is_some() { tokio::task::block_in_place(work) } else { work() }

@@ -30,7 +30,7 @@ impl Books {
     /// Saves a firm's book. The future may be dropped: once the write has begun, the log is told regardless.
     pub async fn save(self: &Arc<Self>, deposit: &Deposit) -> Result<Receipt, Refusal> {
         let summary = self.precheck(deposit)?;
-        let turn = self.core.rate_limits.turn(summary.bytes()).await;
+        let mut turn = self.core.rate_limits.turn(summary.bytes()).await;
         let written = turn.work(|| {
             deposit.body.check(&deposit.signed.header)?;
             Ok::<_, Refusal>(match is_in_pieces(&deposit.signed.header) {
@@ -38,6 +38,7 @@ impl Books {
                 false => self.store_deposits(vec![(summary.key(), deposit.clone())]).boxed(),
             })
         })?;
+        turn.step_aside(summary.bytes());
         let (reply, receipt) = oneshot::channel();
         let books = self.clone();
         drop(self.core.platform.spawn(async move {
