@@ -4,10 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use gridlock_consensus::log::{entry::ENTRY_COST, proposals::AUTHOR_BACKLOG_COST};
-use gridlock_platform::sync::Watched;
-use gridlock_protocol::{Deposit, Receipt, Refusal, encode};
-use tokio::sync::oneshot;
+use gridlock_protocol::{Deposit, Receipt, Refusal};
+use tokio::sync::{Semaphore, oneshot};
 
 use super::contents::is_in_pieces;
 use super::{Books, keys_of};
@@ -22,12 +20,11 @@ const MAX_UNLOGGED: usize = 1 << 16;
 const MAX_PINS_A_FIRM: u32 = 2 * PENDING_A_SERVER as u32;
 /// Calls that wait for one book's receipt. A further one takes the place of the oldest.
 const MAX_WAITING_A_BOOK: usize = 4;
-/// No further entry is begun while those under way cost this much, so batches grow with the load. With more, they would
-/// wait for room in a block, and hold up this server's sightings.
-const COST_IN_FLIGHT: usize = AUTHOR_BACKLOG_COST / 2;
+/// Entries under way at once. While they are, the next one fills up, so batches grow with the load.
+const ENTRIES_IN_FLIGHT: usize = 12;
 const ENTRY_GAP: Duration = Duration::from_millis(5);
-/// The gap grows by up to this with that cost, so that entries are spread over the time for which two leaders stall.
-const FURTHER_GAP: Duration = Duration::from_millis(200);
+/// For each entry under way, so that they are spread over a second in which two leaders stall.
+const FURTHER_GAP: Duration = Duration::from_millis(15);
 
 impl Books {
     /// Saves a firm's book. The future may be dropped: once the write has begun, the log is told regardless.
@@ -114,27 +111,23 @@ impl Books {
 
     /// Tells the log of the stored books, thousands under one signature.
     pub(super) async fn log_stored(self: Arc<Self>) {
-        let in_flight = Arc::new(Watched::new(0));
+        let places = Arc::new(Semaphore::new(ENTRIES_IN_FLIGHT));
         loop {
             self.unlogged.when(|unlogged| !unlogged.is_empty()).await;
-            let fullness = COST_IN_FLIGHT.min(*in_flight.read()) as f64 / COST_IN_FLIGHT as f64;
-            self.core.platform.sleep(ENTRY_GAP + FURTHER_GAP.mul_f64(fullness)).await;
-            in_flight.when(|&cost| cost < COST_IN_FLIGHT).await;
+            let in_flight = ENTRIES_IN_FLIGHT - places.available_permits();
+            self.core.platform.sleep(ENTRY_GAP + FURTHER_GAP * in_flight as u32).await;
+            let place = places.clone().acquire_owned().await;
             let batch: Vec<_> = self
                 .unlogged
                 .update(|unlogged| unlogged.drain(..unlogged.len().min(BOOKS_AN_ENTRY)).collect());
-            let payload = encode(&Command::Stored(batch.clone()));
-            let cost = payload.len() + ENTRY_COST;
-            let ticket = self.core.log.submit(payload.into());
-            in_flight.update(|sum| *sum += cost);
-            let in_flight = in_flight.clone();
+            let ticket = self.core.submit(&Command::Stored(batch.clone()));
             let books = self.clone();
             drop(self.core.platform.spawn(async move {
                 if let Some(ticket) = ticket {
                     books.core.log.applied(ticket).await;
                 }
                 books.unpin(batch.iter().map(Summary::key));
-                in_flight.update(|sum| *sum -= cost);
+                drop(place);
             }));
         }
     }
