@@ -14,6 +14,8 @@ We did not sort and compress the list. That would take 13.5 bits a member instea
 
 **The charter.** Raising the defaults would let a run exceed the 32 GiB that the sizing guide asks for. `charter assemble --firms N` scales them instead.
 
+[Saves at full rate](saves-at-full-rate.md) has later figures.
+
 **Measured** once each, with seven servers and the clients on six cores, and firms without books. The cores were shared with other work for the figures of now. Bytes are all that crossed the loopback link, the idle log's too.
 
 | Members | 400,000 | 1 million | 2 million |
