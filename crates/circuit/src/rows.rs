@@ -37,8 +37,7 @@ impl Rows {
         let bits = fabric.count_of_first(column.len())?;
         assert_eq!(bits % row_bits, 0);
         let cut = fabric.even(bits / row_bits);
-        let column =
-            fabric.recut(vec![column], &fabric.only_at(0, bits), &cut.map(|row| row * row_bits))?.remove(0);
+        let column = fabric.deal(column, &cut.map(|row| row * row_words))?;
         Ok(Self { column, row_words, cut, fabric: fabric.clone(), copies: Cell::default() })
     }
 

@@ -12,6 +12,9 @@ use crate::{Column, Span};
 /// A relay waits for the slowest lane. So much slack lets a lane's non-receivers stay ahead of its trio.
 const RELAY_LAYERS: usize = 2;
 
+/// The most words in a message of [`Fabric::deal`].
+const DEALT_WORDS: usize = 1 << 20;
+
 /// A range of rows for each shard.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Cut {
@@ -167,6 +170,31 @@ impl Fabric {
         }
     }
 
+    /// Gives each shard its `wanted` words of each plane of the first shard's column. None may want more than the first.
+    ///
+    /// That may be a country's whole input. So it goes in pieces, to all shards at once, and is never copied whole.
+    pub(crate) fn deal(&self, column: Column, wanted: &Cut) -> Result<Column, ShardLost> {
+        if self.shards() == 1 {
+            return Ok(column);
+        }
+        let planes = column.planes();
+        let mut own = Vec::with_capacity(planes * wanted.own().len());
+        let starts = (0..wanted.ranges[0].len()).step_by(DEALT_WORDS);
+        for (plane, start) in (0..planes).flat_map(|plane| starts.clone().map(move |start| (plane, start))) {
+            if self.shard() > 0 {
+                own.extend(self.recv(0)?);
+                continue;
+            }
+            let piece = |shard: usize| {
+                let words = &column.plane(plane)[wanted.ranges[shard].clone()];
+                &words[words.len().min(start)..words.len().min(start + DEALT_WORDS)]
+            };
+            self.others().for_each(|to| self.send(to, piece(to).to_vec()));
+            own.extend_from_slice(piece(0));
+        }
+        Ok(Column::from_words(planes, 64 * wanted.own().len(), own))
+    }
+
     /// The first shard's number.
     pub(crate) fn count_of_first(&self, count: usize) -> Result<usize, ShardLost> {
         Ok(self.broadcast(vec![count as u64])?[0] as usize)
@@ -221,5 +249,27 @@ impl Recut {
 
     fn among_held(&self, rows: &Range<usize>) -> Range<usize> {
         rows.start - self.held.own().start..rows.end - self.held.own().start
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The last shard's part ends before the last piece of the others begins.
+    #[test]
+    fn a_column_of_several_pieces_is_dealt_whole() {
+        let words = 3 * DEALT_WORDS + 1;
+        let whole = &Column::from_words(2, 64 * words, Vec::from_iter(0..2 * words as u64));
+        std::thread::scope(|scope| {
+            for fabric in Fabric::in_process(3) {
+                scope.spawn(move || {
+                    let column = if fabric.shard() == 0 { whole.clone() } else { Column::zeros(2, 0) };
+                    let cut = fabric.even(words);
+                    let expected = whole.window(64 * cut.own().start as isize, 64 * cut.own().len());
+                    assert!(fabric.deal(column, &cut) == Ok(expected));
+                });
+            }
+        });
     }
 }
