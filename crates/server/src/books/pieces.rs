@@ -18,6 +18,8 @@ use super::{Books, Keep, Record, records};
 use crate::rate_limit::Spending;
 
 const PIECE_TIMEOUT: Duration = Duration::from_secs(15);
+/// A peer must keep to this on average, after a start of [`PIECE_TIMEOUT`].
+const TIME_A_PIECE: Duration = Duration::from_secs(6);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
 
 impl Books {
@@ -65,9 +67,12 @@ impl Books {
         let mut piece = self.fetch_piece(peer, key, 0).await?;
         let (signed, commitments) = head_in(&piece, key)?;
         let layout = Layout::new(&signed, &commitments);
+        let mut time_left = PIECE_TIMEOUT;
         for offset in layout.offsets() {
             if offset > 0 {
+                let asked_at = self.core.platform.now();
                 piece = self.fetch_piece(peer, key, offset).await?;
+                time_left = (time_left + TIME_A_PIECE).checked_sub(self.core.platform.since(asked_at))?;
             }
             (piece.len() == layout.piece_bytes(offset)).then_some(())?;
             let written = {
