@@ -172,7 +172,9 @@ fn spoil(node: &Node, active: &ActiveRun, waited: Duration) -> Option<()> {
     let voted_at = Instant::now();
     let (complaint, spoilt) = worst_line::search(&node.core.charter, &*node.state()?, honest(node).others())?;
     let took = Duration::from_millis(timing.took_ms.into());
-    let allowed = allowance.time_for(Duration::from_millis(timing.scheduled_ms.into()));
+    let began_ppm = active.checkpoint.map_or(0, |last| last.progress_ppm);
+    let timetable = node.state()?.timetable(timing.estimate);
+    let allowed = allowance.time_for(timetable.time_for_part(timing.work, began_ppm, timing.links));
     ACCOUNT.lock().drawn_out_by = (waited + allowed).saturating_sub(took).min(allowed);
     let left = allowance.in_hand.saturating_sub(took.saturating_sub(allowed));
     thread::sleep(left.saturating_sub(CAUTION + voted_at.elapsed()));
