@@ -15,16 +15,32 @@ A profile showed the rest: a third of the processor time went on the kernel's cl
 | The capacities of the receivables are in the checkpoint | 95 MB, by count |
 | Members keep their freed pages after a failure, and stand-bys keep two thirds of a member's memory touched | With the two above, the set-up fell from 15 s to about 6.7 s |
 | They hold it in blocks of 256 KiB. **We first used 64 MiB,** and the allocator left a third of its address range untouched between those, which cost the newcomer 1.5 s | A test program's next 2 GB touched nothing new, where they had touched 770 MB |
+| The graph's public tables are made side by side, and those of the slots only when they are needed | Up to 0.7 s on one host. With the row above, and at a quieter hour, the set-up took 4.7 s |
 | Stand-bys fetch three small files at once, and nobody waits for a server that takes no calls | The selection took 1.5 to 1.6 s. The last 0.7 to 0.9 s came after all six were ready |
 | A resumed join moves one level's rows while it opens the next | Not timed. Doing the levels again had taken up to 7 s |
 
 What remains is the graph's route: 128 columns of tags and the destinations, on six million rows. It lives in the keys of the committee's ten trios, so a new committee needs its own.
 A successor that sets up early would hide only the grace of 3 s, since liars give no earlier warning, and three or four servers would hold two routes.
 
+## A dead member, at full size
+
+One trial each, in the descent, on seven machines of eight cores in one region. In seconds:
+
+| | Until it is noticed | The selection | The set-up | Work lost | In all |
+|---|---|---|---|---|---|
+| Killed, before | | 2.3 | 15 | | 22 and 26 |
+| **Killed,** in a step of 2.8 s | 0.4 | 1.1 | 4.7 | 1.7 | **7.9** |
+| **Frozen,** in a step of 6 s | 2.9 | 1.6 | 6.0 | 4.1 | **14.6** |
+
+The set-up is the first interval less what the same kind of step had just taken. So the aim of 8 s is met only by a member whose connections break, in a short step.
+
 ## A starved machine
 
 In the first trial, the hosts of two servers took up to five of their eight processors away in the middle of the join. The rule did what it promises for two faulty servers: it went through 14 committees in under three minutes, until it had the other five.
 But each knew very well that it was the slow one. So stolen time now counts as processor time, a member that is far busier than the others makes way at a checkpoint, and after a failure a starved one asks to stand by.
+
+**That does not help if a starved server is needed.** In the second trial two liars played for time, and two honest servers lost over half of their processors. With the reserve spent, the quick members were 3 s behind before the set-up was over, and gave up.
+Eleven committees failed in two minutes, the honest five among them, and we ended the trial there. The rule then loosens the timetable, but first gives liars a second round.
 
 ## The argument
 

@@ -128,6 +128,8 @@ pub fn takes_over(node: &'static Node, entry: &mut RunEntry) -> bool {
         Vote::Checkpoint { checkpoint, .. } => (checkpoint.number, Some(checkpoint.progress_ppm)),
         Vote::Finish(_) => (u32::MAX, None),
         Vote::Ready { nonce, .. } => return first_in_line::notes(entry, *nonce),
+        // It would bring the honest five forward.
+        Vote::Starved => return is_spoiling_tonight(node),
         _ => return false,
     };
     let verdict = with_account(node, |account, active, spoils_from_ppm| {
@@ -152,23 +154,31 @@ pub fn takes_over(node: &'static Node, entry: &mut RunEntry) -> bool {
     verdict.unwrap_or(false)
 }
 
-/// Waits for the first vote of an honest member, and gives its timing. The result comes with none.
-fn first_honest_vote(node: &Node, active: &ActiveRun) -> Option<(Allowance, Timing)> {
+/// Waits for the votes of the honest members, and gives the timing of the least patient. The result comes with none.
+fn honest_votes(node: &Node, active: &ActiveRun) -> Option<(Allowance, Timing)> {
     loop {
         let state = node.state()?;
         let now = state.active().filter(|now| now.attempt_number == active.attempt_number)?;
         let RunStage::Computing(attempt) = &now.stage else { return None };
-        match honest(node).iter().find_map(|member| attempt.attested.get(&member)) {
-            Some(Vote::Checkpoint { timing, .. }) => return Some((now.allowance(attempt), *timing)),
-            Some(_) => return Some((now.allowance(attempt), Timing::default())),
-            None => thread::sleep(POLL),
+        let members = attempt.members().among(honest(node));
+        let votes = Vec::from_iter(members.iter().filter_map(|member| attempt.attested.get(&member)));
+        if votes.len() == members.len() {
+            let timings = votes.into_iter().filter_map(|vote| match vote {
+                Vote::Checkpoint { timing, .. } => Some(*timing),
+                _ => None,
+            });
+            return Some((
+                now.allowance(attempt),
+                timings.min_by_key(|it| it.scheduled_ms).unwrap_or_default(),
+            ));
         }
+        thread::sleep(POLL);
     }
 }
 
 /// They have `waited` so long in the interval.
 fn spoil(node: &Node, active: &ActiveRun, waited: Duration) -> Option<()> {
-    let (allowance, timing) = first_honest_vote(node, active)?;
+    let (allowance, timing) = honest_votes(node, active)?;
     let voted_at = Instant::now();
     let (complaint, spoilt) = worst_line::search(&node.core.charter, &*node.state()?, honest(node).others())?;
     let took = Duration::from_millis(timing.took_ms.into());

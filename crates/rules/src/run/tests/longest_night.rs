@@ -91,12 +91,12 @@ fn they_add_little_more_on_slower_machines_or_if_they_hold_each_vote_up_for_a_se
     }
 }
 
-/// At full size nearby, an iteration was measured at 2.1 s and a set-up at 7.7 s, with getting ready.
+/// At full size nearby, an iteration was measured at 2.1 s and a set-up at 6.2 s, with getting ready.
 #[test]
 #[should_panic(expected = "known bug: twenty set-ups take too long")]
 fn two_liars_add_a_quarter_at_most_with_the_set_up_that_was_measured() {
     let work = Work { bytes: 210_000_000, layers: 119, processor_ms: 889 };
-    let setting = Setting { work, intervals: 800, set_up: 7.7 / 2.1, ..NEAR };
+    let setting = Setting { work, intervals: 800, set_up: 6.2 / 2.1, ..NEAR };
     let added = most_added(&after_a_healthy_night(setting), Scene::healthy(setting), CHANGES_TRIED / 3);
     assert!(added <= 25.0, "known bug: twenty set-ups take too long");
 }
