@@ -119,7 +119,7 @@ One page for each bug found since `07b5525`: how it showed, its cause, its fix a
 ### Runs
 
 - [Liars add more than a quarter to the first night of a size](bug-a-first-night-has-no-pace.md) (open)
-- [A stand-by's long fetch helps two liars](bug-a-long-fetch-helps-liars.md)
+- [A stand-by's long fetch helps two liars](bug-a-long-fetch-helps-liars.md) (partly open)
 - [Healthy committees fell silent on slow emulated links](bug-silence-on-slow-links.md)
 - [An upgrade from f74d5809 that spans a run can part the states](bug-an-upgrade-across-a-run.md) (open)
 - [A small night under constant faults missed the check's limit](bug-a-night-under-faults-misses-its-limit.md) (open)

@@ -48,8 +48,9 @@ Eleven committees failed in two minutes, the honest five among them, and we ende
 The five parts that are vouched for have numbered names and are written together, so any two stores share all of them or none. The part with the bare name, which could be another forest's, is not vouched for.
 The flags are in the public catalogue, to which all five members attest. Nothing else that is opened, checked or dealt has changed. The rest bears only on time.
 
-1. **A bottleneck and a starved server name only themselves.** Two liars can pull the middle of five loads down to the least honest one, and no further, and then they sit in the committee that is charged.
-   A swap needs a committee with no waste and none of those named so far, so there are two a night at most. It is booked like any handover, so it is one of the twenty.
+1. **A bottleneck and a starved server name only themselves.** Two liars can pull the middle of five loads down to the least honest one, and so have a sound member named, but they sit in the committee that is charged. The name breaks ties for that night alone.
+   A swap needs a new name, and a committee with no waste and none of those named, so there are two a night at most. It is booked like any handover, so it is one of the twenty.
+   A review found both wrong as first built: the name was kept for 30 nights, and stand-bys who never came could have one member swapped out all night.
 2. **The first interval is let off only where the log books it.** Members still give up at the same moment, so liars gain half a grace. They get that only after a handover, which has cost the night two intervals less than an abort.
 3. **A server that takes no calls is not waited for** only if three servers find so, all others are ready, an untried committee is among them, and no better one was expected. So a flood can change the order of the twenty, and not their number.
 4. **The long wait and the charge for absence now go together:** both apply only if the committee on hand is no better than the last one was. With all seven there, that is always so.

@@ -1,7 +1,7 @@
 //! Asks other servers for the files of runs. Whatever arrives is checked, a blob by its hash and a seed by its
 //! commitment, so one honest holder is enough and a liar can only waste time.
 //!
-//! While a run waits for its next committee, not even that: a peer that lags is not waited for, but *raced* by another.
+//! While a run waits for its next committee, that time is short: a peer that lags is not waited for, but *raced* by another.
 
 use std::{
     io::{self, ErrorKind, Write},
@@ -26,7 +26,7 @@ use crate::{
 };
 
 const MAX_STRETCH_OF_AN_ANSWER: u32 = 3;
-/// A peer that ran out of time, or was raced, goes to the back of the queue for this long.
+/// A peer that ran out of time, was raced, or spoilt a file that it had begun, goes to the back of the queue for this long.
 const DEMOTION: Duration = Duration::from_secs(60);
 /// A transfer does not lag for this long, and so many round trips, in which it connects and gathers speed.
 const HEAD_START: Duration = Duration::from_millis(150);
@@ -67,6 +67,7 @@ struct Transfer {
     peer: ServerId,
     /// When it will lag, unless more arrives.
     lags_at: Instant,
+    has_begun: bool,
 }
 
 impl Fetcher {
@@ -100,7 +101,11 @@ impl Fetcher {
                 && let Some(peer) = peers.next()
             {
                 state.transfers.iter().for_each(|it| self.demote(it.peer));
-                state.transfers.push(Transfer { peer, lags_at: clock::now() + head_start(*cx.links.lock()) });
+                state.transfers.push(Transfer {
+                    peer,
+                    lags_at: clock::now() + head_start(*cx.links.lock()),
+                    has_begun: false,
+                });
                 let race = race.clone();
                 scope.spawn(move || self.take_part(cx, peer, &race));
             } else if state.transfers.is_empty() {
@@ -136,8 +141,10 @@ impl Fetcher {
         self.0.lock().waited[peer.index()] += clock::since(began);
         if let Err(error) = outcome {
             tracing::debug!(%peer, %error, "a peer did not deliver a file");
-            if error.kind() == ErrorKind::TimedOut {
-                race.state.lock().has_timed_out = true;
+            let has_timed_out = error.kind() == ErrorKind::TimedOut;
+            let mut state = race.state.lock();
+            state.has_timed_out |= has_timed_out;
+            if has_timed_out || state.transfers.iter().any(|it| it.peer == peer && it.has_begun) {
                 self.demote(peer);
             }
         }
@@ -194,7 +201,8 @@ impl Race {
             draft.write_all(piece)?;
             due += clock::since(received);
             for transfer in self.state.lock().transfers.iter_mut().filter(|it| it.peer == peer) {
-                let earned = links.time_to_copy(piece.len() as u64) + clock::since(received);
+                transfer.has_begun = true;
+                let earned = links.time_to_send(piece.len() as u64) + clock::since(received);
                 transfer.lags_at = (transfer.lags_at + earned).min(clock::now() + head_start(links));
             }
         }

@@ -146,3 +146,11 @@ fn a_planted_circle_is_found() {
         assert!(!entangled(&sources).is_empty(), "{planted} makes a circle");
     }
 }
+
+/// With either it could put other bits under the name of a part that is vouched for. See docs/forest.md.
+#[test]
+fn the_solver_has_no_opener_and_imports_no_state() {
+    for (module, text) in sources_of("crates/solver") {
+        assert!(!text.contains("Opener") && !text.contains("::import"), "`{}` does", module.join("::"));
+    }
+}

@@ -1,6 +1,7 @@
 //! How busy each member has been, which shows an honest one that is merely slow, with no timetable.
 //!
-//! Each reports only on itself, so nobody can be framed. A liar can hide, and is left to the rule of least waste.
+//! Each reports only on itself. A liar can hide, and is left to the rule of least waste. Two who claim to be idle have
+//! the rest measured against the quickest, so the finding counts for one night only.
 
 use std::collections::BTreeMap;
 

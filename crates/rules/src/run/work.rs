@@ -17,8 +17,10 @@ const FASTEST_KILOBYTES_A_SECOND: u32 = 400_000;
 const SHORTEST_ROUND_TRIP_US: u32 = 2000;
 /// The slowest member sets the pace, and equal machines differ by half from one host to the next.
 const SLOWEST_PROCESSORS: f64 = 1.5;
-/// A file may come from three peers at once, of whom two lie.
-const COPIES_AT_ONCE: u64 = 3;
+/// A file may come from three peers at once, so each may take three times its link time.
+const LINK_TIMES_A_TRANSFER: u32 = 3;
+/// Two liars may each use that up and then spoil the last byte, before an honest peer is asked.
+const LINK_TIMES_A_COPY: u32 = 2 * LINK_TIMES_A_TRANSFER + 1;
 const BYTES_OF_A_SMALL_RUN: u64 = 10_000_000_000;
 
 /// What a member sends, how often it must wait for the others, and how long it computes.
@@ -112,10 +114,20 @@ impl LinkSpeed {
         (times.iter().sum::<f64>() + times.into_iter().fold(0.0, f64::max)) / 2.0
     }
 
-    /// How long a copy of so many bytes may take, while no committee is using the links.
+    /// How long a peer may take to send so many bytes, while no committee is using the links.
+    pub fn time_to_send(self, bytes: u64) -> Duration {
+        self.link_time(bytes).saturating_mul(LINK_TIMES_A_TRANSFER)
+    }
+
+    /// How long it may then take to get a true copy of them.
     pub fn time_to_copy(self, bytes: u64) -> Duration {
-        let work = Work { bytes: bytes.saturating_mul(COPIES_AT_ONCE), ..Work::default() };
-        Duration::from_micros(self.microseconds(work).try_into().unwrap_or(u64::MAX))
+        self.link_time(bytes).saturating_mul(LINK_TIMES_A_COPY)
+    }
+
+    fn link_time(self, bytes: u64) -> Duration {
+        Duration::from_micros(
+            self.microseconds(Work { bytes, ..Work::default() }).try_into().unwrap_or(u64::MAX),
+        )
     }
 
     /// Whether neither figure differs from the other's by more than half.

@@ -48,10 +48,12 @@ fn liars_gain_no_pace_from_stand_bys_that_must_fetch_the_checkpoint() {
     assert!(outcomes.iter().all(|(_, (_, pace))| *pace < 1.05), "{outcomes:?}");
 }
 
-/// The largest checkpoint has 750 MB, and liars can keep a copy to a third of the links' rate: here 4 MB/s.
+/// The largest checkpoint has 750 MB. Each liar sends it at a third of the links' rate, with the last byte wrong.
 #[test]
 fn nor_from_stand_bys_that_fetch_it_for_minutes() {
-    let links = LinkSpeed { kilobytes_a_second: 12_000, round_trip_us: 20_000 };
-    let (_, pace) = pump(Duration::from_secs(190), links.time_to_copy(750_000_000));
-    assert!(pace < 1.05, "a long fetch loosens the liars' pace, to {pace}");
+    for (kilobytes_a_second, fetch_s) in [(12_000, 438), (27_600, 190), (120_000, 44)] {
+        let links = LinkSpeed { kilobytes_a_second, round_trip_us: 20_000 };
+        let (_, pace) = pump(Duration::from_secs(fetch_s), links.time_to_copy(750_000_000));
+        assert!(pace < 1.05, "a long fetch loosens the liars' pace, to {pace}");
+    }
 }
