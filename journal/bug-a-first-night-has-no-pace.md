@@ -1,6 +1,6 @@
 # Liars add more than a quarter to the first night of a size
 
-**This is open.** `two_liars_add_a_quarter_at_most_to_a_first_night` is expected to fail. In its model two liars add 52% nearby and 50% far apart, where a later night gets 24%. On real processes they made a small first night of 102 s last 543 s.
+**This is open.** `two_liars_add_a_quarter_at_most_to_a_first_night` is expected to fail. In its model two liars add 50% nearby and 48% far apart, where a later night gets 24%. On real processes they made a small first night of 96 s last 456 s.
 
 **The cause.** Liars who sit from the start can be as slow as the timetable allows. With no earlier night it rests on [the nominal time](nominal-time.md), which real steps miss by up to 30%, on links that count as no better than 1.6 Gbit/s.
 An honest member cannot tell such liars from a night that is simply slow.
@@ -12,7 +12,7 @@ These are the timetables that two full-size nights would have got, over the time
 |---|---|---|---|
 | What was measured | 1.09 | 0.76 | 35% |
 | 2 Gbit/s and 3 ms | 1.23 | 0.85 | |
-| **1.6 Gbit/s and 4 ms** | 1.39 | 0.97 | 52% |
+| **1.6 Gbit/s and 4 ms** | 1.39 | 0.97 | 50% |
 | 1 Gbit/s and 4 ms, as before | 1.90 | 1.34 | 89% |
 
 We built the first row, and at the busy hour it replaced committee after committee. Healthy first nights are far more common than liars, so we took the tightest that the reserve about covers.

@@ -42,6 +42,20 @@ But each knew very well that it was the slow one. So stolen time now counts as p
 **That does not help if a starved server is needed.** In the second trial two liars played for time, and two honest servers lost over half of their processors. With the reserve spent, the quick members were 3 s behind before the set-up was over, and gave up.
 Eleven committees failed in two minutes, the honest five among them, and we ended the trial there. The rule then loosens the timetable, but first gives liars a second round.
 
+## Small nights on real processes
+
+Single nights of 4 firms on seven processes, which shared six busy cores, [as before](least-waste.md#small-nights-on-real-processes). Every night gave the setoffs of its rehearsal.
+
+| Fault | A layer | Committees changed | Seconds |
+|---|---|---|---|
+| None | 5 ms | 0 | 96 |
+| A member freezes, or is wiped | 5 ms | 1 | 101 each |
+| A member pauses for 2 s in every 10 | 5 ms | 1 | 102 |
+| None | 10 ms | 0 | 191 |
+| The same pauses | 10 ms | 1 | 209 and 210 |
+| Two liars play for time, on a first night | 5 ms | 20 | 456 |
+| The same after a healthy night of 103 s. They overshot the timetable, and lost their later committees | 5 ms | 3 | 157 |
+
 ## The argument
 
 **What is opened.** A resumed forest opens one shuffled permutation where it opened that and a tour. [The forest's page](../docs/forest.md#conditions-and-where-they-are-kept) has the condition.
