@@ -28,10 +28,10 @@ impl<'a, 'b> Oblivious<'a, 'b> {
         Self { opener, graph, vault: None }
     }
 
-    /// Adds a *vault*: a part of the checkpoints that the solver cannot reach. [Sorts](crate::Sort), their
+    /// The same with a *vault*: a part of the checkpoints that the solver cannot reach. [Sorts](crate::Sort), their
     /// [orders](crate::Order) and [links](crate::Links) are kept there, and panic without one. A graph must always get the same.
-    pub fn with_vault(self, vault: &'a mut SecretState) -> Self {
-        Self { vault: Some(vault), ..self }
+    pub fn with_vault(opener: &'a mut Opener<'b>, graph: &'a Graph, vault: &'a mut SecretState) -> Self {
+        Self { vault: Some(vault), ..Self::new(opener, graph) }
     }
 
     pub(crate) fn opener_and_vault(&mut self) -> (&mut Opener<'b>, &mut SecretState) {

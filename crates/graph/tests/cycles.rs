@@ -10,7 +10,7 @@ use common::{graph, read, secret};
 
 fn cycle_minima(opener: &mut Opener, graph: &Graph, priority: &Sides<Int>) -> Int {
     let vault = &mut SecretState::default();
-    let machine = &mut Oblivious::new(opener, graph).with_vault(vault);
+    let machine = &mut Oblivious::with_vault(opener, graph, vault);
     let values = [graph.capacity(Payable).clone()];
     let [least] = Links::fold(machine, priority, &values, |[one], [other]| [one.min(other)]).unwrap();
     least

@@ -26,7 +26,7 @@ fn sorted(keys: &[i64], kept: usize, lanes: usize, seed: u64) -> ([Vec<i64>; 2],
     let span = Span::even(lanes, keys.len());
     let keys = secret(opener, &span, keys);
     let vault = &mut SecretState::default();
-    let machine = &mut Oblivious::new(opener, &graph).with_vault(vault);
+    let machine = &mut Oblivious::with_vault(opener, &graph, vault);
     let result = sort(machine, keys.bits(), &Int::positions(&span), &Span::even(lanes, kept));
     let result = result.map(|values| read(opener, &values));
     backend.opened.truncate(backend.opened.len() - 2);
@@ -59,14 +59,21 @@ fn the_outcomes_are_those_of_a_random_order() {
     }
 }
 
-/// Each call has another backend, and nothing from the call before but a checkpoint of the vault.
+/// With one row, or one kept of many, some levels compare nothing.
 #[test]
 fn a_sort_and_its_way_back_go_on_from_any_checkpoint() {
+    let small = (1..200).step_by(3).map(|rows| [rows, rows]);
+    let cases = small.chain([[2, 2], [65, 135], [40_000, 1], [40_000, 30_000]]);
+    cases.for_each(|[rows, kept]| sort_from_checkpoints(rows, kept));
+}
+
+/// Each call has another backend, and nothing from the call before but a checkpoint of the vault.
+fn sort_from_checkpoints(rows: usize, kept: usize) {
     let mut random = fastrand::Rng::with_seed(1);
-    let values = Vec::from_iter((0..40_000).map(|_| random.i64(0..1000)));
+    let values = Vec::from_iter((0..rows).map(|_| random.i64(0..1000)));
     let mut expected = values.clone();
     expected.sort_unstable();
-    expected.truncate(30_000);
+    expected.resize(kept, 0);
 
     let mut vault = SecretState::default();
     for call in 0.. {
@@ -78,14 +85,14 @@ fn a_sort_and_its_way_back_go_on_from_any_checkpoint() {
         let [all, kept] =
             [&values, &expected].map(|it| secret(opener, &Span::even(opener.lanes(), it.len()), it));
         let levels = Sort::levels(&graph, values.len());
-        let machine = &mut Oblivious::new(opener, &graph).with_vault(&mut vault);
+        let machine = &mut Oblivious::with_vault(opener, &graph, &mut vault);
         if call == 0 {
             Sort::begin(machine, all.bits(), all.bits(), expected.len()).unwrap();
         } else if call <= levels {
             Sort::advance(machine).unwrap();
         } else if call == levels + 1 {
             let [keys, _] = Sort::finish(machine, ORDER, kept.span()).unwrap();
-            assert!(levels > 2 && read(opener, &keys) == expected);
+            assert!((levels > 2 || rows < 200) && read(opener, &keys) == expected);
         } else {
             let back = ORDER.undo(machine, kept.bits(), all.span()).unwrap();
             assert!(read(opener, &back) == values && vault.ids().is_empty());
@@ -114,7 +121,7 @@ fn any_bits_fold_the_blocks_by_a_permutation() {
         });
 
         let vault = &mut SecretState::default();
-        let machine = &mut Oblivious::new(opener, &graph).with_vault(vault);
+        let machine = &mut Oblivious::with_vault(opener, &graph, vault);
         let [_, rows] = sort(machine, &[key], &Int::positions(span), blocks.span());
         let table = [rows.bits(), Int::positions(blocks.span()).bits()].concat();
         let folded = ORDER.fold(machine, &blocks, &starts, &goes_back, &table).unwrap();
@@ -142,7 +149,7 @@ fn two_sorts_cannot_be_mixed() {
     let opener = &mut Opener::new(&mut backend).unwrap();
     let graph = graph(opener, 1, &[]);
     let vault = &mut SecretState::default();
-    let machine = &mut Oblivious::new(opener, &graph).with_vault(vault);
+    let machine = &mut Oblivious::with_vault(opener, &graph, vault);
     let rows = Int::positions(&Span::even(1, 5));
     (0..2).for_each(|_| Sort::begin(machine, rows.bits(), rows.bits(), 5).unwrap());
 }

@@ -60,10 +60,12 @@ impl Sort {
         let (sort, mut progress) = Self::take_up(machine)?;
         assert!(progress.levels_left > 0, "the sort has no more levels");
         let (opener, vault) = machine.opener_and_vault();
-        if progress.comparisons() > 0 {
-            let is_above = sort.compare(opener.lanes(), &vault.rows(SHUFFLED), &progress.pairs());
-            vault.put(opener, &[outcomes_key(&progress).with(&Int::from(&is_above))])?;
-        }
+        // A level without comparisons leaves a mark all the same, so that a resumed run counts it.
+        let is_above = match progress.comparisons() {
+            0 => Bits::constant(&Span::even(opener.lanes(), 1), false),
+            _ => sort.compare(opener.lanes(), &vault.rows(SHUFFLED), &progress.pairs()),
+        };
+        vault.put(opener, &[outcomes_key(&progress).with(&Int::from(&is_above))])?;
         open_level(machine, &mut progress)?;
         machine.graph.sort.replace(Some(progress));
         Ok(())

@@ -168,7 +168,7 @@ mod tests {
             let graph = graph(opener, firms, &debts);
             let capacity = graph.capacity(Payable);
             let along_links = tighten_along_links(
-                &mut Oblivious::new(opener, &graph).with_vault(&mut SecretState::default()),
+                &mut Oblivious::with_vault(opener, &graph, &mut SecretState::default()),
                 &graph,
                 capacity,
             )

@@ -13,7 +13,7 @@ fn circles(firms: usize, flow: &Flow, rows: &[usize], lanes: usize) -> Vec<i64> 
     let opener = &mut Opener::new(&mut backend).unwrap();
     let graph = &graph(opener, firms, &Vec::from_iter(flow.iter().map(|(&(u, v), &cents)| (u, v, cents))));
     let [state, vault] = &mut [(); 2].map(|()| SecretState::default());
-    let machine = &mut Oblivious::new(opener, graph).with_vault(vault);
+    let machine = &mut Oblivious::with_vault(opener, graph, vault);
     let mut splitting = Splitting { machine, state, graph, rows: rows.to_vec() };
     splitting.rank(&Int::positions(&graph.firms), Coins::default()).unwrap();
     let mut stage = Some(splitting.fill(graph.capacity(Payable)).unwrap());

@@ -42,7 +42,7 @@ fn what_each_stage_costs() {
         }
         let before = opener.tally();
         next = state.lend(|state, vault| {
-            let machine = &mut Oblivious::new(opener, graph).with_vault(vault);
+            let machine = &mut Oblivious::with_vault(opener, graph, vault);
             Solver { machine, state, graph, schedule, coins: COINS }.step(stage).unwrap()
         });
         let cost = [opener.tally().and_gates() - before.and_gates(), opener.tally().layers - before.layers];

@@ -101,7 +101,7 @@ impl Case {
                 graph = self.graph(opener);
             }
             next = state.lend(|state, vault| {
-                let machine = &mut Oblivious::new(opener, &graph).with_vault(vault);
+                let machine = &mut Oblivious::with_vault(opener, &graph, vault);
                 Balancing { machine, state, graph: &graph, schedule, coins: COINS }.step(stage).unwrap()
             });
         }
