@@ -3,7 +3,7 @@
 use super::splitting::Shape;
 use crate::schedule::Census;
 
-const MOST_ROUNDS: usize = 26;
+const MOST_ROUNDS: usize = 29;
 
 /// The counts for one balancing.
 #[derive(Clone, Debug)]
@@ -16,6 +16,8 @@ pub struct BalanceSchedule {
     pub cycle: usize,
     /// See [`Sweep::passes`].
     pub passes: usize,
+    /// The same for the last two sweeps of a further cycle. What is left by then may lie far apart.
+    pub last_passes: usize,
     /// See [`Sweep::wait`].
     pub wait: usize,
     /// The rounds of splitting.
@@ -38,16 +40,16 @@ pub struct Sweep {
 impl BalanceSchedule {
     /// The schedule for a night of this size.
     pub fn for_census(Census { firms, .. }: Census) -> Self {
-        let [first_cycle, cycle, passes, wait, spare_rounds] = match firms {
-            0..=16 => [2, 1, 8, 1, 2],
-            17..=128 => [3, 2, 14, 1, 2],
-            129..=4096 => [5, 6, 20, 2, 1],
-            _ => [5, 6, 28, 3, 1],
+        let [first_cycle, cycle, passes, last_passes, wait, spare_rounds] = match firms {
+            0..=16 => [2, 1, 8, 8, 1, 2],
+            17..=128 => [3, 2, 14, 14, 1, 2],
+            129..=4096 => [5, 6, 20, 20, 2, 3],
+            _ => [5, 6, 28, 56, 3, 3],
         };
         // Each round but the last takes out at least one firm, and the last nets what joins two.
         let firms = firms.max(2);
         let split_rounds = MOST_ROUNDS.min(2 * firms.ilog2() as usize + spare_rounds).min(firms - 1);
-        Self { sweeps: first_cycle + cycle, first_cycle, cycle, passes, wait, split_rounds }
+        Self { sweeps: first_cycle + cycle, first_cycle, cycle, passes, last_passes, wait, split_rounds }
     }
 
     /// For estimates: the rows in each round of splitting, if the books' lengths are as uneven as a market's.
@@ -64,6 +66,8 @@ impl BalanceSchedule {
     /// The sweep of this number, which may be beyond the schedule's.
     pub fn sweep(&self, number: usize) -> Sweep {
         let later = number.checked_sub(self.first_cycle).map(|later| later % self.cycle);
-        Sweep { mends: later == Some(0), passes: self.passes, wait: self.wait, heeds_prices: later.is_none() }
+        let passes =
+            if later.is_some_and(|later| later + 2 >= self.cycle) { self.last_passes } else { self.passes };
+        Sweep { mends: later == Some(0), passes, wait: self.wait, heeds_prices: later.is_none() }
     }
 }

@@ -100,7 +100,7 @@ fn kept_beside(honest: &Flow, colluders: &Flow) -> f64 {
     let firms = firms(&flow);
     let mut books = vec![2; firms];
     flow.keys().flat_map(|&(debtor, creditor)| [debtor, creditor]).for_each(|firm| books[firm] += 1);
-    let rows = Shape::of(books, flow.len() + firms).rows_with_room(0, 26);
+    let rows = Shape::of(books, flow.len() + firms).rows_with_room(0, 29);
     circles(firms, &flow, &rows, 1)[..honest.len()].iter().sum::<i64>() as f64
         / honest.values().sum::<i64>() as f64
 }
