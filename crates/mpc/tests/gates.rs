@@ -152,7 +152,7 @@ fn a_very_wide_layer_stays_within_what_a_transport_must_buffer() {
 
 /// The trio is stuck in its first layer, for it hears nobody.
 #[test]
-fn non_receivers_run_eight_layers_ahead_and_no_further() {
+fn non_receivers_run_32_layers_ahead_and_no_further() {
     let senders = Arc::new(Mutex::new(Vec::new()));
     let sink = senders.clone();
     let harness = Harness::new(1).tap(move |message| {
@@ -160,9 +160,9 @@ fn non_receivers_run_eight_layers_ahead_and_no_further() {
         if message.tag.topic == Topic::And { Fate::Withhold } else { Fate::Deliver }
     });
     let _ = harness
-        .run(|_, member| scramble(member.lanes().remove(0), [(); 3].map(|()| Column::zeros(PLANES, 1)), 20));
+        .run(|_, member| scramble(member.lanes().remove(0), [(); 3].map(|()| Column::zeros(PLANES, 1)), 50));
     let sent = |server| senders.lock().unwrap().iter().filter(|&&sender| sender == server).count();
-    assert_eq!(harness.committee.members().map(sent), [9, 0, 2, 0, 9]);
+    assert_eq!(harness.committee.members().map(sent), [33, 0, 2, 0, 33]);
 }
 
 /// In each lane three tile buffers fill a batch, and the fourth must wait for its check. Each member's first

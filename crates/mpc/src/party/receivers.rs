@@ -8,8 +8,8 @@ use crate::committee::{PartyIndex, Trio};
 use crate::{Committee, Fault, LinkError, Topic, Tuning};
 
 /// How many layers a non-receiver may be ahead. Two cover the trip to it and back, and the others let it use
-/// a link that would be idle.
-const LEAD_LAYERS: usize = 8;
+/// a link that would be idle, and fall behind for a while without stopping the trio.
+const LEAD_LAYERS: usize = 32;
 /// A lone lane's layers are narrow, and a report of each would be a fifth of their messages. So only one in so
 /// many is reported, which shortens the lead by up to three.
 const LONE_LANE_REPORTS_EVERY: usize = 4;
