@@ -18,8 +18,8 @@ use super::{PLOT, first_in_line, honest, worst_line};
 
 /// How much sooner than an honest member they complain.
 const CAUTION: Duration = Duration::from_millis(1200);
-/// What they leave of the reserve, so that a slow interval does not unseat them.
-const CUSHION: Duration = Duration::from_secs(2);
+/// What they leave of the reserve, so that a slow interval does not unseat them. They take it when they next spoil.
+const CUSHION: Duration = Duration::from_secs(20);
 /// While a checkpoint is being sealed, the circuit goes on to the end of the first step after this long.
 const NEXT_INTERVAL: Duration = Duration::from_secs(2);
 /// If no step has ended for so long, the circuit is waiting for the seal.
