@@ -53,8 +53,12 @@ Single nights of 4 firms on seven processes, which shared six busy cores, [as be
 | A member pauses for 2 s in every 10 | 5 ms | 1 | 102 |
 | None | 10 ms | 0 | 191 |
 | The same pauses | 10 ms | 1 | 209 and 210 |
+| None, with 30 firms | 5 ms | 0 | 138 |
+| The same pauses, with 30 firms | 5 ms | 1 | 144 |
+| All seven are twice as slow as the timetable. Their layers take about 710 s | 38 ms | All 21, with no abort | 827 |
 | Two liars play for time, on a first night | 5 ms | 20 | 456 |
 | The same after a healthy night of 103 s. They overshot the timetable, and lost their later committees | 5 ms | 3 | 157 |
+| The same after one of 92 s, once they kept 20 s of the reserve in hand | 5 ms | 10 | 184 |
 
 ## The argument
 
