@@ -44,3 +44,5 @@ the machine was crowded. So both had 60 Mbit/s, and the round trips were 12 and 
 We did keep one small change, which all these trials had, and did not time it alone: a short pass's worker no longer waits until every earlier pass has arrived.
 
 An iteration has about 130 passes, and each needs rows from every lane. That may be what holds the lanes together. If so, only fewer bytes, or a second piece of work beside the first, will shorten a night.
+
+[A trace](keeping-the-links-busy.md) later showed that the links carry less than we assumed here, and that the first guess was half right.
