@@ -167,3 +167,15 @@ fn a_payment_counts_under_another_name_account_and_amount_and_without_a_number()
     let paid = paid_by(&payment("J. Smith", "70.00", "Milk"));
     assert!(paid.contains(&5), "known bug: a payment that shares nothing with its invoice is missed");
 }
+
+#[test]
+fn an_account_that_one_einvoice_names_hides_no_payment_of_another_firms_amount() {
+    let shared = "<cac:PaymentMeans><cac:PayeeFinancialAccount><cbc:ID>DE0212030000</cbc:ID>\
+        </cac:PayeeFinancialAccount></cac:PaymentMeans><cac:LegalMonetaryTotal>";
+    let account = "</Cdtr><CdtrAcct><Id><IBAN>DE0212030000</IBAN></Id></CdtrAcct>";
+    let statement = payment("A payment service", "77.77", "Thanks").replace("</Cdtr>", account);
+    let closed = |einvoice: String| read(bills().chain([einvoice, statement.clone()])).closed;
+    let by_amount = closed(UBL.into());
+    let by_both = closed(UBL.replace("<cac:LegalMonetaryTotal>", shared));
+    assert!(!by_amount.is_empty() && by_amount.iter().all(|it| by_both.contains(it)), "{by_both:?}");
+}

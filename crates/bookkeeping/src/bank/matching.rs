@@ -190,7 +190,8 @@ impl Payment {
             };
             return Purpose { groups, shares };
         }
-        if firms.is_empty() {
+        // An account may also be that of a firm whose e-invoices do not name it.
+        if !self.names.iter().any(|name| firms.contains(&stem_of_name(name))) {
             suspects.extend(self.cents.map(Group::Cents));
         }
         groups.extend(suspects.into_iter().map(|group| (group, self.date.unwrap_or(Date::MAX))));
