@@ -693,3 +693,15 @@ fn a_refund_does_not_become_a_debt_because_one_more_column_is_named() {
     name(&mut settings, 5);
     assert_eq!(read_with(&settings, Some(Payable), file("0.70")), "unknown_meaning");
 }
+
+#[test]
+fn everyday_titles_and_headings_need_no_question() {
+    let rows = "Transaction Type,Num,Name,Open Balance\nBill,2,Mill,2.00\n";
+    for titles in ["Vendor Balance Detail\nAll Transactions", "A/P Aging Detail\nAccrual Basis"] {
+        assert_eq!(read(format!("Corner Bakery\n{titles}\n{rows}")), "Payable 2 200", "{titles}");
+    }
+    for heading in ["Trade creditors", "Fournisseurs", "noch nicht fällig", "davon überfällig", "(blank)"]
+    {
+        assert_eq!(read(format!("Firm,Ref,Open\n{heading},,\nMill,1,1.00")), "Payable 1 100", "{heading}");
+    }
+}
