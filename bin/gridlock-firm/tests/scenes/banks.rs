@@ -96,3 +96,19 @@ fn an_einvoice_that_is_paid_in_full_after_a_setoff_is_shown_as_a_refund() {
         assert_eq!(a.run("send inbox")["refunds"][0]["amount_cents"], 3000, "{command}");
     }
 }
+
+#[test]
+#[should_panic(expected = "known bug: a settled e-invoice is forgotten a month after its file")]
+fn a_settled_einvoice_stays_settled_however_long_it_was_away() {
+    let a = with_two_einvoices();
+    a.write("inbox/bank.xml", PAYS_THE_FIRST);
+    a.run("send inbox");
+    a.remove("inbox/bank.xml");
+    a.discard("20001");
+    a.run("send inbox");
+    a.quiet_nights(32);
+    a.run("send inbox");
+    a.issue("20001=100");
+    a.run("send inbox");
+    assert_eq!(a.offer(), "20002=100", "known bug: a settled e-invoice is forgotten a month after its file");
+}
