@@ -146,6 +146,9 @@ impl Sheet {
         for key in invoices.filter(|_| !files.respelled.is_empty()).map(Key::of) {
             for &(_, number) in files.respelled.range((key.number, 0)..=(key.number, u64::MAX)) {
                 let old_key = Key { number, ..key };
+                if self.barred.has(old_key) && !self.rows.contains_key(&key) {
+                    self.barred.add(key);
+                }
                 let Some(old) = self.rows.get(&old_key).filter(|_| !self.rows.contains_key(&key)) else {
                     continue;
                 };

@@ -62,3 +62,34 @@ impl Barred {
         *self = sides.map(|mut traces| traces.split_off(traces.len().div_ceil(2))).into();
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use gridlock_book::Invoice;
+
+    use super::*;
+    use crate::rules::{Change, Facts, Files, Moment, Sheet, apply};
+
+    #[test]
+    fn a_number_stays_barred_when_it_is_read_without_its_label() {
+        let invoice = |number: &str| Invoice {
+            side: Side::Payable,
+            counterparty: "B".into(),
+            number: number.into(),
+            amount_cents: 100,
+            name: String::new(),
+            issued: String::new(),
+            due: String::new(),
+        };
+        let [old, new] = ["Rechnungsnummer 41", "41"].map(|number| Key::of(&invoice(number)));
+        let mut sheet = Sheet::default();
+        sheet.barred.add(old);
+        let files = Files {
+            einvoices: vec![invoice("41")],
+            respelled: [(new.number, old.number)].into(),
+            ..Files::default()
+        };
+        let (sheet, _) = apply(sheet, vec![Change::Files(files).into()], &Facts::at(Moment::default()));
+        assert!(sheet.rows[&new].is_withdrawn);
+    }
+}
