@@ -95,4 +95,4 @@ We first blamed the low start, from which a flow only doubles in a step. But wit
 A subtree's imbalance had three bits more than one book's, and that of *n* like firms is about √*n* times one firm's. It now has nine more, still up to 2⁵⁶ cents. So nothing changes in a night whose largest book has 8,192 slots a side, and there many such books can still wrap it.
 
 That costs 400 to 700 layers a night. Tangles of 300 firms now lose under 1e-5 in eight draws, but **those of 2,000 still clear only 93 to 99%.** Five further bits gave 96%, so what is left has another cause.
-We suspect a subtree's stiffness, whose logarithm stops at 63, and have not tried that.
+We suspect a subtree's stiffness, whose logarithm stops at 63, and [that was it](a-narrower-descent.md#a-tangle-of-giants).

@@ -1,4 +1,4 @@
-//! Each firm's exact imbalance, from accounts that each have a few bits in a unit of their own.
+//! Each firm's and each subtree's exact imbalance, from accounts that each have a few bits in a unit of their own.
 //!
 //! Both ends of an account add the same number, so whatever lies inside a subtree cancels in its sum, however large it
 //! is. Such wide sums are most of an iteration's gates. So two accounts are first added where they overlap, which is
