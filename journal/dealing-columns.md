@@ -84,3 +84,19 @@ Now each of 16 stripes is parted by itself, so a row stays where it is. Picking 
 ## A country
 
 **The question.** What breaks when a country begins on four machines an operator, and how much memory does the server need? Five servers of that size do not fit on one computer.
+
+We ran a `market` of 1 million firms and 60 million invoices, of which one firm had 2 million, on five operators of four machines. The build was that of "Share shorter passes among carriers".
+**We stopped it after 30 minutes, just before the join's last step.** So the aim of an hour for the night is out of reach on those machines. Nothing later has run at this size, nor has a resumption.
+
+| | |
+|---|---|
+| Aborts | None |
+| Peak memory | 15.1 GiB on a server, while it dealt the input out, and up to 10.4 on a worker |
+| Dealing the input | 20 s. It now goes to all workers at once, in pieces, which we did not time. |
+| A deal; a mix | 6 to 12 s; 3 to 8 s |
+| A wide level of the sort | 10 to 21 s, and once 33 |
+| The largest checkpoint seen | 3.0 GB in 18 s |
+| Saving the books, without backups | 209 s, and 99% each within 1 s |
+
+With backups, 717,000 books took 20 GB of a disk that had 23, so we began again without them.
+Seven of the 20 machines lost over a tenth of their processor time to their hosts.
