@@ -99,4 +99,4 @@ We ran a `market` of 1 million firms and 60 million invoices, of which one firm 
 | Saving the books, without backups | 209 s, and 99% each within 1 s |
 
 With backups, 717,000 books took 20 GB of a disk that had 23, so we began again without them.
-Seven of the 20 machines lost over a tenth of their processor time to their hosts.
+Six of the 20 machines lost over a tenth of their processor time to their hosts.
