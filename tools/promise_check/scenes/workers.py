@@ -160,5 +160,22 @@ def nights_with_failing_workers_and_a_liar(c: Cooperative) -> None:
     c.need(any(it["run"]["suspects"] for it in c.status().values() if it["run"]), "the liar spoilt no committee")
 
 
-for play in four_operators_lose_a_worker, nights_with_failing_workers_and_a_liar:
+def workers_carry_long_tables(c: Cooperative) -> None:
+    """The tables are long enough for several carriers. One server lies, a worker dies, and then a server's disk."""
+    c.needs_liar(4, "--lies", "wrong-shares")
+    workers = open_with_workers(c)
+    c.populate(200, 4000)
+    c.need(c.simulate("send"))
+    c.close()
+    members = set(run_at(c, 0.1)["committee"])
+    next(it for it in workers if it.server in members).fail("killed")
+    victim = next(it for it in run_at(c, 0.4)["committee"] if it != 4)
+    c.wipe(victim)
+    c.start(victim)
+    c.published("P16 P18 P122", seconds=900)
+    equals_its_rehearsal(c, "P39 P121")
+    c.need(any("shards=3" in c.log(it) for it in ALL), "no committee had three shards")
+
+
+for play in four_operators_lose_a_worker, nights_with_failing_workers_and_a_liar, workers_carry_long_tables:
     scene("workers", minutes=7)(play)
