@@ -3,7 +3,15 @@
 **The problem.** On a full-size night the splitting took 523 s of 2,400, with 304e9 gates and 15,000 layers, in steps of up to 26 s. The sweeps took 176 s more. And the length of the splitting's table rested on a few measured shapes.
 We wanted a proof for the table, half the cost, and no step over 3e9 gates.
 
-**The result** is in [the solver's README](../crates/solver/README.md#splitting). We found two ways to overflow the table and closed both, but **we have no proof.** The splitting's layers hardly fell.
+**The result** is in [the solver's README](../crates/solver/README.md#splitting). We found two ways to overflow the table and closed both, but **we have no proof.** **We also missed the costs.** Seconds on real servers were not measured for this change alone.
+
+| | Gates before | Now | Layers before | Now |
+|---|--:|--:|--:|--:|
+| Splitting, in a full-size market | 304e9 | 200e9 | 15,100 | 14,600 |
+| The sweeps there, with the steps around them | 108e9 | 104e9 | 8,900 | 8,500 |
+| The longest step of the splitting | 12.7e9 | 3.2e9 | 456 | 320 |
+| Splitting, in a market of 100 firms | 0.36e9 | 0.41e9 | | |
+
 Unless it says otherwise, a figure for rows or quality is one run of a plaintext model in C++, on made-up flows or on flows saved after earlier descents. Rows are given as a share of the accounts. Costs are counted.
 
 ## Two overflows
@@ -16,7 +24,7 @@ Unless it says otherwise, a figure for rows or quality is one run of a plaintext
 The table cuts off its lowest owners first, and those were the honest firms.
 
 - **Ranks followed volume,** and a round takes out only the firms that are lower than their neighbours. So colluders could build a staircase. Now ranks follow the books' public lengths, the places in the tree and coins.
-  A staircase of lengths costs twice the accounts for every few steps. On about 240 saved flows, the loss in splitting was 0.74 to 0.82 of what it had been, with the mirrored lines below. One draw of `wrap`, which failed before too, fell from 0.84 to 0.78 for honest firms.
+  A staircase of lengths costs twice the accounts for every few steps. On the 20 to 40 of 238 saved flows that the sweeps left unbalanced, the loss in splitting was 0.74 to 0.82 of what it had been, with the mirrored lines below. Single flows go either way: on one of `drawn-long`, honest firms lose 5.6% for 4.6%, in the mean of 24 draws.
 - **A firm that does not balance kept its rows for ever.** We had only measured flows that nearly balance. Now each imbalance is an arc to or from an imaginary firm.
 
 | The imaginary firm | Loss in splitting, over the old design's | Rows of a random flow in round 10 |
@@ -58,21 +66,18 @@ Both lines used to be in the order of their other ends. That joins low firms to 
 The sort cannot reverse a line, since opposite arcs must lie together. A network of switches needs three tracks, by calculation 930 more gates and 10,000 more products a row. So we *fold* each block along a secret route.
 That replaced two stages of the merge and one of the two sums along the lines. The rows' origins go along, so the way back still has one route. A row costs about what it did, and a round has about 30 more layers.
 
-Thin shapes close about two rounds sooner, and we took two or three off the schedule. Of about 180 saved flows, 10 had needed more rounds than the old formula gave, and 4 need more than the new. A plane now loses 3.9e-3 in its 26.
+**A wrong guess.** Most thin shapes close about two rounds sooner, so we took two or three off the schedule. But the flow of a lattice of single cents is a few very long circles, with nothing to mirror.
+With 26 rounds one of 32,768 firms lost 30%, and with 29 nothing. The rounds are back.
 
 ## The table
 
-| | Rows of all rounds, for a full-size market, calculated |
-|---|---|
-| Before | 8.6 |
-| Tangles shrink sooner, and the colluders' tangle is one for each length of book | 5.6 |
-| **And only three quarters of the other accounts carry a flow** | **4.9** |
+Tangles now shrink sooner, and the colluders' tangle is one for each length of book. Of the other accounts, three quarters may carry a flow. So a full-size market has about 30 million rows in all rounds, for 44 million.
 
-Seven kinds of full-size economy with hubs had a flow on 9 to 63% of their accounts, and used 0.5 to 2.8. The old table held a market with a flow on 88% of its payables, and the new one holds 78%. That margin is what the gain cost.
+Seven kinds of full-size economy with hubs had a flow on 9 to 63% of their accounts, and filled at most half of those rows. By calculation the old table held a market with a flow on 88% of its payables, and the new one holds about four fifths. That margin is what the gain cost.
 
 ## Why the splitting was slow for its bytes
 
-Its sorts took 0.94 s of processor time for 1e9 gates, and its other steps 0.55 to 0.8. After each level, one thread sorted all rows by their outcomes, and every comparison transposed its pivot anew.
+Its sorts took 0.94 s of processor time for 1e9 gates, and its other steps 0.55 to 0.8. We did not profile them, but found two causes in the code. After each level, one thread sorted all rows by their outcomes, and every comparison transposed its pivot anew.
 Now buckets are placed by counting, side by side, and a pivot is transposed once. The rows beyond the cut are not sorted at all. A resumed run used to sort every stored order again on the way back, for up to 0.13e12 gates.
 Orders are now in a [vault](../docs/graph.md#the-vault), which also lets a sort or a series of pointer jumps span steps.
 
@@ -83,3 +88,20 @@ Orders are now in a [vault](../docs/graph.md#the-vault), which also lets a sort 
 | A short key for the other firm | It saves about 180 gates a row, and parts some parallel arcs. |
 | Keeping each route for the way back | 300 gates a row and 17 layers a round, for gigabytes of permutations |
 
+## The sweeps
+
+We hoped to halve their number. After the descent of `a90c7f3c`, all of 72 hard rehearsals balanced within four sweeps and the second settling. After a cheaper descent, 4 of 24 did not. So they stay.
+In the model, on 35 hard flows from weaker descents, in four draws each:
+
+| | Runs of 140 in which honest firms keep under 99% |
+|---|---|
+| Before | 27 |
+| With the new splitting | 30 |
+| **And one sum over subtrees in a push, for two.** That saves about 0.45e9 gates and 75 layers a sweep. | 27 |
+| Pushes of both signs along the same forest | 29 |
+| 4 and 4 sweeps, for 5 and 6 | 41 |
+| 4 and 2 | 39 |
+
+- **The last two floods of a large night are twice as long.** On lattices of single cents, 3 of 36 runs in the model had kept one cent out of reach, and now none does. Fewer but longer floods throughout were worse under attack.
+- **A weight in the mend for accounts that lose nothing** gained nothing.
+- **Updating the accounts once a cycle** would save 8% by calculation, and keep six forests. Rounded rooms would save more, but leave the last cents stuck. Neither was built.
