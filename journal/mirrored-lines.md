@@ -105,3 +105,8 @@ In the model, on 35 hard flows from weaker descents, in four draws each:
 - **The last two floods of a large night are twice as long.** On lattices of single cents, 3 of 36 runs in the model had kept one cent out of reach, and now none does. Fewer but longer floods throughout were worse under attack.
 - **A weight in the mend for accounts that lose nothing** gained nothing.
 - **Updating the accounts once a cycle** would save 8% by calculation, and keep six forests. Rounded rooms would save more, but leave the last cents stuck. Neither was built.
+
+## One fresh draw fails
+
+`tools/quality.py --economies nightly/drawn-long --firms 1000 --seeds 932` leaves honest firms 95.9%, where `a90c7f3c` left them 99.7%. The sweeps fail in both. The other seeds from 931 to 938 give 100% or more.
+The descent changed meanwhile too. On its flow, before its last tuning, the model's old settlement loses 4.6% and the new one 5.6%. Longer floods and a second sum in each push changed nothing.
