@@ -1,11 +1,11 @@
 # A review of the upgrade, books in pieces, takeovers and lasting withdrawals
 
-A model that wrote none of this code read these changes as an attacker would. No person has checked them. The last commit covered is d8c8bdd8.
+A model that wrote none of this code read these changes as an attacker would. No person has checked them. The last commit covered is 4044bceb.
 
 | Area | Commits | How |
 |---|---|---|
 | The upgrade, the log's backoff, books in pieces, the gate, intake | 386e82fd, cbdad355, 4d543bb0, 6f3c4879, b8169432, 6a6b41ee to 038a8501, 726ea77b | Reading only |
-| Committees and takeovers | 278290cd, 35509bca, 42263110 to 35a2709c | Reading, and three attacks on the real rules |
+| Committees and takeovers | 278290cd, 35509bca, 42263110 to 35a2709c, 43db7c96 | Reading, and three attacks on the real rules |
 | The firm's side | 5df8d607 to 5c62de97 | Reading, seven scenes in process, 31 made-up headings and titles, and two nights of two firms on seven real servers |
 | The ported scenes | 7f9d7445, 928420e1 | Reading each old assertion against the new ones |
 
