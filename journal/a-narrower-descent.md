@@ -65,3 +65,8 @@ On 21 economies that it had not seen, it scores with 8.5 iterations a step what 
 
 The last steps of a full-size night are still erratic. From one state after 17 steps, four coins ended between 1e-6 and 1e-4. Of eleven changes to those steps, shorter limits helped most, by about five times, so we took them.
 In those steps the subtrees' divisors are 3 to 4 bits above the probe's, and we had blamed rounding. But it is of use: the tree carries such imbalance at the end for nothing, and a price that moves disturbs the light accounts. Not halving short steps lost 1.0, and a low floor under the slack 2.6.
+
+## The rehearsals
+
+The model gave a full-size plane of any amounts the same imbalance under the old constants and the new, in eight coins each. Yet the circuit's sweeps failed on it in three runs of three, where the one run before had balanced.
+We do not know whether that one was luck. The splitting then lost 1.7e-3. With a third cycle of four sweeps it balanced and lost 1.4e-5, in one run, so nights of over 65,536 firms have that.

@@ -4,6 +4,9 @@ use super::splitting::Shape;
 use crate::schedule::Census;
 
 const MOST_ROUNDS: usize = 29;
+/// A larger mesh can still be out of balance after two cycles, so it gets a third of so many sweeps.
+const MOST_FIRMS_IN_TWO_CYCLES: usize = 1 << 16;
+const THIRD_CYCLE: usize = 4;
 
 /// The counts for one balancing.
 #[derive(Clone, Debug)]
@@ -49,7 +52,8 @@ impl BalanceSchedule {
         // Each round but the last takes out at least one firm, and the last nets what joins two.
         let firms = firms.max(2);
         let split_rounds = MOST_ROUNDS.min(2 * firms.ilog2() as usize + spare_rounds).min(firms - 1);
-        Self { sweeps: first_cycle + cycle, first_cycle, cycle, passes, last_passes, wait, split_rounds }
+        let sweeps = first_cycle + cycle + if firms > MOST_FIRMS_IN_TWO_CYCLES { THIRD_CYCLE } else { 0 };
+        Self { sweeps, first_cycle, cycle, passes, last_passes, wait, split_rounds }
     }
 
     /// For estimates: the rows in each round of splitting, if the books' lengths are as uneven as a market's.
