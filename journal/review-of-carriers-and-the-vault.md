@@ -39,6 +39,7 @@ Faults 1 and 4 take deliberate code in the solver that honest operators run. No 
 | | Use up an honest address's failures at another's run port | A shard still stops at the first wrong key. |
 | `9e905c86`, `57c483b3`, `d8c8bdd8` | Use a lead of 32 layers to see a coin early | The comparison before a coin is a barrier for any lead. The other two change no message between operators. |
 
+The review covers every commit up to `ab440f1a`. That one gives nights of over 65,536 firms 15 sweeps for 11, so a mode that stops early may ask more often whether it is settled. The fixed schedule still never asks.
 Of the solver, only its calls of the trusted core were read, and not its arithmetic. The rules of the log were read only as far as finding 3 needed. Nothing ran on a cluster.
 
 ## Tests that were replaced
@@ -55,3 +56,6 @@ Of the solver, only its calls of the trusted core were read, and not its arithme
 | `nor_from_stand_bys_that_fetch_it_for_minutes` | See finding 3. |
 | `a_night_takes_40_minutes_…`, `…_with_the_set_up_that_was_measured` | They have new measurements and the old limits, and are still expected to fail. |
 | `non_receivers_run_32_layers_ahead_and_no_further` | Yes. It counts messages exactly, for the new lead. |
+
+Two more changes were on no author's list, and neither is to a fault test. After the descent's constants changed, `a_lattice_of_single_cents_is_cleared` went from a side of 24 to 16, and 24 became a known bug (`a812e92e`).
+The benchmark's liars now leave 20 s of the reserve and not 2 (`43db7c96`), so liars who never spoil are measured as up to 18 s cheaper.
