@@ -39,7 +39,8 @@ Faults 1 and 4 take deliberate code in the solver that honest operators run. No 
 | | Use up an honest address's failures at another's run port | A shard still stops at the first wrong key. |
 | `9e905c86`, `57c483b3`, `d8c8bdd8` | Use a lead of 32 layers to see a coin early | The comparison before a coin is a barrier for any lead. The other two change no message between operators. |
 
-The review covers every commit up to `ab440f1a`. That one gives nights of over 65,536 firms 15 sweeps for 11, so a mode that stops early may ask more often whether it is settled. The fixed schedule still never asks.
+The review covers every commit up to `ab440f1a`. That one gives nights of over 65,536 firms 15 sweeps for 11, so by calculation `until-balanced` has 41 places to stop at the default cap, where it had 31.
+That is 5.4 bits, and **the threat model said "under 5 bits" at that commit**. The fixed schedule still never asks.
 Of the solver, only its calls of the trusted core were read, and not its arithmetic. The rules of the log were read only as far as finding 3 needed. Nothing ran on a cluster.
 
 ## Tests that were replaced
