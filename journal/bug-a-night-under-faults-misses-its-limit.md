@@ -29,3 +29,5 @@ The limit is still missed on such cores, so this stays open.
 **Fault schedule 7,000,201,** with refreshes, had missed its 300 s for a run at `07b5525`, on overloaded cores. It was played once more at `97ec2dd8`, with `--refresh-every-runs 1 --until-balanced --firms 80`, in the tests' profile and on five cores of its own, and missed them again.
 Nothing stood still. Its first night had 117,000 layers and took 131 s, which is 1.1 ms a layer while the same cores saved about 60 books a second. The second did not balance at once, went on to polishes, and was at 76% after 300 s, of which the fault cost 37.
 So the cause is now the length of the circuit, which grew when we chose to clear more. No answer in that history was wrong. The limit is unchanged, and the schedule was not played again.
+
+**Again at `807bcaea`.** At a load of about 250, the second night of `nights-of-trade` was [at 90% and advancing](check-of-the-promises-with-carriers.md#the-night-that-was-late) after its 240 s.
