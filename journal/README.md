@@ -47,6 +47,8 @@ Each has the problem, the options with their numbers, and what we got wrong.
 - [A bound that tells a good night from a bad one](the-auditors-bound.md)
 - [Stopping when the night is balanced](until-balanced.md)
 - [Choosing and capping a mode](choosing-and-capping-a-mode.md)
+- [A narrower descent in short stages](a-narrower-descent.md)
+- [Mirrored lines, and a table that colluders cannot steer](mirrored-lines.md)
 
 **Former solvers**
 
@@ -81,6 +83,8 @@ Each has the problem, the options with their numbers, and what we got wrong.
 - [The committee's transport](committee-transport.md)
 - [One send queue for each peer](one-send-queue.md)
 - [Shards: an operator as several machines](shards.md)
+- [Dealing a pass's columns to the shards](dealing-columns.md)
+- [Keeping links and cores busy together](keeping-the-links-busy.md)
 
 **Runs**
 
@@ -93,6 +97,7 @@ Each has the problem, the options with their numbers, and what we got wrong.
 - [Atomic publication](atomic-publication.md)
 - [Abandoning a run](abandoning-a-run.md)
 - [Bounding what runs cost](bounding-the-runner.md)
+- [A takeover must be cheap](cheap-takeovers.md)
 
 **The server and the log**
 
@@ -107,6 +112,7 @@ Each has the problem, the options with their numbers, and what we got wrong.
 - [Making night 40 like night 1](night-forty.md)
 - [Bounding what a request can spend](bounding-requests.md)
 - [One platform under the servers](one-platform.md)
+- [One listener](one-listener.md)
 
 **Releases**
 
@@ -148,6 +154,7 @@ Each has the problem, the options with their numbers, and what we got wrong.
 - [The promise checker](the-promise-checker.md)
 - [Adversaries from outside](adversaries-from-outside.md)
 - [Tests side by side](tests-side-by-side.md)
+- [One harness and one judge on real processes](one-harness.md)
 
 ## Measurements
 
@@ -161,6 +168,8 @@ Each has the problem, the options with their numbers, and what we got wrong.
 - [Ten times larger](ten-times-larger.md)
 - [What the fixes cost](cost-of-fixes.md)
 - [Figures that the manual once had](figures-from-the-manual.md)
+- [Full-size nights after the mirrored splitting](nights-on-the-mirrored-splitting.md)
+- [Saves at full rate](saves-at-full-rate.md)
 
 **The engine**
 
@@ -198,6 +207,8 @@ Each has the problem, the options with their numbers, and what we got wrong.
 - [A review of the changes to seeds, checks and the log since f74d5809](review-of-the-safety-changes.md)
 - [Ranks, schedules and models](checks-instead-of-argument.md)
 - [The view of whole servers](the-view-of-whole-servers.md)
+- [A hostile review of carriers, the vault and common operands](review-of-carriers-and-the-vault.md)
+- [A review of the upgrade, books in pieces, takeovers and lasting withdrawals](review-of-upgrades-takeovers-and-withdrawals.md)
 
 **The solver**
 
@@ -210,6 +221,7 @@ Each has the problem, the options with their numbers, and what we got wrong.
 - [Can the tests fail?](planted-mistakes.md)
 - [Fuzzing and mutants](fuzzing-and-mutants.md)
 - [Where we relied on more than a library promises](what-our-libraries-promise.md)
+- [A second check of the firm's side](check-of-the-firms-side.md)
 
 ## Bugs
 
