@@ -70,3 +70,19 @@ In those steps the subtrees' divisors are 3 to 4 bits above the probe's, and we 
 
 The model gave a full-size plane of any amounts the same imbalance under the old constants and the new, in eight coins each. Yet the circuit's sweeps failed on it in three runs of three, where the one run before had balanced.
 We do not know whether that one was luck. The splitting then lost 1.7e-3. With a third cycle of four sweeps it balanced and lost 1.4e-5, in one run, so nights of over 65,536 firms have that.
+
+**Then we took the new constants back,** with the trials of 11 bits and the last steps without a pull, whatever the tables above say. They had passed eight fresh draws of all 51 attacks and all shapes, at a calculated 1.03e12 gates and 55,000 layers.
+But paired rehearsals of the hardest attacks showed what neither those nor the model had. These are the runs that left honest firms under 99%.
+
+| | `wrap`, of 24 | `gated`, of 24 | `drawn-long`, of 24 | Its five hardest draws, of 30 |
+|---|--:|--:|--:|--:|
+| `a90c7f3c` | 0 | 0 | 2 | 9 |
+| The new constants | 2 | 0 | 3 | |
+| With one more iteration | | | | 18 |
+| With two more | 0 | | 4 | |
+| With one more, and 30 steps | | | | 20 |
+| With one more, and 32 steps | 0 | | 1 | |
+| The old constants and 13 bits, on the new circuit | 0 | 0 | 3 | 11 |
+
+More work did not mend `drawn-long`, so the constants themselves lose it. It was not among the search's economies. We suspect the start, which the search raised by 3.6 bits, and have not tried that.
+The next search should have its draws 921, 922, 923, 932 and 941, and be scored by rehearsals. What is kept costs a calculated 1.15e12 gates and 60,500 layers.

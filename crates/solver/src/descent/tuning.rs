@@ -1,4 +1,4 @@
-//! The constants of the descent. `tests/search.rs` has the method that found them, and `journal/a-narrower-descent.md` their story.
+//! The constants of the descent. `tests/search.rs` has the method that found them, and `journal/the-descent.md` its story.
 
 /// So many last steps may put accounts right on their bounds.
 const SNAPPING_STEPS: usize = 3;
@@ -13,7 +13,8 @@ pub type FineCurve = [i32; 7];
 /// Here they are in hundredths, and logarithms are in bits.
 #[derive(Clone, Debug)]
 pub struct Tuning {
-    /// In whole bits.
+    /// In whole bits. With 11, and no pull in the last steps, a descent has 4% fewer gates, but long chains and large
+    /// planes fail more often. Lower these only once that is mended. See `journal/a-narrower-descent.md`.
     pub trial_bits: usize,
     /// The share of the steps that have a pull.
     pub pulled_steps: usize,
@@ -58,41 +59,41 @@ pub struct Tuning {
 
 /// For nights of over 128 firms. It is cautious enough for long bands and wide meshes, whose Newton steps stay rough.
 pub const LARGE: Tuning = Tuning {
-    trial_bits: 11,
-    pulled_steps: 70,
-    knee: 1338,
+    trial_bits: 13,
+    pulled_steps: 100,
+    knee: 980,
     squeeze: 1,
     below_bound: 150,
-    first_slack: -335,
-    least_tiny_slack: -244,
-    snap_gain: -216,
-    snap_room: [976, 896, 1081],
+    first_slack: -328,
+    least_tiny_slack: -275,
+    snap_gain: -242,
+    snap_room: [985, 882, 1031],
     steps_on_first_tree: 3,
-    calm_iterations: 1,
-    more_iterations: [-9, -99, -204, -55, -44, 71, 20],
-    rounds: [313, 286, 271, 288, 219, 220, 195],
-    weak: [5, 141, 141, 212],
-    weaker_in_turn: [127, 314, 251, -54],
-    barrier: [280, -324, -674, -995, -1219, -1692, -1950],
-    least_slack: [-352, -252, -257, -187, -177, -22, 266],
-    keep: [168, 176, 103, 81, 80, 208, 177],
-    growth: [464, 358, 453, 414, 414, 306, 236],
-    rounding: [-108, 51, 250, 292, 282, 242, 263],
-    scale_over: [44, 96, 54, -125],
-    slack_fall: [143, 154, 242, 32],
-    inward: [242, 280, 315, 255],
-    boost: [-33, -4, 84, 14],
-    most_pull: [258, 24, 87, -537],
-    pull_over_slack: [294, 126, 157, 269],
-    samples: [450, 338, 320, 440],
-    learned_below: [212, 112, 205, 156],
-    learned_above: [87, 73, 247, 554],
-    firm_gain: [25, 22, 35, 45],
-    subtree_gain: [-70, 110, 125, 134],
-    limit: [-40, -82, -160, -290],
-    least_limit: [-51, 218, 110, 80],
-    momentum: [65, 40, 61, 52],
-    ramp: [71, 46, 54, 39],
+    calm_iterations: 2,
+    more_iterations: [-74, -116, 28, 4, -16, 125, 266],
+    rounds: [300, 330, 300, 280, 240, 200, 200],
+    weak: [86, 142, 194, 210],
+    weaker_in_turn: [450, 450, 400, 0],
+    barrier: [235, -368, -641, -932, -1141, -1663, -2010],
+    least_slack: [-338, -295, -330, -260, -230, -60, 230],
+    keep: [133, 119, 112, 111, 131, 215, 184],
+    growth: [557, 487, 539, 554, 602, 461, 466],
+    rounding: [-148, 91, 238, 281, 277, 250, 254],
+    scale_over: [45, 76, 86, -148],
+    slack_fall: [153, 236, 163, 72],
+    inward: [228, 277, 357, 232],
+    boost: [-31, 11, 77, 16],
+    most_pull: [204, -17, 16, -529],
+    pull_over_slack: [336, 131, 175, 242],
+    samples: [455, 288, 283, 480],
+    learned_below: [307, 102, 220, 168],
+    learned_above: [90, 85, 150, 400],
+    firm_gain: [44, 39, 40, 61],
+    subtree_gain: [-40, 117, 95, 120],
+    limit: [-73, -124, -154, -172],
+    least_limit: [22, 201, 175, 107],
+    momentum: [60, 50, 63, 53],
+    ramp: [69, 52, 57, 51],
 };
 
 /// For nights so small that a few iterations solve each Newton step well.
