@@ -69,7 +69,7 @@ In those steps the subtrees' divisors are 3 to 4 bits above the probe's, and we 
 ## The rehearsals
 
 The model gave a full-size plane of any amounts the same imbalance under the old constants and the new, in eight coins each. Yet the circuit's sweeps failed on it in three runs of three, where the one run before had balanced.
-We do not know whether that one was luck. The splitting then lost 1.7e-3. With a third cycle of four sweeps it balanced and lost 1.4e-5, in one run, so nights of over 65,536 firms have that.
+So did a second run of the old circuit. The splitting then lost 1.7e-3. With a third cycle of four sweeps it balanced and lost 1.4e-5, in one run, so nights of over 65,536 firms have that.
 
 **Then we took the new constants back,** with the trials of 11 bits and the last steps without a pull, whatever the tables above say. They had passed eight fresh draws of all 51 attacks and all shapes, at a calculated 1.03e12 gates and 55,000 layers.
 But paired rehearsals of the hardest attacks showed what neither those nor the model had. These are the runs that left honest firms under 99%.
@@ -85,4 +85,5 @@ But paired rehearsals of the hardest attacks showed what neither those nor the m
 | The old constants and 13 bits, on the new circuit | 0 | 0 | 3 | 11 |
 
 More work did not mend `drawn-long`, so the constants themselves lose it. It was not among the search's economies. We suspect the start, which the search raised by 3.6 bits, and have not tried that.
-The next search should have its draws 921, 922, 923, 932 and 941, and be scored by rehearsals. What is kept costs a calculated 1.15e12 gates and 60,500 layers.
+The next search should have its draws 921, 922, 923, 932 and 941, and be scored by rehearsals. What is kept costs a calculated 1.15e12 gates and 60,500 layers, and that plane loses 7e-6 and 1e-5 in two runs.
+We have not tried whether it still needs the third cycle.
