@@ -31,6 +31,11 @@ fn honest_share(seed: u64) -> f64 {
             debts.push((colluder, any_invoice().debtor, 44_000));
         }
     }
+    share_beside(honest, debts, random)
+}
+
+/// The same beside the colluders' debts, each of which is drawn within half of its cents.
+pub fn share_beside(honest: &[Row], debts: Vec<(u32, u32, u64)>, mut random: Rng) -> f64 {
     let row = |(debtor, creditor, cents): (_, _, u64)| {
         Row::new(debtor, creditor, random.u64(cents / 2..3 * cents / 2))
     };

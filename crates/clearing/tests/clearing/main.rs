@@ -3,6 +3,7 @@
 mod bands;
 mod bound;
 mod common;
+mod decoyed_band;
 mod estimates;
 mod fingerprints;
 mod gated_band;
