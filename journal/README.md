@@ -168,6 +168,7 @@ Each has the problem, the options with their numbers, and what we got wrong.
 - [Ten times larger](ten-times-larger.md)
 - [What the fixes cost](cost-of-fixes.md)
 - [Figures that the manual once had](figures-from-the-manual.md)
+- [A full-size night of 1d011711](a-night-of-1d011711.md)
 - [Full-size nights after the mirrored splitting](nights-on-the-mirrored-splitting.md)
 - [Saves at full rate](saves-at-full-rate.md)
 
@@ -196,6 +197,7 @@ Each has the problem, the options with their numbers, and what we got wrong.
 - [Long histories](long-histories.md)
 - [Searching a firm's rules](searching-a-firms-rules.md)
 - [A night under abuse](a-night-under-abuse.md)
+- [The check of the promises with carriers](check-of-the-promises-with-carriers.md)
 
 **Privacy and the protocol**
 

@@ -14,4 +14,4 @@ Those figures are for the solver of `d13684a`. Today's clears more, and [by calc
 and multiplies by the documented time of each, with the night that was last measured. It measures no time, and the month end has no such test.
 
 **With [the interior-point solver](the-interior-point-solver.md)** a market of that size is calculated at 61 minutes near and 115 far.
-With a shorter schedule, [one was measured](../docs/performance.md) at 40.2 minutes near, with two crashes and no liar.
+With a shorter schedule, [one was measured](a-night-of-1d011711.md) at 40.2 minutes near, with two crashes and no liar, and [a later one](nights-on-the-mirrored-splitting.md) at 32.9.

@@ -71,7 +71,7 @@ fn nobody_can_open_a_result_before_every_firm_can() {
 #[test]
 #[should_panic(expected = "known bug: two liars can make a night last over 40 minutes")]
 fn a_night_takes_40_minutes_whatever_two_servers_do() {
-    const HEALTHY_NIGHT_S: u32 = 39 * 60;
+    const HEALTHY_NIGHT_S: u32 = 36 * 60;
     const SPOILT_COMMITTEE_S: u32 = 16;
     let (mut run, mut spoilt) = (Run::begin(), 0);
     let liars = run.liars;
