@@ -25,7 +25,7 @@ Five operators on `91df863f`, with 9 ms added each way and 1 Gbit/s. The join to
 ## The cheaper descent missed the aim on `regions`
 
 Seven padded rehearsals of one `regions` (seed 3302) on `ab440f1a` lost 1.8e-6, 3.8e-6, 5.7e-6, 7.3e-6, 1.2e-5, 1.3e-5 and 2.4e-5. The aim is 1e-5, and the first draw alone, 7.3e-6, would have passed.
-That circuit had 1.63e12 gates and 92,300 layers for `market`, and 3.04e12 for `spot`. It is one more reason why [we took its constants back](a-narrower-descent.md#the-rehearsals).
+That circuit had 1.63e12 gates and 92,300 layers for `market`, and 3.04e12 for `spot`. It is one more reason why [we took its constants back](a-narrower-descent.md#the-rehearsals). With the old ones, five rehearsals lost 2.1e-7 to 2.5e-6, the three worst coins among them.
 
 ## Beside the nights
 
