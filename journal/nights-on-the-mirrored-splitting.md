@@ -15,8 +15,10 @@ All had `market` with seed 3301, whose optimum is 275,442,772,494 cents by OR-To
 
 ## Two liars
 
-They played `--plays-for-time 60` in a first night, and both sat in the first committee. They waited away all the slack of the timetable, and no committee failed.
+They played `--plays-for-time 60` in a first night, and both sat in the first committee. They waited away all the slack of the timetable, and no committee failed until 60% was done.
 After 1,955 s it had done 887e9 gates, which the healthy night beside it had done in about 1,000. **So they halved its pace, where the model has them add half to a night.** The first night's timetable allows about twice what these machines need.
+
+Then they spoilt 20 committees in four minutes, and the honest five finished. The night took 3,126 s, 58% more than the one beside it, and equalled its rehearsal. Liars who spoilt only at the end would about double it, by calculation.
 
 ## Far apart
 
