@@ -24,11 +24,11 @@ pub struct Args {
     /// The seed of the solver's coins. With the `seed` in the report of a real run, this repeats that run.
     #[arg(long, value_name = "HEX", default_value = "0")]
     seed: Coins,
-    // Off by default, since `demo` and `simulate` do not pad, and a rehearsal repeats their runs. It gains the schedule,
+    // Off by default, since `demo` does not pad, and a rehearsal repeats their runs. It gains the schedule,
     // the cost and the setoffs of a run on clients' books. Turn it on to repeat or to size such a run. See
     // `journal/bug-rehearsals-did-not-pad.md`.
     /// Pad books to the usual shape of at most so many slots a side, as firms' own programs do: a seventh of their
-    /// quota, up to the charter's `usual_slots_a_side`. `demo` and `simulate` do not pad.
+    /// quota, up to the charter's `usual_slots_a_side`. `demo` does not pad.
     #[arg(long, value_name = "N", default_value_t = 0, value_parser = clap::value_parser!(u32).range(..=1024))]
     usual_slots: u32,
 }

@@ -67,6 +67,11 @@ pub struct Args {
     /// Leave out the encrypted backup, in which a real firm stores names and dates.
     #[arg(long)]
     no_backup: bool,
+    // Off by default, so that a run equals `rehearse` without flags. It gains the shapes, and so the cost, of real
+    // firms' books. Turn it on to time a night. See `journal/the-last-nights.md`.
+    /// Pad books as firms' own programs do. See the same flag of `rehearse`.
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    usual_slots: u32,
     /// How long a firm keeps trying.
     #[arg(long, value_name = "SECONDS", default_value_t = 300)]
     timeout: u32,
@@ -128,7 +133,7 @@ pub fn run(args: Args, json: bool) -> anyhow::Result<()> {
     gridlock_cluster::allow_many_connections();
 
     let mut history = History::create(args.history.as_deref())?;
-    let books = Books::of(&economy);
+    let books = Books::of(&economy).padded_to(args.usual_slots);
     let report =
         crate::runtime::until_interrupted(play(&args, &steps, charter, operators, &books, &mut history))?;
     history.finish()?;
