@@ -1,6 +1,6 @@
 # A night under abuse
 
-**The problem.** Each resource had its bound and its test, but [all attacks together](../docs/resources/abuse.md) failed. These runs had a load of 190 to 340 on 32 cores, and
+**The problem.** Each resource had its bound and its test, but [all attacks together](../testing/README.md#a-night-under-abuse) failed. These runs had a load of 190 to 340 on 32 cores, and
 honest firms had addresses of their own:
 
 | Attacks | Honest firms | Saved within 2 s | Why not | Peak memory |

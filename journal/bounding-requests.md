@@ -2,7 +2,7 @@
 
 **The problem.** A review showed that firms alone could fill all seven disks: eight firms left 268 MiB of books that never reached five servers, still there
 40 runs later. It also showed that a small firm had no ration, that three abandoned runs took a run to 2.75 times its cap, and that a peer could copy books
-without end. These are of one kind, so we went through every request. The resulting bounds are in [requests](../docs/resources/requests.md).
+without end. These are of one kind, so we went through every request. The resulting bounds are in [requests](../crates/server/README.md).
 
 Reading found more than the review had:
 

@@ -4,7 +4,7 @@ A review showed that one liar could make every ledger fall behind the log withou
 one signature check to approve and four to apply. The mempool's window should have held it to 4 MiB, but began afresh with each incarnation. After four minutes
 237 blocks were waiting and a save took 27 to 30 s, while the status said `Serving`. We had counted bytes and entries *in a block*, and nothing limited the blocks in a second.
 
-Going through every entry and message for the same mistake found more. [The table](../docs/resources/log.md) has the bounds.
+Going through every entry and message for the same mistake found more. [The table](../crates/consensus/README.md#entries) has the bounds.
 
 | Found by reading | What a liar got |
 |---|---|

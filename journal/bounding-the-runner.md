@@ -1,7 +1,7 @@
 # Bounding what runs cost
 
 **The problem.** A review showed that one small firm could stall everybody's statements, and reasoned that a lying stand-by could pull files without limit. Both
-are cases of somebody making a server spend without bound, so we then went through every message, vote and file of a run. [The list](../docs/resources/runs.md)
+are cases of somebody making a server spend without bound, so we then went through every message, vote and file of a run. [The list](../crates/runner/README.md)
 is the result.
 
 ## Statements

@@ -2,7 +2,7 @@
 
 **Fixed** by [the pacemaker](the-pacemaker.md). The three tests that this page expects to fail now pass. The rest describes the log before that.
 
-**How it shows.** The benchmark [`abuse`](../docs/resources/abuse.md) asks that 99% of saves take under 2 s. At `54a0291`, with `--only stalls --saves-only --kept-runs 0` in a debug build on four busy cores, 76.5% did, and all took under 2.8 s.
+**How it shows.** The benchmark [`abuse`](../testing/README.md#a-night-under-abuse) asks that 99% of saves take under 2 s. At `54a0291`, with `--only stalls --saves-only --kept-runs 0` in a debug build on four busy cores, 76.5% did, and all took under 2.8 s.
 Its limit has not been changed, so it fails. Since then a save [takes a second round of the log](bug-books-in-the-wrong-run.md) where there are cutoffs, and the benchmark has not been run again.
 No saved book is lost, but one that is sent in the last seconds before a cutoff may be saved for the next run.
 

@@ -11,7 +11,7 @@ a few dozen openings. The solver's sweeps open an Euler tour each, and every sor
 | The check of the permutations runs beside the shrinks, and both verdicts are opened together | Each verdict needs only that the other's outputs are well formed | 5 trips |
 | A long opening is announced from three shares, not five | Two liars among the three could compute the third share from the value | A quarter of its bytes |
 
-An opening now takes 11 to 20 one-way trips, and 28 at worst, so `rehearse` counts 14 layers for it. [The protocol](../docs/protocol.md#trips) has the count.
+An opening now takes 11 to 20 one-way trips, and 28 at worst, so `rehearse` counts 14 layers for it. [The engine's README](../crates/mpc/README.md#the-trips-of-an-opening) has the count.
 These are counts from the code. The change was not timed by itself, and **the fall from 40 to 14 is in part a more exact count**: layer counts from before and after it
 should not be compared as if it were all gain.
 

@@ -5,7 +5,7 @@ Its solver had under half of today's gates, and cleared less. [The current figur
 **For 400,000 firms and 12 million invoices, the default mode took 19 minutes on seven machines in one region. With servers 20 ms apart on 1 Gbit/s it took 36,
 also with two of them failing.** Our limit was 40, and `until-balanced` took 17.
 
-![Minutes from close to publication](../docs/images/minutes.svg)
+![Minutes from close to publication](nights-of-d13684a.svg)
 
 Each figure here is **one run**. [The journal](measurements.md) has every run, also those that we stopped, and the figures of the former solver,
 which took 13 to 18 minutes in one region and 37 far apart.

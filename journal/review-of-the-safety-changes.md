@@ -21,7 +21,7 @@ Code that only moved in `consensus` was set aside by counting lines. The runner'
 | Make refreshes go on for ever | A second has `follows_from` set when it ends, and so has no third. |
 | Make servers spend by a leader's wait | The charge comes before the signatures and the disk, and the wait ends with the view. |
 | Tell a member from a stranger | Both get the same checks and the same refusal, after the same wait. |
-| Write faster with the credit for large books | A book is granted only if the overdraft is at most twice its size, and is charged in full after its quota is checked. So the burst is 16 MiB and three books, as `docs/resources/requests.md` says, and the rate is the same. |
+| Write faster with the credit for large books | A book is granted only if the overdraft is at most twice its size, and is charged in full after its quota is checked. So the burst is 16 MiB and three books, as `crates/server/README.md` says, and the rate is the same. |
 | Get a simulated seed | It takes a call of `simulation::enter` on that thread. |
 | Free what a simulated scoped thread has borrowed | The scope waits for every sender, each outlives its body, and a panic in that wait aborts. |
 | Stop the demo or the tests on a machine that swaps | Their addresses are all on loopback. `local --hosts` with other names is refused, which its guide now says. We had no machine with swap. |

@@ -1,5 +1,5 @@
 //! What each party that has proved its key may make this server spend. All rates are token buckets.
-//! `docs/resources/requests.md` adds them up.
+//! The crate's README adds them up.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
