@@ -35,7 +35,7 @@ Each has the problem, the options with their numbers, and what we got wrong.
 **The solver**
 
 - [One method in place of ten](the-interior-point-solver.md)
-- [An interior-point solver on a spanning tree](interior-point-model/README.md)
+- [An interior-point solver on a spanning tree](interior-point-model/README.md), with [an audit of its cost](interior-point-model/audit.md) and [mending a secret forest](interior-point-model/tour.md)
 - [The interior-point descent as a circuit](the-descent.md)
 - [A shorter descent that clears long bands](a-shorter-descent.md)
 - [The spanning tree as a circuit](the-spanning-tree.md)
@@ -66,7 +66,7 @@ Each has the problem, the options with their numbers, and what we got wrong.
 - [The schedule: two cuts, and where the minutes go](the-schedule.md)
 - [Small cooperatives that lost most of a night](small-cooperatives.md)
 - [When the schedule is too short](when-the-schedule-is-too-short.md)
-- [Trimming the solver](trimmed-solver/README.md)
+- [Trimming the solver](trimmed-solver/README.md), with results [before](trimmed-solver/results-today.md) and [after](trimmed-solver/results-patched.md)
 
 **The protocol and its engine**
 
