@@ -10,7 +10,8 @@ const AUDITOR: &str = "An auditor learns each night's totals of debt sent, match
 const REASONS: &str = "With reasons, a firm learns whether a partner who consents has listed an invoice, and at \
                        the same amount. Without them, it cannot tell a mistyped invoice from one on no circle.";
 
-/// At a terminal, founders are asked for what they have not said. A script gets neither unless it says so.
+/// At a terminal, founders are asked for what they have not said. A script is warned, and gets what reveals
+/// nothing.
 #[derive(clap::Args, Default)]
 pub struct Disclosures {
     // Off by default, since an auditor learns totals and costs gates. `Terms::auditor` says what it gains and when
@@ -36,8 +37,21 @@ impl Disclosures {
     pub fn decide(&self) -> anyhow::Result<(Option<PublicKey>, bool)> {
         match io::stdin().is_terminal() && io::stdout().is_terminal() {
             true => self.ask(&mut io::stdin().lock(), &mut io::stderr()),
-            false => Ok((self.auditor, self.gives_reasons)),
+            false => {
+                self.undecided().for_each(|warning| eprintln!("warning: {warning}"));
+                Ok((self.auditor, self.gives_reasons))
+            }
         }
+    }
+
+    fn undecided(&self) -> impl Iterator<Item = String> {
+        let auditor = (self.auditor.is_none() && !self.no_auditor).then(|| {
+            format!("nobody has decided on an auditor, so there is none. Give --auditor or --no-auditor. {AUDITOR}")
+        });
+        let reasons = (!self.gives_reasons && !self.no_reasons).then(|| {
+            format!("nobody has decided on reasons, so none are given. Give --gives-reasons or --no-reasons. {REASONS}")
+        });
+        auditor.into_iter().chain(reasons)
     }
 
     fn ask(

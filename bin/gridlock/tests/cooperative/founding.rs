@@ -218,6 +218,26 @@ fn a_charter_has_room_for_the_number_of_firms_that_the_founders_give() {
 }
 
 #[test]
+fn a_script_that_decides_neither_on_an_auditor_nor_on_reasons_is_told_so_and_reveals_nothing() {
+    let dir = &TempDir::new().unwrap();
+    let dir = dir.path();
+    let entries = ServerId::ALL.map(|server| {
+        gridlock(dir, &format!("server init --dir server-{server}"));
+        format!("server-{server}/operator.toml")
+    });
+    for (undecided, flags) in ["--no-auditor --no-reasons ", "--no-auditor ", ""].into_iter().enumerate() {
+        let words = format!(
+            "--json charter assemble --name Test --out {undecided}.toml {flags}{}",
+            entries.join(" ")
+        );
+        let warnings = String::from_utf8(command(dir, &words).output().unwrap().stderr).unwrap();
+        assert_eq!(warnings.matches("nobody has decided").count(), undecided, "{warnings}");
+        let charter = Charter::load(&dir.join(format!("{undecided}.toml"))).unwrap();
+        assert!(charter.terms().auditor.is_none() && !charter.terms().gives_reasons);
+    }
+}
+
+#[test]
 fn no_run_opens_anything_unless_the_founders_choose_so_and_firms_are_told() {
     let dir = &TempDir::new().unwrap();
     let dir = dir.path();
