@@ -49,7 +49,7 @@ impl DateOrder {
     pub(crate) fn proven_by<'a>(dates: impl Iterator<Item = &'a str>) -> Vec<Self> {
         let mut proven = Vec::new();
         let mut seen = HashSet::new();
-        for text in dates.filter(|text| seen.insert(*text)) {
+        for text in dates.filter(|text| !text.is_empty() && seen.insert(*text)) {
             match (parse_date(text, Self::DayFirst), parse_date(text, Self::MonthFirst)) {
                 (Some(_), None) if !proven.contains(&Self::DayFirst) => proven.push(Self::DayFirst),
                 (None, Some(_)) if !proven.contains(&Self::MonthFirst) => proven.push(Self::MonthFirst),

@@ -19,7 +19,7 @@ static SHORT_INVOICE_WORDS: WordList = WordList::new("RE RG RECH RECHN FACT FAC 
 static NUMBER_WORDS: WordList =
     WordList::new("NO NR NUM NRO NUMBER NUMMER NUMERO NUMER BROJ CISLO SZAM STEVILKA");
 /// They may be the letters of a series, unless they are written as abbreviations: `n. 42`, but `N-42`.
-static SHORT_NUMBER_WORDS: WordList = WordList::new("N C BR ST SZ REF");
+static SHORT_NUMBER_WORDS: WordList = WordList::new("N C BR ST SZ REF FRA");
 /// As in `Tax invoice` and `Faktura VAT`.
 static QUALIFIERS: WordList = WordList::new("TAX VAT SALES PURCHASE DE DA");
 /// What a spreadsheet shows where a formula has failed.
@@ -44,7 +44,8 @@ pub(crate) fn as_whole_number(text: &str) -> Cow<'_, str> {
         groups.next().is_some_and(|first| is_digits(first) && first.len() <= 3 && !first.starts_with('0'))
             && groups.all(|group| is_digits(group) && group.len() == 3)
     };
-    let whole = [".0", ",0", ".00", ",00"].iter().find_map(|zeros| text.strip_suffix(zeros));
+    let whole =
+        [".0", ",0", ".00", ",00", ".0000", ".000000"].iter().find_map(|zeros| text.strip_suffix(zeros));
     // Without decimals, `26.412` and `26 412` may be a year and a serial number.
     let marks: &[char] = match whole {
         Some(_) if text.contains(',') => &[',', '.', ' ', '\u{a0}'],

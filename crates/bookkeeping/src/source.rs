@@ -27,7 +27,7 @@ const HIDDEN_NAMES: [&str; 12] = [
     "#recycle",
     "lost+found",
 ];
-const HIDDEN_ENDINGS: [&str; 12] = [
+const HIDDEN_ENDINGS: [&str; 16] = [
     "~",
     ".tmp",
     ".temp",
@@ -37,6 +37,10 @@ const HIDDEN_ENDINGS: [&str; 12] = [
     ".partial",
     ".crdownload",
     ".download",
+    ".opdownload",
+    ".filepart",
+    ".!sync",
+    ".ini",
     ".lnk",
     ".url",
     "zone.identifier",

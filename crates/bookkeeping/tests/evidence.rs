@@ -227,6 +227,74 @@ fn a_unit_is_still_seen_beside_a_name() {
 }
 
 #[test]
+fn what_the_amounts_header_sets_apart_is_understood_or_asked_about() {
+    let under = |header: &str| {
+        let mut settings = settings();
+        settings.mappings[0].columns.insert(Field::Amount, header.into());
+        shown(&imported(&settings, format!("Firm;Ref;{header}\nMill;1;10,00")))
+    };
+    for header in
+        ["Open (Pula)", "Open in Pula", "Tutar, bin", "Offen T€", "OpenGBP", "AmountCents", "Betrag Fr."]
+    {
+        assert_eq!(under(header), "unknown_meaning", "{header}");
+    }
+    for header in
+        ["Open (inc. VAT)", "Betrag in €", "Montant en cours", "Umsatz (ohne Soll/Haben-Kz)", "OpenEUR"]
+    {
+        assert_eq!(under(header), "DE1 1 1000", "{header}");
+    }
+}
+
+#[test]
+fn a_word_that_could_be_a_town_is_a_unit_where_its_place_says_so() {
+    let column = |(header, cell)| format!("Firm,Ref,Open,{header}\nMill,1,10.00,{cell}");
+    let units = [
+        ("Denomination", "Pula"),
+        ("Unit", "1000 EUR"),
+        ("Billed (Pula)", "10.00"),
+        ("Account", "2100 Payables - USD"),
+        ("Info", "gbp"),
+    ];
+    all_give("unknown_meaning", units.map(column));
+    let others = [("Place", "Pula"), ("Unit", "Pula"), ("Weight (kg)", "3.00"), ("Currency name", "Euro")];
+    all_give("DE1 1 1000", others.map(column));
+    all_give("DE1 1 1000, unknown_meaning", ["Firm,Ref,Open,X\nMill,1,10.00,EUR\nMill,2,5.00,Pula"]);
+    all_give("unknown_meaning", ["Firm,Ref,Open\nEUR,,\nMill,1,0\nPula,,\nMill,2,5.00"]);
+    all_give("DE1 1 1000", ["Firm,Ref,Open\nEUR,,\nPula,,\nMill,1,10.00"]);
+    all_give("unknown_meaning", ["Firm,Ref,Open\nMill,1,10.00\nTotal (bin),,10.00"]);
+}
+
+#[test]
+fn a_scale_in_a_cells_format_is_not_lost_beside_its_currency() {
+    let with = |format| workbook(&["Firm|Ref|Open", &format!("Mill|1|=10:{format}")]);
+    all_give("bad_amount", [r"0.00\ \T\€", r"0.00\k€"].map(with));
+    all_give("DE1 1 1000", [r"0.00\ \€"].map(with));
+}
+
+#[test]
+fn a_sum_without_a_known_label_counts_as_evidence() {
+    let with = |sum| [format!("Firm,Ref,Open\nMill,1,10.00\n{sum}")];
+    all_give("DE1 1 1000", with(",,10.00"));
+    all_give("DE1 1 1000", with(",,0.00"));
+    all_give("DE1 1 1000, wrong_total", with(",,12.00"));
+    all_give("other_currency", with(",,£10.00"));
+    all_give("unknown_meaning, other_currency", with("Yhteensä,,£10.00"));
+}
+
+#[test]
+fn a_column_that_is_filled_down_a_report_hides_no_heading() {
+    let rows =
+        ["Mill,,", "9 Nov 2026,1,10.00", "Total Mill,,10.00", "Cafe,,", "9 Nov 2026,2,5.00", "Total,,15.00"];
+    let report = |line: fn(&str, &str) -> String| {
+        let header = line("Invoice Date,Invoice Reference,Total", "Checked");
+        format!("Aged Payables Detail\n{header}{}", rows.map(|row| line(row, "yes")).concat())
+    };
+    let files =
+        [report(|row, cell| format!("{row},{cell}\n")), report(|row, cell| format!("{cell},{row}\n"))];
+    all_give("DE1 1 1000, DE2 2 500", files);
+}
+
+#[test]
 fn an_answer_about_a_title_holds_at_any_hour_and_as_an_earlier_release_stored_it() {
     let file = |time| format!("Baker Ltd\nUnsettled 08/01/2027 {time}\nFirm,Ref,Open\nMill,1,10.00");
     let mut answered = settings();
@@ -329,7 +397,16 @@ fn a_column_that_matters_is_not_lost_to_its_header() {
     let ours = |header: &str, cell: &str| {
         format!("side,counterparty,number,amount,{header}\npayable,DE1,1,1.00,{cell}")
     };
-    let headers = ["due date", "Due_Date", "date due", "Fälligkeit", "Échéance", "pay by"];
+    let headers = [
+        "due date",
+        "Due_Date",
+        "date due",
+        "Fälligkeit",
+        "Échéance",
+        "pay by",
+        "Termin płatności",
+        "Eräpäivä",
+    ];
     all_give("DE1 1 100 2027-01-13", headers.map(|header| ours(header, "2027-01-13")));
     all_give(
         "DE1 1 100 2027-01-13",

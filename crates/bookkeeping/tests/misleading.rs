@@ -551,10 +551,20 @@ fn a_unit_in_any_language_is_seen_in_a_heading() {
             "{heading}"
         );
     }
-    for heading in ["千円", "тыс. руб.", "Ulm (tugrik)"] {
+    for heading in
+        ["千円", "тыс. руб.", "Ulm (tugrik)", "Tugrik", "Tkr", "T€", "Brazilian Real", "Franc Suisse"]
+    {
         assert!(!is_read_beside_a_town(heading), "{heading}");
     }
-    for heading in ["Bad Ems", "Northern region", "91 or more days past due", "Supplier 4711 mill"] {
+    for heading in [
+        "Bad Ems",
+        "Ciudad Real",
+        "Christian Mark",
+        "Halle (Saale)",
+        "Northern region",
+        "91 or more days past due",
+        "Supplier 4711 mill",
+    ] {
         assert!(is_read_beside_a_town(heading), "{heading}");
     }
 }
@@ -573,11 +583,11 @@ fn a_title_that_is_added_to_a_known_report_is_asked_about() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: an unlisted unit that is spelt like a name is passed over")]
+#[should_panic(expected = "known bug: a unit that nothing tells from a name is passed over")]
 fn a_unit_is_told_from_a_town() {
     assert!(
-        !is_read_beside_a_town("Tugrik"),
-        "known bug: an unlisted unit that is spelt like a name is passed over"
+        !is_read_beside_a_town("Pula"),
+        "known bug: a unit that nothing tells from a name is passed over"
     );
 }
 

@@ -10,19 +10,32 @@ use gridlock_book::Side;
 use super::outline::{Group, MAX_DEPTH, Role, rest_of_label};
 use super::sides::side_of_label;
 use super::sums::{Sum, spread};
+use super::units::{UNMISTAKABLE, end_in_a_nations_currency, is_scale, is_unit};
 use super::wording::{
-    self, currency_alone_in, has_a_firms_name, is_a_remark, is_plain, is_scale, is_unit, may_name_unit,
-    wording,
+    self, asides, currency_alone_in, ends_in_a_unit, has_a_firms_name, has_a_scale_in_digits, is_a_remark,
+    is_plain, may_name_unit, wording,
 };
 use super::{Row, Table};
 use crate::meaning::Meaning;
 use crate::money::{Amount, CODES, currency_named_in, denotes, is_sign, parse_amount};
 use crate::settings::key;
-use crate::words::{WordList, words};
+use crate::words::{WordList, may_be_in_a_name, words};
 use crate::{Field, Problem, Question};
 
 /// How a word begins in the header of a column of currencies.
 static CURRENCY_HEADERS: WordList = WordList::new("CUR CCY WAHR WAEHR VALUT DEVIS DIVIS MONED");
+/// Whole headers under which any word is a currency or a scale.
+static UNIT_HEADERS: WordList = WordList::new(
+    "CURRENCYNAME CURRENCYUNIT MONETARYUNIT DENOMINATION AMOUNTSIN AMOUNTIN AMOUNTUNIT SCALE SCALING MULTIPLIER \
+     WAHRUNGSEINHEIT WAHRUNGSNAME WHG WHRG SKALIERUNG MONNAIE MUNT MUNTEENHEID VALUUTTA VALUUTA VALIUTA \
+     PARABIRIMI ВАЛЮТА ВАЛУТА ΝΟΜΙΣΜΑ 通貨 币种",
+);
+/// A ledger keeps an account for each currency, such as `Accounts Payable - USD`.
+static ACCOUNT_HEADERS: WordList = WordList::new(
+    "ACCOUNT ACCOUNTNAME GLACCOUNT LEDGER KONTO SACHKONTO SAMMELKONTO COMPTE CUENTA CONTO REKENING",
+);
+/// A column with the cooperative's currency and at most so many values in all is one of units.
+const MAX_UNITS: usize = 4;
 /// Words in the header of a column whose values may look like currencies, and are none.
 static OTHER_HEADERS: WordList = WordList::new(
     "TERM TERMS CONDITION CONDITIONS INCOTERM INCOTERMS METHOD ZAHLUNGSBEDINGUNG ZAHLUNGSBEDINGUNGEN ZAHLUNGSART \
@@ -84,6 +97,8 @@ pub(super) struct Currencies {
     code_columns: Vec<usize>,
     /// Columns that hold what may be currencies or scales.
     unit_columns: Vec<usize>,
+    /// Columns that a header or another cell shows to be of units, each with its values that are not understood.
+    unknown_units: Vec<(usize, HashSet<String>)>,
     /// Each column with amounts in the invoice's own currency, and the one with the same in that of the accounts.
     twins: Vec<(usize, usize)>,
     rate: Option<usize>,
@@ -189,7 +204,10 @@ impl Table<'_> {
         let units = units.filter(|it| {
             self.is_other_unit(it) && (code.is_empty() || words(it).iter().any(|it| is_scale(it)))
         });
-        doubts.extend(units.filter_map(|it| self.doubt(side, it)).take(MAX_QUESTIONS));
+        let unknown = found.unknown_units.iter();
+        let unknown =
+            unknown.filter_map(|(column, values)| row.cells.get(*column).filter(|it| values.contains(*it)));
+        doubts.extend(units.chain(unknown).filter_map(|it| self.doubt(side, it)).take(MAX_QUESTIONS));
         doubts.dedup();
 
         let other = claims.into_iter().find(|it| !denotes(it, self.reader.currency));
@@ -253,15 +271,26 @@ impl Table<'_> {
         if self.layout.is_known_report && names.count() <= 1 {
             texts.iter_mut().for_each(|(_, is_doubtful)| *is_doubtful = false);
         }
-        texts.push((sheet.to_owned(), false));
+        let has_a_remark = |text: &str| asides(text, own).first().is_some_and(|it| !may_be_in_a_name(it));
+        texts.push((sheet.to_owned(), has_a_remark(sheet)));
         match amounts_are {
             Some(Mark::Home) if is_conversion_shown => {}
             Some(Mark::Foreign) if self.layout.columns.contains_key(&Field::Currency) => {}
-            _ => texts.push((amount_header.to_owned(), amounts_are.is_some() && found.of_file.is_empty())),
+            Some(_) => texts.push((amount_header.to_owned(), found.of_file.is_empty())),
+            None => {
+                let is_doubtful =
+                    ends_in_a_unit(amount_header, own) || !asides(amount_header, own).is_empty();
+                texts.push((amount_header.to_owned(), is_doubtful));
+            }
         }
         let footnotes =
             self.outline.roles.iter().rposition(|role| *role == Role::Entry).unwrap_or(self.body.len());
         let sole_heading = self.sole_heading(footnotes);
+        let of_currencies = self.outline.groups.iter().filter(|it| self.heads_rows(it));
+        let mut headings = HashSet::new();
+        let is_by_currency = of_currencies
+            .filter(|it| headings.insert(it.heading))
+            .any(|it| self.currency_of_heading(it.heading).is_some());
         // A workbook can repeat one long text in every row for a few bytes.
         let mut seen = HashSet::new();
         for group in self.outline.groups.iter().filter(|it| seen.insert((it.heading, it.start > footnotes))) {
@@ -272,7 +301,9 @@ impl Table<'_> {
                 let is_doubtful = if is_footnote {
                     is_unknown(group.heading)
                 } else {
-                    self.is_a_remark(group, sole_heading == Some(group.start))
+                    let is_no_name =
+                        sole_heading == Some(group.start) || (is_by_currency && self.heads_rows(group));
+                    self.is_a_remark(group, is_no_name)
                 };
                 texts.push((group.heading.to_owned(), is_doubtful));
             }
@@ -283,7 +314,8 @@ impl Table<'_> {
                 && currency_alone_in(&label).is_none()
                 && !self.headings.is_contact(&label)
             {
-                texts.push((label, false));
+                let is_doubtful = has_a_remark(&label);
+                texts.push((label, is_doubtful));
             }
         }
         let doubtful = texts.iter().filter(|(text, is_doubtful)| *is_doubtful || may_name_unit(text, own));
@@ -291,6 +323,11 @@ impl Table<'_> {
             doubtful.map(|(text, _)| wording(text)).collect(),
             texts.iter().map(|(text, _)| wording(text)).collect(),
         )
+    }
+
+    /// Whether rows follow the heading at once.
+    fn heads_rows(&self, group: &Group) -> bool {
+        self.outline.roles.get(group.start + 1) == Some(&Role::Entry)
     }
 
     /// Its place, if only one heading comes before this row.
@@ -301,7 +338,7 @@ impl Table<'_> {
 
     /// Whether a heading is not understood, and is no name either. Where rows have their own contacts, one of several
     /// headings may still be a town's or a project's, if it is spelt so.
-    fn is_a_remark(&self, group: &Group, is_sole: bool) -> bool {
+    fn is_a_remark(&self, group: &Group, is_no_name: bool) -> bool {
         let below = group.start + 1..self.body.len().min(group.start + 1 + MAX_DEPTH);
         let Some(first) = below.into_iter().find(|&at| self.outline.roles[at] == Role::Entry) else {
             return false;
@@ -312,7 +349,7 @@ impl Table<'_> {
         contacts.peek().is_some()
             && !contacts.any(|contact| key(group.heading).contains(contact))
             && side_of_label(group.heading).is_none()
-            && is_a_remark(group.heading, self.reader.currency, is_sole)
+            && is_a_remark(group.heading, self.reader.currency, is_no_name)
     }
 
     /// Other currencies that are shown where they may or may not be meant for every amount: in another header, on the
@@ -323,11 +360,17 @@ impl Table<'_> {
         let headers = self.unread_columns().filter(|&column| self.may_share_currency(column, found));
         // The `K` of a field called `K7` is no scale.
         let headers = headers.filter(|&column| !self.header.cells[column].ends_with(char::is_numeric));
-        let headers =
-            headers.filter(|&column| may_name_unit(&self.header.cells[column], self.reader.currency));
+        let headers = headers.filter(|&column| {
+            let header = &self.header.cells[column];
+            may_name_unit(header, self.reader.currency)
+                || (!asides(header, self.reader.currency).is_empty() && self.repeats_an_amount(column))
+        });
         let headers = headers.filter(|&column| self.entries().any(|row| self.amount_in(row, column).is_ok()));
         let mut signs = Vec::from_iter(headers.map(|column| wording(&self.header.cells[column])));
         signs.extend(self.entries().next().and_then(|row| self.other_sign_in(row, amount_column)));
+        // That may be a sum under a word that is not known.
+        let last = self.entries().last().filter(|row| self.layout.cell(row, Field::Number).is_empty());
+        signs.extend(last.and_then(|row| self.other_sign_in(row, amount_column)));
         for sum in sums.iter().filter(|sum| sum.counts.is_none() || self.currency_of_sum(sum.at).is_none()) {
             let row = &self.body[sum.at];
             signs.extend(self.currency_of_sum(sum.at).filter(is_other));
@@ -344,6 +387,14 @@ impl Table<'_> {
             signs.dedup();
         }
         signs
+    }
+
+    /// Whether the column has the very amount of some row, and so its unit.
+    fn repeats_an_amount(&self, column: usize) -> bool {
+        self.entries().any(|row| {
+            let amount = self.layout.cell(row, Field::Amount);
+            row.cells.get(column) == Some(amount) && amount.contains(|c| ('1'..='9').contains(&c))
+        })
     }
 
     fn other_sign_in(&self, row: &Row, column: usize) -> Option<String> {
@@ -426,8 +477,23 @@ impl Table<'_> {
             if counts.keys().all(is_code) && (has_own || (are_common && is_header_of_currencies(header))) {
                 // The firm has chosen which of them is the amount's.
                 found.code_columns.extend((!self.layout.is_currency_chosen).then_some(column));
+                continue;
             } else if units > 0 && (has_own || units == counts.values().sum::<usize>()) {
                 found.unit_columns.push(column);
+            }
+            let is_of_units = UNIT_HEADERS.has(header) || (has_own && counts.len() <= MAX_UNITS);
+            let may_have_scales = UNIT_HEADERS.has(header) || is_header_of_any_unit(header);
+            let is_of_accounts =
+                ACCOUNT_HEADERS.has(header) && !self.layout.columns.contains_key(&Field::Currency);
+            let is_other_code = |word: &String| UNMISTAKABLE.has_exactly(word) && !is_own(word);
+            let is_unknown = |cell: &&str| match cell.contains(char::is_numeric) {
+                _ if is_of_accounts && words(cell).last().is_some_and(is_other_code) => true,
+                true => may_have_scales && has_a_scale_in_digits(cell),
+                false => is_of_units && !is_plain(cell, self.reader.currency),
+            };
+            let unknown = HashSet::from_iter(counts.into_keys().filter(is_unknown).map(str::to_owned));
+            if !unknown.is_empty() {
+                found.unknown_units.push((column, unknown));
             }
         }
         found.signed_columns =
@@ -442,7 +508,7 @@ impl Table<'_> {
         let names_unit = || {
             let words = words(cell);
             words.len() <= 3
-                && words.iter().any(|it| it.len() > 1 && is_unit(it))
+                && (words.iter().any(|it| it.len() > 1 && is_unit(it)) || end_in_a_nations_currency(&words))
                 && (words.len() == 1 || may_name_unit(cell, self.reader.currency))
         };
         !cell.contains(char::is_numeric)
@@ -453,7 +519,12 @@ impl Table<'_> {
 
 fn is_header_of_currencies(header: &str) -> bool {
     let begins_so = |word: &String| CURRENCY_HEADERS.iter().any(|start| key(word).starts_with(start));
-    words(header).iter().any(begins_so) || ["UNIT", "EINHEIT"].contains(&key(header).as_str())
+    words(header).iter().any(begins_so) || is_header_of_any_unit(header)
+}
+
+/// That may also be a flat, a department or a weight.
+fn is_header_of_any_unit(header: &str) -> bool {
+    ["UNIT", "EINHEIT"].contains(&key(header).as_str())
 }
 
 /// Also where words run together, as in `POCity`.

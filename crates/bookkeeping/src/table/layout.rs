@@ -148,7 +148,8 @@ const ALWAYS_READ: [(Field, &[&str]); 5] = [
 /// Parts of the header of due dates. Without those, a bill cannot drop out before it is paid.
 static DUE_WORDS: WordList = WordList::new(
     "DUE PAYBY PAYABLEBY MATURITY DEADLINE FALLIG FAELLIG ZAHLBAR ZAHLUNGSZIEL ECHEANCE VENCIM SCADENZ VERVAL \
-     FORFALL FORFALD ZAPAD DOSPIJ SPLATN TERMINPL",
+     FORFALL FORFALD ZAPAD DOSPIJ SPLATN TERMINPL TERMINPŁ PAYUNTIL ZAHLENBIS DATELIMITE SCADENT ROKPLAC \
+     ERAPAIVA TAHTAEG HATARIDO ESEDEK ПАДЕЖ",
 );
 /// Parts of other headers that have one of those.
 static OTHER_DUE_WORDS: WordList =

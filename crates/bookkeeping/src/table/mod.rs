@@ -11,6 +11,7 @@ mod printed;
 mod rows;
 mod sides;
 mod sums;
+mod units;
 mod wording;
 
 use std::collections::BTreeMap;
@@ -27,6 +28,7 @@ use self::rows::DELIMITERS;
 pub(crate) use self::rows::Row;
 use self::sides::side_of_label;
 use self::sums::Sum;
+pub(crate) use self::wording::has_a_scale;
 use crate::date::may_have_year_first;
 use crate::meaning::Meaning;
 use crate::record::{Reading, Record};
@@ -116,6 +118,8 @@ impl Reader<'_> {
         if let Some(name) = layout.doubled(header) {
             return Reading::failed(header.line, Problem::TwoColumns(name.to_owned()));
         }
+        let cleared = outline::without_fill(body, header, layout);
+        let body = cleared.as_deref().unwrap_or(body);
         let outline = &Outline::of(body, header, layout);
         let amount_column = layout.columns[&Field::Amount];
         let column = |field| body.iter().map(move |row| layout.cell(row, field));

@@ -149,6 +149,25 @@ impl<'a> Outline<'a> {
     }
 }
 
+/// A column that was filled down a whole report hides its headings. If there is one, gives the rows without its cells
+/// beside headings and sums.
+pub(super) fn without_fill(body: &[Row], header: &Row, layout: &Layout) -> Option<Vec<Row>> {
+    let is_filled =
+        |column: usize| body.iter().all(|row| row.cells.get(column).is_some_and(|it| !it.is_empty()));
+    let is_fill = Vec::from_iter((0..header.cells.len()).map(|it| !layout.is_read(it) && is_filled(it)));
+    let fills = is_fill.iter().filter(|it| **it).count();
+    let is_heading =
+        |row: &Row| layout.cell(row, Field::Amount).is_empty() && row.filled().count() == fills + 1;
+    let cleared = |row: &Row| {
+        let is_no_invoice = is_heading(row) || layout.cell(row, Field::Number).is_empty();
+        let kept =
+            |(column, cell)| if is_no_invoice && is_fill.get(column) == Some(&true) { "" } else { cell };
+        Row { cells: row.cells.iter().enumerate().map(kept).collect(), ..row.clone() }
+    };
+    let hides_headings = layout.style == Style::Report && fills > 0 && body.first().is_some_and(is_heading);
+    hides_headings.then(|| body.iter().map(cleared).collect())
+}
+
 /// By [`key`], the headings that a sum's label may name: `Total for Mill with sub-customers`, or `Mill Total`.
 fn names_in_label(label: &str) -> impl Iterator<Item = String> {
     let rests =
@@ -171,8 +190,16 @@ fn role<'r>(row: &'r Row, previous: Option<&Row>, header: &Row, layout: &Layout)
         Style::Report if row.filled().count() == 1 && cell(Field::Amount).is_empty() => {
             if rest_of_label(row.label()).is_empty() { Role::Subtotal } else { Role::Heading(row.label()) }
         }
-        _ => sum(row, layout).unwrap_or(Role::Entry),
+        _ => sum(row, layout).or(is_a_bare_amount(row, layout).then_some(Role::Total)).unwrap_or(Role::Entry),
     }
+}
+
+/// As a spreadsheet's button for sums leaves it. Being a total, it is checked.
+fn is_a_bare_amount(row: &Row, layout: &Layout) -> bool {
+    let mut others = layout.columns.keys().filter(|it| ![Field::Amount, Field::Currency].contains(it));
+    others.all(|&field| layout.cell(row, field).is_empty())
+        && layout.names_contacts()
+        && layout.cell(row, Field::Amount).contains(|c| ('1'..='9').contains(&c))
 }
 
 fn sum<'r>(row: &'r Row, layout: &Layout) -> Option<Role<'r>> {

@@ -5,6 +5,7 @@
 
 use std::collections::HashSet;
 
+use super::units::{UNMISTAKABLE, end_in_a_nations_currency, is_scale, is_scaled_code, is_unit};
 use crate::date::{dates_in, is_date_word};
 use crate::meaning::Meaning;
 use crate::money::{CODES, currency_named_in, denotes, is_sign};
@@ -12,30 +13,6 @@ use crate::settings::key;
 use crate::words::{WordList, firm_name_length, may_be_in_a_name, words};
 use crate::{Problem, Question, Scope, Settings};
 
-/// Units that nobody is called by.
-static UNMISTAKABLE: WordList = WordList::new(
-    "EUR USD GBP CHF HUF PLN CZK DKK BGN RSD HRK MKD UAH AUD NZD SGD HKD MXN JPY CNY INR ZAR BRL TSD TAUSEND",
-);
-/// How words for a currency begin.
-static CURRENCY_STEMS: WordList = WordList::new(
-    "DOLLAR DOLAR EURO POUND PFUND STERLING FRANC FRANK FORINT ZLOT ZŁOT KORUN KRON KROON CROWN COURONNE \
-     CORONA CORONE DINAR DENAR HRYVN RUBLE ROUBLE RUBEL RUPEE RUPIA YUAN RENMINBI PESO DIRHAM RIYAL \
-     SHEKEL RINGGIT NAIRA SHILLING REAIS LIVRE LIBRA CURRENC WAHRUNG VALUTA DEVISE",
-);
-static SCALE_STEMS: WordList = WordList::new(
-    "THOUSAND MILLION BILLION HUNDRED TAUSEND HUNDERT MILLIER MILIAR MILHAR MIGLIAIA MILION MILJO MILLON \
-     MILHO DUIZEND TUSEN TUSIND TUHAN TYSI TISIC TISOC TISUC HILJAD LAKH CRORE CENTIME",
-);
-const LONGEST_STEM: usize = 8;
-/// What may follow a stem in a word with a capital. With more, it is a name such as Frankfurt.
-static ENDINGS: WordList =
-    WordList::new(" S E ES EN ER A I Y IES OR OS AH IH OV ICH YCH ACACH AMA BAN NER NEN EM");
-/// They have such an ending all the same.
-static NAMES: WordList = WordList::new("FRANCE FRANCES FRANCA FRANK FRANKE FRANKA EUROPA");
-/// Those that are too short for their beginning to tell.
-static CURRENCY_WORDS: WordList = WordList::new("YEN LEI LEU LEV LEVA LIRA LIRE KUNA KUNE RAND WON BAHT SFR");
-static SCALE_WORDS: WordList =
-    WordList::new("CENT CENTS PENCE RAPPEN K M MN BN MIO MRD MLN TSD TYS TIS MIL MILES EZER THS");
 /// A text with one of these speaks of the amounts.
 static AMOUNT_WORDS: WordList = WordList::new(
     "AMOUNT AMOUNTS VALUES FIGURES BALANCES BETRAG BETRAGE WERTE ANGABEN MONTANT MONTANTS IMPORTE IMPORTES \
@@ -55,6 +32,12 @@ static PLAIN_WORDS: WordList = WordList::new(
      KUNDEN LIEFERANTEN LISTE OFFENE OP PER POSTEN RECHNUNGEN SEITE STAND STICHTAG UM VOM VON ZUM AU IMPRIME LE \
      OR MORE LESS THAN NOT YET OLDER MONTH MONTHS WEEK WEEKS INVOICE SUMMARY TAGE NICHT FALLIG UBERFALLIG \
      BALANCE TRANSACTIONS ACCRUAL BASIS TRADE BLANK NOCH DAVON LEER FOURNISSEURS CLIENTS",
+);
+/// They say which amount a column has, and nothing of its unit.
+static KINDS_OF_AMOUNT: WordList = WordList::new(
+    "GROSS NET INC INCL INCLUDING INCLUDED EX EXC EXCL EXCLUDING VAT GST TAX SIGNED REMAINING ORIGINAL DEBIT CREDIT \
+     DR CR DC BRUTTO NETTO BRUTO NETO BRUT LORDO INKL EXKL MIT OHNE MWST UST OFFEN REST SOLL HABEN KZ SH S H \
+     TTC HT TVA IVA CON INCLUSA INCLUIDO BTW MOMS DDV DPH ALV",
 );
 /// They change with the time of day or of year.
 static TIME_WORDS: WordList = WordList::new(
@@ -103,8 +86,32 @@ fn piece_may_name_unit(piece: &str, own: &str, is_in_letterhead: bool) -> bool {
     let is_address = name_length > 0 || (is_in_letterhead && rest.iter().any(|it| !is_no_name(it)));
     (units.peek().is_some() && (is_of_amounts || is_unit_alone))
         || units.any(is_sure)
+        || (end_in_a_nations_currency(rest) && !names_own)
+        || has_scaled_sign(piece)
         || rest.windows(2).any(is_introduced)
         || (!is_address && scales(piece).any(|digits| digits != "100"))
+}
+
+/// Such as `Tsd. €`.
+pub(crate) fn has_a_scale(text: &str) -> bool {
+    has_scaled_sign(text) || words(text).iter().any(|it| is_scale(it))
+}
+
+/// Whether the header of an amount has a unit that could be something else in another place, or in `OpenGBP`.
+pub(super) fn ends_in_a_unit(header: &str, own: &str) -> bool {
+    static SHORT: WordList = WordList::new("FR RS TL KM LV ZL DIN MINOR");
+    let Some(last) = words(header).pop() else { return false };
+    let is_hump = |&at: &usize| last[..at].ends_with(char::is_lowercase);
+    let hump = last.rmatch_indices(char::is_uppercase).map(|(at, _)| at).find(is_hump);
+    let word = &last[hump.unwrap_or(0)..];
+    (SHORT.has(word) || (hump.is_some() && is_unit(word))) && !denotes(word, own)
+}
+
+/// Such as `T€`.
+fn has_scaled_sign(piece: &str) -> bool {
+    let is_scaled =
+        |it: &str| it.strip_prefix(['T', 't', 'K', 'k', 'M', 'm']).is_some_and(|it| it.starts_with(is_sign));
+    piece.split(' ').any(is_scaled)
 }
 
 /// A code or an abbreviation, which is no town.
@@ -149,12 +156,25 @@ pub(super) fn is_plain(text: &str, own: &str) -> bool {
     text.starts_with("sep=") || (pieces(text).all(is_plain) && !may_name_unit(text, own))
 }
 
-/// Whether a heading has a word that is not understood, and is not spelt as a name. The only one of a table groups
-/// nothing, so it is judged as a title.
-pub(super) fn is_a_remark(heading: &str, own: &str, is_sole: bool) -> bool {
+/// Whether a heading has a word that is not understood, and is not spelt as a name. One that its place shows to be
+/// no name is judged as a title: a table's only heading, or one among currencies.
+pub(super) fn is_a_remark(heading: &str, own: &str, is_no_name: bool) -> bool {
     let is_strange =
         |piece: &str| words(piece).iter().find(|it| !is_filler(it)).is_some_and(|it| !may_be_in_a_name(it));
-    (is_sole || pieces(heading).any(is_strange)) && !is_plain(heading, own)
+    (is_no_name || pieces(heading).any(is_strange)) && !is_plain(heading, own)
+}
+
+/// The words that are not understood in what a header or a label sets apart, by brackets, a comma or "in".
+pub(super) fn asides(text: &str, own: &str) -> Vec<String> {
+    let mut pieces = pieces(text).map(words);
+    let after_in = pieces.next().into_iter().flatten().skip_while(|it| !it.eq_ignore_ascii_case("in"));
+    let is_unknown = |word: &String| !(is_filler(word) || denotes(word, own) || KINDS_OF_AMOUNT.has(word));
+    after_in.chain(pieces.flatten()).filter(is_unknown).collect()
+}
+
+/// Such as `'000` or `x 1,000`.
+pub(super) fn has_a_scale_in_digits(text: &str) -> bool {
+    scales(text).any(|digits| digits != "100")
 }
 
 pub(super) fn has_a_firms_name(text: &str) -> bool {
@@ -192,31 +212,6 @@ fn is_letterhead(text: &str) -> bool {
 fn pieces(text: &str) -> impl Iterator<Item = &str> {
     let pieces = text.split(['(', ')', '[', ']', '|', ';', '·', '–', '—']);
     pieces.flat_map(|it| it.split(", ")).flat_map(|it| it.split(" - ")).flat_map(|it| it.split(JOINT))
-}
-
-/// A word for a currency or a scale, or a code such as `TRY`.
-pub(super) fn is_unit(word: &str) -> bool {
-    CODES.has_exactly(word) || CURRENCY_WORDS.has(word) || has_stem(word, &CURRENCY_STEMS) || is_scale(word)
-}
-
-pub(super) fn is_scale(word: &str) -> bool {
-    is_scaled_code(word) || SCALE_WORDS.has(word) || has_stem(word, &SCALE_STEMS)
-}
-
-/// Such as `TEUR`, for thousands of euros.
-fn is_scaled_code(word: &str) -> bool {
-    word.strip_prefix(['T', 'k', 'K', 'm', 'M'])
-        .is_some_and(|code| UNMISTAKABLE.has_exactly(code) || ["SEK", "NOK", "CAD", "RON"].contains(&code))
-}
-
-fn has_stem(word: &str, stems: &WordList) -> bool {
-    let plain = key(word);
-    let mut splits = (1..=plain.len().min(LONGEST_STEM)).filter_map(|end| plain.split_at_checked(end));
-    let takes_any_ending = word.starts_with(char::is_lowercase);
-    !NAMES.has_exactly(&plain)
-        && splits.any(|(stem, ending)| {
-            stems.has_exactly(stem) && (takes_any_ending || ENDINGS.has_exactly(ending))
-        })
 }
 
 fn is_currency_label(word: &str) -> bool {

@@ -15,7 +15,7 @@ use self::formula::{Calculator, Position, Value};
 use crate::Problem;
 use crate::bounds::{MAX_CELLS, Room, value};
 use crate::money::currency_named_in;
-use crate::table::Row;
+use crate::table::{Row, has_a_scale};
 
 /// A cell may claim any place.
 const MAX_COLUMNS: usize = 256;
@@ -300,10 +300,6 @@ enum Format {
 
 impl Format {
     fn of(code: &str) -> Self {
-        // The `$` after a bracket marks a sign, and is none itself.
-        if let Some(currency) = currency_named_in(&code.replace("[$", " ").replace('\\', "")) {
-            return Self::Plain(currency);
-        }
         // What is shown of a positive number, with `#` for each of its digits.
         let (mut shown, mut letters) = (String::new(), code.chars());
         while let Some(letter) = letters.next() {
@@ -319,6 +315,11 @@ impl Format {
                 '0' | '?' => shown.push('#'),
                 _ => shown.push(letter),
             }
+        }
+        // The `$` after a bracket marks a sign, and is none itself.
+        let currency = currency_named_in(&code.replace("[$", " ").replace('\\', ""));
+        if let Some(currency) = currency.filter(|_| !has_a_scale(&shown.replace('#', " "))) {
+            return Self::Plain(currency);
         }
         let added = shown.replace(|it: char| it.is_whitespace() || "#.,'\u{2019}+@".contains(it), "");
         match added.to_uppercase().as_str() {
