@@ -14,8 +14,33 @@
 Now every currency sign and a hundred stay in the wording, and only the name of a month or a weekday, or its beginning, is dropped. Test: `no_sign_scale_or_word_of_a_title_is_taken_for_part_of_its_date`.
 A workbook of 0.9 MB that was all headings also took 24 s in a development build, about the most that the guide allows. Each heading is now looked at once, and the lists are sets, which made it 7 to 9 s. No test measures that time.
 
-**Still open.** In those places a word that is on no list is still passed over. Asking about all of them would ask about every heading and every column. Expected to fail: `a_unit_in_any_language_is_seen_in_a_heading`.
+**What that left.** In those places a word that was on no list was still passed over. Asking about all of them would ask about every heading and every column.
 
 **Tests.** `a_currency_or_a_scale_that_a_title_spells_out_is_seen`, `a_unit_is_seen_in_a_known_report_a_header_a_heading_a_column_and_a_sheets_name` and `a_title_is_asked_about_once_whatever_its_date`.
 
 **Narrowed since.** Headings that can be no names, and titles added to a package's report, [are asked about](check-of-the-firms-side.md#units). The test that is expected to fail is now `a_unit_is_told_from_a_town`.
+
+## A word's place as evidence
+
+Two things were left to use. Currencies are a closed set, so the list now has the English names of ISO 4217, with more languages' short scales (`tkr`, `eFt`, `T€`). Names that towns or people share, such as Pula and Real, count only after a nationality.
+
+And a place can show that a word is no name, in any language. These are now asked about:
+
+- What the amount's header sets apart, by brackets, a comma or "in", unless it is a word such as "gross". So too in another column that repeats an amount.
+- A heading over rows, where another such heading is a currency.
+- A cell under a header such as `Denomination`, or in a column of at most four values of which one is the cooperative's currency.
+- An aside in lower case in a sheet's name or a sum's label.
+
+**Dropped.** Asking about every unknown word of the amount's header would stop each firm whose columns are not in English or German, also under `watch`. Asking about a last word that two headers share would ask about "amount" in every language.
+
+**233 fresh inputs,** model-written, found more of the kind, and one of another:
+
+| Input | Was | Is |
+|---|---|---|
+| A cell's format `0.00 "T€"` | Euros | An error that shows the format |
+| A sum without a label, in pounds | Taken for one more invoice, and the rows sent as euros | A total, which is checked and gives its currency |
+| `AmountCents`, `Betrag Fr.`, `gbp`, the account `Payables - USD` | Euros | Asked about |
+| Due dates under Polish, Finnish or Hungarian headers that were not chosen | Not read. `ł` does not decompose, so the listed Polish word never matched. | Read |
+| A column filled down a whole report | "The other firm is missing", since headings had two cells | Read |
+
+**Still open.** `Pula` as one of several headings is a town in one firm's file and a currency in another's, with the same bytes. A word of an unlisted language in that place cannot be told from a town either.
