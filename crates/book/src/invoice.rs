@@ -143,7 +143,9 @@ fn is_digits(part: &str) -> bool {
 /// Upper case, without accents, spaces or punctuation, and with wide forms made plain.
 fn letters_and_digits(text: &str) -> String {
     if text.is_ascii() {
-        return text.chars().filter(char::is_ascii_alphanumeric).map(|c| c.to_ascii_uppercase()).collect();
+        let mut upper = text.to_ascii_uppercase();
+        upper.retain(|c| c.is_ascii_alphanumeric());
+        return upper;
     }
     text.nfkd().flat_map(char::to_uppercase).filter(|c| c.is_alphanumeric()).collect()
 }

@@ -235,6 +235,7 @@ pub fn import(sources: &[Source], firm: Firm, settings: &Settings) -> Import {
             }
             payments.add(&name, reading.payments);
             payments.learn(reading.aliases);
+            review.reserve(reading.records.len());
             for record in reading.records {
                 let place = at(record.line);
                 if matches!(record.parties, Parties::Document { .. }) {

@@ -105,9 +105,12 @@ fn is_letter(c: char) -> bool {
 
 /// Also in one word, as `Rechnungsnummer` is.
 fn is_label(word: &str) -> bool {
-    let mut heads = INVOICE_WORDS.iter().chain(SHORT_INVOICE_WORDS.iter());
+    let is_joined = |(head, rest): (&str, &str)| {
+        rest != "NO"
+            && NUMBER_WORDS.has_exactly(rest)
+            && (INVOICE_WORDS.has_exactly(head) || SHORT_INVOICE_WORDS.has_exactly(head))
+    };
     INVOICE_WORDS.has_exactly(word)
         || NUMBER_WORDS.has_exactly(word)
-        || heads
-            .any(|head| word.strip_prefix(head).is_some_and(|it| it != "NO" && NUMBER_WORDS.has_exactly(it)))
+        || (2..word.len()).filter_map(|at| word.split_at_checked(at)).any(is_joined)
 }
