@@ -21,7 +21,8 @@ fn seeds(number: u8) -> Seeds {
 /// The sample in the documentation. Server `n` has `key(n)`.
 fn sample() -> &'static str {
     let page = include_str!("../../../docs/found-a-cooperative.md");
-    page.split_once("```toml\n").and_then(|(_, rest)| rest.split_once("```")).unwrap().0
+    let terms = page.split_once("```toml\n").and_then(|(_, rest)| rest.split_once("```")).unwrap().0;
+    [terms, include_str!("operators.toml")].concat().leak()
 }
 
 fn charter() -> Charter {
