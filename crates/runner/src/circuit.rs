@@ -1,9 +1,9 @@
 //! What a committee evaluates. A runner knows it only as steps, between any two of which it can be saved.
 
-use gridlock_circuit::{Backend, Column};
+use gridlock_circuit::{Backend, Column, Fabric};
 use gridlock_clearing::{Cost, Error, Job, Output, PartId, Run};
 
-/// This server's shares of where the circuit stands.
+/// This server's shares of where the circuit stands. For all shards but the first, the columns are empty.
 pub enum Start {
     /// At its beginning.
     Input(Column),
@@ -37,19 +37,17 @@ pub trait Circuit {
     /// One of them.
     fn part(&self, id: &PartId) -> Column;
     /// See [`Run::vectors`]. It matters only with several shards.
-    fn vectors(&self, _id: &PartId) -> usize {
-        1
-    }
+    fn vectors(&self, id: &PartId) -> usize;
     /// The result.
     fn finish(self: Box<Self>) -> Output;
 }
 
 impl Start {
     /// The clearing of `job`, from here on.
-    pub(crate) fn clearing(self, job: &Job) -> Result<Box<dyn Circuit>, Error> {
+    pub(crate) fn clearing(self, fabric: &Fabric, job: &Job) -> Result<Box<dyn Circuit>, Error> {
         Ok(Box::new(match self {
-            Self::Input(input) => Run::start(job, input)?,
-            Self::Checkpoint { cursor, parts } => Run::resume(job, &cursor, parts)?,
+            Self::Input(input) => Run::start_on(fabric, job, input)?,
+            Self::Checkpoint { cursor, parts } => Run::resume_on(fabric, job, &cursor, parts)?,
         }))
     }
 }
@@ -89,6 +87,10 @@ impl Circuit for Run {
 
     fn part(&self, id: &PartId) -> Column {
         self.part(id)
+    }
+
+    fn vectors(&self, id: &PartId) -> usize {
+        self.vectors(id)
     }
 
     fn finish(self: Box<Self>) -> Output {

@@ -90,8 +90,8 @@ fn lead(
         .map_err(|abort| evaluator.blame(&abort.into()))?;
     let job = &Job { coins, ..job.clone() };
     let run = match fabric.shards() {
-        1 => cx.middleware.circuit(job, start),
-        _ => Leader::begin(&fabric, job, start),
+        1 => cx.middleware.circuit(&fabric, job, start),
+        _ => Leader::begin(&*cx.middleware, &fabric, job, start),
     };
     let mut run = run.map_err(|error| evaluator.blame(&error))?;
 

@@ -2,6 +2,7 @@
 
 use std::{io, sync::Arc, time::Duration};
 
+use gridlock_circuit::Fabric;
 use gridlock_clearing::{Error, Job};
 use gridlock_mpc::{Member, Transport};
 use gridlock_platform::network::Connection;
@@ -28,9 +29,9 @@ pub trait Middleware: Send + Sync {
         links
     }
 
-    /// What the committee evaluates.
-    fn circuit(&self, job: &Job, start: Start) -> Result<Box<dyn Circuit>, Error> {
-        start.clearing(job)
+    /// What the committee evaluates: the part of the shard whose `fabric` this is.
+    fn circuit(&self, fabric: &Fabric, job: &Job, start: Start) -> Result<Box<dyn Circuit>, Error> {
+        start.clearing(fabric, job)
     }
 
     /// Evaluates its next step.

@@ -30,6 +30,7 @@ mod results;
 mod runner;
 mod scenarios;
 mod voting;
+mod workers;
 mod world;
 
 use std::ops::Range;

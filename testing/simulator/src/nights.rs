@@ -20,48 +20,55 @@ const FAULTS: usize = 10;
 const FIRMS: [u8; 4] = [0, 1, 2, clients::FIRMS - 1];
 
 fn trial(seed: u64) -> String {
+    trial_with(seed, async |world| story(world).await)
+}
+
+/// Runs `story` with this trial's limits and liars.
+pub fn trial_with(seed: u64, story: impl AsyncFnOnce(&Arc<World>) + Send) -> String {
     let [every, retention] = [seed / 3, seed / 9].map(|draw| 1 + (draw % 3) as u32);
     let limits = Limits { refresh_every_runs: every, statement_retention_runs: retention, ..LIMITS };
-    simulate_on(Config::new(), charter(limits), seed, [0, 0, 1, 2][seed as usize % 4], async |world| {
-        // An operator who is being replaced counts as one of the two faulty servers.
-        let replaces = (world.liars.len() < 2 || world.liars.contains(&SEAT)) && !world.rng.one_in(3);
-        world.start_all();
-        within_limit(world, "the enrolment", clients::enrol(world, 0, FIRMS.into_iter())).await;
-        let firms = join_all(FIRMS.map(|firm| clients::be_a_firm(world.clone(), firm)));
-        let amendment = async {
-            world.rng.pause(0..20_000).await;
-            match replaces {
-                true => replace(world, &world.charter, world.rng.one_in(2)).await,
-                false => change_terms(world, &world.charter).await,
-            }
-        };
-        let faults = async {
-            inject(world, replaces).await;
-            // The amendment needs five servers.
-            make_room(world);
-            loop {
-                heal(world);
-                world.rng.pause(100..200).await;
-                if world.newest_charter().amendments() > 0 {
-                    break;
-                }
-            }
-        };
-        tokio::select! {
-            biased;
-            _ = within_limit(world, "the amendment", join(amendment, faults)) => {}
-            _ = join(firms, close_run_after_run(world)) => {}
+    simulate_on(Config::new(), charter(limits), seed, [0, 0, 1, 2][seed as usize % 4], story)
+}
+
+pub async fn story(world: &Arc<World>) {
+    // An operator who is being replaced counts as one of the two faulty servers.
+    let replaces = (world.liars.len() < 2 || world.liars.contains(&SEAT)) && !world.rng.one_in(3);
+    world.start_all();
+    within_limit(world, "the enrolment", clients::enrol(world, 0, FIRMS.into_iter())).await;
+    let firms = join_all(FIRMS.map(|firm| clients::be_a_firm(world.clone(), firm)));
+    let amendment = async {
+        world.rng.pause(0..20_000).await;
+        match replaces {
+            true => replace(world, &world.charter, world.rng.one_in(2)).await,
+            false => change_terms(world, &world.charter).await,
         }
+    };
+    let faults = async {
+        inject(world, replaces).await;
+        // The amendment needs five servers.
+        make_room(world);
+        loop {
+            heal(world);
+            world.rng.pause(100..200).await;
+            if world.newest_charter().amendments() > 0 {
+                break;
+            }
+        }
+    };
+    tokio::select! {
+        biased;
+        _ = within_limit(world, "the amendment", join(amendment, faults)) => {}
+        _ = join(firms, close_run_after_run(world)) => {}
+    }
+    settle(world).await;
+    let due = world.newest_charter().replacements().last().map(|replacement| replacement.open_run);
+    let refreshed =
+        || world.api(world.honest().next().unwrap()).unwrap().node.core.replica.runs.read().refreshed();
+    if refreshed() < due {
+        // It may have waited for a book that had left out an earlier run.
         settle(world).await;
-        let due = world.newest_charter().replacements().last().map(|replacement| replacement.open_run);
-        let refreshed =
-            || world.api(world.honest().next().unwrap()).unwrap().node.core.replica.runs.read().refreshed();
-        if refreshed() < due {
-            // It may have waited for a book that had left out an earlier run.
-            settle(world).await;
-            assert!(refreshed() >= due, "no refresh has followed the replacement");
-        }
-    })
+        assert!(refreshed() >= due, "no refresh has followed the replacement");
+    }
 }
 
 async fn inject(world: &Arc<World>, replaces: bool) {

@@ -18,6 +18,7 @@ use tokio::sync::oneshot;
 
 use super::checker::Checker;
 use super::disk::{Disk, DiskState, Mounted};
+use super::runner::workers::Workers;
 use super::runner::{Lie, Process};
 use super::{Rng, liar};
 use gridlock_consensus::halt::Halted;
@@ -50,6 +51,8 @@ pub struct World {
     pub run_ports_are_far_apart: bool,
     /// Between checkpoints, unless the runner chooses.
     pub interval: Option<Duration>,
+    /// There are none unless a trial adds them.
+    pub workers: Workers,
     /// The seven, and then a second machine for each liar, with the same key.
     machines: Vec<Mutex<Machine>>,
 }
@@ -180,6 +183,7 @@ impl World {
             network_faults,
             run_ports_are_far_apart,
             interval,
+            workers: Workers::default(),
             machines,
         })
     }
@@ -212,6 +216,13 @@ impl World {
             self.erase_journals(place).await;
             machine.lock().charter = charter.clone();
         }
+        self.workers.of(server).for_each(|worker| self.workers.crash(worker));
+    }
+
+    /// What its operator copies to a worker.
+    pub fn key_and_charter(&self, server: ServerId) -> (SecretKey, Arc<Charter>) {
+        let machine = self.machines[server.index()].lock();
+        (machine.key.clone(), machine.charter.clone())
     }
 
     /// The server, if it is running.
@@ -254,6 +265,7 @@ impl World {
 
     pub fn start_all(self: &Arc<Self>) {
         (0..self.machines.len()).for_each(|place| self.boot(place));
+        self.workers.start_all(self);
     }
 
     /// Starts a server, unless it is running.
@@ -373,6 +385,7 @@ impl World {
 
     pub fn shut_down(&self) {
         self.machines.iter().for_each(Self::cut_power);
+        self.workers.all().for_each(|worker| self.workers.crash(worker));
     }
 
     fn cut_power(machine: &Mutex<Machine>) {
@@ -468,7 +481,7 @@ struct Wires {
 }
 
 /// Whether TLS would connect `peer` with the server `from` that has `charter`: each must have the other's key.
-pub fn connects(from: ServerId, charter: &Charter, peer: &Node) -> bool {
+fn connects(from: ServerId, charter: &Charter, peer: &Node) -> bool {
     [from, peer.core.me].iter().all(|&it| charter.operator(it).key == peer.core.charter.operator(it).key)
 }
 

@@ -35,7 +35,8 @@ pub(crate) fn with_shards(
     };
     let site = Site::new(assignment, 0, Some(meter.clone()));
     thread::scope(|scope| {
-        let _running = site.start(scope, &cx.port, follower::run);
+        let _running =
+            site.start(scope, &cx.port, |shard| follower::run(&site, &cx.port, &*cx.middleware, shard));
         scope.spawn(|| report(meter, &site));
         let outcome = first(control, site.fabric(0)).map_err(|complaint| meter.halt(complaint));
         if outcome.is_ok() {

@@ -6,7 +6,7 @@ use std::{
 };
 
 use gridlock_circuit::{Abort, Backend, Column, Fabric};
-use gridlock_clearing::{Error, Job, Run};
+use gridlock_clearing::{Error, Job};
 use gridlock_kernels::memory::KeepFreedPages;
 use gridlock_mpc::{Member, Part};
 use gridlock_platform::{
@@ -19,7 +19,9 @@ use gridlock_sharing::{HeldSeeds, ServerId};
 
 use super::{assignment::Assignment, line::BEAT, orders::Order, site::Site};
 use crate::{
+    circuit::Start,
     links::{Heartbeats, Links, Meter, Plan, Port, TlsTransport},
+    middleware::Middleware,
     party::{committee_of, complaint_of, tuning_of_a_shard},
     shares,
 };
@@ -28,7 +30,7 @@ use crate::{
 const CONNECT_TIMEOUTS: u32 = 4;
 
 /// Returns when the site's part is over, and keeps its connections open until then.
-pub(super) fn run(site: &Arc<Site>, port: &Port, shard: usize) {
+pub(super) fn run(site: &Arc<Site>, port: &Port, middleware: &dyn Middleware, shard: usize) {
     let Assignment { attempt, members, ref job, timeout, least_rate, ref placement, .. } = site.assignment;
     let meter = site.followers[shard].clone();
     let plan = Plan {
@@ -49,7 +51,7 @@ pub(super) fn run(site: &Arc<Site>, port: &Port, shard: usize) {
         }
         Ok(Links { heartbeats, lanes, connections: _open, .. }) => thread::scope(|scope| {
             scope.spawn(|| watch(site, port.me, heartbeats, &meter));
-            match catch_unwind(AssertUnwindSafe(|| compute(site, port.me, shard, lanes))) {
+            match catch_unwind(AssertUnwindSafe(|| compute(site, middleware, port.me, shard, lanes))) {
                 Ok(Ok(())) => site.finish(),
                 Ok(Err(complaint)) => site.halt(meter.halt(complaint), None),
                 Err(_) => site.halt(RunFault::Local.by(port.me), Some(site.machine)),
@@ -80,7 +82,13 @@ fn watch(site: &Site, me: ServerId, mut heartbeats: Heartbeats, meter: &Meter) {
     meter.halt(RunFault::Disconnected.by_someone());
 }
 
-fn compute(site: &Arc<Site>, me: ServerId, shard: usize, lanes: TlsTransport) -> Result<(), Complaint> {
+fn compute(
+    site: &Arc<Site>,
+    middleware: &dyn Middleware,
+    me: ServerId,
+    shard: usize,
+    lanes: TlsTransport,
+) -> Result<(), Complaint> {
     let Assignment { attempt, members, job, .. } = &site.assignment;
     let fabric = site.fabric(shard);
     let local_fault = RunFault::Local.by(me);
@@ -91,7 +99,7 @@ fn compute(site: &Arc<Site>, me: ServerId, shard: usize, lanes: TlsTransport) ->
         let mut member =
             Member::shard(me, committee_of(*members), &attempt.0, tuning, Arc::new(lanes), fabric.clone())
                 .map_err(|fault| complaint_of(&fault))?;
-        follow(scope, &fabric, &mut member, job, &seeds).map_err(|error| match member.fault() {
+        follow(scope, middleware, &fabric, &mut member, job, &seeds).map_err(|error| match member.fault() {
             Some(fault) => complaint_of(&fault),
             None => {
                 tracing::info!(%error, "a shard cannot go on");
@@ -103,6 +111,7 @@ fn compute(site: &Arc<Site>, me: ServerId, shard: usize, lanes: TlsTransport) ->
 
 fn follow<'a>(
     scope: &Scope<'a, '_>,
+    middleware: &dyn Middleware,
     fabric: &Fabric,
     member: &mut Member,
     job: &Job,
@@ -114,12 +123,12 @@ fn follow<'a>(
     loop {
         match (Order::next(fabric)?, &mut run) {
             (Order::Verify, _) => drop(member.open(&nothing())?),
-            (Order::Begin(coins, None), _) => {
-                run = Some(Run::start_on(fabric, &Job { coins, ..job.clone() }, nothing())?);
-            }
-            (Order::Begin(coins, Some((cursor, ids))), _) => {
-                let parts = ids.into_iter().map(|id| (id, nothing())).collect();
-                run = Some(Run::resume_on(fabric, &Job { coins, ..job.clone() }, &cursor, parts)?);
+            (Order::Begin(coins, checkpoint), _) => {
+                let start = checkpoint.map_or(Start::Input(nothing()), |(cursor, ids)| Start::Checkpoint {
+                    cursor,
+                    parts: ids.into_iter().map(|id| (id, nothing())).collect(),
+                });
+                run = Some(middleware.circuit(fabric, &Job { coins, ..job.clone() }, start)?);
             }
             (Order::Step, Some(run)) => {
                 kept_pages = run.is_iterating().then(|| kept_pages.unwrap_or_else(KeepFreedPages::for_now));

@@ -19,4 +19,7 @@ pub(crate) use self::{
     first::with_shards,
     orders::{Leader, Order},
 };
-pub use self::{placement::check_workers, worker::serve_as_worker};
+pub use self::{
+    placement::check_workers,
+    worker::{serve_as_worker, serve_as_worker_on},
+};

@@ -1,12 +1,15 @@
 //! The first shard decides when the circuit steps, is saved and ends, and the others do as it says.
 
 use gridlock_circuit::{Abort, Backend, Column, Fabric, ShardLost};
-use gridlock_clearing::{Coins, Cost, Error, Job, Output, PartId, Run};
+use gridlock_clearing::{Coins, Cost, Error, Job, Output, PartId};
 use gridlock_protocol::{decode, encode};
 use gridlock_sharing::{HeldSeeds, Label};
 use serde::{Deserialize, Serialize};
 
-use crate::circuit::{Circuit, Start};
+use crate::{
+    circuit::{Circuit, Start},
+    middleware::Middleware,
+};
 
 /// What the first shard is about to do, in which the others have a part.
 #[derive(Serialize, Deserialize)]
@@ -46,23 +49,25 @@ impl Order {
 
 /// The first shard's run. To its caller it is the whole circuit.
 pub(crate) struct Leader {
-    run: Run,
+    run: Box<dyn Circuit>,
     fabric: Fabric,
 }
 
 impl Leader {
-    pub fn begin(fabric: &Fabric, job: &Job, start: Start) -> Result<Box<dyn Circuit>, Error> {
-        let run = match start {
-            Start::Input(input) => {
-                Order::Begin(job.coins, None).give(fabric);
-                Run::start_on(fabric, job, input)?
-            }
+    pub fn begin(
+        middleware: &dyn Middleware,
+        fabric: &Fabric,
+        job: &Job,
+        start: Start,
+    ) -> Result<Box<dyn Circuit>, Error> {
+        let checkpoint = match &start {
+            Start::Input(_) => None,
             Start::Checkpoint { cursor, parts } => {
-                let ids = parts.iter().map(|(id, _)| id.clone()).collect();
-                Order::Begin(job.coins, Some((cursor.clone(), ids))).give(fabric);
-                Run::resume_on(fabric, job, &cursor, parts)?
+                Some((cursor.clone(), parts.iter().map(|(id, _)| id.clone()).collect()))
             }
         };
+        Order::Begin(job.coins, checkpoint).give(fabric);
+        let run = middleware.circuit(fabric, job, start)?;
         Ok(Box::new(Self { run, fabric: fabric.clone() }))
     }
 }

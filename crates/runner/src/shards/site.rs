@@ -78,7 +78,7 @@ impl Site {
         self: &'scope Arc<Self>,
         scope: &Scope<'scope, '_>,
         port: &'scope Port,
-        follow: fn(&Arc<Self>, &Port, usize),
+        follow: impl Fn(usize) + Copy + Send + 'scope,
     ) -> Running<'scope> {
         let running = Running(self);
         let placement = &self.assignment.placement;
@@ -86,7 +86,7 @@ impl Site {
             scope.spawn(move || self.keep_line(port, other));
         }
         for shard in (1..placement.shards()).filter(|&shard| placement.machine_of(shard) == self.machine) {
-            scope.spawn(move || follow(self, port, shard));
+            scope.spawn(move || follow(shard));
         }
         running
     }

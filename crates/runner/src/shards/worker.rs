@@ -11,7 +11,7 @@ use std::{
     time::Duration,
 };
 
-use gridlock_platform::network::Connection;
+use gridlock_platform::network::{Connection, Network};
 use gridlock_platform::{clock, thread};
 use gridlock_protocol::{CIRCUIT, Charter, Operator, SecretKey, decode};
 use gridlock_sharing::ServerId;
@@ -22,7 +22,10 @@ use super::{
     line::BEAT,
     site::Site,
 };
-use crate::links::{Hello, Messages, Port, TlsNetwork};
+use crate::{
+    links::{Hello, Messages, Port, TlsNetwork},
+    middleware::Middleware,
+};
 
 /// How long a server may take over what it has begun to say.
 const PATIENCE: Duration = Duration::from_secs(20);
@@ -35,10 +38,11 @@ const TIME_TO_CALL: Duration = Duration::from_secs(2);
 struct Worker {
     charter: Arc<Charter>,
     port: Port,
+    middleware: Arc<dyn Middleware>,
     /// Whether the last call to each server failed.
     is_unreachable: [AtomicBool; ServerId::COUNT],
-    /// What the server says, if that is not what the charter does.
-    amended: OnceLock<Vec<Operator>>,
+    /// Those with whom to start again. Setting them stops the worker.
+    next_operators: OnceLock<Vec<Operator>>,
     peak_rss_bytes: fn() -> u64,
 }
 
@@ -50,12 +54,26 @@ pub fn serve_as_worker(
     listener: TcpListener,
     peak_rss_bytes: fn() -> u64,
 ) -> io::Result<Vec<Operator>> {
-    let port = Port::new(&charter, key, Box::new(TlsNetwork::new(charter.clone(), key, listener)?))?;
+    let network = Box::new(TlsNetwork::new(charter.clone(), key, listener)?);
+    serve_as_worker_on(charter, key, network, Arc::new(()), peak_rss_bytes)
+}
+
+/// The same, on a network other than TLS over TCP, and with the circuit that `middleware` gives. It also returns if that
+/// network takes no more calls.
+pub fn serve_as_worker_on(
+    charter: Arc<Charter>,
+    key: &SecretKey,
+    network: Box<dyn Network<ServerId, Hello>>,
+    middleware: Arc<dyn Middleware>,
+    peak_rss_bytes: fn() -> u64,
+) -> io::Result<Vec<Operator>> {
+    let port = Port::new(&charter, key, network)?;
     let worker = &Worker {
         charter,
         port,
+        middleware,
         is_unreachable: Default::default(),
-        amended: OnceLock::new(),
+        next_operators: OnceLock::new(),
         peak_rss_bytes,
     };
     thread::scope(|scope| {
@@ -65,19 +83,19 @@ pub fn serve_as_worker(
         scope.spawn(|| worker.answer(Call::Roll, Worker::report));
         scope.spawn(|| worker.answer(Call::Assignment, Worker::work));
         worker.port.listen(|| worker.is_open(), |_, _, _| Err(ErrorKind::NotFound.into()));
-    });
-    Ok(worker.amended.get().cloned().unwrap_or_default())
+        Ok(worker.next_operators.get_or_init(|| worker.charter.terms().operators.clone()).clone())
+    })
 }
 
 impl Worker {
     fn is_open(&self) -> bool {
-        self.amended.get().is_none()
+        self.next_operators.get().is_none()
     }
 
     /// Whether the charter has the `operators` that the server names. If not, the worker stops, to start again with those.
     fn knows(&self, operators: &[Operator]) -> bool {
         if operators != self.charter.terms().operators {
-            self.amended.get_or_init(|| operators.into());
+            self.next_operators.get_or_init(|| operators.into());
         }
         self.is_open()
     }
@@ -133,7 +151,8 @@ impl Worker {
 
         tracing::info!(machine, shards = site.assignment.placement.shards(), "began an attempt");
         thread::scope(|scope| {
-            let _running = site.start(scope, &self.port, follower::run);
+            let _running = site
+                .start(scope, &self.port, |shard| follower::run(&site, &self.port, &*self.middleware, shard));
             while site.pause() && self.is_open() {}
         });
         tracing::info!(is_finished = site.is_finished(), "ended an attempt");

@@ -14,6 +14,7 @@ use std::{
 };
 
 use gridlock_book::FirmTag;
+use gridlock_circuit::Fabric;
 use gridlock_clearing::{Error, Job, Run};
 use gridlock_mpc::Transport;
 use gridlock_mpc_harness::{Tamper, tampered, tampered_in_marks};
@@ -76,9 +77,9 @@ impl Middleware for TestHost {
         files(peer, wanted, wire)
     }
 
-    fn circuit(&self, job: &Job, start: Start) -> Result<Box<dyn Circuit>, Error> {
-        let Start::Checkpoint { cursor, parts } = start else { return ().circuit(job, start) };
-        let run = Run::resume(job, &cursor, parts)?;
+    fn circuit(&self, fabric: &Fabric, job: &Job, start: Start) -> Result<Box<dyn Circuit>, Error> {
+        let Start::Checkpoint { cursor, parts } = start else { return ().circuit(fabric, job, start) };
+        let run = Run::resume_on(fabric, job, &cursor, parts)?;
         self.log.lock().resumed_at.insert(counted(run.cost()));
         Ok(Box::new(run))
     }

@@ -3,8 +3,10 @@
 //! Each step adds every word of a firm's input to its statement, rotated by its place and the step. So a statement
 //! comes out right only if every book, earlier statement and checkpoint was unsealed rightly, and no step was left out or
 //! done twice. That is linear and takes no message. A third of the steps also have a layer of gates and a shuffle.
+//!
+//! Between steps each shard holds its own rows, as in the clearing. Within one, the first collects them to do the adding.
 
-use gridlock_circuit::{Abort, Backend, Clear, Column, Opener, Rows, Span, Tally};
+use gridlock_circuit::{Abort, Backend, Clear, Column, Fabric, Opener, Rows, Span, Tally};
 use gridlock_clearing::{Audit, Cost, Error, Job, Output, PartId};
 use gridlock_platform::thread;
 use gridlock_runner::{Circuit, Start};
@@ -14,17 +16,19 @@ use crate::os;
 const LAYERS_A_STEP: u64 = 100;
 
 pub struct Mixer {
+    fabric: Fabric,
     job: Job,
     step: u32,
     /// It is sealed once, and later checkpoints refer to that.
-    input: Column,
-    statements: Column,
+    input: Rows,
+    statements: Rows,
     cost: Cost,
 }
 
 /// The statements and the audit that a job must come to.
 pub fn in_the_clear(job: &Job, input: &[u8]) -> (Vec<u8>, Vec<u8>) {
-    let mut mixer = Box::new(Mixer::new(job, Start::Input(Column::from_bytes(input))));
+    let start = Start::Input(Column::from_bytes(input));
+    let mut mixer = Box::new(Mixer::new(&Fabric::default(), job, start).unwrap());
     while !mixer.is_done() {
         mixer.mix(&mut Clear::new(1)).unwrap();
     }
@@ -33,17 +37,18 @@ pub fn in_the_clear(job: &Job, input: &[u8]) -> (Vec<u8>, Vec<u8>) {
 }
 
 impl Mixer {
-    pub fn new(job: &Job, start: Start) -> Self {
-        let bits = 8 * job.firms.iter().map(|firm| firm.shape.statement_bytes()).sum::<usize>();
+    pub fn new(fabric: &Fabric, job: &Job, start: Start) -> Result<Self, Abort> {
         let (step, statements, input) = match start {
-            Start::Input(input) => (0, Column::zeros(input.planes(), bits), input),
+            Start::Input(input) => (0, Column::zeros(input.planes(), 64 * statement_words(job)), input),
             Start::Checkpoint { cursor, parts } => {
                 let part = |id| parts.iter().find(|(named, _)| *named == id).unwrap().1.clone();
                 let [input, statements] = part_ids(cursor[0].into()).map(part);
                 (cursor[0].into(), statements, input)
             }
         };
-        Self { job: job.clone(), step, input, statements, cost: cost_of(step) }
+        let input = Rows::deal(fabric, input, 1)?;
+        let statements = Rows::deal(fabric, statements, 1)?;
+        Ok(Self { fabric: fabric.clone(), job: job.clone(), step, input, statements, cost: cost_of(step) })
     }
 
     /// From one to four, by the run's coins.
@@ -52,8 +57,11 @@ impl Mixer {
     }
 
     fn mix(&mut self, backend: &mut dyn Backend) -> Result<(), Abort> {
-        self.add_the_input();
-        if (u32::from(self.job.coins.seed[1]) + self.step).is_multiple_of(3) && !self.statements.is_empty() {
+        let mut statements = self.statements.collect();
+        self.add_the_input(&mut statements);
+        self.statements = Rows::deal(&self.fabric, statements, 1)?;
+        if (u32::from(self.job.coins.seed[1]) + self.step).is_multiple_of(3) && statement_words(&self.job) > 0
+        {
             self.multiply_and_shuffle(&mut Opener::new(backend)?)?;
         }
         self.step += 1;
@@ -63,21 +71,22 @@ impl Mixer {
 
     /// The sum of the shuffled words goes into the first, since their order is not to be known.
     fn multiply_and_shuffle(&mut self, machine: &mut Opener<'_>) -> Result<(), Abort> {
-        let span = Span::even(machine.lanes(), self.statements.plane_words());
-        let mut bits = Rows::new(self.statements.clone(), 1).pick(&span, 64, |word| word);
+        let span = Span::even(machine.lanes(), statement_words(&self.job));
+        let mut bits = self.statements.pick(&span, 64, |word| word);
         bits[0] = &bits[0] ^ (&bits[1] & &bits[2]);
-        self.statements = machine.pack(&bits)?.column().clone();
-        let shuffled = machine.shuffle(bits[..4].into())?;
-        for plane in 0..self.statements.planes() {
-            self.statements.plane_mut(plane)[0] ^=
-                shuffled.column().plane(plane).iter().fold(0, |sum, word| sum ^ word);
+        let mut statements = machine.pack(&bits)?.collect();
+        let shuffled = machine.shuffle(bits[..4].into())?.collect();
+        for plane in (0..statements.planes()).filter(|_| self.fabric.shard() == 0) {
+            statements.plane_mut(plane)[0] ^= shuffled.plane(plane).iter().fold(0, |sum, word| sum ^ word);
         }
+        self.statements = Rows::deal(&self.fabric, statements, 1)?;
         Ok(())
     }
 
-    fn add_the_input(&mut self) {
-        for plane in 0..self.input.planes() {
-            let (mut input, mut statements) = (self.input.plane(plane), self.statements.plane_mut(plane));
+    fn add_the_input(&self, statements: &mut Column) {
+        let input = self.input.collect();
+        for plane in (0..input.planes()).filter(|_| self.fabric.shard() == 0) {
+            let (mut input, mut statements) = (input.plane(plane), statements.plane_mut(plane));
             for firm in &self.job.firms {
                 let words = input.split_off(..firm.input_bytes() / 8).unwrap();
                 let statement = statements.split_off_mut(..firm.shape.statement_bytes() / 8).unwrap();
@@ -88,6 +97,10 @@ impl Mixer {
             }
         }
     }
+}
+
+fn statement_words(job: &Job) -> usize {
+    job.firms.iter().map(|firm| firm.shape.statement_bytes() / 8).sum()
 }
 
 fn part_ids(step: u32) -> [PartId; 2] {
@@ -101,7 +114,8 @@ fn cost_of(steps: u32) -> Cost {
 
 impl Circuit for Mixer {
     fn step(&mut self, backend: &mut dyn Backend) -> Result<(), Error> {
-        thread::sleep(os::millis(10..300));
+        // Shards take longer, so that a worker can be lost between a checkpoint and the end.
+        thread::sleep(os::millis(10..if self.fabric.shards() == 1 { 300 } else { 1_000 }));
         Ok(self.mix(backend)?)
     }
 
@@ -134,11 +148,16 @@ impl Circuit for Mixer {
     }
 
     fn part(&self, id: &PartId) -> Column {
-        if id.step == 0 { self.input.clone() } else { self.statements.clone() }
+        if id.step == 0 { &self.input } else { &self.statements }.column().clone()
+    }
+
+    fn vectors(&self, _: &PartId) -> usize {
+        1
     }
 
     fn finish(self: Box<Self>) -> Output {
-        let audit = self.statements.window(0, 8 * Audit::BYTES);
-        Output { statements: self.statements, audit, blocks: 0, certified: None }
+        let statements = self.statements.collect();
+        let audit = statements.window(0, 8 * Audit::BYTES);
+        Output { statements, audit, blocks: 0, certified: None }
     }
 }

@@ -8,9 +8,11 @@ use gridlock_platform::{clock, thread};
 use gridlock_protocol::{Digest, RunId};
 use gridlock_rules::run::{RunEntry, RunFault, RunStage, Vote};
 use gridlock_runner::{Host, Wanted};
+use gridlock_server::node::Node;
 
 use super::Process;
 use crate::os;
+use crate::world::World;
 
 /// Longer than any member waits for another's vote at first.
 const LONGEST_HOLD: Duration = Duration::from_secs(40);
@@ -32,8 +34,8 @@ pub enum Lie {
     Twins,
 }
 
-fn lie_in(liar: &Process, run: RunId, attempt_number: u32) -> Lie {
-    let drawn = match Digest::of("lie", &(liar.world.seed, run, attempt_number)).0[0] % 16 {
+fn lie_in(world: &World, run: RunId, attempt_number: u32) -> Lie {
+    let drawn = match Digest::of("lie", &(world.seed, run, attempt_number)).0[0] % 16 {
         0 | 1 => Lie::Garble,
         2 => Lie::Delay,
         3 | 4 => Lie::Misattest,
@@ -42,13 +44,13 @@ fn lie_in(liar: &Process, run: RunId, attempt_number: u32) -> Lie {
         10 | 11 => Lie::Twins,
         _ => Lie::None,
     };
-    liar.world.only_lie.get().copied().unwrap_or(drawn)
+    world.only_lie.get().copied().unwrap_or(drawn)
 }
 
 /// Alters a message on the run port, and says how long to hold it up. No liar ever gives a peer a good file.
-pub fn send(liar: &Process, wanted: Option<&Wanted>, message: &mut [u8]) -> Duration {
-    let runs = liar.node.core.replica.runs.read().clone();
-    let lie = runs.active().map_or(Lie::None, |active| lie_in(liar, active.run, active.attempt_number));
+pub fn send(world: &World, liar: &Node, wanted: Option<&Wanted>, message: &mut [u8]) -> Duration {
+    let runs = liar.core.replica.runs.read().clone();
+    let lie = runs.active().map_or(Lie::None, |active| lie_in(world, active.run, active.attempt_number));
     if wanted.is_some() {
         message.iter_mut().skip(4).step_by(16).for_each(|byte| *byte ^= 1);
         return os::millis(0..if os::one_in(16) { 4_000 } else { 1 });
@@ -62,7 +64,7 @@ pub fn send(liar: &Process, wanted: Option<&Wanted>, message: &mut [u8]) -> Dura
 /// Puts another vote in the log than the runner meant, or none.
 pub fn submit(liar: &Arc<Process>, mut entry: RunEntry) {
     let wrong = Digest::of("wrong", &(entry.run, entry.attempt_number));
-    match (lie_in(liar, entry.run, entry.attempt_number), &mut entry.vote) {
+    match (lie_in(&liar.world, entry.run, entry.attempt_number), &mut entry.vote) {
         (Lie::Twins, _) => {}
         _ if liar.is_a_twin => return,
         (Lie::Misattest, Vote::Checkpoint { checkpoint, .. }) => checkpoint.manifest.digest = wrong,

@@ -6,6 +6,7 @@ pub mod circuit;
 mod files;
 mod liar;
 mod network;
+pub mod workers;
 
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -15,6 +16,7 @@ use std::time::{Duration, Instant};
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 use gridlock_book::{FirmTag, Shape};
+use gridlock_circuit::Fabric;
 use gridlock_clearing::{Error, Job, Mode, Outline};
 use gridlock_platform::{clock, thread};
 use gridlock_protocol::{
@@ -28,7 +30,8 @@ use gridlock_server::node::Node;
 use self::circuit::Mixer;
 use self::files::Files;
 pub use self::liar::Lie;
-use self::network::{Backlog, Port};
+use self::network::{Endpoint, Port, Power};
+use self::workers::Place;
 use crate::disk::Disk;
 use crate::os;
 use crate::world::World;
@@ -43,17 +46,25 @@ pub struct Process {
     node: Node,
     disk: Disk,
     files: Arc<Files>,
-    backlog: Backlog,
+    endpoint: Arc<Endpoint>,
     started_at: Instant,
-    /// Once it has crashed, how long its peers take to be told that its connections are gone.
-    silence: OnceLock<Duration>,
+    power: Arc<Power>,
     runner: OnceLock<Weak<Runner>>,
     has_caught_up: AtomicBool,
 }
 
 impl Process {
     pub fn start(world: Arc<World>, node: Node, disk: Disk, is_a_twin: bool) -> Arc<Self> {
+        let power = Arc::<Power>::default();
+        let place = Place::of_server(node.core.me);
         let process = Arc::new(Self {
+            endpoint: Endpoint::new(
+                world.clone(),
+                place,
+                node.core.charter.clone(),
+                Some(node.clone()),
+                power.clone(),
+            ),
             world,
             me: node.core.me,
             is_a_twin,
@@ -61,9 +72,8 @@ impl Process {
             node,
             files: Arc::new(Files::mount(&disk)),
             disk,
-            backlog: Backlog::default(),
             started_at: clock::now(),
-            silence: OnceLock::new(),
+            power,
             runner: OnceLock::new(),
             has_caught_up: AtomicBool::new(false),
         });
@@ -84,17 +94,17 @@ impl Process {
             }
             thread::sleep(Duration::from_millis(50));
         }
-        self.backlog.clear();
+        self.endpoint.close();
     }
 
     fn start_runner(self: &Arc<Self>) -> io::Result<Arc<Runner>> {
         let config = Config {
             charter: self.charter.clone(),
             key: self.node.core.key.clone(),
-            listener: Box::new(Port(self.clone())) as _,
+            listener: Box::new(Port(self.endpoint.clone())) as _,
             dir: self.files.path().into(),
             interval: self.world.interval,
-            workers: Vec::new(),
+            workers: self.world.workers.of(self.me).map(Place::address).collect(),
         };
         let runner = Arc::new(Runner::start_on(config, Arc::new(Log(self.clone())), self.clone())?);
         self.runner.get_or_init(|| Arc::downgrade(&runner));
@@ -102,16 +112,12 @@ impl Process {
     }
 
     pub fn cut_power(&self) {
-        self.silence.get_or_init(|| os::millis(0..if os::one_in(2) { 8_000 } else { 1 }));
+        self.power.cut();
         self.files.cut_power();
     }
 
     fn is_alive(&self) -> bool {
-        self.silence.get().is_none()
-    }
-
-    fn silence(&self) -> Duration {
-        self.silence.get().copied().unwrap_or_default()
+        self.power.is_on()
     }
 
     fn is_a_liar(&self) -> bool {
@@ -159,8 +165,8 @@ impl Middleware for Process {
         Duration::ZERO
     }
 
-    fn circuit(&self, job: &Job, start: Start) -> Result<Box<dyn Circuit>, Error> {
-        Ok(Box::new(Mixer::new(job, start)))
+    fn circuit(&self, fabric: &Fabric, job: &Job, start: Start) -> Result<Box<dyn Circuit>, Error> {
+        Ok(Box::new(Mixer::new(fabric, job, start)?))
     }
 }
 

@@ -9,23 +9,40 @@ use std::time::{Duration, Instant};
 use gridlock_platform::network::{Answer, Connection, Event, Hold, Network, Stream};
 use gridlock_platform::sync::{Condvar, Mutex};
 use gridlock_platform::{clock, thread};
-use gridlock_protocol::ServerId;
+use gridlock_protocol::{Charter, ServerId};
 use gridlock_runner::{Hello, Messages, Wanted};
+use gridlock_server::node::Node;
 
-use super::{Process, liar};
+use super::liar;
+use super::workers::Place;
 use crate::os;
-use crate::world::{World, connects};
+use crate::world::World;
 
 /// What a lost packet costs.
 const RETRANSMISSION: Duration = Duration::from_millis(200);
 const GREETING_TIME: Duration = Duration::from_secs(20);
 
-/// One incarnation's run port.
-pub struct Port(pub Arc<Process>);
+/// One incarnation of a server or a worker, as the network knows it.
+pub struct Endpoint {
+    world: Arc<World>,
+    place: Place,
+    charter: Arc<Charter>,
+    /// A worker has none.
+    node: Option<Node>,
+    backlog: Backlog,
+    power: Arc<Power>,
+}
+
+/// Once a machine has crashed, how long its peers take to be told that its connections are gone.
+#[derive(Default)]
+pub struct Power(OnceLock<Duration>);
+
+/// An endpoint's run port.
+pub struct Port(pub Arc<Endpoint>);
 
 /// The calls that a port has yet to take.
 #[derive(Default)]
-pub struct Backlog {
+struct Backlog {
     calls: Mutex<VecDeque<End>>,
     changed: Condvar,
 }
@@ -43,8 +60,8 @@ struct Pipe {
 struct End(Arc<Socket>);
 
 struct Socket {
-    owner: Arc<Process>,
-    peer: ServerId,
+    owner: Arc<Endpoint>,
+    peer: Place,
     incoming: Arc<Pipe>,
     outgoing: Arc<Pipe>,
     /// What the caller has asked this end for.
@@ -60,44 +77,104 @@ fn delay(world: &World, from: ServerId, to: ServerId) -> Duration {
         + RETRANSMISSION * (os::below(100) < faults.loss_percent).into()
 }
 
-fn is_cut(world: &World, one: ServerId, other: ServerId) -> bool {
+fn is_cut(world: &World, one: Place, other: Place) -> bool {
     let cuts = &world.network_faults.lock().cuts;
-    cuts.contains(&(one, other)) || cuts.contains(&(other, one))
+    let is_cut = |from: Place, to: Place| {
+        cuts.contains(&(from.operator, to.operator)) || world.workers.is_cut(from, to)
+    };
+    is_cut(one, other) || is_cut(other, one)
 }
 
-impl Network<ServerId, Hello> for Port {
-    fn dial(&self, peer: ServerId, deadline: Instant) -> io::Result<Connection> {
+impl Power {
+    pub fn cut(&self) {
+        self.0.get_or_init(|| os::millis(0..if os::one_in(2) { 8_000 } else { 1 }));
+    }
+
+    pub fn is_on(&self) -> bool {
+        self.0.get().is_none()
+    }
+
+    fn silence(&self) -> Duration {
+        self.0.get().copied().unwrap_or_default()
+    }
+}
+
+impl Endpoint {
+    pub fn new(
+        world: Arc<World>,
+        place: Place,
+        charter: Arc<Charter>,
+        node: Option<Node>,
+        power: Arc<Power>,
+    ) -> Arc<Self> {
+        Arc::new(Self { world, place, charter, node, backlog: Backlog::default(), power })
+    }
+
+    /// Hangs up on the calls that were never taken.
+    pub fn close(&self) {
+        let calls = std::mem::take(&mut *self.backlog.calls.lock());
+        drop(calls);
+    }
+
+    /// The node by whose log it chooses its lies, if it is a liar's.
+    fn lying_node(&self) -> Option<Node> {
+        let me = Some(self.place.operator).filter(|me| self.world.liars.contains(me))?;
+        self.node.clone().or_else(|| Some(self.world.api(me)?.node))
+    }
+}
+
+impl Port {
+    /// Calls the machine at `place`, which must prove to be one of `peer`.
+    fn call(&self, peer: ServerId, place: Place, deadline: Instant) -> io::Result<Connection> {
         let (caller, world) = (&self.0, &self.0.world);
+        let me = caller.place.operator;
         loop {
             let left = deadline.checked_duration_since(clock::now()).ok_or(ErrorKind::TimedOut)?;
-            let handshake = 2 * (delay(world, caller.me, peer) + delay(world, peer, caller.me));
-            let is_blocked = is_cut(world, caller.me, peer);
+            let handshake = 2 * (delay(world, me, peer) + delay(world, peer, me));
+            let is_blocked = is_cut(world, caller.place, place);
             thread::sleep(left.min(if is_blocked { RETRANSMISSION } else { handshake }));
-            if !caller.is_alive() {
+            if !caller.power.is_on() {
                 return Err(ErrorKind::ConnectionRefused.into());
             } else if !is_blocked && handshake <= left {
                 break;
             }
         }
-        let called = world.runner(peer).ok_or(ErrorKind::ConnectionRefused)?;
-        if !connects(caller.me, &caller.charter, &called.node) {
+        let called = match place.machine {
+            0 => world.runner(peer).map(|runner| runner.endpoint.clone()),
+            _ => world.workers.endpoint(place),
+        };
+        let called = called.ok_or(ErrorKind::ConnectionRefused)?;
+        let has_one_key = |it| caller.charter.operator(it).key == called.charter.operator(it).key;
+        if place.operator != peer || !has_one_key(me) || !has_one_key(peer) {
             return Err(ErrorKind::PermissionDenied.into());
         }
         let [there, back] = <[Arc<Pipe>; 2]>::default();
-        let end = |owner: &Arc<Process>, peer, incoming: &Arc<Pipe>, outgoing: &Arc<Pipe>| {
+        let end = |owner: &Arc<Endpoint>, peer, incoming: &Arc<Pipe>, outgoing: &Arc<Pipe>| {
             let (owner, incoming, outgoing) = (owner.clone(), incoming.clone(), outgoing.clone());
             End(Arc::new(Socket { owner, peer, incoming, outgoing, wanted: OnceLock::new() }))
         };
-        called.backlog.calls.lock().push_back(end(&called, caller.me, &there, &back));
+        called.backlog.calls.lock().push_back(end(&called, caller.place, &there, &back));
         called.backlog.changed.notify_all();
-        Ok(Connection::new(Box::new(end(caller, peer, &back, &there))))
+        Ok(Connection::new(Box::new(end(caller, place, &back, &there))))
+    }
+}
+
+impl Network<ServerId, Hello> for Port {
+    fn dial(&self, peer: ServerId, deadline: Instant) -> io::Result<Connection> {
+        self.call(peer, Place::of_server(peer), deadline)
+    }
+
+    fn dial_at(&self, peer: ServerId, address: &str, deadline: Instant) -> io::Result<Connection> {
+        let place = self.0.world.workers.all().find(|place| place.address() == address);
+        self.call(peer, place.ok_or(ErrorKind::ConnectionRefused)?, deadline)
     }
 
     fn listen(&self, is_open: &(dyn Fn() -> bool + Sync), answer: Answer<'_, ServerId, Hello>) {
         let Backlog { calls, changed } = &self.0.backlog;
         thread::scope(|scope| {
             let mut calls = calls.lock();
-            while is_open() {
+            // A runner is told to stop, but a worker goes on for as long as its port does.
+            while is_open() && (self.0.node.is_some() || self.0.power.is_on()) {
                 for end in calls.drain(..) {
                     scope.spawn(move || {
                         let mut wire = Connection::new(Box::new(end.clone()) as Box<dyn Stream>);
@@ -105,7 +182,7 @@ impl Network<ServerId, Hello> for Port {
                         if let Hello::Fetch(wanted) = &hello {
                             end.0.wanted.get_or_init(|| wanted.clone());
                         }
-                        let peer = end.0.peer;
+                        let peer = end.0.peer.operator;
                         drop(end);
                         answer(peer, hello, wire)
                     });
@@ -113,13 +190,6 @@ impl Network<ServerId, Hello> for Port {
                 changed.wait_for(&mut calls, Duration::from_secs(1));
             }
         });
-    }
-}
-
-impl Backlog {
-    pub fn clear(&self) {
-        let calls = std::mem::take(&mut *self.calls.lock());
-        drop(calls);
     }
 }
 
@@ -132,21 +202,21 @@ impl Pipe {
 
 impl Socket {
     fn is_cut(&self) -> bool {
-        is_cut(&self.owner.world, self.owner.me, self.peer)
+        is_cut(&self.owner.world, self.owner.place, self.peer)
     }
 
     fn delay(&self) -> Duration {
-        delay(&self.owner.world, self.owner.me, self.peer)
+        delay(&self.owner.world, self.owner.place.operator, self.peer.operator)
     }
 
     fn check(&self) -> io::Result<()> {
-        if self.owner.is_alive() { Ok(()) } else { Err(ErrorKind::NotConnected.into()) }
+        if self.owner.power.is_on() { Ok(()) } else { Err(ErrorKind::NotConnected.into()) }
     }
 }
 
 impl Drop for Socket {
     fn drop(&mut self) {
-        self.outgoing.push(self.delay() + self.owner.silence(), None);
+        self.outgoing.push(self.delay() + self.owner.power.silence(), None);
     }
 }
 
@@ -156,10 +226,10 @@ impl Stream for End {
         socket.check()?;
         let mut message: Vec<u8> = pieces.iter().flat_map(|piece| piece.iter().copied()).collect();
         let (wanted, mut delay) = (socket.wanted.get(), socket.delay());
-        if owner.is_a_liar() {
-            delay += liar::send(owner, wanted, &mut message);
+        if let Some(node) = owner.lying_node().filter(|_| socket.peer.operator != owner.place.operator) {
+            delay += liar::send(&owner.world, &node, wanted, &mut message);
         } else if let Some(Wanted::Seeds(_)) = wanted {
-            owner.world.checker.saw_seeds_of_a_run(socket.peer, &message);
+            owner.world.checker.saw_seeds_of_a_run(socket.peer.operator, &message);
         }
         socket.outgoing.push(delay, Some(message));
         Ok(())
