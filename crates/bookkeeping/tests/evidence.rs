@@ -256,7 +256,13 @@ fn a_word_that_could_be_a_town_is_a_unit_where_its_place_says_so() {
         ("Info", "gbp"),
     ];
     all_give("unknown_meaning", units.map(column));
-    let others = [("Place", "Pula"), ("Unit", "Pula"), ("Weight (kg)", "3.00"), ("Currency name", "Euro")];
+    let others = [
+        ("Place", "Pula"),
+        ("Unit", "Pula"),
+        ("Weight (kg)", "3.00"),
+        ("Currency name", "Euro"),
+        ("Échu (30 jours)", "10.00"),
+    ];
     all_give("DE1 1 1000", others.map(column));
     all_give("DE1 1 1000, unknown_meaning", ["Firm,Ref,Open,X\nMill,1,10.00,EUR\nMill,2,5.00,Pula"]);
     all_give("unknown_meaning", ["Firm,Ref,Open\nEUR,,\nMill,1,0\nPula,,\nMill,2,5.00"]);

@@ -362,8 +362,9 @@ impl Table<'_> {
         let headers = headers.filter(|&column| !self.header.cells[column].ends_with(char::is_numeric));
         let headers = headers.filter(|&column| {
             let header = &self.header.cells[column];
-            may_name_unit(header, self.reader.currency)
-                || (!asides(header, self.reader.currency).is_empty() && self.repeats_an_amount(column))
+            let is_of_an_age = header.contains(char::is_numeric);
+            let has_an_aside = !is_of_an_age && !asides(header, self.reader.currency).is_empty();
+            may_name_unit(header, self.reader.currency) || (has_an_aside && self.repeats_an_amount(column))
         });
         let headers = headers.filter(|&column| self.entries().any(|row| self.amount_in(row, column).is_ok()));
         let mut signs = Vec::from_iter(headers.map(|column| wording(&self.header.cells[column])));
