@@ -504,8 +504,13 @@ fn a_number_is_read_without_its_label_or_a_table_tools_decimals() {
         "Numéro de facture 42",
         "42.0",
         "42,00",
+        "42.000000",
+        "Fra. 42",
     ];
-    assert_eq!(spellings.map(plain_number), ["42"; 15]);
+    assert_eq!(spellings.map(plain_number), ["42"; 17]);
+    for matching in ["'42", "=\"42\"", "Factura nº 42", "№ 42", "Račun št. 42", "Facture no 42"] {
+        assert_eq!(gridlock_book::normalise_number(&plain_number(matching)), "42", "{matching}");
+    }
     assert_eq!(["N° FA-42", "700,412", "700,412.00"].map(plain_number), ["FA-42", "700412", "700412"]);
     for kept in [
         "N-42",
@@ -567,6 +572,8 @@ fn what_a_system_keeps_in_a_folder_is_passed_over() {
         "~$bills.xlsx",
         ".DS_Store",
         "b.pdf.crdownload",
+        "b.xml.filepart",
+        "desktop (1).ini",
         "__MACOSX/a.xml",
     ] {
         std::fs::write(folder.path().join(name), UBL).unwrap();
