@@ -1,6 +1,7 @@
 //! How a backend stores a vector of secret bits.
 
 use std::fmt;
+use std::mem::replace;
 use std::ops::Range;
 
 use gridlock_kernels::planes;
@@ -125,12 +126,30 @@ impl Column {
     /// Columns of one backend, end to end. A column with fewer planes is public, and fills the first.
     pub fn concat<'a>(planes: usize, columns: impl Iterator<Item = &'a Self> + Clone) -> Self {
         let mut whole = Self::zeros(planes, columns.clone().map(Self::len).sum());
-        let mut at = 0;
-        for column in columns {
-            whole.paste(at, column, 0..column.len);
-            at += column.len;
+        let placed = columns.scan(0, |end, column| Some((replace(end, *end + column.len), column)));
+        if whole.words.len() < 2 * TASK_WORDS {
+            placed.for_each(|(at, column)| whole.paste(at, column, 0..column.len));
+        } else {
+            whole.paste_on_all_cores(&Vec::from_iter(placed));
         }
         whole
+    }
+
+    /// Pastes whole columns, each at its place.
+    fn paste_on_all_cores(&mut self, placed: &[(usize, &Self)]) {
+        let plane_words = self.plane_words();
+        self.words.par_chunks_mut(plane_words).enumerate().for_each(|(plane, words)| {
+            words.par_chunks_mut(TASK_WORDS).enumerate().for_each(|(task, words)| {
+                let first = 64 * TASK_WORDS * task;
+                for &(at, column) in placed.iter().filter(|(_, column)| plane < column.planes) {
+                    let start = first.max(at);
+                    let end = (first + 64 * words.len()).min(at + column.len);
+                    if start < end {
+                        paste_bits(words, start - first, column.plane(plane), start - at..end - at);
+                    }
+                }
+            })
+        });
     }
 
     /// The `len` bits from position `start`. Positions outside the column read as zero.
@@ -156,30 +175,8 @@ impl Column {
         from: impl Iterator<Item = &'a [u64]>,
         range: Range<usize>,
     ) {
-        // A few bits bring the target to a word boundary, then come whole words, then the rest.
-        let head = (at.next_multiple_of(64) - at).min(range.len());
-        let (words, tail) = ((range.len() - head) / 64, (range.len() - head) % 64);
-        let (first, start) = ((at + head) / 64, range.start + head);
         for (plane, source) in from.enumerate() {
-            let target = self.plane_mut(plane);
-            let word = |index: usize| u128::from(source.get(index).copied().unwrap_or(0));
-            let few = |at: usize, count: usize| {
-                ((word(at / 64) | word(at / 64 + 1) << 64) >> (at % 64)) as u64 & ((1 << count) - 1)
-            };
-            if head > 0 {
-                target[at / 64] |= few(range.start, head) << (at % 64);
-            }
-            let (middle, source, shift) = (&mut target[first..][..words], &source[start / 64..], start % 64);
-            if shift == 0 {
-                middle.copy_from_slice(&source[..words]);
-            } else {
-                for ((word, low), high) in middle.iter_mut().zip(source).zip(&source[1..]) {
-                    *word = low >> shift | high << (64 - shift);
-                }
-            }
-            if tail > 0 {
-                target[first + words] |= few(start + 64 * words, tail);
-            }
+            paste_bits(self.plane_mut(plane), at, source, range.clone());
         }
     }
 
@@ -209,6 +206,33 @@ impl Column {
     }
 }
 
+/// Copies the bits `range` of `source` to those of `target` from `at`, which must be zero.
+#[inline]
+fn paste_bits(target: &mut [u64], at: usize, source: &[u64], range: Range<usize>) {
+    // A few bits bring the target to a word boundary, then come whole words, then the rest.
+    let head = (at.next_multiple_of(64) - at).min(range.len());
+    let (words, tail) = ((range.len() - head) / 64, (range.len() - head) % 64);
+    let (first, start) = ((at + head) / 64, range.start + head);
+    let word = |index: usize| u128::from(source.get(index).copied().unwrap_or(0));
+    let few = |at: usize, count: usize| {
+        ((word(at / 64) | word(at / 64 + 1) << 64) >> (at % 64)) as u64 & ((1 << count) - 1)
+    };
+    if head > 0 {
+        target[at / 64] |= few(range.start, head) << (at % 64);
+    }
+    let (middle, source, shift) = (&mut target[first..][..words], &source[start / 64..], start % 64);
+    if shift == 0 {
+        middle.copy_from_slice(&source[..words]);
+    } else {
+        for ((word, low), high) in middle.iter_mut().zip(source).zip(&source[1..]) {
+            *word = low >> shift | high << (64 - shift);
+        }
+    }
+    if tail > 0 {
+        target[first + words] |= few(start + 64 * words, tail);
+    }
+}
+
 /// How many columns of this length are worth waking another thread for.
 pub(crate) fn columns_per_task(len: usize) -> usize {
     (1usize << 22).div_ceil(len.max(1))
@@ -233,5 +257,28 @@ impl FromIterator<bool> for Column {
 impl fmt::Debug for Column {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "Column({} secret bits)", self.len)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn long_columns_are_joined_on_all_cores_as_short_ones_are_on_one() {
+        let mut random = fastrand::Rng::with_seed(1);
+        let shapes = [(3, 77), (3, 64 * TASK_WORDS - 80), (1, 5), (3, 0), (3, 1001)];
+        let columns = shapes.map(|(planes, len): (usize, usize)| {
+            Column::from_words(planes, len, (0..planes * len.div_ceil(64)).map(|_| random.u64(..)).collect())
+        });
+        let whole = Column::concat(3, columns.iter());
+        let mut at = 0;
+        for column in &columns {
+            let mut expected = Column::zeros(3, column.len);
+            expected.add(column);
+            assert_eq!(whole.window(at as isize, column.len), expected);
+            at += column.len;
+        }
+        assert_eq!(whole.len, at);
     }
 }

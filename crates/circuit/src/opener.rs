@@ -57,7 +57,10 @@ impl<'a> Opener<'a> {
     /// Makes bits public.
     pub fn open(&mut self, bits: &Bits, leak: Leak) -> Result<Vec<bool>, Abort> {
         let words = self.open_table(std::slice::from_ref(bits), leak)?.remove(0).into_words();
-        Ok((0..bits.span().len()).map(|i| words[i / 64] >> (i % 64) & 1 == 1).collect())
+        let unpack = |word: u64| std::array::from_fn::<_, 64, _>(|i| word >> i & 1 == 1);
+        let mut opened = Vec::from_iter(words.into_iter().map(unpack)).into_flattened();
+        opened.truncate(bits.span().len());
+        Ok(opened)
     }
 
     /// The same for bits in the backend's own form. Each shard opens a column of its own.

@@ -14,6 +14,8 @@ use crate::{Bits, Column, Cut, Fabric, Selection, ShardLost, Span};
 
 /// Rows are transposed in batches that fit in the cache.
 const BATCH_ROWS: usize = 2048;
+/// Enough to keep all cores busy on buckets of uneven sizes.
+const PAIRING_TASKS: usize = 64;
 
 /// A secret table in which each row is a whole number of 64-bit words. Each shard holds an [even](Fabric::even) part.
 pub struct Rows {
@@ -148,6 +150,28 @@ impl Rows {
         let rows: Vec<usize> = span.ranges().into_par_iter().flat_map_iter(firsts).collect();
         let starts = Selection::from_lanes(span, starts);
         self.pick(starts.chosen(), width, |run| rows[run]).iter().map(|bits| bits.spread(&starts)).collect()
+    }
+
+    /// [`Rows::pick`] for both sides of a sort's comparisons. Each of the `buckets` has a `count` of `pairs` of rows, whose
+    /// second is often that of the pair before.
+    pub fn pick_pairs<B: Sync, P: Iterator<Item = [u32; 2]>>(
+        &self,
+        lanes: usize,
+        width: usize,
+        buckets: &[B],
+        count: impl Fn(&B) -> usize + Sync,
+        pairs: impl Fn(&B) -> P + Sync,
+    ) -> [Vec<Bits>; 2] {
+        let tasks = buckets.par_chunks(buckets.len().div_ceil(PAIRING_TASKS).max(1));
+        let counts: Vec<usize> = tasks.clone().map(|buckets| buckets.iter().map(&count).sum()).collect();
+        let span = Span::even(lanes, counts.iter().sum());
+        let mut all = vec![[0; 2]; span.len()];
+        let mut rest = &mut all[..];
+        let places = counts.iter().map(|&count| rest.split_off_mut(..count).expect("the counts add up"));
+        tasks.zip(Vec::from_iter(places)).for_each(|(buckets, places)| {
+            buckets.iter().flat_map(&pairs).enumerate().for_each(|(i, pair)| places[i] = pair);
+        });
+        [self.pick(&span, width, |i| all[i][0] as usize), self.pick_runs(&span, width, |i| all[i][1] as usize)]
     }
 
     /// [`Rows::pick`] for some ranges of the new table.

@@ -267,7 +267,7 @@ impl SecretState {
     /// A part as one column: its rows end to end, or its bits one after another. Each shard has its own rows.
     pub fn export(&self, id: &PartId) -> Column {
         match &self.parts[&id.name].1 {
-            Secret::Rows(rows) => rows.column().clone(),
+            Secret::Rows(rows) => Column::concat(rows.column().planes(), [rows.column()].into_iter()),
             Secret::Int(bits) => Evaluated::concat(bits),
         }
     }

@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 
+use gridlock_circuit::{Bits, Rows};
 use rayon::prelude::*;
 
 /// If a level shrank the buckets by a lower factor, that would save few comparisons, for many more levels.
@@ -31,9 +32,9 @@ impl Progress {
         Self { order: (0..rows as u32).collect(), levels_left: levels, wanted, splits: plan(buckets, levels) }
     }
 
-    /// The next level's comparisons. The second row of a pair is often that of the pair before.
-    pub fn pairs(&self) -> Vec<[u32; 2]> {
-        self.splits.par_iter().flat_map_iter(|split| split.pairs(&self.order)).collect()
+    /// Both sides of the next level's comparisons, in the first `width` columns of the `table`.
+    pub fn pairs(&self, lanes: usize, table: &Rows, width: usize) -> [Vec<Bits>; 2] {
+        table.pick_pairs(lanes, width, &self.splits, Split::comparisons, |split| split.pairs(&self.order))
     }
 
     /// How many those are.

@@ -63,7 +63,7 @@ impl Sort {
         // A level without comparisons leaves a mark all the same, so that a resumed run counts it.
         let is_above = match progress.comparisons() {
             0 => Bits::constant(&Span::even(opener.lanes(), 1), false),
-            _ => sort.compare(opener.lanes(), &vault.rows(SHUFFLED), &progress.pairs()),
+            _ => sort.compare(opener.lanes(), &vault.rows(SHUFFLED), &progress),
         };
         vault.put(opener, &[outcomes_key(&progress).with(&Int::from(&is_above))])?;
         open_level(machine, &mut progress)?;
@@ -122,10 +122,8 @@ impl Sort {
     }
 
     /// Whether the first row of each pair is above the second.
-    fn compare(self, lanes: usize, table: &Rows, pairs: &[[u32; 2]]) -> Bits {
-        let span = Span::even(lanes, pairs.len());
-        let rows = table.pick(&span, self.compared_bits(), |i| pairs[i][0] as usize);
-        let pivots = table.pick_runs(&span, self.compared_bits(), |i| pairs[i][1] as usize);
+    fn compare(self, lanes: usize, table: &Rows, progress: &Progress) -> Bits {
+        let [rows, pivots] = progress.pairs(lanes, table, self.compared_bits());
         Int::unsigned(&pivots).is_below(&Int::unsigned(&rows))
     }
 }
