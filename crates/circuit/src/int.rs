@@ -6,7 +6,8 @@ use gridlock_kernels::transpose::to_planes;
 use rayon::prelude::*;
 
 use crate::bits::by_value;
-use crate::shallow::{carry_increment, is_short};
+use crate::lookahead;
+use crate::shallow::is_short;
 use crate::{Bits, Column, Selection, Span};
 
 /// A vector of secret integers, with public bounds on their values.
@@ -289,7 +290,7 @@ impl Int {
 /// Short vectors spend gates to save layers.
 fn adder(range: RangeInclusive<i128>, left: impl Fn(usize) -> Bits, right: &Int, carry: Bits) -> Int {
     match is_short(right.span()) {
-        true => carry_increment(range, left, right, carry),
+        true => lookahead::sum(range, left, right, carry),
         false => ripple(range, left, right, carry),
     }
 }

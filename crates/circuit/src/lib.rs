@@ -39,6 +39,7 @@ mod gates;
 mod graph;
 mod groups;
 mod int;
+mod lookahead;
 mod machine;
 mod opener;
 mod program;

@@ -171,7 +171,10 @@ impl Rows {
         tasks.zip(Vec::from_iter(places)).for_each(|(buckets, places)| {
             buckets.iter().flat_map(&pairs).enumerate().for_each(|(i, pair)| places[i] = pair);
         });
-        [self.pick(&span, width, |i| all[i][0] as usize), self.pick_runs(&span, width, |i| all[i][1] as usize)]
+        [
+            self.pick(&span, width, |i| all[i][0] as usize),
+            self.pick_runs(&span, width, |i| all[i][1] as usize),
+        ]
     }
 
     /// [`Rows::pick`] for some ranges of the new table.

@@ -5,6 +5,7 @@
 
 use std::ops::RangeInclusive;
 
+use crate::lookahead::{self, Lookahead, Place};
 use crate::{Bits, Int, Span, width_of};
 
 /// Whether a vector is so short that its gates take less time than their layers.
@@ -26,6 +27,7 @@ impl Int {
     ///
     /// It costs one gate a bit, like a ripple, and is never deeper. If all `n` bits are there at once it takes about
     /// `√(2n)` layers: the carry skips blocks of growing length (Lehman and Burla, 1961), each in one sum of products.
+    /// A short vector spends up to two gates a bit, for `log n` layers.
     pub fn compare(&self, other: &Self) -> (Bits, Bits) {
         let ((min, max), (other_min, other_max)) = (self.range().into_inner(), other.range().into_inner());
         let both = min.min(other_min)..=max.max(other_max);
@@ -39,9 +41,12 @@ impl Int {
                 outcome: if is_signed && i + 1 == width { !outcome } else { outcome },
             }
         };
-        let mut places = Vec::from_iter((0..width).map(place));
+        let places = Vec::from_iter((0..width).map(place));
         if is_short(self.span()) {
-            places = paired(paired(paired(places)));
+            let differ = Vec::from_iter(places.iter().map(|place| !&place.is_equal));
+            let mut lookahead = Lookahead::new(Bits::constant(self.span(), false));
+            places.into_iter().for_each(|place| lookahead.push(place));
+            return (lookahead.carry(), !Bits::any(self.span(), &differ));
         }
 
         let (mut is_below, mut rest) = (Bits::constant(self.span(), false), &places[..]);
@@ -57,29 +62,9 @@ impl Int {
         (is_below, !Bits::any(self.span(), &blocks_differ))
     }
 
-    /// The sum in a logarithmic number of layers, for about three times the gates (Sklansky, 1960).
+    /// The sum in a logarithmic number of layers, for several times the gates.
     pub fn shallow_add(&self, other: &Self) -> Self {
-        /// Turns each bit's (generates a carry, passes one on) into that of all bits up to it.
-        fn look_ahead(bits: &mut [(Bits, Bits)]) {
-            if bits.len() > 1 {
-                let (low, high) = bits.split_at_mut(bits.len() / 2);
-                look_ahead(low);
-                look_ahead(high);
-                let (carry, passed) = &low[low.len() - 1];
-                high.iter_mut().for_each(|(generates, passes)| {
-                    (*generates, *passes) = (&*generates ^ (&*passes & carry), &*passes & passed)
-                });
-            }
-        }
-        let range = sum_range([self, other]);
-        let mut carries: Vec<_> = (1..width_of(&range))
-            .map(|i| (self.bit(i - 1) & other.bit(i - 1), self.bit(i - 1) ^ other.bit(i - 1)))
-            .collect();
-        look_ahead(&mut carries);
-        let carry = |i: usize| {
-            i.checked_sub(1).map_or(Bits::constant(self.span(), false), |below| carries[below].0.clone())
-        };
-        Self::from_fn(range, |i| self.bit(i) ^ other.bit(i) ^ carry(i))
+        lookahead::sum(sum_range([self, other]), |i| other.bit(i), self, Bits::constant(self.span(), false))
     }
 
     /// The sum of several numbers, by carry-save adders and one [`Int::shallow_add`]. The XORs of a chain of full
@@ -104,63 +89,6 @@ impl Int {
             .expect("there is a term")
             .assume_range(range)
     }
-}
-
-/// One bit of a comparison, or several. In a sum, a place *is equal* if it passes the carry on.
-#[derive(Clone)]
-struct Place {
-    is_equal: Bits,
-    /// The outcome, if this is the highest place that is not equal.
-    outcome: Bits,
-}
-
-impl Place {
-    fn depth(&self) -> u32 {
-        self.is_equal.depth().max(self.outcome.depth())
-    }
-
-    fn above(&self, lower: &Self) -> Self {
-        Self {
-            is_equal: &self.is_equal & &lower.is_equal,
-            outcome: self.is_equal.choose(&lower.outcome, &self.outcome),
-        }
-    }
-}
-
-/// Halves the number of places, if many are there at once.
-fn paired(places: Vec<Place>) -> Vec<Place> {
-    let last = places.iter().map(Place::depth).max().unwrap_or(0);
-    if places.iter().filter(|place| place.depth() == last).count() < 12 {
-        return places;
-    }
-    places.chunks(2).map(|pair| pair.get(1).map_or(pair[0].clone(), |high| high.above(&pair[0]))).collect()
-}
-
-/// An adder that is never deeper than a ripple, and is one where its bits come one a layer. Bits that wait for their carry
-/// form a block meanwhile, for two more gates each (Tyagi, 1993). So `n` that are there at once take `√(2n)` layers.
-pub(crate) fn carry_increment(
-    range: RangeInclusive<i128>,
-    left: impl Fn(usize) -> Bits,
-    right: &Int,
-    mut carry: Bits,
-) -> Int {
-    let mut last: Option<(Place, Bits)> = None;
-    Int::from_fn(range, |i| {
-        let (left, right) = (left(i), right.bit(i));
-        let is_equal = &left ^ &right;
-        let sum = &is_equal ^ &carry;
-        let place = Place { is_equal, outcome: if left.as_constant().is_some() { left } else { right } };
-        let is_sooner = |(block, into): &(Place, Bits)| {
-            into.depth().max(1 + block.depth().max(place.depth())) < carry.depth()
-        };
-        let (block, into) = match last.take().filter(is_sooner) {
-            Some((block, into)) => (place.above(&block), into),
-            None => (place, carry.clone()),
-        };
-        carry = block.is_equal.choose(&into, &block.outcome);
-        last = Some((block, into));
-        sum
-    })
 }
 
 /// The outcome of a block of places, or `lower` where all are equal; and where they are. It costs one gate

@@ -133,7 +133,45 @@ fn short_vectors_buy_layers_with_gates_and_get_the_same_results() {
         check(x.abs().prompt_bit_length(), |x, _| 64 - i64::from(x.abs().leading_zeros()));
         (cost.layers, cost.gates / len as u64)
     });
-    assert!(short.0 <= 13 && long.1 <= 60, "{short:?} {long:?}");
+    assert!(short.0 <= 6 && long.1 <= 60, "{short:?} {long:?}");
+}
+
+proptest! {
+    /// The carries' tree follows the times at which the bits come.
+    #[test]
+    fn sums_and_comparisons_of_bits_that_come_at_any_times(delays in vec(0..12usize, 1..50), pairs in vec(any::<(i64, i64)>(), 1..40)) {
+        let mut backend = Clear::new(1);
+        let machine = &mut Opener::new(&mut backend).unwrap();
+        let span = Span::even(1, pairs.len());
+        let most = (1 << delays.len()) - 1;
+        let xs = Vec::from_iter(pairs.iter().map(|(x, _)| x & most));
+        // Some carries must run far, and some comparisons turn on low bits.
+        let ys = Vec::from_iter(pairs.iter().zip(0..).map(|(&(x, y), i)| [y, !x ^ 1 << i, x ^ 1 << i, x][i % 4] & most));
+        let [x, y] = [&xs, &ys].map(|values| secret(machine, &span, most, values));
+        let always = secret(machine, &span, 1, &vec![1; pairs.len()]).bit(0);
+        let late = Int::from_fn(x.range(), |i| (0..delays[i]).fold(x.bit(i), |bit, _| bit & &always));
+        let (is_below, is_equal) = late.compare(&y);
+        let results = [&late + &y, &late - &y, Int::from(&is_below), Int::from(&is_equal)];
+        let meanings: [fn(i64, i64) -> i64; 4] = [|x, y| x + y, |x, y| x - y, |x, y| (x < y).into(), |x, y| (x == y).into()];
+        for (result, meaning) in results.iter().zip(meanings) {
+            assert_eq!(reveal(machine, result), Vec::from_iter(xs.iter().zip(&ys).map(|(&x, &y)| meaning(x, y))));
+        }
+    }
+}
+
+#[test]
+fn the_digits_of_short_running_sums_have_room_for_the_most_carries() {
+    for (lanes, len) in [(1, 1), (1, 255), (1, 256), (3, 257)] {
+        let mut backend = Clear::new(lanes);
+        let machine = &mut Opener::new(&mut backend).unwrap();
+        let most = (1 << 48) - 1;
+        let values =
+            secret(machine, &Span::even(lanes, len), most, &vec![most; len]).assume_range(0..=(1 << 60) - 1);
+        let sums = machine.running_sums(&values, &values.bit(0)).unwrap();
+        machine.evaluate(sums.bits()).unwrap();
+        assert!(machine.tally().layers <= 40, "{:?}", machine.tally());
+        assert_eq!(reveal(machine, &sums), Vec::from_iter((1..=len as i64).map(|count| count << 48)));
+    }
 }
 
 #[test]
