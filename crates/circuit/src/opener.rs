@@ -136,6 +136,7 @@ impl<'a> Opener<'a> {
         arrival: &Span,
         _: Leak,
     ) -> Result<Vec<Bits>, Abort> {
+        self.expect_route(destination.span().len());
         self.evaluate(&[table, destination.bits()].concat())?;
         let route = self.set_up_route(destination, arrival, Ways::Forward)?;
         let [arrived] = self.exchange([(&route, table)])?;

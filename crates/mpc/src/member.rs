@@ -269,6 +269,12 @@ impl Backend for Member {
         Ok(self.exchanges.random_route(self.fabric.even(rows))?)
     }
 
+    fn expect_route(&mut self, rows: usize) {
+        if rows <= LONG_ROWS {
+            self.exchanges.plan_ahead(self.fabric.even(rows));
+        }
+    }
+
     fn aim(&mut self, route: RouteId, onward: &[u32]) -> Result<(), Abort> {
         self.wait_for_latest_check()?;
         Ok(self.exchanges.aim(route, onward)?)

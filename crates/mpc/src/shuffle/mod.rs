@@ -23,6 +23,7 @@ mod reshare;
 mod worker;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::panic::resume_unwind;
 use std::sync::Arc;
 
 use gridlock_circuit::{
@@ -30,12 +31,14 @@ use gridlock_circuit::{
 };
 use gridlock_kernels::gf64::dot;
 use gridlock_kernels::transpose::to_rows;
+use gridlock_platform::thread::{self, JoinHandle};
 
 use self::carriers::Rota;
 pub(crate) use self::check::{CombinedClaim, ExchangeClaims};
 use self::check::{Ends, ShuffleClaims, TAG_COLUMNS, Tags};
 use self::hops::Hops;
 use self::masks::Masks;
+use self::matrix::CHUNK_ROWS;
 use self::pass::Pass;
 use self::pipeline::{Job, carry};
 use self::worker::ShuffleWorker;
@@ -52,6 +55,8 @@ pub(crate) struct Exchanges {
     unaimed: BTreeSet<RouteId>,
     /// How many sets of hop keys have been made.
     serial: u32,
+    /// The hops of the next set, if its rows turn out to be these.
+    planned: Option<(Cut, JoinHandle<'static, Hops>)>,
     /// My XOR shares of values that must be zero, beside those still in the routes' claim accumulators.
     claims: Vec<u64>,
 }
@@ -83,7 +88,20 @@ impl Exchanges {
             routes: BTreeMap::new(),
             unaimed: BTreeSet::new(),
             serial: 0,
+            planned: None,
             claims: Vec::new(),
+        }
+    }
+
+    /// Has another thread derive the next route's hops, which otherwise leaves the links idle. Nothing is sent along them
+    /// unless the guess is right.
+    pub fn plan_ahead(&mut self, cut: Cut) {
+        if cut.rows() > CHUNK_ROWS && self.planned.is_none() {
+            let keys = self.keys.clone();
+            let serial = self.serial;
+            let guess = cut.clone();
+            let planner = thread::spawn("route-planner", move || Hops::derive(&keys, serial, cut));
+            self.planned = planner.ok().map(|planner| (guess, planner));
         }
     }
 
@@ -222,7 +240,10 @@ impl Exchanges {
         let id = RouteId { number: self.serial, is_inverse: false };
         self.serial = self.serial.checked_add(1).expect("fewer than 2³² shuffles in one attempt");
         let (rows, width) = (cut.own().len(), table.len());
-        let forward_hops = Hops::derive(&self.keys, id.number, cut);
+        let forward_hops = match self.planned.take().filter(|(guess, _)| *guess == cut) {
+            Some((_, planner)) => planner.join().unwrap_or_else(|bug| resume_unwind(bug)),
+            None => Hops::derive(&self.keys, id.number, cut),
+        };
         let backward_hops = forward_hops.inverse();
         let form = self.party().lagrange().product_form();
         let [tags, probe] = [(); 2].map(|()| Masks::draw(self.party()).random_table(TAG_COLUMNS, rows));

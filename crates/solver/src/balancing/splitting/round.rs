@@ -150,6 +150,8 @@ impl<'r, 's, 'a, 'b> Round<'r, 's, 'a, 'b> {
         self.put(ENDS, arcs.ends);
         self.put(SIZE, arcs.size);
         self.put(PIECES.numbered(self.number), record);
+        let rows = self.blocks.span().len().min(self.splitting.arcs());
+        self.splitting.machine.expect_route(rows);
     }
 
     fn uncut(&mut self) -> Task {
@@ -161,6 +163,8 @@ impl<'r, 's, 'a, 'b> Round<'r, 's, 'a, 'b> {
     fn unnet(&mut self) -> Task {
         let [netted, dropped] = [NETTED.numbered(self.number), DROPPED].map(|key| self.take(key));
         self.put(DROPPED, Netted::unpack(&netted).undo(&self.blocks, &dropped));
+        let rows = self.unsorted_span().len().max(self.blocks.span().len());
+        self.splitting.machine.expect_route(rows);
         Task::Unsort
     }
 
