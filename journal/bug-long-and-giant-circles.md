@@ -126,7 +126,7 @@ Such a short one might fit up to a weight of 8 million. We did not try that, or 
 | The first polish of a larger night | 100.00% | 100.00% | 100.00% | 104,000 |
 | A polish as short as the first solve | 100.00% | 100.00% | 100.00% | 77,000 |
 
-The last row works. It is one polish after the last pivot, on whole accounts, with the first solve's schedule and no tightenings, and it made none of 162 ordinary small economies worse. It is not in the schedule. It gives every small night half as many layers again, and came too late in the round for a hostile review, and for the fault tests, which all use small nights and have time limits.
+The last row works. It is one polish after the last pivot, on whole accounts, with the first solve's schedule and no tightenings, and it made none of 162 ordinary small economies worse. It is not in the schedule. It gives every small night half as many layers again, and came too late for a hostile review, and for the fault tests, which all use small nights and have time limits.
 
 ## What is left
 

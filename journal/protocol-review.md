@@ -430,7 +430,7 @@ before it was merged. Each was read as code, by two rushing servers with any fir
 
 # The sixth review
 
-The last changes of the round came quickly: some 130 commits after `5f20a97`. One model that wrote none of them read them as two rushing servers with any firms, as a supplier who
+The last changes came quickly: some 130 commits after `5f20a97`. One model that wrote none of them read them as two rushing servers with any firms, as a supplier who
 writes part of its customer's files, and as another page on the firm's disk. It also read the firm's page and its client whole.
 
 It found no break of the computation, the log or the stored seeds. **Every finding was in the firm's client**, and four of them touched a promise or a firm's key.
