@@ -4,6 +4,7 @@ use gridlock_book::Side;
 use gridlock_bookkeeping::Money;
 use gridlock_client::rules::{Files, Reason, Rejection};
 use gridlock_client::{HeldBack, Refund, Sent};
+use gridlock_protocol::RunId;
 use serde_json::{Value, json};
 
 const FRESH_START: &str = "Your last book was sent with an earlier key or could not be read, so only its \
@@ -74,6 +75,13 @@ pub fn describe_refund(refund: &Refund, currency: &str) -> String {
         [first, .., last] => format!("runs {first} to {last}"),
     };
     format!("If you have booked {runs}, say so when you send. If not: {debt}.")
+}
+
+pub fn describe_doubt(run: RunId) -> String {
+    format!(
+        "Your export does not tell whether run {run} is booked, or its invoices were paid as well. Book it if you have \
+         not, and say so: send with `--booked-through {run}`, or keep a row `Gridlock run {run}` in your accounts."
+    )
 }
 
 pub fn refunds(all: &[Refund], currency: &str) -> Value {

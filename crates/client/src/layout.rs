@@ -17,8 +17,8 @@ pub struct Layout {
     pub backup: Vec<u8>,
 }
 
-/// If the book would be over the quota, it gives up its peaks, then the slots of what is withdrawn, then the oldest
-/// [barred](crate::rules::Barred) numbers, and then the numbers of its marks. So a firm can always withdraw.
+/// If the book would be over the quota, it gives up its peaks, then the slots of what is withdrawn, then all but
+/// the [traces](crate::rules::Barred) of that, and then the oldest of those. So a firm can always withdraw.
 pub fn lay_out(
     mut sheet: Sheet,
     offer: &Offer,
@@ -27,15 +27,18 @@ pub fn lay_out(
     quota: u32,
 ) -> Result<Layout, Error> {
     let today = facts.now.day;
-    let mut harmless = [|_: &mut Sheet| {}, Sheet::make_marks_of_the_withdrawn].into_iter();
-    let forget: fn(&mut Sheet) = |sheet| sheet.barred.forget_the_older_half();
-    let mut last: Option<fn(&mut Sheet)> = Some(Sheet::withdraw_by_account);
+    let mut savings =
+        [|_: &mut Sheet| {}, Sheet::make_marks_of_the_withdrawn, Sheet::bar_the_withdrawn].into_iter();
     let mut book = slots(&sheet, offer, limits.usual_slots_within(quota))?;
-    while counted_slots(book.shape) > quota.into()
-        && let Some(save) =
-            harmless.next().or((!sheet.barred.is_empty()).then_some(forget)).or_else(|| last.take())
-    {
-        save(&mut sheet);
+    while counted_slots(book.shape) > quota.into() {
+        match savings.next() {
+            Some(save) => save(&mut sheet),
+            None if sheet.barred.is_empty() => break,
+            None => {
+                sheet.barred.forget_the_older_half();
+                sheet.marks_lost_on = sheet.marks_lost_on.max(Some(today));
+            }
+        }
         sheet.peaks = vec![sheet.need(today)];
         book = slots(&sheet, offer, limits.usual_slots_within(quota))?;
     }
@@ -107,13 +110,10 @@ impl Sheet {
     }
 
     /// A row that goes can only lower its account. The mark of an e-invoice stays, since it has setoffs to count.
-    fn withdraw_by_account(&mut self) {
-        let is_plain = |_: &Key, row: &mut Row| row.is_withdrawn && row.einvoice.is_none();
-        for (key, row) in Vec::from_iter(self.rows.extract_if(.., is_plain)) {
-            let account = self.row(key.account());
-            account.is_withdrawn = true;
-            account.seen = account.seen.max(row.seen);
-        }
+    fn bar_the_withdrawn(&mut self) {
+        let is_plain =
+            |key: &Key, row: &mut Row| row.is_withdrawn && row.einvoice.is_none() && *key != key.account();
+        self.rows.extract_if(.., is_plain).for_each(|(key, _)| self.barred.add(key));
     }
 }
 

@@ -1,6 +1,6 @@
 //! Bank statements: the firm's own, and its setoffs in the same form.
 
-use crate::desk::Desk;
+use crate::desk::{Desk, held_back};
 
 const PAYS_THE_FIRST: &str = "<Document><BkToCstmrStmt><Stmt><Ntry><Amt Ccy='EUR'>70</Amt><CdtDbtInd>DBIT</CdtDbtInd>\
     <AddtlNtryInf>The rest of 20001</AddtlNtryInf></Ntry></Stmt></BkToCstmrStmt></Document>";
@@ -98,7 +98,6 @@ fn an_einvoice_that_is_paid_in_full_after_a_setoff_is_shown_as_a_refund() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: a settled e-invoice is forgotten a month after its file")]
 fn a_settled_einvoice_stays_settled_however_long_it_was_away() {
     let a = with_two_einvoices();
     a.write("inbox/bank.xml", PAYS_THE_FIRST);
@@ -110,5 +109,32 @@ fn a_settled_einvoice_stays_settled_however_long_it_was_away() {
     a.run("send inbox");
     a.issue("20001=100");
     a.run("send inbox");
-    assert_eq!(a.offer(), "20002=100", "known bug: a settled e-invoice is forgotten a month after its file");
+    assert_eq!(a.offer(), "20002=100");
+}
+
+/// Far more have left since than there is room for traces.
+#[test]
+fn an_old_einvoice_waits_for_an_undo_in_any_folder_and_then_offers_no_more_than_its_setoffs_left() {
+    for is_a_new_folder in [false, true] {
+        let a = Desk::new().with_a_sale();
+        let old = format!("old=100@{}", a.date(0));
+        a.issue(&format!("{old} kept=1"));
+        a.run("send inbox");
+        a.night("old=60");
+        a.discard("old");
+        for week in 0..30 {
+            let numbers = Vec::from_iter((0..12).map(|it| format!("w{week}x{it}")));
+            a.issue(&(numbers.join("=1 ") + "=1"));
+            assert!(held_back(&a.run("send inbox")).is_empty());
+            a.discard(&numbers.join(" "));
+            a.quiet_nights(7);
+        }
+        let desk = if is_a_new_folder { a.recovered("new") } else { a.clone() };
+        desk.issue(&format!("{old} kept=1 late=2@{}", a.date(-30)));
+        assert_eq!(held_back(&desk.run("send inbox")), ["old"]);
+        assert_eq!([a.offered("old"), a.offered("late")], [0, 2]);
+        desk.run("withdraw --undo --counterparty B --number old");
+        desk.run("send inbox");
+        assert_eq!(a.offered("old"), if is_a_new_folder { 0 } else { 40 });
+    }
 }

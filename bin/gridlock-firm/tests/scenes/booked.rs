@@ -102,6 +102,27 @@ fn nothing_is_settled_twice_whatever_both_firms_say_they_have_booked() {
     assert!(a.offered("1") <= 40, "known bug: two wrong answers have a paid amount set off");
 }
 
+/// Both invoices were set off in full, so booking that and paying them give the same export.
+#[test]
+fn watch_asks_what_is_booked_before_it_speaks_of_a_refund_that_rests_on_that() {
+    let problems = |events: Vec<serde_json::Value>| {
+        Vec::from_iter(events.iter().filter_map(|it| it["code"].as_str())).join(" ")
+    };
+    let set_off = || {
+        let a = Desk::new();
+        a.watch_export("1=100 >2=100 C/3=1");
+        a.night("1=100 >2=100");
+        a
+    };
+    let a = set_off();
+    assert_eq!(problems(a.watch_export("C/3=1")), "say_what_is_booked");
+    assert_eq!(problems(a.watch_export("C/3=1")), "");
+    assert!(!a.text("status").contains("refund"));
+    assert_eq!(a.watch_export("1=-100 C/3=1")[0]["refunds"][0]["amount_cents"], 10_000);
+    assert_eq!(a.send_booked(0, "C/3=1")["refunds"].as_array().unwrap().len(), 2);
+    assert_eq!(problems(set_off().watch_export(">2=100 C/3=1")), "refund");
+}
+
 #[test]
 fn what_is_settled_twice_all_the_same_is_shown_as_a_refund() {
     let a = after_a_setoff(100);

@@ -132,7 +132,6 @@ fn a_withdrawn_or_credited_einvoice_stays_out_however_long_it_was_away_and_under
 }
 
 #[test]
-#[should_panic(expected = "known bug: a book that is over its quota forgets old withdrawals")]
 fn an_old_withdrawal_outlasts_a_cut_in_the_quota() {
     let a = Desk::new();
     a.send(&many(1000));
@@ -144,7 +143,25 @@ fn an_old_withdrawal_outlasts_a_cut_in_the_quota() {
     a.withdraw("kept");
     a.cooperative.set_quota("A", 2000);
     a.send_as_stated(&many(1000));
-    assert!(a.offer().is_empty(), "known bug: a book that is over its quota forgets old withdrawals");
+    assert!(a.offer().is_empty());
+}
+
+#[test]
+fn withdrawals_for_which_the_quota_had_no_room_last_until_an_undo_and_keep_no_later_invoice_out() {
+    let a = Desk::new();
+    a.send(&many(1000));
+    a.cooperative.set_quota("A", 32);
+    a.run("withdraw --all");
+    for _ in 0..2 {
+        a.quiet_nights(32);
+        a.send(&format!("new=1@{}", a.date(0)));
+        assert_eq!(a.offer(), "new=1");
+    }
+    a.cooperative.set_quota("A", 2000);
+    assert_eq!(held_back(&a.send_as_stated(&many(1000))).len(), 1000);
+    a.run("withdraw --undo --counterparty B --number 8");
+    a.send_as_stated("7=5 8=5");
+    assert_eq!(a.offer(), "8=5");
 }
 
 #[test]

@@ -77,8 +77,8 @@ impl fmt::Display for HeldBack {
             }
             Reason::Closed => write!(
                 f,
-                "counts as paid, since its e-invoice was corrected, shown as paid or away from your files. If it is \
-                 open, undo that"
+                "counts as paid, since its e-invoice was corrected, shown as paid or away from your files, or is as old \
+                 as paid ones that have long left them. If it is open, undo that"
             ),
             Reason::Credited => {
                 write!(f, "has a credit note. If something is open on it, take that from your accounts")
@@ -118,8 +118,8 @@ impl fmt::Display for HeldBack {
             ),
             Reason::MissingMarks => write!(
                 f,
-                "may have been withdrawn, given a pay day or credited in a book that is lost. Repeat those that you \
-                 gave, and then put the rest back"
+                "may have been withdrawn, given a pay day or credited in a book that is lost or was over its quota. \
+                 Repeat those that you gave, and then put the rest back"
             ),
             Reason::MissingBook => write!(
                 f,
@@ -194,6 +194,12 @@ impl Firm {
     pub fn refunds(&self) -> Result<Vec<Refund>, Error> {
         let Applied { sheet, facts, partners, .. } = self.applied()?;
         Ok(Refund::all_of(&offer(&sheet, &facts), &sheet, &partners))
+    }
+
+    /// A run that would take an account below zero if it is not booked, where neither a person nor the amounts tell.
+    pub fn run_in_doubt(&self) -> Result<Option<RunId>, Error> {
+        let Applied { sheet, facts, .. } = self.applied()?;
+        Ok(offer(&sheet, &facts).run_in_doubt)
     }
 
     /// The newest book that is here and is known to be admitted, wherever it was sent from.

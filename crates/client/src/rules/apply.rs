@@ -30,7 +30,7 @@ pub fn start_afresh(at_hand: impl IntoIterator<Item = Sheet>, lacks_marks: bool,
         newest_ms: noticed.ms,
         fresh_start: Some(noticed.day),
         awaits_files: true,
-        lacks_marks,
+        marks_lost_on: lacks_marks.then_some(noticed.day),
         ..Sheet::default()
     };
     let mut room = Peak::default();
@@ -116,7 +116,7 @@ impl Sheet {
         einvoices::read(self, &files, &left_the_ledger, facts);
         for (_, row) in self.rows.iter_mut().filter(|(key, row)| row.lacks_marks && !in_doubt.contains(key)) {
             // A date that lies ahead does not show that an invoice is new.
-            row.lacks_marks = row.issued() <= self.fresh_start || row.issued() > Some(files.given.day);
+            row.lacks_marks = row.issued() <= self.marks_lost_on || row.issued() > Some(files.given.day);
         }
         if files.extent != Extent::Addition {
             self.awaits_files = false;
@@ -166,9 +166,10 @@ impl Sheet {
     }
 
     /// A mark ends when files still lack its invoice after any that had it has ceased to count. A withdrawn or
-    /// credited number is [barred](Barred) from then on.
+    /// credited number is [barred](Barred) from then on, and an e-invoice leaves a trace and its date.
     fn forget_what_is_spent(&mut self, today: Day) {
         let is_recent = |seen: Day| today.0 <= seen.0.saturating_add(OFFER_DAYS);
+        let mut spent = Vec::new();
         self.rows.retain(|&key, row| {
             let is_marked = row.may_be_paid() || row.einvoice.is_some();
             let last_needed = row.seen.max(row.pay_day.unwrap_or_default());
@@ -176,9 +177,13 @@ impl Sheet {
                 row.invoice.is_some() || row.exported.is_some() || (is_marked && is_recent(last_needed));
             if !stays && row.is_withdrawn && key != key.account() {
                 self.barred.add(key);
+            } else if !stays && row.einvoice.is_some() {
+                spent.push(key);
+                self.einvoices_forgotten_through = self.einvoices_forgotten_through.max(Some(row.seen));
             }
             stays
         });
+        comebacks::add_traces(self, &spent);
         self.credits.retain(|own, credit| match credit.source {
             CreditSource::Ledger(_) => true,
             CreditSource::Note { seen, .. } => {
@@ -244,7 +249,7 @@ impl Sheet {
             Vec::from_iter(which.keys().into_iter().filter(|&key| !is_overtaken && self.barred.has(key)));
         self.mark(&barred, facts, |row| row.is_withdrawn = true);
         // Whoever undoes many means those that are only in doubt, and not the marks that are known.
-        let ends_the_doubt = self.lacks_marks && matches!(which, Which::All);
+        let ends_the_doubt = self.marks_lost_on.is_some() && matches!(which, Which::All);
         let is_in_doubt = |(key, row): (&Key, &Row)| row.lacks_marks && which.names(key);
         let is_only_in_doubt = ends_the_doubt || (!which.is_by_number() && self.rows.iter().any(is_in_doubt));
         let is_named_note = |(own, credit): &(&Key, &Credit)| {
@@ -265,7 +270,7 @@ impl Sheet {
             return Err(Rejection::Overtaken);
         }
         self.credits.retain(|own, _| !notes.contains(own));
-        self.lacks_marks &= !ends_the_doubt;
+        self.marks_lost_on.take_if(|_| ends_the_doubt);
         if matches!(which, Which::All) && !is_only_in_doubt {
             self.barred = Barred::default();
         }
@@ -335,6 +340,7 @@ impl Sheet {
                 row.seen = today;
             }
         }
+        self.forget_einvoices_like(other, is_recent);
         self.barred.add_all(&other.barred);
         for (&key, row) in &mut self.rows {
             row.is_withdrawn |= self.barred.remove(key);
@@ -345,6 +351,19 @@ impl Sheet {
             let source = CreditSource::Note { seen: today, came_ms: 0, is_in_files: false, is_a_guess: true };
             let ours = self.credits.entry(own).or_insert(Credit { source, ..credit });
             ours.cents = ours.cents.max(credit.cents);
+        }
+    }
+
+    fn forget_einvoices_like(&mut self, other: &Self, is_recent: impl Fn(Day) -> bool) {
+        let spent = other.rows.values().filter(|row| row.einvoice.is_some() && !is_recent(row.seen));
+        let forgotten = [self.einvoices_forgotten_through, other.einvoices_forgotten_through];
+        self.einvoices_forgotten_through =
+            spent.map(|row| row.seen).chain(forgotten.into_iter().flatten()).max();
+        // A bare mark says that these are not among the forgotten.
+        for (&key, theirs) in other.rows.iter().filter(|(_, row)| row.einvoice.is_some()) {
+            if self.einvoices_forgotten_through.is_some() && is_recent(theirs.seen) {
+                self.row(key);
+            }
         }
     }
 

@@ -107,6 +107,14 @@ pub(super) fn raise_to_what_is_borne_out(sheet: &mut Sheet, facts: &Facts) {
     });
 }
 
+/// The last run that may be booked, for all that the amounts say.
+pub(super) fn last_uncontradicted(sheet: &Sheet, facts: &Facts) -> RunId {
+    let latest = sheet.exports.iter().map(|file| file.latest_basis).max().unwrap_or_default();
+    let runs = evidence(sheet, facts);
+    let contradicted = runs.range(sheet.booked.next()..).find(|(_, it)| it.is_contradicted);
+    contradicted.map_or(latest, |(run, _)| latest.min(RunId(run.0.saturating_sub(1))))
+}
+
 /// Lowers what is said to be booked where the amounts plainly contradict it. One invoice may have been raised by just
 /// its setoff, so it is outweighed by another that shows its run or a later one.
 pub(super) fn lower_to_what_is_not_denied(sheet: &mut Sheet, facts: &Facts) {

@@ -14,7 +14,7 @@ use super::{CreditSource, Export, Key, Row, Sheet};
 const TRACES_A_SLOT: usize = 2;
 const SPARE_TRACES: usize = 64;
 
-/// What is kept of a number that has left the ledger. Unlike a mark it takes no room in the book's shape.
+/// What is kept of a number that has left the files. Unlike a mark it takes no room in the book's shape.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Trace([u8; 6]);
 
@@ -119,9 +119,15 @@ fn leave_traces(sheet: &mut Sheet, before: &Ledger) {
     let has_left = |key: &&Key| {
         !is_away[key.side as usize] && sheet.rows.get(key).is_none_or(|row| row.exported.is_none())
     };
-    let left = before.amounts.keys().filter(has_left);
-    let new = Vec::from_iter(left.map(Trace::of));
-    sheet.traces.extend(new);
+    let left = Vec::from_iter(before.amounts.keys().filter(has_left).copied());
+    add_traces(sheet, &left);
+}
+
+/// The oldest make room for them.
+pub(super) fn add_traces(sheet: &mut Sheet, keys: &[Key]) {
+    let new = HashSet::<_>::from_iter(keys.iter().map(Trace::of));
+    sheet.traces.retain(|trace| !new.contains(trace));
+    sheet.traces.extend(keys.iter().map(Trace::of));
 
     let slots = sheet.peaks.iter().map(|peak| peak.slots[0] as usize + peak.slots[1] as usize).max();
     let most = TRACES_A_SLOT * slots.unwrap_or(0) + SPARE_TRACES;

@@ -2,11 +2,12 @@
 
 use std::collections::{BTreeSet, HashSet};
 
-use gridlock_book::{Day, FirmTag, normalise_firm_id};
+use gridlock_book::{Day, FirmTag, Invoice, normalise_firm_id};
+use gridlock_protocol::RunId;
 
 use super::{
     Credit, CreditSource, EInvoice, Extent, Facts, Files, Key, Moment, Note, NoteKind, OFFER_DAYS, Row,
-    Sender, Sheet, sheet::parse_day,
+    Sender, Sheet, Trace, sheet::parse_day,
 };
 
 pub(super) fn read(sheet: &mut Sheet, files: &Files, left_the_ledger: &HashSet<Key>, facts: &Facts) {
@@ -15,6 +16,7 @@ pub(super) fn read(sheet: &mut Sheet, files: &Files, left_the_ledger: &HashSet<K
     let credited = sheet.credits_by_number(|_, source| matches!(source, CreditSource::Note { .. }));
     let mut present = HashSet::new();
     let mut new = HashSet::new();
+    mark_those_that_may_be_forgotten(sheet, files, facts);
     for invoice in &files.einvoices {
         let key = Key::of(invoice);
         let fresh_start = sheet.fresh_start;
@@ -34,9 +36,11 @@ pub(super) fn read(sheet: &mut Sheet, files: &Files, left_the_ledger: &HashSet<K
         einvoice.cents = einvoice.cents.min(invoice.amount_cents);
         einvoice.is_only_named = false;
         // It may have been paid and forgotten, so it takes up no credit that came meanwhile.
-        let has_run_out =
-            parse_day(&invoice.issued).is_none_or(|issued| issued.0.saturating_add(OFFER_DAYS) < today.0);
-        if is_new && has_run_out && files.sender == Sender::Watch && credited.contains_key(&key) {
+        if is_new
+            && has_run_out(invoice, today)
+            && files.sender == Sender::Watch
+            && credited.contains_key(&key)
+        {
             einvoice.cents = 0;
         }
         row.seen = row.seen.max(today);
@@ -109,6 +113,31 @@ pub(super) fn read(sheet: &mut Sheet, files: &Files, left_the_ledger: &HashSet<K
     for key in gone.iter().chain(&files.closed).filter(|key| !present.contains(key)) {
         sheet.rows.entry(*key).and_modify(|row| _ = row.invoice.take_if(|_| row.exported.is_none()));
     }
+}
+
+fn has_run_out(invoice: &Invoice, today: Day) -> bool {
+    parse_day(&invoice.issued).is_none_or(|issued| issued.0.saturating_add(OFFER_DAYS) < today.0)
+}
+
+/// An e-invoice that seems new counts as paid if it has left a trace, or is as old as one whose mark has ended. Traces
+/// make room for newer ones, and know it under any date. The date takes no room, and lasts.
+fn mark_those_that_may_be_forgotten(sheet: &mut Sheet, files: &Files, facts: &Facts) {
+    let Some(last_day) = sheet.einvoices_forgotten_through else { return };
+    let mut traced = HashSet::<_>::from_iter(sheet.traces.iter().copied());
+    let today = files.given.day;
+    let may_be_old = |invoice: &Invoice| match parse_day(&invoice.issued) {
+        // A mistyped year does not show that it is new.
+        Some(issued) if issued > last_day => issued.0 > today.0.saturating_add(OFFER_DAYS),
+        _ => has_run_out(invoice, today),
+    };
+    for invoice in &files.einvoices {
+        let key = Key::of(invoice);
+        if !sheet.rows.contains_key(&key) && (traced.remove(&Trace::of(&key)) || may_be_old(invoice)) {
+            let cents = facts.cents_after(RunId(0), &key);
+            sheet.row(key).einvoice = Some(EInvoice { cents, ..EInvoice::closed() });
+        }
+    }
+    sheet.traces.retain(|trace| traced.contains(trace));
 }
 
 /// An e-invoice whose last day had passed when a note named it may have been paid by then, as if that were its pay day.

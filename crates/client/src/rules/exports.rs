@@ -257,6 +257,8 @@ pub(super) fn read(sheet: &mut Sheet, files: &mut Files, facts: &Facts) -> HashS
             booked::raise_to_what_is_borne_out(sheet, facts);
         }
         booked::lower_to_what_is_not_denied(sheet, facts);
+        let is_unsaid = files.booked.is_none() && files.sender == Sender::Watch;
+        sheet.may_be_booked = if is_unsaid { booked::last_uncontradicted(sheet, facts) } else { RunId(0) };
     }
     gone
 }

@@ -12,7 +12,7 @@
 //! | One copy | The firm's whole state, its [`Sheet`], is in its newest book. |
 //! | Time runs forward | An offer counts from its file's date. No older file is taken, and what has fallen rises only by a person's word. |
 //! | The account bounds the offer | For each partner and side, offers and runs in progress never exceed the balance less unbooked setoffs. |
-//! | Marks outlast files | Only a person lifts a withdrawal. Any other mark ends [`OFFER_DAYS`] after the last file that had its invoice. |
+//! | Marks outlast files | Only a person lifts a withdrawal. Any other mark ends [`OFFER_DAYS`] after the last file that had its invoice, and an e-invoice that returns then counts as paid. |
 //! | Ignorance offers nothing | What cannot be known is left out and explained. |
 //!
 //! `journal/a-book-without-a-list.md` has the reasons.

@@ -7,7 +7,7 @@
 //! 3. It offers its line, but no more than its last setoff left, while that is unbooked or recent.
 //! 4. An exported row whose setoff may or may not be booked sits out if its line is below that remainder.
 //! 5. Negative spares add up to the *shortfall*. Whole invoices are left out until their spares cover it.
-//! 6. If the lines add up to less than zero, that is a refund.
+//! 6. If the lines add up to less than zero, that is a refund, unless it rests on a run that may well be booked.
 
 use std::{
     cmp::Reverse,
@@ -27,6 +27,8 @@ pub struct Offer {
     pub invoices: BTreeMap<Key, Offered>,
     /// The accounts that are below zero. Those that a missing statement may concern are left out.
     pub refunds: Vec<Refund>,
+    /// The last run that [may be booked](Sheet::may_be_booked), and takes an account below zero if it is not.
+    pub run_in_doubt: Option<RunId>,
 }
 
 /// What one invoice brings.
@@ -100,6 +102,8 @@ struct Line<'a> {
     cents: i128,
     /// The same without the credit notes that may not be meant, or that the ledger may show already.
     sure_cents: i128,
+    /// By how much that is higher if the runs that may be booked are.
+    doubt_cents: i128,
     spare_cents: i128,
     /// The ledger's basis, if it speaks for this number.
     basis: Option<RunId>,
@@ -134,7 +138,12 @@ pub fn offer(sheet: &Sheet, facts: &Facts) -> Offer {
         let is_in_the_ledger = account.iter().any(is_exported);
         let lines = Vec::from_iter(account.iter().map(|&key| reckoning.line(key, is_in_the_ledger)));
         offer.invoices.extend(reckoning.offer_account(&lines));
-        offer.refunds.extend(reckoning.refund(&lines));
+        let balance: i128 = lines.iter().map(|line| line.sure_cents).sum();
+        if balance < 0 && lines.iter().all(|line| line.missing.is_none()) {
+            offer.refunds.extend(reckoning.refund(&lines));
+            let in_doubt = reckoning.unbooked_runs(&lines).filter(|&run| run <= sheet.may_be_booked);
+            offer.run_in_doubt = offer.run_in_doubt.max(in_doubt.max());
+        }
     }
     offer
 }
@@ -198,6 +207,8 @@ impl<'a> Reckoning<'a> {
             None => by_einvoice,
         };
         let gross = by_ledger.into_iter().chain(by_einvoice).min().unwrap_or(0);
+        let if_booked = in_ledger.map(|(cents, basis)| less_setoffs(cents, basis.max(sheet.may_be_booked)));
+        let gross_if_booked = if_booked.into_iter().chain(by_einvoice).min().unwrap_or(0);
         let credit = |credits: &BTreeMap<Key, u64>| i128::from(credits.get(&key).copied().unwrap_or(0));
         let at_stake = facts.at_stake.as_ref().and_then(|it| it.get(&key)).copied().unwrap_or(0);
         // An e-invoice that may have been paid takes up no credit.
@@ -215,6 +226,7 @@ impl<'a> Reckoning<'a> {
             row,
             cents: gross - credit(&self.credits),
             sure_cents: gross - credit(&self.sure_credits),
+            doubt_cents: gross_if_booked - gross,
             spare_cents: unpaid - credit(&self.credits) - i128::from(at_stake),
             basis,
             missing: missing.map(|it| it.run),
@@ -296,17 +308,18 @@ impl<'a> Reckoning<'a> {
         unbooked.last().map(|setoff| setoff.run).unwrap_or_default()
     }
 
-    fn refund(&self, lines: &[Line]) -> Option<Refund> {
-        let balance: i128 = lines.iter().map(|line| line.sure_cents).sum();
-        if balance >= 0 || lines.iter().any(|line| line.missing.is_some()) {
-            return None;
-        }
+    fn unbooked_runs(&self, lines: &[Line]) -> impl Iterator<Item = RunId> {
         let unbooked = lines.iter().filter_map(|line| Some(self.facts.setoffs_after(line.basis?, &line.key)));
-        Some(Refund {
+        unbooked.flatten().map(|setoff| setoff.run)
+    }
+
+    fn refund(&self, lines: &[Line]) -> Option<Refund> {
+        let balance: i128 = lines.iter().map(|line| line.sure_cents + line.doubt_cents).sum();
+        (balance < 0).then(|| Refund {
             side: lines[0].key.side,
             partner: lines[0].key.partner,
             cents: u64::try_from(-balance).unwrap_or(u64::MAX),
-            unbooked_runs: unbooked.flatten().map(|setoff| setoff.run).collect(),
+            unbooked_runs: self.unbooked_runs(lines).filter(|&run| run > self.sheet.may_be_booked).collect(),
         })
     }
 }

@@ -77,6 +77,8 @@ pub struct Sheet {
     pub padding: Padding,
     /// The ledger is known to show the setoffs up to this run.
     pub booked: RunId,
+    /// It may show them up to this one, of which nobody has said anything and no amount tells.
+    pub may_be_booked: RunId,
     /// No export from before this time is taken.
     pub newest_ms: u64,
     /// Nor one from before this, unless a person sends it.
@@ -91,15 +93,18 @@ pub struct Sheet {
     pub fresh_start: Option<Day>,
     /// No whole files have come since a fresh start, or since the book lapsed.
     pub awaits_files: bool,
-    /// A fresh start has lacked a book that may have had marks, so new rows [lack them](Row::lacks_marks).
-    pub lacks_marks: bool,
+    /// On this day a fresh start lacked a book that may have had marks, or the quota had no room for them. So new rows
+    /// that are dated no later [lack them](Row::lacks_marks).
+    pub marks_lost_on: Option<Day>,
+    /// The last day on which a file had an e-invoice whose mark has since ended.
+    pub einvoices_forgotten_through: Option<Day>,
     /// The last few changes that it has taken from a queue, so that none is taken again after a crash.
     pub applied: Vec<u32>,
     /// The exports that the rows come from.
     pub exports: Vec<ExportFile>,
     /// The most room that the sheet has needed in each of the last months.
     pub peaks: Vec<Peak>,
-    /// Of the numbers that have left the ledger, oldest first.
+    /// Of the numbers that have left the files, oldest first.
     pub traces: Vec<Trace>,
     /// See [`Barred`].
     pub barred: Barred,
@@ -129,7 +134,7 @@ pub struct Row {
     pub pay_day: Option<Day>,
     /// The least that the ledger has shown, if its amount has ever fallen.
     pub lowest_cents: Option<u64>,
-    /// It may have had a mark in a book that is lost. Only a person's undo lifts this too.
+    /// It may have had a mark that is lost. Only a person's undo lifts this too.
     pub lacks_marks: bool,
 }
 
@@ -355,7 +360,7 @@ impl Sheet {
             || self.rows.get(&key.account()).is_some_and(|account| account.is_withdrawn);
         self.rows.entry(key).or_insert_with(|| Row {
             is_withdrawn,
-            lacks_marks: self.lacks_marks,
+            lacks_marks: self.marks_lost_on.is_some(),
             ..Row::default()
         })
     }

@@ -46,7 +46,7 @@ async fn send(firm: &Firm, invoices: Vec<Invoice>, basis: Basis) -> Saved {
 
 /// After a fresh start that lacks a book: says that the firm has no marks to give again.
 fn end_the_doubt(firm: &Firm) {
-    if firm.sheet().unwrap().lacks_marks {
+    if firm.sheet().unwrap().marks_lost_on.is_some() {
         firm.enqueue(Change::Undo(Which::All)).unwrap();
     }
 }

@@ -27,7 +27,8 @@ impl World {
     pub fn could_be_of_the_first_release(&self) -> bool {
         let newest = &self.firms[DEBTOR].newest;
         let is_own = newest.slots.exists && !newest.slots.is_under_a_stolen_key && !newest.sheet.awaits_files;
-        let is_sure = !newest.sheet.lacks_marks && newest.sheet.rows.values().all(|row| !row.lacks_marks);
+        let is_sure =
+            newest.sheet.marks_lost_on.is_none() && newest.sheet.rows.values().all(|row| !row.lacks_marks);
         is_own
             && is_sure
             && newest.made_for == self.today

@@ -278,9 +278,9 @@ impl World {
         let scene = self.scene;
         let firm = &self.firms[who];
         let mut commands = vec![SendFresh, WatchFresh, Retry];
-        let Sheet { rows, lacks_marks, .. } = &*firm.newest.sheet;
+        let Sheet { rows, marks_lost_on, .. } = &*firm.newest.sheet;
         commands.extend(rows.values().any(|row| row.lowest_cents.is_some()).then_some(SendAsStated));
-        commands.extend((*lacks_marks && firm.newest.disowned.is_none()).then_some(EndTheDoubt));
+        commands.extend((marks_lost_on.is_some() && firm.newest.disowned.is_none()).then_some(EndTheDoubt));
         for place in (0..3).filter(|&place| firm.snapshots[place].is_some()) {
             commands.push(WatchOld(place));
             commands.extend((!scene.einvoices).then_some(SendOld(place)));
