@@ -26,7 +26,8 @@ class Habit:
 
 
 HABITS = [
-    Habit("nothing chosen"),
+    Habit("nothing chosen", drop_out_days=7),
+    Habit("no bill drops out"),
     Habit("book stands 7 days", 7),
     Habit("and bills drop out 1 day before", 7, 1),
     Habit("and bills drop out 7 days before", 7, 7),

@@ -56,6 +56,9 @@ impl fmt::Display for Modes {
                 "A firm may choose to let its partners learn whether it has listed their invoices, and at their amounts."
             )?;
         }
-        write!(f, "A run that five operators close by hand is fixed, unless all five choose otherwise.")
+        write!(
+            f,
+            "A run that five operators close by hand has the mode \"fixed\", unless all five choose another."
+        )
     }
 }

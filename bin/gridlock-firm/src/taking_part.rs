@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use gridlock_book::{Day, Invoice, Line, Told};
 use gridlock_bookkeeping::Reason;
 use gridlock_client::rules::Key;
-use gridlock_client::{Firm, Listed, Statement};
+use gridlock_client::{Firm, Statement};
 use gridlock_protocol::{BookId, date_of, day_of};
 use jiff::civil::Date;
 use serde::Serialize;
@@ -32,6 +32,9 @@ impl Session {
 /// What is left of a book.
 #[derive(Serialize)]
 pub struct Outlook {
+    /// All that are open.
+    #[serde(skip)]
+    pub invoices: usize,
     /// The invoices whose last day has passed.
     dropped_out: usize,
     /// The last day of the others.
@@ -40,13 +43,12 @@ pub struct Outlook {
 
 impl Outlook {
     pub fn of(firm: &Firm, book: BookId) -> Result<Self> {
-        Ok(Self::of_list(&firm.sent_as(book)?.0, firm.today()))
-    }
-
-    pub fn of_list(list: &[Listed], today: Day) -> Self {
-        let last_days = || list.iter().filter_map(|listed| listed.last_day);
+        let today = firm.today();
+        let mut all = Vec::new();
+        firm.visit_sent(book, |_, _, last_day| all.push(last_day))?;
+        let last_days = || all.iter().flatten().copied();
         let until = last_days().filter(|&day| day >= today).max().map(date_of);
-        Self { dropped_out: last_days().filter(|&day| day < today).count(), until }
+        Ok(Self { invoices: all.len(), dropped_out: last_days().filter(|&day| day < today).count(), until })
     }
 
     /// Whether it has invoices, and none of them takes part any more.

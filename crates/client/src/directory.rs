@@ -279,8 +279,7 @@ impl Directory {
     }
 
     pub fn write_book(&self, book: &SealedBook) -> Result<(), Error> {
-        let mut trimmed = book.clone();
-        Arc::make_mut(&mut trimmed.body).trim_backup(&book.seeds);
+        let trimmed = SealedBook { body: Arc::new(book.body.trimmed(&book.seeds)), ..book.clone() };
         self.write(&book_file(book.id()), &encode(&(trimmed, digest_of_signature(book))))
     }
 

@@ -122,11 +122,16 @@ impl BookBody {
         (slots, backup)
     }
 
-    /// Drops the zeros with which its backup is padded, for a firm that keeps it beside its seeds.
-    pub fn trim_backup(&mut self, seeds: &Seeds) {
+    /// A copy without the zeros with which its backup is padded, for a firm that keeps it beside its seeds.
+    pub fn trimmed(&self, seeds: &Seeds) -> Self {
         let mut plain = self.backup.clone();
         mask_backup(seeds, &mut plain);
-        self.backup.truncate(plain.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1));
+        let bytes = plain.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1);
+        Self {
+            commitments: self.commitments.clone(),
+            blob: self.blob.clone(),
+            backup: self.backup[..bytes].to_vec(),
+        }
     }
 
     /// Puts them back, up to this length.

@@ -10,7 +10,38 @@ pub fn encode<T: Serialize>(message: &T) -> Vec<u8> {
 }
 
 fn append<T: Serialize>(message: &T, head: Vec<u8>) -> Vec<u8> {
-    postcard::to_extend(message, head).expect("our messages can all be serialised")
+    postcard::serialize_with_flavor(message, Roomy(head)).expect("our messages can all be serialised")
+}
+
+/// Leaves room after a large field, so that the small ones which follow do not have it all moved.
+struct Roomy(Vec<u8>);
+
+impl Roomy {
+    const LARGE_BYTES: usize = 64 << 10;
+    const SPARE_BYTES: usize = 4 << 10;
+}
+
+impl postcard::ser_flavors::Flavor for Roomy {
+    type Output = Vec<u8>;
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        if bytes.len() >= Self::LARGE_BYTES {
+            self.0.reserve(bytes.len() + Self::SPARE_BYTES);
+        }
+        self.0.extend_from_slice(bytes);
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<Vec<u8>> {
+        Ok(self.0)
+    }
 }
 
 /// Reads what [`encode`] wrote, in this release or an earlier one.

@@ -7,7 +7,7 @@ use gridlock_client::rules::{Change, Which};
 use jiff::civil::Date;
 use serde_json::json;
 
-use super::{Output, sending};
+use super::{Output, count, sending};
 use crate::failure::{Failure, code_of};
 use crate::session::Session;
 
@@ -86,6 +86,12 @@ async fn edit(
     let plain = number.map(plain_number);
     let first = change(plain.as_deref());
     let is_an_undo = matches!(first, Change::Undo(_));
+    let what = match first {
+        Change::Undo(_) => "Undone for",
+        Change::PayDay(_, Some(_)) => "Gave a pay day to",
+        Change::PayDay(_, None) => "Forgot the pay day of",
+        _ => "Withdrew",
+    };
     session.firm.enqueue(first)?;
     let mut sent = sending::save(session, out).await;
     let may_be_the_other = match &sent {
@@ -103,5 +109,8 @@ async fn edit(
     let unlisted = "no such invoice is listed, so check the firm and the number. If they are right, this holds \
         whenever you send that invoice";
     ensure!(sent.count > 0 || number.is_none(), Failure::new("no_such_invoice", unlisted));
+    if !out.json {
+        out.print((), format!("{what} {}.", count(sent.count, "invoice")))?;
+    }
     sending::tell(session, &sent, json!({key: sent.count}), false, out).map(drop)
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use gridlock_book::Side;
-use gridlock_bookkeeping::{Import, Problem, Severity, Source};
+use gridlock_bookkeeping::{Differences, Import, Problem, Severity, Source};
 use gridlock_client::Sent;
 use gridlock_client::rules::{self, Change, Extent, Key, Reason};
 use gridlock_protocol::Receipt;
@@ -125,11 +125,17 @@ pub struct Send {
 
 pub async fn send(session: &Session, args: Send, out: &Output) -> Result<()> {
     let Some(given) = args.files.read()? else { return send_again(session, out).await };
-    let mut import = session.import(&given.sources)?;
+    let mut import = std::thread::scope(|scope| {
+        scope.spawn(|| session.firm.read_ahead());
+        session.import(&given.sources)
+    })?;
     // The fetch may hang until it is interrupted, and the old book must not then pass for the firm's last word.
     let superseded = args.enqueue(session, &given, &mut import)?;
     let is_queued = superseded.is_some();
     let superseded = superseded.unwrap_or_default();
+    // This takes the longer the more has changed, so it comes before servers can time it.
+    let book = session.firm.saved_book()?;
+    let ahead = (!args.add).then(|| args.changes(session, &import));
     session.check_members(&mut import).await?;
     let fetched = session.fetch().await;
     if args.add {
@@ -140,13 +146,12 @@ pub async fn send(session: &Session, args: Send, out: &Output) -> Result<()> {
         args.enqueue(session, &given, &mut import)?;
     }
 
-    let mut changes = session.changes(&import.items)?;
-    if let Some(changes) = changes.as_mut().filter(|_| args.add) {
-        let open: HashSet<_> =
-            session.firm.invoices()?.iter().map(|listed| Key::of(&listed.invoice)).collect();
-        changes.dropped.retain(|old| !open.contains(&Key::of(old)));
-    }
-    let report = summary(&import, changes.as_ref());
+    let (changes, changes_as_json) = match ahead {
+        Some(Ok(ahead)) if session.firm.saved_book()? == book => ahead,
+        _ => args.changes(session, &import)?,
+    };
+    let mut report = summary(&import, None);
+    report["changes"] = changes_as_json;
     if !out.json {
         out.print((), describe(&import, changes.as_ref(), session.currency())?)?;
     }
@@ -177,6 +182,17 @@ impl Send {
         let sentences = report::describe_superseded(&files);
         session.firm.enqueue(Change::Files(files))?;
         Ok(Some(sentences))
+    }
+
+    fn changes(&self, session: &Session, import: &Import) -> Result<(Option<Differences>, Value)> {
+        let mut changes = session.changes(&import.items)?;
+        if let Some(changes) = changes.as_mut().filter(|_| self.add) {
+            let open: HashSet<_> =
+                session.firm.invoices()?.iter().map(|listed| Key::of(&listed.invoice)).collect();
+            changes.dropped.retain(|old| !open.contains(&Key::of(old)));
+        }
+        let json = json!(changes);
+        Ok((changes, json))
     }
 
     fn refusal(&self, import: &Import) -> Option<Failure> {
@@ -238,8 +254,8 @@ pub fn tell(
     let Sent { saved, dropped, refunds, is_a_fresh_start, is_suspended, .. } = sent;
     let firm = &session.firm;
     let mut held_back = firm.held_back(saved.admission.book)?;
-    let list = firm.sent_as(saved.admission.book)?.0;
-    let offered = list.len()
+    let outlook = Outlook::of(firm, saved.admission.book)?;
+    let offered = outlook.invoices
         - held_back.iter().filter(|it| !it.reason.is_final() && it.reason != Reason::Raised).count();
     held_back.retain(|it| has_files || !it.reason.is_final());
 
@@ -252,7 +268,6 @@ pub fn tell(
         out.warn(SUSPENDED);
     }
 
-    let outlook = Outlook::of_list(&list, firm.today());
     report["is_suspended"] = json!(is_suspended);
     report["has_unsaved_changes"] = json!(firm.has_unsaved_changes()?);
     report["held_back"] = report::held_back(&held_back);

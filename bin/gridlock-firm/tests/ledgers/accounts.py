@@ -62,7 +62,8 @@ class Baker:
         new("account.journal", name="Gridlock", code="GRIDLOCK", type="general", sequence=journal.sequence)
 
         # The rest is for bank statements.
-        account = Model.get("bank.account")(bank=new("bank", party=new("party.party", name="Cooperative")), currency=euro)
+        cooperative = new("party.party", name="Cooperative")
+        account = Model.get("bank.account")(bank=new("bank", party=cooperative), currency=euro)
         account.owners.append(Model.get("party.party")(company.party.id))
         account.numbers.new(type="other", number="GRIDLOCK")
         account.save()
@@ -70,6 +71,9 @@ class Baker:
         new("account.statement.journal", name="Gridlock", journal=journal, account=cash, bank_account=account, currency=euro, validation="balance")
         rule = new("account.statement.rule", name="Gridlock", description=r"\| (?P<party>\w+) \| (?P<invoice>[^|]+)$")
         new("account.statement.rule.line", rule=rule, amount="pending")
+        once = new("account.statement.rule", name="Gridlock once", description=r"^(Gridlock\|)?(?P<party>End of Gridlock run \d+)$")
+        new("account.statement.rule.line", rule=once, amount="0", party=cooperative)
+        new("account.statement.rule.line", rule=once, amount="1")
         (journal,) = find("account.journal", ("type", "=", "cash"))
         self.bank = new("account.invoice.payment.method", name="Bank", journal=journal, debit_account=cash, credit_account=cash)
 

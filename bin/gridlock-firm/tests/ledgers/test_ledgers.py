@@ -204,7 +204,7 @@ class Ledgers(unittest.TestCase):
         validate(Path(__file__).parents[4] / "crates/bookkeeping/tests/fixtures/camt.053.xml", "08")
         ofx = OFXTree()
         ofx.parse(self.folder / "statement.ofx")
-        self.assertEqual([it.name for it in ofx.convert().statements[0].transactions], ["Mühle & Söhne <1>"] * 4)
+        self.assertEqual([it.name for it in ofx.convert().statements[0].transactions], ["Mühle & Söhne <1>"] * 4 + ["Gridlock"])
         self.assertEqual(self.connect(self.both), [])
         self.check(self.baker)
         del self.open[MILL, own_number]
@@ -213,16 +213,20 @@ class Ledgers(unittest.TestCase):
     def test_a_bank_statement_that_is_imported_twice_is_booked_once(self):
         self.found()
         self.trade(5000, "7")
-        self.trade(300)
-        self.assertEqual(self.connect(self.both), [])
-        self.night()
-        file = self.folder / "statement.xml"
-        self.firm(BAKER).run("statement", out=file)
-        self.baker.import_statement(file, "camt_053_001")
-        self.check(self.baker)
-        self.baker.import_statement(file, "camt_053_001")
-        with self.assertRaises(AssertionError, msg="known bug: Tryton books a reference again"):
-            self.check(self.baker)
+        files = {}
+        for run, first in (1, "xml"), (2, "ofx"), (3, "xml"):
+            self.trade(300)
+            self.assertEqual(self.connect([self.baker], f"--booked-through={run - 1}") + self.connect([self.mill]), [])
+            self.night()
+            for extension, file_format in ("xml", "camt_053_001"), ("ofx", "ofx"):
+                files[run, extension] = (self.folder / f"{run}.{extension}", file_format)
+                self.firm(BAKER).run("statement", out=files[run, extension][0])
+            self.assertEqual(self.baker.import_statement(*files[run, first]), [f"GL{run}-1", f"GL{run}-2"])
+            for again in files.values():
+                with undone(self.baker):
+                    with self.assertRaisesRegex(Exception, "end balance"):
+                        self.baker.import_statement(*again)
+                    self.check(self.baker)
 
     def test_what_needs_a_person_is_told_and_nothing_is_booked_twice(self):
         self.found()

@@ -142,6 +142,22 @@ fn a_clock_that_was_ahead_shuts_out_no_export_for_good() {
 }
 
 #[test]
+fn old_statements_can_be_taken_away_and_their_setoffs_still_count() {
+    let a = Desk::with(short_memory());
+    for night in 1..=40 {
+        a.send(&format!("1=100 >2=100 C/{night}=1"));
+        a.night("1=1 >2=1");
+    }
+    a.run("status");
+    (1..=30).for_each(|run| fs::remove_file(a.folder().join(format!("statements/{run}.statement"))).unwrap());
+    a.send("1=100 >2=100");
+    assert_eq!(a.offer(), "1=60 >2=60");
+    assert_eq!([count(&a, "statements"), count(&a, "books")], [10, 11]);
+    assert_eq!(a.run("verify")["statements"][0], 31);
+    assert_eq!(a.error_of("statement --offline --run 30"), "no_statement");
+}
+
+#[test]
 #[should_panic(expected = "known bug: a folder keeps every statement and its book")]
 fn a_folder_stops_growing_with_the_runs() {
     let a = Desk::with(short_memory());

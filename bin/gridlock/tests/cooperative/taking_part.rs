@@ -132,13 +132,16 @@ fn a_watched_export_is_set_off_longest_overdue_first_and_not_just_before_it_is_p
     assert_eq!(workdir.column("A", 1, "reason")[1], "dropped_out");
 
     // A books the statement and B does not. Each is told once. A's amounts do not prove that it has booked, so its
-    // bills wait for its word: one has fallen, and another covers the one that has gone. It is asked about a refund.
+    // bills wait for its word: one has fallen, and another covers the one that has gone. It is asked for that word.
     export("A", [50, 100, 0, 100, 0]);
     export("B", [100, 100, 100, 100, 150]);
-    for (firm, held_back, refunds) in [("A", 2, 1), ("B", 0, 0)] {
+    for (firm, held_back, questions) in [("A", 2, 1), ("B", 0, 0)] {
         // Servers would see a book come later after a setoff, if telling of that came first.
         let [saved, problems @ .., setoff] = &watch(firm)[..] else { panic!("two events") };
-        assert_eq!(Vec::from_iter(problems.iter().map(|it| &it["error"]["code"])), vec!["refund"; refunds]);
+        assert_eq!(
+            Vec::from_iter(problems.iter().map(|it| &it["error"]["code"])),
+            vec!["say_what_is_booked"; questions]
+        );
         assert_eq!(
             (&setoff["event"], &setoff["payables"]["setoff_cents"]),
             (&json!("setoff"), &json!(15_000))

@@ -11,9 +11,10 @@ pub(crate) const ACCOUNT: &str = "GRIDLOCK";
 const OFX_HEADER: &str = "OFXHEADER:100\r\nDATA:OFXSGML\r\nVERSION:103\r\nSECURITY:NONE\r\nENCODING:UTF-8\r\n\
     CHARSET:NONE\r\nCOMPRESSION:NONE\r\nOLDFILEUID:NONE\r\nNEWFILEUID:NONE\r\n\r\n";
 
-/// One setoff.
+/// One setoff, or the line that ends them.
 struct Entry<'a> {
-    row: &'a Row,
+    side: Side,
+    firm: &'a str,
     /// No other setoff of the firm's has it, and it is the same whichever computer writes it.
     reference: String,
     amount: String,
@@ -45,13 +46,13 @@ impl Statement {
             statement.push(group("Bal", &balance));
         }
         for it in self.entries()? {
-            let (direction, party) = match it.row.side {
+            let (direction, party) = match it.side {
                 Side::Payable => ("DBIT", "RltdPties/Cdtr/Nm"),
                 Side::Receivable => ("CRDT", "RltdPties/Dbtr/Nm"),
             };
             let details = [
                 group("Refs", &[element("AcctSvcrRef", &it.reference), element("EndToEndId", &it.reference)]),
-                text(party, it.row.firm(), 140),
+                text(party, it.firm, 140),
                 text("RmtInf/Ustrd", &it.description, 140),
             ];
             let entry = [
@@ -80,7 +81,7 @@ impl Statement {
         let noon = date.replace('-', "") + "120000";
         let mut transactions = vec![element("DTSTART", &noon), element("DTEND", &noon)];
         for it in self.entries()? {
-            let (kind, sign) = match it.row.side {
+            let (kind, sign) = match it.side {
                 Side::Payable => ("DEBIT", "-"),
                 Side::Receivable => ("CREDIT", ""),
             };
@@ -89,7 +90,7 @@ impl Statement {
                 element("DTPOSTED", &noon),
                 element("TRNAMT", format!("{sign}{}", it.amount)),
                 element("FITID", &it.reference),
-                text("NAME", it.row.firm(), 32),
+                text("NAME", it.firm, 32),
                 text("MEMO", &it.description, 255),
             ];
             transactions.push(group("STMTTRN", &transaction));
@@ -120,13 +121,22 @@ impl Statement {
             let Row { counterparty, number, ledger_id, sums, .. } = row;
             let id = ledger_id.as_ref().unwrap_or(number).replace('|', " ");
             Entry {
-                row,
+                side: row.side,
+                firm: row.firm(),
                 reference: format!("GL{run}-{serial}"),
                 amount: format!("{:#}", Money::cents(sums.setoff_cents)),
                 description: format!("Gridlock run {run}, invoice {number} | {counterparty} | {id}"),
             }
         });
-        Ok(entries.collect())
+        // Tryton checks no reference, but a rule there can find out whether it has seen this text before.
+        let end = Entry {
+            side: Side::Receivable,
+            firm: "Gridlock",
+            reference: format!("GL{run}-END"),
+            amount: format!("{:#}", Money::cents(0)),
+            description: format!("End of Gridlock run {run}"),
+        };
+        Ok(entries.chain([end]).collect())
     }
 }
 

@@ -111,7 +111,7 @@ impl std::fmt::Display for Reason {
             Self::Matched => "matched",
             Self::AmountDiffers => "the other firm has another amount",
             Self::NotFound => "not found, or the other firm does not tell",
-            Self::DroppedOut => "had dropped out, as you chose",
+            Self::DroppedOut => "had dropped out",
         })
     }
 }

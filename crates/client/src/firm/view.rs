@@ -136,15 +136,15 @@ impl Listed {
     }
 }
 
+fn open_rows(sheet: &Sheet) -> impl Fn(&Key, &Row) -> bool {
+    let credited = sheet.credited();
+    move |key, row| row.is_open() && !credited.contains_key(key)
+}
+
 fn listed(sheet: &Sheet) -> Vec<Listed> {
     let listed = |(_, invoice, row): (_, &Invoice, &Row)| Listed::new(invoice.clone(), row, sheet.choices);
-    let credited = sheet.credited();
-    sheet
-        .listed()
-        .into_iter()
-        .filter(|(key, _, row)| row.is_open() && !credited.contains_key(key))
-        .map(listed)
-        .collect()
+    let is_open = open_rows(sheet);
+    sheet.listed().into_iter().filter(|(key, _, row)| is_open(key, row)).map(listed).collect()
 }
 
 impl Firm {
@@ -211,6 +211,28 @@ impl Firm {
     pub fn sent_as(&self, book: BookId) -> Result<(Vec<Listed>, Choices), Error> {
         let book = self.open_book(book)?;
         Ok((listed(&book.sheet), book.sheet.choices))
+    }
+
+    /// Calls `visit` with each of those invoices and its [last day](Listed::last_day), in no particular order. For a
+    /// large book that is much quicker.
+    pub fn visit_sent(
+        &self,
+        book: BookId,
+        mut visit: impl FnMut(Key, &Invoice, Option<Day>),
+    ) -> Result<(), Error> {
+        let sheet = &self.open_book(book)?.sheet;
+        let is_open = open_rows(sheet);
+        for (&key, row) in sheet.rows.iter().filter(|(key, row)| is_open(key, row)) {
+            row.invoice.iter().for_each(|invoice| visit(key, invoice, sheet.choices.last_day(row)));
+        }
+        Ok(())
+    }
+
+    /// Opens the newest book ahead of its use, as another thread can while files are read. Errors wait for that use.
+    pub fn read_ahead(&self) {
+        if let Ok(Some(book)) = self.saved_book() {
+            self.open_book(book).ok();
+        }
     }
 
     /// What the last setoff left of each number that has had one lately.

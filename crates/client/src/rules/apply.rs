@@ -341,6 +341,7 @@ impl Sheet {
             }
         }
         self.forget_einvoices_like(other, is_recent);
+        self.marks_lost_on = self.marks_lost_on.max(other.marks_lost_on.min(Some(today)));
         self.barred.add_all(&other.barred);
         for (&key, row) in &mut self.rows {
             row.is_withdrawn |= self.barred.remove(key);
