@@ -2,9 +2,10 @@
 //!
 //! They say how fast a committee ought to be, which servers had better stand by, and how long the next run will take.
 //! Whatever disturbs a measurement makes a link seem slower, which replaces no committee but gives liars time. So of round
-//! trips, which cost little to measure, the shortest of the last minutes counts.
+//! trips, which cost little to measure, the shortest of the last minutes counts, and of rates the better of two.
 
 use std::{
+    ops::RangeInclusive,
     sync::atomic::Ordering,
     time::{Duration, Instant},
 };
@@ -120,7 +121,7 @@ impl Probe<'_> {
         let bytes = probe_bytes(slots as u64);
         if bytes >= SHORTEST_PROBE_BYTES {
             // An earlier rate may no longer be true, and one that is too high would have healthy committees aborted.
-            let rate = self.measure_rate(bytes).or_else(|| self.measure_rate(bytes));
+            let rate = self.measure_rate(bytes).max(self.measure_rate(bytes));
             let kilobytes_a_second = &mut self.cx.links.lock().kilobytes_a_second;
             *kilobytes_a_second = rate.unwrap_or(*kilobytes_a_second / 2);
         }
@@ -201,21 +202,31 @@ fn arrivals(cx: &Context, bytes: usize) -> Vec<Vec<Arrival>> {
 /// What all peers sent together, or what this server sent meanwhile if that is more: two liars who take their share
 /// of each link and send nothing leave ours part empty one way, but not the other. It is less if a committee cannot do
 /// without a peer that sent far less than its share.
+///
+/// A quick peer may be done before the second half, and then seems slow in it. So the whole time counts if that is better.
 fn bytes_a_second(arrivals: &[Vec<Arrival>]) -> Option<f64> {
     let mut ends = Vec::from_iter(arrivals.iter().filter_map(|pieces| Some(pieces.last()?.0)));
     ends.sort_unstable();
     let end = *ends.get(USUAL_RANK)?;
-    let is_counted = |(time, _): &&Arrival| (end / 2..=end).contains(time);
+    let second_half = end / 2..=end;
+    let sent = || arrivals.iter().flatten().filter(|it| second_half.contains(&it.0)).map(|&(_, sent)| sent);
+    let sent = sent().max()? - sent().min()?;
+    let rates = [rate_within(arrivals, second_half, sent), rate_within(arrivals, Duration::ZERO..=end, 0)];
+    rates.into_iter().flatten().reduce(f64::max)
+}
+
+/// The same for some `times`, in which this server has `sent` so many pieces.
+fn rate_within(arrivals: &[Vec<Arrival>], times: RangeInclusive<Duration>, sent: usize) -> Option<f64> {
+    let is_counted = |(time, _): &&Arrival| times.contains(time);
     let mut counts = Vec::from_iter(arrivals.iter().map(|pieces| pieces.iter().filter(is_counted).count()));
     counts.sort_unstable_by(|a, b| b.cmp(a));
-    let sent = || arrivals.iter().flatten().filter(is_counted).map(|&(_, sent)| sent);
-    let sent = sent().max()? - sent().min()?;
-    tracing::debug!(?counts, sent, ?end, "pieces that came from each peer");
+    tracing::debug!(?counts, sent, ?times, "pieces that came from each peer");
     let needed = counts.get(NEEDED_RANK).or(counts.last())?;
     // What is sent may only be filling buffers, so it counts for no more than six such peers would have sent.
     let pieces = counts.iter().sum::<usize>().max(sent.min(needed * (ServerId::COUNT - 1)));
     let pieces = (pieces as f64).min((needed * counts.len()) as f64 / FAIR_SHARE);
-    (pieces > 0.0).then(|| pieces * PROBE_PIECE_BYTES as f64 / (end / 2).as_secs_f64())
+    let seconds = (*times.end() - *times.start()).as_secs_f64();
+    (pieces > 0.0).then(|| pieces * PROBE_PIECE_BYTES as f64 / seconds)
 }
 
 fn round_trip(cx: &Context, peer: ServerId) -> Option<Duration> {
@@ -281,6 +292,17 @@ mod tests {
     #[test]
     fn liars_who_download_and_send_nothing_do_not_lower_the_rate() {
         assert!((1780.0..1850.0).contains(&measured(&[300; 4], 1800)));
+    }
+
+    /// Two others are down, or liars who send nothing. The link carries 1,200 pieces a second throughout.
+    #[test]
+    fn a_peer_that_is_done_early_does_not_pass_for_a_slow_one() {
+        let sends = |from_ms: u64, to_ms: u64| {
+            let at = move |piece| Duration::from_millis(from_ms + (to_ms - from_ms) * piece / 300);
+            Vec::from_iter((1..=300).map(|piece| (at(piece), 0)))
+        };
+        let arrivals = [sends(0, 520), sends(0, 520), sends(480, 1000), sends(480, 1000)];
+        assert_eq!(bytes_a_second(&arrivals), Some(1200.0 * PROBE_PIECE_BYTES as f64));
     }
 
     #[test]
