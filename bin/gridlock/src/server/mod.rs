@@ -1,5 +1,7 @@
 //! `gridlock server`: one operator's server.
 
+mod last_words;
+
 use std::io::{self, IsTerminal};
 use std::os::unix::fs::{MetadataExt, lchown};
 use std::os::unix::process::CommandExt;
@@ -11,6 +13,8 @@ use gridlock_client::Client;
 use gridlock_server::{ServerDir, ServerError};
 use serde_json::json;
 use tracing_subscriber::EnvFilter;
+
+use last_words::{exit_when_stdin_closes, log_fatal_signals};
 
 // More detail is off by default, since it would bury what matters, and the library's warnings are bounded only by
 // the rate of messages. It gains a trace of what the server does, which was not measured. Turn it on with
@@ -106,6 +110,7 @@ pub fn run(args: Args, json: bool) -> anyhow::Result<()> {
         }
         Command::Run { dir, exit_with_stdin } => {
             start_logging(json);
+            log_fatal_signals()?;
             if exit_with_stdin {
                 exit_when_stdin_closes();
             }
@@ -120,6 +125,7 @@ pub fn run(args: Args, json: bool) -> anyhow::Result<()> {
         }
         Command::Work { dir, listen, exit_with_stdin } => {
             start_logging(json);
+            log_fatal_signals()?;
             if exit_with_stdin {
                 exit_when_stdin_closes();
             }
@@ -144,13 +150,6 @@ pub fn run(args: Args, json: bool) -> anyhow::Result<()> {
         }
     }
     Ok(())
-}
-
-fn exit_when_stdin_closes() {
-    std::thread::spawn(|| {
-        let _ = io::copy(&mut io::stdin(), &mut io::sink());
-        process::exit(0);
-    });
 }
 
 /// Asks the peers for amendments, and says whether it has stored any. One may have moved this server while it was down,
