@@ -92,6 +92,8 @@ pub enum WorkerHealth {
     CutOff,
     /// It has failed twice in the run in progress.
     SittingOut,
+    /// The other members could not call it when its server last joined a committee.
+    Unreachable,
 }
 
 impl WorkerHealth {
@@ -103,6 +105,7 @@ impl WorkerHealth {
             Self::OtherRelease => "runs another release than its server",
             Self::CutOff => "reaches fewer than three of the other servers",
             Self::SittingOut => "has failed twice, and sits out the rest of this run",
+            Self::Unreachable => "could not be called by the other operators when they last tried",
         }
     }
 }

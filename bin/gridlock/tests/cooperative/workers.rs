@@ -1,13 +1,15 @@
 //! Operators that are several machines, as in `docs/shards.md`.
 
 use std::net::{Shutdown, TcpListener, TcpStream};
+use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
+use std::process::{Command, Stdio};
 use std::{fs, io};
 
 use gridlock_cluster::{Cluster, Founding, Lifetime};
 use gridlock_protocol::ServerId;
 use gridlock_server::ServerDir;
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -22,7 +24,10 @@ struct Night {
 
 impl Night {
     fn with(machines: usize) -> Self {
-        let dir = TempDir::new().unwrap();
+        Self::in_folder(TempDir::new().unwrap(), machines)
+    }
+
+    fn in_folder(dir: TempDir, machines: usize) -> Self {
         gridlock(dir.path(), "generate --economy market --firms 8 --invoices 100 --no-shows 0.1 --out e.csv");
         gridlock(dir.path(), &format!("local --dir d --machines {machines}"));
         let night = Self {
@@ -111,21 +116,16 @@ fn workers_that_are_killed_or_paused_cost_one_attempt_and_never_the_result() {
     wait_for("all to be back", || night.status("").contains("14 of 14 workers are ready"));
 }
 
-/// The worker is listed behind a door that lets one call through at a time, which is its server's.
-#[test]
-#[should_panic(expected = "known bug: a worker that no other operator can call counts as ready")]
-fn a_worker_that_only_its_server_reaches_is_not_ready() {
-    let dir = TempDir::new().unwrap();
-    Cluster::found(dir.path(), &Founding { machines: 2, ..Founding::default() }).unwrap();
-    let cluster = Cluster::open(BINARY.as_ref(), dir.path(), Lifetime::WithUs).unwrap();
+/// Server 1's worker is listed behind a door that lets one call through at a time, which is its server's.
+fn found_with_a_hidden_worker(dir: &Path) -> Cluster {
+    Cluster::found(dir, &Founding { machines: 2, ..Founding::default() }).unwrap();
+    let cluster = Cluster::open(BINARY.as_ref(), dir, Lifetime::WithUs).unwrap();
     let server = ServerDir::new(cluster.server_dir(ServerId::ALL[0]));
     let worker = server.settings().unwrap().workers.remove(0);
     let door = TcpListener::bind("127.0.0.1:0").unwrap();
     let settings = fs::read_to_string(server.settings_path()).unwrap();
     fs::write(server.settings_path(), settings.replace(&worker, &door.local_addr().unwrap().to_string()))
         .unwrap();
-    let status = || gridlock(dir.path(), "status --charter charter.toml");
-    gridlock(dir.path(), "local --dir .");
 
     std::thread::spawn(move || {
         let forward = |mut from: &TcpStream, mut to: &TcpStream| {
@@ -140,9 +140,56 @@ fn a_worker_that_only_its_server_reaches_is_not_ready() {
             });
         }
     });
+    cluster
+}
+
+/// With two servers down, its operator is needed.
+#[test]
+fn a_worker_that_only_its_server_reaches_is_left_out_and_costs_no_attempt() {
+    let dir = TempDir::new().unwrap();
+    let _cluster = found_with_a_hidden_worker(&dir.path().join("d"));
+    let night = Night::in_folder(dir, 2);
+    wait_for("all workers", || night.status("").contains("7 of 7 workers are ready"));
+    night.cluster.kill(&ServerId::ALL[5..]);
+    night.simulate("--steps close");
+
+    night.wait_for_a_checkpoint_of_attempt(0);
+    assert!(night.log(ServerId::ALL[0]).contains("shards=2 workers=[]"));
+    let status = night.status("");
+    assert!(status.contains("4 of 5 workers") && status.contains("Worker 1 of server 1 could not be called"));
+}
+
+#[test]
+#[should_panic(expected = "known bug: a worker that no other operator can call counts as ready")]
+fn a_worker_that_only_its_server_reaches_is_not_ready() {
+    let dir = TempDir::new().unwrap();
+    let _cluster = found_with_a_hidden_worker(dir.path());
+    let status = || gridlock(dir.path(), "status --charter charter.toml");
+    gridlock(dir.path(), "local --dir .");
     wait_for("its answer", || !status().contains("Worker 1 of server 1 does not answer"));
     let is_named = status().contains("Worker 1 of server 1");
     assert!(is_named, "known bug: a worker that no other operator can call counts as ready");
+}
+
+/// A signal for a paused process waits until that goes on.
+#[test]
+fn a_worker_names_the_signal_that_ends_it_and_outlives_a_hang_up_under_nohup() {
+    let dir = TempDir::new().unwrap();
+    Cluster::found(dir.path(), &Founding::default()).unwrap();
+    let mut worker = Command::new("nohup")
+        .args([BINARY, "server", "work", "--dir", "server-1", "--listen", "127.0.0.1:0", "--exit-with-stdin"])
+        .current_dir(dir.path())
+        .stdin(Stdio::piped())
+        .stderr(fs::File::create(dir.path().join("log")).unwrap())
+        .spawn()
+        .unwrap();
+    let _stdin = worker.stdin.take();
+    wait_for("its start", || read(dir.path(), "log").contains("waiting for the server"));
+    for signal in [Signal::HUP, Signal::STOP, Signal::TERM, Signal::CONT] {
+        kill_process(Pid::from_child(&worker), signal).unwrap();
+    }
+    assert_eq!(worker.wait().unwrap().signal(), Some(Signal::TERM.as_raw()));
+    assert!(read(dir.path(), "log").contains(r#"stopping on a signal signal="SIGTERM""#));
 }
 
 fn refusal(dir: &Path, words: &str) -> String {

@@ -69,8 +69,10 @@ pub(crate) enum ControlMessage {
     Conclusion,
     /// How many machines the sender has.
     Machines,
-    /// Where it runs each shard.
+    /// Where its workers are, or where it runs each shard.
     Addresses,
+    /// The workers that it could not call.
+    Missed,
 }
 
 impl ControlMessage {

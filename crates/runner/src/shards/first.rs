@@ -4,7 +4,7 @@ use gridlock_circuit::Fabric;
 use gridlock_platform::thread;
 use gridlock_rules::run::Complaint;
 
-use super::{assignment::Assignment, follower, placement::Placement, site::Site};
+use super::{assignment::Assignment, follower, placement::Placement, reach, site::Site};
 use crate::{
     links::{Meter, TlsChannel},
     member::{MemberContext, computing},
@@ -19,7 +19,7 @@ pub(crate) fn with_shards(
     first: impl FnOnce(TlsChannel, Fabric) -> Result<(), Complaint>,
 ) -> Result<(), Complaint> {
     let MemberContext { cx, active, attempt, books, meter, .. } = context;
-    let placement = Placement::agree(&mut control, cx.workers.fit_for(active.run))?;
+    let placement = place(context, &mut control)?;
     if placement.shards() == 1 {
         return first(control, Fabric::default());
     }
@@ -47,6 +47,27 @@ pub(crate) fn with_shards(
         culprit.into_iter().for_each(|address| cx.workers.strike(address, active.run));
         outcome
     })
+}
+
+/// Leaves out the workers that the other members cannot call, before they cost an attempt.
+fn place(context: &MemberContext<'_>, control: &mut TlsChannel) -> Result<Placement, Complaint> {
+    let MemberContext { cx, active, meter, .. } = context;
+    let workers = cx.workers.fit_for(active.run);
+    let with_all = Placement::agree(control, workers.clone())?;
+    if with_all.shards() == 1 {
+        return Ok(with_all);
+    }
+    let are_reached = reach::are_reached(control, &cx.port, meter, &workers)?;
+    let mut reached = Vec::new();
+    for (worker, is_reached) in workers.into_iter().zip(are_reached) {
+        cx.workers.note_reach(&worker, active.run, is_reached);
+        if is_reached {
+            reached.push(worker);
+        } else {
+            tracing::warn!(worker, "the other members cannot call a worker");
+        }
+    }
+    Placement::agree(control, reached)
 }
 
 /// Counts the other shards' bytes and waits as the member's own, and stops them when the member has halted.

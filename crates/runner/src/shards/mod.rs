@@ -1,7 +1,8 @@
 //! An operator that is several machines: its server, and some workers. `docs/shards.md` has the design.
 //!
-//! The server keeps a [`roll`] of its workers. At the start of an attempt the members agree on a number of shards, and
-//! each chooses a [`placement`] for its own. Every machine then runs a [`site`], with a [`line`] to each other one.
+//! The server keeps a [`roll`] of its workers. At the start of an attempt the members see which they [`reach`], and
+//! agree on a number of shards. Each chooses a [`placement`] for its own. Every machine then runs a [`site`], with a
+//! [`line`] to each other one.
 //! The [`first`] shard is the server's own thread of the attempt. It gives [`orders`], and each other is a [`follower`].
 
 mod assignment;
@@ -11,6 +12,7 @@ mod follower;
 mod line;
 mod orders;
 mod placement;
+mod reach;
 pub(crate) mod roll;
 mod site;
 mod worker;

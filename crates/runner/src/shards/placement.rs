@@ -56,6 +56,25 @@ fn shards_for(mut machines: Vec<u8>) -> usize {
     usize::from(machines[machines.len() / 2]).clamp(1, most)
 }
 
+/// Gives each address in the other members' lists, with its place. All lists are as long as our `own`.
+pub(super) fn swap_addresses<'a>(
+    control: &mut TlsChannel,
+    own: impl Iterator<Item = Option<&'a str>>,
+) -> Result<Vec<(ServerId, usize, String)>, Complaint> {
+    let own = String::from_iter(own.map(|address| format!("{:ADDRESS_BYTES$}", address.unwrap_or_default())));
+    let mut theirs = Vec::new();
+    for (peer, addresses) in control.swap(ControlMessage::Addresses.topic(), own.as_bytes())? {
+        for (at, address) in addresses.chunks(ADDRESS_BYTES).enumerate() {
+            match str::from_utf8(address.trim_ascii_end()) {
+                Ok("") => {}
+                Ok(address) if is_an_address(address) => theirs.push((peer, at, address.into())),
+                _ => return Err(RunFault::CheckFailed.by(peer)),
+            }
+        }
+    }
+    Ok(theirs)
+}
+
 impl Placement {
     /// If liars tell members different numbers of machines, the next message has the wrong topic or length.
     pub fn agree(control: &mut TlsChannel, mut workers: Vec<String>) -> Result<Self, Complaint> {
@@ -68,18 +87,9 @@ impl Placement {
             return Ok(placement);
         }
 
-        let address = |shard| placement.address(placement.machine_of(shard)).unwrap_or_default();
-        let own = String::from_iter((1..shards).map(|shard| format!("{:ADDRESS_BYTES$}", address(shard))));
-        for (peer, addresses) in control.swap(ControlMessage::Addresses.topic(), own.as_bytes())? {
-            for (counterparts, address) in
-                placement.counterparts[1..].iter_mut().zip(addresses.chunks(ADDRESS_BYTES))
-            {
-                match str::from_utf8(address.trim_ascii_end()) {
-                    Ok("") => {}
-                    Ok(address) if is_an_address(address) => drop(counterparts.insert(peer, address.into())),
-                    _ => return Err(RunFault::CheckFailed.by(peer)),
-                }
-            }
+        let own = (1..shards).map(|shard| placement.address(placement.machine_of(shard)));
+        for (peer, at, address) in swap_addresses(control, own)? {
+            placement.counterparts[1 + at].insert(peer, address);
         }
         Ok(placement)
     }

@@ -26,17 +26,20 @@ const MOST_STRIKES: usize = 2;
 #[derive(Default)]
 pub(crate) struct Roll(Vec<Worker>);
 
+#[derive(Default)]
 struct Worker {
     address: String,
     /// Its last answer, unless it has failed to answer since.
     report: Mutex<Option<Report>>,
     /// The run of each attempt that it has ended lately.
     strikes: Mutex<Vec<RunId>>,
+    /// The run in which the other members could not call it, unless they have since.
+    missed_in: Mutex<Option<RunId>>,
 }
 
 impl Roll {
     pub fn new(addresses: Vec<String>) -> Self {
-        let worker = |address| Worker { address, report: Mutex::default(), strikes: Mutex::default() };
+        let worker = |address| Worker { address, ..Worker::default() };
         Self(addresses.into_iter().map(worker).collect())
     }
 
@@ -47,9 +50,13 @@ impl Roll {
         });
     }
 
-    /// The addresses of those that can have a shard now.
+    /// The addresses of those that can have a shard now, if the other members reach them.
     pub fn fit_for(&self, run: RunId) -> Vec<String> {
-        let fit = self.0.iter().filter(|worker| worker.status(Some(run)).health == WorkerHealth::Ready);
+        let fit = self.0.iter().filter(|worker| match worker.status(Some(run)).health {
+            // A call that nobody answers holds the committee up, so it is tried once in a run.
+            WorkerHealth::Unreachable => *worker.missed_in.lock() != Some(run),
+            health => health == WorkerHealth::Ready,
+        });
         fit.map(|worker| worker.address.clone()).collect()
     }
 
@@ -63,6 +70,12 @@ impl Roll {
             let mut strikes = worker.strikes.lock();
             strikes.retain(|&earlier| earlier == run);
             strikes.push(run);
+        }
+    }
+
+    pub fn note_reach(&self, address: &str, run: RunId, is_reached: bool) {
+        for worker in self.0.iter().filter(|worker| worker.address == address) {
+            *worker.missed_in.lock() = (!is_reached).then_some(run);
         }
     }
 
@@ -83,6 +96,7 @@ impl Worker {
             }
             Some(report) if report.servers_reached < FEWEST_SERVERS_REACHED => WorkerHealth::CutOff,
             Some(_) if strikes >= MOST_STRIKES => WorkerHealth::SittingOut,
+            Some(_) if self.missed_in.lock().is_some() => WorkerHealth::Unreachable,
             Some(_) => WorkerHealth::Ready,
         };
         WorkerStatus { health, peak_rss_bytes: report.as_ref().map_or(0, |report| report.peak_rss_bytes) }
