@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use super::{LinkSpeed, Timing, Work, nights::Night};
+use super::{LinkSpeed, Timing, Work, nights::Night, work::SLOWEST_PROCESSORS};
 
 /// A night may take this part longer than the best. It is what liars can add without leaving evidence.
 pub(super) const MARGIN: f64 = 0.05;
@@ -109,7 +109,11 @@ impl Timetable {
 /// not make up for that, since it may have been hidden behind the rest.
 fn extra_seconds((then, old_links): (Work, LinkSpeed), (now, links): (Work, LinkSpeed)) -> f64 {
     let of_links = old_links.worse(links).measured_seconds(now) - old_links.measured_seconds(now);
-    PACE * (of_links + now.processor_ms.saturating_sub(then.processor_ms) as f64 / 1e3)
+    let usual_s = (1.0 + MARGIN) * then.processor_ms as f64 / 1e3;
+    let of_processors = (now.processor_ms as f64 / 1e3 - usual_s).max(0.0);
+    // The slowest member loses more than the middle one. That counts up to twice the usual, so a flood gains little by it.
+    let of_the_slowest = (SLOWEST_PROCESSORS - 1.0) * of_processors.min(usual_s);
+    PACE * (of_links + of_processors + of_the_slowest)
 }
 
 fn duration(seconds: f64) -> Duration {

@@ -16,7 +16,7 @@ const BYTES_A_THOUSAND_GATES: u64 = 180;
 const FASTEST_KILOBYTES_A_SECOND: u32 = 400_000;
 const SHORTEST_ROUND_TRIP_US: u32 = 2000;
 /// The slowest member sets the pace, and equal machines differ by half from one host to the next.
-const SLOWEST_PROCESSORS: f64 = 1.5;
+pub(super) const SLOWEST_PROCESSORS: f64 = 1.5;
 /// A file may come from three peers at once, so each may take three times its link time.
 const LINK_TIMES_A_TRANSFER: u32 = 3;
 /// Two liars may each use that up and then spoil the last byte, before an honest peer is asked.
