@@ -17,6 +17,8 @@ pub struct Setting {
     pub storing_s: f64,
     /// From casting a vote until it is in the log.
     pub log_s: f64,
+    /// How far a member's processor time is from the middle one's, at most. In each interval it varies by twice that more.
+    pub unevenness: f64,
 }
 
 /// Half an hour, in intervals of 3 s.
@@ -28,6 +30,7 @@ pub const NEAR: Setting = Setting {
     set_up: 1.1,
     storing_s: 0.6,
     log_s: 0.15,
+    unevenness: 0.0,
 };
 /// An hour, in intervals of 6 s.
 pub const FAR: Setting = Setting {
@@ -38,6 +41,18 @@ pub const FAR: Setting = Setting {
     set_up: 1.0,
     storing_s: 1.2,
     log_s: 0.25,
+    unevenness: 0.0,
+};
+/// Those two are what the rules were designed for. This is the night of `journal/why-liars-halved-the-pace.md`.
+pub const MEASURED: Setting = Setting {
+    links: LinkSpeed { kilobytes_a_second: 350_000, round_trip_us: 2500 },
+    work: Work { bytes: 486_000_000, layers: 162, processor_ms: 1440 },
+    pace: 1.15,
+    intervals: 544,
+    set_up: 1.3,
+    storing_s: 1.3,
+    log_s: 0.15,
+    unevenness: 0.15,
 };
 
 /// What the liars do with one committee.
@@ -230,6 +245,13 @@ impl Play<'_> {
         nominal_s * kind * luck * self.scene.slower_unseen + stall_s
     }
 
+    fn work_in_seat(&self, seat: usize, work: Work) -> Work {
+        let off_the_middle = |rank: usize| (rank % MEMBERS) as f64 / 2.0 - 1.0;
+        let difference = off_the_middle(seat) + 2.0 * off_the_middle(2 * seat + self.saved() as usize);
+        let processor_ms = times(work, 1.0 + self.scene.setting.unevenness * difference).processor_ms;
+        Work { processor_ms, ..work }
+    }
+
     fn interval(&mut self, committee: Servers, turn: Option<Turn>, age: u32) {
         let Setting { links, work, intervals, set_up, storing_s, log_s, .. } = self.scene.setting;
         let mut work = times(work, if age == 0 { 1.0 + set_up } else { 1.0 });
@@ -294,8 +316,12 @@ impl Play<'_> {
         }
         let number = self.saved() + 1;
         let checkpoint = Checkpoint { number, manifest: NO_BLOB, progress_ppm: progress_ppm(number) };
-        let timing = self.timetable.timing(took, work, began_ppm, links);
-        self.log.cast(committee, Vote::Checkpoint { checkpoint, timing });
+        for (seat, member) in committee.iter().enumerate() {
+            let timing = self.timetable.timing(took, self.work_in_seat(seat, work), began_ppm, links);
+            let lies = Timing { took_ms: 0, scheduled_ms: u32::MAX, ..timing };
+            let timing = if self.scene.liars.contains(member) { lies } else { timing };
+            self.log.cast(Servers::of([member]), Vote::Checkpoint { checkpoint, timing });
+        }
         self.fruitful_visits
             .extend(self.scene.visits_s.map(|(there_s, away_s)| (self.now_s / (there_s + away_s)) as u64));
         if self.log.committee().is_none() {

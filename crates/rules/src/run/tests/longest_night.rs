@@ -5,7 +5,7 @@
 //! night no shorter.
 
 use super::{
-    clocked::{Ending, FAR, NEAR, STALL, Scene, Setting, Turn},
+    clocked::{Ending, FAR, MEASURED, NEAR, STALL, Scene, Setting, Turn},
     *,
 };
 
@@ -91,27 +91,24 @@ fn they_add_little_more_on_slower_machines_or_if_they_hold_each_vote_up_for_a_se
     }
 }
 
-/// At full size nearby, an iteration was measured at 2.1 s and a set-up at 6.2 s, with getting ready.
 #[test]
-#[should_panic(expected = "known bug: twenty set-ups take too long")]
-fn two_liars_add_a_quarter_at_most_with_the_set_up_that_was_measured() {
-    let work = Work { bytes: 210_000_000, layers: 119, processor_ms: 889 };
-    let setting = Setting { work, intervals: 800, set_up: 6.2 / 2.1, ..NEAR };
-    let added = most_added(&after_a_healthy_night(setting), Scene::healthy(setting), CHANGES_TRIED / 3);
-    assert!(added <= 25.0, "known bug: twenty set-ups take too long");
+#[should_panic(expected = "known bug: liars add more to the night that was measured")]
+fn two_liars_add_a_quarter_at_most_to_the_night_that_was_measured() {
+    let added = most_added(&after_a_healthy_night(MEASURED), Scene::healthy(MEASURED), CHANGES_TRIED / 3);
+    assert!(added <= 25.0, "known bug: liars add more to the night that was measured");
 }
 
 /// See `journal/bug-a-first-night-has-no-pace.md`.
 #[test]
 #[should_panic(expected = "known bug: liars add more to a first night")]
 fn two_liars_add_a_quarter_at_most_to_a_first_night() {
-    let added = [NEAR, FAR].map(|it| most_added(&Log::new(), Scene::healthy(it), CHANGES_TRIED));
+    let added = [NEAR, FAR, MEASURED].map(|it| most_added(&Log::new(), Scene::healthy(it), CHANGES_TRIED));
     assert!(added.iter().all(|&percent| percent <= 25.0), "known bug: liars add more to a first night");
 }
 
 #[test]
 fn a_healthy_night_replaces_no_committee_even_on_slower_machines() {
-    for setting in [NEAR, FAR] {
+    for setting in [NEAR, FAR, MEASURED] {
         for log in [Log::new(), after_a_healthy_night(setting)] {
             for (seed, slower_processors) in (0..40).zip([1.0, 1.15].into_iter().cycle()) {
                 let scene = Scene { seed, slower_processors, ..Scene::healthy(setting) };
@@ -122,9 +119,19 @@ fn a_healthy_night_replaces_no_committee_even_on_slower_machines() {
 }
 
 #[test]
+fn nor_does_the_measured_night_on_processors_that_are_two_fifths_slower() {
+    for log in [Log::new(), after_a_healthy_night(MEASURED)] {
+        for seed in 0..20 {
+            let scene = Scene { seed, slower_processors: 1.4, ..Scene::healthy(MEASURED) };
+            assert_eq!(scene.play(&mut log.clone()).changes, 0, "{scene:?}");
+        }
+    }
+}
+
+#[test]
 fn a_night_that_is_slow_for_no_visible_reason_loses_little_in_looking_for_a_better_committee() {
     for (setting, slower_unseen) in
-        [NEAR, FAR].into_iter().flat_map(|it| [1.15, 2.0, 10.0].map(|by| (it, by)))
+        [NEAR, FAR, MEASURED].into_iter().flat_map(|it| [1.15, 2.0, 10.0].map(|by| (it, by)))
     {
         for log in [after_a_healthy_night(setting), Log::new()] {
             let least_s = slower_unseen * Scene::healthy(setting).play(&mut log.clone()).seconds;

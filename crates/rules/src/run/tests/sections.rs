@@ -1,10 +1,10 @@
-//! A full-size night takes hours, so one section of the timetable lasts many minutes and mixes kinds of step.
+//! Kinds of step differ in pace, and a section of the timetable need not have the same kind on every night.
 
 use super::*;
 
 const NEAR: LinkSpeed = LinkSpeed { kilobytes_a_second: 300_000, round_trip_us: 2000 };
 const FAR: LinkSpeed = LinkSpeed { kilobytes_a_second: 118_000, round_trip_us: 20_000 };
-const INTERVAL_S: f64 = 40.0;
+const INTERVAL_S: f64 = 3.5;
 const BYTES_A_PROCESSOR_MS: u64 = 350_000;
 
 #[derive(Clone, Copy)]
@@ -13,37 +13,28 @@ enum Kind {
     Descent,
     Sweeps,
     Splitting,
-    Pivots,
+    Distribution,
 }
 
 /// A phase's kind of step, the progress at its end in thousandths, and its gigabytes and layers.
 type Phase = (Kind, u32, u64, u64);
 
-/// About those of 400,000 firms and 12 million invoices.
-const MARKET: [Phase; 10] = [
-    (Kind::Join, 200, 22, 3000),
-    (Kind::Descent, 302, 145, 50_000),
-    (Kind::Sweeps, 326, 15, 10_000),
-    (Kind::Splitting, 527, 408, 88_000),
-    (Kind::Descent, 558, 56, 18_000),
-    (Kind::Sweeps, 578, 13, 8000),
-    (Kind::Splitting, 745, 337, 73_000),
-    (Kind::Descent, 776, 38, 14_000),
-    (Kind::Sweeps, 796, 13, 8000),
-    (Kind::Pivots, 999, 250, 82_000),
+/// As measured for 400,000 firms and 12 million invoices.
+const MARKET: [Phase; 5] = [
+    (Kind::Join, 200, 29, 5200),
+    (Kind::Descent, 792, 173, 57_200),
+    (Kind::Sweeps, 834, 18, 8400),
+    (Kind::Splitting, 937, 36, 14_600),
+    (Kind::Distribution, 999, 9, 3000),
 ];
-/// With half as many accounts again it has fewer rounds of splitting, so other steps fall in each section.
-const MANY_ACCOUNTS: [Phase; 10] = [
-    (Kind::Join, 200, 22, 3000),
-    (Kind::Descent, 323, 205, 50_000),
-    (Kind::Sweeps, 352, 21, 10_000),
-    (Kind::Splitting, 522, 437, 64_000),
-    (Kind::Descent, 559, 79, 18_000),
-    (Kind::Sweeps, 583, 18, 8000),
-    (Kind::Splitting, 705, 312, 46_000),
-    (Kind::Descent, 742, 54, 14_000),
-    (Kind::Sweeps, 767, 18, 8000),
-    (Kind::Pivots, 999, 298, 82_000),
+/// Made up after `spot`, which has one invoice a pair and so wider steps. Of the borders, only that before the splitting
+/// depends on the schedule.
+const MANY_ACCOUNTS: [Phase; 5] = [
+    (Kind::Join, 200, 34, 5200),
+    (Kind::Descent, 792, 336, 61_000),
+    (Kind::Sweeps, 874, 49, 11_500),
+    (Kind::Splitting, 937, 74, 16_000),
+    (Kind::Distribution, 999, 11, 3000),
 ];
 
 fn work_of(&(_, _, gigabytes, layers): &Phase) -> Work {
@@ -68,7 +59,7 @@ impl Log {
             if spoilt_in == Some(number) {
                 let committee = self.committee().or_else(|| self.selection(Servers::ALL)).unwrap();
                 self.cast(committee, Vote::Complain(RunFault::CheckFailed.by_someone()));
-                self.cast(committee, Vote::Ready { nonce: [0; 32], lost_ms: 40_000 });
+                self.cast(committee, Vote::Ready { nonce: [0; 32], lost_ms: (1e3 * INTERVAL_S) as u32 });
             }
             let whole = work_of(phase);
             let seconds = pace[kind as usize] * links.nominal_seconds(whole);
@@ -104,7 +95,7 @@ fn assert_the_second_night_has_no_handover(first: &[Phase], second: &[Phase]) {
         let mut log = Log::new();
         assert_eq!(log.night_of(first, links, pace, None), 0);
         let after_the_first = log.state.clone();
-        for spoilt_in in [None, Some(0), Some(3), Some(4), Some(7)] {
+        for spoilt_in in (0..second.len()).map(Some).chain([None]) {
             log.state = after_the_first.clone();
             assert_eq!(log.night_of(second, links, pace, spoilt_in), 0, "{links:?}, {pace:?}, {spoilt_in:?}");
         }
