@@ -8,7 +8,7 @@ Each earlier attack had been met by a mechanism of its own: doubled timeouts and
 
 Nothing that is opened, checked or dealt has changed. A checkpoint or result still takes the votes of all five, an attempt is still bound to five fresh nonces, and erasing still waits for the log. What follows bears only on time.
 
-1. **Liars cannot hide waste.** A saved interval is booked by the medians of five reports, which lie between honest ones. Lost time is booked by the *largest* report that a member of that committee gives with its next `Ready`.
+1. **Liars cannot hide waste.** A saved interval is booked by the medians of five reports, which lie between honest ones ([that was not enough](why-liars-halved-the-pace.md#the-middle-of-five-is-the-liars-choice)). Lost time is booked by the *largest* report that a member of that committee gives with its next `Ready`.
    Of five ready servers at most two stood by and two lie, so one is an honest member.
 2. **They cannot add to the waste of honest five who get ready within 30 s,** since only members report. The one other charge is for a committee that cut another's time and then missed the selection.
    That takes three votes, so an honest server has waited 30 s, and eight times that committee's waste. Stand-bys that need two minutes are charged 11 s in all, which loosens the pace by 8%.
@@ -48,7 +48,7 @@ Other things that we first got wrong:
 - **Going by the latest round trip.** The model has no noise in it, and real liars found it at once: on a busy machine one measurement was 2 ms too long, and they took 85% of a later night without leaving evidence. With the shortest in five minutes they took 3% and 9%, on two nights.
 - **Checkpoints in the background opened a hole.** A liar could hold back its part in one while the circuit ran on, and throw the whole night away at the end. The circuit now waits for the seal once the next interval is over.
 
-**A set-up was then measured at 10 s nearby, where the model had 3.** With that, two liars add 33%, and `two_liars_add_a_quarter_at_most_with_the_set_up_that_was_measured` is expected to fail.
+**A set-up was then measured at 10 s nearby, where the model had 3.** With that, two liars add 33%, and `two_liars_add_a_quarter_at_most_to_the_night_that_was_measured` is expected to fail.
 An early successor would not be enough by itself. The set-up must become shorter.
 
 ## Pauses and lost packets
