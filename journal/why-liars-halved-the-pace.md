@@ -43,6 +43,8 @@ With four, five equal servers found 50, 148, 192, 287 and 412 MB/s nearby, and 4
 Now the whole probe counts if that gives more, since what has arrived cannot overstate a link. And a run begins with two probes, of which the better counts.
 
 **The question for five machines:** do the probes now agree, and does none overstate a link of 1 Gbit/s? The join had only a fifth to spare there. On one crowded host the processors would set the rate.
+With five operators, 19 measurements nearby gave 299 to 466 MB/s, and 14 on links of 125 MB/s and 20 ms gave 90 to 126.
+For those we restarted the servers during a run. Their round trips then came out up to four times too long, since they had no earlier ones, and such a figure stands until the run ends. That is open.
 
 ## The nominal time is not stale
 
