@@ -35,7 +35,8 @@ def totals_for_the_auditor_and_the_ledger(c: Cooperative) -> None:
         told = c.run("--json", "charter", "audit", "--charter", "charter.toml", "--key", "auditor.key", "--run", run)
         c.expect("P40 P125", {it: told.value.get(it) for it in true} == true, f"{true} is told as {told.text}")
 
-    entries = {"A": [-6001, -4002, 10_003], "B": [-10_003, 4002, 6001], "C": [-10_003, 10_003]}
+    # Each statement ends with a line over nothing.
+    entries = {"A": [-6001, -4002, 0, 10_003], "B": [-10_003, 0, 4002, 6001], "C": [-10_003, 0, 10_003]}
     for firm in firms:
         for path, cents_in in (f"{firm.id}.xml", cents_in_camt), (f"{firm.id}.ofx", cents_in_ofx):
             c.require("P126", firm.insist("statement", "--run", 1, "--out", path), f"{path} is not written")
