@@ -2,7 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 
-use gridlock_book::Side;
+use gridlock_book::{Invoice, Side};
 use gridlock_protocol::RunId;
 
 use super::{
@@ -152,7 +152,7 @@ pub(super) fn read(sheet: &mut Sheet, files: &mut Files, facts: &Facts) -> HashS
     let has_exports = !exports.is_empty();
     let is_addition = files.extent == Extent::Addition;
     let stated = files.booked.unwrap_or(sheet.booked);
-    let mut open = HashSet::new();
+    let mut open = Vec::new();
     let mut kept = HashSet::new();
     let mut read = Vec::new();
     let mut credits = HashMap::<Key, Credit>::new();
@@ -184,8 +184,7 @@ pub(super) fn read(sheet: &mut Sheet, files: &mut Files, facts: &Facts) -> HashS
             sides: Side::BOTH.map(has_side),
         };
         let source = (!is_addition).then_some(file.id);
-        for invoice in export.invoices {
-            let key = Key::of(&invoice);
+        for (key, invoice) in in_order_of_keys(export.invoices) {
             let row = sheet.row(key);
             // What an addition changes stays with the export that had it, so that this does not change it back.
             let source = source.or(row.exported.and_then(|old| old.file));
@@ -193,7 +192,7 @@ pub(super) fn read(sheet: &mut Sheet, files: &mut Files, facts: &Facts) -> HashS
             row.invoice = Some(invoice);
             row.dated = Some(file.date.day);
             row.seen = row.seen.max(file.date.day);
-            open.insert(key);
+            open.push(key);
         }
         for (key, cents) in export.credits {
             let none = Credit { number: key.number, cents: 0, source: CreditSource::Ledger(source) };
@@ -213,7 +212,8 @@ pub(super) fn read(sheet: &mut Sheet, files: &mut Files, facts: &Facts) -> HashS
     if is_addition {
         close(sheet, &files.closed, stated);
     } else {
-        for (key, row) in sheet.rows.iter_mut().filter(|(key, _)| !open.contains(key)) {
+        open.sort();
+        for (key, row) in sheet.rows.iter_mut().filter(|(key, _)| open.binary_search(key).is_err()) {
             if row.exported.take().is_some() {
                 row.invoice = None;
                 gone.insert(*key);
@@ -261,6 +261,14 @@ pub(super) fn read(sheet: &mut Sheet, files: &mut Files, facts: &Facts) -> HashS
         sheet.may_be_booked = if is_unsaid { booked::last_uncontradicted(sheet, facts) } else { RunId(0) };
     }
     gone
+}
+
+/// In that order the rows of a large sheet are found in the cache.
+fn in_order_of_keys(invoices: Vec<Invoice>) -> impl Iterator<Item = (Key, Invoice)> {
+    let mut places = Vec::from_iter(invoices.iter().map(Key::of).zip(0_usize..));
+    places.sort_unstable();
+    let mut invoices = Vec::from_iter(invoices.into_iter().map(Some));
+    places.into_iter().filter_map(move |(key, place)| Some((key, invoices[place].take()?)))
 }
 
 fn close(sheet: &mut Sheet, closed: &[Key], basis: RunId) {
