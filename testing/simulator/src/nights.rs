@@ -7,8 +7,11 @@ use std::sync::atomic::Ordering;
 use commonware_runtime::deterministic::Config;
 use futures::future::{join, join_all};
 use gridlock_protocol::{Limits, RunId, ServerId};
+use gridlock_rules::run::{RunStage, RunState};
+use gridlock_runner::Host;
 
 use super::amendments::{SEAT, change_terms, replace};
+use super::disk::DiskState;
 use super::faults::{Faults, find_a_member, heal, make_room};
 use super::runner::Lie;
 use super::scenarios::{play, run_campaign, serving, start_with_books};
@@ -118,6 +121,49 @@ fn a_member_that_restarts_keeps_what_it_has_attested_to() {
             world.rng.pause(500..501).await;
         });
     }
+}
+
+/// Once it has caught up, another server may lose its disk. With a liar's, that would be all three copies of some seed.
+#[test]
+fn a_member_that_has_lost_what_it_attested_to_has_not_caught_up_while_its_vote_can_count() {
+    simulate(0, 1, async |world| {
+        world.only_lie.get_or_init(|| Lie::AttestLate);
+        start_with_books(world).await;
+        let losses = async {
+            for _ in 0..2 {
+                while !lose_the_files_of_a_vote(world).await {}
+            }
+        };
+        tokio::select! {
+            biased;
+            () = within_limit(world, "votes that outlive their files", losses) => {}
+            () = close_run_after_run(world) => unreachable!(),
+        }
+        settle(world).await;
+    });
+}
+
+/// Waits until that member has caught up. Says whether its vote could still count when it was back.
+async fn lose_the_files_of_a_vote(world: &Arc<World>) -> bool {
+    let member = find_a_member(world, true).await;
+    let vote_in = |runs: Arc<RunState>| match &runs.active()?.stage {
+        RunStage::Computing(attempt) => attempt.attested.get(&member).cloned(),
+        _ => None,
+    };
+    let vote = vote_in(world.api(member).unwrap().node.core.replica.runs.read().clone());
+    world.crash(member);
+    world.rng.pause(20..100).await;
+    *world.disks(member)[2].lock() = DiskState::default();
+    world.start(member);
+
+    let can_count = || world.api(member).and_then(|api| vote_in(api.node.state()?)) == vote;
+    let mut could_count = false;
+    while !world.api(member).is_some_and(|api| api.runs.has_caught_up()) {
+        could_count |= can_count();
+        world.rng.pause(5..6).await;
+    }
+    assert!(!can_count(), "server {member} has caught up too soon");
+    could_count
 }
 
 #[test]
