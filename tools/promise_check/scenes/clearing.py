@@ -52,6 +52,17 @@ def optimum_and_total(setoffs):
     return map(int, subprocess.check_output([sys.executable, OPTIMUM, "economy.csv", setoffs]).split())
 
 
+def check_the_first_audit(c):
+    c.require("P8", c.simulate("fetch", "--run", 1, "--out", "got.csv"), "not every firm can fetch")
+    optimum, total = optimum_and_total("got.csv")
+    audit = c.run("--json", "charter", "audit", "--charter", "charter.toml", "--key", "auditor.key", "--run", 1).value
+    c.record.add("figures", optimum=optimum, audit=audit)
+    what = f"{total} cents of {optimum} were set off, and the auditor is told {audit}"
+    c.expect("P40", audit["total_cents"] == total <= optimum <= audit["upper_bound_cents"], what)
+    c.expect("P94", audit["fell_back"] or total >= 0.99 * optimum, what)
+    return optimum, total, what
+
+
 @scene("clearing", minutes=2)
 def ordinary_economies(c):
     for kind in "market", "wild", "tiers", "deep", "regions", "nightly":
@@ -74,11 +85,5 @@ def a_night_until_optimal(c):
     c.need(c.operators("close", "--run", 1, "--until-optimal"))
     c.closed = 1
     c.published()
-    c.require("P8", c.simulate("fetch", "--run", 1, "--out", "got.csv"), "not every firm can fetch")
-    optimum, total = optimum_and_total("got.csv")
-    audit = c.run("--json", "charter", "audit", "--charter", "charter.toml", "--key", "auditor.key", "--run", 1).value
-    c.record.add("figures", optimum=optimum, audit=audit)
-    what = f"{total} cents of {optimum} were set off, and the auditor is told {audit}"
-    c.expect("P40", audit["total_cents"] == total <= optimum <= audit["upper_bound_cents"], what)
-    c.expect("P94", audit["fell_back"] or total >= 0.99 * optimum, what)
+    optimum, total, what = check_the_first_audit(c)
     c.expect("P35", total >= optimum * (1 - 1e-4), what)

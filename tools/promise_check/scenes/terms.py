@@ -9,7 +9,7 @@ import time
 
 from ..cooperative import ALL, Firm, read, wait, write
 from . import scene
-from .clearing import optimum_and_total
+from .clearing import check_the_first_audit
 from .privacy import monitor, open_with_monitors
 from .servers import know_the_cutoff, save_a_circle
 
@@ -145,13 +145,7 @@ def a_night_until_balanced(c):
         c.need(c.operators("close", "--run", 1, "--until-balanced"))
         c.closed = 1
         c.published(seconds=400)
-    c.require("P8", c.simulate("fetch", "--run", 1, "--out", "got.csv"), "not every firm can fetch")
-    optimum, total = optimum_and_total("got.csv")
-    audit = c.run("--json", "charter", "audit", "--charter", "charter.toml", "--key", "auditor.key", "--run", 1).value
-    c.record.add("figures", optimum=optimum, audit=audit)
-    what = f"{total} cents of {optimum} were set off, and the auditor is told {audit}"
-    c.expect("P40", audit["total_cents"] == total <= optimum <= audit["upper_bound_cents"], what)
-    c.expect("P94", audit["fell_back"] or total >= 0.99 * optimum, what)
+    check_the_first_audit(c)
 
 
 @scene("terms")

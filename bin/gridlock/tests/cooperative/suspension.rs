@@ -132,15 +132,21 @@ fn a_proposal_lapses_after_seven_runs_and_none_is_signed_that_holds_for_longer()
     }
 }
 
-#[test]
-fn a_proposal_waits_for_servers_that_restart_and_none_is_signed_that_has_lapsed() {
-    let dir = tempfile::tempdir().unwrap();
-    let workdir = Workdir(dir.path());
+/// It is in `old.json`. Also gives the flags that name its firm.
+fn with_a_lapsed_proposal(workdir: &Workdir) -> (gridlock_cluster::Cluster, String) {
     let cluster = workdir.found(Limits::default(), &[]);
     let firm = format!("--id B --firm-key {}", SecretKey::generate().public());
     workdir.run(&format!("charter enrol {firm} {CHARTER} --out old.json")).unwrap();
     (1..=7).for_each(|run| workdir.as_operators(&format!("close --run {run}")));
     workdir.until(7, |status| status["open_run"] == 8);
+    (cluster, firm)
+}
+
+#[test]
+fn a_proposal_waits_for_servers_that_restart_and_none_is_signed_that_has_lapsed() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let (cluster, firm) = with_a_lapsed_proposal(&workdir);
     let signed =
         workdir.run(&format!("charter sign old.json {firm} {CHARTER} --key coop/server-1/identity.key"));
 
@@ -161,11 +167,7 @@ fn a_proposal_waits_for_servers_that_restart_and_none_is_signed_that_has_lapsed(
 fn a_signer_waits_for_slow_servers_to_say_that_a_proposal_has_lapsed() {
     let dir = tempfile::tempdir().unwrap();
     let workdir = Workdir(dir.path());
-    let cluster = workdir.found(Limits::default(), &[]);
-    let firm = format!("--id B --firm-key {}", SecretKey::generate().public());
-    workdir.run(&format!("charter enrol {firm} {CHARTER} --out old.json")).unwrap();
-    (1..=7).for_each(|run| workdir.as_operators(&format!("close --run {run}")));
-    workdir.until(7, |status| status["open_run"] == 8);
+    let (cluster, firm) = with_a_lapsed_proposal(&workdir);
 
     ServerId::ALL[2..].iter().for_each(|&server| cluster.pause(server));
     let words = format!("charter sign old.json {firm} {CHARTER} --key coop/server-1/identity.key");
