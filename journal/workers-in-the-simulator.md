@@ -19,4 +19,4 @@ The trial `workers` is that of `nights`, with up to four workers an operator and
 
 ## What it leaves out
 
-A worker is never paused, only cut off, so nothing tries how it reads its own clock afterwards. None can call others and not be called, which is a [known issue](../docs/known-issues.md). Every shard has one lane, and no message has several pieces.
+No worker can call others and not be called, which is a [known issue](../docs/known-issues.md). Every shard has one lane, and no message has several pieces.

@@ -3,13 +3,13 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use gridlock_protocol::ServerId;
+use gridlock_protocol::{QUORUM, RunId, SERVERS, ServerId};
 
 use super::faults::find_a_member;
-use super::nights;
 use super::runner::workers::Defect;
-use super::scenarios::{play, run_campaign};
+use super::scenarios::{play, run_campaign, start_with_books};
 use super::world::World;
+use super::{clients, nights, settle, simulate, until};
 
 const FAULTS: usize = 6;
 
@@ -47,7 +47,7 @@ async fn strike_a_worker(world: &Arc<World>) {
         return;
     }
     let victim = rng.pick(&workers);
-    let defect = if rng.one_in(3) { Defect::Off } else { rng.pick(&Defect::EACH) };
+    let defect = rng.pick(if rng.one_in(2) { &[Defect::Off, Defect::Paused] } else { &Defect::EACH });
     tracing::info!(?victim, ?defect, "striking a worker");
     world.workers.damage(victim, defect);
     rng.pause(0..rng.pick(&[100, 2_000, 12_000])).await;
@@ -67,6 +67,26 @@ fn a_seed_in_which_workers_go_on_from_a_checkpoint_replays_exactly() {
     let first @ (_, [_, resumed]) = trial(1);
     assert!(resumed > 0);
     assert_eq!(trial(1), first);
+}
+
+#[test]
+fn a_worker_that_was_paused_for_a_minute_in_a_run_has_a_shard_again() {
+    simulate(0, 0, async |world| {
+        let workers = &world.workers;
+        workers.add([1; SERVERS]);
+        start_with_books(world).await;
+        clients::close(world, RunId::FIRST).await;
+        until(world, "a shard", || workers.begun.load(Relaxed) > 0).await;
+        workers.all().for_each(|worker| workers.damage(worker, Defect::Paused));
+        world.rng.pause(60_000..61_000).await;
+        settle(world).await;
+
+        workers.all().for_each(|worker| workers.mend(world, worker));
+        world.rng.pause(5_000..5_001).await;
+        workers.begun.store(0, Relaxed);
+        settle(world).await;
+        assert!(workers.begun.load(Relaxed) >= QUORUM);
+    });
 }
 
 #[test]

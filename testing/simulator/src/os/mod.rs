@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use gridlock_platform::thread;
 
-pub use self::scheduler::{drive, set_sync_handler, wait_for_all};
+pub use self::scheduler::{drive, pause_while, set_sync_handler, wait_for_all};
 
 thread_local! {
     /// Whether a simulated thread has panicked. The runner would turn that into a complaint, and carry on.

@@ -8,6 +8,7 @@ use std::fs::File;
 use std::future::poll_fn;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Poll, Waker};
 use std::time::{Duration, Instant, SystemTime};
 
@@ -24,6 +25,8 @@ pub type SyncHandler = Arc<dyn Fn(&File) -> io::Result<()>>;
 const FIRST_THREAD: ThreadId = 0;
 /// A timer fires up to this much late.
 const JITTER_US: u64 = 1500;
+/// So the threads of a paused process go on one by one, within this time.
+const PAUSE_POLL: Duration = Duration::from_millis(50);
 /// While the first thread waits, only the others can end that. After so long they never will.
 const LONGEST_WAIT: Duration = Duration::from_secs(3600);
 
@@ -56,6 +59,8 @@ struct Thread {
     deadline: Option<Duration>,
     /// It passes to each thread that this one starts.
     sync_handler: Option<SyncHandler>,
+    /// So does this. While it is set, no wait of the thread ends.
+    is_paused: Arc<AtomicBool>,
 }
 
 fn with<T>(change: impl FnOnce(&mut Scheduler) -> T) -> T {
@@ -98,7 +103,9 @@ impl Simulation for Machine {
     fn spawn(&self, body: Box<dyn FnOnce() + Send>) {
         with(|scheduler| {
             let sync_handler = scheduler.current().sync_handler.clone();
-            let thread = Thread { fiber: Some(Fiber::new(body)), sync_handler, ..Thread::default() };
+            let is_paused = scheduler.current().is_paused.clone();
+            let thread =
+                Thread { fiber: Some(Fiber::new(body)), sync_handler, is_paused, ..Thread::default() };
             scheduler.last_id += 1;
             scheduler.threads.insert(scheduler.last_id, thread);
             scheduler.ready.push_back(scheduler.last_id);
@@ -109,7 +116,13 @@ impl Simulation for Machine {
     fn wait(&self, signal: Option<Signal>, deadline: Option<Instant>) {
         if fiber::is_running() {
             with(|scheduler| scheduler.begin_wait(signal, deadline));
-            return fiber::suspend();
+            fiber::suspend();
+            while with(|scheduler| scheduler.current().is_paused.load(Ordering::Relaxed)) {
+                let later = self.now() + PAUSE_POLL;
+                with(|scheduler| scheduler.begin_wait(None, Some(later)));
+                fiber::suspend();
+            }
+            return;
         }
         follow_the_runtime();
         with(|scheduler| scheduler.begin_wait(signal, deadline));
@@ -141,6 +154,11 @@ pub fn with_rng<T>(draw: impl FnOnce(&mut fastrand::Rng) -> T) -> T {
 /// For this thread, and for all that descend from it.
 pub fn set_sync_handler(handler: SyncHandler) {
     with(|scheduler| scheduler.current().sync_handler = Some(handler));
+}
+
+/// Has this thread, and all that descend from it, stand still while `is_paused`.
+pub fn pause_while(is_paused: Arc<AtomicBool>) {
+    with(|scheduler| scheduler.current().is_paused = is_paused);
 }
 
 /// Returns once all other threads have ended.

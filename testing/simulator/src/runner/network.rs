@@ -131,7 +131,7 @@ impl Port {
         loop {
             let left = deadline.checked_duration_since(clock::now()).ok_or(ErrorKind::TimedOut)?;
             let handshake = 2 * (delay(world, me, peer) + delay(world, peer, me));
-            let is_blocked = is_cut(world, caller.place, place);
+            let is_blocked = is_cut(world, caller.place, place) || world.workers.is_paused(place);
             thread::sleep(left.min(if is_blocked { RETRANSMISSION } else { handshake }));
             if !caller.power.is_on() {
                 return Err(ErrorKind::ConnectionRefused.into());

@@ -1,7 +1,7 @@
 //! The operators' further machines. Each runs the real worker, with the [`Mixer`] as its circuit.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use gridlock_circuit::Fabric;
@@ -13,6 +13,7 @@ use gridlock_runner::{Circuit, Middleware, Start, serve_as_worker_on};
 
 use super::circuit::Mixer;
 use super::network::{Endpoint, Port, Power};
+use crate::os;
 use crate::world::World;
 
 /// One machine of one operator.
@@ -27,7 +28,7 @@ pub struct Place {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Defect {
     Off,
-    /// To all others this looks like a pause.
+    Paused,
     CutOff,
     CutFromOtherOperators,
     CutFromItsServer,
@@ -50,6 +51,7 @@ pub struct Workers {
 struct Worker {
     world: Arc<World>,
     power: Arc<Power>,
+    is_paused: Arc<AtomicBool>,
     /// It has a new one for each charter.
     endpoint: Mutex<Option<Arc<Endpoint>>>,
 }
@@ -65,8 +67,9 @@ impl Place {
 }
 
 impl Defect {
-    pub const EACH: [Self; 5] = [
+    pub const EACH: [Self; 6] = [
         Self::Off,
+        Self::Paused,
         Self::CutOff,
         Self::CutFromOtherOperators,
         Self::CutFromItsServer,
@@ -100,6 +103,7 @@ impl Workers {
                 let worker = Arc::new(Worker {
                     world: world.clone(),
                     power: Arc::default(),
+                    is_paused: Arc::default(),
                     endpoint: Mutex::default(),
                 });
                 self.running.lock().insert(place, worker.clone());
@@ -110,11 +114,13 @@ impl Workers {
 
     /// Cuts a worker's power.
     pub fn crash(&self, place: Place) {
+        self.set_paused(place, false);
         self.running.lock().remove(&place).inspect(|worker| worker.power.cut());
     }
 
     pub fn damage(&self, place: Place, defect: Defect) {
         self.defects.lock().insert(place, defect);
+        self.set_paused(place, defect == Defect::Paused);
         if defect == Defect::Off {
             self.crash(place);
         }
@@ -122,13 +128,14 @@ impl Workers {
 
     pub fn mend(&self, world: &Arc<World>, place: Place) {
         self.defects.lock().remove(&place);
+        self.set_paused(place, false);
         self.start_all(world);
     }
 
     /// Whether a defect of the first keeps the two apart.
     pub(super) fn is_cut(&self, from: Place, to: Place) -> bool {
         match self.defect(from) {
-            None | Some(Defect::Off) => false,
+            None | Some(Defect::Off | Defect::Paused) => false,
             Some(Defect::CutOff) => true,
             Some(Defect::CutFromOtherOperators) => to.operator != from.operator,
             Some(Defect::CutFromItsServer) => to == Place::of_server(from.operator),
@@ -140,6 +147,14 @@ impl Workers {
         self.running.lock().get(&place)?.endpoint.lock().clone()
     }
 
+    fn set_paused(&self, place: Place, is_paused: bool) {
+        self.running.lock().get(&place).inspect(|worker| worker.is_paused.store(is_paused, Relaxed));
+    }
+
+    pub(super) fn is_paused(&self, place: Place) -> bool {
+        self.running.lock().get(&place).is_some_and(|worker| worker.is_paused.load(Relaxed))
+    }
+
     fn defect(&self, place: Place) -> Option<Defect> {
         self.defects.lock().get(&place).copied()
     }
@@ -148,6 +163,7 @@ impl Workers {
 impl Worker {
     /// What the real process does: it starts again whenever its server names other operators.
     fn run(self: Arc<Self>, place: Place, key: &SecretKey, mut charter: Arc<Charter>) {
+        os::pause_while(self.is_paused.clone());
         while self.power.is_on() {
             let endpoint =
                 Endpoint::new(self.world.clone(), place, charter.clone(), None, self.power.clone());
