@@ -37,10 +37,9 @@ fn honest_share(seed: u64) -> f64 {
 }
 
 #[test]
-#[should_panic(expected = "known bug: a long band beside a decoy leaves")]
 fn a_decoyed_band_leaves_honest_firms_99_per_cent() {
     for seed in 1..=8 {
         let share = honest_share(seed);
-        assert!(share >= 0.99, "known bug: a long band beside a decoy leaves {share} in draw {seed}");
+        assert!(share >= 0.99, "a long band beside a decoy leaves {share} in draw {seed}");
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! Everything is an integer, so that all servers compute the same circuit.
 
-use super::tuning::{LARGE, SMALL, Tuning};
+use super::tuning::{LARGE, MEDIUM, SMALL, Tuning};
 use crate::Census;
 use crate::tree::{Mend, Probe};
 
@@ -138,7 +138,8 @@ impl DescentSchedule {
         let (steps, iterations, tuning) = match census.firms {
             0..=16 => (14, 5, SMALL),
             17..=128 => (16, 6, SMALL),
-            129..=512 => (24, 8, LARGE),
+            129..=512 => (24, 8, MEDIUM),
+            513..=131_072 => (28, 9, MEDIUM),
             _ => (28, 9, LARGE),
         };
         let weight = census.accounts + ACCOUNTS_A_FIRM * census.firms;
@@ -196,6 +197,7 @@ impl DescentSchedule {
         let tuning = &self.tuning;
         let at = |curve: &[i32]| self.at(curve, step);
         let dithered = |curve: &[i32]| self.dithered(curve, step);
+        let opening = |extras: &[i32]| extras.get(step).copied().unwrap_or(0);
         let grown = (0..=step).map(|step| self.growth(step) as i32).sum::<i32>();
         let steps_left = self.steps - 1 - step;
         Rule {
@@ -204,9 +206,9 @@ impl DescentSchedule {
             weight_fraction: WEIGHT_FRACTION.min(HEAVIEST + 2 - flow_bits as i32),
             trial_bits: tuning.trial_bits,
             pull: (100 * step < tuning.pulled_steps * self.steps).then(|| Pull {
-                barrier: quarters(at(&tuning.barrier)),
+                barrier: quarters(at(&tuning.barrier) + opening(&tuning.opening_barrier)),
                 scale_over: quarters(at(&tuning.scale_over)),
-                most: quarters(at(&tuning.most_pull)),
+                most: quarters(at(&tuning.most_pull) + opening(&tuning.opening_pull)),
                 over_slack: quarters(at(&tuning.pull_over_slack)),
             }),
             least_slack: quarters(at(&tuning.least_slack)),

@@ -2,6 +2,8 @@
 
 /// So many last steps may put accounts right on their bounds.
 const SNAPPING_STEPS: usize = 3;
+/// So many first steps hold the flows back.
+const OPENING_STEPS: usize = 4;
 
 /// A quantity in hundredths, in the first step, after a third and two thirds of the steps, and in the last.
 pub type Curve = [i32; 4];
@@ -22,6 +24,10 @@ pub struct Tuning {
     pub squeeze: usize,
     pub below_bound: i32,
     pub first_slack: i32,
+    /// How much higher the barrier and the greatest pull are in the first steps. Prices need those steps to find their
+    /// slope along a long band. If its flows fill up before that, draining them takes more steps than there are.
+    pub opening_barrier: [i32; OPENING_STEPS],
+    pub opening_pull: [i32; OPENING_STEPS],
     pub least_tiny_slack: i32,
     pub snap_gain: i32,
     pub snap_room: [i32; SNAPPING_STEPS],
@@ -57,7 +63,10 @@ pub struct Tuning {
     pub ramp: Curve,
 }
 
-/// For nights of over 128 firms. It is cautious enough for long bands and wide meshes, whose Newton steps stay rough.
+/// For the largest nights. It is cautious enough for wide meshes, whose Newton steps stay rough.
+///
+/// It lacks the opening of [`MEDIUM`], which guards against long bands, since that leaves a full-size `regions` ten times
+/// further from balance. Add it once that is mended. See `journal/a-slower-opening.md`.
 pub const LARGE: Tuning = Tuning {
     trial_bits: 13,
     pulled_steps: 100,
@@ -65,6 +74,8 @@ pub const LARGE: Tuning = Tuning {
     squeeze: 1,
     below_bound: 150,
     first_slack: -328,
+    opening_barrier: [0; OPENING_STEPS],
+    opening_pull: [0; OPENING_STEPS],
     least_tiny_slack: -275,
     snap_gain: -242,
     snap_room: [985, 882, 1031],
@@ -96,6 +107,15 @@ pub const LARGE: Tuning = Tuning {
     ramp: [69, 52, 57, 51],
 };
 
+/// The same with a slower opening, and a gentler push towards whole cents.
+pub const MEDIUM: Tuning = Tuning {
+    opening_barrier: [480, 300, 200, 100],
+    opening_pull: [150, 150, 100, 0],
+    least_tiny_slack: -240,
+    rounding: [-60, 161, 188, 121, 137, 100, 124],
+    ..LARGE
+};
+
 /// For nights so small that a few iterations solve each Newton step well.
 pub const SMALL: Tuning = Tuning {
     trial_bits: 13,
@@ -104,6 +124,8 @@ pub const SMALL: Tuning = Tuning {
     squeeze: 1,
     below_bound: 250,
     first_slack: -273,
+    opening_barrier: [0; OPENING_STEPS],
+    opening_pull: [0; OPENING_STEPS],
     least_tiny_slack: 0,
     snap_gain: -249,
     snap_room: [739, 1786, 1285],
