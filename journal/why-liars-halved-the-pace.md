@@ -92,4 +92,5 @@ Two nights each, side by side on seven processes, with 4 firms and 10 ms a layer
 A pauser is swapped out in its second pause, and costs nothing after that. We could not repeat [the earlier 10%](cheap-takeovers.md#small-nights-on-real-processes), which was taken against a night at another time.
 
 The selection after a freeze waited a second for the frozen server to take a call. It now waits 0.2 s and four round trips for the one who was named as silent. That changes only which untried committee sits next.
+The selection fell from 1.1 s to 0.4. Against a healthy 164.3 s, a frozen member then cost 6.3 s and a wiped one 3.5. Two liars made a later night of 168 s last 288, with 12 committees spoilt: the reserve and the changes weigh more on so short a night.
 At full size the grace and the set-up alone take 7.7 s, and half an interval is lost besides. So 8 s needs a cheaper set-up, and no rule can give it.
