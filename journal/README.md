@@ -48,6 +48,7 @@ Each has the problem, the options with their numbers, and what we got wrong.
 - [Stopping when the night is balanced](until-balanced.md)
 - [Choosing and capping a mode](choosing-and-capping-a-mode.md)
 - [A narrower descent in short stages](a-narrower-descent.md)
+- [A slower opening](a-slower-opening.md)
 - [Mirrored lines, and a table that colluders cannot steer](mirrored-lines.md)
 
 **Former solvers**
@@ -85,6 +86,7 @@ Each has the problem, the options with their numbers, and what we got wrong.
 - [Shards: an operator as several machines](shards.md)
 - [Dealing a pass's columns to the shards](dealing-columns.md)
 - [Keeping links and cores busy together](keeping-the-links-busy.md)
+- [What a member does between its layers](between-the-layers.md)
 
 **Runs**
 
@@ -98,6 +100,7 @@ Each has the problem, the options with their numbers, and what we got wrong.
 - [Abandoning a run](abandoning-a-run.md)
 - [Bounding what runs cost](bounding-the-runner.md)
 - [A takeover must be cheap](cheap-takeovers.md)
+- [Why two liars halved a first night's pace](why-liars-halved-the-pace.md)
 
 **The server and the log**
 
@@ -151,6 +154,7 @@ Each has the problem, the options with their numbers, and what we got wrong.
 - [The demo as an instrument](demo.md)
 - [The simulator](the-simulator.md)
 - [The runner under the simulator](the-runner-under-the-simulator.md)
+- [Workers in the simulator](workers-in-the-simulator.md)
 - [The promise checker](the-promise-checker.md)
 - [Adversaries from outside](adversaries-from-outside.md)
 - [Tests side by side](tests-side-by-side.md)

@@ -54,6 +54,7 @@ One page for each bug found since `07b5525`: how it showed, its cause, its fix a
 - [One flipped bit stopped a server at every start](bug-damage-stops-a-server-at-every-start.md)
 - [Three faults at once can lose a book](bug-more-than-two-faults.md) (open)
 - [Servers said `serving` without all their books and seeds](bug-serving-too-soon.md)
+- [A server said `serving` without what it had attested to](bug-serving-without-what-it-attested-to.md)
 - [`recover --vote-at-once` was used up without effect](bug-a-waiver-was-used-up.md)
 - [A server downloaded large books for ever](bug-large-books-are-copied-for-ever.md)
 - [One flipped bit brought an old value of the log's store back](bug-a-wrong-sequence-number.md)
