@@ -41,20 +41,24 @@ So it is far easier to prevent than to cure. We then drew 300 harder bands, of 8
 | One more step, and 4, 2.5, 1.5, 1, 0.5 | 0 | 0 |
 
 All of those also raise the greatest pull by up to 1.5 bits. Without that, a like barrier made `gated` bad in 11 runs and not 1, and one of 7 bits lost `star-gated`. A search over 46 early constants walked at random for 20 rounds, and we dropped it.
-What is kept costs no gates, and about ten layers.
+What is kept costs no gates, and a few layers.
 
 ## It is off in the largest nights
 
 Economies of 100,000 firms hid a cost that full-size ones show. These are the imbalances that the descent leaves.
 
-| | `regions`: median of 8 | Over 1e-5 | `plane`: median of 4 |
+| | `regions`: median | Over 1e-5 | `plane`: median of 4 or 8 |
 |---|--:|--:|--:|
-| No opening | 1.7e-7 | 1 | 3.0e-6 |
-| A barrier that is higher over nine steps | 3.9e-6 | 0 | 1.4e-5 |
-| 4.8, 3, 2, 1 | 1.6e-6 | 1 | 4.7e-6 |
-| With one more step | 1.9e-6 | 3 | 4.2e-6 |
+| No opening, in two batches that share some coins | 1.7e-7; 8.7e-7 | 1 of 8; 1 of 12 | 3.0e-6 |
+| A barrier that is higher over nine steps | 3.9e-6 | 0 of 8 | 1.4e-5 |
+| 4.8, 3, 2, 1 | 1.6e-6 | 1 of 8 | 4.7e-6 |
+| One more step, and 4, 2.5, 1.5, 1, 0.5 | 1.9e-6 | 3 of 8 | 4.2e-6 |
+| 3.5 in the first step alone | 2.6e-6 | 4 of 12 | |
+| Scales 5 bits higher at first, falling over nine steps | 8.6e-7 | 0 of 12 | 5.5e-6 |
 
 So the lost step is not the cause. Under a high barrier, prices spread three to ten times as far, and we think that their smoothest errors take the whole descent to die. Nights of over 131,072 firms therefore keep their constants, bit for bit.
+
+**What to try next** is the last row. It mends every draw of `drawn-long`, and leaves 14 bad runs of the harder bands where there were 66. But `wrap` had 21 and not 16, and it has had no full-size rehearsal.
 
 ## Lattices of cents
 

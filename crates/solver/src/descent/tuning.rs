@@ -65,8 +65,8 @@ pub struct Tuning {
 
 /// For the largest nights. It is cautious enough for wide meshes, whose Newton steps stay rough.
 ///
-/// It lacks the opening of [`MEDIUM`], which guards against long bands, since that leaves a full-size `regions` ten times
-/// further from balance. Add it once that is mended. See `journal/a-slower-opening.md`.
+/// It lacks the opening of [`MEDIUM`], which guards against long bands, since that leaves a full-size `regions` several
+/// times further from balance. Add it once that is mended. See `journal/a-slower-opening.md`.
 pub const LARGE: Tuning = Tuning {
     trial_bits: 13,
     pulled_steps: 100,
