@@ -30,7 +30,7 @@ A withdrawal ended 30 days after the last file that had its invoice. So a disput
 | Let the backup grow | Its length would tell of something beyond the shape. |
 | **Keep six bytes, twenty to a slot** | That firm gains 50 slots a year (calculated). A number that returns is withdrawn. `withdraw --undo --all` ends them all. |
 
-A firm must always be able to withdraw. So a book that is over its quota still forgets the oldest, without a word.
+A firm must always be able to withdraw. So a book that was over its quota still forgot the oldest, [until it kept the date](what-a-book-forgets.md).
 
 ## Bank statements
 

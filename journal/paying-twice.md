@@ -16,6 +16,8 @@ model, on another economy and without due dates, counted 5.4%.)
 | 7 and 7, but they miss one look in ten | 26.7% | 1.14% |
 | The same, dropping out 14 days before | 25.1% | 0.16% |
 
+Seven days are now the default. With just that, on `generate --firms 3000 --invoices 60000 --seed 77`, the share settled twice falls from 9.47% to 0, and setoff from 22.5 to 21.9%.
+
 We had expected the book's lifetime, and dropping out on the eve of payment, to do most of the work. They do almost none: the damage is done by paying before reading the statement. The margin must be the time between two looks. Then the zero is arithmetic and not luck, and
 it costs 2% of the setoff, since most circles close in an invoice's first weeks. The zero assumes that a debtor knows when it will pay, and looks when it says it does. `watch` makes the look daily.
 

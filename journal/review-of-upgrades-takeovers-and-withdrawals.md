@@ -40,7 +40,7 @@ On real servers, a withdrawn bill stayed out, and one that was paid under anothe
 | An account in one firm's e-invoice turned off matching by amount. So a payment to another firm through the same service was missed, where it had been found before. | Fixed: `an_account_that_one_einvoice_names_hides_no_payment_of_another_firms_amount` |
 | A withdrawal from `f74d5809` lapsed after 30 days if its number had a label. | Fixed: `a_number_stays_barred_when_it_is_read_without_its_label` |
 | Of 31 everyday titles and headings, 14 drew a question, such as "Vendor Balance Detail" and "noch nicht fällig". | Eleven more words are plain: `everyday_titles_and_headings_need_no_question`. Others, such as a ledger account's name as the only heading, are still asked about once. |
-| A paid e-invoice that a person sends again after 30 days is offered in full, even after a pay day. A recovered folder also offered 100 of which 60 had been set off 80 days before. | **Open**, and older than these changes: `a_settled_einvoice_stays_settled_however_long_it_was_away`. Barring every paid number would end it, at 50 slots for each 1,000. |
+| A paid e-invoice that a person sends again after 30 days is offered in full, even after a pay day. A recovered folder also offered 100 of which 60 had been set off 80 days before. | [Fixed later](what-a-book-forgets.md), and older than these changes: `a_settled_einvoice_stays_settled_however_long_it_was_away`. Barring every paid number would end it, at 50 slots for each 1,000. |
 | The shape now counts all withdrawals and credit notes ever, so in time a small book leaves the usual shape and shows its counts. By reading, a supplier's credit notes can hasten that, and push older withdrawals out of a book at its quota. | The threat model says what the shape shows. |
 
 ## Are the replaced tests as strict?
