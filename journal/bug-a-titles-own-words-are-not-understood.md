@@ -28,7 +28,7 @@ And a place can show that a word is no name, in any language. These are now aske
 
 - What the amount's header sets apart, by brackets, a comma or "in", unless it is a word such as "gross". So too in another column that repeats an amount.
 - A heading over rows, where another such heading is a currency.
-- A cell under a header such as `Denomination`, or in a column of at most four values of which one is the cooperative's currency.
+- A cell under a header such as `Scale`, or in a column of at most four values of which one is the cooperative's currency.
 - An aside in lower case in a sheet's name or a sum's label.
 
 **Dropped.** Asking about every unknown word of the amount's header would stop each firm whose columns are not in English or German, also under `watch`. Asking about a last word that two headers share would ask about "amount" in every language.

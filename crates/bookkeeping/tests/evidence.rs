@@ -249,7 +249,8 @@ fn what_the_amounts_header_sets_apart_is_understood_or_asked_about() {
 fn a_word_that_could_be_a_town_is_a_unit_where_its_place_says_so() {
     let column = |(header, cell)| format!("Firm,Ref,Open,{header}\nMill,1,10.00,{cell}");
     let units = [
-        ("Denomination", "Pula"),
+        ("Monnaie", "Pula"),
+        ("Info", "Yen"),
         ("Unit", "1000 EUR"),
         ("Billed (Pula)", "10.00"),
         ("Account", "2100 Payables - USD"),
@@ -258,6 +259,7 @@ fn a_word_that_could_be_a_town_is_a_unit_where_its_place_says_so() {
     all_give("unknown_meaning", units.map(column));
     let others = [
         ("Place", "Pula"),
+        ("Dénomination", "Moulin"),
         ("Unit", "Pula"),
         ("Weight (kg)", "3.00"),
         ("Currency name", "Euro"),

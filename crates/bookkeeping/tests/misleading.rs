@@ -552,7 +552,7 @@ fn a_unit_in_any_language_is_seen_in_a_heading() {
         );
     }
     for heading in
-        ["千円", "тыс. руб.", "Ulm (tugrik)", "Tugrik", "Tkr", "T€", "Brazilian Real", "Franc Suisse"]
+        ["千円", "тыс. руб.", "Ulm (tugrik)", "Tugrik", "Yen", "Tkr", "T€", "Brazilian Real", "Franc Suisse"]
     {
         assert!(!is_read_beside_a_town(heading), "{heading}");
     }
