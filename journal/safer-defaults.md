@@ -35,3 +35,5 @@ starting again. So the operator's own copy decides. A server that learns of `url
 
 **Quotas cannot be mended by a default.** Memory holds 72 million slots, which is 180 for each of 400,000 firms, and firms differ in size by far more than that. Any rule that promises each firm its need must know that need, and only the firm does. If its word is enough, hostile firms claim the room as they use it up now.
 So somebody must vouch for a size, which is what a quota at enrolment is. Demanding one of every firm would have operators guess 400,000 numbers, each of which is also a limit. [Equal shares alone](bug-default-quotas-refused-honest-firms.md) refused honest firms.
+
+**Founders who use a script** are warned of each of the two choices that they have not made, an auditor and reasons, and get neither. Refusing would make them decide, but the command in the guide of f74d5809 has neither flag and must keep working. Both are then off, which reveals nothing, and each operator sees that in `charter show`.
