@@ -44,3 +44,5 @@ And a place can show that a word is no name, in any language. These are now aske
 | A column filled down a whole report | "The other firm is missing", since headings had two cells | Read |
 
 **Still open.** `Pula` as one of several headings is a town in one firm's file and a currency in another's, with the same bytes. A word of an unlisted language in that place cannot be told from a town either.
+
+**A model's review of that change** found that the longer list had lost the yen and gained `EFT`, a bank transfer. And any full column was cleared beside headings, also where it said `USD` there. Now only one with a single value or with numbers is.

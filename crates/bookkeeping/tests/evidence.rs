@@ -251,6 +251,7 @@ fn a_word_that_could_be_a_town_is_a_unit_where_its_place_says_so() {
     let units = [
         ("Monnaie", "Pula"),
         ("Info", "Yen"),
+        ("Info", "eFt"),
         ("Unit", "1000 EUR"),
         ("Billed (Pula)", "10.00"),
         ("Account", "2100 Payables - USD"),
@@ -259,6 +260,8 @@ fn a_word_that_could_be_a_town_is_a_unit_where_its_place_says_so() {
     all_give("unknown_meaning", units.map(column));
     let others = [
         ("Place", "Pula"),
+        ("Place", "Dobra"),
+        ("Payment", "EFT"),
         ("Dénomination", "Moulin"),
         ("Unit", "Pula"),
         ("Weight (kg)", "3.00"),
@@ -299,7 +302,13 @@ fn a_column_that_is_filled_down_a_report_hides_no_heading() {
     };
     let files =
         [report(|row, cell| format!("{row},{cell}\n")), report(|row, cell| format!("{cell},{row}\n"))];
-    all_give("DE1 1 1000, DE2 2 500", files);
+    all_give("DE1 1 1000, DE2 2 500", files.clone());
+    for (filled, telling) in
+        [("yes,Mill", "USD,Mill"), ("yes,Mill", "Cafe,Mill"), ("yes,Total,", "GBP,Total,")]
+    {
+        let import = imported(&settings(), files[1].replace(filled, telling));
+        assert!(import.items.is_empty() && import.count(Severity::Error) > 0, "{telling}");
+    }
 }
 
 #[test]

@@ -152,8 +152,12 @@ impl<'a> Outline<'a> {
 /// A column that was filled down a whole report hides its headings. If there is one, gives the rows without its cells
 /// beside headings and sums.
 pub(super) fn without_fill(body: &[Row], header: &Row, layout: &Layout) -> Option<Vec<Row>> {
-    let is_filled =
-        |column: usize| body.iter().all(|row| row.cells.get(column).is_some_and(|it| !it.is_empty()));
+    // One value throughout, or numbers, can say nothing of a heading or a sum alone.
+    let is_filled = |column: usize| {
+        let cells = || body.iter().map(move |row| row.cells.get(column).unwrap_or_default());
+        let first = cells().next().filter(|it| !it.is_empty());
+        cells().all(|it| Some(it) == first) || cells().all(|it| it.parse::<u64>().is_ok())
+    };
     let is_fill = Vec::from_iter((0..header.cells.len()).map(|it| !layout.is_read(it) && is_filled(it)));
     let fills = is_fill.iter().filter(|it| **it).count();
     let is_heading =

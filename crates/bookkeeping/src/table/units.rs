@@ -28,7 +28,7 @@ static NAMES: WordList = WordList::new(
 );
 /// Those that no stem gives. With the stems and [`NAMESAKES`], they are the currencies of ISO 4217.
 static CURRENCY_WORDS: WordList = WordList::new(
-    "AFGHANI ARIARY BAHT BIRR BOLIVIANO CEDI DALASI DOBRA ESCUDO GOURDE GUARANI GUILDER GULDEN KUNA KUNE KWACHA \
+    "AFGHANI ARIARY BAHT BIRR BOLIVIANO CEDI DALASI ESCUDO GOURDE GUARANI GUILDER GULDEN KUNA KUNE KWACHA \
      KWANZA KYAT LEI LEK LEKE LEMPIRA LEU LEV LEVA LILANGENI LIRA LIRE LOTI MANAT METICAL NAKFA NGULTRUM OUGUIYA \
      PAANGA PATACA QUETZAL RAND RIAL RIEL RUFIYAA SOMONI TAKA TENGE TOGROG TUGRIK VATU WON YEN \
      SFR RMB DKR NKR SKR STG KRUUNU KRUUNUA FRANCHI STERLINA STERLINE DOLLARI GRIWNA HRYWNJA FUNT FUNTY \
@@ -37,11 +37,12 @@ static CURRENCY_WORDS: WordList = WordList::new(
 );
 /// Currencies that towns or people are called by, or that are common words. They count after a nationality.
 static NAMESAKES: WordList = WordList::new(
-    "BALBOA BOLIVAR COLON CORDOBA DONG DRAM FLORIN KINA KIP LARI LEONE MARK MARKA PULA REAL SOL SOM SUM TALA",
+    "BALBOA BOLIVAR COLON CORDOBA DOBRA \
+     DONG DRAM FLORIN KINA KIP LARI LEONE MARK MARKA PULA REAL SOL SOM SUM TALA",
 );
 static SCALE_WORDS: WordList = WordList::new(
     "CENT CENTS PENCE RAPPEN CENTESIMI CENTIMOS CENTAVOS GROSZE K M MN BN MIO MRD MLN MLD TSD TYS TIS MIL MILES \
-     EZER THS THOU MILLIO MII MILIOANE TUKST TUH TKR KKR MKR EFT MFT MGL ТЫС ТИС ХИЛ ХИЉ МЛН МЛРД ΧΙΛ ΧΙΛΙΑΔΕΣ \
+     EZER THS THOU MILLIO MII MILIOANE TUKST TUH TKR KKR MKR MFT MGL ТЫС ТИС ХИЛ ХИЉ МЛН МЛРД ΧΙΛ ΧΙΛΙΑΔΕΣ \
      ΕΚΑΤ 千円 万円 百万円 千元 万元",
 );
 /// How a nationality ends, in English, German and the Nordic and Slavic languages.
@@ -65,7 +66,9 @@ pub(super) fn is_unit(word: &str) -> bool {
 }
 
 pub(super) fn is_scale(word: &str) -> bool {
-    is_scaled_code(word) || SCALE_WORDS.has(word) || has_stem(word, &SCALE_STEMS)
+    // In capitals, `EFT` is a bank transfer.
+    let is_of_forints = ["eFt", "EFt"].contains(&word);
+    is_of_forints || is_scaled_code(word) || SCALE_WORDS.has(word) || has_stem(word, &SCALE_STEMS)
 }
 
 /// Such as `TEUR`, for thousands of euros.
