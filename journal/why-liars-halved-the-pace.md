@@ -65,7 +65,7 @@ We took the last, with the margin's 5% for the 7. Beyond twice the usual time it
 
 ## Workers
 
-**A worker that only its server reaches.** Members now call each other's workers as a committee sets up, and a server leaves out one that three others could not call. Two liars cannot make three. If both sit they can hide it, and that operator is then a third fault.
+**A worker that only its server reaches.** Members now call each other's workers as a committee sets up, and a server leaves out one that three others could not call. Two liars alone cannot make three, and [each committee tries afresh](review-of-the-last-changes-to-servers.md). If both sit they can hide it, and that operator is then a third fault.
 A liar's silent address holds a set-up for 1.5 s, which counts as waste. The messages have fixed lengths and hold only addresses and failed calls.
 We rejected calls on request between runs, which would warn sooner: a liar could have servers look up and call any address at any time.
 

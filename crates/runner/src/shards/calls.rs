@@ -41,11 +41,18 @@ impl Call {
     }
 }
 
-/// Calls one of the operator's own workers, again and again while its port is flooded.
+/// Calls one of the operator's own workers.
 pub(super) fn call(port: &Port, address: &str, hello: &Hello, deadline: Instant) -> io::Result<Connection> {
+    keep_calling(deadline, || {
+        let mut wire = port.dial_at(port.me, address, deadline)?;
+        wire.send(hello, deadline).map(|()| wire)
+    })
+}
+
+/// Makes a `call` again and again while the port is flooded.
+pub(super) fn keep_calling<T>(deadline: Instant, mut call: impl FnMut() -> io::Result<T>) -> io::Result<T> {
     loop {
-        let wire = port.dial_at(port.me, address, deadline);
-        match wire.and_then(|mut wire| wire.send(hello, deadline).map(|()| wire)) {
+        match call() {
             Err(error) if !is_not_there(&error) && clock::now() < deadline => thread::sleep(BEAT),
             outcome => return outcome,
         }

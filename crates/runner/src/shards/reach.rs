@@ -7,14 +7,14 @@ use gridlock_protocol::{WITNESSES, WorkerStatus};
 use gridlock_rules::run::Complaint;
 use gridlock_sharing::ServerId;
 
-use super::placement::swap_addresses;
+use super::{calls::keep_calling, placement::swap_addresses};
 use crate::links::{ControlMessage, Meter, Port, TlsChannel};
 
 /// Half of the least time that a committee has in hand.
 const TIME_TO_CALL: Duration = Duration::from_millis(1500);
 
 /// Calls the other members' workers while they call our `workers`, and says of each of ours whether it was reached.
-/// It was unless three deny it, so two liars cannot have it left out.
+/// It was unless three deny it, so two liars alone cannot have it left out.
 pub(super) fn are_reached(
     control: &mut TlsChannel,
     port: &Port,
@@ -28,10 +28,9 @@ pub(super) fn are_reached(
     let mut missed = [[0; WorkerStatus::MOST]; ServerId::COUNT];
     thread::scope(|scope| {
         let deadline = clock::now() + TIME_TO_CALL;
-        let calls =
-            Vec::from_iter(theirs.iter().map(|(peer, _, address)| {
-                scope.spawn(move || port.dial_at(*peer, address, deadline).is_err())
-            }));
+        let calls = Vec::from_iter(theirs.iter().map(|(peer, _, address)| {
+            scope.spawn(move || keep_calling(deadline, || port.dial_at(*peer, address, deadline)).is_err())
+        }));
         for ((peer, worker, _), call) in theirs.iter().zip(calls) {
             missed[peer.index()][*worker] = u8::from(call.join().unwrap_or(false));
         }

@@ -50,12 +50,11 @@ impl Roll {
         });
     }
 
-    /// The addresses of those that can have a shard now, if the other members reach them.
+    /// The addresses of those that can have a shard now, if the other members reach them. Each committee tries for itself,
+    /// since liars may have sat in the last.
     pub fn fit_for(&self, run: RunId) -> Vec<String> {
-        let fit = self.0.iter().filter(|worker| match worker.status(Some(run)).health {
-            // A call that nobody answers holds the committee up, so it is tried once in a run.
-            WorkerHealth::Unreachable => *worker.missed_in.lock() != Some(run),
-            health => health == WorkerHealth::Ready,
+        let fit = self.0.iter().filter(|worker| {
+            matches!(worker.status(Some(run)).health, WorkerHealth::Ready | WorkerHealth::Unreachable)
         });
         fit.map(|worker| worker.address.clone()).collect()
     }
@@ -96,7 +95,7 @@ impl Worker {
             }
             Some(report) if report.servers_reached < FEWEST_SERVERS_REACHED => WorkerHealth::CutOff,
             Some(_) if strikes >= MOST_STRIKES => WorkerHealth::SittingOut,
-            Some(_) if self.missed_in.lock().is_some() => WorkerHealth::Unreachable,
+            Some(_) if run.is_some() && *self.missed_in.lock() == run => WorkerHealth::Unreachable,
             Some(_) => WorkerHealth::Ready,
         };
         WorkerStatus { health, peak_rss_bytes: report.as_ref().map_or(0, |report| report.peak_rss_bytes) }
@@ -127,5 +126,35 @@ impl Worker {
             wire.stream.wait(Event::Readable, ASK_EVERY)?;
         }
         Err(io::ErrorKind::Interrupted.into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ADDRESS: &str = "w:1";
+
+    fn with_a_missed_worker() -> Roll {
+        let roll = Roll::new(vec![ADDRESS.into()]);
+        let report =
+            Report { release: RELEASE.into(), circuit: CIRCUIT, servers_reached: 6, peak_rss_bytes: 0 };
+        *roll.0[0].report.lock() = Some(report);
+        roll.note_reach(ADDRESS, RunId::FIRST, false);
+        roll
+    }
+
+    /// Two liars and one lost call make three denials. That must not cost the honest five a worker.
+    #[test]
+    fn a_worker_that_one_committee_missed_is_offered_to_the_next() {
+        assert_eq!(with_a_missed_worker().fit_for(RunId::FIRST), [ADDRESS]);
+    }
+
+    /// Nobody calls it between runs, so the mark of a short fault would stay.
+    #[test]
+    fn it_counts_as_unreachable_only_in_that_run() {
+        let health = |run| with_a_missed_worker().statuses(run)[0].health;
+        assert_eq!(health(Some(RunId::FIRST)), WorkerHealth::Unreachable);
+        assert_eq!(health(None), WorkerHealth::Ready);
     }
 }
