@@ -21,6 +21,8 @@ use crate::{Committee, Fault, Mark, PLANES, Part, Topic, Transport, Tuning};
 
 /// Beyond this many rows, the trips of a check are nothing beside a shuffle.
 const LONG_ROWS: usize = 1 << 23;
+/// Beyond this many, it takes gigabytes.
+const BULKY_ROWS: usize = 1 << 21;
 
 /// The [`Backend`] of one member of a committee. Its columns are degree-2 Shamir shares.
 ///
@@ -204,12 +206,14 @@ impl Member {
     }
 
     /// Shuffling a long table is the peak of a run's memory, and needs no gates. So their logs are checked and freed.
-    /// Returns which rows each shard has.
+    /// A shorter one gets the logs that are not in use. Returns which rows each shard has.
     fn make_room_for(&mut self, table: &[Column]) -> Result<Cut, Fault> {
         let cut = self.party.wire.among_shards(|fabric| fabric.even_with(table))?;
         if cut.rows() > LONG_ROWS {
             self.verify()?;
             self.lanes.iter_mut().try_for_each(Lane::free_buffers)?;
+        } else if cut.rows() > BULKY_ROWS {
+            self.lanes.iter_mut().try_for_each(Lane::free_idle_buffers)?;
         }
         Ok(cut)
     }

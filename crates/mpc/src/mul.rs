@@ -105,6 +105,11 @@ impl Lane {
     pub fn free_buffers(&mut self) -> Result<(), Fault> {
         assert!(self.batch.is_empty());
         self.batch = self.batch.empty_twin();
+        self.free_idle_buffers()
+    }
+
+    /// Waits for the checker, and frees all but the batch that is being filled.
+    pub fn free_idle_buffers(&mut self) -> Result<(), Fault> {
         self.scratch = Default::default();
         self.checker.keep_at_most(0)
     }
