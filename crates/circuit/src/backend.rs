@@ -43,8 +43,8 @@ pub trait Backend {
     /// Prepares a fresh permutation of so many rows, both ways, that is uniform and known to nobody. It opens nothing.
     fn random_route(&mut self, rows: usize) -> Result<RouteId, Abort>;
 
-    /// Says that the next shuffle or route will have so many rows. It is only a hint, and sends nothing.
-    fn expect_route(&mut self, _rows: usize) {}
+    /// Says that the next `count` shuffles or routes will have so many rows. It is only a hint, and sends nothing.
+    fn expect_routes(&mut self, _count: u32, _rows: usize) {}
 
     /// From now on, the row that a [random route](Self::random_route) took to `i` goes on to the public `onward[i]`.
     /// This can be done once. All shards pass the whole permutation.

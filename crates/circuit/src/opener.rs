@@ -92,6 +92,7 @@ impl<'a> Opener<'a> {
     pub fn shuffle(&mut self, table: Vec<Bits>) -> Result<Rows, Abort> {
         let len = table[0].span().len();
         let cut = self.fabric.even(len);
+        self.expect_routes(1, len);
         let columns = self.flatten(&table, &cut)?;
         drop(table);
         self.count(Tally::of_a_shuffle(len, columns.len()));
@@ -136,7 +137,7 @@ impl<'a> Opener<'a> {
         arrival: &Span,
         _: Leak,
     ) -> Result<Vec<Bits>, Abort> {
-        self.expect_route(destination.span().len());
+        self.expect_routes(1, destination.span().len());
         self.evaluate(&[table, destination.bits()].concat())?;
         let route = self.set_up_route(destination, arrival, Ways::Forward)?;
         let [arrived] = self.exchange([(&route, table)])?;

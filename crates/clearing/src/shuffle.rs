@@ -131,6 +131,10 @@ impl Shuffle {
         };
         let table = stacked((0..self.blocks).map(piece).collect());
         let span = table[0].span().clone();
+        if self.mixed + 1 < self.buckets() {
+            // The next bucket is as long.
+            opener.expect_routes(2, span.len());
+        }
         let table = opener.shuffle(table)?;
         let is_row = opener.open(&table.pick(&span, 1, |row| row)[0], Leak::BucketsOfShuffledRows)?;
         let rows = Vec::from_iter((0..span.len()).filter(|&row| is_row[row]));

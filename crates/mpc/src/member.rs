@@ -273,9 +273,9 @@ impl Backend for Member {
         Ok(self.exchanges.random_route(self.fabric.even(rows))?)
     }
 
-    fn expect_route(&mut self, rows: usize) {
+    fn expect_routes(&mut self, count: u32, rows: usize) {
         if rows <= LONG_ROWS {
-            self.exchanges.plan_ahead(self.fabric.even(rows));
+            self.exchanges.plan_ahead(count, &self.fabric.even(rows));
         }
     }
 

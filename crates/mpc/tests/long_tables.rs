@@ -61,6 +61,25 @@ fn no_pad_repeats_in_any_block_column_or_pass() {
     assert_eq!(words.iter().collect::<HashSet<_>>().len(), words.len());
 }
 
+#[test]
+fn planning_ahead_gives_each_route_its_own_hops_whether_or_not_the_guess_is_right() {
+    const ROWS: usize = BLOCK_ROWS + 64;
+    let outcomes = Harness::new(1).run(|_, member| {
+        let mut orders = HashSet::new();
+        for (count, guess) in [(2, ROWS), (2, ROWS), (0, ROWS), (2, ROWS + 1), (1, ROWS), (0, ROWS)] {
+            member.expect_routes(count, guess);
+            let mut words = vec![0; PLANES * ROWS / 64];
+            words[0] = u64::MAX;
+            let shuffled = member.shuffle(vec![Column::from_words(PLANES, ROWS, words)])?;
+            let opened = member.open(&shuffled[0])?;
+            assert_eq!(opened.iter().map(|word| word.count_ones()).sum::<u32>(), 64);
+            orders.insert(opened);
+        }
+        Ok(orders.len())
+    });
+    assert!(outcomes.iter().all(|outcome| *outcome == Ok(6)), "{outcomes:?}");
+}
+
 /// The table arrives undamaged, so only the offsets of the hop in between can give this away.
 #[test]
 fn flipping_every_row_before_a_hop_and_after_it_is_caught() {

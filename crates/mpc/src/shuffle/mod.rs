@@ -22,6 +22,7 @@ mod plan;
 mod reshare;
 mod worker;
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::panic::resume_unwind;
 use std::sync::Arc;
@@ -55,8 +56,8 @@ pub(crate) struct Exchanges {
     unaimed: BTreeSet<RouteId>,
     /// How many sets of hop keys have been made.
     serial: u32,
-    /// The hops of the next set, if its rows turn out to be these.
-    planned: Option<(Cut, JoinHandle<'static, Hops>)>,
+    /// By serial, the hops of sets that are still to be made, if their rows turn out to be these.
+    planned: BTreeMap<u32, (Cut, JoinHandle<'static, Hops>)>,
     /// My XOR shares of values that must be zero, beside those still in the routes' claim accumulators.
     claims: Vec<u64>,
 }
@@ -88,20 +89,25 @@ impl Exchanges {
             routes: BTreeMap::new(),
             unaimed: BTreeSet::new(),
             serial: 0,
-            planned: None,
+            planned: BTreeMap::new(),
             claims: Vec::new(),
         }
     }
 
-    /// Has another thread derive the next route's hops, which otherwise leaves the links idle. Nothing is sent along them
-    /// unless the guess is right.
-    pub fn plan_ahead(&mut self, cut: Cut) {
-        if cut.rows() > CHUNK_ROWS && self.planned.is_none() {
+    /// Has other threads derive the hops of the next routes, which otherwise leaves the links idle. Nothing is sent along
+    /// them unless the guess is right.
+    pub fn plan_ahead(&mut self, count: u32, guess: &Cut) {
+        if guess.rows() <= CHUNK_ROWS {
+            return;
+        }
+        self.planned.retain(|_, (earlier, _)| earlier == guess);
+        for serial in self.serial..self.serial.saturating_add(count) {
+            let Entry::Vacant(entry) = self.planned.entry(serial) else { continue };
             let keys = self.keys.clone();
-            let serial = self.serial;
-            let guess = cut.clone();
-            let planner = thread::spawn("route-planner", move || Hops::derive(&keys, serial, cut));
-            self.planned = planner.ok().map(|planner| (guess, planner));
+            let cut = guess.clone();
+            if let Ok(planner) = thread::spawn("route-planner", move || Hops::derive(&keys, serial, cut)) {
+                entry.insert((guess.clone(), planner));
+            }
         }
     }
 
@@ -240,7 +246,7 @@ impl Exchanges {
         let id = RouteId { number: self.serial, is_inverse: false };
         self.serial = self.serial.checked_add(1).expect("fewer than 2³² shuffles in one attempt");
         let (rows, width) = (cut.own().len(), table.len());
-        let forward_hops = match self.planned.take().filter(|(guess, _)| *guess == cut) {
+        let forward_hops = match self.planned.remove(&id.number).filter(|(guess, _)| *guess == cut) {
             Some((_, planner)) => planner.join().unwrap_or_else(|bug| resume_unwind(bug)),
             None => Hops::derive(&self.keys, id.number, cut),
         };

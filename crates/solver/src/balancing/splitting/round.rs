@@ -151,7 +151,7 @@ impl<'r, 's, 'a, 'b> Round<'r, 's, 'a, 'b> {
         self.put(SIZE, arcs.size);
         self.put(PIECES.numbered(self.number), record);
         let rows = self.blocks.span().len().min(self.splitting.arcs());
-        self.splitting.machine.expect_route(rows);
+        self.splitting.machine.expect_routes(1, rows);
     }
 
     fn uncut(&mut self) -> Task {
@@ -164,7 +164,7 @@ impl<'r, 's, 'a, 'b> Round<'r, 's, 'a, 'b> {
         let [netted, dropped] = [NETTED.numbered(self.number), DROPPED].map(|key| self.take(key));
         self.put(DROPPED, Netted::unpack(&netted).undo(&self.blocks, &dropped));
         let rows = self.unsorted_span().len().max(self.blocks.span().len());
-        self.splitting.machine.expect_route(rows);
+        self.splitting.machine.expect_routes(1, rows);
         Task::Unsort
     }
 
