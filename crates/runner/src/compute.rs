@@ -25,6 +25,7 @@ use crate::{
     intervals::{self, Interval},
     links::{ControlMessage, TlsChannel, TlsTransport},
     member::{MemberContext, computing},
+    pages::{Allowance, resident_bytes},
     party::{committee_of, complaint_of, tuning_of_a_shard},
     reseal::{BookSeeds, Resealed},
     results,
@@ -132,12 +133,15 @@ impl Evaluator<'_> {
     fn take_all_steps(&mut self, run: &mut dyn Circuit, mut sealer: Sealer<Timing>) -> Result<(), Complaint> {
         let context @ MemberContext { cx, active, .. } = self.context;
         let mut interval = Interval::first(context.selected_at);
+        let mut allowance = Allowance::default();
         while !run.is_done() {
             let is_iterating = run.is_iterating();
-            cx.pages.keep_freed(is_iterating);
+            cx.pages.keep_freed(is_iterating || allowance.is_known());
             // The step comes first, so that every checkpoint is further on than the one before.
             self.step(run)?;
-            if !is_iterating && context.books.roster.job.slots() > MANY_SLOTS {
+            if context.books.roster.job.slots() > MANY_SLOTS
+                && !allowance.covers(is_iterating, resident_bytes())
+            {
                 return_freed_pages();
             }
             cx.report.set_step(active.attempt_number, run);

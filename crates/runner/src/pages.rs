@@ -1,4 +1,4 @@
-//! Has a member's memory mapped before it takes a run over.
+//! Has a member's memory mapped before it takes a run over, and keeps it so between steps.
 //!
 //! A virtual machine may take seconds over the first touch of a few gigabytes, and all five would wait for that.
 
@@ -8,6 +8,8 @@ use gridlock_platform::sync::Mutex;
 /// The allocator leaves untouched gaps between large blocks, and would later hand those out first.
 const BLOCK_BYTES: usize = 256 << 10;
 const BLOCKS_AT_ONCE: usize = 256;
+/// Later steps may keep one part in so many more than the descent.
+const SPARE_PART: u64 = 16;
 
 #[derive(Default)]
 pub(crate) struct Pages {
@@ -43,5 +45,45 @@ impl Pages {
     pub fn release(&self) {
         self.keep_freed(false);
         self.blocks.lock().clear();
+    }
+}
+
+/// How much memory a member may keep from one step to the next: a little more than the descent has needed. Keeping all
+/// would raise the peak by gigabytes. See `journal/between-the-layers.md`.
+#[derive(Default)]
+pub(crate) struct Allowance(Option<u64>);
+
+impl Allowance {
+    pub fn is_known(&self) -> bool {
+        self.0.is_some()
+    }
+
+    /// Whether what is `resident` after a step may stay. It always may if that step `is_iterating`.
+    pub fn covers(&mut self, is_iterating: bool, resident: Option<u64>) -> bool {
+        if is_iterating {
+            self.0 = self.0.max(resident.map(|bytes| bytes + bytes / SPARE_PART));
+        }
+        is_iterating || resident.zip(self.0).is_some_and(|(resident, allowed)| resident <= allowed)
+    }
+}
+
+/// Of this process. Only Linux tells.
+pub(crate) fn resident_bytes() -> Option<u64> {
+    let status = std::fs::read_to_string("/proc/self/status").ok()?;
+    let kibibytes = status.split_once("VmRSS:")?.1.split_whitespace().next()?.parse::<u64>().ok()?;
+    Some(kibibytes << 10)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Allowance;
+
+    #[test]
+    fn only_steps_after_the_descent_keep_their_pages_and_only_near_its_size() {
+        let mut allowance = Allowance::default();
+        assert!(!allowance.covers(false, Some(1)) && allowance.covers(true, None) && !allowance.is_known());
+        assert!(allowance.covers(true, Some(1600)) && allowance.covers(true, Some(800)));
+        assert!(allowance.covers(false, Some(1700)));
+        assert!(!allowance.covers(false, Some(1701)) && !allowance.covers(false, None));
     }
 }
