@@ -241,3 +241,16 @@ fn a_copy_of_an_undated_export_renews_nothing() {
     a.watch("copy.csv");
     assert_eq!(a.days_left("41"), days_left, "known bug: a copy of an export passes for a new one");
 }
+
+#[test]
+fn a_bill_that_has_left_the_ledger_does_not_return_as_an_einvoice() {
+    let a = Desk::new().with_a_sale();
+    a.send("1=100 2=1");
+    a.send("2=1");
+    a.issue("1=100");
+    a.run("send open.csv inbox");
+    assert_eq!(a.offer(), "2=1");
+    a.run("withdraw --undo --counterparty B --number 1");
+    a.run("send open.csv inbox");
+    assert_eq!(a.offer(), "1=100 2=1");
+}

@@ -407,3 +407,25 @@ fn a_debt_that_is_billed_anew_without_a_credit_note_keeps_its_setoff() {
     a.run("send inbox");
     assert_eq!(a.bills(), "", "known bug: a debt that is billed anew without a word is set off twice");
 }
+
+#[test]
+fn a_note_beside_a_forgotten_einvoice_shows_a_refund_only_if_that_was_paid_first() {
+    for (first, had_its_note, refunds) in [("old", true, 0), ("other", false, 0), ("old", false, 1)] {
+        let a = Desk::new().with_a_sale();
+        let date = a.date(0);
+        a.issue(&format!("{first}=100 kept=1"));
+        if had_its_note {
+            a.credit("note=30", Some("old"));
+        }
+        a.run("send inbox");
+        a.discard(if had_its_note { "old note" } else { first });
+        for _ in 0..2 {
+            a.quiet_nights(20);
+            a.run("send inbox");
+        }
+        a.issue(&format!("old=100@{date}"));
+        a.credit("note=30", Some("old"));
+        assert_eq!(a.run("send inbox")["refunds"].as_array().unwrap().len(), refunds, "{first}");
+        assert_eq!(a.offered("old"), 0);
+    }
+}

@@ -1,6 +1,6 @@
 //! E-invoices. They show no setoff and no payment, so their amounts only fall, and one whose file has gone counts as paid.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use gridlock_book::{Day, FirmTag, Invoice, normalise_firm_id};
 use gridlock_protocol::RunId;
@@ -16,7 +16,7 @@ pub(super) fn read(sheet: &mut Sheet, files: &Files, left_the_ledger: &HashSet<K
     let credited = sheet.credits_by_number(|_, source| matches!(source, CreditSource::Note { .. }));
     let mut present = HashSet::new();
     let mut new = HashSet::new();
-    mark_those_that_may_be_forgotten(sheet, files, facts);
+    mark_those_that_may_be_forgotten(sheet, files, &credited, facts);
     for invoice in &files.einvoices {
         let key = Key::of(invoice);
         let fresh_start = sheet.fresh_start;
@@ -121,20 +121,36 @@ fn has_run_out(invoice: &Invoice, today: Day) -> bool {
 
 /// An e-invoice that seems new counts as paid if it has left a trace, or is as old as one whose mark has ended. Traces
 /// make room for newer ones, and know it under any date. The date takes no room, and lasts.
-fn mark_those_that_may_be_forgotten(sheet: &mut Sheet, files: &Files, facts: &Facts) {
-    let Some(last_day) = sheet.einvoices_forgotten_through else { return };
+fn mark_those_that_may_be_forgotten(
+    sheet: &mut Sheet,
+    files: &Files,
+    credited: &BTreeMap<Key, u64>,
+    facts: &Facts,
+) {
+    if files.einvoices.is_empty() {
+        return;
+    }
+    let last_day = sheet.einvoices_forgotten_through;
     let mut traced = HashSet::<_>::from_iter(sheet.traces.iter().copied());
     let today = files.given.day;
     let may_be_old = |invoice: &Invoice| match parse_day(&invoice.issued) {
+        _ if last_day.is_none() => false,
         // A mistyped year does not show that it is new.
-        Some(issued) if issued > last_day => issued.0 > today.0.saturating_add(OFFER_DAYS),
+        Some(issued) if Some(issued) > last_day => issued.0 > today.0.saturating_add(OFFER_DAYS),
         _ => has_run_out(invoice, today),
     };
     for invoice in &files.einvoices {
         let key = Key::of(invoice);
-        if !sheet.rows.contains_key(&key) && (traced.remove(&Trace::of(&key)) || may_be_old(invoice)) {
-            let cents = facts.cents_after(RunId(0), &key);
-            sheet.row(key).einvoice = Some(EInvoice { cents, ..EInvoice::closed() });
+        if sheet.rows.contains_key(&key) {
+            continue;
+        }
+        let is_traced = traced.remove(&Trace::of(&key));
+        if is_traced || may_be_old(invoice) {
+            let row = sheet.row(key);
+            // It takes up a credit that may have come before its payment, or that would show as a refund.
+            let was_paid_first = credited.contains_key(&key) || (is_traced && !row.is_withdrawn);
+            let cents = if was_paid_first { facts.cents_after(RunId(0), &key) } else { invoice.amount_cents };
+            row.einvoice = Some(EInvoice { cents, ..EInvoice::closed() });
         }
     }
     sheet.traces.retain(|trace| traced.contains(trace));
