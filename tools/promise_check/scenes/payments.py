@@ -178,4 +178,22 @@ def bank_statements_and_copied_exports(c: Cooperative) -> None:
     ])
 
 
+def watch_after_one_small_setoff(c: Cooperative) -> None:
+    """The same export follows a booking and a payment. Only a firm that says that it has not booked has a refund."""
+    c.open()
+    booker, payer = firms = c.enrol("A", "B")
+    with c.storm(firms=0):
+        for firm in firms:
+            c.need(firm.watch(firm.export([("A", "B", 1, 10_000), ("B", "A", 2, 3000)])).saved, "nothing was saved")
+        c.night()
+    left = [("A", "B", 1, 7000)]
+    for firm in firms:
+        codes = [it["error"]["code"] for it in firm.watch(firm.export(left)).events("problem")]
+        c.expect("P135", codes == ["say_what_is_booked"], f"`watch` tells {firm.id} of {codes}")
+    for firm, booked in (booker, 1), (payer, 0):
+        refunds = c.need(firm.send(left, "--booked-through", booked)).value["refunds"]
+        c.expect("P115 P135", bool(refunds) != bool(booked), f"with run {booked} booked, the refunds are {refunds}")
+
+
+scene("watch")(watch_after_one_small_setoff)
 scene("settled-twice", minutes=2)(bank_statements_and_copied_exports)

@@ -41,6 +41,7 @@ def totals_for_the_auditor_and_the_ledger(c: Cooperative) -> None:
         for path, cents_in in (f"{firm.id}.xml", cents_in_camt), (f"{firm.id}.ofx", cents_in_ofx):
             c.require("P126", firm.insist("statement", "--run", 1, "--out", path), f"{path} is not written")
             c.expect("P126", cents_in(path) == entries[firm.id], f"{path} has the entries {cents_in(path)}")
+            c.expect("P136", re.findall("(End of )?Gridlock run 1", read(path))[-1], f"{path} has no closing line")
 
 
 scene("totals", minutes=2)(totals_for_the_auditor_and_the_ledger)

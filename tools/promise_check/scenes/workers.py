@@ -177,5 +177,24 @@ def workers_carry_long_tables(c: Cooperative) -> None:
     c.need(any("shards=3" in c.log(it) for it in ALL), "no committee had three shards")
 
 
+def workers_that_cannot_be_called(c: Cooperative) -> None:
+    """Three operators' firewalls let only their own machines call a worker, so every committee has such a one."""
+    workers = open_with_workers(c)
+    c.populate(30, 300)
+    c.need(c.simulate("send"))
+    hidden = [it for it in workers if it.server in (2, 3, 4) and it.number == 1]
+    c.firewall(*(f"ip saddr != {{ {c.host(it.server)}, 127.0.{it.server}.0/24 }} ip daddr {it.host} tcp dport 7402 drop"
+                 for it in hidden))
+    c.close()
+    is_named = wait(lambda: any(it.health() == "Unreachable" for it in hidden), 60)
+    c.expect("P123 P134", is_named, "`status` names no worker that cannot be called")
+    c.published("P73 P134")
+    equals_its_rehearsal(c, "P39 P121")
+    c.record.add("figures", strikes=c.status()[1]["run"]["strikes"])
+    c.firewall()
+    expect_ready(workers)
+
+
+scene("workers", minutes=3)(workers_that_cannot_be_called)
 for play in four_operators_lose_a_worker, nights_with_failing_workers_and_a_liar, workers_carry_long_tables:
     scene("workers", minutes=7)(play)
