@@ -15,7 +15,9 @@ The trial `workers` is that of `nights`, with up to four workers an operator and
 
 ## What it found
 
-[A server said `serving` without what it had attested to](bug-serving-without-what-it-attested-to.md).
+[A server said `serving` without what it had attested to](bug-serving-without-what-it-attested-to.md). With that mended and pauses added, 1,025 seeds from 1,000 on all passed.
+
+Seed 1,151 took 448 simulated seconds, where most take under 60. It has two liars, and a third operator with one worker that cannot reach its others. That operator's local errors ended five attempts of one run: each of its workers may fail twice before it sits out.
 
 ## What it leaves out
 
