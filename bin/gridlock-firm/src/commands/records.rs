@@ -176,6 +176,8 @@ pub async fn status(session: &Session, out: &Output) -> Result<()> {
     refunds
         .iter()
         .try_for_each(|it| writeln!(text, "{}", report::describe_refund(it, session.currency())))?;
+    let run_in_doubt = session.firm.run_in_doubt()?;
+    run_in_doubt.into_iter().try_for_each(|run| writeln!(text, "{}", report::describe_doubt(run)))?;
     let runs: Vec<String> = statements.iter().map(RunId::to_string).collect();
     text += &if runs.is_empty() {
         "There are no statements yet.".into()
@@ -183,7 +185,7 @@ pub async fn status(session: &Session, out: &Output) -> Result<()> {
         format!("Runs with a statement: {}.", runs.join(", "))
     };
     out.print(
-        json!({"cooperative": cooperative, "modes": modes, "has_book": account.book.is_some(), "unreadable_runs": session.firm.unreadable_runs()?, "has_newer_book": false, "is_from_elsewhere": is_from_elsewhere, "refunds": report::refunds(&refunds, session.currency()), "has_unsaved_changes": has_unsaved_changes, "is_suspended": account.is_suspended, "standing": standing, "outlook": outlook, "statements": statements}),
+        json!({"cooperative": cooperative, "modes": modes, "has_book": account.book.is_some(), "unreadable_runs": session.firm.unreadable_runs()?, "has_newer_book": false, "is_from_elsewhere": is_from_elsewhere, "refunds": report::refunds(&refunds, session.currency()), "run_in_doubt": run_in_doubt, "has_unsaved_changes": has_unsaved_changes, "is_suspended": account.is_suspended, "standing": standing, "outlook": outlook, "statements": statements}),
         text,
     )
 }
