@@ -134,14 +134,13 @@ impl Evaluator<'_> {
         let context @ MemberContext { cx, active, .. } = self.context;
         let mut interval = Interval::first(context.selected_at);
         let mut allowance = Allowance::default();
+        let is_large = context.books.roster.job.slots() > MANY_SLOTS;
         while !run.is_done() {
             let is_iterating = run.is_iterating();
             cx.pages.keep_freed(is_iterating || allowance.is_known());
             // The step comes first, so that every checkpoint is further on than the one before.
             self.step(run)?;
-            if context.books.roster.job.slots() > MANY_SLOTS
-                && !allowance.covers(is_iterating, resident_bytes())
-            {
+            if is_large && !allowance.covers(is_iterating, resident_bytes()) {
                 return_freed_pages();
             }
             cx.report.set_step(active.attempt_number, run);
@@ -160,6 +159,11 @@ impl Evaluator<'_> {
                 sealer.begin(&mut self.member, run, timing).map_err(|fault| complaint_of(&fault))?;
             }
             context.watchdog.lock().begin_step(&context.meter);
+        }
+        // Sealing the result and a refresh need room of their own.
+        cx.pages.keep_freed(false);
+        if is_large {
+            return_freed_pages();
         }
         Ok(())
     }
