@@ -86,4 +86,4 @@ But paired rehearsals of the hardest attacks showed what neither those nor the m
 
 More work did not mend `drawn-long`, so the constants themselves lose it. It was not among the search's economies. We suspect the start, which the search raised by 3.6 bits, and have not tried that.
 The next search should have its draws 921, 922, 923, 932 and 941, and be scored by rehearsals. What is kept costs a calculated 1.15e12 gates and 60,500 layers, and that plane loses 7e-6 and 1e-5 in two runs.
-We have not tried whether it still needs the third cycle.
+It [still needs the third cycle](between-the-layers.md#the-third-cycle-stays).
