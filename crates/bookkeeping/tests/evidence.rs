@@ -693,3 +693,23 @@ fn a_pdf_may_have_its_invoice_in_two_versions_that_agree() {
     assert_eq!(imported(&settings(), with(&first_version)).items.len(), 1);
     all_give("unsupported_file", [with(&first_version.replace(">428", ">429")), with(UBL), with("<Order/>")]);
 }
+
+#[test]
+#[should_panic(expected = "known bug: due dates in an unchosen column are lost without a word")]
+fn due_dates_under_any_header_are_read_or_told_of() {
+    for (header, cell) in [("Vto.", "13/01/2027"), ("Due", "46400")] {
+        let import = imported(&settings(), format!("Firm,Ref,Open,{header}\nMill,1,10.00,{cell}"));
+        assert_ne!(
+            shown(&import),
+            "DE1 1 1000",
+            "known bug: due dates in an unchosen column are lost without a word"
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug: a bare instalment passes for a sum")]
+fn a_second_instalment_without_firm_or_number_is_no_sum() {
+    let import = imported(&settings(), "Firm,Ref,Open,Part\nMill,1,10.00,1 of 2\n,,10.00,2 of 2");
+    assert_ne!(shown(&import), "DE1 1 1000", "known bug: a bare instalment passes for a sum");
+}
