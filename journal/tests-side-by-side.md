@@ -51,7 +51,7 @@ There are no retries: a test that passes at the second try has found a bug.
 
 With the new solver and the firms' scenes in one process, 1,266 tests took 684 s on 32 cores, at a load of about 110. The aim is 480 s. The ten nights alone took over 480 s. A night of eight firms now has 25,000 layers, where it had 16,000.
 
-## Two queues
+## A second queue, which we gave up
 
 1,406 tests then took 434 to 465 s on an idle machine, and the examples in comments followed. The longest test took under 360 s, so the slots set the time now. We took each test's processor time, on a busy machine.
 
@@ -63,8 +63,12 @@ With the new solver and the firms' scenes in one process, 1,266 tests took 684 s
 | `promises` | 120 to 170 each | 1.3 | 4 |
 | Any other night on real servers | 20 to 30 | 1 to 2 | 2 |
 
-A third of the machine is thus kept free for tests whose limits are on the wall clock. More slots would take that from them. So `tools/test` has a second queue, at the lowest priority, for some 570 tests that have no such limit, and runs the examples beside both.
-The ten nights take two slots, and a dozen long tests that used to start last now start early.
+By that count a third of the machine is idle, kept free for tests whose limits are on the wall clock. So we gave 577 tests that have no such limit a second queue of 11 slots, at `nice -n 19`, and expected 360 s.
+
+**It took 599 s,** in the one run that we had. All 1,483 tests passed. Other work held about five cores, and the circuit had changed, so that does not show that it is slower. But it showed no gain, and the tests that it was to leave alone were slowed: the ten nights took 551 s, and `promises` 134 to 167 s instead of under 120.
+Perhaps the 32 processors share cores, so that idle ones are not free. The commit "Run the tests that only compute in the time that the others leave" has it.
+
+We kept two changes, which we have not timed: the examples run beside the tests (12 s by themselves), and the long tests that used to start last now start early.
 
 **What we did not change.** A night's profile is flat. The kernel has 44%, of which about half is waking threads, and no function of ours has over 3%. The crates that are compiled at `opt-level = 1` have about a tenth together.
 One try each of `SCHED_BATCH`, of pinning a cooperative to two cores, and of folders in memory saved 8 to 15% of a test's processor time, which is within the noise of that machine. The last would also take real disks out of the tests.
