@@ -17,6 +17,8 @@ A pay day would also have kept the false refund away, and held back other invoic
 
 ## Still misread
 
+Both were [mended afterwards](unlisted-due-dates-and-instalments.md), and so was the display of a run in doubt.
+
 - **Due dates in an unchosen column** are lost without a word if its header is not listed (`Vto.`), or if they are day numbers under `Due`, which may be amounts. The bill then does not drop out before it is paid. `columns --due` reads such a header.
 - **A second instalment** with no firm, number or date passes for a sum, if it equals the rows above it. Before c9d585e6 it was an error. Too little is then sent.
 

@@ -78,9 +78,17 @@ pub fn describe_refund(refund: &Refund, currency: &str) -> String {
 }
 
 pub fn describe_doubt(run: RunId) -> String {
+    doubt(run, &format!("send with `--booked-through {run}`"))
+}
+
+pub fn describe_doubt_on_the_page(run: RunId) -> String {
+    doubt(run, "choose that run when you send your next export")
+}
+
+fn doubt(run: RunId, how_to_say: &str) -> String {
     format!(
         "Your export does not tell whether run {run} is booked, or its invoices were paid as well. Book it if you have \
-         not, and say so: send with `--booked-through {run}`, or keep a row `Gridlock run {run}` in your accounts."
+         not, and say so: {how_to_say}, or keep a row `Gridlock run {run}` in your accounts."
     )
 }
 

@@ -82,6 +82,17 @@ pub(crate) fn parse_date(text: &str, order: DateOrder) -> Option<Date> {
     date_of(&Vec::from_iter(parts(text).take(3)), order)
 }
 
+/// A spreadsheet's count of days, from 2015 to 2036. Other numbers may be `040127` without its zero.
+pub(crate) fn parse_day_number(text: &str) -> Option<Date> {
+    let whole = text.split_once(['.', ',']).filter(|(_, rest)| rest.bytes().all(|it| it == b'0'));
+    let days = whole
+        .map_or(text, |(days, _)| days)
+        .parse::<i32>()
+        .ok()
+        .filter(|it| (42_005..50_000).contains(it))?;
+    jiff::civil::date(1899, 12, 30).checked_add(jiff::Span::new().days(days)).ok()
+}
+
 /// Each date within a text, as it reads with the day first and with the month first. One of the two may be none.
 pub(crate) fn dates_in(text: &str) -> impl Iterator<Item = [Option<Date>; 2]> {
     let parts = Vec::from_iter(parts(text));

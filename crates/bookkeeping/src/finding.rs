@@ -150,6 +150,13 @@ pub enum Problem {
     )]
     UnknownRepeat(Question),
     #[error(
+        "\"{value}\" may hold due dates, before which bills must drop out. Say once whether it does \
+         (`gridlock firm meaning {} due \"{value}\" debt`) or not (`no-debt`), or say so on the page. Until then this \
+         is left out",
+        .0.among, value = .0.value
+    )]
+    UnknownDates(Question),
+    #[error(
         "invoice {0} is in several rows, and the file's total counts them all. List it once, with all that is open"
     )]
     CountedTwice(String),
@@ -250,9 +257,10 @@ impl Problem {
     /// What the firm must answer, if it is that.
     pub fn question(&self) -> Option<&Question> {
         match self {
-            Self::UnknownMeaning(question) | Self::UnknownUnit(question) | Self::UnknownRepeat(question) => {
-                Some(question)
-            }
+            Self::UnknownMeaning(question)
+            | Self::UnknownUnit(question)
+            | Self::UnknownRepeat(question)
+            | Self::UnknownDates(question) => Some(question),
             _ => None,
         }
     }
@@ -287,9 +295,10 @@ impl Problem {
             Self::DamagedNumber(_) | Self::DamagedId(_) => ("damaged_number", Error),
             Self::WrongTotal { .. } => ("wrong_total", Error),
             Self::UnknownContact(_) | Self::TwoIds { .. } => ("unknown_contact", Error),
-            Self::UnknownMeaning(_) | Self::UnknownUnit(_) | Self::UnknownRepeat(_) => {
-                ("unknown_meaning", Error)
-            }
+            Self::UnknownMeaning(_)
+            | Self::UnknownUnit(_)
+            | Self::UnknownRepeat(_)
+            | Self::UnknownDates(_) => ("unknown_meaning", Error),
             Self::NotOurs { .. } => ("not_ours", Error),
             Self::OwnId => ("own_id", Error),
             Self::Conflict { .. } | Self::CountedTwice(_) => ("conflict", Error),

@@ -168,6 +168,8 @@ impl Question {
     /// The column that stands for rows with one number and one amount. The value is the header of a column in which they
     /// differ. They are debts if each is a part of the invoice, and none if each repeats the whole.
     pub const REPEATED: &str = "repeated";
+    /// The column that stands for unchosen dates. The value is their header. They are debts if they are due dates.
+    pub const DUE: &str = "due";
 
     pub(crate) fn new(among: impl Into<Scope>, column: &str, value: &str) -> Self {
         Self { among: among.into(), column: column.to_owned(), value: value.to_owned() }

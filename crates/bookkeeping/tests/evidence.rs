@@ -695,21 +695,71 @@ fn a_pdf_may_have_its_invoice_in_two_versions_that_agree() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: due dates in an unchosen column are lost without a word")]
 fn due_dates_under_any_header_are_read_or_told_of() {
-    for (header, cell) in [("Vto.", "13/01/2027"), ("Due", "46400")] {
-        let import = imported(&settings(), format!("Firm,Ref,Open,{header}\nMill,1,10.00,{cell}"));
-        assert_ne!(
-            shown(&import),
-            "DE1 1 1000",
-            "known bug: due dates in an unchosen column are lost without a word"
-        );
+    for (header, cell) in [
+        ("Vto.", "13/01/2027"),
+        ("Payment date", "2027-01-13"),
+        ("Datum valute", "13.01.2027"),
+        ("Datum,Valuta", "14.12.2026,13.01.2027"),
+        ("Due", "46400"),
+        ("Due date", "46400.00"),
+        ("Vto.", "46400"),
+        ("Date,Plazo", "14/12/2026,13/01/2027"),
+    ] {
+        let file = format!("Firm,Ref,Open,{header}\nMill,1,10.00,{cell}");
+        all_give("unknown_meaning", [&*file]);
+        for (are_due_dates, expected) in [(true, "DE1 1 1000 2027-01-13"), (false, "DE1 1 1000")] {
+            let mut settings = settings();
+            answer_all(&mut settings, &file, are_due_dates);
+            assert_eq!(shown(&imported(&settings, &*file)), expected, "{header}");
+        }
+        let receivables = Source { side: Some(Side::Receivable), ..Source::new("file", file.into()) };
+        assert_eq!(shown(&import(&[receivables], FIRM, &settings())), "DE1 1 1000");
     }
+    all_give("DE1 1 100, unread_column", ["counterparty,number,amount,pay by\nDE1,1,1.00,46400"]);
 }
 
 #[test]
-#[should_panic(expected = "known bug: a bare instalment passes for a sum")]
+fn what_cannot_be_a_due_date_is_not_asked_about() {
+    let with = |(header, cell)| format!("Firm,Ref,Open,{header}\nMill,1,10.00,{cell}");
+    let others = [
+        ("Invoice date", "13/01/2027"),
+        ("Fecha", "13/01/2027"),
+        ("Posting date", "2027-01-13"),
+        ("Date,Shipped", "13/01/2027,11/01/2027"),
+        ("Postcode", "46400"),
+        ("Due", "10.00"),
+        ("Amount due", "46400"),
+    ];
+    all_give("DE1 1 1000", others.map(with));
+    all_give("DE1 1 1000 2027-01-13", [with(("Due,Reminded", "2027-01-13,2027-01-20"))]);
+    all_give("DE1 1 4640000", ["Firm,Ref,Open,Due\nMill,1,46400,46400"]);
+}
+
+#[test]
 fn a_second_instalment_without_firm_or_number_is_no_sum() {
-    let import = imported(&settings(), "Firm,Ref,Open,Part\nMill,1,10.00,1 of 2\n,,10.00,2 of 2");
-    assert_ne!(shown(&import), "DE1 1 1000", "known bug: a bare instalment passes for a sum");
+    let with = |rows| format!("Firm,Ref,Open,Part\n{rows}");
+    let alone = [
+        "Mill,1,10.00,1 of 2\n,,10.00,2 of 2",
+        "Mill,1,10.00,1\n,,10.00,2",
+        "Mill,1,10.00,Deposit\n,,10.00,Remainder",
+    ];
+    all_give("DE1 1 1000, missing_field", alone.map(with));
+    let beside_another =
+        ["Mill,1,10.00,\n,,10.00,\nCafe,2,5.00,", "Mill,1,10.00,\nCafe,2,5.00,1/2\n,,15.00,2/2"];
+    all_give("DE1 1 1000, DE2 2 500, missing_field", beside_another.map(with));
+    all_give("DE1 1 1000, DE2 2 500, wrong_total", [with("Mill,1,10.00,1/2\n,,-4.00,2/2\nCafe,2,5.00,")]);
+}
+
+#[test]
+fn a_sum_without_a_label_may_sum_other_columns_too() {
+    let with = |rows| format!("Firm,Ref,Open,More\n{rows}");
+    let sums = [
+        "Mill,1,10.00,\n,,10.00,\nCafe,2,5.00,\n,,5.00,\n,,15.00,",
+        "Mill,1,10.00,2\n,,10.00,2.00\nCafe,2,5.00,1\n,,5.00,1.00",
+        "Mill,1,10.00,1.90\nCafe,2,5.00,0.95\n,,15.00,2.85",
+        "Mill,1,10.00,67%\nCafe,2,5.00,33%\n,,15.00,100%",
+        "Mill,1,10.00,Flour\nCafe,2,5.00,Cake\n,,15.00,Balance",
+    ];
+    all_give("DE1 1 1000, DE2 2 500", sums.map(with));
 }

@@ -225,7 +225,7 @@ pub struct Meaning {
     /// Where it holds: payables, receivables or e-invoices.
     #[arg(requires = "answer", value_parser = |text: &str| serde_json::from_value::<Scope>(text.into()))]
     among: Option<Scope>,
-    /// The column's header. For an e-invoice's type code, `type`. For a title or a footnote, `note`.
+    /// The column's header. For an e-invoice's type code, `type`. For a title or a footnote, `note`. For dates, `due`.
     column: Option<String>,
     /// What the column holds. For the sign of an amount, `negative`.
     #[arg(allow_hyphen_values = true)]
@@ -249,6 +249,12 @@ pub fn meaning(session: &Session, args: Meaning, out: &Output) -> Result<()> {
     }
     let meanings = session.settings()?.meanings;
     let line = |(Question { among, column, value }, is_debt): &(Question, bool)| {
+        if column == Question::DUE {
+            return format!(
+                "Among {among}, \"{value}\" holds {}due dates.",
+                if *is_debt { "" } else { "no " }
+            );
+        }
         format!("Among {among}, {column} \"{value}\" is {}.", if *is_debt { "a debt" } else { "no debt" })
     };
     let lines: Vec<String> = meanings.iter().map(line).collect();

@@ -41,7 +41,7 @@ pub struct Fetched {
     /// The open run and the newest book here when that fetch was made.
     asked_at: (Option<RunId>, Option<BookId>),
     checked_at: Option<Instant>,
-    /// As of the last fetch, as sentences.
+    /// As of the last fetch, as sentences. So is a run in doubt, which may hide one.
     refunds: Vec<String>,
     outlook: Vec<String>,
 }
@@ -95,6 +95,7 @@ impl App {
             let refunds = firm.refunds()?;
             fetched.refunds =
                 refunds.iter().map(|it| report::describe_refund(it, self.session.currency())).collect();
+            fetched.refunds.extend(firm.run_in_doubt()?.map(report::describe_doubt_on_the_page));
             let outlook = firm.saved_book()?.map(|book| Outlook::of(firm, book)).transpose()?;
             fetched.outlook = outlook.map(|it| it.sentences()).unwrap_or_default();
         }

@@ -100,3 +100,14 @@ fn an_empty_inbox_empties_the_book_only_if_it_has_been_in_use() {
     overview(&a, "--send");
     assert_eq!(a.offer(), "");
 }
+
+#[test]
+fn a_run_in_doubt_needs_attention_until_a_person_says_what_is_booked() {
+    let a = Desk::new();
+    a.watch_export("1=100 >2=100 C/3=1");
+    a.night("1=100 >2=100");
+    a.watch_export("C/3=1");
+    assert_eq!(overview(&a, "")[0][3], json!(["say_what_is_booked"]));
+    a.send_booked(1, "C/3=1");
+    assert_eq!(overview(&a, "")[0][3], json!([]));
+}

@@ -183,3 +183,15 @@ fn no_change_is_forgotten_with_a_tab_that_is_closed_while_it_waits_for_the_serve
         assert_eq!(a.offer(), "2=2", "{path}");
     }
 }
+
+#[test]
+fn a_run_in_doubt_is_shown_until_a_person_says_what_is_booked() {
+    let a = Desk::new();
+    a.watch_export("1=100 >2=100 C/3=1");
+    a.night("1=100 >2=100");
+    a.watch_export("C/3=1");
+    let page = Page::of(&a);
+    assert!(page.get("overview")["trouble"].as_str().unwrap().contains("whether run 1 is booked"));
+    a.send_booked(1, "C/3=1");
+    assert_eq!(page.get("overview")["trouble"], Value::Null);
+}

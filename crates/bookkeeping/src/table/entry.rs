@@ -4,7 +4,7 @@ use gridlock_book::Side;
 use jiff::civil::Date;
 
 use super::{Entry, Row, Table};
-use crate::date::{is_ambiguous, parse_date};
+use crate::date::{is_ambiguous, parse_date, parse_day_number};
 use crate::meaning::Meaning;
 use crate::money::{Amount, AmountError, parse_amount};
 use crate::number::{as_whole_number, is_damaged};
@@ -66,6 +66,9 @@ impl Table<'_> {
         };
         let [issued, due] =
             if is_debt || is_undecided { [date(Field::Issued)?, date(Field::Due)?] } else { [None; 2] };
+        if (is_debt || is_undecided) && side == Side::Payable {
+            priced.doubts.extend(self.dues.questions(self.header).into_iter().map(Problem::UnknownDates));
+        }
         Ok(Record {
             line: row.line,
             kind,
@@ -128,6 +131,12 @@ impl Table<'_> {
         if !text.contains(char::is_numeric) {
             notes.extend((!text.is_empty()).then(|| (row.line, Problem::BadDate(text.to_owned()))));
             return Ok(None);
+        }
+        if field == Field::Due
+            && self.dues.confirmed().is_some()
+            && let Some(date) = parse_day_number(text)
+        {
+            return Ok(Some(date));
         }
         let unreadable = || Problem::UnreadableDate(text.to_owned());
         let unknown = || Problem::UnknownDateOrder(text.to_owned());

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use gridlock_book::Side;
 
+use super::dues::holds_day_numbers;
 use super::rows::Row;
 use super::sides::side_named;
 use crate::Field::{self, Amount, Counterparty, Currency, Due, Issued, Name, Number, Status, Type};
@@ -154,7 +155,7 @@ static DUE_WORDS: WordList = WordList::new(
 /// Parts of other headers that have one of those.
 static OTHER_DUE_WORDS: WordList =
     WordList::new("DISC SKONTO ESCOMPTE OVERDUE PASTDUE DAYS AMOUNT BALANCE UBERFALLIG");
-static ISSUED_HEADERS: WordList = WordList::new(
+pub(super) static ISSUED_HEADERS: WordList = WordList::new(
     "ISSUE ISSUEDATE ISSUEDON ISSUEDDATE DATEOFISSUE DATEISSUED INVOICEDATE BILLDATE DOCUMENTDATE TRANSACTIONDATE \
      DATE DATUM RECHNUNGSDATUM BELEGDATUM",
 );
@@ -249,9 +250,11 @@ impl Layout {
         };
         let may_be_due = |&column: &usize| {
             let name = &header.cells[column];
-            let is_named_so = DUE_WORDS.is_within(name) && !OTHER_DUE_WORDS.is_within(name);
-            let has_days = || cells(body, column).any(|it| is_no_amount(it) || key(name).contains("DAT"));
-            (self.style == Style::List && holds_dates(body, column)) || (is_named_so && has_days())
+            let has_days = || {
+                cells(body, column).any(|it| is_no_amount(it) || key(name).contains("DAT"))
+                    || holds_day_numbers(self, body, column)
+            };
+            (self.style == Style::List && holds_dates(body, column)) || (names_due_dates(name) && has_days())
         };
         (0..header.cells.len())
             .filter(|&it| !self.columns.contains_key(&Due) && !self.is_read(it))
@@ -352,7 +355,7 @@ fn column(header: &[String], name: &str) -> Option<usize> {
     header.iter().position(|cell| *cell == name)
 }
 
-fn cells(rows: &[Row], column: usize) -> impl Iterator<Item = &str> {
+pub(super) fn cells(rows: &[Row], column: usize) -> impl Iterator<Item = &str> {
     rows.iter().filter_map(move |row| row.cells.get(column)).filter(|it| !it.is_empty())
 }
 
@@ -363,7 +366,13 @@ fn is_date_or_amount(cell: &str) -> bool {
 
 /// Others of its cells may be such as `On receipt`.
 fn holds_dates(rows: &[Row], column: usize) -> bool {
-    let is_date =
-        |cell| [DateOrder::DayFirst, DateOrder::MonthFirst].iter().any(|&it| parse_date(cell, it).is_some());
     cells(rows, column).any(is_date)
+}
+
+pub(super) fn is_date(cell: &str) -> bool {
+    [DateOrder::DayFirst, DateOrder::MonthFirst].iter().any(|&it| parse_date(cell, it).is_some())
+}
+
+pub(super) fn names_due_dates(header: &str) -> bool {
+    DUE_WORDS.is_within(header) && !OTHER_DUE_WORDS.is_within(header)
 }

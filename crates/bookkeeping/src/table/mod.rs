@@ -1,8 +1,10 @@
 //! CSV files and sheets, from plain lists to reports that were laid out for the eye.
 
 mod currency;
+mod dues;
 mod entry;
 mod headings;
+mod instalments;
 mod layout;
 mod list;
 mod outline;
@@ -20,6 +22,7 @@ use gridlock_book::Side;
 use serde::Serialize;
 
 use self::currency::Currencies;
+use self::dues::Dues;
 use self::headings::Headings;
 use self::layout::{Layout, Style};
 pub use self::list::{List, read_contacts, whole_number};
@@ -114,6 +117,8 @@ impl Reader<'_> {
             return Reading { preview, ..Reading::failed(header.line, Problem::UnknownColumns) };
         }
         layout.add_columns(header, body);
+        let dues = Dues::of(&layout, header, body, self.settings);
+        layout.columns.extend(dues.confirmed().map(|column| (Field::Due, column)));
         let layout = &layout;
         if let Some(name) = layout.doubled(header) {
             return Reading::failed(header.line, Problem::TwoColumns(name.to_owned()));
@@ -141,6 +146,7 @@ impl Reader<'_> {
             may_have_years_first: dates()
                 .filter(|text| text.contains(char::is_numeric))
                 .all(may_have_year_first),
+            dues,
             splits_at_commas,
             common_width: widths.next().filter(|&first| widths.all(|width| width == first)),
             currencies: Currencies::default(),
@@ -193,6 +199,7 @@ struct Table<'a> {
     date_orders: Vec<DateOrder>,
     /// All its dates are like `27/02/01`, and so prove nothing.
     may_have_years_first: bool,
+    dues: Dues,
     splits_at_commas: bool,
     /// How many cells its rows have, if all have as many.
     common_width: Option<usize>,
@@ -251,7 +258,9 @@ impl Table<'_> {
         reading
             .problems
             .extend(sums.into_iter().filter_map(|sum| Some((self.body[sum.at].line, sum.problem?))));
-        if let Some(column) = self.layout.unread_dates(self.header, self.body) {
+        if let Some(column) =
+            self.layout.unread_dates(self.header, self.body).filter(|&it| !self.dues.has(it))
+        {
             reading
                 .problems
                 .push((self.header.line, Problem::UnreadDates(self.header.cells[column].to_owned())));

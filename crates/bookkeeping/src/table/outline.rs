@@ -2,8 +2,8 @@
 
 use std::collections::HashMap;
 
-use super::Row;
 use super::layout::{Layout, Style};
+use super::{Row, instalments};
 use crate::Field;
 use crate::settings::key;
 use crate::words::WordList;
@@ -58,6 +58,11 @@ impl<'a> Outline<'a> {
     pub fn of(body: &'a [Row], header: &Row, layout: &Layout) -> Self {
         let role = |(at, row)| role(row, body[..at].last(), header, layout);
         let mut roles = Vec::from_iter(body.iter().enumerate().map(role));
+        let is_bare = |&at: &usize| roles[at] == Role::Total && sum(&body[at], layout).is_none();
+        let bare = Vec::from_iter((0..body.len()).filter(is_bare));
+        for at in instalments::among(&bare, &roles, body, layout) {
+            roles[at] = Role::Entry;
+        }
         // The only sum of a file without groups is its total, whatever follows the word.
         let first_other = roles.iter().position(|role| *role != Role::Entry).unwrap_or(roles.len());
         if let [sum @ Role::Subtotal, rest @ ..] = &mut roles[first_other..]

@@ -132,6 +132,9 @@ impl Report {
         for refund in firm.refunds()? {
             self.note("refund", report::describe_refund(&refund, session.currency()));
         }
+        if let Some(run) = firm.run_in_doubt()? {
+            self.note("say_what_is_booked", report::describe_doubt(run));
+        }
         let mut held_back =
             firm.saved_book()?.map(|book| firm.held_back(book)).transpose()?.unwrap_or_default();
         held_back.retain(|it| !it.reason.is_final());

@@ -153,6 +153,7 @@ function showContactQuestions(unknown) {
 /** How a question reads, and what its answers are called. */
 function worded({ among, column, value }) {
   if (column === "note") return [`Among ${among}, the file says “${value}”`, `Amounts are in plain ${firm.currency}`, "They are not"];
+  if (column === "due") return [`Among ${among}, the dates under “${value}”`, "Due dates", "Something else"];
   if (column === "repeated") return [`Among ${among}, rows with one number and one amount differ in “${value}”`, "They add up", "Each is the whole invoice"];
   return [`Among ${among}, ${column} “${value}”`, "A debt", "No debt"];
 }

@@ -1,0 +1,107 @@
+//! Due dates in a column that the firm has not chosen, and whose header or cells leave a doubt.
+
+use gridlock_book::Side;
+
+use super::Row;
+use super::layout::{ISSUED_HEADERS, Layout, cells, is_date, names_due_dates};
+use crate::date::{parse_date, parse_day_number};
+use crate::meaning::Meaning;
+use crate::words::WordList;
+use crate::{DateOrder, Field, Question, Settings};
+
+/// Parts of the headers of other days: of the invoice, its booking, the delivery or a discount.
+static OTHER_DAYS: WordList = WordList::new(
+    "ISSUE EMISSION EMISION EMISSAO IZDAJ IZDAVANJ WYSTAWIEN VYSTAVEN POSTING POSTED BOOKING BUCHUNG CREATED \
+     MODIFIED UPDATED PRINTED ORDERDATE BESTELLDAT DELIVER LIEFERDAT DISCOUNT SKONTO ESCOMPTE",
+);
+/// Whole headers that say only "date" or "invoice date".
+static PLAIN_DATES: WordList = WordList::new(
+    "DATA DATO FECHA FECHAFACTURA FECHADEFACTURA DATEFACTURE DATEDEFACTURE DATAFATTURA DATADOCUMENTO FACTUURDATUM \
+     FAKTURADATUM FAKTURADATO DATUMRACUNA DOCDATE INVDATE ISSUED",
+);
+/// Parts of a header under which a number may be a day.
+static DAY_WORDS: WordList = WordList::new("DATE DATUM DATA DATO FECHA VTO VENC SCAD VALUT TERMIN EXPIR");
+
+/// The columns that may hold due dates, where none are read yet.
+#[derive(Default)]
+pub(super) struct Dues {
+    /// Each with the firm's answer.
+    columns: Vec<(usize, Option<Meaning>)>,
+}
+
+impl Dues {
+    pub fn of(layout: &Layout, header: &Row, body: &[Row], settings: &Settings) -> Self {
+        // A layout that is built in has its own header for them.
+        if layout.is_sign_known || layout.columns.contains_key(&Field::Due) {
+            return Self::default();
+        }
+        let is_of_issue = |name: &str| ISSUED_HEADERS.has(name) || PLAIN_DATES.has(name);
+        let issued =
+            layout.columns.get(&Field::Issued).copied().or(header.cells.iter().position(is_of_issue));
+        let may_be_due = |&(column, name): &(usize, &str)| {
+            // Alone, it is the day from which German terms run. Further south it follows the date of issue.
+            let is_value_date = issued.is_none() && name.eq_ignore_ascii_case("Valuta");
+            if layout.is_read(column) || is_value_date || is_of_issue(name) || OTHER_DAYS.is_within(name) {
+                false
+            } else if mostly(body, column, is_date) {
+                issued.is_none_or(|issued| body.iter().any(|row| may_be_later(row, column, issued)))
+            } else {
+                // Under any other header, these are postcodes or accounts.
+                (names_due_dates(name) || DAY_WORDS.is_within(name))
+                    && holds_day_numbers(layout, body, column)
+            }
+        };
+        let answered = |(column, name)| (column, settings.meaning(&question(name)));
+        Self { columns: header.cells.iter().enumerate().filter(may_be_due).map(answered).collect() }
+    }
+
+    /// The one of which the firm has said that it holds them.
+    pub fn confirmed(&self) -> Option<usize> {
+        self.columns.iter().find(|(_, answer)| *answer == Some(Meaning::Debt)).map(|&(column, _)| column)
+    }
+
+    pub fn has(&self, column: usize) -> bool {
+        self.columns.iter().any(|&(it, _)| it == column)
+    }
+
+    /// Every bill waits for each of these, so only a few are asked at a time.
+    pub fn questions(&self, header: &Row) -> Vec<Question> {
+        const MOST: usize = 4;
+        if self.confirmed().is_some() {
+            return Vec::new();
+        }
+        let open = self.columns.iter().filter(|(_, answer)| answer.is_none());
+        open.take(MOST).map(|&(column, _)| question(&header.cells[column])).collect()
+    }
+}
+
+/// Only a bill drops out before it is due, so nobody is asked about receivables.
+fn question(header: &str) -> Question {
+    Question::new(Side::Payable, Question::DUE, header)
+}
+
+/// And not the open amounts once more.
+pub(super) fn holds_day_numbers(layout: &Layout, body: &[Row], column: usize) -> bool {
+    mostly(body, column, |cell| parse_day_number(cell).is_some())
+        && body
+            .iter()
+            .any(|row| row.cells.get(column).is_some_and(|it| it != layout.cell(row, Field::Amount)))
+}
+
+/// Of the cells with a digit. Among many references, one may look like a date.
+fn mostly(body: &[Row], column: usize, fits: fn(&str) -> bool) -> bool {
+    let figures = || cells(body, column).filter(|cell| cell.contains(|c| ('1'..='9').contains(&c)));
+    let fitting = figures().filter(|cell| fits(cell)).count();
+    fitting > 0 && 2 * fitting >= figures().count()
+}
+
+/// With the day or the month first. A bill may be due on its day of issue, so the same day counts.
+fn may_be_later(row: &Row, column: usize, issued: usize) -> bool {
+    let text = |at| row.cells.get(at).unwrap_or_default();
+    let both = |order| parse_date(text(column), order).zip(parse_date(text(issued), order));
+    let readings = [DateOrder::DayFirst, DateOrder::MonthFirst].map(both);
+    match readings {
+        [None, None] => is_date(text(column)),
+        _ => readings.into_iter().flatten().any(|(date, issued)| date >= issued),
+    }
+}
