@@ -50,25 +50,25 @@ pub(super) fn read_seeds(store: &dyn Store, me: ServerId, key: BookKey) -> Optio
     book_seeds::from_record(me, key, &store.get(&Record::Seeds.of(key)).ok()??)
 }
 
-/// A book's contents, if they are there and intact.
+/// A book's contents, if they are there and intact. One that is still being written in pieces is not.
 pub(super) fn read_contents(
     store: &dyn Store,
     key: BookKey,
     keep: Keep,
 ) -> Option<(SignedHeader, Arc<BookBody>)> {
-    let piece_at = |offset| store.get_piece(&Record::Contents.of(key), offset);
-    let first_piece = piece_at(0).transpose()?.ok();
-    let intact =
-        first_piece.and_then(|first| contents::read(key, keep, first, |offset| piece_at(offset).ok()?));
-    if intact.is_none() {
-        tracing::warn!(book = %key.1, "a stored book is damaged");
-    }
-    intact.map(|(signed, body)| (signed, body.into()))
+    let piece_at = |offset| store.get_piece(&Record::Contents.of(key), offset).ok()?;
+    let (signed, body) = contents::read(key, keep, piece_at(0)?, piece_at)?;
+    Some((signed, body.into()))
 }
 
 /// The same with its seeds. Those that are not there and intact, are given as erased.
 pub(super) fn read_book(store: &dyn Store, me: ServerId, key: BookKey, keep: Keep) -> Option<Deposit> {
-    let (signed, body) = read_contents(store, key, keep)?;
+    let Some((signed, body)) = read_contents(store, key, keep) else {
+        if !matches!(store.size(&Record::Contents.of(key)), Ok(None)) {
+            tracing::warn!(book = %key.1, "a stored book is damaged");
+        }
+        return None;
+    };
     let seeds = read_seeds(store, me, key).map_or_else(|| HeldSeeds::erased(me), |(_, seeds)| seeds);
     Some(Deposit { signed, body, seeds }).filter(|it| it.seeds.is_erased() || it.check_seeds(me).is_ok())
 }
