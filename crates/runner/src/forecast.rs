@@ -38,11 +38,12 @@ pub(crate) fn of_the_open_run(cx: &Context) -> Option<Forecast> {
     } else {
         links
     };
-    let computing = cx.host.state()?.forecast(outline.estimate(mode).into(), links, *CORES);
+    let machines = cx.workers.machines();
+    let computing = cx.host.state()?.forecast(outline.estimate(mode).into(), links, *CORES, machines);
     let besides = SECONDS_BESIDES + SECONDS_BESIDES_A_SLOT * outline.slots as f64;
     Some(Forecast {
         seconds: (computing.as_secs_f64() + besides).ceil() as u64,
-        memory_bytes: memory_bytes(counted_slots, cx.workers.machines()),
+        memory_bytes: memory_bytes(counted_slots, machines),
         memory_limit_bytes: *MEMORY_LIMIT_BYTES,
     })
 }

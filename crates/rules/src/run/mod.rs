@@ -179,8 +179,8 @@ impl RunState {
     }
 
     /// How long a committee would compute such a run, with these `links` and `cores` on each of a member's `machines`.
-    pub fn forecast(&self, estimate: Work, links: LinkSpeed, cores: usize) -> Duration {
-        self.nights.forecast(estimate, links, cores)
+    pub fn forecast(&self, estimate: Work, links: LinkSpeed, cores: usize, machines: u64) -> Duration {
+        self.nights.forecast(estimate, links, cores, machines)
     }
 
     /// Who may be at fault, by the evidence of all runs so far.

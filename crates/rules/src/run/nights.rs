@@ -173,13 +173,16 @@ impl Nights {
     }
 
     /// The model, corrected by how far it missed the latest night of this size.
-    pub fn forecast(&self, estimate: Work, links: LinkSpeed, cores: usize) -> Duration {
+    pub fn forecast(&self, estimate: Work, links: LinkSpeed, cores: usize, machines: u64) -> Duration {
+        // They wait for the slowest. Only four have been measured.
+        let gain_of_machines = (machines as f64).sqrt();
         let model = |work: Work, links: LinkSpeed| {
             let a_byte =
                 1e-3 / f64::from(links.kilobytes_a_second.max(1)) + CORE_SECONDS_A_BYTE / cores as f64;
             let a_layer =
                 ROUND_TRIPS_A_LAYER * f64::from(links.round_trip_us) / 1e6 + PROCESSOR_SECONDS_A_LAYER;
-            let (of_bytes, of_layers) = (a_byte * work.bytes as f64, a_layer * work.layers as f64);
+            let of_bytes = a_byte * work.bytes as f64 / gain_of_machines;
+            let of_layers = a_layer * work.layers as f64;
             of_bytes.max(of_layers) + of_bytes.min(of_layers) / 2.0
         };
         let latest = self.latest.as_ref().filter(|night| night.is_comparable(estimate));

@@ -133,23 +133,27 @@ fn the_forecast_follows_the_latest_night_without_faults_and_the_size_and_the_lin
     log.night(NEAR, |committee, interval, scheduled_s| {
         (interval < 90 || committee == honest).then_some(scheduled_s)
     });
-    let forecast_s = |estimate, links| log.state.forecast(estimate, links, 8).as_secs_f64();
+    let forecast_s = |estimate, links| log.state.forecast(estimate, links, 8, 1).as_secs_f64();
     assert!((forecast_s(NIGHT, NEAR) - near_s).abs() < 1.0);
     assert!((1.5..2.0).contains(&(forecast_s(double, NEAR) / near_s)));
     assert!(forecast_s(NIGHT, FAR) > 1.5 * near_s);
 }
 
-/// These are real nights on eight cores each, from `journal/measurements.md`. The layers are approximate.
+/// These are real nights on eight cores each, from `journal/measurements.md` and `journal/the-last-nights.md`.
+/// The layers are approximate.
 #[test]
 fn a_first_forecast_is_within_a_fifth_of_measured_nights() {
-    for (links, gigabytes, layers, minutes) in [
-        (FAR, 152, 54_000, 42.3),
-        (FAR, 77, 27_000, 18.8),
-        (NEAR, 148, 54_000, 24.0),
-        (NEAR, 267, 54_000, 39.5),
+    for (links, machines, gigabytes, layers, minutes) in [
+        (FAR, 1, 152, 54_000, 42.3),
+        (FAR, 1, 77, 27_000, 18.8),
+        (FAR, 1, 303, 97_000, 72.8),
+        (NEAR, 1, 148, 54_000, 24.0),
+        (NEAR, 1, 267, 54_000, 39.5),
+        (NEAR, 4, 294, 103_000, 21.6),
+        (NEAR, 4, 1340, 124_000, 84.0),
     ] {
         let estimate = Work { bytes: gigabytes * 1_000_000_000, layers, processor_ms: 0 };
-        let ratio = RunState::default().forecast(estimate, links, 8).as_secs_f64() / 60.0 / minutes;
+        let ratio = RunState::default().forecast(estimate, links, 8, machines).as_secs_f64() / 60.0 / minutes;
         assert!((0.8..1.2).contains(&ratio), "{ratio} of {minutes} minutes");
     }
 }
