@@ -216,6 +216,8 @@ Each has the problem, the options with their numbers, and what we got wrong.
 - [The view of whole servers](the-view-of-whole-servers.md)
 - [A hostile review of carriers, the vault and common operands](review-of-carriers-and-the-vault.md)
 - [A review of the upgrade, books in pieces, takeovers and lasting withdrawals](review-of-upgrades-takeovers-and-withdrawals.md)
+- [A review of the calls to workers, the sums of reports and the planned routes](review-of-the-last-changes-to-servers.md)
+- [A review of forgotten e-invoices, refunds in doubt and units](review-of-forgotten-bills-and-units.md)
 
 **The solver**
 
@@ -238,3 +240,5 @@ Each has the problem, the options with their numbers, and what we got wrong.
 - [Bugs found by liars](bugs-found-by-liars.md)
 - [Two stalls of about ten seconds](two-stalls.md)
 - [Paid bills that came back](paid-bills-that-came-back.md)
+- [What a book forgets](what-a-book-forgets.md)
+- [Due dates under unlisted headers, and instalments that look like sums](unlisted-due-dates-and-instalments.md)

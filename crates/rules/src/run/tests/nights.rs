@@ -150,7 +150,7 @@ fn a_first_forecast_is_within_a_fifth_of_measured_nights() {
         (NEAR, 1, 148, 54_000, 24.0),
         (NEAR, 1, 267, 54_000, 39.5),
         (NEAR, 4, 294, 103_000, 21.6),
-        (NEAR, 4, 1340, 124_000, 84.0),
+        (NEAR, 4, 1350, 130_000, 85.5),
     ] {
         let estimate = Work { bytes: gigabytes * 1_000_000_000, layers, processor_ms: 0 };
         let ratio = RunState::default().forecast(estimate, links, 8, machines).as_secs_f64() / 60.0 / minutes;
