@@ -43,6 +43,11 @@ So it is far easier to prevent than to cure. We then drew 300 harder bands, of 8
 All of those also raise the greatest pull by up to 1.5 bits. Without that, a like barrier made `gated` bad in 11 runs and not 1, and one of 7 bits lost `star-gated`. A search over 46 early constants walked at random for 20 rounds, and we dropped it.
 What is kept costs no gates, and a few layers.
 
+## Fresh rehearsals
+
+`drawn-long` left honest firms 100% in each of 48 draws. But `wrap` left 84% in seed 3002 on `regions`, where `3e5e08e9` leaves 100%. In 16 more paired draws its worst was 99.4%, against 100%.
+So the opening may have made `wrap` worse, though the model says not. It is too rare for these runs to tell, and we have not traced it.
+
 ## It is off in the largest nights
 
 Economies of 100,000 firms hid a cost that full-size ones show. These are the imbalances that the descent leaves.
@@ -58,7 +63,16 @@ Economies of 100,000 firms hid a cost that full-size ones show. These are the im
 
 So the lost step is not the cause. Under a high barrier, prices spread three to ten times as far, and we think that their smoothest errors take the whole descent to die. Nights of over 131,072 firms therefore keep their constants, bit for bit.
 
-**What to try next** is the last row. It mends every draw of `drawn-long`, and leaves 14 bad runs of the harder bands where there were 66. But `wrap` had 21 and not 16, and it has had no full-size rehearsal.
+**That leaves a wrong answer open.** These are rehearsals of the circuit.
+
+| | Without the opening | With it |
+|---|--:|--:|
+| What six bands of 1,200 colluders leave 140,000 honest firms, in one draw | **97.5%** | 100% |
+| The loss of a full-size padded `regions`, where the aim is 1e-5 | At most 2.5e-6 in 5 runs | **1.3e-5 to 1.9e-5** in 3 |
+
+The second loss is far smaller. But it would come without any attack, and no other full-size economy has been rehearsed with the opening. To turn it on, give all large nights `MEDIUM`.
+
+**What to try next** is the opening with two more steps in the middle, or the last row of the model's table. That row mends every draw of `drawn-long`, and leaves 14 bad runs of the harder bands where there were 66. But `wrap` had 21 and not 16, and it has had no full-size rehearsal.
 
 ## Lattices of cents
 
