@@ -203,6 +203,7 @@ Each has the problem, the options with their numbers, and what we got wrong.
 - [Searching a firm's rules](searching-a-firms-rules.md)
 - [A night under abuse](a-night-under-abuse.md)
 - [The check of the promises with carriers](check-of-the-promises-with-carriers.md)
+- [The check of the promises at c9880de4](the-last-check-of-the-promises.md)
 
 **Privacy and the protocol**
 

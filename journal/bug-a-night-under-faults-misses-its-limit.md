@@ -31,3 +31,5 @@ Nothing stood still. Its first night had 117,000 layers and took 131 s, which is
 So the cause is now the length of the circuit, which grew when we chose to clear more. No answer in that history was wrong. The limit is unchanged, and the schedule was not played again.
 
 **Again at `807bcaea`.** At a load of about 250, the second night of `nights-of-trade` was [at 90% and advancing](check-of-the-promises-with-carriers.md#the-night-that-was-late) after its 240 s.
+
+**Again at `b9c0ac9d`,** on [starved cores](the-last-check-of-the-promises.md#three-nights-were-late). At `c9880de4`, with the same seed and ten jobs on 17 cores, its longest night took 95 s.
