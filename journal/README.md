@@ -175,6 +175,7 @@ Each has the problem, the options with their numbers, and what we got wrong.
 - [A full-size night of 1d011711](a-night-of-1d011711.md)
 - [Full-size nights after the mirrored splitting](nights-on-the-mirrored-splitting.md)
 - [Padded nights, a month end and a country](the-last-nights.md)
+- [Old against new, at 2,000 and 40,000 firms](old-against-new.md)
 - [Saves at full rate](saves-at-full-rate.md)
 
 **The engine**

@@ -87,3 +87,8 @@ Each cent that the descent leaves costs about three in the sweeps.
 | A strong and a weak push in turn | Less than a steady weak one |
 | A push of under 1 | It loses up to 1.8 on markets, planes and rivers of cents. |
 | More growth in the last steps; no snap; more rounds; longer limits | 0 |
+
+## Two open faults without a test
+
+A port of `wrap` to Rust, with amounts twice as large, left honest firms at least 99.6% in each of 48 draws on `regions`. So it gave no failing test. The draw that fails is seed 3002 of `tools/attacks.py` on `regions`.
+A decoyed band beside 130,000 firms that only make the night large did not finish in 25 minutes, so we never saw it fail.

@@ -15,3 +15,4 @@ and multiplies by the documented time of each, with the night that was last meas
 
 **With [the interior-point solver](the-interior-point-solver.md)** a market of that size is calculated at 61 minutes near and 115 far.
 With a shorter schedule, [one was measured](a-night-of-1d011711.md) at 40.2 minutes near, with two crashes and no liar, and [a later one](nights-on-the-mirrored-splitting.md) at 32.9.
+[With padded books and the final circuit](the-last-nights.md) it took 35.9, and 65.2 with two liars on a first night.

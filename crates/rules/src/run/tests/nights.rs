@@ -149,7 +149,9 @@ fn a_first_forecast_is_within_a_fifth_of_measured_nights() {
         (FAR, 1, 303, 97_000, 72.8),
         (NEAR, 1, 148, 54_000, 24.0),
         (NEAR, 1, 267, 54_000, 39.5),
-        (NEAR, 4, 294, 103_000, 21.6),
+        (NEAR, 4, 294, 103_000, 21.5),
+        (NEAR, 4, 617, 112_000, 42.3),
+        (NEAR, 1, 291, 97_000, 35.9),
         (NEAR, 4, 1350, 130_000, 85.5),
     ] {
         let estimate = Work { bytes: gigabytes * 1_000_000_000, layers, processor_ms: 0 };
