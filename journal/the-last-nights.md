@@ -21,13 +21,14 @@ The two builds have the same descent and gates at these sizes. The later one [pl
 | Near, with a dead disk at 51% and a dead machine at 57% | `b9c0ac9d` | 4401 | 2,152 | 54 | 43.2 |
 | Two liars | `b9c0ac9d` | 4401 | 3,914 | 36 | 38.5 |
 | Four machines, near | `b9c0ac9d` | 4401 | 1,290 | 16,583 | 36.4 |
-| Four machines, far | `b9c0ac9d` | 4401 | FSEC | FSHORT | Not noted |
+| Four machines, far | `b9c0ac9d` | 4401 | 2,919 | 721 | Not noted |
 | A month end | `b9c0ac9d` | 4402 | 2,536 | 0 | 86.0 |
 
 The optima are 274,280,107,065 cents, 874,188,849,542 for the month end and 1,704,079,354,102 for the country. Those two had 3.45e12 gates in 112,000 layers, and 7.53e12 in 130,000. They and the far night on four machines were sent without backups.
 
 - **The first row is slow for two reasons that we cannot part.** Hosts took up to 0.8 of a core from its members. And two of them were the liars' program under a truce, which used 1.35 times the processor time.
-- **Four machines now gain 1.7,** where [an earlier set](nights-on-the-mirrored-splitting.md) gained 1.14. The code for shards hardly changed, so that is mostly the hosts. The forecast had assumed no gain. It now divides the bytes' time by the square root of the machines, and takes 32 ns of processor time a byte, not 34. No night has run since that fit.
+- **Four machines now gain 1.7,** where [an earlier set](nights-on-the-mirrored-splitting.md) gained 1.14. The code for shards hardly changed, so that is mostly the hosts. The forecast had assumed no gain. It now divides the bytes' time by the square root of the machines. No night has run since that fit.
+  With 32 ns of processor time a byte, not 34, the night with two failures would be within a fifth. But an older night then falls outside, so we took that back.
 - **The country's servers peaked after the last step,** at 18.7 GiB, having stayed under 13.4 until then. Its rehearsal took 20 minutes on 8 cores.
 - **The liars did better than before:** 82% more, against 58%, and against 70% in the model. They again halved the pace for 37 minutes, so [booking by sums](why-liars-halved-the-pace.md) gained nothing that we can see. They spoilt 19 committees in under four minutes. One then sat in the twentieth until the final check, and that failed too.
   An honest member lost about a core to its host throughout, and the timetable allows for that.

@@ -21,7 +21,7 @@ const BEST_NIGHTS_KEPT: usize = 16;
 /// fitted to runs on separate machines.
 const ROUND_TRIPS_A_LAYER: f64 = 0.75;
 const PROCESSOR_SECONDS_A_LAYER: f64 = 250e-6;
-const CORE_SECONDS_A_BYTE: f64 = 32e-9;
+const CORE_SECONDS_A_BYTE: f64 = 34e-9;
 
 /// What one night's work took.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
