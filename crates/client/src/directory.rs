@@ -10,6 +10,8 @@
 //! coverage.json              up to which run no statement is missing
 //! unreadable.json            the books that cannot be opened, and their runs
 //! queue/<n>.<kind>           each change that is in no saved book yet
+//! notes/<n>.<entry>          what the application keeps about such a change, unless that is rejected
+//! news/<digest>.json         what the firm must be told, until it has been shown
 //! admitted/<sequence>.json   the newest book, and those that may be in a run to come
 //! books/<id>.book            those, and each statement's, with its seeds and without its backup's padding
 //! receipts/<sequence>.json   five receipts for each of those that was saved from here, and for the last few others
@@ -59,6 +61,8 @@ const RECEIPTS: &str = "receipts";
 const STATEMENTS: &str = "statements";
 const ATTESTATIONS: &str = "attestations";
 pub const QUEUE: &str = "queue";
+pub const NEWS: &str = "news";
+pub const NOTES: &str = "notes";
 pub const ADMITTED: &str = "admitted";
 pub const SETOFFS: &str = "setoffs";
 
@@ -161,7 +165,7 @@ impl Directory {
     }
 
     pub fn create_folders(&self) -> Result<(), Error> {
-        let folders = [BOOKS, RECEIPTS, STATEMENTS, ATTESTATIONS, QUEUE, ADMITTED, SETOFFS];
+        let folders = [BOOKS, RECEIPTS, STATEMENTS, ATTESTATIONS, QUEUE, NEWS, NOTES, ADMITTED, SETOFFS];
         folders.into_iter().try_for_each(|folder| at(&self.0, files::create_dir_all(self.0.join(folder))))
     }
 
@@ -394,6 +398,14 @@ impl Directory {
             Ok(serde_json::from_slice::<Versioned<T>>(&bytes)?.contents)
         };
         at(&path, files::read(&path).and_then(parse))
+    }
+
+    /// Another program may remove it at any time.
+    pub fn read_json_if_there<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>, Error> {
+        match self.read_json(name) {
+            Err(Error::File { problem, .. }) if problem.kind() == io::ErrorKind::NotFound => Ok(None),
+            read => read.map(Some),
+        }
     }
 
     pub fn write_json(&self, name: &str, contents: &impl Serialize) -> Result<(), Error> {

@@ -63,12 +63,12 @@ mod sealed;
 pub use gridlock_net::runtime;
 
 #[cfg(not(target_family = "wasm"))]
-pub use self::files::Lock;
+pub use self::files::{Lock, write as write_private};
 pub use self::{
     backup::usual_backup_bytes,
     choices::Choices,
     client::{BuildRequest, Client, Host, Observer, Options, System, Transport},
     error::{Error, Trouble, Troubles},
-    firm::{Basis, Fetched, Firm, HeldBack, Listed, Members, Refund, Sent, Statement, Verified},
+    firm::{Basis, Fetched, Firm, HeldBack, Listed, Members, News, Refund, Sent, Statement, Verified},
     sealed::{Draft, Owner, SealedBook},
 };

@@ -4,7 +4,7 @@ use std::{
     path::Path,
 };
 
-pub use std::fs::{create_dir_all, read};
+pub use std::fs::read;
 
 use super::system::{create_private, rename_durably};
 
@@ -21,6 +21,14 @@ impl Drop for Lock {
 /// Whether there is such a file.
 pub fn exists(path: &Path) -> bool {
     path.exists()
+}
+
+/// Makes a folder and those above it. On Unix only their owner can enter those that are new.
+pub fn create_dir_all(folder: impl AsRef<Path>) -> io::Result<()> {
+    let mut builder = fs::DirBuilder::new();
+    #[cfg(unix)]
+    std::os::unix::fs::DirBuilderExt::mode(&mut builder, 0o700);
+    builder.recursive(true).create(folder)
 }
 
 /// The names in a folder.

@@ -5,6 +5,7 @@ mod books;
 mod charter;
 mod fetch;
 mod members;
+mod news;
 mod notices;
 mod queue;
 mod send;
@@ -30,6 +31,7 @@ use self::books::Admitted;
 pub use self::{
     fetch::Fetched,
     members::Members,
+    news::News,
     queue::Basis,
     send::Sent,
     view::{HeldBack, Listed, Refund},
@@ -226,7 +228,7 @@ impl Firm {
 
     /// What [`Self::write_json`] wrote, if it is there. A file that is damaged or of a later version is an error.
     pub fn read_json<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>, Error> {
-        self.directory.has(name).then(|| self.directory.read_json(name)).transpose()
+        self.directory.read_json_if_there(name)
     }
 
     /// Replaces such a file with JSON that has the folder's version.

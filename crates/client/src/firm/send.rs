@@ -2,7 +2,7 @@
 
 use gridlock_protocol::{Account, Receipt, Refusal, RunId, Saved};
 
-use super::{Firm, Refund, applied::Applied, queue::Entry};
+use super::{Firm, News, Refund, applied::Applied, queue::Entry};
 use crate::backup::{Format, OpenBook};
 use crate::layout::{Layout, lay_out};
 use crate::rules::{Rejection, offer};
@@ -27,6 +27,8 @@ pub struct Sent {
     pub was_from_elsewhere: bool,
     /// Whether the operators had suspended the firm just before.
     pub is_suspended: bool,
+    /// What five servers said of the firm just before, with this book as its newest.
+    pub account: Account,
 }
 
 impl Firm {
@@ -88,6 +90,7 @@ impl Firm {
         let count = own_outcomes.last().and_then(|(_, outcome)| outcome.clone().ok()).unwrap_or(0);
         let mut rejected = None;
         for (name, outcome) in own_outcomes.iter().filter(|(_, outcome)| outcome.is_err()) {
+            outcome.as_ref().err().map_or(Ok(()), |why| self.note_rejected(name, why, true))?;
             self.remove_entry(name)?;
             rejected = rejected.or(outcome.clone().err());
         }
@@ -114,6 +117,9 @@ impl Firm {
         let sealed =
             SealedBook::seal_with(self.charter(), &self.owner, draft, Some(account.open_run), &nonce);
         let was_from_elsewhere = self.is_from_elsewhere()?;
+        if was_from_elsewhere && !follows_a_fresh_start {
+            self.note_news(&News::FromElsewhere)?;
+        }
         self.note_sealed(sealed.id())?;
         self.directory.write_book(&sealed)?;
         crate::files::kept().await;
@@ -122,9 +128,10 @@ impl Firm {
         self.store_charter()?;
         self.directory.write_receipts(&saved)?;
         self.note_saved(&saved)?;
-        // What cannot be told now is rejected again next time.
-        let done = outcomes.iter().filter(|(_, outcome)| outcome.is_ok() || rejected.is_none());
-        done.into_iter().try_for_each(|(name, _)| self.remove_entry(name))?;
+        for (name, outcome) in &outcomes {
+            outcome.as_ref().err().map_or(Ok(()), |why| self.note_rejected(name, why, is_own(name)))?;
+            self.remove_entry(name)?;
+        }
         self.keep_open(OpenBook::with(sealed.header().clone(), &book.bytes, contents, Format::Current)?);
         // The book is saved even if this fails, and the next sending tries again.
         self.remove_replaced_books(&saved, account.published).ok();
@@ -132,7 +139,15 @@ impl Firm {
             return Err(rejection.into());
         }
         let dropped = outcomes.into_iter().filter_map(|(_, outcome)| outcome.err()).collect();
+        let end = self.charter().expiry(saved.admission.run, &account.abandoned);
         Ok(Sent {
+            account: Account {
+                sequence: saved.admission.sequence,
+                book: Some(sealed.header().clone()),
+                last_run: Some(RunId(end.0.saturating_sub(1))),
+                open_run: saved.admission.run,
+                ..account.clone()
+            },
             saved,
             count,
             dropped,
