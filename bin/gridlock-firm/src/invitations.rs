@@ -6,9 +6,10 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
 
 use anyhow::Result;
-use gridlock_book::{Invoice, Side, normalise_firm_id};
+use gridlock_book::{FirmTag, Invoice, Side, normalise_firm_id};
 use gridlock_bookkeeping::{Credit, Finding, Import, Money, Settings, Severity, Source, one_line};
-use gridlock_client::Members;
+use gridlock_client::rules::Key;
+use gridlock_client::{Members, Owed};
 use serde::Serialize;
 
 use crate::session::Session;
@@ -72,13 +73,17 @@ impl Inviter {
             settings.set_contacts(stand_ins.iter().map(|(id, name)| (&**name, Some(&**id))))?;
             import = self.import(sources, &settings);
         }
-        let ranking = self.rank(import.items.iter().map(|item| &item.invoice), &import.credits, &stand_ins);
+        let ranking = self.rank(
+            import.items.iter().map(|item| &item.invoice),
+            &by_account(&import.credits),
+            &stand_ins,
+        );
         import.findings.retain(|finding| finding.problem.severity() == Severity::Error);
         Ok(Ranking { errors: import.findings, ..ranking })
     }
 
-    pub fn rank_book(&self, invoices: &[Invoice]) -> Ranking {
-        self.rank(invoices.iter(), &[], &HashMap::new())
+    pub fn rank_book(&self, owed: &Owed) -> Ranking {
+        self.rank(owed.invoices.iter(), &owed.credit_cents, &HashMap::new())
     }
 
     fn import(&self, sources: &[Source], settings: &Settings) -> Import {
@@ -90,7 +95,7 @@ impl Inviter {
     fn rank<'a>(
         &self,
         invoices: impl Iterator<Item = &'a Invoice>,
-        credits: &[Credit],
+        credits: &BTreeMap<Key, u64>,
         stand_ins: &HashMap<String, String>,
     ) -> Ranking {
         let accounts = accounts(invoices, credits);
@@ -190,7 +195,7 @@ struct Account {
 /// By the partners' normalised ids.
 fn accounts<'a>(
     invoices: impl Iterator<Item = &'a Invoice>,
-    credits: &[Credit],
+    credits: &BTreeMap<Key, u64>,
 ) -> BTreeMap<String, Account> {
     let mut accounts = BTreeMap::<String, Account>::new();
     for Invoice { side, counterparty, amount_cents, name, .. } in invoices {
@@ -200,13 +205,27 @@ fn accounts<'a>(
             account.name = Some(name.clone());
         }
     }
-    // Several files may have one credit.
-    let credits =
-        BTreeMap::from_iter(credits.iter().map(|it| ((&it.counterparty, it.side, &it.number), it.cents)));
-    for ((id, side, _), cents) in credits {
-        if let Some(account) = accounts.get_mut(id) {
-            account.cents[side as usize] = account.cents[side as usize].saturating_sub(cents);
+    for (id, account) in &mut accounts {
+        for side in Side::BOTH {
+            let credit = credits.get(&account_of(side, id)).copied().unwrap_or(0);
+            account.cents[side as usize] = account.cents[side as usize].saturating_sub(credit);
         }
     }
     accounts
+}
+
+fn by_account(credits: &[Credit]) -> BTreeMap<Key, u64> {
+    // Several files may have one credit.
+    let credits = credits.iter().map(|it| ((account_of(it.side, &it.counterparty), &it.number), it.cents));
+    let mut sums = BTreeMap::<Key, u64>::new();
+    for ((account, _), cents) in BTreeMap::from_iter(credits) {
+        let sum = sums.entry(account).or_default();
+        *sum = sum.saturating_add(cents);
+    }
+    sums
+}
+
+/// The id is normalised.
+pub fn account_of(side: Side, id: &str) -> Key {
+    Key { side, partner: FirmTag::of(id), number: 0 }.account()
 }

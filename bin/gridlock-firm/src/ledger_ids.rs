@@ -2,12 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::Result;
 use gridlock_book::{Day, Side, normalise_firm_id, normalise_number};
 use gridlock_bookkeeping::{Import, Item, Statement};
-use gridlock_protocol::RunId;
-
-use crate::session::Session;
+use gridlock_client::rules::{Extent, Files, Sender};
+use gridlock_client::{Error, Firm};
+use serde::{Deserialize, Serialize};
 
 const FILE: &str = "ledger-ids.json";
 /// For so long after an invoice was last exported, its statements have its id.
@@ -21,39 +20,47 @@ fn name(side: Side, counterparty: &str, number: &str) -> String {
     format!("{sign}{} {}", normalise_firm_id(counterparty), normalise_number(number))
 }
 
-impl Session {
-    /// A damaged file must keep no book and no statement back.
-    fn ledger_ids(&self) -> Ids {
-        self.firm.read_json(FILE).ok().flatten().unwrap_or_default()
-    }
+/// The ids in the exports of one change.
+#[derive(Serialize, Deserialize)]
+pub struct Exported {
+    day: Day,
+    /// By [`name`]. An invoice that has none any more has an empty one.
+    ids: Vec<(String, String)>,
+}
 
-    /// For files that are about to be sent.
-    pub fn keep_ledger_ids(&self, import: &Import) -> Result<()> {
-        let mut ids = self.ledger_ids();
-        if ids.is_empty() && import.items.iter().all(|item| item.ledger_id.is_empty()) {
-            return Ok(());
-        }
-        let today = self.firm.today();
-        ids.retain(|_, (_, exported)| today.0 <= exported.0.saturating_add(KEPT_DAYS));
-        for Item { invoice, ledger_id, .. } in import.items.iter().filter(|item| !item.is_as_issued) {
-            let name = name(invoice.side, &invoice.counterparty, &invoice.number);
-            if ledger_id.is_empty() {
-                ids.remove(&name);
-            } else {
-                ids.insert(name, (ledger_id.clone(), today));
-            }
-        }
-        Ok(self.firm.write_json(FILE, &ids)?)
+impl Exported {
+    /// `earlier` are those that are not stored yet.
+    pub fn of(firm: &Firm, earlier: impl Iterator<Item = Self>, files: &Files, import: &Import) -> Self {
+        let known = read(firm, earlier);
+        let only_close = files.sender == Sender::Watch && files.extent == Extent::Addition;
+        let has_ids = !known.is_empty() || import.items.iter().any(|item| !item.ledger_id.is_empty());
+        let items = import.items.iter().filter(|item| has_ids && !only_close && !item.is_as_issued);
+        let named = |Item { invoice, ledger_id, .. }: &Item| {
+            (name(invoice.side, &invoice.counterparty, &invoice.number), ledger_id.clone())
+        };
+        Self { day: files.given.day, ids: items.map(named).collect() }
     }
+}
 
-    /// A [statement](Self::statement) with the ledger's ids.
-    pub fn statement_to_book(&self, run: RunId) -> Result<Statement> {
-        let statement = self.statement(run)?;
-        let ids = self.ledger_ids();
-        if ids.is_empty() {
-            return Ok(statement);
-        }
-        Ok(statement
-            .with_ledger_ids(|row| Some(ids.get(&name(row.side, &row.counterparty, &row.number))?.0.clone())))
+/// Those that are stored, after these exports. A damaged file must keep no book and no statement back.
+fn read(firm: &Firm, later: impl IntoIterator<Item = Exported>) -> Ids {
+    let mut all: Ids = firm.read_json(FILE).ok().flatten().unwrap_or_default();
+    for Exported { day, ids } in later {
+        all.extend(ids.into_iter().map(|(name, id)| (name, (id, day))));
+        all.retain(|_, (id, exported)| !id.is_empty() && day.0 <= exported.0.saturating_add(KEPT_DAYS));
     }
+    all
+}
+
+/// For exports that a saved book has taken.
+pub fn store(firm: &Firm, exported: Exported) -> Result<(), Error> {
+    if exported.ids.is_empty() { Ok(()) } else { firm.write_json(FILE, &read(firm, [exported])) }
+}
+
+pub fn add_to(statement: Statement, firm: &Firm, unstored: impl Iterator<Item = Exported>) -> Statement {
+    let ids = read(firm, unstored);
+    if ids.is_empty() {
+        return statement;
+    }
+    statement.with_ledger_ids(|row| Some(ids.get(&name(row.side, &row.counterparty, &row.number))?.0.clone()))
 }

@@ -20,16 +20,22 @@ mod ledger_ids;
 mod modes;
 mod notice;
 pub mod page;
+mod participation;
 mod partner_list;
+mod paths;
 mod process;
 mod reading;
 mod report;
 mod session;
 mod standing;
+mod taken;
 mod taking_part;
+mod watched;
 
 #[cfg(not(target_family = "wasm"))]
 pub use self::commands::{Args, Console, load_charter, load_charter_of_any_age, run, run_on};
 pub use self::modes::Modes;
+#[cfg(not(target_family = "wasm"))]
+pub use self::process::parse_or_exit;
 use self::process::program;
 pub use self::process::{exit_code, ignore_a_closed_stdout, set_program_name};

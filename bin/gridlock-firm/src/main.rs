@@ -23,6 +23,6 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 fn main() -> ExitCode {
     gridlock_firm::ignore_a_closed_stdout();
     gridlock_firm::set_program_name("gridlock-firm");
-    let Cli { json, args } = Cli::parse();
+    let Cli { json, args } = gridlock_firm::parse_or_exit();
     gridlock_firm::exit_code(gridlock_firm::run(args, json))
 }

@@ -3,11 +3,12 @@
 use anyhow::{Result, ensure};
 use gridlock_book::{Invoice, Side, normalise_firm_id};
 use gridlock_bookkeeping::{Differences, MAX_FILE_BYTES, Money, kept_value};
-use gridlock_client::Error;
+use gridlock_client::{Error, Owed};
 use gridlock_protocol::RunId;
 use serde::{Deserialize, Serialize};
 
 use crate::failure::Failure;
+use crate::invitations::account_of;
 use crate::session::{BRIEFLY, Session};
 
 /// One firm's open invoices with another, as that other would list them.
@@ -18,6 +19,8 @@ pub struct PartnerList {
     /// The amounts are less the setoffs up to this run.
     after_run: Option<RunId>,
     pub invoices: Vec<Invoice>,
+    /// What is allocated to no invoice, among payables and among receivables. Release aeb6ae80 did not say.
+    credit_cents: Option<[u64; 2]>,
 }
 
 /// How a partner's list differs from the firm's own. In each pair the firm's invoice is first.
@@ -30,31 +33,47 @@ pub struct Comparison {
     number_differs: Vec<(Invoice, Invoice)>,
     only_yours: Vec<Invoice>,
     only_theirs: Vec<Invoice>,
+    credits_differ: Vec<Credits>,
+}
+
+/// What each firm has allocated to no invoice, on one side of the firm's own.
+#[derive(Serialize)]
+struct Credits {
+    side: Side,
+    your_cents: u64,
+    their_cents: u64,
 }
 
 /// With every setoff taken off, so that both firms mean the same moment. Without the servers it is that of the last fetch.
-async fn open_with(session: &Session, partner: &str) -> Result<(Vec<Invoice>, Option<RunId>)> {
+async fn open_with(session: &Session, partner: &str) -> Result<(Vec<Invoice>, [u64; 2], Option<RunId>)> {
     match session.firm.clone().with_timeout(BRIEFLY).fetch_statements().await {
         Ok(_) | Err(Error::NoQuorum(_)) => {}
         Err(error) => return Err(error.into()),
     }
     let published = session.firm.gapless_through()?;
-    let mut open = session.firm.open_invoices()?;
-    open.retain(|it| normalise_firm_id(&it.counterparty) == partner && it.amount_cents > 0);
-    Ok((open, published))
+    let Owed { mut invoices, credit_cents } = session.firm.owed()?;
+    invoices.retain(|it| normalise_firm_id(&it.counterparty) == partner);
+    let credits = Side::BOTH.map(|side| credit_cents.get(&account_of(side, partner)).copied().unwrap_or(0));
+    Ok((invoices, credits, published))
 }
 
 impl PartnerList {
     pub async fn for_partner(session: &Session, id: &str) -> Result<Self> {
         let (from, to) = (session.firm.id().to_string(), normalise_firm_id(id));
-        let (open, after_run) = open_with(session, &to).await?;
+        let (open, [payable, receivable], after_run) = open_with(session, &to).await?;
         let mirrored = |invoice: Invoice| Invoice {
             side: if invoice.side == Side::Payable { Side::Receivable } else { Side::Payable },
             counterparty: from.clone(),
             name: String::new(),
             ..invoice
         };
-        Ok(Self { invoices: open.into_iter().map(mirrored).collect(), from, to, after_run })
+        Ok(Self {
+            invoices: open.into_iter().map(mirrored).collect(),
+            from,
+            to,
+            after_run,
+            credit_cents: Some([receivable, payable]),
+        })
     }
 
     /// The partner wrote it, so its texts are kept as those of any other file are.
@@ -72,9 +91,14 @@ impl PartnerList {
     /// With the firm's book.
     pub async fn compare(self, session: &Session) -> Result<Comparison> {
         self.check_id(session)?;
-        let (ours, after_run) = open_with(session, &self.from).await?;
+        let (ours, credits, after_run) = open_with(session, &self.from).await?;
         let is_current = self.after_run == after_run;
-        Ok(Comparison { is_current, ..self.compare_with(session, ours)? })
+        let theirs = self.credit_cents.unwrap_or(credits);
+        let of_side =
+            |side| Credits { side, your_cents: credits[side as usize], their_cents: theirs[side as usize] };
+        let credits_differ =
+            Side::BOTH.into_iter().map(of_side).filter(|it| it.your_cents != it.their_cents).collect();
+        Ok(Comparison { is_current, credits_differ, ..self.compare_with(session, ours)? })
     }
 
     fn check_id(&self, session: &Session) -> Result<()> {
@@ -96,6 +120,7 @@ impl PartnerList {
             amount_differs: found.changed,
             only_yours: found.dropped,
             only_theirs: found.added,
+            credits_differ: Vec::new(),
         })
     }
 }
@@ -121,6 +146,13 @@ impl Comparison {
             lines.extend(
                 invoices.iter().map(|it| format!("{} of {}: only {who} have it.", name(it), money(it))),
             );
+        }
+        for Credits { side, your_cents, their_cents } in &self.credits_differ {
+            let among = if *side == Side::Payable { "bills" } else { "invoices" };
+            let [yours, theirs] = [*your_cents, *their_cents].map(Money::cents);
+            lines.push(format!(
+                "Unallocated credits on your {among}: you have {yours}, and they have {theirs}."
+            ));
         }
         if !self.is_current {
             lines.push(

@@ -20,6 +20,18 @@ pub(crate) fn printable(text: &str) -> String {
     Vec::from_iter(text.split('\n').map(gridlock_bookkeeping::one_line)).join("\n")
 }
 
+/// Parses the command line, or exits. With `--json`, a program is told of a bad argument as of any other error.
+#[cfg(not(target_family = "wasm"))]
+pub fn parse_or_exit<T: clap::Parser>() -> T {
+    T::try_parse().unwrap_or_else(|error| {
+        if error.use_stderr() && std::env::args_os().take_while(|it| it != "--").any(|it| it == "--json") {
+            let failure = crate::failure::Failure::new("usage", error.to_string().trim());
+            println!("{}", crate::failure::as_json(&failure.into()));
+        }
+        error.exit()
+    })
+}
+
 /// Prints a command's error, if it has one.
 pub fn exit_code(outcome: anyhow::Result<()>) -> ExitCode {
     match outcome {

@@ -21,6 +21,47 @@ pub struct Given {
     pub found: HashSet<String>,
 }
 
+impl Given {
+    /// It is the same however the files were named or found. A new export with the same contents has another, since it
+    /// says that those invoices are still open.
+    pub fn fingerprint(&self) -> Digest {
+        let mut files = Vec::from_iter(self.each_fingerprint());
+        files.sort();
+        Digest::of("gridlock v2 watched files", &files)
+    }
+
+    /// Also if it is the one that release aeb6ae80 stored for them.
+    pub fn has_fingerprint(&self, fingerprint: Option<Digest>) -> bool {
+        let time = |written| format!("{:?}", Some(std::time::SystemTime::from(written)));
+        let files = self.sources.iter().zip(&self.written);
+        let files =
+            files.map(|(it, &written)| (&it.name, it.side, Digest::of_bytes(&it.bytes), time(written)));
+        fingerprint.is_some_and(|it| {
+            it == self.fingerprint() || it == Digest::of("gridlock v1 watched files", &Vec::from_iter(files))
+        })
+    }
+
+    /// Those that are just as they were.
+    pub fn unchanged_since(self, before: &Self) -> Self {
+        let before = HashSet::<_>::from_iter(before.each_fingerprint());
+        let verdicts = Vec::from_iter(self.each_fingerprint().map(|it| before.contains(&it)));
+        let files = self.sources.into_iter().zip(self.written).zip(verdicts);
+        let (sources, written) =
+            files.filter_map(|(file, is_unchanged)| is_unchanged.then_some(file)).unzip();
+        Self { sources, written, found: self.found }
+    }
+
+    fn each_fingerprint(&self) -> impl Iterator<Item = Digest> {
+        self.sources.iter().zip(&self.written).map(|(it, written)| {
+            let name = it.name.rsplit(['/', '\\']).next();
+            Digest::of(
+                "gridlock v2 watched file",
+                &(name, it.side, Digest::of_bytes(&it.bytes), written.as_millisecond()),
+            )
+        })
+    }
+}
+
 impl Session {
     /// It needs no network. So it calls all outsiders who were none at the last fetch: see [`Self::check_members`].
     pub fn import(&self, sources: &[Source]) -> Result<Import> {

@@ -2,17 +2,42 @@
 
 use gridlock_book::Side;
 use gridlock_bookkeeping::Money;
-use gridlock_client::rules::{Files, Reason, Rejection};
-use gridlock_client::{HeldBack, Refund, Sent};
-use gridlock_protocol::RunId;
+use gridlock_client::rules::{Files, Reason};
+use gridlock_client::{Error, HeldBack, Refund, Sent, UnbookedSetoff};
+use gridlock_protocol::{RunId, Saved};
 use serde_json::{Value, json};
 
-const FRESH_START: &str = "Your last book was sent with an earlier key or could not be read, so only its \
+pub const FRESH_START: &str = "Your last book was sent with an earlier key or could not be read, so only its \
     restrictions were kept: an invoice with a pay day counts as withdrawn. Check your choices and your \
     padding, and repeat any withdrawal or pay day that a thief of the key may have removed.";
 
 pub const FROM_ELSEWHERE: &str = "Your last book was sent from another computer. If that was none of yours, \
     somebody else has your key: ask the operators to replace it.";
+
+pub const WAS_FROM_ELSEWHERE: &str = "An earlier book of yours was sent from another computer. If that was none of \
+    yours, somebody else has your key: ask the operators to replace it.";
+
+/// `1 invoice`, `2 invoices`.
+pub fn count(count: usize, noun: &str) -> String {
+    format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
+}
+
+pub fn saved(saved: &Saved) -> Value {
+    let servers: Vec<u8> = saved.receipts.iter().map(|receipt| receipt.server.get()).collect();
+    json!({"run": saved.admission.run, "sequence": saved.admission.sequence, "book": saved.admission.book, "servers": servers})
+}
+
+/// What the firm must be told if a thief has made the statements of any runs unreadable.
+pub fn describe_unreadable(runs: &[RunId]) -> Option<String> {
+    (!runs.is_empty()).then(|| {
+        format!(
+            "{}, so what it set off is not known (runs: {}). Agree the open amounts with your partners, and \
+             say that those runs are booked when you send",
+            Error::FalseEscrow,
+            Vec::from_iter(runs.iter().map(RunId::to_string)).join(", ")
+        )
+    })
+}
 
 /// What there is to say of the book that a sending has replaced.
 pub fn describe_book_before(sent: &Sent) -> Option<String> {
@@ -77,8 +102,26 @@ pub fn describe_refund(refund: &Refund, currency: &str) -> String {
     format!("If you have booked {runs}, say so when you send. If not: {debt}.")
 }
 
+pub fn describe_setoff(setoff: &UnbookedSetoff, currency: &str) -> String {
+    let UnbookedSetoff { invoice, run, setoff_cents } = setoff;
+    let named = format!("invoice {} with {}", invoice.number, invoice.counterparty);
+    match setoff_cents.map(Money::cents) {
+        Some(amount) => format!(
+            "Take care: run {run} has set off {currency} {amount} of {named}. Book that, and settle only the rest."
+        ),
+        None => {
+            format!("Take care: run {run} may have set off {named}. See its statement before that is paid.")
+        }
+    }
+}
+
+pub fn setoffs(all: &[UnbookedSetoff], currency: &str) -> Value {
+    let report = |it: &UnbookedSetoff| json!({"invoice": it.invoice, "run": it.run, "setoff_cents": it.setoff_cents, "message": describe_setoff(it, currency)});
+    all.iter().map(report).collect()
+}
+
 pub fn describe_doubt(run: RunId) -> String {
-    doubt(run, &format!("send with `--booked-through {run}`"))
+    doubt(run, &format!("send your export with `--booked-through {run}`"))
 }
 
 pub fn describe_doubt_on_the_page(run: RunId) -> String {
@@ -101,12 +144,8 @@ pub fn refunds(all: &[Refund], currency: &str) -> Value {
     all.iter().map(report).collect()
 }
 
-pub fn describe_dropped(rejection: &Rejection) -> String {
+pub fn describe_dropped(rejection: &impl std::fmt::Display) -> String {
     format!("An earlier change that had not been saved was dropped: {rejection}.")
-}
-
-pub fn dropped(all: &[Rejection]) -> Value {
-    all.iter().map(|it| json!({"code": it.code(), "message": describe_dropped(it)})).collect()
 }
 
 pub fn warning_of_held_back(held_back: &HeldBack) -> String {

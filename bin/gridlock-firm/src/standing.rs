@@ -1,105 +1,218 @@
-//! Why a firm gets no setoffs, or is not shown some, when nothing has failed.
+//! Where a firm stands. Every command and page shows this, and works out none of it for itself.
 
 use anyhow::Result;
-use gridlock_client::Firm;
-use gridlock_protocol::{Account, RunId};
+use gridlock_bookkeeping::Money;
+use gridlock_client::{HeldBack, News, Refund};
+use gridlock_protocol::{Account, RunId, date_of};
+use jiff::civil::Date;
 use serde::Serialize;
+use serde_json::{Value, json};
 
-pub const SUSPENDED: &str =
-    "The operators have suspended you: none of your invoices is set off until they readmit you.";
+use crate::participation::Participation;
+use crate::report::{self, count};
+use crate::session::Session;
+use crate::taking_part::Outlook;
 
-/// By the word of five servers.
-#[derive(Default, Serialize)]
 pub struct Standing {
-    /// The newest book is in no further run.
-    pub has_expired: bool,
-    /// It is not in the open run, but would be if one of its runs were abandoned.
-    pub is_ending: bool,
-    /// Neither of those: the operators have cut the quota to less than it counts for, so it is in no further run.
-    pub was_ended: bool,
-    /// That book's last run.
-    last_run: Option<RunId>,
-    is_suspended: bool,
-    /// The runs since the firm's last statement that the operators gave up while it had a book.
-    pub abandoned: Vec<RunId>,
-    /// See [`Firm::incomplete_through`].
-    incomplete_through: Option<RunId>,
+    pub book: Book,
+    /// Changes wait in the queue.
+    pub has_unsaved_changes: bool,
+    /// The inbox, or what `watch` was last given, has news that no book has taken whole.
+    pub has_unsent_files: bool,
+    pub is_from_elsewhere: bool,
+    /// It stays until [`Self::note_shown`].
+    pub news: Vec<News>,
+    pub participation: Participation,
+    /// The runs that have closed with a book of the firm's, and are not published. No change reaches them.
+    pub closed_runs: Vec<RunId>,
+    pub to_book: Vec<ToBook>,
+    /// Of the saved book, with what the firm itself has taken out.
+    pub held_back: Vec<HeldBack>,
+    /// A sentence for each of the last exports that was left out for a newer one.
+    pub left_out: Vec<String>,
+    pub refunds: Vec<Refund>,
+    pub run_in_doubt: Option<RunId>,
+    pub unreadable_runs: Vec<RunId>,
+    pub outlook: Option<Outlook>,
+    currency: String,
+}
+
+/// Whether the open run has the firm's last word.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Book {
+    /// Five servers say that the book is in this run, and nothing newer is waiting.
+    Saved(RunId),
+    NotSaved,
+    None,
+    TakesNoPart,
+    /// Nothing is waiting, but fewer than five servers agree.
+    NotKnown,
+}
+
+/// A run with a setoff that the firm's accounts are not known to show.
+#[derive(Clone, Serialize)]
+pub struct ToBook {
+    run: RunId,
+    date: Date,
+    setoff_cents: u64,
+    pub message: String,
+}
+
+/// Something that needs attention.
+#[derive(Clone, PartialEq, Serialize)]
+pub struct Matter {
+    pub code: &'static str,
+    pub message: String,
+}
+
+impl Matter {
+    pub fn of(news: &News) -> Self {
+        match news {
+            News::Dropped { reason, .. } => Self::new("dropped", report::describe_dropped(reason)),
+            News::FromElsewhere => Self::new("from_elsewhere", report::WAS_FROM_ELSEWHERE),
+        }
+    }
+
+    pub fn new(code: &'static str, message: impl AsRef<str>) -> Self {
+        Self { code, message: message.as_ref().replace('\n', " ") }
+    }
 }
 
 impl Standing {
-    pub fn of(firm: &Firm, account: &Account) -> Result<Self> {
-        Self::after(firm, account, account.statements.last().copied())
-    }
-
-    /// With all the abandoned runs after `known`, even if a later one has been published.
-    pub fn after(firm: &Firm, account: &Account, known: Option<RunId>) -> Result<Self> {
-        let first_receipt = firm.first_and_last_receipts()?.map(|[first, _]| first.admission.run);
-        let first_run = first_receipt.into_iter().chain(account.statements.first().copied()).min();
-        let since = known.map(RunId::next).max(first_run);
-        let is_ours = |&run: &RunId| Some(run) >= since && Some(run) <= account.last_run;
-        let was_ended = account.ended.iter().any(|&(sequence, _)| sequence == account.sequence);
-        let last_run = account.last_run.filter(|&last| last < account.open_run && !was_ended);
-        let unpublished = |last: RunId| (RunId::after(account.published).0..=last.0).map(RunId);
-        let is_ending =
-            last_run.is_some_and(|last| unpublished(last).any(|run| !account.abandoned.contains(&run)));
+    /// It needs no network. The account is that of the last fetch or sending, if five servers agreed.
+    pub fn of(session: &Session, account: Option<&Account>) -> Result<Self> {
+        let firm = &session.firm;
+        let has_unsaved_changes = firm.has_unsaved_changes()?;
+        let has_unsent_files = session.has_unsent_files();
+        let participation = account.map(|it| Participation::of(firm, it)).transpose()?.unwrap_or_default();
+        let book = match account {
+            _ if has_unsaved_changes || has_unsent_files => Book::NotSaved,
+            None => Book::NotKnown,
+            Some(account) if account.book.is_none() => Book::None,
+            Some(_) if participation.why_no_part().is_some() => Book::TakesNoPart,
+            Some(account) => Book::Saved(account.open_run),
+        };
+        let currency = session.currency();
+        let to_book = |(run, day, setoff_cents)| {
+            let date = date_of(day);
+            let message = format!("{currency} {} from run {run} of {date}", Money::cents(setoff_cents));
+            ToBook { run, date, setoff_cents, message }
+        };
+        let pending = firm.pending(account)?;
+        let saved = firm.saved_book()?;
         Ok(Self {
-            has_expired: last_run.is_some() && !is_ending,
-            is_ending,
-            was_ended,
-            last_run: account.last_run,
-            is_suspended: account.is_suspended,
-            abandoned: account.abandoned.iter().copied().filter(is_ours).collect(),
-            incomplete_through: firm.incomplete_through()?,
+            book,
+            has_unsaved_changes,
+            has_unsent_files,
+            is_from_elsewhere: firm.is_from_elsewhere()?,
+            news: firm.news()?,
+            participation,
+            closed_runs: pending.closed_runs,
+            to_book: pending.unbooked.into_iter().map(to_book).collect(),
+            held_back: saved.map(|book| firm.held_back(book)).transpose()?.unwrap_or_default(),
+            left_out: session.taken().left_out,
+            refunds: pending.refunds,
+            run_in_doubt: pending.run_in_doubt,
+            unreadable_runs: firm.unreadable_runs()?,
+            outlook: saved.map(|book| Outlook::of(firm, book)).transpose()?,
+            currency: currency.to_owned(),
         })
     }
 
-    /// Why none of the firm's invoices is in the open run, in a few words.
-    pub fn why_no_part(&self) -> Option<&'static str> {
-        let reasons = [
-            (self.is_suspended, "you are suspended"),
-            (self.has_expired || self.is_ending, "your book has expired"),
-            (self.was_ended, "your quota was cut"),
-        ];
-        reasons.into_iter().find_map(|(holds, reason)| holds.then_some(reason))
+    /// Call it once the firm has been shown the [matters](Self::matters), unless it has only looked.
+    pub fn note_shown(&self, session: &Session) -> Result<()> {
+        Ok(session.firm.forget_news(&self.news)?)
     }
 
-    /// Each with a code for programs.
-    pub fn sentences(&self) -> Vec<(&'static str, String)> {
-        let mut sentences = Vec::new();
-        if self.is_suspended {
-            sentences.push(("suspended", SUSPENDED.to_owned()));
-        }
-        if let Some(run) = self.last_run.filter(|_| self.has_expired) {
-            let text = format!(
-                "Your book has expired, and takes no part from run {} on. Send your open invoices again.",
-                run.next()
-            );
-            sentences.push(("book_expired", text));
-        }
-        if let Some(run) = self.last_run.filter(|_| self.is_ending) {
-            let text = format!(
-                "Your book's last run, {run}, has closed, but if a run is abandoned the book stands for one more. Send \
-                 your open invoices again."
-            );
-            sentences.push(("book_ending", text));
-        }
-        if self.was_ended {
-            let text = "The operators have cut your quota to less than your book counts for, so it takes no part in \
-                        further runs. Ask them for more room or send fewer invoices, and send again.";
-            sentences.push(("book_ended", text.to_owned()));
-        }
-        sentences.extend(self.abandoned.iter().map(|&run| ("abandoned", describe_abandoned(run))));
-        if let Some(run) = self.incomplete_through {
-            let text = format!(
-                "Setoffs up to run {run} may be missing here, since their statements were erased before they were \
-                 fetched. If you have not booked those runs, agree the open amounts with your partners."
-            );
-            sentences.push(("incomplete", text));
-        }
-        sentences
+    /// What is held back although the firm has not taken it out.
+    pub fn held_back_unasked(&self) -> Vec<HeldBack> {
+        self.held_back.iter().filter(|it| !it.reason.is_final()).cloned().collect()
     }
-}
 
-pub fn describe_abandoned(run: RunId) -> String {
-    format!("The operators abandoned run {run}: it set nothing off, and has no statement.")
+    /// All that needs attention.
+    pub fn matters(&self) -> Vec<Matter> {
+        let mut matters = Vec::new();
+        let mut note = |code, message: &str| matters.push(Matter::new(code, message));
+        match self.book {
+            Book::NotSaved => note("not_saved", &self.describe_unsaved()),
+            Book::None => note("no_book", "The servers hold no book of yours. Send your open invoices."),
+            Book::Saved(_) if self.outlook.as_ref().is_some_and(Outlook::has_run_out) => {
+                note("run_out", "All your invoices have dropped out. Send a new export.");
+            }
+            _ => {}
+        }
+        self.participation.sentences().iter().for_each(|(code, sentence)| note(code, sentence));
+        if self.is_from_elsewhere {
+            note("from_elsewhere", report::FROM_ELSEWHERE);
+        }
+        self.news.iter().map(Matter::of).for_each(|matter| note(matter.code, &matter.message));
+        self.refunds.iter().for_each(|it| note("refund", &report::describe_refund(it, &self.currency)));
+        self.run_in_doubt
+            .into_iter()
+            .for_each(|run| note("say_what_is_booked", &report::describe_doubt(run)));
+        let held_back = self.held_back_unasked();
+        if let Some(first) = held_back.first().map(report::describe_held_back) {
+            note(
+                "held_back",
+                &format!("Held back: {}. The first: {first}.", count(held_back.len(), "invoice")),
+            );
+        }
+        self.left_out.iter().take(1).for_each(|sentence| note("left_out", sentence));
+        if let Some(warning) = report::describe_unreadable(&self.unreadable_runs) {
+            note("unreadable_book", &format!("Take care: {warning}."));
+        }
+        matters
+    }
+
+    /// What a firm must know of the runs before it pays.
+    pub fn sentences_on_runs(&self) -> Vec<String> {
+        let closed = self.closed_runs.iter().map(|run| {
+            format!("Run {run} has closed, and may still set off what your book had then. Wait for it before you pay.")
+        });
+        closed.chain(self.to_book.iter().map(|it| format!("To book: {}", it.message))).collect()
+    }
+
+    /// Adds all this to a command's JSON.
+    pub fn add_to(&self, report: &mut Value) {
+        report["is_saved"] = json!(matches!(self.book, Book::Saved(_)));
+        report["has_unsaved_changes"] = json!(self.has_unsaved_changes);
+        report["has_unsent_files"] = json!(self.has_unsent_files);
+        report["is_from_elsewhere"] = json!(self.is_from_elsewhere);
+        report["is_suspended"] = json!(self.participation.is_suspended);
+        report["standing"] = json!(self.participation);
+        report["closed_runs"] = json!(self.closed_runs);
+        report["to_book"] = json!(self.to_book);
+        report["held_back"] = report::held_back(&self.held_back_unasked());
+        report["refunds"] = report::refunds(&self.refunds, &self.currency);
+        report["run_in_doubt"] = json!(self.run_in_doubt);
+        report["unreadable_runs"] = json!(self.unreadable_runs);
+        report["outlook"] = json!(self.outlook);
+        report["attention"] = json!(self.matters());
+        let mut dropped = Vec::new();
+        for news in &self.news {
+            match news {
+                News::Dropped { code, reason } => {
+                    dropped.push(json!({"code": code, "message": report::describe_dropped(reason)}));
+                }
+                News::FromElsewhere => report["was_from_elsewhere"] = json!(true),
+            }
+        }
+        if !dropped.is_empty() {
+            report["dropped"] = json!(dropped);
+            report["dropped_unsaved_changes"] = json!(true);
+        }
+    }
+
+    fn describe_unsaved(&self) -> String {
+        let what = if self.has_unsaved_changes {
+            "Your last changes were NOT saved"
+        } else {
+            "Your inbox or watched files have changes that were NOT saved"
+        };
+        let has_ended = self.participation.has_expired || self.participation.was_ended;
+        format!(
+            "{what}{}. Send again.",
+            if has_ended { "" } else { ": the servers may use your earlier book" }
+        )
+    }
 }

@@ -62,7 +62,7 @@ enum Command {
 
 fn main() -> ExitCode {
     gridlock_firm::ignore_a_closed_stdout();
-    let Cli { json, command } = Cli::parse();
+    let Cli { json, command } = gridlock_firm::parse_or_exit();
     let outcome = match command {
         Command::Demo(args) => demo::run(args, json),
         Command::Rehearse(args) => rehearse::run(args, json),

@@ -49,7 +49,7 @@ pub fn lay_out(
     Ok(Layout { book, contents, backup })
 }
 
-fn counted_slots(shape: Shape) -> u64 {
+pub fn counted_slots(shape: Shape) -> u64 {
     let accounts = shape.accounts_on(Side::Payable).max(shape.accounts_on(Side::Receivable));
     (Limits::SLOTS_AN_ACCOUNT * accounts as u64).max(shape.slots() as u64)
 }

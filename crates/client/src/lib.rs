@@ -69,6 +69,9 @@ pub use self::{
     choices::Choices,
     client::{BuildRequest, Client, Host, Observer, Options, System, Transport},
     error::{Error, Trouble, Troubles},
-    firm::{Basis, Fetched, Firm, HeldBack, Listed, Members, News, Refund, Sent, Statement, Verified},
+    firm::{
+        Basis, Fetched, Firm, HeldBack, Listed, Members, News, Owed, Pending, Preview, Refund, Sent,
+        Statement, UnbookedSetoff, Verified,
+    },
     sealed::{Draft, Owner, SealedBook},
 };

@@ -23,6 +23,9 @@ _WARNINGS = {
     "was_from_elsewhere": "the book before was sent from another computer, or by a thief of the key",
     "is_a_fresh_start": "the last book was under an earlier key or unreadable, so only its restrictions were kept",
     "dropped_unsaved_changes": "changes that were not saved were dropped, and must be repeated",
+    "has_unsaved_changes": "some changes are not saved yet",
+    "has_unsent_files": "the inbox or the watched files have changes that are not saved",
+    "setoffs": "a run has or may have set off some of these invoices",
     "unreadable_runs": "a thief's book has made some statements unreadable",
     "held_back": "some invoices were held back",
     "is_suspended": "the operators have suspended this firm",
@@ -106,7 +109,7 @@ class Firm:
             return self.run("send", path, booked_through=booked_through, **options)
 
     def status(self):
-        """The next cutoff, whether a book is saved, any `refunds`, and the runs that have a statement."""
+        """The next cutoff, whether all `is_saved`, what needs `attention`, the `closed_runs`, those `to_book`, and the runs that have a statement."""
         return self.run("status")
 
     def statements(self, after=0):
@@ -155,6 +158,9 @@ class Firm:
             if event["event"] != "saved":
                 yield event
                 continue
+            for matter in event.get("attention", []):
+                if matter["code"] in ("dropped", "from_elsewhere"):
+                    yield dict(event="problem", error=matter)
             event.setdefault("left_out", []).extend(it["message"] for it in event.get("findings", []) if it["code"] in ("amended", "contradicted", "correction"))
             if lacking := {name: event[name] for name in ("held_back", "left_out") if event.get(name)}:
                 message = "\n".join([it["message"] for it in event["held_back"]] + event.get("left_out", []))

@@ -1,11 +1,13 @@
 //! What a firm chooses about its invoices' part in the runs.
 
 use anyhow::{Context, Result, ensure};
-use gridlock_client::Choices;
 use gridlock_client::rules::{Change, Choosing, OFFER_DAYS};
+use gridlock_client::{Choices, Error};
+use gridlock_protocol::Refusal;
 use serde_json::json;
 
-use super::{Output, count, sending};
+use super::saving::{Told, account, save};
+use super::{Output, count};
 use crate::failure::Failure;
 use crate::session::{BRIEFLY, Session};
 
@@ -49,20 +51,29 @@ pub async fn choose(session: &Session, args: Choose, out: &Output) -> Result<()>
     let is_named = choosing != Choosing::default();
     if is_named {
         firm.enqueue(Change::Choose(choosing))?;
-    }
-    if !is_named || firm.saved_book()?.is_none() {
-        // Another computer may have saved a book.
+    } else {
         firm.clone().with_timeout(BRIEFLY).fetch_statements().await.ok();
     }
-    if !is_named || firm.saved_book()?.is_none() {
+    if !is_named || !has_a_book(session, out).await.context("your choices are kept here, but not saved")? {
         return out.print(json!({"choices": firm.choices()?}), describe(firm.choices()?));
     }
-    let sent = sending::save(session, out).await.context("your choices are kept here")?;
+    let sent = save(session, out).await.context("your choices are kept here")?;
     let choices = firm.choices()?;
     if !out.json {
         out.print((), describe(choices))?;
     }
-    sending::tell(session, &sent, json!({"choices": choices}), false, out).map(drop)
+    Told::of(session, &sent, json!({"choices": choices}), false)?.print(session, None, out)
+}
+
+/// Another computer may have saved one, unless five servers say otherwise or the firm is not enrolled.
+async fn has_a_book(session: &Session, out: &Output) -> Result<bool, Error> {
+    if session.firm.saved_book()?.is_some() {
+        return Ok(true);
+    }
+    match account(session, out).await {
+        Err(Error::Refused(Refusal::UnknownFirm)) => Ok(false),
+        account => Ok(account?.book.is_some()),
+    }
 }
 
 fn describe(choices: Choices) -> String {

@@ -1,14 +1,16 @@
 //! Withdrawals and pay days.
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use gridlock_book::Side;
 use gridlock_bookkeeping::plain_number;
-use gridlock_client::rules::{Change, Which};
+use gridlock_client::rules::{Change, Key, Which};
 use jiff::civil::Date;
 use serde_json::json;
 
-use super::{Output, count, sending};
+use super::saving::{Told, save};
+use super::{Output, count};
 use crate::failure::{Failure, code_of};
+use crate::report;
 use crate::session::Session;
 
 #[derive(clap::Args)]
@@ -93,14 +95,14 @@ async fn edit(
         _ => "Withdrew",
     };
     session.firm.enqueue(first)?;
-    let mut sent = sending::save(session, out).await;
+    let mut sent = save(session, out).await;
     let may_be_the_other = match &sent {
         Ok(sent) => sent.count == 0 || is_an_undo,
         Err(error) => code_of(error) == "no_such_invoice",
     };
     if may_be_the_other && plain.as_deref() != number {
         session.firm.enqueue(change(number))?;
-        match sending::save(session, out).await {
+        match save(session, out).await {
             Err(error) if code_of(&error) == "no_such_invoice" => {}
             other => sent = other,
         }
@@ -108,9 +110,18 @@ async fn edit(
     let sent = sent?;
     let unlisted = "no such invoice is listed, so check the firm and the number. If they are right, this holds \
         whenever you send that invoice";
-    ensure!(sent.count > 0 || number.is_none(), Failure::new("no_such_invoice", unlisted));
-    if !out.json {
+    let failure = (sent.count == 0 && number.is_some()).then(|| Failure::new("no_such_invoice", unlisted));
+    if !out.json && failure.is_none() {
         out.print((), format!("{what} {}.", count(sent.count, "invoice")))?;
     }
-    sending::tell(session, &sent, json!({key: sent.count}), false, out).map(drop)
+    let named = [plain.as_deref(), number].map(|number| match change(number) {
+        Change::Withdraw(which) | Change::PayDay(which, Some(_)) => Some(which),
+        _ => None,
+    });
+    let is_named = |key: &Key| named.iter().flatten().any(|which| which.names(key));
+    let setoffs = session.firm.unbooked_setoffs(&sent.account, is_named)?;
+    let report = json!({key: sent.count, "setoffs": report::setoffs(&setoffs, session.currency())});
+    let mut told = Told::of(session, &sent, report, false)?;
+    told.warnings.extend(setoffs.iter().map(|it| report::describe_setoff(it, session.currency())));
+    told.print(session, failure, out)
 }

@@ -3,13 +3,13 @@
 use std::fmt::Write as _;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, bail, ensure};
 use gridlock_book::normalise_firm_id;
 use gridlock_bookkeeping::{Money, Settings};
 use gridlock_client::Firm;
 use serde_json::json;
 
-use super::{Output, printable, sending::Files};
+use super::{Output, output::write_file, printable, sending::Files};
 use crate::failure::Failure;
 use crate::invitations::{Inviter, Partner, Ranking};
 use crate::session::Folder;
@@ -32,29 +32,36 @@ pub struct Args {
     #[arg(long, value_name = "FILE", requires = "to")]
     out: Option<PathBuf>,
     /// Your own id, if you have no folder yet. E-invoices need it.
-    #[arg(long, default_value = "", hide_default_value = true)]
-    id: String,
-    /// Your currency, if you have no folder yet.
-    #[arg(long, value_name = "CODE", default_value = "EUR")]
-    currency: String,
+    #[arg(long)]
+    id: Option<String>,
+    /// Your currency, if you have no folder yet. EUR, if not given.
+    #[arg(long, value_name = "CODE")]
+    currency: Option<String>,
 }
 
 pub fn run(folder: &Folder, args: Args, out: &Output) -> Result<()> {
     let session = Firm::exists(&folder.path).then(|| folder.open()).transpose()?;
+    let id = args.id.as_deref().map(normalise_firm_id);
+    let currency = args.currency.map(|code| code.to_uppercase());
     let inviter = match &session {
         Some(session) => session.inviter()?,
         None => Inviter {
-            id: normalise_firm_id(&args.id),
-            currency: args.currency.to_uppercase(),
+            id: id.clone().unwrap_or_default(),
+            currency: currency.clone().unwrap_or("EUR".into()),
             cooperative: None,
             settings: Settings::default(),
             members: None,
         },
     };
-    let mut ranking = match (args.files.read()?, &session) {
+    for (given, own) in [(id, &inviter.id), (currency, &inviter.currency)] {
+        let message =
+            format!("the firm in {} has {own}, so leave out --id and --currency", folder.path.display());
+        ensure!(given.is_none_or(|it| it == *own), Failure::new("bad_setting", message));
+    }
+    let mut ranking = match (args.files.paths().read()?, &session) {
         (Some(given), _) => inviter.rank_files(&given.sources)?,
         (None, Some(session)) if session.firm.saved_book()?.is_some() => {
-            inviter.rank_book(&session.firm.open_invoices()?)
+            inviter.rank_book(&session.firm.owed()?)
         }
         (None, _) => bail!(Failure::new("no_invoices", "name the files with your open invoices")),
     };
@@ -91,7 +98,7 @@ fn write_invitation(inviter: &Inviter, partner: &Partner, file: Option<PathBuf>,
     let invitation = inviter.invitation(partner);
     let report = json!({"partner": partner, "invitation": invitation, "file": file});
     let Some(path) = file else { return out.print(report, invitation.trim_end()) };
-    std::fs::write(&path, invitation).with_context(|| format!("cannot write {}", path.display()))?;
+    write_file(&path, invitation)?;
     out.print(report, format!("Wrote the invitation to {}.", path.display()))
 }
 

@@ -11,6 +11,8 @@ mod partner;
 mod process_tree;
 mod records;
 mod review;
+mod round;
+mod saving;
 mod sending;
 mod setup;
 mod ui;
@@ -28,6 +30,7 @@ pub use self::output::Console;
 use self::output::Output;
 use crate::failure;
 use crate::process::printable;
+use crate::report::count;
 use crate::session::{Folder, Session};
 
 /// A firm's own tool: its key, its book, its statements and its web page.
@@ -46,8 +49,9 @@ enum Command {
     Init(setup::Init),
     /// Do the daily work on a page in your browser, served from this computer.
     Ui(ui::Args),
-    /// Read invoices and report what would be sent and what would not. Nothing is sent.
-    Check(sending::Files),
+    /// Report what `send` would send, hold back or refuse. Nothing is sent.
+    #[command(long_about = None)]
+    Check(sending::Send),
     /// Send the firm's book, and wait for five receipts.
     Send(sending::Send),
     /// Keep running: send whenever the files change, and tell of each setoff.
@@ -96,7 +100,7 @@ enum Command {
     Encoding(setup::Encoding),
     /// Say whether 03/04 has the day or the month first, for files that do not show it.
     Dates(setup::Dates),
-    /// Choose how much of the book's size to hide, from the next book on. It replaces the last choice.
+    /// Choose how much of the book's size to hide, from the next book on, or show what is chosen.
     Padding(setup::Hide),
 }
 
@@ -136,7 +140,7 @@ async fn dispatch(folder: Folder, command: Command, out: &Output) -> Result<()> 
 
 async fn run_in(session: &Session, command: Command, out: &Output) -> Result<()> {
     match command {
-        Command::Check(files) => sending::check(session, &files, out).await,
+        Command::Check(args) => sending::check(session, args, out).await,
         Command::Choose(args) => choices::choose(session, args, out).await,
         Command::PayDay(args) => edits::pay_day(session, args, out).await,
         Command::Notice(args) => notices::write(session, args, out).await,
@@ -154,7 +158,7 @@ async fn run_in(session: &Session, command: Command, out: &Output) -> Result<()>
         Command::Contact(args) => setup::contact(session, args, out),
         Command::Columns(args) => setup::columns(session, args, out),
         Command::Meaning(args) => setup::meaning(session, args, out),
-        Command::Padding(args) => setup::padding(session, args, out),
+        Command::Padding(args) => setup::padding(session, args, out).await,
         Command::Init(_)
         | Command::Ui(_)
         | Command::Watch(_)
@@ -175,9 +179,4 @@ pub fn load_charter(path: &Path) -> Result<Charter> {
 /// For a copy that is only shown, or that has just come from the operators. A download may keep an old date.
 pub fn load_charter_of_any_age(path: &Path) -> Result<Charter> {
     Charter::load_of_any_age(path).with_context(|| format!("cannot read the charter {}", path.display()))
-}
-
-/// `1 invoice`, `2 invoices`.
-fn count(count: usize, noun: &str) -> String {
-    format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
 }

@@ -7,6 +7,7 @@ use gridlock_book::normalise_firm_id;
 use gridlock_client::Error;
 use gridlock_protocol::RunId;
 
+use super::output::{read_file, write_file};
 use super::{Output, load_charter};
 use crate::failure::Failure;
 use crate::notice::VerifiedNotice;
@@ -51,7 +52,7 @@ pub async fn write(session: &Session, args: Write, out: &Output) -> Result<()> {
         }
     };
     let (notice, path) = (VerifiedNotice::new(firm.charter(), &notice)?, args.out.display());
-    std::fs::write(&args.out, notice.to_file()).with_context(|| format!("cannot write {path}"))?;
+    write_file(&args.out, notice.to_file())?;
     out.print(&notice, format!("{}\n\nWrote this, with its proof, to {path}.", notice.describe()))
 }
 
@@ -64,7 +65,8 @@ pub fn verify(folder: &Folder, args: Verify, out: &Output) -> Result<()> {
             firm.charter().clone()
         }
     };
-    let bytes = std::fs::read(&args.file).with_context(|| format!("cannot read {}", args.file.display()))?;
+    let bytes =
+        read_file(&args.file)?.ok_or(Failure::new("bad_notice", "this file is too large to be a notice"))?;
     let notice = VerifiedNotice::read(&charter, &bytes)?;
     let verdict =
         format!("This notice is genuine: five servers of the charter {} vouch for it.", charter.digest());

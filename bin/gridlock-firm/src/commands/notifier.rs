@@ -31,7 +31,7 @@ pub struct Notifier {
 impl Notifier {
     pub fn new(command: Option<String>, firm: Firm) -> Result<Self> {
         let _lock = command.is_some().then(|| firm.lock_file("to-notify.lock")).transpose()?;
-        let waiting = super::watch::read_note(&firm, WAITING)?;
+        let waiting = crate::watched::read_note(&firm, WAITING)?;
         Ok(Self { command, firm, waiting, running: None, _lock })
     }
 

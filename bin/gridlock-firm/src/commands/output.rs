@@ -1,10 +1,11 @@
 //! Where a command's words go.
 
-use std::io::Write;
+use std::io::{Read, Write};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, PoisonError};
 
 use anyhow::{Context, Result};
+use gridlock_bookkeeping::MAX_FILE_BYTES;
 use serde::Serialize;
 
 use crate::process::printable;
@@ -64,12 +65,27 @@ fn leave_in(folder: &Path, text: &str) -> std::io::Result<()> {
         let number = entry?.file_name().to_str().and_then(|name| name.strip_suffix(".json")?.parse().ok());
         last = last.max(number.unwrap_or(0));
     }
-    let partial = folder.join("partial");
-    let mut file = std::fs::File::create(&partial)?;
-    std::io::Write::write_all(&mut file, text.as_bytes())?;
-    file.sync_all()?;
-    std::fs::rename(partial, folder.join(format!("{}.json", last + 1)))?;
-    if cfg!(unix) { std::fs::File::open(folder)?.sync_all() } else { Ok(()) }
+    gridlock_client::write_private(&folder.join(format!("{}.json", last + 1)), text.as_bytes())
+}
+
+/// Replaces a file whole and syncs it. Only its owner can read it, since it may hold invoices.
+pub fn write_file(path: &Path, bytes: impl AsRef<[u8]>) -> Result<()> {
+    // A link or a device, such as `/dev/stdout`, must not be replaced.
+    let written = if path.symlink_metadata().is_ok_and(|it| !it.is_file()) {
+        std::fs::write(path, bytes)
+    } else {
+        std::path::absolute(path).and_then(|path| gridlock_client::write_private(&path, bytes.as_ref()))
+    };
+    written.with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Reads a file that somebody else has written, unless it is too large.
+pub fn read_file(path: &Path) -> Result<Option<Vec<u8>>> {
+    let mut bytes = Vec::new();
+    let read =
+        std::fs::File::open(path).and_then(|it| it.take(MAX_FILE_BYTES as u64 + 1).read_to_end(&mut bytes));
+    read.with_context(|| format!("cannot read {}", path.display()))?;
+    Ok((bytes.len() <= MAX_FILE_BYTES).then_some(bytes))
 }
 
 /// JSON may hold some control characters as they are, and a terminal would obey them.

@@ -1,13 +1,11 @@
 //! Writing a list for a partner, and comparing a partner's.
 
-use std::fs::File;
-use std::io::Read;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
-use gridlock_bookkeeping::MAX_FILE_BYTES;
+use anyhow::Result;
 use serde_json::json;
 
+use super::output::{read_file, write_file};
 use super::{Output, count};
 use crate::failure::Failure;
 use crate::partner_list::PartnerList;
@@ -32,8 +30,7 @@ pub struct Compare {
 pub async fn list(session: &Session, args: List, out: &Output) -> Result<()> {
     let list = PartnerList::for_partner(session, &args.counterparty).await?;
     let path = args.out.display();
-    std::fs::write(&args.out, serde_json::to_vec_pretty(&list)?)
-        .with_context(|| format!("cannot write {path}"))?;
+    write_file(&args.out, serde_json::to_vec_pretty(&list)?)?;
     let text = format!(
         "Wrote {} with {} to {path}. They can check it with `{} compare`.",
         count(list.invoices.len(), "open invoice"),
@@ -45,11 +42,8 @@ pub async fn list(session: &Session, args: List, out: &Output) -> Result<()> {
 
 pub async fn compare(session: &Session, args: Compare, out: &Output) -> Result<()> {
     let path = args.file.display();
-    let mut bytes = Vec::new();
-    let read =
-        File::open(&args.file).and_then(|file| file.take(MAX_FILE_BYTES as u64).read_to_end(&mut bytes));
-    read.with_context(|| format!("cannot read {path}"))?;
     let not_a_list = || Failure::new("bad_list", format!("{path} is not a partner's list"));
+    let bytes = read_file(&args.file)?.ok_or_else(not_a_list)?;
     let comparison = PartnerList::read(&bytes).ok_or_else(not_a_list)?.compare(session).await?;
     out.print(&comparison, comparison.sentences().join("\n  "))
 }

@@ -7,17 +7,19 @@ use anyhow::{Context, Result, bail};
 use gridlock_book::Side;
 use gridlock_bookkeeping::{Heading, Money, Statement, Sums};
 use gridlock_protocol::{RunId, Saved};
-use serde_json::{Value, json};
+use serde_json::json;
 
 use super::count;
+use super::output::write_file;
+use super::saving;
 use super::{Output, printable};
 use crate::Modes;
 use crate::cooperative_status::CooperativeStatus;
 use crate::failure::Failure;
+use crate::participation::{Participation, describe_abandoned};
 use crate::report;
 use crate::session::{Format, Session};
-use crate::standing::{Standing, describe_abandoned};
-use crate::taking_part::Outlook;
+use crate::standing::{Book, Standing};
 
 #[derive(clap::Args)]
 pub struct Show {
@@ -47,7 +49,10 @@ pub async fn statement(session: &Session, args: Show, out: &Output) -> Result<()
             if let Some(run) = wanted.filter(|run| account.abandoned.contains(run)) {
                 bail!(Failure::new("abandoned", describe_abandoned(run)));
             }
-            Standing::of(&session.firm, account)?.sentences().iter().for_each(|(_, text)| out.warn(text));
+            Participation::of(&session.firm, account)?
+                .sentences()
+                .iter()
+                .for_each(|(_, text)| out.warn(text));
         }
         for run in &fetched.waiting {
             out.warn(format!(
@@ -85,8 +90,7 @@ pub async fn statement(session: &Session, args: Show, out: &Output) -> Result<()
         Some("ofx") => Format::Ofx,
         _ => bail!("{} should end in .html, .csv, .xml, .ofx or .json", path.display()),
     };
-    let bytes = format.render(&statement)?;
-    std::fs::write(&path, bytes).with_context(|| format!("cannot write {}", path.display()))?;
+    write_file(&path, format.render(&statement)?)?;
     let note = statement.heading().note().map(|note| format!(" {note}")).unwrap_or_default();
     out.print(
         json!({"run": run, "file": path, "incomplete": statement.heading().incomplete}),
@@ -122,10 +126,21 @@ fn as_text(statement: &Statement) -> Result<String> {
 
 pub async fn status(session: &Session, out: &Output) -> Result<()> {
     // This brings the charter up to date, with which the open run is then compared.
-    let account = session.firm.account().await?;
+    let account = match saving::account(session, out).await {
+        Ok(account) => account,
+        Err(error) => {
+            // The folder knows some things without the servers.
+            let mut report = json!({});
+            if let Ok(standing) = Standing::of(session, None) {
+                standing.matters().iter().for_each(|matter| out.warn(&matter.message));
+                standing.add_to(&mut report);
+            }
+            bail!(Failure::new(error.code(), error.to_string()).with_report(report));
+        }
+    };
     let mut cooperative = CooperativeStatus::of(&session.firm).await;
     // Only the statements themselves tell whether erased ones had setoffs.
-    session.fetch().await?;
+    let account = session.fetch().await?.account.unwrap_or(account);
     let statements = session.firm.runs()?;
     // Three servers may be behind the five, or ahead of them.
     let is_known = cooperative.open_run == Some(account.open_run);
@@ -151,48 +166,22 @@ pub async fn status(session: &Session, out: &Output) -> Result<()> {
     let modes = Modes::of(session.firm.charter());
     writeln!(text, "{modes}")?;
     cooperative.earlier_mode.iter().try_for_each(|warning| writeln!(text, "{warning}"))?;
-    let has_unsaved_changes = session.firm.has_unsaved_changes()?;
-    let standing = Standing::of(&session.firm, &account)?;
-    text += match (&account.book, has_unsaved_changes) {
-        (Some(_), false) if standing.has_expired || standing.is_ending || standing.was_ended => "",
-        (Some(_), false) => "The servers hold your book.\n",
-        (Some(_), true) if standing.has_expired || standing.was_ended => {
-            "Your last changes were NOT saved.\n"
-        }
-        (Some(_), true) => {
-            "Your last changes were NOT saved: the servers may use your earlier book. Send again.\n"
-        }
-        (None, _) => "The servers hold no book of yours.\n",
-    };
-    let is_from_elsewhere = session.firm.is_from_elsewhere()?;
-    if is_from_elsewhere {
-        writeln!(text, "{}", report::FROM_ELSEWHERE)?;
-    }
-    let outlook = session.firm.saved_book()?.map(|book| Outlook::of(&session.firm, book)).transpose()?;
-    outlook.iter().flat_map(|it| it.sentences()).try_for_each(|sentence| writeln!(text, "{sentence}"))?;
-    standing.sentences().iter().try_for_each(|(_, sentence)| writeln!(text, "{sentence}"))?;
-    session.unreadable()?.iter().try_for_each(|warning| writeln!(text, "Take care: {warning}."))?;
-    let refunds = session.firm.refunds()?;
-    refunds
-        .iter()
-        .try_for_each(|it| writeln!(text, "{}", report::describe_refund(it, session.currency())))?;
-    let run_in_doubt = session.firm.run_in_doubt()?;
-    run_in_doubt.into_iter().try_for_each(|run| writeln!(text, "{}", report::describe_doubt(run)))?;
+    let standing = Standing::of(session, Some(&account))?;
+    let mut lines =
+        Vec::from_iter(matches!(standing.book, Book::Saved(_)).then(|| "The servers hold your book.".into()));
+    lines.extend(standing.matters().into_iter().map(|matter| matter.message));
+    lines.extend(standing.outlook.iter().flat_map(|it| it.sentences()));
+    lines.extend(standing.sentences_on_runs());
+    lines.iter().try_for_each(|line| writeln!(text, "{line}"))?;
     let runs: Vec<String> = statements.iter().map(RunId::to_string).collect();
     text += &if runs.is_empty() {
         "There are no statements yet.".into()
     } else {
         format!("Runs with a statement: {}.", runs.join(", "))
     };
-    out.print(
-        json!({"cooperative": cooperative, "modes": modes, "has_book": account.book.is_some(), "unreadable_runs": session.firm.unreadable_runs()?, "has_newer_book": false, "is_from_elsewhere": is_from_elsewhere, "refunds": report::refunds(&refunds, session.currency()), "run_in_doubt": run_in_doubt, "has_unsaved_changes": has_unsaved_changes, "is_suspended": account.is_suspended, "standing": standing, "outlook": outlook, "statements": statements}),
-        text,
-    )
-}
-
-pub fn describe_saved(saved: &Saved) -> Value {
-    let servers: Vec<u8> = saved.receipts.iter().map(|receipt| receipt.server.get()).collect();
-    json!({"run": saved.admission.run, "sequence": saved.admission.sequence, "book": saved.admission.book, "servers": servers})
+    let mut report = json!({"cooperative": cooperative, "modes": modes, "has_book": account.book.is_some(), "has_newer_book": false, "statements": statements});
+    standing.add_to(&mut report);
+    out.print(report, text)
 }
 
 pub fn receipts(session: &Session, out: &Output) -> Result<()> {
@@ -209,7 +198,7 @@ pub fn receipts(session: &Session, out: &Output) -> Result<()> {
     };
     let lines: Vec<String> = books.iter().map(line).collect();
     let text = if lines.is_empty() { "No book has been saved from here.".into() } else { lines.join("\n") };
-    out.print(books.iter().map(describe_saved).collect::<Vec<_>>(), text)
+    out.print(books.iter().map(report::saved).collect::<Vec<_>>(), text)
 }
 
 pub fn verify(session: &Session, out: &Output) -> Result<()> {
@@ -227,7 +216,7 @@ pub async fn recover(session: &Session, out: &Output) -> Result<()> {
     // No contact is learnt from the book: its names may come from suppliers' e-invoices, or from a thief of the key.
     let mut text =
         format!("Recovered {} and {}.", count(invoices.len(), "invoice"), count(runs.len(), "statement"));
-    let standing = Standing::of(&session.firm, &session.firm.account().await?)?;
+    let standing = Participation::of(&session.firm, &session.firm.account().await?)?;
     standing.sentences().iter().try_for_each(|(_, sentence)| write!(text, "\n{sentence}"))?;
     let mut report = json!({"invoices": invoices.len(), "statements": runs});
     if !standing.sentences().is_empty() {

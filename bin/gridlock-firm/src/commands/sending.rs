@@ -2,28 +2,22 @@
 
 use std::collections::HashSet;
 use std::path::PathBuf;
-use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use gridlock_book::Side;
-use gridlock_bookkeeping::{Differences, Import, Problem, Severity, Source};
-use gridlock_client::Sent;
-use gridlock_client::rules::{self, Change, Extent, Key, Reason};
-use gridlock_protocol::Receipt;
-use jiff::Timestamp;
+use gridlock_bookkeeping::{Differences, FileSummary, Import, Problem, Severity};
+use gridlock_client::rules::{self, Change, Extent, Key, Rejection};
+use gridlock_client::{Error, Preview};
 use serde_json::{Value, json};
 
 use super::review::{describe, summary};
+use super::saving::{Told, save};
 use super::{Output, count};
 use crate::failure::Failure;
+use crate::paths::Paths;
 use crate::reading::{self, Given};
 use crate::report;
 use crate::session::{BRIEFLY, Session};
-use crate::standing::SUSPENDED;
-use crate::taking_part::Outlook;
-
-/// How long the two slowest servers get after the book is saved.
-const LINGER: Duration = Duration::from_millis(250);
 
 #[derive(clap::Args)]
 pub struct Files {
@@ -39,58 +33,69 @@ pub struct Files {
 }
 
 impl Files {
-    pub fn of(paths: impl IntoIterator<Item = PathBuf>) -> Self {
-        Self { files: paths.into_iter().collect(), payables: Vec::new(), receivables: Vec::new() }
-    }
-
-    fn is_empty(&self) -> bool {
-        self.files.is_empty() && self.payables.is_empty() && self.receivables.is_empty()
-    }
-
-    /// Unless none is named.
-    pub fn read(&self) -> Result<Option<Given>> {
+    pub fn paths(&self) -> Paths {
         let groups = [
             (&self.files, None),
             (&self.payables, Some(Side::Payable)),
             (&self.receivables, Some(Side::Receivable)),
         ];
-        let mut sources = Vec::new();
-        let mut found = HashSet::new();
-        for (paths, side) in groups {
-            for path in paths {
-                let gathered = Source::gather(path)?;
-                if path.is_dir() {
-                    found.extend(gathered.iter().map(|source| source.name.clone()));
-                }
-                sources.extend(gathered.into_iter().map(|source| Source { side, ..source }));
-            }
-        }
-        let written = |source: &Source| {
-            let time = std::fs::metadata(&source.name).and_then(|it| it.modified());
-            Ok(Timestamp::try_from(
-                time.with_context(|| format!("cannot tell when {:?} was written", source.name))?,
-            )?)
-        };
-        let written = sources.iter().map(written).collect::<Result<_>>()?;
-        Ok((!self.is_empty()).then_some(Given { sources, written, found }))
+        Paths(
+            groups.iter().flat_map(|(paths, side)| paths.iter().map(|path| (path.clone(), *side))).collect(),
+        )
     }
 }
 
-pub async fn check(session: &Session, files: &Files, out: &Output) -> Result<()> {
-    let mut import = session.import(&files.read()?.context("name the files to check")?.sources)?;
+/// It goes as far as [`send`] does before that seals a book, and leaves the queue alone.
+pub async fn check(session: &Session, mut args: Send, out: &Output) -> Result<()> {
+    let given = args.files.paths().read()?.context("name the files to check")?;
+    let mut import = session.import(&given.sources)?;
     session.check_members(&mut import).await?;
-    session.firm.clone().with_timeout(BRIEFLY).fetch_statements().await.ok();
-    let changes = session.changes(&import.items)?;
+    let fetched = session.firm.clone().with_timeout(BRIEFLY).fetch_statements().await;
+    let account = fetched.ok().and_then(|it| it.account);
+    args.match_payments(session, &mut import)?;
+    let (changes, _) = args.changes(session, &import)?;
     let mut report = summary(&import, changes.as_ref());
     report["has_newer_book"] = json!(false);
     report["invoices"] = json!(import.items.iter().map(|item| &item.invoice).collect::<Vec<_>>());
-    let errors = import.count(Severity::Error);
-    if errors == 0 || !out.json {
-        out.print(&report, describe(&import, changes.as_ref(), session.currency())?)?;
+    if !out.json {
+        out.print((), describe(&import, changes.as_ref(), session.currency())?)?;
     }
-    let message = format!("{} to put right", count(errors, "thing"));
-    ensure!(errors == 0, Failure::new("findings", message).with_report(report));
-    Ok(())
+    if let Some(refusal) = args.refusal(&import) {
+        bail!(refusal.with_report(report));
+    }
+
+    let preview = |args: &Send| {
+        session.firm.preview(Change::Files(args.files(session, &given, &import)), account.as_ref())
+    };
+    let mut lines = report::describe_superseded(&args.files(session, &given, &import));
+    let overruled = args.overruled(&import);
+    let mut previewed = preview(&args);
+    // That is a question for the sending, and no fault of the files.
+    if let Err(Error::Rejected(question @ Rejection::SayWhatIsBooked(run))) = &previewed {
+        lines.push(format!("Before you send: {question}. This check takes all for booked."));
+        report["say_what_is_booked"] = json!(run);
+        args.booked_through = Some(run.0);
+        previewed = preview(&args);
+    }
+    let Preview { held_back, refunds, over_quota } = match previewed {
+        Ok(previewed) => previewed,
+        Err(error) => {
+            bail!(Failure::new(error.code(), format!("this would not be saved: {error}")).with_report(report))
+        }
+    };
+    report["held_back"] = report::held_back(&held_back);
+    report["refunds"] = report::refunds(&refunds, session.currency());
+    lines.extend(held_back.iter().map(report::warning_of_held_back));
+    lines.extend(refunds.iter().map(|it| report::describe_refund(it, session.currency())));
+    report["is_over_quota"] = json!(over_quota.is_some());
+    lines.extend(
+        over_quota
+            .map(|it| format!("Unless the servers have spare room for you, they will refuse this: {it}.")),
+    );
+    if let Some(failure) = overruled {
+        bail!(failure.with_report(report));
+    }
+    if out.json || !lines.is_empty() { out.print(report, lines.join("\n")) } else { Ok(()) }
 }
 
 /// The files are all that is open: an invoice that is no longer in them counts as paid. They count for 30 days from
@@ -124,7 +129,14 @@ pub struct Send {
 }
 
 pub async fn send(session: &Session, args: Send, out: &Output) -> Result<()> {
-    let Some(given) = args.files.read()? else { return send_again(session, out).await };
+    let Some(given) = args.files.paths().read()? else {
+        let has_options = args.add || args.booked_through.is_some() || args.as_stated || args.despite_errors;
+        ensure!(
+            !has_options,
+            Failure::new("no_invoices", "nothing was sent. Name the files to which that option applies")
+        );
+        return send_again(session, out).await;
+    };
     let mut import = std::thread::scope(|scope| {
         scope.spawn(|| session.firm.read_ahead());
         session.import(&given.sources)
@@ -161,27 +173,46 @@ pub async fn send(session: &Session, args: Send, out: &Output) -> Result<()> {
     fetched.context("not saved")?;
     superseded.iter().for_each(|sentence| out.warn(sentence));
     let sent = save(session, out).await?;
-    tell(session, &sent, report, true, out).map(drop)
+    Told::of(session, &sent, report, true)?.print(session, args.overruled(&import), out)
 }
 
 impl Send {
     /// Gives a sentence for each export that is superseded, unless the files are refused.
     fn enqueue(&self, session: &Session, given: &Given, import: &mut Import) -> Result<Option<Vec<String>>> {
-        if self.add {
-            import.check_against(session.firm.invoices()?.iter().map(|listed| &listed.invoice));
-        }
+        self.match_payments(session, import)?;
         if self.refusal(import).is_some() {
             return Ok(None);
         }
-        session.keep_ledger_ids(import)?;
-        let files = rules::Files {
+        let files = self.files(session, given, import);
+        let sentences = report::describe_superseded(&files);
+        session.enqueue_files(files, given, import)?;
+        Ok(Some(sentences))
+    }
+
+    /// A payment that is added may be for any invoice in the book, even one that is withdrawn or paid already.
+    fn match_payments(&self, session: &Session, import: &mut Import) -> Result<()> {
+        if self.add {
+            import.check_against(session.firm.sheet()?.listed().into_iter().map(|(_, invoice, _)| invoice));
+        }
+        Ok(())
+    }
+
+    fn files(&self, session: &Session, given: &Given, import: &Import) -> rules::Files {
+        rules::Files {
             extent: if self.add { Extent::Addition } else { Extent::Whole },
             is_as_stated: self.as_stated,
             ..reading::files(&session.firm, given, import, self.booked_through)
-        };
-        let sentences = report::describe_superseded(&files);
-        session.firm.enqueue(Change::Files(files))?;
-        Ok(Some(sentences))
+        }
+    }
+
+    /// An export may be from before the booking, so its own row counts if that says less. The option is then refused.
+    fn overruled(&self, import: &Import) -> Option<Failure> {
+        let (row, said) = import.booked_through.zip(self.booked_through).filter(|(row, said)| row < said)?;
+        let message = format!(
+            "your files have a row `Gridlock run {row}`, so they count as booked through run {row} and not {said}. If \
+             run {said} is booked, change or remove that row, and export again"
+        );
+        Some(Failure::new("say_what_is_booked", message))
     }
 
     fn changes(&self, session: &Session, import: &Import) -> Result<(Option<Differences>, Value)> {
@@ -196,15 +227,22 @@ impl Send {
     }
 
     fn refusal(&self, import: &Import) -> Option<Failure> {
-        if import.count(Severity::Error) > 0 && !self.despite_errors {
-            return Some(Failure::new(
-                "findings",
-                "nothing was sent. Put the errors right, or give --despite-errors",
-            ));
+        let errors = import.count(Severity::Error);
+        if errors > 0 && !self.despite_errors {
+            let message = format!(
+                "nothing was sent: {} to put right. Do that, or give --despite-errors",
+                count(errors, "thing")
+            );
+            return Some(Failure::new("findings", message));
         }
+        let is_an_export =
+            |file: &FileSummary| !(file.is_einvoice() || file.is_bank_statement() || file.is_unread());
+        let is_all_booked =
+            self.booked_through > Some(0) && !self.add && import.files.iter().any(is_an_export);
         let closes_some = !import.amendments.is_empty() || !import.closed.is_empty();
         let are_paid = import.findings.iter().any(|it| matches!(it.problem, Problem::Paid { .. }));
-        let is_meant = (self.add && closes_some) || are_paid || import.booked_through.is_some();
+        let is_meant =
+            (self.add && closes_some) || are_paid || is_all_booked || import.booked_through.is_some();
         let is_empty = import.items.is_empty() && import.credits.is_empty() && !is_meant;
         let message =
             "nothing was sent, since there are no invoices. To empty the book, use `withdraw --all`";
@@ -220,76 +258,5 @@ async fn send_again(session: &Session, out: &Output) -> Result<()> {
     }
     let has_changes = firm.has_unsaved_changes()?;
     let sent = save(session, out).await?;
-    tell(session, &sent, json!({}), has_changes, out).map(drop)
-}
-
-/// Sends the queue, and shows each receipt to a person.
-pub async fn save(session: &Session, out: &Output) -> Result<Sent> {
-    let show = |receipt: &Receipt| {
-        if !out.json {
-            out.warn(format!("  receipt from {}", session.firm.charter().operator(receipt.server).name));
-        }
-    };
-    save_showing(session, show).await
-}
-
-pub async fn save_showing(session: &Session, show: impl FnMut(&Receipt)) -> Result<Sent> {
-    let sent = session.firm.send_and_report(show).await.map_err(|error| {
-        let is_rejected = matches!(error, gridlock_client::Error::Rejected(_));
-        anyhow::Error::from(error).context(if is_rejected { "nothing was sent" } else { "not saved" })
-    })?;
-    session.firm.client().linger(LINGER).await;
-    Ok(sent)
-}
-
-/// Prints `report` with the outcome of a sending added, and gives its warnings. What a person has withdrawn or closed
-/// is worth a warning only if files have it again.
-pub fn tell(
-    session: &Session,
-    sent: &Sent,
-    mut report: Value,
-    has_files: bool,
-    out: &Output,
-) -> Result<Vec<String>> {
-    let Sent { saved, dropped, refunds, is_a_fresh_start, is_suspended, .. } = sent;
-    let firm = &session.firm;
-    let mut held_back = firm.held_back(saved.admission.book)?;
-    let outlook = Outlook::of(firm, saved.admission.book)?;
-    let offered = outlook.invoices
-        - held_back.iter().filter(|it| !it.reason.is_final() && it.reason != Reason::Raised).count();
-    held_back.retain(|it| has_files || !it.reason.is_final());
-
-    let mut warnings = Vec::from_iter(held_back.iter().map(report::warning_of_held_back));
-    warnings.extend(dropped.iter().map(report::describe_dropped));
-    warnings.extend(report::describe_book_before(sent));
-    warnings.iter().for_each(|warning| out.warn(warning));
-    refunds.iter().for_each(|refund| out.warn(report::describe_refund(refund, session.currency())));
-    if *is_suspended {
-        out.warn(SUSPENDED);
-    }
-
-    report["is_suspended"] = json!(is_suspended);
-    report["has_unsaved_changes"] = json!(firm.has_unsaved_changes()?);
-    report["held_back"] = report::held_back(&held_back);
-    report["refunds"] = report::refunds(refunds, session.currency());
-    report["saved"] = super::records::describe_saved(saved);
-    report["outlook"] = json!(outlook);
-    if !dropped.is_empty() {
-        report["dropped"] = report::dropped(dropped);
-        report["dropped_unsaved_changes"] = json!(true);
-    }
-    if sent.was_from_elsewhere {
-        report["was_from_elsewhere"] = json!(true);
-    }
-    if *is_a_fresh_start {
-        report["is_a_fresh_start"] = json!(true);
-    }
-    let run = saved.admission.run;
-    let text = format!(
-        "Saved for run {run}: {}, with receipts from {} of 7 servers.",
-        count(offered, "invoice"),
-        saved.receipts.len()
-    );
-    out.print(report, [vec![text], outlook.sentences()].concat().join("\n"))?;
-    Ok(warnings)
+    Told::of(session, &sent, json!({}), has_changes)?.print(session, None, out)
 }

@@ -12,7 +12,7 @@ use serde_json::json;
 use super::Output;
 use super::count;
 use crate::Modes;
-use crate::session::{Folder, Session, contacts_in};
+use crate::session::{BRIEFLY, Folder, Session, contacts_in};
 
 #[derive(clap::Args)]
 pub struct Init {
@@ -295,29 +295,37 @@ fn warn_if_mistyped(id: &str, out: &Output) {
     }
 }
 
+/// Any option replaces the last choice whole, so `--at-least 0` ends it.
 #[derive(clap::Args)]
 pub struct Hide {
     // Both are off by default, since every run pays for padding. `Padding` says what each gains and when to turn it
     // on. See `journal/join.md` and `journal/bug-shape-shows-the-size-of-a-book.md`.
     /// Appear to have at least this many payables, and as many receivables.
-    #[arg(long, default_value_t = 0, value_name = "N")]
-    at_least: u32,
+    #[arg(long, value_name = "N")]
+    at_least: Option<u32>,
     /// Do not show roughly how many firms you trade with.
     #[arg(long)]
     hide_partners: bool,
 }
 
-pub fn padding(session: &Session, args: Hide, out: &Output) -> Result<()> {
+pub async fn padding(session: &Session, args: Hide, out: &Output) -> Result<()> {
     let most = session.firm.charter().limits().max_book_slots / 2;
-    ensure!(args.at_least <= most, "the charter allows {most} at most");
-    let padding = Padding { min_slots_a_side: args.at_least, hide_partners: args.hide_partners };
-    session.firm.set_padding(padding)?;
+    ensure!(args.at_least <= Some(most), "the charter allows {most} at most");
+    let mut padding =
+        Padding { min_slots_a_side: args.at_least.unwrap_or(0), hide_partners: args.hide_partners };
+    if args.at_least.is_some() || args.hide_partners {
+        session.firm.set_padding(padding)?;
+    } else {
+        // Another computer may have chosen.
+        session.firm.clone().with_timeout(BRIEFLY).fetch_statements().await.ok();
+        padding = session.firm.padding()?;
+    }
     // Each choice replaces the last one whole, so the user is told both halves.
-    let size = match args.at_least {
+    let size = match padding.min_slots_a_side {
         0 => "roughly how many invoices you have".to_owned(),
         least => format!("roughly how many invoices you have, but never fewer than {least} on a side"),
     };
-    let partners = if args.hide_partners { "They do not see" } else { "They also see roughly" };
+    let partners = if padding.hide_partners { "They do not see" } else { "They also see roughly" };
     let usual = session.firm.charter().limits().usual_slots_a_side;
     out.print(
         padding,

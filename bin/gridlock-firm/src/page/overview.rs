@@ -16,9 +16,9 @@ use super::draft::SHOWN;
 use super::{App, sentence};
 use crate::cooperative_status::CooperativeStatus;
 use crate::notice::VerifiedNotice;
+use crate::participation::Participation;
 use crate::report;
 use crate::session::{Format, Session};
-use crate::standing::Standing;
 use crate::taking_part::Outlook;
 
 /// The page soon asks again.
@@ -37,7 +37,7 @@ pub struct Fetched {
     has_begun: bool,
     summaries: BTreeMap<RunId, Value>,
     /// As of the last fetch on which five servers agreed.
-    standing: Standing,
+    standing: Participation,
     /// The open run and the newest book here when that fetch was made.
     asked_at: (Option<RunId>, Option<BookId>),
     checked_at: Option<Instant>,
@@ -73,7 +73,7 @@ impl App {
                 Ok(outcome) => {
                     fetched.complete_before = unpublished.filter(|_| outcome.complete);
                     if let Some(account) = &outcome.account {
-                        fetched.standing = Standing::of(firm, account)?;
+                        fetched.standing = Participation::of(firm, account)?;
                     }
                 }
                 Err(Error::Refused(Refusal::UnknownFirm | Refusal::Unauthorised)) => is_enrolled = false,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use gridlock_book::{Invoice, Padding};
-use gridlock_bookkeeping::Severity;
+use gridlock_bookkeeping::{Import, Severity};
 use gridlock_client::rules::{Change, Files, Key, Reason, Rejection, Which};
 use gridlock_client::{Choices, Error};
 use gridlock_protocol::{Receipt, RunId};
@@ -13,7 +13,8 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 use super::{App, sentence};
-use crate::{reading, report};
+use crate::reading::{self, Given};
+use crate::report;
 
 #[derive(Deserialize)]
 pub struct Order {
@@ -60,13 +61,13 @@ impl App {
             import.count(Severity::Error) == 0 || order.despite_errors,
             "there are things to put right first"
         );
-        self.session.keep_ledger_ids(import)?;
-        let files = reading::files(firm, &draft.given(), import, order.booked_through);
+        let given = draft.given();
+        let files = reading::files(firm, &given, import, order.booked_through);
         let padding = firm.padding()?;
         let pad = Change::Pad(Padding { hide_partners: order.hide_partners, ..padding });
         let pad = (order.hide_partners != padding.hide_partners).then_some(pad);
-        let files = Change::Files(Files { is_as_stated: order.as_stated, ..files });
-        self.start(pad.into_iter().chain([files])).inspect(|_| draft.is_sent = true)
+        let files = Files { is_as_stated: order.as_stated, ..files };
+        self.start(pad, Some((files, &given, import))).inspect(|_| draft.is_sent = true)
     }
 
     pub async fn send_again(self: &Arc<Self>) -> Result<Value> {
@@ -104,20 +105,22 @@ impl App {
 
     async fn edit(self: &Arc<Self>, change: Option<Change>) -> Result<Value> {
         let _one_at_a_time = self.draft.lock().await;
-        self.start(change)
+        self.start(change, None)
     }
 
     /// The changes are in the queue before anything is sent, since the tab may be closed while that hangs.
-    fn start(self: &Arc<Self>, changes: impl IntoIterator<Item = Change>) -> Result<Value> {
+    fn start(
+        self: &Arc<Self>,
+        change: Option<Change>,
+        files: Option<(Files, &Given, &Import)>,
+    ) -> Result<Value> {
         ensure!(!self.progress.borrow().is_sending, "a book is being sent already");
-        let mut has_files = false;
+        let has_files = files.is_some();
         let mut warnings = Vec::new();
-        for change in changes {
-            if let Change::Files(files) = &change {
-                has_files = true;
-                warnings = report::describe_superseded(files);
-            }
-            self.session.firm.enqueue(change)?;
+        change.map(|change| self.session.firm.enqueue(change)).transpose()?;
+        if let Some((files, given, import)) = files {
+            warnings = report::describe_superseded(&files);
+            self.session.enqueue_files(files, given, import)?;
         }
         self.progress.send_replace(Progress { is_sending: true, warnings, ..Progress::default() });
         let app = self.clone();
@@ -144,7 +147,7 @@ impl App {
                 }
             });
         };
-        let sent = match firm.send_and_report(show).await {
+        let sent = match self.session.save(show).await {
             Err(Error::Rejected(Rejection::SayWhatIsBooked(_))) => {
                 bail!("a new statement has just come. Say whether you have booked it, and send again")
             }

@@ -60,7 +60,7 @@ fn one_clients_fault_is_shown_and_stops_no_other() {
     let expected = json!([
         ["D", false, [], ["findings", "not_saved"]],
         ["E", false, [], ["file"]],
-        ["F", false, [], ["wrong_key"]],
+        ["F", false, [], ["wrong_key", "not_saved"]],
         ["G", true, [], []],
         ["office", false, [], ["suspended"]],
     ]);

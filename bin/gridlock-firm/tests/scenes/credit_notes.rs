@@ -149,7 +149,7 @@ fn an_added_credit_note_withdraws_its_invoice_and_holds_back_one_that_was_added_
         for number in ["44", "C1"] {
             a.run(&format!("send --add inbox/{number}.xml"));
         }
-        a.run("send --as-stated");
+        a.run("send");
         assert_eq!(a.offered("41"), 0);
         stage.owes(&a, 900);
     }

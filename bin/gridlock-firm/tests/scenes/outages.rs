@@ -6,7 +6,7 @@ use gridlock_protocol::Refusal;
 use crate::{desk::Desk, marks::heeds_its_pay_day};
 
 /// No server answers any question meanwhile. They refuse, since silence would take a timeout for each command.
-fn during_an_outage(a: &Desk, meanwhile: impl FnOnce()) {
+pub fn during_an_outage(a: &Desk, meanwhile: impl FnOnce()) {
     a.cooperative.faults().conduct.fill(Liar(|_| Refusal::Malformed.into()));
     meanwhile();
     a.cooperative.faults().conduct.fill(Honest);

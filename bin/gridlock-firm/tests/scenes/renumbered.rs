@@ -19,7 +19,7 @@ fn stay_out(a: &Desk, rows: &str) {
     }
     a.watch_export(rows);
     assert_eq!(a.bills(), "", "{rows}, watched");
-    a.run("send --as-stated");
+    a.run("send");
     assert_eq!(a.bills(), "", "{rows}, sent again");
 }
 

@@ -168,7 +168,7 @@ fn a_debt_that_is_billed_anew_at_the_cutoff_keeps_its_setoff_although_the_sendin
 
 #[test]
 fn a_sending_that_failed_before_the_cutoff_answers_for_no_debt_that_is_billed_anew() {
-    for again in ["send", "send --as-stated"] {
+    for again in ["send", "send open.csv --booked-through 0 --as-stated"] {
         let a = Desk::new().with_a_sale();
         a.send("1=100");
         a.export("open.csv", "9=100");

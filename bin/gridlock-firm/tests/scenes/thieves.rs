@@ -137,7 +137,7 @@ fn robbed(has_a_run_between: bool) -> Desk {
     a.withdraw("2");
     a.quiet_nights(has_a_run_between.into());
     let thief = a.recovered("thief");
-    thief.run("padding");
+    thief.run("padding --at-least 0");
     thief.run("pay-day --counterparty B --forget");
     thief.run("withdraw --undo --counterparty B --number 2");
     thief.run("choose --book-stands-days off --drop-out-days off");
@@ -224,7 +224,7 @@ fn a_thief_cannot_drop_padding_that_was_chosen_since_the_last_run() {
     let a = Desk::new();
     a.run("padding --hide-partners");
     a.send(&crate::rows::many(100));
-    a.run("padding");
+    a.run("padding --at-least 0");
     a.run("send");
     let heir = heir_of(&a, false);
     heir.send(&crate::rows::many(1000));

@@ -123,7 +123,16 @@ pub fn describe(charter: &Charter) -> Report {
         ),
         None => "This schedule has no cutoffs: a run closes when five operators ask.".into(),
     });
-    lines.extend(terms.web.page_sha256.iter().map(|hash| format!("The firm's page has the SHA-256 {hash}.")));
+    lines.push(match &terms.web.page_sha256 {
+        Some(hash) => format!("The firm's page has the SHA-256 {hash}."),
+        None => "No firm can join in a browser until `page_sha256` is set under [web].".into(),
+    });
+    lines.extend(terms.web.urls.iter().map(|url| format!("  Browsers call {url}")));
+    lines.push(format!("Version of the rules: {}. Other terms:", terms.version));
+    // By their names in the file, so that none can be left out here.
+    let parts = [json!(terms.schedule), json!(terms.limits), json!({"hides_members": terms.hides_members})];
+    let values = parts.iter().filter_map(|part| part.as_object()).flatten();
+    lines.extend(values.filter(|(_, it)| !it.is_null()).map(|(name, value)| format!("  {name} = {value}")));
     lines.push(Modes::of(charter).to_string());
     Report {
         text: lines.join("\n"),

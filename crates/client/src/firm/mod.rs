@@ -7,6 +7,7 @@ mod fetch;
 mod members;
 mod news;
 mod notices;
+mod pending;
 mod queue;
 mod send;
 mod setoffs;
@@ -32,9 +33,10 @@ pub use self::{
     fetch::Fetched,
     members::Members,
     news::News,
+    pending::{Pending, UnbookedSetoff},
     queue::Basis,
     send::Sent,
-    view::{HeldBack, Listed, Refund},
+    view::{HeldBack, Listed, Owed, Preview, Refund},
 };
 use crate::{
     Client, Error, Host, Owner, System,
@@ -189,6 +191,11 @@ impl Firm {
     /// servers until the timeout, and not only for two seconds after the first.
     pub fn patient(self) -> Self {
         Self { client: self.client.patient(), ..self }
+    }
+
+    /// Its directory.
+    pub fn path(&self) -> &Path {
+        &self.directory.0
     }
 
     /// The firm's id.

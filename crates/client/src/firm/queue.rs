@@ -141,7 +141,13 @@ impl Firm {
 
     /// Whether the queue holds a change that should be sent. The servers use the earlier book until [`Self::send`] succeeds.
     pub fn has_unsaved_changes(&self) -> Result<bool, Error> {
-        Ok(self.directory.names(QUEUE)?.iter().any(|name| Entry::is_pressing(name)))
+        if self.directory.names(QUEUE)?.iter().any(|name| Entry::is_pressing(name)) {
+            return Ok(true);
+        }
+        // A choice can wait only as long as no book is known.
+        let has_a_choice =
+            self.queue_with(&[])?.iter().any(|entry| matches!(entry.change, Change::Choose(_)));
+        Ok(has_a_choice && self.newest()?.is_some())
     }
 
     /// Makes these all that is open, as of now. Whatever is left out counts as paid.

@@ -6,11 +6,12 @@ use std::{
 };
 
 use gridlock_book::{Day, FirmTag, Invoice, Padding, Side};
-use gridlock_protocol::{BookId, RunId};
+use gridlock_protocol::{Account, BookId, Refusal, RunId};
 use serde::Serialize;
 
-use super::{Basis, Firm, applied::Applied};
-use crate::rules::{Key, Offer, REMAINDER_RUNS, Reason, Row, Sheet, offer};
+use super::{Basis, Firm, applied::Applied, queue::Entry};
+use crate::layout::{counted_slots, lay_out};
+use crate::rules::{Change, Key, Offer, REMAINDER_RUNS, Reason, Row, Sheet, offer};
 use crate::{Choices, Error};
 
 /// An invoice in a firm's sheet.
@@ -35,6 +36,25 @@ pub struct HeldBack {
     pub run: RunId,
     /// Why.
     pub reason: Reason,
+}
+
+/// What a firm owes and is owed, whether or not it takes part.
+#[derive(Default)]
+pub struct Owed {
+    /// Each with what is open on it, oldest first.
+    pub invoices: Vec<Invoice>,
+    /// By how much credits, or setoffs on other numbers, lower each [account](Key::account) beyond that.
+    pub credit_cents: BTreeMap<Key, u64>,
+}
+
+/// See [`Firm::preview`].
+pub struct Preview {
+    /// See [`Firm::held_back`].
+    pub held_back: Vec<HeldBack>,
+    /// See [`Firm::refunds`].
+    pub refunds: Vec<Refund>,
+    /// What the servers would answer, unless they have spare room for the firm. Only they know that.
+    pub over_quota: Option<Refusal>,
 }
 
 /// More was settled with one firm than was owed.
@@ -148,7 +168,7 @@ fn listed(sheet: &Sheet) -> Vec<Listed> {
 }
 
 impl Firm {
-    fn applied(&self) -> Result<Applied, Error> {
+    pub(super) fn applied(&self) -> Result<Applied, Error> {
         let own = self.own_entries().clone();
         self.apply_queue(&own, None)
     }
@@ -188,6 +208,47 @@ impl Firm {
     /// The invoices of those alone.
     pub fn open_invoices(&self) -> Result<Vec<Invoice>, Error> {
         Ok(self.offered()?.into_iter().map(|listed| listed.invoice).collect())
+    }
+
+    /// By that sheet and all statements fetched so far. It has those that are held back or withdrawn too.
+    pub fn owed(&self) -> Result<Owed, Error> {
+        let Applied { sheet, facts, .. } = self.applied()?;
+        let lines = BTreeMap::from_iter(offer(&sheet, &facts).owed_cents);
+        let mut owed = Owed::default();
+        for (key, invoice, row) in sheet.listed() {
+            let cents = lines.get(&key).and_then(|&cents| u64::try_from(cents).ok()).unwrap_or(0);
+            if cents > 0 && (row.is_open() || row.is_withdrawn) {
+                owed.invoices.push(Invoice { amount_cents: cents, ..invoice.clone() });
+            }
+        }
+        for (key, cents) in lines.into_iter().filter(|&(_, cents)| cents < 0) {
+            let credit = owed.credit_cents.entry(key.account()).or_default();
+            *credit = credit.saturating_add(u64::try_from(-cents).unwrap_or(u64::MAX));
+        }
+        Ok(owed)
+    }
+
+    /// What a sending of this change would do, or why it would fail. It stores nothing.
+    /// The account is that of the last fetch, if five servers agreed.
+    pub fn preview(&self, change: Change, account: Option<&Account>) -> Result<Preview, Error> {
+        let base = self.newest()?.map_or(0, |newest| newest.sequence);
+        let last = Entry { name: format!("{}-preview", u64::MAX), base, change };
+        let Applied { sheet, facts, mut outcomes, partners, .. } = self.apply_queue(&[last], account)?;
+        outcomes.pop().map(|(_, outcome)| outcome).transpose()?;
+        let offer = offer(&sheet, &facts);
+        let held_back = |(key, invoice, _): (_, &Invoice, _)| {
+            let (reason, run) = offer.invoices.get(&key)?.held_back?;
+            Some(HeldBack { invoice: invoice.clone(), run, reason })
+        };
+        let held_back = sheet.listed().into_iter().filter_map(held_back).collect();
+        let refunds = Refund::all_of(&offer, &sheet, &partners);
+        let mut over_quota = None;
+        if let Some(&Account { max_slots, .. }) = account {
+            let slots =
+                counted_slots(lay_out(sheet, &offer, &facts, self.charter().limits(), max_slots)?.book.shape);
+            over_quota = (slots > max_slots.into()).then_some(Refusal::OverQuota { slots, max_slots });
+        }
+        Ok(Preview { held_back, refunds, over_quota })
     }
 
     /// The accounts that are below zero, by that sheet and all statements fetched so far.
@@ -252,21 +313,6 @@ impl Firm {
             .map(|(run, _)| run)
             .chain(facts.missing.map(|it| it.run).filter(|&run| run > after))
             .collect())
-    }
-
-    /// The runs with a setoff that are not known to be booked, each with its total in cents.
-    pub fn unbooked(&self) -> Result<Vec<(RunId, u64)>, Error> {
-        let Applied { sheet, facts, .. } = self.applied()?;
-        // A firm without a ledger has no way to say what it has booked.
-        let recent = if sheet.has_a_ledger() { 0 } else { facts.published.0.saturating_sub(REMAINDER_RUNS) };
-        let mut unbooked = Vec::new();
-        for (run, setoffs) in self.setoffs_after(sheet.booked.max(RunId(recent)))? {
-            let of_bills = setoffs.lines.iter().filter(|(key, _)| key.side == Side::Payable);
-            if !setoffs.lines.is_empty() {
-                unbooked.push((run, of_bills.map(|(_, setoff)| setoff.cents).sum()));
-            }
-        }
-        Ok(unbooked)
     }
 
     /// Each invoice for which a book that is here offers less than is open.

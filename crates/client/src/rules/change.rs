@@ -79,7 +79,8 @@ impl Which {
         Self::These([key].into())
     }
 
-    pub(super) fn names(&self, key: &Key) -> bool {
+    /// Whether this one is among them.
+    pub fn names(&self, key: &Key) -> bool {
         match self {
             Self::All => true,
             Self::With { partner, number, side } => {

@@ -25,6 +25,8 @@ use super::{CreditSource, Facts, Key, REMAINDER_RUNS, Row, Sheet, booked};
 pub struct Offer {
     /// One for each row that has an invoice.
     pub invoices: BTreeMap<Key, Offered>,
+    /// What is owed on each number, whether or not it is offered. That of an unallocated credit is negative.
+    pub owed_cents: Vec<(Key, i128)>,
     /// The accounts that are below zero. Those that a missing statement may concern are left out.
     pub refunds: Vec<Refund>,
     /// The last run that [may be booked](Sheet::may_be_booked), and takes an account below zero if it is not.
@@ -138,6 +140,7 @@ pub fn offer(sheet: &Sheet, facts: &Facts) -> Offer {
         let is_in_the_ledger = account.iter().any(is_exported);
         let lines = Vec::from_iter(account.iter().map(|&key| reckoning.line(key, is_in_the_ledger)));
         offer.invoices.extend(reckoning.offer_account(&lines));
+        offer.owed_cents.extend(lines.iter().map(|line| (line.key, line.sure_cents)));
         let balance: i128 = lines.iter().map(|line| line.sure_cents).sum();
         if balance < 0 && lines.iter().all(|line| line.missing.is_none()) {
             offer.refunds.extend(reckoning.refund(&lines));

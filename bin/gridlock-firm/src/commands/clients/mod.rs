@@ -71,7 +71,9 @@ pub async fn run(host: Arc<dyn Host>, args: Args, out: &Output) -> Result<()> {
         reports().all(|it| !it.has_failed),
         Failure::new("some_clients_failed", text).with_report(report)
     );
-    out.print(report, text)
+    out.print(report, text)?;
+    let mut shown = board.folders.iter().zip(reports()).filter(|(_, it)| args.send && !it.news.is_empty());
+    shown.try_for_each(|(folder, report)| Ok(folder.open()?.firm.forget_news(&report.news)?))
 }
 
 /// A folder that is missing, unreadable or half set up is a client too, whose fault is then shown.
@@ -89,8 +91,8 @@ fn firms_in(folder: &Path) -> Result<Vec<PathBuf>> {
 fn describe(Row { name, report, .. }: &Row) -> String {
     let id = report.id.as_deref().unwrap_or_default();
     let mut text = format!("{:<24} {id:<16} {}", printable(name), report.book);
-    for run in &report.to_book {
-        _ = write!(text, "\n    To book: {}", run.message);
+    for sentence in &report.sentences_on_runs {
+        _ = write!(text, "\n    {sentence}");
     }
     for matter in &report.attention {
         _ = write!(text, "\n    ATTENTION: {}", matter.message);

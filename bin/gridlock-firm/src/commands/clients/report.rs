@@ -1,26 +1,23 @@
 //! Where one client stands: whether it is saved, what it has to book, and what needs attention.
 
-use std::sync::{Arc, Mutex};
-use std::time::SystemTime;
+use std::time::Duration;
 
 use anyhow::Result;
-use gridlock_bookkeeping::{Money, Source};
-use gridlock_client::Firm;
+use gridlock_client::News;
 use gridlock_protocol::{Account, RunId};
-use jiff::civil::Date;
 use serde::Serialize;
 
 use super::board::Task;
-use crate::commands::{Console, Output, count, notifier::Notifier, watch};
+use crate::commands::{round, watch};
 use crate::failure::{Failure, code_of};
 use crate::page::sentence;
-use crate::report;
 use crate::session::{BRIEFLY, Folder, Session};
-use crate::standing::Standing;
-use crate::taking_part::Outlook;
+use crate::standing::{Book, Matter, Standing, ToBook};
+use crate::watched::Done;
 
-const INBOX: &str = "inbox";
 const TO_BOOK: &str = "to-book";
+/// Nobody says when the next round comes. With this, each in the hour before a cutoff counts as the last.
+const EVERY: Duration = Duration::from_secs(30 * 60);
 
 #[derive(Clone, Default, Serialize)]
 pub struct Report {
@@ -30,24 +27,17 @@ pub struct Report {
     pub is_saved: bool,
     /// The same in words.
     pub book: String,
+    pub closed_runs: Vec<RunId>,
     pub to_book: Vec<ToBook>,
+    /// Those two in words.
+    #[serde(skip)]
+    pub sentences_on_runs: Vec<String>,
     pub attention: Vec<Matter>,
     /// Something could not be done, which is among those.
     pub has_failed: bool,
-}
-
-#[derive(Clone, Serialize)]
-pub struct ToBook {
-    run: RunId,
-    date: Date,
-    setoff_cents: u64,
-    pub message: String,
-}
-
-#[derive(Clone, PartialEq, Serialize)]
-pub struct Matter {
-    code: &'static str,
-    pub message: String,
+    /// So is this. Whoever shows it after a sending has the folder forget it.
+    #[serde(skip)]
+    pub news: Vec<News>,
 }
 
 impl Report {
@@ -74,94 +64,30 @@ impl Report {
         let mut account = None;
         let outcome = match task {
             Task::Look => look(&session).map(|agreed| account = Some(agreed)),
-            Task::Send => {
-                let ask =
-                    async |firm: &Firm| account = firm.clone().with_timeout(BRIEFLY).account().await.ok();
-                send(folder, &session.firm, ask)
-            }
+            Task::Send => send(&session, &mut account),
         };
         outcome
             .and_then(|()| account.as_ref().map(drop).ok_or_else(unsure))
             .unwrap_or_else(|it| self.note_failure(&it));
-        if let Some(account) = account {
-            self.note_standing(&session, &account, has_newer_files(folder, &session)?)?;
-        }
-        self.note_what_is_here(&session)
-    }
-
-    fn note_standing(
-        &mut self,
-        Session { firm }: &Session,
-        account: &Account,
-        has_newer_files: bool,
-    ) -> Result<()> {
-        let standing = Standing::of(firm, account)?;
-        let outlook = firm.saved_book()?.map(|book| Outlook::of(firm, book)).transpose()?;
-        self.book = "Not saved".into();
-        if firm.has_unsaved_changes()? || has_newer_files {
-            self.note(
-                "not_saved",
-                "The last files or changes were not saved, so the servers may use an earlier book.",
-            );
-        } else if account.book.is_none() {
-            self.note("no_book", "The servers hold no book. Send its open invoices.");
-        } else if standing.why_no_part().is_some() {
-            self.book = "Takes no part".into();
-        } else {
-            self.is_saved = true;
-            self.book = format!("Saved for run {}", account.open_run);
-        }
-        if self.is_saved && outlook.is_some_and(|it| it.has_run_out()) {
-            self.note("run_out", "All its invoices have dropped out. Send a new export.");
-        }
-        standing.sentences().into_iter().for_each(|(code, message)| self.note(code, message));
-        if firm.is_from_elsewhere()? {
-            self.note("from_elsewhere", report::FROM_ELSEWHERE);
-        }
-        Ok(())
-    }
-
-    fn note_what_is_here(&mut self, session: &Session) -> Result<()> {
-        let firm = &session.firm;
-        for (run, setoff_cents) in firm.unbooked()? {
-            let date = firm.publication(run)?.date(firm.charter());
-            let message =
-                format!("{} {} from run {run} of {date}", session.currency(), Money::cents(setoff_cents));
-            self.to_book.push(ToBook { run, date, setoff_cents, message });
-        }
-        for refund in firm.refunds()? {
-            self.note("refund", report::describe_refund(&refund, session.currency()));
-        }
-        if let Some(run) = firm.run_in_doubt()? {
-            self.note("say_what_is_booked", report::describe_doubt(run));
-        }
-        let mut held_back =
-            firm.saved_book()?.map(|book| firm.held_back(book)).transpose()?.unwrap_or_default();
-        held_back.retain(|it| !it.reason.is_final());
-        if let Some(first) = held_back.first().map(report::describe_held_back) {
-            self.note(
-                "held_back",
-                format!("Held back: {}. The first: {first}.", count(held_back.len(), "invoice")),
-            );
-        }
-        watch::superseded(firm)?.into_iter().take(1).for_each(|message| self.note("left_out", message));
-        session
-            .unreadable()?
-            .into_iter()
-            .for_each(|it| self.note("unreadable_book", format!("Take care: {it}.")));
+        let standing = Standing::of(&session, account.as_ref())?;
+        self.is_saved = matches!(standing.book, Book::Saved(_));
+        self.book = match standing.book {
+            Book::Saved(run) => format!("Saved for run {run}"),
+            Book::NotSaved | Book::None => "Not saved".into(),
+            Book::TakesNoPart => "Takes no part".into(),
+            Book::NotKnown => "Not known".into(),
+        };
+        self.attention.extend(standing.matters());
+        self.sentences_on_runs = standing.sentences_on_runs();
+        self.closed_runs = standing.closed_runs;
+        self.to_book = standing.to_book;
+        self.news = standing.news;
         Ok(())
     }
 
     fn note_failure(&mut self, error: &anyhow::Error) {
         self.has_failed = true;
-        self.note(code_of(error), sentence(error));
-    }
-
-    fn note(&mut self, code: &'static str, message: impl Into<String>) {
-        let matter = Matter { code, message: message.into().replace('\n', " ") };
-        if !self.attention.contains(&matter) {
-            self.attention.push(matter);
-        }
+        self.attention.push(Matter::new(code_of(error), sentence(error)));
     }
 }
 
@@ -174,33 +100,30 @@ fn look(Session { firm }: &Session) -> Result<Account> {
     fetched?.account.ok_or_else(unsure)
 }
 
-fn send(folder: &Folder, firm: &Firm, before_hanging_up: impl AsyncFnOnce(&Firm)) -> Result<()> {
-    let [stdout, stderr] = [(); 2].map(|()| Arc::new(Mutex::new(std::io::sink())));
-    let silent = Output { json: true, console: Console { stdout, stderr }, outbox: None };
-    // An inbox that was never used must not empty a book that was sent by hand.
-    let is_in_use = newest_in_the_inbox(folder)?.is_some() || watch::has_sent_files(firm)?;
-    let inbox = Some(folder.path.join(INBOX)).filter(|it| is_in_use && it.is_dir());
-    let args = watch::Args::once(inbox, folder.path.join(TO_BOOK));
-    watch::round(firm.clone(), &args, &silent, &mut Notifier::new(None, firm.clone())?, before_hanging_up)
+/// It leaves the telling to a `watch` on the same folder.
+fn send(session: &Session, account: &mut Option<Account>) -> Result<()> {
+    let mut done = Done::of(&session.firm)?;
+    let outcome = round::run(session, &session.inbox(&done), EVERY, &mut done)?;
+    *account = outcome.account;
+    outcome.saved.and(file_statements(session, done))
+}
+
+fn file_statements(session: &Session, mut done: Done) -> Result<()> {
+    let firm = &session.firm;
+    let folder = firm.path().join(TO_BOOK);
+    // Release aeb6ae80 noted a run as told once it had written it there.
+    let filed_through = done.filed_through.or(done.told_through.filter(|_| folder.exists()));
+    for run in firm.runs()?.into_iter().filter(|&run| Some(run) > filed_through) {
+        let statement = session.statement_to_book(run)?;
+        if statement.setoff_cents() > 0 {
+            watch::file_in(&folder, &statement)?;
+        }
+        done.filed_through = Some(run);
+        done.store(firm)?;
+    }
+    Ok(())
 }
 
 fn unsure() -> anyhow::Error {
     Failure::new("servers_unreachable", "fewer than five servers agree, so try again later").into()
-}
-
-/// Whether something in its inbox was written after the files from which its book was made.
-fn has_newer_files(folder: &Folder, Session { firm }: &Session) -> Result<bool> {
-    let Some(newest) = newest_in_the_inbox(folder)? else { return Ok(false) };
-    Ok(firm.moment(newest.try_into()?).ms > firm.sheet()?.given_ms)
-}
-
-fn newest_in_the_inbox(folder: &Folder) -> Result<Option<SystemTime>> {
-    let mut newest = None;
-    for entry in folder.path.join(INBOX).read_dir().into_iter().flatten() {
-        let entry = entry?;
-        if !Source::is_hidden(&entry.file_name().to_string_lossy()) {
-            newest = newest.max(Some(entry.metadata()?.modified()?));
-        }
-    }
-    Ok(newest)
 }

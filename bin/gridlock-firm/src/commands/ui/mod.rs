@@ -29,7 +29,8 @@ use crate::failure::Failure;
 use crate::page::{Call, Program, sentence};
 use crate::session::{Folder, Session};
 
-const MAX_FILE_BYTES: usize = 512 << 20;
+/// The page sends one byte more than a file may have, which shows that it is too large.
+const MAX_BODY_BYTES: usize = gridlock_bookkeeping::MAX_FILE_BYTES + 1;
 const PAGE: &str = "gridlock.html";
 /// That file has a policy of its own, which allows its script. This one narrows it.
 const POLICY_OF_THE_FILE: &str = "connect-src 'self'; frame-ancestors 'none'";
@@ -128,7 +129,7 @@ struct Served {
 pub fn program(prefix: &str, folder: Folder) -> Router {
     Router::new()
         .route(&format!("{prefix}api/{{path}}"), any(call))
-        .layer(DefaultBodyLimit::max(MAX_FILE_BYTES))
+        .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
         .with_state(Arc::new(Served { folder, program: OnceCell::new() }))
 }
 

@@ -1,0 +1,222 @@
+//! The part of an unattended round that servers can see: it sends the files if they have changed, and fetches.
+//!
+//! It tells nothing. Telling takes time only if there was a setoff, so it comes after the round has hung up.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use gridlock_bookkeeping::{Import, Severity, Source};
+use gridlock_client::rules::{Change, Extent, Files, Sender};
+use gridlock_client::{Error, Firm, Sent};
+use gridlock_protocol::{Account, Digest, SERVERS};
+use serde_json::{Value, json};
+use tokio::runtime::Builder;
+
+use super::{review, saving};
+use crate::cooperative_status::CooperativeStatus;
+use crate::failure::Failure;
+use crate::paths::Paths;
+use crate::reading::{self, Given};
+use crate::session::Session;
+use crate::watched::Done;
+
+const NOT_SENT: &str = "your files were not sent, so invoices that were paid may still be set off";
+const SENT_IN_PART: &str =
+    "new invoices were not sent, though those that left your files or are in a bad one count as paid";
+/// Files must stay the same for this long, so that one which is being written is not taken for the whole book.
+const SETTLING: Duration = Duration::from_secs(2);
+/// Setoffs are not told meanwhile, so a round gives up after so many.
+const MAX_SETTLINGS: usize = 10;
+/// Files that are over the quota are tried so often, since the servers may have spare room by then.
+const RETRY_MS: u64 = 60 * 60 * 1000;
+
+/// What came of a round.
+pub struct Outcome {
+    /// If five servers agreed.
+    pub account: Option<Account>,
+    /// The book that was saved, with a report on its files.
+    pub sent: Option<(Sent, Value)>,
+    /// What the files hold, if they are new or had errors.
+    pub import: Option<Import>,
+    /// Why the files or the queue were not saved whole.
+    pub saved: Result<()>,
+}
+
+struct Round<'a> {
+    session: &'a Session,
+    paths: &'a Paths,
+    every: Duration,
+    done: &'a mut Done,
+    import: Option<Import>,
+    /// The files as they were when a sending rejected them.
+    rejected: Option<Given>,
+    sent: Option<(Sent, Value)>,
+}
+
+/// Rounds come about so often as `every` says.
+pub fn run(session: &Session, paths: &Paths, every: Duration, done: &mut Done) -> Result<Outcome> {
+    let session = &Session { firm: session.firm.clone().patient() };
+    let mut round = Round { session, paths, every, done, import: None, rejected: None, sent: None };
+    // Every connection ends with this runtime, even one that a server keeps waiting for an answer.
+    let network = Builder::new_multi_thread().worker_threads(SERVERS).enable_all().build()?;
+    let exchanged = network.block_on(async {
+        let queued = round.enqueue_if_changed().await;
+        let account = session.fetch().await?.account;
+        let saved = round.send(queued, account.as_ref()).await;
+        anyhow::Ok((account, saved))
+    });
+    network.block_on(session.firm.client().keep_pace());
+    drop(network);
+    let (account, saved) = exchanged?;
+    let account = round.sent.as_ref().map(|(sent, _)| sent.account.clone()).or(account);
+    Ok(Outcome { account, sent: round.sent, import: round.import, saved })
+}
+
+impl Round<'_> {
+    /// It asks the servers nothing. If a file cannot be opened it fails, after it has queued what the others close.
+    async fn enqueue_if_changed(&mut self) -> Result<()> {
+        if self.paths.is_empty() {
+            return Ok(());
+        }
+        let firm = &self.session.firm;
+        let paths = self.paths.kept_in(firm.path());
+        if std::mem::replace(&mut self.done.paths, paths) != self.done.paths {
+            self.done.store(firm)?;
+        }
+        let (given, all) = self.paths.read_what_can_be();
+        if given.has_fingerprint(self.done.sent) {
+            let taken = self.session.taken();
+            let was_rejected = self.done.was_rejected(&taken) && !given.has_fingerprint(taken.by_hand);
+            if !self.done.is_sent_in_part && !was_rejected {
+                return all;
+            }
+            let import = self.session.import(&given.sources)?;
+            // The firm may have answered a question since.
+            if self.done.settings == Some(self.settings()?)
+                && [self.done.is_sent_in_part, self.done.is_refused] == damage(&import, all.is_ok())
+            {
+                self.import = Some(import);
+                self.rejected = was_rejected.then_some(given);
+                return all;
+            }
+        }
+        let (given, all) = self.settled(given).await;
+        let import = self.session.import(&given.sources)?;
+        let [is_sent_in_part, is_refused] = damage(&import, all.is_ok());
+        let done = Done {
+            sent: Some(given.fingerprint()),
+            settings: Some(self.settings()?),
+            is_sent_in_part,
+            is_refused,
+            ..self.done.clone()
+        };
+        *self.done = enqueue(self.session, &given, &import, done)?;
+        self.import = Some(import);
+        all
+    }
+
+    fn settings(&self) -> Result<Digest> {
+        Ok(Digest::of_bytes(&serde_json::to_vec(&self.session.settings()?)?))
+    }
+
+    /// A file that keeps changing is left out, like one that cannot be opened.
+    async fn settled(&self, mut given: Given) -> (Given, Result<()>) {
+        let mut before = Given::default();
+        for _ in 0..MAX_SETTLINGS {
+            self.session.firm.client().wait(SETTLING).await;
+            let (now, all) = self.paths.read_what_can_be();
+            before = std::mem::replace(&mut given, now);
+            if before.fingerprint() == given.fingerprint() {
+                return (given, all);
+            }
+        }
+        let restless =
+            "your files keep changing and were not sent, so invoices that were paid may still be set off";
+        (given.unchanged_since(&before), Err(Failure::new("file", restless).into()))
+    }
+
+    /// Sends whatever is in the queue, even if the files have an error. The account is there if five servers agreed.
+    async fn send(&mut self, mut queued: Result<()>, account: Option<&Account>) -> Result<()> {
+        let session = self.session;
+        let mut report = json!({});
+        if let Some(import) = &mut self.import {
+            session.check_members(import).await?;
+            report = review::summary(import, session.changes(&import.items)?.as_ref());
+            if let Some(first) = import.findings.iter().find(|it| it.problem.severity() == Severity::Error) {
+                let words = if self.done.is_refused { NOT_SENT } else { SENT_IN_PART };
+                let failure = Failure::new("findings", format!("{words}. {first}"));
+                queued =
+                    queued.and(Err(failure.with_report(std::mem::replace(&mut report, json!({}))).into()));
+            }
+        }
+        let queued = self.try_again(account).and(queued);
+        let has_files = self.done.sent.is_some();
+        if session.firm.has_unsaved_changes()?
+            || (has_files && account.is_some_and(Firm::was_sent_during_a_run))
+        {
+            self.sent = Some((self.save(account).await?, report));
+        }
+        queued
+    }
+
+    /// Each try would use up one of the run's books, so rejected files wait until the rules would take them.
+    fn try_again(&mut self, account: Option<&Account>) -> Result<()> {
+        let (Some(given), Some(import)) = (&self.rejected, &self.import) else { return Ok(()) };
+        if let Some(files) = change(&self.session.firm, given, import, self.done) {
+            let is_due = self.done.given_ms.is_none_or(|ms| ms.abs_diff(files.given.ms) >= RETRY_MS);
+            let preview =
+                self.session.firm.preview(Change::Files(files), account).map_err(saving::explain)?;
+            if let Some(refusal) = preview.over_quota.filter(|_| !is_due) {
+                return Err(saving::explain(Error::Refused(refusal)));
+            }
+        }
+        *self.done = enqueue(self.session, given, import, self.done.clone())?;
+        Ok(())
+    }
+
+    async fn save(&mut self, account: Option<&Account>) -> Result<Sent> {
+        let firm = &self.session.firm;
+        let unsure = "not saved: fewer than five servers agree, so try again later";
+        let account = account.ok_or(Failure::new("servers_unreachable", unsure))?;
+        let waiting = "your files have changed so often that they are now sent hourly, and not once nine tenths of the \
+            books for this run are used. Send them yourself if an invoice has been paid";
+        let may_send = firm.may_send_unattended(account, false)?
+            || firm.may_send_unattended(account, self.is_last_chance(account).await)?;
+        ensure!(may_send, Failure::new("too_many_books", waiting));
+        self.done.is_untold = true;
+        self.done.store(firm)?;
+        saving::save_showing(self.session, |_| {}).await
+    }
+
+    /// Whether the cutoff may come before the round after the next. The open run may keep one that the charter's
+    /// schedule no longer has, so the servers are asked.
+    async fn is_last_chance(&self, account: &Account) -> bool {
+        let status = CooperativeStatus::of(&self.session.firm).await;
+        let soon = self.session.firm.client().now() + 2 * self.every;
+        status.open_run != Some(account.open_run) || status.next_cutoff.is_some_and(|cutoff| cutoff <= soon)
+    }
+}
+
+/// Stores `done`, which is of these files, once they are in the queue.
+fn enqueue(session: &Session, given: &Given, import: &Import, mut done: Done) -> Result<Done> {
+    let files = change(&session.firm, given, import, &done);
+    done.given_ms = files.as_ref().map(|files| files.given.ms);
+    files.map(|files| session.enqueue_files(files, given, import)).transpose()?;
+    done.store(&session.firm)?;
+    Ok(done)
+}
+
+fn change(firm: &Firm, given: &Given, import: &Import, done: &Done) -> Option<Files> {
+    // A supplier's bad file must not keep a paid invoice in the book.
+    let extent = if done.is_sent_in_part { Extent::Damaged } else { Extent::Whole };
+    let files = Files { sender: Sender::Watch, extent, ..reading::files(firm, given, import, None) };
+    if done.is_refused { files.only_what_they_close() } else { Some(files) }
+}
+
+/// [`Done::is_sent_in_part`] and [`Done::is_refused`]. An error in one of the firm's own exports may hide any number of
+/// invoices that are still open, and so may a file that was not read.
+fn damage(import: &Import, has_all_files: bool) -> [bool; 2] {
+    let errors = || import.findings.iter().filter(|it| it.problem.severity() == Severity::Error);
+    let is_refused = !has_all_files || errors().any(|it| !Source::is_name_of_einvoice(&it.place.file));
+    [is_refused || errors().next().is_some(), is_refused]
+}

@@ -1,0 +1,93 @@
+//! Which files the firm's books have taken.
+//!
+//! Any later sending may save or reject files that are in the queue. So what is to be kept of them goes with their
+//! change as a [note](gridlock_client::Firm::attach_note), and is stored only once that is saved.
+
+use anyhow::Result;
+use gridlock_bookkeeping::{Import, Statement};
+use gridlock_client::rules::{Change, Extent, Files, Sender};
+use gridlock_client::{Error, Sent};
+use gridlock_protocol::{Digest, Receipt, RunId};
+use serde::{Deserialize, Serialize};
+
+use crate::ledger_ids::{self, Exported};
+use crate::reading::Given;
+use crate::report;
+use crate::session::Session;
+
+const FILE: &str = "taken.json";
+
+/// Of the files that are saved or in the queue.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Taken {
+    /// When `watch` gave its last ones.
+    pub watched_ms: Option<u64>,
+    /// The [fingerprint](Given::fingerprint) of the whole files that a person has sent since.
+    pub by_hand: Option<Digest>,
+    /// A sentence for each of the last exports that was left out for a newer one.
+    pub left_out: Vec<String>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Note {
+    /// Unless a person has only added some.
+    taken: Option<Taken>,
+    ids: Exported,
+}
+
+impl Session {
+    /// `files` are made from `given` and `import`.
+    pub fn enqueue_files(&self, files: Files, given: &Given, import: &Import) -> Result<()> {
+        let left_out = report::describe_superseded(&files);
+        let taken = match (files.sender, files.extent) {
+            (Sender::Watch, _) => Some(Taken { watched_ms: Some(files.given.ms), by_hand: None, left_out }),
+            (Sender::Person, Extent::Addition) => None,
+            (Sender::Person, _) => {
+                Some(Taken { watched_ms: None, by_hand: Some(given.fingerprint()), left_out })
+            }
+        };
+        let ids = Exported::of(&self.firm, self.notes().into_iter().map(|note| note.ids), &files, import);
+        self.firm.enqueue(Change::Files(files))?;
+        Ok(self.firm.attach_note(&Note { taken, ids })?)
+    }
+
+    /// Sends the queue.
+    pub async fn save(&self, show: impl FnMut(&Receipt)) -> Result<Sent, Error> {
+        let sent = self.firm.send_and_report(show).await;
+        // A note counts as long as it is there, and the next sending tries again.
+        self.store_notes().ok();
+        sent
+    }
+
+    pub fn taken(&self) -> Taken {
+        self.notes().into_iter().filter_map(|note| note.taken).fold(self.stored(), Taken::followed_by)
+    }
+
+    /// A [statement](Self::statement) with the ledger's ids.
+    pub fn statement_to_book(&self, run: RunId) -> Result<Statement> {
+        let unstored = self.notes().into_iter().map(|note| note.ids);
+        Ok(ledger_ids::add_to(self.statement(run)?, &self.firm, unstored))
+    }
+
+    fn store_notes(&self) -> Result<(), Error> {
+        self.firm.take_notes(|Note { taken, ids }| {
+            ledger_ids::store(&self.firm, ids)?;
+            taken.map_or(Ok(()), |taken| self.firm.write_json(FILE, &self.stored().followed_by(taken)))
+        })
+    }
+
+    /// A damaged file must keep no book and no statement back.
+    fn notes(&self) -> Vec<Note> {
+        self.firm.notes().unwrap_or_default()
+    }
+
+    fn stored(&self) -> Taken {
+        self.firm.read_json(FILE).ok().flatten().unwrap_or_default()
+    }
+}
+
+impl Taken {
+    fn followed_by(self, next: Self) -> Self {
+        Self { watched_ms: next.watched_ms.or(self.watched_ms), ..next }
+    }
+}

@@ -1,0 +1,101 @@
+//! What `watch` has sent and told, and whether its files have changed since.
+
+use anyhow::Result;
+use gridlock_client::Firm;
+use gridlock_protocol::{Digest, RunId};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde_json::Value;
+
+use crate::paths::{Paths, entries};
+use crate::session::Session;
+use crate::taken::Taken;
+
+const DONE: &str = "watch.json";
+/// The folder in a firm's own that `clients --send` watches.
+const INBOX: &str = "inbox";
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Done {
+    pub told_through: Option<RunId>,
+    /// The last run that `clients --send` has written to `to-book`, or passed.
+    pub filed_through: Option<RunId>,
+    /// Where the last round with files looked for them. See [`Paths::kept_in`].
+    pub paths: Paths,
+    /// The [fingerprint](crate::reading::Given::fingerprint) of the files that were last read.
+    pub sent: Option<Digest>,
+    /// When those were put in the queue, if anything of them was.
+    pub given_ms: Option<u64>,
+    /// A digest of the settings with which they were read.
+    pub settings: Option<Digest>,
+    /// Some of those had errors, so their new invoices were not sent.
+    pub is_sent_in_part: bool,
+    /// An export among those had errors, or a file could not be opened, so only what they close was sent.
+    pub is_refused: bool,
+    /// A book has set out, and its warnings are not stored yet.
+    pub is_untold: bool,
+    /// What has been told of the firm's standing, and still holds.
+    pub standing: Vec<String>,
+    /// More of that, as release aeb6ae80 kept it.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub refunds: Vec<String>,
+    /// The last abandoned run that has been told.
+    pub abandoned: Option<RunId>,
+    /// The exports that are left out, as far as that has been told.
+    pub superseded: Vec<String>,
+}
+
+impl Done {
+    pub fn of(firm: &Firm) -> Result<Self> {
+        read_note(firm, DONE)
+    }
+
+    pub fn store(&self, firm: &Firm) -> Result<()> {
+        Ok(firm.write_json(DONE, self)?)
+    }
+
+    /// Whether any sending has rejected the files that were last put in the queue.
+    pub fn was_rejected(&self, taken: &Taken) -> bool {
+        self.given_ms.is_some() && self.given_ms != taken.watched_ms
+    }
+}
+
+/// A file of `watch`. Release f74d5809 wrote the contents without a version around them.
+pub fn read_note<T: DeserializeOwned + Default>(firm: &Firm, name: &str) -> Result<T> {
+    let Some(bytes) = firm.read_file(name)? else { return Ok(T::default()) };
+    let is_bare = |value: &Value| value.is_array() || value.get("told_through").is_some();
+    let bare =
+        serde_json::from_slice(&bytes).ok().filter(is_bare).and_then(|value| T::deserialize(value).ok());
+    Ok(if let Some(note) = bare { note } else { firm.read_json(name)?.unwrap_or_default() })
+}
+
+impl Session {
+    /// None unless it is in use: an inbox that never was must not empty a book that came from other files.
+    pub fn inbox(&self, done: &Done) -> Paths {
+        let inbox = Paths(vec![(INBOX.into(), None)]);
+        let path = self.firm.path().join(INBOX);
+        // Release aeb6ae80 kept no paths.
+        let was_sent = done.sent.is_some() && (done.paths == inbox || done.paths.is_empty());
+        let is_in_use = path.is_dir() && (was_sent || !entries(&path).is_empty());
+        if is_in_use { inbox.found_from(self.firm.path()) } else { Paths::default() }
+    }
+
+    /// Whether the inbox, or else what `watch` was last given, differs from the files that were last taken whole.
+    pub fn has_unsent_files(&self) -> bool {
+        // `watch` sends nothing while its file is damaged.
+        let Ok(done) = Done::of(&self.firm) else { return true };
+        let taken = self.taken();
+        let mut paths = self.inbox(&done);
+        if paths.is_empty() && taken.by_hand.is_none() {
+            paths = done.paths.found_from(self.firm.path());
+        }
+        let is_whole = !done.is_sent_in_part && !done.was_rejected(&taken);
+        match paths.read() {
+            Ok(None) => false,
+            Ok(Some(given)) => {
+                !(given.has_fingerprint(taken.by_hand) || (is_whole && given.has_fingerprint(done.sent)))
+            }
+            Err(_) => true,
+        }
+    }
+}

@@ -1,0 +1,56 @@
+//! What a round of `watch` does with files that it cannot send whole, or not at once.
+
+use gridlock_protocol::Limits;
+
+use crate::{desk::Desk, outages::during_an_outage};
+
+fn books(a: &Desk) -> usize {
+    a.run("receipts").as_array().unwrap().len()
+}
+
+#[cfg(unix)]
+#[test]
+fn a_file_that_cannot_be_opened_stops_no_credit_note_beside_it() {
+    for files in ["inbox", "inbox missing.csv"] {
+        let a = Desk::new();
+        a.issue("41=1000 42=5");
+        a.watch("inbox");
+        if files == "inbox" {
+            std::os::unix::fs::symlink("nowhere", a.path("inbox/0.xml")).unwrap();
+        }
+        a.credit("C1=1000", Some("41"));
+        a.issue("43=7");
+        assert_eq!(a.error_of(&format!("watch --once {files}")), "file");
+        assert_eq!(a.offer(), "42=5");
+        assert_eq!((a.error_of(&format!("watch --once {files}")), books(&a)), ("file".into(), 2));
+        std::fs::remove_file(a.path("inbox/0.xml")).ok();
+        a.run("watch --once inbox");
+        assert_eq!(a.offer(), "42=5 43=7");
+    }
+}
+
+#[test]
+fn files_that_another_command_has_rejected_do_not_pass_for_sent() {
+    let a = Desk::new();
+    a.export("old.csv", "1=1 2=2 3=3");
+    a.watch_export("1=1 2=2");
+    during_an_outage(&a, || drop(a.watch("old.csv")));
+    assert_eq!(a.withdraw("1")["dropped"][0]["code"], "old_files");
+    for _ in 0..2 {
+        assert_eq!((a.error_of("watch --once old.csv"), books(&a)), ("old_files".into(), 2));
+    }
+    assert_eq!(a.run("status")["is_saved"], false);
+}
+
+#[test]
+fn files_over_the_quota_cost_no_further_book_and_are_sent_once_it_is_raised() {
+    let a = Desk::with(Limits { usual_slots_a_side: 4, ..Limits::default() });
+    a.cooperative.set_quota("A", 60);
+    a.watch_export("1=1");
+    a.watch_export(&String::from_iter((1..200).map(|number| format!("{number}=1 "))));
+    let before = books(&a);
+    assert_eq!((a.error_of("watch --once open.csv"), books(&a)), ("over_quota".into(), before));
+    a.cooperative.set_quota("A", 1000);
+    a.run("watch --once open.csv");
+    assert_eq!(a.offered("199"), 1);
+}
