@@ -16,6 +16,10 @@ mod browser_crypto;
 mod bucket;
 #[cfg(not(target_family = "wasm"))]
 mod budget;
+#[cfg(not(target_family = "wasm"))]
+mod destination;
+#[cfg(not(target_family = "wasm"))]
+mod dialler;
 mod frame;
 #[cfg(not(target_family = "wasm"))]
 mod gate;
@@ -27,6 +31,8 @@ mod listener;
 #[cfg(not(target_family = "wasm"))]
 mod names;
 pub mod runtime;
+#[cfg(test)]
+mod testing;
 mod throttle;
 pub mod tls;
 mod websocket;
@@ -35,7 +41,8 @@ pub use self::link::{Link, NetError};
 #[cfg(not(target_family = "wasm"))]
 pub use self::{
     bucket::{Rate, Time, TokenBucket},
+    destination::{Destination, PrivateNetworks},
+    dialler::dial_by,
     hand_over::hand_over,
     listener::{Caller, ListenerLimits, give_back_place, serve, serve_api},
-    names::look_up_by,
 };

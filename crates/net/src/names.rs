@@ -27,6 +27,7 @@ struct Name {
     ended: u64,
     last_answer: Option<Vec<SocketAddr>>,
     last_error: String,
+    last_success: Option<SocketAddr>,
 }
 
 fn with_name<T>(address: &str, act: impl FnOnce(&mut Name) -> T) -> T {
@@ -35,34 +36,36 @@ fn with_name<T>(address: &str, act: impl FnOnce(&mut Name) -> T) -> T {
 
 type Answer = io::Result<Vec<SocketAddr>>;
 
-/// What a `host:port` stands for. It may be dropped at any time.
+/// What a `host:port` stands for, in the order in which to call. It may be dropped at any time.
 pub(crate) async fn look_up(address: &str) -> Answer {
     if let Ok(literal) = address.parse() {
         return Ok(vec![literal]);
     }
-    let answer = ask(address, |address| address.to_socket_addrs().map(Vec::from_iter))?;
+    let found = wait(ask(address, |address| address.to_socket_addrs().map(Vec::from_iter))?).await?;
+    Ok(in_order(found, with_name(address, |name| name.last_success)))
+}
+
+/// The address that last worked comes first. Then IPv4 and IPv6 take turns, since one may be broken altogether.
+fn in_order(found: Vec<SocketAddr>, last_success: Option<SocketAddr>) -> Vec<SocketAddr> {
+    let mut turns = [0; 2];
+    let mut ranked = Vec::from_iter(found.into_iter().map(|address| {
+        let turn = &mut turns[usize::from(address.is_ipv4())];
+        *turn += 1;
+        (if Some(address) == last_success { 0 } else { *turn }, address)
+    }));
+    ranked.sort_by_key(|&(rank, _)| rank);
+    ranked.into_iter().map(|(_, address)| address).collect()
+}
+
+pub(crate) fn note_success(address: &str, answered_at: SocketAddr) {
+    with_name(address, |name| name.last_success = Some(answered_at));
+}
+
+async fn wait(answer: impl Fn() -> Option<Answer>) -> Answer {
     loop {
         match answer() {
             Some(answer) => return answer,
             None => tokio::time::sleep(POLL).await,
-        }
-    }
-}
-
-/// What a `host:port` stands for. It blocks until `deadline` at most.
-pub fn look_up_by(address: &str, deadline: Instant) -> io::Result<Vec<SocketAddr>> {
-    if let Ok(literal) = address.parse() {
-        return Ok(vec![literal]);
-    }
-    wait(ask(address, |address| address.to_socket_addrs().map(Vec::from_iter))?, deadline)
-}
-
-fn wait(answer: impl Fn() -> Option<Answer>, deadline: Instant) -> Answer {
-    loop {
-        match answer() {
-            Some(answer) => return answer,
-            None if Instant::now() >= deadline => return Err(io::ErrorKind::TimedOut.into()),
-            None => thread::sleep(POLL),
         }
     }
 }
@@ -104,14 +107,26 @@ fn ask(
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use std::sync::mpsc;
 
     use super::*;
 
+    /// Has `name` stand for these, and keeps the system from being asked.
+    pub fn pin(name: &str, addresses: &[SocketAddr]) {
+        let last_answer = Some(addresses.into());
+        with_name(name, |it| *it = Name { asked_at: Some(Instant::now()), last_answer, ..Name::default() });
+    }
+
     #[test]
-    fn a_silent_name_is_asked_for_once_and_holds_nobody_beyond_a_deadline() {
-        let (name, later) = ("silent.invalid:1", Instant::now() + Duration::from_secs(600));
+    fn the_two_families_take_turns() {
+        let [a, b, c] = ["[::1]:1", "[::1]:2", "127.0.0.1:3"].map(|it| it.parse().unwrap());
+        assert_eq!(in_order(vec![a, b, c], None), [a, c, b]);
+    }
+
+    #[tokio::test]
+    async fn a_silent_name_is_asked_for_once_and_holds_nobody_beyond_a_deadline() {
+        let name = "silent.invalid:1";
         let [old, new] = [1, 2].map(|host| vec![SocketAddr::from(([127, 0, 0, host], 1))]);
         let ask_slowly = || {
             let (reply, answer) = mpsc::channel();
@@ -119,16 +134,16 @@ mod tests {
         };
 
         let (reply, first) = ask_slowly();
-        assert_eq!(look_up_by(name, Instant::now() + POLL).unwrap_err().kind(), io::ErrorKind::TimedOut);
+        assert!(tokio::time::timeout(POLL, look_up(name)).await.is_err());
         let (unused, second) = ask_slowly();
         assert!(unused.send(Ok(new.clone())).is_err(), "a second look-up began");
         reply.send(Ok(old.clone())).unwrap();
-        assert_eq!([wait(first, later).unwrap(), wait(second, later).unwrap()], [old.clone(), old.clone()]);
+        assert_eq!([wait(first).await.unwrap(), wait(second).await.unwrap()], [old.clone(), old.clone()]);
 
         let (reply, answer) = ask_slowly();
-        assert_eq!(wait(&answer, later).unwrap(), old, "the last answer stands in");
+        assert_eq!(wait(&answer).await.unwrap(), old, "the last answer stands in");
         reply.send(Ok(new.clone())).unwrap();
-        while wait(&answer, later).unwrap() != new {
+        while wait(&answer).await.unwrap() != new {
             thread::sleep(POLL);
         }
     }

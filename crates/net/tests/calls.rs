@@ -90,7 +90,8 @@ async fn a_thousand_calls_are_in_flight_on_one_connection() {
 async fn a_server_has_only_so_many_connections_and_an_answer_only_so_many_bytes() {
     let limits = ListenerLimits { connections_a_server: 1, ..Default::default() };
     let charter = start(Audience::Peers, limits, echo).await;
-    let [first, second, other] = [4, 4, 5].map(|number| Link::to_peer(&charter, FIRST, &key(number)));
+    let [first, second, other] =
+        [4, 4, 5].map(|number| Link::to_peer(&charter, FIRST, &key(number), &Default::default()));
     assert!(first.call(TIMEOUT, vec![1]).await.is_ok() && second.call(TIMEOUT, vec![1]).await.is_err());
     let other = other.with_max_answer(4);
     assert!(other.call(TIMEOUT, vec![1; 4]).await.is_ok());
@@ -103,11 +104,17 @@ async fn only_the_charters_keys_pass() {
     let charter = start(Audience::Peers, Default::default(), whoami).await;
     let call = async |link: Link| link.call(TIMEOUT, Vec::new()).await;
 
-    assert_eq!(call(Link::to_peer(&charter, FIRST, &key(4))).await, Ok(encode(&Some(ServerId::ALL[3]))));
-    assert_eq!(call(Link::to_peer(&charter, FIRST, &key(8))).await, Err(NetError::Lost));
+    assert_eq!(
+        call(Link::to_peer(&charter, FIRST, &key(4), &Default::default())).await,
+        Ok(encode(&Some(ServerId::ALL[3])))
+    );
+    assert_eq!(call(Link::to_peer(&charter, FIRST, &key(8), &Default::default())).await, Err(NetError::Lost));
     assert!(call(Link::to_api(&charter, FIRST)).await.is_err());
     // One operator cannot stand in for another.
-    assert_eq!(call(Link::to_peer(&charter, ServerId::ALL[1], &key(4))).await, Err(NetError::WrongKey));
+    assert_eq!(
+        call(Link::to_peer(&charter, ServerId::ALL[1], &key(4), &Default::default())).await,
+        Err(NetError::WrongKey)
+    );
 }
 
 #[tokio::test]
@@ -522,7 +529,10 @@ async fn a_peer_has_one_share_however_many_addresses_it_calls_from() {
             }
             held.push(stream);
         }
-        assert_eq!(Link::to_peer(&charter, FIRST, &key(3)).call(TIMEOUT, vec![1]).await, Ok(vec![1]));
+        assert_eq!(
+            Link::to_peer(&charter, FIRST, &key(3), &Default::default()).call(TIMEOUT, vec![1]).await,
+            Ok(vec![1])
+        );
     }
 }
 

@@ -57,6 +57,7 @@ fn a_peer_is_given_exactly_the_seeds_that_it_holds_by_right() {
         dir: dir.path().into(),
         interval: None,
         workers: Vec::new(),
+        private_networks: Default::default(),
     };
     let runner = Runner::start(config, Arc::new(NoLog)).unwrap();
 

@@ -136,7 +136,15 @@ fn after_publishing(outcome: Box<Outcome>) -> RunState {
 pub fn runner(me: ServerId, listener: TcpListener, dir: &Path, state: Arc<RunState>) -> Runner {
     let charter = crate::sockets::AMONG_MUTE_PEERS.clone();
     let key = fixtures::operator_key(me);
-    let config = Config { charter, key, listener, dir: dir.into(), interval: None, workers: Vec::new() };
+    let config = Config {
+        charter,
+        key,
+        listener,
+        dir: dir.into(),
+        interval: None,
+        workers: Vec::new(),
+        private_networks: Default::default(),
+    };
     Runner::start(config, Arc::new(StoppedLog(state))).unwrap()
 }
 

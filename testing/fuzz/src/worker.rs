@@ -24,7 +24,13 @@ static WORKER: LazyLock<SocketAddr> = LazyLock::new(|| {
     let port = listen();
     let address = port.local_addr().unwrap();
     thread::spawn(|| {
-        _ = gridlock_runner::serve_as_worker(AMONG_MUTE_PEERS.clone(), &operator_key(VICTIM), port, || 0);
+        _ = gridlock_runner::serve_as_worker(
+            AMONG_MUTE_PEERS.clone(),
+            &operator_key(VICTIM),
+            port,
+            Default::default(),
+            || 0,
+        );
         panic!("the worker has stopped");
     });
     address

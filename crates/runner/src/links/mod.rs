@@ -188,6 +188,7 @@ fn dial(
     index: usize,
     deadline: Instant,
 ) -> Option<Connection> {
+    let mut pause = REDIAL;
     loop {
         let due = deadline.min(clock::now() + ONE_CALL);
         let hello = Hello::Link { attempt: plan.attempt, index };
@@ -197,17 +198,23 @@ fn dial(
             Err(error) => error,
         };
         if is_not_there(&error) || clock::now() >= deadline || !(plan.is_wanted)() {
-            tracing::warn!(%peer, %error, "cannot call a member");
+            tracing::warn!(%peer, worker, %error, "cannot call a member");
             return None;
         }
-        thread::sleep(REDIAL);
+        thread::sleep(pause);
+        pause = if worker.is_some() { longer_pause(pause) } else { pause };
     }
 }
 
-/// Whether a call was refused, or taken by the holder of another key. A flooded port also resets calls, so after any
+/// The next pause between calls to another operator's worker. A liar may have named a bystander's port.
+pub(crate) fn longer_pause(last: Duration) -> Duration {
+    (2 * last).min(Duration::from_secs(1))
+}
+
+/// Whether a call was forbidden or refused, or taken by the holder of another key. A flooded port also resets calls, so after any
 /// other error it is worth making again.
 pub(crate) fn is_not_there(error: &io::Error) -> bool {
-    error.kind() == ErrorKind::ConnectionRefused
+    matches!(error.kind(), ErrorKind::ConnectionRefused | ErrorKind::PermissionDenied)
         || error.get_ref().is_some_and(|cause| cause.is::<rustls::Error>())
 }
 

@@ -35,6 +35,17 @@ fn ports_after(prepare: impl Fn(&TlsNetwork)) -> (Arc<gridlock_protocol::Charter
     (charter.clone(), ServerId::ALL.into_iter().zip(listeners).map(port).collect())
 }
 
+/// Makes the handshake on a socket that is connected already.
+fn establish(
+    socket: Arc<TcpStream>,
+    session: Box<dyn Session>,
+    deadline: Instant,
+) -> io::Result<Connection<TlsStream>> {
+    let mut wire = TlsStream::take_over(socket, session)?;
+    wire.drive(deadline, |wire| !wire.stream.tls().is_handshaking())?;
+    Ok(wire)
+}
+
 /// Runs `act` on servers 1 to 5, and keeps all links open until all have returned.
 fn committee<T: Send>(act: impl Fn(ServerId, &mut Links, &Arc<Meter>) -> T + Sync) -> Vec<T> {
     committee_with(0, act)
@@ -258,10 +269,9 @@ fn unauthenticated_callers_get_nothing_and_keep_nobody_out() {
         call().write_all(&[0xff; 100]).unwrap();
         let config = tls::client_config(&charter, ONE, Some(&SecretKey::generate()));
         let outsider = rustls::ClientConnection::new(config, tls::server_name()).unwrap();
-        let outsider =
-            TlsStream::establish(call().into(), Box::new(rustls::Connection::from(outsider)), deadline)
-                .map(Connection::erased)
-                .and_then(ask);
+        let outsider = establish(call().into(), Box::new(rustls::Connection::from(outsider)), deadline)
+            .map(Connection::erased)
+            .and_then(ask);
         let answers = [outsider.ok(), ports[1].dial(ONE, deadline).and_then(ask).ok()];
         is_open.store(false, Ordering::Relaxed);
         answers
@@ -295,7 +305,7 @@ fn a_flood_of_calls_from_one_address_does_not_displace_a_slow_handshake_from_ano
 
         let config = tls::client_config(&charter, ONE, Some(&testing::key(TWO)));
         let tls = rustls::ClientConnection::new(config, tls::server_name()).unwrap();
-        let wire = TlsStream::establish(
+        let wire = establish(
             honest,
             Box::new(rustls::Connection::from(tls)),
             Instant::now() + Duration::from_secs(120),
@@ -429,4 +439,24 @@ fn an_address_with_the_wrong_key_is_not_called_until_it_turns_the_caller_away() 
         next_call
     });
     assert_eq!(next_call.err().map(|error| error.kind()), None);
+}
+
+#[test]
+fn a_private_address_is_called_as_our_own_worker_but_not_as_another_operators() {
+    let [own, bystander] = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+    bystander.set_nonblocking(true).unwrap();
+    let charter = testing::charter(ServerId::ALL.map(|server| format!("server-{server}.invalid:7402")));
+    let network = TlsNetwork::new(charter, &testing::key(ONE), own).unwrap();
+    let dial = |peer, host| {
+        let address = format!("{host}:{}", bystander.local_addr().unwrap().port());
+        network.dial_at(peer, &address, Instant::now() + Duration::from_secs(2)).map(drop).unwrap_err()
+    };
+    for host in ["127.0.0.1", "localhost", "2130706433", "[::ffff:127.0.0.1]"] {
+        dial(TWO, host);
+        assert!(bystander.accept().is_err(), "{host} was called");
+    }
+    assert!(is_not_there(&dial(TWO, "127.0.0.1")));
+    dial(ONE, "127.0.0.1");
+    bystander.set_nonblocking(false).unwrap();
+    bystander.accept().unwrap();
 }

@@ -4,7 +4,7 @@
 
 use std::{
     io::{self, ErrorKind},
-    net::{SocketAddr, TcpListener, TcpStream},
+    net::{TcpListener, TcpStream},
     panic::{AssertUnwindSafe, catch_unwind},
     sync::Arc,
     thread,
@@ -12,7 +12,7 @@ use std::{
 };
 
 use gridlock_net::{
-    Rate, TokenBucket,
+    Destination, PrivateNetworks, Rate, TokenBucket,
     tls::{self, Audience},
 };
 use gridlock_platform::network::{Answer, Connection, Network};
@@ -20,7 +20,7 @@ use gridlock_platform::sync::Mutex;
 use gridlock_protocol::{Charter, SecretKey};
 use gridlock_sharing::ServerId;
 use rustix::net::Shutdown;
-use rustls::{ClientConfig, ClientConnection, ServerConfig, ServerConnection};
+use rustls::{ClientConfig, ServerConfig, ServerConnection};
 
 use super::{
     messages::{Hello, Messages},
@@ -31,8 +31,6 @@ use super::{
 pub(super) const CALLS_A_PEER: Rate = Rate { a_second: 200, burst: 2048 };
 /// Calls that the kernel holds for us, so that a flood crowds nobody out while our threads wait for a core.
 const BACKLOG: i32 = 4096;
-/// How long the first try to connect gets. Each further one gets a quarter more.
-const FIRST_TRY: Duration = Duration::from_millis(150);
 const LISTEN_AGAIN_AFTER: Duration = Duration::from_millis(100);
 
 /// Makes the session that a new connection will use.
@@ -40,6 +38,8 @@ type WrapSession = Box<dyn Fn(rustls::Connection) -> Box<dyn Session> + Send + S
 
 pub(crate) struct TlsNetwork {
     charter: Arc<Charter>,
+    me: Option<ServerId>,
+    private_networks: PrivateNetworks,
     listener: TcpListener,
     answering: Arc<ServerConfig>,
     calling: [Arc<ClientConfig>; ServerId::COUNT],
@@ -49,21 +49,16 @@ pub(crate) struct TlsNetwork {
 
 impl Network<ServerId, Hello> for TlsNetwork {
     fn dial(&self, peer: ServerId, deadline: Instant) -> io::Result<Connection> {
-        self.dial_at(peer, &self.charter.operator(peer).run_address, deadline)
+        self.call(peer, &self.private_networks.server(&self.charter.operator(peer).run_address), deadline)
     }
 
     fn dial_at(&self, peer: ServerId, address: &str, deadline: Instant) -> io::Result<Connection> {
-        let mut socket = Err(ErrorKind::AddrNotAvailable.into());
-        for address in gridlock_net::look_up_by(address, deadline)? {
-            socket = socket.or_else(|_: io::Error| connect(address, deadline));
-        }
-        let tls = ClientConnection::new(self.calling[peer.index()].clone(), tls::server_name());
-        TlsStream::establish(
-            Arc::new(socket?),
-            (self.wrap_session)(tls.map_err(io::Error::other)?.into()),
-            deadline,
-        )
-        .map(Connection::erased)
+        let destination = if self.me == Some(peer) {
+            Destination::anywhere(address)
+        } else {
+            self.private_networks.worker(&self.charter, peer, address)
+        };
+        self.call(peer, &destination, deadline)
     }
 
     fn listen(&self, is_open: &(dyn Fn() -> bool + Sync), answer: Answer<'_, ServerId, Hello>) {
@@ -94,6 +89,8 @@ impl TlsNetwork {
     pub fn new(charter: Arc<Charter>, key: &SecretKey, listener: TcpListener) -> io::Result<Self> {
         rustix::net::listen(&listener, BACKLOG)?;
         Ok(Self {
+            me: charter.server_with(&key.public()),
+            private_networks: PrivateNetworks::default(),
             listener,
             answering: tls::server_config(&charter, key, Audience::Peers),
             calling: ServerId::ALL.map(|peer| tls::client_config(&charter, peer, Some(key))),
@@ -105,6 +102,15 @@ impl TlsNetwork {
 
     pub fn with(self, wrap_session: WrapSession) -> Self {
         Self { wrap_session, ..self }
+    }
+
+    pub fn calling_into(self, private_networks: PrivateNetworks) -> Self {
+        Self { private_networks, ..self }
+    }
+
+    fn call(&self, peer: ServerId, destination: &Destination, deadline: Instant) -> io::Result<Connection> {
+        let (socket, tls) = gridlock_net::dial_by(destination, self.calling[peer.index()].clone(), deadline)?;
+        TlsStream::take_over(socket.into(), (self.wrap_session)(tls.into())).map(Connection::erased)
     }
 
     /// Who has called, and what it wants. All of that must be in its first record.
@@ -122,16 +128,4 @@ impl TlsNetwork {
 /// A panic must cost one call, and not the thread that greets them all.
 fn contained<T>(step: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
     catch_unwind(AssertUnwindSafe(step)).unwrap_or_else(|_| Err(io::Error::other("a greeting has panicked")))
-}
-
-/// A full backlog drops calls without a word, and the kernel would try only three times in a timeout.
-fn connect(address: SocketAddr, deadline: Instant) -> io::Result<TcpStream> {
-    let mut timeout = FIRST_TRY;
-    loop {
-        let left = deadline.checked_duration_since(Instant::now()).ok_or(ErrorKind::TimedOut)?;
-        match TcpStream::connect_timeout(&address, left.min(timeout)) {
-            Err(error) if error.kind() == ErrorKind::TimedOut => timeout += timeout / 4,
-            outcome => return outcome,
-        }
-    }
 }

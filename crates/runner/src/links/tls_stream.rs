@@ -5,7 +5,7 @@ use std::{
     io::{self, BufRead, ErrorKind, IoSlice, Read, Write},
     net::TcpStream,
     sync::Arc,
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use gridlock_platform::network::{Connection, Event, Hold, Stream};
@@ -59,17 +59,6 @@ pub(super) struct TlsStream {
 }
 
 impl TlsStream {
-    /// Completes the handshake, which proves to each end who the other is.
-    pub fn establish(
-        socket: Arc<TcpStream>,
-        session: Box<dyn Session>,
-        deadline: Instant,
-    ) -> io::Result<Connection<Self>> {
-        let mut wire = Self::take_over(socket, session)?;
-        wire.drive(deadline, |wire| !wire.stream.tls().is_handshaking())?;
-        Ok(wire)
-    }
-
     /// Goes on from wherever the `session` is, with what it has decrypted already.
     pub fn take_over(socket: Arc<TcpStream>, mut session: Box<dyn Session>) -> io::Result<Connection<Self>> {
         socket.set_nodelay(true)?;

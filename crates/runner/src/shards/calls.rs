@@ -1,6 +1,9 @@
 //! How a machine calls one of its operator's workers.
 
-use std::{io, time::Instant};
+use std::{
+    io,
+    time::{Duration, Instant},
+};
 
 use gridlock_platform::network::Connection;
 use gridlock_platform::{clock, thread};
@@ -43,19 +46,29 @@ impl Call {
 
 /// Calls one of the operator's own workers.
 pub(super) fn call(port: &Port, address: &str, hello: &Hello, deadline: Instant) -> io::Result<Connection> {
-    keep_calling(deadline, || {
-        let mut wire = port.dial_at(port.me, address, deadline)?;
-        wire.send(hello, deadline).map(|()| wire)
-    })
+    keep_calling(
+        deadline,
+        |pause| pause,
+        || {
+            let mut wire = port.dial_at(port.me, address, deadline)?;
+            wire.send(hello, deadline).map(|()| wire)
+        },
+    )
 }
 
 /// Makes a `call` again and again while the port is flooded.
-pub(super) fn keep_calling<T>(deadline: Instant, mut call: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+pub(super) fn keep_calling<T>(
+    deadline: Instant,
+    next_pause: fn(Duration) -> Duration,
+    mut call: impl FnMut() -> io::Result<T>,
+) -> io::Result<T> {
+    let mut pause = BEAT;
     loop {
         match call() {
-            Err(error) if !is_not_there(&error) && clock::now() < deadline => thread::sleep(BEAT),
+            Err(error) if !is_not_there(&error) && clock::now() + pause < deadline => thread::sleep(pause),
             outcome => return outcome,
         }
+        pause = next_pause(pause);
     }
 }
 

@@ -8,7 +8,7 @@ use gridlock_rules::run::Complaint;
 use gridlock_sharing::ServerId;
 
 use super::{calls::keep_calling, placement::swap_addresses};
-use crate::links::{ControlMessage, Meter, Port, TlsChannel};
+use crate::links::{ControlMessage, Meter, Port, TlsChannel, longer_pause};
 
 /// Half of the least time that a committee has in hand.
 const TIME_TO_CALL: Duration = Duration::from_millis(1500);
@@ -29,7 +29,9 @@ pub(super) fn are_reached(
     thread::scope(|scope| {
         let deadline = clock::now() + TIME_TO_CALL;
         let calls = Vec::from_iter(theirs.iter().map(|(peer, _, address)| {
-            scope.spawn(move || keep_calling(deadline, || port.dial_at(*peer, address, deadline)).is_err())
+            scope.spawn(move || {
+                keep_calling(deadline, longer_pause, || port.dial_at(*peer, address, deadline)).is_err()
+            })
         }));
         for ((peer, worker, _), call) in theirs.iter().zip(calls) {
             missed[peer.index()][*worker] = u8::from(call.join().unwrap_or(false));

@@ -11,6 +11,7 @@ use std::{
     time::Duration,
 };
 
+use gridlock_net::PrivateNetworks;
 use gridlock_platform::network::{Connection, Network};
 use gridlock_platform::{clock, thread};
 use gridlock_protocol::{CIRCUIT, Charter, Operator, SecretKey, decode};
@@ -52,9 +53,10 @@ pub fn serve_as_worker(
     charter: Arc<Charter>,
     key: &SecretKey,
     listener: TcpListener,
+    private_networks: PrivateNetworks,
     peak_rss_bytes: fn() -> u64,
 ) -> io::Result<Vec<Operator>> {
-    let network = Box::new(TlsNetwork::new(charter.clone(), key, listener)?);
+    let network = Box::new(TlsNetwork::new(charter.clone(), key, listener)?.calling_into(private_networks));
     serve_as_worker_on(charter, key, network, Arc::new(()), peak_rss_bytes)
 }
 

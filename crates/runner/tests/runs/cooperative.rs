@@ -155,6 +155,7 @@ impl Cooperative {
             dir: self.dir(me),
             interval: Some(self.interval),
             workers: Vec::new(),
+            private_networks: Default::default(),
         };
         self.log.lock().up.insert(me);
         self.running.insert(me, (host.clone(), Runner::start_with(config, host.clone(), host).unwrap()));

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use gridlock_net::tls::Audience;
-use gridlock_net::{Caller, Link, ListenerLimits};
+use gridlock_net::{Caller, Link, ListenerLimits, PrivateNetworks};
 use gridlock_platform::network::Transport;
 use gridlock_platform::sync::Mutex;
 use gridlock_protocol::{Charter, SERVERS, SecretKey, ServerId};
@@ -66,10 +66,11 @@ impl Redialled {
 
 impl Links {
     /// Must be called on the runtime that is to drive the connections.
-    pub fn new(charter: &Arc<Charter>, key: &SecretKey) -> Self {
+    pub fn new(charter: &Arc<Charter>, key: &SecretKey, allowed: &PrivateNetworks) -> Self {
         let peers = ServerId::ALL.map(|peer| {
-            let (charter, key) = (charter.clone(), key.clone());
-            let dial = move |max_answer| Link::to_peer(&charter, peer, &key).with_max_answer(max_answer);
+            let (charter, key, allowed) = (charter.clone(), key.clone(), allowed.clone());
+            let dial =
+                move |max_answer| Link::to_peer(&charter, peer, &key, &allowed).with_max_answer(max_answer);
             let redialled = |max_answer| {
                 let dial = dial.clone();
                 Redialled::new(move || dial(max_answer))
@@ -198,7 +199,7 @@ mod tests {
         };
         let charter = Charter::new(Terms::new("Test", "EUR", ServerId::ALL.map(operator).into())).unwrap();
         let [peer, me, ..] = ServerId::ALL;
-        let links = Links::new(&Arc::new(charter.clone()), &key(me));
+        let links = Links::new(&Arc::new(charter.clone()), &key(me), &PrivateNetworks::default());
         let (read, mut has_read) = tokio::sync::mpsc::unbounded_channel();
         let slow = move |_, _| {
             let read = read.clone();

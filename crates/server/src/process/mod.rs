@@ -102,7 +102,7 @@ pub fn run_with(dir: &ServerDir, middleware: &impl Middleware) -> Result<Infalli
             let for_runs = listen(settings.listen_runs.as_ref().unwrap_or(&operator.run_address))?;
             let monitor = listen_for_the_monitor(&settings, &charter)?;
 
-            let node = open_node(dir, &charter, me, &key, &platform, middleware)?;
+            let node = open_node(dir, &settings, &charter, me, &key, &platform, middleware)?;
             let runner = start_runner(dir, &settings, &node, for_runs, middleware)?;
             let runs =
                 Arc::new(runs::Blocking::new(runner, Nights::open(dir.data(Data::Nights)), dir.clone()));
@@ -196,6 +196,7 @@ async fn follow_amendments(
 /// Opens the stores. A damaged one is swapped for an empty one, which the peers will fill.
 fn open_node(
     dir: &ServerDir,
+    settings: &Settings,
     charter: &Arc<Charter>,
     me: ServerId,
     key: &SecretKey,
@@ -203,7 +204,8 @@ fn open_node(
     middleware: &impl Middleware,
 ) -> Result<Node, ServerError> {
     let try_open = || {
-        let transport = middleware.transport(Arc::new(links::Links::new(charter, key)));
+        let transport =
+            middleware.transport(Arc::new(links::Links::new(charter, key, &settings.private_networks)));
         Node::open(Parts {
             charter: charter.clone(),
             me,
@@ -255,6 +257,7 @@ fn start_runner(
         dir: dir.data(Data::Runs),
         interval: settings.segment_ms.map(Duration::from_millis),
         workers: settings.workers.clone(),
+        private_networks: settings.private_networks.clone(),
     };
     middleware.runner(config, node).map_err(|source| ServerError::File { path: dir.data(Data::Runs), source })
 }

@@ -2,6 +2,7 @@
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
+use gridlock_net::PrivateNetworks;
 use gridlock_protocol::Charter;
 use serde::{Deserialize, Serialize};
 
@@ -42,6 +43,11 @@ pub struct Settings {
     /// The operator's other machines, each as the `HOST:PORT` at which all operators reach its `gridlock server work`.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub workers: Vec<String>,
+    // None by default, since a liar can have this machine begin handshakes with any port in them. It lets a cooperative
+    // run on a private network, a gain that has no measure. See `journal/bug-a-liar-chooses-what-servers-call.md`.
+    /// The private networks, such as `10.8.0.0/16`, in which this machine may call other operators.
+    #[serde(skip_serializing_if = "PrivateNetworks::is_unset")]
+    pub private_networks: PrivateNetworks,
 }
 
 impl Settings {

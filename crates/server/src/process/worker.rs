@@ -29,9 +29,15 @@ pub fn work(dir: &ServerDir, address: Option<&str>) -> Result<Infallible, Server
         let listener = listen(address)?;
         tracing::info!(address, cooperative = charter.terms().name, "waiting for the server");
         let peak_rss_bytes = || crate::api::peak_rss_bytes().unwrap_or(0);
-        let operators =
-            gridlock_runner::serve_as_worker(Arc::new(charter.clone()), &key, listener, peak_rss_bytes)
-                .map_err(|source| ServerError::Listen { address: address.into(), source })?;
+        let allowed = settings.private_networks.clone();
+        let operators = gridlock_runner::serve_as_worker(
+            Arc::new(charter.clone()),
+            &key,
+            listener,
+            allowed,
+            peak_rss_bytes,
+        )
+        .map_err(|source| ServerError::Listen { address: address.into(), source })?;
         // The server has checked the amendments, and a worker needs nothing of them but keys and addresses.
         charter = Charter::new(Terms { operators, ..charter.terms().clone() })
             .map_err(|source| ServerError::Charter { path: dir.charter_path(), source: source.into() })?;

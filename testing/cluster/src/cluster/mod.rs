@@ -328,6 +328,10 @@ fn init_server(
         [settings.listen, settings.listen_peers, settings.listen_runs] = addresses("0.0.0.0").map(Some);
         // All seven keys have been in one folder, so these seeds are no secret either.
         settings.allow_swap = Some(true);
+        // Nor is there another operator to guard against, and these names may be those of a local network.
+        if hosts.names.iter().any(|name| name.trim_matches(['[', ']']).parse::<std::net::IpAddr>().is_err()) {
+            settings.private_networks = gridlock_net::PrivateNetworks::of_a_trial();
+        }
     } else {
         // Three members work on each hop of an exchange. More threads would only take turns at spinning.
         let cores = std::thread::available_parallelism().map_or(1, usize::from);

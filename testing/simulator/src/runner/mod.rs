@@ -105,6 +105,7 @@ impl Process {
             dir: self.files.path().into(),
             interval: self.world.interval,
             workers: self.world.workers.of(self.me).map(Place::address).collect(),
+            private_networks: Default::default(),
         };
         let runner = Arc::new(Runner::start_on(config, Arc::new(Log(self.clone())), self.clone())?);
         self.runner.get_or_init(|| Arc::downgrade(&runner));
