@@ -94,3 +94,33 @@ fn a_sum_is_no_bank_statement() {
     let sum = Statement::new(heading, [], |_, _| None).unwrap();
     assert_eq!([sum.to_camt(), sum.to_ofx()], [Err(StatementError::Sum), Err(StatementError::Sum)]);
 }
+
+fn camt_of(firm: &str, number: &str) -> String {
+    let lines = Side::BOTH.map(|side| {
+        let [counterparty, name, number, issued, due] =
+            ["DE811111113", "Mill", number, "", ""].map(String::from);
+        let invoice = Invoice { side, counterparty, number, amount_cents: 5, name, issued, due };
+        (invoice, Line { open_cents: 5, setoff_cents: 5, told: gridlock_book::Told::Nothing })
+    });
+    let heading = Heading { firm: firm.into(), ..statement([0; 3]).unwrap().heading().clone() };
+    Statement::new(heading, lines, |_, _| None).unwrap().to_camt().unwrap()
+}
+
+#[test]
+fn a_long_number_does_not_cut_the_id_that_a_ledger_reads() {
+    let number = "1234567-".repeat(8);
+    let camt = camt_of("DE1", &number);
+    let text = camt.split("<Ustrd>").nth(1).unwrap().split('<').next().unwrap();
+    assert!(text.starts_with("Gridlock run 7, invoice 1234567") && text.len() == 140, "{text}");
+    assert!(text.ends_with(&format!(" | DE811111113 | {number}")), "{text}");
+}
+
+#[test]
+fn the_last_line_differs_between_firms_only_in_digits() {
+    let end = |firm| {
+        let camt = camt_of(firm, "1");
+        camt.split("End of Gridlock run ").nth(1).unwrap().split('<').next().unwrap().parse::<u64>().unwrap()
+    };
+    assert_ne!(end("DE800000000"), end("DE800000009"));
+    assert_eq!(end("DE800000000") / 1_000_000_000, 7);
+}

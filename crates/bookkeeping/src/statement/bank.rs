@@ -18,8 +18,18 @@ struct Entry<'a> {
     /// No other setoff of the firm's has it, and it is the same whichever computer writes it.
     reference: String,
     amount: String,
-    /// Other firms choose names and numbers, so what a ledger's rule reads comes last.
+    /// For a person.
     description: String,
+    /// For a ledger's rule. Other firms choose names and numbers, so it comes last.
+    ids: String,
+}
+
+impl Entry<'_> {
+    /// If there is too little room, the description is cut, and not the ids.
+    fn remittance(&self, path: &str, max_chars: usize) -> String {
+        let description = self.description.chars().take(max_chars.saturating_sub(self.ids.chars().count()));
+        text(path, &String::from_iter(description.chain(self.ids.chars())), max_chars)
+    }
 }
 
 impl Statement {
@@ -53,7 +63,7 @@ impl Statement {
             let details = [
                 group("Refs", &[element("AcctSvcrRef", &it.reference), element("EndToEndId", &it.reference)]),
                 text(party, it.firm, 140),
-                text("RmtInf/Ustrd", &it.description, 140),
+                it.remittance("RmtInf/Ustrd", 140),
             ];
             let entry = [
                 element("NtryRef", &it.reference),
@@ -65,7 +75,7 @@ impl Statement {
                 element("AcctSvcrRef", &it.reference),
                 element("BkTxCd/Prtry/Cd", "SETOFF"),
                 group("NtryDtls/TxDtls", &details),
-                text("AddtlNtryInf", &it.description, 500),
+                it.remittance("AddtlNtryInf", 500),
             ];
             statement.push(group("Ntry", &entry));
         }
@@ -91,7 +101,7 @@ impl Statement {
                 element("TRNAMT", format!("{sign}{}", it.amount)),
                 element("FITID", &it.reference),
                 text("NAME", it.firm, 32),
-                text("MEMO", &it.description, 255),
+                it.remittance("MEMO", 255),
             ];
             transactions.push(group("STMTTRN", &transaction));
         }
@@ -125,19 +135,27 @@ impl Statement {
                 firm: row.firm(),
                 reference: format!("GL{run}-{serial}"),
                 amount: format!("{:#}", Money::cents(sums.setoff_cents)),
-                description: format!("Gridlock run {run}, invoice {number} | {counterparty} | {id}"),
+                description: format!("Gridlock run {run}, invoice {number}"),
+                ids: format!(" | {counterparty} | {id}"),
             }
         });
-        // Tryton checks no reference, but a rule there can find out whether it has seen this text before.
+        // Tryton checks no reference, but a rule there can find out whether it has seen this text before. Its
+        // companies share what it has seen, so the text differs between firms. The rule admits only digits.
         let end = Entry {
             side: Side::Receivable,
             firm: "Gridlock",
             reference: format!("GL{run}-END"),
             amount: format!("{:#}", Money::cents(0)),
-            description: format!("End of Gridlock run {run}"),
+            description: format!("End of Gridlock run {run}{:09}", checksum(&self.heading.firm)),
+            ids: String::new(),
         };
         Ok(entries.chain([end]).collect())
     }
+}
+
+/// Nine digits: the id's bytes as a number, modulo a prime.
+fn checksum(id: &str) -> u64 {
+    id.bytes().fold(0, |sum, byte| (sum * 256 + u64::from(byte)) % 999_999_937)
 }
 
 /// Each step of the path is a name, which attributes may follow.

@@ -50,8 +50,8 @@ that you are owed. No money moved, and your net position is unchanged.</p>
         self.write_side(f, Side::Receivable, "Receivables: what you are owed", "Customer")?;
         writeln!(
             f,
-            "<footer>Amounts are in {currency}. Book each setoff as a payment on its invoice. When a \
-             remainder is paid, send your book again, or a later run may set it off as well. An invoice has \
+            "<footer>Amounts are in {currency}. Book each setoff as a payment on its invoice. Before you \
+             pay a remainder, withdraw it or give its pay day, or a run may set it off as well. An invoice has \
              no setoff if no circle of debts needed it, or if the other firm did not send the same number \
              and amount.</footer>\n</html>"
         )
