@@ -1,13 +1,14 @@
 //! From the files that a firm gives to a change of its sheet. It only translates: the client's rules decide.
 
+use std::cell::OnceCell;
 use std::collections::HashSet;
 
 use anyhow::Result;
 use gridlock_book::{FirmTag, ReferenceTag, Side};
-use gridlock_bookkeeping::{Amendment, Import, Item, Problem, Source};
+use gridlock_bookkeeping::{Amendment, Circumstances, Import, Item, Problem, Source};
 use gridlock_client::Firm;
 use gridlock_client::rules::{Export, Files, Key, Moment, Note, NoteKind};
-use gridlock_protocol::{Digest, RunId, day_of};
+use gridlock_protocol::{Digest, RunId, date_of, day_of};
 use jiff::Timestamp;
 
 use crate::session::{BRIEFLY, Session};
@@ -72,7 +73,15 @@ impl Session {
             currency: self.currency(),
             is_outsider,
         };
-        Ok(gridlock_bookkeeping::import(sources, firm, &self.settings()?))
+        let sheet = OnceCell::new();
+        let setoffs = &|| {
+            let rows = sheet.get_or_init(|| self.firm.sheet()).iter().flat_map(|sheet| sheet.rows.values());
+            rows.filter_map(|row| Some((row.invoice.clone()?, row.einvoice?.set_off_cents))).collect()
+        };
+        let circumstances = Circumstances { today: Some(date_of(self.firm.now().day)), setoffs };
+        let import = gridlock_bookkeeping::import_under(circumstances, sources, firm, &self.settings()?);
+        sheet.into_inner().transpose()?;
+        Ok(import)
     }
 
     /// Fetches who has joined, whatever the files hold. Without the servers it calls nobody an outsider.
@@ -92,13 +101,13 @@ impl Session {
 pub fn files(firm: &Firm, given: &Given, import: &Import, booked_through: Option<u64>) -> Files {
     let mut exports = Vec::from_iter((0..given.sources.len()).map(|file| export(firm, given, import, file)));
     let mut einvoices = import.also_exported.clone();
-    for Item { invoice, is_as_issued, files, .. } in &import.items {
+    for item @ Item { invoice, is_as_issued, files, .. } in &import.items {
         let tables = Vec::from_iter(files.iter().filter(|&&file| !is_as_issued && exports[file].is_some()));
         if tables.is_empty() {
             einvoices.push(invoice.clone());
         }
         for &file in tables {
-            exports[file].iter_mut().for_each(|export| export.invoices.push(invoice.clone()));
+            exports[file].iter_mut().for_each(|export| export.invoices.push(item.as_in(file).clone()));
         }
     }
     for credit in &import.credits {

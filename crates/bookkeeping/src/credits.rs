@@ -4,6 +4,7 @@ use std::collections::HashMap;
 
 use gridlock_book::{Side, normalise_firm_id, normalise_number};
 
+use crate::number::run_named;
 use crate::record::{Kind, Parties, Record};
 use crate::settings::key;
 use crate::{Item, Problem};
@@ -87,12 +88,5 @@ pub(crate) fn booked_through(record: &Record, is_with_a_member: bool) -> Option<
             || !is_with_a_member
             || [&other.name, &other.id].iter().any(|it| key(it) == "GRIDLOCK")
     };
-    let (name, rest) = record.number.trim().split_once(' ')?;
-    if !name.eq_ignore_ascii_case("Gridlock") || !is_the_firms_word() {
-        return None;
-    }
-    match Vec::from_iter(rest.to_lowercase().split_whitespace())[..] {
-        ["run", run, ..] | ["runs", _, "to", run, ..] => run.parse().ok(),
-        _ => None,
-    }
+    run_named(&record.number).filter(|_| is_the_firms_word())
 }

@@ -30,7 +30,7 @@ impl fmt::Display for Place {
 pub enum Severity {
     /// Something that may belong in the book could not be used. Send only if the user says so.
     Error,
-    /// Something is sent, but will probably not match.
+    /// It stops no sending, but needs a look: something will probably not match, or a payment is unclear.
     Warning,
     /// Something is open, but is not a debt that the cooperative can clear.
     LeftOut,
@@ -96,11 +96,6 @@ pub enum Problem {
     BadXml(String),
     #[error("this XML is not an invoice in UBL or CII, nor a bank statement in camt")]
     NotAnEInvoice,
-    #[error(
-        "this entry stands for {0} payments, and does not list them all. Ask your bank for statements with their details, \
-         or take out this file and the e-invoices that were paid"
-    )]
-    Batch(usize),
     #[error("a quotation mark is never closed, so the rows after it cannot be read")]
     OpenQuote,
     #[error("the row has {found} cells and the header {expected}. Is there a comma outside quotation marks?")]
@@ -150,6 +145,13 @@ pub enum Problem {
     )]
     UnknownRepeat(Question),
     #[error(
+        "the row below has this amount again, and nothing else. Say whether it is a second instalment \
+         (`gridlock firm meaning {} repeated \"{}\" debt`) or the sum (`no-debt`), or say so on the page, or write \"Total\" \
+         beside it. Until then this is left out",
+        .0.among, .0.value
+    )]
+    SumOrPart(Question),
+    #[error(
         "\"{value}\" may hold due dates, before which bills must drop out. Say once whether it does \
          (`gridlock firm meaning {} due \"{value}\" debt`) or not (`no-debt`), or say so on the page. Until then this \
          is left out",
@@ -193,6 +195,8 @@ pub enum Problem {
     MayBePaid { number: String, by: Place },
     #[error("the payment at {by} may be for invoice {number}, so that counts as paid")]
     Paid { number: String, by: Place },
+    #[error("invoice {number} is held back, since the bank statement at {by} leaves open whether it is paid")]
+    InDoubt { number: String, by: Place },
     #[error(
         "invoice {0} corrects or follows an earlier one, which may have been set off already. Book your statements, \
          and take what is still open from your accounts instead"
@@ -225,6 +229,20 @@ pub enum Problem {
         "the dates under \"{0}\" are not read. If they are due dates, head that column \"due\" and write them as 2027-01-31"
     )]
     UnreadDates(String),
+    #[error(
+        "this entry does not list the payments that it stands for. Add your bank's file with their details (camt.054), or {}",
+        way_out(.0)
+    )]
+    Batch(Question),
+    #[error("{} is missing. Add the file that has it, or {}", .0.value, way_out(.0))]
+    MissingPage(Question),
+    #[error("it is not clear which invoices this payment is for. Please {}", way_out(.0))]
+    UnclearPayment(Question),
+    #[error(
+        "a payment with \"{0}\" matches no invoice, and may be a member's. Say once who that is, on the page or with \
+         `gridlock firm contact \"{0}\" ID` (or `--not-a-member`)"
+    )]
+    UnknownParty(String),
     #[error("the id {0} has no country letters, unlike yours. It is used as it is")]
     NoCountry(String),
     #[error("{0} is not a valid VAT id, so its invoices will probably not match. It is used as it is")]
@@ -235,6 +253,14 @@ pub enum Problem {
         "an e-invoice does not show later payments. Keep only unpaid ones in the folder, or add your bank statements"
     )]
     PaymentsUnknown,
+}
+
+/// What a firm can do about a payment that is unclear.
+fn way_out(Question { among, column, value }: &Question) -> String {
+    format!(
+        "withdraw the {among} that it paid, and then say that the others are open, on the page or with \
+         `gridlock firm meaning {among} {column} \"{value}\" debt` (`no-debt` if it paid all that are held back)"
+    )
 }
 
 impl From<TooBig> for Problem {
@@ -260,9 +286,25 @@ impl Problem {
             Self::UnknownMeaning(question)
             | Self::UnknownUnit(question)
             | Self::UnknownRepeat(question)
-            | Self::UnknownDates(question) => Some(question),
+            | Self::SumOrPart(question)
+            | Self::UnknownDates(question)
+            | Self::Batch(question)
+            | Self::MissingPage(question)
+            | Self::UnclearPayment(question) => Some(question),
             _ => None,
         }
+    }
+
+    /// Whether it is something that the bank statements cannot tell, or an invoice that waits for that.
+    pub fn is_doubt_of_a_payment(&self) -> bool {
+        matches!(
+            self,
+            Self::Batch(_)
+                | Self::MissingPage(_)
+                | Self::UnclearPayment(_)
+                | Self::UnknownParty(_)
+                | Self::InDoubt { .. }
+        )
     }
 
     fn class(&self) -> (&'static str, Severity) {
@@ -275,7 +317,11 @@ impl Problem {
             | Self::Damaged
             | Self::NotText
             | Self::NotAnEInvoice => ("unsupported_file", Error),
-            Self::Batch(_) => ("batch", Error),
+            Self::Batch(_) => ("batch", Warning),
+            Self::MissingPage(_) => ("missing_page", Warning),
+            Self::UnclearPayment(_) => ("unclear_payment", Warning),
+            Self::UnknownParty(_) => ("unknown_party", Warning),
+            Self::InDoubt { .. } => ("in_doubt", LeftOut),
             Self::TooBig => ("too_big", Error),
             Self::MixedSides(_) => ("mixed_sides", Error),
             Self::UnknownDateOrder(_) => ("unknown_date_order", Error),
@@ -298,6 +344,7 @@ impl Problem {
             Self::UnknownMeaning(_)
             | Self::UnknownUnit(_)
             | Self::UnknownRepeat(_)
+            | Self::SumOrPart(_)
             | Self::UnknownDates(_) => ("unknown_meaning", Error),
             Self::NotOurs { .. } => ("not_ours", Error),
             Self::OwnId => ("own_id", Error),

@@ -3,12 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
 
-use gridlock_book::{Invoice, Side, normalise_firm_id, normalise_number};
+use gridlock_book::{Invoice, Side};
 use jiff::civil::Date;
 use serde::Serialize;
 
 use crate::bank::{Payments, camt};
-use crate::record::{Parties, Reading};
+use crate::record::{Parties, Reading, identity};
 use crate::review::Review;
 use crate::settings::key;
 use crate::strangers::Strangers;
@@ -23,6 +23,21 @@ pub struct Firm<'a> {
     pub currency: &'a str,
     /// Whether an id is known not to be a member's.
     pub is_outsider: &'a dyn Fn(&str) -> bool,
+}
+
+/// What the firm knows beyond its files and its answers.
+#[derive(Clone, Copy)]
+pub struct Circumstances<'a> {
+    /// No invoice was issued later.
+    pub today: Option<Date>,
+    /// The e-invoices that have had setoffs, each with their sum. It is called only if there is a bank statement.
+    pub setoffs: &'a dyn Fn() -> Vec<(Invoice, u64)>,
+}
+
+impl Default for Circumstances<'_> {
+    fn default() -> Self {
+        Self { today: None, setoffs: &Vec::new }
+    }
 }
 
 /// What a set of files holds.
@@ -49,6 +64,9 @@ pub struct Import {
     /// Each row that has an invoice as open although it is [closed](Self::closed), and each of a ledger that an
     /// amendment names.
     pub contradicted: Vec<Item>,
+    /// The invoices of which the bank statements cannot tell whether they are paid. They are neither items nor closed.
+    /// One that was only [listed](Self::check_against) has no files.
+    pub in_doubt: Vec<Item>,
     /// The e-invoices whose numbers a ledger has too. There the ledger's row is the item.
     pub also_exported: Vec<Invoice>,
     /// Each number that [`plain_number`](crate::plain_number) has changed, and how it was written. Both are normalised.
@@ -108,6 +126,19 @@ pub struct Item {
     pub is_as_issued: bool,
     /// The places among the sources of the files that have it.
     pub files: Vec<usize>,
+    /// Those of them that have it otherwise, each with its own. `invoice` has their lowest amount and earliest due date.
+    pub(crate) versions: Vec<(usize, Invoice)>,
+}
+
+impl Item {
+    pub(crate) fn new(invoice: Invoice, is_as_issued: bool, files: Vec<usize>) -> Self {
+        Self { invoice, ledger_id: String::new(), is_as_issued, files, versions: Vec::new() }
+    }
+
+    /// The invoice as one of its files has it. Which exports count is decided later, by their dates.
+    pub fn as_in(&self, file: usize) -> &Invoice {
+        self.versions.iter().find(|(it, _)| *it == file).map_or(&self.invoice, |(_, invoice)| invoice)
+    }
 }
 
 /// How one file was understood.
@@ -158,19 +189,25 @@ pub struct Total {
 impl Import {
     /// For files that only add to these invoices. One that the files lack counts as [closed](Self::closed) if a row of
     /// an unknown contact may show it as paid. That is an error too, unless their names agree. One that a bank statement
-    /// may show as paid is closed too.
+    /// may show as paid is closed too, or in doubt.
     pub fn check_against<'a>(&mut self, listed: impl IntoIterator<Item = &'a Invoice>) {
-        let identity =
-            |it: &Invoice| (it.side, normalise_firm_id(&it.counterparty), normalise_number(&it.number));
+        // The listed invoices may explain what the files alone did not.
+        self.items.extend(self.in_doubt.drain(..).filter(|it| !it.files.is_empty()));
+        for finding in self.findings.extract_if(.., |it| it.problem.is_doubt_of_a_payment()) {
+            if let Problem::UnknownParty(name) = finding.problem {
+                self.unknown_contacts.remove(&name);
+            }
+        }
         let mut decided: HashSet<_> = self.items.iter().map(|it| identity(&it.invoice)).collect();
         decided.extend(self.closed.iter().cloned());
         let listed = Vec::from_iter(listed);
         let given = self.items.iter().chain(&self.contradicted).map(|item| &item.invoice);
-        let paid = self.payments.against(given.chain(listed.iter().copied()));
-        for invoice in listed.into_iter().filter(|it| !decided.contains(&identity(it))) {
-            if let Some(by) = paid.as_ref().and_then(|paid| paid.by(invoice)) {
+        let paid = self.payments.paid(&Vec::from_iter(given.chain(listed.iter().copied())));
+        let listed = Vec::from_iter(listed.into_iter().filter(|it| !decided.contains(&identity(it))));
+        for &invoice in &listed {
+            if let Some(by) = paid.by(invoice) {
                 self.closed.push(identity(invoice));
-                self.unpaid_cents.extend(paid.as_ref().and_then(|paid| paid.with_unpaid_cents(invoice)));
+                self.unpaid_cents.extend(paid.with_unpaid_cents(invoice));
                 let problem = Problem::Paid { number: invoice.number.clone(), by: by.clone() };
                 self.findings.push(Finding { place: by.clone(), problem });
                 continue;
@@ -187,6 +224,44 @@ impl Import {
             };
             self.findings.push(Finding { place: row.closing.place.clone(), problem });
         }
+        self.hold_back_those_in_doubt(&listed);
+    }
+
+    /// A ledger knows of its own payments, so of the files' invoices only e-invoices wait. As the last step, it also counts
+    /// each file's invoices and sorts the findings.
+    fn hold_back_those_in_doubt(&mut self, listed: &[&Invoice]) {
+        let closed = HashSet::<_>::from_iter(&self.closed);
+        let (listed, mut others): (Vec<_>, Vec<_>) =
+            listed.iter().partition(|it| !closed.contains(&identity(it)));
+        let mut open = listed.clone();
+        for item in &self.items {
+            if item.is_as_issued { &mut open } else { &mut others }.push(&item.invoice);
+        }
+        others.extend(
+            self.contradicted.iter().map(|it| &it.invoice).chain(&self.amended).chain(&self.also_exported),
+        );
+        let doubts = self.payments.doubts(&open, &others);
+
+        for (finding, waiting) in doubts.questions {
+            if let Problem::UnknownParty(name) = &finding.problem {
+                *self.unknown_contacts.entry(name.clone()).or_default() += waiting;
+            }
+            self.findings.push(finding);
+        }
+        let is_held =
+            |invoice: &Invoice| !doubts.held.is_empty() && doubts.held.contains_key(&identity(invoice));
+        self.in_doubt.extend(self.items.extract_if(.., |it| is_held(&it.invoice)));
+        self.in_doubt.extend(
+            listed.into_iter().filter(|it| is_held(it)).map(|it| Item::new(it.clone(), false, Vec::new())),
+        );
+        for Item { invoice, .. } in &self.in_doubt {
+            let by = &doubts.held[&identity(invoice)];
+            let place = self.payments.place_of(invoice).unwrap_or(by).clone();
+            let problem = Problem::InDoubt { number: invoice.number.clone(), by: by.clone() };
+            self.findings.push(Finding { place, problem });
+        }
+        self.files.iter_mut().for_each(|file| file.invoices = 0);
+        self.items.iter().for_each(|item| self.files[item.files[0]].invoices += 1);
         self.findings.sort_by(|a, b| (a.problem.severity(), &a.place).cmp(&(b.problem.severity(), &b.place)));
     }
 
@@ -217,6 +292,16 @@ impl Import {
 /// Reads files of any known format into one list of invoices. It cannot fail: a file that makes no
 /// sense is a finding like any other.
 pub fn import(sources: &[Source], firm: Firm, settings: &Settings) -> Import {
+    import_under(Circumstances::default(), sources, firm, settings)
+}
+
+/// The same, for a firm that knows more.
+pub fn import_under(
+    circumstances: Circumstances,
+    sources: &[Source],
+    firm: Firm,
+    settings: &Settings,
+) -> Import {
     let mut review = Review::new(firm, settings);
     let mut files = Vec::new();
     let mut first_einvoice = None;
@@ -224,7 +309,7 @@ pub fn import(sources: &[Source], firm: Firm, settings: &Settings) -> Import {
     for (file, source) in sources.iter().enumerate() {
         let mut summary: Option<FileSummary> = None;
         let mut printed = None;
-        for (name, reading) in source.read(firm.currency, settings) {
+        for (name, mut reading) in source.read(firm.currency, circumstances.today, settings) {
             printed = printed.into_iter().chain(reading.printed).min();
             let name: Arc<str> = name.into();
             let at = |line| Place { file: name.clone(), line };
@@ -233,13 +318,13 @@ pub fn import(sources: &[Source], firm: Firm, settings: &Settings) -> Import {
             for (line, problem) in reading.problems {
                 review.report(at(line), problem);
             }
-            payments.add(&name, reading.payments);
-            payments.learn(reading.aliases);
+            payments.add(&name, reading.message);
             review.reserve(reading.records.len());
             for record in reading.records {
                 let place = at(record.line);
                 if matches!(record.parties, Parties::Document { .. }) {
                     first_einvoice.get_or_insert_with(|| place.clone());
+                    payments.learn(&record, &place, std::mem::take(&mut reading.clues));
                 }
                 review.consider(record, file, &place);
             }
@@ -262,5 +347,8 @@ pub fn import(sources: &[Source], firm: Firm, settings: &Settings) -> Import {
         review.report(place, Problem::PaymentsUnknown);
     }
 
-    review.finish(files, payments)
+    payments.consult(settings, circumstances.setoffs);
+    let mut import = review.finish(files, payments);
+    import.hold_back_those_in_doubt(&[]);
+    import
 }

@@ -51,7 +51,7 @@ pub use credits::Credit;
 pub use date::DateOrder;
 pub use difference::Differences;
 pub use finding::{Finding, Place, Problem, Severity};
-pub use import::{Amendment, FileSummary, Firm, Import, Item, Total, import};
+pub use import::{Amendment, Circumstances, FileSummary, Firm, Import, Item, Total, import, import_under};
 pub use meaning::{Question, Scope};
 pub use money::{DecimalMark, Money};
 pub use number::plain_number;

@@ -37,7 +37,7 @@ const CREDIT_WORDS: [&str; 4] = ["CREDIT", "REFUND", "DOBROPIS", "AVOIR"];
 /// Words in a type, which mean that money has moved or that there is no invoice behind the entry.
 const OTHER_WORDS: [&str; 7] = ["PAYMENT", "PMT", "JOURNAL", "DEPOSIT", "CHECK", "CHEQUE", "EXPENSE"];
 /// Statuses of an invoice that is owed. An empty one takes nothing back.
-const OWED_STATUSES: [&str; 15] = [
+const OWED_STATUSES: [&str; 22] = [
     "",
     "OPEN",
     "UNPAID",
@@ -53,6 +53,13 @@ const OWED_STATUSES: [&str; 15] = [
     "AWAITINGPAYMENT",
     "PARTIALLYPAID",
     "PARTLYPAID",
+    "PARTIAL",
+    "OFFEN",
+    "UNBEZAHLT",
+    "NICHTBEZAHLT",
+    "TEILBEZAHLT",
+    "FÄLLIG",
+    "ÜBERFÄLLIG",
 ];
 const UNOWED_STATUSES: [&str; 10] = [
     "DRAFT",
@@ -160,6 +167,10 @@ pub struct Question {
 impl Question {
     /// The value that stands for any amount below zero. If those are debts, the others are credits.
     pub const NEGATIVE: &str = "negative";
+    /// The value that stands for any date, amount or number other than zero.
+    pub const FILLED: &str = "filled";
+    /// The value that stands for any amount below the row's own.
+    pub const LESS: &str = "less";
     /// The column that stands for an e-invoice's type code.
     pub const TYPE_CODE: &str = "type";
     /// The column that stands for text about the amounts, such as a title. They are debts if they are as they stand.
@@ -170,6 +181,9 @@ impl Question {
     pub const REPEATED: &str = "repeated";
     /// The column that stands for unchosen dates. The value is their header. They are debts if they are due dates.
     pub const DUE: &str = "due";
+    /// The column that stands for what a bank statement leaves unclear. The value says which entry or page. The invoices
+    /// that wait for it are debts if it has paid none of them, and otherwise count as paid.
+    pub const PAYMENT: &str = "bank-entry";
 
     pub(crate) fn new(among: impl Into<Scope>, column: &str, value: &str) -> Self {
         Self { among: among.into(), column: column.to_owned(), value: value.to_owned() }

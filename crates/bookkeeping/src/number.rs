@@ -114,3 +114,15 @@ fn is_label(word: &str) -> bool {
         || NUMBER_WORDS.has_exactly(word)
         || (2..word.len()).filter_map(|at| word.split_at_checked(at)).any(is_joined)
 }
+
+/// Of a number such as `Gridlock run 7`.
+pub(crate) fn run_named(number: &str) -> Option<u64> {
+    let (name, rest) = number.trim().split_once(' ')?;
+    if !name.eq_ignore_ascii_case("Gridlock") {
+        return None;
+    }
+    match Vec::from_iter(rest.to_lowercase().split_whitespace())[..] {
+        ["run", run, ..] | ["runs", _, "to", run, ..] => run.parse().ok(),
+        _ => None,
+    }
+}

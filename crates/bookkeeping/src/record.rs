@@ -1,10 +1,17 @@
 //! What a reader hands to the review: a file's content, understood but not yet judged.
 
-use gridlock_book::Side;
+use gridlock_book::{Invoice, Side, normalise_firm_id, normalise_number};
 use jiff::civil::Date;
 
-use crate::bank::{Alias, Payment};
+use crate::bank::{Clues, Message};
 use crate::{Preview, Problem};
+
+/// What makes two records the same invoice: side, counterparty and number, all normalised.
+pub(crate) type Identity = (Side, String, String);
+
+pub(crate) fn identity(invoice: &Invoice) -> Identity {
+    (invoice.side, normalise_firm_id(&invoice.counterparty), normalise_number(&invoice.number))
+}
 
 /// One file, read.
 #[derive(Default)]
@@ -12,10 +19,10 @@ pub(crate) struct Reading {
     /// What kind of file it turned out to be.
     pub format: &'static str,
     pub records: Vec<Record>,
-    /// Those of a bank statement.
-    pub payments: Vec<Payment>,
-    /// Those of an e-invoice.
-    pub aliases: Vec<Alias>,
+    /// If it is a bank's.
+    pub message: Option<Message>,
+    /// Of an e-invoice's seller and buyer.
+    pub clues: [Clues; 2],
     /// Each with its line.
     pub problems: Vec<(usize, Problem)>,
     /// Titles, headings, totals and the further items of an invoice.
@@ -52,6 +59,8 @@ pub(crate) struct Record {
     pub due: Option<Date>,
     /// The numbers of earlier invoices that this document corrects or credits.
     pub amends: Vec<String>,
+    /// Those of earlier ones that a plain invoice names. It may replace them, or they may be its instalments.
+    pub follows: Vec<String>,
 }
 
 #[derive(Clone, PartialEq)]

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use gridlock_book::Side;
+use jiff::civil::Date;
 
 use crate::bank::camt;
 use crate::record::Reading;
@@ -138,15 +139,20 @@ impl Source {
     }
 
     /// Each part of the file, with the name for its findings. Only a workbook has several.
-    pub(crate) fn read(&self, currency: &str, settings: &Settings) -> Vec<(String, Reading)> {
+    pub(crate) fn read(
+        &self,
+        currency: &str,
+        today: Option<Date>,
+        settings: &Settings,
+    ) -> Vec<(String, Reading)> {
         // A library that panics over one file must not end a program that runs unattended. WebAssembly cannot unwind,
         // so the page first tries each file in a spare copy of its program.
-        catch_unwind(|| self.read_parts(currency, settings))
+        catch_unwind(|| self.read_parts(currency, today, settings))
             .unwrap_or_else(|_| vec![(self.name.clone(), Reading::failed(1, Problem::Damaged))])
     }
 
-    fn read_parts(&self, currency: &str, settings: &Settings) -> Vec<(String, Reading)> {
-        let reader = table::Reader { side: self.side, currency, settings };
+    fn read_parts(&self, currency: &str, today: Option<Date>, settings: &Settings) -> Vec<(String, Reading)> {
+        let reader = table::Reader { side: self.side, currency, today, settings };
         let reading = match self.content(settings) {
             Ok(Content::Table(text)) => reader.text(&text),
             Ok(Content::Workbook(sheets)) => {

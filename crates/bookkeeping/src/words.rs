@@ -36,7 +36,7 @@ impl WordList {
     }
 }
 
-static LEGAL_FORMS: WordList = WordList::new(
+pub(crate) static LEGAL_FORMS: WordList = WordList::new(
     "LTD LIMITED PLC LLP LLC LP INC CORP CO PTY GMBH MBH AG KG KGAA OHG UG GBR EK EKFM EKFR EG EV EU OG \
      SA SAS SASU SARL EURL SNC SRL SRLS SPA SL SLU LDA BV NV VOF BVBA AB HB KB OY OYJ KY APS AS ASA KS \
      DOO DD SP OO ZOO SRO KFT ZRT NYRT BT KKT OU SIA UAB OOD EOOD SE \
@@ -97,13 +97,9 @@ pub(crate) fn is_same_name(one: &str, other: &str) -> bool {
     !key(one).is_empty() && (key(one) == key(other) || adds_a_form(one, other) || adds_a_form(other, one))
 }
 
-/// What is left of a firm's name in a bank's spelling too, which may be cut short and have `UE` for `ü`.
-pub(crate) fn stem_of_name(name: &str) -> String {
-    const LETTERS: usize = 8;
-    static SMALL: WordList = WordList::new("THE AND UND ET U FA FIRMA");
-    let words = name.split([' ', ',', '&', '+']).map(key);
-    let telling =
-        String::from_iter(words.filter(|it| !SMALL.has_exactly(it) && !LEGAL_FORMS.has_exactly(it)));
-    let stem = if telling.is_empty() { key(name) } else { telling };
-    stem.replace("AE", "A").replace("OE", "O").replace("UE", "U").chars().take(LETTERS).collect()
+/// What stands in a field that has nothing to say.
+pub(crate) fn is_filler(text: &str) -> bool {
+    static FILLERS: WordList =
+        WordList::new("NA NONE NULL NIL KEINE UNKNOWN NOTAPPLICABLE NOTPROVIDED NONREF");
+    FILLERS.has(text) || key(text).chars().all(|c| c == 'X' || c == '0')
 }

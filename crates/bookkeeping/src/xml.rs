@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use jiff::civil::Date;
 use roxmltree::{Document, Node};
 
-use crate::bounds::value;
+use crate::bounds::{one_line, value};
 use crate::date::parse_date;
 use crate::money::parse_amount;
 use crate::{DateOrder, DecimalMark, Problem};
@@ -78,10 +78,15 @@ pub(crate) fn select<'a>(from: Node<'a, 'a>, path: &str) -> Vec<Node<'a, 'a>> {
     })
 }
 
-/// All of it: a comment may stand in the middle of a value.
+/// As a [`value`] that may be kept and shown.
 pub(crate) fn text(node: Node) -> String {
+    value(&whole_text(node)).into_owned()
+}
+
+/// All of it, to search in. A comment may stand in the middle of a value.
+pub(crate) fn whole_text(node: Node) -> String {
     let pieces = node.descendants().filter(Node::is_text).filter_map(|piece| piece.text());
-    value(&String::from_iter(pieces)).into_owned()
+    one_line(String::from_iter(pieces).trim()).into_owned()
 }
 
 pub(crate) fn text_at<'a>(from: Node<'a, 'a>, path: &str) -> String {

@@ -100,7 +100,7 @@ fn receipts_reversals_and_setoffs_pay_no_bill() {
 }
 
 #[test]
-fn a_batch_is_read_payment_by_payment_or_is_an_error() {
+fn a_batch_is_read_payment_by_payment_and_a_bad_entry_is_an_error() {
     let findings =
         |camt: String| Vec::from_iter(read([UBL.into(), camt]).findings.iter().map(|it| it.to_string()));
     assert_eq!(
@@ -108,7 +108,6 @@ fn a_batch_is_read_payment_by_payment_or_is_an_error() {
         "file.xml:6: the payment at file.xml:12 may be for invoice P-2026-118, so that counts as paid"
     );
     for (old, new, words) in [
-        ("<NbOfTxs>2", "<NbOfTxs>3", "file.xml:12: this entry stands for 3 payments"),
         ("52.10", "52,10", "file.xml:12: \"52,10\" is not an amount"),
         ("DBIT", "", "file.xml:12: the payment's direction is missing"),
     ] {
@@ -159,13 +158,6 @@ fn what_a_payment_leaves_of_an_invoice_is_told_only_where_that_is_plain() {
         let found = read(bills().chain([statement.clone(), statement]));
         assert_eq!(Vec::from_iter(found.unpaid_cents.iter().map(|it| it.1)), unpaid, "{amount} for {text}");
     }
-}
-
-#[test]
-#[should_panic(expected = "known bug: a payment that shares nothing with its invoice is missed")]
-fn a_payment_counts_under_another_name_account_and_amount_and_without_a_number() {
-    let paid = paid_by(&payment("J. Smith", "70.00", "Milk"));
-    assert!(paid.contains(&5), "known bug: a payment that shares nothing with its invoice is missed");
 }
 
 #[test]

@@ -285,7 +285,7 @@ fn a_scale_in_a_cells_format_is_not_lost_beside_its_currency() {
 #[test]
 fn a_sum_without_a_known_label_counts_as_evidence() {
     let with = |sum| [format!("Firm,Ref,Open\nMill,1,10.00\n{sum}")];
-    all_give("DE1 1 1000", with(",,10.00"));
+    all_give("DE1 1 1000, DE1 2 500", with("Mill,2,5.00\n,,15.00"));
     all_give("DE1 1 1000", with(",,0.00"));
     all_give("DE1 1 1000, wrong_total", with(",,12.00"));
     all_give("other_currency", with(",,£10.00"));

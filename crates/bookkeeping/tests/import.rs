@@ -510,3 +510,27 @@ fn only_the_firms_own_row_says_what_is_booked() {
         assert_eq!((import.booked_through, import.items.len()), (run, items), "{row}");
     }
 }
+
+#[test]
+fn of_two_copies_of_an_einvoice_the_earlier_due_date_counts() {
+    let due = |date| {
+        text("einvoices/ubl.xml").replace("</Invoice>", &format!("<DueDate>{date}</DueDate></Invoice>"))
+    };
+    let sources =
+        ["2026-12-20", "2026-12-15"].map(|date| Source::new(format!("{date}.xml"), due(date).into()));
+    assert_eq!(import(&sources, FIRM, &settings()).items[0].invoice.due, "2026-12-15");
+}
+
+#[test]
+fn an_einvoice_that_a_later_one_names_is_left_out() {
+    let earlier = text("einvoices/ubl.xml");
+    let names = "<BillingReference><InvoiceDocumentReference><ID>P-2026-118</ID></InvoiceDocumentReference></BillingReference>";
+    let later =
+        earlier.replace("P-2026-118", "P-2026-119").replace("</Invoice>", &format!("{names}</Invoice>"));
+    let sources = [Source::new("later.xml", later.into()), Source::new("earlier.xml", earlier.into())];
+    for sources in [&sources[..], &sources[..1]] {
+        let import = import(sources, FIRM, &settings());
+        assert!(import.items.is_empty());
+        assert_eq!(Vec::from_iter(import.closed.iter().map(|it| &*it.2)), ["P2026-118"]);
+    }
+}

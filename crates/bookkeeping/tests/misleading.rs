@@ -87,6 +87,22 @@ fn a_row_that_a_filter_hides_is_not_sent() {
 }
 
 #[test]
+fn a_hidden_row_without_cells_hides_nothing_after_it() {
+    let row =
+        |cells: [&str; 3]| cells.map(|it| format!("<c t='inlineStr'><is><t>{it}</t></is></c>")).concat();
+    for hidden in ["<row hidden='1'/>", "<row hidden='1'><c/></row>"] {
+        // As Excel writes a drop-down list, after the rows.
+        let list = "</sheetData><extLst><xm:f>Lists!A1</xm:f></extLst><sheetData>";
+        let rows = format!(
+            "<row>{}</row><row>{}</row>{hidden}{list}",
+            row(["Firm", "Ref", "Open"]),
+            row(["Mill", "1", "1.00"])
+        );
+        assert_eq!(read(writers::workbook_of(1, &rows, "", "")), "Payable 1 100");
+    }
+}
+
+#[test]
 fn a_hidden_row_counts_only_in_a_sheet_that_is_read() {
     let sheet = |hidden, number| {
         let cell = |it| format!("<c t='inlineStr'><is><t>{it}</t></is></c>");
@@ -311,7 +327,7 @@ fn a_currency_is_seen_in_a_second_column_a_heading_and_a_sheets_name() {
 #[test]
 fn a_column_that_nobody_chose_does_not_leave_good_invoices_out() {
     let files = [
-        "Firm;Ref;Open;Valuta\nMill;1;1,00;04.01.2027",
+        "Firm;Ref;Open;Datum\nMill;1;1,00;04.01.2027",
         "Firm;Ref;Open;Währung\nMill;1;1,00;Euro",
         "Firm;Ref;Open;Tipo\nMill;1;1,00;FT",
     ];
@@ -583,10 +599,16 @@ fn a_title_that_is_added_to_a_known_report_is_asked_about() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: a unit that nothing tells from a name is passed over")]
 fn a_unit_is_told_from_a_town() {
+    assert!(!is_read_beside_a_town("Pula") && !is_read_beside_a_town("Córdoba"));
+}
+
+#[test]
+#[should_panic(expected = "known bug: a unit that nothing tells from a name is passed over")]
+fn a_unit_in_an_unlisted_language_is_told_from_a_town() {
+    // Swahili for "thousands".
     assert!(
-        !is_read_beside_a_town("Pula"),
+        !is_read_beside_a_town("Maelfu"),
         "known bug: a unit that nothing tells from a name is passed over"
     );
 }

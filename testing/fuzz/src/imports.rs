@@ -90,7 +90,12 @@ pub const EINVOICE: Target = Target {
 pub const BANK_STATEMENT: Target = Target {
     name: "bank-statement",
     seeds: || {
-        vec![records::join(fixtures!["camt.053.xml", "einvoices/ubl.xml"].into_iter().map(|it| (0, it)))]
+        let unclear = "<Document><BkToCstmrStmt><GrpHdr><MsgPgntn><PgNb>2</PgNb></MsgPgntn></GrpHdr><Stmt>\
+            <StmtPgntn><PgNb>1</PgNb></StmtPgntn><Ntry><Amt Ccy='EUR'>640</Amt><CdtDbtInd>DBIT</CdtDbtInd>\
+            <NtryDtls><Btch><PmtInfId>1</PmtInfId></Btch></NtryDtls></Ntry></Stmt></BkToCstmrStmt></Document>";
+        let pairs =
+            [fixtures!["camt.053.xml", "einvoices/ubl.xml"], vec![unclear.into(), writers::UBL.into()]];
+        pairs.map(|files| records::join(files.into_iter().map(|it| (0, it)))).into()
     },
     run: |input| {
         let files = records::split(input).take(2).map(|(_, file)| Source::new("file.xml", file.into()));
@@ -99,7 +104,7 @@ pub const BANK_STATEMENT: Target = Target {
         let firm = Firm { id: "DE800000000", currency: "EUR", is_outsider: &|_| false };
         let found = import(&files, firm, &Settings::default());
         let einvoices = found.files.iter().filter(|file| file.is_einvoice()).count();
-        assert!(found.items.len() + found.closed.len() <= einvoices);
+        assert!(found.items.len() + found.contradicted.len() + found.in_doubt.len() <= einvoices);
     },
     memory: (4, 200),
 };

@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use gridlock_bookkeeping::{Import, Severity, Source};
+use gridlock_bookkeeping::{FileSummary, Import, Severity, Source};
 use gridlock_client::rules::{Change, Extent, Files, Sender};
 use gridlock_client::{Error, Firm, Sent};
 use gridlock_protocol::{Account, Digest, SERVERS};
@@ -87,12 +87,19 @@ impl Round<'_> {
         if given.has_fingerprint(self.done.sent) {
             let taken = self.session.taken();
             let was_rejected = self.done.was_rejected(&taken) && !given.has_fingerprint(taken.by_hand);
-            if !self.done.is_sent_in_part && !was_rejected {
+            let is_all_sent = !self.done.is_sent_in_part && !was_rejected;
+            // The firm may have answered a question since.
+            let settings = Some(self.settings()?);
+            if is_all_sent && self.done.settings == settings {
                 return all;
             }
             let import = self.session.import(&given.sources)?;
-            // The firm may have answered a question since.
-            if self.done.settings == Some(self.settings()?)
+            // Only a bank statement raises questions that are no errors.
+            if is_all_sent && !import.files.iter().any(FileSummary::is_bank_statement) {
+                self.done.settings = settings;
+                return all;
+            }
+            if self.done.settings == settings
                 && [self.done.is_sent_in_part, self.done.is_refused] == damage(&import, all.is_ok())
             {
                 self.import = Some(import);

@@ -240,7 +240,10 @@ impl Send {
         let is_all_booked =
             self.booked_through > Some(0) && !self.add && import.files.iter().any(is_an_export);
         let closes_some = !import.amendments.is_empty() || !import.closed.is_empty();
-        let are_paid = import.findings.iter().any(|it| matches!(it.problem, Problem::Paid { .. }));
+        let are_paid = import
+            .findings
+            .iter()
+            .any(|it| matches!(it.problem, Problem::Paid { .. } | Problem::InDoubt { .. }));
         let is_meant =
             (self.add && closes_some) || are_paid || is_all_booked || import.booked_through.is_some();
         let is_empty = import.items.is_empty() && import.credits.is_empty() && !is_meant;

@@ -153,13 +153,14 @@ fn a_paid_row_of_another_contact_leaves_a_bill_with_its_number_alone() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: a credit that only an unknown column marks is read as a debt")]
 fn a_credit_is_never_read_as_a_debt() {
     let a = Desk::new();
     a.run("contact Mill B");
     a.run("columns --name Supplier --number Ref --amount Outstanding");
     // In this firm's accounts, a 2 under Feld7 means a credit.
     a.write("bills.csv", "Supplier,Ref,Outstanding,Feld7\nMill,1,90.00,1\nMill,2,40.00,2\n");
-    let debts = a.run("check --payables bills.csv")["invoices"].as_array().unwrap().len();
-    assert!(debts < 2, "known bug: a credit that only an unknown column marks is read as a debt");
+    assert_eq!(a.error_of("check --payables bills.csv"), "findings");
+    a.run("meaning payables Feld7 1 debt");
+    a.run("meaning payables Feld7 2 no-debt");
+    assert_eq!(a.run("check --payables bills.csv")["payables"], json!({"count": 1, "amount_cents": 9000}));
 }

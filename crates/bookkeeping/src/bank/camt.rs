@@ -1,24 +1,34 @@
 //! ISO 20022's camt.053, and camt.052 and camt.054, which have the same entries. It reads versions 2 and later.
 
 use gridlock_book::Side;
+use jiff::civil::Date;
 use roxmltree::Node;
 
-use super::Payment;
+use super::gaps::{Page, Sum};
+use super::purpose::{Purpose, speaks_of_a_batch};
+use super::{Message, Payment};
 use crate::Problem;
 use crate::record::Reading;
+use crate::settings::key;
 use crate::statement::ACCOUNT;
-use crate::xml::{Lines, cents, date, select, text, text_at};
+use crate::words::is_filler;
+use crate::xml::{Lines, cents, date, select, text, text_at, whole_text};
 
 pub(crate) const FORMAT: &str = "bank statement (camt)";
 
 const STATEMENTS: [&str; 3] = ["BkToCstmrStmt/Stmt", "BkToCstmrAcctRpt/Rpt", "BkToCstmrDbtCdtNtfctn/Ntfctn"];
 const AMOUNTS: [&str; 3] = ["AmtDtls/InstdAmt/Amt", "AmtDtls/TxAmt/Amt", "Amt"];
-const REFERENCES: [&str; 5] = [
-    "RmtInf/Strd/RfrdDocInf/Nb",
-    "RmtInf/Strd/CdtrRefInf/Ref",
-    "RmtInf/Strd/AddtlRmtInf",
-    "Refs/EndToEndId",
-    "AddtlTxInf",
+const TEXTS: [&str; 4] =
+    ["RmtInf/Strd/RfrdDocInf/Nb", "RmtInf/Strd/CdtrRefInf/Ref", "RmtInf/Strd/AddtlRmtInf", "AddtlTxInf"];
+const CODES: [&str; 4] = ["BkTxCd/Domn/Fmly/Cd", "BkTxCd/Domn/Fmly/SubFmlyCd", "BkTxCd/Prtry/Cd", "Purp/Cd"];
+/// Of a transfer or a direct debit that has come back.
+const RETURN_CODES: [&str; 3] = ["RRTN", "UPDD", "ARET"];
+const IDS_OF_ENTRY: [&str; 5] = [
+    "AcctSvcrRef",
+    "AddtlInfInd/MsgId",
+    "NtryDtls/Btch/MsgId",
+    "NtryDtls/Btch/PmtInfId",
+    "NtryDtls/TxDtls/Refs/PmtInfId",
 ];
 
 /// Unless the document is something else.
@@ -27,51 +37,155 @@ pub(crate) fn read(root: Node, currency: &str) -> Option<Reading> {
     // A setoff is no payment, and is subtracted anyway.
     statements.retain(|&statement| text_at(statement, "Acct/Id/Othr/Id") != ACCOUNT);
     let mut reading = Reading { format: FORMAT, ..Reading::default() };
+    let mut message = Message::default();
+    let id = text_at(root, "*/GrpHdr/MsgId");
+    let created = select(root, "*/GrpHdr/CreDtTm").pop().and_then(|it| date(it).ok()?);
+    if let Some(pagination) = select(root, "*/GrpHdr/MsgPgntn").pop() {
+        let ids = statements.iter().flat_map(|&it| ids_of_statement(it)).chain([id.clone()]);
+        let ids = ids.map(|it| format!("message {it}")).collect();
+        message.pages.extend(page(pagination, Lines::default().of_next(pagination), ids, &id, created));
+    }
     let mut lines = Lines::default();
-    for entry in statements.into_iter().flat_map(|statement| select(statement, "Ntry")) {
-        let line = lines.of_next(entry);
-        match payments(entry, line, currency) {
-            Ok(payments) => reading.payments.extend(payments),
-            Err(problem) => reading.problems.push((line, problem)),
+    for statement in statements {
+        let paginations = ["StmtPgntn", "RptPgntn", "NtfctnPgntn"].map(|path| select(statement, path).pop());
+        if let Some(pagination) = paginations.into_iter().flatten().next() {
+            let (line, ids) = (lines.of_next(statement), ids_of_statement(statement));
+            message.pages.extend(page(pagination, line, ids, &text_at(statement, "Id"), created));
+        }
+        for entry in select(statement, "Ntry") {
+            let line = lines.of_next(entry);
+            if let Err(problem) = read_entry(entry, line, currency, &id, &mut message) {
+                reading.problems.push((line, problem));
+            }
         }
     }
-    Some(reading)
+    Some(Reading { message: Some(message), ..reading })
 }
 
-fn payments(entry: Node, line: usize, currency: &str) -> Result<Vec<Payment>, Problem> {
+fn page(pagination: Node, line: usize, ids: Vec<String>, id: &str, created: Option<Date>) -> Option<Page> {
+    let number = text_at(pagination, "PgNb").parse().ok()?;
+    let name = created.map_or_else(|| key(id), |date| format!("{} on {date}", key(id)));
+    Some(Page { line, number, is_last: is_set(pagination, "LastPgInd"), ids, name, created })
+}
+
+fn ids_of_statement(statement: Node) -> Vec<String> {
+    let account = key(&text_at(statement, "Acct/Id"));
+    let id = |path| Some(format!("{account} {path} {}", text(select(statement, path).pop()?)));
+    ["Id", "ElctrncSeqNb"].into_iter().filter_map(id).collect()
+}
+
+fn read_entry(
+    entry: Node,
+    line: usize,
+    currency: &str,
+    message_id: &str,
+    message: &mut Message,
+) -> Result<(), Problem> {
     // The payment that it takes back may be made again, so its invoice stays out.
-    if ["true", "1"].contains(&&*text_at(entry, "RvslInd")) {
-        return Ok(Vec::new());
+    if is_a_return(entry) {
+        return Ok(());
     }
     let side = side(entry).ok_or(Problem::Missing("payment's direction"))?;
     let dates = ["BookgDt/*", "ValDt/*"].into_iter().flat_map(|path| select(entry, path)).map(date);
     let date = dates.collect::<Result<Vec<_>, _>>()?.into_iter().flatten().max();
     let transactions = select(entry, "NtryDtls/TxDtls");
-    let stated = select(entry, "NtryDtls/Btch/NbOfTxs").into_iter().filter_map(|it| text(it).parse().ok());
-    let stated = stated.fold(0, usize::saturating_add);
-    if stated > transactions.len().max(1) {
-        return Err(Problem::Batch(stated));
+    if !transactions.is_empty() && transactions.iter().all(|&it| is_a_return(it)) {
+        return Ok(());
     }
-    let is_single = transactions.len() <= 1;
-    let payment = |transaction| {
-        let side = self::side(transaction).unwrap_or(side);
-        let mut cents = amount(transaction, currency)?;
-        let mut texts = texts(transaction);
-        if is_single {
+    let booked = select(entry, "Amt").pop();
+    let booked_cents = booked.and_then(|it| cents(it).ok()).map_or(0, i64::unsigned_abs);
+    let entry_codes = codes(entry);
+    // `is_all` if it stands for the whole entry.
+    let payment = |node, is_all: bool, is_batch: bool| {
+        let side = self::side(node).unwrap_or(side);
+        let mut cents = amount(node, currency)?;
+        let mut texts = texts(node);
+        if is_all {
             cents = cents.or(amount(entry, currency)?);
-            texts.push(text_at(entry, "AddtlNtryInf"));
+            texts.extend(select(entry, "AddtlNtryInf").into_iter().map(whole_text));
         }
-        Ok(Payment {
+        texts.retain(|it| !is_filler(it));
+        Ok::<_, Problem>(Payment {
             line,
             side,
             cents,
+            booked_cents,
             date,
-            names: names(transaction, side),
-            account: account(transaction, side),
+            names: names(node, side),
+            account: account(node, side),
+            id: text_at(node, "Refs/EndToEndId"),
+            purpose: Purpose::of(&[codes(node), entry_codes.clone()].concat(), &texts, is_batch),
             texts,
+            batch: None,
         })
     };
-    if transactions.is_empty() { vec![entry] } else { transactions }.into_iter().map(payment).collect()
+    let is_single = transactions.len() <= 1;
+    let nodes = if transactions.is_empty() { &[entry][..] } else { &transactions };
+    let listed = nodes.iter().filter(|&&it| !is_a_return(it)).map(|&it| payment(it, is_single, false));
+    let mut payments = listed.collect::<Result<Vec<_>, _>>()?;
+
+    let mut ids = Vec::from_iter(IDS_OF_ENTRY.iter().flat_map(|path| select(entry, path)).map(text));
+    let is_listed = lists_all(entry, &transactions, &payments);
+    ids.extend(is_listed.then(|| message_id.to_owned()));
+    ids.retain(|it| !is_filler(it));
+    ids.sort();
+    ids.dedup();
+    let sum = Sum { side, cents: booked_cents, date, ids };
+    if is_listed {
+        message.listed.push(sum);
+    } else {
+        // One transaction without a party only describes the batch.
+        let is_of_batch = is_single && !payments.iter().any(Payment::has_a_party);
+        payments.retain(|_| !is_of_batch);
+        let whole = payment(if is_of_batch { nodes[0] } else { entry }, true, true)?;
+        payments.push(Payment { cents: amount(entry, currency)?, batch: Some(sum), ..whole });
+    }
+    message.payments.extend(payments);
+    Ok(())
+}
+
+/// Whether an entry shows each payment that it stands for. All that marks a batch is optional.
+fn lists_all(entry: Node, transactions: &[Node], payments: &[Payment]) -> bool {
+    let has = |path| !select(entry, path).is_empty();
+    let counts = select(entry, "NtryDtls/Btch/NbOfTxs").into_iter().filter_map(|it| text(it).parse().ok());
+    let count = counts.reduce(usize::saturating_add);
+    let is_marked = has("NtryDtls/Btch") || has("AddtlInfInd");
+    let is_blank = |it: &Payment| !it.has_a_party() && it.texts.is_empty();
+    match (count, payments) {
+        _ if payments.iter().any(|it| is_blank(it) && it.purpose == Purpose::Unknown) => false,
+        (Some(count), _) => count <= transactions.len().max(1),
+        (None, [only]) if !only.has_a_party() && only.texts.iter().any(|it| speaks_of_a_batch(it)) => false,
+        (None, [only]) if !only.has_a_party() && is_marked => false,
+        (None, [_]) if !is_marked => true,
+        (None, _) => !falls_short(entry, transactions).unwrap_or(false),
+    }
+}
+
+/// Whether the transactions and the bank's charges come to less than their entry, if all have amounts in its currency.
+fn falls_short(entry: Node, transactions: &[Node]) -> Option<bool> {
+    let booked = select(entry, "Amt").pop()?;
+    let currency = booked.attribute("Ccy")?;
+    let amounts = transactions.iter().map(|&it| amount(it, currency).ok()?).collect::<Option<Vec<_>>>()?;
+    let charges =
+        ["Chrgs/Amt", "Chrgs/Rcrd/Amt", "NtryDtls/TxDtls/Chrgs/Amt", "NtryDtls/TxDtls/Chrgs/Rcrd/Amt"];
+    let charges = charges.iter().flat_map(|path| select(entry, path)).filter_map(|it| cents(it).ok());
+    let listed = amounts.into_iter().chain(charges.map(i64::unsigned_abs)).fold(0, u64::saturating_add);
+    Some(listed < cents(booked).ok()?.unsigned_abs())
+}
+
+/// Of an entry or a transaction. A reversal is one too.
+fn is_a_return(node: Node) -> bool {
+    is_set(node, "RvslInd")
+        || !text_at(node, "RtrInf").is_empty()
+        || codes(node).iter().any(|code| RETURN_CODES.contains(&code.as_str()))
+}
+
+fn is_set(node: Node, path: &str) -> bool {
+    ["true", "1"].contains(&&*text_at(node, path))
+}
+
+fn codes(node: Node) -> Vec<String> {
+    CODES.iter().map(|path| text_at(node, path)).collect()
 }
 
 fn side(node: Node) -> Option<Side> {
@@ -97,6 +211,7 @@ fn names(transaction: Node, side: Side) -> Vec<String> {
     parties
         .filter_map(|party| select(party, "Nm").pop().or(select(party, "Pty/Nm").pop()))
         .map(text)
+        .filter(|name| !is_filler(name))
         .collect()
 }
 
@@ -109,11 +224,11 @@ fn account(transaction: Node, side: Side) -> String {
 }
 
 fn texts(transaction: Node) -> Vec<String> {
-    let mut texts = Vec::from_iter(select(transaction, "RmtInf/Ustrd").into_iter().map(text));
+    let mut texts = Vec::from_iter(select(transaction, "RmtInf/Ustrd").into_iter().map(whole_text));
     if texts.len() > 1 {
         // Some banks break the lines in the middle of a number.
         texts.push(texts.concat());
     }
-    texts.extend(REFERENCES.iter().flat_map(|path| select(transaction, path)).map(text));
+    texts.extend(TEXTS.iter().flat_map(|path| select(transaction, path)).map(whole_text));
     texts
 }

@@ -1,138 +1,222 @@
-//! Which invoices a payment may have paid.
-//!
-//! An invoice that is wrongly taken for paid loses its setoffs, and one that is wrongly taken for open may be settled
-//! twice. So a payment takes out the invoices that it names, and unless those plainly account for all of it, every
-//! earlier one that it may be for. `journal/ledgers.md` has the alternatives.
+//! The payments of all statements against a firm's invoices: which are paid, and of which that cannot be told.
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
-use gridlock_book::{Entry, Invoice, Side, normalise_number};
+use gridlock_book::{Entry, Invoice, Side, normalise_firm_id, normalise_number};
 use jiff::civil::Date;
 
-use super::{Alias, Payment};
-use crate::Place;
+use super::evidence::Debts;
+use super::gaps::Contents;
+use super::weighing::{CannotTell, Party, Unknown, weigh};
+use super::{Clues, Message, Payment};
+use crate::bounds::value;
+use crate::meaning::Meaning;
+use crate::record::{Identity, Parties, Record, identity};
 use crate::settings::key;
-use crate::words::stem_of_name;
+use crate::table::wording;
+use crate::{Finding, Money, Place, Problem, Question, Settings, plain_number};
 
-/// Of words and groups of digits in one number.
-const MAX_PARTS: usize = 8;
-/// A shorter number may be a day or a month.
-const TELLING_LENGTH: usize = 3;
-/// A shorter number may be a year or another firm's, so it counts only beside the firm's name.
-const UNMISTAKABLE_LENGTH: usize = 5;
+/// An e-invoice's side, the other firm's name, its normalised number and its amount. That needs no contacts.
+type Document = (Side, String, String, u64);
 
-/// What some invoices have in common. Payments point at whole groups, so the work does not grow with pairs.
-#[derive(Clone, PartialEq, Eq, Hash)]
-enum Group {
-    Number(String),
-    /// The stem of its name.
-    Firm(String),
-    FirmAndNumber(String, String),
-    Cents(u64),
-}
-
-impl Group {
-    fn all_of(invoice: &Invoice) -> [Self; 4] {
-        let firm = stem_of_name(&invoice.name);
-        let number = normalise_number(&invoice.number);
-        [
-            Self::FirmAndNumber(firm.clone(), number.clone()),
-            Self::Number(number),
-            Self::Firm(firm),
-            Self::Cents(invoice.amount_cents),
-        ]
-    }
+fn document(invoice: &Invoice) -> Document {
+    (invoice.side, invoice.name.clone(), normalise_number(&invoice.number), invoice.amount_cents)
 }
 
 #[derive(Default)]
 pub(crate) struct Payments {
-    /// Those of all statements, each with its file's name.
-    all: Vec<(Arc<str>, Payment)>,
-    /// By the [`key`] of each [`Alias`], the stems of its firms' names.
-    aliases: HashMap<(Side, String), HashSet<String>>,
+    /// Each with its file's name.
+    messages: Vec<(Arc<str>, Message)>,
+    einvoices: HashMap<Document, (Place, Clues)>,
+    set_off_cents: HashMap<Identity, u64>,
+    settings: Settings,
 }
 
 #[derive(Default)]
 pub(crate) struct Paid {
-    /// For each group that payments point at: the latest date of issue that they reach, and where.
-    reached: HashMap<(Side, Group), (Date, Place)>,
+    by: HashMap<Identity, Place>,
     /// The largest payment that is plainly for an invoice. They are not added up, since two files may show the same.
     cents: HashMap<Entry, u64>,
 }
 
-/// What one payment is for.
-struct Purpose {
-    /// Each with the latest date of issue that it reaches.
-    groups: Vec<(Group, Date)>,
-    /// How much of it is for which invoice, where that is plain.
-    shares: Vec<(Entry, u64)>,
+/// What the statements cannot tell.
+#[derive(Default)]
+pub(crate) struct Doubts {
+    /// The invoices that wait, each with the entry that may have paid it.
+    pub held: HashMap<Identity, Place>,
+    /// What the firm is asked, each at its first entry, and how many invoices wait for that.
+    pub questions: Vec<(Finding, usize)>,
+}
+
+/// What an entry or a missing page says of some invoices, given the firm's answers.
+enum Outcome {
+    Paid { invoices: Vec<usize>, shares: Vec<(usize, u64)> },
+    CannotTell(Problem, CannotTell),
 }
 
 impl Payments {
-    pub fn add(&mut self, file: &Arc<str>, payments: Vec<Payment>) {
-        self.all.extend(payments.into_iter().map(|payment| (file.clone(), payment)));
+    pub fn add(&mut self, file: &Arc<str>, message: Option<Message>) {
+        self.messages.extend(message.map(|it| (file.clone(), it)));
     }
 
-    pub fn learn(&mut self, aliases: Vec<Alias>) {
-        let is_telling = |it: &Alias| it.text.matches(char::is_numeric).count() >= UNMISTAKABLE_LENGTH;
-        for Alias { side, text, name } in aliases.into_iter().filter(is_telling) {
-            self.aliases.entry((side, key(&text))).or_default().insert(stem_of_name(&name));
+    /// The clues are for the payable and for the receivable that an e-invoice may be.
+    pub fn learn(&mut self, record: &Record, place: &Place, clues: [Clues; 2]) {
+        let Parties::Document { seller, buyer } = &record.parties else { return };
+        let number = normalise_number(&plain_number(&record.number));
+        for ((side, party), clues) in
+            [(Side::Payable, seller), (Side::Receivable, buyer)].into_iter().zip(clues)
+        {
+            let document = (side, party.name.clone(), number.clone(), record.amount_cents.unsigned_abs());
+            self.einvoices.entry(document).or_insert((place.clone(), clues));
         }
     }
 
-    /// The stems of the names of the firms that a payment may be with. Several may share an account, so that counts
-    /// only if no name is known.
-    fn firms(&self, payment: &Payment, is_known: impl Fn(&String) -> bool) -> HashSet<String> {
-        let named = HashSet::from_iter(payment.names.iter().map(|it| stem_of_name(it)).filter(&is_known));
-        if !named.is_empty() {
-            return named;
+    /// Takes the firm's answers and setoffs, if there is a statement to weigh with them.
+    pub fn consult(&mut self, settings: &Settings, setoffs: &dyn Fn() -> Vec<(Invoice, u64)>) {
+        if !self.messages.is_empty() {
+            self.settings = settings.clone();
+            self.set_off_cents =
+                setoffs().iter().map(|(invoice, cents)| (identity(invoice), *cents)).collect();
         }
-        let texts = payment.texts.iter().chain([&payment.account]);
-        let aliased = texts.filter_map(|text| self.aliases.get(&(payment.side, key(text))));
-        aliased.flatten().filter(|firm| is_known(firm)).cloned().collect()
     }
 
-    /// Matches them with these invoices, unless there are no payments.
-    pub fn against<'a>(&self, invoices: impl Iterator<Item = &'a Invoice>) -> Option<Paid> {
-        if self.all.is_empty() {
-            return None;
-        }
-        let mut smallest = HashMap::<_, &Invoice>::new();
-        for invoice in invoices {
-            for group in Group::all_of(invoice) {
-                let kept = smallest.entry((invoice.side, group)).or_insert(invoice);
-                *kept = std::cmp::min_by_key(*kept, invoice, |it| it.amount_cents);
-            }
-        }
+    /// Where its e-invoice is, if that is among the files.
+    pub fn place_of(&self, invoice: &Invoice) -> Option<&Place> {
+        self.einvoices.get(&document(invoice)).map(|(place, _)| place)
+    }
+
+    /// Which of these invoices are paid.
+    pub fn paid(&self, invoices: &[&Invoice]) -> Paid {
         let mut paid = Paid::default();
-        for (file, payment) in &self.all {
-            let find = |group: &Group| smallest.get(&(payment.side, group.clone())).copied();
-            let firms =
-                self.firms(payment, |firm| !firm.is_empty() && find(&Group::Firm(firm.clone())).is_some());
-            let Purpose { groups, shares } = payment.purpose(&firms, find);
-            for (entry, cents) in shares {
-                let largest = paid.cents.entry(entry).or_default();
-                *largest = cents.max(*largest);
+        for (side, debts) in self.debts(invoices) {
+            let mut places = vec![None; debts.all.len()];
+            self.for_each_outcome(side, &debts, |place, outcome| {
+                let Outcome::Paid { invoices, shares } = outcome else { return };
+                for at in invoices {
+                    places[at].get_or_insert_with(|| place.clone());
+                }
+                for (at, cents) in shares {
+                    places[at] = Some(place.clone());
+                    let largest = paid.cents.entry(debts.all[at].invoice.entry()).or_default();
+                    *largest = cents.max(*largest);
+                }
+            });
+            paid.by.extend(by_identity(&debts, places));
+        }
+        paid
+    }
+
+    /// Of which `open` invoices it cannot be told. The `others` only help to explain payments.
+    pub fn doubts(&self, open: &[&Invoice], others: &[&Invoice]) -> Doubts {
+        let mut doubts = Doubts::default();
+        let mut asked = HashMap::new();
+        for (side, debts) in self.debts(&[open, others].concat()) {
+            let open = HashSet::<_>::from_iter(open.iter().map(|it| identity(it)));
+            let is_open = Vec::from_iter(debts.all.iter().map(|it| open.contains(&identity(it.invoice))));
+            let mut places = vec![None; debts.all.len()];
+            self.for_each_outcome(side, &debts, |place, outcome| {
+                let Outcome::CannotTell(problem, CannotTell { concerned, held, .. }) = outcome else {
+                    return;
+                };
+                if !concerned.iter().any(|&at| is_open[at]) {
+                    return;
+                }
+                let question = *asked.entry(problem.to_string()).or_insert(doubts.questions.len());
+                if question == doubts.questions.len() {
+                    doubts.questions.push((Finding { place: place.clone(), problem }, 0));
+                }
+                for at in held.into_iter().filter(|&at| is_open[at]) {
+                    doubts.questions[question].1 += usize::from(places[at].is_none());
+                    places[at].get_or_insert_with(|| place.clone());
+                }
+            });
+            doubts.held.extend(by_identity(&debts, places));
+        }
+        doubts
+    }
+
+    /// Of each side, unless there is no statement.
+    fn debts<'a>(&self, invoices: &[&'a Invoice]) -> Vec<(Side, Debts<'a>)> {
+        let of_side = |side| {
+            let mut debts = Debts::default();
+            let no_clues = Clues::default();
+            for invoice in invoices.iter().filter(|it| it.side == side) {
+                let clues = self.einvoices.get(&document(invoice)).map_or(&no_clues, |(_, clues)| clues);
+                debts.add(invoice, self.set_off_cents.get(&identity(invoice)).copied().unwrap_or(0), clues);
             }
-            for (group, until) in groups {
-                let group = (payment.side, group);
-                if paid.reached.get(&group).is_none_or(|(other, _)| *other < until) {
-                    paid.reached.insert(group, (until, Place { file: file.clone(), line: payment.line }));
+            (side, debts)
+        };
+        Side::BOTH.into_iter().filter(|_| !self.messages.is_empty()).map(of_side).collect()
+    }
+
+    fn for_each_outcome(&self, side: Side, debts: &Debts, mut found: impl FnMut(&Place, Outcome)) {
+        let contents = Contents::of(self.messages.iter().map(|(_, message)| message));
+        let party = |id: &Option<String>| {
+            let firm = id.as_ref().and_then(|id| debts.firms.get(&normalise_firm_id(id)));
+            firm.map_or(Party::Other, |&firm| Party::Firm(firm))
+        };
+        let contacts = HashMap::<_, _>::from_iter(
+            self.settings.contacts.iter().map(|(name, id)| (key(name), party(id))),
+        );
+        for (at, (file, message)) in self.messages.iter().enumerate() {
+            for payment in message.payments.iter().filter(|it| it.side == side) {
+                if payment.batch.as_ref().is_some_and(|batch| contents.lists(batch, at)) {
+                    continue;
+                }
+                let place = Place { file: file.clone(), line: payment.line };
+                let name = payment.party();
+                let party = contacts.get(&key(&name)).copied().unwrap_or(Party::Unknown);
+                let verdict = weigh(payment, party, payment.batch.is_some(), debts);
+                found(
+                    &place,
+                    Outcome::Paid { invoices: Vec::from_iter(verdict.paid), shares: verdict.shares },
+                );
+                for doubt in verdict.doubts.into_iter().filter(|it| !it.concerned.is_empty()) {
+                    let question = Question::new(side, Question::PAYMENT, &payment.description());
+                    let outcome = match doubt.unknown {
+                        Unknown::Payments => self.answered(Problem::Batch, question, doubt),
+                        Unknown::Party if !key(&name).is_empty() => {
+                            Outcome::CannotTell(Problem::UnknownParty(name.clone()), doubt)
+                        }
+                        Unknown::Party | Unknown::Invoices => {
+                            self.answered(Problem::UnclearPayment, question, doubt)
+                        }
+                    };
+                    found(&place, outcome);
+                }
+            }
+            for page in &message.pages {
+                for number in contents.missing_beside(page) {
+                    let is_earlier = |&at: &usize| debts.all[at].issued <= page.created.unwrap_or(Date::MAX);
+                    let held = Vec::from_iter((0..debts.all.len()).filter(is_earlier));
+                    let doubt = CannotTell { unknown: Unknown::Payments, concerned: held.clone(), held };
+                    let question =
+                        Question::new(side, Question::PAYMENT, &format!("page {number} of {}", page.name));
+                    let place = Place { file: file.clone(), line: page.line };
+                    found(&place, self.answered(Problem::MissingPage, question, doubt));
                 }
             }
         }
-        Some(paid)
     }
+
+    fn answered(&self, ask: fn(Question) -> Problem, question: Question, doubt: CannotTell) -> Outcome {
+        match self.settings.meaning(&question) {
+            None => Outcome::CannotTell(ask(question), doubt),
+            Some(Meaning::Debt) => Outcome::Paid { invoices: Vec::new(), shares: Vec::new() },
+            Some(_) => Outcome::Paid { invoices: doubt.held, shares: Vec::new() },
+        }
+    }
+}
+
+fn by_identity(debts: &Debts, places: Vec<Option<Place>>) -> impl Iterator<Item = (Identity, Place)> {
+    debts.all.iter().zip(places).filter_map(|(debt, place)| place.map(|it| (identity(debt.invoice), it)))
 }
 
 impl Paid {
     /// Where a payment is that may be for this invoice.
     pub fn by(&self, invoice: &Invoice) -> Option<&Place> {
-        let issued = invoice.issued.parse().unwrap_or(Date::MIN);
-        let mut reached =
-            Group::all_of(invoice).into_iter().filter_map(|it| self.reached.get(&(invoice.side, it)));
-        reached.find(|(until, _)| issued <= *until).map(|(_, place)| place)
+        if self.by.is_empty() { None } else { self.by.get(&identity(invoice)) }
     }
 
     /// The invoice, with what is left of it, if a payment is plainly for it.
@@ -143,80 +227,19 @@ impl Paid {
 }
 
 impl Payment {
-    /// `smallest` gives a group's smallest invoice, if it has any.
-    fn purpose<'a>(
-        &self,
-        firms: &HashSet<String>,
-        smallest: impl Fn(&Group) -> Option<&'a Invoice>,
-    ) -> Purpose {
-        let mut numbers = HashMap::<String, bool>::new();
-        for text in &self.texts {
-            for_each_number(text, |number, is_whole| {
-                if smallest(&Group::Number(number.clone())).is_some() {
-                    *numbers.entry(number).or_default() |= is_whole;
-                }
-            });
-        }
-
-        let mut groups = Vec::new();
-        let mut suspects = Vec::from_iter(firms.iter().cloned().map(Group::Firm));
-        let mut named = Vec::new();
-        let mut plainly_named_cents = 0;
-        for (number, is_whole) in numbers {
-            let of_firms = firms.iter().map(|firm| Group::FirmAndNumber(firm.clone(), number.clone()));
-            let of_any = (number.len() >= UNMISTAKABLE_LENGTH).then(|| Group::Number(number.clone()));
-            let Some((invoice, group)) = of_firms.chain(of_any).find_map(|it| Some((smallest(&it)?, it)))
-            else {
-                continue;
-            };
-            if firms.is_empty() {
-                suspects.push(Group::Firm(stem_of_name(&invoice.name)));
-            }
-            if is_whole && (firms.is_empty() || matches!(group, Group::FirmAndNumber(..))) {
-                named.push(invoice.entry());
-                plainly_named_cents += if number.len() >= TELLING_LENGTH { invoice.amount_cents } else { 0 };
-            }
-            // It may have been paid in advance.
-            groups.push((group, Date::MAX));
-        }
-        // Less than the invoices is paid after a setoff, or with a discount.
-        let named_cents: u64 = named.iter().map(|it| it.amount_cents).sum();
-        if let Some(cents) = self.cents.filter(|&cents| cents == named_cents || cents <= plainly_named_cents)
-        {
-            let shares = match named[..] {
-                _ if cents == named_cents => named.iter().map(|&it| (it, it.amount_cents)).collect(),
-                [only] if !firms.is_empty() => vec![(only, cents)],
-                _ => Vec::new(),
-            };
-            return Purpose { groups, shares };
-        }
-        // An account may also be that of a firm whose e-invoices do not name it.
-        if !self.names.iter().any(|name| firms.contains(&stem_of_name(name))) {
-            suspects.extend(self.cents.map(Group::Cents));
-        }
-        groups.extend(suspects.into_iter().map(|group| (group, self.date.unwrap_or(Date::MAX))));
-        Purpose { groups, shares: Vec::new() }
+    /// What the other party is called among the contacts. Where the bank names none, it goes by the words of the text.
+    /// A payer chooses those, and they end up in a command, so nothing is kept that a shell would read.
+    fn party(&self) -> String {
+        let of_text = || self.texts.iter().map(|it| wording(it)).max_by_key(String::len).unwrap_or_default();
+        let name = self.names.last().or(Some(&self.account).filter(|it| !it.is_empty()));
+        let name = name.cloned().unwrap_or_else(of_text);
+        let name = name.replace(['"', '`', '$', '\\', '!', '%', '“', '”', '„'], "");
+        value(name.trim_start_matches(['-', ' '])).into_owned()
     }
-}
 
-/// Gives each stretch of the text that may be a number, normalised, and whether it is whole: `11` in `9.11.26` is not.
-fn for_each_number(text: &str, mut found: impl FnMut(String, bool)) {
-    let chars = Vec::from_iter(text.char_indices());
-    let class = |&(_, c): &(usize, char)| (c.is_alphanumeric(), c.is_numeric());
-    let runs = chars.chunk_by(|a, b| class(a) == class(b)).filter(|run| run[0].1.is_alphanumeric());
-    let end = |&(at, c): &(usize, char)| at + c.len_utf8();
-    let parts = Vec::from_iter(runs.map(|run| run[0].0..end(&run[run.len() - 1])));
-    let is_joined_to_next = |at: usize| {
-        parts.get(at + 1).is_some_and(|next| {
-            text[..parts[at].end].ends_with(char::is_numeric)
-                && ["-", ".", "/"].contains(&&text[parts[at].end..next.start])
-                && text[next.start..].starts_with(char::is_numeric)
-        })
-    };
-    for first in 0..parts.len() {
-        for last in (first..parts.len()).take(MAX_PARTS) {
-            let is_whole = !(first.checked_sub(1).is_some_and(is_joined_to_next) || is_joined_to_next(last));
-            found(normalise_number(&text[parts[first].start..parts[last].end]), is_whole);
-        }
+    /// It is the same in each file that has this payment.
+    fn description(&self) -> String {
+        let amount = Money::cents(self.cents.unwrap_or(self.booked_cents));
+        self.date.map_or_else(|| format!("{amount:#}"), |date| format!("{amount:#} on {date}"))
     }
 }

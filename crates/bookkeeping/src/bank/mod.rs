@@ -1,35 +1,67 @@
 //! Bank statements, which tell what an e-invoice cannot: that it has been paid.
+//!
+//! `camt` reads one file, and `gaps` finds what all files together leave out. For each payment, `evidence` collects what
+//! points to a firm or an invoice, and `weighing` gives the verdict: paid, or cannot tell. `matching` applies that.
 
 pub(crate) mod camt;
+mod evidence;
+mod gaps;
 mod matching;
+mod names;
+mod purpose;
+mod weighing;
 
 use gridlock_book::Side;
 use jiff::civil::Date;
 
+use self::gaps::{Page, Sum};
 pub(crate) use self::matching::{Paid, Payments};
+use self::purpose::Purpose;
 
-/// Money that has left the account, or come into it.
-pub(crate) struct Payment {
-    pub line: usize,
-    /// That of the invoices which it may pay.
-    pub side: Side,
-    /// Unless it is in another currency than the cooperative's.
-    pub cents: Option<u64>,
-    /// A pending one may have none.
-    pub date: Option<Date>,
-    /// Of the other party, and of any for which that acts.
-    pub names: Vec<String>,
-    /// The other party's, or nothing.
-    pub account: String,
-    /// All that may name an invoice.
-    pub texts: Vec<String>,
+/// What one file from a bank holds.
+#[derive(Default)]
+pub(crate) struct Message {
+    payments: Vec<Payment>,
+    /// Of each entry that lists all its payments.
+    listed: Vec<Sum>,
+    pages: Vec<Page>,
 }
 
-/// An account or a reference that an e-invoice asks its payment to have. It tells the firm under any name.
-pub(crate) struct Alias {
-    /// That of the payments in which it does.
-    pub side: Side,
-    pub text: String,
-    /// The firm's, as the e-invoice has it.
-    pub name: String,
+/// Money that has left the account, or come into it.
+struct Payment {
+    line: usize,
+    /// That of the invoices which it may pay.
+    side: Side,
+    /// Unless it is in another currency than the cooperative's.
+    cents: Option<u64>,
+    /// Of its entry, in the account's currency.
+    booked_cents: u64,
+    /// A pending one may have none.
+    date: Option<Date>,
+    /// Of the other party, and of any for which that acts.
+    names: Vec<String>,
+    /// The other party's, or nothing.
+    account: String,
+    /// What the payer or the bank wrote about it, uncut.
+    texts: Vec<String>,
+    /// The payer's own id for it, which may be an invoice's number.
+    id: String,
+    purpose: Purpose,
+    /// If it stands for payments that its entry does not list: how another file would know it.
+    batch: Option<Sum>,
+}
+
+impl Payment {
+    fn has_a_party(&self) -> bool {
+        !self.names.is_empty() || !self.account.is_empty()
+    }
+}
+
+/// What an e-invoice says of one of its parties and of its payment, beyond the invoice that goes into the book.
+#[derive(Default)]
+pub(crate) struct Clues {
+    /// The legal name and the trading name.
+    pub names: Vec<String>,
+    pub accounts: Vec<String>,
+    pub references: Vec<String>,
 }

@@ -10,7 +10,7 @@ use gridlock_book::Side;
 use super::outline::{Group, MAX_DEPTH, Role, rest_of_label};
 use super::sides::side_of_label;
 use super::sums::{Sum, spread};
-use super::units::{UNMISTAKABLE, end_in_a_nations_currency, is_scale, is_unit};
+use super::units::{NAMESAKES, UNMISTAKABLE, end_in_a_nations_currency, is_scale, is_unit};
 use super::wording::{
     self, asides, currency_alone_in, ends_in_a_unit, has_a_firms_name, has_a_scale_in_digits, is_a_remark,
     is_plain, may_name_unit, wording,
@@ -110,6 +110,14 @@ pub(super) struct Currencies {
     doubts: [Option<Problem>; 2],
     /// The same, for the rows whose currency nothing else shows.
     doubts_of_unshown: [Option<Problem>; 2],
+}
+
+impl Currencies {
+    /// Whether the column is one of currencies or scales.
+    pub fn has_units_in(&self, column: usize) -> bool {
+        let unknown = self.unknown_units.iter().map(|(it, _)| it);
+        self.code_columns.iter().chain(&self.unit_columns).chain(unknown).any(|&it| it == column)
+    }
 }
 
 /// A row's amount, with what is known of its unit.
@@ -301,8 +309,9 @@ impl Table<'_> {
                 let is_doubtful = if is_footnote {
                     is_unknown(group.heading)
                 } else {
-                    let is_no_name =
-                        sole_heading == Some(group.start) || (is_by_currency && self.heads_rows(group));
+                    let is_no_name = sole_heading == Some(group.start)
+                        || (is_by_currency && self.heads_rows(group))
+                        || (NAMESAKES.has(group.heading) && found.of_heading[group.start].is_none());
                     self.is_a_remark(group, is_no_name)
                 };
                 texts.push((group.heading.to_owned(), is_doubtful));

@@ -1,9 +1,10 @@
 //! Due dates in a column that the firm has not chosen, and whose header or cells leave a doubt.
 
 use gridlock_book::Side;
+use jiff::civil::Date;
 
 use super::Row;
-use super::layout::{ISSUED_HEADERS, Layout, cells, is_date, names_due_dates};
+use super::layout::{ENDED, ISSUED_HEADERS, Layout, cells, is_date, names_due_dates};
 use crate::date::{parse_date, parse_day_number};
 use crate::meaning::Meaning;
 use crate::words::WordList;
@@ -14,6 +15,8 @@ static OTHER_DAYS: WordList = WordList::new(
     "ISSUE EMISSION EMISION EMISSAO IZDAJ IZDAVANJ WYSTAWIEN VYSTAVEN POSTING POSTED BOOKING BUCHUNG CREATED \
      MODIFIED UPDATED PRINTED ORDERDATE BESTELLDAT DELIVER LIEFERDAT DISCOUNT SKONTO ESCOMPTE",
 );
+/// As in `Settlement date` and `To be paid by`, which may lie ahead.
+static SETTLING: WordList = WordList::new("SETTLEMENT SETTLEBY BEPAID REGLEMENT");
 /// Whole headers that say only "date" or "invoice date".
 static PLAIN_DATES: WordList = WordList::new(
     "DATA DATO FECHA FECHAFACTURA FECHADEFACTURA DATEFACTURE DATEDEFACTURE DATAFATTURA DATADOCUMENTO FACTUURDATUM \
@@ -30,7 +33,7 @@ pub(super) struct Dues {
 }
 
 impl Dues {
-    pub fn of(layout: &Layout, header: &Row, body: &[Row], settings: &Settings) -> Self {
+    pub fn of(layout: &Layout, header: &Row, body: &[Row], today: Option<Date>, settings: &Settings) -> Self {
         // A layout that is built in has its own header for them.
         if layout.is_sign_known || layout.columns.contains_key(&Field::Due) {
             return Self::default();
@@ -39,10 +42,17 @@ impl Dues {
         let issued =
             layout.columns.get(&Field::Issued).copied().or(header.cells.iter().position(is_of_issue));
         let may_be_due = |&(column, name): &(usize, &str)| {
-            // Alone, it is the day from which German terms run. Further south it follows the date of issue.
-            let is_value_date = issued.is_none() && name.eq_ignore_ascii_case("Valuta");
-            if layout.is_read(column) || is_value_date || is_of_issue(name) || OTHER_DAYS.is_within(name) {
+            if layout.is_read(column) || OTHER_DAYS.is_within(name) {
                 false
+            } else if settings.meaning(&question(name)) == Some(Meaning::Debt) {
+                true
+            } else if ENDED.is_within(name) && !SETTLING.is_within(name) {
+                false
+            } else if is_of_issue(name) {
+                // The issuer's day may begin sooner than the firm's.
+                today
+                    .and_then(|it| it.tomorrow().ok())
+                    .is_some_and(|day| cells(body, column).any(|it| is_after(it, day)))
             } else if mostly(body, column, is_date) {
                 issued.is_none_or(|issued| body.iter().any(|row| may_be_later(row, column, issued)))
             } else {
@@ -93,6 +103,12 @@ fn mostly(body: &[Row], column: usize, fits: fn(&str) -> bool) -> bool {
     let figures = || cells(body, column).filter(|cell| cell.contains(|c| ('1'..='9').contains(&c)));
     let fitting = figures().filter(|cell| fits(cell)).count();
     fitting > 0 && 2 * fitting >= figures().count()
+}
+
+/// Whether the day or the month is first.
+fn is_after(cell: &str, day: Date) -> bool {
+    let readings = [DateOrder::DayFirst, DateOrder::MonthFirst].map(|order| parse_date(cell, order));
+    readings.into_iter().flatten().min().is_some_and(|date| date > day)
 }
 
 /// With the day or the month first. A bill may be due on its day of issue, so the same day counts.

@@ -3,11 +3,12 @@
 use gridlock_book::Side;
 use jiff::civil::Date;
 
+use super::marks::Marks;
 use super::{Entry, Row, Table};
 use crate::date::{is_ambiguous, parse_date, parse_day_number};
 use crate::meaning::Meaning;
 use crate::money::{Amount, AmountError, parse_amount};
-use crate::number::{as_whole_number, is_damaged};
+use crate::number::{as_whole_number, is_damaged, run_named};
 use crate::record::{Kind, Parties, Party, Record};
 use crate::settings::key;
 use crate::workbook::UNCALCULATED;
@@ -27,7 +28,7 @@ impl Table<'_> {
         if let Some(&field) = self.layout.columns.keys().find(|&&field| cell(field) == UNCALCULATED) {
             return Err(Problem::Uncalculated(self.layout.cell(self.header, field).to_owned()));
         }
-        self.amount_in(row, self.layout.columns[&Field::Amount])?;
+        let amount = self.amount_in(row, self.layout.columns[&Field::Amount])?;
         let number = cell(Field::Number).to_owned();
         // A spreadsheet makes 2026.10 into 2026.1, 2026-11 into a date, and may show 42 as RE-42.
         let is_converted =
@@ -43,7 +44,8 @@ impl Table<'_> {
             _ => cell(Field::Name).to_owned(),
         };
         let other = Party { name, id: as_whole_number(cell(Field::Counterparty)).into_owned() };
-        let side = self.side_of(row)?;
+        let says_what_is_booked = amount.cents == 0 && run_named(&number).is_some();
+        let side = if says_what_is_booked { Side::Payable } else { self.side_of(row)? };
         let mut priced = self.price(at, side, &number)?;
 
         // Nobody is asked about a row on which nothing is open.
@@ -81,6 +83,7 @@ impl Table<'_> {
             issued,
             due,
             amends: Vec::new(),
+            follows: Vec::new(),
         })
     }
 
@@ -89,6 +92,10 @@ impl Table<'_> {
         let text = row.cells.get(column).unwrap_or_default();
         let number_in = row.number_in(column);
         match parse_amount(text, number_in.map(|_| DecimalMark::Point).or(self.decimal_mark)) {
+            // The row that says what is booked needs none.
+            _ if text.is_empty() && run_named(self.layout.cell(row, Field::Number)).is_some() => {
+                Ok(Amount { cents: 0, currency: String::new() })
+            }
             _ if text.is_empty() => Err(Problem::Missing("amount")),
             Ok(amount) => Ok(Amount { currency: number_in.map_or(amount.currency, str::to_owned), ..amount }),
             Err(AmountError::Unreadable) => Err(Problem::BadAmount(text.to_owned())),
@@ -159,8 +166,37 @@ impl Table<'_> {
         parse_date(text, order).map(Some).ok_or_else(unreadable)
     }
 
-    /// A row is an invoice only if neither its type nor its status leaves a doubt.
+    /// A row is an invoice only if none of its cells leaves a doubt.
     fn kind_of(&self, row: &Row, side: Side, doubts: &mut Vec<Problem>) -> Kind {
+        let kind = self.kind_by_type_and_status(row, side, doubts);
+        if !matches!(kind, Kind::Invoice | Kind::Excluded(Problem::UnknownMeaning(_))) {
+            return kind;
+        }
+        // A credit counts whatever marks it, since it can only lower what is offered.
+        let is_negative =
+            self.amount_in(row, self.layout.columns[&Field::Amount]).is_ok_and(|it| it.cents < 0);
+        match self.marks_of(row, side) {
+            _ if is_negative && !self.are_debts_negative(side) => kind,
+            Marks::Open => kind,
+            Marks::NotOpen(kind) => kind,
+            Marks::CannotTell(questions) => {
+                doubts.extend(questions.into_iter().map(Problem::UnknownMeaning));
+                kind
+            }
+        }
+    }
+
+    /// By the firm's answer for this header, beside whichever others: those change when it names one more column.
+    fn are_debts_negative(&self, side: Side) -> bool {
+        let amount = self.layout.cell(self.header, Field::Amount);
+        self.reader.settings.meanings.iter().any(|(answered, is_debt)| {
+            *is_debt
+                && key(&answered.column).starts_with(&key(amount))
+                && answered.is_same_as(&Question::new(side, &answered.column, Question::NEGATIVE))
+        })
+    }
+
+    fn kind_by_type_and_status(&self, row: &Row, side: Side, doubts: &mut Vec<Problem>) -> Kind {
         let cell = |field| self.layout.cell(row, field).to_owned();
         let meaning = |field, known: fn(&str) -> Option<Meaning>| {
             if !self.layout.columns.contains_key(&field) {
@@ -197,12 +233,6 @@ impl Table<'_> {
         }
         let amount = self.layout.cell(self.header, Field::Amount);
         let mut question = Question::new(side, amount, Question::NEGATIVE);
-        // Beside whichever other headers: they change when the firm names one more column.
-        let was_negative = self.reader.settings.meanings.iter().any(|(answered, is_debt)| {
-            *is_debt
-                && key(&answered.column).starts_with(&key(amount))
-                && answered.is_same_as(&Question::new(side, &answered.column, Question::NEGATIVE))
-        });
         // An answer is kept under the header, so layouts that share one are told apart by their others.
         let headers = self.reader.settings.mappings.iter().filter_map(|it| it.columns.get(&Field::Amount));
         if headers.filter(|header| key(header) == key(amount)).count() > 1 {
@@ -219,7 +249,7 @@ impl Table<'_> {
         // Payables that are all refunds show no negative amount, but Odoo's header gives them away.
         let is_signed = side == Side::Payable && key(amount).contains("SIGNED");
         let has_negative = records.iter().any(|it| it.kind == Kind::Invoice && it.amount_cents < 0);
-        let is_in_doubt = is_signed || was_negative || has_negative;
+        let is_in_doubt = is_signed || self.are_debts_negative(side) || has_negative;
         let answer = self.reader.settings.meaning(&question);
         for record in records {
             let doubt = || Problem::UnknownMeaning(question.clone());

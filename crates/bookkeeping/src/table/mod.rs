@@ -7,6 +7,7 @@ mod headings;
 mod instalments;
 mod layout;
 mod list;
+mod marks;
 mod outline;
 mod parts;
 mod printed;
@@ -19,6 +20,7 @@ mod wording;
 use std::collections::BTreeMap;
 
 use gridlock_book::Side;
+use jiff::civil::Date;
 use serde::Serialize;
 
 use self::currency::Currencies;
@@ -26,12 +28,13 @@ use self::dues::Dues;
 use self::headings::Headings;
 use self::layout::{Layout, Style};
 pub use self::list::{List, read_contacts, whole_number};
+use self::marks::MarkColumns;
 use self::outline::{Outline, Role};
 use self::rows::DELIMITERS;
 pub(crate) use self::rows::Row;
 use self::sides::side_of_label;
 use self::sums::Sum;
-pub(crate) use self::wording::has_a_scale;
+pub(crate) use self::wording::{has_a_scale, wording};
 use crate::date::may_have_year_first;
 use crate::meaning::Meaning;
 use crate::record::{Reading, Record};
@@ -83,6 +86,7 @@ pub(crate) struct Reader<'a> {
     pub side: Option<Side>,
     /// The cooperative's.
     pub currency: &'a str,
+    pub today: Option<Date>,
     pub settings: &'a Settings,
 }
 
@@ -117,7 +121,7 @@ impl Reader<'_> {
             return Reading { preview, ..Reading::failed(header.line, Problem::UnknownColumns) };
         }
         layout.add_columns(header, body);
-        let dues = Dues::of(&layout, header, body, self.settings);
+        let dues = Dues::of(&layout, header, body, self.today, self.settings);
         layout.columns.extend(dues.confirmed().map(|column| (Field::Due, column)));
         let layout = &layout;
         if let Some(name) = layout.doubled(header) {
@@ -150,11 +154,13 @@ impl Reader<'_> {
             splits_at_commas,
             common_width: widths.next().filter(|&first| widths.all(|width| width == first)),
             currencies: Currencies::default(),
+            marks: Vec::new(),
         };
         let amounts =
             Vec::from_iter(body.iter().map(|row| Some(table.amount_in(row, amount_column).ok()?.cents)));
         let sums = sums::sums(outline, &amounts);
         table.currencies = table.find_currencies(sheet, titles, &sums);
+        table.marks = table.find_marks();
 
         let footnotes =
             body.iter().zip(&outline.roles).rev().take_while(|(_, role)| matches!(role, Role::Heading(_)));
@@ -204,6 +210,7 @@ struct Table<'a> {
     /// How many cells its rows have, if all have as many.
     common_width: Option<usize>,
     currencies: Currencies,
+    marks: MarkColumns,
 }
 
 struct Entry {
@@ -249,6 +256,7 @@ impl Table<'_> {
             self.read_signs(side, &mut entries);
         }
         if self.layout.style != Style::Items {
+            self.ask_about_a_lone_sum(&mut entries, &sums);
             let counted =
                 sums::spread(self.body.len(), sums.iter().filter_map(|sum| Some((sum.counts.clone()?, ()))));
             let is_counted = Vec::from_iter(counted.iter().map(Option::is_some));

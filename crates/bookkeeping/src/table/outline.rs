@@ -5,6 +5,7 @@ use std::collections::HashMap;
 use super::layout::{Layout, Style};
 use super::{Row, instalments};
 use crate::Field;
+use crate::number::run_named;
 use crate::settings::key;
 use crate::words::WordList;
 
@@ -193,7 +194,7 @@ fn role<'r>(row: &'r Row, previous: Option<&Row>, header: &Row, layout: &Layout)
     let cell = |field| layout.cell(row, field);
     let repeats = |other| layout.columns.keys().all(|&field| cell(field) == layout.cell(other, field));
     match layout.style {
-        _ if row.has_open_quote => Role::Entry,
+        _ if row.has_open_quote || run_named(cell(Field::Number)).is_some() => Role::Entry,
         _ if repeats(header) => Role::Repetition,
         Style::Items if previous.is_some_and(repeats) => Role::Repetition,
         Style::Report if row.filled().count() == 1 && cell(Field::Amount).is_empty() => {

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 
 use gridlock_book::normalise_number;
 
+use super::sums::Sum;
 use super::{Entry, Table};
 use crate::meaning::Meaning;
 use crate::record::{Kind, Parties};
@@ -54,6 +55,21 @@ impl Table<'_> {
         }
         let mut is_joined = is_joined.into_iter();
         entries.extract_if(.., |_| is_joined.next() == Some(true)).map(|entry| entry.record.line).collect()
+    }
+
+    /// A file's only sum, without a label and of one row, may be that invoice's second half. So an answer holds for its
+    /// number alone.
+    pub(super) fn ask_about_a_lone_sum(&self, entries: &mut [Entry], sums: &[Sum]) {
+        let ([Entry { record, .. }], [Sum { at, counts: Some(_), .. }]) = (entries, sums) else { return };
+        let Parties::Ledger { side, .. } = record.parties else { return };
+        let question =
+            Question::new(side, Question::REPEATED, &format!("number {} or none", key(&record.number)));
+        match self.reader.settings.meaning(&question) {
+            _ if self.body[*at].filled().count() > 1 => {}
+            Some(Meaning::Debt) => record.amount_cents = record.amount_cents.saturating_mul(2).max(-i64::MAX),
+            Some(_) => {}
+            None => record.doubts.push(Problem::SumOrPart(question)),
+        }
     }
 
     /// The header of the first unread column in which these rows differ, or else the word for their headings.

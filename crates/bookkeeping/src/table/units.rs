@@ -35,8 +35,9 @@ static CURRENCY_WORDS: WordList = WordList::new(
      ЛВ ЛЕВ ЛЕВА РУБ РУБЛЬ РУБЛИ РУБЛЯХ ГРН ГРИВНЯ ГРИВНІ ДИН ДИНАР ДИНАРА ДЕН ДЕНАР ДЕНАРИ ТЕНГЕ ДОЛАР ДОЛАРИ \
      ДОЛЛАР ДОЛЛАРЫ ΔΟΛΑΡΙΑ ΛΙΡΕΣ 円 元 人民币 美元 日元 港元",
 );
-/// Currencies that towns or people are called by, or that are common words. They count after a nationality.
-static NAMESAKES: WordList = WordList::new(
+/// Currencies that towns or people are called by, or that are common words. They count after a nationality, or
+/// as a whole heading.
+pub(super) static NAMESAKES: WordList = WordList::new(
     "BALBOA BOLIVAR COLON CORDOBA DOBRA \
      DONG DRAM FLORIN KINA KIP LARI LEONE MARK MARKA PULA REAL SOL SOM SUM TALA",
 );

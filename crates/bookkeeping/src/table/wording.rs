@@ -236,7 +236,7 @@ fn changes_with_time(word: &str, text: &str) -> bool {
 }
 
 /// What is asked about a text: its words, without the dates and times that change from one export to the next.
-pub(super) fn wording(text: &str) -> String {
+pub(crate) fn wording(text: &str) -> String {
     let words = words(text).into_iter().filter(|word| !changes_with_time(word, text));
     Vec::from_iter(words.chain(signs(text).map(str::to_owned)).chain(scales(text))).join(" ")
 }

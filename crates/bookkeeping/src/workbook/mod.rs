@@ -224,8 +224,10 @@ fn check_what_is_copied(part: &[u8], file_bytes: usize, traits: &mut Traits) -> 
         buffer.clear();
         let tag = match reader.read_event_into(&mut buffer) {
             Ok(Event::Start(tag)) => depth.take(1).map(|()| tag)?,
+            Ok(Event::Empty(tag)) if tag.local_name().as_ref() == "row" => continue,
             Ok(Event::Empty(tag)) => tag,
-            Ok(Event::End(_)) => {
+            Ok(Event::End(tag)) => {
+                is_row_hidden &= tag.local_name().as_ref() != "row";
                 depth.0 += 1;
                 continue;
             }

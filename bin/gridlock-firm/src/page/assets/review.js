@@ -7,7 +7,7 @@ const FIELDS = {
   name: "Other firm's name", counterparty: "Other firm's id", number: "Invoice number", amount: "Open amount",
   issued: "Date", due: "Due date", currency: "Currency", side: "Payable or receivable", type: "Type", status: "Status", ledger_id: "Your own id for it",
 };
-const SEVERITIES = { error: "To put right", warning: "Will probably not match", left_out: "Left out", note: "Notes" };
+const SEVERITIES = { error: "To put right", warning: "To look at", left_out: "Left out", note: "Notes" };
 /** These have forms of their own. */
 const ASKED = ["unknown_contact", "unknown_meaning", "unknown_encoding", "unknown_date_order"];
 const DATE_ORDERS = { day_first: "3 April", month_first: "March 4" };
@@ -154,6 +154,7 @@ function showContactQuestions(unknown) {
 function worded({ among, column, value }) {
   if (column === "note") return [`Among ${among}, the file says “${value}”`, `Amounts are in plain ${firm.currency}`, "They are not"];
   if (column === "due") return [`Among ${among}, the dates under “${value}”`, "Due dates", "Something else"];
+  if (column === "bank-entry") return [`The bank statement’s ${value} may have paid ${among}. Withdraw those that it paid. The others`, "Are open", "Are all paid"];
   if (column === "repeated") return [`Among ${among}, rows with one number and one amount differ in “${value}”`, "They add up", "Each is the whole invoice"];
   return [`Among ${among}, ${column} “${value}”`, "A debt", "No debt"];
 }

@@ -1,0 +1,295 @@
+//! The verdict on one payment, from all its evidence.
+//!
+//! An invoice that is wrongly taken for paid loses its setoffs, and one that is wrongly taken for open may be settled
+//! twice. So a payment takes out the invoices that it names, and unless those plainly account for all of it, every
+//! earlier one of its firm. Where the evidence is weaker, the firm is asked. `journal/cannot-tell.md` has the
+//! alternatives.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use jiff::civil::Date;
+
+use super::Payment;
+use super::evidence::{Debts, Evidence, Mention};
+use super::names::Likeness;
+use super::purpose::Purpose;
+
+/// A shorter number may be a day or a month.
+const TELLING_LENGTH: usize = 3;
+/// What a discount and charges may take off an amount, in per cent.
+const MAX_DEDUCTION: u64 = 10;
+/// The same, where the account speaks against that invoice.
+const USUAL_DEDUCTION: u64 = 3;
+/// An order is seldom paid longer before its invoice, and last month's equal payment is further off.
+const ADVANCE_DAYS: i32 = 21;
+
+/// Invoices go by their places in [`Debts::all`]. The others are open, as far as this payment goes.
+#[derive(Default)]
+pub(super) struct Verdict {
+    pub paid: BTreeSet<usize>,
+    /// How much of it is for which invoice, where that is plain.
+    pub shares: Vec<(usize, u64)>,
+    pub doubts: Vec<CannotTell>,
+}
+
+pub(super) struct CannotTell {
+    pub unknown: Unknown,
+    /// The firm is asked if one of these is open.
+    pub concerned: Vec<usize>,
+    /// Those of them that wait for its answer.
+    pub held: Vec<usize>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Unknown {
+    /// Which payments the entry stands for.
+    Payments,
+    /// Whether the other party is a member.
+    Party,
+    /// Whether it is for these invoices.
+    Invoices,
+}
+
+impl Verdict {
+    fn hold(&mut self, unknown: Unknown, invoices: impl IntoIterator<Item = usize>) {
+        let held = Vec::from_iter(invoices);
+        self.doubts.push(CannotTell { unknown, concerned: held.clone(), held });
+    }
+}
+
+/// What the firm's contacts say of the other party.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Party {
+    Firm(usize),
+    /// It is no member, or has no invoice here.
+    Other,
+    Unknown,
+}
+
+pub(super) fn weigh(payment: &Payment, party: Party, is_unlisted: bool, debts: &Debts) -> Verdict {
+    Case { payment, party, debts, found: debts.evidence(payment) }.verdict(is_unlisted)
+}
+
+struct Case<'a> {
+    payment: &'a Payment,
+    party: Party,
+    debts: &'a Debts<'a>,
+    found: Evidence,
+}
+
+impl Case<'_> {
+    fn verdict(&self, is_unlisted: bool) -> Verdict {
+        let mut verdict = Verdict::default();
+        let firms = self.firms();
+        let mut named = self.named(&firms);
+        // The firm may give that reference to all its invoices, and this may have paid an earlier one.
+        let may_be_reused = |&at: &usize, mention: &mut Mention| {
+            !(mention.has_number || self.is_earlier(at) || (self.is_exact(at) && self.follows_soon(at)))
+        };
+        verdict.hold(Unknown::Invoices, named.extract_if(.., may_be_reused).map(|(at, _)| at));
+        verdict.paid.extend(named.keys());
+
+        let suspects =
+            if firms.is_empty() { named.keys().map(|&at| self.firm_of(at)).collect() } else { firms.clone() };
+        let theirs = self.invoices_of(suspects.iter().copied());
+        let others = Vec::from_iter(
+            theirs.iter().copied().filter(|at| !named.contains_key(at) && self.is_earlier(*at)),
+        );
+        named.retain(|&at, mention| mention.is_whole && suspects.contains(&self.firm_of(at)));
+        if self.is_accounted_for(&named, &others, !firms.is_empty(), &mut verdict) {
+            return verdict;
+        }
+
+        verdict.paid.extend(others);
+        if is_unlisted {
+            let may_be_paid = |at| self.is_earlier(at) && self.payment.purpose == Purpose::Unknown;
+            verdict.hold(Unknown::Payments, self.all(may_be_paid));
+        }
+        if theirs.iter().any(|&at| self.is_exact(at) && self.is_earlier(at)) {
+            return verdict;
+        }
+        verdict.hold(
+            Unknown::Invoices,
+            theirs.into_iter().filter(|&at| self.is_near(at, USUAL_DEDUCTION) && self.follows_soon(at)),
+        );
+        if self.payment.purpose == Purpose::NoInvoice {
+            return verdict;
+        }
+        // An account may also be that of a firm whose e-invoices do not name it.
+        if !firms.iter().any(|firm| self.found.by_name.contains_key(firm)) {
+            let equal = self.all(|at| self.is_exact(at) && self.is_earlier(at));
+            if self.payment.purpose == Purpose::Unknown && self.party != Party::Other {
+                verdict.paid.extend(equal);
+            } else {
+                verdict.hold(Unknown::Invoices, equal);
+            }
+        }
+        if suspects.is_empty() && !is_unlisted {
+            self.doubt_the_party(&mut verdict);
+        }
+        verdict
+    }
+
+    /// The firms that it is with. A name or an account may be that of several.
+    fn firms(&self) -> BTreeSet<usize> {
+        let Evidence { by_account, by_name, by_text, mentions } = &self.found;
+        let is_borne_out = |&firm: &usize| {
+            let is_named = |at| mentions.get(&at).is_some_and(|it| self.is_telling(at, it));
+            self.debts.of_firm[firm]
+                .iter()
+                .any(|&at| is_named(at) || (self.is_exact(at) && self.is_earlier(at)))
+        };
+        let names = if self.payment.names.is_empty() { by_text } else { by_name };
+        let best = names.values().copied().max();
+        let mut by_name = BTreeSet::from_iter(names.keys().copied().filter(|firm| Some(names[firm]) == best));
+        if !by_account.is_disjoint(&by_name) {
+            return by_account & &by_name;
+        }
+        match (self.party, best) {
+            (_, Some(Likeness::Same)) => {}
+            (Party::Firm(_), _) | (Party::Other, Some(Likeness::Alike)) => by_name.clear(),
+            _ if by_account.iter().any(is_borne_out) => by_name.clear(),
+            (Party::Other, _) | (_, Some(Likeness::Alike)) => by_name.retain(is_borne_out),
+            _ => {}
+        }
+        if let Party::Firm(firm) = self.party {
+            by_name.insert(firm);
+        }
+        // Several firms may share an account, so it adds nothing to a name that the rest bears out.
+        if by_name.iter().any(is_borne_out) && !by_account.iter().any(is_borne_out) {
+            return by_name;
+        }
+        by_account | &by_name
+    }
+
+    /// The invoices that it names: those of its firms, and those of others by a number that is not there by chance.
+    fn named(&self, firms: &BTreeSet<usize>) -> BTreeMap<usize, Mention> {
+        let is_theirs = |at: usize| firms.contains(&self.firm_of(at));
+        let number = |at: usize| &self.debts.all[at].number;
+        let mut named = self.found.mentions.clone();
+        let taken = BTreeSet::from_iter(named.keys().copied().filter(|&at| is_theirs(at)).map(number));
+        named
+            .retain(|&at, mention| is_theirs(at) || (mention.is_unmistakable && !taken.contains(number(at))));
+        named
+    }
+
+    /// Whether the invoices that it names explain all of it. `others` are their firms' other earlier ones.
+    fn is_accounted_for(
+        &self,
+        named: &BTreeMap<usize, Mention>,
+        others: &[usize],
+        is_firm_known: bool,
+        verdict: &mut Verdict,
+    ) -> bool {
+        let Some(cents) = self.payment.cents else { return false };
+        let amount = |&at: &usize| self.debts.all[at].invoice.amount_cents;
+        let remainder = |&at: &usize| self.debts.all[at].remainder_cents;
+        if cents == named.keys().map(amount).sum::<u64>() {
+            verdict.shares = named.keys().map(|at| (*at, amount(at))).collect();
+            return true;
+        } else if cents == named.keys().map(remainder).sum::<u64>() {
+            return true;
+        }
+        // Less than the invoices is paid with a discount, or in parts.
+        let is_plain = |at: &usize| self.is_telling(*at, &named[at]);
+        let plain = Vec::from_iter(named.keys().copied().filter(is_plain));
+        if cents > plain.iter().map(amount).sum() {
+            return false;
+        }
+        let others = || others.iter().copied();
+        // What exceeds the remainders may be for an invoice that it does not name.
+        let excess = cents.saturating_sub(plain.iter().map(remainder).sum());
+        let mut rivals = Vec::from_iter(others().filter(|&at| self.fits(at, excess, USUAL_DEDUCTION)));
+        // A bare number may count loaves, and then the amount says more.
+        let is_sure = |at: &usize| named[at].is_labelled || named[at].is_unmistakable;
+        if !plain.iter().any(|at| is_sure(at) || self.is_near(*at, MAX_DEDUCTION)) {
+            rivals.extend(others().filter(|&at| self.is_near(at, MAX_DEDUCTION)));
+        }
+        if let ([only], 1, true) = (&plain[..], named.len(), is_firm_known && rivals.is_empty()) {
+            verdict.shares.push((*only, cents));
+        }
+        verdict.hold(Unknown::Invoices, rivals);
+        true
+    }
+
+    /// It is with no firm for certain. To hold back all that it may be for would stop a firm that pays for its power, so
+    /// only those wait to which something points.
+    fn doubt_the_party(&self, verdict: &mut Verdict) {
+        let Evidence { by_name, by_text, mentions, .. } = &self.found;
+        let is_for_invoices = self.payment.purpose == Purpose::Unknown;
+        if is_for_invoices && !self.payment.names.is_empty() {
+            // A payment service is no member, and pays another firm each time.
+            let firms = by_text.keys().copied().filter(|firm| by_text[firm] > Likeness::Alike);
+            verdict.hold(
+                Unknown::Invoices,
+                self.invoices_of(firms).into_iter().filter(|&at| self.is_earlier(at)),
+            );
+        }
+        if self.party != Party::Unknown {
+            return;
+        }
+        let is_pointed_at = |at: usize| {
+            let firm = self.firm_of(at);
+            let has_other_account =
+                !self.payment.account.is_empty() && self.debts.firms_with_accounts.contains(&firm);
+            let deduction = if has_other_account { USUAL_DEDUCTION } else { MAX_DEDUCTION };
+            by_name.contains_key(&firm)
+                || by_text.contains_key(&firm)
+                || mentions
+                    .get(&at)
+                    .is_some_and(|it| (it.is_whole && it.is_labelled) || self.is_telling(at, it))
+                || (verdict.paid.is_empty() && self.is_near(at, deduction))
+        };
+        let likely = self.all(|at| self.is_earlier(at) && is_pointed_at(at));
+        let (concerned, held) = match (is_for_invoices, verdict.paid.is_empty()) {
+            (false, _) => (likely, Vec::new()),
+            (true, false) => (likely.clone(), likely),
+            (true, true) => (self.all(|at| self.is_earlier(at)), likely),
+        };
+        verdict.doubts.push(CannotTell { unknown: Unknown::Party, concerned, held });
+    }
+
+    /// Whether it is more than a day, a month or a year that happens to be the invoice's number.
+    fn is_telling(&self, at: usize, mention: &Mention) -> bool {
+        let is_a_number = mention.is_labelled || mention.is_no_date || self.is_near(at, MAX_DEDUCTION);
+        let is_long = self.debts.all[at].number.len() >= TELLING_LENGTH;
+        mention.is_whole && (mention.is_unmistakable || (is_long && is_a_number))
+    }
+
+    /// Whether this pays the invoice or its remainder, less at most so many per cent.
+    fn fits(&self, at: usize, cents: u64, deduction: u64) -> bool {
+        let debt = &self.debts.all[at];
+        let pays = |owed: u64| (owed - (owed * deduction).div_ceil(100)..=owed).contains(&cents);
+        cents > 0 && (pays(debt.invoice.amount_cents) || pays(debt.remainder_cents))
+    }
+
+    fn is_near(&self, at: usize, deduction: u64) -> bool {
+        self.payment.cents.is_some_and(|cents| self.fits(at, cents, deduction))
+    }
+
+    fn is_exact(&self, at: usize) -> bool {
+        self.is_near(at, 0)
+    }
+
+    /// Whether it was issued by the payment's day.
+    fn is_earlier(&self, at: usize) -> bool {
+        self.debts.all[at].issued <= self.payment.date.unwrap_or(Date::MAX)
+    }
+
+    fn follows_soon(&self, at: usize) -> bool {
+        let days = |date: Date| (self.debts.all[at].issued - date).get_days();
+        self.payment.date.is_some_and(|date| (1..=ADVANCE_DAYS).contains(&days(date)))
+    }
+
+    fn firm_of(&self, at: usize) -> usize {
+        self.debts.all[at].firm
+    }
+
+    fn invoices_of(&self, firms: impl Iterator<Item = usize>) -> Vec<usize> {
+        firms.flat_map(|firm| &self.debts.of_firm[firm]).copied().collect()
+    }
+
+    fn all(&self, is_wanted: impl Fn(usize) -> bool) -> Vec<usize> {
+        (0..self.debts.all.len()).filter(|&at| is_wanted(at)).collect()
+    }
+}

@@ -1,0 +1,273 @@
+//! Columns that the firm has not chosen, and that may say that a row is not open: flags, further statuses, days of
+//! payment, paid amounts and codes.
+//!
+//! Only a status that is understood is obeyed. About anything else the firm is asked, once for each header and value.
+
+use std::collections::{HashMap, HashSet};
+
+use gridlock_book::Side;
+
+use super::layout::{ENDED, Style, is_date};
+use super::{Row, Table};
+use crate::meaning::Meaning;
+use crate::money::CODES;
+use crate::record::Kind;
+use crate::settings::key;
+use crate::words::{WordList, words};
+use crate::{Field, Problem, Question};
+
+/// Parts of a header under which a figure may be a payment.
+static PAYMENTS: WordList = WordList::new(
+    "PAYMENT RECEIVED APPLIED ALLOCATED CREDIT ZAHLUNG ZAHLDATUM PAIEMENT PAYE PAGAMENT PAGO BETALING",
+);
+/// Parts of a header under which "no" says that a row is not open, and of that of an amount from which payments are gone.
+static OPEN: WordList = WordList::new(
+    "OPEN UNPAID OUTSTANDING DUE BALANCE REMAIN RESIDU OWING OWED OFFEN UNBEZAHLT REST SALDO SOLDE PENDIENTE",
+);
+static VALID: WordList = WordList::new("ACTIVE AKTIV VALID APPROVED POSTED GEBUCHT FREIGEGEBEN");
+static STATUSES: WordList = WordList::new("STATUS STATUT STATO ESTADO PAYMENTSTATE");
+/// Parts of headers that are about something else, even as a status or beside one of those words.
+static OTHER_MATTERS: WordList = WordList::new(
+    "TERM METHOD CONDITION BEDINGUNG ZAHLUNGSART ZAHLUNGSZIEL ZAHLART PAYMENTREF PAYMENTID PAYMENTTYPE PAYEE PAYER \
+     DISCOUNT SKONTO LIMIT DELIVER LIEFERSTATUS SHIP VERSAND MAIL PRINT DRUCK EXPORT DUNNING MAHN REMIND OVERDUE PASTDUE \
+     UBERFALLIG INTEREST TAXSTATUS VATSTATUS CLEARINGACCOUNT SETTLEMENTACCOUNT",
+);
+/// Parts of headers under which a short code or a word says nothing of whether a row is owed.
+static HARMLESS: WordList = WordList::new(
+    "CREDITOR LIEFER SENT VIEWED ATTACH TAX VAT STEUER MWST COUNTRY LAND PAYS REGION CITY TOWN CANTON KANTON PROVINC \
+     ADDRESS STREET NAME CONTACT CUSTOMER SUPPLIER VENDOR USER CLERK BEARBEITER SALES DEPARTMENT DEPT ABTEILUNG CENTRE \
+     CENTER KOSTENSTELLE PROJE BRANCH LOCATION COMPANY LANGUAGE PRIORIT UNIT EINHEIT CURR ACCOUNT KONTO DUE FALLIG",
+);
+/// Whole headers of that kind.
+static SHORT_HARMLESS: WordList = WordList::new("REP BY INITIALS ORT KST UST IVA TVA BTW UOM");
+/// Parts of a header that names a kind of document, or nothing at all. Under any other, digits count something.
+static KINDS: WordList = WordList::new(
+    "TYP TIPO BELEGART BUCHUNGSART KIND CODE KZ KENNZ FLAG INDICATOR SIGN KEY SCHLUSSEL FIELD FELD COLUMN SPALTE",
+);
+static CREDIT_CODES: WordList = WordList::new("CN CRN CM GS NC KG DG");
+static CREDIT_WORDS: WordList = WordList::new("CREDITNOTE CREDITMEMO GUTSCHRIFT AVOIR CREDITNOTA DOBROPIS");
+static NO: WordList =
+    WordList::new("NO N FALSE F NONE NULL NA NEIN FALSCH NON FAUX FALSO NEE NEJ NE NIE EI TNO");
+static NEGATIONS: WordList = WordList::new("NOT NO NON NICHT BE PARTLY PARTIALLY TEILWEISE");
+/// A column of codes has no more values, and none longer.
+const MAX_CODES: usize = 4;
+const MAX_CODE_CHARS: usize = 3;
+/// Each row that waits has a copy of each question.
+const MAX_QUESTIONS: usize = 3;
+
+/// What a column's header, or all its cells together, show it to be.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Column {
+    Status,
+    /// Such as `Paid`, `Cancelled` or `Clearing date`.
+    Ended,
+    /// Such as `Payments`, beside an amount that may be the whole invoice's.
+    Payments,
+    /// Such as `Balance`, beside such an amount.
+    Balance,
+    /// Such as `Open` or `Active`.
+    Open,
+    Codes,
+    /// Only a cell that says so itself counts.
+    Other,
+}
+
+/// What those columns say of a row.
+pub(super) enum Marks {
+    Open,
+    NotOpen(Kind),
+    CannotTell(Vec<Question>),
+}
+
+/// The columns that say something of some row. Each has its cells that do, with what is asked about them.
+pub(super) type MarkColumns = Vec<(usize, Column, HashMap<String, String>)>;
+
+impl Table<'_> {
+    pub(super) fn find_marks(&self) -> MarkColumns {
+        let mut columns = Vec::new();
+        let is_judged = |&at: &usize| {
+            !OTHER_MATTERS.is_within(&self.header.cells[at]) && !self.currencies.has_units_in(at)
+        };
+        for at in self.unread_columns().filter(is_judged) {
+            let cells = HashSet::from_iter(self.entries().map(|row| row.cells.get(at).unwrap_or_default()));
+            let column = self.column(at, &cells);
+            let asked = cells.into_iter().filter_map(|cell| Some((cell, column.asks_about(cell)?)));
+            let asked = HashMap::from_iter(asked.map(|(cell, value)| (cell.to_owned(), value)));
+            columns.extend((!asked.is_empty()).then_some((at, column, asked)));
+        }
+        columns
+    }
+
+    fn column(&self, at: usize, cells: &HashSet<&str>) -> Column {
+        let header = &self.header.cells[at];
+        let is_code = |cell: &&str| {
+            let is_flag = NO.has(cell) || ["TRUE", "WAHR", "VRAI"].contains(&key(cell).as_str());
+            let may_be_digits = || KINDS.is_within(header) || ["", "ART"].contains(&key(header).as_str());
+            is_flag || (cell.chars().count() <= MAX_CODE_CHARS && (!has_digits(cell) || may_be_digits()))
+        };
+        // A table tool may number the rows.
+        let counts_rows = || key(header).is_empty() && cells.len() == self.entries().count();
+        let has_answers =
+            || self.reader.settings.meanings.iter().any(|(it, _)| key(&it.column) == key(&self.asked_as(at)));
+        let are_codes = || {
+            (!self.layout.is_sign_known || self.layout.style == Style::List)
+                && !(HARMLESS.is_within(header) || SHORT_HARMLESS.has(header))
+                && cells.iter().all(|it| is_code(it) && !CODES.has_exactly(it))
+                && (((2..=MAX_CODES).contains(&cells.len()) && !counts_rows())
+                    || cells.iter().any(|it| CREDIT_CODES.has_exactly(it))
+                    || has_answers())
+        };
+        let are_flags = || cells.iter().all(|it| !has_digits(it) || ["0", "1"].contains(it));
+        let are_amounts = || {
+            !["DAY", "TAGE", "DAT", "NOT", "FOREIGN"].iter().any(|it| key(header).contains(it))
+                && key(header) != "DUE"
+                && self.entries().any(|row| self.amount_in(row, at).is_ok())
+        };
+        if STATUSES.is_within(header) {
+            Column::Status
+        } else if ENDED.is_within(header)
+            && !OPEN.is_within(header)
+            && !(is_of_the_last(header) && self.is_amount_open())
+        {
+            Column::Ended
+        } else if OPEN.is_within(header) && !has_digits(header) && !self.is_amount_open() && are_amounts() {
+            Column::Balance
+        } else if (OPEN.is_within(header) && !key(header).contains("DUE") || VALID.is_within(header))
+            && are_flags()
+        {
+            Column::Open
+        } else if are_codes() {
+            Column::Codes
+        } else if PAYMENTS.is_within(header) && !self.is_amount_open() {
+            let is_day_of_receipt = key(header).contains("RECEIVED")
+                && !key(header).contains("PAY")
+                && cells.iter().any(|it| is_date(it));
+            if is_day_of_receipt || HARMLESS.is_within(header) { Column::Other } else { Column::Payments }
+        } else {
+            Column::Other
+        }
+    }
+
+    pub(super) fn marks_of(&self, row: &Row, side: Side) -> Marks {
+        let mut questions = Vec::new();
+        for &(at, column, ref asked) in &self.marks {
+            let cell = row.cells.get(at).unwrap_or_default();
+            let Some(value) = asked.get(cell) else { continue };
+            let is_no_less = || {
+                self.cents_in(row, at)
+                    .is_none_or(|it| Some(it) >= self.cents_in(row, self.layout.columns[&Field::Amount]))
+            };
+            if (value == Question::FILLED && self.is_deducted(row, at))
+                || (value == Question::LESS && is_no_less())
+            {
+                continue;
+            }
+            let question = Question::new(side, &self.asked_as(at), value);
+            let known = Meaning::of_status(cell).filter(|_| column == Column::Status);
+            match self.reader.settings.meaning(&question).or(known) {
+                Some(Meaning::Debt) => {}
+                Some(_) if CREDIT_CODES.has(cell) || CREDIT_WORDS.has(cell) => {
+                    return Marks::NotOpen(Kind::Credit);
+                }
+                Some(_) if column == Column::Codes => {
+                    return Marks::NotOpen(Kind::Excluded(Problem::NotAnInvoice(cell.to_owned())));
+                }
+                Some(_) => {
+                    let number = self.layout.cell(row, Field::Number).to_owned();
+                    let status = format!("{}: {cell}", &self.header.cells[at]);
+                    return Marks::NotOpen(Kind::Excluded(Problem::NotApproved { number, status }));
+                }
+                None if questions.len() < MAX_QUESTIONS => questions.push(question),
+                None => {}
+            }
+        }
+        if questions.is_empty() { Marks::Open } else { Marks::CannotTell(questions) }
+    }
+
+    /// Its header, unless that is blank or stands for another kind of question.
+    fn asked_as(&self, at: usize) -> String {
+        let header = &self.header.cells[at];
+        match key(header) {
+            name if name.is_empty() => format!("column {}", at + 1),
+            name if [Question::NOTE, Question::DUE, Question::REPEATED].map(key).contains(&name) => {
+                format!("column {header}")
+            }
+            _ => header.to_owned(),
+        }
+    }
+
+    /// Whether the amount's header says that payments have been taken off.
+    fn is_amount_open(&self) -> bool {
+        self.layout.is_known_report || OPEN.is_within(self.layout.cell(self.header, Field::Amount))
+    }
+
+    /// Without its sign.
+    fn cents_in(&self, row: &Row, column: usize) -> Option<i128> {
+        self.amount_in(row, column).ok().map(|it| i128::from(it.cents).abs())
+    }
+
+    /// Whether this column has a paid amount that the row's own amount is already without.
+    fn is_deducted(&self, row: &Row, at: usize) -> bool {
+        /// Totals are looked for among so many columns.
+        const WIDTH: usize = 64;
+        let cents = |column| self.cents_in(row, column);
+        let Some((paid, amount)) = cents(at).zip(cents(self.layout.columns[&Field::Amount])) else {
+            return false;
+        };
+        let is_a_part =
+            self.is_amount_open() && paid != amount && (paid < amount || has_cents(&row.cells[at]));
+        is_a_part || self.unread_columns().take(WIDTH).any(|total| cents(total) == Some(paid + amount))
+    }
+}
+
+impl Column {
+    /// The value under which a cell is asked about, unless it leaves its row open.
+    fn asks_about(self, cell: &str) -> Option<String> {
+        let is_nothing = || {
+            let is_zero = has_digits(cell) && !cell.contains(|c| ('1'..='9').contains(&c));
+            is_zero
+                || cell.trim_matches(['-', '–', '—', '.', '/', ' ', '€', '£', '$', '☐']).is_empty()
+                || NO.has(cell)
+        };
+        let says_open = || Meaning::of_status(cell) == Some(Meaning::Debt);
+        match self {
+            Self::Status => (!says_open() && !OPEN.has(cell) && !VALID.has(cell)).then(|| cell.to_owned()),
+            Self::Ended | Self::Payments if is_nothing() || says_open() => None,
+            Self::Ended | Self::Payments if has_digits(cell) && !["1", "-1"].contains(&cell) => {
+                Some(Question::FILLED.to_owned())
+            }
+            Self::Ended | Self::Codes => (!cell.is_empty()).then(|| cell.to_owned()),
+            Self::Balance if has_digits(cell) || cell == "-" => Some(Question::LESS.to_owned()),
+            Self::Open if NO.has(cell) || cell == "0" => Some(cell.to_owned()),
+            Self::Open | Self::Balance | Self::Payments | Self::Other => says_ended(cell),
+        }
+    }
+}
+
+/// The words of a cell such as `Cancelled` or `paid on 3 January`, up to the one that says so.
+fn says_ended(cell: &str) -> Option<String> {
+    /// Further on, it is part of a description.
+    const FIRST_WORDS: usize = 2;
+    static WHOLE: WordList = WordList::new(
+        "PAID SETTLED CLEARED CLOSED CANCELLED CANCELED VOID VOIDED REVERSED DELETED CREDITED REFUNDED WRITTENOFF \
+         CREDITNOTE CREDITMEMO BEZAHLT GEZAHLT BEGLICHEN AUSGEGLICHEN ERLEDIGT STORNO STORNIERT GUTSCHRIFT PAYE REGLE REGLEE \
+         ANNULE ANNULEE AVOIR PAGADO PAGADA ANULADA PAGATO PAGATA ANNULLATA BETAALD CREDITNOTA DOBROPIS",
+    );
+    let words = words(cell);
+    let is_said = |&count: &usize| WHOLE.has(&words[count - 1]) || WHOLE.has(&words[..count].concat());
+    let said = &words[..(1..=words.len().min(FIRST_WORDS)).find(is_said)?];
+    (!NEGATIONS.has(&said[0])).then(|| said.join(" "))
+}
+
+/// Such as `Last paid on`.
+fn is_of_the_last(header: &str) -> bool {
+    ["LAST", "LETZTE"].iter().any(|it| key(header).starts_with(it))
+}
+
+fn has_digits(cell: &str) -> bool {
+    cell.contains(char::is_numeric)
+}
+
+fn has_cents(cell: &str) -> bool {
+    cell.contains(['.', ','])
+}

@@ -1,0 +1,176 @@
+//! Columns that the firm has not chosen may say that a row is not open, or when it is due.
+
+use gridlock_book::Side;
+use gridlock_bookkeeping::{
+    Circumstances, Field, Firm, Import, Mapping, Settings, Severity, Source, import_under,
+};
+
+fn settings() -> Settings {
+    let mut settings = Settings::default();
+    settings.set_contact("Mill", Some("DE1")).unwrap();
+    for amount in ["Amount", "Open"] {
+        let columns = [(Field::Name, "Firm"), (Field::Number, "Ref"), (Field::Amount, amount)];
+        let columns = columns.map(|(field, header)| (field, header.to_owned())).into();
+        settings.add_mapping(Mapping { columns, ..Mapping::default() }).unwrap();
+    }
+    settings
+}
+
+fn imported(settings: &Settings, files: &[&str]) -> Import {
+    let source = |file: &&str| Source { side: Some(Side::Payable), ..Source::new("file", (*file).into()) };
+    let firm = Firm { id: "DE800000000", currency: "EUR", is_outsider: &|_| false };
+    let circumstances = Circumstances { today: "2027-01-09".parse().ok(), ..Circumstances::default() };
+    import_under(circumstances, &Vec::from_iter(files.iter().map(source)), firm, settings)
+}
+
+/// The numbers that are sent, and then the codes of all findings but the notes.
+fn read(settings: &Settings, file: &str) -> String {
+    let import = imported(settings, &[file]);
+    let problems = import.findings.iter().map(|it| &it.problem).filter(|it| it.severity() != Severity::Note);
+    Vec::from_iter(import.items.iter().map(|it| &*it.invoice.number).chain(problems.map(|it| it.code())))
+        .join(" ")
+}
+
+fn two_rows([header, first, second]: [&str; 3]) -> String {
+    format!("Firm,Ref,Amount,{header}\nMill,1,90.00,{first}\nMill,2,40.00,{second}")
+}
+
+fn answered(file: &str, is_debt: impl Fn(&str) -> bool) -> Settings {
+    let mut settings = settings();
+    for (question, _) in imported(&settings, &[file]).questions() {
+        settings.set_meaning(question.clone(), Some(is_debt(&question.value)));
+    }
+    settings
+}
+
+#[test]
+fn a_row_that_a_column_may_show_as_paid_waits_for_one_answer() {
+    for column in [
+        ["Paid", "No", "Yes"],
+        ["Cancelled", "false", "true"],
+        ["is_void", "0", "1"],
+        ["Storniert", "", "X"],
+        ["Paid by customer", "N", "✓"],
+        ["Clearing date", "00.00.0000", "04.01.2027"],
+        ["Clrng doc.", "", "1500000042"],
+        ["PaidToDate", "0.00", "40.00"],
+        ["Payments", "-", "15.00"],
+        ["Balance", "90.00", "0.00"],
+        ["Active", "1", "0"],
+        ["Unpaid", "Yes", "No"],
+        ["Zahlungsstatus", "offen", "bezahlt"],
+        ["Status,Payment Status", "Posted,Not Paid", "Posted,In Payment"],
+        ["Note", "not paid yet", "paid in cash on 4 January"],
+        ["", "", "Cancelled"],
+    ] {
+        let file = two_rows(column);
+        assert_eq!(read(&settings(), &file), "1 unknown_meaning", "{file}");
+        assert_eq!(read(&answered(&file, |_| false), &file), "1 not_approved", "{file}");
+        assert_eq!(read(&answered(&file, |_| true), &file), "1 2", "{file}");
+    }
+}
+
+#[test]
+fn an_answer_holds_for_any_date_or_amount_in_that_column() {
+    let settings = answered(&two_rows(["PaidToDate", "0", "40.00"]), |_| false);
+    assert_eq!(read(&settings, &two_rows(["PaidToDate", "90.00", "0"])), "2 not_approved");
+}
+
+#[test]
+fn every_column_of_statuses_is_obeyed() {
+    let file = two_rows(["Status,Payment Status", "Posted,Not Paid", "Posted,Paid"]);
+    assert_eq!(read(&settings(), &file), "1 not_approved");
+}
+
+#[test]
+fn a_column_of_codes_may_mark_credits() {
+    for (column, finding) in [
+        (["Feld7", "1", "2"], "not_an_invoice"),
+        (["BA", "RE", "GS"], "credit_note"),
+        (["Apmaksāts", "Nē", "Jā"], "not_an_invoice"),
+    ] {
+        let file = two_rows(column);
+        assert_eq!(read(&settings(), &file), "unknown_meaning unknown_meaning");
+        let settings = answered(&file, |value| value == column[1]);
+        assert_eq!(read(&settings, &file), format!("1 {finding}"));
+        assert_eq!(
+            read(&settings, &two_rows([column[0], column[2], column[2]])),
+            format!("{finding} {finding}")
+        );
+    }
+}
+
+#[test]
+fn an_ordinary_column_raises_no_question() {
+    for column in [
+        ["Paid", "No", "No"],
+        ["Total,Paid", "90.00,0.00", "100.00,60.00"],
+        ["Payment terms", "30", "14"],
+        ["Payment method", "DD", "TT"],
+        ["Delivery status", "Shipped", "Closed"],
+        ["Mahnstufe", "0", "1"],
+        ["Country", "DE", "AT"],
+        ["Tax code", "V1", "V2"],
+        ["Days", "3", "12"],
+        ["Overdue", "Yes", "No"],
+        ["Not yet due", "0.00", "40.00"],
+        ["Description", "Flour", "Freight is not paid"],
+        ["", "0", "1"],
+    ] {
+        assert_eq!(read(&settings(), &two_rows(column)), "1 2", "{column:?}");
+    }
+    assert_eq!(read(&settings(), "Firm,Ref,Open,Paid\nMill,1,90.00,10.00"), "1");
+}
+
+#[test]
+fn dates_that_may_be_due_dates_are_asked_about_under_any_header() {
+    for file in ["Firm,Ref,Open,Valuta\nMill,1,1.00,20.01.2027", "Firm,Ref,Open,Date\nMill,1,1.00,2027-01-20"]
+    {
+        assert_eq!(read(&settings(), file), "unknown_meaning");
+        assert_eq!(imported(&answered(file, |_| true), &[file]).items[0].invoice.due, "2027-01-20");
+        let later = file.replace("2027", "2026");
+        assert_eq!(imported(&answered(file, |_| true), &[&later]).items[0].invoice.due, "2026-01-20");
+        assert_eq!(read(&answered(file, |_| false), file), "1");
+    }
+    assert_eq!(read(&settings(), "Firm,Ref,Open,Date\nMill,1,1.00,2027-01-08"), "1");
+}
+
+#[test]
+#[should_panic(expected = "known bug: due dates that have all passed are taken for dates of issue")]
+fn past_due_dates_under_a_header_that_says_only_date_are_asked_about() {
+    let found = read(&settings(), "Firm,Ref,Open,Date\nMill,1,1.00,2027-01-08");
+    assert_ne!(found, "1", "known bug: due dates that have all passed are taken for dates of issue");
+}
+
+#[test]
+fn an_equal_amount_below_the_only_invoice_may_be_its_second_half() {
+    let file = "Firm,Ref,Open\nMill,1,10.00\n,,10.00";
+    assert_eq!(read(&settings(), file), "unknown_meaning");
+    let cents = |is_a_part| imported(&answered(file, |_| is_a_part), &[file]).items[0].invoice.amount_cents;
+    assert_eq!([true, false].map(cents), [2000, 1000]);
+}
+
+#[test]
+fn the_row_that_says_what_is_booked_needs_no_other_cell() {
+    for file in [
+        "side,counterparty,number,amount\npayable,DE1,1,1.00\npayable,,Gridlock run 7,",
+        "side,counterparty,number,amount\npayable,DE1,1,1.00\n,,Gridlock run 7,",
+        "Firm,Ref,Open\n,Gridlock run 7,\nMill,1,1.00",
+    ] {
+        assert_eq!(
+            (&*read(&settings(), file), imported(&settings(), &[file]).booked_through),
+            ("1", Some(7))
+        );
+    }
+}
+
+#[test]
+fn each_export_keeps_its_own_amount_and_due_date() {
+    let [old, new] =
+        ["90.00,2027-02-01", "60.00,2027-03-01"].map(|it| format!("Firm,Ref,Open,Due\nMill,1,{it}"));
+    let import = imported(&settings(), &[&old, &new]);
+    assert_eq!(import.count(Severity::Error), 0);
+    let item = &import.items[0];
+    let terms = [item.as_in(0), item.as_in(1), &item.invoice].map(|it| (it.amount_cents, &*it.due));
+    assert_eq!(terms, [(9000, "2027-02-01"), (6000, "2027-03-01"), (6000, "2027-02-01")]);
+}

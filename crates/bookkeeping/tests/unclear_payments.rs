@@ -1,0 +1,297 @@
+//! A payment's evidence is weighed as a whole, and what it leaves open holds back only the invoices concerned.
+
+use gridlock_book::Invoice;
+use gridlock_bookkeeping::{Circumstances, Firm, Import, Settings, Severity, Source, import_under};
+
+const MILL: &str = "DE02120300000000202051";
+
+/// A bill of 1 December. `terms` is how it asks to be paid. A trading name follows the name after a bar.
+fn bill(names: &str, number: &str, amount: &str, terms: &str) -> String {
+    let party = |role, id: &str, names: &str| {
+        let (name, trading) = names.split_once('|').unwrap_or((names, ""));
+        format!(
+            "<{role}><Party><PartyName><Name>{trading}</Name></PartyName><PartyTaxScheme><CompanyID>{id}</CompanyID>\
+             <TaxScheme><ID>VAT</ID></TaxScheme></PartyTaxScheme>\
+             <PartyLegalEntity><RegistrationName>{name}</RegistrationName></PartyLegalEntity></Party></{role}>"
+        )
+    };
+    format!(
+        "<Invoice><ID>{number}</ID><IssueDate>2026-12-01</IssueDate><InvoiceTypeCode>380</InvoiceTypeCode>\
+         <DocumentCurrencyCode>EUR</DocumentCurrencyCode>{}{}<PaymentMeans>{terms}</PaymentMeans>\
+         <LegalMonetaryTotal><PayableAmount>{amount}</PayableAmount></LegalMonetaryTotal></Invoice>",
+        party("AccountingSupplierParty", &format!("X{}", &names[..3]), names),
+        party("AccountingCustomerParty", "DE800000000", "Bakery"),
+    )
+}
+
+/// A debit of 21 December.
+fn entry(amount: &str, inside: &str) -> String {
+    format!(
+        "<Ntry><Amt Ccy='EUR'>{amount}</Amt><CdtDbtInd>DBIT</CdtDbtInd><BookgDt><Dt>2026-12-21</Dt></BookgDt>{inside}</Ntry>"
+    )
+}
+
+/// An account follows the name after a bar.
+fn transaction(party: &str, amount: &str, text: &str) -> String {
+    let (name, account) = party.split_once('|').unwrap_or((party, ""));
+    format!(
+        "<TxDtls><Amt Ccy='EUR'>{amount}</Amt><RltdPties><Cdtr><Nm>{name}</Nm></Cdtr><CdtrAcct><Id><IBAN>{account}</IBAN></Id>\
+         </CdtrAcct></RltdPties><RmtInf><Ustrd>{text}</Ustrd></RmtInf></TxDtls>"
+    )
+}
+
+fn payment(party: &str, amount: &str, text: &str) -> String {
+    entry(amount, &format!("<NtryDtls>{}</NtryDtls>", transaction(party, amount, text)))
+}
+
+fn text(text: &str) -> String {
+    format!("<AddtlNtryInf>{text}</AddtlNtryInf>")
+}
+
+fn code(code: &str) -> String {
+    format!("<BkTxCd><Domn><Fmly><SubFmlyCd>{code}</SubFmlyCd></Fmly></Domn></BkTxCd>")
+}
+
+struct Folder {
+    files: Vec<String>,
+    settings: Settings,
+    setoffs: Vec<(Invoice, u64)>,
+}
+
+impl Folder {
+    fn with(statements: &[&str]) -> Self {
+        let terms = |reference| {
+            format!(
+                "<PaymentID>{reference}</PaymentID><PayeeFinancialAccount><ID>{MILL}</ID></PayeeFinancialAccount>"
+            )
+        };
+        let mut files = vec![
+            bill("Eifel Mill GmbH", "INV-0877", "1000.00", &terms("RF18539007547034")),
+            bill("Eifel Mill GmbH", "INV-0878", "250.00", &terms("7731045")),
+            bill("Spedition Albers KG", "2026", "3000.00", ""),
+            bill("Spedition Albers KG", "4711", "450.00", ""),
+            bill("Marta Kessler|Hotel Rheinblick", "12", "77.77", ""),
+        ];
+        let message = |it| format!("<Document><BkToCstmrStmt><Stmt>{it}</Stmt></BkToCstmrStmt></Document>");
+        files.extend(statements.iter().map(message));
+        Self { files, settings: Settings::default(), setoffs: Vec::new() }
+    }
+
+    fn import(&self) -> Import {
+        let source = |(at, file): (usize, &String)| Source::new(format!("{at}.xml"), file.clone().into());
+        let sources = Vec::from_iter(self.files.iter().enumerate().map(source));
+        let firm = Firm { id: "DE800000000", currency: "EUR", is_outsider: &|_| false };
+        import_under(
+            Circumstances { today: None, setoffs: &|| self.setoffs.clone() },
+            &sources,
+            firm,
+            &self.settings,
+        )
+    }
+
+    /// The numbers of those that are paid, of those in doubt with a question mark, and the codes of the questions.
+    fn outcome(&self) -> String {
+        let import = self.import();
+        assert_eq!(import.count(Severity::Error), 0, "{:?}", import.findings);
+        assert_eq!(import.items.len() + import.closed.len() + import.in_doubt.len(), 5);
+        assert_eq!(import.count(Severity::LeftOut), 5 - import.items.len());
+        let paid = import.contradicted.iter().map(|it| it.invoice.number.clone());
+        let held = import.in_doubt.iter().map(|it| format!("{}?", it.invoice.number));
+        let asked = import.findings.iter().filter(|it| it.problem.severity() == Severity::Warning);
+        Vec::from_iter(paid.chain(held).chain(asked.map(|it| it.problem.code().to_owned()))).join(" ")
+    }
+
+    fn answered(mut self, are_open: bool) -> Self {
+        for (question, _) in self.import().questions() {
+            self.settings.set_meaning(question.clone(), Some(are_open));
+        }
+        self
+    }
+}
+
+#[track_caller]
+fn all_give(expected: &str, statements: &[String]) {
+    for statement in statements {
+        assert_eq!(Folder::with(&[statement]).outcome(), expected, "{statement}");
+    }
+}
+
+const ALL_HELD: &str = "INV-0877? INV-0878? 12? 2026? 4711?";
+
+#[test]
+fn a_number_or_a_reference_names_its_invoice_however_it_is_written() {
+    all_give(
+        "INV-0877",
+        &[
+            payment("Anna Berger", "600.00", "INV-0877 in part"),
+            entry("600.00", &text(&format!("{} INV-0877", "SEPA TRANSFER ".repeat(30)))),
+            payment("Eifel Mill", "1000.00", "RF18 5390 0754 7034"),
+            payment("", "600.00", "Ref. 00000000539007547034"),
+        ],
+    );
+    all_give("INV-0878", &[payment("", "245.00", "00000000000007731045")]);
+}
+
+#[test]
+fn a_firm_is_known_by_any_form_of_its_name_and_in_a_text() {
+    let names = ["KESSLER MARTA", "HOTEL RHEINBLICK", "Hotel Rheinbl", "Frau Marta Kessler"];
+    all_give("12", &names.map(|name| payment(name, "30.00", "Rooms")));
+    let texts =
+        ["To Eifel Mill GmbH, flour", "/NAME/EIFEL MILL/REMI/flour", "To DE02 1203 0000 0000 2020 51"];
+    all_give("INV-0877 INV-0878", &texts.map(|it| entry("600.00", &text(it))));
+}
+
+#[test]
+fn an_account_and_an_amount_beat_a_like_name() {
+    all_give("INV-0877 INV-0878", &[payment(&format!("Spedition Berger|{MILL}"), "1000.00", "Freight")]);
+    all_give("2026? 4711? unknown_party", &[payment("Spedition Berger", "600.00", "Freight")]);
+    all_give("4711", &[payment("Spedition Alb. Bonn", "300.00", "Invoice 4711")]);
+}
+
+#[test]
+fn a_number_that_may_be_there_by_chance_accounts_for_no_payment() {
+    all_give(
+        "2026 4711",
+        &["450.00", "300.00"].map(|it| payment("Spedition Albers", it, "Storage December 2026")),
+    );
+    all_give(
+        "2026",
+        &[
+            payment("Spedition Albers", "2940.00", "2026"),
+            payment("Spedition Albers", "600.00", "Invoice 2026"),
+        ],
+    );
+    let mut folder = Folder::with(&[&payment("Spedition Albers", "441.00", "300 pallets")]);
+    folder.files[2] = bill("Spedition Albers KG", "300", "3000.00", "");
+    assert_eq!(folder.outcome(), "300 4711? unclear_payment");
+}
+
+#[test]
+fn an_invoice_may_be_paid_before_it_is_issued() {
+    let on = |day, text| payment("Eifel Mill", "250.00", text).replace("2026-12-21", day);
+    all_give("INV-0878", &[on("2026-11-29", "7731045")]);
+    all_give("INV-0878? unclear_payment", &[on("2026-11-29", "Our order"), on("2026-10-01", "7731045")]);
+    all_give("", &[on("2026-11-01", "Flour, October")]);
+}
+
+#[test]
+fn a_payment_that_comes_back_pays_nothing() {
+    let paid = payment("Eifel Mill", "1000.00", "Flour");
+    all_give(
+        "",
+        &[
+            paid.replace("</TxDtls>", "<RtrInf><Rsn><Cd>MD06</Cd></Rsn></RtrInf></TxDtls>"),
+            paid.replace("<NtryDtls>", &(code("UPDD") + "<NtryDtls>")),
+        ],
+    );
+}
+
+#[test]
+fn a_batch_without_its_payments_holds_back_all_that_it_may_have_paid() {
+    let listed = transaction("Tax office", "10.00", "Tax");
+    let batches = [
+        "<NtryDtls><Btch><NbOfTxs>2</NbOfTxs></Btch></NtryDtls>",
+        "<NtryDtls><Btch><PmtInfId>P1</PmtInfId></Btch></NtryDtls>",
+        "<NtryDtls><Btch><PmtInfId>P1</PmtInfId></Btch><TxDtls><AddtlTxInf>Order</AddtlTxInf></TxDtls></NtryDtls>",
+        &format!("<NtryDtls><Btch><PmtInfId>P1</PmtInfId></Btch>{listed}</NtryDtls>"),
+        &format!("<NtryDtls><Btch><NbOfTxs>3</NbOfTxs></Btch>{listed}{listed}</NtryDtls>"),
+        "<AddtlInfInd><MsgId>N1</MsgId></AddtlInfInd><AddtlNtryInf>Order</AddtlNtryInf>",
+        &text("SEPA-Sammelüberweisung"),
+        &text("Batch: wages and suppliers"),
+        "",
+    ];
+    let batches = batches.map(|it| entry("1450.00", it));
+    all_give(&format!("{ALL_HELD} batch"), &batches);
+    all_give("", &[batches[0].replace("DBIT", "CRDT"), batches[0].replace("2026-12", "2026-10")]);
+    assert_eq!(Folder::with(&[&batches[0]]).answered(true).outcome(), "");
+    assert_eq!(Folder::with(&[&batches[0]]).answered(false).outcome(), "INV-0877 INV-0878 2026 4711 12");
+}
+
+#[test]
+fn a_batch_may_be_listed_in_another_file() {
+    let batch = |id, amount, listed: &str| {
+        entry(amount, &format!("<NtryDtls><Btch><PmtInfId>{id}</PmtInfId></Btch>{listed}</NtryDtls>"))
+    };
+    let [mill, albers] =
+        [transaction("Eifel Mill", "1000.00", "877"), transaction("Spedition Albers", "450.00", "4711")];
+    let beside = |details: String| Folder::with(&[&batch("P1", "1450.00", ""), &details]).outcome();
+    assert_eq!(beside(batch("P1", "1450.00", &format!("{mill}{albers}"))), "INV-0877 4711");
+    assert_eq!(beside(batch("P1", "1000.00", &mill) + &batch("P1", "450.00", &albers)), "INV-0877 4711");
+    assert!(beside(batch("P1", "1000.00", &mill)).ends_with("4711? batch"));
+    assert!(beside(batch("P2", "1450.00", &format!("{mill}{albers}"))).ends_with("2026? batch"));
+}
+
+#[test]
+fn a_missing_page_may_have_any_payment() {
+    let page = |id, number, is_last| {
+        format!("<Id>{id}</Id><StmtPgntn><PgNb>{number}</PgNb><LastPgInd>{is_last}</LastPgInd></StmtPgntn>")
+    };
+    let (first, last) = (page("S1", 1, false), page("S1", 2, true));
+    all_give(&format!("{ALL_HELD} missing_page"), &[first.clone(), last.clone()]);
+    assert_eq!(Folder::with(&[&last, &first]).outcome(), "");
+    assert!(Folder::with(&[&first, &page("S2", 2, true)]).outcome().starts_with(ALL_HELD));
+    assert_eq!(Folder::with(&[&first]).answered(true).outcome(), "");
+}
+
+#[test]
+fn wages_rent_and_charges_hold_nothing_back() {
+    let batch = "<NtryDtls><Btch><NbOfTxs>4</NbOfTxs></Btch></NtryDtls>";
+    all_give(
+        "",
+        &[
+            entry("3000.00", &(code("SALA") + batch)),
+            entry("9400.00", &(text("Wages December") + batch)),
+            entry("12.50", &code("CHRG")),
+            payment("Anna Berger", "2100.00", "Gehalt 12/2026"),
+            payment("Haus und Grund", "1200.00", "Rent December 2026"),
+        ],
+    );
+    all_give(
+        "unknown_party",
+        &[payment("Stadtwerke", "130.00", "Power"), payment("Haus und Grund", "980.00", "Rent")],
+    );
+}
+
+#[test]
+fn a_payment_that_shares_nothing_with_its_invoice_is_asked_about_once() {
+    let mut folder =
+        Folder::with(&[&payment("J. Smith", "70.00", "Milk"), &payment("J. Smith", "5.00", "Eggs")]);
+    assert_eq!(folder.outcome(), "12? unknown_party");
+    assert_eq!(Vec::from_iter(folder.import().unknown_contacts), [("J. Smith".to_owned(), 1)]);
+    folder.settings.set_contact("J. Smith", Some("XMAR")).unwrap();
+    assert_eq!(folder.outcome(), "12");
+    folder.settings.set_contact("J. Smith", None).unwrap();
+    assert_eq!(folder.outcome(), "");
+}
+
+#[test]
+fn a_payers_name_is_only_text_in_the_command_that_is_suggested() {
+    let import = Folder::with(&[&payment("--A \"$(b)\" `c`", "5.00", "Eggs")]).import();
+    assert!(import.findings[0].to_string().contains("contact \"A (b) c\" ID"), "{}", import.findings[0]);
+}
+
+#[test]
+fn a_payment_is_compared_with_what_setoffs_have_left() {
+    for (statement, expected) in [
+        (payment("Anna Berger", "700.00", "Flour"), "INV-0877"),
+        (payment("Eifel Mill", "700.00", "INV-0877"), "INV-0877"),
+        (payment("Eifel Mill", "950.00", "INV-0877"), "INV-0877 INV-0878? unclear_payment"),
+    ] {
+        let mut folder = Folder::with(&[&statement]);
+        folder.setoffs = vec![(Folder::with(&[]).import().items[0].invoice.clone(), 30_000)];
+        assert_eq!(folder.outcome(), expected);
+        assert!(folder.import().unpaid_cents.iter().all(|it| it.1 >= 30_000), "no refund is due");
+    }
+}
+
+#[test]
+fn a_statement_that_is_added_to_a_book_puts_its_invoices_in_doubt() {
+    let book = Folder::with(&[]).import().items;
+    let mut folder = Folder::with(&[&entry("1450.00", "")]);
+    folder.files.drain(..4);
+    let mut added = folder.import();
+    for _ in 0..2 {
+        added.check_against(book.iter().map(|it| &it.invoice));
+        assert_eq!((added.in_doubt.len(), added.findings.len(), added.closed.len()), (5, 6, 0));
+    }
+}
