@@ -43,7 +43,7 @@ impl Choices {
         let due = parse_day(&invoice.due).filter(|_| is_paid_when_due);
         let margin = self.days_before_paying.unwrap_or(0).max(1);
         // An invoice that is still listed well after its pay day was not paid then.
-        let paid = row.pay_day.into_iter().chain(due).find(|paid| dated <= paid.0.saturating_add(margin));
+        let paid = row.pay_day.into_iter().chain(due).find(|paid| dated < paid.0.saturating_add(margin));
         let stands = dated.saturating_add(self.stands_days.unwrap_or(OFFER_DAYS).min(OFFER_DAYS));
         Some(Day(paid.map_or(stands, |paid| stands.min(paid.0.saturating_sub(margin)))))
     }
@@ -72,8 +72,8 @@ mod tests {
         assert_eq!(last_day(Some(9), Some(7), Side::Payable, 20, None), 23);
         assert_eq!(last_day(Some(9), Some(7), Side::Payable, 20, Some(33)), 26);
         assert_eq!(last_day(Some(9), Some(7), Side::Receivable, 20, None), 29);
-        assert_eq!(last_day(Some(9), Some(7), Side::Payable, 37, None), 23);
-        assert_eq!(last_day(Some(9), Some(7), Side::Payable, 38, None), 47);
+        assert_eq!(last_day(Some(9), Some(7), Side::Payable, 36, None), 23);
+        assert_eq!(last_day(Some(9), Some(7), Side::Payable, 37, None), 46);
         // A pay day that was missed leaves the due date in force.
         assert_eq!(last_day(None, Some(7), Side::Payable, 28, Some(19)), 23);
     }

@@ -103,7 +103,12 @@ async fn edit(
     if may_be_the_other && plain.as_deref() != number {
         session.firm.enqueue(change(number))?;
         match save(session, out).await {
-            Err(error) if code_of(&error) == "no_such_invoice" => {}
+            Err(error) if code_of(&error) == "no_such_invoice" => {
+                // A rejected change saves a book too, and the report must be of the newest.
+                if let Ok(first) = &sent {
+                    sent = Ok(gridlock_client::Sent { count: first.count, ..save(session, out).await? });
+                }
+            }
             other => sent = other,
         }
     }

@@ -7,9 +7,9 @@ use gridlock_protocol::{Account, RunId};
 
 use super::{Firm, queue::Entry};
 use crate::Error;
-use crate::rules::{Change, Facts, Outcome, Queued, Rejection, Sender, Sheet, apply};
+use crate::rules::{Change, Facts, Outcome, Queued, Rejection, Room, Sender, Sheet, apply};
 
-/// So many changes are remembered in [`Sheet::applied`].
+/// So many changes are remembered in [`Sheet::applied`], or all of a longer queue.
 const REMEMBERED_CHANGES: usize = 16;
 
 /// The newest sheet with the queue applied.
@@ -20,20 +20,28 @@ pub(super) struct Applied {
     pub outcomes: Vec<(String, Outcome)>,
     /// The ids of the firms in the facts.
     pub partners: BTreeMap<FirmTag, String>,
-    /// The newest book was not believed, and may still offer anything.
-    pub is_a_fresh_start: bool,
-    /// That, or it was such a fresh start and no files have come since.
+    /// The newest book was not believed, or it was such a fresh start and no files have come since.
     pub follows_a_fresh_start: bool,
 }
 
 impl Firm {
     /// With an account it is what a book must be made from, and without one what this directory last heard.
     pub(super) fn apply_queue(&self, own: &[Entry], account: Option<&Account>) -> Result<Applied, Error> {
+        self.apply_queue_within(None, own, account)
+    }
+
+    /// The same, less the changes for which there is no room.
+    pub(super) fn apply_queue_within(
+        &self,
+        room: Option<&Room>,
+        own: &[Entry],
+        account: Option<&Account>,
+    ) -> Result<Applied, Error> {
         let newest = match account {
             Some(account) => self.admitted(account.sequence)?,
             None => self.newest()?,
         };
-        let (sheet, is_a_fresh_start) = self.sheet_of(newest)?;
+        let sheet = self.sheet_of(newest)?;
         let is_empty = sheet.rows.values().all(|row| row.invoice.is_none());
         let follows_a_fresh_start = sheet.awaits_files && sheet.fresh_start.is_some() && is_empty;
         let published =
@@ -43,16 +51,27 @@ impl Firm {
         let mut queue = Vec::new();
         let mut applied = sheet.applied.clone();
         let mut taken_before = Vec::new();
-        for entry in self.queue_with(own)? {
+        let entries = self.queue_with(own)?;
+        let remembered = entries.len().max(REMEMBERED_CHANGES);
+        for entry in entries {
             let is_own = own.iter().any(|it| it.name == entry.name);
-            if !is_own && sheet.applied.contains(&entry.id()) {
-                taken_before.push((entry.name, Ok(0)));
+            let is_pressing = Entry::is_pressing(&entry.name);
+            applied.retain(|&id| id != entry.id());
+            applied.push(entry.id());
+            // All that such a folder held was in a book, and that has been migrated since.
+            let is_migrated = matches!(entry.change, Change::Migrate(_))
+                && !is_pressing
+                && sheet.last_listed.is_some()
+                && !sheet.applied.is_empty();
+            if is_migrated || sheet.applied.contains(&entry.id()) {
+                taken_before.push((entry.name, is_own.then_some(entry.change)));
                 continue;
             }
-            let id = entry.id();
-            let Entry { name, base, mut change } = entry;
-            let mut is_overtaken =
-                !is_own && self.has_a_strangers_book_between(base, newest.map_or(0, |it| it.sequence))?;
+            let given_ms = entry.given_ms();
+            let is_late = !is_own && is_pressing;
+            let mut is_overtaken = !is_own
+                && self.has_a_strangers_book_between(entry.base, newest.map_or(0, |it| it.sequence))?;
+            let Entry { name, mut change, .. } = entry;
             match &mut change {
                 Change::Files(files) => {
                     // Nobody is there to be asked, and too low an answer is safe.
@@ -71,8 +90,8 @@ impl Firm {
                 }
                 _ => {}
             }
-            names.push((name, id));
-            queue.push(Queued { change, is_overtaken });
+            names.push(name);
+            queue.push(Queued { change, given_ms, is_late, is_overtaken });
         }
 
         let (mut facts, last_day, partners) = self.facts_after(needs_runs_after)?;
@@ -84,19 +103,23 @@ impl Firm {
             facts.at_stake = self.at_stake(account, &facts, last_day)?;
             facts.has_lapsed = has_lapsed(account);
         }
-        let (mut sheet, mut outcomes) = apply(sheet, queue, &facts);
-        applied.extend(
-            names.iter().zip(&outcomes).filter(|(_, outcome)| outcome.is_ok()).map(|((_, id), _)| *id),
-        );
-        sheet.applied = applied.split_off(applied.len().saturating_sub(REMEMBERED_CHANGES));
+        // Another program has saved these. Their own command still asks how many invoices they name.
+        let count = |change: Change| apply(sheet.clone(), vec![change.into()], &facts).1.pop()?.ok();
+        let taken_before =
+            taken_before.into_iter().map(|(name, own)| (name, Ok(own.and_then(count).unwrap_or(0))));
+        let taken_before = Vec::from_iter(taken_before);
+        let (mut sheet, mut outcomes) = match room {
+            Some(room) => room.apply(sheet, queue, &facts),
+            None => apply(sheet, queue, &facts),
+        };
+        sheet.applied = applied.split_off(applied.len().saturating_sub(remembered));
         for outcome in &mut outcomes {
             if *outcome == Err(Rejection::NothingToAddTo) && account.is_some_and(was_ended) {
                 *outcome = Err(Rejection::BookEnded);
             }
         }
-        let outcomes =
-            taken_before.into_iter().chain(names.into_iter().map(|(name, _)| name).zip(outcomes)).collect();
-        Ok(Applied { sheet, facts, outcomes, partners, is_a_fresh_start, follows_a_fresh_start })
+        let outcomes = taken_before.into_iter().chain(names.into_iter().zip(outcomes)).collect();
+        Ok(Applied { sheet, facts, outcomes, partners, follows_a_fresh_start })
     }
 }
 

@@ -22,7 +22,7 @@ use crate::{Error, SealedBook};
 const RECENT_RECEIPTS: usize = 20;
 /// The ids of the last books that were made here. One may be admitted although no receipts came.
 const SEALED: &str = "sealed.json";
-const RECENT_BOOKS: usize = 8;
+const RECENT_BOOKS: usize = 256;
 
 /// A book that five servers have named.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -67,7 +67,11 @@ impl Firm {
     /// Whether the newest book, as of the last fetch, was made in another directory. If none of the firm's own computers
     /// has sent it, somebody else has its key.
     pub fn is_from_elsewhere(&self) -> Result<bool, Error> {
-        let Some(Admitted { id, run: None, .. }) = self.newest()? else { return Ok(false) };
+        self.newest()?.map_or(Ok(false), |newest| self.is_a_strangers(&newest))
+    }
+
+    fn is_a_strangers(&self, book: &Admitted) -> Result<bool, Error> {
+        let Admitted { id, run: None, .. } = *book else { return Ok(false) };
         let sealed: Vec<BookId> = self.directory.read_or_default(SEALED)?;
         Ok(id.is_none_or(|id| !sealed.contains(&id)))
     }
@@ -140,7 +144,7 @@ impl Firm {
             return Ok(false);
         }
         let (books, is_whole) = self.books_from(newest, |book| book.replaces_from <= base + 1)?;
-        Ok(!is_whole || books.iter().any(|book| book.run.is_none()))
+        books.iter().try_fold(!is_whole, |has_one, book| Ok(has_one || self.is_a_strangers(book)?))
     }
 
     /// The most that the runs in progress can set off on each number, unless one of their books is not here.
@@ -177,15 +181,15 @@ impl Firm {
         Ok(Some(at_stake))
     }
 
-    /// The sheet from which the next book is made, and whether that is a fresh start.
-    pub(super) fn sheet_of(&self, newest: Option<Admitted>) -> Result<(Sheet, bool), Error> {
-        let Some(newest) = newest else { return Ok((Sheet::default(), false)) };
+    /// The sheet from which the next book is made.
+    pub(super) fn sheet_of(&self, newest: Option<Admitted>) -> Result<Sheet, Error> {
+        let Some(newest) = newest else { return Ok(Sheet::default()) };
         let book = match newest.id {
             Some(id) if !self.directory.unreadable()?.books.contains(&id) => Some(self.open_book(id)?),
             _ => None,
         };
         match book.as_deref().filter(|book| !book.is_under_an_earlier_key) {
-            Some(OpenBook { format: Format::Current, sheet, .. }) => Ok((sheet.clone(), false)),
+            Some(OpenBook { format: Format::Current, sheet, .. }) => Ok(sheet.clone()),
             Some(OpenBook { format: Format::Later, .. }) => Err(Error::LaterBook),
             Some(OpenBook { format: Format::First, sheet, .. }) => {
                 let mut sheet = Sheet {
@@ -198,13 +202,21 @@ impl Firm {
                 {
                     sheet.restrict_by(&book.sheet, newest.noticed.day);
                 }
-                Ok((sheet, false))
+                Ok(sheet)
             }
             _ => {
                 let at_hand = self.books_at_hand()?;
                 let lacks_marks = self.lacks_a_book(&at_hand, newest.sequence)?;
                 let sheets = at_hand.iter().map(|book| book.sheet.clone());
-                Ok((start_afresh(sheets, lacks_marks, newest.noticed), true))
+                let mut sheet = start_afresh(sheets, lacks_marks, newest.noticed);
+                // Earlier books have amounts that have rightly risen since.
+                let own = self.directory.sequences_with_receipts()?.pop();
+                for sequence in [newest.sequence].into_iter().chain(own) {
+                    for book in at_hand.iter().filter(|book| book.header.sequence == sequence) {
+                        sheet.remember_amounts_of(&book.sheet, newest.noticed.day);
+                    }
+                }
+                Ok(sheet)
             }
         }
     }

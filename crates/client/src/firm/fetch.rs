@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
+use futures::TryFutureExt;
 use gridlock_protocol::{Account, BookId, Refusal, RunId, StatementBundle, day_of};
 use serde::Serialize;
 
@@ -38,11 +39,17 @@ impl Firm {
     async fn fetch_statements_at_pace(&self) -> Result<Fetched, Error> {
         self.check_trusting_period()?;
         let before = self.gapless_through()?;
-        let replies = self.client.account_replies(&self.owner).await?;
-        match &replies {
-            AccountReplies::Agreed(account) => self.catch_up(account).await?,
-            AccountReplies::Unconfirmed(accounts) => self.follow_unconfirmed(accounts).await?,
-        }
+        let replies = loop {
+            let replies = self.client.account_replies(&self.owner).await?;
+            match &replies {
+                AccountReplies::Agreed(account) => match self.catch_up(account).await {
+                    Err(error) if self.is_outdated(account, &error).await => continue,
+                    caught_up => caught_up?,
+                },
+                AccountReplies::Unconfirmed(accounts) => self.follow_unconfirmed(accounts).await?,
+            }
+            break replies;
+        };
         let (through, mut waiting) = (self.gapless_through()?, self.directory.runs()?);
         // A sum comes with a statement that is later than it.
         let has_news = through > before && waiting.last().copied() > before;
@@ -106,9 +113,19 @@ impl Firm {
         let firm = self.at_pace();
         let _lock = firm.directory.lock()?;
         firm.check_trusting_period()?;
-        let account = firm.account().await?;
-        firm.catch_up(&account).await?;
-        firm.mend(&account).await
+        loop {
+            let account = firm.account().await?;
+            match firm.catch_up(&account).and_then(|()| firm.mend(&account)).await {
+                Err(error) if firm.is_outdated(&account, &error).await => {}
+                outcome => return outcome,
+            }
+        }
+    }
+
+    /// Whether this error came since another computer has replaced the account's book. The charter limits how often.
+    pub(super) async fn is_outdated(&self, account: &Account, error: &Error) -> bool {
+        matches!(error, Error::Refused(Refusal::NotKept | Refusal::Superseded { .. }))
+            && self.account().await.is_ok_and(|now| now.sequence > account.sequence)
     }
 
     /// Fetches whatever an agreed account mentions and the directory lacks.

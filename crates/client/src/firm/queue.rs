@@ -65,6 +65,11 @@ impl Entry {
         name.ends_with(PRESSING)
     }
 
+    /// Release aeb6ae80 did not note it.
+    pub fn given_ms(&self) -> Option<u64> {
+        self.name.split(['-', '.']).nth(2)?.parse().ok()
+    }
+
     fn place(&self) -> (u64, &str) {
         (place_of(&self.name), &self.name)
     }
@@ -103,7 +108,8 @@ impl Firm {
             .saturating_add(1);
         // Two programs may take the same place.
         let own = getrandom::u64().unwrap_or_else(|_| self.now().ms);
-        let name = format!("{place}-{own:016x}.{}", if is_pressing { PRESSING } else { WAITING });
+        let extension = if is_pressing { PRESSING } else { WAITING };
+        let name = format!("{place}-{own:016x}-{}.{extension}", self.now().ms);
         self.directory.write_checked(&path_of(&name), &(base, &change))?;
         Ok(Entry { name, base, change })
     }

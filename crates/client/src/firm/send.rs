@@ -4,12 +4,19 @@ use gridlock_protocol::{Account, Receipt, Refusal, RunId, Saved};
 
 use super::{Firm, News, Refund, applied::Applied, queue::Entry};
 use crate::backup::{Format, OpenBook};
-use crate::layout::{Layout, lay_out};
-use crate::rules::{Rejection, offer};
+use crate::layout::{Layout, counted_slots, lay_out};
+use crate::rules::{Facts, Rejection, Room, Sheet, offer};
 use crate::{Draft, Error, SealedBook};
 
-/// How many books are made in all, if a run is published, another book saved, a quota cut or an operator replaced while one is on its way.
+/// How many books are made in all, if a run is published, a quota cut or an operator replaced while one is on its way.
+/// Those that another computer's book has overtaken do not count.
 const SEND_ATTEMPTS: usize = 3;
+
+/// The room that a refusal has shown.
+struct Limit {
+    slots: u64,
+    refusal: Error,
+}
 
 /// What a sending did.
 pub struct Sent {
@@ -39,6 +46,9 @@ impl Firm {
     /// still in progress are taken off by the servers, on shares. It always seals a new book, so that servers cannot
     /// tell whether anything has changed.
     ///
+    /// A change that is rejected, or with which the book is refused as too large, leaves the queue. What it keeps out and
+    /// the rest of the queue are saved, and then the call fails.
+    ///
     /// If a cutoff passes meanwhile, the book before is in a run that this one did not reckon with. So servers refuse
     /// it, and it is made anew. That is so whatever it holds, or they would learn that one invoice has replaced another.
     pub async fn send(&self, watch: impl FnMut(&Receipt)) -> Result<Saved, Error> {
@@ -53,11 +63,13 @@ impl Firm {
         let _lock = firm.directory.lock()?;
         let mut attempts = 1..SEND_ATTEMPTS;
         let mut open_run = RunId::FIRST;
+        let mut limit = None;
         loop {
             firm.check_trusting_period()?;
             let mut account = firm.client.account(&firm.owner).await?;
             account.open_run = account.open_run.max(open_run);
-            match firm.attempt(&account, &own, &mut watch).await {
+            match firm.attempt(&account, &own, limit.as_ref(), &mut watch).await {
+                Err(error) if firm.is_outdated(&account, &error).await => {}
                 Err(Error::Refused(Refusal::Late { run })) if run > account.open_run => open_run = run,
                 Err(Error::Refused(
                     Refusal::Superseded { .. } | Refusal::TooFarBehind { .. } | Refusal::OldEpoch,
@@ -65,6 +77,13 @@ impl Firm {
                 // It may have been padded for the earlier quota.
                 Err(Error::Refused(Refusal::OverQuota { max_slots, .. }))
                     if max_slots < account.max_slots && attempts.next().is_some() => {}
+                Err(error) if limit.is_none() => match room_after(&error, &account) {
+                    Some(slots) => limit = Some(Limit { slots, refusal: error }),
+                    None => return Err(error),
+                },
+                Err(error @ Error::Rejected(Rejection::NoRoom { .. })) => {
+                    return Err(limit.map_or(error, |it| it.refusal));
+                }
                 outcome => return outcome,
             }
         }
@@ -74,33 +93,33 @@ impl Firm {
         &self,
         account: &Account,
         own: &[Entry],
+        limit: Option<&Limit>,
         watch: impl FnMut(&Receipt),
     ) -> Result<Sent, Error> {
         self.catch_up(account).await?;
-        let Applied { sheet, facts, outcomes, partners, is_a_fresh_start, follows_a_fresh_start } =
-            match self.apply_queue(own, Some(account)) {
-                Err(Error::File { .. }) => {
-                    self.mend(account).await?;
-                    self.apply_queue(own, Some(account))?
-                }
-                applied => applied?,
-            };
+        let fits = |sheet: Sheet, facts: &Facts| {
+            let offer = offer(&sheet, facts);
+            let layout = lay_out(sheet, &offer, facts, self.charter().limits(), account.max_slots);
+            layout.is_ok_and(|it| limit.is_none_or(|limit| counted_slots(it.book.shape) <= limit.slots))
+        };
+        let no_room =
+            limit.map(|it| Rejection::NoRoom { code: it.refusal.code(), message: it.refusal.to_string() });
+        let room = no_room.as_ref().map(|rejection| Room { fits: &fits, rejection });
+        let apply_queue = || self.apply_queue_within(room.as_ref(), own, Some(account));
+        let Applied { mut sheet, facts, outcomes, partners, follows_a_fresh_start } = match apply_queue() {
+            Err(Error::File { .. }) => {
+                self.mend(account).await?;
+                apply_queue()?
+            }
+            applied => applied?,
+        };
+        let shed =
+            room.map(|room| room.shed(&mut sheet, &facts)).filter(|&count| count > 0).map(Rejection::Shed);
         let is_own = |name: &String| own.iter().any(|entry| entry.name == *name);
-        let (own_outcomes, others): (Vec<_>, Vec<_>) = outcomes.iter().partition(|(name, _)| is_own(name));
-        let count = own_outcomes.last().and_then(|(_, outcome)| outcome.clone().ok()).unwrap_or(0);
-        let mut rejected = None;
-        for (name, outcome) in own_outcomes.iter().filter(|(_, outcome)| outcome.is_err()) {
-            outcome.as_ref().err().map_or(Ok(()), |why| self.note_rejected(name, why, true))?;
-            self.remove_entry(name)?;
-            rejected = rejected.or(outcome.clone().err());
-        }
-        // Another command's withdrawal must not wait for this one's files, nor must a book stand that may be a thief's.
-        if let Some(rejection) = &rejected
-            && !is_a_fresh_start
-            && !others.iter().any(|(name, outcome)| outcome.is_ok() && Entry::is_pressing(name))
-        {
-            return Err(rejection.clone().into());
-        }
+        let own_outcomes =
+            || outcomes.iter().filter(|(name, _)| is_own(name)).map(|(_, outcome)| outcome.clone());
+        let count = own_outcomes().next_back().and_then(Result::ok).unwrap_or(0);
+        let rejected = own_outcomes().find_map(Result::err);
 
         let offer = offer(&sheet, &facts);
         let refunds = Refund::all_of(&offer, &sheet, &partners);
@@ -120,6 +139,13 @@ impl Firm {
         if was_from_elsewhere && !follows_a_fresh_start {
             self.note_news(&News::FromElsewhere)?;
         }
+        // The book may be admitted unheard, and its changes then count as taken.
+        for (name, outcome) in &outcomes {
+            outcome.as_ref().err().map_or(Ok(()), |why| self.note_rejected(name, why, is_own(name)))?;
+        }
+        if let Some(why) = &shed {
+            self.note_news(&News::Dropped { code: why.code().into(), reason: why.to_string() })?;
+        }
         self.note_sealed(sealed.id())?;
         self.directory.write_book(&sealed)?;
         crate::files::kept().await;
@@ -128,17 +154,14 @@ impl Firm {
         self.store_charter()?;
         self.directory.write_receipts(&saved)?;
         self.note_saved(&saved)?;
-        for (name, outcome) in &outcomes {
-            outcome.as_ref().err().map_or(Ok(()), |why| self.note_rejected(name, why, is_own(name)))?;
-            self.remove_entry(name)?;
-        }
+        outcomes.iter().try_for_each(|(name, _)| self.remove_entry(name))?;
         self.keep_open(OpenBook::with(sealed.header().clone(), &book.bytes, contents, Format::Current)?);
         // The book is saved even if this fails, and the next sending tries again.
         self.remove_replaced_books(&saved, account.published).ok();
         if let Some(rejection) = rejected {
             return Err(rejection.into());
         }
-        let dropped = outcomes.into_iter().filter_map(|(_, outcome)| outcome.err()).collect();
+        let dropped = outcomes.into_iter().filter_map(|(_, outcome)| outcome.err()).chain(shed).collect();
         let end = self.charter().expiry(saved.admission.run, &account.abandoned);
         Ok(Sent {
             account: Account {
@@ -156,5 +179,17 @@ impl Firm {
             was_from_elsewhere,
             is_suspended: account.is_suspended,
         })
+    }
+}
+
+/// How many slots a book may count for, if this error says that it was too large.
+fn room_after(error: &Error, account: &Account) -> Option<u64> {
+    match error {
+        Error::Refused(Refusal::OverQuota { .. } | Refusal::TooLarge { .. }) => {
+            Some(account.max_slots.into())
+        }
+        Error::Refused(Refusal::RunFull) => account.book.as_ref().map(|book| counted_slots(book.shape)),
+        Error::Book(_) | Error::Backup => Some(u64::MAX),
+        _ => None,
     }
 }

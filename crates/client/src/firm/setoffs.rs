@@ -58,7 +58,9 @@ impl Firm {
         let mut last = RunId(0);
         for run in self.directory.runs()?.into_iter().filter(|&run| Some(run) <= through) {
             if files.get(&run).is_none_or(|extension| extension == SUM) {
-                self.write_setoffs(run, last, &mut files)?;
+                // The firm may have deleted statements whose setoffs are still here.
+                let known = files.range(..run).rfind(|(_, extension)| *extension != SUM);
+                self.write_setoffs(run, known.map_or(last, |(&known, _)| known.max(last)), &mut files)?;
             }
             last = run;
         }

@@ -123,8 +123,9 @@ impl fmt::Display for HeldBack {
             ),
             Reason::Shortfall => write!(
                 f,
-                "is kept out to cover what run {run} has or may set off on an invoice that has left your accounts or \
-                 shrunk. When that run is published, book it, and say so when you send"
+                "is kept out to cover what run {run} has or may set off on an invoice that has gone, shrunk or been \
+                 credited. Book that run once it is published, send what is open from your accounts without that \
+                 invoice's files, and say that it is booked"
             ),
             Reason::MissingStatement => write!(
                 f,

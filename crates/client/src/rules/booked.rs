@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use gridlock_protocol::RunId;
 
-use super::{ExportFile, Facts, Setoff, Sheet};
+use super::{CreditSource, ExportFile, Facts, Key, Setoff, Sheet};
 
 /// With three, one instalment and one payment between two firms pass for a booking.
 const LEAST_COINCIDENCES: usize = 4;
@@ -53,6 +53,11 @@ fn borne_out(runs: &BTreeMap<RunId, Evidence>) -> Vec<(RunId, u64)> {
 fn evidence(sheet: &Sheet, facts: &Facts) -> BTreeMap<RunId, Evidence> {
     let mut runs = BTreeMap::<RunId, Evidence>::new();
     let written_ms = BTreeMap::from_iter(sheet.exports.iter().map(|file| (file.id, file.date.ms)));
+    let mut unallocated = BTreeMap::<Key, u64>::new();
+    for (key, cents) in sheet.credits_by_number(|_, source| matches!(source, CreditSource::Ledger(_))) {
+        let sum = unallocated.entry(key.account()).or_default();
+        *sum = sum.saturating_add(cents);
+    }
     for (key, setoffs) in &facts.setoffs {
         let row = sheet.rows.get(key);
         let exported = row.and_then(|row| row.exported);
@@ -70,7 +75,9 @@ fn evidence(sheet: &Sheet, facts: &Facts) -> BTreeMap<RunId, Evidence> {
             let is_as_left = cents == setoff.left_cents;
             let may_be_the_rest = is_a_sum_of(&setoffs[..=place], cents);
             of_run.lines[key.side as usize] += 1;
-            of_run.is_denied[key.side as usize] |= is_said && is_the_same && is_as_before;
+            let may_be_beside_it = unallocated.get(&key.account()) >= Some(&setoff.cents);
+            of_run.is_denied[key.side as usize] |=
+                is_said && is_the_same && is_as_before && !may_be_beside_it;
             of_run.is_contradicted |= cents > setoff.left_cents || (may_be_the_rest && !is_as_left);
             if is_the_same && cents > 0 && !may_be_the_rest {
                 of_run.shown += usize::from(is_as_left);

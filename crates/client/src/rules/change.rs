@@ -35,6 +35,10 @@ pub enum Change {
 pub struct Queued {
     /// The change.
     pub change: Change,
+    /// When it was given, unless that is just now.
+    pub given_ms: Option<u64>,
+    /// Its command has failed to save it, so nobody is there to be asked.
+    pub is_late: bool,
     /// Its command has failed, and another computer has saved a book since. It may then only restrict, unless it is
     /// files and no later ones were given.
     pub is_overtaken: bool,
@@ -42,7 +46,7 @@ pub struct Queued {
 
 impl From<Change> for Queued {
     fn from(change: Change) -> Self {
-        Self { change, is_overtaken: false }
+        Self { change, given_ms: None, is_late: false, is_overtaken: false }
     }
 }
 
@@ -180,12 +184,27 @@ pub struct Files {
 }
 
 impl Files {
-    /// For files in which an export cannot be read whole: what they show as paid or take back, if there is any.
-    pub fn only_what_they_close(mut self) -> Option<Self> {
+    /// For files that cannot be taken whole: what they show as paid, credit or take back, if there can be any.
+    pub fn only_what_they_close(self) -> Option<Self> {
+        self.only_what_they_close_or_lack(|_| false)
+    }
+
+    /// The same, and what they lack on a side whose exports were all read whole.
+    pub fn only_what_they_close_or_lack(mut self, is_whole: impl Fn(&Export) -> bool) -> Option<Self> {
+        self.exports.iter_mut().filter(|it| !is_whole(it)).for_each(|it| it.id = Export::PARTIAL);
         let closed = HashSet::<_>::from_iter(&self.closed);
         self.einvoices.retain(|invoice| closed.contains(&Key::of(invoice)));
-        let closes_some = !self.closed.is_empty() || !self.notes.is_empty();
-        closes_some.then(|| Self { extent: Extent::Addition, booked: None, exports: Vec::new(), ..self })
+        let closes_some = !self.closed.is_empty() || !self.notes.is_empty() || !self.exports.is_empty();
+        closes_some.then_some(Self { sender: Sender::Watch, extent: Extent::Addition, booked: None, ..self })
+    }
+
+    /// Nothing is added but by a person.
+    pub(super) fn can_only_close(&self) -> bool {
+        (self.sender, self.extent) == (Sender::Watch, Extent::Addition)
+    }
+
+    pub(super) fn invoices(&self) -> impl Iterator<Item = &Invoice> {
+        self.exports.iter().flat_map(|export| &export.invoices).chain(&self.einvoices)
     }
 }
 
@@ -228,6 +247,11 @@ pub struct Export {
     pub credits: Vec<(Key, u64)>,
 }
 
+impl Export {
+    /// The id of one whose absent rows say nothing.
+    pub(super) const PARTIAL: u64 = 0;
+}
+
 /// An e-invoice that takes back all or part of others.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Note {
@@ -241,6 +265,13 @@ pub struct Note {
     pub kind: NoteKind,
 }
 
+impl Note {
+    /// See [`NoteKind::Doubt`].
+    pub fn doubt(key: Key) -> Self {
+        Self { key, partner_name: String::new(), names: Vec::new(), kind: NoteKind::Doubt }
+    }
+}
+
 /// What a [`Note`] does.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum NoteKind {
@@ -250,6 +281,9 @@ pub enum NoteKind {
     Correction(Option<Day>),
     /// It is among the e-invoices, and may bill their debt again.
     Replacement,
+    /// It is no e-invoice, but a bank statement that may show [`Note::key`] as paid. That is held back until whole files
+    /// come without such a note.
+    Doubt,
 }
 
 /// Why a change was left out.
@@ -299,6 +333,20 @@ pub enum Rejection {
     /// See [`Queued::is_overtaken`].
     #[error("another computer has saved a book since this change was made. Repeat it, if you still mean it")]
     Overtaken,
+    /// With it the book was refused as too large.
+    #[error("{message}")]
+    NoRoom {
+        /// That refusal's [code](crate::Error::code).
+        code: &'static str,
+        /// Its message.
+        message: String,
+    },
+    /// The book was too large without any change, so this many invoices have lost their slots.
+    #[error(
+        "your quota has no room for {0} of your invoices, which were left out so that the rest could be saved. Ask the \
+         operators to raise it, and send your files again"
+    )]
+    Shed(usize),
 }
 
 impl Rejection {
@@ -313,6 +361,8 @@ impl Rejection {
             Self::NoSuchInvoice | Self::NothingToUndo => "no_such_invoice",
             Self::WhichSide => "which_side",
             Self::Overtaken => "overtaken",
+            Self::NoRoom { code, .. } => code,
+            Self::Shed(_) => "over_quota",
         }
     }
 }

@@ -90,10 +90,7 @@ pub(super) fn note(sheet: &mut Sheet, before: &Ledger, stated: &HashSet<Key>) {
     let with_a_lost_credit = before.accounts_with_a_lost_credit(sheet);
     let mut back = HashSet::new();
     for (key, row) in &mut sheet.rows {
-        let Some(cents) = row.exported.map(|it| it.cents) else {
-            row.lowest_cents = None;
-            continue;
-        };
+        let Some(cents) = row.exported.map(|it| it.cents) else { continue };
         let fallen_to = match before.amounts.get(key) {
             // That credit may have been their payment.
             Some(_) if with_a_lost_credit.contains(&key.account()) => Some(0),
@@ -102,32 +99,40 @@ pub(super) fn note(sheet: &mut Sheet, before: &Ledger, stated: &HashSet<Key>) {
                 back.insert(Trace::of(key));
                 Some(0)
             }
-            None => None,
+            None => row.lowest_cents.and(Some(cents)),
         };
         let lowest = row.lowest_cents.into_iter().chain(fallen_to).min();
         row.lowest_cents = if stated.contains(key) { lowest.and(Some(cents)) } else { lowest };
     }
     sheet.traces.retain(|trace| !back.contains(trace));
-    leave_traces(sheet, before);
 }
 
-fn leave_traces(sheet: &mut Sheet, before: &Ledger) {
-    // A side whose file is missing has lost no invoice, for all that is known.
+/// Call it after that, if the files are whole. A number that has left the ledger leaves a trace. But a side whose file
+/// is missing has lost no invoice, for all that is known, so its numbers keep their amounts until it is back.
+pub(super) fn note_those_gone(sheet: &mut Sheet, before: &Ledger) {
     let present = || sheet.exports.iter().filter(|file| !file.is_away());
-    let is_away = Side::BOTH
-        .map(|side| present().count() < before.files && !present().any(|file| file.sides[side as usize]));
-    let has_left = |key: &&Key| {
-        !is_away[key.side as usize] && sheet.rows.get(key).is_none_or(|row| row.exported.is_none())
-    };
-    let left = Vec::from_iter(before.amounts.keys().filter(has_left).copied());
-    add_traces(sheet, &left);
+    let lacks_a_file = present().count() < before.files;
+    let lacks_side = Side::BOTH.map(|side| !present().any(|file| file.sides[side as usize]));
+    let is_the_first = before.files == 0 && present().next().is_some();
+    let mut left = Vec::new();
+    for (key, row) in sheet.rows.iter_mut().filter(|(_, row)| row.exported.is_none()) {
+        let last = before.amounts.get(key).copied();
+        let lowest = row.lowest_cents.take().into_iter().chain(last).min();
+        if lacks_side[key.side as usize] && (lacks_a_file || (last.is_none() && !is_the_first)) {
+            row.lowest_cents = lowest;
+        } else if lowest.is_some() {
+            left.push(Trace::of(key));
+        }
+    }
+    left.extend(before.amounts.keys().filter(|key| !sheet.rows.contains_key(key)).map(Trace::of));
+    add_traces(sheet, left);
 }
 
 /// The oldest make room for them.
-pub(super) fn add_traces(sheet: &mut Sheet, keys: &[Key]) {
-    let new = HashSet::<_>::from_iter(keys.iter().map(Trace::of));
+pub(super) fn add_traces(sheet: &mut Sheet, traces: Vec<Trace>) {
+    let new = HashSet::<_>::from_iter(traces.iter().copied());
     sheet.traces.retain(|trace| !new.contains(trace));
-    sheet.traces.extend(keys.iter().map(Trace::of));
+    sheet.traces.extend(traces);
 
     let slots = sheet.peaks.iter().map(|peak| peak.slots[0] as usize + peak.slots[1] as usize).max();
     let most = TRACES_A_SLOT * slots.unwrap_or(0) + SPARE_TRACES;

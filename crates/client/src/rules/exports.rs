@@ -7,7 +7,7 @@ use gridlock_protocol::RunId;
 
 use super::{
     Credit, CreditSource, Export, ExportFile, Exported, Extent, Facts, Files, Key, Moment, OFFER_DAYS,
-    Rejection, Sender, Sheet, booked,
+    Rejection, Row, Sender, Sheet, booked, sheet::take_the_earlier_due_date,
 };
 
 /// A file server's clock may be so far ahead of this machine's.
@@ -111,6 +111,9 @@ pub(super) fn may_be_older(sheet: &Sheet, files: &Files) -> bool {
 
 /// Whether these files may be read.
 pub(super) fn check(sheet: &Sheet, files: &Files, facts: &Facts) -> Result<(), Rejection> {
+    if files.can_only_close() {
+        return Ok(());
+    }
     if let Some(run) = files.booked.filter(|&run| run > facts.published) {
         return Err(Rejection::NotPublished(run));
     }
@@ -141,7 +144,14 @@ pub(super) fn check(sheet: &Sheet, files: &Files, facts: &Facts) -> Result<(), R
     if files.booked.is_none() && files.sender == Sender::Person && !facts.setoffs.is_empty() {
         let invoices = files.exports.iter().flat_map(|export| &export.invoices);
         let last_runs = invoices.filter_map(|it| Some(facts.setoffs.get(&Key::of(it))?.last()?.run));
-        return last_runs.max().map_or(Ok(()), |run| Err(Rejection::SayWhatIsBooked(run)));
+        // An invoice that was set off in full is in no export once that is booked.
+        let replaces_exports = files.extent != Extent::Addition && !files.exports.is_empty();
+        let unbooked = |key| Some(facts.setoffs_after(sheet.rows.get(key)?.exported?.basis, key).last()?.run);
+        let of_the_last_exports = facts.setoffs.keys().filter(|_| replaces_exports).filter_map(unbooked);
+        return last_runs
+            .chain(of_the_last_exports)
+            .max()
+            .map_or(Ok(()), |run| Err(Rejection::SayWhatIsBooked(run)));
     }
     Ok(())
 }
@@ -162,9 +172,15 @@ pub(super) fn read(sheet: &mut Sheet, files: &mut Files, facts: &Facts) -> HashS
         // An untouched file is no news. But a person may have learnt to read more of it, or may say what it shows.
         let is_read_again = files.sender == Sender::Person && date.ms >= sheet.amended_ms;
         if let Some(file) = untouched.filter(|_| !is_read_again) {
-            let is_its_own =
-                |key: &Key| sheet.rows.get(key).and_then(|row| row.exported?.file) == Some(file.id);
-            open.extend(export.invoices.iter().map(Key::of).filter(is_its_own));
+            for (key, invoice) in in_order_of_keys(export.invoices) {
+                let Some(row) = sheet.rows.get_mut(&key) else { continue };
+                let Some(exported) = row.exported.filter(|it| it.file == Some(file.id)) else { continue };
+                // It may have had no slot for want of room, or beside a bad file.
+                if exported.cents == invoice.amount_cents {
+                    row.invoice.get_or_insert(invoice);
+                }
+                open.push(key);
+            }
             kept.insert(file.id);
             read.push(file);
             continue;
@@ -184,8 +200,19 @@ pub(super) fn read(sheet: &mut Sheet, files: &mut Files, facts: &Facts) -> HashS
             sides: Side::BOTH.map(has_side),
         };
         let source = (!is_addition).then_some(file.id);
-        for (key, invoice) in in_order_of_keys(export.invoices) {
+        open.sort();
+        let of_other_exports = open.len();
+        for (key, mut invoice) in in_order_of_keys(export.invoices) {
             let row = sheet.row(key);
+            if let Some(old) = &row.invoice {
+                let is_in_another = open[..of_other_exports].binary_search(&key).is_ok();
+                if is_in_another {
+                    invoice.amount_cents = invoice.amount_cents.min(old.amount_cents);
+                }
+                if is_in_another || invoice.due.is_empty() {
+                    take_the_earlier_due_date(&mut invoice, old);
+                }
+            }
             // What an addition changes stays with the export that had it, so that this does not change it back.
             let source = source.or(row.exported.and_then(|old| old.file));
             row.exported = Some(Exported { cents: invoice.amount_cents, basis: file.basis, file: source });
@@ -246,8 +273,15 @@ pub(super) fn read(sheet: &mut Sheet, files: &mut Files, facts: &Facts) -> HashS
         // A credit note that the ledger has too counts once, and under the number that it names.
         let is_a_note =
             |old: &Credit| matches!(old.source, CreditSource::Note { .. }) && old.cents >= credit.cents;
-        if !(sheet.credits.get(&key).is_some_and(is_a_note) && files.notes.iter().any(|note| note.key == key))
-        {
+        let is_needed = |old: &Credit| {
+            let named = Key { number: old.number, ..key };
+            let is_lone =
+                |row: &Row| row.exported.is_none() && row.einvoice.is_some_and(|it| !it.was_exported);
+            (sheet.rows.get(&named).is_some_and(is_lone)
+                && (is_addition || files.einvoices.iter().any(|it| Key::of(it) == named)))
+                || files.notes.iter().any(|note| note.key == key)
+        };
+        if !sheet.credits.get(&key).is_some_and(|old| is_a_note(old) && is_needed(old)) {
             sheet.credits.insert(key, credit);
         }
     }
@@ -261,6 +295,38 @@ pub(super) fn read(sheet: &mut Sheet, files: &mut Files, facts: &Facts) -> HashS
         sheet.may_be_booked = if is_unsaid { booked::last_uncontradicted(sheet, facts) } else { RunId(0) };
     }
     gone
+}
+
+/// For exports that are not taken. Their credits count until the next whole files, and an invoice that they lack or show
+/// lower waits for those.
+pub(super) fn read_what_lowers(sheet: &mut Sheet, exports: Vec<Export>, closed: &[Key]) {
+    for side in Side::BOTH {
+        let on_side = || exports.iter().filter(|export| export.invoices.iter().any(|it| it.side == side));
+        if on_side().all(|it| it.id != Export::PARTIAL) && on_side().any(|it| it.written.ms > sheet.newest_ms)
+        {
+            let open = HashSet::<_>::from_iter(on_side().flat_map(|it| &it.invoices).map(Key::of));
+            let lacking = sheet.rows.iter_mut().filter(|(key, _)| key.side == side && !open.contains(key));
+            lacking.filter(|(_, row)| row.exported.is_some()).for_each(|(_, row)| row.dated = None);
+        }
+    }
+    let closed = HashSet::<_>::from_iter(closed);
+    for export in exports.into_iter().filter(|it| it.written.ms > sheet.newest_ms) {
+        for invoice in &export.invoices {
+            if let Some(row) = sheet.rows.get_mut(&Key::of(invoice))
+                && row.invoice.as_ref().is_some_and(|it| it.amount_cents > invoice.amount_cents)
+            {
+                row.dated = None;
+            }
+        }
+        for (key, cents) in export.credits {
+            let is_its_payment = closed.contains(&key) && sheet.rows.contains_key(&key);
+            if !is_its_payment && sheet.rows.range(key.numbers()).next().is_some() {
+                let source = CreditSource::Ledger(Some(export.id));
+                let credit = sheet.credits.entry(key).or_insert(Credit { number: key.number, cents, source });
+                credit.cents = credit.cents.max(cents);
+            }
+        }
+    }
 }
 
 /// In that order the rows of a large sheet are found in the cache.

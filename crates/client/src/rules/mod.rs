@@ -12,25 +12,32 @@
 //! | One copy | The firm's whole state, its [`Sheet`], is in its newest book. |
 //! | Time runs forward | An offer counts from its file's date. No older file is taken, and what has fallen rises only by a person's word. |
 //! | The account bounds the offer | For each partner and side, offers and runs in progress never exceed the balance less unbooked setoffs. |
-//! | Marks outlast files | Only a person lifts a withdrawal. Any other mark ends [`OFFER_DAYS`] after the last file that had its invoice, and an e-invoice that returns then counts as paid. |
+//! | Marks outlast files | Only a person lifts a withdrawal. Any other mark ends [`OFFER_DAYS`] after the last file that had its invoice, unless it still lowers its account, and an e-invoice that returns then counts as paid. |
 //! | Ignorance offers nothing | What cannot be known is left out and explained. |
 //!
 //! `journal/a-book-without-a-list.md` has the reasons.
 
+mod afresh;
 mod apply;
 mod barred;
 mod booked;
 mod change;
 mod comebacks;
+mod deficits;
 mod einvoices;
 mod exports;
 mod facts;
+mod forgetting;
+mod marks;
+mod notes;
 mod offer;
+mod renaming;
+mod room;
 mod sheet;
 
-pub(crate) use self::sheet::parse_day;
 pub use self::{
-    apply::{apply, start_afresh},
+    afresh::start_afresh,
+    apply::apply,
     barred::Barred,
     change::{
         Change, Choosing, Export, Extent, Files, Note, NoteKind, Outcome, Queued, Rejection, Sender, Which,
@@ -40,6 +47,7 @@ pub use self::{
     offer::{Offer, Offered, Reason, Refund, offer},
     sheet::{Credit, CreditSource, EInvoice, ExportFile, Exported, Key, Peak, Row, Sheet},
 };
+pub(crate) use self::{room::Room, sheet::parse_day};
 
 /// For so many days from its date a file counts.
 pub const OFFER_DAYS: u16 = 30;

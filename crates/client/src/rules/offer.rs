@@ -163,12 +163,24 @@ impl<'a> Reckoning<'a> {
             let mut account = sheet.rows.range(key.numbers());
             account.any(|(_, row)| row.invoice.is_some() && row.exported.is_none())
         };
-        let credits = sheet.credits_by_number(|key, source| match source {
+        let mut credits = sheet.credits_by_number(|key, source| match source {
             CreditSource::Ledger(_) => true,
-            CreditSource::Note { is_in_files, .. } => {
-                is_in_files || !is_the_ledgers(key) || has_einvoices(key)
-            }
+            CreditSource::Note { is_in_files, .. } => is_in_files || !is_the_ledgers(key),
         });
+        // But it may not know of e-invoices. So those cover what neither a row nor an e-invoice has taken up.
+        let gone = sheet.credits_by_number(|key, source| {
+            matches!(source, CreditSource::Note { is_in_files: false, .. })
+                && is_the_ledgers(key)
+                && has_einvoices(key)
+        });
+        for (key, cents) in gone {
+            let taken_up = sheet.rows.get(&key).map_or(0, |row| match (row.exported, row.einvoice) {
+                (Some(_), _) => cents,
+                (None, einvoice) => einvoice.map_or(0, |it| it.cents),
+            });
+            let sum = credits.entry(key).or_default();
+            *sum = sum.saturating_add(cents.saturating_sub(taken_up));
+        }
         let sure_credits = sheet.credits_by_number(|key, source| match source {
             CreditSource::Ledger(_) => true,
             CreditSource::Note { is_a_guess, .. } => !is_a_guess && !is_the_ledgers(key),
@@ -269,7 +281,10 @@ impl<'a> Reckoning<'a> {
         if facts.at_stake.is_none() {
             return held_back(Reason::MissingBook, facts.published.next());
         }
-        let Some(last_day) = last_day else { return held_back(Reason::AwaitsFiles, RunId(0)) };
+        let doubt = self.sheet.credits.get(&line.key.part(line.key.number)).filter(|it| it.is_a_doubt());
+        let Some(last_day) = last_day.filter(|_| doubt.is_none()) else {
+            return held_back(Reason::AwaitsFiles, RunId(0));
+        };
         match last {
             Some(last) if cents < last.left_cents && is_in_doubt(last.run) => {
                 held_back(Reason::MayBeBooked, last.run)
@@ -291,6 +306,17 @@ impl<'a> Reckoning<'a> {
             let run = short().map(|line| self.cause(line)).max().unwrap_or_default();
             // What drops out sooner may then be paid, and would cover nothing.
             offers.sort_by_cached_key(|(_, row, offered)| Reverse((offered.last_day, row.issued())));
+            // After a setoff the newest may bill its debt again. A credit is covered by the smallest that will do.
+            let last_day = offers.first().map(|(.., offered)| offered.last_day);
+            let will_do = |(line, _, offered): &(&Line, &Row, Offered)| {
+                run.0 == 0
+                    && Some(offered.last_day) == last_day
+                    && offered.cents > 0
+                    && line.spare_cents >= shortfall
+            };
+            let smallest =
+                (0..offers.len()).filter(|&it| will_do(&offers[it])).min_by_key(|&it| offers[it].2.cents);
+            smallest.inspect(|&it| offers.swap(0, it));
             for (line, _, offered) in &mut offers {
                 if shortfall > 0 && offered.cents > 0 {
                     *offered =

@@ -57,6 +57,12 @@ impl Key {
         }
     }
 
+    /// Of a credit note: the key of what it takes from this number, where its own is in use. Tags are hashes already, and
+    /// the same call gives its own key back.
+    pub(super) fn part(self, number: u64) -> Self {
+        Self { number: self.number ^ number.rotate_left(17), ..self }
+    }
+
     pub(super) fn on_the_other_side(self) -> Self {
         Self { side: if self.side == Side::Payable { Side::Receivable } else { Side::Payable }, ..self }
     }
@@ -113,6 +119,9 @@ pub struct Sheet {
     /// The invoices and the marks.
     #[serde(with = "without_keys")]
     pub rows: BTreeMap<Key, Row>,
+    /// When an undo for one firm, and one for all, last ended a doubt, or day 0. A backup holds it apart from the rest.
+    #[serde(skip)]
+    pub doubt_ended_on: [Day; 2],
 }
 
 /// What is known of one number. Without its invoice it is a *mark*, which has no slot.
@@ -132,7 +141,7 @@ pub struct Row {
     pub is_withdrawn: bool,
     /// When it will be paid, if the firm has said so.
     pub pay_day: Option<Day>,
-    /// The least that the ledger has shown, if its amount has ever fallen.
+    /// The least that the ledger has shown, if its amount has ever fallen or its export has been away.
     pub lowest_cents: Option<u64>,
     /// It may have had a mark that is lost. Only a person's undo lifts this too.
     pub lacks_marks: bool,
@@ -174,6 +183,10 @@ impl EInvoice {
         Self { cents: u64::MAX, is_closed: true, ..Self::default() }
     }
 
+    pub(super) fn all_set_off_cents(self, key: &Key, facts: &Facts) -> u64 {
+        self.set_off_cents.saturating_add(facts.cents_after(self.basis, key))
+    }
+
     pub(super) fn is_out(self) -> bool {
         self.is_closed && !self.is_reopened
     }
@@ -191,6 +204,15 @@ pub struct Credit {
 }
 
 impl Credit {
+    /// Stands for a [doubt](super::NoteKind::Doubt). No export has it, so the next whole files end it.
+    pub(super) fn doubt(number: u64) -> Self {
+        Self { number, cents: 0, source: CreditSource::Ledger(Some(ExportFile::AWAY)) }
+    }
+
+    pub(super) fn is_a_doubt(&self) -> bool {
+        *self == Self::doubt(self.number)
+    }
+
     pub(super) fn is_a_guess(&self) -> bool {
         matches!(self.source, CreditSource::Note { is_a_guess: true, .. })
     }
@@ -263,6 +285,12 @@ impl Peak {
 pub(crate) fn parse_day(date: &str) -> Option<Day> {
     // Most rows of some exports have none, and an error is slow to make.
     Some(date).filter(|date| !date.is_empty())?.parse().ok().map(day_of)
+}
+
+pub(super) fn take_the_earlier_due_date(invoice: &mut Invoice, other: &Invoice) {
+    if parse_day(&other.due).is_some_and(|due| parse_day(&invoice.due).is_none_or(|own| due < own)) {
+        invoice.due.clone_from(&other.due);
+    }
 }
 
 impl Row {
@@ -365,6 +393,19 @@ impl Sheet {
         })
     }
 
+    /// Some marks live in a backup's slack: those that linger, the amounts of an export that is away, whose slots are
+    /// still there, and the twin of a person's mark on the other side.
+    fn is_a_counted_mark(&self, key: Key, row: &Row) -> bool {
+        let is_a_twin = || {
+            let other = self.rows.get(&key.on_the_other_side());
+            other.is_some_and(|it| it.may_be_paid() && (it.invoice.is_some() || it.dated > row.dated))
+        };
+        let is_from_a_file = row.exported.is_some() || row.einvoice.is_some();
+        row.invoice.is_none()
+            && !self.is_past_its_time(row)
+            && (is_from_a_file || (row.may_be_paid() && !is_a_twin()))
+    }
+
     /// The room that it needs now. That depends only on counts, never on setoffs.
     pub(crate) fn need(&self, day: Day) -> Peak {
         let mut need = Peak { day, ..Peak::default() };
@@ -372,8 +413,11 @@ impl Sheet {
             let rows = || self.rows.iter().filter(move |(key, _)| key.side == side);
             let mut partners =
                 Vec::from_iter(rows().filter(|it| it.1.invoice.is_some()).map(|it| it.0.partner));
-            let marks = rows().count() - partners.len()
-                + MARKS_A_CREDIT * self.credits.keys().filter(|key| key.side == side).count()
+            let credits = self.credits.iter().filter(|&(&own, credit)| {
+                own.side == side && !credit.is_a_doubt() && self.lingering_since(own, credit).is_none()
+            });
+            let marks = rows().filter(|&(&key, row)| self.is_a_counted_mark(key, row)).count()
+                + MARKS_A_CREDIT * credits.count()
                 + self.barred.count(side).div_ceil(BARRED_A_MARK);
             need.slots[side as usize] = (partners.len() + marks.div_ceil(MARKS_A_SLOT)) as u32;
             partners.dedup();

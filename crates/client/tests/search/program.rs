@@ -312,7 +312,7 @@ impl World {
             }
             _ => {
                 let (number, is_overtaken) = self.queued_undo.filter(|_| who == DEBTOR)?;
-                return Some(Queued { change: Change::Undo(only(number)), is_overtaken });
+                return Some(Queued { is_overtaken, ..Change::Undo(only(number)).into() });
             }
         };
         Some(change.into())

@@ -1,0 +1,154 @@
+//! A change means what it meant when it was given, however late or often it is applied, and none blocks another.
+
+use gridlock_in_process::Conduct::{Honest, Liar};
+use gridlock_protocol::Refusal;
+
+use crate::{
+    computers::two_computers,
+    desk::{Desk, Fate},
+    rows::many,
+};
+
+/// Leaves a command's change in the queue.
+fn fails(a: &Desk, line: &str) {
+    a.cooperative.faults().conduct.fill(Liar(|_| Refusal::Malformed.into()));
+    a.error_of(line);
+    a.cooperative.faults().conduct.fill(Honest);
+}
+
+#[test]
+fn files_that_are_over_the_quota_block_no_withdrawal() {
+    for are_einvoices in [true, false] {
+        let a = Desk::new();
+        a.cooperative.set_quota("A", 60);
+        a.send("C/41=1000 C/42=5 C/43=7");
+        a.export("inbox/open.csv", "C/41=1000 C/42=5");
+        if are_einvoices {
+            a.issue(&many(300))
+        } else {
+            a.export("inbox/all.csv", &many(300))
+        }
+        assert_eq!(a.error_of("send inbox"), "over_quota");
+        assert_eq!(a.offer(), "C/41=1000 C/42=5");
+        a.run("withdraw --counterparty C --number 41");
+        assert_eq!(a.offer(), "C/42=5");
+    }
+}
+
+#[test]
+fn padding_or_queued_files_that_are_over_the_quota_block_no_withdrawal() {
+    for line in ["padding --at-least 500", "send large.csv"] {
+        let a = Desk::new();
+        a.cooperative.set_quota("A", 60);
+        a.send("1=5 2=5");
+        a.export("large.csv", &many(300));
+        a.cooperative.faults().conduct.fill(Liar(|_| Refusal::Malformed.into()));
+        a.attempt(line);
+        a.cooperative.faults().conduct.fill(Honest);
+        assert_eq!(a.withdraw("1")["dropped"][0]["code"], "over_quota");
+        assert_eq!(a.offer(), "2=5");
+    }
+}
+
+#[test]
+fn a_bill_is_withdrawn_from_a_book_that_a_cut_quota_has_spared() {
+    let a = Desk::new();
+    a.send(&many(29));
+    a.cooperative.set_quota("A", 20);
+    assert_eq!(a.offered("1"), 5);
+    assert_eq!(a.withdraw("1")["dropped"][0]["code"], "over_quota");
+    assert_eq!(a.offered("1"), 0);
+    a.cooperative.set_quota("A", 224);
+    a.send(&many(29));
+    assert_eq!((a.offered("1"), a.offer().split(' ').count()), (0, 28));
+}
+
+#[test]
+fn putting_the_rest_back_twice_lifts_no_withdrawal() {
+    for line in ["withdraw --undo --all", "withdraw --undo --counterparty B"] {
+        for fate in [None, Some(Fate::Lost), Some(Fate::Admitted)] {
+            let old = Desk::new();
+            (0..3).for_each(|_| drop(old.send("41=1000 42=50")));
+            let a = old.with_a_new_key("new");
+            a.run("recover");
+            a.send("41=1000 42=50");
+            a.withdraw("41");
+            match fate {
+                Some(fate) => a.killed(line, fate),
+                None => drop(a.run(line)),
+            }
+            a.run(line);
+            a.send("41=1000 42=50");
+            assert_eq!(a.offer(), "42=50", "{line}, {fate:?}");
+        }
+    }
+}
+
+#[test]
+fn a_long_queue_is_applied_once() {
+    let a = Desk::new();
+    a.send("41=1000 1=5");
+    a.withdraw("41");
+    fails(&a, "withdraw --undo --counterparty B --number 41");
+    fails(&a, "withdraw --counterparty B --number 41");
+    (0..15).for_each(|_| fails(&a, "withdraw --counterparty B --number 1"));
+    let paths = a.folder().join("queue").read_dir().unwrap().map(|it| it.unwrap().path());
+    let queue = Vec::from_iter(paths.map(|path| (std::fs::read(&path).unwrap(), path)));
+    a.run("send");
+    queue.iter().for_each(|(bytes, path)| std::fs::write(path, bytes).unwrap());
+    a.run("send");
+    a.send("41=1000 1=5");
+    assert_eq!(a.offer(), "");
+}
+
+#[test]
+fn an_undo_that_found_nothing_lifts_no_later_withdrawal() {
+    let a = Desk::new();
+    a.send("41=1000");
+    fails(&a, "withdraw --undo --counterparty B --number 41");
+    fails(&a, "withdraw --counterparty B --number 41");
+    assert_eq!(a.error_of("send open.csv --booked-through 9"), "not_published");
+    a.run("send");
+    a.send("41=1000");
+    assert_eq!(a.offer(), "");
+}
+
+#[test]
+fn a_queued_withdrawal_of_a_number_that_is_on_both_sides_holds() {
+    let a = Desk::new();
+    a.send("1=1000 >1=5");
+    fails(&a, "withdraw --counterparty B --number 1");
+    a.run("send");
+    assert_eq!(a.offer(), "");
+}
+
+#[test]
+fn a_queued_undo_refuses_no_export_that_was_written_after_it() {
+    let a = Desk::new();
+    a.send("41=1000 9=5");
+    a.withdraw("9");
+    fails(&a, "withdraw --undo --counterparty B --number 9");
+    a.watch_export("9=5");
+    assert_eq!(a.offer(), "9=5");
+}
+
+#[test]
+fn a_bill_is_out_on_the_pay_days_of_both_computers() {
+    let [office, laptop] = two_computers("41=1000");
+    fails(&office, &format!("pay-day --counterparty B --number 41 {}", office.date(1)));
+    laptop.pay_in(11, "41");
+    office.quiet_nights(10);
+    assert_eq!(office.send("41=1000")["dropped"][0]["code"], "overtaken");
+    assert_eq!(office.offer(), "");
+}
+
+#[test]
+fn a_book_without_receipts_overtakes_no_change_of_its_own_folder() {
+    let a = Desk::new();
+    a.send("41=1000");
+    let pay_in = |days| format!("pay-day --counterparty B --number 41 {}", a.date(days));
+    a.killed(&pay_in(12), Fate::Admitted);
+    fails(&a, &pay_in(20));
+    assert!(a.run("send")["dropped"].is_null());
+    assert_eq!(a.days_left("41"), Some(13));
+}

@@ -1,0 +1,213 @@
+//! Setoffs, credits and payments on a debt count once, through all its numbers.
+
+use serde_json::{Value, json};
+
+use crate::desk::{Desk, held_back};
+
+/// 300 of bill 41 were set off. It is credited, and issued anew as 42.
+fn reissued() -> Desk {
+    let a = Desk::new().with_a_sale();
+    a.issue("41=1000 C/7=5");
+    a.run("send inbox");
+    a.night("41=300");
+    a.credit("G1=1000", Some("41"));
+    a.issue("42=1000");
+    a.run("send inbox");
+    a
+}
+
+/// Puts a credit note in the inbox that names all these numbers.
+fn credit_all(a: &Desk, row: &str, numbers: impl IntoIterator<Item = u32>) {
+    let between =
+        "</ID></InvoiceDocumentReference></BillingReference><BillingReference><InvoiceDocumentReference><ID>";
+    a.credit(row, Some(&Vec::from_iter(numbers.into_iter().map(|it| it.to_string())).join(between)));
+}
+
+fn months_later(a: &Desk) -> Value {
+    let month = |_| {
+        a.quiet_nights(25);
+        a.run("send inbox")
+    };
+    Vec::from_iter((0..4).map(month)).pop().unwrap()
+}
+
+#[test]
+fn a_reissue_stays_out_until_the_accounts_say_what_is_open_on_it() {
+    let a = reissued();
+    a.discard("41 G1");
+    assert_eq!(held_back(&months_later(&a)), ["42"]);
+    a.export("inbox/rest.csv", "42=700");
+    a.run("send inbox --booked-through 1");
+    assert_eq!(a.bills(), "42=700");
+}
+
+#[test]
+fn a_reissue_stays_out_under_a_new_key() {
+    let a = reissued();
+    a.discard("41 G1");
+    months_later(&a);
+    a.replace_key();
+    a.end_the_doubt(&a.run("send inbox"));
+    a.run("send inbox");
+    assert_eq!(a.bills(), "");
+}
+
+#[test]
+fn a_setoff_on_a_credited_bill_is_owed_until_a_person_says_that_it_was_refunded() {
+    let a = Desk::new().with_a_sale();
+    a.issue("41=1000");
+    a.run("send inbox");
+    a.night("41=300");
+    a.credit("G1=1000", Some("41"));
+    a.run("send inbox");
+    a.discard("41 G1");
+    months_later(&a);
+    a.issue("42=1000");
+    a.run("send inbox");
+    assert_eq!(a.bills(), "");
+    a.run("withdraw --undo --counterparty B --number 41");
+    assert_eq!(a.bills(), "42=1000");
+}
+
+#[test]
+fn the_reissue_of_a_paid_bill_stays_out_for_as_long_as_it_is_there() {
+    let a = Desk::new();
+    a.issue("41=1000 C/7=5");
+    a.run("send inbox");
+    a.discard("41");
+    a.credit("G1=1000", Some("41"));
+    a.issue("42=1000");
+    a.run("send inbox");
+    a.discard("G1");
+    assert_eq!(held_back(&months_later(&a)), ["42"]);
+}
+
+#[test]
+fn a_reissue_that_is_paid_leaves_no_refund_and_holds_back_no_later_trade() {
+    let a = reissued();
+    a.discard("41 G1 42");
+    assert_eq!(a.run("send inbox")["refunds"], json!([]));
+    months_later(&a);
+    a.issue("50=70");
+    a.run("send inbox");
+    assert_eq!(a.bills(), "50=70");
+}
+
+#[test]
+fn paying_another_bill_frees_no_reissue() {
+    let a = reissued();
+    a.issue("43=500");
+    a.run("send inbox");
+    a.discard("41 G1 43");
+    a.run("send inbox");
+    assert_eq!(held_back(&months_later(&a)), ["42"]);
+}
+
+#[test]
+fn two_credit_notes_with_one_number_both_count() {
+    let a = Desk::new();
+    a.issue("41=1000 42=1500 43=5");
+    a.credit("17=1000", Some("41"));
+    a.rename("inbox/17.xml", "inbox/16.xml");
+    a.documents("17=100", 261, Some("42"));
+    for _ in 0..2 {
+        a.run("send inbox");
+        assert_eq!(a.offer(), "43=5");
+    }
+}
+
+#[test]
+fn a_credit_note_is_spread_over_the_invoices_that_it_names() {
+    let a = Desk::new();
+    a.issue("41=1000 42=800 43=100");
+    credit_all(&a, "G1=1800", [41, 42]);
+    for gone in ["", "", "41 42", "G1"] {
+        a.discard(gone);
+        assert_eq!((&a.run("send inbox")["refunds"], &*a.offer()), (&json!([]), "43=100"), "{gone}");
+    }
+}
+
+#[test]
+fn a_credit_note_that_names_a_thousand_numbers_fills_no_book() {
+    let a = Desk::new();
+    a.issue("41=1000 C/5999=5");
+    a.run("send inbox");
+    let shape = a.cooperative.newest_book("A").unwrap().shape;
+    credit_all(&a, "C/G1=1", 5000..6000);
+    a.run("send inbox");
+    assert_eq!((a.cooperative.newest_book("A").unwrap().shape, &*a.offer()), (shape, "41=1000"));
+}
+
+#[test]
+fn what_the_accounts_show_of_a_credited_einvoice_is_not_credited_again() {
+    let a = Desk::new();
+    a.issue("41=1000 43=50");
+    a.credit("G1=200", Some("41"));
+    a.run("send inbox");
+    a.discard("41 G1");
+    a.export("inbox/rest.csv", "41=800");
+    a.run("send inbox");
+    assert_eq!(a.offer(), "41=800 43=50");
+}
+
+#[test]
+fn what_the_accounts_show_of_a_correction_is_offered_at_once() {
+    let a = Desk::new();
+    a.issue("41=1000");
+    a.run("send inbox");
+    a.correct("42=600", Some("41"));
+    a.export("rest.csv", "42=600");
+    a.run("send inbox rest.csv");
+    assert_eq!(a.offer(), "42=600");
+}
+
+#[test]
+fn a_ledgers_row_for_a_credit_note_frees_no_einvoice() {
+    let a = Desk::new();
+    a.issue(&format!("41=1000@{} 43=200", a.date(-1)));
+    a.credit("G1=200", Some("41"));
+    a.run("send inbox");
+    a.discard("G1");
+    a.export("inbox/credits.csv", "G1=-200");
+    a.run("send inbox");
+    assert_eq!(a.offered("41"), 0);
+}
+
+#[test]
+fn a_stray_correction_closes_each_einvoice_only_once() {
+    let a = Desk::new();
+    a.issue("41=1000");
+    a.correct("12-K=90", Some("12"));
+    assert_eq!(held_back(&a.run("send inbox")), ["41"]);
+    a.run("withdraw --undo --counterparty B --number 41");
+    a.issue("40=5");
+    a.run("send inbox");
+    assert_eq!(a.offer(), "41=1000");
+}
+
+#[test]
+fn a_small_credit_holds_back_a_small_bill() {
+    let a = Desk::new();
+    a.send(&format!("1=100@{} 2=5000@{} 3=5 G1=-10", a.date(-3), a.date(-2)));
+    assert_eq!(a.offer(), "2=5000 3=5");
+}
+
+#[test]
+fn a_person_is_asked_what_is_booked_although_all_that_was_set_off_has_gone() {
+    let a = Desk::new();
+    a.send("1=300 >2=300");
+    a.night("1=300 >2=300");
+    a.export("open.csv", "3=200");
+    assert_eq!(a.error_of("send open.csv"), "say_what_is_booked");
+    a.run("send open.csv --booked-through 1");
+    a.run("send open.csv");
+}
+
+#[test]
+fn an_invoice_whose_setoff_is_booked_beside_it_denies_no_run() {
+    let a = Desk::new();
+    a.send("1=1000 >2=1000");
+    a.night("1=1000 >2=1000");
+    assert_eq!(a.send_booked(1, ">2=1000 >P1=-1000")["refunds"], json!([]));
+    assert_eq!(a.offer(), "");
+}

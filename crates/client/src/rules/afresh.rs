@@ -1,0 +1,127 @@
+//! What is taken from a sheet that is not believed: all that can only keep an invoice out.
+
+use gridlock_book::{Day, MAX_AMOUNT_CENTS, Padding};
+use gridlock_protocol::RunId;
+
+use super::{Credit, CreditSource, EInvoice, Moment, OFFER_DAYS, Peak, Sheet, comebacks};
+use crate::Choices;
+
+/// What stands for a sheet that cannot be read, or is under an earlier key and may be a thief's. It takes only
+/// restrictions and room from the sheets at hand, and no export from before the firm `noticed`. If one of its books
+/// is not accounted for, it `lacks_marks`.
+pub fn start_afresh(at_hand: impl IntoIterator<Item = Sheet>, lacks_marks: bool, noticed: Moment) -> Sheet {
+    let mut sheet = Sheet {
+        newest_ms: noticed.ms,
+        fresh_start: Some(noticed.day),
+        awaits_files: true,
+        marks_lost_on: lacks_marks.then_some(noticed.day),
+        ..Sheet::default()
+    };
+    let mut room = Peak::default();
+    for other in at_hand {
+        sheet.restrict_by(&other, noticed.day);
+        room = other.peaks.into_iter().fold(room, Peak::max);
+    }
+    sheet.peaks = vec![room];
+    sheet
+}
+
+impl Sheet {
+    /// Takes from a sheet that is not believed all that can only keep an invoice out. A pay day becomes a
+    /// withdrawal, and a person can undo it all.
+    pub(crate) fn restrict_by(&mut self, other: &Self, today: Day) {
+        self.choices = self.choices.at_least_as_strict_as(other.choices);
+        self.padding = hiding_more(self.padding, other.padding);
+        let is_recent = |day: Day| today.0 <= day.0.saturating_add(OFFER_DAYS);
+        for (&key, theirs) in &other.rows {
+            let ours = self.rows.get(&key).and_then(|row| row.pay_day);
+            let has_a_pay_day =
+                theirs.pay_day.is_some_and(|day| is_recent(day) && ours.is_none_or(|ours| ours > day));
+            if has_a_pay_day || theirs.is_withdrawn {
+                let row = self.row(key);
+                row.is_withdrawn = true;
+                row.seen = today;
+            }
+            let lingers = other.is_past_its_time(theirs);
+            if let Some(closed) =
+                theirs.einvoice.filter(|it| it.is_out() && (lingers || is_recent(theirs.seen)))
+            {
+                let row = self.row(key);
+                // Its setoffs are counted anew, from the statements.
+                let ours =
+                    row.einvoice.get_or_insert(EInvoice { set_off_cents: 0, basis: RunId(0), ..closed });
+                *ours = EInvoice {
+                    cents: ours.cents.min(closed.cents),
+                    is_closed: true,
+                    is_reopened: false,
+                    ..*ours
+                };
+                row.seen = if lingers { row.seen.max(theirs.seen).min(today) } else { today };
+            }
+        }
+        self.forget_einvoices_like(other, is_recent);
+        self.marks_lost_on = self.marks_lost_on.max(other.marks_lost_on.min(Some(today)));
+        self.barred.add_all(&other.barred);
+        for (&key, row) in &mut self.rows {
+            row.is_withdrawn |= self.barred.remove(key);
+        }
+        for (&own, &credit) in
+            other.credits.iter().filter(|it| matches!(it.1.source, CreditSource::Note { .. }))
+        {
+            let seen = other.lingering_since(own, &credit).map_or(today, |seen| seen.min(today));
+            let source = CreditSource::Note { seen, came_ms: 0, is_in_files: false, is_a_guess: true };
+            let ours = self.credits.entry(own).or_insert(Credit { source, ..credit });
+            ours.cents = ours.cents.max(credit.cents);
+        }
+    }
+
+    fn forget_einvoices_like(&mut self, other: &Self, is_recent: impl Fn(Day) -> bool) {
+        let spent = other.rows.values().filter(|row| row.einvoice.is_some() && !is_recent(row.seen));
+        let forgotten = [self.einvoices_forgotten_through, other.einvoices_forgotten_through];
+        self.einvoices_forgotten_through =
+            spent.map(|row| row.seen).chain(forgotten.into_iter().flatten()).max();
+        // A bare mark says that these are not among the forgotten.
+        for (&key, theirs) in other.rows.iter().filter(|(_, row)| row.einvoice.is_some()) {
+            if self.einvoices_forgotten_through.is_some() && is_recent(theirs.seen) {
+                self.row(key);
+            }
+        }
+    }
+
+    /// Takes what the last files of such a sheet showed, so that the next are compared with those. Their invoices are
+    /// then like those of a side that is away.
+    pub(crate) fn remember_amounts_of(&mut self, other: &Self, today: Day) {
+        for (&key, theirs) in &other.rows {
+            let lowest = theirs.lowest_cents.into_iter().chain(theirs.exported.map(|it| it.cents)).min();
+            let is_open = theirs.einvoice.is_some_and(|it| !it.is_closed);
+            if lowest.is_none() && !is_open {
+                continue;
+            }
+            let row = self.row(key);
+            row.lowest_cents = row.lowest_cents.into_iter().chain(lowest).min();
+            if is_open {
+                row.einvoice.get_or_insert(EInvoice { cents: MAX_AMOUNT_CENTS, ..EInvoice::default() });
+            }
+            row.seen = today;
+        }
+        comebacks::add_traces(self, other.traces.clone());
+    }
+}
+
+pub(super) fn hiding_more(one: Padding, other: Padding) -> Padding {
+    Padding {
+        min_slots_a_side: one.min_slots_a_side.max(other.min_slots_a_side),
+        hide_partners: one.hide_partners || other.hide_partners,
+    }
+}
+
+impl Choices {
+    /// With the limits of `other` where those end an invoice's part sooner, or tell partners less.
+    pub(super) fn at_least_as_strict_as(self, other: Self) -> Self {
+        Self {
+            stands_days: self.stands_days.into_iter().chain(other.stands_days).min(),
+            days_before_paying: self.days_before_paying.max(other.days_before_paying),
+            tells_partners: self.tells_partners && other.tells_partners,
+        }
+    }
+}
