@@ -1,13 +1,35 @@
-//! What release f74d5809 stored for a small cooperative. `README.md` says what happened in it, and what is where.
+//! What each release stored for a small cooperative. `README.md` says what happened in it, and what is where.
 
 mod browser;
 
 use std::path::Path;
 use std::{fs, io};
 
-pub use browser::decrypt_the_browsers_files;
+/// A release, by its commit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Release {
+    /// The first. Its dairy used the page.
+    F74d5809,
+    /// The second. It has `firms/laptop` too.
+    Aeb6ae80,
+}
 
-const ARCHIVE: &[u8] = include_bytes!("../releases/f74d5809.tar.zst");
+impl Release {
+    /// The number of its circuit. A build with the same goes on from its checkpoints.
+    pub fn circuit(self) -> u32 {
+        match self {
+            Self::F74d5809 => 1,
+            Self::Aeb6ae80 => 2,
+        }
+    }
+
+    fn archive(self) -> &'static [u8] {
+        match self {
+            Self::F74d5809 => include_bytes!("../releases/f74d5809.tar.zst"),
+            Self::Aeb6ae80 => include_bytes!("../releases/aeb6ae80.tar.zst"),
+        }
+    }
+}
 
 /// The moment at which all seven servers were killed. The firms' files are the same for all three.
 #[derive(Clone, Copy, Debug)]
@@ -31,8 +53,11 @@ impl Moment {
 }
 
 /// Unpacks it all into `dir`. The servers' folders of that `moment` are then in `coop`.
-pub fn unpack(moment: Moment, dir: &Path) -> io::Result<()> {
-    tar::Archive::new(zstd::Decoder::new(ARCHIVE)?).unpack(dir)?;
+pub fn unpack(release: Release, moment: Moment, dir: &Path) -> io::Result<()> {
+    tar::Archive::new(zstd::Decoder::new(release.archive())?).unpack(dir)?;
+    if dir.join("browser/database.json").exists() {
+        browser::decrypt_the_browsers_files(dir)?;
+    }
     fs::rename(dir.join(moment.folder()), dir.join("coop"))
 }
 
@@ -46,7 +71,9 @@ pub fn move_servers(coop: &Path, first_port: u16) -> io::Result<()> {
         }
         _ => format!("{line}\n"),
     };
-    let charter: String = fs::read_to_string(coop.join("charter.toml"))?.lines().map(corrected).collect();
+    let old = fs::read_to_string(coop.join("charter.toml"))?;
+    // Without the comment that dates it, a copy is as new as its file.
+    let charter: String = old.lines().skip_while(|line| line.starts_with('#')).map(corrected).collect();
     let servers = (1..=7).map(|server| coop.join(format!("server-{server}")));
     servers.chain([coop.into()]).try_for_each(|folder| fs::write(folder.join("charter.toml"), &charter))
 }

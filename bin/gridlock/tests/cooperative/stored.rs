@@ -1,11 +1,11 @@
-//! This build takes over what release f74d5809 stored. `testing/stored/README.md` says what that is.
+//! This build takes over what each release stored. `testing/stored/README.md` says what that is.
 
 use std::collections::BTreeMap;
 use std::fs;
 
 use gridlock_cluster::{Cluster, Hosts, Lifetime};
-use gridlock_protocol::{Digest, SERVERS, ServerId};
-use gridlock_stored::Moment;
+use gridlock_protocol::{CIRCUIT, Digest, SERVERS, ServerId};
+use gridlock_stored::{Moment, Release};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
@@ -23,19 +23,18 @@ struct Old {
 }
 
 impl Old {
-    fn unpack(moment: Moment) -> Self {
+    fn unpack(release: Release, moment: Moment) -> Self {
         let dir = TempDir::new().unwrap();
         let coop = dir.path().join("coop");
-        gridlock_stored::unpack(moment, dir.path()).unwrap();
+        gridlock_stored::unpack(release, moment, dir.path()).unwrap();
         gridlock_stored::move_servers(&coop, Hosts::loopback().unwrap().first_port).unwrap();
         Self { servers: Logs(Cluster::open(BINARY.as_ref(), &coop, Lifetime::WithUs).unwrap()), dir }
     }
 
-    fn start(moment: Moment) -> Self {
-        let old = Self::unpack(moment);
+    fn start(release: Release, moment: Moment) -> Self {
+        let old = Self::unpack(release, moment);
         old.servers.0.start_all().unwrap();
         old.until_all_serve();
-        gridlock_stored::decrypt_the_browsers_files(old.dir.path()).unwrap();
         for firm in ["bakery", "mill", "hotel", "packer", "dairy"] {
             old.firm(firm, "renew-charter coop/charter.toml");
         }
@@ -96,9 +95,8 @@ fn says_all_of(new: &Value, old: &Value) -> bool {
     }
 }
 
-#[test]
-fn old_statements_receipts_and_notices_are_read_offline() {
-    let old = Old::unpack(Moment::BetweenRuns);
+fn old_statements_receipts_and_notices_are_read_offline(release: Release) {
+    let old = Old::unpack(release, Moment::BetweenRuns);
     let check = |firm, line: &str, name: String| {
         let (now, then) = (old.firm(firm, line), old.said(&name));
         assert!(says_all_of(&now, &then), "{name} was {then:#}, and is {now:#}");
@@ -116,9 +114,8 @@ fn old_statements_receipts_and_notices_are_read_offline() {
     check("mill", "verify-notice again.txt", "notice".into());
 }
 
-#[test]
-fn old_servers_hand_out_old_statements_and_clear_further_nights() {
-    let old = Old::start(Moment::BetweenRuns);
+fn old_servers_hand_out_old_statements_and_clear_further_nights(release: Release) {
+    let old = Old::start(release, Moment::BetweenRuns);
     let workdir = old.workdir();
     assert_eq!(old.setoffs("packer", 1), json!([["B-2", 2000, 2000], ["P-2026-119", 64_790, 2000]]));
     assert_eq!(old.setoffs("dairy", 1), json!([["D-1", 7000, 4000], ["M-4", 4000, 4000]]));
@@ -127,13 +124,14 @@ fn old_servers_hand_out_old_statements_and_clear_further_nights() {
     for run in [1, 2] {
         assert_eq!(old.setoffs("heir", run), old.setoffs("bakery", run));
     }
-    // That release's refresh erased the seeds of run 1, so this notice has its setoff as an earlier one.
+    // The refresh erased the seeds of run 1. f74d5809 kept no roots, so its notice has that setoff as an earlier one.
     old.firm("packer", &format!("notice --counterparty {BAKERY} --run 1 --out late.txt"));
     let late = old.firm("mill", "verify-notice late.txt");
-    assert_eq!((&late["run"], &late["invoices"][0]["earlier_cents"]), (&json!(2), &json!(2000)));
+    let (run, field) = if release == Release::F74d5809 { (2, "earlier_cents") } else { (1, "setoff_cents") };
+    assert_eq!((&late["run"], &late["invoices"][0][field]), (&json!(run), &json!(2000)));
     let audit = workdir.run(&format!("charter audit {CHARTER} --key coop/auditor.key --run 1")).unwrap();
     assert_eq!(audit["total_cents"], 3 * 60_000 + 2 * 4000 + 2 * 2000);
-    assert!(audit["sent_cents"].is_null());
+    assert_eq!(audit["sent_cents"].is_null(), release == Release::F74d5809);
 
     workdir.as_operators("close");
     old.check_run_3();
@@ -166,24 +164,61 @@ fn old_servers_hand_out_old_statements_and_clear_further_nights() {
     assert_eq!(workdir.clear("firms/mill", 4)["setoff_cents"], 25_000);
 }
 
-#[test]
-fn a_run_that_was_half_computed_gets_one_result() {
-    let old = Old::start(Moment::HalfComputed);
+fn a_run_that_was_half_computed_gets_one_result(release: Release) {
+    let old = Old::start(release, Moment::HalfComputed);
     old.check_run_3();
     let logs = old.logs();
-    assert!(logs.contains("another circuit's") && !logs.contains("cannot go on"), "{logs}");
+    assert_eq!(logs.contains("another circuit's"), release.circuit() != CIRCUIT, "{logs}");
+    assert!(!logs.contains("cannot go on"), "{logs}");
 }
 
-#[test]
-fn a_result_that_was_fixed_is_published_and_not_computed_again() {
-    let old = Old::start(Moment::ResultFixed);
+fn a_result_that_was_fixed_is_published_and_not_computed_again(release: Release) {
+    let old = Old::start(release, Moment::ResultFixed);
     old.check_run_3();
     assert!(!old.logs().contains("selected"), "{}", old.logs());
 }
 
+macro_rules! for_each_release {
+    ($($test:ident),*) => {$(
+        mod $test {
+            #[test]
+            fn f74d5809() {
+                super::$test(super::Release::F74d5809);
+            }
+
+            #[test]
+            fn aeb6ae80() {
+                super::$test(super::Release::Aeb6ae80);
+            }
+        }
+    )*};
+}
+
+for_each_release!(
+    old_statements_receipts_and_notices_are_read_offline,
+    old_servers_hand_out_old_statements_and_clear_further_nights,
+    a_run_that_was_half_computed_gets_one_result,
+    a_result_that_was_fixed_is_published_and_not_computed_again
+);
+
+#[test]
+fn a_withdrawal_that_was_left_in_a_queue_is_saved() {
+    let old = Old::start(Release::Aeb6ae80, Moment::BetweenRuns);
+    old.firm("laptop", "renew-charter coop/charter.toml");
+    old.firm("laptop", "send");
+    old.workdir().as_operators("close");
+    old.workdir().until(SERVERS, |status| status["published"] == 3);
+    assert_eq!(old.setoffs("hotel", 3), json!([]));
+
+    fs::write(old.dir.path().join("fresh.csv"), read(old.dir.path(), "files/bakery.csv")).unwrap();
+    let sent = old.firm("bakery", "send fresh.csv --booked-through 0");
+    let held_back = sent["held_back"].as_array().unwrap();
+    assert!(held_back.iter().any(|it| it["number"] == "B-1" && it["code"] == "withdrawn"), "{sent:#}");
+}
+
 #[test]
 fn data_of_a_later_release_stops_the_server_and_is_left_as_it_is() {
-    let old = Old::unpack(Moment::BetweenRuns);
+    let old = Old::unpack(Release::F74d5809, Moment::BetweenRuns);
     let later_charter = "version = 200\nnew_term = true\n".to_owned()
         + &read(old.dir.path(), "coop/charter.toml").replacen("version = 1\n", "", 1);
     let marks: [(&str, &[u8]); 5] = [
@@ -213,7 +248,7 @@ fn data_of_a_later_release_stops_the_server_and_is_left_as_it_is() {
 
 #[test]
 fn a_version_with_a_wrong_bit_is_damage_and_is_mended() {
-    let old = Old::unpack(Moment::BetweenRuns);
+    let old = Old::unpack(Release::F74d5809, Moment::BetweenRuns);
     let damaged = [("log/version", b"FJL\x07"), ("books/version", b"FKL\x03")];
     for ((file, bytes), server) in damaged.into_iter().zip(ServerId::ALL) {
         fs::write(old.servers.0.server_dir(server).join("data").join(file), bytes).unwrap();
@@ -225,7 +260,7 @@ fn a_version_with_a_wrong_bit_is_damage_and_is_mended() {
 
 #[test]
 fn a_record_of_nights_of_a_later_version_is_named_and_left_as_it_is() {
-    let old = Old::unpack(Moment::BetweenRuns);
+    let old = Old::unpack(Release::F74d5809, Moment::BetweenRuns);
     let record = old.servers.0.server_dir(ServerId::ALL[0]).join("data/nights");
     fs::write(&record, [200, 1, 2]).unwrap();
     old.servers.0.start_all().unwrap();
