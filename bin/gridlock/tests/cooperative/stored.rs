@@ -77,6 +77,14 @@ impl Old {
         assert_eq!(self.setoffs("dairy", 3), json!([]));
     }
 
+    /// Sends what the firm sent last, as a new export. Invoices that aeb6ae80 sent count for 30 days, and so in no run
+    /// that closes today.
+    fn export_afresh(&self, firm: &str) -> Value {
+        let file = format!("files/{firm}.csv");
+        fs::write(self.dir.path().join(&file), read(self.dir.path(), &file)).unwrap();
+        self.firm(firm, &format!("send {file} --booked-through 0"))
+    }
+
     fn logs(&self) -> String {
         self.servers.0.last_words(usize::MAX)
     }
@@ -133,6 +141,11 @@ fn old_servers_hand_out_old_statements_and_clear_further_nights(release: Release
     assert_eq!(audit["total_cents"], 3 * 60_000 + 2 * 4000 + 2 * 2000);
     assert_eq!(audit["sent_cents"].is_null(), release == Release::F74d5809);
 
+    if release != Release::F74d5809 {
+        for firm in ["bakery", "mill", "hotel"] {
+            old.export_afresh(firm);
+        }
+    }
     workdir.as_operators("close");
     old.check_run_3();
     for sign_of_a_loss in ["damaged", "empty or old", "took over the peers' snapshot"] {
@@ -206,14 +219,15 @@ fn a_withdrawal_that_was_left_in_a_queue_is_saved() {
     let old = Old::start(Release::Aeb6ae80, Moment::BetweenRuns);
     old.firm("laptop", "renew-charter coop/charter.toml");
     old.firm("laptop", "send");
+    let [sent, ..] = ["bakery", "mill", "hotel"].map(|firm| old.export_afresh(firm));
+    let held_back = sent["held_back"].as_array().unwrap();
+    assert!(
+        held_back.iter().any(|it| it["invoice"]["number"] == "B-1" && it["code"] == "withdrawn"),
+        "{sent:#}"
+    );
     old.workdir().as_operators("close");
     old.workdir().until(SERVERS, |status| status["published"] == 3);
     assert_eq!(old.setoffs("hotel", 3), json!([]));
-
-    fs::write(old.dir.path().join("fresh.csv"), read(old.dir.path(), "files/bakery.csv")).unwrap();
-    let sent = old.firm("bakery", "send fresh.csv --booked-through 0");
-    let held_back = sent["held_back"].as_array().unwrap();
-    assert!(held_back.iter().any(|it| it["number"] == "B-1" && it["code"] == "withdrawn"), "{sent:#}");
 }
 
 #[test]
