@@ -84,3 +84,10 @@ class Watch(unittest.TestCase):
                 (outbox / f"{number}.json").write_text(json.dumps(dict(event="saved", held_back=[], left_out=[], findings=findings)))
             errors = [event["error"] for event in gridlock.Firm(folder).watch(once=True)]
             self.assertEqual(errors, [dict(code="left_out", message="contradicted\namended\ncorrection")])
+
+    def test_an_unread_saving_still_tells_of_a_strangers_book_and_a_dropped_change(self):
+        with tempfile.TemporaryDirectory() as folder, patch("gridlock._program", return_value="true"):
+            Path(folder, "outbox").mkdir()
+            attention = [dict(code=code, message=code) for code in ("dropped", "from_elsewhere", "refund")]
+            Path(folder, "outbox", "1.json").write_text(json.dumps(dict(event="saved", held_back=[], attention=attention)))
+            self.assertEqual([event["error"] for event in gridlock.Firm(folder).watch(once=True)], attention[:2])

@@ -14,11 +14,8 @@ use serde::Serialize;
 use crate::failure::Failure;
 use crate::session::Session;
 
-/// A pay day takes the place of the due date, so a mistyped year would keep a bill on offer until it is paid.
-const MOST_DAYS_AHEAD: u16 = 364;
-
 impl Session {
-    /// Refuses a day that is a year ahead, and one so long ago that it would keep nothing out.
+    /// Refuses a day that cannot be stored, and one so long ago that it would keep nothing out.
     pub fn pay_day(&self, date: Date) -> Result<Day> {
         let day = day_of(date);
         let margin = self.firm.choices()?.days_before_paying.unwrap_or(0).max(1);
@@ -27,10 +24,7 @@ impl Session {
         );
         ensure!(day.0.saturating_add(margin) >= self.firm.today().0, Failure::new("bad_setting", past));
         let distant = format!("the pay day {date} is too far ahead. Check its year");
-        ensure!(
-            day.0 <= self.firm.today().0.saturating_add(MOST_DAYS_AHEAD),
-            Failure::new("bad_setting", distant)
-        );
+        ensure!(date_of(day) == date, Failure::new("bad_setting", distant));
         Ok(day)
     }
 }

@@ -26,3 +26,11 @@ fn hints_name_the_program_that_was_run() {
     assert_eq!(output.status.code(), Some(1));
     assert!(String::from_utf8_lossy(&output.stderr).contains("run `gridlock-firm init`"));
 }
+
+#[test]
+fn a_bad_argument_is_an_error_in_json_too() {
+    let mut program = Command::new(env!("CARGO_BIN_EXE_gridlock-firm"));
+    let output = program.args(["--json", "send", "--booked-through", "soon"]).output().unwrap();
+    let report: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!((output.status.code(), report["error"]["code"].as_str()), (Some(2), Some("usage")));
+}

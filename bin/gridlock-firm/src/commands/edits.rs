@@ -13,6 +13,8 @@ use crate::failure::{Failure, code_of};
 use crate::report;
 use crate::session::Session;
 
+const DAYS_A_YEAR: u16 = 365;
+
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("which").required(true))]
 pub struct Withdraw {
@@ -63,6 +65,11 @@ pub struct PayDay {
 
 pub async fn pay_day(session: &Session, args: PayDay, out: &Output) -> Result<()> {
     let day = args.date.map(|date| session.pay_day(date)).transpose()?;
+    if day.is_some_and(|day| day.0.saturating_sub(session.firm.today().0) >= DAYS_A_YEAR) {
+        out.warn(
+            "That pay day is a year or more ahead, and takes the place of any due date. Check its year.",
+        );
+    }
     let change =
         |number: Option<&str>| Change::PayDay(Which::with(&args.counterparty, number, args.side), day);
     edit(session, change, args.number.as_deref(), "invoices", out).await
@@ -101,15 +108,11 @@ async fn edit(
         Err(error) => code_of(error) == "no_such_invoice",
     };
     if may_be_the_other && plain.as_deref() != number {
-        session.firm.enqueue(change(number))?;
-        match save(session, out).await {
-            Err(error) if code_of(&error) == "no_such_invoice" => {
-                // A rejected change saves a book too, and the report must be of the newest.
-                if let Ok(first) = &sent {
-                    sent = Ok(gridlock_client::Sent { count: first.count, ..save(session, out).await? });
-                }
-            }
-            other => sent = other,
+        // A change that is rejected would use up a book too.
+        let preview = session.firm.preview(change(number), None);
+        if !preview.is_err_and(|error| error.code() == "no_such_invoice") {
+            session.firm.enqueue(change(number))?;
+            sent = save(session, out).await;
         }
     }
     let sent = sent?;

@@ -5,8 +5,8 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use gridlock_bookkeeping::{FileSummary, Import, Severity, Source};
-use gridlock_client::rules::{Change, Extent, Files, Sender};
+use gridlock_bookkeeping::{FileSummary, Finding, Import, Severity, Source, one_line};
+use gridlock_client::rules::{Change, Export, Extent, Files, Sender};
 use gridlock_client::{Error, Firm, Sent};
 use gridlock_protocol::{Account, Digest, SERVERS};
 use serde_json::{Value, json};
@@ -149,7 +149,7 @@ impl Round<'_> {
         if let Some(import) = &mut self.import {
             session.check_members(import).await?;
             report = review::summary(import, session.changes(&import.items)?.as_ref());
-            if let Some(first) = import.findings.iter().find(|it| it.problem.severity() == Severity::Error) {
+            if let Some(first) = errors(import).next() {
                 let words = if self.done.is_refused { NOT_SENT } else { SENT_IN_PART };
                 let failure = Failure::new("findings", format!("{words}. {first}"));
                 queued =
@@ -217,13 +217,19 @@ fn change(firm: &Firm, given: &Given, import: &Import, done: &Done) -> Option<Fi
     // A supplier's bad file must not keep a paid invoice in the book.
     let extent = if done.is_sent_in_part { Extent::Damaged } else { Extent::Whole };
     let files = Files { sender: Sender::Watch, extent, ..reading::files(firm, given, import, None) };
-    if done.is_refused { files.only_what_they_close() } else { Some(files) }
+    // A finding in a workbook has its sheet after the file's name.
+    let is_whole =
+        |export: &Export| errors(import).all(|it| !one_line(&it.place.file).starts_with(&export.name));
+    if done.is_refused { files.only_what_they_close_or_lack(is_whole) } else { Some(files) }
+}
+
+fn errors(import: &Import) -> impl Iterator<Item = &Finding> {
+    import.findings.iter().filter(|it| it.problem.severity() == Severity::Error)
 }
 
 /// [`Done::is_sent_in_part`] and [`Done::is_refused`]. An error in one of the firm's own exports may hide any number of
 /// invoices that are still open, and so may a file that was not read.
 fn damage(import: &Import, has_all_files: bool) -> [bool; 2] {
-    let errors = || import.findings.iter().filter(|it| it.problem.severity() == Severity::Error);
-    let is_refused = !has_all_files || errors().any(|it| !Source::is_name_of_einvoice(&it.place.file));
-    [is_refused || errors().next().is_some(), is_refused]
+    let is_refused = !has_all_files || errors(import).any(|it| !Source::is_name_of_einvoice(&it.place.file));
+    [is_refused || errors(import).next().is_some(), is_refused]
 }

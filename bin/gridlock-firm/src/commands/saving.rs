@@ -56,7 +56,7 @@ pub async fn save_showing(session: &Session, show: impl FnMut(&Receipt)) -> Resu
 
 pub fn explain(error: Error) -> anyhow::Error {
     let is_rejected = matches!(error, Error::Rejected(_));
-    anyhow::Error::from(error).context(if is_rejected { "nothing was sent" } else { "not saved" })
+    anyhow::Error::from(error).context(if is_rejected { "refused" } else { "not saved" })
 }
 
 /// What a command says once its book is saved.

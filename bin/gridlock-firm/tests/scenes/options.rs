@@ -79,8 +79,24 @@ fn looking_at_the_padding_leaves_it() {
 }
 
 #[test]
-fn a_pay_day_with_a_mistyped_year_is_refused() {
+fn a_pay_day_with_a_mistyped_year_is_pointed_out() {
     let a = Desk::new();
     a.send("1=1");
-    assert_eq!(a.error_of(&format!("pay-day --counterparty B --number 1 {}", a.date(366))), "bad_setting");
+    let told = |days| a.text(&format!("pay-day --counterparty B --number 1 {}", a.date(days)));
+    assert!(told(366).contains("Check its year") && !told(90).contains("Check its year"));
+}
+
+#[test]
+fn servers_get_a_book_whether_or_not_a_firm_is_asked_what_is_booked() {
+    let seen = ["", "1=30 >2=30"].map(|setoffs| {
+        let a = Desk::new();
+        a.send("1=100 >2=100");
+        a.night(setoffs);
+        a.export("open.csv", "1=100 >2=100");
+        let is_asked = a.attempt("send open.csv")[0]["error"]["code"] == "say_what_is_booked";
+        assert_eq!(is_asked, !setoffs.is_empty());
+        let book = a.cooperative.newest_book("A").unwrap();
+        (book.sequence, book.shape, book.backup_bytes)
+    });
+    assert_eq!(seen[0], seen[1]);
 }

@@ -1,6 +1,8 @@
 //! What a round of `watch` does with files that it cannot send whole, or not at once.
 
-use gridlock_protocol::Limits;
+use gridlock_in_process::Conduct::Liar;
+use gridlock_protocol::{Cutoff, Limits, Response, ScheduleMode};
+use jiff::Timestamp;
 
 use crate::{desk::Desk, outages::during_an_outage};
 
@@ -53,4 +55,58 @@ fn files_over_the_quota_cost_no_further_book_and_are_sent_once_it_is_raised() {
     a.cooperative.set_quota("A", 1000);
     a.run("watch --once open.csv");
     assert_eq!(a.offered("199"), 1);
+}
+
+#[test]
+fn a_faulty_export_stops_no_payment_that_a_good_one_shows() {
+    let faults: [fn(&Desk); 2] = [|a| a.export("invoices.csv", ">3=abc"), |a| a.remove("invoices.csv")];
+    for fault in faults {
+        let a = Desk::new();
+        a.export("bills.csv", "1=1 2=20");
+        a.export("invoices.csv", ">3=3");
+        a.watch("bills.csv invoices.csv");
+        a.export("bills.csv", "2=15 4=4");
+        fault(&a);
+        a.error_of("watch --once bills.csv invoices.csv");
+        assert!(a.offered("1") == 0 && a.offered("2") <= 15 && a.offered("4") == 0 && a.offered(">3") == 3);
+        a.export("invoices.csv", ">3=3");
+        a.run("watch --once bills.csv invoices.csv");
+        assert_eq!(a.offer(), "2=15 4=4 >3=3");
+    }
+}
+
+#[test]
+fn an_export_that_was_away_for_a_round_counts_again() {
+    let a = Desk::new();
+    a.export("one.csv", "1=1");
+    a.export("two.csv", "C/2=2");
+    a.watch("one.csv two.csv");
+    a.rename("two.csv", "away");
+    assert_eq!(a.error_of("watch --once one.csv two.csv"), "file");
+    a.rename("away", "two.csv");
+    a.run("watch --once one.csv two.csv");
+    assert_eq!(a.offer(), "1=1 C/2=2");
+}
+
+/// The charter has no cutoff at all, as after an amendment that the open run does not follow.
+#[test]
+fn the_last_chance_goes_by_the_open_runs_own_cutoff() {
+    let closes_now = Liar(|mut response| {
+        if let Response::Status(status) = &mut response {
+            status.next_cutoff = Some(Cutoff { at: Timestamp::UNIX_EPOCH, mode: ScheduleMode::Fixed });
+        }
+        response
+    });
+    for command in ["watch --once office/inbox", "clients office --send"] {
+        let a = Desk::with(Limits { max_books_a_run: 12, ..Limits::default() });
+        std::fs::create_dir(a.path("office/inbox")).unwrap();
+        for rows in ["1=4", "1=3", "1=2", "1=1"] {
+            a.export("office/inbox/open.csv", rows);
+            a.attempt(command);
+        }
+        assert_eq!(a.offer(), "1=2");
+        a.cooperative.faults().conduct.fill(closes_now);
+        a.run(command);
+        assert_eq!(a.offer(), "1=1");
+    }
 }

@@ -175,8 +175,8 @@ fn a_list_and_an_invitation_have_what_is_held_back() {
     a.send("D/1=100 D/2=5000 D/C1=-10 D/3=7");
     a.night("");
     a.run("withdraw --counterparty D --number 3");
-    assert_eq!(a.run("invite")["partners"][0]["payable_cents"], 509_700);
-    assert_eq!(a.run("list-for --counterparty D --out list.json")["invoices"], 3);
+    assert_eq!(a.run("invite")["partners"][0]["payable_cents"], 509_000);
+    assert_eq!(a.run("list-for --counterparty D --out list.json")["invoices"], 2);
 
     let d = a.in_folder("partner");
     d.run("init --charter charter.toml --id D");
@@ -185,7 +185,7 @@ fn a_list_and_an_invitation_have_what_is_held_back() {
     a.remove("sale.xml");
     d.run("send theirs.csv");
     let compared = d.run("compare list.json");
-    assert_eq!(compared["agreed"], 3);
+    assert_eq!(compared["agreed"], 2);
     assert_eq!(
         compared["credits_differ"],
         json!([{"side": "Receivable", "your_cents": 0, "their_cents": 1000}])

@@ -145,3 +145,30 @@ pub fn auditor_key(out: &Path) -> anyhow::Result<Report> {
     key.save(out).with_context(|| format!("cannot create {}", out.display()))?;
     Ok(Report { text: key.public().to_string(), json: json!({ "key": key.public(), "out": out }) })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_operator_is_shown_every_limit_and_that_no_page_is_vouched_for() {
+        let operators = ServerId::ALL.map(|server| {
+            let [address, peer_address, run_address] =
+                [1, 2, 3].map(|port| format!("127.0.0.{server}:{port}"));
+            Operator {
+                name: String::new(),
+                key: SecretKey::generate().public(),
+                address,
+                peer_address,
+                run_address,
+            }
+        });
+        let limits = Limits { refresh_every_runs: 10_000, ..Limits::default() };
+        let terms = Terms { limits, ..Terms::new("Test", "EUR", operators.into()) };
+        let Report { text, json } = describe(&Charter::new(terms).unwrap());
+        for (name, value) in json["terms"]["limits"].as_object().unwrap() {
+            assert!(text.contains(&format!("{name} = {value}")), "{text}");
+        }
+        assert!(text.contains("refresh_every_runs = 10000") && text.contains("page_sha256"), "{text}");
+    }
+}

@@ -211,14 +211,15 @@ impl Firm {
         Ok(self.offered()?.into_iter().map(|listed| listed.invoice).collect())
     }
 
-    /// By that sheet and all statements fetched so far. It has those that are held back or withdrawn too.
+    /// By that sheet and all statements fetched so far. It has those that are held back, but none that is withdrawn:
+    /// that may be paid or disputed.
     pub fn owed(&self) -> Result<Owed, Error> {
         let Applied { sheet, facts, .. } = self.applied()?;
         let lines = BTreeMap::from_iter(offer(&sheet, &facts).owed_cents);
         let mut owed = Owed::default();
         for (key, invoice, row) in sheet.listed() {
             let cents = lines.get(&key).and_then(|&cents| u64::try_from(cents).ok()).unwrap_or(0);
-            if cents > 0 && (row.is_open() || row.is_withdrawn) {
+            if cents > 0 && row.is_open() {
                 owed.invoices.push(Invoice { amount_cents: cents, ..invoice.clone() });
             }
         }
