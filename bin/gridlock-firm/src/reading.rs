@@ -120,12 +120,15 @@ pub fn files(firm: &Firm, given: &Given, import: &Import, booked_through: Option
     let of_ledgers: HashSet<_> = of_ledgers.iter().map(|item| Key::of(&item.invoice)).collect();
     einvoices.extend(as_issued.into_iter().map(|item| item.invoice.clone()));
     einvoices.extend(import.amended.iter().filter(|it| !of_ledgers.contains(&Key::of(it))).cloned());
+    // Without its e-invoice, one that is only in doubt would count as paid.
+    einvoices.extend(import.in_doubt.iter().filter(|it| it.is_as_issued).map(|it| it.invoice.clone()));
+    let doubts = import.in_doubt.iter().map(|item| Note::doubt(Key::of(&item.invoice)));
     Files {
         given: firm.now(),
         booked: booked_through.into_iter().chain(import.booked_through).min().map(RunId),
         exports: exports.into_iter().flatten().collect(),
         einvoices,
-        notes: import.amendments.iter().map(|it| note(it, import)).collect(),
+        notes: import.amendments.iter().map(|it| note(it, import)).chain(doubts).collect(),
         closed: import.closed.iter().map(|(side, id, number)| key(*side, id, number)).collect(),
         unpaid_cents: import.unpaid_cents.iter().map(|(invoice, cents)| (Key::of(invoice), *cents)).collect(),
         respelled: import

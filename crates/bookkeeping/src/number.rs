@@ -10,7 +10,7 @@ use gridlock_book::normalise_number;
 use crate::settings::key;
 use crate::words::WordList;
 
-static INVOICE_WORDS: WordList = WordList::new(
+pub(crate) static INVOICE_WORDS: WordList = WordList::new(
     "INVOICE INV BILL RECHNUNG RECHNUNGS FACTURE FACTURA FAKTURA FAKTURY FATTURA FATURA FACTUUR RACUN RACUNA \
      SZAMLA LASKU LASKUN ARVE",
 );

@@ -283,6 +283,20 @@ fn a_scale_in_a_cells_format_is_not_lost_beside_its_currency() {
 }
 
 #[test]
+fn rows_under_a_heading_or_on_a_sheet_called_paid_are_asked_about() {
+    let file = "Firm,Ref,Open\nUnpaid,,\nMill,1,10.00\nPaid,,\nMill,2,5.00";
+    all_give("DE1 1 1000, unknown_meaning", [file]);
+    let mut settings = settings();
+    answer_all(&mut settings, file, false);
+    assert_eq!(shown(&imported(&settings, file)), "DE1 1 1000, not_approved");
+    let row =
+        |cells: [&str; 3]| cells.map(|it| format!("<c t='inlineStr'><is><t>{it}</t></is></c>")).concat();
+    let rows =
+        format!("<row>{}</row><row>{}</row>", row(["Firm", "Ref", "Open"]), row(["Mill", "1", "1.00"]));
+    all_give("unknown_meaning", [writers::with_sheets(&["Bezahlt 2026"], &rows, "", "")]);
+}
+
+#[test]
 fn a_sum_without_a_known_label_counts_as_evidence() {
     let with = |sum| [format!("Firm,Ref,Open\nMill,1,10.00\n{sum}")];
     all_give("DE1 1 1000, DE1 2 500", with("Mill,2,5.00\n,,15.00"));

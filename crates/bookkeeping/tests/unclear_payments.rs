@@ -295,3 +295,27 @@ fn a_statement_that_is_added_to_a_book_puts_its_invoices_in_doubt() {
         assert_eq!((added.in_doubt.len(), added.findings.len(), added.closed.len()), (5, 6, 0));
     }
 }
+
+#[test]
+fn an_entry_that_names_nobody_holds_nothing_back_if_its_amount_or_id_explains_it() {
+    all_give("4711", &[entry("450.00", "")]);
+    let by_id = |number, amount| {
+        format!(
+            "<TxDtls><Refs><EndToEndId>{number}</EndToEndId></Refs><Amt Ccy='EUR'>{amount}</Amt></TxDtls>"
+        )
+    };
+    let listed = by_id("INV-0877", 600) + &by_id("INV-0878", 245);
+    all_give("INV-0877 INV-0878", &[entry("845.00", &format!("<NtryDtls>{listed}</NtryDtls>"))]);
+}
+
+#[test]
+fn a_strangers_payment_of_a_whole_account_holds_that_back() {
+    all_give("2026? 4711? unknown_party", &[payment("J. Smith", "3450.00", "Thanks")]);
+}
+
+#[test]
+fn a_supplier_that_takes_anothers_name_and_account_hides_no_payment_to_that() {
+    let mut folder = Folder::with(&[&payment(&format!("Spedition Albers|{MILL}"), "600.00", "Freight")]);
+    folder.files[0] = folder.files[0].replacen("<Name>", "<Name>Spedition Albers", 1);
+    assert!(folder.outcome().ends_with("2026 4711"));
+}

@@ -138,3 +138,52 @@ fn an_old_einvoice_waits_for_an_undo_in_any_folder_and_then_offers_no_more_than_
         assert_eq!(a.offered("old"), if is_a_new_folder { 0 } else { 40 });
     }
 }
+
+fn batch(payments: &str) -> String {
+    format!(
+        "<Document><BkToCstmrStmt><Stmt><Ntry><Amt Ccy='EUR'>70</Amt><CdtDbtInd>DBIT</CdtDbtInd>\
+         <NtryDtls><Btch><PmtInfId>P1</PmtInfId></Btch>{payments}</NtryDtls></Ntry></Stmt></BkToCstmrStmt></Document>"
+    )
+}
+
+#[test]
+fn bills_wait_for_the_payments_of_a_batch_and_the_unpaid_return_with_them() {
+    for command in ["watch --once inbox", "send inbox"] {
+        let a = with_two_einvoices();
+        a.write("inbox/bank.xml", &batch(""));
+        let told = a.text(command);
+        assert!(told.contains("bank.xml:1: this entry does not list the payments"), "{told}");
+        assert_eq!(a.offer(), "");
+        a.write(
+            "inbox/details.xml",
+            &batch("<TxDtls><RltdPties><Cdtr><Nm>B</Nm></Cdtr></RltdPties><RmtInf><Ustrd>20001</Ustrd></RmtInf></TxDtls>"),
+        );
+        assert!(a.run(command)["refunds"].as_array().unwrap().is_empty());
+        assert_eq!(a.offer(), "20002=100", "{command}");
+    }
+}
+
+#[test]
+fn bills_that_wait_for_a_batch_return_once_the_firm_says_that_they_are_open() {
+    for [first, then] in
+        [["watch --once inbox"; 2], ["send inbox"; 2], ["send --add inbox/bank.xml", "send inbox"]]
+    {
+        let a = with_two_einvoices();
+        a.write("inbox/bank.xml", &batch(""));
+        a.attempt(first);
+        assert_eq!(a.offer(), "", "{first}");
+        a.withdraw("20002");
+        a.run("meaning payables bank-entry 70.00 debt");
+        a.attempt(then);
+        assert_eq!(a.offer(), "20001=70", "{first}");
+    }
+}
+
+#[test]
+fn a_payment_of_just_the_remainder_takes_its_bill_out_under_any_name() {
+    let a = with_two_einvoices();
+    a.run("statement");
+    a.write("inbox/bank.xml", &PAYS_THE_FIRST.replace("The rest of 20001", "Anna Berger"));
+    a.run("send inbox");
+    assert_eq!(a.offer(), "20002=100");
+}

@@ -116,7 +116,8 @@ fn read_entry(
             id: text_at(node, "Refs/EndToEndId"),
             purpose: Purpose::of(&[codes(node), entry_codes.clone()].concat(), &texts, is_batch),
             texts,
-            batch: None,
+            is_batch,
+            sum: None,
         })
     };
     let is_single = transactions.len() <= 1;
@@ -125,20 +126,24 @@ fn read_entry(
     let mut payments = listed.collect::<Result<Vec<_>, _>>()?;
 
     let mut ids = Vec::from_iter(IDS_OF_ENTRY.iter().flat_map(|path| select(entry, path)).map(text));
-    let is_listed = lists_all(entry, &transactions, &payments);
-    ids.extend(is_listed.then(|| message_id.to_owned()));
+    let is_batch = !lists_all(entry, &transactions, &payments);
+    let has_details =
+        !is_single || payments.iter().any(Payment::has_a_party) || has(entry, "NtryDtls/TxDtls/RmtInf");
+    ids.extend((has_details && !is_batch).then(|| message_id.to_owned()));
     ids.retain(|it| !is_filler(it));
     ids.sort();
     ids.dedup();
     let sum = Sum { side, cents: booked_cents, date, ids };
-    if is_listed {
-        message.listed.push(sum);
-    } else {
+    if is_batch {
         // One transaction without a party only describes the batch.
         let is_of_batch = is_single && !payments.iter().any(Payment::has_a_party);
         payments.retain(|_| !is_of_batch);
         let whole = payment(if is_of_batch { nodes[0] } else { entry }, true, true)?;
-        payments.push(Payment { cents: amount(entry, currency)?, batch: Some(sum), ..whole });
+        payments.push(Payment { cents: amount(entry, currency)?, sum: Some(sum), ..whole });
+    } else if has_details {
+        message.listed.push(sum);
+    } else if let [only] = &mut payments[..] {
+        only.sum = Some(sum);
     }
     message.payments.extend(payments);
     Ok(())
@@ -146,17 +151,15 @@ fn read_entry(
 
 /// Whether an entry shows each payment that it stands for. All that marks a batch is optional.
 fn lists_all(entry: Node, transactions: &[Node], payments: &[Payment]) -> bool {
-    let has = |path| !select(entry, path).is_empty();
     let counts = select(entry, "NtryDtls/Btch/NbOfTxs").into_iter().filter_map(|it| text(it).parse().ok());
     let count = counts.reduce(usize::saturating_add);
-    let is_marked = has("NtryDtls/Btch") || has("AddtlInfInd");
-    let is_blank = |it: &Payment| !it.has_a_party() && it.texts.is_empty();
+    let is_marked = has(entry, "NtryDtls/Btch") || has(entry, "AddtlInfInd");
     match (count, payments) {
-        _ if payments.iter().any(|it| is_blank(it) && it.purpose == Purpose::Unknown) => false,
         (Some(count), _) => count <= transactions.len().max(1),
         (None, [only]) if !only.has_a_party() && only.texts.iter().any(|it| speaks_of_a_batch(it)) => false,
         (None, [only]) if !only.has_a_party() && is_marked => false,
         (None, [_]) if !is_marked => true,
+        (None, [only]) if only.names.iter().any(|it| speaks_of_a_batch(it)) => false,
         (None, _) => !falls_short(entry, transactions).unwrap_or(false),
     }
 }
@@ -178,6 +181,10 @@ fn is_a_return(node: Node) -> bool {
     is_set(node, "RvslInd")
         || !text_at(node, "RtrInf").is_empty()
         || codes(node).iter().any(|code| RETURN_CODES.contains(&code.as_str()))
+}
+
+fn has(node: Node, path: &str) -> bool {
+    !select(node, path).is_empty()
 }
 
 fn is_set(node: Node, path: &str) -> bool {
@@ -209,7 +216,9 @@ fn names(transaction: Node, side: Side) -> Vec<String> {
     };
     let parties = roles.into_iter().filter_map(|role| select(transaction, role).pop());
     parties
-        .filter_map(|party| select(party, "Nm").pop().or(select(party, "Pty/Nm").pop()))
+        .filter_map(|party| {
+            ["Nm", "Pty/Nm", "Agt/FinInstnId/Nm"].iter().find_map(|path| select(party, path).pop())
+        })
         .map(text)
         .filter(|name| !is_filler(name))
         .collect()

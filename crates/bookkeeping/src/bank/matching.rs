@@ -15,7 +15,7 @@ use crate::meaning::Meaning;
 use crate::record::{Identity, Parties, Record, identity};
 use crate::settings::key;
 use crate::table::wording;
-use crate::{Finding, Money, Place, Problem, Question, Settings, plain_number};
+use crate::{Finding, Money, Place, Problem, Question, Settings, check_vat_id, plain_number};
 
 /// An e-invoice's side, the other firm's name, its normalised number and its amount. That needs no contacts.
 type Document = (Side, String, String, u64);
@@ -161,13 +161,14 @@ impl Payments {
         );
         for (at, (file, message)) in self.messages.iter().enumerate() {
             for payment in message.payments.iter().filter(|it| it.side == side) {
-                if payment.batch.as_ref().is_some_and(|batch| contents.lists(batch, at)) {
-                    continue;
-                }
                 let place = Place { file: file.clone(), line: payment.line };
                 let name = payment.party();
                 let party = contacts.get(&key(&name)).copied().unwrap_or(Party::Unknown);
-                let verdict = weigh(payment, party, payment.batch.is_some(), debts);
+                let mut verdict = weigh(payment, party, debts);
+                if payment.sum.as_ref().is_some_and(|sum| contents.lists(sum, at)) {
+                    // The other file speaks for it, but may lack its text.
+                    verdict = verdict.only_what_it_names();
+                }
                 found(
                     &place,
                     Outcome::Paid { invoices: Vec::from_iter(verdict.paid), shares: verdict.shares },
@@ -234,7 +235,13 @@ impl Payment {
         let name = self.names.last().or(Some(&self.account).filter(|it| !it.is_empty()));
         let name = name.cloned().unwrap_or_else(of_text);
         let name = name.replace(['"', '`', '$', '\\', '!', '%', '“', '”', '„'], "");
-        value(name.trim_start_matches(['-', ' '])).into_owned()
+        match name.trim_start_matches(['-', ' ']) {
+            // The answer to "who is DE811111111?" would redirect that id.
+            name if check_vat_id(name) == Some(true) => format!("Account {name}"),
+            // The `RF` of a reference is nobody's name.
+            name if !self.has_a_party() && name.len() <= 3 => String::new(),
+            name => value(name).into_owned(),
+        }
     }
 
     /// It is the same in each file that has this payment.

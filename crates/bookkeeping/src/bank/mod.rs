@@ -47,13 +47,20 @@ struct Payment {
     /// The payer's own id for it, which may be an invoice's number.
     id: String,
     purpose: Purpose,
-    /// If it stands for payments that its entry does not list: how another file would know it.
-    batch: Option<Sum>,
+    /// It stands for payments that its entry does not list.
+    is_batch: bool,
+    /// If another file may say more of it: how that would know it.
+    sum: Option<Sum>,
 }
 
 impl Payment {
     fn has_a_party(&self) -> bool {
         !self.names.is_empty() || !self.account.is_empty()
+    }
+
+    /// It may be with anybody, or be a batch that is not marked as one.
+    fn is_blank(&self) -> bool {
+        !self.has_a_party() && self.texts.is_empty()
     }
 }
 

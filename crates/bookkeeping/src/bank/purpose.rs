@@ -1,15 +1,16 @@
 //! Whether a payment is of a kind that pays no invoice, such as wages.
 
 use crate::date::is_date_word;
+use crate::number::INVOICE_WORDS;
 use crate::words::{WordList, words};
 
 /// Of ISO 20022's codes for bank transactions and for purposes: wages, pensions, taxes, interest, the bank's charges,
 /// and transfers between the firm's own accounts.
-static NO_INVOICE_CODES: WordList = WordList::new(
-    "SALA PAYR BONU PENS SSBE TAXS TAXE VATX WHLD INTR CHRG FEES COMM ACCB CAPL SWEP TOPG ZABA",
-);
-/// Cards and cash.
-static OVERHEAD_CODES: WordList = WordList::new("CCRD MCRD POSD POSP CWDL CDPT RENT INSU LOAN LOAR");
+static NO_INVOICE_CODES: WordList =
+    WordList::new("SALA PAYR BONU PENS SSBE TAXS TAXE VATX WHLD INTR CHRG ACCB CAPL SWEP TOPG ZABA");
+/// Cards, cash, rent, insurance, loans, fees and commissions.
+static OVERHEAD_CODES: WordList =
+    WordList::new("CCRD MCRD POSD POSP CWDL CDPT RENT INSU LOAN LOAR FEES COMM");
 static OVERHEAD_WORDS: WordList = WordList::new(
     "WAGE WAGES SALARY SALARIES PAYROLL LOHN LOHNE LOEHNE GEHALT GEHALTER GEHAELTER SALAIRE SALAIRES SALARIS \
      STIPENDIO STIPENDI NOMINA NOMINAS PLACA PALKKA MZDA MZDY WYNAGRODZENIE RENT MIETE PACHT LOYER HUUR AFFITTO \
@@ -41,7 +42,7 @@ impl Purpose {
             words.iter().any(|it| OVERHEAD_WORDS.has(it)) && (!is_batch || words.iter().all(says_no_more));
         if has_code(&NO_INVOICE_CODES) {
             Self::NoInvoice
-        } else if has_code(&OVERHEAD_CODES) || is_said {
+        } else if has_code(&OVERHEAD_CODES) || (is_said && !words.iter().any(|it| INVOICE_WORDS.has(it))) {
             Self::Overheads
         } else {
             Self::Unknown

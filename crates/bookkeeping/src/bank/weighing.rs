@@ -27,6 +27,8 @@ const ADVANCE_DAYS: i32 = 21;
 #[derive(Default)]
 pub(super) struct Verdict {
     pub paid: BTreeSet<usize>,
+    /// Those of them that its texts name.
+    named: BTreeSet<usize>,
     /// How much of it is for which invoice, where that is plain.
     pub shares: Vec<(usize, u64)>,
     pub doubts: Vec<CannotTell>,
@@ -51,6 +53,10 @@ pub(super) enum Unknown {
 }
 
 impl Verdict {
+    pub fn only_what_it_names(self) -> Self {
+        Self { paid: self.named, ..Self::default() }
+    }
+
     fn hold(&mut self, unknown: Unknown, invoices: impl IntoIterator<Item = usize>) {
         let held = Vec::from_iter(invoices);
         self.doubts.push(CannotTell { unknown, concerned: held.clone(), held });
@@ -66,8 +72,8 @@ pub(super) enum Party {
     Unknown,
 }
 
-pub(super) fn weigh(payment: &Payment, party: Party, is_unlisted: bool, debts: &Debts) -> Verdict {
-    Case { payment, party, debts, found: debts.evidence(payment) }.verdict(is_unlisted)
+pub(super) fn weigh(payment: &Payment, party: Party, debts: &Debts) -> Verdict {
+    Case { payment, party, debts, found: debts.evidence(payment) }.verdict()
 }
 
 struct Case<'a> {
@@ -78,7 +84,7 @@ struct Case<'a> {
 }
 
 impl Case<'_> {
-    fn verdict(&self, is_unlisted: bool) -> Verdict {
+    fn verdict(&self) -> Verdict {
         let mut verdict = Verdict::default();
         let firms = self.firms();
         let mut named = self.named(&firms);
@@ -87,6 +93,7 @@ impl Case<'_> {
             !(mention.has_number || self.is_earlier(at) || (self.is_exact(at) && self.follows_soon(at)))
         };
         verdict.hold(Unknown::Invoices, named.extract_if(.., may_be_reused).map(|(at, _)| at));
+        verdict.named.extend(named.keys());
         verdict.paid.extend(named.keys());
 
         let suspects =
@@ -101,9 +108,10 @@ impl Case<'_> {
         }
 
         verdict.paid.extend(others);
-        if is_unlisted {
-            let may_be_paid = |at| self.is_earlier(at) && self.payment.purpose == Purpose::Unknown;
-            verdict.hold(Unknown::Payments, self.all(may_be_paid));
+        let may_pay_anything = self.payment.purpose == Purpose::Unknown;
+        if self.payment.is_batch {
+            verdict.hold(Unknown::Payments, self.all(|at| may_pay_anything && self.is_earlier(at)));
+            return verdict;
         }
         if theirs.iter().any(|&at| self.is_exact(at) && self.is_earlier(at)) {
             return verdict;
@@ -118,13 +126,15 @@ impl Case<'_> {
         // An account may also be that of a firm whose e-invoices do not name it.
         if !firms.iter().any(|firm| self.found.by_name.contains_key(firm)) {
             let equal = self.all(|at| self.is_exact(at) && self.is_earlier(at));
-            if self.payment.purpose == Purpose::Unknown && self.party != Party::Other {
+            if may_pay_anything && self.party != Party::Other {
                 verdict.paid.extend(equal);
             } else {
                 verdict.hold(Unknown::Invoices, equal);
             }
         }
-        if suspects.is_empty() && !is_unlisted {
+        if self.payment.is_blank() && may_pay_anything && verdict.paid.is_empty() {
+            verdict.hold(Unknown::Payments, self.all(|at| self.is_earlier(at)));
+        } else if suspects.is_empty() {
             self.doubt_the_party(&mut verdict);
         }
         verdict
@@ -141,9 +151,15 @@ impl Case<'_> {
         };
         let names = if self.payment.names.is_empty() { by_text } else { by_name };
         let best = names.values().copied().max();
-        let mut by_name = BTreeSet::from_iter(names.keys().copied().filter(|firm| Some(names[firm]) == best));
+        let is_likely =
+            |firm: &usize| Some(names[firm]) == best || (names[firm] > Likeness::Alike && is_borne_out(firm));
+        let mut by_name = BTreeSet::from_iter(names.keys().copied().filter(is_likely));
         if !by_account.is_disjoint(&by_name) {
-            return by_account & &by_name;
+            // A namesake whose e-invoices name no account may have this one too.
+            let may_share_it =
+                |firm| best == Some(Likeness::Same) && !self.debts.firms_with_accounts.contains(&firm);
+            by_name.retain(|&firm| by_account.contains(&firm) || may_share_it(firm));
+            return by_name;
         }
         match (self.party, best) {
             (_, Some(Likeness::Same)) => {}
@@ -228,6 +244,12 @@ impl Case<'_> {
         if self.party != Party::Unknown {
             return;
         }
+        let is_all_that_is_owed = |invoices: &Vec<usize>| {
+            let earlier = invoices.iter().filter(|&&at| self.is_earlier(at));
+            let owed = earlier.map(|&at| self.debts.all[at].remainder_cents).sum();
+            self.payment.cents.is_some_and(|cents| pays(cents, owed, 0))
+        };
+        let is_paid_off = Vec::from_iter(self.debts.of_firm.iter().map(is_all_that_is_owed));
         let is_pointed_at = |at: usize| {
             let firm = self.firm_of(at);
             let has_other_account =
@@ -238,7 +260,7 @@ impl Case<'_> {
                 || mentions
                     .get(&at)
                     .is_some_and(|it| (it.is_whole && it.is_labelled) || self.is_telling(at, it))
-                || (verdict.paid.is_empty() && self.is_near(at, deduction))
+                || (verdict.paid.is_empty() && (is_paid_off[firm] || self.is_near(at, deduction)))
         };
         let likely = self.all(|at| self.is_earlier(at) && is_pointed_at(at));
         let (concerned, held) = match (is_for_invoices, verdict.paid.is_empty()) {
@@ -256,11 +278,10 @@ impl Case<'_> {
         mention.is_whole && (mention.is_unmistakable || (is_long && is_a_number))
     }
 
-    /// Whether this pays the invoice or its remainder, less at most so many per cent.
+    /// Whether this [`pays`] the invoice or its remainder.
     fn fits(&self, at: usize, cents: u64, deduction: u64) -> bool {
         let debt = &self.debts.all[at];
-        let pays = |owed: u64| (owed - (owed * deduction).div_ceil(100)..=owed).contains(&cents);
-        cents > 0 && (pays(debt.invoice.amount_cents) || pays(debt.remainder_cents))
+        [debt.invoice.amount_cents, debt.remainder_cents].into_iter().any(|owed| pays(cents, owed, deduction))
     }
 
     fn is_near(&self, at: usize, deduction: u64) -> bool {
@@ -292,4 +313,9 @@ impl Case<'_> {
     fn all(&self, is_wanted: impl Fn(usize) -> bool) -> Vec<usize> {
         (0..self.debts.all.len()).filter(|&at| is_wanted(at)).collect()
     }
+}
+
+/// Whether it is what is owed, less at most so many per cent.
+fn pays(cents: u64, owed: u64, deduction: u64) -> bool {
+    cents > 0 && (owed - owed.saturating_mul(deduction).div_ceil(100)..=owed).contains(&cents)
 }

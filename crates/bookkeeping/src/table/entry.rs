@@ -49,8 +49,7 @@ impl Table<'_> {
         let mut priced = self.price(at, side, &number)?;
 
         // Nobody is asked about a row on which nothing is open.
-        let kind =
-            if priced.cents == 0 { Kind::Invoice } else { self.kind_of(row, side, &mut priced.doubts) };
+        let kind = if priced.cents == 0 { Kind::Invoice } else { self.kind_of(at, side, &mut priced.doubts) };
         let is_debt = priced.cents != 0 && kind == Kind::Invoice;
         let is_undecided = matches!(kind, Kind::Excluded(Problem::UnknownMeaning(_)));
         if is_debt {
@@ -167,7 +166,8 @@ impl Table<'_> {
     }
 
     /// A row is an invoice only if none of its cells leaves a doubt.
-    fn kind_of(&self, row: &Row, side: Side, doubts: &mut Vec<Problem>) -> Kind {
+    fn kind_of(&self, at: usize, side: Side, doubts: &mut Vec<Problem>) -> Kind {
+        let row = &self.body[at];
         let kind = self.kind_by_type_and_status(row, side, doubts);
         if !matches!(kind, Kind::Invoice | Kind::Excluded(Problem::UnknownMeaning(_))) {
             return kind;
@@ -175,7 +175,7 @@ impl Table<'_> {
         // A credit counts whatever marks it, since it can only lower what is offered.
         let is_negative =
             self.amount_in(row, self.layout.columns[&Field::Amount]).is_ok_and(|it| it.cents < 0);
-        match self.marks_of(row, side) {
+        match self.marks_of(at, side) {
             _ if is_negative && !self.are_debts_negative(side) => kind,
             Marks::Open => kind,
             Marks::NotOpen(kind) => kind,

@@ -28,7 +28,8 @@ static VALID: WordList = WordList::new("ACTIVE AKTIV VALID APPROVED POSTED GEBUC
 static STATUSES: WordList = WordList::new("STATUS STATUT STATO ESTADO PAYMENTSTATE");
 /// Parts of headers that are about something else, even as a status or beside one of those words.
 static OTHER_MATTERS: WordList = WordList::new(
-    "TERM METHOD CONDITION BEDINGUNG ZAHLUNGSART ZAHLUNGSZIEL ZAHLART PAYMENTREF PAYMENTID PAYMENTTYPE PAYEE PAYER \
+    "TERMS PAYMENTTERM ZAHLUNGSTERMIN SYNC \
+     METHOD CONDITION BEDINGUNG ZAHLUNGSART ZAHLUNGSZIEL ZAHLART PAYMENTREF PAYMENTID PAYMENTTYPE PAYEE PAYER \
      DISCOUNT SKONTO LIMIT DELIVER LIEFERSTATUS SHIP VERSAND MAIL PRINT DRUCK EXPORT DUNNING MAHN REMIND OVERDUE PASTDUE \
      UBERFALLIG INTEREST TAXSTATUS VATSTATUS CLEARINGACCOUNT SETTLEMENTACCOUNT",
 );
@@ -39,7 +40,7 @@ static HARMLESS: WordList = WordList::new(
      CENTER KOSTENSTELLE PROJE BRANCH LOCATION COMPANY LANGUAGE PRIORIT UNIT EINHEIT CURR ACCOUNT KONTO DUE FALLIG",
 );
 /// Whole headers of that kind.
-static SHORT_HARMLESS: WordList = WordList::new("REP BY INITIALS ORT KST UST IVA TVA BTW UOM");
+static SHORT_HARMLESS: WordList = WordList::new("TERM REP BY INITIALS ORT KST UST IVA TVA BTW UOM");
 /// Parts of a header that names a kind of document, or nothing at all. Under any other, digits count something.
 static KINDS: WordList = WordList::new(
     "TYP TIPO BELEGART BUCHUNGSART KIND CODE KZ KENNZ FLAG INDICATOR SIGN KEY SCHLUSSEL FIELD FELD COLUMN SPALTE",
@@ -48,6 +49,7 @@ static CREDIT_CODES: WordList = WordList::new("CN CRN CM GS NC KG DG");
 static CREDIT_WORDS: WordList = WordList::new("CREDITNOTE CREDITMEMO GUTSCHRIFT AVOIR CREDITNOTA DOBROPIS");
 static NO: WordList =
     WordList::new("NO N FALSE F NONE NULL NA NEIN FALSCH NON FAUX FALSO NEE NEJ NE NIE EI TNO");
+static DONE: WordList = WordList::new("YES Y TRUE X JA OUI DONE COMPLETE COMPLETED RECEIVED MADE ERFOLGT");
 static NEGATIONS: WordList = WordList::new("NOT NO NON NICHT BE PARTLY PARTIALLY TEILWEISE");
 /// A column of codes has no more values, and none longer.
 const MAX_CODES: usize = 4;
@@ -148,40 +150,52 @@ impl Table<'_> {
         }
     }
 
-    pub(super) fn marks_of(&self, row: &Row, side: Side) -> Marks {
+    /// Of the row at this place.
+    pub(super) fn marks_of(&self, at: usize, side: Side) -> Marks {
+        let row = &self.body[at];
         let mut questions = Vec::new();
-        for &(at, column, ref asked) in &self.marks {
-            let cell = row.cells.get(at).unwrap_or_default();
-            let Some(value) = asked.get(cell) else { continue };
-            let is_no_less = || {
-                self.cents_in(row, at)
-                    .is_none_or(|it| Some(it) >= self.cents_in(row, self.layout.columns[&Field::Amount]))
-            };
-            if (value == Question::FILLED && self.is_deducted(row, at))
-                || (value == Question::LESS && is_no_less())
-            {
-                continue;
-            }
-            let question = Question::new(side, &self.asked_as(at), value);
+        for (column, cell, question) in self.marks_over(at, side).chain(self.marks_in(row, side)) {
             let known = Meaning::of_status(cell).filter(|_| column == Column::Status);
-            match self.reader.settings.meaning(&question).or(known) {
-                Some(Meaning::Debt) => {}
-                Some(_) if CREDIT_CODES.has(cell) || CREDIT_WORDS.has(cell) => {
-                    return Marks::NotOpen(Kind::Credit);
+            let kind = match self.reader.settings.meaning(&question).or(known) {
+                Some(Meaning::Debt) => continue,
+                Some(_) if CREDIT_CODES.has(cell) || CREDIT_WORDS.has(cell) => Kind::Credit,
+                Some(_) if column == Column::Codes => Kind::Excluded(Problem::NotAnInvoice(cell.to_owned())),
+                Some(_) => Kind::Excluded(Problem::NotApproved {
+                    number: self.layout.cell(row, Field::Number).to_owned(),
+                    status: format!("{}: {cell}", question.column),
+                }),
+                None => {
+                    questions.extend((questions.len() < MAX_QUESTIONS).then_some(question));
+                    continue;
                 }
-                Some(_) if column == Column::Codes => {
-                    return Marks::NotOpen(Kind::Excluded(Problem::NotAnInvoice(cell.to_owned())));
-                }
-                Some(_) => {
-                    let number = self.layout.cell(row, Field::Number).to_owned();
-                    let status = format!("{}: {cell}", &self.header.cells[at]);
-                    return Marks::NotOpen(Kind::Excluded(Problem::NotApproved { number, status }));
-                }
-                None if questions.len() < MAX_QUESTIONS => questions.push(question),
-                None => {}
-            }
+            };
+            return Marks::NotOpen(kind);
         }
         if questions.is_empty() { Marks::Open } else { Marks::CannotTell(questions) }
+    }
+
+    /// A sheet's name or a heading such as `Paid` is like a cell in each of its rows.
+    fn marks_over(&self, at: usize, side: Side) -> impl Iterator<Item = (Column, &str, Question)> {
+        let groups = self.outline.groups_from(self.outline.innermost[at]);
+        let headings = groups.map(|group| ("heading", self.outline.groups[group].heading));
+        headings.chain([("sheet", self.sheet)]).filter_map(move |(place, text)| {
+            let value = says_ended(text).filter(|_| !self.headings.is_contact(text))?;
+            Some((Column::Other, text, Question::new(side, place, &value)))
+        })
+    }
+
+    fn marks_in<'r>(&self, row: &'r Row, side: Side) -> impl Iterator<Item = (Column, &'r str, Question)> {
+        self.marks.iter().filter_map(move |&(at, column, ref asked)| {
+            let cell = row.cells.get(at)?;
+            let value = asked.get(cell)?;
+            let amount = || self.cents_in(row, self.layout.columns[&Field::Amount]);
+            let is_in_the_amount = match &**value {
+                Question::FILLED => self.is_deducted(row, at),
+                Question::LESS => self.cents_in(row, at).is_none_or(|it| Some(it) >= amount()),
+                _ => false,
+            };
+            (!is_in_the_amount).then(|| (column, cell, Question::new(side, &self.asked_as(at), value)))
+        })
     }
 
     /// Its header, unless that is blank or stands for another kind of question.
@@ -210,12 +224,15 @@ impl Table<'_> {
     fn is_deducted(&self, row: &Row, at: usize) -> bool {
         /// Totals are looked for among so many columns.
         const WIDTH: usize = 64;
+        static NO_AMOUNTS: WordList =
+            WordList::new("CLEAR CLRNG AUSGL AUGDT AUGBL DOC BELEG DATUM DATEPAID PAIDDATE PAIDON");
         let cents = |column| self.cents_in(row, column);
         let Some((paid, amount)) = cents(at).zip(cents(self.layout.columns[&Field::Amount])) else {
             return false;
         };
-        let is_a_part =
-            self.is_amount_open() && paid != amount && (paid < amount || has_cents(&row.cells[at]));
+        let is_a_part = self.is_amount_open()
+            && !NO_AMOUNTS.is_within(&self.header.cells[at])
+            && (paid < amount || (paid > amount && has_cents(&row.cells[at])));
         is_a_part || self.unread_columns().take(WIDTH).any(|total| cents(total) == Some(paid + amount))
     }
 }
@@ -236,6 +253,7 @@ impl Column {
             Self::Ended | Self::Payments if has_digits(cell) && !["1", "-1"].contains(&cell) => {
                 Some(Question::FILLED.to_owned())
             }
+            Self::Payments if DONE.has(cell) => Some(cell.to_owned()),
             Self::Ended | Self::Codes => (!cell.is_empty()).then(|| cell.to_owned()),
             Self::Balance if has_digits(cell) || cell == "-" => Some(Question::LESS.to_owned()),
             Self::Open if NO.has(cell) || cell == "0" => Some(cell.to_owned()),
@@ -250,9 +268,13 @@ fn says_ended(cell: &str) -> Option<String> {
     const FIRST_WORDS: usize = 2;
     static WHOLE: WordList = WordList::new(
         "PAID SETTLED CLEARED CLOSED CANCELLED CANCELED VOID VOIDED REVERSED DELETED CREDITED REFUNDED WRITTENOFF \
-         CREDITNOTE CREDITMEMO BEZAHLT GEZAHLT BEGLICHEN AUSGEGLICHEN ERLEDIGT STORNO STORNIERT GUTSCHRIFT PAYE REGLE REGLEE \
+         CREDITNOTE CREDITNOTES CREDITMEMO GUTSCHRIFTEN BEZAHLTE \
+         BEZAHLT GEZAHLT BEGLICHEN AUSGEGLICHEN ERLEDIGT STORNO STORNIERT GUTSCHRIFT PAYE REGLE REGLEE \
          ANNULE ANNULEE AVOIR PAGADO PAGADA ANULADA PAGATO PAGATA ANNULLATA BETAALD CREDITNOTA DOBROPIS",
     );
+    if Meaning::of_status(cell) == Some(Meaning::NoDebt) || cell.eq_ignore_ascii_case("cancel") {
+        return Some(cell.to_owned());
+    }
     let words = words(cell);
     let is_said = |&count: &usize| WHOLE.has(&words[count - 1]) || WHOLE.has(&words[..count].concat());
     let said = &words[..(1..=words.len().min(FIRST_WORDS)).find(is_said)?];

@@ -138,6 +138,7 @@ impl Reader<'_> {
         let mut widths = body.iter().filter(|row| row.filled().count() > 2).map(|row| row.cells.len());
         let mut table = Table {
             reader: self,
+            sheet,
             layout,
             header,
             body,
@@ -191,6 +192,8 @@ fn unknown_columns<'a>(tops: impl DoubleEndedIterator<Item = &'a [Row]>) -> Read
 /// A file, and what can be learnt only from the whole of it.
 struct Table<'a> {
     reader: Reader<'a>,
+    /// Its name in a workbook, or nothing.
+    sheet: &'a str,
     layout: &'a Layout,
     header: &'a Row,
     /// The rows below the header.
