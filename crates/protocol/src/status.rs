@@ -90,7 +90,7 @@ pub enum WorkerHealth {
     OtherRelease,
     /// It reaches too few of the other servers.
     CutOff,
-    /// It has failed twice in the run in progress.
+    /// Attempts in which it had a shard have failed again and again in the run in progress.
     SittingOut,
     /// The other members could not call it when its server last joined a committee.
     Unreachable,
@@ -104,7 +104,7 @@ impl WorkerHealth {
             Self::Silent => "does not answer",
             Self::OtherRelease => "runs another release than its server",
             Self::CutOff => "reaches fewer than three of the other servers",
-            Self::SittingOut => "has failed twice, and sits out the rest of this run",
+            Self::SittingOut => "sits out, since attempts with it have failed twice or more in this run",
             Self::Unreachable => "could not be called by the other operators when they last tried",
         }
     }

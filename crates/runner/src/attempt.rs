@@ -11,7 +11,7 @@ use gridlock_platform::sync::Mutex;
 use gridlock_platform::sync::channel::rendezvous;
 use gridlock_platform::{clock, thread};
 use gridlock_protocol::{CIRCUIT, Digest};
-use gridlock_rules::run::{ActiveRun, Attempt, Complaint, RunFault};
+use gridlock_rules::run::{ActiveRun, Attempt, Complaint, Machines, RunFault};
 
 use crate::{
     checkpoint::SealedPart,
@@ -32,6 +32,7 @@ pub(crate) fn serve(
     cx: &Context,
     active: &ActiveRun,
     attempt: &Attempt,
+    machines: Machines,
     books: &Books,
     start: Start,
     sealed: Vec<SealedPart>,
@@ -44,6 +45,7 @@ pub(crate) fn serve(
         cx,
         active,
         attempt,
+        machines,
         books,
         selected_at: clock::now(),
         meter,

@@ -9,7 +9,7 @@ use std::{
 };
 
 use gridlock_platform::sync::Mutex;
-use gridlock_rules::run::{ActiveRun, Attempt, Complaint, RunFault, RunStage, Timetable, Vote};
+use gridlock_rules::run::{ActiveRun, Attempt, Complaint, Machines, RunFault, RunStage, Timetable, Vote};
 
 use crate::{
     context::{Ballot, Context},
@@ -24,6 +24,8 @@ pub(crate) struct MemberContext<'a> {
     /// The run as it stood when the committee was selected.
     pub active: &'a ActiveRun,
     pub attempt: &'a Attempt,
+    /// What this member offers for it.
+    pub machines: Machines,
     pub books: &'a Books,
     pub selected_at: Instant,
     pub meter: Arc<Meter>,

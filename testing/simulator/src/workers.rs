@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use gridlock_protocol::{QUORUM, RunId, SERVERS, ServerId};
 
 use super::faults::find_a_member;
-use super::runner::workers::Defect;
+use super::runner::workers::{Defect, Place};
 use super::scenarios::{play, run_campaign, start_with_books};
 use super::world::World;
 use super::{clients, nights, settle, simulate, until};
@@ -87,6 +87,46 @@ fn a_worker_that_was_paused_for_a_minute_in_a_run_has_a_shard_again() {
         settle(world).await;
         assert!(workers.begun.load(Relaxed) >= QUORUM);
     });
+}
+
+/// Plays a night on the first so many `servers`, while the first so many have a worker with this `defect`. Gives its aborts.
+fn night_with(defect: Defect, servers: usize, workers_each: usize, operators_struck: usize) -> u32 {
+    let mut aborts = None;
+    simulate(0, 0, async |world| {
+        world.workers.add([workers_each; SERVERS]);
+        start_with_books(world).await;
+        world.rng.pause(60_000..60_001).await;
+        settle(world).await;
+        for &operator in &ServerId::ALL[..operators_struck] {
+            world.workers.damage(Place { operator, machine: 1 }, defect);
+        }
+        world.keep_off(&ServerId::ALL[servers..]).await;
+        let run = clients::runs(world).0;
+        clients::close(world, run).await;
+        let so_far = || {
+            let runs = world.api(ServerId::ALL[0])?.node.core.replica.runs.read().clone();
+            Some(runs.published().get(&run)?.setbacks.intervals_redone)
+        };
+        until(world, "the result", || so_far().is_some()).await;
+        aborts = so_far();
+        settle(world).await;
+    });
+    aborts.unwrap()
+}
+
+#[test]
+fn five_servers_end_a_night_although_a_worker_cannot_reach_its_counterparts() {
+    assert_eq!(night_with(Defect::CutFromItsCounterparts, 5, 1, 1), 2);
+}
+
+#[test]
+fn a_worker_that_cannot_reach_its_siblings_costs_three_attempts_at_most() {
+    assert!((1..=3).contains(&night_with(Defect::CutFromItsSiblings, 5, 3, 1)));
+}
+
+#[test]
+fn seven_servers_end_a_night_although_three_workers_cannot_reach_their_counterparts() {
+    assert!((1..=21).contains(&night_with(Defect::CutFromItsCounterparts, SERVERS, 1, 3)));
 }
 
 #[test]

@@ -4,6 +4,7 @@ use std::net::{Shutdown, TcpListener, TcpStream};
 use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
 use std::process::{Command, Stdio};
+use std::time::Duration;
 use std::{fs, io};
 
 use gridlock_cluster::{Cluster, Founding, Lifetime};
@@ -114,6 +115,37 @@ fn workers_that_are_killed_or_paused_cost_one_attempt_and_never_the_result() {
     [1, 2].into_iter().for_each(|worker| night.cluster.signal_worker(second, worker, Signal::CONT));
     gridlock(night.dir.path(), "local --dir d");
     wait_for("all to be back", || night.status("").contains("14 of 14 workers are ready"));
+}
+
+/// No pause is as long as the grace.
+#[test]
+fn a_worker_that_keeps_pausing_is_blamed() {
+    let (night, first) = (Night::with(2), ServerId::ALL[0]);
+    night.cluster.kill(&ServerId::ALL[5..]);
+    night.simulate("--steps close");
+    wait_for("the shards", || night.log(first).contains("placed the shards"));
+    let is_blamed = (0..12).any(|_| {
+        for (signal, ms) in [(Signal::STOP, 2000), (Signal::CONT, 300)] {
+            night.cluster.signal_worker(first, 1, signal);
+            std::thread::sleep(Duration::from_millis(ms));
+        }
+        night.log(first).contains("a worker has ended an attempt")
+    });
+    assert!(is_blamed);
+}
+
+#[test]
+fn a_server_that_was_paused_does_not_blame_its_worker() {
+    let (night, first) = (Night::with(2), ServerId::ALL[0]);
+    night.cluster.kill(&ServerId::ALL[5..]);
+    night.simulate("--steps close");
+    let of_the_worker = |words| read(&night.cluster.worker_dir(first, 1), "log").matches(words).count();
+    night.wait_for_a_checkpoint_of_attempt(0);
+    night.cluster.pause(first);
+    wait_for("its worker to hang up", || of_the_worker("ended an attempt") > 0);
+    night.cluster.resume(first);
+    wait_for("the next attempt", || night.log(first).contains("attempt_number=1 committee"));
+    assert!(!night.log(first).contains("a worker has ended an attempt"));
 }
 
 /// Server 1's worker is listed behind a door that lets one call through at a time, which is its server's.

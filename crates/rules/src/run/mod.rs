@@ -18,6 +18,7 @@
 //! | `work`, `timing`, `nights`, `timetable` | How long work should take |
 //! | `setbacks` | What operators are shown of aborts and handovers |
 //! | `duty` | Which votes a server owes and which files it must keep, given this state |
+//! | `fallback` | How many machines it offers, and how soon it votes, when attempts keep failing |
 //! | `roster` | The public description of a run's input |
 //! | `former` | Reading the state and the log that f74d5809 stored |
 
@@ -26,6 +27,7 @@ mod committees;
 mod duty;
 mod entry;
 mod evidence;
+mod fallback;
 mod former;
 mod loads;
 mod nights;
@@ -53,6 +55,7 @@ use committees::Committees;
 pub use duty::{Artifact, Wait};
 pub use entry::{BlobRef, Checkpoint, Complaint, Nonce, Outcome, RevealedSeed, RunEntry, RunFault, Vote};
 use evidence::Evidence;
+pub use fallback::{Fallback, Machines};
 use former::Former;
 use nights::{Night, Nights};
 pub use release::{Published, Release};

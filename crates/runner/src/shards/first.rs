@@ -1,13 +1,16 @@
 //! The server's side of an attempt with several shards.
 
+use std::{mem, time::Duration};
+
 use gridlock_circuit::Fabric;
-use gridlock_platform::thread;
+use gridlock_platform::{clock, thread};
 use gridlock_rules::run::Complaint;
 
 use super::{assignment::Assignment, follower, placement::Placement, reach, site::Site};
 use crate::{
     links::{Meter, TlsChannel},
     member::{MemberContext, computing},
+    silences::NOISE,
 };
 
 /// Starts the other shards of an attempt, and lends `first` the first shard's way to them.
@@ -35,24 +38,28 @@ pub(crate) fn with_shards(
     };
     let site = Site::new(assignment, 0, Some(meter.clone()));
     thread::scope(|scope| {
-        let _running =
+        let running =
             site.start(scope, &cx.port, |shard| follower::run(&site, &cx.port, &*cx.middleware, shard));
-        scope.spawn(|| report(meter, &site));
+        let reporter = scope.spawn(|| report(meter, &site));
         let outcome = first(control, site.fabric(0)).map_err(|complaint| meter.halt(complaint));
         if outcome.is_ok() {
             site.finish();
         }
         while computing(cx, active).is_some() && cx.pause() {}
         let culprit = site.trouble().and_then(|trouble| site.assignment.placement.address(trouble.culprit?));
-        culprit.into_iter().for_each(|address| cx.workers.strike(address, active.run));
+        drop(running);
+        // A worker is right to hang up on a server that has paused.
+        if reporter.join().is_ok_and(|longest_pause| longest_pause <= NOISE) {
+            culprit.into_iter().for_each(|address| cx.workers.strike(address, active.run));
+        }
         outcome
     })
 }
 
 /// Leaves out the workers that the other members cannot call, before they cost an attempt.
 fn place(context: &MemberContext<'_>, control: &mut TlsChannel) -> Result<Placement, Complaint> {
-    let MemberContext { cx, active, meter, .. } = context;
-    let workers = cx.workers.fit_for(active.run);
+    let MemberContext { cx, active, meter, machines, .. } = context;
+    let workers = cx.workers.offer(active.run, *machines);
     let with_all = Placement::agree(control, workers.clone())?;
     if with_all.shards() == 1 {
         return Ok(with_all);
@@ -71,11 +78,16 @@ fn place(context: &MemberContext<'_>, control: &mut TlsChannel) -> Result<Placem
 }
 
 /// Counts the other shards' bytes and waits as the member's own, and stops them when the member has halted.
-pub(super) fn report(meter: &Meter, site: &Site) {
+/// Gives the longest time for which this machine has stood still meanwhile.
+pub(super) fn report(meter: &Meter, site: &Site) -> Duration {
     let mut _waiting = None;
+    let mut awake_at = clock::now();
+    let mut longest_pause = Duration::ZERO;
     while site.pause() {
+        longest_pause = longest_pause.max(clock::since(mem::replace(&mut awake_at, clock::now())));
         _waiting = site.is_waiting().then(|| meter.waiting());
         meter.count_bytes_on_the_wire(site.take_bytes_sent());
         meter.verdict().unwrap_or_else(|complaint| site.halt(complaint, None));
     }
+    longest_pause.max(clock::since(awake_at))
 }

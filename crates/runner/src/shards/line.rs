@@ -15,7 +15,7 @@ use gridlock_protocol::encode;
 use gridlock_rules::run::Complaint;
 use serde::{Deserialize, Serialize};
 
-use crate::links::Messages;
+use crate::{links::Messages, silences::Silences};
 
 /// How often the machines of an attempt tell each other how they are.
 pub(super) const BEAT: Duration = Duration::from_millis(50);
@@ -154,11 +154,19 @@ pub(super) struct Receiver<'a> {
     scratch: Vec<u8>,
     /// What has come of each, and how many words have not.
     begun: BTreeMap<Address, (Vec<u64>, usize)>,
+    /// If the other end is a worker. A server that keeps pausing is for the other members to judge.
+    silences: Option<Silences>,
 }
 
 impl<'a> Receiver<'a> {
-    pub fn new(wire: Connection, site: &'a dyn End) -> Self {
-        Self { wire, site, scratch: vec![0; READ_BYTES], begun: BTreeMap::new() }
+    pub fn new(wire: Connection, site: &'a dyn End, is_from_a_worker: bool) -> Self {
+        Self {
+            wire,
+            site,
+            scratch: vec![0; READ_BYTES],
+            begun: BTreeMap::new(),
+            silences: is_from_a_worker.then(Silences::default),
+        }
     }
 
     pub fn next(&mut self) -> io::Result<Arrival> {
@@ -197,14 +205,21 @@ impl<'a> Receiver<'a> {
 
     fn read_more(&mut self) -> io::Result<()> {
         let mut silence = Duration::ZERO;
-        while !self.site.is_over() && silence < self.site.timeout() {
+        let limit = self.site.timeout();
+        while !self.site.is_over()
+            && silence < limit
+            && !self.silences.iter().any(|it| it.exceed(limit, silence))
+        {
             if self.wire.fill(&mut self.scratch)? {
+                self.silences.iter_mut().for_each(|it| it.note(silence));
                 return Ok(());
             }
             let began = clock::now();
             self.wire.stream.wait(Event::Readable, BEAT)?;
             // A longer wait means that this machine was paused itself.
-            silence += clock::since(began).min(2 * BEAT);
+            let waited = clock::since(began).min(2 * BEAT);
+            silence += waited;
+            self.silences.iter_mut().for_each(|it| it.let_time_pass(waited));
         }
         Err(ErrorKind::TimedOut.into())
     }

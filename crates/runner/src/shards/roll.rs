@@ -11,6 +11,7 @@ use gridlock_platform::network::Event;
 use gridlock_platform::sync::Mutex;
 use gridlock_platform::{clock, thread};
 use gridlock_protocol::{CIRCUIT, Charter, RunId, WorkerHealth, WorkerStatus};
+use gridlock_rules::run::Machines;
 
 use super::calls::{Call, RELEASE, Report};
 use crate::links::{Messages, Port};
@@ -35,6 +36,8 @@ struct Worker {
     strikes: Mutex<Vec<RunId>>,
     /// The run in which the other members could not call it, unless they have since.
     missed_in: Mutex<Option<RunId>>,
+    /// The run in which its server has fallen back on fewer machines, and left it out.
+    idle_in: Mutex<Option<RunId>>,
 }
 
 impl Roll {
@@ -52,11 +55,16 @@ impl Roll {
 
     /// The addresses of those that can have a shard now, if the other members reach them. Each committee tries for itself,
     /// since liars may have sat in the last.
-    pub fn fit_for(&self, run: RunId) -> Vec<String> {
-        let fit = self.0.iter().filter(|worker| {
+    pub fn offer(&self, run: RunId, machines: Machines) -> Vec<String> {
+        self.0.iter().for_each(|worker| *worker.idle_in.lock() = None);
+        let mut fit = Vec::from_iter(self.0.iter().filter(|worker| {
             matches!(worker.status(Some(run)).health, WorkerHealth::Ready | WorkerHealth::Unreachable)
-        });
-        fit.map(|worker| worker.address.clone()).collect()
+        }));
+        for worker in fit.split_off(machines.of(1 + fit.len()) - 1) {
+            tracing::warn!(worker = worker.address, "going on without a worker, since attempts keep failing");
+            *worker.idle_in.lock() = Some(run);
+        }
+        fit.into_iter().map(|worker| worker.address.clone()).collect()
     }
 
     /// The server, and the workers that the next run could use.
@@ -65,6 +73,7 @@ impl Roll {
     }
 
     pub fn strike(&self, address: &str, run: RunId) {
+        tracing::warn!(worker = address, "a worker has ended an attempt");
         for worker in self.0.iter().filter(|worker| worker.address == address) {
             let mut strikes = worker.strikes.lock();
             strikes.retain(|&earlier| earlier == run);
@@ -96,6 +105,7 @@ impl Worker {
             Some(report) if report.servers_reached < FEWEST_SERVERS_REACHED => WorkerHealth::CutOff,
             Some(_) if strikes >= MOST_STRIKES => WorkerHealth::SittingOut,
             Some(_) if run.is_some() && *self.missed_in.lock() == run => WorkerHealth::Unreachable,
+            Some(_) if run.is_some() && *self.idle_in.lock() == run => WorkerHealth::SittingOut,
             Some(_) => WorkerHealth::Ready,
         };
         WorkerStatus { health, peak_rss_bytes: report.as_ref().map_or(0, |report| report.peak_rss_bytes) }
@@ -147,7 +157,16 @@ mod tests {
     /// Two liars and one lost call make three denials. That must not cost the honest five a worker.
     #[test]
     fn a_worker_that_one_committee_missed_is_offered_to_the_next() {
-        assert_eq!(with_a_missed_worker().fit_for(RunId::FIRST), [ADDRESS]);
+        assert_eq!(with_a_missed_worker().offer(RunId::FIRST, Machines::All), [ADDRESS]);
+    }
+
+    #[test]
+    fn a_worker_sits_out_only_while_its_server_falls_back() {
+        let (roll, run) = (with_a_missed_worker(), RunId::FIRST);
+        roll.note_reach(ADDRESS, run, true);
+        assert!(roll.offer(run, Machines::Half).is_empty());
+        assert_eq!(roll.statuses(Some(run))[0].health, WorkerHealth::SittingOut);
+        assert_eq!(roll.offer(run, Machines::All), [ADDRESS]);
     }
 
     /// Nobody calls it between runs, so the mark of a short fault would stay.

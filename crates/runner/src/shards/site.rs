@@ -157,7 +157,7 @@ impl Site {
         thread::scope(|scope| {
             // A line that is broken shows at its receiving ends, as a hang-up or as silence.
             scope.spawn(|| self.outboxes[other].send_all(outgoing, self, beat).ok());
-            let Err(error) = self.receive(incoming);
+            let Err(error) = self.receive(incoming, other);
             self.lose(port, other, error);
         });
     }
@@ -195,8 +195,8 @@ impl Site {
         Ok([connection(self.machine, other)?, connection(other, self.machine)?])
     }
 
-    fn receive(&self, incoming: Connection) -> io::Result<std::convert::Infallible> {
-        let mut line = Receiver::new(incoming, self);
+    fn receive(&self, incoming: Connection, other: usize) -> io::Result<std::convert::Infallible> {
+        let mut line = Receiver::new(incoming, self, other != 0);
         let mut _waiting = None;
         loop {
             match line.next()? {

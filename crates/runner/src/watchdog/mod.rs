@@ -10,7 +10,10 @@ use gridlock_protocol::WITNESSES;
 use gridlock_rules::run::{Allowance, Complaint, LEAST_RESERVE, RunFault, Servers, Work};
 use gridlock_sharing::ServerId;
 
-use crate::links::{Liveness, Meter};
+use crate::{
+    links::{Liveness, Meter},
+    silences::{NOISE, Silences},
+};
 
 /// How often the watchdog looks, and how often members send heartbeats.
 pub(crate) const TICK: Duration = Duration::from_millis(100);
@@ -19,10 +22,6 @@ pub(crate) const LONGEST_TICK: Duration = Duration::from_millis(300);
 
 /// Setting up and sealing take trips that the circuit does not count, so each step may have this many layers more.
 const SPARE_LAYERS: u64 = 100;
-/// A shorter silence is scheduling noise, or a lost packet.
-const NOISE: Duration = Duration::from_secs(1);
-/// Longer silences add up, and a member is let off this part of the time.
-const TIME_OVER_SILENCE: u32 = 25;
 
 /// Members read of their selection at different moments, and then call ports that liars may be flooding.
 pub(crate) fn time_to_connect(allowance: Allowance) -> Duration {
@@ -32,8 +31,7 @@ pub(crate) fn time_to_connect(allowance: Allowance) -> Duration {
 pub(crate) struct Watchdog {
     me: ServerId,
     heard: Servers,
-    /// What each member's earlier silences still count for.
-    silences: [Duration; ServerId::COUNT],
+    silences: [Silences; ServerId::COUNT],
     now: Reading,
     /// As each interval of this attempt ended.
     intervals: Vec<Reading>,
@@ -150,7 +148,7 @@ impl Watchdog {
     ) -> Result<(), Complaint> {
         for &Liveness { peer, silence, is_heard } in liveness {
             let earlier = &mut self.silences[peer.index()];
-            *earlier = earlier.saturating_sub(tick / TIME_OVER_SILENCE);
+            earlier.let_time_pass(tick);
             if !self.heard.contains(peer) {
                 // It may still be calling another, and then knows better who is at fault.
                 if is_heard {
@@ -158,9 +156,9 @@ impl Watchdog {
                 } else if silence > time_to_connect(allowance) + NOISE {
                     return Err(RunFault::Silent.by(peer));
                 }
-            } else if silence > NOISE && is_heard {
-                *earlier += silence;
-            } else if silence > NOISE && *earlier + silence > allowance.grace {
+            } else if is_heard {
+                earlier.note(silence);
+            } else if earlier.exceed(allowance.grace, silence) {
                 return Err(self.complaint_of_silence(peer, liveness));
             }
         }

@@ -51,6 +51,41 @@ fn a_run_finishes_although_every_members_thread_has_panicked() {
     cooperative.check(&night, five);
 }
 
+#[test]
+fn a_task_that_keeps_panicking_is_reported() {
+    let five = Servers::committees().next().unwrap();
+    let (cooperative, night) = (Cooperative::new(five, NEVER), Night::first(FIRMS, Mode::Fixed));
+    cooperative.log.lock().meddler = Some(Box::new(|_, _, _, _| {
+        assert!(thread::current().name() != Some("run-worker"), "the system refuses a thread");
+        true
+    }));
+    cooperative.close(&night);
+    let runner = cooperative.runner(five.iter().next().unwrap());
+    assert_eq!(cooperative.until(|| runner.ended_task()), "run-worker");
+}
+
+/// Each committee is aborted as soon as it is selected.
+#[test]
+fn seven_servers_pause_before_they_try_a_failed_committee_again() {
+    let (cooperative, night) = (Cooperative::new(Servers::ALL, NEVER), Night::first(FIRMS, Mode::Fixed));
+    cooperative.log.lock().meddler = Some(Box::new(|charter, state, from, entry| {
+        state.apply(charter, from, entry);
+        let active = state.active().unwrap();
+        if let RunStage::Computing(attempt) = &active.stage {
+            let member = attempt.members().iter().next().unwrap();
+            let complaint = active.entry(Vote::Complain(RunFault::Overdue.by_someone()));
+            state.apply(charter, member, &complaint);
+        }
+        false
+    }));
+    cooperative.close(&night);
+    cooperative.until(|| {
+        let status = cooperative.runner(ServerId::ALL[0]).status()?;
+        assert!(status.segments_redone < 5 * 21, "attempts follow each other without a pause");
+        status.phase.contains("it pauses").then_some(())
+    });
+}
+
 fn is_selected(cooperative: &Cooperative, committee: Servers) -> bool {
     let state = cooperative.state();
     matches!(&state.active().unwrap().stage, RunStage::Computing(attempt) if attempt.members() == committee)

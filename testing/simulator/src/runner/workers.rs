@@ -34,6 +34,8 @@ pub enum Defect {
     CutFromItsServer,
     /// From its operator's other workers, which its server can learn only from failed attempts.
     CutFromItsSiblings,
+    /// From the other operators' workers, although it and every server reach each other.
+    CutFromItsCounterparts,
 }
 
 #[derive(Default)]
@@ -67,6 +69,7 @@ impl Place {
 }
 
 impl Defect {
+    /// Those that a seeded trial draws from.
     pub const EACH: [Self; 6] = [
         Self::Off,
         Self::Paused,
@@ -140,6 +143,7 @@ impl Workers {
             Some(Defect::CutFromOtherOperators) => to.operator != from.operator,
             Some(Defect::CutFromItsServer) => to == Place::of_server(from.operator),
             Some(Defect::CutFromItsSiblings) => to.operator == from.operator && to.machine > 0,
+            Some(Defect::CutFromItsCounterparts) => to.operator != from.operator && to.machine > 0,
         }
     }
 
