@@ -46,3 +46,5 @@ And a place can show that a word is no name, in any language. These are now aske
 **Still open.** `Pula` as one of several headings is a town in one firm's file and a currency in another's, with the same bytes. A word of an unlisted language in that place cannot be told from a town either.
 
 **A model's review of that change** found that the longer list had lost the yen and gained `EFT`, a bank transfer. And any full column was cleared beside headings, also where it said `USD` there. Now only one with a single value or with numbers is.
+
+**Narrowed again.** A heading that is only such a namesake, as `Pula` or `Córdoba`, is now asked about once, unless a heading above it names the currency. That costs a firm in Pula one answer, and `a_unit_is_told_from_a_town` passes. To ask each layout for its currency would put a question to every ordinary export, and would not help where only one heading differs. So `a_unit_in_an_unlisted_language_is_told_from_a_town` is expected to fail.

@@ -22,5 +22,11 @@ The first try also made an entry of a bare -4.00. That replaced `wrong_total` by
 
 ## What remains
 
+The first fix left these two:
+
 - `Valuta` without a date of issue beside it is taken for a German value date, as `a_column_that_nobody_chose_does_not_leave_good_invoices_out` demands. In Slovene or Croatian books it may be the due date, and `columns --due` reads it. The same holds for a header that says only "date".
 - One invoice, and below it a last row with the same amount and nothing else, is also just what a spreadsheet's button for sums leaves. It is read as a sum, so too little may be sent.
+
+A model that read the known issues pointed out that both can be asked about. Now a lone `Valuta` is, and a header that says only "date" if one of its days lies ahead. So is a bare equal amount below a file's only invoice, for that number alone. Each costs one answer, and two tests that demanded the silence were changed. The new ones are `dates_that_may_be_due_dates_are_asked_about_under_any_header` and `an_equal_amount_below_the_only_invoice_may_be_its_second_half`.
+
+If all days under "date" have passed, they are still taken for days of issue: to ask would stop nearly every export without due dates. `past_due_dates_under_a_header_that_says_only_date_are_asked_about` is expected to fail.

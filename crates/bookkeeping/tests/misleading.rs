@@ -737,3 +737,34 @@ fn everyday_titles_and_headings_need_no_question() {
         assert_eq!(read(format!("Firm,Ref,Open\n{heading},,\nMill,1,1.00")), "Payable 1 100", "{heading}");
     }
 }
+
+/// Two bills, of which the second has these attributes in its row and its cells.
+fn two_bills(header: &str, first: &str, [of_row, of_cells]: [&str; 2], after: &str) -> String {
+    let row = |cells: [&str; 4], with: &str| {
+        cells.map(|it| format!("<c t='inlineStr' {with}><is><t>{it}</t></is></c>")).concat()
+    };
+    let rows = format!(
+        "<row>{}</row><row>{}</row><row {of_row}>{}</row></sheetData>{after}<sheetData>",
+        row(["Firm", "Ref", "Open", header], ""),
+        row(["Mill", "1", "1.00", first], ""),
+        row(["Mill", "2", "2.00", ""], of_cells),
+    );
+    let styles = "<fonts><font></font><font><strike/></font></fonts><cellXfs><xf fontId='0'/><xf fontId='1'/></cellXfs>";
+    read(writers::workbook_of(1, &rows, "", styles))
+}
+
+#[test]
+fn a_merged_cell_counts_for_each_of_its_rows() {
+    let merged = |header, value| {
+        two_bills(header, value, [""; 2], "<mergeCells><mergeCell ref='D2:D3'/></mergeCells>")
+    };
+    assert_eq!(merged("Status", "Paid"), "not_approved, not_approved");
+    assert_eq!(merged("Currency", "USD"), "other_currency, other_currency");
+    assert_eq!(merged("Due", "2027-01-20"), "Payable 1 100 2027-01-20, Payable 2 200 2027-01-20");
+}
+
+#[test]
+fn a_row_that_is_struck_through_or_has_no_height_is_not_sent() {
+    assert_eq!(two_bills("Note", "", ["ht='15'", "s='1'"], ""), "Payable 1 100, unknown_meaning");
+    assert_eq!(two_bills("Note", "", ["ht='0'", ""], ""), "unsupported_file");
+}

@@ -174,3 +174,10 @@ fn each_export_keeps_its_own_amount_and_due_date() {
     let terms = [item.as_in(0), item.as_in(1), &item.invoice].map(|it| (it.amount_cents, &*it.due));
     assert_eq!(terms, [(9000, "2027-02-01"), (6000, "2027-03-01"), (6000, "2027-02-01")]);
 }
+
+#[test]
+#[should_panic(expected = "known bug: a credit that only an unknown word marks is read as a debt")]
+fn a_word_of_an_unlisted_language_marks_a_credit() {
+    let found = read(&settings(), &two_rows(["Laji", "Lasku", "Hyvitys"]));
+    assert_ne!(found, "1 2", "known bug: a credit that only an unknown word marks is read as a debt");
+}

@@ -319,3 +319,11 @@ fn a_supplier_that_takes_anothers_name_and_account_hides_no_payment_to_that() {
     folder.files[0] = folder.files[0].replacen("<Name>", "<Name>Spedition Albers", 1);
     assert!(folder.outcome().ends_with("2026 4711"));
 }
+
+#[test]
+#[should_panic(expected = "known bug: an invoice is sent until the firm says who a payee is")]
+fn a_strangers_part_payment_holds_its_invoice_back() {
+    let outcome = Folder::with(&[&payment("J. Smith", "30.00", "Milk")]).outcome();
+    assert!(outcome.ends_with("unknown_party"));
+    assert!(outcome.contains("12?"), "known bug: an invoice is sent until the firm says who a payee is");
+}

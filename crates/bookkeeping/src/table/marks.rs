@@ -46,11 +46,13 @@ static KINDS: WordList = WordList::new(
     "TYP TIPO BELEGART BUCHUNGSART KIND CODE KZ KENNZ FLAG INDICATOR SIGN KEY SCHLUSSEL FIELD FELD COLUMN SPALTE",
 );
 static CREDIT_CODES: WordList = WordList::new("CN CRN CM GS NC KG DG");
-static CREDIT_WORDS: WordList = WordList::new("CREDITNOTE CREDITMEMO GUTSCHRIFT AVOIR CREDITNOTA DOBROPIS");
+static CREDIT_WORDS: WordList =
+    WordList::new("CREDITNOTE CREDITNOTES CREDITMEMO GUTSCHRIFT GUTSCHRIFTEN AVOIR CREDITNOTA DOBROPIS");
 static NO: WordList =
     WordList::new("NO N FALSE F NONE NULL NA NEIN FALSCH NON FAUX FALSO NEE NEJ NE NIE EI TNO");
 static DONE: WordList = WordList::new("YES Y TRUE X JA OUI DONE COMPLETE COMPLETED RECEIVED MADE ERFOLGT");
 static NEGATIONS: WordList = WordList::new("NOT NO NON NICHT BE PARTLY PARTIALLY TEILWEISE");
+const STRUCK: &str = "struck through";
 /// A column of codes has no more values, and none longer.
 const MAX_CODES: usize = 4;
 const MAX_CODE_CHARS: usize = 3;
@@ -174,14 +176,19 @@ impl Table<'_> {
         if questions.is_empty() { Marks::Open } else { Marks::CannotTell(questions) }
     }
 
-    /// A sheet's name or a heading such as `Paid` is like a cell in each of its rows.
+    /// A sheet's name or a heading such as `Paid` is like a cell in each of its rows, and so is a line through one.
     fn marks_over(&self, at: usize, side: Side) -> impl Iterator<Item = (Column, &str, Question)> {
         let groups = self.outline.groups_from(self.outline.innermost[at]);
         let headings = groups.map(|group| ("heading", self.outline.groups[group].heading));
-        headings.chain([("sheet", self.sheet)]).filter_map(move |(place, text)| {
+        let is_struck = [Field::Name, Field::Counterparty, Field::Number, Field::Amount]
+            .iter()
+            .any(|field| self.layout.columns.get(field).is_some_and(|it| self.body[at].is_struck_in(*it)));
+        let struck = is_struck.then(|| (Column::Other, STRUCK, Question::new(side, "text", STRUCK)));
+        let named = headings.chain([("sheet", self.sheet)]).filter_map(move |(place, text)| {
             let value = says_ended(text).filter(|_| !self.headings.is_contact(text))?;
             Some((Column::Other, text, Question::new(side, place, &value)))
-        })
+        });
+        named.chain(struck)
     }
 
     fn marks_in<'r>(&self, row: &'r Row, side: Side) -> impl Iterator<Item = (Column, &'r str, Question)> {

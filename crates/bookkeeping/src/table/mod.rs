@@ -31,7 +31,7 @@ pub use self::list::{List, read_contacts, whole_number};
 use self::marks::MarkColumns;
 use self::outline::{Outline, Role};
 use self::rows::DELIMITERS;
-pub(crate) use self::rows::Row;
+pub(crate) use self::rows::{Formatting, Row};
 use self::sides::side_of_label;
 use self::sums::Sum;
 pub(crate) use self::wording::{has_a_scale, wording};
@@ -120,6 +120,8 @@ impl Reader<'_> {
             let preview = Preview::of(from_header, None);
             return Reading { preview, ..Reading::failed(header.line, Problem::UnknownColumns) };
         }
+        let unmerged = rows::unmerged(body, [Field::Number, Field::Amount].map(|it| layout.columns[&it]));
+        let body = unmerged.as_deref().unwrap_or(body);
         layout.add_columns(header, body);
         let dues = Dues::of(&layout, header, body, self.today, self.settings);
         layout.columns.extend(dues.confirmed().map(|column| (Field::Due, column)));

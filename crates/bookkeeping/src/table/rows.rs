@@ -1,5 +1,7 @@
 //! CSV text as rows that know their line.
 
+use std::collections::HashMap;
+
 use super::TOP_ROWS;
 use crate::bounds::{MAX_CELLS, Room, TooBig, value};
 
@@ -9,7 +11,7 @@ pub(super) const DELIMITERS: [u8; 4] = [b',', b';', b'\t', b'|'];
 const TOP_BYTES: usize = 64 << 10;
 const MAX_COLUMNS: usize = 1024;
 
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub(crate) struct Row {
     /// The line on which it starts.
     pub line: usize,
@@ -18,6 +20,17 @@ pub(crate) struct Row {
     pub has_open_quote: bool,
     /// In a workbook, the columns whose cell is not text, each with the currency that its format shows, or nothing.
     pub numbers: Vec<(usize, &'static str)>,
+    /// Few rows have any, and a file may have very many rows.
+    pub formatting: Option<Box<Formatting>>,
+}
+
+/// What a workbook shows of a row beyond its values.
+#[derive(Clone, Default)]
+pub(crate) struct Formatting {
+    /// The columns whose cell is struck through.
+    pub struck: Vec<usize>,
+    /// The columns whose cell is merged with those below, each with the last line that it covers.
+    pub merged: Vec<(usize, usize)>,
 }
 
 impl Row {
@@ -30,6 +43,14 @@ impl Row {
         self.numbers.binary_search_by_key(&column, |&(at, _)| at).ok().map(|found| self.numbers[found].1)
     }
 
+    pub fn is_struck_in(&self, column: usize) -> bool {
+        self.formatting.as_ref().is_some_and(|it| it.struck.contains(&column))
+    }
+
+    fn merged(&self) -> &[(usize, usize)] {
+        self.formatting.as_ref().map_or(&[], |it| &it.merged)
+    }
+
     /// Its first cell with a letter, or else its first that is not empty.
     pub fn label(&self) -> &str {
         self.filled()
@@ -37,6 +58,28 @@ impl Row {
             .or(self.filled().next())
             .unwrap_or_default()
     }
+}
+
+/// If cells are merged downwards, gives the rows with the value in each invoice's row that it covers. A row is an
+/// invoice's if it has its own cell in all of `own`.
+pub(super) fn unmerged(body: &[Row], own: [usize; 2]) -> Option<Vec<Row>> {
+    let mut covering = HashMap::<usize, (&Row, usize)>::new();
+    let unmerged = body.iter().map(|row| {
+        let mut filled = row.clone();
+        covering.retain(|_, (_, last_line)| row.line <= *last_line);
+        if own.iter().all(|&column| !row.cells[column].is_empty()) {
+            let source = |column| {
+                covering.get(&column).filter(|_| row.cells[column].is_empty()).map_or(row, |it| it.0)
+            };
+            let columns = 0..row.cells.len();
+            filled.cells = columns.clone().map(|column| &source(column).cells[column]).collect();
+            filled.numbers =
+                columns.filter_map(|column| Some((column, source(column).number_in(column)?))).collect();
+        }
+        covering.extend(row.merged().iter().map(|&(column, last_line)| (column, (row, last_line))));
+        filled
+    });
+    body.iter().any(|row| !row.merged().is_empty()).then(|| unmerged.collect())
 }
 
 /// The rows among which the header must be.
@@ -76,7 +119,7 @@ fn rows(text: &str, delimiter: u8) -> impl Iterator<Item = Result<Row, TooBig>> 
             let has_open_quote =
                 line_breaks(raw.trim_end()) > 0 && has_stray_quote(raw.trim_end(), delimiter);
             let cells = Vec::from_iter(read.iter().map(value)).iter().map(|cell| &**cell).collect();
-            return Some(Ok(Row { line, cells, has_open_quote, numbers: Vec::new() }));
+            return Some(Ok(Row { line, cells, has_open_quote, ..Row::default() }));
         }
     })
 }

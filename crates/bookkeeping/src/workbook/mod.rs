@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::io::{self, Cursor, Read, Seek, SeekFrom, Write};
 use std::rc::Rc;
 
-use calamine::{DataRef, Reader, SheetType, SheetVisible, Xlsx, XlsxFormulaMetadata};
+use calamine::{DataRef, Dimensions, Reader, SheetType, SheetVisible, Xlsx, XlsxFormulaMetadata};
 use quick_xml::events::Event;
 use zip::write::SimpleFileOptions;
 use zip::{CompressionMethod, ZipArchive, ZipWriter};
@@ -15,7 +15,7 @@ use self::formula::{Calculator, Position, Value};
 use crate::Problem;
 use crate::bounds::{MAX_CELLS, Room, value};
 use crate::money::currency_named_in;
-use crate::table::{Row, has_a_scale};
+use crate::table::{Formatting, Row, has_a_scale};
 
 /// A cell may claim any place.
 const MAX_COLUMNS: usize = 256;
@@ -34,6 +34,7 @@ pub(crate) const UNCALCULATED: &str = "#UNCALCULATED";
 struct Traits {
     has_hidden_rows: bool,
     has_formulas: bool,
+    has_merged_cells: bool,
     /// It asks a spreadsheet to work all formulas out on opening, so their stored results mean nothing.
     asks_to_be_calculated: bool,
     /// Excel keeps the order in which it has worked them out.
@@ -43,9 +44,10 @@ struct Traits {
 struct Cell {
     row: u32,
     column: u32,
-    text: String,
+    text: Box<str>,
     /// If it is a number or a date: the currency that its format shows, or nothing.
     number_in: Option<&'static str>,
+    is_struck: bool,
 }
 
 /// The name and the rows of each visible sheet that is not empty.
@@ -91,13 +93,15 @@ pub(crate) fn sheets(bytes: &[u8]) -> Result<Vec<(String, Vec<Row>)>, Problem> {
                 whole = format!("{whole} shown as {code}").into();
             }
             text_room.take(whole.len())?;
-            let text = value(&whole).into_owned();
+            let text = Box::<str>::from(value(&whole));
             let is_number = result.is_some()
                 || matches!(content, DataRef::Int(_) | DataRef::Float(_) | DataRef::DateTime(_));
             let number_in = is_number.then_some(if let Some(Format::Plain(it)) = format { *it } else { "" });
             if !text.is_empty() {
                 filled_room.take(1)?;
-                cells.push(Cell { row, column, text, number_in });
+                let font = reader.styles().get(style).and_then(|style| style.font.as_ref());
+                let is_struck = font.is_some_and(|font| font.strikethrough);
+                cells.push(Cell { row, column, text, number_in, is_struck });
             }
         }
         cells.sort_unstable_by_key(|cell| (cell.row, cell.column));
@@ -112,9 +116,29 @@ pub(crate) fn sheets(bytes: &[u8]) -> Result<Vec<(String, Vec<Row>)>, Problem> {
             cell_room.take(last + 1)?;
             rows.push(as_row(cells, last + 1));
         }
+        if traits.has_merged_cells {
+            drop(reader);
+            let ranges = workbook.merge_cells_by_sheet_name(&sheet.name).map_err(unreadable)?;
+            note_merged_cells(&ranges, &mut rows, &mut text_room)?;
+        }
         sheets.push((value(&sheet.name).into_owned(), rows));
     }
     if sheets.is_empty() { Err(Problem::Spreadsheet) } else { Ok(sheets) }
+}
+
+/// The value of each will be copied into the rows that it covers.
+fn note_merged_cells(ranges: &[Dimensions], rows: &mut [Row], text_room: &mut Room) -> Result<(), Problem> {
+    for Dimensions { start, end } in ranges.iter().filter(|it| it.start.0 < it.end.0) {
+        let [line, last_line] = [start.0, end.0].map(|row| (row as usize).saturating_add(1));
+        let column = start.1 as usize;
+        let Ok(first) = rows.binary_search_by_key(&line, |row| row.line) else { continue };
+        let covered = rows.partition_point(|row| row.line <= last_line) - first;
+        if let Some(text) = rows[first].cells.get(column).filter(|it| !it.is_empty()) {
+            text_room.take(text.len().saturating_mul(covered))?;
+            rows[first].formatting.get_or_insert_default().merged.push((column, last_line));
+        }
+    }
+    Ok(())
 }
 
 /// A cell's stored value, as a formula sees it. An empty cell has none.
@@ -234,16 +258,19 @@ fn check_what_is_copied(part: &[u8], file_bytes: usize, traits: &mut Traits) -> 
             Ok(Event::Eof) | Err(_) => return Ok(()),
             Ok(_) => continue,
         };
-        let is_set = |name: &str| {
-            let flag = tag.attributes().with_checks(false).flatten().find(|it| it.key.as_ref() == name);
-            flag.is_some_and(|it| !["0", "false"].contains(&it.value.trim()))
+        let attribute =
+            |name: &str| tag.attributes().with_checks(false).flatten().find(|it| it.key.as_ref() == name);
+        let is_set = |name| attribute(name).is_some_and(|it| !["0", "false"].contains(&it.value.trim()));
+        let is_flat = || {
+            attribute("ht").is_some_and(|it| it.value.trim().parse().is_ok_and(|points: f64| points < 2.0))
         };
         match tag.local_name().as_ref() {
             // The library does not say which rows a filter hides, and those may be the paid bills.
-            "row" => is_row_hidden = is_set("hidden"),
+            "row" => is_row_hidden = is_set("hidden") || is_flat(),
             "v" | "is" | "f" if is_row_hidden => return Err(Problem::HiddenRows),
             "f" => traits.has_formulas = true,
             "calcPr" => traits.asks_to_be_calculated = is_set("fullCalcOnLoad"),
+            "mergeCell" => traits.has_merged_cells = true,
             "calcChain" => traits.has_calculation_chain = true,
             "sheet" => sheets.take(1)?,
             "si" => strings.take(1)?,
@@ -284,11 +311,13 @@ impl Seek for Metered<'_> {
 fn as_row(cells: &[Cell], width: usize) -> Row {
     let mut texts = vec![""; width];
     cells.iter().for_each(|cell| texts[cell.column as usize] = &cell.text);
+    let struck = Vec::from_iter(cells.iter().filter(|cell| cell.is_struck).map(|cell| cell.column as usize));
     Row {
         line: (cells[0].row as usize).saturating_add(1),
         cells: texts.into(),
-        has_open_quote: false,
         numbers: cells.iter().filter_map(|cell| Some((cell.column as usize, cell.number_in?))).collect(),
+        has_open_quote: false,
+        formatting: (!struck.is_empty()).then(|| Box::new(Formatting { struck, merged: Vec::new() })),
     }
 }
 
