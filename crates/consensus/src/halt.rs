@@ -1,7 +1,9 @@
 //! Stopping the server. A server that is down costs time; one that carries on in doubt may cost more.
 
+use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 
+use futures::FutureExt;
 use gridlock_platform::disk::StoreError;
 use gridlock_platform::sync::Watched;
 use gridlock_protocol::{CharterId, VERSION};
@@ -78,6 +80,13 @@ impl Halt {
                 self.because(error);
                 std::future::pending().await
             }
+        }
+    }
+
+    /// Runs a task that may end, but that the server cannot do without.
+    pub async fn on_panic_of(self, name: &'static str, task: impl Future<Output = ()>) {
+        if AssertUnwindSafe(task).catch_unwind().await.is_err() {
+            self.because(Halted::TaskEnded(name));
         }
     }
 

@@ -185,7 +185,7 @@ pub fn give_back_place() {
     }
 }
 
-/// Answers calls until this future is dropped, which closes every connection.
+/// Answers calls until this future is dropped, which closes every connection. It returns only if it can accept no more.
 ///
 /// Each call is a task of its own, and goes on even if the caller leaves: a firm that has its five receipts
 /// hangs up on the other two servers, who should still store its book. So the handler must bound its own
@@ -234,11 +234,11 @@ async fn listen<Answer: Future<Output = Answered> + Send + 'static>(
     let ListenerLimits { connections, connections_an_address, handshake, .. } = limits;
     let gate = Gate { connections, connections_an_address, handshake, workers: Handle::current() };
     let socket = socket.into_std().expect("the socket is registered");
-    let _accepting = OwnThread::spawn(
+    let mut accepting = OwnThread::spawn(
         "accept",
         gate.accept(socket, |_| true, drop, move |it| listener.clone().converse(it)),
     );
-    std::future::pending().await
+    accepting.ended().await;
 }
 
 /// Runs a future and the tasks that it spawns. Dropping this drops them all, and waits for that, so that a
@@ -258,6 +258,13 @@ impl OwnThread {
             });
         });
         Self(Some((stop, thread.expect("a thread can be started"))))
+    }
+
+    /// Waits until the future has ended or panicked, or its runtime has failed to start.
+    async fn ended(&mut self) {
+        if let Some((stop, _)) = &mut self.0 {
+            stop.closed().await;
+        }
     }
 }
 
@@ -483,5 +490,16 @@ where
         };
         let fits = answer.payload.len() <= charged_bytes || charge.grow(answer.payload.len() - charged_bytes);
         fits.then_some(answer)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn the_death_of_an_accepting_thread_is_noticed() {
+        let mut thread = OwnThread::spawn("accept", async { panic!("no descriptors") });
+        assert!(timeout(Duration::from_secs(60), thread.ended()).await.is_ok());
     }
 }

@@ -280,3 +280,17 @@ fn root_prepares_a_new_disk_for_the_user_that_the_server_runs_as() {
         assert_eq!(path.metadata().unwrap().uid(), USER, "{}", path.display());
     }
 }
+
+/// The consensus library panics if it cannot open that file.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_server_whose_journal_of_votes_cannot_be_locked_exits_with_1() {
+    let cooperative = Cooperative::start(&Founding::default()).await;
+    let server = ServerId::ALL[0];
+    cooperative.until_all_seven_serve().await;
+    cooperative.cluster.kill(&ServerId::ALL);
+    let lock = cooperative.server_dir(server).data_path().join("votes/.hold");
+    fs::remove_file(&lock).and_then(|()| fs::create_dir(&lock)).unwrap();
+    let ended =
+        crate::command(&cooperative.cluster.server_dir(server), "server run --dir .").output().unwrap();
+    assert_eq!(ended.status.code(), Some(1), "{ended:?}");
+}

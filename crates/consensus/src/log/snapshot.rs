@@ -96,7 +96,8 @@ impl Snapshots {
         }
         let mut waiting = self.waiting.lock();
         if waiting.is_empty() {
-            drop(self.env.platform.spawn(self.clone().keep_waiting_copies()));
+            let storing = self.env.halt.clone().on_panic_of("snapshot", self.clone().keep_waiting_copies());
+            drop(self.env.platform.spawn(storing));
         }
         waiting.retain(|(older, _)| ordered.contains(&older.tip.view));
         waiting.push_back((*position, state));

@@ -110,6 +110,9 @@ pub enum ServerError {
     /// The system would not start a thread.
     #[error("cannot start the server's threads")]
     Threads(#[source] io::Error),
+    /// The runtime could not use the folder of votes or start its threads, or a bug has ended the main task.
+    #[error("the server cannot go on: {0}")]
+    Runtime(String),
     /// The store cannot be opened.
     #[error(transparent)]
     Store(#[from] StoreError),

@@ -109,40 +109,41 @@ pub fn run_with(dir: &ServerDir, middleware: &impl Middleware) -> Result<Infalli
             let metrics = Arc::new(Metrics::new(&dir.data_path()));
             let api = Api { node: node.clone(), runs: runs.clone() };
 
-            tokio::spawn(links::serve_peers(
-                register(private)?,
-                node.clone(),
-                middleware.peer_handler(links::handler(&node)),
+            let mut tasks = middleware.tasks(node.tasks(engine));
+            let peer_handler = middleware.peer_handler(links::handler(&node));
+            tasks.push((
+                "peers' port",
+                links::serve_peers(register(private)?, node.clone(), peer_handler).boxed(),
             ));
             {
                 let _entered = for_firms.enter();
-                tokio::spawn(serve_firms(
-                    register(public)?,
-                    node.clone(),
-                    settings.proxy,
-                    middleware.api_handler(api_handler(api.clone(), metrics.clone())),
-                ));
+                let handler = middleware.api_handler(api_handler(api.clone(), metrics.clone()));
+                let serving =
+                    tokio::spawn(serve_firms(register(public)?, node.clone(), settings.proxy, handler));
+                tasks.push(("public port", serving.map(drop).boxed()));
                 if let Some(socket) = monitor {
-                    tokio::spawn(monitor::serve(register(socket)?, api, metrics));
+                    let serving = tokio::spawn(monitor::serve(register(socket)?, api, metrics));
+                    tasks.push(("monitor", serving.map(drop).boxed()));
                 }
             }
             let (noting, followed) = (runs.clone(), node.clone());
-            tokio::spawn(async move { noting.nights.follow(&followed).await });
-            tokio::spawn(runs.clone().watch_results());
-            tokio::spawn(node.circuits.clone().keep_up());
+            tasks.push(("nights", async move { noting.nights.follow(&followed).await }.boxed()));
+            tasks.push(("results", runs.clone().watch_results().boxed()));
+            tasks.push(("circuits", node.circuits.clone().keep_up().boxed()));
             let (own_dir, charter_id, books) = (dir.clone(), charter.id(), node.books.clone());
-            tokio::spawn(async move {
+            tokio::spawn(node.core.halt.clone().on_panic_of("catch-up", async move {
                 runs.catch_up().await;
                 tracing::info!("caught up");
                 own_dir.note_charter(charter_id);
                 erase_set_aside(own_dir, &books).await;
-            });
+            }));
             tokio::select! {
-                reason = node.supervise(middleware.tasks(node.tasks(engine))) => Err(ServerError::Halted(reason)),
+                reason = node.supervise(tasks) => Err(ServerError::Halted(reason)),
                 failure = follow_amendments(dir, &settings, &node) => failure,
             }
         },
-    );
+    )
+    .unwrap_or_else(|panic| Err(ServerError::Runtime(panic)));
     for_firms.shutdown_background();
     let (part, error) = match stopped {
         Err(ServerError::Halted(Halted::DamagedBooks(error))) => (Data::Books, error),
