@@ -14,6 +14,7 @@ pub mod allowance;
 pub mod halt;
 pub mod log;
 mod on_threads;
+mod patience;
 pub mod peers;
 pub mod runtime;
 

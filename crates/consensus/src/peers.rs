@@ -15,10 +15,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::allowance::Allowances;
 use crate::log::messages::{self, BLOCKS_AN_ANSWER, Gossip};
+use crate::patience::Patience;
 
 /// A peer that has been silent for this long counts as unreachable. That decides whom we ask first,
 /// what the status says, and never what is agreed.
 const SILENCE: Duration = Duration::from_secs(4);
+/// A shorter answer does not show how long data takes.
+const LONG_ANSWER_BYTES: usize = 1 << 20;
 /// The longest report, or piece of a snapshot or book, with room to spare.
 const MAX_PLAIN_ANSWER_BYTES: usize = 4 << 20;
 const MAX_LOG_QUERY_BYTES: usize = 64;
@@ -87,7 +90,13 @@ pub struct Peers {
     transport: Arc<dyn Transport<ServerId>>,
     platform: Platform,
     answered_at: Mutex<[Option<SystemTime>; SERVERS]>,
-    /// How long each has kept us waiting for data, in all. A query under way counts with its limit.
+    /// When each last sent anything at all.
+    heard_at: Mutex<[Option<SystemTime>; SERVERS]>,
+    /// For short answers, which a long link holds up.
+    for_replies: Mutex<Patience>,
+    /// For blocks, snapshots and books, which a thin one does too.
+    for_data: Mutex<Patience>,
+    /// How long each has kept us waiting for data, in all. A query under way counts with its usual limit.
     waited: Mutex<[Duration; SERVERS]>,
     for_messages: Allowances,
     for_answers: Allowances,
@@ -100,6 +109,9 @@ impl Peers {
             me,
             transport,
             answered_at: Mutex::default(),
+            heard_at: Mutex::default(),
+            for_replies: Mutex::default(),
+            for_data: Mutex::default(),
             waited: Mutex::default(),
             for_messages: Allowances::new(MESSAGE_RATE, &platform),
             for_answers: Allowances::new(ANSWER_RATE, &platform),
@@ -120,6 +132,7 @@ impl Peers {
     }
 
     fn read<T: DeserializeOwned>(&self, from: ServerId, bytes: &[u8]) -> Option<T> {
+        self.heard_at.lock()[from.index()] = Some(self.platform.now());
         self.for_messages.try_charge(from, bytes.len() + MESSAGE_COST).then(|| decode(bytes).ok())?
     }
 
@@ -143,8 +156,29 @@ impl Peers {
     /// Those that have answered lately.
     pub fn reachable(&self) -> Vec<ServerId> {
         let answered_at = *self.answered_at.lock();
-        let lately = |then| self.platform.since(then) < SILENCE;
+        let silence = self.stretched(SILENCE, &self.for_replies);
+        let lately = |then| self.platform.since(then) < silence;
         self.all().filter(|peer| answered_at[peer.index()].is_some_and(lately)).collect()
+    }
+
+    /// A running server asks us for a report, or votes, every few seconds, however far away it is.
+    fn is_alive(&self, peer: ServerId) -> bool {
+        self.heard_at.lock()[peer.index()].is_some_and(|then| self.platform.since(then) < SILENCE)
+    }
+
+    fn stretched(&self, limit: Duration, patience: &Mutex<Patience>) -> Duration {
+        let alive = self.all().filter(|&peer| self.is_alive(peer));
+        limit.max(patience.lock().time(alive, self.platform.now()))
+    }
+
+    /// How long data may take that usually takes less than `limit`.
+    pub fn time_for_data(&self, limit: Duration) -> Duration {
+        self.stretched(limit, &self.for_data)
+    }
+
+    /// Takes note that `peer` is given up for sending data more slowly than `limit` allows.
+    pub fn note_slow_data(&self, peer: ServerId, limit: Duration) {
+        self.for_data.lock().note_timeout(peer, limit, self.platform.now());
     }
 
     /// All six, the reachable ones first, and of those the one that has cost us the least time. That
@@ -186,11 +220,15 @@ impl Peers {
         limit: Duration,
     ) -> Option<T> {
         self.waited.lock()[peer.index()] += limit;
-        let _wait = Wait { peers: self, peer, limit, began: self.platform.now() };
-        self.ask(peer, query, limit).await
+        let wait = Wait { peers: self, peer, limit, began: self.platform.now() };
+        let answer = self.await_answer(peer, query, limit, &self.for_data).await?;
+        if answer.len() >= LONG_ANSWER_BYTES {
+            self.for_data.lock().note_answer(peer, self.platform.since(wait.began), self.platform.now());
+        }
+        query.read_answer(&answer)
     }
 
-    /// Asks one peer. Silence and nonsense both give `None`.
+    /// Asks one peer. Silence and nonsense both give `None`. It waits beyond `limit` if that has proved too short.
     pub async fn ask<T: DeserializeOwned>(
         &self,
         peer: ServerId,
@@ -202,13 +240,42 @@ impl Peers {
 
     /// The same, for a caller that must tell the two apart.
     pub async fn ask_for_bytes(&self, peer: ServerId, query: &Query, limit: Duration) -> Option<Bytes> {
-        let answer = self.platform.within(limit, self.transport.ask(peer, encode(query).into())).await??;
-        self.answered_at.lock()[peer.index()] = Some(self.platform.now());
+        let began = self.platform.now();
+        let answer = self.await_answer(peer, query, limit, &self.for_replies).await?;
+        self.for_replies.lock().note_answer(peer, self.platform.since(began), self.platform.now());
+        Some(answer)
+    }
+
+    /// Waits for `limit`, and then for as long as `patience` allows and the peer shows signs of life.
+    async fn await_answer(
+        &self,
+        peer: ServerId,
+        query: &Query,
+        limit: Duration,
+        patience: &Mutex<Patience>,
+    ) -> Option<Bytes> {
+        let mut asking = self.transport.ask(peer, encode(query).into());
+        // Not by the clock, which would count a pause of this process.
+        let mut waited = Duration::ZERO;
+        let answer = loop {
+            if let Some(answer) = self.platform.within(limit, &mut asking).await {
+                break answer?;
+            }
+            self.is_alive(peer).then_some(())?;
+            waited += limit;
+            if waited >= self.stretched(limit, patience) {
+                patience.lock().note_timeout(peer, waited, self.platform.now());
+                return None;
+            }
+        };
+        let now = Some(self.platform.now());
+        self.answered_at.lock()[peer.index()] = now;
+        self.heard_at.lock()[peer.index()] = now;
         Some(answer)
     }
 }
 
-/// Gives back the unused part of a query's limit, whether the query ends or is dropped.
+/// Counts a query with the time that it took in place of its limit, whether the query ends or is dropped.
 struct Wait<'a> {
     peers: &'a Peers,
     peer: ServerId,
@@ -218,8 +285,9 @@ struct Wait<'a> {
 
 impl Drop for Wait<'_> {
     fn drop(&mut self) {
-        let unused = self.limit.saturating_sub(self.peers.platform.since(self.began));
-        self.peers.waited.lock()[self.peer.index()] -= unused;
+        let took = self.peers.platform.since(self.began).min(self.peers.time_for_data(self.limit));
+        let waited = &mut self.peers.waited.lock()[self.peer.index()];
+        *waited = *waited + took - self.limit;
     }
 }
 

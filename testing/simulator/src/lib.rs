@@ -29,6 +29,7 @@ mod questions;
 mod results;
 mod runner;
 mod scenarios;
+mod slow_links;
 mod voting;
 mod workers;
 mod world;

@@ -30,6 +30,9 @@ use gridlock_server::node::{Node, OpenError, Parts};
 
 /// So small that every run takes many snapshots, and a short absence needs one.
 const SNAPSHOT_EVERY_BYTES: u64 = 24 << 10;
+/// As the [time for a snapshot](NetworkFaults::time_for_a_snapshot): no piece comes, and its query fails after a while.
+pub const NEVER: Duration = Duration::MAX;
+const FAILS_AFTER: Duration = Duration::from_secs(10);
 
 pub struct World {
     context: Context,
@@ -80,6 +83,8 @@ pub struct NetworkFaults {
     pub censoring: BTreeSet<ServerId>,
     /// How long the blocks of all others are held up, and every query for one. It stands for large blocks on thin links.
     pub time_for_a_block: Duration,
+    /// How long a query for the contents of books is held up. It stands for a thin link.
+    pub time_for_contents: Duration,
     pub loss_percent: u64,
 }
 
@@ -328,7 +333,8 @@ impl World {
             if world.altered.get() == Some(&me) && matches!(reason, Halted::OtherState) {
                 return Self::cut_power(&world.machines[place]);
             }
-            let has_journal_failed = context.storage_fault_config().read().sync_rate.is_some();
+            let faults = context.storage_fault_config().read().clone();
+            let has_journal_failed = faults.sync_rate.is_some() || faults.scan_rate.is_some();
             let was_refused = has_journal_failed || disks.iter().any(|disk| disk.lock().has_refused);
             assert!(was_refused && matches!(reason, Halted::Store(_)), "server {me} stopped: {reason}");
             Self::cut_power(&world.machines[place]);
@@ -553,6 +559,16 @@ impl Transport<ServerId> for Wires {
             }
             let delay = world.network_faults.lock().time_for_a_snapshot;
             if !delay.is_zero() && matches!(decode(&query), Ok(Query::Log(log::Query::Chunk { .. }))) {
+                if delay == NEVER {
+                    world.rng.0.sleep(FAILS_AFTER).await;
+                    return None;
+                }
+                world.rng.0.sleep(delay).await;
+            }
+            let delay = world.network_faults.lock().time_for_contents;
+            if !delay.is_zero()
+                && matches!(decode(&query), Ok(Query::Books { contents: true, .. } | Query::Piece { .. }))
+            {
                 world.rng.0.sleep(delay).await;
             }
             if !is_withheld && world.travel(from, to).await {

@@ -154,7 +154,8 @@ impl Pacemaker {
         }
     }
 
-    fn timeout(&self) -> Duration {
+    /// The timeout in force.
+    pub fn timeout(&self) -> Duration {
         let mut timeout = self.timeout.lock();
         timeout.note_laps(self.vote_log.laps());
         timeout.note_slowest_witness(self.vote_log.slowest_witness());

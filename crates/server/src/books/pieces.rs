@@ -18,7 +18,7 @@ use super::{Books, Keep, Record, records};
 use crate::rate_limit::Spending;
 
 const PIECE_TIMEOUT: Duration = Duration::from_secs(15);
-/// A peer must keep to this on average, after a start of [`PIECE_TIMEOUT`].
+/// A peer must keep to this on average, after a start of [`PIECE_TIMEOUT`]. Both grow if they prove too short.
 const TIME_A_PIECE: Duration = Duration::from_secs(6);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
 
@@ -72,7 +72,12 @@ impl Books {
             if offset > 0 {
                 let asked_at = self.core.platform.now();
                 piece = self.fetch_piece(peer, key, offset).await?;
-                time_left = (time_left + TIME_A_PIECE).checked_sub(self.core.platform.since(asked_at))?;
+                let allowed = self.core.peers.time_for_data(TIME_A_PIECE);
+                time_left = (time_left + allowed).saturating_sub(self.core.platform.since(asked_at));
+                if time_left.is_zero() {
+                    self.core.peers.note_slow_data(peer, allowed);
+                    return None;
+                }
             }
             (piece.len() == layout.piece_bytes(offset)).then_some(())?;
             let written = {
@@ -100,14 +105,13 @@ impl Books {
     async fn fetch_piece(&self, peer: ServerId, key: BookKey, offset: usize) -> Option<Bytes> {
         self.index.lock().is_left_to_repair(key).then_some(())?;
         let query = Query::Piece { key, number: (offset / PIECE_BYTES) as u32 };
-        let patiently = async {
-            loop {
-                match self.core.peers.fetch(peer, &query, PIECE_TIMEOUT).await? {
-                    Err(Refusal::Busy) => self.core.platform.sleep(ASK_AGAIN_AFTER).await,
-                    piece => return piece.ok(),
-                }
+        let began = self.core.platform.now();
+        while self.core.platform.since(began) < PIECE_TIMEOUT {
+            match self.core.peers.fetch(peer, &query, PIECE_TIMEOUT).await? {
+                Err(Refusal::Busy) => self.core.platform.sleep(ASK_AGAIN_AFTER).await,
+                piece => return piece.ok(),
             }
-        };
-        self.core.platform.within(PIECE_TIMEOUT, patiently).await?
+        }
+        None
     }
 }
