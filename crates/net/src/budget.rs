@@ -1,6 +1,9 @@
 //! A listener's connections and memory, shared out by push-out: when there is no room, those who have held
 //! most for longest give way. Refusing the newcomer would let an attacker shut out everybody at its address
 //! by holding on to what it has, which costs it nothing.
+//!
+//! That order would end a long message just before it is complete, again and again. So a [`Standing`] protects what is
+//! making progress: long messages give way by shortest remaining time, and only to each other.
 
 use std::{
     collections::{BinaryHeap, HashMap},
@@ -15,6 +18,7 @@ use tokio::{sync::Notify, time::Instant};
 use crate::{
     bucket::{Rate, TokenBucket},
     frame::SMALL,
+    transfer::Transfer,
 };
 
 /// Each push-out frees one part in this many of a share besides, since it has to sort that share's charges.
@@ -26,8 +30,11 @@ const LOSSES: Rate = Rate { a_second: 4, burst: 16 };
 /// A charge that has been renewed ages this many times more slowly. It takes an attacker about that much more
 /// work to finish a handshake than to open a socket.
 const SLOWER_ONCE_RENEWED: f64 = 8.0;
-/// After a large charge has found nothing to push out, none looks again for this long.
+/// After a large charge has found nothing to push out, none that has little to lose looks again for this long.
 const SEARCH_GAP: Duration = Duration::from_millis(10);
+const LITTLE_TO_LOSE: usize = 2 * SMALL;
+/// For so many times the grace, a long request that has been read may wait for the disk.
+const ANSWERING_IN_GRACES: u32 = 24;
 
 /// Who has one share of a budget.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -52,7 +59,7 @@ impl Spender {
 pub struct Budget {
     total: usize,
     share: usize,
-    /// A large charge pushes out none that is younger than this.
+    /// A large charge pushes out none that is younger than this, and a message is silent after this long.
     grace: Duration,
     used: Mutex<Used>,
 }
@@ -82,7 +89,56 @@ struct Held {
     /// From when its age counts.
     since: Instant,
     is_renewed: bool,
+    stage: Stage,
     pushed_out: Arc<Notify>,
+}
+
+enum Stage {
+    /// A connection, or a message that has not begun.
+    Open,
+    /// A request is being read, or an answer written.
+    Moving(Transfer),
+    /// A request has been read at this time, and waits for this server.
+    Answering(Instant),
+}
+
+/// To whom a charge gives way.
+enum Standing<'a> {
+    /// To anybody.
+    Holding,
+    /// A short request that is being answered: only if such requests are what fills the memory.
+    Waiting,
+    /// A long message that is moving: only to one that will end sooner, or has come further than all.
+    Moving(&'a Transfer),
+    /// A long request that is being answered: to nobody.
+    Safe,
+}
+
+impl Held {
+    fn standing(&self, grace: Duration, now: Instant) -> Standing<'_> {
+        match (&self.stage, self.amount > SMALL) {
+            (Stage::Moving(transfer), true) if now < transfer.moved_at + grace => Standing::Moving(transfer),
+            (&Stage::Answering(since), true) if now < since + ANSWERING_IN_GRACES * grace => Standing::Safe,
+            (Stage::Answering(_), false) => Standing::Waiting,
+            _ => Standing::Holding,
+        }
+    }
+
+    fn age_s(&self, now: Instant) -> f64 {
+        (now - self.since).as_secs_f64() / if self.is_renewed { SLOWER_ONCE_RENEWED } else { 1.0 }
+    }
+}
+
+/// What a charge lacks.
+struct Shortage {
+    /// The spender whose share is full, unless it is the whole budget.
+    loser: Option<Spender>,
+    /// That share or budget.
+    capacity: usize,
+    needed: usize,
+    /// What to free besides, if it can be had.
+    slack: usize,
+    is_for_a_large_charge: bool,
 }
 
 /// What one connection or one message has taken. Dropping it gives that back.
@@ -103,8 +159,13 @@ impl Budget {
         let (mut used, pushed_out) = (self.used(), Arc::new(Notify::new()));
         used.charges_opened += 1;
         let id = used.charges_opened;
-        let held =
-            Held { amount: 0, since: Instant::now(), is_renewed: false, pushed_out: pushed_out.clone() };
+        let held = Held {
+            amount: 0,
+            since: Instant::now(),
+            is_renewed: false,
+            stage: Stage::Open,
+            pushed_out: pushed_out.clone(),
+        };
         used.by_spender.entry(spender).or_default().charges.insert(id, held);
         Charge { budget: self.clone(), spender, id, pushed_out }
     }
@@ -130,41 +191,90 @@ impl Used {
         Some(held)
     }
 
-    /// Ends charges of `loser`, or else of anybody, until `wanted` is free. False if none may be ended.
-    ///
-    /// First goes the largest product of amount, age and all that its spender holds. Without the age, a
-    /// gateway with many brief connections would lose them to addresses that each hoard somewhat fewer.
-    fn push_out(
-        &mut self,
-        loser: Option<Spender>,
-        wanted: usize,
-        may_end: impl Fn(u64, &Held) -> bool,
-    ) -> bool {
-        let now = Instant::now();
-        let age_s = |held: &Held| {
-            (now - held.since).as_secs_f64() / if held.is_renewed { SLOWER_ONCE_RENEWED } else { 1.0 }
-        };
-        let mut candidates = Vec::new();
-        for (&spender, share) in self.by_spender.iter().filter(|it| loser.is_none_or(|loser| loser == *it.0))
-        {
-            let charges = share.charges.iter().filter(|&(&id, held)| held.amount > 0 && may_end(id, held));
-            // Numbers that are not negative are in the order of their bits.
-            let weight = |held: &Held| (held.amount as f64 * age_s(held) * share.total as f64).to_bits();
-            candidates.extend(charges.map(|(&id, held)| (weight(held), id, spender)));
+    /// Ends other charges to make room for `charge`. It ends none, and is false, if that would not be enough.
+    fn push_out(&mut self, charge: &Charge, shortage: &Shortage, now: Instant) -> bool {
+        let candidates = self.candidates(charge, shortage, now);
+        if candidates.iter().map(|candidate| candidate.amount).sum::<usize>() < shortage.needed {
+            return false;
         }
         let (mut candidates, mut freed) = (BinaryHeap::from(candidates), 0);
-        while freed < wanted
-            && let Some((_, id, spender)) = candidates.pop()
+        while let Some(Candidate { is_idle, id, spender, .. }) = candidates.pop()
+            && freed < shortage.needed + if is_idle { shortage.slack } else { 0 }
             && let Some(held) = self.remove(spender, id)
         {
             freed += held.amount;
             held.pushed_out.notify_one();
-            if let (None, Some(share)) = (loser, self.by_spender.get_mut(&spender)) {
+            if let (None, Some(share)) = (shortage.loser, self.by_spender.get_mut(&spender)) {
                 share.losses.try_take(1, now.into_std());
             }
         }
-        freed > 0
+        true
     }
+
+    /// The charges that would give way to `charge`.
+    fn candidates(&self, charge: &Charge, shortage: &Shortage, now: Instant) -> Vec<Candidate> {
+        let grace = charge.budget.grace;
+        let others = || {
+            let shares =
+                self.by_spender.iter().filter(|it| shortage.loser.is_none_or(|loser| loser == *it.0));
+            shares.flat_map(|(&spender, share)| {
+                let charges = share.charges.iter().filter(|&(&id, held)| id != charge.id && held.amount > 0);
+                charges.map(move |(&id, held)| (spender, share.total, id, held))
+            })
+        };
+        let mut waiting = 0;
+        let mut left_by_long_ones = shortage.capacity;
+        let mut most_moved = 0;
+        for (.., held) in others() {
+            match held.standing(grace, now) {
+                Standing::Holding => {}
+                Standing::Waiting => waiting += held.amount,
+                Standing::Safe => left_by_long_ones -= held.amount,
+                Standing::Moving(transfer) => {
+                    left_by_long_ones -= held.amount;
+                    most_moved = most_moved.max(transfer.moved_bytes);
+                }
+            }
+        }
+        let own = match &self.by_spender[&charge.spender].charges[&charge.id].stage {
+            Stage::Moving(transfer) if shortage.is_for_a_large_charge => Some(transfer),
+            _ => None,
+        };
+        // The one that has come furthest always ends, whatever the estimates say.
+        let is_overtaken = |other: &Transfer| {
+            own.is_some_and(|own| {
+                own.moved_bytes >= most_moved.max(1)
+                    || other.moved_bytes < most_moved && own.seconds_left(now) < other.seconds_left(now)
+            })
+        };
+        let candidate = |(spender, of_spender, id, held): (Spender, usize, u64, &Held)| {
+            let (is_idle, weight) = match held.standing(grace, now) {
+                Standing::Safe => return None,
+                Standing::Moving(transfer) => {
+                    is_overtaken(transfer).then(|| (false, transfer.seconds_left(now)))?
+                }
+                Standing::Waiting if waiting <= left_by_long_ones / 2 => return None,
+                _ if shortage.is_for_a_large_charge && now < held.since + grace => return None,
+                _ => (true, held.amount as f64 * held.age_s(now) * of_spender as f64),
+            };
+            Some(Candidate { is_idle, weight: weight.to_bits(), id, spender, amount: held.amount })
+        };
+        others().filter_map(candidate).collect()
+    }
+}
+
+/// A charge that may be ended. The greatest goes first.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Candidate {
+    /// Whether it is anything but a long message that is moving.
+    is_idle: bool,
+    /// For such a message, the time that it would still take. Otherwise the product of amount, age and all that its
+    /// spender holds. Without the age, a gateway with many brief connections would lose them to addresses that each
+    /// hoard somewhat fewer. Numbers that are not negative are in the order of their bits.
+    weight: u64,
+    id: u64,
+    spender: Spender,
+    amount: usize,
 }
 
 impl Charge {
@@ -181,18 +291,19 @@ impl Charge {
         }
         loop {
             let mine = used.by_spender[&self.spender].total;
-            let (loser, wanted) = if mine + more > share {
-                (Some(self.spender), mine + more - share + mine / PARTS_OF_A_SHARE)
+            let (loser, capacity, needed, slack) = if mine + more > share {
+                (Some(self.spender), budget.share, mine + more - share, mine / PARTS_OF_A_SHARE)
             } else if used.total + more > total {
-                (None, used.total + more - total + used.total / PARTS_OF_A_BUDGET)
+                (None, budget.total, used.total + more - total, used.total / PARTS_OF_A_BUDGET)
             } else {
                 break;
             };
-            if is_large && used.searched_in_vain_at.is_some_and(|then| now < then + SEARCH_GAP) {
+            let is_too_soon = used.searched_in_vain_at.is_some_and(|then| now < then + SEARCH_GAP);
+            if is_large && amount - more <= LITTLE_TO_LOSE && is_too_soon {
                 return false;
             }
-            let may_end = |id, held: &Held| id != self.id && (!is_large || held.since + budget.grace <= now);
-            if !used.push_out(loser, wanted, may_end) {
+            let shortage = Shortage { loser, capacity, needed, slack, is_for_a_large_charge: is_large };
+            if !used.push_out(self, &shortage, now) {
                 used.searched_in_vain_at = Some(now);
                 return false;
             }
@@ -200,6 +311,39 @@ impl Charge {
         used.total += more;
         used.by_spender.entry(self.spender).or_default().total += more;
         used.held(self).map(|held| held.amount = amount).is_some()
+    }
+
+    /// Gives back all beyond `amount`, and says how much it holds then.
+    pub fn shrink_to(&self, amount: usize) -> usize {
+        let mut used = self.budget.used();
+        let Some(held) = used.held(self) else { return 0 };
+        let kept = held.amount.min(amount);
+        let freed = std::mem::replace(&mut held.amount, kept) - kept;
+        used.total -= freed;
+        used.by_spender.entry(self.spender).or_default().total -= freed;
+        kept
+    }
+
+    /// It now stands for a message of so many bytes that is about to be read or written.
+    pub fn begin_transfer(&self, bytes: usize) {
+        if let Some(held) = self.budget.used().held(self) {
+            held.since = Instant::now();
+            held.stage = Stage::Moving(Transfer::new(bytes, held.since));
+        }
+    }
+
+    /// So many more of those have moved.
+    pub fn note_moved(&self, bytes: usize) {
+        if let Some(Held { stage: Stage::Moving(transfer), .. }) = self.budget.used().held(self) {
+            transfer.note_moved(bytes, Instant::now());
+        }
+    }
+
+    /// It now stands for a request that has been read.
+    pub fn begin_answering(&self) {
+        if let Some(held) = self.budget.used().held(self) {
+            held.stage = Stage::Answering(Instant::now());
+        }
     }
 
     /// Whether its spender keeps losing charges because the whole budget is full.
@@ -248,6 +392,53 @@ impl Drop for Charge {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    const MIB: usize = 1 << 20;
+    const GRACE: Duration = Duration::from_secs(30);
+
+    /// It has taken so many seconds for what it holds, and has since been `silent`.
+    fn upload(
+        budget: &Arc<Budget>,
+        held_mib: usize,
+        of_mib: usize,
+        seconds: u64,
+        silent: Duration,
+    ) -> Charge {
+        let charge = budget.open(Spender::at([192, 0, 2, 1].into()));
+        assert!(charge.grow(held_mib * MIB));
+        let took = Duration::from_secs(seconds);
+        let began = Instant::now() - silent - took;
+        let mut transfer = Transfer::new(of_mib * MIB, began);
+        (1..=held_mib as u32).for_each(|mib| transfer.note_moved(MIB, began + took * mib / held_mib as u32));
+        budget.used().held(&charge).into_iter().for_each(|held| held.since = began);
+        budget.used().held(&charge).unwrap().stage = Stage::Moving(transfer);
+        charge
+    }
+
+    #[test]
+    fn a_quick_upload_displaces_silent_and_then_slow_ones_but_not_the_one_that_has_come_furthest() {
+        let budget = Budget::new(400 * MIB, 400 * MIB, GRACE);
+        let furthest = upload(&budget, 150, 300, 1500, Duration::ZERO);
+        let slow = upload(&budget, 70, 200, 700, Duration::ZERO);
+        let nearly_done = upload(&budget, 60, 61, 6, Duration::ZERO);
+        let silent = upload(&budget, 10, 11, 1, GRACE);
+        let quick = upload(&budget, 10, 100, 1, Duration::ZERO);
+        let are_held =
+            || [&furthest, &slow, &nearly_done, &silent].map(|it| budget.used().held(it).is_some());
+        assert!(!quick.grow(81 * MIB) && are_held() == [true; 4], "none is ended in vain");
+        assert!(quick.grow(10 * MIB) && are_held() == [true, true, true, false]);
+        assert!(quick.grow(70 * MIB) && are_held() == [true, false, true, false]);
+        assert!(!quick.grow(MIB));
+        assert!(furthest.grow(MIB) && are_held()[2] && budget.used().held(&quick).is_none());
+    }
+
+    #[test]
+    fn a_rush_of_short_requests_leaves_a_long_upload_alone() {
+        let budget = Budget::new(40 * MIB, 40 * MIB, GRACE);
+        let long = upload(&budget, 29, 30, 29, Duration::ZERO);
+        let rush: Vec<_> = (0..200).map(|_| budget.open(long.spender)).collect();
+        assert!(rush.iter().all(|short| short.grow(SMALL)) && budget.used().held(&long).is_some());
+    }
 
     #[test]
     fn a_busy_gateway_keeps_its_brief_connections_while_others_hoard_theirs() {

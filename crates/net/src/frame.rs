@@ -44,6 +44,13 @@ pub struct Frame<Held> {
     pub _held: Held,
 }
 
+/// What is told how the writing of its frame gets on.
+pub trait Written {
+    fn note_written(&self, _bytes: usize) {}
+}
+
+impl Written for () {}
+
 async fn in_time<T>(io: impl Future<Output = io::Result<T>>) -> io::Result<T> {
     timeout(PIECE_TIMEOUT, io).await.map_err(|_| io::ErrorKind::TimedOut)?
 }
@@ -82,7 +89,7 @@ pub async fn read_payload(
 
 /// Writes frames until the queue closes. Frames that are queued together share TLS records.
 /// The `throttle` is as in [`read_payload`].
-pub async fn write_all<Held>(
+pub async fn write_all<Held: Written>(
     to: impl AsyncWrite + Unpin,
     throttle: &Throttle,
     mut queue: mpsc::Receiver<Frame<Held>>,
@@ -97,6 +104,7 @@ pub async fn write_all<Held>(
                 throttle.take(piece.len()).await;
             }
             in_time(to.write_all(piece)).await?;
+            frame._held.note_written(piece.len());
         }
         if queue.is_empty() {
             in_time(to.flush()).await?;

@@ -2,7 +2,8 @@
 //! Part of the trusted core.
 //!
 //! A listener resists denial of service with token buckets, and with push-out as in the management of packet
-//! buffers: when room runs out, it evicts whoever has held most for longest, and admits the newcomer.
+//! buffers: when room runs out, it evicts whoever has held most for longest, and admits the newcomer. Of long
+//! messages that are moving, the one furthest from its end gives way.
 //!
 //! There is no certificate authority: see [`tls`]. A [`Link`] carries any number of calls at once to a
 //! server that runs [`serve`], as opaque bytes. [`Link::request`] and [`serve_api`] are the same for
@@ -35,6 +36,8 @@ pub mod runtime;
 mod testing;
 mod throttle;
 pub mod tls;
+#[cfg(not(target_family = "wasm"))]
+mod transfer;
 mod websocket;
 
 pub use self::link::{Link, NetError};
@@ -44,5 +47,5 @@ pub use self::{
     destination::{Destination, PrivateNetworks},
     dialler::dial_by,
     hand_over::hand_over,
-    listener::{Caller, ListenerLimits, give_back_place, serve, serve_api},
+    listener::{Caller, ListenerLimits, give_back_memory, give_back_place, serve, serve_api},
 };

@@ -26,7 +26,7 @@ use tokio_rustls::TlsAcceptor;
 
 use crate::{
     budget::{Budget, Charge, Spender},
-    frame::{self, Frame, Kind, SMALL},
+    frame::{self, Frame, Kind, SMALL, Written},
     gate::{Admitted, Gate, in_time},
     throttle::Throttle,
     tls::{self, Audience},
@@ -67,7 +67,7 @@ pub struct ListenerLimits {
     pub first_calls_a_connection: usize,
     /// A rate for each of: long requests, long answers, and calls that no party pays for.
     pub bytes_a_second: Option<u32>,
-    /// How long a message is safe from being pushed out by a long one.
+    /// How long a message is safe from being pushed out by a long one, and how long a long one may stand still.
     pub grace: Duration,
     /// How long a handshake may take.
     pub handshake: Duration,
@@ -88,7 +88,7 @@ impl Default for ListenerLimits {
             calls_a_connection: 4_096,
             first_calls_a_connection: 4_096,
             bytes_a_second: None,
-            grace: Duration::from_secs(1),
+            grace: Duration::from_secs(5),
             handshake: Duration::from_secs(10),
             idle: Duration::from_secs(30),
         }
@@ -172,6 +172,13 @@ fn is_paid(response: &Response) -> bool {
 tokio::task_local! {
     /// The place on its connection that this task's call still holds.
     static PLACE: Cell<Option<(Arc<Connection>, ListenerLimits)>>;
+    /// Its memory.
+    static MEMORY: Arc<Charge>;
+}
+
+/// For a handler that has dropped its request, and goes on waiting. Outside a handler this does nothing.
+pub fn give_back_memory() {
+    MEMORY.try_with(|charge| charge.shrink_to(CALL_OVERHEAD_BYTES)).ok();
 }
 
 /// Lets the connection read on, as if the call that this task is answering had ended and been paid for. It keeps its
@@ -300,9 +307,20 @@ struct Connection {
     free_places: Semaphore,
     /// Its places, free or not.
     places: AtomicUsize,
-    /// The sender in each frame is dropped once that is written.
-    replies: mpsc::Sender<Frame<oneshot::Sender<()>>>,
+    replies: mpsc::Sender<Frame<Reply>>,
     must_close: Notify,
+}
+
+/// What goes with an answer until that is written.
+struct Reply {
+    charge: Arc<Charge>,
+    _is_unwritten: oneshot::Sender<()>,
+}
+
+impl Written for Reply {
+    fn note_written(&self, bytes: usize) {
+        self.charge.note_moved(bytes);
+    }
 }
 
 impl Connection {
@@ -402,7 +420,10 @@ where
             let charge = self.memory.open(connection.caller.spender());
             let too_large = head.bytes > self.limits.request_bytes as usize;
             let wanted = !too_large && charge.grow(CALL_OVERHEAD_BYTES);
+            charge.begin_transfer(head.bytes);
+            let mut last_piece = 0;
             let make_room = |bytes| {
+                charge.note_moved(std::mem::replace(&mut last_piece, bytes));
                 let has_room = wanted && charge.grow(bytes);
                 if !has_room {
                     charge.end();
@@ -416,6 +437,7 @@ where
             // An empty request is read whole without asking for room, wanted or not.
             let request =
                 request.filter(|_| wanted).ok_or(if too_large { Kind::TooLarge } else { Kind::Busy });
+            charge.begin_answering();
             if head.kind == Kind::OneWay && connection.caller.server.is_some() {
                 self.take_one_way(connection, request.ok(), charge).await;
             } else {
@@ -440,6 +462,7 @@ where
         request: Result<Vec<u8>, Kind>,
         charge: Charge,
     ) {
+        let charge = Arc::new(charge);
         let answering = async {
             let answer = match request {
                 Ok(request) => self.answer(connection.caller, request, &charge).await.ok_or(Kind::Busy),
@@ -448,7 +471,7 @@ where
             (answer, PLACE.with(Cell::take).is_some())
         };
         let place = Cell::new(Some((connection.clone(), self.limits)));
-        let (answer, has_place) = PLACE.scope(place, answering).await;
+        let (answer, has_place) = PLACE.scope(place, MEMORY.scope(charge.clone(), answering)).await;
         let is_paid = answer.as_ref().is_ok_and(|answer| answer.is_paid);
         let is_false = answer.as_ref().is_ok_and(|answer| answer.is_false);
         let (kind, payload) = match answer {
@@ -456,7 +479,9 @@ where
             Err(Kind::TooLarge) => (Kind::TooLarge, self.limits.request_bytes.to_le_bytes().to_vec()),
             Err(kind) => (kind, Vec::new()),
         };
-        let (_held, written) = oneshot::channel();
+        let (_is_unwritten, written) = oneshot::channel();
+        let _held = Reply { charge: charge.clone(), _is_unwritten };
+        charge.begin_transfer(payload.len());
         let reply = async {
             connection.replies.send(Frame { kind, call: head.call, payload, _held }).await.ok();
             written.await.ok();
@@ -466,7 +491,7 @@ where
             () = reply => {}
             () = charge.pushed_out() => connection.must_close.notify_one(),
         }
-        drop(charge);
+        charge.end();
         if is_paid {
             connection.charge.renew();
         } else {
@@ -483,13 +508,16 @@ where
 
     /// `None` if there is no room for the answer, or no longer for the request.
     async fn answer(&self, caller: Caller, request: Vec<u8>, charge: &Charge) -> Option<Answered> {
-        let charged_bytes = request.len() + CALL_OVERHEAD_BYTES;
         let answer = tokio::select! {
             answer = (self.handler)(caller, request) => answer,
             () = charge.pushed_out() => return None,
         };
-        let fits = answer.payload.len() <= charged_bytes || charge.grow(answer.payload.len() - charged_bytes);
-        fits.then_some(answer)
+        let bytes = answer.payload.len().max(CALL_OVERHEAD_BYTES);
+        let more = bytes - charge.shrink_to(bytes);
+        if more > 0 {
+            charge.begin_transfer(bytes);
+        }
+        (more == 0 || charge.grow(more)).then_some(answer)
     }
 }
 

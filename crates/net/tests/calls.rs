@@ -371,6 +371,25 @@ async fn memory_is_bounded_past_the_grace_by_ending_the_older_large_request() {
     assert_eq!(Link::to_api(&charter, FIRST).call(TIMEOUT, vec![0; 2 << 20]).await, Ok(Vec::new()));
 }
 
+/// There is room for one and a half, and each begins again as soon as it has failed.
+#[tokio::test]
+async fn large_uploads_that_do_not_fit_together_all_end() {
+    let limits =
+        ListenerLimits { memory_bytes: 8 << 20, bytes_a_second: Some(2 << 20), ..without_timeouts() };
+    let charter = start(Audience::Public, limits, async |_, _| Vec::new()).await;
+    let upload = async |_| {
+        let link = Link::to_api(&charter, FIRST);
+        let mut tries = 1;
+        while link.call(TIMEOUT, vec![0; 4 << 20]).await.is_err() {
+            tries += 1;
+        }
+        tries
+    };
+    let all = futures::future::join_all((0..4).map(upload));
+    let tries = tokio::time::timeout(2 * TIMEOUT, all).await.expect("they push each other out");
+    assert!(tries.contains(&1), "the one that had come furthest was pushed out: {tries:?}");
+}
+
 /// The honest call is made once the listener has read the hostile ones, which then only hold on.
 #[tokio::test]
 async fn stalled_uploads_unread_answers_and_waiting_calls_give_way_to_others_at_their_address() {
@@ -428,7 +447,6 @@ async fn stalled_uploads_unread_answers_and_waiting_calls_give_way_to_others_at_
 }
 
 #[tokio::test]
-#[should_panic(expected = "known bug: a flood pushes out a call from its own address")]
 async fn a_call_under_way_outlasts_a_flood_from_its_address() {
     let (taken_up, flood_is_over) = (Arc::new(Semaphore::new(0)), Arc::new(Semaphore::new(0)));
     let handler = {
@@ -459,7 +477,7 @@ async fn a_call_under_way_outlasts_a_flood_from_its_address() {
     };
     let both = futures::future::join(link.call(TIMEOUT, vec![0; 200 << 10]), flood);
     let (answer, ()) = tokio::time::timeout(TIMEOUT, both).await.unwrap();
-    assert_eq!(answer, Ok(Vec::new()), "known bug: a flood pushes out a call from its own address");
+    assert_eq!(answer, Ok(Vec::new()), "a flood pushes out a call from its own address");
 }
 
 #[tokio::test]

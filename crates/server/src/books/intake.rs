@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
+use futures::future::BoxFuture;
 use gridlock_protocol::{Deposit, Receipt, Refusal};
 use tokio::sync::{Semaphore, oneshot};
 
@@ -14,6 +15,9 @@ use gridlock_rules::state::{BOOKS_AN_ENTRY, Command, PENDING_A_SERVER, Summary};
 
 /// How long a firm is kept waiting before it is told to ask again.
 const RECEIPT_TIMEOUT: Duration = Duration::from_secs(20);
+/// It gets a second more for so many bytes, since asking again means sending the book again, and the other servers may
+/// still be reading it. A client allows five times as long.
+const BYTES_A_SECOND: u64 = 500_000;
 /// With this many books waiting for the log, further firms are told to come back.
 const MAX_UNLOGGED: usize = 1 << 16;
 /// Writes and entries that one firm may have under way.
@@ -27,8 +31,12 @@ const ENTRY_GAP: Duration = Duration::from_millis(5);
 const FURTHER_GAP: Duration = Duration::from_millis(15);
 
 impl Books {
-    /// Saves a firm's book. The future may be dropped: once the write has begun, the log is told regardless.
-    pub async fn save(self: &Arc<Self>, deposit: &Deposit) -> Result<Receipt, Refusal> {
+    /// Checks a firm's book and begins to write it. What that gives waits for the receipt, and should be awaited once the
+    /// deposit is dropped. Either future may be dropped: once the write has begun, the log is told regardless.
+    pub async fn save(
+        self: &Arc<Self>,
+        deposit: &Deposit,
+    ) -> Result<BoxFuture<'static, Result<Receipt, Refusal>>, Refusal> {
         let summary = self.precheck(deposit)?;
         let mut turn = self.core.rate_limits.turn(summary.bytes()).await;
         let written = turn.work(|| {
@@ -41,18 +49,27 @@ impl Books {
         turn.step_aside(summary.bytes());
         let (reply, receipt) = oneshot::channel();
         let books = self.clone();
-        drop(self.core.platform.spawn(async move {
+        let writing = self.core.platform.spawn(async move {
             written.await;
             drop(turn);
             books.await_admission(summary, reply);
-        }));
+        });
         // The receipt needs four other servers, which may get this connection's books in another order.
         gridlock_net::give_back_place();
-        let answer = self.core.platform.within(RECEIPT_TIMEOUT, receipt).await.and_then(Result::ok);
-        answer.unwrap_or_else(|| {
-            self.core.replica.touch([summary.firm]);
-            Err(Refusal::NotYet)
-        })
+        let core = self.core.clone();
+        let answer = async move {
+            let receipt = async {
+                writing.await;
+                gridlock_net::give_back_memory();
+                receipt.await.ok()
+            };
+            let timeout = RECEIPT_TIMEOUT + Duration::from_secs(summary.bytes() / BYTES_A_SECOND);
+            core.platform.within(timeout, receipt).await.flatten().unwrap_or_else(|| {
+                core.replica.touch([summary.firm]);
+                Err(Refusal::NotYet)
+            })
+        };
+        Ok(answer.boxed())
     }
 
     fn await_admission(&self, summary: Summary, reply: oneshot::Sender<Result<Receipt, Refusal>>) {
