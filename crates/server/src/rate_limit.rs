@@ -18,7 +18,7 @@ use gridlock_rules::state::SMALL_BOOK_BYTES;
 const REQUESTS: Rate = Rate { a_second: 16, burst: 256 };
 /// Bytes of new books from one firm. Its client reckons with a link of less than half this rate.
 const WRITTEN: Rate = Rate { a_second: 256 << 10, burst: 16 << 20 };
-/// After a book of over half that burst, so many more can follow at once, so that a withdrawal need not wait.
+/// After a book of over half that burst, so many more or as many bytes can follow at once, so that a withdrawal need not wait.
 const FURTHER_LARGE_BOOKS: u64 = 2;
 /// Bytes of books and statements read for one firm, or of audits for the auditor.
 const READ: Rate = Rate { a_second: 2 << 20, burst: 16 << 20 };
@@ -32,6 +32,8 @@ const SUBMITTED: Rate = Rate { a_second: 1, burst: 0 };
 /// Large books and statements in hand at once. One that is larger than this is handled alone.
 const LARGE_BYTES_AT_ONCE: u64 = 64 << 20;
 const LARGE_ITEMS_AT_ONCE: u64 = 4;
+/// Items up to this size have a queue of their own, so that they do not wait while a huge one is written.
+const MIDDLING_BYTES: u64 = 256 << 10;
 
 /// Who spends what. Only authenticated parties are named, so there are few accounts for each enrolled firm.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -63,9 +65,15 @@ impl Spending {
     }
 }
 
+struct Account {
+    bucket: TokenBucket<SystemTime>,
+    /// How far the bucket may be overdrawn, until it is full again.
+    credit: u64,
+}
+
 #[derive(Default)]
 struct Buckets {
-    in_use: BTreeMap<Spending, TokenBucket<SystemTime>>,
+    in_use: BTreeMap<Spending, Account>,
     /// How many were left when the full ones were last dropped.
     swept_at_len: usize,
 }
@@ -73,13 +81,18 @@ struct Buckets {
 impl Buckets {
     fn take(&mut self, spending: Spending, amount: u64, now: SystemTime) -> bool {
         if self.in_use.len() > 2 * self.swept_at_len {
-            self.in_use.retain(|_, bucket| !bucket.is_full(now));
+            self.in_use.retain(|_, account| !account.bucket.is_full(now));
             self.swept_at_len = self.in_use.len();
         }
-        let bucket = self.in_use.entry(spending).or_insert_with(|| TokenBucket::new(spending.rate()));
-        let is_a_large_book = matches!(spending, Spending::Written(_)) && amount > WRITTEN.burst / 2;
-        let credit = if is_a_large_book { amount.saturating_mul(FURTHER_LARGE_BOOKS) } else { 0 };
-        bucket.try_overdraw_beyond(credit, amount, now)
+        let new = || Account { bucket: TokenBucket::new(spending.rate()), credit: 0 };
+        let Account { bucket, credit } = self.in_use.entry(spending).or_insert_with(new);
+        if bucket.is_full(now) {
+            *credit = 0;
+        }
+        if matches!(spending, Spending::Written(_)) && amount > WRITTEN.burst / 2 {
+            *credit = amount.saturating_mul(FURTHER_LARGE_BOOKS).max(*credit);
+        }
+        bucket.try_overdraw_beyond(*credit, amount, now)
     }
 }
 
@@ -87,7 +100,31 @@ impl Buckets {
 pub struct RateLimits {
     platform: Platform,
     buckets: Mutex<Buckets>,
+    turns: Turns,
+}
+
+/// The queues for items that are not small.
+struct Turns {
+    middling: Arc<Semaphore>,
     large: Arc<Semaphore>,
+}
+
+impl Default for Turns {
+    fn default() -> Self {
+        let queue = || Arc::new(Semaphore::new(LARGE_BYTES_AT_ONCE as usize));
+        Self { middling: queue(), large: queue() }
+    }
+}
+
+impl Turns {
+    async fn take(&self, bytes: u64) -> Turn {
+        if bytes <= SMALL_BOOK_BYTES {
+            return Turn(None);
+        }
+        let queue = if bytes <= MIDDLING_BYTES { &self.middling } else { &self.large };
+        let bytes = bytes.clamp(LARGE_BYTES_AT_ONCE / LARGE_ITEMS_AT_ONCE, LARGE_BYTES_AT_ONCE);
+        Turn(queue.clone().acquire_many_owned(bytes as u32).await.ok())
+    }
 }
 
 /// Leave to hold one book or statement in memory.
@@ -96,8 +133,7 @@ pub struct Turn(Option<OwnedSemaphorePermit>);
 impl RateLimits {
     /// With nothing spent.
     pub fn new(platform: Platform) -> Self {
-        let large = Arc::new(Semaphore::new(LARGE_BYTES_AT_ONCE as usize));
-        Self { platform, buckets: Mutex::default(), large }
+        Self { platform, buckets: Mutex::default(), turns: Turns::default() }
     }
 
     /// Counts `amount`, unless the party has spent too much lately.
@@ -106,13 +142,9 @@ impl RateLimits {
         if is_granted { Ok(()) } else { Err(Refusal::Busy) }
     }
 
-    /// Waits for the large items that came earlier. A small one never waits.
+    /// Waits for the items of its class that came earlier. A small one never waits.
     pub async fn turn(&self, bytes: u64) -> Turn {
-        if bytes <= SMALL_BOOK_BYTES {
-            return Turn(None);
-        }
-        let bytes = bytes.clamp(LARGE_BYTES_AT_ONCE / LARGE_ITEMS_AT_ONCE, LARGE_BYTES_AT_ONCE);
-        Turn(self.large.clone().acquire_many_owned(bytes as u32).await.ok())
+        self.turns.take(bytes).await
     }
 }
 
@@ -135,6 +167,25 @@ mod tests {
     use std::time::Duration;
 
     use super::*;
+
+    #[test]
+    fn a_small_book_can_follow_a_large_one_at_once() {
+        let (mut buckets, firm) = (Buckets::default(), Spending::Written(FirmTag(1)));
+        let mut is_taken =
+            |bytes, hours| buckets.take(firm, bytes, SystemTime::UNIX_EPOCH + Duration::from_hours(hours));
+        assert!(is_taken(48 << 20, 0) && is_taken(20 << 10, 0));
+        assert_eq!((0..9).filter(|_| is_taken(8 << 20, 1)).count(), 3, "the credit ends with the debt");
+    }
+
+    #[test]
+    fn a_middling_book_does_not_wait_for_large_ones() {
+        use futures::FutureExt;
+
+        let turns = Turns::default();
+        let _large = turns.take(95 << 20).now_or_never().unwrap();
+        assert!(turns.take(1 << 20).now_or_never().is_none());
+        assert!(turns.take(106_000).now_or_never().is_some());
+    }
 
     #[test]
     fn an_allowance_runs_out_comes_back_and_survives_the_clock_being_set_back() {
