@@ -122,6 +122,36 @@ fn five_servers_come_back_although_their_journals_cannot_be_listed_at_first() {
     });
 }
 
+/// The disk takes writes. A real runtime is in that state after one failed sync, which it remembers while it runs.
+#[test]
+fn a_server_whose_journal_keeps_failing_to_open_stops_so_that_it_is_restarted() {
+    simulate_on(Config::new().with_catch_panics(true), charter(LIMITS), 3, 0, async |world| {
+        let server = ServerId::ALL[0];
+        start_with_books(world).await;
+        world.keep_off(&[server]).await;
+        world.fail_listings(true);
+        world.start(server);
+        world.rng.pause(20_000..20_001).await;
+        assert!(world.api(server).is_none(), "it neither votes nor stops");
+        world.fail_listings(false);
+        settle(world).await;
+    });
+}
+
+#[test]
+fn a_server_with_a_slow_disk_does_not_blame_the_others() {
+    simulate(2, 0, async |world| {
+        let [slow, others @ ..] = ServerId::ALL;
+        start_with_books(world).await;
+        serving(world, &ServerId::ALL).await;
+        world.disks(slow)[0].lock().delay_ms = 60_000;
+        world.rng.pause(15_000..15_001).await;
+        let health = world.api(slow).unwrap().status().health;
+        assert!(matches!(&health, Health::Paused(why) if why.contains("its disk")), "{health:?}");
+        serving(world, &others).await;
+    });
+}
+
 /// Only a liar may have shown it that those views are over. After a crash it would wait for that proof for ever.
 #[test]
 fn a_journal_is_dropped_only_when_the_disk_has_the_proof_that_its_views_are_over() {
@@ -235,8 +265,8 @@ fn behind_a_growing_log(
     });
 }
 
-/// No peer answers within that, so a download fails after a minute.
-const TOO_SLOW: Duration = Duration::from_secs(11);
+/// Each peer fails after 10 s, so a download fails after a minute.
+const TOO_SLOW: Duration = super::world::NEVER;
 
 #[test]
 fn a_download_is_given_up_once_a_block_after_its_snapshot_is_pruned() {

@@ -37,6 +37,7 @@ pub struct Progress {
     moved_at: Mutex<SystemTime>,
     /// The newest block known to be final.
     pub(super) finality: Watched<Option<Finality>>,
+    learnt_at: Mutex<SystemTime>,
 }
 
 impl Progress {
@@ -54,6 +55,7 @@ impl Progress {
                 bytes_to_snapshot,
             }),
             moved_at: Mutex::new(env.platform.now()),
+            learnt_at: Mutex::new(env.platform.now()),
             finality: Watched::new(
                 first_block.map(|block| Finality { block: block.id, certificate: Bytes::new() }),
             ),
@@ -73,6 +75,7 @@ impl Progress {
         self.finality.update(|known| {
             if Finality::view(known) < finality.block.view {
                 *known = Some(finality);
+                *self.learnt_at.lock() = self.env.platform.now();
             }
         });
     }
@@ -90,6 +93,11 @@ impl Progress {
     pub(super) fn move_to(&self, position: Position) {
         *self.moved_at.lock() = self.env.platform.now();
         self.position.update(|current| *current = position);
+    }
+
+    pub(super) fn overtaken_for(&self) -> Duration {
+        let learnt_at = *self.learnt_at.lock();
+        learnt_at.duration_since(*self.moved_at.lock()).unwrap_or_default()
     }
 
     pub(super) fn stalled_for(&self) -> Duration {
