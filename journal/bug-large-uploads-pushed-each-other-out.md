@@ -15,6 +15,8 @@
 **Fix.** In `net/src/budget.rs`, a long message that has moved in the last 5 s gives way only to another long one that will end sooner at its recent rate, or that has come further than all. The one that has come furthest gives way to none, so an estimate that is wrong cannot stop all.
 Nothing is ended unless that makes enough room. A long request that has been read is safe while it waits for the disk. Once it is written its memory is given back, and it may wait longer for its receipt, since asking again means sending it again.
 
+The twelve books are now saved in 37 s, and each server is sent 1.9 GB for their 1.1 (one run, dev profile, four cores).
+
 **Cost.** An upload that does not fit is still sent again, so the bytes grow with the square of the overload. A stalled message keeps a long one out for 5 s, not 1. Short requests can no longer take the three quarters of the memory that moving long ones hold.
 One slow upload of the largest size can keep books of over 96 MiB from its own address out until it ends.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Four repairers each asked for 1.8 MB within a fixed 6 s, dropped the answers that were still arriving, and asked the next peer in the same way. Blocks, snapshots and large books had such limits too.
 
-**Fix.** [They grow when they prove too short](deadlines.md#queries-to-peers).
+**Fix.** [They grow when they prove too short](deadlines.md#queries-to-peers). That server now serves after 78 s and 27 MB (one run, dev profile).
 
 **Cost.** The first tries are still lost. After a slow spell, a liar can hold a query for as long as honest peers then needed.
 
