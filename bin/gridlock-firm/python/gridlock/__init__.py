@@ -5,6 +5,7 @@ Results are that program's JSON, as dicts. Amounts are whole cents.
 """
 
 import csv
+import inspect
 import json
 import os
 import subprocess
@@ -50,6 +51,13 @@ def _program():
     return next(file.locate() for file in metadata.files("gridlock") if file.stem == "gridlock-firm")
 
 
+def _warn(text: str) -> None:
+    """Warns at the caller's line, each time. `warnings.warn` would show a text only once in a process."""
+    frames = inspect.stack(0)
+    caller = next((frame for frame in frames if frame.filename != __file__), frames[0])
+    warnings.warn_explicit(text, UserWarning, caller.filename, caller.lineno, module=__name__)
+
+
 def _line(command, paths, options):
     given = {name.replace("_", "-"): value for name, value in options.items() if value is not None and value is not False}
     flags = [f"--{name}" if value is True else f"--{name}={value}" for name, value in given.items()]
@@ -69,7 +77,7 @@ def _run(command, paths, options):
     fields = {**report.get("standing", {}), **report} if isinstance(report, dict) else {}
     for field, text in _WARNINGS.items():
         if fields.get(field):
-            warnings.warn(f"{text}: see `{field}` in the result of `{command}`", stacklevel=2)
+            _warn(f"{text}: see `{field}` in the result of `{command}`")
     return report
 
 
@@ -123,9 +131,9 @@ class Firm:
             # One server is enough for a statement.
             if error.code != "servers_unreachable" or "statements" not in (status := self.run("statement")):
                 raise
-            warnings.warn("fewer than five servers agree, so there may be newer statements", stacklevel=2)
+            _warn("fewer than five servers agree, so there may be newer statements")
         if (lost := status.get("standing", {}).get("incomplete_through") or 0) > after:
-            warnings.warn(f"setoffs up to run {lost} may be missing: agree the open amounts with your partners", stacklevel=2)
+            _warn(f"setoffs up to run {lost} may be missing: agree the open amounts with your partners")
         statements = [self.run("statement", run=run) for run in status["statements"] if run > after]
         for statement in statements:
             if 0 < (statement.get("summed_from") or 0) <= after:

@@ -27,7 +27,14 @@ pub async fn save(session: &Session, out: &Output) -> Result<Sent> {
         }
     };
     let slow = "Not saved yet: waiting for five servers. If you stop this, `send` saves it later.";
-    saying_if_slow(slow, out, save_showing(session, show)).await
+    let sent = saying_if_slow(slow, out, save_showing(session, show)).await;
+    // This is also most of the work that follows a success, so servers do not see a rejection in an early hang-up.
+    if sent.is_err()
+        && let Ok(standing) = Standing::of(session, None)
+    {
+        standing.news.iter().for_each(|news| out.warn(Matter::of(news).message));
+    }
+    sent
 }
 
 /// What five servers say of the firm, for a person who is waiting.

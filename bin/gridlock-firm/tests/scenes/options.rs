@@ -100,3 +100,10 @@ fn servers_get_a_book_whether_or_not_a_firm_is_asked_what_is_booked() {
     });
     assert_eq!(seen[0], seen[1]);
 }
+
+#[test]
+fn a_notice_that_is_too_large_is_not_read_whole() {
+    let a = Desk::new();
+    std::fs::File::create(a.path("notice.txt")).unwrap().set_len(65 << 20).unwrap();
+    assert!(a.text("verify-notice notice.txt").contains("too large"));
+}
