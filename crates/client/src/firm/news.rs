@@ -46,7 +46,7 @@ impl Firm {
     }
 
     /// Call it before the last other sign of that goes.
-    pub(super) fn note_news(&self, news: &News) -> Result<(), Error> {
+    pub fn note_news(&self, news: &News) -> Result<(), Error> {
         self.directory.create_folders()?;
         self.directory.write_json(&news.file(), news)
     }

@@ -97,9 +97,10 @@ impl Firm {
         watch: impl FnMut(&Receipt),
     ) -> Result<Sent, Error> {
         self.catch_up(account).await?;
+        let limits = self.charter().limits();
         let fits = |sheet: Sheet, facts: &Facts| {
             let offer = offer(&sheet, facts);
-            let layout = lay_out(sheet, &offer, facts, self.charter().limits(), account.max_slots);
+            let layout = lay_out(sheet, &offer, facts, limits, account.max_slots);
             layout.is_ok_and(|it| limit.is_none_or(|limit| counted_slots(it.book.shape) <= limit.slots))
         };
         let no_room =

@@ -79,7 +79,7 @@ impl Files {
     }
 
     /// Leaves all that out, and gives the exports that go whole.
-    pub(super) fn take_the_superseded(&mut self) -> Vec<Export> {
+    pub fn take_the_superseded(&mut self) -> Vec<Export> {
         let mut verdicts = self.which_are_superseded().into_iter();
         for (disputed, export) in self.disputed().into_iter().zip(&mut self.exports) {
             export.invoices.retain(|invoice| disputed.is_empty() || !disputed.contains(&Key::of(invoice)));
