@@ -7,7 +7,7 @@ and a listener never looked at its accepting thread again. Nor would anybody hav
 
 **Cause.** They were spawned beside `Node::supervise`, and the library's runtime reports its errors by panicking.
 
-**Fix.** Each lasting task is now supervised, and its end stops the server. Those that may end stop it if they panic (`Halt::on_panic_of`). A listener returns when its thread has ended.
+**Fix.** Each lasting task is now supervised, and its end stops the server. Those that may end stop it if they panic (`Halt::on_panic_of`). A listener returns when its thread has ended. So too, the server stops when the runner has given up one of its threads.
 `run_on_threads` turns a panic into an error. A panic in the handling of one request still ends only that request, or one bad request could stop all seven.
 
 **Cost.** None.

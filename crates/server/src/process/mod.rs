@@ -131,14 +131,16 @@ pub fn run_with(dir: &ServerDir, middleware: &impl Middleware) -> Result<Infalli
             tasks.push(("results", runs.clone().watch_results().boxed()));
             tasks.push(("circuits", node.circuits.clone().keep_up().boxed()));
             let (own_dir, charter_id, books) = (dir.clone(), charter.id(), node.books.clone());
+            let catching_up = runs.clone();
             tokio::spawn(node.core.halt.clone().on_panic_of("catch-up", async move {
-                runs.catch_up().await;
+                catching_up.catch_up().await;
                 tracing::info!("caught up");
                 own_dir.note_charter(charter_id);
                 erase_set_aside(own_dir, &books).await;
             }));
             tokio::select! {
                 reason = node.supervise(tasks) => Err(ServerError::Halted(reason)),
+                name = runs.ended_task() => Err(ServerError::Halted(Halted::TaskEnded(name))),
                 failure = follow_amendments(dir, &settings, &node) => failure,
             }
         },
