@@ -126,8 +126,8 @@ impl MemberContext<'_> {
             self.meter.count_processors(tick, used.saturating_sub(used_before));
             let liveness = heartbeats.beat(tick)?;
             let terms = Terms { allowance: now.allowance(&attempt), saved: self.saved(&now) };
-            let time_for =
-                |work| self.timetable.time_for_part(work, self.progress_ppm(), *self.cx.links.lock());
+            let links = self.cx.links_among(attempt.present);
+            let time_for = |work| self.timetable.time_for_part(work, self.progress_ppm(), links);
             let verdict = self.watchdog.lock().tick(tick, terms, &liveness, &self.meter, time_for);
             verdict.map_err(|it| {
                 if it.fault == RunFault::DidNotAttest { attempt.complaint_of_delay() } else { it }

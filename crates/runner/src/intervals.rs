@@ -8,7 +8,7 @@ use std::{
 use gridlock_platform::clock;
 use gridlock_rules::run::{Timing, Work};
 
-use crate::member::MemberContext;
+use crate::member::{MemberContext, computing};
 
 /// An interval ends with the first step after this long. A failure loses one interval, and two liars can cause twenty. A
 /// checkpoint costs votes and files even in a tiny run, whose steps take milliseconds.
@@ -29,7 +29,10 @@ impl Interval {
     /// Ends it, and begins the next.
     pub fn end(&mut self, context: &MemberContext<'_>) -> Timing {
         context.watchdog.lock().end_interval();
-        let (total, links) = (context.meter.work(), *context.cx.links.lock());
+        let total = context.meter.work();
+        let now = computing(context.cx, context.active);
+        let links =
+            context.cx.links_among(now.map_or(context.attempt.present, |(_, attempt)| attempt.present));
         let work = total - mem::replace(&mut self.work_before, total);
         let took = clock::since(mem::replace(&mut self.began, clock::now()));
         let busy_ms = work.processor_ms.try_into().unwrap_or(u32::MAX);

@@ -12,26 +12,23 @@ use std::{
 
 use gridlock_net::{Rate, TokenBucket};
 use gridlock_platform::{clock, thread};
+use gridlock_protocol::Digest;
 use gridlock_rules::run::{ActiveRun, RunStage, Servers, Vote};
 use gridlock_sharing::ServerId;
 
 use crate::{
     context::Context,
+    distances::{Distances, Figure, NEEDED_RANK, USUAL_RANK},
     links::{Hello, LONGEST_PROBE_BYTES, Messages, PROBE_BYTES_A_PEER, PROBE_PIECE_BYTES},
 };
 
 /// The shortest of so many calls counts, since every server is busy at that moment.
 const CALLS: usize = 6;
+/// A call gets this long at first, and twice as long whenever too few have answered.
 const CALL_TIME: Duration = Duration::from_millis(500);
+const LONGEST_CALL_TIME: Duration = Duration::from_secs(8);
 /// A call takes one round trip for TCP and one for TLS.
 const ROUND_TRIPS_A_CALL: u32 = 2;
-/// A server is far if it is half as far again as usual, and at least this much farther.
-const NOTABLE: Duration = Duration::from_millis(1);
-/// Two of the six may pretend to be near and two may be far, but not so as to move this rank outside
-/// the honest figures.
-const USUAL_RANK: usize = 2;
-/// A committee needs the best four of a server's six links. Two liars cannot make the fourth worse than an honest one.
-const NEEDED_RANK: usize = 3;
 /// The rate is measured for this long, unless the bytes run out first. The second half counts, since TCP starts slowly.
 const RATE_TIME: Duration = Duration::from_millis(1500);
 /// Connections do not share a link quite evenly. One may get this part of its due without being slow.
@@ -50,9 +47,6 @@ const RATES_EVERY: Duration = Duration::from_secs(3600);
 /// Arriving books share the link, so a rate that was measured beside them is measured again after this long without one.
 const LULL: Duration = Duration::from_secs(10);
 
-/// One figure for one peer. Less is better.
-type Figure = (Duration, ServerId);
-
 /// When a piece came, and how many this server had by then sent in answer to the others' probes.
 type Arrival = (Duration, usize);
 
@@ -60,6 +54,9 @@ struct Probe<'a> {
     cx: &'a Context,
     round_trips_at: Option<Instant>,
     round_trips: RecentRoundTrips,
+    call_time: Duration,
+    /// The attempt for which servers were last measured, and which.
+    newcomers: Option<(Digest, Servers)>,
     /// When rates were last measured, and with how many bytes.
     rates: Option<(Instant, usize)>,
     is_rate_due: bool,
@@ -83,39 +80,53 @@ impl RecentRoundTrips {
     }
 }
 
+/// Tells the log who is far, as last measured. If it drops this, the run only begins with a slower committee.
+pub(crate) fn say_who_is_far(cx: &Context, active: &ActiveRun) {
+    let far = cx.distances.lock().far();
+    if !far.is_empty() {
+        cx.host.submit(active.entry(Vote::Far(far)));
+    }
+}
+
 pub(crate) fn run(cx: &Context) {
-    let open_run = (0, clock::now());
-    let burst = PROBE_BYTES_A_PEER.burst - 2 * u64::from(LONGEST_PROBE_BYTES);
-    let allowance = TokenBucket::new(Rate { burst, ..PROBE_BYTES_A_PEER });
-    let mut probe = Probe {
-        cx,
-        round_trips_at: None,
-        round_trips: RecentRoundTrips::default(),
-        rates: None,
-        is_rate_due: false,
-        allowance,
-        were_books_arriving: false,
-        open_run,
-    };
+    let mut probe = Probe::new(cx);
     let mut probed = None;
     for state in cx.states() {
         match state.active() {
             Some(active) if probed != Some(active.run) => {
                 probed = probe.at_the_start(active).map(|()| active.run)
             }
-            Some(_) => {}
+            Some(active) => probe.measure_newcomers(active),
             None => probe.between_runs(),
         }
     }
 }
 
-impl Probe<'_> {
+impl<'a> Probe<'a> {
+    fn new(cx: &'a Context) -> Self {
+        let open_run = (0, clock::now());
+        let burst = PROBE_BYTES_A_PEER.burst - 2 * u64::from(LONGEST_PROBE_BYTES);
+        let allowance = TokenBucket::new(Rate { burst, ..PROBE_BYTES_A_PEER });
+        Self {
+            cx,
+            round_trips_at: None,
+            round_trips: RecentRoundTrips::default(),
+            call_time: CALL_TIME,
+            newcomers: None,
+            rates: None,
+            is_rate_due: false,
+            allowance,
+            were_books_arriving: false,
+            open_run,
+        }
+    }
+
     /// Fails if too few servers answer.
     fn at_the_start(&mut self, active: &ActiveRun) -> Option<()> {
-        let far = self.measure_round_trips()?;
-        // If the log drops this, the run only begins with a slower committee.
-        if !far.is_empty() && matches!(active.stage, RunStage::Selecting(_)) {
-            self.cx.host.submit(active.entry(Vote::Far(far)));
+        self.measure_round_trips()?;
+        let far = self.cx.distances.lock().far();
+        if matches!(active.stage, RunStage::Selecting(_)) {
+            say_who_is_far(self.cx, active);
         }
         let slots = self.cx.host.roster(active.run).map_or(0, |roster| roster.job.slots());
         let bytes = probe_bytes(slots as u64);
@@ -127,6 +138,19 @@ impl Probe<'_> {
         }
         tracing::info!(?far, links = ?*self.cx.links.lock(), "measured the links");
         Some(())
+    }
+
+    /// Measures those who are present in an attempt, and were down or too far away when the run began.
+    fn measure_newcomers(&mut self, active: &ActiveRun) {
+        let RunStage::Computing(attempt) = &active.stage else { return };
+        let newcomers =
+            attempt.present.without(self.cx.me).among(self.cx.distances.lock().measured().others());
+        if !newcomers.is_empty()
+            && self.newcomers.replace((attempt.id, newcomers)) != Some((attempt.id, newcomers))
+        {
+            let figures = round_trips(self.cx, newcomers, LONGEST_CALL_TIME);
+            self.cx.distances.lock().add(figures);
+        }
     }
 
     fn between_runs(&mut self) {
@@ -154,17 +178,21 @@ impl Probe<'_> {
         }
     }
 
-    /// Returns who is far. Fails if too few servers answer.
-    fn measure_round_trips(&mut self) -> Option<Servers> {
-        let round_trips = self.round_trips.shortest_with(round_trips(self.cx), clock::now());
-        let Some((usual, far)) = judge(round_trips.clone()) else {
+    /// Fails if too few servers answer.
+    fn measure_round_trips(&mut self) -> Option<()> {
+        let measured = round_trips(self.cx, Servers::ALL, self.call_time);
+        let distances = Distances::of(self.round_trips.shortest_with(measured, clock::now()));
+        let Some(usual) = distances.usual() else {
+            self.call_time = (2 * self.call_time).min(LONGEST_CALL_TIME);
             thread::sleep(CALL_TIME);
             return None;
         };
+        self.call_time = (2 * ROUND_TRIPS_A_CALL * usual).clamp(CALL_TIME, LONGEST_CALL_TIME);
         *self.cx.round_trip.lock() = usual;
-        self.cx.links.lock().round_trip_us = needed(round_trips)?.as_micros().try_into().unwrap_or(u32::MAX);
+        self.cx.links.lock().round_trip_us = distances.needed_us(Servers::ALL);
+        *self.cx.distances.lock() = distances;
         self.round_trips_at = Some(clock::now());
-        Some(far)
+        Some(())
     }
 
     /// In kilobytes a second.
@@ -176,12 +204,6 @@ impl Probe<'_> {
 
 fn probe_bytes(slots: u64) -> usize {
     (slots * PROBE_BYTES_A_SLOT).min(LONGEST_PROBE_BYTES.into()) as usize
-}
-
-/// The figure that a committee must make do with.
-fn needed(mut figures: Vec<Figure>) -> Option<Duration> {
-    figures.sort_unstable();
-    figures.get(NEEDED_RANK).or(figures.last()).map(|&(time, _)| time)
 }
 
 /// For each peer that answers, when its pieces arrived. All send at once, as they do in a run.
@@ -196,7 +218,7 @@ fn arrivals(cx: &Context, bytes: usize) -> Vec<Vec<Arrival>> {
         Some(Vec::from_iter((0..bytes / PROBE_PIECE_BYTES).map_while(arrive)))
             .filter(|times| !times.is_empty())
     };
-    if bytes < SHORTEST_PROBE_BYTES { Vec::new() } else { of_each_peer(cx, download) }
+    if bytes < SHORTEST_PROBE_BYTES { Vec::new() } else { of_each_peer(cx, Servers::ALL, download) }
 }
 
 /// What all peers sent together, or what this server sent meanwhile if that is more: two liars who take their share
@@ -229,43 +251,81 @@ fn rate_within(arrivals: &[Vec<Arrival>], times: RangeInclusive<Duration>, sent:
     (pieces > 0.0).then(|| pieces * PROBE_PIECE_BYTES as f64 / seconds)
 }
 
-fn round_trip(cx: &Context, peer: ServerId) -> Option<Duration> {
+fn round_trip(cx: &Context, peer: ServerId, call_time: Duration) -> Option<Duration> {
     let call = |_| {
         let began = clock::now();
-        cx.port.dial(peer, began + CALL_TIME).ok().map(|_| clock::since(began) / ROUND_TRIPS_A_CALL)
+        cx.port.dial(peer, began + call_time).ok().map(|_| clock::since(began) / ROUND_TRIPS_A_CALL)
     };
-    (0..CALLS).map_while(call).min()
+    // So that a liar who answers slowly holds up the other figures no longer.
+    let end = clock::now() + call_time;
+    (0..CALLS).take_while(|_| clock::now() < end).map_while(call).min()
 }
 
 /// To those who answer.
-fn round_trips(cx: &Context) -> Vec<Figure> {
-    of_each_peer(cx, |peer| Some((round_trip(cx, peer)?, peer)))
+fn round_trips(cx: &Context, peers: Servers, call_time: Duration) -> Vec<Figure> {
+    of_each_peer(cx, peers, |peer| Some((round_trip(cx, peer, call_time)?, peer)))
 }
 
-fn of_each_peer<T: Send>(cx: &Context, measure: impl Fn(ServerId) -> Option<T> + Sync) -> Vec<T> {
+fn of_each_peer<T: Send>(
+    cx: &Context,
+    peers: Servers,
+    measure: impl Fn(ServerId) -> Option<T> + Sync,
+) -> Vec<T> {
     thread::scope(|scope| {
-        let (peers, measure) = (Servers::ALL.without(cx.me).iter(), &measure);
+        let (peers, measure) = (peers.without(cx.me).iter(), &measure);
         let tasks: Vec<_> = peers.map(|peer| scope.spawn(move || measure(peer))).collect();
         tasks.into_iter().filter_map(|task| task.join().ok()?).collect()
     })
 }
 
-/// The usual round trip, and who is far.
-fn judge(mut round_trips: Vec<Figure>) -> Option<(Duration, Servers)> {
-    round_trips.sort();
-    let &(usual, _) = round_trips.get(USUAL_RANK)?;
-    let far = round_trips.iter().filter(|&&(time, _)| time > usual + NOTABLE.max(usual / 2));
-    Some((usual, far.map(|&(_, peer)| peer).collect()))
-}
-
 #[cfg(test)]
 mod tests {
+    use std::{io, net::TcpListener, sync::Arc};
+
+    use gridlock_platform::network::{Answer, Connection, Network};
+
     use super::*;
+    use crate::{Config, Runner, links::TlsNetwork, seed_requests::NoLog, testing};
+
+    const ME: ServerId = ServerId::ALL[0];
+
+    /// A network on which every call takes so many milliseconds.
+    struct Far(TlsNetwork, u64);
+
+    impl Network<ServerId, Hello> for Far {
+        fn dial(&self, _: ServerId, deadline: Instant) -> io::Result<Connection> {
+            thread::sleep(Duration::from_millis(self.1));
+            (clock::now() < deadline).then_some(()).ok_or(io::ErrorKind::TimedOut)?;
+            self.0.dial(ME, deadline)
+        }
+
+        fn dial_at(&self, peer: ServerId, _: &str, deadline: Instant) -> io::Result<Connection> {
+            self.dial(peer, deadline)
+        }
+
+        fn listen(&self, is_open: &(dyn Fn() -> bool + Sync), answer: Answer<'_, ServerId, Hello>) {
+            self.0.listen(is_open, answer);
+        }
+    }
 
     #[test]
-    fn liars_cannot_make_the_links_seem_slower_than_an_honest_one() {
-        let pretended = [900, 900, 10, 11, 12, 13].map(Duration::from_millis).into_iter().zip(ServerId::ALL);
-        assert_eq!(needed(pretended.collect()), Some(Duration::from_millis(13)));
+    fn servers_that_are_all_far_apart_are_measured() {
+        let (dir, listener) = (tempfile::tempdir().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
+        let charter = testing::charter(ServerId::ALL.map(|_| listener.local_addr().unwrap().to_string()));
+        let network = TlsNetwork::new(charter.clone(), &testing::key(ME), listener).unwrap();
+        let config = Config {
+            charter,
+            key: testing::key(ME),
+            listener: Box::new(Far(network, 1200)) as _,
+            dir: dir.path().into(),
+            interval: None,
+            workers: Vec::new(),
+            private_networks: Default::default(),
+        };
+        let runner = Runner::start_on(config, Arc::new(NoLog), Arc::new(())).unwrap();
+        let mut probe = Probe::new(&runner.cx);
+        assert!((0..8).any(|_| probe.measure_round_trips().is_some()));
+        assert!(runner.cx.links.lock().round_trip_us >= 600_000);
     }
 
     #[test]
@@ -311,16 +371,5 @@ mod tests {
         assert!((1800.0..1850.0).contains(&pieces_a_second([300; 6])));
         assert!((1800.0..1850.0).contains(&pieces_a_second([1, 1, 450, 450, 450, 450])));
         assert!((300.0..330.0).contains(&pieces_a_second([30, 30, 30, 570, 570, 570])));
-    }
-
-    #[test]
-    fn only_a_marked_difference_makes_a_server_far() {
-        let far = |micros: [u64; 6]| {
-            let round_trips = micros.map(Duration::from_micros).into_iter().zip(ServerId::ALL);
-            judge(round_trips.collect()).unwrap().1
-        };
-        assert_eq!(far([1100, 1500, 4200, 1300, 1900, 1200]), Servers::of([ServerId::ALL[2]]));
-        assert!(far([100, 150, 600, 130, 190, 120]).is_empty());
-        assert!(far([0, 0, 20_000, 21_000, 26_000, 19_000]).is_empty());
     }
 }

@@ -19,6 +19,7 @@ mod checker;
 mod clients;
 mod cutoffs;
 mod disk;
+mod far_servers;
 mod faults;
 mod forgeries;
 mod liar;

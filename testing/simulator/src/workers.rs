@@ -125,6 +125,13 @@ fn a_worker_that_cannot_reach_its_siblings_costs_three_attempts_at_most() {
 }
 
 #[test]
+#[should_panic(expected = "known bug: a worker that is partly cut off costs more than one attempt")]
+fn a_worker_that_is_partly_cut_off_costs_one_attempt() {
+    let aborts = night_with(Defect::CutFromItsCounterparts, 5, 1, 1);
+    assert!(aborts <= 1, "known bug: a worker that is partly cut off costs more than one attempt");
+}
+
+#[test]
 fn seven_servers_end_a_night_although_three_workers_cannot_reach_their_counterparts() {
     assert!((1..=21).contains(&night_with(Defect::CutFromItsCounterparts, SERVERS, 1, 3)));
 }

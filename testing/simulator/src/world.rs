@@ -75,6 +75,8 @@ pub struct NetworkFaults {
     pub abstaining: BTreeSet<ServerId>,
     /// Added to the way of every message between servers.
     pub distance_ms: u64,
+    /// The same on run ports, for whatever these send or receive.
+    pub far_ms: std::collections::BTreeMap<ServerId, u64>,
     /// These are sent no blocks, and their queries for some fail at once.
     pub denied_blocks: BTreeSet<ServerId>,
     /// How long a query for a piece of a snapshot is held up. It stands for a large state.

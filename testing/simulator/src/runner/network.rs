@@ -73,7 +73,9 @@ fn delay(world: &World, from: ServerId, to: ServerId) -> Duration {
     let faults = world.network_faults.lock();
     let is_slow = faults.slow.contains(&from) || faults.slow.contains(&to);
     let usual = if world.run_ports_are_far_apart { 10..40 } else { 1..4 };
+    let far_ms = faults.far_ms.get(&from).max(faults.far_ms.get(&to));
     os::millis(if is_slow { 300..2500 } else { usual })
+        + Duration::from_millis(far_ms.copied().unwrap_or(0))
         + RETRANSMISSION * (os::below(100) < faults.loss_percent).into()
 }
 

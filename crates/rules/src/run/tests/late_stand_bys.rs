@@ -57,3 +57,22 @@ fn nor_from_stand_bys_that_fetch_it_for_minutes() {
         assert!(pace < 1.05, "a long fetch loosens the liars' pace, to {pace}");
     }
 }
+
+#[test]
+#[should_panic(expected = "known bug: far committees are tried before the near five")]
+fn the_near_five_sit_again_once_a_crashed_one_is_back_and_a_far_committee_is_late() {
+    let (mut log, near) = (Log::new(), servers(&[1, 2, 3, 4, 5]));
+    let [crashed, witness, ..] = ServerId::ALL;
+    log.cast(near, Vote::Far(near.others()));
+    assert_eq!(log.selection(Servers::ALL), Some(near));
+    log.complain(witness, Some(crashed));
+    log.selection(Servers::ALL.without(crashed)).unwrap();
+    log.cast(Servers::of([crashed]), Vote::Present);
+    log.interval(100, 2);
+    assert_eq!(log.committee(), None);
+    assert_eq!(
+        log.selection(Servers::ALL),
+        Some(near),
+        "known bug: far committees are tried before the near five"
+    );
+}

@@ -1,0 +1,44 @@
+//! Healthy servers whose run ports are far away.
+
+use std::cell::Cell;
+use std::sync::Arc;
+
+use gridlock_protocol::ServerId;
+use gridlock_rules::run::Servers;
+
+use super::scenarios::start_with_books;
+use super::world::World;
+use super::{clients, simulate, until};
+
+const FIRST: ServerId = ServerId::ALL[0];
+
+async fn start(world: &Arc<World>, far: &[ServerId], one_way_ms: u64) {
+    world.network_faults.lock().far_ms = far.iter().map(|&server| (server, one_way_ms)).collect();
+    start_with_books(world).await;
+    world.rng.pause(60_000..60_001).await;
+}
+
+/// Plays the open run, and gives all who sat in it.
+async fn night(world: &World) -> Servers {
+    let run = clients::runs(world).0;
+    clients::close(world, run).await;
+    let members = Cell::new(Servers::NONE);
+    until(world, "the result", || {
+        let runs = world.api(FIRST).unwrap().node.core.replica.runs.read().clone();
+        members.set(members.get().and(Servers::ALL.iter().filter(|&it| runs.is_member(it)).collect()));
+        runs.published().contains_key(&run)
+    })
+    .await;
+    members.get()
+}
+
+#[test]
+fn two_far_servers_stand_by_night_after_night() {
+    simulate(0, 0, async |world| {
+        let (near, far) = ServerId::ALL.split_at(5);
+        start(world, far, 60).await;
+        for _ in 0..2 {
+            assert_eq!(Vec::from(night(world).await), near);
+        }
+    });
+}
