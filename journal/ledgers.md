@@ -46,7 +46,7 @@ These rules were compared by examples, which are in `bookkeeping/tests/bank.rs`.
 | **All of that firm's earlier ones, unless those that it names cover it** | Chosen. It loses setoffs when payments name no invoice. |
 
 A date in the text looks like short invoice numbers. So a match within a longer run of digits takes its invoice out, but accounts for nothing.
-Payments point at groups of invoices, so the work is linear: 5,000 payments and 10,000 e-invoices are read and matched in 0.5 s. A hostile text took 4 s a megabyte.
+Payments pointed at groups of invoices, so the work was linear: 5,000 payments and 10,000 e-invoices are read and matched in 0.5 s. A hostile text took 4 s a megabyte. [That has changed since](cannot-tell.md).
 
 ## The importer had become slower
 

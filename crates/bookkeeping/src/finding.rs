@@ -94,7 +94,7 @@ pub enum Problem {
     SplitAmount(String),
     #[error("the XML cannot be read: {0}")]
     BadXml(String),
-    #[error("this XML is not an invoice in UBL or CII, nor a bank statement in camt")]
+    #[error("this XML is not an invoice in UBL or CII, nor a bank statement in camt of version 2 or later")]
     NotAnEInvoice,
     #[error("a quotation mark is never closed, so the rows after it cannot be read")]
     OpenQuote,

@@ -327,3 +327,9 @@ fn a_strangers_part_payment_holds_its_invoice_back() {
     assert!(outcome.ends_with("unknown_party"));
     assert!(outcome.contains("12?"), "known bug: an invoice is sent until the firm says who a payee is");
 }
+
+#[test]
+fn an_amount_that_is_merely_near_an_invoices_holds_nothing_back() {
+    all_give("unknown_party", &[payment("Stadtwerke", "961.37", "Power")]);
+    all_give("INV-0877? unknown_party", &[payment("Anna Berger", "980.00", "Flour")]);
+}

@@ -18,8 +18,10 @@ use super::purpose::Purpose;
 const TELLING_LENGTH: usize = 3;
 /// What a discount and charges may take off an amount, in per cent.
 const MAX_DEDUCTION: u64 = 10;
-/// The same, where the account speaks against that invoice.
+/// The same, for an invoice to which little else points.
 const USUAL_DEDUCTION: u64 = 3;
+/// In per cent. Beside a stranger's name only these count, to the cent: some invoice is near almost any amount.
+const DISCOUNTS: [u64; 6] = [0, 1, 2, 3, 5, 10];
 /// An order is seldom paid longer before its invoice, and last month's equal payment is further off.
 const ADVANCE_DAYS: i32 = 21;
 
@@ -252,15 +254,12 @@ impl Case<'_> {
         let is_paid_off = Vec::from_iter(self.debts.of_firm.iter().map(is_all_that_is_owed));
         let is_pointed_at = |at: usize| {
             let firm = self.firm_of(at);
-            let has_other_account =
-                !self.payment.account.is_empty() && self.debts.firms_with_accounts.contains(&firm);
-            let deduction = if has_other_account { USUAL_DEDUCTION } else { MAX_DEDUCTION };
             by_name.contains_key(&firm)
                 || by_text.contains_key(&firm)
                 || mentions
                     .get(&at)
                     .is_some_and(|it| (it.is_whole && it.is_labelled) || self.is_telling(at, it))
-                || (verdict.paid.is_empty() && (is_paid_off[firm] || self.is_near(at, deduction)))
+                || (verdict.paid.is_empty() && (is_paid_off[firm] || self.is_discounted(at)))
         };
         let likely = self.all(|at| self.is_earlier(at) && is_pointed_at(at));
         let (concerned, held) = match (is_for_invoices, verdict.paid.is_empty()) {
@@ -286,6 +285,15 @@ impl Case<'_> {
 
     fn is_near(&self, at: usize, deduction: u64) -> bool {
         self.payment.cents.is_some_and(|cents| self.fits(at, cents, deduction))
+    }
+
+    fn is_discounted(&self, at: usize) -> bool {
+        let debt = &self.debts.all[at];
+        let hundredths = self.payment.cents.map_or(u64::MAX, |cents| cents.saturating_mul(100));
+        let is_left_of = |owed: u64| {
+            owed > 0 && DISCOUNTS.iter().any(|off| (owed * (100 - off)).abs_diff(hundredths) < 100)
+        };
+        is_left_of(debt.invoice.amount_cents) || is_left_of(debt.remainder_cents)
     }
 
     fn is_exact(&self, at: usize) -> bool {
