@@ -174,6 +174,9 @@ fn note(amendment: &Amendment, import: &Import) -> Note {
     let kind = match (is_credit, is_correction) {
         (true, _) => NoteKind::Credit(amount_cents.unsigned_abs()),
         (false, false) if *amount_cents > 0 => NoteKind::Replacement,
+        (false, true) if *amount_cents > 0 => {
+            NoteKind::CorrectionTo(issued.map(day_of), amount_cents.unsigned_abs())
+        }
         (false, _) => NoteKind::Correction(issued.map(day_of)),
     };
     let names = import.names_in_amendments.range((counterparty.clone(), String::new())..);

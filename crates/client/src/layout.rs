@@ -17,8 +17,8 @@ pub struct Layout {
     pub backup: Vec<u8>,
 }
 
-/// If the book would be over the quota, it gives up its peaks, then the slots of what is withdrawn, then all but
-/// the [traces](crate::rules::Barred) of that, and then the oldest of those. So a firm can always withdraw.
+/// If the book would be over the quota, it gives up its peaks, then the slots of what is withdrawn, and then all but
+/// the [traces](crate::rules::Barred) of that. It forgets no withdrawal, since servers may have spare room.
 pub fn lay_out(
     mut sheet: Sheet,
     offer: &Offer,
@@ -27,18 +27,12 @@ pub fn lay_out(
     quota: u32,
 ) -> Result<Layout, Error> {
     let today = facts.now.day;
-    let mut savings =
-        [|_: &mut Sheet| {}, Sheet::make_marks_of_the_withdrawn, Sheet::bar_the_withdrawn].into_iter();
     let mut book = slots(&sheet, offer, limits.usual_slots_within(quota))?;
-    while counted_slots(book.shape) > quota.into() {
-        match savings.next() {
-            Some(save) => save(&mut sheet),
-            None if sheet.barred.is_empty() => break,
-            None => {
-                sheet.barred.forget_the_older_half();
-                sheet.marks_lost_on = sheet.marks_lost_on.max(Some(today));
-            }
+    for save in [|_: &mut Sheet| {}, Sheet::make_marks_of_the_withdrawn, Sheet::bar_the_withdrawn] {
+        if counted_slots(book.shape) <= quota.into() {
+            break;
         }
+        save(&mut sheet);
         sheet.peaks = vec![sheet.need(today)];
         book = slots(&sheet, offer, limits.usual_slots_within(quota))?;
     }
@@ -124,6 +118,18 @@ mod tests {
 
     use super::*;
     use crate::rules::{Credit, CreditSource, EInvoice, Moment, apply};
+
+    #[test]
+    fn a_book_that_outgrows_its_quota_keeps_its_withdrawals() {
+        let key = |number| Key { side: Side::Payable, partner: FirmTag(1), number };
+        let mut sheet = Sheet::default();
+        (0..1000).for_each(|number| sheet.row(key(number)).is_withdrawn = true);
+        let facts = Facts::at(Moment::default());
+        let (sheet, _) = apply(sheet, Vec::new(), &facts);
+        let mut sheet =
+            lay_out(sheet, &Offer::default(), &facts, &Limits::default(), 20).unwrap().contents.sheet;
+        assert!((0..1000).all(|number| sheet.row(key(number)).is_withdrawn));
+    }
 
     #[test]
     fn a_backup_full_of_marks_credits_or_barred_numbers_has_the_usual_length() {

@@ -93,6 +93,15 @@ fn an_unbooked_setoff_is_not_made_again() {
     }
 }
 
+/// The same, but A says that it has booked the run.
+#[test]
+#[should_panic(expected = "known bug: a false answer below the remainder is not questioned")]
+fn a_bill_whose_remainder_was_paid_questions_what_is_said_to_be_booked() {
+    let a = after_a_setoff(30);
+    a.send_booked(1, "1=30");
+    assert_eq!(a.offer(), "", "known bug: a false answer below the remainder is not questioned");
+}
+
 /// Of 100, 30 is set off and 30 is paid. The firm books no setoff, and says that it has.
 #[test]
 #[should_panic(expected = "known bug: two wrong answers have a paid amount set off")]

@@ -367,10 +367,22 @@ fn a_chain_of_corrections_whose_links_were_all_seen_holds_nothing_else_back() {
 
 /// Bill 41 is corrected to 900, but the correction names bill 14, which is open too.
 #[test]
+fn a_correction_holds_back_the_invoices_that_are_more_like_it_than_the_one_it_names() {
+    for (named, offer) in [("14", ""), ("41", "14=5")] {
+        let a = Desk::new().with_a_sale();
+        a.issue("14=5 41=1000");
+        a.correct("41-K=900", Some(named));
+        a.run("send inbox");
+        assert_eq!(a.offer(), offer);
+    }
+}
+
+/// The same, but bill 14 is nearer to 900.
+#[test]
 #[should_panic(expected = "known bug: a correction that names another true invoice is believed")]
 fn a_correction_that_names_the_wrong_invoice_holds_back_the_right_one() {
     let a = Desk::new().with_a_sale();
-    a.issue("14=5 41=1000");
+    a.issue("14=950 41=1000");
     a.correct("41-K=900", Some("14"));
     a.run("send inbox");
     assert!(a.offered("41") <= 900, "known bug: a correction that names another true invoice is believed");

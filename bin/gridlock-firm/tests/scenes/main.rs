@@ -33,4 +33,5 @@ mod standing;
 mod suppliers;
 mod telling;
 mod thieves;
+mod upgrades;
 mod upkeep;

@@ -1,7 +1,9 @@
 //! A change means what it meant when it was given, however late or often it is applied, and none blocks another.
 
+use std::sync::Mutex;
+
 use gridlock_in_process::Conduct::{Honest, Liar};
-use gridlock_protocol::Refusal;
+use gridlock_protocol::{Limits, Refusal, Response};
 
 use crate::{
     computers::two_computers,
@@ -151,4 +153,37 @@ fn a_book_without_receipts_overtakes_no_change_of_its_own_folder() {
     fails(&a, &pay_in(20));
     assert!(a.run("send")["dropped"].is_null());
     assert_eq!(a.days_left("41"), Some(13));
+}
+
+/// The servers' first answers are from just before the laptop's second book.
+#[test]
+fn a_command_asks_again_if_the_other_computer_has_replaced_the_book() {
+    static EARLIER: Mutex<Option<Response>> = Mutex::new(None);
+    for line in ["withdraw --counterparty B --number 3", "status", "recover"] {
+        let [office, laptop] = two_computers("1=5 2=5 3=5");
+        laptop.withdraw("1");
+        office.cooperative.faults().conduct.fill(Liar(|response| {
+            if matches!(response, Response::Account(_)) {
+                EARLIER.lock().unwrap().get_or_insert(response.clone());
+            }
+            response
+        }));
+        laptop.withdraw("2");
+        office.cooperative.faults().conduct.fill(Liar(|response| {
+            let mut earlier = EARLIER.lock().unwrap();
+            earlier.take_if(|_| matches!(response, Response::Refused(Refusal::NotKept)));
+            earlier.clone().filter(|_| matches!(response, Response::Account(_))).unwrap_or(response)
+        }));
+        office.run(line);
+        assert!(EARLIER.lock().unwrap().is_none());
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug: no withdrawal is saved once a run's books are used up")]
+fn a_withdrawal_is_saved_after_any_number_of_books() {
+    let a = Desk::with(Limits { max_books_a_run: 3, ..Limits::default() });
+    (0..3).for_each(|_| drop(a.send("1=5")));
+    a.attempt("withdraw --all");
+    assert_eq!(a.offer(), "", "known bug: no withdrawal is saved once a run's books are used up");
 }

@@ -211,3 +211,30 @@ fn an_invoice_whose_setoff_is_booked_beside_it_denies_no_run() {
     assert_eq!(a.send_booked(1, ">2=1000 >P1=-1000")["refunds"], json!([]));
     assert_eq!(a.offer(), "");
 }
+
+#[test]
+fn what_lingers_does_not_show_in_a_books_size() {
+    let size = |is_set_off: bool| {
+        let a = Desk::new().with_a_sale();
+        a.issue(&crate::rows::many(400));
+        a.run("send inbox");
+        if is_set_off {
+            a.night_of_all()
+        } else {
+            a.night("")
+        }
+        (0..400).for_each(|number| a.credit(&format!("G{number}=5"), Some(&number.to_string())));
+        a.issue("new=5");
+        a.run("send inbox");
+        (0..400).for_each(|number| a.discard(&format!("{number} G{number}")));
+        let month = |_| {
+            a.quiet_nights(25);
+            a.run("send inbox");
+            assert_eq!(a.offered("new") == 0, is_set_off);
+            let book = a.cooperative.newest_book("A").unwrap();
+            (book.shape, book.backup_bytes)
+        };
+        Vec::from_iter((0..7).map(month))
+    };
+    assert_eq!(size(true), size(false));
+}

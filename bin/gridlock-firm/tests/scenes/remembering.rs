@@ -215,3 +215,27 @@ fn marks_follow_their_bills_when_a_contacts_id_is_corrected() {
     a.send("C/1=100 C/2=200 C/3=300 4=400 C/4=400");
     assert_eq!(a.offer(), "C/3=300 C/4=400");
 }
+
+#[test]
+fn deleting_an_old_statement_repeats_no_setoff() {
+    let a = Desk::with(crate::desk::short_memory());
+    a.send("41=1000 >7=300");
+    a.night("41=300 >7=300");
+    a.run("status");
+    a.quiet_nights(8);
+    std::fs::remove_file(a.folder().join("statements/1.statement")).unwrap();
+    for run in a.run("status")["statements"].as_array().unwrap() {
+        assert_eq!(a.run(&format!("statement --run {run}"))["payables"]["setoff_cents"], 0);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug: a clock that is ahead makes a bill look overdue")]
+fn a_bill_that_is_due_tomorrow_drops_out_whatever_the_clock_says() {
+    let a = Desk::new();
+    a.issue_due("41", "41=1000", 1);
+    a.cooperative.pass(SignedDuration::from_hours(31 * 24));
+    a.run("send inbox");
+    a.cooperative.pass(SignedDuration::from_hours(-31 * 24));
+    assert_eq!(a.offer(), "", "known bug: a clock that is ahead makes a bill look overdue");
+}

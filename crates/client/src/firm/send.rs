@@ -114,8 +114,7 @@ impl Firm {
             }
             applied => applied?,
         };
-        let shed =
-            room.map(|room| room.shed(&mut sheet, &facts)).filter(|&count| count > 0).map(Rejection::Shed);
+        let shed = room.is_some_and(|room| room.shed(&mut sheet, &facts)).then_some(Rejection::Shed);
         let is_own = |name: &String| own.iter().any(|entry| entry.name == *name);
         let own_outcomes =
             || outcomes.iter().filter(|(name, _)| is_own(name)).map(|(_, outcome)| outcome.clone());

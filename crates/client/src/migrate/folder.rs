@@ -77,6 +77,10 @@ pub fn folder(directory: &Directory, saved: Option<(u64, BookId)>, now: Moment) 
     let mut sheet = State { choices, padding, rows, amended: &seen | &inherited, remembered }
         .into_sheet(accounts_for, now);
 
+    // It wrote its list whenever it was given an export, so any later export is newer.
+    let listed_ms = written_ms(&directory.0.join("invoices.json")).filter(|&ms| ms > sheet.newest_ms);
+    sheet.unattended_from_ms = listed_ms.map_or(now.ms, |ms| ms.min(now.ms));
+
     // That release too took this file for a whole book if it could not read it.
     let is_pending = |it: Unlisted| it.is_whole_book || !it.additions.is_empty();
     let unlisted = directory.read_if_there("unlisted.json")?;
@@ -92,6 +96,12 @@ pub fn folder(directory: &Directory, saved: Option<(u64, BookId)>, now: Moment) 
         newest: newest.map(|book| (book.sequence, book.id)),
         is_unsaved: lacks_files || directory.read_or_default("unsaved.json")?,
     })
+}
+
+/// A browser keeps no such time.
+fn written_ms(path: &std::path::Path) -> Option<u64> {
+    let written = jiff::Timestamp::try_from(path.metadata().ok()?.modified().ok()?).ok()?;
+    written.as_millisecond().try_into().ok()
 }
 
 /// What a book adds to its rows, if it is here, and the last run that it accounts for.

@@ -69,7 +69,11 @@ impl Sheet {
             other.credits.iter().filter(|it| matches!(it.1.source, CreditSource::Note { .. }))
         {
             let seen = other.lingering_since(own, &credit).map_or(today, |seen| seen.min(today));
-            let source = CreditSource::Note { seen, came_ms: 0, is_in_files: false, is_a_guess: true };
+            let came_ms = match credit.source {
+                CreditSource::Note { came_ms, is_a_guess: true, .. } => came_ms,
+                _ => 0,
+            };
+            let source = CreditSource::Note { seen, came_ms, is_in_files: false, is_a_guess: true };
             let ours = self.credits.entry(own).or_insert(Credit { source, ..credit });
             ours.cents = ours.cents.max(credit.cents);
         }
@@ -90,7 +94,8 @@ impl Sheet {
 
     /// Takes what the last files of such a sheet showed, so that the next are compared with those. Their invoices are
     /// then like those of a side that is away.
-    pub(crate) fn remember_amounts_of(&mut self, other: &Self, today: Day) {
+    pub fn remember_amounts_of(&mut self, other: &Self, today: Day) {
+        let credited = other.credited();
         for (&key, theirs) in &other.rows {
             let lowest = theirs.lowest_cents.into_iter().chain(theirs.exported.map(|it| it.cents)).min();
             let is_open = theirs.einvoice.is_some_and(|it| !it.is_closed);
@@ -100,7 +105,12 @@ impl Sheet {
             let row = self.row(key);
             row.lowest_cents = row.lowest_cents.into_iter().chain(lowest).min();
             if is_open {
-                row.einvoice.get_or_insert(EInvoice { cents: MAX_AMOUNT_CENTS, ..EInvoice::default() });
+                // Its amount is not believed, unless it is never offered.
+                let cents = theirs
+                    .einvoice
+                    .filter(|_| credited.contains_key(&key))
+                    .map_or(MAX_AMOUNT_CENTS, |it| it.cents);
+                row.einvoice.get_or_insert(EInvoice { cents, ..EInvoice::default() });
             }
             row.seen = today;
         }

@@ -284,6 +284,8 @@ pub enum NoteKind {
     /// It is no e-invoice, but a bank statement that may show [`Note::key`] as paid. That is held back until whole files
     /// come without such a note.
     Doubt,
+    /// A [correction](Self::Correction) to so many cents.
+    CorrectionTo(Option<Day>, u64),
 }
 
 /// Why a change was left out.
@@ -341,12 +343,12 @@ pub enum Rejection {
         /// Its message.
         message: String,
     },
-    /// The book was too large without any change, so this many invoices have lost their slots.
+    /// The book was too large without any change, so it was cut down.
     #[error(
-        "your quota has no room for {0} of your invoices, which were left out so that the rest could be saved. Ask the \
+        "your book was over its quota, so invoices were left out to save the rest, and perhaps old withdrawals. Ask the \
          operators to raise it, and send your files again"
     )]
-    Shed(usize),
+    Shed,
 }
 
 impl Rejection {
@@ -362,7 +364,7 @@ impl Rejection {
             Self::WhichSide => "which_side",
             Self::Overtaken => "overtaken",
             Self::NoRoom { code, .. } => code,
-            Self::Shed(_) => "over_quota",
+            Self::Shed => "over_quota",
         }
     }
 }

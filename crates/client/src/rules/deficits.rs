@@ -19,6 +19,12 @@ pub(super) struct Deficit {
     seen: Day,
 }
 
+impl Deficit {
+    pub fn is_owed(self) -> bool {
+        self.cents > self.taken_up_cents
+    }
+}
+
 /// The lines of the numbers for which no ledger speaks.
 pub(super) struct Deficits {
     /// The credit notes on each number.

@@ -18,7 +18,7 @@ pub(super) fn read(sheet: &mut Sheet, files: &Files, left_the_ledger: &HashSet<K
     let credited = sheet.credits_by_number(|_, source| matches!(source, CreditSource::Note { .. }));
     let mut present = HashSet::new();
     let mut new = HashSet::new();
-    mark_those_that_may_be_forgotten(sheet, files, &credited, facts);
+    let forgotten = mark_those_that_may_be_forgotten(sheet, files, &credited, facts);
     for invoice in &files.einvoices {
         let key = Key::of(invoice);
         let fresh_start = sheet.fresh_start;
@@ -47,7 +47,7 @@ pub(super) fn read(sheet: &mut Sheet, files: &Files, left_the_ledger: &HashSet<K
             && files.sender == Sender::Watch
             && credited.contains_key(&key)
         {
-            einvoice.cents = 0;
+            einvoice.cents = einvoice.cents.min(facts.cents_after(RunId(0), &key));
         }
         row.seen = row.seen.max(today);
         let is_a_second_copy = !present.insert(key);
@@ -103,15 +103,19 @@ pub(super) fn read(sheet: &mut Sheet, files: &Files, left_the_ledger: &HashSet<K
         deficit.cents.saturating_sub(if is_shown.contains(key) { 0 } else { deficit.open_cents })
     });
 
-    let closing = notes::read(sheet, files, &new);
+    let closing = [forgotten, notes::read(sheet, files, &new)].concat();
     count_as_paid(sheet, &closing, facts, |_, _| 0);
-    // The amount of one that was closed unseen may be known by now, and a deficit may have ended.
-    let out = sheet.rows.iter().filter(|(_, row)| row.einvoice.is_some_and(EInvoice::is_out));
-    let out = Vec::from_iter(out.map(|(&key, _)| key));
-    count_as_paid(sheet, &out, facts, |_, deficit| deficit.cents);
+    close_again(sheet, facts);
     for key in &gone {
         sheet.rows.entry(*key).and_modify(|row| _ = row.invoice.take_if(|_| row.exported.is_none()));
     }
+}
+
+/// The amount of one that was closed unseen may be known by now, and a deficit may have ended.
+pub(super) fn close_again(sheet: &mut Sheet, facts: &Facts) {
+    let out = sheet.rows.iter().filter(|(_, row)| row.einvoice.is_some_and(EInvoice::is_out));
+    let out = Vec::from_iter(out.map(|(&key, _)| key));
+    count_as_paid(sheet, &out, facts, |_, deficit| deficit.cents);
 }
 
 fn has_run_out(invoice: &Invoice, today: Day) -> bool {
@@ -125,9 +129,10 @@ fn mark_those_that_may_be_forgotten(
     files: &Files,
     credited: &BTreeMap<Key, u64>,
     facts: &Facts,
-) {
+) -> Vec<Key> {
+    let mut forgotten = Vec::new();
     if files.einvoices.is_empty() {
-        return;
+        return forgotten;
     }
     let last_day = sheet.einvoices_forgotten_through;
     let mut traced = HashSet::<_>::from_iter(sheet.traces.iter().copied());
@@ -152,9 +157,11 @@ fn mark_those_that_may_be_forgotten(
             let was_paid_first = credited.contains_key(&key) || (is_traced && !row.is_withdrawn);
             let cents = if was_paid_first { facts.cents_after(RunId(0), &key) } else { invoice.amount_cents };
             row.einvoice = Some(EInvoice { cents, ..EInvoice::closed() });
+            forgotten.push(key);
         }
     }
     sheet.traces.retain(|trace| traced.contains(trace));
+    forgotten
 }
 
 /// Gives the e-invoices whose files have gone, and notes for which the ledger speaks from now on.

@@ -9,7 +9,9 @@ use std::collections::BTreeSet;
 
 use gridlock_book::Day;
 
-use super::{Credit, CreditSource, Facts, Key, OFFER_DAYS, Row, Sheet, Trace, comebacks, deficits::Deficits};
+use super::{
+    Credit, CreditSource, Facts, Key, OFFER_DAYS, Row, Sheet, Trace, comebacks, deficits::Deficits, einvoices,
+};
 
 const DAY_MS: u64 = 86_400_000;
 
@@ -24,8 +26,18 @@ impl Row {
 impl Sheet {
     /// Call it after whole files.
     pub(super) fn forget_what_is_spent(&mut self, today: Day, facts: &Facts) {
+        // What has taken up a deficit ends after that.
+        let mut count = usize::MAX;
+        while std::mem::replace(&mut count, self.rows.len() + self.credits.len()) > count {
+            einvoices::close_again(self, facts);
+            self.forget_once(today, facts);
+        }
+    }
+
+    fn forget_once(&mut self, today: Day, facts: &Facts) {
         let is_recent = |seen: Day| today.0 <= seen.0.saturating_add(OFFER_DAYS);
         let deficits = Deficits::of(self, facts);
+        let has_a_ledger = self.has_a_ledger();
         let mut traces = Vec::new();
         self.rows.retain(|key, row| {
             if !row.is_spent(is_recent) {
@@ -38,12 +50,12 @@ impl Sheet {
                 self.einvoices_forgotten_through =
                     self.einvoices_forgotten_through.max(row.einvoice.and(Some(row.seen)));
             }
-            let Some(einvoice) = row.counted_einvoice() else { return false };
+            if row.counted_einvoice().is_none() {
+                return false;
+            }
             let deficit = deficits.of_account(key);
-            let is_owed =
-                deficit.cents > deficit.taken_up_cents && einvoice.all_set_off_cents(key, facts) > 0;
             match deficits.line(key, row, facts) {
-                ..0 => deficit.open_cents > 0 || is_owed,
+                ..0 => deficit.open_cents > 0 || deficit.is_owed(),
                 0 => deficit.open_cents > 0 && row.may_be_paid() && deficits.credits.contains_key(key),
                 1.. => deficit.cents > 0,
             }
@@ -56,7 +68,9 @@ impl Sheet {
             if !is_recent(seen) && row.is_none_or(|row| row.is_spent(is_recent)) && named != *own {
                 self.barred.add(named);
             }
-            let is_stray = deficits.strays.contains(own) && deficits.of_account(own).open_cents > 0;
+            let deficit = deficits.of_account(own);
+            let is_owed = deficit.is_owed() && !has_a_ledger && !credit.is_swapped();
+            let is_stray = deficits.strays.contains(own) && (deficit.open_cents > 0 || is_owed);
             is_recent(seen) || row.is_some_and(|row| row.einvoice.is_some()) || is_stray
         });
     }

@@ -12,7 +12,10 @@ const MOST_UNKNOWN_NAMES: usize = 8;
 /// Gives the e-invoices that they close. `new` are those that were read for the first time.
 pub(super) fn read(sheet: &mut Sheet, files: &Files, new: &HashSet<Key>) -> Vec<Key> {
     let today = files.given.day;
-    let corrections = files.notes.iter().filter(|note| matches!(note.kind, NoteKind::Correction(_)));
+    let corrections = files
+        .notes
+        .iter()
+        .filter(|note| matches!(note.kind, NoteKind::Correction(_) | NoteKind::CorrectionTo(..)));
     let corrections = HashSet::from_iter(corrections.map(|note| note.key));
     let mut closing = Vec::new();
     for note in &files.notes {
@@ -128,15 +131,27 @@ fn read_note(
                     closing.push(key);
                 }
             }
-            NoteKind::Correction(issued) => {
-                if is_astray && !names.is_empty() {
-                    let its_mark = sheet.rows.get(&own).and_then(|row| row.einvoice);
-                    let is_new = its_mark.is_none_or(|it| it.is_only_named || !it.is_closed);
-                    let account =
-                        sheet.rows.range(own.numbers()).filter(|(key, _)| is_new || new.contains(key));
-                    let earlier = account.filter(|(_, row)| issued.is_none() || row.issued() <= issued);
-                    closing.extend(earlier.map(|(&key, _)| key));
-                }
+            NoteKind::Correction(issued) | NoteKind::CorrectionTo(issued, _) => {
+                // Its reference may be mistyped: into no known number, or into that of an invoice less like it.
+                let distance = |row: &Row| match note.kind {
+                    NoteKind::CorrectionTo(_, cents) => {
+                        Some(row.invoice.as_ref()?.amount_cents.abs_diff(cents))
+                    }
+                    _ => None,
+                };
+                let of_the_named = named(own)
+                    .filter(|&key| key != own)
+                    .filter_map(|key| distance(sheet.rows.get(&key)?))
+                    .min();
+                let may_be_meant = |row: &Row| {
+                    let is_nearer = distance(row).is_some_and(|it| Some(it) < of_the_named);
+                    ((is_astray && !names.is_empty()) || is_nearer)
+                        && (issued.is_none() || row.issued() <= issued)
+                };
+                let its_mark = sheet.rows.get(&own).and_then(|row| row.einvoice);
+                let is_new = its_mark.is_none_or(|it| it.is_only_named || !it.is_closed);
+                let account = sheet.rows.range(own.numbers()).filter(|(key, _)| is_new || new.contains(key));
+                closing.extend(account.filter(|(_, row)| may_be_meant(row)).map(|(&key, _)| key));
                 for key in named(own).chain([own]) {
                     mark(sheet, key, today).is_only_named &= key != own;
                     closing.push(key);

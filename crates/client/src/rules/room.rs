@@ -1,7 +1,5 @@
 //! For a book that has been refused as too large. Whatever keeps an invoice out is saved all the same.
 
-use gridlock_book::Day;
-
 use super::{Change, Extent, Facts, Files, Outcome, Queued, Rejection, Sheet, apply::apply_each};
 
 /// What a book has room for.
@@ -53,33 +51,34 @@ impl Room<'_> {
     }
 
     /// For a sheet that is too large by itself, as after a cut in the quota. Its newest invoices give up their slots,
-    /// and at last all marks go as at a fresh start. Gives the number of those invoices.
-    pub fn shed(&self, sheet: &mut Sheet, facts: &Facts) -> usize {
-        let emptied = sheet.emptied(facts.now.day);
-        if !self.holds(&emptied, facts) {
-            return 0;
+    /// then its marks all but their traces, and then the oldest of those go. Says whether anything did.
+    pub fn shed(&self, sheet: &mut Sheet, facts: &Facts) -> bool {
+        if self.holds(sheet, facts)
+            || !self.holds(&Sheet { padding: sheet.padding, ..Sheet::default() }, facts)
+        {
+            return false;
         }
-        let listed = sheet.listed().into_iter().filter(|(.., row)| !row.is_withdrawn);
-        let mut kept = Vec::from_iter(listed.map(|(key, ..)| key));
-        let count = kept.len();
+        let mut listed = Vec::from_iter(sheet.listed().into_iter().map(|(key, ..)| key));
         while !self.holds(sheet, facts) {
-            if kept.is_empty() {
-                *sheet = emptied;
+            if !listed.is_empty() {
+                listed.drain(listed.len() / 2..).for_each(|key| sheet.row(key).invoice = None);
+                continue;
+            }
+            if sheet.rows.is_empty() && sheet.credits.is_empty() {
+                sheet.barred.forget_the_older_half();
+            }
+            let credited = sheet.credited().into_keys();
+            let out = std::mem::take(&mut sheet.rows)
+                .into_iter()
+                .filter(|(_, row)| !row.is_open() || row.pay_day.is_some());
+            out.map(|(key, _)| key).chain(credited).for_each(|key| sheet.barred.add(key));
+            sheet.credits.clear();
+            sheet.awaits_files = true;
+            sheet.marks_lost_on = sheet.marks_lost_on.max(Some(facts.now.day));
+            if sheet.barred.is_empty() {
                 break;
             }
-            kept.drain(kept.len() / 2..).for_each(|key| sheet.row(key).invoice = None);
         }
-        count - kept.len()
-    }
-}
-
-impl Sheet {
-    fn emptied(&self, today: Day) -> Self {
-        let mut sheet = Self { awaits_files: true, marks_lost_on: Some(today), ..self.clone() };
-        sheet.credits.clear();
-        for (key, _) in std::mem::take(&mut sheet.rows).into_iter().filter(|(_, row)| !row.is_open()) {
-            sheet.barred.add(key);
-        }
-        sheet
+        true
     }
 }

@@ -213,6 +213,11 @@ impl Credit {
         *self == Self::doubt(self.number)
     }
 
+    /// Whether it is a guess since its note names the other side.
+    pub(super) fn is_swapped(&self) -> bool {
+        matches!(self.source, CreditSource::Note { is_a_guess: true, came_ms: 1.., .. })
+    }
+
     pub(super) fn is_a_guess(&self) -> bool {
         matches!(self.source, CreditSource::Note { is_a_guess: true, .. })
     }
@@ -227,7 +232,7 @@ pub enum CreditSource {
     Note {
         /// When a file last had it.
         seen: Day,
-        /// When it was first read.
+        /// When it was first read, or 0 if only a sheet that is not believed has it.
         came_ms: u64,
         /// Whether the latest files have it, or an export on its side is from before it came.
         is_in_files: bool,

@@ -9,8 +9,10 @@
 
 mod accounts;
 mod first_release;
+mod laws;
 mod oracles;
 mod program;
+mod seasons;
 mod steps;
 mod world;
 
@@ -102,9 +104,13 @@ fn visit(world: &World, depth: usize, path: &mut Vec<Step>) -> Result<(), Fault>
     Ok(())
 }
 
+fn histories() -> u64 {
+    std::env::var("GRIDLOCK_HISTORIES").map_or(USUAL_HISTORIES, |it| it.parse().unwrap())
+}
+
 #[track_caller]
 fn search(scene: Scene) {
-    let histories = std::env::var("GRIDLOCK_HISTORIES").map_or(USUAL_HISTORIES, |it| it.parse().unwrap());
+    let histories = histories();
     let mut with_setoffs = 0;
     for seed in 0..histories {
         let world =

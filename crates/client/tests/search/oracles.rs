@@ -32,6 +32,10 @@ pub enum Fault {
     FalseAmount,
     /// Accounts that are in order are not offered whole.
     Stuck,
+    /// A command or a file that is given twice does more than it did once.
+    ChangedByRepeating,
+    /// An invoice is on offer although it has been withdrawn, credited or paid.
+    StillOffered,
 }
 
 /// The latest that a firm has saved.
@@ -82,7 +86,7 @@ pub struct Truth {
     is_folder_false: bool,
 }
 
-fn ensure(holds: bool, fault: Fault) -> Result<(), Fault> {
+pub fn ensure(holds: bool, fault: Fault) -> Result<(), Fault> {
     if holds { Ok(()) } else { Err(fault) }
 }
 

@@ -11,6 +11,7 @@ use gridlock_protocol::{RunId, date_of};
 
 use crate::{
     accounts::{Amounts, Entry, LINES, NUMBERS, Snapshot, sum},
+    laws,
     oracles::Fault,
     steps::{Blind, Command},
     world::{Book, DEBTOR, KEPT, Slots, Statement, World},
@@ -342,7 +343,11 @@ impl World {
             None => self.edit(who, command),
         };
         let facts = self.fetch(who);
-        let (sheet, outcomes) = apply(sheet, change.into_iter().collect(), &facts);
+        let (sheet, outcomes) = apply(sheet, change.iter().cloned().collect(), &facts);
+        if self.scene.blind.is_none() {
+            change.map_or(Ok(()), |change| laws::check_repeating(&sheet, change, &facts))?;
+            laws::check_restricting(&sheet, key(self.tick as usize % NUMBERS), &facts)?;
+        }
         let is_taken = outcomes.iter().all(Result::is_ok);
         let offer = offer(&sheet, &facts);
 

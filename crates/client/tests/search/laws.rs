@@ -1,0 +1,37 @@
+//! What holds for any sheet, whatever is truly owed.
+
+use gridlock_client::rules::{
+    Change, Extent, Facts, Files, Key, Note, NoteKind, Queued, Sheet, Which, apply, offer,
+};
+
+use crate::oracles::{Fault, ensure};
+
+/// `sheet` has just taken this change. Taking it again changes no slot and no refund.
+pub fn check_repeating(sheet: &Sheet, change: Queued, facts: &Facts) -> Result<(), Fault> {
+    let shown = |sheet: &Sheet| {
+        let offer = offer(sheet, facts);
+        let slots = offer.invoices.iter().filter(|(_, it)| it.cents > 0);
+        (Vec::from_iter(slots.map(|(&key, it)| (key, it.cents, it.last_day))), offer.refunds)
+    };
+    ensure(shown(&apply(sheet.clone(), vec![change], facts).0) == shown(sheet), Fault::ChangedByRepeating)
+}
+
+/// One more withdrawal, credit note or payment leaves nothing of its invoice on offer.
+pub fn check_restricting(sheet: &Sheet, key: Key, facts: &Facts) -> Result<(), Fault> {
+    let added = Files { given: facts.now, extent: Extent::Addition, ..Files::default() };
+    let note = Note {
+        key: Key { number: 1, ..key },
+        partner_name: String::new(),
+        names: vec![key.number],
+        kind: NoteKind::Credit(1),
+    };
+    let changes = [
+        Change::Withdraw(Which::only(key)),
+        Change::Files(Files { notes: vec![note], ..added.clone() }),
+        Change::Files(Files { closed: vec![key], ..added }),
+    ];
+    changes.into_iter().try_for_each(|change| {
+        let offer = offer(&apply(sheet.clone(), vec![change.into()], facts).0, facts);
+        ensure(offer.invoices.get(&key).is_none_or(|it| it.cents == 0), Fault::StillOffered)
+    })
+}
