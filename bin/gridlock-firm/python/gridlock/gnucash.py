@@ -10,9 +10,12 @@ import os
 import re
 import shutil
 import tempfile
+import warnings
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
+from dataclasses import dataclass
 from pathlib import Path
+from subprocess import DEVNULL, PIPE, Popen
 from typing import Any
 
 import gnucash
@@ -21,14 +24,24 @@ from gnucash import gnucash_business as business
 from gnucash import gnucash_core_c as core
 
 from . import Error
-from .ledger import Item, Setoff, Side, label, last_run, main, plain
+from .items import SIGN_OF_DEBT, Item, Setoff, Side, check_booking, plain, to_send
+from .ledger import label, last_run, main
 
 ACCOUNT = "Gridlock"
 _SIDES: dict[int, Side] = {gnucash.ACCT_TYPE_PAYABLE: "payable", gnucash.ACCT_TYPE_RECEIVABLE: "receivable"}
-_SIGN_OF_DEBT = {"payable": -1, "receivable": 1}
 _PARTNERS = {"payable": ("gncVendor", business.Vendor), "receivable": ("gncCustomer", business.Customer)}
-# GnuCash leaves its own lock empty.
-_OUR_LOCK = b"Gridlock is booking.\n"
+# Makes the file unless it is there, says so, and removes it when its input ends.
+_HOLD_LOCK = 'trap "" HUP INT TERM PIPE; set -C; : >"$1" || exit; echo; read -r _; rm -f -- "$1"'
+
+
+@dataclass(frozen=True)
+class _Lot:
+    """An invoice with its payments, or a payment that is not allocated. Nothing is open on one that is settled."""
+
+    item: Item
+    partner: Any
+    account: Any
+    invoice: Any
 
 
 class GnuCash:
@@ -42,7 +55,10 @@ class GnuCash:
 
     def read(self) -> tuple[int, list[Item]]:
         with tempfile.TemporaryDirectory() as scratch, self._open_copy(Path(scratch, "copy")) as session:
-            return _last_run(session.book), [item for item, _ in _open_items(session.book)]
+            lots = [it for it in _lots(session.book) if it.item.amount_cents]
+            invoices = [it.item for it in lots if it.invoice]
+            others = [it.item for it in lots if not it.invoice]
+            return _last_run(session.book), to_send(_without_doubted(session.book, invoices), others)
 
     def book(self, run: int, date: datetime.date, setoffs: list[Setoff]) -> None:
         with self._lock() as (folder, scratch):
@@ -50,9 +66,7 @@ class GnuCash:
             with self._open_copy(copy) as session:
                 if _last_run(session.book) >= run:
                     return
-                invoices = {item.ledger_id: invoice for item, invoice in _open_items(session.book) if invoice}
-                for setoff in setoffs:
-                    _pay(session.book, setoff, invoices.get(setoff.ledger_id or ""), date, label(run))
+                _book(session.book, label(run), datetime.datetime.combine(date, datetime.time(12)), setoffs)
                 session.save()
             original = self._file.stat()
             with suppress(PermissionError):
@@ -81,38 +95,46 @@ class GnuCash:
     def _lock(self) -> Iterator[tuple[int, Path]]:
         """Takes GnuCash's lock, and gives the file's folder and an empty one within it.
 
-        Connectors take turns by a lock that ends with its process. So one that finds a connector's mark knows that to be dead.
+        "Open Anyway" leaves a lock as it is, so none that is found may be taken for a dead one. Ours is therefore held by a
+        process that outlives a killed connector just long enough to remove it. Connectors take turns by a lock on the folder.
         """
-        lock = Path(f"{self._file}.LCK")
         scratch = self._file.with_name(f".{self._file.name}.gridlock")
         folder = os.open(self._file.parent, os.O_RDONLY)
         try:
             fcntl.flock(folder, fcntl.LOCK_EX)
             shutil.rmtree(scratch, ignore_errors=True)
             scratch.mkdir(mode=0o700)
-            (scratch / "lock").write_bytes(_OUR_LOCK)
-            with suppress(FileExistsError):
-                os.link(scratch / "lock", lock)
-            if lock.read_bytes() != _OUR_LOCK:
-                raise Error("in_use", f"there are setoffs to book, but {self._file} is open in GnuCash. Close it, and run this again")
-            try:
+            line = ["sh", "-c", _HOLD_LOCK, "sh", f"{self._file}.LCK"]
+            with Popen(line, stdin=PIPE, stdout=PIPE, stderr=DEVNULL, pass_fds=[folder], start_new_session=True) as holder:
+                if not (holder.stdout and holder.stdout.readline()):
+                    message = f"there are setoffs to book, but {self._file} is open in GnuCash, or was not closed"
+                    raise Error("in_use", f"{message}. Close it, or open and close it, and run this again")
                 yield folder, scratch
-            finally:
-                lock.unlink()
         finally:
             shutil.rmtree(scratch, ignore_errors=True)
             os.close(folder)
 
 
-def _clearing_account(book: Any) -> Any:
-    account = book.get_root_account().lookup_by_name(ACCOUNT)
-    if account is None:
-        raise Error("ledger", f"GnuCash needs an account of the type Bank with the name {ACCOUNT}")
-    return account
+def _accounts(book: Any, *types: int) -> list[Any]:
+    return [it for it in book.get_root_account().get_descendants() if it.GetType() in types]
+
+
+def _currency(account: Any) -> str:
+    return str(account.GetCommodity().get_mnemonic())
+
+
+def _cents(amount: Any) -> int:
+    return int(100 * amount.num() // amount.denom())
+
+
+def _clearing_accounts(book: Any) -> list[Any]:
+    if found := [it for it in _accounts(book, gnucash.ACCT_TYPE_BANK) if it.GetName() == ACCOUNT]:
+        return found
+    raise Error("ledger", f"GnuCash needs an account of the type Bank with the name {ACCOUNT}")
 
 
 def _last_run(book: Any) -> int:
-    return last_run(split.GetMemo() for split in _clearing_account(book).GetSplitList())
+    return last_run(split.GetMemo() for account in _clearing_accounts(book) for split in account.GetSplitList())
 
 
 def _partners(book: Any, side: Side) -> list[Any]:
@@ -149,24 +171,38 @@ def _owner_of(lot: Any) -> int:
     return address
 
 
-def _open_items(book: Any) -> Iterator[tuple[Item, Any]]:
-    """Each with its invoice. A payment that is not allocated has none."""
-    for account in book.get_root_account().get_descendants():
-        if not (side := _SIDES.get(account.GetType())):
-            continue
+def _lots(book: Any) -> Iterator[_Lot]:
+    """Those of partners with a VAT id."""
+    for account in _accounts(book, *_SIDES):
+        side = _SIDES[account.GetType()]
         partners = {int(it.instance): it for it in _partners(book, side)}
-        currency = account.GetCommodity().get_mnemonic()
+        currency = _currency(account)
         for lot in (gnucash.GncLot(instance=it) for it in core.xaccAccountGetLotList(account.instance)):
-            balance = lot.get_balance()
-            if not (cents := _SIGN_OF_DEBT[side] * 100 * balance.num() // balance.denom()):
-                continue
+            cents = SIGN_OF_DEBT[side] * _cents(lot.get_balance())
             if invoice := lot.GetInvoiceFromLot():
                 owner = invoice.GetOwner()
                 owner = owner.GetOwner() if isinstance(owner, business.Job) else owner
                 if partner := partners.get(int(owner.instance)):
-                    yield _item(invoice, partner, side, cents, currency), invoice
-            elif cents < 0 and (partner := partners.get(_owner_of(lot))):
-                yield Item(side, _firm_id(partner), "", cents, currency), None
+                    yield _Lot(_item(invoice, partner, side, cents, currency), partner, account, invoice)
+            elif partner := partners.get(_owner_of(lot)):
+                yield _Lot(Item(side, _firm_id(partner), "", cents, currency), partner, account, None)
+
+
+def _without_doubted(book: Any, invoices: list[Item]) -> list[Item]:
+    """A payment that was entered in a register has no partner. So each invoice that it may be for is left out."""
+    doubted: set[Item] = set()
+    for account in _accounts(book, *_SIDES):
+        side = _SIDES[account.GetType()]
+        for split in account.GetSplitList():
+            if not split.GetLot() and (cents := -SIGN_OF_DEBT[side] * _cents(split.GetAmount())) > 0:
+                text = f"{split.GetParent().GetDescription()} {split.GetMemo()}".casefold()
+                paid = split.GetParent().GetDate().date()
+                earlier = (it for it in invoices if it.side == side and it.amount_cents > 0 and (it.issued or paid) <= paid)
+                doubted.update(it for it in earlier if it.amount_cents == cents or (it.name and it.name.casefold() in text))
+    for invoice in doubted:
+        cause = "a payment in its account may be for it. Use Assign as payment on that"
+        warnings.warn(f"{invoice.number} with {invoice.counterparty} is left out: {cause}", stacklevel=1)
+    return [it for it in invoices if it not in doubted]
 
 
 def _item(invoice: Any, partner: Any, side: Side, cents: int, currency: str) -> Item:
@@ -183,21 +219,68 @@ def _item(invoice: Any, partner: Any, side: Side, cents: int, currency: str) -> 
     )
 
 
-def _pay(book: Any, setoff: Setoff, invoice: Any, date: datetime.date, memo: str) -> None:
-    clearing = _clearing_account(book)
-    amount = gnucash.GncNumeric(_SIGN_OF_DEBT[setoff.side] * setoff.cents, 100)
-    rate = gnucash.GncNumeric(1)
-    noon = datetime.datetime.combine(date, datetime.time(12))
-    if invoice:
-        invoice.ApplyPayment(None, clearing, amount, rate, noon, memo, setoff.number)
-        return
+def _book(book: Any, memo: str, time: datetime.datetime, setoffs: list[Setoff]) -> None:
+    currencies = {it.currency for it in setoffs if it.currency}
+    usable = [it for it in _clearing_accounts(book) if not it.GetPlaceholder() and currencies <= {_currency(it)}]
+    if len(usable) != 1:
+        raise Error("ledger", f"GnuCash needs just one account of the type Bank with the name {ACCOUNT}, in the cooperative's currency")
+    clearing = usable[0]
+    before = list(_lots(book))
+    lots = [it for it in before if it.item.currency == _currency(clearing)]
+    by_id = {it.item.ledger_id: it for it in lots if it.invoice}
+    by_partner = {(it.item.side, it.item.counterparty): it for it in sorted(lots, key=lambda it: it.item.issued or datetime.date.min)}
+    for setoff in setoffs:
+        account = (setoff.side, setoff.counterparty)
+        lot = by_id.get(setoff.ledger_id or setoff.former_id or "")
+        if lot and (lot.item.side, lot.item.counterparty) == account:
+            _pay(setoff, lot.partner, lot.account, lot.invoice if lot.item.amount_cents > 0 else None, clearing, time, memo)
+        elif lot := by_partner.get(account):
+            _pay(setoff, lot.partner, lot.account, None, clearing, time, memo)
+        else:
+            _pay(setoff, *_first_dealing(book, setoff, _currency(clearing)), None, clearing, time, memo)
+    if not setoffs:
+        _record(book, clearing, time, memo)
+    check_booking((it.item for it in before), (it.item for it in _lots(book)), setoffs, _currency(clearing))
+
+
+def _first_dealing(book: Any, setoff: Setoff, currency: str) -> tuple[Any, Any]:
+    """The partner and the account, if the file has nothing of that partner's, as after a restore."""
     partners = [it for it in _partners(book, setoff.side) if _firm_id(it) == setoff.counterparty]
-    accounts = [it for it in book.get_root_account().get_descendants() if _SIDES.get(it.GetType()) == setoff.side]
-    accounts = [it for it in accounts if it.GetCommodity().equal(clearing.GetCommodity())]
-    if not partners or not accounts:
+    if not partners:
         raise Error("ledger", f"no partner has the VAT id {setoff.counterparty}, with which there was a setoff")
-    objects = (it.instance for it in (accounts[0], clearing, amount, rate))
-    core.gncOwnerCreatePaymentLotSecs(partners[0].instance, None, *objects, noon, memo, setoff.number)
+    accounts = [it for it in _accounts(book, *_SIDES) if _SIDES[it.GetType()] == setoff.side]
+    accounts = [it for it in accounts if _currency(it) == currency and not it.GetPlaceholder()]
+    if len(accounts) != 1:
+        raise Error("ledger", f"invoice {setoff.number} with {setoff.counterparty} had a setoff, and is in no account. Post it again")
+    return max(partners, key=lambda it: it.GetCurrency().get_mnemonic() == currency), accounts[0]
+
+
+def _pay(setoff: Setoff, partner: Any, account: Any, invoice: Any, clearing: Any, time: datetime.datetime, memo: str) -> None:
+    amount = gnucash.GncNumeric(SIGN_OF_DEBT[setoff.side] * setoff.cents, 100)
+    rate = gnucash.GncNumeric(1)
+    # GnuCash pays in the partner's currency, which need not be that of its older invoices.
+    usual = partner.GetCurrency()
+    partner.SetCurrency(account.GetCommodity())
+    if invoice:
+        invoice.ApplyPayment(None, clearing, amount, rate, time, memo, setoff.number)
+    else:
+        objects = (it.instance for it in (account, clearing, amount, rate))
+        core.gncOwnerCreatePaymentLotSecs(partner.instance, None, *objects, time, memo, setoff.number)
+    partner.SetCurrency(usual)
+
+
+def _record(book: Any, clearing: Any, time: datetime.datetime, memo: str) -> None:
+    """A transaction without an amount, for a run that was booked by other means."""
+    transaction = gnucash.Transaction(book)
+    transaction.BeginEdit()
+    transaction.SetCurrency(clearing.GetCommodity())
+    transaction.SetDate(time.day, time.month, time.year)
+    transaction.SetDescription("Booked by hand")
+    split = gnucash.Split(book)
+    split.SetParent(transaction)
+    split.SetAccount(clearing)
+    split.SetMemo(memo)
+    transaction.CommitEdit()
 
 
 if __name__ == "__main__":

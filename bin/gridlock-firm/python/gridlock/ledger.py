@@ -13,44 +13,20 @@ import re
 import sys
 import tempfile
 import warnings
-from collections.abc import Callable, Iterable
-from dataclasses import asdict, dataclass
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager
+from dataclasses import asdict
 from pathlib import Path
-from typing import Any, Literal, Protocol
+from typing import Protocol
 
 from . import Error, Firm
+from .items import Accounts, Item, Json, Setoff, Side, due_date, plain
 
 __all__ = ["Item", "Ledger", "Setoff", "Side", "label", "last_run", "main", "plain", "sync"]
 
-Side = Literal["payable", "receivable"]
-_Json = dict[str, Any]
 _NOTE = "ledger.json"
-
-
-@dataclass(frozen=True)
-class Item:
-    """What is open on an invoice. A negative amount is a credit or a payment that is not allocated."""
-
-    side: Side
-    counterparty: str
-    number: str
-    amount_cents: int
-    currency: str
-    ledger_id: str = ""
-    name: str = ""
-    issued: datetime.date | None = None
-    due: datetime.date | None = None
-
-
-@dataclass(frozen=True)
-class Setoff:
-    """A payment to enter. It has no `ledger_id` if its invoice is no longer open."""
-
-    side: Side
-    counterparty: str
-    number: str
-    cents: int
-    ledger_id: str | None
+# What the program says of a ledger that may show a run of which it was not told.
+_ECHOES_OF_THE_QUESTION = {"may_be_booked", "shortfall", "refund"}
 
 
 class Ledger(Protocol):
@@ -62,7 +38,7 @@ class Ledger(Protocol):
     def book(self, run: int, date: datetime.date, setoffs: list[Setoff]) -> None:
         """Enters all of them and records the run, or does nothing at all. So too if that run or a later one is booked.
 
-        What exceeds an invoice goes to the partner's account, unallocated.
+        What exceeds an invoice goes to the partner's account, unallocated. A run that was booked by other means has no setoffs.
         """
 
 
@@ -77,47 +53,73 @@ def last_run(texts: Iterable[str | None]) -> int:
     return max((int(it[1]) for it in found if it), default=0)
 
 
-def plain(firm_id: str) -> str:
-    """An id without its spaces and punctuation."""
-    return "".join(filter(str.isalnum, firm_id)).upper()
+def sync(firm: Firm, ledger: Ledger, booked_through: int | None = None, as_stated: bool = False) -> Json:
+    """Sends, and then books. Gives the `saved` book, the runs that it has `booked`, `problems` for a person, and `notes`.
 
-
-def sync(firm: Firm, ledger: Ledger, booked_through: int | None = None) -> _Json:
-    """Sends, and then books. Gives the `saved` book, the runs that it has `booked`, and `problems` for a person.
-
-    `booked_through` is the last run that was booked by other means, and is remembered.
+    `booked_through` is the last run that was booked by other means, and is recorded in the ledger.
+    `as_stated` says that the ledger is up to date, as it does for `Firm.send`.
     """
+    report = _empty_report()
     note = firm.folder / _NOTE
     recorded, items = ledger.read()
-    stated = _read_note(note) if booked_through is None else booked_through
-    through = max(recorded, stated or 0)
-    if stated is None and (unknown := _with_setoffs(firm, through)):
-        runs = ", ".join(str(statement["run"]) for statement in unknown)
-        message = f"the ledger has no record of these runs, which may have been booked by hand: {runs}"
-        raise Error("say_what_is_booked", f"{message}. Give the last that was, or 0, as --booked-through")
-    if booked_through and booked_through > max(firm.status()["statements"], default=0):
-        raise Error("not_published", f"there is no statement of run {booked_through} or later")
-    if booked_through is not None or stated is None:
-        _write_note(note, stated or 0)
+    if booked_through is not None:
+        if booked_through > recorded and booked_through > max(firm.status()["statements"], default=0):
+            raise Error("not_published", f"there is no statement of run {booked_through} or later")
+        _write_note(note, booked_through)
+    answer = _read_note(note)
+    through = max(recorded, booked_through or 0)
+    if answer and answer > through and _still_shows(firm, items, through, answer):
+        through = answer
 
     # Booking takes time only if there was a setoff, so it comes after the last word with the servers.
-    report: _Json = {"saved": None, "booked": [], "problems": []}
-    try:
-        sent = _send(firm, items, through)
-        report["saved"] = sent.get("saved")
-        report["problems"] += _problems(sent, items)
-    except Error as error:
-        report["problems"].append({"code": error.code, "message": str(error)})
-    try:
-        for statement in _with_setoffs(firm, through):
+    with _reported(report):
+        _send(firm, items, through, as_stated, report)
+    with _reported(report):
+        statements = _with_setoffs(firm, through)
+        if through > recorded:
+            ledger.book(through, datetime.date.today(), [])
+        is_answered = booked_through == through
+        is_known = answer is not None and answer <= through
+        for statement in statements:
+            last, items = ledger.read()
             run = statement["run"]
+            if last >= run:
+                continue
+            accounts = Accounts(items, firm.run("contact"))
+            if not is_answered and (not is_known or accounts.may_show_some(statement)):
+                report["problems"] = [it for it in report["problems"] if it["code"] not in _ECHOES_OF_THE_QUESTION]
+                runs = ", ".join(str(it["run"]) for it in statements if it["run"] >= run)
+                message = f"the ledger has no record of these runs, which may have been booked by hand: {runs}"
+                raise Error("say_what_is_booked", f"{message}. Give the last that was, or else {last}, as --booked-through")
             if statement.get("incomplete"):
                 raise Error("incomplete", f"the statement of run {run} may lack some setoffs. Book it by hand, and give --booked-through {run}")
-            ledger.book(run, datetime.date.fromisoformat(statement["date"]), _setoffs(statement, items))
+            ledger.book(run, datetime.date.fromisoformat(statement["date"]), accounts.setoffs(statement))
             report["booked"].append(run)
+        if answer is None:
+            _write_note(note, 0)
+    return report
+
+
+def _still_shows(firm: Firm, items: list[Item], recorded: int, answer: int) -> bool:
+    """Whether the amounts bear out an earlier answer that the ledger has no record of. A restored backup's do not."""
+    try:
+        statements = _with_setoffs(firm, recorded)
+    except Error:
+        return False
+    accounts = Accounts(items, firm.run("contact"))
+    return all(accounts.may_show_all(it) for it in statements if it["run"] <= answer)
+
+
+def _empty_report() -> Json:
+    return {"saved": None, "booked": [], "problems": [], "notes": []}
+
+
+@contextmanager
+def _reported(report: Json) -> Iterator[None]:
+    try:
+        yield
     except Error as error:
         report["problems"].append({"code": error.code, "message": str(error)})
-    return report
 
 
 def _read_note(note: Path) -> int | None:
@@ -140,57 +142,48 @@ def _write_note(note: Path, booked_through: int) -> None:
     os.replace(file.name, note)
 
 
-def _with_setoffs(firm: Firm, after: int) -> list[_Json]:
+def _with_setoffs(firm: Firm, after: int) -> list[Json]:
     return [it for it in firm.statements(after) if any(row["setoff_cents"] for row in it["invoices"])]
 
 
-def _send(firm: Firm, items: list[Item], booked_through: int) -> _Json:
+def _send(firm: Firm, items: list[Item], booked_through: int, as_stated: bool, report: Json) -> None:
+    # This asks the servers, so it is done whatever the items are.
+    drop_out_days = firm.choose()["choices"]["days_before_paying"] or 0
+    today = datetime.date.today()
     # With this row, a list without invoices is not taken for a mistake.
     mark = Item("payable", "Gridlock", label(booked_through), 0, "")
+    rows = [{**asdict(it), "due": due_date(it, today, drop_out_days)} for it in [*items, mark]]
+    for row in rows:
+        del row["instalments"]
     # One bad row must not keep paid invoices in the book. It takes part again once it is mended.
-    return dict(firm.send(map(asdict, [*items, mark]), booked_through, despite_errors=True))
-
-
-def _problems(sent: _Json, items: list[Item]) -> list[_Json]:
-    problems = [{"code": it["code"], "message": it["message"]} for it in sent.get("held_back", [])]
-    problems += [{"code": "refund", "message": it["message"]} for it in sent.get("refunds", [])]
+    sent = firm.send(rows, booked_through, despite_errors=True, as_stated=as_stated)
+    report["saved"] = sent.get("saved")
+    report["problems"] += [{"code": it["code"], "message": it["message"]} for it in sent.get("held_back", [])]
+    report["problems"] += [{"code": "refund", "message": it["message"]} for it in sent.get("refunds", [])]
     item_in_line = dict(enumerate(items, start=2))
     for finding in sent.get("findings", []):
-        if finding["severity"] == "error":
-            item = item_in_line.get(finding["line"])
-            subject = f"{item.number or item.ledger_id} with {item.counterparty} is left out: " if item else ""
-            problems.append({"code": finding["code"], "message": subject + finding["message"]})
-    return problems
-
-
-def _setoffs(statement: _Json, items: list[Item]) -> list[Setoff]:
-    invoices = [it for it in items if it.amount_cents > 0]
-    by_number = {(it.side, plain(it.counterparty), it.number): it for it in invoices}
-    by_id = {(it.side, it.ledger_id): it for it in invoices}
-    setoffs = []
-    for row in statement["invoices"]:
-        if row["setoff_cents"]:
-            key = (row["side"], row["counterparty"], row["number"])
-            item = by_number.get(key) or by_id.get((row["side"], row.get("ledger_id")))
-            # The program may have respelt one of the two. If both differ, the ledger has used the id again.
-            if item and plain(item.counterparty) != row["counterparty"] and item.number != row["number"]:
-                item = None
-            setoffs.append(Setoff(*key, row["setoff_cents"], item.ledger_id if item else None))
-    return setoffs
+        if finding["severity"] == "note":
+            continue
+        item = item_in_line.get(finding["line"]) if finding["severity"] == "error" else None
+        subject = f"{item.number or item.ledger_id} with {item.counterparty} is left out: " if item else ""
+        # Every firm has partners that are no members, and debts that the cooperative cannot clear.
+        is_ordinary = finding["severity"] == "left_out" or finding["code"] == "partner_not_enrolled"
+        report["notes" if is_ordinary else "problems"].append({"code": finding["code"], "message": subject + finding["message"]})
 
 
 def main(parser: argparse.ArgumentParser, connect: Callable[[argparse.Namespace], Ledger]) -> None:
     """A connector's command line. It exits with 1 if a person is needed."""
     parser.add_argument("--dir", type=Path, default="firm", help="the firm's folder (default: firm)")
-    parser.add_argument("--booked-through", type=int, metavar="RUN", help="the last run that was booked by hand, or 0. It is remembered")
+    parser.add_argument("--booked-through", type=int, metavar="RUN", help="the last run that was booked by hand, or 0. Give it once")
+    parser.add_argument("--as-stated", action="store_true", help="say that the ledger is up to date, for invoices that came back")
     parser.add_argument("--json", action="store_true", help="print the result as JSON")
     args = parser.parse_args()
-    report: _Json = {"saved": None, "booked": [], "problems": []}
+    report = _empty_report()
     with warnings.catch_warnings(record=True) as caught:
         try:
             if not args.dir.is_dir():
                 raise Error("no_firm", f"there is no firm in {args.dir}: give --dir, or run `gridlock-firm init`")
-            report = sync(Firm(args.dir), connect(args), args.booked_through)
+            report = sync(Firm(args.dir), connect(args), args.booked_through, args.as_stated)
         except Error as error:
             report["problems"].append({"code": error.code, "message": str(error)})
         except OSError as error:
@@ -205,6 +198,8 @@ def main(parser: argparse.ArgumentParser, connect: Callable[[argparse.Namespace]
             print(f"Saved for run {report['saved']['run']}.")
         for run in report["booked"]:
             print(f"Booked run {run}.")
+        for note in report["notes"]:
+            print(f"Note: {note['message']}")
         for problem in report["problems"]:
             print(f"Gridlock needs your attention: {problem['message']}", file=sys.stderr)
     sys.exit(bool(report["problems"]))

@@ -4,19 +4,23 @@ from __future__ import annotations
 
 import argparse
 import datetime
-from collections import Counter
 from collections.abc import Callable
+from contextlib import suppress
 from decimal import Decimal
 from pathlib import Path
 from typing import Any, TypeVar
 
 from . import Error
-from .ledger import Item, Setoff, Side, label, last_run, main, plain
+from .items import SIGN_OF_DEBT, Item, Setoff, Side, check_booking, plain, to_send
+from .ledger import label, last_run, main
 
 JOURNAL = "GRIDLOCK"
 _T = TypeVar("_T")
 _SIDES: dict[str, Side] = {"in": "payable", "out": "receivable"}
-_SIGN_OF_DEBT = {"payable": -1, "receivable": 1}
+
+
+class _BookedAlready(Exception):
+    """Rolls a booking back."""
 
 
 class Tryton:
@@ -45,13 +49,15 @@ class Tryton:
             if not journals:
                 raise Error("ledger", f"Tryton needs a general journal with the code {JOURNAL}")
             self._company = companies[0].id
+            self._currency: str = companies[0].currency.code
             self._journal = journals[0].id
 
     def read(self) -> tuple[int, list[Item]]:
         return self._in_a_transaction(self._read, readonly=True)
 
     def book(self, run: int, date: datetime.date, setoffs: list[Setoff]) -> None:
-        self._in_a_transaction(lambda: self._book(run, date, setoffs))
+        with suppress(_BookedAlready):
+            self._in_a_transaction(lambda: self._book(run, date, setoffs))
 
     def _in_a_transaction(self, work: Callable[[], _T], **options: Any) -> _T:
         from trytond.backend import DatabaseOperationalError
@@ -77,34 +83,42 @@ class Tryton:
     def _read(self) -> tuple[int, list[Item]]:
         last = self._last_run()
         invoices = self._invoices([("state", "=", "posted")])
-        return last, [_item(it) for it in invoices if _can_be_set_off(it)] + self._unallocated(invoices)
+        allocated = {line for invoice in invoices for line in _open_lines(invoice)}
+        others = [item for line, item in self._partners_lines().items() if line not in allocated]
+        return last, to_send(map(_item, filter(_can_be_set_off, invoices)), others)
 
     def _book(self, run: int, date: datetime.date, setoffs: list[Setoff]) -> None:
         Move = self._pool.get("account.move")
         Invoice = self._pool.get("account.invoice")
         Line = self._pool.get("account.move.line")
+        # SQLite ignores this lock, and takes its own at the first write. So nothing is decided before that.
         Move.lock()
-        if self._last_run() >= run:
-            return
         move = self._new_move(date, label(run))
-        lines = []
+        if self._last_run(but=move) >= run:
+            raise _BookedAlready
+        before = self._partners_lines()
+        # Tryton posts no move without a line.
+        lines = [] if setoffs else [Line(move=move, account=self._any_account(), debit=0, credit=0)]
         payments = {}
         for setoff in setoffs:
             invoice = self._invoice_of(setoff)
-            allocated = min(setoff.cents, max(0, _open_cents(invoice))) if invoice else 0
-            if invoice and allocated:
-                lines.append(self._line(move, setoff, allocated, invoice.party, invoice.account))
+            is_open = invoice and setoff.ledger_id and invoice.state == "posted" and invoice not in payments
+            allocated = min(setoff.cents, max(0, _open_cents(invoice))) if is_open else 0
+            party = invoice.party if invoice else self._party(setoff.counterparty)
+            account = invoice.account if invoice else getattr(party, f"account_{setoff.side}_used")
+            if allocated:
+                lines.append(self._line(move, setoff, allocated, party, account))
                 payments[invoice] = [lines[-1]]
             if allocated < setoff.cents:
-                party = invoice.party if invoice else self._party(setoff.counterparty)
-                account = getattr(party, f"account_{setoff.side}_used")
                 lines.append(self._line(move, setoff, setoff.cents - allocated, party, account))
         Line.save(lines)
         Move.post(Move.browse([move]))
+        Invoice.remove_payment_lines([line for invoice in payments for line in _cancelled_payments(invoice)])
         Invoice.add_payment_lines(payments)
         if settled := [it for it in Invoice.browse(list(payments)) if not _open_cents(it)]:
             Line.reconcile(*map(_open_lines, settled))
             Invoice.process(Invoice.browse(settled))
+        check_booking(before.values(), self._partners_lines().values(), setoffs, self._currency)
 
     def _search(self, model: str, domain: list[Any]) -> list[Any]:
         return list(self._pool.get(model).search(domain))
@@ -112,36 +126,40 @@ class Tryton:
     def _invoices(self, domain: list[Any]) -> list[Any]:
         return self._search("account.invoice", [("company", "=", self._company), *domain])
 
-    def _last_run(self) -> int:
+    def _last_run(self, but: Any = None) -> int:
+        """A move that was cancelled does not count, nor does the copy that cancels it."""
         moves = self._search("account.move", [("company", "=", self._company), ("journal.code", "=", JOURNAL)])
-        return last_run(move.description for move in moves)
+        cancelled = {it for move in moves if move.origin in moves for it in (move, move.origin)}
+        return last_run(move.description for move in moves if move != but and move not in cancelled)
 
-    def _unallocated(self, invoices: list[Any]) -> list[Item]:
-        """For each partner, by how much the lines that belong to no invoice lower its account."""
-        allocated = {line for invoice in invoices for line in _open_lines(invoice)}
-        currency = self._pool.get("company.company")(self._company).currency.code
-        items = []
+    def _partners_lines(self) -> dict[Any, Item]:
+        """All that are not reconciled."""
+        items = {}
         for side in _SIDES.values():
             domain = [("account.company", "=", self._company), (f"account.type.{side}", "=", True), ("reconciliation", "=", None)]
-            cents: Counter[str] = Counter()
             for line in self._search("account.move.line", domain):
-                if line not in allocated and line.party and line.party.tax_identifier:
-                    cents[line.party.tax_identifier.code] += _SIGN_OF_DEBT[side] * round(100 * (line.debit - line.credit))
-            items += [Item(side, partner, "", sum_, currency) for partner, sum_ in cents.items() if sum_ < 0]
+                if line.party and (partner := _firm_id(line.party)):
+                    items[line] = Item(side, partner, "", SIGN_OF_DEBT[side] * round(100 * (line.debit - line.credit)), self._currency)
         return items
 
     def _invoice_of(self, setoff: Setoff) -> Any:
-        found = self._invoices([("number", "=", setoff.ledger_id), ("state", "=", "posted")]) if setoff.ledger_id else []
+        """Each year's numbers may start at 1, so several may have its id."""
+        number = setoff.ledger_id or setoff.former_id
+        found = self._invoices([("number", "=", number), ("state", "in", ["posted", "paid"])]) if number else []
         found = [it for it in found if _SIDES[it.type] == setoff.side and it.total_amount > 0 and _can_be_set_off(it)]
-        if len(found) > 1:
-            # Each year's numbers may start at 1.
-            found = [it for it in found if (plain(_item(it).counterparty), _item(it).number) == (setoff.counterparty, setoff.number)]
-        return found[0] if found else None
+        found = [it for it in found if _firm_id(it.party) == plain(setoff.counterparty)]
+        return max(found, key=lambda it: (_item(it).number == setoff.number, it.state == "posted"), default=None)
 
     def _party(self, firm_id: str) -> Any:
-        for party in self._search("party.party", [("identifiers.code", "=", firm_id), ("active", "in", [True, False])]):
-            return party
+        for is_active in True, False:
+            for party in self._search("party.party", [("tax_identifier", "!=", None), ("active", "=", is_active)]):
+                if _firm_id(party) == plain(firm_id):
+                    return party
         raise Error("ledger", f"no party has the identifier {firm_id}, with which there was a setoff")
+
+    def _any_account(self) -> Any:
+        domain = [("company", "=", self._company), ("type", "!=", None), ("closed", "!=", True), ("party_required", "=", False)]
+        return self._search("account.account", domain)[0]
 
     def _new_move(self, date: datetime.date, description: str) -> Any:
         """It is of today if the statement's period has been closed."""
@@ -154,7 +172,7 @@ class Tryton:
         return move
 
     def _line(self, move: Any, setoff: Setoff, cents: int, party: Any, account: Any) -> Any:
-        debit = Decimal(-_SIGN_OF_DEBT[setoff.side] * cents) / 100
+        debit = Decimal(-SIGN_OF_DEBT[setoff.side] * cents) / 100
         return self._pool.get("account.move.line")(
             move=move,
             account=account,
@@ -163,6 +181,22 @@ class Tryton:
             credit=max(-debit, Decimal(0)),
             description=f"Setoff of {setoff.number}",
         )
+
+
+def _firm_id(party: Any) -> str:
+    """Its VAT id, or else its tax identifier. Tryton keeps national kinds of VAT id without their country."""
+    from stdnum import vatin
+    from stdnum.eu.vat import MEMBER_STATES
+
+    for identifier in party.identifiers:
+        if identifier.type == "eu_vat":
+            return plain(identifier.code)
+    if not (identifier := party.tax_identifier):
+        return ""
+    country = identifier.type[:2].upper()
+    with_country = country + identifier.code.removeprefix(country)
+    is_a_vat_id = country.lower() in {*MEMBER_STATES, "gb", "no"} and vatin.is_valid(with_country)
+    return plain(with_country if is_a_vat_id else identifier.code)
 
 
 def _can_be_set_off(invoice: Any) -> bool:
@@ -174,15 +208,20 @@ def _open_lines(invoice: Any) -> list[Any]:
     return [line for line in (*invoice.lines_to_pay, *invoice.payment_lines) if not line.reconciliation]
 
 
+def _cancelled_payments(invoice: Any) -> list[Any]:
+    """Tryton counts them against the invoice's amount, and would refuse a payment in their place."""
+    return [it for it in invoice.payment_lines if it.reconciliation and any(other.origin == it for other in it.reconciliation.lines)]
+
+
 def _open_cents(invoice: Any) -> int:
-    return _SIGN_OF_DEBT[_SIDES[invoice.type]] * int(100 * sum(line.debit - line.credit for line in _open_lines(invoice)))
+    return SIGN_OF_DEBT[_SIDES[invoice.type]] * int(100 * sum(line.debit - line.credit for line in _open_lines(invoice)))
 
 
 def _item(invoice: Any) -> Item:
     dates = [line.maturity_date for line in invoice.lines_to_pay if line.maturity_date and not line.reconciliation]
     return Item(
         side=_SIDES[invoice.type],
-        counterparty=invoice.party.tax_identifier.code,
+        counterparty=_firm_id(invoice.party),
         number=(invoice.reference if invoice.type == "in" else invoice.number) or "",
         amount_cents=int(100 * invoice.amount_to_pay),
         currency=invoice.currency.code,
@@ -190,6 +229,7 @@ def _item(invoice: Any) -> Item:
         name=invoice.party.name or "",
         issued=invoice.invoice_date,
         due=min(dates, default=None),
+        instalments=tuple(dates),
     )
 
 

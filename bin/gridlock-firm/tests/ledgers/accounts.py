@@ -28,6 +28,17 @@ def find(model, *domain):
     return Model.get(model).find(list(domain))
 
 
+def confirmed(action, *arguments):
+    """Says yes to Tryton's warnings, such as that a due date is past."""
+    from trytond.exceptions import UserWarning
+
+    try:
+        return action(*arguments)
+    except UserWarning as warning:
+        new("res.user.warning", user=Model.get("res.user")(config.get_config().user), name=warning.name, always=True)
+        return confirmed(action, *arguments)
+
+
 class Baker:
     """Keeps its accounts in Tryton."""
 
@@ -77,15 +88,18 @@ class Baker:
         (journal,) = find("account.journal", ("type", "=", "cash"))
         self.bank = new("account.invoice.payment.method", name="Bank", journal=journal, debit_account=cash, credit_account=cash)
 
-    def enter(self, cents, bill_number=None):
+    def enter(self, cents, bill_number=None, button="post", **values):
         """Gives the creditor's number."""
         invoice = Model.get("account.invoice")(type="in" if bill_number else "out")
         invoice.party = self.mill
         invoice.reference = bill_number
         invoice.invoice_date = ISSUED
         invoice.payment_term_date = DUE
+        for name, value in values.items():
+            setattr(invoice, name, value)
         invoice.lines.new(account=self.accounts["expense" if bill_number else "revenue"], quantity=1, unit_price=Decimal(cents) / 100)
-        invoice.click("post")
+        invoice.save()
+        confirmed(invoice.click, button)
         return bill_number or invoice.number
 
     def pay(self, debtor, number, cents):
@@ -97,6 +111,12 @@ class Baker:
         if wizard.state != "end":
             wizard.form.type = "partial"
             wizard.execute("pay")
+
+    def pay_on_account(self, cents):
+        move = Model.get("account.move")(journal=self.bank.journal, date=ISSUED)
+        move.lines.new(account=self.accounts["payable"], party=self.mill, debit=Decimal(cents) / 100)
+        move.lines.new(account=self.accounts["cash"], credit=Decimal(cents) / 100)
+        move.click("post")
 
     def invoices(self):
         posted = find("account.invoice", ("state", "=", "posted"))
@@ -110,14 +130,19 @@ class Baker:
         self.mill.reload()
         return {BAKER: -int(100 * self.mill.payable), MILL: int(100 * self.mill.receivable)}
 
-    def import_statement(self, file, file_format):
-        """Gives each line's reference, if it has found its invoice."""
+    def read_statement(self, file, file_format):
         wizard = Wizard("account.statement.import")
         wizard.form.file_ = file.read_bytes()
         wizard.form.file_format = file_format
         wizard.execute("import_")
-        (statement,) = find("account.statement", ("state", "=", "draft"))
-        for button in "apply_rules", "validate_statement", "post":
+        statement = max(find("account.statement", ("state", "=", "draft")), key=lambda it: it.id)
+        statement.click("apply_rules")
+        return statement
+
+    def import_statement(self, file, file_format):
+        """Gives each line's reference, if it has found its invoice."""
+        statement = self.read_statement(file, file_format)
+        for button in "validate_statement", "post":
             statement.click(button)
         return sorted(line.number for line in statement.lines if line.related_to)
 
@@ -133,11 +158,7 @@ class Mill:
         with self.open(gnucash.SessionOpenMode.SESSION_NEW_STORE) as book:
             euro = book.get_table().lookup("CURRENCY", "EUR")
             for name in "RECEIVABLE", "PAYABLE", "INCOME", "EXPENSE", "BANK", "Gridlock":
-                account = gnucash.Account(book)
-                account.SetName(name)
-                account.SetType(getattr(gnucash, f"ACCT_TYPE_{name}", gnucash.ACCT_TYPE_BANK))
-                account.SetCommodity(euro)
-                book.get_root_account().append_child(account)
+                add_account(book.get_root_account(), name, name if name.isupper() else "BANK")
             for role in business.Customer, business.Vendor:
                 role(book, "000001", euro, "Baker").SetNotes("Delivers at five.\nVAT ID: DE 136 695 976")
 
@@ -191,6 +212,16 @@ class Mill:
         with self.open():
             assert in_cents(self.account("Gridlock").GetBalance()) == 0
             return {BAKER: in_cents(self.account("RECEIVABLE").GetBalance()), MILL: -in_cents(self.account("PAYABLE").GetBalance())}
+
+
+def add_account(parent, name, kind):
+    book = parent.get_book()
+    account = gnucash.Account(book)
+    account.SetName(name)
+    account.SetType(getattr(gnucash, f"ACCT_TYPE_{kind}"))
+    account.SetCommodity(book.get_table().lookup("CURRENCY", "EUR"))
+    parent.append_child(account)
+    return account
 
 
 def in_cents(amount):

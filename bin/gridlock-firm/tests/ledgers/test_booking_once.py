@@ -1,0 +1,191 @@
+"""Each setoff is booked once, on its own partner, account and currency."""
+
+import fcntl
+import os
+import shutil
+from dataclasses import replace
+from pathlib import Path
+from unittest.mock import patch
+
+import gnucash
+import gridlock
+import killed
+from accounts import BAKER, ISSUED, MILL, Wizard, add_account, business, confirmed, find, new
+from gridlock.gnucash import GnuCash
+from gridlock.ledger import Setoff
+from gridlock.tryton import Tryton
+from two_firms import TwoFirms, known_bug, undone
+
+
+class BookingOnce(TwoFirms):
+    def setUp(self):
+        """Run 1 has set off all 300 of a sale, and 300 of a bill of 500."""
+        super().setUp()
+        self.found()
+        self.bill = self.trade(500, "7")
+        self.before_the_sale = self.baker.file.read_bytes()
+        self.sale = self.trade(300)
+        self.assertEqual(self.connect(self.both), [])
+        self.assertEqual(self.night(), 300)
+
+    def setoffs(self, ledger):
+        return [Setoff(it.side, it.counterparty, it.number, 300, it.ledger_id) for it in ledger.read()[1]]
+
+    def book_by_hand(self, firm):
+        for key in self.bill, self.sale:
+            firm.pay(*key, 300)
+
+    def statement(self):
+        self.firm(BAKER).run("statement", out=self.folder / "run.xml")
+        return self.folder / "run.xml", "camt_053_001"
+
+    def test_a_call_that_another_overtakes_books_nothing(self):
+        ledger = Tryton(self.baker.config, "baker")
+        new_move = ledger._new_move
+
+        def overtaken(*arguments):
+            self.assertEqual(self.connect([self.baker]), [])
+            return new_move(*arguments)
+
+        with patch.object(ledger, "_new_move", overtaken):
+            ledger.book(1, ISSUED, self.setoffs(ledger))
+        self.check(self.baker)
+        self.assertEqual(len(find("account.move", ("journal.code", "=", "GRIDLOCK"))), 1)
+
+    def test_another_customers_invoice_with_the_same_number_is_left_alone(self):
+        self.baker.file.write_bytes(self.before_the_sale)
+        hotel = new("party.party", name="Hotel")
+        new("party.identifier", party=hotel, type="eu_vat", code="DE526003832")
+        self.assertEqual(self.baker.enter(800, party=hotel), self.sale[1])
+        self.connect([self.baker], "--booked-through=0")
+        hotel.reload()
+        self.assertEqual((hotel.receivable, self.baker.debts()), (8, {BAKER: 200, MILL: -300}))
+
+    def test_a_partners_currency_does_not_matter(self):
+        with self.mill.open() as book:
+            book.CustomerLookupByID("000001").SetCurrency(book.get_table().lookup("CURRENCY", "CHF"))
+        self.assertEqual(self.connect([self.mill]), [])
+        self.check(self.mill)
+        with self.mill.open() as book:
+            self.assertEqual(book.CustomerLookupByID("000001").GetCurrency().get_mnemonic(), "CHF")
+
+    def test_a_setoff_on_a_paid_invoice_goes_to_its_own_partner_and_account(self):
+        self.pay(self.bill, 500)
+        with self.mill.open() as book:
+            business.Customer(book, "2", book.get_table().lookup("CURRENCY", "CHF"), "Baker, francs").SetNotes(f"VAT ID: {BAKER}")
+            heading = add_account(book.get_root_account(), "Debtors", "RECEIVABLE")
+            heading.SetPlaceholder(True)
+            heading.append_child(self.mill.account("RECEIVABLE"))
+        self.assertEqual(self.connect([self.mill]), ["refund"])
+        self.check(self.mill)
+
+    def test_a_booking_that_moves_a_balance_wrongly_changes_nothing(self):
+        self.open = {self.bill: 500, self.sale: 300}
+        line, pay = Tryton._line, gridlock.gnucash._pay
+        self.enterContext(patch.object(Tryton, "_line", lambda it, move, setoff, cents, *rest: line(it, move, setoff, cents - 1, *rest)))
+        self.enterContext(patch("gridlock.gnucash._pay", lambda setoff, *rest: pay(replace(setoff, cents=299), *rest)))
+        for firm, ledger in (self.baker, Tryton(self.baker.config, "baker")), (self.mill, GnuCash(self.mill.file)):
+            with self.assertRaisesRegex(gridlock.Error, "nothing was booked"):
+                ledger.book(1, ISSUED, self.setoffs(ledger))
+            self.assertEqual(ledger.read()[0], 0)
+            self.check(firm)
+
+    def test_another_account_with_the_clearing_accounts_name_hides_no_run(self):
+        self.assertEqual(self.connect([self.mill]), [])
+        with self.mill.open() as book:
+            self.mill.account("BANK").append_child(self.mill.account("Gridlock"))
+            add_account(book.get_root_account(), "Gridlock", "EXPENSE")
+        self.assertEqual(self.connect([self.mill]), [])
+        self.check(self.mill)
+
+    def test_a_run_that_was_booked_by_hand_is_asked_about_once(self):
+        for firm in self.both:
+            self.book_by_hand(firm)
+        self.assertEqual(self.connect(self.both), ["say_what_is_booked"])
+        self.assertEqual(self.connect(self.both, "--booked-through=1"), [])
+        for firm in self.both:
+            (self.folder / firm.id / "ledger.json").unlink()
+        self.assertEqual(self.connect(self.both), [])
+        self.check(*self.both)
+
+    def test_so_is_one_that_was_imported_or_is_half_booked(self):
+        self.baker.import_statement(*self.statement())
+        self.mill.pay(*self.bill, 300)
+        for firm in self.both:
+            self.assertEqual(self.connect([firm]), ["say_what_is_booked"])
+        self.mill.pay(*self.sale, 300)
+        self.check(*self.both)
+
+    def test_a_paid_bill_leaves_the_book_while_the_question_is_open(self):
+        self.book_by_hand(self.mill)
+        self.trade(200)
+        self.assertEqual(self.connect(self.both), ["say_what_is_booked"])
+        self.mill.pay(*self.bill, 200)
+        self.assertEqual(self.connect([self.mill]), ["say_what_is_booked"])
+        self.assertEqual(self.night(), 0)
+        self.assertNotIn("7", [it["number"] for it in self.firm(MILL).statements(after=1)[0]["invoices"]])
+
+    def test_a_restored_backup_takes_back_the_word_that_a_run_is_booked(self):
+        with undone(*self.both):
+            for firm in self.both:
+                self.book_by_hand(firm)
+            self.assertEqual(self.connect(self.both, "--booked-through=1"), [])
+        for firm in self.both:
+            self.assertIn("say_what_is_booked", self.connect([firm]))
+        self.connect(self.both, "--booked-through=0")
+        self.check(*self.both)
+
+    def test_an_answer_that_only_the_folder_has_is_moved_into_the_ledger(self):
+        self.book_by_hand(self.mill)
+        (self.folder / MILL / "ledger.json").write_text('{"version": 1, "booked_through": 1}')
+        self.assertEqual(self.connect([self.mill]), [])
+        self.assertEqual(GnuCash(self.mill.file).read()[0], 1)
+        self.check(self.mill)
+
+    def test_a_cancelled_move_does_not_count_as_booked(self):
+        ledger = Tryton(self.baker.config, "baker")
+        ledger.book(1, ISSUED, [replace(it, cents=100) for it in self.setoffs(ledger)])
+        Wizard("account.move.cancel", find("account.move", ("journal.code", "=", "GRIDLOCK"))).execute("cancel")
+        self.assertEqual(self.connect([self.baker]), [])
+        self.check(self.baker)
+
+    def test_a_file_that_was_opened_after_a_killed_booking_is_left_alone(self):
+        ledger = GnuCash(self.mill.file)
+        setoffs = self.setoffs(ledger)
+        if not (child := os.fork()):
+            os.setpgid(0, 0)
+            with patch.object(shutil, "copyfile", lambda *_: killed.kill()):
+                ledger.book(1, ISSUED, setoffs)
+        self.assertTrue(os.WIFSIGNALED(os.waitpid(child, 0)[1]))
+        wait_for_connectors(self.mill.file.parent)
+        with self.mill.open(gnucash.SessionOpenMode.SESSION_BREAK_LOCK):
+            self.assertEqual(self.connect([self.mill]), ["in_use"])
+            self.assertTrue(Path(f"{self.mill.file}.LCK").exists())
+        self.assertEqual(self.connect([self.mill]), [])
+        self.check(self.mill)
+
+    def test_another_firms_statement_of_the_same_run_is_no_repeat(self):
+        """Tryton's rules remember the lines of all companies in a database."""
+        self.baker.import_statement(*self.statement())
+        self.firm(MILL).run("statement", out=self.folder / "other.xml")
+        other = self.baker.read_statement(self.folder / "other.xml", "camt_053_001")
+        self.assertEqual([it.amount for it in other.lines if it.number == "GL1-END"], [0])
+
+    def test_an_imported_setoff_finds_the_second_party_with_one_vat_id(self):
+        self.baker.import_statement(*self.statement())
+        branch = new("party.party", name="Mill, south")
+        confirmed(lambda: new("party.identifier", party=branch, type="eu_vat", code=MILL))
+        sale = (MILL, self.baker.enter(100, party=branch))
+        self.mill.enter(*sale, 100)
+        self.open[sale] = 100
+        self.assertEqual(self.connect([self.baker], "--booked-through=1") + self.connect([self.mill]), [])
+        self.assertEqual(self.night(), 100)
+        self.baker.import_statement(*self.statement())
+        with known_bug(self, "Tryton's rule takes the party that it took last"):
+            self.assertNotIn(sale, self.baker.remainders())
+
+
+def wait_for_connectors(folder):
+    descriptor = os.open(folder, os.O_RDONLY)
+    fcntl.flock(descriptor, fcntl.LOCK_EX)
+    os.close(descriptor)

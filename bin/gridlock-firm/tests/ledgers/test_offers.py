@@ -1,0 +1,97 @@
+"""Connectors offer what is open, and nothing else."""
+
+import datetime
+import json
+from decimal import Decimal
+
+import gnucash
+from accounts import BAKER, DUE, ISSUED, MILL, Model
+from gridlock.ledger import plain
+from two_firms import TwoFirms, undone
+
+
+class Offers(TwoFirms):
+    def test_a_bill_that_awaits_posting_hides_no_payment(self):
+        self.found()
+        self.trade(500, "7")
+        self.trade(500)
+        self.baker.pay_on_account(500)
+        self.baker.enter(900, "8", "validate_invoice")
+        self.assertEqual(self.connect(self.both), ["shortfall"])
+        self.assertEqual(self.night(), 0)
+
+    def test_a_payment_that_was_entered_in_a_register_keeps_its_bill_out(self):
+        self.found()
+        self.trade(500, "7")
+        self.trade(300)
+        with self.mill.open() as book:
+            payment = gnucash.Transaction(book)
+            payment.BeginEdit()
+            payment.SetCurrency(self.mill.account("BANK").GetCommodity())
+            payment.SetDate(ISSUED.day, ISSUED.month, ISSUED.year)
+            for account, cents in ("PAYABLE", 300), ("BANK", -300):
+                split = gnucash.Split(book)
+                split.SetParent(payment)
+                split.SetAccount(self.mill.account(account))
+                split.SetValue(gnucash.GncNumeric(cents, 100))
+                split.SetAmount(gnucash.GncNumeric(cents, 100))
+            payment.CommitEdit()
+        self.assertEqual(self.connect(self.both), ["warning"])
+        self.assertEqual(self.night(), 0)
+
+    def test_a_national_kind_of_vat_id_matches(self):
+        self.found()
+        (identifier,) = self.baker.mill.identifiers
+        identifier.type = "de_vat"
+        identifier.save()
+        self.assertEqual(identifier.code, MILL[2:])
+        self.trade(500, "7")
+        self.trade(300)
+        self.assertEqual(self.connect(self.both), [])
+        self.assertEqual(self.night(), 300)
+        self.assertEqual(self.connect(self.both), [])
+        self.check(*self.both)
+
+    def test_warnings_are_passed_on(self):
+        self.found()
+        with self.mill.open() as book:
+            book.CustomerLookupByID("000001").SetNotes(f"VAT ID: {BAKER[2:]}")
+            book.VendorLookupByID("000001").SetNotes("VAT ID: DE526003832")
+        self.trade(500, "7")
+        self.trade(300)
+        report = json.loads(self.start(self.mill).communicate()[0])
+        self.assertEqual([[it["code"] for it in report[kind]] for kind in ("problems", "notes")], [["no_country"], ["partner_not_enrolled"]])
+
+    def test_ids_are_spelt_as_the_program_spells_them(self):
+        self.found()
+        ids = ["gr 123456789", "BE123456789", "BE0123456789", "NO123456789MVA", "CHE-123.456.789 MWST", "CHE123456789TVA", "CHE123456789IVA", "GR12"]
+        self.firm(BAKER).send(dict(side="payable", counterparty=it, number=str(n), amount_cents=1) for n, it in enumerate(ids))
+        self.assertEqual(self.connect([self.mill]), [])
+        self.night()
+        spelt = {int(it["number"]): it["counterparty"] for it in self.firm(BAKER).statements()[0]["invoices"]}
+        self.assertEqual(spelt, dict(enumerate(map(plain, ids))))
+
+    def test_an_overdue_instalment_does_not_hide_one_that_is_due_tomorrow(self):
+        self.found_with_seven_servers()
+        term = Model.get("account.invoice.payment_term")(name="Half at once, half in 30 days")
+        term.lines.new(type="percent", ratio=Decimal("0.5")).relativedeltas.new(days=0)
+        term.lines.new(type="remainder").relativedeltas.new(days=30)
+        term.save()
+        for number, cents, first in ("7", 500, datetime.date.today() - datetime.timedelta(29)), ("8", 40, DUE):
+            self.baker.enter(cents, number, payment_term=term, payment_term_date=first)
+            self.mill.enter(BAKER, number, cents)
+            self.open[BAKER, number] = cents
+        self.trade(300)
+        self.connect(self.both)
+        self.assertEqual(self.night(), 40)
+
+    def test_a_firm_can_say_that_its_ledger_is_up_to_date(self):
+        self.found()
+        bill = self.trade(500, "7")
+        self.trade(300)
+        self.assertEqual(self.connect(self.both), [])
+        with undone(self.baker):
+            self.baker.pay(*bill, 400)
+            self.assertEqual(self.connect([self.baker]), [])
+        self.assertEqual(self.connect([self.baker], "--as-stated"), [])
+        self.assertEqual(self.night(), 300)
