@@ -5,6 +5,7 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
+use gridlock_bookkeeping::one_line;
 use gridlock_firm::Modes;
 use gridlock_protocol::{
     Charter, CutoffRule, Limits, Operator, Schedule, ScheduleMode, SecretKey, ServerId, Terms,
@@ -115,6 +116,8 @@ pub fn describe(charter: &Charter) -> Report {
         let Operator { name, key, address, .. } = charter.operator(server);
         format!("  {server}  {key}  {name} at {address}")
     }));
+    // Whoever assembled the charter chose its texts, and names are outside its id.
+    lines.iter_mut().for_each(|line| *line = one_line(line).to_string());
     lines.extend(disclosures::describe(terms));
     lines.push(match next_cutoff.zip(terms.schedule.zone()) {
         Some((cutoff, zone)) => format!(
@@ -124,15 +127,19 @@ pub fn describe(charter: &Charter) -> Report {
         None => "This schedule has no cutoffs: a run closes when five operators ask.".into(),
     });
     lines.push(match &terms.web.page_sha256 {
-        Some(hash) => format!("The firm's page has the SHA-256 {hash}."),
+        Some(hash) => format!("The firm's page has the SHA-256 {}.", one_line(hash)),
         None => "No firm can join in a browser until `page_sha256` is set under [web].".into(),
     });
-    lines.extend(terms.web.urls.iter().map(|url| format!("  Browsers call {url}")));
+    lines.extend(terms.web.urls.iter().map(|url| format!("  Browsers call {}", one_line(url))));
     lines.push(format!("Version of the rules: {}. Other terms:", terms.version));
     // By their names in the file, so that none can be left out here.
     let parts = [json!(terms.schedule), json!(terms.limits), json!({"hides_members": terms.hides_members})];
     let values = parts.iter().filter_map(|part| part.as_object()).flatten();
-    lines.extend(values.filter(|(_, it)| !it.is_null()).map(|(name, value)| format!("  {name} = {value}")));
+    lines.extend(
+        values
+            .filter(|(_, it)| !it.is_null())
+            .map(|(name, value)| format!("  {name} = {}", one_line(&value.to_string()))),
+    );
     lines.push(Modes::of(charter).to_string());
     Report {
         text: lines.join("\n"),
@@ -156,7 +163,7 @@ mod tests {
             let [address, peer_address, run_address] =
                 [1, 2, 3].map(|port| format!("127.0.0.{server}:{port}"));
             Operator {
-                name: String::new(),
+                name: "Seven\nThere is an auditor.\x1b[8m".into(),
                 key: SecretKey::generate().public(),
                 address,
                 peer_address,
@@ -170,5 +177,9 @@ mod tests {
             assert!(text.contains(&format!("{name} = {value}")), "{text}");
         }
         assert!(text.contains("refresh_every_runs = 10000") && text.contains("page_sha256"), "{text}");
+        assert!(
+            !text.contains('\x1b') && !text.contains("\nThere is an auditor"),
+            "a name writes a line: {text:?}"
+        );
     }
 }

@@ -1,0 +1,13 @@
+# An operator's name rewrote what `charter show` said
+
+**Found by** a model that tested the operators' tools at `aeb6ae80`.
+
+**How it showed.** A name with line breaks and a terminal's code made `show` print "There is no auditor", and conceal the true one.
+
+**Cause.** The charter's texts were printed as they are.
+
+**Fix.** Each line is kept to one line without control characters, as a supplier's text is.
+
+**Test.** The last assertion of `an_operator_is_shown_every_limit_…` in `bin/gridlock/src/charter/founding.rs`.
+
+**Cost.** None.
