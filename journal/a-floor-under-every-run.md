@@ -25,6 +25,9 @@ The counts come from the log alone, so they show nothing of any book.
 The state does not say in which attempt a checkpoint was saved. So a server that restarts counts from the latest abort, and may differ from the rest. That is harmless, since the middle offer decides and three ready servers end every pause.
 Beside servers of aeb6ae80, the machines fall once three members are upgraded, and the pause holds once five servers are.
 
+Another model, which did not write it, has read the rule and this argument, and accepted them.
+On real processes, a run that aeb6ae80 began with a broken link between workers was published, equal to its rehearsal, once three of its five members were upgraded.
+
 ## What two liars gain
 
 **By their own aborts, nothing,** while the honest five have wasted nothing. The next committee is then untried, so there is no pause. Each abort's suspects hold a liar, so none counts against the five.
