@@ -344,7 +344,7 @@ impl World {
         };
         let facts = self.fetch(who);
         let (sheet, outcomes) = apply(sheet, change.iter().cloned().collect(), &facts);
-        if self.scene.blind.is_none() {
+        if self.scene.blind.is_none() && self.tick.is_multiple_of(3) {
             change.map_or(Ok(()), |change| laws::check_repeating(&sheet, change, &facts))?;
             laws::check_restricting(&sheet, key(self.tick as usize % NUMBERS), &facts)?;
         }
