@@ -198,8 +198,9 @@ fn mistakes_are_shown_before_a_run_and_errors_have_codes() {
 
     let many: String = (0..100).map(|number| format!("payable,b,{number},1.00\n")).collect();
     workdir.send("A", &many, "").unwrap_err();
-    assert_eq!(workdir.error_of("firm send --dir A"), "over_quota");
-    assert_eq!(workdir.run("firm status --dir A").unwrap()["has_unsaved_changes"], true);
+    assert_eq!(workdir.error_of("firm send --dir A open.csv"), "over_quota");
+    assert_eq!(workdir.run("firm status --dir A").unwrap()["has_unsaved_changes"], false);
+    workdir.run("firm send --dir A").unwrap();
     workdir.run(&format!("firm init --dir C --id C {CHARTER}")).unwrap();
     assert_eq!(workdir.error_of("firm status --dir C"), "not_enrolled");
     workdir.run(&format!("firm init --dir not-A --id A {CHARTER}")).unwrap();
