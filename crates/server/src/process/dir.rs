@@ -146,11 +146,19 @@ impl ServerDir {
         let given = self.given_charter()?;
         let is_later =
             |stored: &Charter| stored.id() == given.id() && stored.amendments() > given.amendments();
+        Ok(self.stored_charter()?.filter(is_later).unwrap_or(given))
+    }
+
+    fn stored_charter(&self) -> Result<Option<Charter>, ServerError> {
         match Charter::load_of_any_age(&self.data(Data::Charter)) {
             Err(CharterError::Version(version)) => {
                 Err(ServerError::LaterRelease { path: self.data(Data::Charter), version })
             }
-            stored => Ok(stored.ok().filter(is_later).unwrap_or(given)),
+            stored => {
+                let is_intact =
+                    fs::read_to_string(self.data(Data::Charter)).is_ok_and(|text| is_intact(&text));
+                Ok(stored.ok().filter(|_| is_intact))
+            }
         }
     }
 
@@ -166,7 +174,7 @@ impl ServerDir {
         let path = self.data(Data::Charter);
         let partial = path.with_extension("partial");
         let store = || {
-            fs::write(&partial, charter.to_toml())?;
+            fs::write(&partial, with_checksum(&charter.to_toml()))?;
             File::open(&partial)?.sync_all()?;
             fs::rename(&partial, &path)?;
             File::open(self.data_path())?.sync_all()
@@ -322,6 +330,18 @@ fn at(path: &Path) -> impl FnOnce(io::Error) -> ServerError + use<> {
     |source| ServerError::File { path, source }
 }
 
+/// A charter's signatures leave its addresses out, so the stored one ends with this comment.
+const CHECKSUM: &str = "\n# checksum ";
+
+fn with_checksum(charter: &str) -> String {
+    format!("{charter}{CHECKSUM}{:016x}\n", xxhash_rust::xxh3::xxh3_64(charter.as_bytes()))
+}
+
+/// Releases before 0.2.0 wrote no checksum.
+fn is_intact(stored: &str) -> bool {
+    stored.rsplit_once(CHECKSUM).is_none_or(|(charter, _)| with_checksum(charter) == stored)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -338,5 +358,25 @@ mod tests {
         fs::remove_dir_all(dir.aside_path().join("0-log")).unwrap();
         set_aside(Data::Books);
         assert_eq!(fs::read_dir(dir.aside_path()).unwrap().count(), 2);
+    }
+
+    #[test]
+    fn a_stored_charter_with_a_wrong_bit_in_an_address_is_damaged() {
+        let folder = tempfile::tempdir().unwrap();
+        let dir = ServerDir::new(folder.path());
+        let charter =
+            gridlock_fixtures::charter(gridlock_protocol::Schedule::on_request(), Default::default());
+        dir.make_data_dir().and_then(|()| dir.store_charter(&charter)).unwrap();
+        let stored = fs::read_to_string(dir.data(Data::Charter)).unwrap();
+        let is_read = |text: &[u8]| {
+            fs::write(dir.data(Data::Charter), text).unwrap();
+            dir.stored_charter().unwrap().is_some()
+        };
+        assert!(is_read(stored.as_bytes()));
+        assert!(is_read(charter.to_toml().as_bytes()), "earlier releases wrote no checksum");
+        let address = &charter.operator(gridlock_protocol::ServerId::ALL[0]).peer_address;
+        let mut flipped = stored.clone().into_bytes();
+        flipped[stored.find(address).unwrap() + address.len() - 1] ^= 1;
+        assert!(!is_read(&flipped));
     }
 }
