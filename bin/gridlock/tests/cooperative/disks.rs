@@ -294,3 +294,20 @@ async fn a_server_whose_journal_of_votes_cannot_be_locked_exits_with_1() {
         crate::command(&cooperative.cluster.server_dir(server), "server run --dir .").output().unwrap();
     assert_eq!(ended.status.code(), Some(1), "{ended:?}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known bug: restarted servers give no statement while fewer than five are up")]
+async fn four_restarted_servers_give_out_a_published_statement() {
+    let cooperative = Cooperative::start(&Founding::default()).await;
+    let economy = triangle();
+    let books = Books::of(&economy);
+    let simulated = SimulatedFirms::everyone(&books);
+    cooperative.enrol_and_save(&simulated).await;
+    cooperative.clear(RunId::FIRST).await;
+    cooperative.until_all_seven_serve().await;
+    cooperative.cluster.kill(&ServerId::ALL);
+    ServerId::ALL[..4].iter().for_each(|&server| cooperative.cluster.start(server).unwrap());
+    let fetch = simulated.fetch(&cooperative.client, RunId::FIRST, |visit| _ = visit.outcome.unwrap());
+    let is_given = tokio::time::timeout(std::time::Duration::from_secs(15), fetch).await.is_ok();
+    assert!(is_given, "known bug: restarted servers give no statement while fewer than five are up");
+}
