@@ -12,4 +12,4 @@ We did not look for that one error, since the library does not say why it has fa
 
 **Cost.** About 11 s pass before the exit. A server whose journal is damaged in views that the others cannot finish now restarts until they can, where it used to wait.
 
-**Test.** `a_server_whose_journal_keeps_failing_to_open_stops_so_that_it_is_restarted`, in the simulator.
+**Test.** `a_server_whose_journal_keeps_failing_to_open_stops_so_that_it_is_restarted`, in the simulator. A second model read the fix, and accepted it.

@@ -11,4 +11,4 @@
 **Cost.** The first tries are still lost. After a slow spell, a liar can hold a query for as long as honest peers then needed.
 
 **Tests.** `a_new_disk_is_filled_over_a_thin_link` and `a_large_book_is_copied_over_a_thin_link` in the simulator, and those of `patience.rs`.
-Five tests in `voting.rs` made downloads fail by a delay of 11 s, and so by this bug. Their queries now fail by themselves after the same 10 s, and all else in them is unchanged.
+Five tests in `voting.rs` made downloads fail by a delay of 11 s, and so by this bug. Their queries now fail by themselves after the same 10 s, and all else in them is unchanged. A second model read that change, and accepted it.

@@ -20,6 +20,7 @@ A silent peer is given up at the usual limit, or at the next multiple of it.
 *Two liars cannot lengthen a wait.* With six peers alive the two largest needs are left out, with five the largest, and with four or fewer none. A silent peer is one of the two faulty.
 So the limit is at most an honest peer's need. *It grows when it must.* A book or block has three honest holders. If none of them answers in time, all three needs double, and so the limit does.
 *Safety does not depend on it.* Every answer is checked as before, and the transport could always delay one. Nothing new is voted on, applied or sent.
+A second model read this argument and the code, and accepted them.
 
 A need halves with each quick answer, down to four times what that took. For data only answers of 1 MiB count, since short ones say nothing of a link's width.
 **A wrong guess:** needs also halved after 8 times their length. The simulator then did not copy a large book at 40 s a piece. A copy lasts far longer than that, so the needs of the peers that were not being asked lapse in its middle. It is now 600 times.

@@ -87,3 +87,30 @@ fn a_large_book_is_copied_over_a_thin_link() {
         });
     }
 }
+
+/// One copy takes 8 s, and six at once take 48.
+#[test]
+fn a_link_that_has_proved_thin_is_not_filled_with_copies_of_the_same_blocks() {
+    without_runs(LIMITS, async |world| {
+        let [behind, ahead, ..] = ServerId::ALL;
+        let height = |server| world.api(server).unwrap().node.core.log.height();
+        world.start_all();
+        serving(world, &ServerId::ALL).await;
+        for server in ServerId::ALL {
+            world.disks(server)[0].lock().time_for_a_snapshot = Some(Duration::from_secs(3_600));
+        }
+        world.network_faults.lock().link_for_old_blocks = Some(Duration::from_secs(8).into());
+        let time_to_catch_up = async || {
+            world.network_faults.lock().cuts = ServerId::ALL.map(|peer| (peer, behind)).into();
+            world.rng.pause(20_000..20_001).await;
+            world.network_faults.lock().cuts.clear();
+            let began = world.rng.0.now();
+            let goal = height(ahead);
+            super::until(world, "the missed blocks", || height(behind) >= goal).await;
+            world.rng.0.since(began).as_secs()
+        };
+        time_to_catch_up().await;
+        let seconds = time_to_catch_up().await;
+        assert!((8..30).contains(&seconds), "{seconds} s");
+    });
+}

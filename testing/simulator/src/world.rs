@@ -87,6 +87,8 @@ pub struct NetworkFaults {
     pub time_for_a_block: Duration,
     /// How long a query for the contents of books is held up. It stands for a thin link.
     pub time_for_contents: Duration,
+    /// A link that long answers of blocks share. Each under way holds a reference, and alone it would take this long.
+    pub link_for_old_blocks: Option<Arc<Duration>>,
     pub loss_percent: u64,
 }
 
@@ -558,6 +560,13 @@ impl Transport<ServerId> for Wires {
             let delay = world.network_faults.lock().time_for_a_block;
             if is_for_blocks && !delay.is_zero() {
                 world.rng.0.sleep(delay).await;
+            }
+            let is_for_many = matches!(decode(&query), Ok(Query::Log(log::Query::Blocks { newest, above_view })) if newest.view > above_view + 4);
+            let link = world.network_faults.lock().link_for_old_blocks.clone();
+            if let Some(link) = link.filter(|_| is_for_many) {
+                for _ in 0..100 {
+                    world.rng.0.sleep(*link / 100 * (Arc::strong_count(&link) as u32 - 1)).await;
+                }
             }
             let delay = world.network_faults.lock().time_for_a_snapshot;
             if !delay.is_zero() && matches!(decode(&query), Ok(Query::Log(log::Query::Chunk { .. }))) {

@@ -205,11 +205,20 @@ impl BlockStore {
     }
 
     /// Asks one more peer every [`HEDGE`], until one delivers or all have failed.
+    ///
+    /// On a link that has proved thin, further copies of a long answer would only crowd it out. So each peer then has all
+    /// the extra time to itself.
     async fn fetch(&self, newest: BlockId, above_view: u64) -> Vec<Arc<Block>> {
         let (mut unasked, mut asked) = (self.env.peers.in_turn().into_iter(), FuturesUnordered::new());
         loop {
             asked.extend(unasked.next().map(|peer| self.fetch_from(peer, newest, above_view)));
-            match self.env.platform.within(HEDGE, asked.next()).await {
+            let is_for_many = newest.view > above_view + SERVERS as u64;
+            let extra = if is_for_many {
+                self.env.peers.time_for_data(FETCH_LIMIT) - FETCH_LIMIT
+            } else {
+                Duration::ZERO
+            };
+            match self.env.platform.within(HEDGE + extra, asked.next()).await {
                 Some(Some(blocks)) if !blocks.is_empty() => return blocks,
                 Some(None) => return Vec::new(),
                 _ => {}
