@@ -62,11 +62,15 @@ fn a_few_nights_with_workers() {
     play(|seed| assert!(trial(seed).1[0] > 0, "no worker has had a shard"), 0..4);
 }
 
+/// About half of all seeds get there, and any change to a server's timing changes which. All up to the first must replay.
 #[test]
 fn a_seed_in_which_workers_go_on_from_a_checkpoint_replays_exactly() {
-    let first @ (_, [_, resumed]) = trial(1);
-    assert!(resumed > 0);
-    assert_eq!(trial(1), first);
+    let replays_and_resumes = |seed| {
+        let first @ (_, [_, resumed]) = trial(seed);
+        assert_eq!(trial(seed), first);
+        resumed > 0
+    };
+    assert!((1..=16).any(replays_and_resumes));
 }
 
 #[test]
