@@ -32,6 +32,9 @@ pub struct Ranking {
     pub partners: Vec<Partner>,
     /// What could not be read, and so is not counted.
     pub errors: Vec<Finding>,
+    /// It is of the book, which lacks the invoices with contacts that have no id.
+    #[serde(skip)]
+    lacks_outsiders: bool,
 }
 
 #[derive(Default, Serialize)]
@@ -83,7 +86,8 @@ impl Inviter {
     }
 
     pub fn rank_book(&self, owed: &Owed) -> Ranking {
-        self.rank(owed.invoices.iter(), &owed.credit_cents, &HashMap::new())
+        let lacks_outsiders = self.settings.contacts.values().any(Option::is_none);
+        Ranking { lacks_outsiders, ..self.rank(owed.invoices.iter(), &owed.credit_cents, &HashMap::new()) }
     }
 
     fn import(&self, sources: &[Source], settings: &Settings) -> Import {
@@ -126,6 +130,7 @@ impl Inviter {
             knows_the_members: self.members.is_some(),
             partners,
             errors: Vec::new(),
+            lacks_outsiders: false,
         }
     }
 
@@ -168,7 +173,11 @@ impl Ranking {
     /// What a reader must know beside the figures.
     pub fn notes(&self) -> Vec<String> {
         let mut notes = Vec::new();
-        if self.partners.is_empty() {
+        if self.lacks_outsiders {
+            notes.push(
+                "Your book lacks the partners that you have marked as not a member. Give your files to rank them too.".into(),
+            );
+        } else if self.partners.is_empty() {
             notes.push("No invoice is open with a firm that is not a member.".into());
         } else if !self.knows_the_members {
             notes.push("No list of members is here, so all your partners are ranked.".into());

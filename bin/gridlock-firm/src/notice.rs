@@ -5,6 +5,7 @@
 use std::fmt::Write;
 
 use anyhow::{Context, Result, ensure};
+use encoding_rs::UTF_8;
 use gridlock_book::Side;
 use gridlock_bookkeeping::Money;
 use gridlock_protocol::{Charter, FirmId, Notice, ProvedLine, RunId, ServerId, decode, encode};
@@ -48,29 +49,34 @@ impl VerifiedNotice {
         })
     }
 
-    /// Whether a file claims to be one, perhaps below a greeting. Other firms choose text that is in an export or an
-    /// e-invoice, but there it can begin a line only inside quotes or markup.
+    /// Whether a file claims to be one, perhaps quoted or below a greeting. Other firms choose text that is in an export
+    /// or an e-invoice, but there it can begin a line only inside quotes or markup.
     pub fn is_meant(bytes: &[u8]) -> bool {
-        let text = str::from_utf8(bytes).unwrap_or_default().trim_start_matches('\u{feff}').trim_start();
-        let Some((above, below)) = text.split_once(TITLE) else { return false };
-        let is_a_greeting = above.trim_end_matches(' ').ends_with('\n')
-            && !above.starts_with(['<', '%'])
-            && above.matches('"').count().is_multiple_of(2);
-        above.is_empty() || (is_a_greeting && below.contains(PROOF))
+        let (text, ..) = UTF_8.decode(bytes);
+        let text = text.trim_start_matches(|c: char| c.is_whitespace() || c == '>');
+        let has_a_proof = text.split_once(PROOF).is_some_and(|(above, _)| {
+            above.trim_end_matches([' ', '\t', '>']).ends_with('\n')
+                && !above.starts_with(['<', '%'])
+                && !above.contains('\0')
+                && above.matches('"').count().is_multiple_of(2)
+        });
+        text.starts_with(TITLE) || has_a_proof
     }
 
     /// Checks a file. Only its spacing may have changed.
     pub fn read(charter: &Charter, bytes: &[u8]) -> Result<Self> {
         let read = || {
-            let text = String::from_utf8_lossy(bytes);
+            let (text, ..) = UTF_8.decode(bytes);
             let (words, proof) =
-                text.trim_start_matches('\u{feff}').rsplit_once(PROOF).context("it has no proof")?;
+                text.rsplit_once(PROOF).context("it has no proof, and may be no notice at all")?;
             ensure!(
                 words.trim_start().starts_with(TITLE) || !words.contains(TITLE),
                 "nothing proves the text above its title. Remove that text, and check it again"
             );
             let proof = hex::decode(String::from_iter(proof.split_whitespace())).ok();
-            let notice = proof.and_then(|proof| decode(&proof).ok()).context("its proof is damaged")?;
+            let notice = proof.and_then(|proof| decode(&proof).ok()).context(
+                "its proof is damaged, or there is text below it. Remove any such text, and check it again",
+            )?;
             let verified =
                 Self::new(charter, &notice).context(match notice.former_signers(charter).len() {
                     0 => "its proof does not hold under this charter",

@@ -1,6 +1,7 @@
 //! Two firms compare their open invoices with each other. No server takes part.
 
 use anyhow::{Result, ensure};
+use encoding_rs::UTF_8;
 use gridlock_book::{Invoice, Side, normalise_firm_id};
 use gridlock_bookkeeping::{Differences, MAX_FILE_BYTES, Money, kept_value};
 use gridlock_client::{Error, Owed};
@@ -44,12 +45,16 @@ struct Credits {
     their_cents: u64,
 }
 
-/// With every setoff taken off, so that both firms mean the same moment. Without the servers it is that of the last fetch.
-async fn open_with(session: &Session, partner: &str) -> Result<(Vec<Invoice>, [u64; 2], Option<RunId>)> {
+/// So that both firms mean the same moment. Without the servers it is that of the last fetch.
+async fn fetch(session: &Session) -> Result<()> {
     match session.firm.clone().with_timeout(BRIEFLY).fetch_statements().await {
-        Ok(_) | Err(Error::NoQuorum(_)) => {}
-        Err(error) => return Err(error.into()),
+        Ok(_) | Err(Error::NoQuorum(_)) => Ok(()),
+        Err(error) => Err(error.into()),
     }
+}
+
+/// With every setoff taken off.
+fn open_with(session: &Session, partner: &str) -> Result<(Vec<Invoice>, [u64; 2], Option<RunId>)> {
     let published = session.firm.gapless_through()?;
     let Owed { mut invoices, credit_cents } = session.firm.owed()?;
     invoices.retain(|it| normalise_firm_id(&it.counterparty) == partner);
@@ -60,7 +65,8 @@ async fn open_with(session: &Session, partner: &str) -> Result<(Vec<Invoice>, [u
 impl PartnerList {
     pub async fn for_partner(session: &Session, id: &str) -> Result<Self> {
         let (from, to) = (session.firm.id().to_string(), normalise_firm_id(id));
-        let (open, [payable, receivable], after_run) = open_with(session, &to).await?;
+        fetch(session).await?;
+        let (open, [payable, receivable], after_run) = open_with(session, &to)?;
         let mirrored = |invoice: Invoice| Invoice {
             side: if invoice.side == Side::Payable { Side::Receivable } else { Side::Payable },
             counterparty: from.clone(),
@@ -76,9 +82,16 @@ impl PartnerList {
         })
     }
 
+    /// Whether a file claims to be one. No file of invoices is JSON.
+    pub fn is_meant(bytes: &[u8]) -> bool {
+        let (text, ..) = UTF_8.decode(bytes);
+        text.trim_start().starts_with('{') && text.contains("\"from\"")
+    }
+
     /// The partner wrote it, so its texts are kept as those of any other file are.
     pub fn read(bytes: &[u8]) -> Option<Self> {
-        let mut list: Self = serde_json::from_slice(bytes.get(..MAX_FILE_BYTES).unwrap_or(bytes)).ok()?;
+        let (text, ..) = UTF_8.decode(bytes.get(..MAX_FILE_BYTES).unwrap_or(bytes));
+        let mut list: Self = serde_json::from_str(&text).ok()?;
         let invoices = list.invoices.iter_mut();
         let texts = invoices
             .flat_map(|it| [&mut it.counterparty, &mut it.number, &mut it.name, &mut it.issued, &mut it.due]);
@@ -91,14 +104,19 @@ impl PartnerList {
     /// With the firm's book.
     pub async fn compare(self, session: &Session) -> Result<Comparison> {
         self.check_id(session)?;
-        let (ours, credits, after_run) = open_with(session, &self.from).await?;
-        let is_current = self.after_run == after_run;
+        fetch(session).await?;
+        self.compare_as_fetched(session)
+    }
+
+    /// The same without the network.
+    pub fn compare_as_fetched(self, session: &Session) -> Result<Comparison> {
+        let (ours, credits, _) = open_with(session, &self.from)?;
         let theirs = self.credit_cents.unwrap_or(credits);
         let of_side =
             |side| Credits { side, your_cents: credits[side as usize], their_cents: theirs[side as usize] };
         let credits_differ =
             Side::BOTH.into_iter().map(of_side).filter(|it| it.your_cents != it.their_cents).collect();
-        Ok(Comparison { is_current, credits_differ, ..self.compare_with(session, ours)? })
+        Ok(Comparison { credits_differ, ..self.compare_with(session, ours)? })
     }
 
     fn check_id(&self, session: &Session) -> Result<()> {
@@ -114,7 +132,7 @@ impl PartnerList {
         let mut found = Differences::between(ours, self.invoices);
         Ok(Comparison {
             counterparty: self.from,
-            is_current: true,
+            is_current: self.after_run == session.firm.gapless_through()?,
             number_differs: found.take_renumbered(),
             agreed: found.agreed,
             amount_differs: found.changed,

@@ -3,7 +3,7 @@
 use gridlock_book::Side;
 use gridlock_bookkeeping::Money;
 use gridlock_client::rules::{Files, Reason};
-use gridlock_client::{Error, HeldBack, Refund, Sent, UnbookedSetoff};
+use gridlock_client::{Error, HeldBack, Refund, UnbookedSetoff};
 use gridlock_protocol::{RunId, Saved};
 use serde_json::{Value, json};
 
@@ -39,14 +39,13 @@ pub fn describe_unreadable(runs: &[RunId]) -> Option<String> {
     })
 }
 
-/// What there is to say of the book that a sending has replaced.
-pub fn describe_book_before(sent: &Sent) -> Option<String> {
-    let words = if sent.is_a_fresh_start {
-        Some(FRESH_START)
-    } else {
-        sent.was_from_elsewhere.then_some(FROM_ELSEWHERE)
-    };
-    words.map(str::to_owned)
+/// An export may be from before the booking, so its own `row` counts if that says less than a person has `said`.
+pub fn describe_overruled(row: Option<u64>, said: Option<u64>) -> Option<String> {
+    let (row, said) = row.zip(said).filter(|(row, said)| row < said)?;
+    Some(format!(
+        "your files have a row `Gridlock run {row}`, so they count as booked through run {row} and not {said}. If \
+         run {said} is booked, change or remove that row, and export again"
+    ))
 }
 
 /// A sentence for each export that is left out for a newer one.
@@ -121,17 +120,10 @@ pub fn setoffs(all: &[UnbookedSetoff], currency: &str) -> Value {
 }
 
 pub fn describe_doubt(run: RunId) -> String {
-    doubt(run, &format!("send your export with `--booked-through {run}`"))
-}
-
-pub fn describe_doubt_on_the_page(run: RunId) -> String {
-    doubt(run, "choose that run when you send your next export")
-}
-
-fn doubt(run: RunId, how_to_say: &str) -> String {
     format!(
         "Your export does not tell whether run {run} is booked, or its invoices were paid as well. Book it if you have \
-         not, and say so: {how_to_say}, or keep a row `Gridlock run {run}` in your accounts."
+         not, and say so: send your export with `--booked-through {run}`, or keep a row `Gridlock run {run}` in \
+         your accounts."
     )
 }
 

@@ -205,13 +205,9 @@ impl Send {
         }
     }
 
-    /// An export may be from before the booking, so its own row counts if that says less. The option is then refused.
+    /// The option is refused if a row of the files says less.
     fn overruled(&self, import: &Import) -> Option<Failure> {
-        let (row, said) = import.booked_through.zip(self.booked_through).filter(|(row, said)| row < said)?;
-        let message = format!(
-            "your files have a row `Gridlock run {row}`, so they count as booked through run {row} and not {said}. If \
-             run {said} is booked, change or remove that row, and export again"
-        );
+        let message = report::describe_overruled(import.booked_through, self.booked_through)?;
         Some(Failure::new("say_what_is_booked", message))
     }
 

@@ -22,8 +22,8 @@ pub fn read_charter(text: &str) -> Result<Charter> {
 impl Program {
     pub(super) async fn renew_charter(&self, bytes: &[u8]) -> Result<Value> {
         let mut app = self.app.lock().await;
-        self.folder.open()?.firm.renew_charter(&app.fresh_charter(bytes)?)?;
-        *app = App::new(self.folder.open()?);
+        app.folder.open()?.firm.renew_charter(&app.fresh_charter(bytes)?)?;
+        *app = app.reopen()?.into();
         Ok(Value::Null)
     }
 }

@@ -5,15 +5,19 @@ mod book;
 mod charter;
 mod draft;
 mod overview;
+mod review;
 mod sending;
+mod standing;
 
 use std::io::ErrorKind;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Result, bail};
+use gridlock_client::rules::Rejection;
 use gridlock_client::{Error, Host, System, Trouble};
-use gridlock_protocol::Refusal;
+use gridlock_protocol::{Account, Refusal};
 use serde_json::{Value, from_slice, json};
 use tokio::sync::{Mutex, watch};
 
@@ -21,10 +25,15 @@ use tokio::sync::{Mutex, watch};
 pub(crate) use self::charter::read_charter;
 use crate::partner_list::PartnerList;
 use crate::session::{Folder, Session};
+use crate::standing::Matter;
+
+/// How many rows of each list go to the page.
+const SHOWN: usize = 500;
+/// The page soon asks again.
+const TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The program behind one firm's page.
 pub struct Program {
-    folder: Folder,
     /// It is opened anew when the firm takes a fresh charter.
     app: Mutex<Arc<App>>,
 }
@@ -38,7 +47,7 @@ impl Program {
     /// The same, with another clock and network than this machine's.
     pub fn open_on(host: Arc<dyn Host>, path: PathBuf) -> Result<Self> {
         let folder = Folder { host, path };
-        Ok(Self { app: Mutex::new(App::new(folder.open()?)), folder })
+        Ok(Self { app: Mutex::new(Arc::new(App::open(folder)?)) })
     }
 
     /// An error is a sentence, which the page shows as it is.
@@ -56,10 +65,16 @@ impl Program {
 
 /// One firm, and what its page is in the middle of.
 struct App {
+    folder: Folder,
     session: Session,
-    draft: Mutex<draft::Draft>,
+    draft: Arc<Mutex<draft::Draft>>,
     progress: watch::Sender<sending::Progress>,
+    /// Held while a change is queued, and while a sending decides to end. So none is left behind.
+    gate: Arc<Mutex<()>>,
+    /// Of the last fetch or sending on which five servers agreed.
+    account: watch::Sender<Option<Account>>,
     fetched: Mutex<overview::Fetched>,
+    standing: Mutex<Option<(standing::Signs, Value)>>,
     book: Mutex<book::Book>,
 }
 
@@ -76,13 +91,27 @@ pub struct Call<'a> {
 }
 
 impl App {
-    fn new(session: Session) -> Arc<Self> {
-        Arc::new(Self {
-            session,
-            draft: Mutex::default(),
+    fn open(folder: Folder) -> Result<Self> {
+        Ok(Self {
+            session: folder.open()?,
+            folder,
+            draft: Arc::default(),
             progress: watch::Sender::default(),
+            gate: Arc::default(),
+            account: watch::Sender::default(),
             fetched: Mutex::default(),
+            standing: Mutex::default(),
             book: Mutex::default(),
+        })
+    }
+
+    /// It keeps the files on the page, and any sending that is under way.
+    fn reopen(&self) -> Result<Self> {
+        Ok(Self {
+            draft: self.draft.clone(),
+            progress: self.progress.clone(),
+            gate: self.gate.clone(),
+            ..Self::open(self.folder.clone())?
         })
     }
 
@@ -90,6 +119,8 @@ impl App {
         match (method, path) {
             ("GET", "firm") => return self.firm(),
             ("GET", "overview") => return self.overview().await,
+            ("GET", "standing") => return self.standing().await,
+            ("POST", "read") => return self.forget_news(from_slice(&body)?),
             ("GET", "book") => return self.read_book().await,
             ("POST", "rows") => return self.rows(from_slice(&body)?).await,
             ("GET", "invitations") => return self.invitations().await,
@@ -110,10 +141,11 @@ impl App {
             ("POST", "send-again") => return self.send_again().await,
             ("POST", "withdraw") => return self.withdraw(from_slice(&body)?).await,
             ("POST", "undo") => return self.undo(from_slice(&body)?).await,
+            ("POST", "undo-listed") => return self.undo_listed(&from_slice::<String>(&body)?).await,
             ("POST", "written") => return self.date_file(&name, from_slice(&body)?).await,
             ("GET", "review") => {}
             ("DELETE", "file") => self.remove_file(&name).await,
-            ("DELETE", "files") => self.remove_all_files().await,
+            ("POST", "stated") => self.state_files(from_slice(&body)?).await,
             ("POST", "side") => self.choose_side(from_slice(&body)?).await,
             ("POST" | "DELETE", _) => {
                 self.change_settings(|settings| {
@@ -149,6 +181,7 @@ impl App {
         let sheet = firm.sheet()?;
         Ok(json!({
             "id": firm.id(),
+            "folder": self.folder.path.file_name().map(|it| it.to_string_lossy()),
             "key": firm.public_key(),
             "cooperative": terms.name,
             "currency": terms.currency,
@@ -161,6 +194,18 @@ impl App {
     }
 }
 
+/// A matter with advice that can be followed on a page, where there are no options.
+pub(crate) fn reworded(Matter { code, message }: &Matter) -> String {
+    let Some((before, _)) = message.split_once("`--booked-through").filter(|_| *code != "findings") else {
+        let options = [" (--as-stated)", " (withdraw --undo)", " (withdraw --undo --all)"];
+        return options.iter().fold(message.clone(), |text, option| text.replace(option, ""));
+    };
+    let facts = before.rsplit_once(". ").map_or(before, |(facts, _)| facts);
+    format!(
+        "{facts}. Book that run if you have not. Then add the export on the firm's page, and choose what is booked."
+    )
+}
+
 /// Errors are worded to follow `error: `, and for the command line. On the page they stand alone.
 pub fn sentence(error: &anyhow::Error) -> String {
     let text = match error.downcast_ref() {
@@ -168,6 +213,9 @@ pub fn sentence(error: &anyhow::Error) -> String {
             format!(
                 "you have more invoices than the operators allow you: ask them to raise your limit to {slots} slots or more"
             )
+        }
+        Some(Error::Rejected(Rejection::SayWhatIsBooked(_))) => {
+            "a new statement has just come. Say whether you have booked it, and send again".into()
         }
         Some(Error::CharterTooOld) => {
             "the servers have not confirmed your charter for 300 days. Get a fresh copy from the \

@@ -1,4 +1,4 @@
-//! Where the firm stands, and its statements.
+//! What the servers say of the cooperative and the firm, and its statements.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
@@ -9,20 +9,14 @@ use gridlock_book::Side;
 use gridlock_bookkeeping::{Heading, Money, Reason, Row, Statement};
 use gridlock_client::Error;
 use gridlock_client::runtime::Instant;
-use gridlock_protocol::{BookId, Refusal, RunId, Saved, date_of};
+use gridlock_protocol::{BookId, Refusal, RunId};
 use serde_json::{Value, json};
 
-use super::draft::SHOWN;
-use super::{App, sentence};
+use super::{App, SHOWN, TIMEOUT, sentence};
 use crate::cooperative_status::CooperativeStatus;
 use crate::notice::VerifiedNotice;
-use crate::participation::Participation;
-use crate::report;
 use crate::session::{Format, Session};
-use crate::taking_part::Outlook;
 
-/// The page soon asks again.
-const TIMEOUT: Duration = Duration::from_secs(10);
 /// How often a page that stays open looks for amendments, and for attestations that it could not get.
 const RECHECK: Duration = Duration::from_secs(60);
 
@@ -36,14 +30,9 @@ pub struct Fetched {
     complete_before: Option<RunId>,
     has_begun: bool,
     summaries: BTreeMap<RunId, Value>,
-    /// As of the last fetch on which five servers agreed.
-    standing: Participation,
     /// The open run and the newest book here when that fetch was made.
     asked_at: (Option<RunId>, Option<BookId>),
     checked_at: Option<Instant>,
-    /// As of the last fetch, as sentences. So is a run in doubt, which may hide one.
-    refunds: Vec<String>,
-    outlook: Vec<String>,
 }
 
 impl App {
@@ -57,7 +46,7 @@ impl App {
             fetched.complete_before = None;
         }
         let cooperative = CooperativeStatus::of(firm).await;
-        let mut trouble = None;
+        let mut failure = None;
         let mut is_enrolled = true;
         let unpublished = Some(RunId::after(cooperative.published));
         let mut has_news = !std::mem::replace(&mut fetched.has_begun, true);
@@ -73,11 +62,11 @@ impl App {
                 Ok(outcome) => {
                     fetched.complete_before = unpublished.filter(|_| outcome.complete);
                     if let Some(account) = &outcome.account {
-                        fetched.standing = Participation::of(firm, account)?;
+                        self.note_account(account);
                     }
                 }
                 Err(Error::Refused(Refusal::UnknownFirm | Refusal::Unauthorised)) => is_enrolled = false,
-                Err(error) => trouble = Some(sentence(&error.into())),
+                Err(error) => failure = Some(sentence(&error.into())),
             }
         }
         let runs = if has_news { firm.runs()? } else { Vec::new() };
@@ -91,48 +80,15 @@ impl App {
             }
         }
 
-        if has_news {
-            let refunds = firm.refunds()?;
-            fetched.refunds =
-                refunds.iter().map(|it| report::describe_refund(it, self.session.currency())).collect();
-            fetched.refunds.extend(firm.run_in_doubt()?.map(report::describe_doubt_on_the_page));
-            let outlook = firm.saved_book()?.map(|book| Outlook::of(firm, book)).transpose()?;
-            fetched.outlook = outlook.map(|it| it.sentences()).unwrap_or_default();
-        }
-        let trouble =
-            trouble.or(self.session.unreadable()?.map(|warning| sentence(&anyhow::Error::msg(warning))));
-        let (mut book, newest) = (None, firm.saved_book()?);
-        let own = firm
-            .first_and_last_receipts()?
-            .map(|[_, last]| last)
-            .filter(|saved| Some(saved.admission.book) == newest);
-        if let Some(Saved { admission, receipts }) = own {
-            let has_expired = fetched.standing.has_expired;
-            book = Some(json!({
-                "run": admission.run, "sequence": admission.sequence, "receipts": receipts.len(), "has_expired": has_expired,
-                "was_ended": fetched.standing.was_ended,
-                "outlook": fetched.outlook,
-            }));
-        }
         let mut overview = json!(cooperative);
+        for (key, value) in self.standing().await?.as_object().into_iter().flatten() {
+            overview[key] = value.clone();
+        }
         overview["is_enrolled"] = json!(is_enrolled);
         overview["was_enrolled"] = json!(firm.was_enrolled());
-        let standing = fetched.standing.sentences().into_iter().map(|(_, sentence)| sentence);
-        overview["trouble"] = json!(
-            trouble
-                .into_iter()
-                .chain(standing)
-                .chain(fetched.refunds.clone())
-                .reduce(|a, b| format!("{a} {b}"))
-        );
-        overview["is_from_elsewhere"] = json!(book.is_none() && newest.is_some());
-        overview["is_unsaved"] = json!(!self.progress.borrow().is_sending && firm.has_unsaved_changes()?);
-        overview["takes_no_part"] = json!(fetched.standing.why_no_part());
-        // The invoices are shown anew when this changes.
-        overview["sheet"] = json!((newest, date_of(firm.today())));
+        overview["failure"] = json!(failure);
         overview["amendments"] = json!(firm.charter().amendments());
         overview["new_page"] = json!(self.new_page()?);
-        overview["book"] = json!(book);
         overview["statements"] = json!(fetched.summaries.values().rev().collect::<Vec<_>>());
         Ok(overview)
     }
@@ -144,8 +100,9 @@ impl App {
         let partners: BTreeMap<_, _> =
             rows.filter(|row| row.sums.setoff_cents > 0).map(|row| (&row.counterparty, row.firm())).collect();
         let [unmatched, unknown] = DOUBTS.map(|reason| {
-            let line = |row: &Row| {
+            let line = |(side, row): (Side, &Row)| {
                 json!([
+                    side,
                     row.firm(),
                     row.number,
                     reason.to_string(),
@@ -171,6 +128,7 @@ impl App {
     }
 }
 
-fn with_reason(statement: &Statement, reason: Reason) -> impl Iterator<Item = &Row> {
-    Side::BOTH.into_iter().flat_map(|side| statement.rows(side)).filter(move |row| row.reason == Some(reason))
+fn with_reason(statement: &Statement, reason: Reason) -> impl Iterator<Item = (Side, &Row)> {
+    let rows = Side::BOTH.into_iter().flat_map(|side| std::iter::repeat(side).zip(statement.rows(side)));
+    rows.filter(move |(_, row)| row.reason == Some(reason))
 }

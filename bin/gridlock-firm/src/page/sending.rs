@@ -1,20 +1,21 @@
-//! Sending from the page. It goes on in a task of its own, and the page asks how far it is.
+//! Sending from the page. A change goes into the queue at once. One task sends that until it is empty, and any tab may
+//! ask how far it is.
 
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result};
 use gridlock_book::{Invoice, Padding};
-use gridlock_bookkeeping::{Import, Severity};
 use gridlock_client::rules::{Change, Files, Key, Reason, Rejection, Which};
-use gridlock_client::{Choices, Error};
-use gridlock_protocol::{Receipt, RunId};
+use gridlock_client::{Choices, Error, News, Sent};
+use gridlock_protocol::{Receipt, Refusal, RunId};
 use jiff::civil::Date;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-use super::{App, sentence};
-use crate::reading::{self, Given};
-use crate::report;
+use super::{App, SHOWN, TIMEOUT, sentence};
+use crate::reading;
+use crate::report::{self, count};
+use crate::session::Session;
 
 #[derive(Deserialize)]
 pub struct Order {
@@ -28,22 +29,37 @@ pub struct Order {
     as_stated: bool,
 }
 
-#[derive(Default, Serialize)]
+#[derive(Clone, Default, Serialize)]
 pub struct Progress {
-    #[serde(skip)]
     pub is_sending: bool,
+    /// Counts the changes and the attempts.
+    pub turn: u64,
+    /// The changes that the page has made since the queue was last empty, in words.
+    changes: Vec<String>,
+    /// The invoices that those keep out.
+    #[serde(skip)]
+    marked: Vec<Which>,
+    /// That of the files among them.
+    revision: Option<u64>,
+    /// What must be said of those.
+    remarks: Vec<String>,
     /// The servers, from 1, whose receipts have come.
     receipts: Vec<u8>,
     /// Why each invoice was held back.
     held_back: Vec<String>,
-    /// Refunds, changes that were dropped, and a fresh start.
+    /// Setoffs on those invoices, refunds, and a fresh start.
     warnings: Vec<String>,
     /// Whether the files look old, so that saying that they are up to date would help.
     may_confirm: bool,
+    /// The news of which the outcome tells.
+    #[serde(skip)]
+    pub refusals: Vec<News>,
     outcome: Option<Outcome>,
+    /// The outcome is a failure that has left the queue as it was.
+    pub is_stuck: bool,
 }
 
-#[derive(Serialize)]
+#[derive(Clone, Serialize)]
 #[serde(rename_all = "snake_case")]
 enum Outcome {
     Saved(RunId),
@@ -52,41 +68,52 @@ enum Outcome {
 
 impl App {
     pub async fn start_sending(self: &Arc<Self>, order: Order) -> Result<Value> {
-        let firm = &self.session.firm;
         let mut draft = self.draft.lock().await;
-        let import = draft
-            .reviewed(order.revision)
-            .context("the files have changed. Load the page again, and review them")?;
-        ensure!(
-            import.count(Severity::Error) == 0 || order.despite_errors,
-            "there are things to put right first"
-        );
+        let import = draft.reviewed(order.revision, order.despite_errors)?;
         let given = draft.given();
-        let files = reading::files(firm, &given, import, order.booked_through);
-        let padding = firm.padding()?;
-        let pad = Change::Pad(Padding { hide_partners: order.hide_partners, ..padding });
-        let pad = (order.hide_partners != padding.hide_partners).then_some(pad);
+        let files = reading::files(&self.session.firm, &given, import, order.booked_through);
         let files = Files { is_as_stated: order.as_stated, ..files };
-        self.start(pad, Some((files, &given, import))).inspect(|_| draft.is_sent = true)
+        let padding = self.session.firm.padding()?;
+        let answered = self.progress.borrow().refusals.clone();
+        self.start(|session, progress| {
+            if order.hide_partners != padding.hide_partners {
+                session.firm.set_padding(Padding { hide_partners: order.hide_partners, ..padding })?;
+            }
+            progress.changes.push(count(given.sources.len(), "file"));
+            progress.revision = Some(order.revision);
+            progress.remarks = report::describe_superseded(&files);
+            let overruled = report::describe_overruled(import.booked_through, order.booked_through);
+            progress.remarks.extend(overruled.map(|words| sentence(&anyhow::Error::msg(words))));
+            session.enqueue_files(files, &given, import)?;
+            Ok(session.firm.forget_news(&answered)?)
+        })
+        .await?;
+        draft.note_queued(&given);
+        Ok(Value::Null)
     }
 
     pub async fn send_again(self: &Arc<Self>) -> Result<Value> {
-        self.edit(None).await
+        self.start(|_, _| Ok(())).await
     }
 
     /// One invoice, or all.
     pub async fn withdraw(self: &Arc<Self>, invoice: Option<Invoice>) -> Result<Value> {
-        self.edit(Some(Change::Withdraw(which(invoice)))).await
+        let (which, name) = invoice.map_or((Which::All, "all invoices".into()), |it| (only(&it), it.number));
+        self.edit(Change::Withdraw(which), format!("the withdrawal of {name}")).await
     }
 
-    /// Likewise.
-    pub async fn undo(self: &Arc<Self>, invoice: Option<Invoice>) -> Result<Value> {
-        self.edit(Some(Change::Undo(which(invoice)))).await
+    pub async fn undo(self: &Arc<Self>, invoice: Invoice) -> Result<Value> {
+        self.edit(Change::Undo(only(&invoice)), format!("the undo for {}", invoice.number)).await
+    }
+
+    pub async fn undo_listed(self: &Arc<Self>, listing: &str) -> Result<Value> {
+        let which = self.book.lock().await.undoable(listing)?;
+        self.edit(Change::Undo(which), "the undo for those held back".into()).await
     }
 
     pub async fn set_pay_day(self: &Arc<Self>, (invoice, date): (Invoice, Option<Date>)) -> Result<Value> {
         let day = date.map(|date| self.session.pay_day(date)).transpose()?;
-        self.edit(Some(Change::PayDay(which(Some(invoice)), day))).await
+        self.edit(Change::PayDay(only(&invoice), day), format!("the pay day of {}", invoice.number)).await
     }
 
     /// Answers whether a book is being sent for it.
@@ -94,51 +121,98 @@ impl App {
         let firm = &self.session.firm;
         // The whole form comes, and another computer may have changed the rest of it.
         let change = Change::Choose(firm.choices()?.changes_to(choices));
-        let has_a_book = firm.saved_book()?.is_some();
+        if firm.saved_book()?.is_some() || firm.has_unsaved_changes()? {
+            return self.edit(change, "your choices".into()).await.map(|_| true.into());
+        }
+        firm.enqueue(change)?;
+        // Another computer may have saved one.
+        let has_a_book = match firm.clone().with_timeout(TIMEOUT).account().await {
+            Err(Error::Refused(Refusal::UnknownFirm | Refusal::Unauthorised)) => false,
+            account => account.context("your choices are kept here, but not saved")?.book.is_some(),
+        };
         if has_a_book {
-            self.edit(Some(change)).await.map(drop)?
-        } else {
-            firm.enqueue(change)?
+            self.send_again().await?;
         }
         Ok(has_a_book.into())
     }
 
-    async fn edit(self: &Arc<Self>, change: Option<Change>) -> Result<Value> {
-        let _one_at_a_time = self.draft.lock().await;
-        self.start(change, None)
+    async fn edit(self: &Arc<Self>, change: Change, words: String) -> Result<Value> {
+        self.start(|session, progress| {
+            progress.changes.push(words);
+            if let Change::Withdraw(which) | Change::PayDay(which, Some(_)) = &change {
+                progress.marked.push(which.clone());
+            }
+            Ok(session.firm.enqueue(change)?)
+        })
+        .await
     }
 
     /// The changes are in the queue before anything is sent, since the tab may be closed while that hangs.
-    fn start(
+    async fn start(
         self: &Arc<Self>,
-        change: Option<Change>,
-        files: Option<(Files, &Given, &Import)>,
+        enqueue: impl FnOnce(&Session, &mut Progress) -> Result<()>,
     ) -> Result<Value> {
-        ensure!(!self.progress.borrow().is_sending, "a book is being sent already");
-        let has_files = files.is_some();
-        let mut warnings = Vec::new();
-        change.map(|change| self.session.firm.enqueue(change)).transpose()?;
-        if let Some((files, given, import)) = files {
-            warnings = report::describe_superseded(&files);
-            self.session.enqueue_files(files, given, import)?;
+        let _gate = self.gate.lock().await;
+        let is_sending = self.progress.borrow().is_sending;
+        let has_earlier_changes = self.session.firm.has_unsaved_changes()?;
+        let mut new = Progress::default();
+        if is_sending {
+            // The sending takes its own session's changes at a moment of its choice. This one is like a command's.
+            enqueue(&self.folder.open()?, &mut new)?;
+        } else {
+            enqueue(&self.session, &mut new)?;
         }
-        self.progress.send_replace(Progress { is_sending: true, warnings, ..Progress::default() });
-        let app = self.clone();
-        gridlock_client::runtime::spawn(async move {
-            let sent = app.send(has_files).await;
-            let is_old = |error: &anyhow::Error| crate::failure::code_of(error) == "old_files";
-            app.progress.send_modify(|progress| {
-                progress.may_confirm |= sent.as_ref().is_err_and(is_old);
-                progress.outcome =
-                    Some(sent.map_or_else(|error| Outcome::Failed(sentence(&error)), Outcome::Saved));
-                progress.is_sending = false;
-            });
+        self.progress.send_modify(|progress| {
+            let goes_on = is_sending || (progress.is_stuck && has_earlier_changes);
+            if !goes_on {
+                *progress = Progress { turn: progress.turn, ..Progress::default() };
+                progress.changes.extend(has_earlier_changes.then(|| "your earlier changes".into()));
+            }
+            progress.changes.extend(new.changes);
+            progress.marked.extend(new.marked);
+            progress.revision = new.revision.or(progress.revision);
+            progress.remarks.extend(new.remarks);
+            progress.turn += 1;
+            progress.is_sending = true;
+            progress.is_stuck = false;
+            progress.outcome = None;
         });
+        if !is_sending {
+            gridlock_client::runtime::spawn(self.clone().send_the_queue());
+        }
         Ok(Value::Null)
     }
 
-    async fn send(&self, has_files: bool) -> Result<RunId> {
+    async fn send_the_queue(self: Arc<Self>) {
         let firm = &self.session.firm;
+        let mut refusals = Vec::new();
+        loop {
+            let turn = self.progress.borrow().turn;
+            let sent = self.send(&mut refusals).await;
+            let _gate = self.gate.lock().await;
+            let is_stuck = firm.has_unsaved_changes().unwrap_or(true);
+            if is_stuck && self.progress.borrow().turn != turn {
+                continue;
+            }
+            return self.progress.send_modify(|progress| {
+                progress.is_stuck = is_stuck && sent.is_err();
+                if !is_stuck && !refusals.is_empty() && progress.changes.len() > refusals.len() {
+                    refusals.push("Your other changes were saved.".into());
+                }
+                refusals.extend(sent.as_ref().err().map(sentence));
+                progress.outcome = Some(match sent {
+                    Ok(Some(run)) if refusals.is_empty() => Outcome::Saved(run),
+                    _ => Outcome::Failed(refusals.join(" ")),
+                });
+                progress.turn += 1;
+                progress.is_sending = false;
+            });
+        }
+    }
+
+    /// Saves one book, and adds a sentence for each change that is refused. Gives its run, unless one of its own is.
+    async fn send(&self, refusals: &mut Vec<String>) -> Result<Option<RunId>> {
+        self.progress.send_modify(|progress| progress.receipts.clear());
         let show = |receipt: &Receipt| {
             self.progress.send_modify(|progress| {
                 let server = receipt.server.get();
@@ -147,26 +221,50 @@ impl App {
                 }
             });
         };
-        let sent = match self.session.save(show).await {
-            Err(Error::Rejected(Rejection::SayWhatIsBooked(_))) => {
-                bail!("a new statement has just come. Say whether you have booked it, and send again")
+        let (run, rejections) = match self.session.save(show).await {
+            Ok(sent) => {
+                self.note_sent(&sent)?;
+                (Some(sent.saved.admission.run), sent.dropped)
             }
-            sent => sent?,
+            Err(Error::Rejected(rejection)) => (None, vec![rejection]),
+            Err(error) => return Err(error.into()),
         };
+        for rejection in rejections {
+            // Nobody may be looking, so the folder keeps it.
+            let news = News::Dropped { code: rejection.code().into(), reason: rejection.to_string() };
+            self.progress.send_modify(|progress| {
+                progress.may_confirm |= matches!(rejection, Rejection::OldFiles { .. });
+                progress.refusals.push(news.clone());
+            });
+            self.session.firm.note_news(&news)?;
+            refusals.push(sentence(&Error::Rejected(rejection).into()));
+        }
+        Ok(run)
+    }
+
+    fn note_sent(&self, sent: &Sent) -> Result<()> {
+        let (firm, currency) = (&self.session.firm, self.session.currency());
+        self.note_account(&sent.account);
+        let Progress { marked, revision, .. } = self.progress.borrow().clone();
+        let mut warnings = Vec::new();
+        if !marked.is_empty() {
+            let setoffs =
+                firm.unbooked_setoffs(&sent.account, |key| marked.iter().any(|it| it.names(key)))?;
+            warnings.extend(setoffs.iter().take(SHOWN).map(|it| report::describe_setoff(it, currency)));
+        }
+        warnings.extend(sent.refunds.iter().map(|it| report::describe_refund(it, currency)));
+        warnings.extend(sent.is_a_fresh_start.then(|| report::FRESH_START.into()));
         let mut held_back = firm.held_back(sent.saved.admission.book)?;
-        held_back.retain(|it| has_files || !it.reason.is_final());
-        let mut warnings = Vec::from_iter(sent.dropped.iter().map(report::describe_dropped));
-        warnings.extend(sent.refunds.iter().map(|it| report::describe_refund(it, self.session.currency())));
-        warnings.extend(report::describe_book_before(&sent));
+        held_back.retain(|it| revision.is_some() || !it.reason.is_final());
         self.progress.send_modify(|progress| {
-            progress.held_back = held_back.iter().map(ToString::to_string).collect();
-            progress.warnings.extend(warnings);
-            progress.may_confirm = has_files && held_back.iter().any(|it| it.reason == Reason::CameBack);
+            progress.held_back = held_back.iter().take(SHOWN).map(ToString::to_string).collect();
+            progress.warnings = warnings;
+            progress.may_confirm |= held_back.iter().any(|it| it.reason == Reason::CameBack);
         });
-        Ok(sent.saved.admission.run)
+        Ok(())
     }
 }
 
-fn which(invoice: Option<Invoice>) -> Which {
-    invoice.map_or(Which::All, |invoice| Which::only(Key::of(&invoice)))
+fn only(invoice: &Invoice) -> Which {
+    Which::only(Key::of(invoice))
 }

@@ -127,7 +127,7 @@ fn the_page_refuses_an_old_export_and_keeps_a_withdrawal_until_it_is_undone() {
     };
     page.post("withdraw", Value::Null);
     assert_eq!(send_afresh(), "");
-    page.post("undo", Value::Null);
+    page.post("undo-listed", page.get("book")["listing"].take());
     assert_eq!(a.offer(), "");
     assert_eq!(send_afresh(), "1=1 2=2");
 }

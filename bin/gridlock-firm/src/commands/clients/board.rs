@@ -12,6 +12,7 @@ use tokio::time::{sleep, timeout};
 use super::report::Report;
 use crate::failure::Failure;
 use crate::session::Folder;
+use crate::standing::Matter;
 
 /// So many clients are begun at once, since servers limit the connections from one address.
 const AT_ONCE: usize = 25;
@@ -19,7 +20,8 @@ const AT_ONCE: usize = 25;
 /// to write their statements, and so who had a setoff.
 const TURN: Duration = Duration::from_secs(3);
 
-#[derive(Clone, Copy, PartialEq)]
+/// A later one takes the place of an earlier one that is under way.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
 pub enum Task {
     Look,
     Send,
@@ -40,6 +42,26 @@ pub struct Row {
     pub is_busy: bool,
     #[serde(flatten)]
     pub report: Report,
+    /// The task that was last begun, and how many were.
+    #[serde(skip)]
+    begun: (Task, u64),
+    /// Why the last sending failed. A look cannot tell, so this stays until the client is saved.
+    #[serde(skip)]
+    failure: Option<Matter>,
+}
+
+impl Row {
+    fn end(&mut self, task: Task, mut report: Report) {
+        if task == Task::Send {
+            self.failure = report.attention.first().filter(|_| report.has_failed).cloned();
+        } else if report.is_saved {
+            self.failure = None;
+        }
+        let failure = self.failure.clone().filter(|it| !report.attention.contains(it));
+        report.attention.splice(..0, failure);
+        self.report = report;
+        self.is_busy = false;
+    }
 }
 
 pub struct Board {
@@ -54,6 +76,8 @@ impl Board {
             folder: path.display().to_string(),
             is_busy: false,
             report: Report::default(),
+            begun: (Task::Look, 0),
+            failure: None,
         };
         let rows = watch::Sender::new(folders.iter().map(row).collect());
         Arc::new(Self { folders, rows })
@@ -63,12 +87,14 @@ impl Board {
         self.rows.borrow().clone()
     }
 
-    /// Begins a task for each client that is not busy.
+    /// Begins a task for each client that is not busy with as much.
     pub fn start(self: &Arc<Self>, task: Task) {
         self.rows.send_modify(|rows| {
-            for (place, row) in rows.iter_mut().enumerate().filter(|(_, row)| !row.is_busy) {
+            for (place, row) in rows.iter_mut().enumerate().filter(|(_, it)| !it.is_busy || it.begun.0 < task)
+            {
                 row.is_busy = true;
-                tokio::spawn(self.clone().work(place, task));
+                row.begun = (task, row.begun.1 + 1);
+                tokio::spawn(self.clone().work(place, row.begun));
             }
         });
     }
@@ -83,7 +109,7 @@ impl Board {
         self.rows.subscribe().wait_for(are_all_done).await.expect("the sender is here").clone()
     }
 
-    async fn work(self: Arc<Self>, place: usize, task: Task) {
+    async fn work(self: Arc<Self>, place: usize, begun @ (task, _): (Task, u64)) {
         sleep(TURN * (place / AT_ONCE) as u32).await;
         let folder = self.folders[place].clone();
         let (sender, receiver) = oneshot::channel();
@@ -101,8 +127,9 @@ impl Board {
             || Report::failed(&Failure::new("file", "the work on this folder does not end").into());
         let report = ended.ok().and_then(Result::ok).unwrap_or_else(too_long);
         self.rows.send_modify(|rows| {
-            rows[place].report = report;
-            rows[place].is_busy = false;
+            if rows[place].begun == begun {
+                rows[place].end(task, report);
+            }
         });
     }
 }

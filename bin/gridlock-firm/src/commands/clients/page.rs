@@ -7,8 +7,9 @@ use axum::extract::State;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 
-use super::board::{Board, Task};
+use super::board::{Board, Row, Task};
 use crate::commands::{Output, ui};
+use crate::page::reworded;
 
 const OWN_ASSETS: [ui::Asset; 2] = [
     ("", "text/html", include_str!("../../page/assets/clients.html")),
@@ -21,12 +22,12 @@ pub async fn serve(board: Arc<Board>, port: u16, out: &Output) -> Result<()> {
         let start = |task| {
             post(move |State(board): State<Arc<Board>>| async move {
                 board.start(task);
-                Json(board.rows())
+                rows(&board)
             })
         };
         let shared = ui::ASSETS.into_iter().filter(|(path, ..)| !path.is_empty());
         let overview = Router::new()
-            .route(&at("api/clients"), get(async |State(board): State<Arc<Board>>| Json(board.rows())))
+            .route(&at("api/clients"), get(async |State(board): State<Arc<Board>>| rows(&board)))
             .route(&at("api/look"), start(Task::Look))
             .route(&at("api/send"), start(Task::Send))
             .with_state(board.clone())
@@ -37,4 +38,10 @@ pub async fn serve(board: Arc<Board>, port: u16, out: &Output) -> Result<()> {
         })
     })
     .await
+}
+
+fn rows(board: &Board) -> Json<Vec<Row>> {
+    let mut rows = board.rows();
+    rows.iter_mut().flat_map(|row| &mut row.report.attention).for_each(|it| it.message = reworded(it));
+    Json(rows)
 }

@@ -54,4 +54,6 @@ const begin = (task) => guarded(() => follow(call("POST", task, undefined)));
 await start();
 for (const task of ["send", "look"]) $(task)?.addEventListener("click", begin(task));
 setInterval(begin("look"), LOOK_EVERY_MS);
-await guarded(() => follow(call("GET", "clients", undefined)))(null);
+// A client's own page opens in another tab.
+document.addEventListener("visibilitychange", () => document.hidden || begin("look")(null));
+await begin("look")(null);

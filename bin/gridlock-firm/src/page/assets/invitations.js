@@ -18,5 +18,5 @@ export async function showInvitations() {
   const { count, first, notes } = await busy("Ranking your partners…", call("GET", "invitations", undefined));
   fill($("invitations"), list("invoices partners", "Not members yet", count, HEADER, first.map(cells), true),
     count > 0 && quiet("“Between you” is set off each way as soon as that firm joins. “Via circles” is the most of both debts that could be."),
-    notes.map((note) => quiet(note)));
+    notes.map((note) => quiet(note))).scrollIntoView({ block: "nearest" });
 }

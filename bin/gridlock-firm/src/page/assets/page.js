@@ -1,35 +1,57 @@
 // Step 3, sending, and the column that shows where the firm stands.
 
+import { closeSuccess, hasSucceeded, showBar } from "./bar.js";
+import { bookLists, unsetPayDays } from "./book.js";
 import { $, bad, busy, call, el, fill, firm, guarded, isCharter, link, onDrop, option, plural, quiet, save, takeChosen } from "./common.js";
 import { showInvitations } from "./invitations.js";
-import { pagedList } from "./pages.js";
 import { start } from "./program.js";
 import { add, change, compareLists, reviews } from "./review.js";
 import { statementRow } from "./statements.js";
 
-const STANDING_EVERY_MS = 3000;
+const OVERVIEW_EVERY_MS = 3000;
+const STANDING_EVERY_MS = 1000;
 const RECEIPTS_EVERY_MS = 100;
+/** What is in the queue is sent after a pause, since a command may be about to. Each failure doubles that. */
+const FIRST_RETRY_MS = 3000;
+const LAST_RETRY_MS = 120_000;
 const pause = (ms) => new Promise((resume) => setTimeout(resume, ms));
 
+// What the program last said.
 let review;
-let isSending = false;
-let shownOverview;
-let shownRuns;
-let shownAmendments;
+let standing;
+let overview;
 /** By run. */
 let statements = new Map();
 const shownChoices = new Map();
-/** Pay days that were typed and not yet set, by invoice. */
-const typedDays = new Map();
+const shownParts = new Map();
+let retry;
+
+/** Redrawing what has not changed would take the focus from a link, or the selection from a key. */
+async function ifChanged(part, state, draw) {
+  const text = JSON.stringify(state);
+  if (shownParts.get(part) !== text) await draw();
+  shownParts.set(part, text);
+}
+
+/** Makes calls wait for each other, or an earlier answer might be drawn over a later. Those that wait become one. */
+function inTurn(action) {
+  let last = Promise.resolve();
+  let waiting;
+  const begin = () => ((waiting = undefined), action());
+  return () => (waiting ??= last = last.then(begin, begin));
+}
+
+const showError = (error) => (fill($("alert"), error.message).hidden = false);
 
 function showSendForm() {
   if (!review) return;
   const [count, errors] = [review.payables.count + review.receivables.count, review.findings.error.count];
   $("sending").hidden = review.files.length === 0;
+  $("stated-question").hidden = !review.is_as_stated && !(standing?.progress.may_confirm && standing.progress.revision === review.revision);
   $("despite-question").hidden = errors === 0;
   fill($("despite").nextElementSibling, `Send anyway, with ${plural(errors, "thing")} still to put right`);
   fill($("send-button"), count === 0 && errors === 0 ? "Send an empty book" : `Send ${plural(count, "invoice")}`);
-  $("send-button").disabled = isSending || (errors > 0 && (count === 0 || !$("despite").checked));
+  $("send-button").disabled = (review.is_sent && standing?.progress.is_sending) || (errors > 0 && (count === 0 || !$("despite").checked));
 }
 
 function nameOfRun(run) {
@@ -48,62 +70,73 @@ function showBookedQuestion(runs) {
     option(0, `None from ${nameOfRun(runs[0])} on`));
 }
 
-const send = () => saveBook("send", () => ({
-  revision: review.revision,
-  despite_errors: $("despite").checked,
-  as_stated: $("stated").checked,
-  hide_partners: $("hide").checked,
-  booked_through: $("booked").value === "" ? null : Number($("booked").value),
-}));
-
-/**
- * Returns whether the change is saved. An order that is read from the form comes as a function, since the form is first
- * brought up to date.
- */
-const saveBook = (how, order) => busy("Scrambling and sending your book…", sendAndFollow(how, order));
-
-async function sendAndFollow(how, order) {
-  let progress;
-  isSending = true;
-  showSendForm();
-  $("progress").hidden = true;
-  try {
-    await showFirm();
-    const isUnderWay = (await call("POST", how, typeof order === "function" ? order() : order)) !== false;
-    while (isUnderWay && !showProgress((progress = await call("GET", "progress")))) await pause(RECEIPTS_EVERY_MS);
-  } finally {
-    isSending = false;
-    showSendForm();
-  }
-  showAfterSending();
-  return progress === undefined || "saved" in progress.outcome;
+async function send() {
+  const { revision, payables, receivables, changes } = review;
+  const dropped = payables.count + receivables.count === 0 && changes?.dropped.count;
+  if (dropped && !confirm(`These files have no invoice to send. That empties your book, and its ${plural(dropped, "invoice")} will count as paid. Is nothing open?`)) return;
+  const order = {
+    revision,
+    despite_errors: $("despite").checked,
+    as_stated: $("stated").checked,
+    booked_through: $("booked").value === "" ? null : Number($("booked").value),
+  };
+  await showFirm();
+  await queue("send", { ...order, hide_partners: $("hide").checked });
+  $("stated").checked = false;
 }
 
-/** Without the servers this takes long, and the outcome must not wait for it. */
-const showAfterSending = guarded(async () => {
-  await showFirm();
-  await change("GET", "review");
-  await showOverview();
-  await compareLists();
+/** Puts a change in the queue, and returns whether that is being sent. */
+async function queue(how, what) {
+  if (standing) closeSuccess(standing.progress);
+  showUnsent();
+  const isUnderWay = (await call("POST", how, what)) !== false;
+  follow().catch(showError);
+  return isUnderWay;
+}
+
+/** Shows where the firm stands, until no sending is under way. */
+const follow = inTurn(async () => {
+  const untilItEnds = async () => {
+    while (standing.progress.is_sending) await pause(RECEIPTS_EVERY_MS).then(showStanding);
+  };
+  await showStanding();
+  if (standing.progress.is_sending) await busy("Scrambling and sending your book…", untilItEnds());
 });
 
-/** Returns whether it is over. */
-function showProgress({ receipts, held_back, warnings, may_confirm, outcome }) {
-  const servers = firm.operators.map((name, i) => {
-    const isSigned = receipts.includes(i + 1);
-    return el("li", { className: isSigned ? "signed" : "", title: isSigned ? "Receipt held" : "No receipt" }, name);
+function showUnsent() {
+  const files = review?.files.length > 0 && !review.is_sent ? ["The files on this page have not been sent."] : [];
+  if (standing) showBar(standing, [...files, ...unsetPayDays()]);
+  showSendForm();
+}
+
+/** Without the servers this takes long, and nothing else must wait for it. */
+const reviewAgain = inTurn(() => change("GET", "review").then(compareLists).catch(showError));
+
+const showStanding = inTurn(async () => {
+  standing = await call("GET", "standing");
+  const { book, is_unsaved, is_from_elsewhere, closed_runs, trouble, is_not_believed, sheet, progress } = standing;
+  // "Saved" must not stand beside the earlier book's rows.
+  if (!hasSucceeded(progress)) showUnsent();
+  if (hasSucceeded(progress) && $("chosen").className === "bad") fill($("chosen"));
+  await ifChanged("book", [book, is_unsaved, is_from_elsewhere, closed_runs], () => fill($("book"), bookView(standing), closed_runs.map(bad)));
+  await ifChanged("enrolment", [trouble, overview?.failure, overview?.is_enrolled, overview?.was_enrolled], () => {
+    const mustJoin = overview && !(overview.is_enrolled && overview.was_enrolled);
+    const said = [overview?.failure, trouble, is_not_believed && link("Withdraw all", guarded(() => withdrawAll())), mustJoin && joiningView(overview)].filter(Boolean);
+    fill($("enrolment"), said.map((it) => [it, " "])).hidden = said.length === 0;
   });
-  const strong = (className, text) => el("strong", { className }, text);
-  const verdict = outcome === null ? [`Not saved yet: ${receipts.length} of the 5 receipts needed.`]
-    : "failed" in outcome ? [strong("bad", "Not saved. "), outcome.failed]
-    : [strong("good", `Saved for run ${outcome.saved}. `), "Five receipts are enough: the book now survives the loss of any two servers."];
-  fill($("progress"), el("ul", { className: "receipts" }, servers), el("p", {}, verdict), warnings.map(bad),
-    held_back.map((why) => el("p", {}, strong("bad", "Held back: "), `${why}.`))).hidden = false;
-  if (outcome !== null) {
-    $("stated").checked = false;
-    $("stated-question").hidden = !may_confirm;
-  }
-  return outcome !== null;
+  await ifChanged("sheet", sheet, async () => {
+    await showLists();
+    reviewAgain();
+  }).finally(showUnsent);
+});
+
+async function sendWhatIsQueued() {
+  if (!standing.is_unsaved || !(overview?.servers_up >= 5 && overview.is_enrolled)) return (retry = undefined);
+  retry ??= { pauseMs: FIRST_RETRY_MS };
+  retry.at ??= Date.now() + retry.pauseMs;
+  if (Date.now() < retry.at) return;
+  retry = { pauseMs: Math.min(2 * retry.pauseMs, LAST_RETRY_MS) };
+  await queue("send-again");
 }
 
 function timeLeft(until) {
@@ -126,7 +159,9 @@ function cutoffView({ servers_up, open_run, next_cutoff, earlier_mode, running }
 }
 
 function bookView({ book, is_unsaved: isUnsaved, is_from_elsewhere }) {
-  if (is_from_elsewhere) return quiet("Your newest book was sent from another computer, or before you set this one up.");
+  if (is_from_elsewhere) {
+    return quiet("Your newest book was sent from another computer, or before you set this one up. If that was none of yours, ask the operators to replace your key.");
+  }
   if (book === null) return quiet("None has been sent from this computer.");
   if (book.has_expired) return quiet(`The book for run ${book.run} has expired. Send a new one.`);
   if (book.was_ended) return quiet(`The book for run ${book.run} was ended by a cut in your quota.`);
@@ -138,30 +173,16 @@ function bookView({ book, is_unsaved: isUnsaved, is_from_elsewhere }) {
   ];
 }
 
-/** A date is typed digit by digit, so it is sent only on a press. */
-function payDay(invoice) {
-  const id = JSON.stringify([invoice.side, invoice.counterparty, invoice.number]);
-  const set = link("Set", guarded(async () => {
-    if (!day.validity.valid) throw new Error(`Type the whole pay day of ${invoice.number}, with four digits for the year.`);
-    if (await saveBook("pay-day", [invoice, day.value || null])) typedDays.delete(id);
-  }));
-  const noteTyping = () => {
-    typedDays.set(id, day.value);
-    set.hidden = false;
-  };
-  const value = typedDays.get(id) || (invoice.pay_day ?? "");
-  const day = el("input", { type: "date", value, min: "2000-01-01", max: "9999-12-31", ariaLabel: `Pay day of ${invoice.number}`, oninput: noteTyping });
-  set.hidden = value === (invoice.pay_day ?? "");
-  return [day, " ", set];
-}
-
 async function choose() {
   const days = (id) => ($(id).value === "" ? null : Number($(id).value));
   const say = (className, text) => Object.assign(fill($("chosen"), text), { className });
   let isSaved = false;
   say("quiet", "Not saved yet…");
   try {
-    isSaved = await saveBook("choices", () => ({ stands_days: days("stands-days"), days_before_paying: days("drop-days"), tells_partners: $("tell").checked }));
+    await showFirm();
+    const isUnderWay = await queue("choices", { stands_days: days("stands-days"), days_before_paying: days("drop-days"), tells_partners: $("tell").checked });
+    await follow();
+    isSaved = !isUnderWay || hasSucceeded(standing.progress);
   } finally {
     say(isSaved ? "good" : "bad", isSaved ? "Kept." : "Not saved.");
   }
@@ -177,7 +198,9 @@ async function renewCharter([, file]) {
 /** What the charter decides and the firm has chosen. It is shown anew after an amendment, and around each sending. */
 async function showFirm() {
   Object.assign(firm, await call("GET", "firm"));
-  fill($("identity"), el("strong", {}, firm.id), el("span", { className: "quiet" }, ` · ${firm.cooperative}`));
+  const isAClient = /\/[0-9a-f]{32}\/\d+\/$/.test(location.pathname);
+  if (isAClient) document.title = `${firm.folder} · Gridlock`;
+  fill($("identity"), el("strong", {}, isAClient && `${firm.folder} · `, firm.id), el("span", { className: "quiet" }, ` · ${firm.cooperative}`));
   fill($("modes"), firm.modes.split("\n").map((line) => quiet(line)));
   $("tell-question").hidden = !firm.gives_reasons && !firm.choices.tells_partners;
   showChoices();
@@ -186,7 +209,7 @@ async function showFirm() {
 /** Choices can change elsewhere, and the whole form is sent. So each field follows them, unless it was changed here. */
 function showChoices() {
   const { stands_days, days_before_paying, tells_partners } = firm.choices;
-  const fields = [["hide", "checked", firm.hides_partners], ["stands-days", "value", `${stands_days ?? ""}`],
+  const fields = [["hide", "checked", firm.hides_partners], ["stands-days", "value", `${stands_days === null ? "" : Math.min(stands_days, $("stands-days").max)}`],
     ["drop-days", "value", `${days_before_paying ?? ""}`], ["tell", "checked", tells_partners]];
   for (const [id, property, chosen] of fields) {
     if (!shownChoices.has(id) || $(id)[property] === shownChoices.get(id)) $(id)[property] = chosen;
@@ -202,44 +225,12 @@ function newPageView(hash) {
 }
 
 async function withdrawAll(count) {
-  if (!confirm(`Withdraw all ${plural(count, "invoice")}? They stay out of every run, also if later files have them, until you undo that.`)) return;
-  await change("DELETE", "files");
-  await saveBook("withdraw", null);
+  const all = count === undefined ? "invoices" : plural(count, "invoice");
+  if (!confirm(`Withdraw all ${all}? They stay out of every run, also if later files have them, until you undo that.`)) return;
+  await queue("withdraw", null);
 }
 
-/** Why none of the saved invoices takes part, if so. */
-let whyNoPart;
-
-function takesPart({ last_day, has_dropped_out }) {
-  if (whyNoPart) return `No: ${whyNoPart}`;
-  if (last_day === null) return "No: it waits for newer files";
-  return has_dropped_out ? "No longer" : ["Until ", el("time", {}, last_day)];
-}
-
-const edit = (how, invoice) => guarded(() => saveBook(how, invoice));
-const listFor = (id) => guarded(async () => {
-  save(`invoices-${firm.id}-${id}.json`, "application/json", JSON.stringify(await busy("Making the list…", call("GET", "list", undefined, id))));
-});
-const named = (it) => [it.side, it.name || it.counterparty, it.number];
-const stillOpen = pagedList(
-  { list: "open", className: "invoices", title: "Still open", header: ["Side", "Firm", "Number", "Will be paid on", "Takes part", "If it was paid", "To compare", "Open"] },
-  (it) => [...named(it), payDay(it), takesPart(it), link("Withdraw", edit("withdraw", it)), link("List for this firm", listFor(it.counterparty)), it.amount]);
-const heldBack = pagedList(
-  { list: "held_back", className: "invoices held-back", title: "Held back", header: ["Side", "Firm", "Number", "Why", "If it is open", "Amount"], open: true },
-  (it) => [...named(it), `${it.why}.`, it.may_undo && link("Undo", edit("undo", it)), it.amount]);
-
-/** The saved invoices. Each can be withdrawn, or compared with the other firm's. */
-async function showOpenInvoices() {
-  const { count, held_back, reasons, undoable, payables, receivables } = await busy("Reading your book…", call("GET", "book"));
-  await Promise.all([stillOpen.show(count), heldBack.show(held_back)]);
-  fill($("book-totals"), `You owe ${firm.currency} ${payables}, and are owed ${firm.currency} ${receivables}.`);
-  fill($("all-open"), count > 0 && ["Give a firm its list, and it can drop that on its own page to see each difference. ", link("Withdraw all", guarded(() => withdrawAll(count)))]);
-  const [undo, question] = reasons.includes("missing_marks")
-    ? ["Put the rest back", "Have you repeated every withdrawal and pay day, and added every credit note?"]
-    : ["Undo all", "Are all of them still open?"];
-  fill($("all-held-back"), undoable > 1 && link(undo, guarded(() => confirm(question) && saveBook("undo", null))));
-  $("saved").hidden = count + held_back === 0;
-}
+const showLists = bookLists({ queue, withdrawAll });
 
 const saveRequest = () => save(`join-${firm.id}.csv`, "text/csv", `id,key\n${firm.id},${firm.key}\n`);
 
@@ -254,61 +245,53 @@ function joiningView({ is_enrolled: mayBeEnrolled, was_enrolled: wasEnrolled }) 
   ];
 }
 
-let lastOverview = Promise.resolve();
-
-/** One at a time, or an earlier one might be drawn over a later. */
-const showOverview = () => (lastOverview = lastOverview.then(drawOverview, drawOverview));
-
-async function drawOverview() {
-  const overview = await call("GET", "overview");
+const showOverview = inTurn(async () => {
+  overview = await call("GET", "overview");
+  const { amendments, new_page: hash, statements: all } = overview;
   fill($("cutoff"), cutoffView(overview));
-  // Redrawing what has not changed would take the focus from a link, or the selection from a key.
-  const lasting = JSON.stringify([overview.is_enrolled, overview.was_enrolled, overview.trouble, overview.book, overview.statements, overview.new_page, overview.is_unsaved, overview.is_from_elsewhere, overview.takes_no_part, overview.sheet]);
-  const runs = overview.statements.length;
-  statements = new Map(overview.statements.map((it) => [it.run, it]));
-  if (overview.amendments !== shownAmendments) await showFirm();
-  shownAmendments = overview.amendments;
-  if (lasting !== shownOverview) {
-    fill($("new-page"), overview.new_page && newPageView(overview.new_page)).hidden = overview.new_page === null;
-    const isAMember = overview.is_enrolled && overview.was_enrolled;
-    fill($("enrolment"), overview.trouble, !isAMember && [" ", joiningView(overview)]).hidden = isAMember && overview.trouble === null;
-    $("unsaved").hidden = !overview.is_unsaved;
-    whyNoPart = overview.takes_no_part;
-    await showOpenInvoices();
-    fill($("book"), bookView(overview));
-    fill($("statements"), overview.statements.length > 0 ? overview.statements.map(statementRow) : el("li", { className: "quiet" }, "The first comes after your first run."));
+  statements = new Map(all.map((it) => [it.run, it]));
+  await ifChanged("amendments", amendments, showFirm);
+  await ifChanged("new-page", hash, () => (fill($("new-page"), hash && newPageView(hash)).hidden = hash === null));
+  await showStanding();
+  await ifChanged("statements", all, () => {
+    fill($("statements"), all.length > 0 ? all.map(statementRow) : el("li", { className: "quiet" }, "The first comes after your first run."));
+    if (review) showBookedQuestion(review.runs_to_book);
+  });
+});
+
+/** A failure is shown in that part of the page for as long as it lasts. */
+async function repeat(action, everyMs, part) {
+  for (;;) {
+    await action().catch((error) => {
+      shownParts.delete(part);
+      fill($(part), bad(error.message));
+    });
+    await pause(everyMs);
   }
-  if (runs !== shownRuns && !isSending) {
-    shownRuns = runs;
-    await change("GET", "review");
-  }
-  shownOverview = lasting;
 }
 
 reviews.addEventListener("change", ({ detail }) => {
   if (detail.revision !== review?.revision) {
     $("despite").checked = false;
-    $("stated").checked = false;
-    $("stated-question").hidden = true;
-    if (review) $("progress").hidden = true;
+    $("stated").checked = detail.is_as_stated;
+    if (review && standing) closeSuccess(standing.progress);
     fill($("invitations"));
   }
   review = detail;
   showBookedQuestion(review.runs_to_book);
-  showSendForm();
+  showUnsent();
 });
 
 await start().catch((error) => {
-  fill($("alert"), error.message).hidden = false;
+  showError(error);
   throw error;
 });
 await showFirm();
-fill($("open-invoices"), stillOpen.element);
-fill($("held-back"), heldBack.element);
 $("work").hidden = false;
 $("despite").onchange = showSendForm;
+$("stated").onchange = guarded(() => change("POST", "stated", $("stated").checked));
 $("send").onsubmit = guarded(send);
-$("send-again").onclick = guarded(() => saveBook("send-again"));
+$("send-again").onclick = guarded(() => queue("send-again"));
 $("choices").onsubmit = guarded(choose);
 $("choices").oninput = () => fill($("chosen"));
 $("renew").onclick = () => $("fresh-charter").click();
@@ -317,8 +300,5 @@ $("request").onclick = saveRequest;
 $("rank").onclick = guarded(showInvitations);
 onDrop((files, folders) => (files.length === 1 && isCharter(files[0]) ? renewCharter(files[0]) : add(files, folders)));
 
-await guarded(() => change("GET", "review"))();
-for (;;) {
-  await showOverview().catch((error) => fill($("cutoff"), el("p", { className: "bad" }, error.message)));
-  await pause(STANDING_EVERY_MS);
-}
+repeat(() => follow().then(sendWhatIsQueued), STANDING_EVERY_MS, "book");
+repeat(showOverview, OVERVIEW_EVERY_MS, "cutoff");

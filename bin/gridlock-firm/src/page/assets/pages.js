@@ -27,12 +27,25 @@ export function pagedList({ list, className, title, header, open = false }, cell
   const place = el("span", { className: "quiet", role: "status" });
   const controls = el("p", { className: "action paging" }, search, previous, next, place);
   const total = el("span", { className: "count" });
-  const table = el("table");
+  /** @type {(tag: string, cells: unknown[]) => HTMLElement} */
+  const row = (tag, cells) => el("tr", {}, cells.map((cell) => el(tag, {}, cell)));
+  const table = el("table", {}, row("th", header));
   const element = el("details", { className, open, hidden: true }, el("summary", {}, title, total), controls,
     el("div", { className: "scroll", tabIndex: 0, role: "group", ariaLabel: title }, table));
 
-  /** @type {(tag: string, cells: unknown[]) => HTMLElement} */
-  const row = (tag, cells) => el("tr", {}, cells.map((cell) => el(tag, {}, cell)));
+  /** @type {Map<string, HTMLElement>} */
+  let drawn = new Map();
+
+  /**
+   * A row that has not changed is left alone, since a click or a date may be under way in it.
+   * @param {unknown[]} rows
+   */
+  function draw(rows) {
+    const before = drawn;
+    drawn = new Map(rows.map((it) => [JSON.stringify(it), before.get(JSON.stringify(it)) ?? row("td", cellsOf(it))]));
+    for (const [text, line] of before) if (!drawn.has(text)) line.remove();
+    for (const [place, line] of [...drawn.values()].entries()) if (table.children[place + 1] !== line) table.children[place].after(line);
+  }
 
   async function ask() {
     /** @type {{found: number, rows: unknown[]}} */
@@ -42,7 +55,7 @@ export function pagedList({ list, className, title, header, open = false }, cell
       isStale = true;
     }
     if (isStale) return;
-    fill(table, row("th", header), rows.map((it) => row("td", cellsOf(it))));
+    draw(rows);
     const [first, last, all] = [skip + 1, skip + rows.length, found].map((it) => it.toLocaleString("en"));
     fill(place, found === 0 ? "None was found." : `${first} to ${last} of ${all}`);
     Object.assign(previous, { hidden: found <= ROWS_A_PAGE, disabled: skip === 0 });

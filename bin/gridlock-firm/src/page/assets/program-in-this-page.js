@@ -1,6 +1,6 @@
 // The program behind the page is inside it, as WebAssembly. The firm's files are kept in the browser's own database.
 
-import { $, bad, el, fill, genuine, guarded, isCharter, onDrop, quiet, save, takeChosen, verdict } from "./common.js";
+import { $, bad, busy, el, fill, genuine, guarded, isCharter, onDrop, quiet, save, takeChosen, verdict } from "./common.js";
 import workerScript from "./worker.js?bundled";
 import compressed from "./gridlock_firm_bg.wasm.gz";
 
@@ -177,7 +177,7 @@ async function join() {
   const header = { name: HEADER, salt: crypto.getRandomValues(new Uint8Array(16)) };
   await complete($("join"), async () => {
     if (grouped($("repeated-password").value) !== password) throw new Error("That is not the password above. Check what you have written down.");
-    await run("set_up", await charter(), $("own-id").value, given());
+    await busy(given() ? "Asking the servers for your book…" : "Making your key…", run("set_up", await charter(), $("own-id").value, given()));
     header.owesTheCode = !given();
     secret = await secretFrom(password, header.salt);
     // Files under an earlier password would make this one look wrong.
@@ -207,7 +207,10 @@ async function unlock(salt) {
 }
 
 async function forget() {
-  if (!confirm("Remove your firm from this browser? You will need your recovery code to come back.")) return;
+  // Names are not encrypted, so this needs no password.
+  const isUnsaved = (await read((files) => files.getAllKeys())).some((name) => /^firm\/queue\/.*\.change$/.test(name));
+  const warning = isUnsaved ? "Your last changes were NOT saved, and would be lost. The servers may then set off invoices that you have taken out.\n\n" : "";
+  if (!confirm(`${warning}Remove your firm from this browser? You will need your recovery code to come back.`)) return;
   database.close();
   await done(indexedDB.deleteDatabase(database.name));
   location.reload();

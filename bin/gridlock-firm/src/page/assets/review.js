@@ -23,8 +23,12 @@ export const reviews = new EventTarget();
 const toSend = pagedList({ list: "to_send", className: "invoices", title: "Invoices to send", header: ["Side", "Firm", "Id", "Number", "Date", "Open"] },
   ({ side, name, counterparty, number, issued, amount }) => [side, name, counterparty, number, issued, amount]);
 
+let shownRevision = 0;
+
 export async function change(method, path, body, name) {
   const review = await busy("Reading…", call(method, path, body, name));
+  if (review.revision < shownRevision) return;
+  shownRevision = review.revision;
   fill($("files"), review.files.map(fileRow));
   $("review").hidden = review.files.length === 0;
   fill($("totals"), total("You owe", review.payables), total("You are owed", review.receivables));
@@ -44,7 +48,7 @@ let comparisons = 0;
 
 export async function compareLists() {
   const turn = ++comparisons;
-  fill($("compared"));
+  fill($("compared"), [...partnerLists.keys()].map((name) => verdict(name, el("p", {}, "Comparing…"))));
   const compare = async ([name, file]) => {
     const lines = await call("POST", "comparison", file).then((all) => all.map((line) => el("p", {}, line)), (error) => bad(error.message));
     return verdict(name, lines, link("Remove", guarded(() => (partnerLists.delete(name), compareLists()))));
@@ -56,7 +60,7 @@ export async function compareLists() {
 /** Gives what there is to say of the file, if anything. */
 async function addFile(name, file) {
   const bytes = file.slice(0, MAX_FILE_BYTES + 1);
-  const { notice, is_list, is_hidden, added_as } = await call("PUT", "file", bytes, name);
+  const { notice, is_list, is_hidden, added_as, replaced } = await call("PUT", "file", bytes, name);
   if (notice !== undefined) return verdict(name, genuine(notice));
   if (is_hidden) return !name.includes("/") && verdict(name, el("p", {}, "Your computer keeps this file for itself, so it was passed over."));
   if (is_list) {
@@ -64,28 +68,49 @@ async function addFile(name, file) {
     return null;
   }
   await call("POST", "written", file.lastModified, added_as);
+  if (replaced > 0) return quiet(`This begins a new list, without the ${plural(replaced, "file")} that you sent before. Add all that is still open.`);
   if (added_as === name) return null;
   const removeEarlier = guarded(() => (said.remove(), change("DELETE", "file", undefined, name)));
   const said = verdict(name, el("p", { className: "banner" },
-    `You had added another file of this name. Both count, and this one is listed as ${added_as}. If it is a newer export of the same invoices, `,
+    `You had added another file of this name. This one is listed as ${added_as}. If it is a newer export of the same invoices, `,
     link("remove the earlier one", removeEarlier), "."));
   return said;
 }
 
-/** A folder takes the place of all that came from one of its name. */
+/** Drops are taken in turn. What there is to say of them, by name, is shown once the last has been read. */
+let lastDrop = Promise.resolve();
+let dropsUnderWay = 0;
+let verdicts = [];
+
 export async function add(files, folders = []) {
+  if (dropsUnderWay++ === 0) verdicts = [];
   fill($("learnt")).hidden = true;
+  const take = async () => {
+    const said = await addAll(files, folders);
+    const names = new Set(said.map(([name]) => name));
+    verdicts = [...said, ...verdicts.filter(([name]) => !names.has(name))];
+  };
+  await (lastDrop = lastDrop.then(take, take)).finally(() => dropsUnderWay--);
+  if (dropsUnderWay > 0) return;
+  const said = verdicts.map(([, it]) => it).filter(Boolean);
+  fill($("learnt"), said).hidden = said.length === 0;
+  if (said.length > 0) said[0].scrollIntoView({ block: "nearest" });
+  await change("GET", "review");
+  await compareLists();
+  if (said.length === 0) $(files.some(([name]) => partnerLists.has(name)) ? "compared" : "files").scrollIntoView({ block: "nearest" });
+}
+
+/** A folder takes the place of all that came from one of its name. */
+async function addAll(files, folders) {
   const said = [];
   for (const name of folders) {
     const count = await call("DELETE", "folder", undefined, name);
-    said.push(count > 0 && verdict(name, el("p", {}, `This folder takes the place of the earlier one of its name, with ${plural(count, "file")}.`)));
+    said.push([name, count > 0 && verdict(name, el("p", {}, `This folder takes the place of the earlier one of its name, with ${plural(count, "file")}.`))]);
   }
   for (const [place, [name, file]] of files.entries()) {
-    said.push(await busy(`Reading file ${place + 1} of ${files.length}…`, addFile(name, file)).catch((error) => verdict(name, bad(error.message))));
+    said.push([name, await busy(`Reading file ${place + 1} of ${files.length}…`, addFile(name, file)).catch((error) => verdict(name, bad(error.message)))]);
   }
-  fill($("learnt"), said).hidden = !said.some(Boolean);
-  await change("GET", "review");
-  await compareLists();
+  return said;
 }
 
 function fileRow(file) {
@@ -203,7 +228,9 @@ function showLists(review) {
   const meanings = review.meanings.map(([question, isDebt]) => [worded(question)[0], worded(question)[isDebt ? 1 : 2], link("Forget", answer(question, null))]);
   if (review.date_order) meanings.push(["03/04", DATE_ORDERS[review.date_order], link("Forget", answerDates(null))]);
   if (review.encoding) meanings.push(["Letters", review.encoding, link("Forget", guarded(() => change("DELETE", "encoding")))]);
-  fill($("lists"), findings, review.changes && changeLists(review.changes));
+  fill($("lists"), review.superseded.map((sentence) => el("p", { className: "banner" }, sentence)), findings,
+    list("kept-out", "Kept out", review.kept_out.count, null, review.kept_out.first.map((why) => [`${why}.`]), true),
+    review.changes && changeLists(review.changes));
   fill($("remembered"),
     list("remembered", "Remembered contacts", contacts.length, null, contacts),
     list("remembered", "Remembered meanings", meanings.length, null, meanings));

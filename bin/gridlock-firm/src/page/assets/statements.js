@@ -28,8 +28,9 @@ async function showDetails(run, date, unmatchedCount, unknownCount) {
   const notice = (id) => guarded(async () => save(`notice-${firm.id}-${id}-${run}.txt`, "text/plain", await call("POST", "notice", [run, id])));
   const rows = Object.entries(partners).map(([id, name]) => [name, link("Save the notice", notice(id))]);
   fill($("details"), el("h2", {}, `Run ${run}, of ${date}`),
-    list("invoices", "Did not match", unmatchedCount, ["Firm", "Number", "Why", "Open"], unmatched, true),
-    list("invoices", "Not known whether they matched", unknownCount, ["Firm", "Number", "Why", "Open"], unknown, true),
+    list("invoices", "Did not match", unmatchedCount, ["Side", "Firm", "Number", "Why", "Open"], unmatched, true),
+    list("invoices", "Not known whether they matched", unknownCount, ["Side", "Firm", "Number", "Why", "Open"], unknown, true),
+    unmatchedCount + unknownCount > unmatched.length + unknown.length && quiet("The statement has them all, under “Read or print”."),
     list("invoices", "Notices of setoff", rows.length, null, rows, true),
     rows.length > 0 && quiet("A notice shows your setoffs with one firm, and no others. Anybody can check it against the cooperative's file.")).hidden = false;
   $("details").scrollIntoView({ block: "nearest" });

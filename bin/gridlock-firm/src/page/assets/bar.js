@@ -1,0 +1,79 @@
+// The bar at the foot of the window, which says what is saved and what is not. It shows only what the program says.
+
+import { $, bad, call, el, fill, firm, guarded, link } from "./common.js";
+
+/**
+ * @typedef {object} Progress
+ * @property {boolean} is_sending
+ * @property {boolean} is_stuck
+ * @property {number} turn
+ * @property {string[]} changes
+ * @property {number[]} receipts
+ * @property {string[]} remarks
+ * @property {string[]} warnings
+ * @property {string[]} held_back
+ * @property {{saved: number} | {failed: string} | null} outcome
+ */
+/** @typedef {{progress: Progress, is_unsaved: boolean, closed_runs: string[], news: {message: string, news: unknown}[]}} Standing */
+
+/**
+ * The turn of a success that is no longer shown.
+ * @type {number | undefined}
+ */
+let closedTurn;
+let shown = "";
+
+/** @type {(className: string, text: string) => HTMLElement} */
+const strong = (className, text) => el("strong", { className }, text);
+
+/** @param {Progress} progress */
+export const hasSucceeded = ({ outcome }) => outcome !== null && "saved" in outcome;
+
+/** @param {Progress} progress */
+export function closeSuccess(progress) {
+  if (hasSucceeded(progress)) closedTurn = progress.turn;
+}
+
+/** @param {Progress} progress */
+function verdictOn({ outcome, receipts, changes }) {
+  const what = changes.length > 0 && `That is ${new Intl.ListFormat("en-GB").format(new Set(changes))}. `;
+  if (outcome === null) return [strong("bad", `Not saved yet: ${receipts.length} of the 5 receipts needed. `), what];
+  if ("failed" in outcome) return [strong("bad", "Not saved. "), outcome.failed];
+  return [strong("good", `Saved for run ${outcome.saved}. `), what, "Five receipts are enough: the book now survives the loss of any two servers."];
+}
+
+/** @param {Progress} progress */
+function receiptsOf({ receipts }) {
+  const { operators } = /** @type {{operators: string[]}} */ (firm);
+  return el("ul", { className: "receipts" }, operators.map((name, i) => {
+    const isSigned = receipts.includes(i + 1);
+    return el("li", { className: isSigned ? "signed" : "", title: isSigned ? "Receipt held" : "No receipt" }, name);
+  }));
+}
+
+/**
+ * @param {Standing} standing
+ * @param {string[]} unsent Sentences on what is only on this page so far.
+ */
+export function showBar(standing, unsent) {
+  const { progress, is_unsaved, closed_runs, news } = standing;
+  if (is_unsaved || (shown === "" && progress.warnings.length + progress.remarks.length === 0)) closeSuccess(progress);
+  // Redrawing what has not changed would take the focus from a link.
+  const state = JSON.stringify([progress, is_unsaved, closed_runs, news, unsent, closedTurn]);
+  if (shown === state) return;
+  shown = state;
+
+  const isOver = progress.turn === closedTurn || (progress.is_stuck && !is_unsaved);
+  const isShown = progress.is_sending || (progress.outcome !== null && !isOver);
+  const close = hasSucceeded(progress) && link("Close", () => (closeSuccess(progress), showBar(standing, unsent)));
+  fill($("progress"), isShown && [
+    el("div", {}, el("p", {}, verdictOn(progress), " ", close),
+      [...unsent, ...progress.warnings, ...closed_runs, ...progress.remarks].map(bad),
+      progress.held_back.map((why) => el("p", {}, strong("bad", "Held back: "), `${why}.`))),
+    receiptsOf(progress),
+  ]).hidden = !isShown;
+  $("unsaved")?.toggleAttribute("hidden", !is_unsaved || progress.is_sending);
+  fill($("news"), news.map((it) => el("p", { className: "banner error" },
+    it.message, " ", link("I have read this", guarded(() => call("POST", "read", it.news))))));
+  $("bar")?.toggleAttribute("hidden", !isShown && !is_unsaved && news.length === 0);
+}
