@@ -148,7 +148,7 @@ try {
 
   await step("an export in which nothing is open empties the book", async () => {
     await page.choose("#picker", book("nothing.csv"));
-    await page.press("Send an empty book");
+    await page.answer(true, () => page.press("Send an empty book"));
     await page.see("Five receipts are enough");
     await page.waitForSelector("#saved", { hidden: true });
   });

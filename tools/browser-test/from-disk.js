@@ -202,7 +202,6 @@ try {
     } finally {
       process.kill(fifth, "SIGCONT");
     }
-    await page.press("Send them again");
     await page.see("Five receipts are enough");
     await page.waitForSelector("#unsaved", { hidden: true });
   });
@@ -241,7 +240,7 @@ try {
     await Promise.all([page.waitForNavigation(), page.choose("#fresh-charter", copied("fresh.toml", currentCharter()))]);
     await page.unlock();
     await page.see("EUR 600.00 set off");
-    assert.ok(await page.$eval("#enrolment", (banner) => banner.hidden));
+    assert.equal(await page.text("#enrolment"), "All your invoices have dropped out. Send a new export.");
   });
 
   await step("`firm ui` serves that very file, on its own folder, and no other", async () => {

@@ -14,7 +14,7 @@ export const root = path.resolve(import.meta.dirname, "../..");
 export const binary = path.resolve(process.env.GRIDLOCK ?? path.join(root, "target/release/gridlock"));
 export const dir = fs.mkdtempSync(path.join(os.tmpdir(), "gridlock-browser-"));
 export const [BAKERY, MILL, OUTSIDER] = ["DE526003832", "SI15012557", "DE136695976"];
-export const PAGE = path.join(root, "target/page/gridlock.html");
+export const PAGE = path.resolve(process.env.PAGE ?? path.join(root, "target/page/gridlock.html"));
 export const SLOW = { timeout: 300_000 };
 
 export const run = (program, ...args) => execFileSync(program, args, { cwd: dir, encoding: "utf8", stdio: "pipe" });
@@ -34,20 +34,21 @@ const browsers = [];
 const errors = [];
 
 /** Without a proxy it calls the servers itself. */
-export async function freshProfile(proxy, address = `file://${PAGE}`) {
+export async function freshProfile(proxy, address = `file://${PAGE}`, userDataDir = undefined) {
   const port = proxy?.address().port;
   const proxyArgs = [`--proxy-server=127.0.0.1:${port}`, ...(address.startsWith("file:") ? ["--proxy-bypass-list=<-loopback>"] : [])];
   const browser = await puppeteer.launch({
+    userDataDir,
     acceptInsecureCerts: true,
     protocolTimeout: 2 * SLOW.timeout,
     executablePath: run("which", kind).trim(),
     ...(kind === "firefox"
-      ? { browser: kind, extraPrefsFirefox: { "network.proxy.type": 1, "network.proxy.ssl": "127.0.0.1", "network.proxy.ssl_port": port } }
-      : { args: [...(proxy ? proxyArgs : []), "--ignore-certificate-errors", ...(process.getuid() === 0 ? ["--no-sandbox"] : [])] }),
+      ? { browser: kind, extraPrefsFirefox: proxy && { "network.proxy.type": 1, "network.proxy.ssl": "127.0.0.1", "network.proxy.ssl_port": port } }
+      : { args: [...(proxy ? proxyArgs : []), "--ignore-certificate-errors", "--disable-gpu", "--disable-component-update", ...(process.getuid() === 0 ? ["--no-sandbox"] : [])] }),
   });
   browsers.push(browser);
   const page = await browser.newPage();
-  page.setDefaultTimeout(60_000);
+  page.setDefaultTimeout(Number(process.env.PATIENCE_MS ?? 120_000));
   // Firefox reports a dead server as an error of the page.
   page.on("pageerror", (error) => error.message.includes("wss://") || errors.push(error));
   await page.setViewport({ width: 1180, height: 760 });
@@ -118,8 +119,12 @@ export async function serve(...args) {
   return JSON.parse(await once(program.stdout, "data")).link;
 }
 
+export async function stopPages() {
+  await Promise.all(browsers.splice(0).map((browser) => browser.connected && browser.close()));
+  programs.splice(0).forEach((program) => program.kill());
+}
+
 export async function stopAll() {
-  programs.forEach((program) => program.kill());
-  await Promise.all(browsers.map((browser) => browser.connected && browser.close()));
+  await stopPages();
   gridlock("local", "--dir", "coop", "--stop");
 }

@@ -6,11 +6,9 @@
 // GRIDLOCK names the program.
 
 import assert from "node:assert/strict";
-import { once } from "node:events";
 import fs from "node:fs";
-import http from "node:http";
 import {
-  BAKERY, MILL, OUTSIDER, SLOW, amend, book, currentCharter, dir, file, freshProfile, gridlock, operators, root, run, signal, step, stopAll,
+  BAKERY, MILL, OUTSIDER, SLOW, amend, book, currentCharter, dir, file, freshProfile, gridlock, operators, root, signal, step, stopAll,
 } from "./harness.js";
 
 const mill = (...args) => gridlock("firm", "--dir", "mill", ...args);
@@ -36,6 +34,13 @@ async function removeAll() {
     await pressIn("#files li", names.shift(), "Remove");
     await seeListed(...names);
   }
+}
+
+/** The last review may have had the same words. */
+async function dropAndReview(name) {
+  const before = await page.$eval("#booked", (question) => question.dataset.revision);
+  await page.drop(name);
+  await page.waitForFunction((before) => document.getElementById("booked").dataset.revision !== before, {}, before);
 }
 
 async function reopen() {
@@ -153,6 +158,7 @@ try {
     await page.press("Send 1 invoice");
     await page.see("These files are up to date");
     await page.see("Not saved.");
+    await removeAll();
   });
 
   await step("an invoice is not said to have failed to match because its partner does not tell", async () => {
@@ -220,7 +226,7 @@ try {
   });
 
   await step("what is left out is still shown after a reload, with its reason, and so is a refund", async () => {
-    await page.drop(book("credit.csv", `payable,${MILL},,1,400.00`, `payable,${MILL},,3,70.00`, `payable,${MILL},,G1,-500.00`));
+    await dropAndReview(book("credit.csv", `payable,${MILL},,1,400.00`, `payable,${MILL},,3,70.00`, `payable,${MILL},,G1,-500.00`));
     await page.see("Send 2 invoices");
     await page.select("#booked", "1");
     await page.press("Send 2 invoices");
@@ -231,11 +237,11 @@ try {
   });
 
   await step("withdrawing all is asked about, leaves no old totals, and can be undone", async () => {
-    const send = async () => {
-      await page.drop(book("again.csv", `payable,${MILL},,1,400.00`, `payable,${MILL},,3,70.00`));
-      await page.see("Send 2 invoices");
+    const send = async (button = "Send 2 invoices") => {
+      await dropAndReview(book("again.csv", `payable,${MILL},,1,400.00`, `payable,${MILL},,3,70.00`));
+      await page.see(button);
       await page.select("#booked", "1");
-      await page.press("Send 2 invoices");
+      await page.press(button);
       await page.see("Five receipts are enough");
     };
     await send();
@@ -248,10 +254,11 @@ try {
     await seeListed("again.csv");
     await page.answer(true, () => pressIn("#saved", "", "Withdraw all"));
     await page.see("You owe EUR 0.00");
+    await seeIn("#totals", "You oweEUR 0.00");
     assert.doesNotMatch(await page.text("body"), /470\.00/);
     await pressIn(".held-back tr", "invoice 3 with", "Undo");
     await seeIn(".held-back", "may have been paid since its file was written");
-    await send();
+    await send("Send 1 invoice");
     await page.see("You owe EUR 70.00");
   });
 
@@ -268,27 +275,6 @@ try {
     await page.press("Keep these choices");
     await page.waitForFunction(() => /^(Kept|Not saved)\.$/.test(document.getElementById("chosen").textContent), SLOW);
     assert.equal(await page.text("#chosen"), "Not saved.");
-  });
-
-  await step("the database of release f74d5809 opens, with its statement", async () => {
-    const unpack = (name) => run("tar", "--zstd", "-xOf", `${root}/testing/stored/releases/f74d5809.tar.zst`, `./browser/${name}`);
-    // That cooperative is gone, so no call may leave the browser.
-    const wall = http.createServer((_, response) => response.writeHead(403).end());
-    await once(wall.listen(0, "127.0.0.1"), "listening");
-    page = await freshProfile(wall);
-    await page.waitForSelector("#join", { visible: true });
-    await page.evaluate((records) => new Promise((resolve) => {
-      const bytesOf = (hex) => Uint8Array.from(hex.match(/../g), (byte) => parseInt(byte, 16));
-      indexedDB.open("gridlock").onsuccess = ({ target }) => {
-        const files = target.result.transaction("files", "readwrite").objectStore("files");
-        for (const { name, ...rest } of records) files.put({ name, ...Object.fromEntries(Object.entries(rest).map(([key, hex]) => [key, bytesOf(hex)])) });
-        files.transaction.oncomplete = () => resolve();
-      };
-    }), JSON.parse(unpack("database.json")).records);
-    await page.reload();
-    await page.unlock(unpack("password").trim());
-    await page.see("DE844444444 ·");
-    await page.see("EUR 40.00 set off", SLOW);
   });
 } catch (error) {
   console.error(await page?.text("body"), `\nThe servers' logs are in ${dir}.`);

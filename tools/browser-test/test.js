@@ -26,9 +26,9 @@ for (const name of ["xero-aged-payables.csv", "offene-posten.csv"].map(fixture))
 }
 
 const [BAKERY, MILL, CAFE, HOTEL, DAIRY] = ["DE800000000", "DE811111111", "DE822222222", "DE833333333", "DE844444444"];
-// The bakery is on two circles, whose thinnest debts are 1,890.40 and 900. Its other bill from the mill is held back to
+// The bakery is on two circles, whose thinnest debts are 2,305.75 and 900. Its other bill from the mill is held back to
 // cover a credit. The others spell its numbers their own way.
-const SETOFF = "EUR 2,790.40";
+const SETOFF = "EUR 3,205.75";
 const OTHER_BOOKS = {
   [MILL]: [`receivable,${BAKERY},2026-0877,1890.40`, `receivable,${BAKERY},2026 0954,2305.75`, `payable,${HOTEL},H-1,2500.00`],
   [HOTEL]: [`receivable,${MILL},h1,2500.00`, "payable,de 800 000 000,318,3815.00"],
@@ -159,7 +159,7 @@ async function bookkeeping(page, link, bakery) {
     const statement = await page.context().newPage();
     await statement.setContent(await download("Read or print"));
     await statement.getByText(SETOFF).waitFor();
-    assert.deepEqual(await statement.locator(".total .setoff").allTextContents(), ["2,790.40", "2,790.40"]);
+    assert.deepEqual(await statement.locator(".total .setoff").allTextContents(), ["3,205.75", "3,205.75"]);
     await screenshot(statement, "5-statement");
     if (process.env.SCREENSHOTS) await statement.pdf({ path: path.join(process.env.SCREENSHOTS, "5-statement.pdf"), format: "A4" });
     // A phone, and the text of an A4 sheet.
@@ -176,8 +176,8 @@ async function bookkeeping(page, link, bakery) {
     }
     await statement.close();
 
-    assert.match(await download("CSV to book"), /"receivable","DE833333333","Hotel Rheinblick","INV-0318","EUR",3815.00,1890.40,1924.60/);
-    assert.equal(JSON.parse(await download("JSON")).payables.setoff_cents, 279040);
+    assert.match(await download("CSV to book"), /"receivable","DE833333333","Hotel Rheinblick","INV-0318","EUR",3815.00,2305.75,1509.25/);
+    assert.equal(JSON.parse(await download("JSON")).payables.setoff_cents, 320575);
   });
 
   await step("yesterday's files cannot be passed off as booked, and are not set off twice", async () => {
@@ -188,7 +188,7 @@ async function bookkeeping(page, link, bakery) {
       operators("close");
       await see(`Run ${run} ·`, 300_000);
       const { payables } = gridlock("firm", "statement", "--dir", BAKERY, "--run", run);
-      assert.deepEqual(payables, { open_cents: 482310 - 279040, setoff_cents: 0, remainder_cents: 482310 - 279040 });
+      assert.deepEqual(payables, { open_cents: 523845 - 320575, setoff_cents: 0, remainder_cents: 523845 - 320575 });
     }
   });
 

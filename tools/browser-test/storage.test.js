@@ -1,0 +1,73 @@
+// What the page from disk keeps in the browser.
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import http from "node:http";
+import { BAKERY, SLOW, dir, file, operators, root, run } from "./harness.js";
+import { csv, night, open, partnerOf, rowsWith, scene, withoutThreeServers } from "./scene.js";
+
+scene("an unsaved withdrawal outlasts the browser, and is not removed with the firm unasked", async () => {
+  const b = partnerOf({ id: BAKERY });
+  let page = await open(undefined, `${dir}/profile`);
+  await page.setUp(`${dir}/coop/charter.toml`, BAKERY);
+  const { password } = page;
+  await page.press("Continue");
+  await page.press("I have kept it");
+  await page.see("You are not a member yet");
+  operators("enrol", "--firms", file("join.csv", `id,key\n${await page.text("#enrolment .code")}\n`));
+  await page.waitForSelector("#enrolment", { hidden: true });
+  await page.add(csv("open.csv", rowsWith(b, 41, 42)));
+  await page.press("Send 3 invoices");
+  await page.see("Five receipts are enough");
+  await withoutThreeServers(async () => {
+    await page.pressIn(41, "Withdraw");
+    await page.see("Not saved yet");
+    assert.match(await page.answer(false, () => page.press("Remove my firm")), /NOT saved, and would be lost/);
+    await page.browser().close();
+    page = await open(undefined, `${dir}/profile`);
+    await page.unlock(password);
+    await page.seeInWindow("Your last changes were not saved");
+    await page.row(41, "Not saved yet");
+  });
+  await page.saved();
+  assert.deepEqual(await night(b), ["42", "7"]);
+});
+
+/** The page on the database that an earlier release left in this archive. */
+async function openStored(archive) {
+  const unpack = (name) => run("tar", "--zstd", "-xOf", `${root}/testing/stored/releases/${archive}.tar.zst`, `./browser/${name}`);
+  // That cooperative is gone, so no call may leave the browser.
+  const wall = http.createServer((_, response) => response.writeHead(403).end());
+  await once(wall.listen(0, "127.0.0.1").unref(), "listening");
+  const page = await open(undefined, undefined, wall);
+  await page.waitForSelector("#join", { visible: true });
+  await page.evaluate((records) => new Promise((resolve) => {
+    const bytesOf = (hex) => Uint8Array.from(hex.match(/../g), (byte) => parseInt(byte, 16));
+    indexedDB.open("gridlock").onsuccess = ({ target }) => {
+      const files = target.result.transaction("files", "readwrite").objectStore("files");
+      for (const { name, ...rest } of records) files.put({ name, ...Object.fromEntries(Object.entries(rest).map(([key, hex]) => [key, bytesOf(hex)])) });
+      files.transaction.oncomplete = () => resolve();
+    };
+  }), JSON.parse(unpack("database.json")).records);
+  await page.reload();
+  await page.unlock(unpack("password").trim());
+  return page;
+}
+
+scene("the database of release f74d5809 opens, with its statement", async () => {
+  const page = await openStored("f74d5809");
+  await page.see("DE844444444 ·");
+  await page.see("EUR 40.00 set off", SLOW);
+});
+
+scene("the database of release aeb6ae80 opens, with its statement, marks, contacts and queue", async () => {
+  const page = await openStored("aeb6ae80-browser");
+  await page.see(`${BAKERY} ·`);
+  await page.see("EUR 700.00 set off", SLOW);
+  await page.row(41, "was withdrawn");
+  await page.row(7, "Not saved yet");
+  await page.row(7, "4,300.00");
+  assert.equal(await page.$eval('[aria-label="Pay day of 42"]', (field) => field.value), "2027-01-11");
+  await page.seeInWindow("Your last changes were not saved");
+  await page.seeIn("#remembered", "MillFIRM0");
+});
