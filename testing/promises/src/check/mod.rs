@@ -70,7 +70,7 @@ pub enum Promise {
     HonestAnswers,
     /// A firm that books all that it is shown has booked every setoff, once.
     AllShown,
-    /// A statement's outstanding amounts and remainders are true, or lower for an invoice that the firm was told is held back.
+    /// A statement's outstanding amounts and remainders are true. A held-back invoice shows nothing, and a raised one its remainder.
     TrueStatement,
     /// A statement bears the date of its run, whoever reads it and whenever.
     TrueDate,

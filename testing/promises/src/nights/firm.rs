@@ -152,7 +152,7 @@ impl Firm {
             _ => truth,
         };
         if said != truth {
-            let question = match self.send_file(cooperative, said)? {
+            let question = match self.send_file(cooperative, said, false)? {
                 Ok(held_back) if held_back.is_empty() => return Ok(()),
                 Ok(held_back) => format!("held back: {held_back:?}"),
                 Err(complaint) => complaint,
@@ -160,10 +160,16 @@ impl Firm {
             cooperative.record(What::Asked { firm: self.index, question });
         }
         let mut error = String::new();
+        let mut as_stated = false;
         for _ in 0..ATTEMPTS {
-            let Err(complaint) = self.send_file(cooperative, self.exported_through.unwrap_or(truth))? else {
-                return Ok(());
-            };
+            let truth = self.exported_through.unwrap_or(truth);
+            let mut sent = self.send_file(cooperative, truth, as_stated)?;
+            // The firm looks again at what is held back, and finds its amounts to be right.
+            if !as_stated && sent.as_ref().is_ok_and(|held_back| !held_back.is_empty()) {
+                as_stated = true;
+                sent = self.send_file(cooperative, truth, as_stated)?;
+            }
+            let Err(complaint) = sent else { return Ok(()) };
             if habit == Habit::Stale && complaint.contains(EXPORT_AGAIN) {
                 cooperative.record(What::Asked { firm: self.index, question: complaint.clone() });
                 self.export(cooperative)?;
@@ -231,9 +237,12 @@ impl Firm {
         &self,
         cooperative: &Cooperative,
         said: u32,
+        as_stated: bool,
     ) -> anyhow::Result<Result<Vec<Invoice>, String>> {
         let at = cooperative.clock.now();
-        let words = format!("firm send --dir {} {} --booked-through {said}", self.folder(), self.file());
+        let answer = if as_stated { " --as-stated" } else { "" };
+        let words =
+            format!("firm send --dir {} {} --booked-through {said}{answer}", self.folder(), self.file());
         let (printed, complaint) = cooperative.try_call(&words)?;
         if let Some(complaint) = complaint {
             return Ok(Err(complaint));
@@ -246,6 +255,7 @@ impl Firm {
         let saved = What::Saved {
             firm: self.index,
             said_booked_through: said,
+            as_stated,
             run,
             servers,
             held_back: held_back.clone(),

@@ -67,7 +67,14 @@ pub enum What {
     /// A firm wrote these outstanding amounts to the file that it sends from now on.
     Exported { firm: FirmIndex, booked_through: u32, rows: Vec<(Invoice, i64)> },
     /// `firm send` succeeded, with receipts for a run from these servers, and named the invoices that it held back.
-    Saved { firm: FirmIndex, said_booked_through: u32, run: u32, servers: Vec<u8>, held_back: Vec<Invoice> },
+    Saved {
+        firm: FirmIndex,
+        said_booked_through: u32,
+        as_stated: bool,
+        run: u32,
+        servers: Vec<u8>,
+        held_back: Vec<Invoice>,
+    },
     /// `firm send` refused or held back something, and the firm looked at its accounts again.
     Asked { firm: FirmIndex, question: String },
     /// `firm send` kept failing although the firm told the truth.

@@ -6,6 +6,7 @@ mod grounds;
 mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
 
 use anyhow::bail;
 use jiff::Timestamp;
@@ -25,8 +26,16 @@ type Amounts = BTreeMap<Invoice, i64>;
 struct Book {
     /// For each invoice in the file, the sum of its changes when the file was written.
     traded: Amounts,
+    /// The amounts in the file.
+    rows: Amounts,
+    /// For each invoice, the amounts by which its offer may be below what is outstanding.
+    withheld: BTreeMap<Invoice, Vec<i64>>,
     booked_through: u32,
     said_booked_through: u32,
+    /// Its firm has looked again, and found its amounts to be right.
+    as_stated: bool,
+    /// The last run that had been seen published when it was sent.
+    published: u32,
     /// Those that its firm was told of.
     held_back: Vec<Invoice>,
     /// When the file was written.
@@ -37,6 +46,13 @@ struct Book {
     last_run: Option<u32>,
 }
 
+impl fmt::Display for Book {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let Self { booked_through, said_booked_through, first_run, .. } = self;
+        write!(f, "book for run {first_run}, booked through {booked_through}, said {said_booked_through}")
+    }
+}
+
 #[derive(Default)]
 struct Checker {
     first_cutoff: Timestamp,
@@ -45,8 +61,6 @@ struct Checker {
     traded: Amounts,
     changes: BTreeMap<Invoice, Vec<(u32, Change, i64)>>,
     set_off: Amounts,
-    /// Each invoice's setoffs, by run.
-    setoffs: BTreeMap<Invoice, BTreeMap<u32, i64>>,
     published: u32,
     booked: BTreeMap<(FirmIndex, Invoice), i64>,
     stands_days: BTreeMap<FirmIndex, u32>,
@@ -85,12 +99,13 @@ impl Checker {
             What::Booked { firm, through, ref payments } => self.booked(firm, through, payments),
             What::Exported { firm, booked_through, ref rows } => {
                 let traded = rows.iter().map(|&(invoice, _)| (invoice, amount(&self.traded, invoice)));
+                let rows = rows.iter().copied().collect();
                 self.exports.insert(
                     firm,
-                    Book { traded: traded.collect(), booked_through, written: at, ..Book::default() },
+                    Book { traded: traded.collect(), rows, booked_through, written: at, ..Book::default() },
                 );
             }
-            What::Saved { firm, said_booked_through, run, ref servers, ref held_back } => {
+            What::Saved { firm, said_booked_through, as_stated, run, ref servers, ref held_back } => {
                 self.verdict.saved += 1;
                 self.verdict.require(BTreeSet::from_iter(servers).len() >= 5, Promise::FiveReceipts, || {
                     format!("firm {firm}'s book of {at} has receipts from {servers:?}")
@@ -103,9 +118,17 @@ impl Checker {
                 let days = self.stands_days.get(&firm).copied().unwrap_or(OFFER_DAYS);
                 let last_run = Some((open_run + days).saturating_sub(age as u32));
                 let held_back = held_back.clone();
-                let book = Book { said_booked_through, held_back, first_run: open_run, last_run, ..export };
-                self.check_grounds(firm, &book);
+                let book = Book {
+                    published: self.published,
+                    as_stated,
+                    said_booked_through,
+                    held_back,
+                    first_run: open_run,
+                    last_run,
+                    ..export
+                };
                 self.books.entry(firm).or_default().push(book);
+                self.check_grounds(firm);
             }
             What::Blocked { firm, ref error } => {
                 self.verdict
@@ -201,11 +224,20 @@ impl Checker {
         });
     }
 
+    fn book_in(&self, firm: FirmIndex, run: u32) -> Option<&Book> {
+        let newest = self.books.get(&firm)?.iter().rfind(|book| book.first_run <= run);
+        newest.filter(|book| run < book.first_run + self.expiry_runs)
+    }
+
+    /// What was traded when the book's file was written, less every setoff so far.
+    fn outstanding(&self, book: &Book, invoice: Invoice) -> i64 {
+        (amount(&book.traded, invoice) - amount(&self.set_off, invoice)).max(0)
+    }
+
     fn published(&mut self, run: u32) {
         let mut stated = result::Lines::new();
         for firm in self.books.keys().copied().collect::<Vec<_>>() {
-            let newest = self.books[&firm].iter().rfind(|book| book.first_run <= run);
-            let book = newest.filter(|book| run < book.first_run + self.expiry_runs).cloned();
+            let book = self.book_in(firm, run).cloned();
             let lines = self.observed.get(&(run, firm)).map(|statement| statement.lines.clone());
             self.verdict.require(book.is_none() || lines.is_some(), Promise::NeverLost, || {
                 format!("firm {firm} has a book in run {run}, and no statement")
@@ -229,19 +261,14 @@ impl Checker {
         }
         for (&(invoice, _), &(_, setoff)) in stated.iter().filter(|((it, firm), _)| *firm == it.debtor) {
             *self.set_off.entry(invoice).or_default() += setoff as i64;
-            if setoff > 0 {
-                self.setoffs.entry(invoice).or_default().insert(run, setoff as i64);
-            }
         }
         result::check(run.into(), &stated, false, &mut self.verdict);
         self.published = run;
+        Vec::from_iter(self.books.keys().copied()).into_iter().for_each(|firm| self.check_grounds(firm));
     }
 
     /// Checks one firm's statement against the book that should be in force, before the run's setoffs count.
     fn statement(&mut self, firm: FirmIndex, run: u32, book: &Book, lines: &[Line]) {
-        let Book { booked_through, said_booked_through, first_run, .. } = *book;
-        let sent =
-            format!("book for run {first_run}, booked through {booked_through}, said {said_booked_through}");
         let mut net_cents = 0;
         for &Line { invoice, open_cents, setoff_cents, remainder_cents } in lines {
             let whose = (firm, invoice);
@@ -262,18 +289,18 @@ impl Checker {
             let traded = book.traded.get(&invoice).copied().unwrap_or(amount(&self.traded, invoice));
             let total = amount(&self.set_off, invoice) + setoff_cents;
             self.require(setoff_cents == 0 || total <= traded, Promise::NoCentTwice, whose, || {
-                format!("run {run} brings its setoffs to {total}, of {traded} ({sent})")
+                format!("run {run} brings its setoffs to {total}, of {traded} ({book})")
             });
         }
-        for (&invoice, traded) in &book.traded {
-            let outstanding = (traded - amount(&self.set_off, invoice)).max(0);
+        for &invoice in book.traded.keys() {
+            let outstanding = self.outstanding(book, invoice);
             let stated: i64 =
                 lines.iter().filter(|line| line.invoice == invoice).map(|line| line.open_cents).sum();
             self.require(
-                self.allowed(book, invoice, outstanding).contains(&stated),
+                self.allowed(book, invoice).contains(&stated),
                 Promise::TrueStatement,
                 (firm, invoice),
-                || format!("run {run} says that {stated} is outstanding, and {outstanding} is ({sent})"),
+                || format!("run {run} says that {stated} is outstanding, and {outstanding} is ({book})"),
             );
         }
         self.verdict.require(net_cents == 0, Promise::Balanced, || {

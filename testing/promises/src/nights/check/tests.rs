@@ -38,7 +38,14 @@ fn night(run: u32, issued: &[(Invoice, i64)], lines: &[(Invoice, i64, i64)]) -> 
         events.push(at(
             run,
             -9,
-            What::Saved { firm, said_booked_through: run - 1, run, servers, held_back: Vec::new() },
+            What::Saved {
+                firm,
+                said_booked_through: run - 1,
+                as_stated: false,
+                run,
+                servers,
+                held_back: Vec::new(),
+            },
         ));
     }
     let next_cutoff = Some(cutoff(first_cutoff(), run));
@@ -141,6 +148,127 @@ fn an_invoice_is_held_back_without_a_word_or_without_a_ground() {
                 *said_booked_through = said;
                 held_back.extend(is_told.then_some(LARGE));
             }
+        }
+        assert_eq!(broken(&events), promises);
+    }
+}
+
+/// A history whose second books name `said` as booked, and hold back these invoices.
+fn holding_back(said: u32, invoices: &[Invoice], second_night: &[(Invoice, i64, i64)]) -> Vec<Event> {
+    let mut events = history(&FIRST, second_night);
+    for event in &mut events {
+        match &mut event.what {
+            What::Exported { booked_through: 1, rows, .. } => *rows = vec![(LARGE, 400), (LATER, 1000)],
+            What::Saved { run: 2, said_booked_through, held_back, .. } => {
+                *said_booked_through = said;
+                held_back.extend(invoices);
+            }
+            _ => {}
+        }
+    }
+    events
+}
+
+/// Has both firms enter a change before they write their second books.
+fn trade(events: &mut Vec<Event>, invoice: Invoice, change: Change, cents: i64) {
+    let is_second = |event: &Event| matches!(event.what, What::Exported { booked_through: 1, .. });
+    events.insert(
+        events.iter().position(is_second).unwrap(),
+        at(2, -9, What::Traded { invoice, change, cents }),
+    );
+    for event in events {
+        if let What::Exported { booked_through: 1, rows, .. } = &mut event.what {
+            let mut amounts = Amounts::from_iter(rows.drain(..));
+            *amounts.entry(invoice).or_default() += cents;
+            rows.extend(amounts);
+        }
+    }
+}
+
+#[test]
+fn more_than_is_outstanding_is_stated_for_a_firm_that_names_too_late_a_run() {
+    let mut events = history(&FIRST, &[(LARGE, 401, 0)]);
+    for event in &mut events {
+        if let What::Exported { booked_through, .. } = &mut event.what {
+            *booked_through = 0;
+        }
+    }
+    assert_eq!(broken(&events), [Promise::TrueStatement]);
+}
+
+#[test]
+fn an_invoice_is_said_to_be_held_back_and_takes_part() {
+    for cents in [1, 399, 400] {
+        let events = holding_back(0, &[LARGE], &[(LARGE, cents, cents), (LATER, 1000, cents)]);
+        assert_eq!(broken(&events), [Promise::TrueStatement]);
+    }
+}
+
+#[test]
+fn a_raised_invoice_offers_another_amount_than_its_remainder_or_its_firm_is_not_told() {
+    for (told, cents, is_true) in
+        [(&[LARGE][..], 400, true), (&[LARGE], 401, false), (&[LARGE], 0, false), (&[], 400, false)]
+    {
+        let mut events = holding_back(1, told, &[(LARGE, cents, cents), (LATER, 1000, cents)]);
+        trade(&mut events, LARGE, Change::Raised, 50);
+        assert_eq!(broken(&events), Vec::from_iter((!is_true).then_some(Promise::TrueStatement)), "{cents}");
+    }
+}
+
+#[test]
+fn an_unbooked_setoff_holds_back_an_invoice_although_its_account_is_not_short() {
+    let beside = Invoice { number: 4, ..LARGE };
+    let mut events = holding_back(0, &[beside], &SECOND);
+    trade(&mut events, beside, Change::Issued, 50);
+    for event in &mut events {
+        if let What::Exported { booked_through: booked @ 1, rows, .. } = &mut event.what {
+            *booked = 0;
+            rows[0] = (LARGE, 1000);
+        }
+    }
+    assert_eq!(broken(&events), [Promise::NeverBlocked]);
+}
+
+/// The small invoice has left the accounts, and its setoff of 600 is not said to be booked.
+#[test]
+fn a_shortfall_holds_back_more_invoices_than_it_takes() {
+    let beside = Invoice { number: 4, ..LATER };
+    for (cents, promises) in [(599, &[][..]), (600, &[Promise::NeverBlocked])] {
+        let mut events = holding_back(0, &[LARGE, LATER, beside], &[]);
+        trade(&mut events, beside, Change::Issued, cents);
+        assert_eq!(broken(&events), promises);
+    }
+}
+
+#[test]
+fn a_run_in_progress_holds_back_an_invoice_although_its_account_is_not_short() {
+    for (small, promises) in [(599, &[][..]), (600, &[Promise::NeverBlocked])] {
+        let mut events = history(&FIRST, &SECOND);
+        events.truncate(events.iter().position(|it| matches!(it.what, What::Published { .. })).unwrap());
+        let (servers, held_back) = (vec![1, 2, 3, 4, 5], vec![LATER]);
+        let evening = [
+            What::Traded { invoice: LATER, change: Change::Issued, cents: 1000 },
+            What::Traded { invoice: SMALL, change: Change::Lowered, cents: small - 600 },
+            What::Exported { firm: 0, booked_through: 0, rows: vec![(SMALL, small), (LATER, 1000)] },
+            What::Saved { firm: 0, said_booked_through: 0, as_stated: false, run: 2, servers, held_back },
+            What::Published { run: 1 },
+        ];
+        events.extend(evening.map(|what| at(1, 1, what)));
+        assert_eq!(broken(&events), promises);
+    }
+}
+
+#[test]
+fn an_invoice_that_came_back_is_held_back_although_its_firm_has_confirmed_it() {
+    for (as_stated, promises) in [(false, &[][..]), (true, &[Promise::NeverBlocked])] {
+        let mut events = history(&FIRST, &SECOND);
+        for (hours, cents, held_back) in [(-8, 500, vec![]), (-7, 600, vec![LATER])] {
+            let (rows, servers) = (vec![(LATER, cents)], vec![1, 2, 3, 4, 5]);
+            let saved =
+                What::Saved { firm: 0, said_booked_through: 2, as_stated, run: 3, servers, held_back };
+            events.extend(
+                [What::Exported { firm: 0, booked_through: 2, rows }, saved].map(|it| at(3, hours, it)),
+            );
         }
         assert_eq!(broken(&events), promises);
     }
