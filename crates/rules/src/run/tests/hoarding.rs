@@ -49,15 +49,30 @@ fn time_that_was_gained_while_a_server_was_down_does_not_outlast_its_return() {
     }
 }
 
-#[test]
-fn liars_who_stand_by_cannot_keep_the_honest_five_short_of_time() {
+/// The grace of the honest five after so many failures, at which liars come and go as stand-bys.
+fn grace_beside_lying_stand_bys(failures: usize) -> Duration {
     let mut log = Log::new();
     log.selection(servers(&[1, 2, 3, 4, 5]));
-    for stand_bys in [&[][..], &[6], &[7], &[6, 7]].map(servers).into_iter().cycle().take(80) {
+    for stand_bys in [&[][..], &[6], &[7], &[6, 7]].map(servers).into_iter().cycle().take(failures) {
         log.fail_alone(stand_bys);
     }
     log.cast(Servers::ALL, Vote::Present);
-    assert!(log.allowance().grace >= LONGEST_GRACE, "{:?}", log.allowance());
+    log.allowance().grace
+}
+
+#[test]
+fn liars_who_stand_by_cannot_keep_the_honest_five_short_of_time() {
+    assert!(grace_beside_lying_stand_bys(80) >= LONGEST_GRACE);
+}
+
+#[test]
+#[should_panic(expected = "known bug: the longest grace takes over 28 failures")]
+fn nor_can_they_for_more_than_28_failures() {
+    let grace = grace_beside_lying_stand_bys(28);
+    assert!(
+        grace >= LONGEST_GRACE,
+        "known bug: the longest grace takes over 28 failures, which give {grace:?}"
+    );
 }
 
 /// No honest server fails. Server 7 only needs 20 s more than the others to get ready, or to fetch a new checkpoint.
@@ -197,18 +212,30 @@ fn no_number_of_restarts_or_silences_gives_two_liars_more_than_75_minutes() {
     }
 }
 
-/// The limit is what doubling each committee's timeout took, with half a minute of standing still to begin with.
 #[test]
-fn honest_five_who_need_any_grace_get_it() {
-    for doublings in 0..5 {
-        let mut log = Log::new();
-        let mut standstill = log.play_until_the_honest_five_sit(Duration::ZERO);
-        while log.allowance().grace < Duration::from_secs(5 << doublings) {
-            let lost = log.allowance().grace;
-            log.cast(servers(&[7]), Vote::Complain(RunFault::Overdue.by_someone()));
-            standstill += log.play_until_the_honest_five_sit(lost);
-        }
-        let most = Duration::from_secs(30) * 20 * ((2 << doublings) - 1) * 3 / 2;
-        assert!(standstill <= most, "{doublings} doublings take {standstill:?}");
+fn honest_five_who_need_a_grace_of_up_to_80_seconds_get_it() {
+    assert_eq!((0..5).find(|&it| !honest_five_get_their_grace(it)), None);
+}
+
+#[test]
+#[should_panic(expected = "known bug: sound servers that are silent for minutes never finish")]
+fn so_do_those_who_need_up_to_640() {
+    assert!(
+        (5..8).all(honest_five_get_their_grace),
+        "known bug: sound servers that are silent for minutes never finish"
+    );
+}
+
+/// They need 5 s, doubled so many times. The limit is what doubling each committee's timeout would take, with half a
+/// minute of standing still to begin with.
+fn honest_five_get_their_grace(doublings: u32) -> bool {
+    let most = Duration::from_secs(30) * 20 * ((2 << doublings) - 1) * 3 / 2;
+    let mut log = Log::new();
+    let mut standstill = log.play_until_the_honest_five_sit(Duration::ZERO);
+    while log.allowance().grace < Duration::from_secs(5 << doublings) && standstill <= most {
+        let lost = log.allowance().grace;
+        log.cast(servers(&[7]), Vote::Complain(RunFault::Overdue.by_someone()));
+        standstill += log.play_until_the_honest_five_sit(lost);
     }
+    standstill <= most
 }
