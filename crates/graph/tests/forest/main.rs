@@ -154,31 +154,61 @@ fn a_lone_firm_is_a_root_even_if_it_marks_an_account_to_itself() {
 }
 
 /// Two firms have four stops, so there are 24 orders of the names.
+const TOURS: usize = 24;
+/// Its mean is 23, and its deviation 6.8.
+const MOST_CHI_SQUARED: f64 = 58.0;
+/// The marks and heights of two roots, of a parent and its child, and of marks that form a cycle.
+const FORESTS: [([bool; 2], [i64; 2]); 3] =
+    [([false, false], [0, 0]), ([true, false], [0, 1]), ([true, true], [1, 0])];
+
+fn opened_tour((marks, height): ([bool; 2], [i64; 2]), seed: u64) -> impl Ord {
+    let case = Case {
+        accounts: Sides([vec![1, 1], vec![1, 1]]),
+        reverse: vec![1, 0],
+        candidates: Sides([marks.into(), vec![false; 2]]),
+        height: height.into(),
+    };
+    let mut backend = Eavesdropper { clear: Clear::with_seed(1, seed), opened: Vec::new() };
+    case.sums(&mut backend).unwrap();
+    backend.opened.swap_remove(0)
+}
+
+fn counts<T: Ord>(tours: impl Iterator<Item = T>) -> BTreeMap<T, f64> {
+    let mut counts = BTreeMap::new();
+    tours.for_each(|tour| *counts.entry(tour).or_insert(0.0) += 1.0);
+    assert_eq!(counts.len(), TOURS);
+    counts
+}
+
+fn chi_squared<T>(counts: &BTreeMap<T, f64>) -> f64 {
+    let mean = counts.values().sum::<f64>() / TOURS as f64;
+    counts.values().map(|count| (count - mean).powi(2) / mean).sum()
+}
+
+fn assert_tours_are_uniform(draws: usize, mut seeds: impl Iterator<Item = u64>) {
+    let by_forest =
+        FORESTS.map(|forest| counts(seeds.by_ref().take(draws).map(|seed| opened_tour(forest, seed))));
+    for (number, counts) in by_forest.iter().enumerate() {
+        assert!(counts.keys().eq(by_forest[0].keys()));
+        assert!(chi_squared(counts) < MOST_CHI_SQUARED, "forest {number}: {}", chi_squared(counts));
+    }
+}
+
 #[test]
 fn the_opened_tour_is_uniform_whatever_the_forest() {
-    const TABLES: usize = 24;
-    const DRAWS: usize = 120 * TABLES;
-    let mut tables = BTreeMap::new();
-    // Two roots; a parent and its child; and marks that form a cycle.
-    let forests = [([false, false], [0, 0]), ([true, false], [0, 1]), ([true, true], [1, 0])];
-    for (number, (marks, height)) in forests.into_iter().enumerate() {
-        let case = Case {
-            accounts: Sides([vec![1, 1], vec![1, 1]]),
-            reverse: vec![1, 0],
-            candidates: Sides([marks.into(), vec![false; 2]]),
-            height: height.into(),
-        };
-        for seed in number * DRAWS..(number + 1) * DRAWS {
-            let mut backend = Eavesdropper { clear: Clear::with_seed(1, seed as u64), opened: Vec::new() };
-            case.sums(&mut backend).unwrap();
-            tables.entry(backend.opened.swap_remove(0)).or_insert([0.0; 3])[number] += 1.0;
-        }
-    }
-    assert_eq!(tables.len(), TABLES);
-    for number in 0..forests.len() {
-        let chi_squared: f64 =
-            tables.values().map(|counts: &[f64; 3]| (counts[number] - 120.0).powi(2) / 120.0).sum();
-        // Its mean is 23, and its deviation 6.8.
-        assert!(chi_squared < 58.0, "forest {number}: {chi_squared}");
-    }
+    assert_tours_are_uniform(120 * TOURS, 0..);
+}
+
+/// A bias that takes the test above to its limit would take this one five times as far.
+#[test]
+fn so_it_is_in_many_more_draws_from_unrelated_seeds() {
+    let mut seeds = Rng::with_seed(1);
+    assert_tours_are_uniform(600 * TOURS, std::iter::repeat_with(|| seeds.u64(..)));
+}
+
+#[test]
+fn a_shuffle_that_is_stuck_in_one_draw_of_forty_is_noticed() {
+    let mut random = Rng::with_seed(1);
+    let seeds = (0..600 * TOURS).map(|draw| if draw % 40 == 0 { 0 } else { random.u64(..) });
+    assert!(chi_squared(&counts(seeds.map(|seed| opened_tour(FORESTS[1], seed)))) > MOST_CHI_SQUARED);
 }
