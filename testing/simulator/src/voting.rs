@@ -400,7 +400,8 @@ fn blocks_do_not_pile_up_at_a_server_whose_ordered_snapshots_cannot_be_fetched()
         };
         store_snapshots_in([0, 0, 3, 5, 7, 11]);
         let first = most_junk_within(world, behind.env.me, 85).await;
-        let later = most_junk_within(world, behind.env.me, 90).await;
+        // Six downloads, so that even a few blocks left by each would show.
+        let later = most_junk_within(world, behind.env.me, 360).await;
         *counts.lock() = [first, later];
         store_snapshots_in([0; 6]);
         world.network_faults.lock().time_for_a_snapshot = Duration::ZERO;
