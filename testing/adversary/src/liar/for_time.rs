@@ -20,6 +20,8 @@ use super::{PLOT, first_in_line, honest, worst_line};
 const CAUTION: Duration = Duration::from_millis(1200);
 /// What they leave of the reserve, so that a slow interval does not unseat them. They take it when they next spoil.
 const CUSHION: Duration = Duration::from_secs(20);
+/// The same if they will not spoil again, so that what they leave is lost to them.
+const LAST_CUSHION: Duration = Duration::from_secs(2);
 /// While a checkpoint is being sealed, the circuit goes on to the end of the first step after this long.
 const NEXT_INTERVAL: Duration = Duration::from_secs(2);
 /// If no step has ended for so long, the circuit is waiting for the seal.
@@ -90,7 +92,9 @@ pub fn after_step(node: &Node, progress: f64) {
             let Allowance { in_hand, grace, .. } = active.allowance(attempt);
             let unbooked = account.last_vote.filter(|&(number, _)| number >= active.next_checkpoint());
             let waited = account.waited_since + unbooked.map_or(Duration::ZERO, |(_, waited)| waited);
-            in_hand.saturating_sub(grace + CUSHION + waited)
+            let will_spoil = spoils_from_ppm < 1_000_000 && !account.keeps_this_committee;
+            let cushion = if will_spoil { CUSHION } else { LAST_CUSHION };
+            in_hand.saturating_sub(grace + cushion + waited)
         };
         account.waited_since += wait;
         wait
