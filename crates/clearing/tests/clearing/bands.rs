@@ -71,15 +71,21 @@ fn a_long_supply_chain_of_large_debts_is_cleared() {
     }
 }
 
-#[test]
-#[ignore = "it takes several minutes, most of them for the optima"]
-fn long_tubes_and_supply_chains_are_cleared_in_each_of_eight_draws() {
-    let draw = |seed| {
-        let shares = [share_beside_a_tube(18_000, 2, 5, seed), share_of_a_supply_chain(5e8, seed)];
-        println!("draw {seed}: {shares:?}");
-        assert!(shares[0] >= 0.99 && shares[1] >= 0.999);
-    };
-    std::thread::scope(|scope| (1..=8).for_each(|seed| drop(scope.spawn(move || draw(seed)))));
+/// Each draw takes over a minute, most of it for the optima, so each is a test of its own.
+macro_rules! draws {
+    ($($name:ident: $seed:literal),*) => {$(
+        #[test]
+        fn $name() {
+            let shares = [share_beside_a_tube(18_000, 2, 5, $seed), share_of_a_supply_chain(5e8, $seed)];
+            assert!(shares[0] >= 0.99 && shares[1] >= 0.999, "{shares:?}");
+        }
+    )*};
+}
+
+mod long_tubes_and_supply_chains_are_cleared_in_each_of_eight_draws {
+    use super::*;
+
+    draws!(first: 1, second: 2, third: 3, fourth: 4, fifth: 5, sixth: 6, seventh: 7, eighth: 8);
 }
 
 /// Each firm of a lattice in three dimensions owes each neighbour a cent, or is owed one.

@@ -260,21 +260,66 @@ fn the_catch_ups_outcomes_are_those_of_a_random_order() {
 
 /// The first level of a night's first sort begins with the six comparisons among four records.
 fn assert_first_four_are_in_random_order((job, input): (Job, Vec<u8>)) {
-    let mut seen = BTreeMap::new();
-    for seed in 0..720 {
+    assert_uniform_orders(|seed| {
         let mut recorder = Recorder::new(seed);
         let mut run = Run::start(&job, Column::from_bytes(&input)).unwrap();
-        let outcomes = loop {
+        loop {
             run.step(&mut recorder).unwrap();
             let (calls, opened) = recorder.take();
             if is_level_of_a_sort(&calls) {
-                break opened[0][0] & 0b11_1111;
+                break opened[0][0];
             }
-        };
-        *seen.entry(outcomes).or_insert(0.0) += 1.0;
+        }
+    });
+}
+
+/// `record` leaves out what a sort in several levels opens. Here the first, whose keys are mostly equal, is done again
+/// under many shuffles.
+#[test]
+fn the_outcomes_of_a_long_sort_of_the_splitting_are_those_of_a_random_order() {
+    let (job, input) = beside_a_band(5);
+    let (mut recorder, mut run) = (Recorder::new(0), Run::start(&job, Column::from_bytes(&input)).unwrap());
+    while run.phase() != "splitting" {
+        run.step(&mut recorder).unwrap();
+        recorder.take();
+    }
+    let (cursor, parts) = loop {
+        let parts = Vec::from_iter(run.parts().into_iter().map(|id| (id.clone(), run.part(&id))));
+        let cursor = run.cursor();
+        assert_eq!(run.phase(), "splitting", "no sort has several levels");
+        run.step(&mut recorder).unwrap();
+        let (calls, _) = recorder.take();
+        let is_all_pairs = |len: usize| (1 + 8 * len).isqrt().pow(2) == 1 + 8 * len;
+        if calls.iter().find(|call| call.0 == "open").is_some_and(|call| !is_all_pairs(call.1[0])) {
+            break (cursor, parts);
+        }
+    };
+    assert_uniform_orders(|seed| {
+        let mut recorder = Recorder::new(seed);
+        Run::resume(&job, &cursor, parts.clone()).unwrap().step(&mut recorder).unwrap();
+        recorder.take().1[0][0]
+    });
+}
+
+#[test]
+#[should_panic(expected = "the orders are not uniform")]
+fn a_sort_that_shows_a_tie_is_noticed() {
+    assert_uniform_orders(|seed| {
+        let mut keys = [0, 0, 1, 2];
+        fastrand::Rng::with_seed(seed).fork().shuffle(&mut keys);
+        let pairs = (0..4).flat_map(|row| (0..row).map(move |earlier| (row, earlier)));
+        pairs.fold(0, |bits, (row, earlier)| bits << 1 | u64::from(keys[row] > keys[earlier]))
+    });
+}
+
+/// For each seed, the lowest six bits of `outcomes` compare four records.
+fn assert_uniform_orders(outcomes: impl Fn(u64) -> u64) {
+    let mut seen = BTreeMap::new();
+    for seed in 0..720 {
+        *seen.entry(outcomes(seed) & 0b11_1111).or_insert(0.0) += 1.0;
     }
     let chi_squared: f64 = seen.values().map(|count: &f64| (count - 30.0).powi(2) / 30.0).sum();
-    assert!(seen.len() == 24 && chi_squared < 60.0, "{seen:?}");
+    assert!(seen.len() == 24 && chi_squared < 60.0, "the orders are not uniform: {seen:?}");
 }
 
 #[test]

@@ -352,6 +352,12 @@ fn a_lattice_of_single_cents_is_cleared() {
 }
 
 #[test]
+fn so_is_one_with_a_side_of_24() {
+    let share = share_of_a_lattice(24, 1);
+    assert!(share >= 0.999, "{share}");
+}
+
+#[test]
 #[should_panic(expected = "known bug: a large lattice")]
 fn so_is_a_large_lattice() {
     for seed in 1..=8 {
