@@ -1,5 +1,6 @@
 //! A rolling upgrade to a release with other stored and wire formats. Firms and operators keep the earlier program.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -48,6 +49,38 @@ fn night(workdir: &Workdir, run: u64, once_closed: impl FnOnce()) {
     let seed = simulate(format!("fetch --out run.csv{after}"))["seed"].take();
     run_line(format!("rehearse --invoices e.csv --out clear.csv --seed {}", seed.as_str().unwrap()));
     assert!(read(workdir.0, "run.csv") == read(workdir.0, "clear.csv"), "run {run} is not its rehearsal");
+}
+
+/// The second and third nights without [`name_every_firm`]. A firm more may lead to another of the largest results, so
+/// this judges the result itself.
+#[test]
+fn a_book_that_stands_and_matches_nothing_leaves_the_result_as_large_as_its_rehearsal() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = &Workdir(dir.path());
+    let _logs = Logs(workdir.found(Limits::default(), &["A", "B"]));
+    let run_line = |line: String| workdir.run(&line).unwrap();
+    for (seed, after) in [(2, ""), (3, " --after-run 1")] {
+        run_line(format!("generate --economy market --firms 60 --invoices 1200 --seed {seed} --out e.csv"));
+        run_line(format!(
+            "simulate {CHARTER} --invoices e.csv --steps enrol,send,close,fetch --out run.csv{after}"
+        ));
+    }
+    workdir.run("rehearse --invoices e.csv --out clear.csv").unwrap();
+    let rows = |file| {
+        let text = read(workdir.0, file);
+        let cells = text.lines().skip(1).map(|row| Vec::from_iter(row.split(',').map(String::from)));
+        BTreeMap::from_iter(cells.map(|row| (row[0].clone(), row)))
+    };
+    let cents = |row: &Vec<String>| row.last().unwrap().parse::<i64>().unwrap();
+    let [invoices, run, rehearsal] = ["e.csv", "run.csv", "clear.csv"].map(rows);
+    let mut net_cents = BTreeMap::<_, i64>::new();
+    for (id, row) in &run {
+        assert!((0..=cents(&invoices[id])).contains(&cents(row)), "{row:?}");
+        *net_cents.entry(&invoices[id][1]).or_default() += cents(row);
+        *net_cents.entry(&invoices[id][2]).or_default() -= cents(row);
+    }
+    assert!(net_cents.len() > 2 && net_cents.values().all(|&cents| cents == 0), "{net_cents:?}");
+    assert_eq!(run.values().map(cents).sum::<i64>(), rehearsal.values().map(cents).sum::<i64>());
 }
 
 fn refusal_to_start(program: &Path, dir: PathBuf) -> String {
