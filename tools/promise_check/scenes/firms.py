@@ -486,23 +486,31 @@ def whole_exports_from_older_folders(c):
     """Nobody confirms anything. Afterwards an abandoned run is followed by a published one, and `watch` first looks then."""
     c.open()
     office, b = c.enrol("A", "B")
-    paid, kept, added, new, claim = *(("A", "B", n, 1000 * n) for n in range(1, 5)), ("B", "A", 9, 90000)
-    b.save([paid, kept, added, new, claim])
+    paid, kept, added, new, gone, claim = *(("A", "B", n, 1000 * n) for n in range(1, 6)), ("B", "A", 9, 90000)
+    b.save([paid, kept, added, new, gone, claim])
     b.watch()
     office.save([paid, kept, claim])
     laptop = Firm(c, "A", "laptop", key="A/firm.key")
     c.expect("P51", laptop.insist("recover"), "a second computer cannot recover with the key")
+    # An export that is written after the other computer's book, and lacks its invoice, says that this is paid.
+    laptop.save([gone], "--add")
+    told = office.insist("send", office.export([paid, kept, claim]))
+    c.require("P200", told.saved, "a folder that lacks the newest book saves none")
+    is_told = told.value["was_from_elsewhere"] and [it["number"] for it in told.value["changes"]["dropped"]] == ["5"]
+    c.expect("P2 P200", is_told, "the firm is not told that its export dropped what another computer had added")
+    # One that was written before says nothing of it.
     stale = office.export([paid, kept, new, claim])
     time.sleep(1)
     laptop.save([added], "--add")
     office.insist("send", stale)
     c.need(laptop.insist("recover") and laptop.insist("withdraw", "--counterparty", "B", "--number", 1))
-    Firm(c, "A", "fresh", key="A/firm.key").send([paid, kept, added, new, claim])
+    Firm(c, "A", "fresh", key="A/firm.key").send([paid, kept, added, new, gone, claim])
     c.close()
     c.need(c.operators("abandon", "--run", 1))
     c.night()
     c.expect("P50 P70", "abandoned" in b.watch().text, "`watch` does not tell of an abandoned run that a later one follows")
     c.expect("P2 P20", b.set_off(2, 3) == 3000, "a whole export dropped an invoice that another computer had added")
+    c.expect("P20 P48", not b.set_off(2, 5), "an invoice was set off although a later export lacked it")
     c.expect("P48", not b.set_off(2, 1), "a whole export from a new folder brought back a paid invoice")
 
 
@@ -559,8 +567,9 @@ def firms_that_choose_nothing(c):
                 c.expect("P116", not firm.insist("send", export).saved, f"an export that is {age} s old was saved")
             firm.save(debts)
         sizes = {}
+        bills = [("X", "Y", 1, 7000), ("Y", "X", 2, 7000), *(("X", "Y", n, 100, due[5]) for n in range(10, 150))]
         for firm in x, y:
-            saved = firm.save([("X", "Y", 1, 7000), ("Y", "X", 2, 7000), *(("X", "Y", n, 100, due[5]) for n in range(10, 150))])
+            saved = firm.save(bills)
             sizes[firm] = length_at_servers(c, saved)
         c.night()
         cleared = [days for days in due if b.set_off(1, 100 + days)]
@@ -571,3 +580,6 @@ def firms_that_choose_nothing(c):
             c.expect("P115", [it["amount_cents"] for it in shown] == [7000], f"{firm.id} is shown the refunds {shown}")
             later = length_at_servers(c, sent["saved"])
             c.expect("P117", later >= sizes[firm], f"after its bills were paid, a book of {sizes[firm]} bytes has {later}")
+            # The first book's public header named no run, and was a byte shorter for that.
+            whole = length_at_servers(c, firm.save(bills, "--booked-through", 0, "--as-stated"))
+            c.expect("P117", later == whole, f"a book has {whole} bytes with its bills, and {later} without")
