@@ -10,6 +10,8 @@ and a listener never looked at its accepting thread again. Nor would anybody hav
 **Fix.** Each lasting task is now supervised, and its end stops the server. Those that may end stop it if they panic (`Halt::on_panic_of`). A listener returns when its thread has ended. So too, the server stops when the runner has given up one of its threads.
 `run_on_threads` turns a panic into an error. A panic in the handling of one request still ends only that request, or one bad request could stop all seven.
 
+We first counted the record of nights among the lasting tasks. But it ends on purpose beside a later release's file, and the test of that then hung.
+
 **Cost.** None.
 
 **Tests.** `a_server_whose_journal_of_votes_cannot_be_locked_exits_with_1`, and `the_death_of_an_accepting_thread_is_noticed`. No way is known to make the other tasks die, so no test does.

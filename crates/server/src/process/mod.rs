@@ -127,7 +127,8 @@ pub fn run_with(dir: &ServerDir, middleware: &impl Middleware) -> Result<Infalli
                 }
             }
             let (noting, followed) = (runs.clone(), node.clone());
-            tasks.push(("nights", async move { noting.nights.follow(&followed).await }.boxed()));
+            let noting = async move { noting.nights.follow(&followed).await };
+            tokio::spawn(node.core.halt.clone().on_panic_of("nights", noting));
             tasks.push(("results", runs.clone().watch_results().boxed()));
             tasks.push(("circuits", node.circuits.clone().keep_up().boxed()));
             let (own_dir, charter_id, books) = (dir.clone(), charter.id(), node.books.clone());
