@@ -2,6 +2,8 @@
 
 **Fixed, unless it names another true invoice, by [a book without a list](a-book-without-a-list.md).** A correction of an unknown number closes that firm's e-invoices up to its date. `a_correction_that_names_the_wrong_invoice_holds_back_the_right_one` is expected to fail. The test is `a_correction_with_a_mistyped_number_holds_back_the_invoice_that_it_may_correct`.
 
+A correction now also closes that firm's earlier e-invoices whose amounts are nearer to its own than that of the one it names: `a_correction_holds_back_the_invoices_that_are_more_like_it_than_the_one_it_names`. A large true correction can therefore cost an undo. What stays open is a wrong reference to an invoice that is at least as near.
+
 ## Under the earlier design
 
 Suspected by the model that wrote [the fix for credit notes](bug-a-credit-note-with-a-mistyped-number.md), and shown by a review of that fix on real servers at `cb1e896`.

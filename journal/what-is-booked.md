@@ -40,3 +40,7 @@ For a statement of two lines, both payments must be of just the setoff. A debt i
 
 The same evidence checks what is said. An invoice that stands at just what it was before a run denies that run. If that is so on both sides, or no other invoice shows that run or a later one, the run is taken as unbooked.
 Otherwise one invoice may have been raised by just its setoff, and only the other changed rows of that run sit out.
+
+We also tried to let an invoice question a run if it stands as it would after paying only its remainder, until a person says that the files are up to date. That catches the likeliest false answer below the remainder.
+But honest ledgers give that amount too. Ten of the search's scenes then showed a false refund or held back true accounts, so it was undone. `a_bill_whose_remainder_was_paid_questions_what_is_said_to_be_booked` is expected to fail.
+A next try should hold back only that row and leave the run booked, which needs a place in the row for the answer.
