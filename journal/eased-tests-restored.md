@@ -4,7 +4,7 @@ A model that read the history of release aeb6ae80 listed fourteen tests and chec
 
 | Test | What was eased | What it is now | Evidence |
 |---|---|---|---|
-| The long histories' checker | Equal amounts became a range, up to more than is outstanding. Any run in progress or unbooked setoff was a ground to hold back. The firms stopped confirming what was held back. | [Exact amounts, and a ground for each invoice](#the-long-histories). The firms confirm again. | Six new tests plant violations. Two histories of aeb6ae80 pass: seeds 5001 and 5002, ten nights each, without faults or confirming. The grounds were written with those two in view. CI's three nights pass with confirming. |
+| The long histories' checker | Equal amounts became a range, up to more than is outstanding. Any run in progress or unbooked setoff was a ground to hold back. The firms stopped confirming what was held back. | [Exact amounts, and a ground for each invoice](#the-long-histories). The firms confirm again. | Six new tests plant violations. Two histories of aeb6ae80 pass: seeds 5001 and 5002, ten nights each, without faults or confirming. The grounds were written with those two in view. With confirming, CI's three nights pass, and so do 18 nights of a fresh seed, 5003. |
 | Handovers when all are slow | Exactly 20 became at most 63. | Back, **expected to fail**: `when_all_are_slow_each_is_tried_once`. | There are 43. |
 | Liars who stand by | 28 failures became 80. | Back, **expected to fail**: `nor_can_they_for_more_than_28_failures`. | They give a grace of 14 s, where the longest is 153. |
 | The honest five's timeout | 640 s became 80. | Back, **expected to fail**: `so_do_those_who_need_up_to_640`. | The grace never passes 153 s. |
