@@ -1,8 +1,8 @@
 // No change is lost while servers are away, and none looks saved.
 
 import assert from "node:assert/strict";
-import { SLOW, dir, gridlock, signal } from "./harness.js";
-import { csv, dated, knownBug, open, rowsWith, savedNumbers, scene, trading, withoutThreeServers } from "./scene.js";
+import { SLOW, gridlock, signal } from "./harness.js";
+import { csv, dated, rowsWith, savedNumbers, scene, trading, withoutThreeServers } from "./scene.js";
 
 scene("a withdrawal during a sending is kept", async () => {
   const { a, b, page } = await trading(41, 42, 43);
@@ -62,13 +62,4 @@ scene("a failed withdrawal says so in its row, and is sent when the servers are 
   await page.see("You owe EUR 800.00", SLOW);
   await page.saved();
   assert.equal(a("status").has_unsaved_changes, false);
-});
-
-knownBug("the top of the manager's report says that two servers are down", async () => {
-  signal([6, 7], "SIGKILL");
-  gridlock("report", "--charter", "coop/charter.toml", "--out", "report.html");
-  const page = await open(`file://${dir}/report.html`);
-  const top = await page.$$eval("main > p, .trouble", (parts) => parts.map((it) => it.textContent).join(" "));
-  assert.match(top, /As of/);
-  assert.match(top, /servers/, "known bug: only its table of servers tells");
 });

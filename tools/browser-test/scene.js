@@ -11,7 +11,7 @@ export const inDays = (days) => new Date(Date.now() + days * 86_400_000).toISOSt
 export const csv = (name, ...rows) => file(name, [HEADER, ...rows.flat()].join("\n"));
 export const dated = (path, minutes) => (fs.utimesSync(path, new Date(), new Date(Date.now() + minutes * 60_000)), path);
 
-gridlock("local", "--dir", "coop");
+gridlock("local", "--dir", "coop", "--audit");
 let hasFailed = false;
 after(async () => {
   await stopAll();

@@ -27,6 +27,9 @@ const UNSAVED = { removal: "Not saved yet: it is still in the servers' book.", c
  */
 const typedDays = new Map();
 
+/** @param {Row} row */
+const idOf = ({ side, counterparty, number }) => JSON.stringify([side, counterparty, number]);
+
 export const unsetPayDays = () => [...typedDays.values()].map(({ number }) => `The pay day that you typed for ${number} is not set.`);
 
 /** @param {Row} row */
@@ -55,7 +58,7 @@ const listFor = (id) => guarded(async () => {
  * @param {Actions["queue"]} queue
  */
 function payDay(row, queue) {
-  const id = JSON.stringify([row.side, row.counterparty, row.number]);
+  const id = idOf(row);
   const given = row.pay_day ?? "";
   const confirmDay = guarded(async () => {
     if (!day.validity.valid) throw new Error(`Type the whole pay day of ${row.number}, with four digits for the year.`);
@@ -83,7 +86,7 @@ function payDay(row, queue) {
  */
 export function bookLists({ queue, withdrawAll }) {
   /** @type {(label: string, how: string, row: Row) => HTMLElement} */
-  const edit = (label, how, row) => link(label, guarded(() => queue(how, row)));
+  const edit = (label, how, row) => link(label, guarded(() => queue(how, row).then(() => typedDays.delete(idOf(row)))));
   /** @type {(row: Row) => unknown[]} */
   const marks = (row) => (row.unsaved === "removal" ? ["", ""] : [payDay(row, queue), edit("Withdraw", "withdraw", row)]);
   const stillOpen = pagedList(

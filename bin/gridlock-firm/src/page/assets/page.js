@@ -72,8 +72,10 @@ function showBookedQuestion(runs) {
 
 async function send() {
   const { revision, payables, receivables, changes } = review;
-  const dropped = payables.count + receivables.count === 0 && changes?.dropped.count;
-  if (dropped && !confirm(`These files have no invoice to send. That empties your book, and its ${plural(dropped, "invoice")} will count as paid. Is nothing open?`)) return;
+  // The book may be another computer's, and not here yet.
+  const mayEmpty = payables.count + receivables.count === 0 && changes?.dropped.count !== 0;
+  const dropped = changes ? plural(changes.dropped.count, "invoice") : "invoices";
+  if (mayEmpty && !confirm(`These files have no invoice to send. That empties your book, and its ${dropped} will count as paid. Is nothing open?`)) return;
   const order = {
     revision,
     despite_errors: $("despite").checked,
