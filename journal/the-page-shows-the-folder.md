@@ -16,5 +16,8 @@ remembered what it had begun, and showed that. A reload, a second press or a sec
 
 **What servers see.** A retry follows from an unsaved change and from five servers answering, and from nothing in the book. Its time can shift by the page's own drawing, as that of its polls does.
 
+**Cost.** By `speed.js`, with 100,000 invoices from disk, a review takes 2.3 to 3.2 s and a sending 10.6 to 11.3 s. The figures of record were 1.5 to 1.8 s and 3.7 to 4.4 s.
+Those had five cores and these three, and the two were not run by turns. The lists, the standing and the review are now made at both ends of a sending, and "Saved" waits for the lists.
+
 **Tests.** `tools/test-browser` runs in CI, and builds the single file first. That build was broken when this work began, by a change that nobody had compiled for WebAssembly.
 A night of seven development servers takes about a minute of one core, so most tests ask the servers for the book instead.
