@@ -10,4 +10,4 @@
 
 **Tests.** `a_reissue_stays_out_until_the_accounts_say_what_is_open_on_it`, `half_a_year_of_einvoices`.
 
-**Cost.** A firm without a ledger sets nothing off on the reissue. After a refund by bank, one invoice of that supplier stays out until a month after the next is paid, or until an undo.
+**Cost.** A firm without a ledger sets nothing off on the reissue. Unless a bank statement shows it taken off, one of that supplier's invoices stays out until all are paid, or until an undo.

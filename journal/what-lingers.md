@@ -38,6 +38,8 @@ After the first fixes, which passed every reproduction on real servers but one, 
 - a note for a forgotten invoice that stopped lingering under a new key;
 - a payment that kept its part of a deficit after that had ended, and so swallowed a later credit;
 - a forgotten e-invoice that returned and took up a deficit;
+- a later bill that was paid in full, and passed for paid less the deficit although another still covered that;
+- a deficit that two payments both took up;
 - false refunds after a new key, and for an old credited e-invoice that `watch` saw again.
 
 Both searches also check that repeating a change does nothing, and that a withdrawal, credit note or payment leaves nothing of its invoice on offer. Neither plays servers' refusals, wrong clocks, due dates, partial credit notes, or the queue's files.

@@ -2,8 +2,9 @@
 
 use std::sync::Mutex;
 
+use gridlock_client::{Basis, Firm};
 use gridlock_in_process::Conduct::{Honest, Liar};
-use gridlock_protocol::{Limits, Refusal, Response};
+use gridlock_protocol::{Limits, Refusal, Response, RunId};
 
 use crate::{
     computers::two_computers,
@@ -186,4 +187,15 @@ fn a_withdrawal_is_saved_after_any_number_of_books() {
     (0..3).for_each(|_| drop(a.send("1=5")));
     a.attempt("withdraw --all");
     assert_eq!(a.offer(), "", "known bug: no withdrawal is saved once a run's books are used up");
+}
+
+#[test]
+fn a_change_that_another_program_has_rejected_fails_its_own_sending() {
+    let a = Desk::new();
+    a.send("1=5");
+    let firm = Firm::open_on(a.cooperative.host(), &a.folder()).unwrap();
+    firm.replace_invoices(Vec::new(), Basis::AfterRun(RunId(9))).unwrap();
+    a.run("send");
+    let sent = tokio::runtime::Runtime::new().unwrap().block_on(firm.send(|_| {}));
+    assert_eq!(sent.err().map(|error| error.code()), Some("not_published"));
 }

@@ -104,6 +104,19 @@ fn paying_another_bill_frees_no_reissue() {
 }
 
 #[test]
+fn paying_a_later_bill_ends_no_deficit_that_another_covers() {
+    let a = reissued();
+    a.credit("G2=1000", Some("42"));
+    a.run("send inbox");
+    a.discard("41 G1 42 G2");
+    months_later(&a);
+    a.issue("50=300 51=300");
+    a.run("send inbox");
+    a.discard("50");
+    assert_eq!(held_back(&a.run("send inbox")), ["51"]);
+}
+
+#[test]
 fn two_credit_notes_with_one_number_both_count() {
     let a = Desk::new();
     a.issue("41=1000 42=1500 43=5");
@@ -227,9 +240,9 @@ fn what_lingers_does_not_show_in_a_books_size() {
         a.issue("new=5");
         a.run("send inbox");
         (0..400).for_each(|number| a.discard(&format!("{number} G{number}")));
-        let month = |_| {
+        let month = |month| {
             a.quiet_nights(25);
-            a.run("send inbox");
+            a.run(if month == 3 { "withdraw --undo --all" } else { "send inbox" });
             assert_eq!(a.offered("new") == 0, is_set_off);
             let book = a.cooperative.newest_book("A").unwrap();
             (book.shape, book.backup_bytes)

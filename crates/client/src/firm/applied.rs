@@ -103,11 +103,13 @@ impl Firm {
             facts.at_stake = self.at_stake(account, &facts, last_day)?;
             facts.has_lapsed = has_lapsed(account);
         }
-        // Another program has saved these. Their own command still asks how many invoices they name.
-        let count = |change: Change| apply(sheet.clone(), vec![change.into()], &facts).1.pop()?.ok();
+        // Another program has sent these. Their own command still asks what came of them.
+        let outcome = |change: Change| match apply(sheet.clone(), vec![change.into()], &facts).1.remove(0) {
+            Err(Rejection::NothingToUndo) => Ok(0),
+            outcome => outcome,
+        };
         let taken_before =
-            taken_before.into_iter().map(|(name, own)| (name, Ok(own.and_then(count).unwrap_or(0))));
-        let taken_before = Vec::from_iter(taken_before);
+            Vec::from_iter(taken_before.into_iter().map(|(name, own)| (name, own.map_or(Ok(0), outcome))));
         let (mut sheet, mut outcomes) = match room {
             Some(room) => room.apply(sheet, queue, &facts),
             None => apply(sheet, queue, &facts),

@@ -15,6 +15,8 @@ pub(super) struct Deficit {
     pub taken_up_cents: u64,
     /// What is open on the e-invoices of its time. Any of them may bill its debt again.
     pub open_cents: u64,
+    /// What is open on all e-invoices.
+    pub cover_cents: u64,
     /// When a file last had one of those lines.
     seen: Day,
 }
@@ -73,7 +75,10 @@ impl Deficits {
                 let cents = u64::try_from(all.line(key, row, facts)).unwrap_or(0);
                 if row.einvoice.is_some_and(|it| it.is_closed) {
                     deficit.taken_up_cents = deficit.taken_up_cents.saturating_add(cents);
-                } else if row.issued().is_none_or(|issued| issued <= last_day || issued > facts.now.day) {
+                    continue;
+                }
+                deficit.cover_cents = deficit.cover_cents.saturating_add(cents);
+                if row.issued().is_none_or(|issued| issued <= last_day || issued > facts.now.day) {
                     deficit.open_cents = deficit.open_cents.saturating_add(cents);
                 }
             }

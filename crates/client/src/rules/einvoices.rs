@@ -99,8 +99,10 @@ pub(super) fn read(sheet: &mut Sheet, files: &Files, left_the_ledger: &HashSet<K
     let is_in = |key: &&Key| sheet.rows.get(key).and_then(|row| row.einvoice).is_some_and(|it| !it.is_out());
     let paid = Vec::from_iter(BTreeSet::from_iter(paid.filter(is_in).copied()));
     let is_shown = HashSet::<_>::from_iter(files.unpaid_cents.iter().map(|(key, _)| key));
+    let before = Deficits::of(sheet, facts);
     count_as_paid(sheet, &paid, facts, |key, deficit| {
-        deficit.cents.saturating_sub(if is_shown.contains(key) { 0 } else { deficit.open_cents })
+        let owed = deficit.cents.saturating_sub(before.of_account(key).taken_up_cents);
+        if is_shown.contains(key) { owed } else { owed.saturating_sub(deficit.cover_cents) }
     });
 
     let closing = [forgotten, notes::read(sheet, files, &new)].concat();

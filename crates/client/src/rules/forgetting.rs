@@ -112,8 +112,12 @@ impl Sheet {
         let credits =
             self.credits.iter().filter(|&(&own, credit)| self.lingering_since(own, credit).is_some());
         let credits = BTreeSet::from_iter(credits.map(|(&own, _)| own));
-        rows.iter().for_each(|&key| self.barred.add(key));
-        self.rows.retain(|key, _| !rows.contains(key));
+        for (key, row) in self.rows.extract_if(.., |key, _| rows.contains(key)) {
+            if row.is_withdrawn {
+                self.barred.add(key);
+            }
+            self.einvoices_forgotten_through = self.einvoices_forgotten_through.max(Some(row.seen));
+        }
         self.credits.retain(|own, _| !credits.contains(own));
         let accounts = BTreeSet::from_iter(rows.iter().chain(&credits).map(|key| key.account()));
         for account in &accounts {

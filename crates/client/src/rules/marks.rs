@@ -117,7 +117,8 @@ impl Sheet {
         self.mark(&barred, facts, |row| row.is_withdrawn = true);
         // Whoever undoes many means those that are only in doubt, and not the marks that are known.
         let ends_the_doubt = self.marks_lost_on.is_some() && matches!(which, Which::All);
-        let is_in_doubt = |(key, row): (&Key, &Row)| row.lacks_marks && which.names(key);
+        let is_in_doubt =
+            |(key, row): (&Key, &Row)| row.lacks_marks && which.names(key) && !self.is_past_its_time(row);
         let ends_a_doubt = ends_the_doubt || (!which.is_by_number() && self.rows.iter().any(is_in_doubt));
         let Day(ended_on) = *self.doubt_ended_by(which);
         let is_repeated =
@@ -134,7 +135,9 @@ impl Sheet {
         let is_out = |row: &Row| {
             let is_marked =
                 row.is_withdrawn || row.has_come_back() || row.einvoice.is_some_and(EInvoice::is_out);
-            row.lacks_marks || (is_marked && !is_only_in_doubt)
+            // Or what lingers would count in the shape again.
+            let is_meant = which.is_by_number() || !self.is_past_its_time(row);
+            is_meant && (row.lacks_marks || (is_marked && !is_only_in_doubt))
         };
         let keys = match self.named(which, is_out, Rejection::NothingToUndo) {
             Err(Rejection::NothingToUndo) if is_repeated || !notes.is_empty() => Vec::new(),
