@@ -43,9 +43,9 @@ impl Sheet {
                 row.seen = today;
             }
             let lingers = other.is_past_its_time(theirs);
-            if let Some(closed) =
-                theirs.einvoice.filter(|it| it.is_out() && (lingers || is_recent(theirs.seen)))
-            {
+            if let Some(closed) = theirs.einvoice.filter(|it| {
+                it.is_out() && (lingers || is_recent(theirs.seen) || theirs.pay_day.is_some_and(is_recent))
+            }) {
                 let row = self.row(key);
                 // Its setoffs are counted anew, from the statements.
                 let ours =

@@ -303,8 +303,8 @@ fn shorten(mut path: Vec<(Step, Way)>, fault: Fault) -> Vec<(Step, Way)> {
 fn half_a_year_of_einvoices() {
     let histories = crate::histories() / 20;
     let mut with_a_reissued_setoff = 0;
-    // These two once showed faults.
-for seed in (0..histories).chain([1034, 1267]) {
+    // These once showed faults.
+    for seed in (0..histories).chain([1034, 1267, 2295]) {
         let folder = play(&history(seed)).unwrap_or_else(|fault| {
             panic!("seed {seed}: {fault:?} after {:?}", shorten(history(seed), fault))
         });
