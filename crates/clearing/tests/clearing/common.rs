@@ -131,8 +131,13 @@ pub struct Cleared {
 
 /// Clears an economy, and checks that the result is valid and the audit true.
 pub fn clear(economy: &Economy, mode: Mode) -> Cleared {
+    clear_with_coins(economy, mode, Coins::default())
+}
+
+pub fn clear_with_coins(economy: &Economy, mode: Mode, coins: Coins) -> Cleared {
     let books = Books::of(economy);
-    let (job, input) = books.job(mode, true).unwrap();
+    let (mut job, input) = books.job(mode, true).unwrap();
+    job.coins = coins;
     let rehearsal = rehearse(&job, &input, |_| {}).unwrap();
     let setoffs = books.reconcile(&books.read_statements(&job, &rehearsal.statements).unwrap()).unwrap();
     assert_eq!(check(economy, &setoffs).unwrap().cleared_cents, rehearsal.audit.total_cents);

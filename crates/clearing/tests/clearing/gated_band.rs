@@ -31,18 +31,25 @@ fn honest_share(seed: u64) -> f64 {
             debts.push((colluder, any_invoice().debtor, 44_000));
         }
     }
-    share_beside(honest, debts, random)
+    share_beside(honest, debts, random, by_default)
+}
+
+/// Finds a setoff for each row.
+pub type Solve = fn(Vec<Row>) -> Vec<u64>;
+
+pub fn by_default(rows: Vec<Row>) -> Vec<u64> {
+    clear(&Economy::numbered(rows), Mode::Fixed).setoffs
 }
 
 /// The same beside the colluders' debts, each of which is drawn within half of its cents.
-pub fn share_beside(honest: &[Row], debts: Vec<(u32, u32, u64)>, mut random: Rng) -> f64 {
+pub fn share_beside(honest: &[Row], debts: Vec<(u32, u32, u64)>, mut random: Rng, solve: Solve) -> f64 {
     let row = |(debtor, creditor, cents): (_, _, u64)| {
         Row::new(debtor, creditor, random.u64(cents / 2..3 * cents / 2))
     };
     let rows = Vec::from_iter(honest.iter().copied().chain(debts.into_iter().map(row)));
     let of_honest = |setoffs: Vec<u64>| setoffs[..honest.len()].iter().sum::<u64>() as f64;
     let best = of_honest(optimum::setoffs(&rows));
-    of_honest(clear(&Economy::numbered(rows), Mode::Fixed).setoffs) / best
+    of_honest(solve(rows)) / best
 }
 
 #[test]

@@ -5,8 +5,10 @@ mod bound;
 mod common;
 mod decoyed_band;
 mod estimates;
+mod few_giants;
 mod fingerprints;
 mod gated_band;
+mod long_chains;
 mod nights;
 mod oblivious;
 mod options;
@@ -15,6 +17,8 @@ mod shapes;
 mod shortfalls;
 mod sparse;
 mod steps;
+#[path = "../../../graph/tests/common/mod.rs"]
+mod test_graphs;
 mod validity;
 
 /// The allocator of the program itself. Building circuits is mostly small allocations.

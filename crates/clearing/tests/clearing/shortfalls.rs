@@ -9,7 +9,7 @@ use gridlock_economies::{Economy, Row, optimum};
 use crate::common::*;
 
 /// The share of the optimum that a run clears, and whether it counts as settled.
-fn share(rows: Vec<Row>, mode: Mode) -> (f64, bool) {
+pub fn share(rows: Vec<Row>, mode: Mode) -> (f64, bool) {
     let best = best_total(&rows);
     let audit = clear(&Economy::numbered(rows), mode).audit;
     (audit.total_cents as f64 / best as f64, !audit.fell_back)
@@ -44,7 +44,7 @@ fn share_beside_a_dense_band(firms: u32, depth: u32, width: u32, seed: u64) -> f
 }
 
 /// Firms in a circle, each of which owes the next two between 100.00 and 100,000.00.
-fn two_ahead(firms: u32, seed: u64) -> Vec<Row> {
+pub fn two_ahead(firms: u32, seed: u64) -> Vec<Row> {
     let mut random = Rng::with_seed(seed);
     let row = |i: u32| Row::new(i / 2, (i / 2 + 1 + i % 2) % firms, (1e4 * 1e3f64.powf(random.f64())) as u64);
     (0..2 * firms).map(row).collect()
