@@ -138,7 +138,7 @@ async function bookkeeping(page, link, bakery) {
   await step("nothing is called saved while three servers are paused, and two do not matter", async () => {
     signal([5, 6, 7], "SIGSTOP");
     await press("Send 9 invoices");
-    await see("Not saved yet");
+    await see(/Not saved yet: [0-4] of the 5 receipts/);
     await see("4 of 7 servers answer");
     assert.equal(await page.getByText("Saved for run").count(), 0);
     signal([5], "SIGCONT");
