@@ -181,3 +181,37 @@ fn a_word_of_an_unlisted_language_marks_a_credit() {
     let found = read(&settings(), &two_rows(["Laji", "Lasku", "Hyvitys"]));
     assert_ne!(found, "1 2", "known bug: a credit that only an unknown word marks is read as a debt");
 }
+
+#[test]
+fn a_column_that_says_only_how_to_pay_raises_no_question() {
+    for column in [
+        ["Zahlungsfrist", "30 Tage", "14 Tage"],
+        ["Zahlungsreferenz", "RF18539007547034", ""],
+        ["Mode de règlement", "Virement", "Chèque"],
+        ["Mode de règlement", "VIR", "CHQ"],
+        ["Délai de règlement", "30 jours", "60 jours"],
+        ["Modalità di pagamento", "Bonifico", "RiBa 30 gg"],
+        ["Forma de pago", "Transferencia 30 días", "Recibo"],
+        ["Betalingskenmerk", "123456789", "123456790"],
+        ["Način plaćanja", "Virman", "Virman"],
+        ["Credit days", "30", "14"],
+        ["VAT due", "14.37", "6.39"],
+    ] {
+        assert_eq!(read(&settings(), &two_rows(column)), "1 2", "{column:?}");
+    }
+}
+
+#[test]
+fn a_header_or_a_cell_that_says_more_than_how_to_pay_is_asked_about() {
+    for column in [
+        ["Mode de règlement", "Virement", "Annulée"],
+        ["Zahlungsfrist", "30 Tage", "bezahlt"],
+        ["Règlement", "", "40.00"],
+        ["Date et mode de règlement", "", "4.1. chèque"],
+        ["Clearing reference", "", "1500000042"],
+        ["Credit reference", "", "1500000042"],
+        ["Balance incl. VAT", "90.00", "0.00"],
+    ] {
+        assert_eq!(read(&settings(), &two_rows(column)), "1 unknown_meaning", "{column:?}");
+    }
+}

@@ -129,6 +129,8 @@ impl Table<'_> {
         };
         if STATUSES.is_within(header) {
             Column::Status
+        } else if is_of_the_terms(header) {
+            Column::Other
         } else if ENDED.is_within(header)
             && !OPEN.is_within(header)
             && !(is_of_the_last(header) && self.is_amount_open())
@@ -286,6 +288,28 @@ fn says_ended(cell: &str) -> Option<String> {
     let is_said = |&count: &usize| WHOLE.has(&words[count - 1]) || WHOLE.has(&words[..count].concat());
     let said = &words[..(1..=words.len().min(FIRST_WORDS)).find(is_said)?];
     (!NEGATIONS.has(&said[0])).then(|| said.join(" "))
+}
+
+/// Whether all of a header names something that an unpaid invoice has too: how or when to pay it, or its tax.
+fn is_of_the_terms(header: &str) -> bool {
+    static PAYING: WordList =
+        WordList::new("PAYMENT ZAHLUNG PAIEMENT REGLEMENT PAGAMENTO PAGO BETALING PLACANJA");
+    static TERMS: WordList = WordList::new(
+        "MODE MODALITE MODALITA MOYEN FORMA METODO WEISE WIJZE NACIN FRIST DELAI PLAZO TERMINI TERMIJN \
+         REFERENZ REFERENCE KENMERK IBAN",
+    );
+    static CREDIT: WordList = WordList::new("CREDIT");
+    static SPANS: WordList = WordList::new("DAYS PERIOD");
+    static TAXES: WordList = WordList::new("VAT TAX TVA");
+    static LINKS: WordList = WordList::new("S DE DI OF SDE");
+    let header = key(header);
+    let without = |text: &str, list: &WordList| {
+        Vec::from_iter(list.iter().filter(|it| text.contains(it)).map(|it| text.replacen(it, "", 1)))
+    };
+    [(&PAYING, &TERMS), (&CREDIT, &SPANS), (&OPEN, &TAXES)].into_iter().any(|(one, other)| {
+        let mut rests = without(&header, one).into_iter().flat_map(|rest| without(&rest, other));
+        rests.any(|rest| rest.is_empty() || LINKS.has_exactly(&rest))
+    })
 }
 
 /// Such as `Last paid on`.
