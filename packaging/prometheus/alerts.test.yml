@@ -119,3 +119,19 @@ tests:
           - { labels: '{alertname="GridlockOverloaded"}', value: 1 }
           - { labels: '{alertname="GridlockRunFull"}', value: 1 }
           - { labels: '{alertname="GridlockSavingSlow"}', value: 1 }
+  - name: a late run that keeps killing the server
+    interval: 1m
+    input_series:
+      - { series: 'up{job="gridlock"}', values: '1x469 0 1 0 1 0 1x20' }
+      - { series: 'gridlock_open_run', values: '8x469 stale 8 stale 8 stale 8x20' }
+      - { series: 'gridlock_published_run', values: '6x469 stale 6 stale 6 stale 6x20' }
+      - { series: 'gridlock_abandoned_run', values: '0x469 stale 0 stale 0 stale 0x20' }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 473m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 485m
+        exp_samples:
+          - { labels: '{alertname="GridlockKeepsFailing"}', value: 1 }
+          - { labels: '{alertname="GridlockRunLate"}', value: 1 }

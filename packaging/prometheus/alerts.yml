@@ -1,4 +1,5 @@
 # Alerts for one operator's server. Scrape its `monitor` address under the job name "gridlock".
+# A missed scrape begins every `for` anew, so the rules that wait for hours go by the last value that was seen.
 groups:
   - name: gridlock
     rules:
@@ -9,6 +10,12 @@ groups:
         annotations:
           summary: 'The server does not answer. It counts as one of the two that may fail.'
           guide: docs/run-under-systemd.md
+      - alert: GridlockKeepsFailing
+        expr: resets(up{job="gridlock"}[30m]) >= 3
+        labels: { severity: page }
+        annotations:
+          summary: 'The server has stopped answering three times in half an hour. A run may not fit in its memory.'
+          guide: docs/size-a-server.md
       - alert: GridlockNotTakingPart
         expr: gridlock_taking_part == 0
         for: 5m
@@ -31,21 +38,23 @@ groups:
           summary: 'A worker is not used, so runs take longer and more memory. `gridlock status` says why.'
           guide: docs/shards.md
       - alert: GridlockPeerUnreachable
-        expr: gridlock_peers == 5
+        expr: last_over_time(gridlock_peers[15m]) == 5
         for: 1h
         labels: { severity: ticket }
         annotations:
           summary: 'One server has been unreachable for an hour.'
           guide: docs/failing-servers.md
       - alert: GridlockStillCopying
-        expr: gridlock_serving == 0 and gridlock_taking_part == 1
+        expr: last_over_time(gridlock_serving[15m]) == 0 and last_over_time(gridlock_taking_part[15m]) == 1
         for: 6h
         labels: { severity: ticket }
         annotations:
           summary: 'The server still lacks older books or results.'
           guide: docs/replace-a-dead-disk.md
       - alert: GridlockRunLate
-        expr: gridlock_open_run - gridlock_published_run > 1 and gridlock_open_run - gridlock_abandoned_run > 1
+        expr: >
+          last_over_time(gridlock_open_run[15m]) - last_over_time(gridlock_published_run[15m]) > 1
+          and last_over_time(gridlock_open_run[15m]) - last_over_time(gridlock_abandoned_run[15m]) > 1
         for: 8h
         labels: { severity: page }
         annotations:
