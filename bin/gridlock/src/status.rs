@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::ensure;
+use gridlock_bookkeeping::one_line;
 use gridlock_client::{Client, Trouble};
 use gridlock_protocol::{
     Charter, Forecast, Health, QUORUM, RunId, RunStatus, ServerId, Status, WITNESSES, WorkerHealth,
@@ -60,10 +61,10 @@ pub fn run(Args { charter }: Args, json: bool) -> anyhow::Result<()> {
             json!({ "serving": serving, "summary": summary, "forecast": forecast, "servers": servers })
         );
     } else {
-        println!("{}\n", charter.terms().name);
+        println!("{}\n", one_line(&charter.terms().name));
         print_table(charter, &answers);
         println!();
-        summary.iter().for_each(|line| println!("{}", printable(line)));
+        summary.iter().for_each(|line| println!("{}", one_line(line)));
     }
     ensure!(
         statuses().count() > 0,
@@ -87,11 +88,11 @@ fn print_table(charter: &Charter, answers: &[Answer]) {
             }
             Err(trouble) => (["-"; 4].map(String::from), format!("unreachable: {trouble}")),
         };
-        let release = answer.as_ref().map_or("-".into(), |status| printable(&status.version));
-        let ([peers, log, firms, books], name) = (counts, &charter.operator(*server).name);
+        let release = answer.as_ref().map_or("-".into(), |status| one_line(&status.version));
+        let ([peers, log, firms, books], name) = (counts, one_line(&charter.operator(*server).name));
         println!(
             "{server}  {name:<width$} {peers:>5} {log:>9} {firms:>9} {books:>9} {release:>8.8}  {}",
-            printable(&health)
+            one_line(&health)
         );
     }
 }
@@ -293,10 +294,6 @@ fn list_pairs(pairs: &[Vec<ServerId>]) -> String {
 }
 
 /// A server's words may hold anything, and must not drive the terminal.
-fn printable(text: &str) -> String {
-    text.replace(char::is_control, " ")
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -174,3 +174,14 @@ fn a_signer_is_shown_that_an_amendment_lacks_a_correction_in_its_copy() {
         "{shown}"
     );
 }
+
+#[test]
+fn status_keeps_a_charters_names_to_one_line() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = Logs(workdir.found(Limits::default(), &["A"]));
+    let charter = read(dir.path(), "coop/charter.toml").replace("\nname = \"", "\nname = \"\\u001b[8m");
+    std::fs::write(dir.path().join("renamed.toml"), charter).unwrap();
+    let text = workdir.text("status --charter renamed.toml");
+    assert!(text.contains("[8m") && !text.contains('\x1b'), "{text}");
+}
