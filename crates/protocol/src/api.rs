@@ -405,7 +405,8 @@ pub enum Refusal {
     QuotasDoNotFit,
     /// The last run of an amendment or an enrolment has closed, or a refresh has overtaken the request for one.
     #[error(
-        "the proposal has lapsed, since its last run has closed or the seeds have been refreshed: make a new one"
+        "the proposal has lapsed, since its last run has closed or a refresh has begun. Make a new one, after \
+         any refresh has ended"
     )]
     Lapsed,
     /// The book has missed the cutoff of the run that it was [made for](BookHeader::made_for).

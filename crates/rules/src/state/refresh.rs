@@ -39,6 +39,11 @@ impl State {
         wish.after == self.runs.refreshed() && self.refreshes.wanted_from.is_none()
     }
 
+    /// Whether the refresh that follows the one named in the wish is still to come, with the open run or a later one.
+    pub fn can_grant(&self, wish: Refresh) -> bool {
+        wish.after == self.runs.refreshed() && self.refreshes.wanted_from.is_none_or(|from| from >= self.open)
+    }
+
     pub(super) fn request_refresh(&mut self, charter: &Charter, request: &Endorsed<Refresh>) {
         if self.would_refresh(request.message) && request.verify(charter, QUORUM).is_ok() {
             self.want_refresh();
