@@ -8,6 +8,6 @@
 
 **Fix.** Both connectors give plain lines, and one rule sends those that lower the account.
 
-**Cost.** A payment and its reversal hold invoices back until they are reconciled.
+**The first fix went too far.** A model's check of it found that a refund which had been received, and not reconciled, was demanded again. Lines of Tryton's cash and statement journals now cancel payments (`test_a_payment_that_came_back_holds_nothing_back`).
 
 **Test.** `test_a_bill_that_awaits_posting_hides_no_payment`, in `bin/gridlock-firm/tests/ledgers`.

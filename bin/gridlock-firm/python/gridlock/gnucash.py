@@ -225,6 +225,12 @@ def _book(book: Any, memo: str, time: datetime.datetime, setoffs: list[Setoff]) 
     if len(usable) != 1:
         raise Error("ledger", f"GnuCash needs just one account of the type Bank with the name {ACCOUNT}, in the cooperative's currency")
     clearing = usable[0]
+    # A register's entry is on no invoice, so the open amounts do not show it.
+    for split in clearing.GetSplitList() if setoffs else []:
+        if any(it.GetAccount().GetType() in _SIDES and not it.GetLot() for it in split.GetParent().GetSplitList()):
+            if split.GetParent().GetDate().date() >= time.date() - datetime.timedelta(days=1):
+                cause = f"the account {ACCOUNT} has an entry on no invoice, so {memo} may have been booked by hand"
+                raise Error("say_what_is_booked", f"{cause}. Use Assign as payment on it, or delete it")
     before = list(_lots(book))
     lots = [it for it in before if it.item.currency == _currency(clearing)]
     by_id = {it.item.ledger_id: it for it in lots if it.invoice}

@@ -66,9 +66,12 @@ def plain(firm_id: str) -> str:
     return text
 
 
-def to_send(invoices: Iterable[Item], other_lines: Iterable[Item]) -> list[Item]:
-    """A debt that is no posted invoice is not offered, and so it must not hide a payment either."""
-    return [*invoices, *(it for it in other_lines if it.amount_cents < 0)]
+def to_send(invoices: Iterable[Item], other_lines: Iterable[Item], refunds: Iterable[Item] = ()) -> list[Item]:
+    """A debt that is no posted invoice is not offered, and so it must not hide a payment either. Money that went back does cancel one."""
+    credits: Counter[tuple[Side, str, str]] = Counter()
+    for item in [*(it for it in other_lines if it.amount_cents < 0), *refunds]:
+        credits[item.side, item.counterparty, item.currency] += item.amount_cents
+    return [*invoices, *(Item(side, partner, "", cents, currency) for (side, partner, currency), cents in credits.items() if cents < 0)]
 
 
 def due_date(item: Item, today: datetime.date, drop_out_days: int) -> datetime.date | None:
@@ -128,6 +131,10 @@ class Accounts:
         for row in _rows(statement):
             credits[row["side"], row["counterparty"]] -= max(0, row["setoff_cents"] - self._fall(row))
         return all(cents >= 0 for cents in credits.values())
+
+    def shows(self, statement: Json) -> bool:
+        """Whether it may show all, and each invoice that was set off in part is there. One that is missing may have been lost."""
+        return self.may_show_all(statement) and all(self._invoice(row) for row in _rows(statement) if row["remainder_cents"])
 
     def may_show_some(self, statement: Json) -> bool:
         """Whether it may show all, or has a fall or a credit of just one setoff."""

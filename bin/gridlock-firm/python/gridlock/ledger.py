@@ -107,7 +107,7 @@ def _still_shows(firm: Firm, items: list[Item], recorded: int, answer: int) -> b
     except Error:
         return False
     accounts = Accounts(items, firm.run("contact"))
-    return all(accounts.may_show_all(it) for it in statements if it["run"] <= answer)
+    return all(accounts.shows(it) for it in statements if it["run"] <= answer)
 
 
 def _empty_report() -> Json:

@@ -84,8 +84,9 @@ class Tryton:
         last = self._last_run()
         invoices = self._invoices([("state", "=", "posted")])
         allocated = {line for invoice in invoices for line in _open_lines(invoice)}
-        others = [item for line, item in self._partners_lines().items() if line not in allocated]
-        return last, to_send(map(_item, filter(_can_be_set_off, invoices)), others)
+        others = {line: item for line, item in self._partners_lines().items() if line not in allocated}
+        refunds = [item for line, item in others.items() if item.amount_cents > 0 and line.journal.type in ("cash", "statement")]
+        return last, to_send(map(_item, filter(_can_be_set_off, invoices)), others.values(), refunds)
 
     def _book(self, run: int, date: datetime.date, setoffs: list[Setoff]) -> None:
         Move = self._pool.get("account.move")

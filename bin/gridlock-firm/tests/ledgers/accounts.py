@@ -197,6 +197,21 @@ class Mill:
             amount = gnucash.GncNumeric(cents if debtor == BAKER else -cents, 100)
             self.invoices(book)[debtor, number].ApplyPayment(None, self.account("BANK"), amount, gnucash.GncNumeric(1), ISSUED, "", "")
 
+    def transfer(self, source, target, cents, date):
+        """As in a register, on no invoice."""
+        with self.mill.open() as book:
+            payment = gnucash.Transaction(book)
+            payment.BeginEdit()
+            payment.SetCurrency(self.mill.account("BANK").GetCommodity())
+            payment.SetDate(date.day, date.month, date.year)
+            for account, debit in (target, cents), (source, -cents):
+                split = gnucash.Split(book)
+                split.SetParent(payment)
+                split.SetAccount(self.mill.account(account))
+                split.SetValue(gnucash.GncNumeric(debit, 100))
+                split.SetAmount(gnucash.GncNumeric(debit, 100))
+            payment.CommitEdit()
+
     def invoices(self, book):
         query = gnucash.Query()
         query.search_for("gncInvoice")

@@ -1,5 +1,6 @@
 """Each setoff is booked once, on its own partner, account and currency."""
 
+import datetime
 import fcntl
 import os
 import shutil
@@ -22,6 +23,7 @@ class BookingOnce(TwoFirms):
         """Run 1 has set off all 300 of a sale, and 300 of a bill of 500."""
         super().setUp()
         self.found()
+        self.before_both = self.baker.file.read_bytes()
         self.bill = self.trade(500, "7")
         self.before_the_sale = self.baker.file.read_bytes()
         self.sale = self.trade(300)
@@ -115,6 +117,18 @@ class BookingOnce(TwoFirms):
             self.assertEqual(self.connect([firm]), ["say_what_is_booked"])
         self.mill.pay(*self.sale, 300)
         self.check(*self.both)
+
+    def test_so_is_one_that_was_entered_in_a_register(self):
+        date = datetime.date.fromisoformat(self.firm(MILL).statements()[0]["date"])
+        self.mill.transfer("RECEIVABLE", "Gridlock", 300, date)
+        self.assertEqual(self.connect([self.mill]), ["say_what_is_booked"])
+        self.assertEqual(GnuCash(self.mill.file).read()[0], 0)
+
+    def test_a_backup_that_lacks_the_invoices_bears_out_no_answer(self):
+        self.baker.file.write_bytes(self.before_both)
+        (self.folder / BAKER / "ledger.json").write_text('{"version": 1, "booked_through": 1}')
+        self.assertIn("say_what_is_booked", self.connect([self.baker]))
+        self.assertEqual(find("account.move", ("journal.code", "=", "GRIDLOCK")), [])
 
     def test_a_paid_bill_leaves_the_book_while_the_question_is_open(self):
         self.book_by_hand(self.mill)

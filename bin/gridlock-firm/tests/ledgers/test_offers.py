@@ -4,7 +4,6 @@ import datetime
 import json
 from decimal import Decimal
 
-import gnucash
 from accounts import BAKER, DUE, ISSUED, MILL, Model
 from gridlock.ledger import plain
 from two_firms import TwoFirms, undone
@@ -24,20 +23,18 @@ class Offers(TwoFirms):
         self.found()
         self.trade(500, "7")
         self.trade(300)
-        with self.mill.open() as book:
-            payment = gnucash.Transaction(book)
-            payment.BeginEdit()
-            payment.SetCurrency(self.mill.account("BANK").GetCommodity())
-            payment.SetDate(ISSUED.day, ISSUED.month, ISSUED.year)
-            for account, cents in ("PAYABLE", 300), ("BANK", -300):
-                split = gnucash.Split(book)
-                split.SetParent(payment)
-                split.SetAccount(self.mill.account(account))
-                split.SetValue(gnucash.GncNumeric(cents, 100))
-                split.SetAmount(gnucash.GncNumeric(cents, 100))
-            payment.CommitEdit()
+        self.mill.transfer("BANK", "PAYABLE", 300, ISSUED)
         self.assertEqual(self.connect(self.both), ["warning"])
         self.assertEqual(self.night(), 0)
+
+    def test_a_payment_that_came_back_holds_nothing_back(self):
+        self.found()
+        self.trade(500, "7")
+        self.trade(500)
+        self.baker.pay_on_account(300)
+        self.baker.pay_on_account(-300)
+        self.assertEqual(self.connect(self.both), [])
+        self.assertEqual(self.night(), 500)
 
     def test_a_national_kind_of_vat_id_matches(self):
         self.found()
