@@ -50,6 +50,7 @@ Each has the problem, the options with their numbers, and what we got wrong.
 - [A narrower descent in short stages](a-narrower-descent.md)
 - [A slower opening](a-slower-opening.md)
 - [Mirrored lines, and a table that colluders cannot steer](mirrored-lines.md)
+- [A longer descent, with wider prices](a-longer-descent.md)
 
 **Former solvers**
 
@@ -101,6 +102,7 @@ Each has the problem, the options with their numbers, and what we got wrong.
 - [Bounding what runs cost](bounding-the-runner.md)
 - [A takeover must be cheap](cheap-takeovers.md)
 - [Why two liars halved a first night's pace](why-liars-halved-the-pace.md)
+- [A floor under every run](a-floor-under-every-run.md)
 
 **The server and the log**
 
@@ -116,6 +118,7 @@ Each has the problem, the options with their numbers, and what we got wrong.
 - [Bounding what a request can spend](bounding-requests.md)
 - [One platform under the servers](one-platform.md)
 - [One listener](one-listener.md)
+- [Deadlines and evictions in the log, the store and the listener](deadlines.md)
 
 **Releases**
 
@@ -135,6 +138,7 @@ Each has the problem, the options with their numbers, and what we got wrong.
 - [Longest overdue first](longest-overdue-first.md)
 - [Telling a firm why an invoice did not take part](reasons.md)
 - [A notice of one line](a-notice-of-one-line.md)
+- [What lingers](what-lingers.md)
 
 **A firm's programs**
 
@@ -147,6 +151,9 @@ Each has the problem, the options with their numbers, and what we got wrong.
 - [A client in the browser](a-client-in-the-browser.md)
 - [The page says only what is so](the-page-says-what-is-so.md)
 - [The page at real sizes](the-page-at-size.md)
+- [Where a firm stands](where-a-firm-stands.md)
+- [The page shows the folder](the-page-shows-the-folder.md)
+- [When a reader cannot tell whether a bill is paid](cannot-tell.md)
 
 **Test tools**
 
@@ -205,6 +212,7 @@ Each has the problem, the options with their numbers, and what we got wrong.
 - [A night under abuse](a-night-under-abuse.md)
 - [The check of the promises with carriers](check-of-the-promises-with-carriers.md)
 - [The check of the promises at c9880de4](the-last-check-of-the-promises.md)
+- [Fresh tests of aeb6ae80, and checks of the first fixes](checks-before-0.2.0.md)
 
 **Privacy and the protocol**
 
@@ -233,6 +241,7 @@ Each has the problem, the options with their numbers, and what we got wrong.
 - [Fuzzing and mutants](fuzzing-and-mutants.md)
 - [Where we relied on more than a library promises](what-our-libraries-promise.md)
 - [A second check of the firm's side](check-of-the-firms-side.md)
+- [Eased tests, restored](eased-tests-restored.md)
 
 ## Bugs
 

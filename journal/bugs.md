@@ -316,3 +316,136 @@ One page for each bug found since `07b5525`: how it showed, its cause, its fix a
 - [Two tests raced for a port, and two had been weakened](bug-tests-raced-for-a-port.md)
 - [Three tests of the long campaign had three faulty servers](bug-liars-tests-had-three-faults.md)
 - [A test counted its neighbour's memory](bug-a-test-counted-its-neighbours-memory.md)
+
+## Found at `aeb6ae80` or since
+
+- [A bad file made `watch` forget a payment](bug-a-bad-file-makes-watch-forget-a-payment.md)
+- [The page took bad notices and lists for files of invoices](bug-a-bad-notice-is-taken-for-invoices.md)
+- [A run whose move was cancelled in Tryton still counted as booked](bug-a-cancelled-move-counted-as-booked.md)
+- [A clock that was ahead voided pay days and due dates](bug-a-clock-that-was-ahead.md)
+- [A column that showed a row as paid was ignored](bug-a-column-that-shows-a-row-as-paid-is-ignored.md)
+- [A comparison on the page went stale](bug-a-comparison-goes-stale.md)
+- [After a killed connector, the next booked into a GnuCash file that was open](bug-a-connector-booked-into-an-open-file.md)
+- [Correcting a contact's id lifted its marks](bug-a-corrected-id-lifts-marks.md)
+- [The remedy for a correction offered nothing](bug-a-corrections-remedy-offers-nothing.md)
+- [One crash cost twenty committees if it brought in a farther server](bug-a-crash-brings-in-a-far-server.md)
+- [A credit was taken off twice after its remedy](bug-a-credit-is-taken-off-twice.md)
+- [One credit note filled the book](bug-a-credit-note-fills-the-book.md)
+- [A credit note for two invoices showed a false refund](bug-a-credit-note-for-two-invoices.md)
+- [After a refused sending, the next drop removed the other files](bug-a-drop-after-a-refusal-removes-the-other-files.md)
+- [One file overwrote the due date that another had given](bug-a-due-date-is-overwritten.md)
+- [A failed withdrawal looked like a saved one on the page](bug-a-failed-withdrawal-looks-saved-on-the-page.md)
+- [Without a fault, a far server was chosen and committees were replaced](bug-a-far-server-is-chosen-and-replaced.md)
+- [A server over a second away never fetched a skipped view](bug-a-far-server-never-fetched-a-skipped-view.md)
+- [One flipped bit in the stored charter disabled a server](bug-a-flipped-bit-in-the-stored-charter.md)
+- [A book that outgrew its share forgot its withdrawals](bug-a-growing-book-forgets-withdrawals.md)
+- [A bill that was held back could not be withdrawn on the page](bug-a-held-back-bill-cannot-be-withdrawn-on-the-page.md)
+- [A hidden empty row got a workbook refused](bug-a-hidden-empty-row-gets-a-workbook-refused.md)
+- [A large book held up smaller ones](bug-a-large-book-held-up-smaller-ones.md)
+- [A liar had honest servers call private addresses](bug-a-liar-chooses-what-servers-call.md)
+- [A long chain of colluders costs honest firms a part of their setoffs](bug-a-long-chain-costs-honest-firms.md)
+- [A long circle of honest firms clears nothing](bug-a-long-circle-clears-nothing.md)
+- [A long queue was applied twice](bug-a-long-queue-is-applied-twice.md)
+- [A missing page of a bank statement was not noticed](bug-a-missing-page-of-a-bank-statement-is-not-noticed.md)
+- [An operator's name rewrote what `charter show` said](bug-a-name-rewrote-charter-show.md)
+- [A Tryton partner with a national kind of VAT id never matched, and nobody was told](bug-a-national-vat-id-never-matched.md)
+- [A new key forgot what was paid](bug-a-new-key-forgets-payments.md)
+- [A number by chance, or a remainder, hid the bill that was paid](bug-a-number-by-chance-hides-the-paid-bill.md)
+- [A paused server blamed its healthy worker](bug-a-paused-server-blames-its-worker.md)
+- [A worker that kept pausing was never left out](bug-a-pausing-worker-is-never-left-out.md)
+- [A pay day after the upgrade forgot an e-invoice's setoffs](bug-a-pay-day-after-the-upgrade-forgets-setoffs.md)
+- [A pay day hid that its bill was paid](bug-a-pay-day-hides-a-payment.md)
+- [A GnuCash payment that was entered in a register was missed](bug-a-payment-in-a-register-was-missed.md)
+- [A payment that matched nothing was passed over](bug-a-payment-that-matches-nothing-is-passed-over.md)
+- [A payment under another form of a name was missed, or went to a namesake](bug-a-payment-under-another-form-of-a-name-is-missed.md)
+- [A payment's number or reference was missed](bug-a-payments-number-or-reference-is-missed.md)
+- [A queued undo had a fresh export refused](bug-a-queued-undo-refuses-a-fresh-export.md)
+- [A ranking by the book said that nothing is open with non-members](bug-a-ranking-by-the-book-denies-the-non-members.md)
+- [A refresh that was asked for during another was confirmed, and never came](bug-a-refresh-during-a-refresh-never-came.md)
+- [A refused export erased the ledger's ids](bug-a-refused-export-erased-the-ledgers-ids.md)
+- [A sending that was over the quota blocked all later ones](bug-a-refused-sending-blocks-the-queue.md)
+- [A refused sending showed servers that a firm had a setoff](bug-a-refused-sending-showed-a-setoff.md)
+- [A reissued e-invoice was set off in full after a month](bug-a-reissue-is-set-off-in-full-after-a-month.md)
+- [A reissue that was paid showed a refund that nobody owed](bug-a-reissue-shows-a-false-refund.md)
+- [A reload hid that a sending was refused](bug-a-reload-hides-a-refused-sending.md)
+- [A reload showed an unsaved withdrawal as saved](bug-a-reload-shows-an-unsaved-withdrawal-as-saved.md)
+- [A repeated `withdraw --undo --all` lifted every withdrawal](bug-a-repeated-undo-lifts-withdrawals.md)
+- [A reposted invoice denied its run](bug-a-reposted-invoice-denies-its-run.md)
+- [After `--booked-through`, a restored ledger never got its missing runs](bug-a-restored-ledger-missed-its-runs.md)
+- [A returned transfer counted as a payment](bug-a-returned-transfer-counts-as-a-payment.md)
+- [A connector booked a run again that was booked by hand or by import](bug-a-run-booked-by-hand-was-booked-again.md)
+- [A second GnuCash account named Gridlock had the old runs booked again](bug-a-second-account-hid-the-booked-runs.md)
+- [A name's second address was never tried](bug-a-second-address-is-never-tried.md)
+- [Tryton refused a second company's statement as a repeat](bug-a-second-companys-statement-was-refused.md)
+- [A setoff was booked on another customer's invoice](bug-a-setoff-on-another-customers-invoice.md)
+- [GnuCash booked a setoff as 0.00](bug-a-setoff-was-booked-as-nothing.md)
+- [GnuCash booked a paid bill's setoff to the chart's first payable account](bug-a-setoff-went-to-the-first-account.md)
+- [A slow drop erased the verdict on a later one](bug-a-slow-drop-erases-a-later-verdict.md)
+- [A server with a slow disk said that fewer than five were voting](bug-a-slow-server-blamed-the-others.md)
+- [A small credit held back a large bill](bug-a-small-credit-holds-back-a-large-bill.md)
+- [A small night with a few giant invoices falls short](bug-a-small-night-with-a-few-giants.md)
+- [No bill could be withdrawn from a book that a cut quota had spared](bug-a-spared-book-takes-no-withdrawal.md)
+- [A stray correction closed its account again after an undo](bug-a-stray-correction-closes-again.md)
+- [A withdrawal of an unsent bill went to a sale with its number](bug-a-withdrawal-goes-to-the-wrong-side.md)
+- [A withdrawal was silent about a setoff](bug-a-withdrawal-was-silent-about-a-setoff.md)
+- [A workbook's merged, struck and flat rows were sent as open](bug-a-workbooks-merged-and-struck-cells-are-misread.md)
+- [A written bank statement cut the ledger's id](bug-a-written-statement-cuts-the-ledgers-id.md)
+- [After a new key the page showed an empty book, while the old one was set off](bug-after-a-new-key-the-page-shows-an-empty-book.md)
+- [After a renewed charter, a tab sent another tab's files](bug-after-a-renewed-charter-a-tab-sends-other-files.md)
+- [A sending without the bills forgot what was paid on them](bug-an-absent-side-forgets-payments.md)
+- [An e-invoice that a later one named stayed on offer](bug-an-einvoice-that-a-later-one-names-stays-on-offer.md)
+- [An idle old folder took back later changes](bug-an-idle-old-folder-takes-back-changes.md)
+- [An instalment was set off on the day before it was due](bug-an-instalment-was-set-off-when-due.md)
+- [An old undo reopened a bill that was paid later](bug-an-old-undo-reopens-a-bill-paid-later.md)
+- [An older copy of an invoice spoke for a newer one](bug-an-older-export-speaks-for-a-newer-one.md)
+- [An overdue bill returned a day late](bug-an-overdue-bill-returns-a-day-late.md)
+- [An overtaken pay day undid a later one](bug-an-overtaken-pay-day-undoes-a-later-one.md)
+- [A firm's own book passed for another computer's](bug-an-own-book-passes-for-a-strangers.md)
+- [A batch that listed no payments left its bills on offer](bug-an-unlisted-batch-leaves-its-bills-on-offer.md)
+- [In Tryton, a bill that awaited posting hid a payment](bug-an-unposted-bill-hid-a-payment.md)
+- [The upgrade dropped an unsaved list in silence](bug-an-upgrade-drops-an-unsaved-list.md)
+- [With all seven up, failed committees were tried again without a pause](bug-attempts-have-no-pause.md)
+- [`charter show` hid the limits](bug-charter-show-hid-the-limits.md)
+- [`check` passed what `send` refused](bug-check-passed-what-send-refused.md)
+- [`choose` succeeded without saving](bug-choose-succeeded-without-saving.md)
+- [`clients` and `watch` took each other's work for their own](bug-clients-and-watch-shared-one-note.md)
+- [`clients` called a client saved beside unsent files](bug-clients-called-unsent-files-saved.md)
+- [Deleting an old statement repeated its setoff](bug-deleted-statements-repeat-a-setoff.md)
+- [Enter did not set a pay day](bug-enter-does-not-set-a-pay-day.md)
+- [Erased seeds stay in the servers' memory (open)](bug-erased-seeds-stay-in-memory.md)
+- [Beyond 175 ms no link was measured](bug-far-servers-are-never-measured.md)
+- [Large uploads pushed each other out just before their ends](bug-large-uploads-pushed-each-other-out.md)
+- [Lists and invitations lacked held-back invoices](bug-lists-and-invitations-lacked-held-back-invoices.md)
+- [Nobody was paged while a run kept killing the servers](bug-nobody-was-paged-for-a-crash-loop.md)
+- [Under `watch`, one bad file stopped the others](bug-one-bad-file-stopped-the-others.md)
+- [One failed write stopped the log, and the server did not exit](bug-one-failed-write-stopped-the-log.md)
+- [One press on the page emptied the book](bug-one-press-empties-the-book.md)
+- [Options were ignored, and looking at the padding erased it](bug-options-were-ignored.md)
+- [The Python library warned only once](bug-python-warned-only-once.md)
+- [A command was refused if the firm's other computer had just saved](bug-refused-beside-another-computer.md)
+- [Files that were not taken hid their credits and payments](bug-rejected-files-hide-credits.md)
+- [Removing a firm from the browser lost an unsaved withdrawal](bug-removing-a-firm-loses-an-unsaved-withdrawal.md)
+- [Repair on a thin link got nothing, and kept the link full](bug-repair-never-ended-on-a-thin-link.md)
+- [Replaced large books keep their disk](bug-replaced-large-books-keep-their-disk.md)
+- [Restarted servers give no statement while fewer than five are up](bug-restarted-servers-give-no-statement.md)
+- ["Saved" stood under files that were never sent](bug-saved-stands-under-unsent-files.md)
+- [`send` did not ask what is booked after a whole setoff](bug-send-does-not-ask-after-a-whole-setoff.md)
+- [A restarted server filled its thin link with six copies of the same blocks](bug-six-copies-of-blocks-filled-a-thin-link.md)
+- [Other users could read a firm's statements](bug-statements-were-readable-by-all.md)
+- [Stock Tryton books two drafts of a statement, and may take the wrong one of two parties (open)](bug-stock-tryton-books-some-imports-wrongly.md)
+- [A server ran on without a listener, and a disk error at its start was a panic](bug-tasks-died-unseen.md)
+- [The accountant's page advised an option of the command line](bug-the-accountants-page-advises-an-option.md)
+- [The accountant's page showed an old state, and lost a press](bug-the-accountants-page-shows-an-old-state.md)
+- [The page discarded a withdrawal that was made during a sending](bug-the-page-discards-a-change-during-a-sending.md)
+- [The page did not say that a closed run may set off a withdrawn bill](bug-the-page-does-not-warn-of-a-closed-run.md)
+- [The page took a bill for a receivable](bug-the-page-takes-a-bill-for-a-receivable.md)
+- [The page's review differed from what was sent](bug-the-review-differs-from-what-is-sent.md)
+- [The row that says what is booked was an error without an amount](bug-the-row-that-says-what-is-booked-is-an-error.md)
+- [The first sending after the upgrade held back a fresh export](bug-the-upgrade-doubts-a-fresh-export.md)
+- [Two Tryton connectors at once booked a run twice](bug-two-connectors-booked-a-run-twice.md)
+- [Two credit notes with one number freed an invoice](bug-two-credit-notes-with-one-number.md)
+- ["Undo all" lifted withdrawals that the page did not list](bug-undo-all-lifts-what-it-does-not-list.md)
+- [`watch` never added an export's rows after a bad file](bug-watch-adds-no-rows-after-a-bad-file.md)
+- [`watch` missed its last chance before an amended cutoff](bug-watch-missed-an-amended-cutoff.md)
+- [Word of a stranger's book was lost](bug-word-of-a-strangers-book-was-lost.md)
+- [Workers that could not reach each other stopped the run](bug-workers-that-cannot-reach-each-other.md)

@@ -163,6 +163,16 @@ class BookingOnce(TwoFirms):
         self.assertEqual(self.connect([self.baker]), [])
         self.check(self.baker)
 
+    def test_nor_does_one_of_a_run_before_the_last(self):
+        ledger = Tryton(self.baker.config, "baker")
+        ledger.book(1, ISSUED, [replace(it, cents=100) for it in self.setoffs(ledger)])
+        first = find("account.move", ("journal.code", "=", "GRIDLOCK"))
+        ledger.book(2, ISSUED, [])
+        Wizard("account.move.cancel", first).execute("cancel")
+        codes = self.connect([self.baker])
+        with known_bug(self, "only the last run is looked for"):
+            self.assertTrue("say_what_is_booked" in codes or self.baker.debts() == self.debts())
+
     def test_a_file_that_was_opened_after_a_killed_booking_is_left_alone(self):
         ledger = GnuCash(self.mill.file)
         setoffs = self.setoffs(ledger)
