@@ -199,15 +199,15 @@ class Mill:
 
     def transfer(self, source, target, cents, date):
         """As in a register, on no invoice."""
-        with self.mill.open() as book:
+        with self.open() as book:
             payment = gnucash.Transaction(book)
             payment.BeginEdit()
-            payment.SetCurrency(self.mill.account("BANK").GetCommodity())
+            payment.SetCurrency(self.account("BANK").GetCommodity())
             payment.SetDate(date.day, date.month, date.year)
             for account, debit in (target, cents), (source, -cents):
                 split = gnucash.Split(book)
                 split.SetParent(payment)
-                split.SetAccount(self.mill.account(account))
+                split.SetAccount(self.account(account))
                 split.SetValue(gnucash.GncNumeric(debit, 100))
                 split.SetAmount(gnucash.GncNumeric(debit, 100))
             payment.CommitEdit()

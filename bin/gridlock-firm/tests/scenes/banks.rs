@@ -187,3 +187,15 @@ fn a_payment_of_just_the_remainder_takes_its_bill_out_under_any_name() {
     a.run("send inbox");
     assert_eq!(a.offer(), "20002=100");
 }
+
+#[test]
+#[should_panic(expected = "known bug: a doubt ends with its file")]
+fn bills_wait_for_an_answer_about_a_batch_although_its_statement_has_gone() {
+    let a = with_two_einvoices();
+    a.write("inbox/bank.xml", &batch(""));
+    a.run("send inbox");
+    assert_eq!(a.offer(), "");
+    a.write("inbox/bank.xml", "<Document><BkToCstmrStmt><Stmt></Stmt></BkToCstmrStmt></Document>");
+    a.run("send inbox");
+    assert_eq!(a.offer(), "", "known bug: a doubt ends with its file");
+}
