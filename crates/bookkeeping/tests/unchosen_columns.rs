@@ -8,7 +8,7 @@ use gridlock_bookkeeping::{
 fn settings() -> Settings {
     let mut settings = Settings::default();
     settings.set_contact("Mill", Some("DE1")).unwrap();
-    for amount in ["Amount", "Open"] {
+    for amount in ["Amount", "Open", "Amount due"] {
         let columns = [(Field::Name, "Firm"), (Field::Number, "Ref"), (Field::Amount, amount)];
         let columns = columns.map(|(field, header)| (field, header.to_owned())).into();
         settings.add_mapping(Mapping { columns, ..Mapping::default() }).unwrap();
@@ -214,4 +214,41 @@ fn a_header_or_a_cell_that_says_more_than_how_to_pay_is_asked_about() {
     ] {
         assert_eq!(read(&settings(), &two_rows(column)), "1 unknown_meaning", "{column:?}");
     }
+}
+
+fn beside_amount_due(column: [&str; 3]) -> String {
+    read(&settings(), &two_rows(column).replacen("Amount", "Amount due", 1))
+}
+
+#[test]
+fn a_balance_below_the_amount_due_is_asked_about() {
+    for header in ["Balance", "Outstanding"] {
+        assert_eq!(beside_amount_due([header, "90.00", "0.00"]), "1 unknown_meaning");
+        assert_eq!(beside_amount_due([header, "90.00", "40.00"]), "1 2");
+        assert_eq!(beside_amount_due([header, "90.00", "130.00"]), "1 2");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug: payments beside an amount due are passed over")]
+fn a_payment_beside_the_amount_due_is_asked_about() {
+    let found = beside_amount_due(["Amount received", "", "40.00"]);
+    assert_ne!(found, "1 2", "known bug: payments beside an amount due are passed over");
+}
+
+#[test]
+#[should_panic(expected = "known bug: some marks of a paid row are passed over")]
+fn a_paid_row_waits_whatever_else_its_header_says() {
+    let mut missed = vec![
+        ["Payée", "Non", "Oui"],
+        ["Soldée", "", "Oui"],
+        ["Bezahlt abzgl. Skonto", "", "39.20"],
+        ["Days overdue", "12", "Paid"],
+        ["Balance", "90.00", ""],
+        ["Balance", "90.00", "€ -"],
+        ["Balance at 08.01.2027", "90.00", "0.00"],
+        ["Notes", "", "per Lastschrift bezahlt"],
+    ];
+    missed.retain(|&column| read(&settings(), &two_rows(column)) == "1 2");
+    assert!(missed.is_empty(), "known bug: some marks of a paid row are passed over: {missed:?}");
 }

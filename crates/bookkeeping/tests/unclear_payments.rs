@@ -333,3 +333,56 @@ fn an_amount_that_is_merely_near_an_invoices_holds_nothing_back() {
     all_give("unknown_party", &[payment("Stadtwerke", "961.37", "Power")]);
     all_give("INV-0877? unknown_party", &[payment("Anna Berger", "980.00", "Flour")]);
 }
+
+#[test]
+fn wages_to_a_suppliers_namesake_pay_none_of_its_bills() {
+    let wages = |party: &str, amount| {
+        payment(party, amount, "Lohn").replace("<NtryDtls>", &(code("SALA") + "<NtryDtls>"))
+    };
+    all_give(
+        "",
+        &[wages("Eva Marta Kessler", "2100.00"), wages("Eifel Mill|DE89370400440532013000", "2100.00")],
+    );
+    // A freelancer may be paid with the staff.
+    all_give("12", &[wages("Marta Kessler", "30.00"), wages("Eva Marta Kessler", "77.77")]);
+    all_give("INV-0877 INV-0878", &[wages(&format!("Eifel Mill|{MILL}"), "600.00")]);
+}
+
+#[test]
+fn a_short_word_for_a_batch_is_not_found_across_two_words() {
+    let entries = |texts: [&str; 2]| texts.map(|it| entry("45.00", &text(it)));
+    for single in entries(["Vodafone Group EUR 45.00", "Istanbul Kebab"]) {
+        assert!(Folder::with(&[&single]).import().in_doubt.is_empty(), "{single}");
+    }
+    all_give(&format!("{ALL_HELD} batch"), &entries(["Virement groupé", "Payment run 7"]));
+}
+
+#[track_caller]
+fn is_not_sent(folder: &Folder, number: &str, bug: &str) {
+    assert!(folder.import().items.iter().all(|it| it.invoice.number != number), "known bug: {bug}");
+}
+
+#[test]
+#[should_panic(expected = "known bug: a name of one word is missed behind a payment service")]
+fn a_payment_service_may_pay_a_firm_whose_name_is_one_word() {
+    let paid = payment("PayPal", "3450.00", "Ihr Einkauf bei Albers KG, Rechnung 311, Rechnung 312");
+    let mut folder = Folder::with(&[&paid]);
+    folder.files[2] = bill("Albers KG", "311", "3000.00", "");
+    folder.files[3] = bill("Albers KG", "312", "450.00", "");
+    folder.settings.set_contact("PayPal", None).unwrap();
+    is_not_sent(&folder, "312", "a name of one word is missed behind a payment service");
+}
+
+#[test]
+#[should_panic(expected = "known bug: an advance for several invoices is missed")]
+fn an_advance_may_pay_several_invoices() {
+    let paid = payment("Eifel Mill", "1250.00", "Our order").replace("2026-12-21", "2026-11-28");
+    is_not_sent(&Folder::with(&[&paid]), "INV-0878", "an advance for several invoices is missed");
+}
+
+#[test]
+#[should_panic(expected = "known bug: a batch that only its payee marks is missed")]
+fn a_payees_name_may_be_all_that_marks_a_batch() {
+    let paid = payment("SAMMELUEBERWEISUNG", "712.00", "Anzahl 2");
+    is_not_sent(&Folder::with(&[&paid]), "INV-0878", "a batch that only its payee marks is missed");
+}

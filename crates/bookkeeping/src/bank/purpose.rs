@@ -2,6 +2,7 @@
 
 use crate::date::is_date_word;
 use crate::number::INVOICE_WORDS;
+use crate::settings::key;
 use crate::words::{WordList, words};
 
 /// Of ISO 20022's codes for bank transactions and for purposes: wages, pensions, taxes, interest, the bank's charges,
@@ -51,5 +52,10 @@ impl Purpose {
 }
 
 pub(super) fn speaks_of_a_batch(text: &str) -> bool {
-    BATCH_WORDS.is_within(text)
+    /// A shorter one may span two words by chance, as in `Group EUR`.
+    const TELLING_LETTERS: usize = 7;
+    let whole = key(text);
+    BATCH_WORDS.iter().filter(|it| whole.contains(it)).any(|part| {
+        part.len() >= TELLING_LETTERS || text.split_whitespace().any(|word| key(word).contains(part))
+    })
 }

@@ -109,7 +109,8 @@ impl Case<'_> {
             return verdict;
         }
 
-        verdict.paid.extend(others);
+        let names_none = verdict.named.is_empty();
+        verdict.paid.extend(others.into_iter().filter(|&at| !(names_none && self.is_to_a_namesake(at))));
         let may_pay_anything = self.payment.purpose == Purpose::Unknown;
         if self.payment.is_batch {
             verdict.hold(Unknown::Payments, self.all(|at| may_pay_anything && self.is_earlier(at)));
@@ -178,6 +179,18 @@ impl Case<'_> {
             return by_name;
         }
         by_account | &by_name
+    }
+
+    /// Whether the bank says that it pays no invoice, and only a name that may be another's points to this one.
+    fn is_to_a_namesake(&self, at: usize) -> bool {
+        let firm = self.firm_of(at);
+        let is_theirs = self.party == Party::Firm(firm) || self.found.by_account.contains(&firm);
+        let can_compare_accounts =
+            !self.payment.account.is_empty() && self.debts.firms_with_accounts.contains(&firm);
+        self.payment.purpose == Purpose::NoInvoice
+            && !is_theirs
+            && !self.is_exact(at)
+            && (can_compare_accounts || self.found.by_name.get(&firm) != Some(&Likeness::Same))
     }
 
     /// The invoices that it names: those of its firms, and those of others by a number that is not there by chance.

@@ -127,6 +127,10 @@ impl Table<'_> {
                 && key(header) != "DUE"
                 && self.entries().any(|row| self.amount_in(row, at).is_ok())
         };
+        // `Amount due` may be what was due at first.
+        let is_due = || key(self.layout.cell(self.header, Field::Amount)).contains("DUE");
+        let may_be_lower =
+            || !self.is_amount_open() || (!self.layout.is_known_report && is_due() && OPEN.has(header));
         if STATUSES.is_within(header) {
             Column::Status
         } else if is_of_the_terms(header) {
@@ -136,7 +140,7 @@ impl Table<'_> {
             && !(is_of_the_last(header) && self.is_amount_open())
         {
             Column::Ended
-        } else if OPEN.is_within(header) && !has_digits(header) && !self.is_amount_open() && are_amounts() {
+        } else if OPEN.is_within(header) && !has_digits(header) && may_be_lower() && are_amounts() {
             Column::Balance
         } else if (OPEN.is_within(header) && !key(header).contains("DUE") || VALID.is_within(header))
             && are_flags()

@@ -1,0 +1,34 @@
+# Paid bills that the readers still miss
+
+**Found.** A model found these, in a check of the fixes to the readers. They are open, but for one part. In each, a paid bill is sent and may be set off.
+
+## A doubt goes with its file
+
+A batch holds a bill back. The next day's statement overwrites the file, nobody has answered, and the next sending by hand has the bill and no finding.
+
+**Cause.** The firm stores only that the bill awaits files (`Note::doubt`), which that sending lifts. The question is not stored.
+
+**Test.** None in `crates/bookkeeping`, which keeps nothing between sendings.
+
+## Paid rows of a table
+
+| What is missed | Cause, in `table/marks.rs` |
+|---|---|
+| `Payment`, `Payment date` or `Amount received` beside `Amount due` | `is_amount_open` takes that amount to be without payments |
+| `Payée`, `Payée le`, `Bezahlt abzgl. Skonto`, and "Paid" under `Days overdue` | A part of the header is in `OTHER_MATTERS` |
+| `Soldée` | It has `SOLDE`, so "Oui" means open |
+| A balance that is blank or `€ -`, or is headed `Balance at 08.01.2027` | A balance needs digits or a bare dash, and a header without digits |
+| "per Lastschrift bezahlt" | Only a note's first two words count |
+| Struck runs of rich text | The workbook's reader gives only a cell's own style |
+
+**Fixed part.** A lower `Balance` or `Outstanding` beside `Amount due` is asked about: `a_balance_below_the_amount_due_is_asked_about`. It costs one question if a running balance is below a row's amount.
+
+**Tests,** expected to fail, in `unchosen_columns.rs`: `a_payment_beside_the_amount_due_is_asked_about` and `a_paid_row_waits_whatever_else_its_header_says`. Rich text has none.
+
+## Paid e-invoices
+
+| What is missed | Cause | Test in `unclear_payments.rs`, expected to fail |
+|---|---|---|
+| A payment service, answered as no member, pays a firm whose name is one word | `doubt_the_party` drops such names, and returns at `Party::Other` | `a_payment_service_may_pay_a_firm_whose_name_is_one_word` |
+| An advance over the sum of two later invoices | It is compared with each alone | `an_advance_may_pay_several_invoices` |
+| A batch without `Btch`, to `SAMMELUEBERWEISUNG` | `lists_all` accepts an unmarked entry before it looks at names | `a_payees_name_may_be_all_that_marks_a_batch` |
