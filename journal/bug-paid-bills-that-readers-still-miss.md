@@ -8,7 +8,7 @@ A batch holds a bill back. The next day's statement overwrites the file, nobody 
 
 **Cause.** The firm stores only that the bill awaits files (`Note::doubt`), which that sending lifts. The question is not stored.
 
-**Test.** None in `crates/bookkeeping`, which keeps nothing between sendings.
+**Test,** expected to fail: `bills_wait_for_an_answer_about_a_batch_although_its_statement_has_gone`.
 
 ## Paid rows of a table
 

@@ -393,6 +393,7 @@ One page for each bug found since `07b5525`: how it showed, its cause, its fix a
 - [After a new key the page showed an empty book, while the old one was set off](bug-after-a-new-key-the-page-shows-an-empty-book.md)
 - [After a renewed charter, a tab sent another tab's files](bug-after-a-renewed-charter-a-tab-sends-other-files.md)
 - [A sending without the bills forgot what was paid on them](bug-an-absent-side-forgets-payments.md)
+- [An earlier export undoes what a refused one showed as paid (open)](bug-an-earlier-export-undoes-a-refused-one.md)
 - [An e-invoice that a later one named stayed on offer](bug-an-einvoice-that-a-later-one-names-stays-on-offer.md)
 - [An idle old folder took back later changes](bug-an-idle-old-folder-takes-back-changes.md)
 - [An instalment was set off on the day before it was due](bug-an-instalment-was-set-off-when-due.md)
@@ -410,6 +411,7 @@ One page for each bug found since `07b5525`: how it showed, its cause, its fix a
 - [`choose` succeeded without saving](bug-choose-succeeded-without-saving.md)
 - [`clients` and `watch` took each other's work for their own](bug-clients-and-watch-shared-one-note.md)
 - [`clients` called a client saved beside unsent files](bug-clients-called-unsent-files-saved.md)
+- [Columns of payment terms stopped an export with a question](bug-columns-of-payment-terms-stopped-an-export.md)
 - [Deleting an old statement repeated its setoff](bug-deleted-statements-repeat-a-setoff.md)
 - [Enter did not set a pay day](bug-enter-does-not-set-a-pay-day.md)
 - [Erased seeds stay in the servers' memory (open)](bug-erased-seeds-stay-in-memory.md)
@@ -421,6 +423,7 @@ One page for each bug found since `07b5525`: how it showed, its cause, its fix a
 - [One failed write stopped the log, and the server did not exit](bug-one-failed-write-stopped-the-log.md)
 - [One press on the page emptied the book](bug-one-press-empties-the-book.md)
 - [Options were ignored, and looking at the padding erased it](bug-options-were-ignored.md)
+- [Paid bills that the readers still miss](bug-paid-bills-that-readers-still-miss.md)
 - [The Python library warned only once](bug-python-warned-only-once.md)
 - [A command was refused if the firm's other computer had just saved](bug-refused-beside-another-computer.md)
 - [Files that were not taken hid their credits and payments](bug-rejected-files-hide-credits.md)
@@ -445,6 +448,7 @@ One page for each bug found since `07b5525`: how it showed, its cause, its fix a
 - [Two Tryton connectors at once booked a run twice](bug-two-connectors-booked-a-run-twice.md)
 - [Two credit notes with one number freed an invoice](bug-two-credit-notes-with-one-number.md)
 - ["Undo all" lifted withdrawals that the page did not list](bug-undo-all-lifts-what-it-does-not-list.md)
+- [Wages paid a namesake's bills, and "Group EUR" was a batch](bug-wages-paid-the-bills-of-a-namesake.md)
 - [`watch` never added an export's rows after a bad file](bug-watch-adds-no-rows-after-a-bad-file.md)
 - [`watch` missed its last chance before an amended cutoff](bug-watch-missed-an-amended-cutoff.md)
 - [Word of a stranger's book was lost](bug-word-of-a-strangers-book-was-lost.md)

@@ -199,3 +199,17 @@ fn a_change_that_another_program_has_rejected_fails_its_own_sending() {
     let sent = tokio::runtime::Runtime::new().unwrap().block_on(firm.send(|_| {}));
     assert_eq!(sent.err().map(|error| error.code()), Some("not_published"));
 }
+
+#[test]
+#[should_panic(expected = "known bug: an earlier export undoes a refused one")]
+fn a_bill_that_a_refused_export_shows_as_paid_does_not_return_with_an_earlier_one() {
+    let a = Desk::new();
+    a.cooperative.set_quota("A", 60);
+    a.export("earlier.csv", "C/41=1000 C/42=5");
+    a.run("send earlier.csv");
+    a.export("later.csv", &format!("C/42=5 {}", many(300)));
+    assert_eq!(a.error_of("send later.csv"), "over_quota");
+    assert_eq!(a.offer(), "C/42=5");
+    a.attempt("send earlier.csv");
+    assert_eq!(a.offer(), "C/42=5", "known bug: an earlier export undoes a refused one");
+}
