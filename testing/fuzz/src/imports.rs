@@ -3,8 +3,8 @@
 use std::io::{Cursor, Write};
 use std::time::{Duration, Instant};
 
-use gridlock_book::{Book, Line, Padding};
-use gridlock_bookkeeping::{Firm, Heading, Settings, Source, Statement, import, read_contacts};
+use gridlock_book::{Book, Line, Padding, normalise_firm_id, normalise_number};
+use gridlock_bookkeeping::{Firm, Heading, Item, Settings, Source, Statement, import, read_contacts};
 use zip::{CompressionMethod, ZipWriter, write::SimpleFileOptions};
 
 use self::writers::{factur_x, pdf, workbook_of};
@@ -105,6 +105,16 @@ pub const BANK_STATEMENT: Target = Target {
         let found = import(&files, firm, &Settings::default());
         let einvoices = found.files.iter().filter(|file| file.is_einvoice()).count();
         assert!(found.items.len() + found.contradicted.len() + found.in_doubt.len() <= einvoices);
+        let id = |it: &Item| {
+            (
+                it.invoice.side,
+                normalise_firm_id(&it.invoice.counterparty),
+                normalise_number(&it.invoice.number),
+            )
+        };
+        for offered in found.items.iter().map(id) {
+            assert!(!found.closed.contains(&offered) && found.in_doubt.iter().all(|it| id(it) != offered));
+        }
     },
     memory: (4, 200),
 };
