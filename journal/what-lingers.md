@@ -17,12 +17,13 @@ A closed e-invoice keeps a positive line for what counts as taken off its paymen
 
 ## What servers see
 
-What lingers depends on setoffs, so it is not counted in the shape, and lives in the backup's slack. A mark stops counting at a time that depends only on when files last had it. Its number is barred at that time whether it lingers or not.
-If the slack runs out, what lingers goes before the backup is doubled, and the e-invoices of those accounts wait for a person. `what_lingers_does_not_show_in_a_books_size` compares 400 credited bills with and without setoffs over 175 days.
+What lingers depends on setoffs, so it is not counted in the shape, and lives in the backup's slack. A mark stops counting at a time that depends only on when files last had it. Its number is barred at that time whether it lingers or not, and `withdraw --undo --all` lifts that bar in both cases.
+This does not hide setoffs in every case: a credit note that returns, or a withdrawal by number, makes what lingers count again.
+If the slack runs out, what lingers goes before the backup is doubled, and the e-invoices of those accounts wait for a person. `what_lingers_does_not_show_in_a_books_size` compares 400 credited bills with and without setoffs over 175 days, but the usual shape hides small differences from it.
 The amounts of an absent side and a mark's twin on the other side are not counted either. A credit note that names several known e-invoices now counts once for each.
 
 A sending now saves a book even if its change is rejected. Before, the missing book showed a rejection, which may depend on setoffs. After `over_quota` a second book always follows. Its shape depends on counts, as any does.
-Nobody but its author has reviewed this argument.
+Another model reviewed this argument by reading, and [found two leaks](bug-what-lingers-showed-in-the-shape.md). One is still open.
 
 ## Formats
 

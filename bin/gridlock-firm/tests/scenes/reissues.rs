@@ -1,5 +1,6 @@
 //! Setoffs, credits and payments on a debt count once, through all its numbers.
 
+use gridlock_protocol::Limits;
 use serde_json::{Value, json};
 
 use crate::desk::{Desk, held_back};
@@ -250,4 +251,79 @@ fn what_lingers_does_not_show_in_a_books_size() {
         Vec::from_iter((0..7).map(month))
     };
     assert_eq!(size(true), size(false));
+}
+
+/// Whether a firm's books have the same sizes with and without setoffs on 100 bills, which are credited and leave the
+/// files. `first` happens before they leave, and `later` once they are spent.
+fn hides_setoffs(first: impl Fn(&Desk), later: impl Fn(&Desk)) -> bool {
+    let sizes = |is_set_off: bool| {
+        let a = Desk::with(Limits { usual_slots_a_side: 4, ..Limits::default() }).with_a_sale();
+        a.issue(&crate::rows::many(100));
+        a.run("send inbox");
+        if is_set_off {
+            a.night_of_all()
+        } else {
+            a.night("")
+        }
+        credit_a_hundred(&a);
+        a.issue("new=5");
+        a.run("send inbox");
+        first(&a);
+        (0..100).for_each(|number| a.discard(&format!("{number} G{number}")));
+        let month = |month| {
+            a.quiet_nights(25);
+            if month == 2 {
+                later(&a);
+            }
+            a.run("send inbox");
+            let book = a.cooperative.newest_book("A").unwrap();
+            (book.shape, book.backup_bytes)
+        };
+        Vec::from_iter((0..9).map(month))
+    };
+    let [with, without] = [true, false].map(sizes);
+    println!("with setoffs: {with:?}\nwithout setoffs: {without:?}");
+    with == without
+}
+
+fn credit_a_hundred(a: &Desk) {
+    (0..100).for_each(|number| a.credit(&format!("G{number}=5"), Some(&number.to_string())));
+}
+
+fn undo_all(a: &Desk) {
+    a.run("withdraw --undo --all");
+}
+
+#[test]
+fn undoing_all_shows_no_setoff_on_credited_bills() {
+    assert!(hides_setoffs(|_| {}, undo_all));
+}
+
+#[test]
+fn undoing_all_shows_no_setoff_on_withdrawn_bills() {
+    let withdraw = |a: &Desk| {
+        a.run("withdraw --counterparty B");
+        // Beside an open bill they would linger without setoffs too.
+        a.discard("new");
+    };
+    assert!(hides_setoffs(withdraw, undo_all));
+}
+
+#[test]
+#[should_panic(expected = "known bug: a credit note revives what lingers")]
+fn credit_notes_that_return_show_no_setoff() {
+    assert!(hides_setoffs(|_| {}, credit_a_hundred), "known bug: a credit note revives what lingers");
+}
+
+#[test]
+#[should_panic(expected = "known bug: a withdrawal revives what lingers")]
+fn withdrawals_of_spent_numbers_show_no_setoff() {
+    let withdraw = |a: &Desk| {
+        for number in 0..20 {
+            a.attempt(&format!("withdraw --counterparty B --number {number}"));
+            a.run("send inbox");
+            a.quiet_nights(1);
+        }
+    };
+    assert!(hides_setoffs(|_| {}, withdraw), "known bug: a withdrawal revives what lingers");
 }

@@ -93,6 +93,7 @@ impl Sheet {
 
     /// `unread` are the exports that were superseded. Gives the number of invoices.
     fn read(&mut self, mut files: Files, mut unread: Vec<Export>, facts: &Facts) -> usize {
+        let spent_notes = self.spent_notes();
         unread.retain(|export| export.written.ms > self.newest_ms);
         if files.can_only_close() {
             exports::read_what_lowers(self, std::mem::take(&mut files.exports), &files.closed);
@@ -121,7 +122,7 @@ impl Sheet {
         if files.extent != Extent::Addition {
             self.awaits_files = false;
             self.given_ms = files.given.ms;
-            self.forget_what_is_spent(files.given.day, facts);
+            self.forget_what_is_spent(files.given.day, &spent_notes, facts);
         }
         count
     }

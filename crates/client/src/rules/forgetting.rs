@@ -10,7 +10,8 @@ use std::collections::BTreeSet;
 use gridlock_book::Day;
 
 use super::{
-    Credit, CreditSource, Facts, Key, OFFER_DAYS, Row, Sheet, Trace, comebacks, deficits::Deficits, einvoices,
+    Barred, Credit, CreditSource, Facts, Key, OFFER_DAYS, Row, Sheet, Trace, comebacks, deficits::Deficits,
+    einvoices,
 };
 
 const DAY_MS: u64 = 86_400_000;
@@ -24,17 +25,29 @@ impl Row {
 }
 
 impl Sheet {
-    /// Call it after whole files.
-    pub(super) fn forget_what_is_spent(&mut self, today: Day, facts: &Facts) {
+    /// The credit notes whose numbers the last whole files barred, or earlier ones.
+    pub(super) fn spent_notes(&self) -> BTreeSet<Key> {
+        let was_recent = |day: Day| self.given_ms / DAY_MS <= day.0.saturating_add(OFFER_DAYS).into();
+        let is_spent = |(own, credit): &(&Key, &Credit)| {
+            let row = self.rows.get(&Key { number: credit.number, ..**own });
+            matches!(credit.source, CreditSource::Note { seen, .. } if !was_recent(seen))
+                && row.is_none_or(|row| row.is_spent(was_recent))
+        };
+        self.credits.iter().filter(is_spent).map(|(&own, _)| own).collect()
+    }
+
+    /// Call it after whole files, with the notes that were `spent` before them. Those bar nothing again, since only a
+    /// firm with setoffs may still have them.
+    pub(super) fn forget_what_is_spent(&mut self, today: Day, spent: &BTreeSet<Key>, facts: &Facts) {
         // What has taken up a deficit ends after that.
         let mut count = usize::MAX;
         while std::mem::replace(&mut count, self.rows.len() + self.credits.len()) > count {
             einvoices::close_again(self, facts);
-            self.forget_once(today, facts);
+            self.forget_once(today, spent, facts);
         }
     }
 
-    fn forget_once(&mut self, today: Day, facts: &Facts) {
+    fn forget_once(&mut self, today: Day, spent: &BTreeSet<Key>, facts: &Facts) {
         let is_recent = |seen: Day| today.0 <= seen.0.saturating_add(OFFER_DAYS);
         let deficits = Deficits::of(self, facts);
         let has_a_ledger = self.has_a_ledger();
@@ -65,7 +78,8 @@ impl Sheet {
             let CreditSource::Note { seen, .. } = credit.source else { return true };
             let named = Key { number: credit.number, ..*own };
             let row = self.rows.get(&named);
-            if !is_recent(seen) && row.is_none_or(|row| row.is_spent(is_recent)) && named != *own {
+            let is_spent = !is_recent(seen) && row.is_none_or(|row| row.is_spent(is_recent));
+            if is_spent && named != *own && !spent.contains(own) {
                 self.barred.add(named);
             }
             let deficit = deficits.of_account(own);
@@ -94,6 +108,18 @@ impl Sheet {
         Some(seen).filter(|&seen| !is_needed && !self.was_recent(seen))
     }
 
+    /// A withdrawal that lingers goes with its bar, or it would bar its number again.
+    pub(super) fn lift_all_bars(&mut self) {
+        self.barred = Barred::default();
+        for key in self.rows_past_their_time() {
+            self.rows.entry(key).and_modify(|row| row.is_withdrawn = false);
+        }
+    }
+
+    fn rows_past_their_time(&self) -> BTreeSet<Key> {
+        self.rows.iter().filter(|(_, row)| self.is_past_its_time(row)).map(|(&key, _)| key).collect()
+    }
+
     /// A person says that nothing is owed on this number any more.
     pub(super) fn settle_if_it_lingers(&mut self, key: Key) {
         if self.rows.get(&key).is_some_and(|row| self.is_past_its_time(row)) {
@@ -107,8 +133,7 @@ impl Sheet {
     /// For a backup that has no room for what lingers. The e-invoices of those accounts then wait for a person's word.
     /// Says whether there was any.
     pub(crate) fn give_up_what_lingers(&mut self) -> bool {
-        let rows = self.rows.iter().filter(|(_, row)| self.is_past_its_time(row));
-        let rows = BTreeSet::from_iter(rows.map(|(&key, _)| key));
+        let rows = self.rows_past_their_time();
         let credits =
             self.credits.iter().filter(|&(&own, credit)| self.lingering_since(own, credit).is_some());
         let credits = BTreeSet::from_iter(credits.map(|(&own, _)| own));

@@ -4,9 +4,7 @@ use std::collections::BTreeSet;
 
 use gridlock_book::{Day, Side};
 
-use super::{
-    Barred, Credit, CreditSource, EInvoice, Facts, Key, Outcome, Rejection, Row, Sheet, Which, parse_day,
-};
+use super::{Credit, CreditSource, EInvoice, Facts, Key, Outcome, Rejection, Row, Sheet, Which, parse_day};
 
 /// For so many days after an undo has ended a doubt, the same command means no more than that.
 const REPEATING_DAYS: u16 = 7;
@@ -152,7 +150,7 @@ impl Sheet {
         }
         self.marks_lost_on.take_if(|_| ends_the_doubt);
         if matches!(which, Which::All) && !is_only_in_doubt {
-            self.barred = Barred::default();
+            self.lift_all_bars();
         }
         self.mark(&keys, facts, |row| {
             row.lacks_marks = false;
