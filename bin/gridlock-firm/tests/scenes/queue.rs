@@ -213,3 +213,15 @@ fn a_bill_that_a_refused_export_shows_as_paid_does_not_return_with_an_earlier_on
     a.attempt("send earlier.csv");
     assert_eq!(a.offer(), "C/42=5", "known bug: an earlier export undoes a refused one");
 }
+
+#[test]
+fn a_rejection_that_its_killed_command_never_told_is_told_by_the_next() {
+    let a = Desk::new();
+    a.export("earlier.csv", "C/41=1000 C/42=5");
+    a.send("C/41=1000 C/42=5");
+    a.send("C/42=5");
+    assert_eq!(a.error_of("send earlier.csv"), "old_files");
+    assert!(a.run("send")["dropped"][0].is_null());
+    a.killed("send earlier.csv", Fate::Admitted);
+    assert_eq!(a.run("send")["dropped"][0]["code"], "old_files");
+}

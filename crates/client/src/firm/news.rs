@@ -12,7 +12,7 @@ use crate::rules::Rejection;
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum News {
-    /// A change was rejected after its own command had ended.
+    /// A change was rejected, and its own command has not said so.
     Dropped {
         /// See [`Rejection::code`].
         code: String,
@@ -24,6 +24,10 @@ pub enum News {
 }
 
 impl News {
+    pub(super) fn of(why: &Rejection) -> Self {
+        Self::Dropped { code: why.code().into(), reason: why.to_string() }
+    }
+
     /// Each has a file of its own, so that no program overwrites another's.
     fn file(&self) -> String {
         format!("{NEWS}/{}.json", Digest::of("gridlock v1 news", self))
@@ -51,11 +55,9 @@ impl Firm {
         self.directory.write_json(&news.file(), news)
     }
 
-    /// Call it before a rejected entry leaves the queue. Its `own` command gets an error, and needs no news.
-    pub(super) fn note_rejected(&self, entry: &str, why: &Rejection, is_own: bool) -> Result<(), Error> {
-        if !is_own {
-            self.note_news(&News::Dropped { code: why.code().into(), reason: why.to_string() })?;
-        }
+    /// Call it before a rejected entry leaves the queue.
+    pub(super) fn note_rejected(&self, entry: &str, why: &Rejection) -> Result<(), Error> {
+        self.note_news(&News::of(why))?;
         let mut notes = self.note_files()?.into_iter().filter(|note| note.entry == entry);
         notes.try_for_each(|note| self.directory.remove(&note.path()))
     }

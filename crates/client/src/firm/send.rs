@@ -139,12 +139,12 @@ impl Firm {
         if was_from_elsewhere && !follows_a_fresh_start {
             self.note_news(&News::FromElsewhere)?;
         }
-        // The book may be admitted unheard, and its changes then count as taken.
+        // The book may be admitted unheard, and its changes then count as taken. So even our own are news.
         for (name, outcome) in &outcomes {
-            outcome.as_ref().err().map_or(Ok(()), |why| self.note_rejected(name, why, is_own(name)))?;
+            outcome.as_ref().err().map_or(Ok(()), |why| self.note_rejected(name, why))?;
         }
         if let Some(why) = &shed {
-            self.note_news(&News::Dropped { code: why.code().into(), reason: why.to_string() })?;
+            self.note_news(&News::of(why))?;
         }
         self.note_sealed(sealed.id())?;
         self.directory.write_book(&sealed)?;
@@ -159,6 +159,7 @@ impl Firm {
         // The book is saved even if this fails, and the next sending tries again.
         self.remove_replaced_books(&saved, account.published).ok();
         if let Some(rejection) = rejected {
+            self.forget_news(&[News::of(&rejection)])?;
             return Err(rejection.into());
         }
         let dropped = outcomes.into_iter().filter_map(|(_, outcome)| outcome.err()).chain(shed).collect();
