@@ -404,6 +404,7 @@ One page for each bug found since `07b5525`: how it showed, its cause, its fix a
 - [A firm's own book passed for another computer's](bug-an-own-book-passes-for-a-strangers.md)
 - [A batch that listed no payments left its bills on offer](bug-an-unlisted-batch-leaves-its-bills-on-offer.md)
 - [In Tryton, a bill that awaited posting hid a payment](bug-an-unposted-bill-hid-a-payment.md)
+- [A rejection that its killed command never told passed for saved](bug-an-untold-rejection-passed-for-saved.md)
 - [The upgrade dropped an unsaved list in silence](bug-an-upgrade-drops-an-unsaved-list.md)
 - [With all seven up, failed committees were tried again without a pause](bug-attempts-have-no-pause.md)
 - [`charter show` hid the limits](bug-charter-show-hid-the-limits.md)
@@ -431,6 +432,7 @@ One page for each bug found since `07b5525`: how it showed, its cause, its fix a
 - [Repair on a thin link got nothing, and kept the link full](bug-repair-never-ended-on-a-thin-link.md)
 - [Replaced large books keep their disk](bug-replaced-large-books-keep-their-disk.md)
 - [Restarted servers give no statement while fewer than five are up](bug-restarted-servers-give-no-statement.md)
+- [Two restarts of a member idle healthy workers (open)](bug-restarts-idle-healthy-workers.md)
 - ["Saved" stood under files that were never sent](bug-saved-stands-under-unsent-files.md)
 - [`send` did not ask what is booked after a whole setoff](bug-send-does-not-ask-after-a-whole-setoff.md)
 - [A restarted server filled its thin link with six copies of the same blocks](bug-six-copies-of-blocks-filled-a-thin-link.md)

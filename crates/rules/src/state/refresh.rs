@@ -41,7 +41,8 @@ impl State {
 
     /// Whether the refresh that follows the one named in the wish is still to come, with the open run or a later one.
     pub fn can_grant(&self, wish: Refresh) -> bool {
-        wish.after == self.runs.refreshed() && self.refreshes.wanted_from.is_none_or(|from| from >= self.open)
+        let has_closed = |from: RunId| from.max(self.first_undecided()) < self.open;
+        wish.after == self.runs.refreshed() && !self.refreshes.wanted_from.is_some_and(has_closed)
     }
 
     pub(super) fn request_refresh(&mut self, charter: &Charter, request: &Endorsed<Refresh>) {

@@ -99,3 +99,14 @@ fn two_liars_gain_no_pause_and_take_no_machine_from_the_honest_five() {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "known bug: restarts idle healthy workers")]
+fn a_member_that_restarts_twice_costs_no_machine() {
+    let mut it = Follower::new();
+    for _ in 0..2 {
+        it.select(five());
+        it.log.cast(servers(&[1]), Vote::Complain(RunFault::Restarted.by(ServerId::ALL[0])));
+    }
+    assert_eq!(it.select(five()).2, Machines::All, "known bug: restarts idle healthy workers");
+}
