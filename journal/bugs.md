@@ -453,5 +453,6 @@ One page for each bug found since `07b5525`: how it showed, its cause, its fix a
 - [Wages paid a namesake's bills, and "Group EUR" was a batch](bug-wages-paid-the-bills-of-a-namesake.md)
 - [`watch` never added an export's rows after a bad file](bug-watch-adds-no-rows-after-a-bad-file.md)
 - [`watch` missed its last chance before an amended cutoff](bug-watch-missed-an-amended-cutoff.md)
+- [What lingers showed in a book's shape](bug-what-lingers-showed-in-the-shape.md)
 - [Word of a stranger's book was lost](bug-word-of-a-strangers-book-was-lost.md)
 - [Workers that could not reach each other stopped the run](bug-workers-that-cannot-reach-each-other.md)
