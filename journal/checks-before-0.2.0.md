@@ -22,7 +22,7 @@ The histories' checker found all 15 planted violations. It was eased twice after
 
 ## Of the fixes
 
-The check of the connectors and readers found eight bugs, three of them caused by the fixes. Those of the firm's rules and of the servers had only about a quarter of an hour each, and still found at least four and three.
+The check of the connectors and readers found eight bugs, three of them caused by the fixes. Those of the firm's rules and of the servers had only about a quarter of an hour each, and still found eight and three.
 Seven servers with workers were upgraded one by one three times, under load and faults, and lost nothing. The fixes to the pages had no such check.
 
 Another model read the changed tests. It found the restored checkers stricter, and the replaced fault tests as strict. A fuzz invariant had become weaker, and is restored. No browser test presses "Send them again" any more.

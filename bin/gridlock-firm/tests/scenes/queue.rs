@@ -225,3 +225,26 @@ fn a_rejection_that_its_killed_command_never_told_is_told_by_the_next() {
     a.killed("send earlier.csv", Fate::Admitted);
     assert_eq!(a.run("send")["dropped"][0]["code"], "old_files");
 }
+
+#[test]
+#[should_panic(expected = "known bug: a refused export passes for saved")]
+fn a_firm_whose_export_was_over_the_quota_is_not_called_saved() {
+    let a = Desk::new();
+    a.cooperative.set_quota("A", 60);
+    a.send("1=5");
+    a.export("later.csv", &many(300));
+    assert_eq!(a.error_of("send later.csv"), "over_quota");
+    let status = a.run("status").to_string();
+    assert!(!status.contains(r#""is_saved":true"#), "known bug: a refused export passes for saved");
+}
+
+#[test]
+#[should_panic(expected = "known bug: saved padding blocks withdrawals")]
+fn padding_that_a_cut_quota_has_no_room_for_blocks_no_withdrawal() {
+    let a = Desk::new();
+    a.run("padding --at-least 100");
+    a.send("1=5 2=5");
+    a.cooperative.set_quota("A", 60);
+    let told = a.attempt("withdraw --counterparty B --number 1").pop().unwrap();
+    assert_ne!(told["error"]["code"], "over_quota", "known bug: saved padding blocks withdrawals");
+}
