@@ -321,6 +321,7 @@ One page for each bug found since `07b5525`: how it showed, its cause, its fix a
 
 - [A bad file made `watch` forget a payment](bug-a-bad-file-makes-watch-forget-a-payment.md)
 - [The page took bad notices and lists for files of invoices](bug-a-bad-notice-is-taken-for-invoices.md)
+- [A browser test now and then waited for ever for a button](bug-a-browser-test-pressed-a-hidden-button.md)
 - [A run whose move was cancelled in Tryton still counted as booked](bug-a-cancelled-move-counted-as-booked.md)
 - [A clock that was ahead voided pay days and due dates](bug-a-clock-that-was-ahead.md)
 - [A column that showed a row as paid was ignored](bug-a-column-that-shows-a-row-as-paid-is-ignored.md)

@@ -148,6 +148,8 @@ try {
 
   await step("an export in which nothing is open empties the book", async () => {
     await page.choose("#picker", book("nothing.csv"));
+    // The hidden button has this text already, and a press scrolls to its button only once.
+    await page.see("Send an empty book");
     await page.answer(true, () => page.press("Send an empty book"));
     await page.see("Five receipts are enough");
     await page.waitForSelector("#saved", { hidden: true });

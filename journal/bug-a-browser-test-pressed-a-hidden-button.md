@@ -1,0 +1,11 @@
+# A browser test now and then waited for ever for a button
+
+**Found by** CI, in one run of two.
+
+**How it showed.** `daily-work.js` timed out in pressing "Send an empty book". The page was right, and had that button.
+
+**Cause.** The hidden button has that text before the file is read. Puppeteer scrolls to a button once, which does nothing while it is hidden, and then waits for it to be in the window. It appeared below.
+
+**Fix.** The test waits until the button is shown. No limit or assertion changed. Any other press of a button that is still hidden can meet the same.
+
+**Test.** With the file chosen 700 ms late, the old form timed out in the same way, and the new one passed.
