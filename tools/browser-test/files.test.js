@@ -10,6 +10,7 @@ scene("files without an invoice empty the book only after a question", async () 
   let question;
   page.once("dialog", (dialog) => ((question = dialog.message()), dialog.dismiss()));
   await page.add(csv("nothing.csv"));
+  await page.see("Send an empty book");
   await page.press("Send an empty book");
   await page.see("You owe EUR 1,000.00");
   assert.match(question ?? "", /empties your book, and its 2 invoices/);
