@@ -356,6 +356,11 @@ impl Charter {
         &self.terms.limits
     }
 
+    /// Whether the log refuses a firm's books beyond [`Limits::max_books_a_run`], as it did before version 3.
+    pub fn caps_books(&self) -> bool {
+        self.terms.version < 3
+    }
+
     /// See [`Terms::hides_members`].
     pub fn hides_members(&self) -> bool {
         self.terms.hides_members.0 == Some(true)
