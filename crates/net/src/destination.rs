@@ -80,7 +80,9 @@ pub struct Destination {
     /// The private networks that it may be in. With `None` it may be anywhere.
     allowed: Option<Vec<IpNet>>,
     /// If it is said to be another operator's worker, the charter's ports for firms and for the log.
-    not_a_worker: Option<Vec<String>>,
+    not_a_worker: Vec<String>,
+    /// Whether it may be a public address of the caller's own machine.
+    may_be_here: bool,
 }
 
 impl PrivateNetworks {
@@ -101,14 +103,25 @@ impl PrivateNetworks {
         Destination { allowed: Some(allowed), ..Destination::anywhere(address) }
     }
 
-    /// Where another `operator` says that its worker is.
-    pub fn worker(&self, charter: &Charter, operator: ServerId, address: &str) -> Destination {
-        let allowed = self.0.clone().unwrap_or_else(|| subnet_of(&charter.operator(operator).run_address));
+    /// Where another `operator` says that its worker is, for a machine of `caller`.
+    ///
+    /// Operators may share a host. The charter shows that by a number, or by one name for both: a name of its own,
+    /// a liar could point at the caller.
+    pub fn worker(
+        &self,
+        charter: &Charter,
+        caller: ServerId,
+        operator: ServerId,
+        address: &str,
+    ) -> Destination {
+        let [ours, theirs] = [caller, operator].map(|it| &charter.operator(it).run_address);
+        let is_agreed = theirs.parse::<SocketAddr>().is_ok() || host_of(theirs) == host_of(ours);
         let ports = charter.terms().operators.iter().flat_map(|it| [&it.address, &it.peer_address]);
         Destination {
             address: address.into(),
-            allowed: Some(allowed),
-            not_a_worker: Some(ports.cloned().collect()),
+            allowed: Some(self.0.clone().unwrap_or_else(|| subnet_of(theirs))),
+            not_a_worker: ports.cloned().collect(),
+            may_be_here: is_agreed && host_of(address) == host_of(theirs),
         }
     }
 }
@@ -116,7 +129,7 @@ impl PrivateNetworks {
 impl Destination {
     /// One that the caller's own user has chosen.
     pub fn anywhere(address: &str) -> Self {
-        Self { address: address.into(), allowed: None, not_a_worker: None }
+        Self { address: address.into(), allowed: None, not_a_worker: Vec::new(), may_be_here: true }
     }
 
     pub(crate) fn address(&self) -> &str {
@@ -128,10 +141,9 @@ impl Destination {
         let mut admitted = Vec::new();
         let mut refusal = None;
         for address in names::look_up(&self.address).await?.into_iter().take(MOST_ADDRESSES) {
-            if self.is_forbidden(address) {
-                refusal = Some(format!(
-                    "{address} is private, and not among the `private_networks` of server.toml"
-                ));
+            if let Some(kind) = self.forbidden_as(address, is_of_this_machine) {
+                refusal =
+                    Some(format!("{address} is {kind}, and not among the `private_networks` of server.toml"));
             } else if self.is_a_port_of_the_charter(address).await {
                 refusal = Some(format!("{address} is a server's port in the charter, and no worker"));
             } else {
@@ -145,16 +157,21 @@ impl Destination {
         Err(io::Error::new(ErrorKind::PermissionDenied, refusal))
     }
 
-    fn is_forbidden(&self, address: SocketAddr) -> bool {
+    /// What is wrong with calling `address`, if anything is.
+    fn forbidden_as(&self, address: SocketAddr, is_here: fn(SocketAddr) -> bool) -> Option<&'static str> {
         let ip = address.ip().to_canonical();
-        let is_allowed =
-            self.allowed.as_ref().is_none_or(|networks| networks.iter().any(|it| it.contains(&ip)));
-        !is_allowed && (is_private(ip) || self.not_a_worker.is_some() && is_of_this_machine(address))
+        if self.allowed.as_ref()?.iter().any(|it| it.contains(&ip)) {
+            None
+        } else if is_private(ip) {
+            Some("private")
+        } else {
+            (!self.may_be_here && is_here(address)).then_some("this machine's own")
+        }
     }
 
     async fn is_a_port_of_the_charter(&self, address: SocketAddr) -> bool {
         let port = format!(":{}", address.port());
-        for listed in self.not_a_worker.as_deref().unwrap_or_default() {
+        for listed in &self.not_a_worker {
             let is_it = |it: &SocketAddr| it.ip().to_canonical() == address.ip().to_canonical();
             if listed.ends_with(&port)
                 && names::look_up(listed).await.is_ok_and(|found| found.iter().any(is_it))
@@ -164,6 +181,10 @@ impl Destination {
         }
         false
     }
+}
+
+fn host_of(address: &str) -> Option<&str> {
+    address.rsplit_once(':').map(|(host, _)| host)
 }
 
 fn is_private(ip: IpAddr) -> bool {

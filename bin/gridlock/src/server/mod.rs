@@ -1,5 +1,6 @@
 //! `gridlock server`: one operator's server.
 
+mod amendments;
 mod last_words;
 
 use std::io::{self, IsTerminal};
@@ -9,11 +10,11 @@ use std::path::PathBuf;
 use std::process;
 
 use anyhow::Context;
-use gridlock_client::Client;
 use gridlock_server::{ServerDir, ServerError};
 use serde_json::json;
 use tracing_subscriber::EnvFilter;
 
+use amendments::learns_of_amendments;
 use last_words::{exit_when_stdin_closes, log_fatal_signals};
 
 // More detail is off by default, since it would bury what matters, and the library's warnings are bounded only by
@@ -150,18 +151,6 @@ pub fn run(args: Args, json: bool) -> anyhow::Result<()> {
         }
     }
     Ok(())
-}
-
-/// Asks the peers for amendments, and says whether it has stored any. One may have moved this server while it was down,
-/// or have been only on a disk that is lost.
-fn learns_of_amendments(dir: &ServerDir) -> bool {
-    let (Ok(charter), Ok(runtime)) = (dir.charter(), tokio::runtime::Runtime::new()) else { return false };
-    runtime.block_on(async {
-        let known = charter.amendments();
-        let client = Client::new(charter);
-        client.follow_amendments().await;
-        client.charter().amendments() > known && dir.store_charter(client.charter()).is_ok()
-    })
 }
 
 /// This very command.

@@ -1,16 +1,18 @@
-//! Machines whose clocks step, or whose name servers are slow. A preloaded library makes them so.
+//! Machines whose ports are taken, whose clocks step, or whose name servers are slow. A preloaded library does the last two.
 
-use std::fs::File;
+use std::fs::{self, File};
+use std::net::TcpListener;
 use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
-use gridlock_cluster::{Founding, Hosts, SimulatedFirms, Watch, preloaded};
+use gridlock_cluster::{Cluster, Founding, Hosts, SimulatedFirms, Watch, preloaded};
 use gridlock_economies::Books;
 use gridlock_protocol::{Health, RunId, ServerId};
+use gridlock_server::ServerDir;
 use tempfile::TempDir;
 
 use crate::disks::triangle;
-use crate::{BINARY, Cooperative, PATIENCE};
+use crate::{BINARY, Cooperative, PATIENCE, command};
 
 const HOUR_S: i64 = 3600;
 
@@ -61,4 +63,27 @@ async fn a_run_is_published_although_every_name_takes_five_seconds_to_look_up() 
     cooperative.enrol_and_save(&SimulatedFirms::everyone(&books)).await;
     cooperative.clear(RunId::FIRST).await;
     cooperative.until_all_seven_serve().await;
+}
+
+#[test]
+fn a_server_that_cannot_listen_asks_for_amendments_only_where_it_may_call() {
+    let dir = TempDir::new().unwrap();
+    Cluster::found(dir.path(), &Founding::default()).unwrap();
+    let server = ServerDir::new(dir.path().join("server-1"));
+    let [taken, private] = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+    private.set_nonblocking(true).unwrap();
+    // Spelt so, it is a name like any other.
+    let name = format!("LocalHost:{}", private.local_addr().unwrap().port());
+    let number = server.charter().unwrap().operator(ServerId::ALL[6]).address.clone();
+    let charter = fs::read_to_string(server.charter_path()).unwrap();
+    fs::write(server.charter_path(), charter.replace(&number, &name)).unwrap();
+
+    for (networks, is_called) in [("", false), ("'127.0.0.0/8'", true)] {
+        let settings = format!("listen = '{}'\nprivate_networks = [{networks}]", taken.local_addr().unwrap());
+        fs::write(server.settings_path(), settings).unwrap();
+        let output = command(dir.path(), "server run --dir server-1").output().unwrap();
+        let log = String::from_utf8(output.stderr).unwrap();
+        assert!(log.contains("cannot listen"), "{log}");
+        assert_eq!(private.accept().is_ok(), is_called);
+    }
 }

@@ -53,10 +53,11 @@ impl Network<ServerId, Hello> for TlsNetwork {
     }
 
     fn dial_at(&self, peer: ServerId, address: &str, deadline: Instant) -> io::Result<Connection> {
-        let destination = if self.me == Some(peer) {
+        let me = self.me.ok_or(ErrorKind::PermissionDenied)?;
+        let destination = if me == peer {
             Destination::anywhere(address)
         } else {
-            self.private_networks.worker(&self.charter, peer, address)
+            self.private_networks.worker(&self.charter, me, peer, address)
         };
         self.call(peer, &destination, deadline)
     }

@@ -1,0 +1,41 @@
+//! How a server that cannot listen finds out whether it has been moved.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use gridlock_client::{Client, Host, System, Transport};
+use gridlock_net::{Link, PrivateNetworks};
+use gridlock_protocol::{Charter, ServerId};
+use gridlock_server::ServerDir;
+use jiff::Timestamp;
+
+/// This machine, which calls only what its operator allows.
+struct Guarded(PrivateNetworks);
+
+impl Host for Guarded {
+    fn now(&self) -> Timestamp {
+        System.now()
+    }
+
+    fn pause(&self, length: Duration) -> Duration {
+        System.pause(length)
+    }
+
+    fn link(&self, charter: &Charter, server: ServerId, source: Option<IpAddr>) -> Arc<dyn Transport> {
+        Arc::new(Link::to_api_within(charter, server, &self.0).with_source(source))
+    }
+}
+
+/// Asks the peers for amendments, and says whether it has stored any. One may have moved this server while it was down,
+/// or have been only on a disk that is lost.
+pub fn learns_of_amendments(dir: &ServerDir) -> bool {
+    let (Ok(charter), Ok(settings)) = (dir.charter(), dir.settings()) else { return false };
+    let Ok(runtime) = tokio::runtime::Runtime::new() else { return false };
+    runtime.block_on(async {
+        let known = charter.amendments();
+        let client = Client::on(Arc::new(Guarded(settings.private_networks)), charter);
+        client.follow_amendments().await;
+        client.charter().amendments() > known && dir.store_charter(client.charter()).is_ok()
+    })
+}
