@@ -768,3 +768,46 @@ fn a_row_that_is_struck_through_or_has_no_height_is_not_sent() {
     assert_eq!(two_bills("Note", "", ["ht='15'", "s='1'"], ""), "Payable 1 100, unknown_meaning");
     assert_eq!(two_bills("Note", "", ["ht='0'", ""], ""), "unsupported_file");
 }
+
+#[test]
+fn nor_is_one_with_a_struck_run_of_text() {
+    let cell = |text| format!("<c t='inlineStr'><is><t>{text}</t></is></c>");
+    let [header, first, firm, amount] =
+        [&["Firm", "Ref", "Open"][..], &["Mill", "1", "1.00"], &["Mill"], &["2.00"]]
+            .map(|texts| String::from_iter(texts.iter().map(cell)));
+    let with = |style| {
+        let number = format!("<c t='inlineStr'><is><r><rPr>{style}</rPr><t>2</t></r></is></c>");
+        let rows = format!("<row>{header}</row><row>{firm}{number}{amount}</row><row>{first}</row>");
+        read(writers::workbook_of(1, &rows, "", ""))
+    };
+    assert_eq!(with("<strike/>"), "Payable 1 100, unknown_meaning");
+    assert!(with("<strike val='0'/>").contains("Payable 2 200"));
+}
+
+#[test]
+fn a_test_invoice_is_no_debt_and_nor_is_one_that_a_note_assigns() {
+    let cii = include_str!("fixtures/einvoices/cii.xml");
+    let with = |before: &str, addition: &str| {
+        read_with(&settings(), None, cii.replace(before, &[addition, before].concat()))
+    };
+    let context = |is_a_test| {
+        let indicator = format!("<TestIndicator><Indicator>{is_a_test}</Indicator></TestIndicator>");
+        with(
+            "<rsm:ExchangedDocument>",
+            &format!("<ExchangedDocumentContext>{indicator}</ExchangedDocumentContext>"),
+        )
+    };
+    let note = |code| {
+        with(
+            "</rsm:ExchangedDocument>",
+            &format!("<IncludedNote><SubjectCode>{code}</SubjectCode></IncludedNote>"),
+        )
+    };
+    assert_eq!(context(false), note("REG"));
+    assert!(context(true).contains("not_an_invoice") && !context(false).contains("not_an_invoice"));
+    assert!(note("ACC").contains("assigned") && !note("REG").contains("assigned"));
+    assert_eq!(
+        read(UBL.replace("<cac:OrderReference>", "<Note>#ACC#Sold</Note><cac:OrderReference>")),
+        "assigned"
+    );
+}

@@ -115,6 +115,12 @@ fn an_ordinary_column_raises_no_question() {
         ["Overdue", "Yes", "No"],
         ["Not yet due", "0.00", "40.00"],
         ["Description", "Flour", "Freight is not paid"],
+        ["Note", "has not yet been paid", "ours until fully paid"],
+        ["Terms", "2% if paid in 10 days", "to be paid at once"],
+        ["Paid to", "Mill", "Mill"],
+        ["Payee", "Mill", ""],
+        ["Due now", "90.00", ""],
+        ["Balance 31-60", "0.00", "40.00"],
         ["", "0", "1"],
     ] {
         assert_eq!(read(&settings(), &two_rows(column)), "1 2", "{column:?}");
@@ -230,18 +236,23 @@ fn a_balance_below_the_amount_due_is_asked_about() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: payments beside an amount due are passed over")]
 fn a_payment_beside_the_amount_due_is_asked_about() {
-    let found = beside_amount_due(["Amount received", "", "40.00"]);
-    assert_ne!(found, "1 2", "known bug: payments beside an amount due are passed over");
+    for column in
+        [["Amount received", "", "40.00"], ["Payment date", "", "2027-01-04"], ["Paid", "", "15.00"]]
+    {
+        assert!(beside_amount_due(column).contains("unknown_meaning"), "{column:?}");
+    }
+    assert_eq!(beside_amount_due(["Total,Payments", "90.00,0.00", "55.00,15.00"]), "1 2");
 }
 
 #[test]
-#[should_panic(expected = "known bug: some marks of a paid row are passed over")]
 fn a_paid_row_waits_whatever_else_its_header_says() {
     let mut missed = vec![
         ["Payée", "Non", "Oui"],
+        ["Payee", "Non", "Oui"],
         ["Soldée", "", "Oui"],
+        ["Reminder", "second", "already paid"],
+        ["Notes", "", "No dispute, it was paid on Monday"],
         ["Bezahlt abzgl. Skonto", "", "39.20"],
         ["Days overdue", "12", "Paid"],
         ["Balance", "90.00", ""],
@@ -250,5 +261,5 @@ fn a_paid_row_waits_whatever_else_its_header_says() {
         ["Notes", "", "per Lastschrift bezahlt"],
     ];
     missed.retain(|&column| read(&settings(), &two_rows(column)) == "1 2");
-    assert!(missed.is_empty(), "known bug: some marks of a paid row are passed over: {missed:?}");
+    assert!(missed.is_empty(), "{missed:?}");
 }

@@ -358,31 +358,42 @@ fn a_short_word_for_a_batch_is_not_found_across_two_words() {
 }
 
 #[track_caller]
-fn is_not_sent(folder: &Folder, number: &str, bug: &str) {
-    assert!(folder.import().items.iter().all(|it| it.invoice.number != number), "known bug: {bug}");
+fn is_not_sent(folder: &Folder, number: &str) {
+    assert!(folder.import().items.iter().all(|it| it.invoice.number != number));
 }
 
 #[test]
-#[should_panic(expected = "known bug: a name of one word is missed behind a payment service")]
 fn a_payment_service_may_pay_a_firm_whose_name_is_one_word() {
     let paid = payment("PayPal", "3450.00", "Ihr Einkauf bei Albers KG, Rechnung 311, Rechnung 312");
     let mut folder = Folder::with(&[&paid]);
     folder.files[2] = bill("Albers KG", "311", "3000.00", "");
     folder.files[3] = bill("Albers KG", "312", "450.00", "");
     folder.settings.set_contact("PayPal", None).unwrap();
-    is_not_sent(&folder, "312", "a name of one word is missed behind a payment service");
+    is_not_sent(&folder, "312");
 }
 
 #[test]
-#[should_panic(expected = "known bug: an advance for several invoices is missed")]
 fn an_advance_may_pay_several_invoices() {
     let paid = payment("Eifel Mill", "1250.00", "Our order").replace("2026-12-21", "2026-11-28");
-    is_not_sent(&Folder::with(&[&paid]), "INV-0878", "an advance for several invoices is missed");
+    is_not_sent(&Folder::with(&[&paid]), "INV-0878");
 }
 
 #[test]
-#[should_panic(expected = "known bug: a batch that only its payee marks is missed")]
 fn a_payees_name_may_be_all_that_marks_a_batch() {
     let paid = payment("SAMMELUEBERWEISUNG", "712.00", "Anzahl 2");
-    is_not_sent(&Folder::with(&[&paid]), "INV-0878", "a batch that only its payee marks is missed");
+    is_not_sent(&Folder::with(&[&paid]), "INV-0878");
+}
+
+#[test]
+fn a_firm_whose_name_has_such_a_word_is_no_batch() {
+    all_give("unknown_party", &[payment("Bulk Foods", "712.00", "Nuts")]);
+}
+
+#[test]
+fn a_copy_of_an_e_invoice_with_nothing_left_to_pay_closes_it() {
+    let mut folder = Folder::with(&[]);
+    folder.files.push(bill("Eifel Mill GmbH", "INV-0878", "0.00", ""));
+    is_not_sent(&folder, "INV-0878");
+    folder.files.remove(1);
+    assert_eq!(folder.import().closed.len(), 1, "the first copy may be in the book already");
 }

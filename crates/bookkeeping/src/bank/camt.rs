@@ -5,7 +5,7 @@ use jiff::civil::Date;
 use roxmltree::Node;
 
 use super::gaps::{Page, Sum};
-use super::purpose::{Purpose, speaks_of_a_batch};
+use super::purpose::{Purpose, is_only_a_batch, speaks_of_a_batch};
 use super::{Message, Payment};
 use crate::Problem;
 use crate::record::Reading;
@@ -158,6 +158,7 @@ fn lists_all(entry: Node, transactions: &[Node], payments: &[Payment]) -> bool {
         (Some(count), _) => count <= transactions.len().max(1),
         (None, [only]) if !only.has_a_party() && only.texts.iter().any(|it| speaks_of_a_batch(it)) => false,
         (None, [only]) if !only.has_a_party() && is_marked => false,
+        (None, [only]) if only.account.is_empty() && only.names.iter().any(|it| is_only_a_batch(it)) => false,
         (None, [_]) if !is_marked => true,
         (None, [only]) if only.names.iter().any(|it| speaks_of_a_batch(it)) => false,
         (None, _) => !falls_short(entry, transactions).unwrap_or(false),

@@ -20,7 +20,8 @@ static OVERHEAD_WORDS: WordList = WordList::new(
 /// Parts of the words by which a bank calls a batch.
 static BATCH_WORDS: WordList =
     WordList::new("BATCH BULK COLLECTIVE PAYMENTRUN SAMMEL SAMMLER ZAHLLAUF GROUPE VERZAMEL REMESA DISTINTA");
-static FILLERS: WordList = WordList::new("SEPA AND UND FOR FUR PAYMENT PAYMENTS TRANSFER STAFF UBERWEISUNG");
+static FILLERS: WordList =
+    WordList::new("SEPA AND UND FOR FUR PAYMENT PAYMENTS TRANSFER VIREMENT ORDER BOOKING STAFF UBERWEISUNG");
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Purpose {
@@ -49,6 +50,11 @@ impl Purpose {
             Self::Unknown
         }
     }
+}
+
+/// Unlike `Bulk Foods`, it is no firm's name.
+pub(super) fn is_only_a_batch(name: &str) -> bool {
+    speaks_of_a_batch(name) && words(name).iter().all(|it| BATCH_WORDS.is_within(it) || FILLERS.has(it))
 }
 
 pub(super) fn speaks_of_a_batch(text: &str) -> bool {

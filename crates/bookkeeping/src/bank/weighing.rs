@@ -119,9 +119,11 @@ impl Case<'_> {
         if theirs.iter().any(|&at| self.is_exact(at) && self.is_earlier(at)) {
             return verdict;
         }
+        let paid_together = self.first_run_paid(&theirs);
+        let may_be_paid = |at: usize| self.is_near(at, USUAL_DEDUCTION) || paid_together.contains(&at);
         verdict.hold(
             Unknown::Invoices,
-            theirs.into_iter().filter(|&at| self.is_near(at, USUAL_DEDUCTION) && self.follows_soon(at)),
+            theirs.into_iter().filter(|&at| may_be_paid(at) && self.follows_soon(at)),
         );
         if self.payment.purpose == Purpose::NoInvoice {
             return verdict;
@@ -141,6 +143,24 @@ impl Case<'_> {
             self.doubt_the_party(&mut verdict);
         }
         verdict
+    }
+
+    /// The earliest of these invoices that follow each other and add up to it.
+    fn first_run_paid(&self, invoices: &[usize]) -> BTreeSet<usize> {
+        let mut invoices = invoices.to_vec();
+        invoices.sort_by_key(|&at| (self.debts.all[at].issued, &self.debts.all[at].number));
+        let (cents, mut sum, mut first) = (self.payment.cents.unwrap_or(0), 0, 0);
+        for (last, &at) in invoices.iter().enumerate() {
+            sum += self.debts.all[at].invoice.amount_cents;
+            while sum > cents {
+                sum -= self.debts.all[invoices[first]].invoice.amount_cents;
+                first += 1;
+            }
+            if sum == cents {
+                return invoices[first..last + 1].iter().copied().collect();
+            }
+        }
+        BTreeSet::new()
     }
 
     /// The firms that it is with. A name or an account may be that of several.
@@ -248,30 +268,34 @@ impl Case<'_> {
     fn doubt_the_party(&self, verdict: &mut Verdict) {
         let Evidence { by_name, by_text, mentions, .. } = &self.found;
         let is_for_invoices = self.payment.purpose == Purpose::Unknown;
-        if is_for_invoices && !self.payment.names.is_empty() {
-            // A payment service is no member, and pays another firm each time.
-            let firms = by_text.keys().copied().filter(|firm| by_text[firm] > Likeness::Alike);
-            verdict.hold(
-                Unknown::Invoices,
-                self.invoices_of(firms).into_iter().filter(|&at| self.is_earlier(at)),
-            );
-        }
-        if self.party != Party::Unknown {
-            return;
-        }
         let is_all_that_is_owed = |invoices: &Vec<usize>| {
             let earlier = invoices.iter().filter(|&&at| self.is_earlier(at));
             let owed = earlier.map(|&at| self.debts.all[at].remainder_cents).sum();
             self.payment.cents.is_some_and(|cents| pays(cents, owed, 0))
         };
+        let is_named = |at: usize| {
+            mentions.get(&at).is_some_and(|it| (it.is_whole && it.is_labelled) || self.is_telling(at, it))
+        };
+        if is_for_invoices && !self.payment.names.is_empty() {
+            // A payment service is no member, and pays another firm each time. One word may be there by chance.
+            let is_meant = |firm: &usize| {
+                let theirs = &self.debts.of_firm[*firm];
+                by_text[firm] > Likeness::Alike
+                    || is_all_that_is_owed(theirs)
+                    || theirs.iter().any(|&at| is_named(at) || self.is_discounted(at))
+            };
+            let theirs = self.invoices_of(by_text.keys().copied().filter(is_meant));
+            verdict.hold(Unknown::Invoices, theirs.into_iter().filter(|&at| self.is_earlier(at)));
+        }
+        if self.party != Party::Unknown {
+            return;
+        }
         let is_paid_off = Vec::from_iter(self.debts.of_firm.iter().map(is_all_that_is_owed));
         let is_pointed_at = |at: usize| {
             let firm = self.firm_of(at);
             by_name.contains_key(&firm)
                 || by_text.contains_key(&firm)
-                || mentions
-                    .get(&at)
-                    .is_some_and(|it| (it.is_whole && it.is_labelled) || self.is_telling(at, it))
+                || is_named(at)
                 || (verdict.paid.is_empty() && (is_paid_off[firm] || self.is_discounted(at)))
         };
         let likely = self.all(|at| self.is_earlier(at) && is_pointed_at(at));

@@ -51,7 +51,13 @@ static CREDIT_WORDS: WordList =
 static NO: WordList =
     WordList::new("NO N FALSE F NONE NULL NA NEIN FALSCH NON FAUX FALSO NEE NEJ NE NIE EI TNO");
 static DONE: WordList = WordList::new("YES Y TRUE X JA OUI DONE COMPLETE COMPLETED RECEIVED MADE ERFOLGT");
-static NEGATIONS: WordList = WordList::new("NOT NO NON NICHT BE PARTLY PARTIALLY TEILWEISE");
+/// Whole words that speak of a payment wherever they stand. A delivery too may be closed or cancelled.
+static PAID: WordList = WordList::new(
+    "PAID BEZAHLT GEZAHLT BEGLICHEN AUSGEGLICHEN REGLEE SOLDEE ACQUITTEE PAGADO PAGADA PAGATO PAGATA BETAALD",
+);
+static NEGATIONS: WordList = WordList::new(
+    "NOT NO NON PAS NICHT NIET BE PARTLY PARTIALLY TEILWEISE IF WHEN UNLESS UNTIL WENN FALLS BIS SI",
+);
 const STRUCK: &str = "struck through";
 /// A column of codes has no more values, and none longer.
 const MAX_CODES: usize = 4;
@@ -72,8 +78,12 @@ pub(super) enum Column {
     /// Such as `Open` or `Active`.
     Open,
     Codes,
+    /// Such as `Due now`: a balance of which a blank cell says nothing.
+    Age,
     /// Only a cell that says so itself counts.
     Other,
+    /// Such as `Delivery status`. Only a cell that speaks of a payment counts.
+    OtherMatter,
 }
 
 /// What those columns say of a row.
@@ -89,10 +99,7 @@ pub(super) type MarkColumns = Vec<(usize, Column, HashMap<String, String>)>;
 impl Table<'_> {
     pub(super) fn find_marks(&self) -> MarkColumns {
         let mut columns = Vec::new();
-        let is_judged = |&at: &usize| {
-            !OTHER_MATTERS.is_within(&self.header.cells[at]) && !self.currencies.has_units_in(at)
-        };
-        for at in self.unread_columns().filter(is_judged) {
+        for at in self.unread_columns().filter(|&at| !self.currencies.has_units_in(at)) {
             let cells = HashSet::from_iter(self.entries().map(|row| row.cells.get(at).unwrap_or_default()));
             let column = self.column(at, &cells);
             let asked = cells.into_iter().filter_map(|cell| Some((cell, column.asks_about(cell)?)));
@@ -127,28 +134,42 @@ impl Table<'_> {
                 && key(header) != "DUE"
                 && self.entries().any(|row| self.amount_in(row, at).is_ok())
         };
-        // `Amount due` may be what was due at first.
-        let is_due = || key(self.layout.cell(self.header, Field::Amount)).contains("DUE");
-        let may_be_lower =
-            || !self.is_amount_open() || (!self.layout.is_known_report && is_due() && OPEN.has(header));
-        if STATUSES.is_within(header) {
+        let first_word = words(header).into_iter().next().unwrap_or_default();
+        // `Balance 31-60` is one of several, and `Balance at 08.01.2027` is the whole.
+        let has_a_year = || header.split(|c: char| !c.is_numeric()).any(|it| it.len() == 4);
+        let is_dated = || has_a_year() || header.split_whitespace().any(is_date);
+        let may_be_lower = || {
+            (!has_digits(header) || is_dated())
+                && (!self.is_amount_open() || (!self.is_amount_net() && (OPEN.has(header) || is_dated())))
+        };
+        let are_names =
+            || cells.iter().all(|it| !it.is_empty() && !is_date(it) && !NO.has(it) && !DONE.has(it));
+        let has_names = || cells.iter().any(|it| !words(it).is_empty() && !NO.has(it) && !DONE.has(it));
+        let is_past = is_of_the_last(header) && self.is_amount_open();
+        if key(header) == "PAIDTO" && has_names() && are_names() {
+            Column::OtherMatter
+        } else if says_paid(&first_word) && !STATUSES.is_within(header)
+            || key(header) == "PAYEE" && !has_names() && cells.iter().any(|it| DONE.has(it) || is_date(it))
+        {
+            Column::Ended
+        } else if OTHER_MATTERS.is_within(header) {
+            Column::OtherMatter
+        } else if STATUSES.is_within(header) {
             Column::Status
         } else if is_of_the_terms(header) {
             Column::Other
-        } else if ENDED.is_within(header)
-            && !OPEN.is_within(header)
-            && !(is_of_the_last(header) && self.is_amount_open())
-        {
+        } else if ENDED.is_within(header) && !OPEN.is_within(header) && !is_past {
             Column::Ended
-        } else if OPEN.is_within(header) && !has_digits(header) && may_be_lower() && are_amounts() {
-            Column::Balance
+        } else if OPEN.is_within(header) && may_be_lower() && are_amounts() {
+            let is_an_age = key(&first_word) == "DUE" && !key(header).contains("AMOUNT");
+            if is_an_age { Column::Age } else { Column::Balance }
         } else if (OPEN.is_within(header) && !key(header).contains("DUE") || VALID.is_within(header))
             && are_flags()
         {
             Column::Open
         } else if are_codes() {
             Column::Codes
-        } else if PAYMENTS.is_within(header) && !self.is_amount_open() {
+        } else if PAYMENTS.is_within(header) && !self.is_amount_net() && !is_past {
             let is_day_of_receipt = key(header).contains("RECEIVED")
                 && !key(header).contains("PAY")
                 && cells.iter().any(|it| is_date(it));
@@ -204,6 +225,7 @@ impl Table<'_> {
             let amount = || self.cents_in(row, self.layout.columns[&Field::Amount]);
             let is_in_the_amount = match &**value {
                 Question::FILLED => self.is_deducted(row, at),
+                Question::LESS if is_nothing(cell) => amount() == Some(0),
                 Question::LESS => self.cents_in(row, at).is_none_or(|it| Some(it) >= amount()),
                 _ => false,
             };
@@ -223,7 +245,13 @@ impl Table<'_> {
         }
     }
 
-    /// Whether the amount's header says that payments have been taken off.
+    /// Whether payments have surely been taken off. `Amount due` may be what was due at first.
+    fn is_amount_net(&self) -> bool {
+        let header = key(self.layout.cell(self.header, Field::Amount));
+        self.layout.is_known_report || OPEN.is_within(&header.replace("DUE", ""))
+    }
+
+    /// Whether the amount's header speaks of what is open.
     fn is_amount_open(&self) -> bool {
         self.layout.is_known_report || OPEN.is_within(self.layout.cell(self.header, Field::Amount))
     }
@@ -243,7 +271,7 @@ impl Table<'_> {
         let Some((paid, amount)) = cents(at).zip(cents(self.layout.columns[&Field::Amount])) else {
             return false;
         };
-        let is_a_part = self.is_amount_open()
+        let is_a_part = self.is_amount_net()
             && !NO_AMOUNTS.is_within(&self.header.cells[at])
             && (paid < amount || (paid > amount && has_cents(&row.cells[at])));
         is_a_part || self.unread_columns().take(WIDTH).any(|total| cents(total) == Some(paid + amount))
@@ -253,31 +281,40 @@ impl Table<'_> {
 impl Column {
     /// The value under which a cell is asked about, unless it leaves its row open.
     fn asks_about(self, cell: &str) -> Option<String> {
-        let is_nothing = || {
-            let is_zero = has_digits(cell) && !cell.contains(|c| ('1'..='9').contains(&c));
-            is_zero
-                || cell.trim_matches(['-', '–', '—', '.', '/', ' ', '€', '£', '$', '☐']).is_empty()
-                || NO.has(cell)
-        };
         let says_open = || Meaning::of_status(cell) == Some(Meaning::Debt);
         match self {
             Self::Status => (!says_open() && !OPEN.has(cell) && !VALID.has(cell)).then(|| cell.to_owned()),
-            Self::Ended | Self::Payments if is_nothing() || says_open() => None,
+            Self::Ended | Self::Payments if is_nothing(cell) || says_open() => None,
             Self::Ended | Self::Payments if has_digits(cell) && !["1", "-1"].contains(&cell) => {
                 Some(Question::FILLED.to_owned())
             }
             Self::Payments if DONE.has(cell) => Some(cell.to_owned()),
             Self::Ended | Self::Codes => (!cell.is_empty()).then(|| cell.to_owned()),
-            Self::Balance if has_digits(cell) || cell == "-" => Some(Question::LESS.to_owned()),
+            Self::Age if cell.is_empty() => None,
+            Self::Balance | Self::Age if has_digits(cell) || is_nothing(cell) => {
+                Some(Question::LESS.to_owned())
+            }
             Self::Open if NO.has(cell) || cell == "0" => Some(cell.to_owned()),
-            Self::Open | Self::Balance | Self::Payments | Self::Other => says_ended(cell),
+            Self::OtherMatter => says_ended(cell).filter(|it| words(it).iter().any(|word| says_paid(word))),
+            Self::Open | Self::Balance | Self::Age | Self::Payments | Self::Other => says_ended(cell),
         }
     }
 }
 
+fn is_nothing(cell: &str) -> bool {
+    let is_zero = has_digits(cell) && !cell.contains(|c| ('1'..='9').contains(&c));
+    let rest = cell.trim_matches(['-', '–', '—', '.', '/', ' ', '€', '£', '$', '☐']);
+    is_zero || rest.is_empty() || CODES.has_exactly(rest) && rest != cell || NO.has(cell)
+}
+
+/// Without their accents, the French words are a payee and a balance.
+fn says_paid(word: &str) -> bool {
+    PAID.has(word) || (["PAYE", "PAYEE", "SOLDE"].contains(&key(word).as_str()) && !word.is_ascii())
+}
+
 /// The words of a cell such as `Cancelled` or `paid on 3 January`, up to the one that says so.
 fn says_ended(cell: &str) -> Option<String> {
-    /// Further on, it is part of a description.
+    /// Further on, it is part of a description, unless it speaks of a payment.
     const FIRST_WORDS: usize = 2;
     static WHOLE: WordList = WordList::new(
         "PAID SETTLED CLEARED CLOSED CANCELLED CANCELED VOID VOIDED REVERSED DELETED CREDITED REFUNDED WRITTENOFF \
@@ -285,13 +322,19 @@ fn says_ended(cell: &str) -> Option<String> {
          BEZAHLT GEZAHLT BEGLICHEN AUSGEGLICHEN ERLEDIGT STORNO STORNIERT GUTSCHRIFT PAYE REGLE REGLEE \
          ANNULE ANNULEE AVOIR PAGADO PAGADA ANULADA PAGATO PAGATA ANNULLATA BETAALD CREDITNOTA DOBROPIS",
     );
+    static BETWEEN: WordList = WordList::new("YET BEEN FULLY ENCORE ANCORA VOLL VOLLSTANDIG GANZ");
     if Meaning::of_status(cell) == Some(Meaning::NoDebt) || cell.eq_ignore_ascii_case("cancel") {
         return Some(cell.to_owned());
     }
     let words = words(cell);
-    let is_said = |&count: &usize| WHOLE.has(&words[count - 1]) || WHOLE.has(&words[..count].concat());
-    let said = &words[..(1..=words.len().min(FIRST_WORDS)).find(is_said)?];
-    (!NEGATIONS.has(&said[0])).then(|| said.join(" "))
+    (0..words.len()).find_map(|at| {
+        let is_early = at < FIRST_WORDS;
+        let is_said = says_paid(&words[at])
+            || (is_early && (WHOLE.has(&words[at]) || WHOLE.has(&words[..=at].concat())));
+        let is_denied =
+            || words[..at].iter().rfind(|it| !BETWEEN.has(it)).is_some_and(|it| NEGATIONS.has(it));
+        (is_said && !is_denied()).then(|| words[if is_early { 0 } else { at }..=at].join(" "))
+    })
 }
 
 /// Whether all of a header names something that an unpaid invoice has too: how or when to pay it, or its tax.

@@ -50,6 +50,9 @@ struct Cell {
     is_struck: bool,
 }
 
+/// The library gives no styles within a cell, so this is put before each struck run. Unicode keeps it for such use.
+const STRUCK: &str = "\u{fdd0}";
+
 /// The name and the rows of each visible sheet that is not empty.
 pub(crate) fn sheets(bytes: &[u8]) -> Result<Vec<(String, Vec<Row>)>, Problem> {
     let (unpacked, traits) = unpack(bytes)?;
@@ -93,6 +96,10 @@ pub(crate) fn sheets(bytes: &[u8]) -> Result<Vec<(String, Vec<Row>)>, Problem> {
                 whole = format!("{whole} shown as {code}").into();
             }
             text_room.take(whole.len())?;
+            let has_struck_text = whole.contains(STRUCK);
+            if has_struck_text {
+                whole = whole.replace(STRUCK, "").into();
+            }
             let text = Box::<str>::from(value(&whole));
             let is_number = result.is_some()
                 || matches!(content, DataRef::Int(_) | DataRef::Float(_) | DataRef::DateTime(_));
@@ -100,7 +107,7 @@ pub(crate) fn sheets(bytes: &[u8]) -> Result<Vec<(String, Vec<Row>)>, Problem> {
             if !text.is_empty() {
                 filled_room.take(1)?;
                 let font = reader.styles().get(style).and_then(|style| style.font.as_ref());
-                let is_struck = font.is_some_and(|font| font.strikethrough);
+                let is_struck = has_struck_text || font.is_some_and(|font| font.strikethrough);
                 cells.push(Cell { row, column, text, number_in, is_struck });
             }
         }
@@ -223,27 +230,30 @@ fn unpack(bytes: &[u8]) -> Result<(Vec<u8>, Traits), Problem> {
         let (name, mut content) = (String::from_utf8_lossy(part.name_raw()).into_owned(), Vec::new());
         part.take(room.0 as u64 + 1).read_to_end(&mut content).map_err(unreadable)?;
         room.take(content.len())?;
-        match check_what_is_copied(&content, bytes.len(), &mut traits) {
+        let struck = match check_what_is_copied(&content, bytes.len(), &mut traits) {
             Err(Problem::HiddenRows) => {
                 traits.has_hidden_rows = true;
                 continue;
             }
             checked => checked?,
-        }
+        };
         unpacked.start_file(name, stored).map_err(unreadable)?;
-        unpacked.write_all(&content).map_err(unreadable)?;
+        let cuts = [&[0], &struck[..], &[content.len()]].concat();
+        let pieces = Vec::from_iter(cuts.windows(2).map(|cut| &content[cut[0]..cut[1]]));
+        unpacked.write_all(&pieces.join(STRUCK.as_bytes())).map_err(unreadable)?;
     }
     Ok((unpacked.finish().map_err(unreadable)?.into_inner(), traits))
 }
 
 /// It reads a part as the library does, which therefore stops at the same fault, if there is one.
-fn check_what_is_copied(part: &[u8], file_bytes: usize, traits: &mut Traits) -> Result<(), Problem> {
+/// It gives the places at which a run of struck text begins.
+fn check_what_is_copied(part: &[u8], file_bytes: usize, traits: &mut Traits) -> Result<Vec<usize>, Problem> {
     let (mut reader, mut buffer) = (quick_xml::Reader::from_reader(part), Vec::new());
     reader.config_mut().check_end_names = false;
     // A style takes as much memory as a row.
     let (mut styles, mut strings) = (Room::for_rows(file_bytes), room_for_values(file_bytes));
     let (mut sheets, mut depth) = (Room(MAX_SHEETS), Room(MAX_PARTS));
-    let mut is_row_hidden = false;
+    let (mut is_row_hidden, mut is_run_struck, mut struck) = (false, false, Vec::new());
     loop {
         buffer.clear();
         let tag = match reader.read_event_into(&mut buffer) {
@@ -255,7 +265,7 @@ fn check_what_is_copied(part: &[u8], file_bytes: usize, traits: &mut Traits) -> 
                 depth.0 += 1;
                 continue;
             }
-            Ok(Event::Eof) | Err(_) => return Ok(()),
+            Ok(Event::Eof) | Err(_) => return Ok(struck),
             Ok(_) => continue,
         };
         let attribute =
@@ -268,6 +278,8 @@ fn check_what_is_copied(part: &[u8], file_bytes: usize, traits: &mut Traits) -> 
             // The library does not say which rows a filter hides, and those may be the paid bills.
             "row" => is_row_hidden = is_set("hidden") || is_flat(),
             "v" | "is" | "f" if is_row_hidden => return Err(Problem::HiddenRows),
+            "strike" => is_run_struck = attribute("val").is_none() || is_set("val"),
+            "t" if std::mem::take(&mut is_run_struck) => struck.push(reader.buffer_position() as usize),
             "f" => traits.has_formulas = true,
             "calcPr" => traits.asks_to_be_calculated = is_set("fullCalcOnLoad"),
             "mergeCell" => traits.has_merged_cells = true,
