@@ -1,4 +1,4 @@
-# Stock Tryton books two drafts of a statement, and may take the wrong one of two parties (open)
+# Stock Tryton booked two drafts of a statement, and could take the wrong one of two parties
 
 **Found by** a model's test of the connectors at `aeb6ae80`, on real servers.
 
@@ -6,7 +6,9 @@
 
 **Cause.** Tryton checks no reference, and its rules remember only validated lines. A rule whose `party` fits several takes the last that it took.
 
-**Fix.** None yet. The connector has neither fault. A rule that names only the invoice would mend the second, but Tryton seeks it among all partners' numbers and references, so a paid invoice's setoff could go to another firm. That is worse.
-What is left to try is a small Tryton module that makes references unique and seeks an invoice among all parties with an id.
+**Fix.** The Python package has a Tryton module, which takes the place of the manual's second rule. It refuses a run that another statement or the connector has booked, and takes the party whose invoice a line names. It names no hard dependency, since Tryton would not start beside it without the modules for statements.
+A rule that names only the invoice would have mended the second fault, but Tryton seeks that among all partners' numbers and references, so a paid invoice's setoff could go to another firm.
 
-**Test.** `test_so_are_two_copies_that_are_imported_before_either_is_validated` and `test_an_imported_setoff_finds_the_second_party_with_one_vat_id`, both expected to fail, in `bin/gridlock-firm/tests/ledgers`.
+**Cost.** A firm that imports statements must install the package and activate the module. With only the two earlier rules, both faults remain.
+
+**Test.** `test_so_are_two_copies_that_are_imported_before_either_is_validated`, `test_an_imported_setoff_finds_the_second_party_with_one_vat_id` and `test_a_run_that_the_connector_has_booked_cannot_be_imported`, in `bin/gridlock-firm/tests/ledgers`.

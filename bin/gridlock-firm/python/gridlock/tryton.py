@@ -8,7 +8,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from decimal import Decimal
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 from . import Error
 from .items import SIGN_OF_DEBT, Item, Setoff, Side, check_booking, plain, to_send
@@ -21,6 +21,27 @@ _SIDES: dict[str, Side] = {"in": "payable", "out": "receivable"}
 
 class _BookedAlready(Exception):
     """Rolls a booking back."""
+
+
+class Record(NamedTuple):
+    """A move that records a run. One without setoffs says that all runs up to its own were booked by other means."""
+
+    # Of the move, or of the one that cancels it. Ids rise with time.
+    id: int
+    run: int
+    has_setoffs: bool
+    is_cancelled: bool
+
+
+def records(pool: Any, company: int) -> list[Record]:
+    """The copy that cancels a move is none."""
+    moves = set(pool.get("account.move").search([("company", "=", company), ("journal.code", "=", JOURNAL)]))
+    cancelled = {move.origin: move for move in moves}
+    return [
+        Record(cancelled.get(move, move).id, last_run([move.description]), any(it.debit or it.credit for it in move.lines), move in cancelled)
+        for move in moves
+        if move.origin not in moves
+    ]
 
 
 class Tryton:
@@ -81,7 +102,7 @@ class Tryton:
                 raise Error("in_use", f"Tryton's database says: {error}. Try again") from error
 
     def _read(self) -> tuple[int, list[Item]]:
-        last = self._last_run()
+        last = _booked_through(records(self._pool, self._company))
         invoices = self._invoices([("state", "=", "posted")])
         allocated = {line for invoice in invoices for line in _open_lines(invoice)}
         others = {line: item for line, item in self._partners_lines().items() if line not in allocated}
@@ -95,7 +116,8 @@ class Tryton:
         # SQLite ignores this lock, and takes its own at the first write. So nothing is decided before that.
         Move.lock()
         move = self._new_move(date, label(run))
-        if self._last_run(but=move) >= run:
+        others = [it for it in records(self._pool, self._company) if it.id != move.id]
+        if _booked_through(others) >= run or any(it.run == run and setoffs and not it.is_cancelled for it in others):
             raise _BookedAlready
         before = self._partners_lines()
         # Tryton posts no move without a line.
@@ -127,19 +149,13 @@ class Tryton:
     def _invoices(self, domain: list[Any]) -> list[Any]:
         return self._search("account.invoice", [("company", "=", self._company), *domain])
 
-    def _last_run(self, but: Any = None) -> int:
-        """A move that was cancelled does not count, nor does the copy that cancels it."""
-        moves = self._search("account.move", [("company", "=", self._company), ("journal.code", "=", JOURNAL)])
-        cancelled = {it for move in moves if move.origin in moves for it in (move, move.origin)}
-        return last_run(move.description for move in moves if move != but and move not in cancelled)
-
     def _partners_lines(self) -> dict[Any, Item]:
         """All that are not reconciled."""
         items = {}
         for side in _SIDES.values():
             domain = [("account.company", "=", self._company), (f"account.type.{side}", "=", True), ("reconciliation", "=", None)]
             for line in self._search("account.move.line", domain):
-                if line.party and (partner := _firm_id(line.party)):
+                if line.party and (partner := firm_id_of(line.party)):
                     items[line] = Item(side, partner, "", SIGN_OF_DEBT[side] * round(100 * (line.debit - line.credit)), self._currency)
         return items
 
@@ -148,13 +164,13 @@ class Tryton:
         number = setoff.ledger_id or setoff.former_id
         found = self._invoices([("number", "=", number), ("state", "in", ["posted", "paid"])]) if number else []
         found = [it for it in found if _SIDES[it.type] == setoff.side and it.total_amount > 0 and _can_be_set_off(it)]
-        found = [it for it in found if _firm_id(it.party) == plain(setoff.counterparty)]
+        found = [it for it in found if firm_id_of(it.party) == plain(setoff.counterparty)]
         return max(found, key=lambda it: (_item(it).number == setoff.number, it.state == "posted"), default=None)
 
     def _party(self, firm_id: str) -> Any:
         for is_active in True, False:
             for party in self._search("party.party", [("tax_identifier", "!=", None), ("active", "=", is_active)]):
-                if _firm_id(party) == plain(firm_id):
+                if firm_id_of(party) == plain(firm_id):
                     return party
         raise Error("ledger", f"no party has the identifier {firm_id}, with which there was a setoff")
 
@@ -184,7 +200,18 @@ class Tryton:
         )
 
 
-def _firm_id(party: Any) -> str:
+def _booked_through(moves: list[Record]) -> int:
+    """It stops before the first run whose setoffs were cancelled and have not been booked since."""
+    standing = [it for it in moves if not it.is_cancelled]
+
+    def is_made_good(gap: Record) -> bool:
+        return any(it.run == gap.run or (it.run > gap.run and it.id > gap.id and not it.has_setoffs) for it in standing)
+
+    gaps = [it.run - 1 for it in moves if it.run and it.is_cancelled and it.has_setoffs and not is_made_good(it)]
+    return min([max((it.run for it in standing), default=0), *gaps])
+
+
+def firm_id_of(party: Any) -> str:
     """Its VAT id, or else its tax identifier. Tryton keeps national kinds of VAT id without their country."""
     from stdnum import vatin
     from stdnum.eu.vat import MEMBER_STATES
@@ -222,7 +249,7 @@ def _item(invoice: Any) -> Item:
     dates = [line.maturity_date for line in invoice.lines_to_pay if line.maturity_date and not line.reconciliation]
     return Item(
         side=_SIDES[invoice.type],
-        counterparty=_firm_id(invoice.party),
+        counterparty=firm_id_of(invoice.party),
         number=(invoice.reference if invoice.type == "in" else invoice.number) or "",
         amount_cents=int(100 * invoice.amount_to_pay),
         currency=invoice.currency.code,

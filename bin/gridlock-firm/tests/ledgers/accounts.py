@@ -51,7 +51,7 @@ class Baker:
         self.config.write_text(f"[database]\nuri = sqlite://\npath = {folder}\n")
         self.file.touch()
         (folder / "password").write_text("only-for-tests")
-        modules = ["account_invoice", "account_statement_sepa", "account_statement_ofx", "account_statement_rule"]
+        modules = ["account_invoice", "account_statement_sepa", "account_statement_ofx", "account_statement_rule", "gridlock"]
         admin = [Path(sys.executable).with_name("trytond-admin"), "-c", self.config, "-d", "baker", "--email", ""]
         subprocess.run([*admin, "--activate-dependencies", "-u", *modules], check=True, env={**os.environ, "TRYTONPASSFILE": folder / "password"})
         self.connection = config.set_trytond("sqlite:///baker", config_file=str(self.config))
@@ -82,11 +82,14 @@ class Baker:
         new("account.statement.journal", name="Gridlock", journal=journal, account=cash, bank_account=account, currency=euro, validation="balance")
         rule = new("account.statement.rule", name="Gridlock", description=r"\| (?P<party>\w+) \| (?P<invoice>[^|]+)$")
         new("account.statement.rule.line", rule=rule, amount="pending")
+        (journal,) = find("account.journal", ("type", "=", "cash"))
+        self.bank = new("account.invoice.payment.method", name="Bank", journal=journal, debit_account=cash, credit_account=cash)
+
+    def add_the_second_rule_of_aeb6ae80(self):
+        (cooperative,) = find("party.party", ("name", "=", "Cooperative"))
         once = new("account.statement.rule", name="Gridlock once", description=r"^(Gridlock\|)?(?P<party>End of Gridlock run \d+)$")
         new("account.statement.rule.line", rule=once, amount="0", party=cooperative)
         new("account.statement.rule.line", rule=once, amount="1")
-        (journal,) = find("account.journal", ("type", "=", "cash"))
-        self.bank = new("account.invoice.payment.method", name="Bank", journal=journal, debit_account=cash, credit_account=cash)
 
     def enter(self, cents, bill_number=None, button="post", **values):
         """Gives the creditor's number."""

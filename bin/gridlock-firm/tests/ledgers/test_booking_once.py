@@ -15,7 +15,7 @@ from accounts import BAKER, ISSUED, MILL, Wizard, add_account, business, confirm
 from gridlock.gnucash import GnuCash
 from gridlock.ledger import Setoff
 from gridlock.tryton import Tryton
-from two_firms import TwoFirms, known_bug, undone
+from two_firms import TwoFirms, undone
 
 
 class BookingOnce(TwoFirms):
@@ -169,9 +169,28 @@ class BookingOnce(TwoFirms):
         first = find("account.move", ("journal.code", "=", "GRIDLOCK"))
         ledger.book(2, ISSUED, [])
         Wizard("account.move.cancel", first).execute("cancel")
-        codes = self.connect([self.baker])
-        with known_bug(self, "only the last run is looked for"):
-            self.assertTrue("say_what_is_booked" in codes or self.baker.debts() == self.debts())
+        self.assertEqual(self.connect([self.baker]), [])
+        self.check(self.baker)
+
+    def test_the_run_after_a_cancelled_one_is_not_booked_again(self):
+        self.assertEqual(self.connect(self.both), [])
+        first = find("account.move", ("journal.code", "=", "GRIDLOCK"))
+        self.trade(50)
+        self.assertEqual(self.connect(self.both), [])
+        self.assertEqual(self.night(), 50)
+        self.assertEqual(self.connect([self.baker]), [])
+        Wizard("account.move.unreconcile_lines", [it for it in first[0].lines if it.reconciliation])
+        Wizard("account.move.cancel", first).execute("cancel")
+        self.connect([self.baker])
+        self.check(self.baker)
+        self.assertEqual(self.connect([self.baker]), [])
+        self.check(self.baker)
+
+    def test_a_run_that_the_connector_has_booked_cannot_be_imported(self):
+        self.assertEqual(self.connect([self.baker]), [])
+        with self.assertRaisesRegex(Exception, "run 1 is booked already"):
+            self.baker.import_statement(*self.statement())
+        self.check(self.baker)
 
     def test_a_file_that_was_opened_after_a_killed_booking_is_left_alone(self):
         ledger = GnuCash(self.mill.file)
@@ -190,6 +209,7 @@ class BookingOnce(TwoFirms):
 
     def test_another_firms_statement_of_the_same_run_is_no_repeat(self):
         """Tryton's rules remember the lines of all companies in a database."""
+        self.baker.add_the_second_rule_of_aeb6ae80()
         self.baker.import_statement(*self.statement())
         self.firm(MILL).run("statement", out=self.folder / "other.xml")
         other = self.baker.read_statement(self.folder / "other.xml", "camt_053_001")
@@ -205,8 +225,7 @@ class BookingOnce(TwoFirms):
         self.assertEqual(self.connect([self.baker], "--booked-through=1") + self.connect([self.mill]), [])
         self.assertEqual(self.night(), 100)
         self.baker.import_statement(*self.statement())
-        with known_bug(self, "Tryton's rule takes the party that it took last"):
-            self.assertNotIn(sale, self.baker.remainders())
+        self.assertNotIn(sale, self.baker.remainders())
 
 
 def wait_for_connectors(folder):

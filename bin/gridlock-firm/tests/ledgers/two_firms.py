@@ -41,11 +41,6 @@ def undone(*firms):
             file.write_bytes(contents)
 
 
-def known_bug(test, what):
-    """Around an assertion that is expected to fail."""
-    return test.assertRaises(AssertionError, msg=f"known bug: {what}. It seems to be gone")
-
-
 class TwoFirms(unittest.TestCase):
     maxDiff = None
 
