@@ -1,8 +1,8 @@
-// What the manager's report still gets wrong.
+// The manager's report.
 
 import assert from "node:assert/strict";
 import { dir, gridlock, operators, signal } from "./harness.js";
-import { knownBug, member, night, open, partnerOf, until } from "./scene.js";
+import { member, night, open, partnerOf, scene, until } from "./scene.js";
 
 function report(...options) {
   gridlock("report", "--charter", "coop/charter.toml", "--out", "report.html", ...options);
@@ -21,23 +21,23 @@ async function reportWith(words) {
   return text;
 }
 
-knownBug("it tells of an abandoned first run", async () => {
+scene("it tells of an abandoned first run", async () => {
   const firm = partnerOf(member());
   firm("withdraw", "--all");
   operators("close");
   operators("abandon", "--run", "1");
   await until(() => firm("status").cooperative.open_run === 2);
   await night(firm);
-  assert.match(await reportWith("Nights"), /abandoned/i, "known bug: it looks only between two nights");
+  assert.match(await reportWith("Nights"), /abandoned/i);
 });
 
-knownBug("it gives no share of no rows", async () => {
-  assert.doesNotMatch(await reportWith("Value cleared"), /100.00%\s+of 0 rows/, "known bug: none of none counts as all");
+scene("it gives no share of no rows", async () => {
+  assert.doesNotMatch(await reportWith("Value cleared"), /100.00%\s+of 0 rows/);
 });
 
-knownBug("its top says that two servers are down", async () => {
+scene("its top says that two servers are down", async () => {
   signal([6, 7], "SIGKILL");
   const top = await (await report()).$$eval("main > p, .trouble", (parts) => parts.map((it) => it.textContent).join(" "));
   assert.match(top, /As of/);
-  assert.match(top, /\b[25] (of 7 )?servers|two servers/i, "known bug: only its table of servers tells");
+  assert.match(top, /\b[25] (of 7 )?servers|two servers/i);
 });

@@ -124,7 +124,9 @@ pub fn health(status: &Status) -> String {
 /// servers can be behind.
 fn summarise(serving: usize, mut statuses: Vec<&Status>) -> Vec<String> {
     let mut lines = Vec::new();
-    if serving < QUORUM {
+    if serving < QUORUM && statuses.iter().filter(|it| saves_books(it)).count() >= QUORUM {
+        lines.push(AWAITS_UPGRADE.into());
+    } else if serving < QUORUM {
         lines.push(format!(
             "Paused: {serving} of 7 servers are serving ({} answer), and it takes {QUORUM}. Nothing is saved \
              or published until more are back. It then resumes by itself.",
@@ -180,6 +182,14 @@ fn summarise(serving: usize, mut statuses: Vec<&Status>) -> Vec<String> {
         lines.push(format!("Run {open} is open, has {books} books, and closes {closes}."));
     }
     lines
+}
+
+pub const AWAITS_UPGRADE: &str = "Paused: runs wait for more servers to be upgraded. Books are still saved.";
+
+/// Every release ends its reason so if only its runs are paused.
+pub fn saves_books(status: &Status) -> bool {
+    status.health.takes_part()
+        || matches!(&status.health, Health::Paused(reason) if reason.ends_with("Books are still saved"))
 }
 
 /// Whether both tell the same of what the log has decided.

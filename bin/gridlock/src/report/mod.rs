@@ -71,18 +71,33 @@ async fn gather(client: &Client, auditor: Option<&SecretKey>) -> anyhow::Result<
     let (records, statuses) = futures::join!(records, client.statuses(TIMEOUT));
     let records: Vec<_> = records.into_iter().flatten().collect();
     let nights = medians(&records);
+    let answers = Vec::from_iter(statuses.iter().flat_map(|(_, status)| status));
+    let mut trouble = trouble::since_last_night(&answers, client.now());
     let mut audits = auditor.map(|_| BTreeMap::new());
     if let Some((key, audits)) = auditor.zip(audits.as_mut()) {
         let kept = client.charter().limits().statement_retention_runs as u64;
         let newest = nights.last().map_or(0, |night| night.run.0);
-        for Night { run, .. } in nights.iter().filter(|night| night.run.0 + kept > newest) {
-            match crate::charter::fetch_audit(client, key, *run).await {
-                Ok(audit) => _ = audits.insert(*run, audit),
-                Err(error) => eprintln!("There is no audit of run {run}: {error:#}"),
+        let runs = nights.iter().map(|night| night.run).filter(|run| run.0 + kept > newest);
+        for run in runs.clone().rev() {
+            match crate::charter::fetch_audit(client, key, run).await {
+                Ok(audit) => _ = audits.insert(run, audit),
+                Err(error) => {
+                    eprintln!("There is no audit of run {run}: {error:#}");
+                    if let Some(gridlock_client::Error::NoQuorum(_)) = error.downcast_ref() {
+                        break;
+                    }
+                }
             }
         }
+        let is_ours = |&run: &RunId| client.charter().terms_of(run).auditor == Some(key.public());
+        let missing = runs.filter(|run| is_ours(run) && !audits.contains_key(run));
+        let missing = Vec::from_iter(missing.map(|run| run.to_string())).join(", ");
+        if !missing.is_empty() {
+            trouble.push(format!(
+                "The servers gave no audit of these runs, so their values are missing: {missing}."
+            ));
+        }
     }
-    let trouble = trouble::since_last_night(&Vec::from_iter(statuses.iter().flat_map(|(_, status)| status)));
     Ok(Figures { nights, audits, statuses, is_witnessed: records.len() >= WITNESSES, trouble })
 }
 

@@ -2,7 +2,7 @@
 
 use gridlock_clearing::{Audit, Turnout};
 use gridlock_client::Trouble;
-use gridlock_protocol::{Charter, Night, ServerId, Status};
+use gridlock_protocol::{Charter, Night, RunId, ServerId, Status};
 use html_escape::encode_text;
 use jiff::Timestamp;
 
@@ -56,6 +56,11 @@ fn audit_of<'a>(night: &Night, figures: &'a Figures) -> Option<&'a Audit> {
     figures.audits.as_ref()?.get(&night.run)
 }
 
+/// Unless no row was sent.
+fn turnout_of(night: &Night, figures: &Figures) -> Option<Turnout> {
+    audit_of(night, figures)?.turnout.filter(|it| it.sent.rows > 0)
+}
+
 /// Rounded down, so that 100% means all.
 fn percent(part: u128, whole: u128) -> String {
     let hundredths = (10_000 * part).checked_div(whole).unwrap_or(10_000);
@@ -76,7 +81,7 @@ fn headlines(charter: &Charter, last: &Night, figures: &Figures, currency: &str)
         let remark = format!("cleared, at least {share} of what was possible with the rows that matched");
         (format!("{} {currency}", money(audit.total_cents)), remark)
     }));
-    lines.extend(audit_of(last, figures).and_then(|audit| audit.turnout).map(|Turnout { sent, matched }| {
+    lines.extend(turnout_of(last, figures).map(|Turnout { sent, matched }| {
         (percent(matched.rows, sent.rows), format!("of {} rows matched the other firm's", grouped(sent.rows)))
     }));
     lines.iter().map(|(figure, remark)| format!("<li><strong>{figure}</strong>{remark}")).collect()
@@ -118,7 +123,7 @@ fn charts(charter: &Charter, figures: &Figures, currency: &str) -> String {
         Some(parts.map(|cents| cents as f64 / 100.0).into())
     };
     let match_rate = |night: &Night| {
-        let Turnout { sent, matched } = audit_of(night, figures)?.turnout.filter(|it| it.sent.rows > 0)?;
+        let Turnout { sent, matched } = turnout_of(night, figures)?;
         Some(vec![100.0 * matched.rows as f64 / sent.rows as f64])
     };
     let failures = |night: &Night| Some(vec![f64::from(failed_committees(night))]);
@@ -192,11 +197,11 @@ fn nights(charter: &Charter, figures: &Figures) -> String {
         let value = audit_of(night, figures).map_or("<td>–<td>–".into(), |audit| {
             format!("<td>{}<td>{}", money(audit.total_cents), money(audit.upper_bound_cents))
         });
-        let turnout = audit_of(night, figures).and_then(|audit| audit.turnout);
-        let turnout = turnout.map_or("<td>–<td>–<td>–".into(), |Turnout { sent, matched }| {
-            let rate = percent(matched.rows, sent.rows);
-            format!("<td>{}<td>{}<td>{rate}", money(sent.cents / 2), money(matched.cents / 2))
-        });
+        let turnout =
+            turnout_of(night, figures).map_or("<td>–<td>–<td>–".into(), |Turnout { sent, matched }| {
+                let rate = percent(matched.rows, sent.rows);
+                format!("<td>{}<td>{}<td>{rate}", money(sent.cents / 2), money(matched.cents / 2))
+            });
         format!(
             "<tr><th scope=row>{}<td>{}<td>{}{counts}{value}{turnout}",
             night.run,
@@ -220,10 +225,13 @@ fn nights(charter: &Charter, figures: &Figures) -> String {
         "Rows matched",
     ];
     let mut rows = String::new();
+    let newest = figures.nights.last().map_or(0, |night| night.run.0);
     for (at, night) in figures.nights.iter().enumerate().rev() {
         rows += &row(night);
         // Runs are decided in order, so those between two nights were abandoned.
-        let first = figures.nights[..at].last().map_or(night.run, |before| before.run.next());
+        // So were those before the first, if nights so recent would still be kept.
+        let oldest = if newest <= Night::KEPT as u64 { RunId::FIRST } else { night.run };
+        let first = figures.nights[..at].last().map_or(oldest, |before| before.run.next());
         let runs = match night.run.0 - first.0 {
             0 => continue,
             1 => first.to_string(),

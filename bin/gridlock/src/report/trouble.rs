@@ -1,9 +1,15 @@
 //! What has gone wrong since the last night that was published.
 
-use gridlock_protocol::{Health, QUORUM, RunId, Status, WITNESSES};
+use gridlock_protocol::{QUORUM, RunId, SERVERS, Status, WITNESSES};
+use jiff::{SignedDuration, Timestamp};
+
+use crate::status::{AWAITS_UPGRADE, saves_books};
+
+/// A close may take so long, or the manager's clock be so far ahead.
+const GRACE: SignedDuration = SignedDuration::from_mins(10);
 
 /// Sentences, the newest run first. A run counts once three servers tell of it, so two cannot invent one.
-pub fn since_last_night(statuses: &[&Status]) -> Vec<String> {
+pub fn since_last_night(statuses: &[&Status], now: Timestamp) -> Vec<String> {
     let third_highest = |run: fn(&Status) -> Option<RunId>| {
         let mut runs = Vec::from_iter(statuses.iter().map(|status| run(status)));
         runs.sort_unstable();
@@ -12,9 +18,17 @@ pub fn since_last_night(statuses: &[&Status]) -> Vec<String> {
     let first_without_results = RunId::after(third_highest(|status| status.published));
     let first_undecided = RunId::after(third_highest(|status| status.abandoned)).max(first_without_results);
     let open = third_highest(|status| status.open_run).unwrap_or(first_undecided);
-    let serving = statuses.iter().filter(|status| status.health == Health::Serving).count();
+    let serving = statuses.iter().filter(|status| status.health.takes_part()).count();
+    let saving = statuses.iter().filter(|status| saves_books(status)).count();
+    let is_overdue = |status: &&&Status| {
+        status.open_run == Some(open)
+            && status.next_cutoff.is_some_and(|it| now.duration_since(it.at) > GRACE)
+    };
 
     let mut sentences = Vec::new();
+    if statuses.iter().filter(is_overdue).count() >= WITNESSES {
+        sentences.push(format!("Run {open} has not closed, although its cutoff has passed."));
+    }
     if first_undecided < open {
         let state = if serving < QUORUM { "paused" } else { "still being cleared" };
         sentences
@@ -24,11 +38,15 @@ pub fn since_last_night(statuses: &[&Status]) -> Vec<String> {
         let runs = runs(first_without_results, first_undecided, ["was", "were"]);
         sentences.push(format!("{runs} abandoned by the operators, and set nothing off."));
     }
-    if serving < QUORUM {
+    if saving < QUORUM {
         sentences.push(format!(
-            "Only {serving} of 7 servers are serving, and it takes {QUORUM}. Until more are back, no book is saved and no \
+            "Only {saving} of 7 servers are serving, and it takes {QUORUM}. Until more are back, no book is saved and no \
              run is closed or published."
         ));
+    } else if serving < QUORUM {
+        sentences.push(AWAITS_UPGRADE.into());
+    } else if saving < SERVERS {
+        sentences.push(format!("{saving} of 7 servers are serving. All goes on, since it takes {QUORUM}."));
     }
     sentences
 }
@@ -39,5 +57,37 @@ fn runs(first: RunId, end: RunId, [one, several]: [&str; 2]) -> String {
         format!("Run {first} {one}")
     } else {
         format!("Runs {first} to {} {several}", end.0 - 1)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use gridlock_protocol::{Cutoff, Health, ScheduleMode};
+    use gridlock_server::circuits::MixedReleases;
+
+    use super::*;
+
+    /// Four serve, and the cutoff was so many minutes ago.
+    fn told(three: Health, minutes: i64) -> String {
+        let next_cutoff = Some(Cutoff { at: Timestamp::UNIX_EPOCH, mode: ScheduleMode::Fixed });
+        let status =
+            |health| Status { health, open_run: Some(RunId::FIRST), next_cutoff, ..Status::default() };
+        let (serving, other) = (status(Health::Serving), status(three));
+        let now = Timestamp::UNIX_EPOCH + SignedDuration::from_mins(minutes);
+        since_last_night(&[vec![&serving; 4], vec![&other; 3]].concat(), now).concat()
+    }
+
+    #[test]
+    fn servers_that_copy_or_await_an_upgrade_still_save_books() {
+        assert_eq!(told(Health::Copying, 0), "");
+        let mixed = MixedReleases::Circuits(Default::default());
+        assert_eq!(told(Health::Paused(mixed.to_string()), 0), AWAITS_UPGRADE);
+        assert!(told(Health::CatchingUp, 0).contains("no book is saved"));
+    }
+
+    #[test]
+    fn a_missed_cutoff_is_told() {
+        assert_eq!(told(Health::Serving, 1), "");
+        assert_eq!(told(Health::Serving, 60), "Run 1 has not closed, although its cutoff has passed.");
     }
 }

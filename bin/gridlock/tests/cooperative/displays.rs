@@ -103,6 +103,27 @@ fn the_managers_page_is_headed_by_a_run_that_has_no_results() {
 }
 
 #[test]
+fn it_tells_of_missing_audits_and_waits_for_only_one() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let Logs(cluster) = &Logs(workdir.found(Limits::default(), &["A", "B"]));
+    let auditor = workdir.run("charter auditor-key --out auditor.key").unwrap()["key"].take();
+    workdir.amend(|terms| terms.auditor = serde_json::from_value(auditor).unwrap());
+    workdir.send_a_circle();
+    (1..=2).for_each(|run| _ = workdir.clear("A", run));
+    workdir.until(7, |status| status["health"] == "Serving" && status["published"] == 2);
+    cluster.kill(&ServerId::ALL[3..]);
+    for &server in &ServerId::ALL[..3] {
+        std::fs::remove_dir_all(cluster.server_dir(server).join("data/runs")).unwrap();
+    }
+    let words = format!("report {CHARTER} --auditor-key auditor.key");
+    let mut report = std::process::Command::new(crate::BINARY);
+    let told = report.args(words.split(' ')).current_dir(&dir).output().unwrap().stderr;
+    assert_eq!(String::from_utf8(told).unwrap().matches("There is no audit").count(), 1);
+    assert!(read(dir.path(), "report.html").contains("their values are missing: 1, 2."));
+}
+
+#[test]
 #[should_panic(expected = "known bug: a night's minutes go with the disks")]
 fn so_do_the_minutes_of_its_nights() {
     let dir = tempfile::tempdir().unwrap();
