@@ -3,12 +3,14 @@
 //! The shares follow from seeds that a refresh erases, and from a result that retention ends. So it works out every
 //! firm's root soon after a run is published, and keeps that for as long as the statement.
 
+use std::collections::HashSet;
 use std::io::{self, ErrorKind};
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use gridlock_book::{FirmTag, Shape};
 use gridlock_platform::clock;
-use gridlock_protocol::{Digest, Refusal, RunId, ShareTree, Slice};
+use gridlock_protocol::{Digest, Refusal, RunId, SecretKey, ShareTree, Slice};
 use gridlock_rules::run::{Published, RunState};
 use rayon::prelude::*;
 
@@ -26,16 +28,10 @@ const FIRMS_AT_ONCE: usize = 4096;
 /// The least wait for files or books that are still being repaired.
 const RETRY: Duration = Duration::from_secs(1);
 
-/// Keeps the stored roots in step with the statements that are kept.
+/// Stores the roots of each run that is published.
 pub(crate) fn run(cx: &Context) {
-    let mut pruned_at = None;
-    for state in cx.states() {
+    for _ in cx.states() {
         let began = clock::now();
-        let last = state.published().keys().next_back().copied();
-        if pruned_at != last {
-            prune(cx, &state).unwrap_or_else(|error| tracing::warn!(%error, "cannot erase old roots"));
-            pruned_at = last;
-        }
         if !store_missing_roots(cx) {
             let retry_at = clock::now() + RETRY.max(clock::since(began));
             while clock::now() < retry_at && cx.pause() {}
@@ -46,44 +42,51 @@ pub(crate) fn run(cx: &Context) {
 /// The root for a statement that is kept.
 pub(crate) fn root(cx: &Context, run: RunId, firm: FirmTag) -> Result<Digest, Refusal> {
     let state = cx.host.state().ok_or_else(|| Refusal::Unavailable("it is catching up".into()))?;
-    let Some((_, published)) = under_held_seeds(&state).find(|&(other, _)| other == run) else {
-        return stored_root(&cx.store.roots, run, firm);
+    let has_sought = cx.has_sought_roots.load(Ordering::Acquire);
+    let stored = stored_root(&cx.store.roots, &cx.key, run, firm);
+    let copying = || Refusal::Unavailable("it is still copying that result from its peers".into());
+    let published = match (stored, under_held_seeds(&state).find(|&(other, _)| other == run)) {
+        (Err(_), Some((_, published))) => published,
+        (Err(Refusal::NotKept), None) if !has_sought => return Err(copying()),
+        (stored, _) => return stored,
     };
-    let work_out =
-        || roots(cx, &state, published, &OpenResult::open(&cx.store, &published.outcome)?, &[firm]);
-    let rows = work_out().map_err(|error| {
+    let work_out = || {
+        let result = OpenResult::open(&cx.store, &published.outcome)?;
+        roots(cx, &state, published, &result, &[firm])?.pop().transpose()
+    };
+    let found = work_out().map_err(|error| {
         tracing::debug!(%run, %error, "cannot attest a statement");
-        Refusal::Unavailable("it is still copying that result from its peers".into())
+        copying()
     })?;
-    rows.first().map(|&(_, root)| root).ok_or(Refusal::NotInRun)
+    found.map(|(_, root)| root).ok_or(Refusal::NotInRun)
 }
 
-/// A firm never asks again for what is not kept, so a read that may yet succeed must not be called that.
-fn stored_root(roots: &RootStore, run: RunId, firm: FirmTag) -> Result<Digest, Refusal> {
-    match roots.get(run, firm) {
-        Ok(root) => root.ok_or(Refusal::NotKept),
-        Err(error) if matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof) => {
-            Err(Refusal::NotKept)
-        }
-        Err(error) => {
-            tracing::warn!(%run, %error, "cannot read the roots of a run");
-            Err(Refusal::Unavailable("it cannot read its roots of that run".into()))
-        }
-    }
+/// A firm does not wait for what is not kept, so a read that may yet succeed must not be called that.
+fn stored_root(roots: &RootStore, key: &SecretKey, run: RunId, firm: FirmTag) -> Result<Digest, Refusal> {
+    let row = roots.get(run, firm).map_err(|error| {
+        tracing::warn!(%run, %error, "cannot read the roots of a run");
+        Refusal::Unavailable("it cannot read its roots of that run".into())
+    })?;
+    row.and_then(|row| row.root(key, run)).ok_or(Refusal::NotKept)
 }
 
-/// Stores the roots of every run that lacks them and can still have them, oldest first. Says whether it did.
+/// Stores all the roots that are missing and can still be made, oldest first. Says whether none is left.
 pub(crate) fn store_missing_roots(cx: &Context) -> bool {
-    let _one_at_a_time = cx.storing_roots.lock();
+    let mut full_counts = cx.storing_roots.lock();
     let Some(state) = cx.host.state() else { return false };
+    full_counts.retain(|run, _| state.published().contains_key(run));
     let mut has_all = true;
-    for (run, published) in under_held_seeds(&state).filter(|&(run, _)| !cx.store.roots.has(run)) {
+    for (run, published) in under_held_seeds(&state) {
+        let full_count = full_counts.entry(run).or_insert(published.outcome.publication.firms as usize);
+        if cx.store.roots.count(run) == *full_count {
+            continue;
+        }
         let began = clock::now();
-        if let Err(error) = all_roots(cx, &state, published).and_then(|rows| cx.store.roots.write(run, &rows))
-        {
-            tracing::debug!(%run, %error, "cannot store the roots of a run yet");
+        if let Err(error) = store_roots(cx, &state, published) {
+            tracing::debug!(%run, %error, "cannot store all roots of a run yet");
             has_all = false;
         } else {
+            *full_count = cx.store.roots.count(run);
             tracing::debug!(%run, took = ?clock::since(began), "stored the roots of a run");
         }
     }
@@ -97,25 +100,26 @@ fn under_held_seeds(state: &RunState) -> impl Iterator<Item = (RunId, &Published
         .map(|(&run, published)| (run, published))
 }
 
-/// Of a run that is no longer kept, only the roots of archived statements stay.
-fn prune(cx: &Context, state: &RunState) -> io::Result<()> {
-    let _one_at_a_time = cx.storing_roots.lock();
-    let oldest_kept = state.published().keys().next().copied();
-    let erased = cx.store.roots.runs()?.into_iter().filter(|&run| Some(run) < oldest_kept);
-    let prune = |run| cx.store.roots.retain(run, |firm| cx.host.shape_of_statement(run, firm).is_some());
-    erased.map(prune).fold(Ok(()), Result::and)
-}
-
-fn all_roots(cx: &Context, state: &RunState, published: &Published) -> io::Result<Vec<Row>> {
+/// If a book is missing, it fails only once it has stored the other firms' roots.
+fn store_roots(cx: &Context, state: &RunState, published: &Published) -> io::Result<()> {
+    let run = published.outcome.publication.run;
     let result = OpenResult::open_for_all(&cx.store, &published.outcome)?;
-    let mut rows = Vec::new();
-    for firms in result.firms()?.chunks(FIRMS_AT_ONCE) {
+    let stored: HashSet<_> = cx.store.roots.rows(run)?.iter().map(|row| row.firm).collect();
+    let mut missing = result.firms()?;
+    missing.retain(|firm| !stored.contains(firm));
+    let (mut rows, mut outcome) = (Vec::new(), Ok(()));
+    for firms in missing.chunks(FIRMS_AT_ONCE) {
         if cx.is_stopping() {
             return Err(ErrorKind::Interrupted.into());
         }
-        rows.extend(roots(cx, state, published, &result, firms)?);
+        for found in roots(cx, state, published, &result, firms).unwrap_or_else(|error| vec![Err(error)]) {
+            match found {
+                Ok((firm, root)) => rows.push(Row::new(&cx.key, run, firm, root)),
+                Err(error) => outcome = Err(error),
+            }
+        }
     }
-    Ok(rows)
+    cx.store.roots.add(run, rows).and(outcome)
 }
 
 /// The roots of those of `firms`, in order of tag, that have a statement in the result.
@@ -125,7 +129,7 @@ fn roots(
     published: &Published,
     result: &OpenResult<'_>,
     firms: &[FirmTag],
-) -> io::Result<Vec<Row>> {
+) -> io::Result<Vec<io::Result<(FirmTag, Digest)>>> {
     let mut statements = Vec::new();
     for &firm in firms {
         if let Some(shape) = cx.host.shape_of_statement(published.outcome.publication.run, firm) {
@@ -137,10 +141,10 @@ fn roots(
     let kept = KeptBooks::open_some(&*cx.host, &cx.store, state, &refreshed)?;
     let row = |(slice, shape): (Slice, Shape)| Ok((slice.firm, root_of(&kept, published, slice, shape)?));
     // A firm's question must not wait behind a run for the threads that compute.
-    match firms {
+    Ok(match firms {
         [_] => statements.into_iter().map(row).collect(),
         _ => statements.into_par_iter().map(row).collect(),
-    }
+    })
 }
 
 /// The shares are those with which a standing book would enter the next run.
@@ -163,7 +167,7 @@ mod tests {
     fn a_root_that_cannot_be_read_just_now_is_not_called_gone() {
         let dir = tempfile::tempdir().unwrap();
         let roots = RootStore::open(dir.path()).unwrap();
-        let root = || stored_root(&roots, RunId(7), FirmTag(2));
+        let root = || stored_root(&roots, &SecretKey::generate(), RunId(7), FirmTag(2));
         assert_eq!(root(), Err(Refusal::NotKept));
         std::fs::create_dir(dir.path().join("roots/7")).unwrap();
         assert!(root().unwrap_err().is_temporary());

@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
+use gridlock_client::Firm;
 use gridlock_cluster::Hosts;
-use gridlock_protocol::{Limits, ServerId};
+use gridlock_protocol::{Limits, RunId, ServerId};
 use serde_json::{Value, json};
 
 use crate::amendments::Logs;
 use crate::firm::{CHARTER, Workdir};
-use crate::read;
+use crate::{files_under, read};
 
 impl Workdir<'_> {
     /// What a stranger learns from a firm's notice. A server may still be copying the result, so it waits.
@@ -82,9 +83,8 @@ fn a_statement_that_is_first_fetched_or_recovered_after_refreshes_has_its_own_no
     }
 }
 
-/// No more than one server is without its disk at a time. B gets run 2's notice, with the setoff as an earlier one.
+/// No more than one server is without its disk at a time.
 #[test]
-#[should_panic(expected = "known bug: a server's roots go with its disk")]
 fn a_statement_has_its_own_notice_after_a_refresh_and_three_new_disks() {
     let dir = tempfile::tempdir().unwrap();
     let workdir = Workdir(dir.path());
@@ -96,7 +96,74 @@ fn a_statement_has_its_own_notice_after_a_refresh_and_three_new_disks() {
         cluster.start(server).unwrap();
         workdir.until(7, |status| status["health"] == "Serving" && status["refreshed"] == 2);
     }
-    assert_eq!(workdir.notice("B", "a", 1)["run"], 1, "known bug: a server's roots go with its disk");
+    assert_eq!(workdir.notice("B", "a", 1)["run"], 1);
+}
+
+/// No more than two servers are down at a time.
+#[test]
+#[should_panic(expected = "known bug: a server that was down until a refresh has no roots")]
+fn a_statement_has_its_own_notice_if_two_servers_missed_its_run_and_a_third_is_down() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let cluster = workdir.found(Limits { refresh_every_runs: 2, ..Limits::default() }, &["A", "B"]);
+    workdir.until(7, |status| status["health"] == "Serving");
+    cluster.kill(&ServerId::ALL[..2]);
+    workdir.send_a_circle();
+    (1..=2).for_each(|run| _ = workdir.clear("A", run));
+    cluster.start_all().unwrap();
+    workdir.until(7, |status| status["health"] == "Serving" && status["refreshed"] == 2);
+    cluster.kill(&ServerId::ALL[6..]);
+
+    let firm = Firm::open(&dir.path().join("B")).unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        firm.recover().await.unwrap();
+        firm.clone().with_timeout(Duration::from_secs(10)).fetch_attestations().await.ok();
+    });
+    let run = firm.notice(RunId::FIRST, "a").ok().map(|notice| notice.run);
+    assert_eq!(run, Some(RunId::FIRST), "known bug: a server that was down until a refresh has no roots");
+}
+
+/// Once the seeds are gone, every root of three servers rots. So does each copy of those but the last server's.
+#[test]
+fn a_statement_has_its_own_notice_after_its_roots_have_rotted() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let Logs(cluster) =
+        &Logs(workdir.found(Limits { refresh_every_runs: 2, ..Limits::default() }, &["A", "B"]));
+    workdir.send_a_circle();
+    workdir.clear("A", 1);
+    let files = |server, folder: &str| {
+        let folder = cluster.server_dir(server).join("data/runs").join(folder);
+        let files = if folder.exists() { files_under(&folder) } else { Vec::new() };
+        Vec::from_iter(files.into_iter().filter(|file| file.ends_with("1")))
+    };
+    workdir.until(7, |_| ServerId::ALL.iter().all(|&server| files(server, "roots-of-peers").len() == 6));
+    workdir.clear("A", 2);
+    workdir.until(7, |status| status["refreshed"] == 2);
+    cluster.kill(&ServerId::ALL);
+    let own = ServerId::ALL[..3].iter().flat_map(|&server| files(server, "roots"));
+    for file in own.chain(ServerId::ALL[..6].iter().flat_map(|&server| files(server, "roots-of-peers"))) {
+        let mut bytes = std::fs::read(&file).unwrap();
+        bytes[1..].chunks_mut(56).for_each(|row| row[20] ^= 1);
+        std::fs::write(file, bytes).unwrap();
+    }
+    cluster.start_all().unwrap();
+    assert_eq!(workdir.notice("B", "a", 1)["run"], 1);
+}
+
+/// No server has stored its roots of run 1, and all have lost the book that A had in it.
+#[test]
+fn a_missing_book_costs_no_other_firm_its_root() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let Logs(cluster) = &Logs(workdir.found(Limits::default(), &["A", "B"]));
+    workdir.lose_an_older_book_of_a(cluster, &ServerId::ALL);
+    let runs = |server| cluster.server_dir(server).join("data/runs");
+    for server in ServerId::ALL {
+        ["roots", "roots-of-peers"].iter().for_each(|it| _ = std::fs::remove_dir_all(runs(server).join(it)));
+    }
+    cluster.start_all().unwrap();
+    workdir.until(7, |_| ServerId::ALL.iter().all(|&server| runs(server).join("roots/1").exists()));
 }
 
 /// The books of A and B are in run 1 alone, whose result is then erased but for their statements.
@@ -115,7 +182,7 @@ fn a_statement_that_outlives_its_run_has_a_notice() {
     assert_eq!((&notice["run"], &notice["invoices"][0]["setoff_cents"]), (&json!(1), &json!(3000)));
 
     let roots = cluster.server_dir(ServerId::ALL[0]).join("data/runs/roots");
-    let rows = |run: &str| std::fs::metadata(roots.join(run)).map_or(0, |file| file.len() / 40);
+    let rows = |run: &str| std::fs::metadata(roots.join(run)).map_or(0, |file| file.len() / 56);
     let pause = |_: &_| std::thread::sleep(Duration::from_millis(100));
     assert!(
         (0..600).inspect(pause).any(|_| ["1", "2", "3"].map(rows) == [2, 0, 1]),

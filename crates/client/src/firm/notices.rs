@@ -47,10 +47,11 @@ impl Firm {
     }
 
     /// A notice outlasts one replacement for each signer beyond five. So those who have just attested are asked for the
-    /// earlier statements that they missed, back to the first that gains nothing.
+    /// earlier statements that they missed, or lacked the roots of, back to the first that gains nothing.
     async fn complete_attestations(&self, newest: &Attested) -> Result<(), Error> {
         for run in self.directory.runs()?.into_iter().rev() {
-            let Some(Attested { epoch, signatures }) = self.directory.attestations(run)? else { break };
+            let none = || Attested { epoch: newest.epoch, signatures: Vec::new() };
+            let Attested { epoch, signatures } = self.directory.attestations(run)?.unwrap_or_else(none);
             let mut signatures = BTreeMap::from_iter(signatures);
             if newest.signatures.iter().all(|(server, _)| signatures.contains_key(server)) {
                 continue;

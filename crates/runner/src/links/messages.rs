@@ -31,6 +31,8 @@ pub enum Hello {
         /// How many.
         bytes: u32,
     },
+    /// Offer me your copy of my roots, and yours. A release that keeps no copies hangs up.
+    Roots,
 }
 
 /// What a server can ask of another.

@@ -70,8 +70,19 @@ impl Port {
         is_open: impl Fn() -> bool + Sync,
         serve: impl Fn(ServerId, Wanted, Connection) -> io::Result<()> + Sync,
     ) {
+        self.listen_with_roots(is_open, serve, |_, _| Err(ErrorKind::NotFound.into()));
+    }
+
+    /// The same, for a server that keeps roots.
+    pub fn listen_with_roots(
+        &self,
+        is_open: impl Fn() -> bool + Sync,
+        serve: impl Fn(ServerId, Wanted, Connection) -> io::Result<()> + Sync,
+        serve_roots: impl Fn(ServerId, Connection) -> io::Result<()> + Sync,
+    ) {
         self.network.listen(&is_open, &|peer, hello, wire| match hello {
             Hello::Fetch(wanted) => serve(peer, wanted, wire),
+            Hello::Roots => serve_roots(peer, wire),
             Hello::Probe { bytes } => self.answer_probe(peer, bytes, wire),
             Hello::Link { attempt, index } => {
                 self.leave_for_claim(peer, (attempt, index, wire));
