@@ -15,7 +15,7 @@ A model that read the history of release aeb6ae80 listed fourteen tests and chec
 | `tools/far` | Packets of 60,000 bytes became 9,000 on slow links. | Unchanged: the tool was wrong, since no link has such packets. | [Without the product](bug-silence-on-slow-links.md), 60,000 bytes left gaps of 2.9 s, 9,000 of 0.4 s, and the usual 1,500 of 0.2 s. So it is still harsher than a real link. Not measured again. |
 | The benchmark's liars | They left 20 s of the reserve, and not 2. | Back at 2 s whenever they will not spoil again. Before a spoiling they keep 20 s, and take them then. | With 20 s they [spoilt ten committees, and not three](cheap-takeovers.md). The new form was not run. |
 | `oblivious.rs` | It skips what a sort of several levels opens. | It still does in comparing calls, whose numbers follow from the shuffle. A new test does such a sort under 720 shuffles, and wants the orders of its first four rows to be uniform. | A planted tie is noticed. Later levels are **still not looked at** there. |
-| The privacy game | It drops planes that follow from the coalition's own. | Unchanged: the old form took the coalition's own coin for a proof. | `planted_leaks_are_found` has four leaks. **One case is still weaker**: [a sharing without randomness](review-of-the-interior-point-solver.md) shows only in the count of right guesses. |
+| The privacy game | It drops planes that follow from the coalition's own. | It still does, since the old form took the coalition's own coin for a proof. But the bits that are opened now always count. | `planted_leaks_are_found` has four leaks. The test after it plants [a sharing without randomness](review-of-the-interior-point-solver.md), which is a proof again. |
 | The tour's chi-squared test | It failed, and the clear backend got another generator. | The same draws and limit, and a second test with five times as many from unrelated seeds. | [It was the generator](#the-tour). A shuffle that is stuck in one draw of forty is noticed. |
 | A book's size after payments | Equal became not smaller. | Not smaller, and equal to that of the same firm's next book, which has all the bills again. | The old form fails by one byte, 24,445 against 24,446: only the later public header names a run. |
 | Blocks that pile up | Samples at 85 and 175 s became peaks up to then. | The same ratio, and the second peak is taken up to 445 s. | A pile that only grows has its peaks at the samples, so whatever pile failed the old test fails this one. It passes. |

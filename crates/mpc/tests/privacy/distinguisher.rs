@@ -9,7 +9,7 @@
 
 use gridlock_circuit::Span;
 use gridlock_mpc::{PLANES, Topic};
-use gridlock_sharing::ServerId;
+use gridlock_sharing::{Gf8, ServerId};
 
 use crate::world::{Move, World};
 
@@ -66,6 +66,10 @@ pub fn in_messages(coalition: &[ServerId], worlds: [&World; 3], sorted_rows: usi
             let is_sort = topic == Topic::OpenShares
                 && parts.iter().any(|part| planes[0][0].len() == part.len().div_ceil(64));
             let spread = if is_sort { (sorted_rows as f64 / 3.0).sqrt() } else { 1.0 };
+            if topic == Topic::OpenShares {
+                let score = best_score(moves.map(|one| vec![opened(one)]), 1)[0] / spread;
+                best[0] = best[0].stronger(Clue { score, topic: Some(topic) });
+            }
             for (best, score) in best.iter_mut().zip(best_score(planes, foreign)) {
                 *best = best.stronger(Clue { score: score / spread, topic: Some(topic) });
             }
@@ -85,6 +89,21 @@ fn planes(Move { tag, payloads }: &Move, coalition: &[ServerId]) -> Vec<Plane> {
     let (payloads, count) = if is_opening { (&payloads[..3], PLANES) } else { (&payloads[..], 1) };
     let cut = payloads.iter().map(|(sender, payload)| (*sender, payload.chunks(payload.len() / count)));
     cut.flat_map(|(sender, planes)| planes.map(move |plane| (sender, words(plane)))).collect()
+}
+
+/// The bits that three shares open to. They count as foreign even if they equal a plane of the coalition's own, as in a
+/// sharing without randomness.
+fn opened(Move { payloads, .. }: &Move) -> Vec<u64> {
+    let three = &payloads[..3];
+    let mut bits = vec![0; three[0].1.len() / PLANES];
+    for (sender, share) in three {
+        let others = three.iter().filter(|(other, _)| other != sender).map(|(other, _)| other.point());
+        let weight = Gf8::lagrange(sender.point(), others, Gf8::ZERO);
+        for (plane, _) in share.chunks(bits.len()).zip(Gf8::BASIS).filter(|&(_, it)| (weight * it).bit(0)) {
+            bits.iter_mut().zip(plane).for_each(|(bits, plane)| *bits ^= plane);
+        }
+    }
+    words(&bits)
 }
 
 /// Leaves out each plane that, in how the runs differ, is an XOR of earlier ones. The XORs of the rest are the same.

@@ -161,6 +161,13 @@ fn planted_leaks_are_found() {
     }
 }
 
+#[test]
+fn so_is_a_secret_that_is_opened_from_a_sharing_without_randomness() {
+    let game = Game::new(|ones, keyring| nights::opening_without_randomness(ones, keyring, without([1, 2])));
+    let clue = game.play(&servers([5, 7]), None, 1).best();
+    assert!(clue.is_proof() && clue.score > 0.0, "{clue:.1?}");
+}
+
 /// A member sees whole polynomials when something is opened, and a stand-by knows a sixth point on
 /// every mask. In each committee there are two such pairs that would read sealed values, if the
 /// polynomials were not blinded.

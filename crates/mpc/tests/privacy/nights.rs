@@ -201,3 +201,13 @@ pub fn squares(ones: bool, keyring: Keyring, committee: Committee) -> World {
     });
     world
 }
+
+/// Opens a column of zeros or of ones, of which every share is the secret itself.
+pub fn opening_without_randomness(ones: bool, keyring: Keyring, committee: Committee) -> World {
+    let (mut world, mut harness) = (World::new(keyring), Harness::new(1));
+    (harness.committee, harness.tuning.workers) = (committee, 1);
+    let mut share = Column::zeros(gridlock_mpc::PLANES, 1024);
+    share.words_mut()[..1024 / 64].fill(if ones { u64::MAX } else { 0 });
+    world.attempt(&harness, |party_index| party_index.member.open(&share).map(drop));
+    world
+}
