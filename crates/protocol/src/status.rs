@@ -90,9 +90,9 @@ pub enum WorkerHealth {
     OtherRelease,
     /// It reaches too few of the other servers.
     CutOff,
-    /// Attempts in which it had a shard have failed again and again in the run in progress.
+    /// Attempts in which it had a shard have failed in the run in progress, or a link of it is broken.
     SittingOut,
-    /// The other members could not call it when its server last joined a committee.
+    /// The other servers cannot call it, or could not when its server last joined a committee.
     Unreachable,
 }
 
@@ -104,7 +104,7 @@ impl WorkerHealth {
             Self::Silent => "does not answer",
             Self::OtherRelease => "runs another release than its server",
             Self::CutOff => "reaches fewer than three of the other servers",
-            Self::SittingOut => "sits out, since attempts with it have failed twice or more in this run",
+            Self::SittingOut => "sits out, since attempts with it have failed in this run",
             Self::Unreachable => "could not be called by the other operators when they last tried",
         }
     }

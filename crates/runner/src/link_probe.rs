@@ -19,14 +19,13 @@ use gridlock_sharing::ServerId;
 use crate::{
     context::Context,
     distances::{Distances, Figure, NEEDED_RANK, USUAL_RANK},
-    links::{Hello, LONGEST_PROBE_BYTES, Messages, PROBE_BYTES_A_PEER, PROBE_PIECE_BYTES},
+    links::{Hello, LONGEST_CALL, LONGEST_PROBE_BYTES, Messages, PROBE_BYTES_A_PEER, PROBE_PIECE_BYTES},
 };
 
 /// The shortest of so many calls counts, since every server is busy at that moment.
 const CALLS: usize = 6;
 /// A call gets this long at first, and twice as long whenever too few have answered.
 const CALL_TIME: Duration = Duration::from_millis(500);
-const LONGEST_CALL_TIME: Duration = Duration::from_secs(8);
 /// A call takes one round trip for TCP and one for TLS.
 const ROUND_TRIPS_A_CALL: u32 = 2;
 /// The rate is measured for this long, unless the bytes run out first. The second half counts, since TCP starts slowly.
@@ -148,7 +147,7 @@ impl<'a> Probe<'a> {
         if !newcomers.is_empty()
             && self.newcomers.replace((attempt.id, newcomers)) != Some((attempt.id, newcomers))
         {
-            let figures = round_trips(self.cx, newcomers, LONGEST_CALL_TIME);
+            let figures = round_trips(self.cx, newcomers, LONGEST_CALL);
             self.cx.distances.lock().add(figures);
         }
     }
@@ -183,11 +182,11 @@ impl<'a> Probe<'a> {
         let measured = round_trips(self.cx, Servers::ALL, self.call_time);
         let distances = Distances::of(self.round_trips.shortest_with(measured, clock::now()));
         let Some(usual) = distances.usual() else {
-            self.call_time = (2 * self.call_time).min(LONGEST_CALL_TIME);
+            self.call_time = (2 * self.call_time).min(LONGEST_CALL);
             thread::sleep(CALL_TIME);
             return None;
         };
-        self.call_time = (2 * ROUND_TRIPS_A_CALL * usual).clamp(CALL_TIME, LONGEST_CALL_TIME);
+        self.call_time = (2 * ROUND_TRIPS_A_CALL * usual).clamp(CALL_TIME, LONGEST_CALL);
         *self.cx.round_trip.lock() = usual;
         self.cx.links.lock().round_trip_us = distances.needed_us(Servers::ALL);
         *self.cx.distances.lock() = distances;

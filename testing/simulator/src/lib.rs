@@ -22,6 +22,7 @@ mod disk;
 mod far_servers;
 mod faults;
 mod forgeries;
+mod hard_nights;
 mod liar;
 mod log_limits;
 mod nights;
@@ -201,7 +202,11 @@ async fn until(world: &World, what: &str, holds: impl Fn() -> bool) {
 }
 
 async fn within_limit<T>(world: &World, what: &str, future: impl Future<Output = T>) -> T {
-    world.rng.0.within(RECOVERY_LIMIT, future).await.unwrap_or_else(|| {
+    within(RECOVERY_LIMIT, world, what, future).await
+}
+
+async fn within<T>(limit: Duration, world: &World, what: &str, future: impl Future<Output = T>) -> T {
+    world.rng.0.within(limit, future).await.unwrap_or_else(|| {
         let statuses: Vec<_> =
             world.honest().map(|server| (server, world.api(server).map(|api| api.status()))).collect();
         panic!("waited in vain for {what}: {statuses:?}")

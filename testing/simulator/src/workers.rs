@@ -1,15 +1,17 @@
 //! Operators that are several machines. The trial is that of [`nights`], during which workers fail too.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use gridlock_protocol::{QUORUM, RunId, SERVERS, ServerId};
+use gridlock_platform::sync::Mutex;
+use gridlock_protocol::{QUORUM, RunId, SERVERS, ServerId, WorkerHealth};
 
 use super::faults::find_a_member;
 use super::runner::workers::{Defect, Place};
 use super::scenarios::{play, run_campaign, start_with_books};
 use super::world::World;
-use super::{clients, nights, settle, simulate, until};
+use super::{clients, nights, settle, simulate, until, within_limit};
 
 const FAULTS: usize = 6;
 
@@ -93,9 +95,28 @@ fn a_worker_that_was_paused_for_a_minute_in_a_run_has_a_shard_again() {
     });
 }
 
-/// Plays a night on the first so many `servers`, while the first so many have a worker with this `defect`. Gives its aborts.
-fn night_with(defect: Defect, servers: usize, workers_each: usize, operators_struck: usize) -> u32 {
+/// The server and the number of each worker that the status names.
+fn not_ready(world: &World) -> Vec<(u8, usize)> {
+    let mut named = Vec::new();
+    for server in ServerId::ALL {
+        let workers = (1..).zip(world.api(server).map_or(Vec::new(), |api| api.runs.workers()));
+        named.extend(
+            workers.filter(|(_, it)| it.health != WorkerHealth::Ready).map(|(nth, _)| (server.get(), nth)),
+        );
+    }
+    named
+}
+
+/// Plays a night on the first so many `servers`, while the first so many have a worker with this `defect`. Gives its aborts,
+/// and the workers that were [`not_ready`] in it.
+fn night_with(
+    defect: Defect,
+    servers: usize,
+    workers_each: usize,
+    operators_struck: usize,
+) -> (u32, Vec<(u8, usize)>) {
     let mut aborts = None;
+    let blamed = Mutex::new(BTreeSet::new());
     simulate(0, 0, async |world| {
         world.workers.add([workers_each; SERVERS]);
         start_with_books(world).await;
@@ -108,6 +129,7 @@ fn night_with(defect: Defect, servers: usize, workers_each: usize, operators_str
         let run = clients::runs(world).0;
         clients::close(world, run).await;
         let so_far = || {
+            blamed.lock().extend(not_ready(world));
             let runs = world.api(ServerId::ALL[0])?.node.core.replica.runs.read().clone();
             Some(runs.published().get(&run)?.setbacks.intervals_redone)
         };
@@ -115,29 +137,81 @@ fn night_with(defect: Defect, servers: usize, workers_each: usize, operators_str
         aborts = so_far();
         settle(world).await;
     });
-    aborts.unwrap()
+    (aborts.unwrap(), Vec::from_iter(blamed.lock().clone()))
 }
 
 #[test]
 fn five_servers_end_a_night_although_a_worker_cannot_reach_its_counterparts() {
-    assert_eq!(night_with(Defect::CutFromItsCounterparts, 5, 1, 1), 2);
+    assert_eq!(night_with(Defect::CutFromItsCounterparts, 5, 1, 1), (1, vec![(1, 1)]));
 }
 
 #[test]
-fn a_worker_that_cannot_reach_its_siblings_costs_three_attempts_at_most() {
-    assert!((1..=3).contains(&night_with(Defect::CutFromItsSiblings, 5, 3, 1)));
+fn a_worker_that_cannot_reach_its_siblings_costs_one_attempt() {
+    assert_eq!(night_with(Defect::CutFromItsSiblings, 5, 3, 1), (1, vec![(1, 1)]));
 }
 
 #[test]
-#[should_panic(expected = "known bug: a worker that is partly cut off costs more than one attempt")]
-fn a_worker_that_is_partly_cut_off_costs_one_attempt() {
-    let aborts = night_with(Defect::CutFromItsCounterparts, 5, 1, 1);
-    assert!(aborts <= 1, "known bug: a worker that is partly cut off costs more than one attempt");
+fn so_does_one_that_loses_large_packets() {
+    assert_eq!(night_with(Defect::LosesLargePackets, 5, 1, 1), (1, vec![(1, 1)]));
+}
+
+#[test]
+fn so_does_one_that_is_cut_off_from_a_single_operator() {
+    assert_eq!(night_with(Defect::CutFromWorkersOf(ServerId::ALL[1]), 5, 2, 1), (1, vec![(1, 1)]));
 }
 
 #[test]
 fn seven_servers_end_a_night_although_three_workers_cannot_reach_their_counterparts() {
-    assert!((1..=21).contains(&night_with(Defect::CutFromItsCounterparts, SERVERS, 1, 3)));
+    assert_eq!(night_with(Defect::CutFromItsCounterparts, SERVERS, 1, 3).0, 1);
+}
+
+#[test]
+fn workers_have_shards_at_a_round_trip_of_one_and_a_half_seconds() {
+    simulate(0, 0, async |world| {
+        world.workers.add([1; SERVERS]);
+        world.network_faults.lock().far_ms = ServerId::ALL.map(|server| (server, 750)).into();
+        start_with_books(world).await;
+        until(world, "all workers to be ready", || not_ready(world).is_empty()).await;
+        settle(world).await;
+        world.network_faults.lock().far_ms = ServerId::ALL.map(|server| (server, 750)).into();
+        world.rng.pause(400_000..400_001).await;
+        world.workers.begun.store(0, Relaxed);
+        let run = clients::runs(world).0;
+        clients::close(world, run).await;
+        until(world, "the result", || clients::runs(world).1 == Some(run)).await;
+        assert_eq!(world.workers.begun.load(Relaxed), QUORUM);
+    });
+}
+
+/// With two servers down, each is a member's failure before any checkpoint.
+#[test]
+fn restarts_and_outages_of_servers_idle_no_worker() {
+    simulate(0, 0, async |world| {
+        world.workers.add([1; SERVERS]);
+        start_with_books(world).await;
+        world.rng.pause(60_000..60_001).await;
+        settle(world).await;
+        world.keep_off(&ServerId::ALL[5..]).await;
+        clients::close(world, clients::runs(world).0).await;
+        for (nth, &member) in ServerId::ALL[..5].iter().enumerate() {
+            world.workers.begun.store(0, Relaxed);
+            let shards = async {
+                while world.workers.begun.load(Relaxed) < QUORUM {
+                    world.rng.pause(1..2).await;
+                }
+            };
+            within_limit(world, "a shard on each worker", shards).await;
+            if nth % 2 == 0 {
+                world.keep_off(&[member]).await;
+                world.start(member);
+            } else {
+                let others = ServerId::ALL.into_iter().filter(|&other| other != member);
+                world.network_faults.lock().cuts = others.map(|other| (member, other)).collect();
+                world.rng.pause(20_000..20_001).await;
+                world.network_faults.lock().cuts.clear();
+            }
+        }
+    });
 }
 
 #[test]

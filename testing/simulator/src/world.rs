@@ -77,6 +77,8 @@ pub struct NetworkFaults {
     pub distance_ms: u64,
     /// The same on run ports, for whatever these send or receive.
     pub far_ms: std::collections::BTreeMap<ServerId, u64>,
+    /// What each stream between two operators' run ports carries.
+    pub run_bytes_a_second: Option<u32>,
     /// These are sent no blocks, and their queries for some fail at once.
     pub denied_blocks: BTreeSet<ServerId>,
     /// How long a query for a piece of a snapshot is held up. It stands for a large state.

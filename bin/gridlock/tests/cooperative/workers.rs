@@ -181,7 +181,7 @@ fn a_worker_that_only_its_server_reaches_is_left_out_and_costs_no_attempt() {
     let dir = TempDir::new().unwrap();
     let _cluster = found_with_a_hidden_worker(&dir.path().join("d"));
     let night = Night::in_folder(dir, 2);
-    wait_for("all workers", || night.status("").contains("7 of 7 workers are ready"));
+    wait_for("the other workers", || night.status("").contains("6 of 7 workers are ready"));
     night.cluster.kill(&ServerId::ALL[5..]);
     night.simulate("--steps close");
 
@@ -192,15 +192,17 @@ fn a_worker_that_only_its_server_reaches_is_left_out_and_costs_no_attempt() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: a worker that no other operator can call counts as ready")]
 fn a_worker_that_only_its_server_reaches_is_not_ready() {
     let dir = TempDir::new().unwrap();
-    let _cluster = found_with_a_hidden_worker(dir.path());
+    let cluster = found_with_a_hidden_worker(dir.path());
     let status = || gridlock(dir.path(), "status --charter charter.toml");
     gridlock(dir.path(), "local --dir .");
     wait_for("its answer", || !status().contains("Worker 1 of server 1 does not answer"));
-    let is_named = status().contains("Worker 1 of server 1");
-    assert!(is_named, "known bug: a worker that no other operator can call counts as ready");
+    assert!(status().contains("Worker 1 of server 1"));
+    let log = || read(&cluster.server_dir(ServerId::ALL[0]), "log");
+    wait_for("the others' word", || log().matches("says that it cannot call a worker").count() >= 6);
+    wait_for("the other workers", || status().contains("6 of 7 workers are ready"));
+    wait_for("the cause", || status().contains("Worker 1 of server 1 could not be called"));
 }
 
 /// A signal for a paused process waits until that goes on.

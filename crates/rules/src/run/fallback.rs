@@ -8,13 +8,15 @@ use std::{collections::BTreeMap, time::Duration};
 
 use gridlock_protocol::{RunId, WITNESSES};
 
-use super::{ActiveRun, Attempt, RunStage, Servers};
+use super::{AbortedAttempt, ActiveRun, Attempt, RunFault, RunStage, Servers};
 
 /// The pause grows by this with each abort of the committee that is next.
 const PAUSE_AN_ABORT: Duration = Duration::from_secs(3);
 const LONGEST_PAUSE: Duration = Duration::from_secs(600);
 /// If one machine fails too, it may be too small. So one attempt in so many then has all again.
 const ALL_AGAIN_ONE_IN: u8 = 4;
+/// Fewer machines are no cure for one that plainly failed. So this many such aborts count as one, in case they misled.
+const PLAIN_FAILURES_AN_ABORT: u32 = 4;
 
 /// The aborts since a run's last checkpoint.
 #[derive(Clone, Debug, Default)]
@@ -25,8 +27,8 @@ pub struct Fallback {
     uncounted_from: u32,
     /// How often each committee was aborted.
     by_committee: BTreeMap<Servers, u32>,
-    /// How often each set of servers held the cause. A checkpoint on fewer machines leaves this as it is.
-    by_suspects: BTreeMap<Servers, u32>,
+    /// The [`weight`] of the aborts, by committee and suspects. A checkpoint on fewer machines leaves this as it is.
+    by_suspects: BTreeMap<(Servers, Servers), u32>,
     /// Those of the latest attempt.
     machines: Machines,
 }
@@ -60,7 +62,7 @@ impl Fallback {
         }
         for abort in active.setbacks.aborts.iter().filter(|it| it.attempt_number >= self.uncounted_from) {
             *self.by_committee.entry(abort.committee).or_default() += 1;
-            *self.by_suspects.entry(abort.suspects()).or_default() += 1;
+            *self.by_suspects.entry((abort.committee, abort.suspects())).or_default() += weight(abort);
         }
         self.uncounted_from = active.attempt_number;
         if let RunStage::Computing(attempt) = &active.stage {
@@ -84,18 +86,41 @@ impl Fallback {
         (PAUSE_AN_ABORT * aborts).min(LONGEST_PAUSE)
     }
 
-    /// An abort counts unless a suspect of it now stands by. So a committee's own always count, and a liar's never count
-    /// against the honest five. The first is let off, since a server leaves out a worker that is plainly gone.
+    /// An abort counts unless a suspect of it now stands by. Liars can make honest members blame each other, so nothing counts
+    /// until this very committee has failed. The first abort is let off, since servers then test their workers' links.
     fn machines_for(&self, attempt: &Attempt) -> Machines {
-        let unexplained =
-            self.by_suspects.iter().filter(|(suspects, _)| suspects.is_within(attempt.members()));
-        match unexplained.map(|(_, aborts)| aborts).sum() {
-            0_u32 | 1 => Machines::All,
+        let (mut own, mut all) = (0, 0);
+        for (&(committee, suspects), &weight) in &self.by_suspects {
+            own += if committee == attempt.members() { weight } else { 0 };
+            all += if suspects.is_within(attempt.members()) { weight } else { 0 };
+        }
+        match all / PLAIN_FAILURES_AN_ABORT {
+            _ if own < PLAIN_FAILURES_AN_ABORT => Machines::All,
+            0 | 1 => Machines::All,
             2 => Machines::Half,
             // By lot, since a fixed rhythm could fall in step with the committees' turns.
             4.. if attempt.id.0[0].is_multiple_of(ALL_AGAIN_ONE_IN) => Machines::All,
             _ => Machines::One,
         }
+    }
+}
+
+/// A machine that dies or pauses shows as one of the first four. A link between shards shows as `Unreachable`.
+fn weight(abort: &AbortedAttempt) -> u32 {
+    match abort.complaint.fault {
+        RunFault::Restarted | RunFault::Disconnected | RunFault::Silent | RunFault::Local => 1,
+        _ => PLAIN_FAILURES_AN_ABORT,
+    }
+}
+
+impl ActiveRun {
+    /// Whether a link between workers may have ended an attempt, so that those of `members` had better test theirs.
+    pub fn doubts_the_links_of(&self, members: Servers) -> bool {
+        self.setbacks.aborts.iter().any(|abort| match abort.complaint.fault {
+            RunFault::Unreachable | RunFault::Local => true,
+            RunFault::Overdue | RunFault::Disconnected => abort.committee == members,
+            _ => false,
+        })
     }
 }
 

@@ -33,6 +33,8 @@ pub enum Hello {
     },
     /// Offer me your copy of my roots, and yours. A release that keeps no copies hangs up.
     Roots,
+    /// Call my worker at this address, and tell me how that went.
+    Reach(String),
 }
 
 /// What a server can ask of another.

@@ -5,6 +5,7 @@
 //! At the other end the [`multiplexer`] sorts them into each channel's [`inbox`]. `journal/one-send-queue.md` has
 //! the measurements.
 
+mod call_time;
 mod channel;
 mod frame;
 mod heartbeat;
@@ -37,6 +38,7 @@ use gridlock_sharing::ServerId;
 
 use self::pacer::Pacer;
 pub(crate) use self::{
+    call_time::{CallTime, LONGEST_CALL},
     channel::TlsChannel,
     heartbeat::{Heartbeats, Liveness},
     meter::Meter,
@@ -50,8 +52,8 @@ pub use self::{
     tls_stream::Session,
 };
 
-/// A call that takes longer is made afresh, unless the attempt is over by then.
-const ONE_CALL: Duration = Duration::from_secs(5);
+/// A call that takes longer is made afresh with twice the time, unless the attempt is over by then.
+const FIRST_CALL: Duration = Duration::from_secs(5);
 /// Two members have one connection for heartbeats, which the lower number dials.
 const HEARTBEATS: usize = 0;
 /// Each also dials one on which it sends its frames.
@@ -189,11 +191,11 @@ fn dial(
     deadline: Instant,
 ) -> Option<Connection> {
     let mut pause = REDIAL;
+    let mut call_time = CallTime::from(FIRST_CALL);
     loop {
-        let due = deadline.min(clock::now() + ONE_CALL);
         let hello = Hello::Link { attempt: plan.attempt, index };
-        let wire = worker.map_or_else(|| port.dial(peer, due), |address| port.dial_at(peer, address, due));
-        let error = match wire.and_then(|mut wire| wire.send(&hello, due).map(|()| wire)) {
+        let wire = call_time.limit(|due| port.dial_any(peer, worker.map(String::as_str), due.min(deadline)));
+        let error = match wire.and_then(|mut wire| wire.send(&hello, deadline).map(|()| wire)) {
             Ok(wire) => return Some(wire),
             Err(error) => error,
         };

@@ -14,7 +14,7 @@ use gridlock_platform::sync::{Condvar, Mutex};
 use gridlock_protocol::{Charter, Digest, SecretKey};
 use gridlock_sharing::ServerId;
 
-use super::messages::{Hello, Wanted};
+use super::messages::Hello;
 
 /// The most that one measurement of a link takes, and the pieces in which that is sent.
 pub(crate) const LONGEST_PROBE_BYTES: u32 = 48 << 20;
@@ -64,30 +64,29 @@ impl Port {
         self.network.dial_at(peer, address, deadline)
     }
 
-    /// Takes calls while `is_open`, each on a thread of its own, and has `serve` answer those for files.
+    /// Calls the `worker` of `peer`, or else its server.
+    pub fn dial_any(
+        &self,
+        peer: ServerId,
+        worker: Option<&str>,
+        deadline: Instant,
+    ) -> io::Result<Connection> {
+        worker.map_or_else(|| self.dial(peer, deadline), |address| self.dial_at(peer, address, deadline))
+    }
+
+    /// Takes calls while `is_open`, each on a thread of its own. `serve` answers those that only a server can.
     pub fn listen(
         &self,
         is_open: impl Fn() -> bool + Sync,
-        serve: impl Fn(ServerId, Wanted, Connection) -> io::Result<()> + Sync,
-    ) {
-        self.listen_with_roots(is_open, serve, |_, _| Err(ErrorKind::NotFound.into()));
-    }
-
-    /// The same, for a server that keeps roots.
-    pub fn listen_with_roots(
-        &self,
-        is_open: impl Fn() -> bool + Sync,
-        serve: impl Fn(ServerId, Wanted, Connection) -> io::Result<()> + Sync,
-        serve_roots: impl Fn(ServerId, Connection) -> io::Result<()> + Sync,
+        serve: impl Fn(ServerId, Hello, Connection) -> io::Result<()> + Sync,
     ) {
         self.network.listen(&is_open, &|peer, hello, wire| match hello {
-            Hello::Fetch(wanted) => serve(peer, wanted, wire),
-            Hello::Roots => serve_roots(peer, wire),
             Hello::Probe { bytes } => self.answer_probe(peer, bytes, wire),
             Hello::Link { attempt, index } => {
                 self.leave_for_claim(peer, (attempt, index, wire));
                 Ok(())
             }
+            other => serve(peer, other, wire),
         });
     }
 

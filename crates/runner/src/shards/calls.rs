@@ -22,6 +22,8 @@ pub(super) enum Call {
     Roll,
     /// It sends one [`Assignment`], and the worker's number in it.
     Assignment,
+    /// It names other machines, and is told which of them the worker could not call.
+    TestLinks,
 }
 
 /// How a worker is.

@@ -6,7 +6,13 @@ use gridlock_circuit::Fabric;
 use gridlock_platform::{clock, thread};
 use gridlock_rules::run::Complaint;
 
-use super::{assignment::Assignment, follower, placement::Placement, reach, site::Site};
+use super::{
+    assignment::Assignment,
+    follower,
+    placement::Placement,
+    reach::{self, Reach},
+    site::Site,
+};
 use crate::{
     links::{Meter, TlsChannel},
     member::{MemberContext, computing},
@@ -58,20 +64,26 @@ pub(crate) fn with_shards(
 
 /// Leaves out the workers that the other members cannot call, before they cost an attempt.
 fn place(context: &MemberContext<'_>, control: &mut TlsChannel) -> Result<Placement, Complaint> {
-    let MemberContext { cx, active, meter, machines, .. } = context;
+    let MemberContext { cx, active, machines, .. } = context;
     let workers = cx.workers.offer(active.run, *machines);
     let with_all = Placement::agree(control, workers.clone())?;
     if with_all.shards() == 1 {
         return Ok(with_all);
     }
-    let are_reached = reach::are_reached(control, &cx.port, meter, &workers)?;
+    let reaches = reach::judge(context, control, &workers)?;
     let mut reached = Vec::new();
-    for (worker, is_reached) in workers.into_iter().zip(are_reached) {
-        cx.workers.note_reach(&worker, active.run, is_reached);
-        if is_reached {
-            reached.push(worker);
-        } else {
-            tracing::warn!(worker, "the other members cannot call a worker");
+    for (worker, reach) in workers.into_iter().zip(reaches) {
+        cx.workers.note_reach(&worker, active.run, !matches!(reach, Reach::Unreachable));
+        match reach {
+            Reach::Whole => reached.push(worker),
+            Reach::Unreachable => tracing::warn!(worker, "the other members cannot call a worker"),
+            Reach::Partial => {
+                tracing::warn!(
+                    worker,
+                    "going on without a worker, since a link of it is broken: see its log"
+                );
+                cx.workers.note_broken_link(&worker, active.run);
+            }
         }
     }
     Placement::agree(control, reached)

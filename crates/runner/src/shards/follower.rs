@@ -24,6 +24,7 @@ use crate::{
     middleware::Middleware,
     party::{committee_of, complaint_of, tuning_of_a_shard},
     shares,
+    silences::NOISE,
 };
 
 /// Counterparts get their assignments at different moments, and connect through ports that liars may be flooding.
@@ -61,6 +62,8 @@ pub(super) fn run(site: &Arc<Site>, port: &Port, middleware: &dyn Middleware, sh
 }
 
 /// Notices a counterpart's silence, and wakes this shard's threads when the site has halted.
+///
+/// Servers notice a machine that has stopped, and get a head start. So a silence that is left for this lies in the link.
 fn watch(site: &Site, me: ServerId, mut heartbeats: Heartbeats, meter: &Meter) {
     let mut connecting = site.assignment.members.without(me);
     let mut last = clock::now();
@@ -69,10 +72,11 @@ fn watch(site: &Site, me: ServerId, mut heartbeats: Heartbeats, meter: &Meter) {
         let verdict = heartbeats.beat(tick).and_then(|liveness| {
             connecting =
                 connecting.among(liveness.iter().filter(|it| !it.is_heard).map(|it| it.peer).collect());
-            let limit =
-                |peer| site.assignment.timeout * if connecting.contains(peer) { CONNECT_TIMEOUTS } else { 1 };
+            let limit = |peer| {
+                NOISE + site.assignment.timeout * if connecting.contains(peer) { CONNECT_TIMEOUTS } else { 1 }
+            };
             let silent = liveness.iter().find(|it| !it.is_heard && it.silence > limit(it.peer));
-            silent.map_or(Ok(()), |it| Err(RunFault::Silent.by(it.peer)))
+            silent.map_or(Ok(()), |it| Err(RunFault::Unreachable.by(it.peer)))
         });
         verdict.and(meter.verdict()).unwrap_or_else(|complaint| site.halt(meter.halt(complaint), None));
         if let Some(trouble) = site.trouble() {

@@ -1,6 +1,7 @@
 //! An operator that is several machines: its server, and some workers. `docs/shards.md` has the design.
 //!
-//! The server keeps a [`roll`] of its workers. At the start of an attempt the members see which they [`reach`], and
+//! The server keeps a [`roll`] of its workers, and has each other server [`witness`] whether they can be called.
+//! At the start of an attempt the members see which they [`reach`], after a failure also test the [`worker_links`], and
 //! agree on a number of shards. Each chooses a [`placement`] for its own. Every machine then runs a [`site`], with a
 //! [`line`] to each other one.
 //! The [`first`] shard is the server's own thread of the attempt. It gives [`orders`], and each other is a [`follower`].
@@ -15,11 +16,14 @@ mod placement;
 mod reach;
 pub(crate) mod roll;
 mod site;
+mod witness;
 mod worker;
+mod worker_links;
 
 pub(crate) use self::{
     first::with_shards,
     orders::{Leader, Order},
+    witness::Witness,
 };
 pub use self::{
     placement::check_workers,

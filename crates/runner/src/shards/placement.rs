@@ -39,7 +39,7 @@ pub fn check_workers(workers: &[String]) -> Result<(), String> {
     })
 }
 
-fn is_an_address(text: &str) -> bool {
+pub(super) fn is_an_address(text: &str) -> bool {
     let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b".-_:[]".contains(&byte);
     let has_a_port =
         |(host, port): (&str, &str)| !host.is_empty() && port.parse::<u16>().is_ok_and(|port| port > 0);

@@ -11,10 +11,12 @@ use gridlock_platform::network::Event;
 use gridlock_platform::sync::Mutex;
 use gridlock_platform::{clock, thread};
 use gridlock_protocol::{CIRCUIT, Charter, RunId, WorkerHealth, WorkerStatus};
-use gridlock_rules::run::Machines;
+use gridlock_rules::run::{Machines, Servers};
+use gridlock_sharing::ServerId;
 
 use super::calls::{Call, RELEASE, Report};
-use crate::links::{Messages, Port};
+use super::witness::{self, Testimony};
+use crate::links::{CallTime, Messages, Port};
 
 const ASK_EVERY: Duration = Duration::from_millis(500);
 /// Shorter than any attempt's timeout, so a worker whose silence has ended one attempt is not in the next.
@@ -32,11 +34,13 @@ struct Worker {
     address: String,
     /// Its last answer, unless it has failed to answer since.
     report: Mutex<Option<Report>>,
+    /// What each other server last said of it, since it began to answer.
+    testimonies: Mutex<[Option<Testimony>; ServerId::COUNT]>,
     /// The run of each attempt that it has ended lately.
     strikes: Mutex<Vec<RunId>>,
     /// The run in which the other members could not call it, unless they have since.
     missed_in: Mutex<Option<RunId>>,
-    /// The run in which its server has fallen back on fewer machines, and left it out.
+    /// The run in which its server has left it out, to fall back on fewer machines or to avoid a broken link.
     idle_in: Mutex<Option<RunId>>,
 }
 
@@ -49,8 +53,17 @@ impl Roll {
     /// Asks until the runner stops.
     pub fn keep(&self, port: &Port, charter: &Charter, stopping: &AtomicBool) {
         thread::scope(|scope| {
-            self.0.iter().for_each(|worker| drop(scope.spawn(|| worker.keep_asking(port, charter, stopping))))
+            for worker in &self.0 {
+                scope.spawn(|| worker.keep_asking(port, charter, stopping));
+                for peer in Servers::ALL.without(port.me).iter() {
+                    scope.spawn(move || worker.keep_asking_a_witness(port, peer, stopping));
+                }
+            }
         });
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
     }
 
     /// The addresses of those that can have a shard now, if the other members reach them. Each committee tries for itself,
@@ -87,6 +100,12 @@ impl Roll {
         }
     }
 
+    pub fn note_broken_link(&self, address: &str, run: RunId) {
+        for worker in self.0.iter().filter(|worker| worker.address == address) {
+            *worker.idle_in.lock() = Some(run);
+        }
+    }
+
     /// In the order of the settings. `run` is the one in progress.
     pub fn statuses(&self, run: Option<RunId>) -> Vec<WorkerStatus> {
         self.0.iter().map(|worker| worker.status(run)).collect()
@@ -106,6 +125,7 @@ impl Worker {
             Some(_) if strikes >= MOST_STRIKES => WorkerHealth::SittingOut,
             Some(_) if run.is_some() && *self.missed_in.lock() == run => WorkerHealth::Unreachable,
             Some(_) if run.is_some() && *self.idle_in.lock() == run => WorkerHealth::SittingOut,
+            Some(_) if !witness::vouch_for(&*self.testimonies.lock()) => WorkerHealth::Unreachable,
             Some(_) => WorkerHealth::Ready,
         };
         WorkerStatus { health, peak_rss_bytes: report.as_ref().map_or(0, |report| report.peak_rss_bytes) }
@@ -113,8 +133,9 @@ impl Worker {
 
     fn keep_asking(&self, port: &Port, charter: &Charter, stopping: &AtomicBool) {
         let mut is_first = true;
+        let mut call_time = CallTime::from(TIME_TO_ANSWER);
         while !stopping.load(Relaxed) {
-            let Err(error) = self.ask(port, charter, stopping);
+            let Err(error) = self.ask(port, charter, &mut call_time, stopping);
             if (self.report.lock().take().is_some() || is_first) && !stopping.load(Relaxed) {
                 tracing::warn!(worker = self.address, %error, "a worker does not answer");
             }
@@ -123,14 +144,42 @@ impl Worker {
         }
     }
 
-    fn ask(&self, port: &Port, charter: &Charter, stopping: &AtomicBool) -> io::Result<Infallible> {
+    fn keep_asking_a_witness(&self, port: &Port, peer: ServerId, stopping: &AtomicBool) {
+        let mut call_time = CallTime::from(TIME_TO_ANSWER);
+        let mut heard_at = clock::now();
+        while !stopping.load(Relaxed) {
+            let last = self.testimonies.lock()[peer.index()];
+            let is_due = last.is_none() || clock::since(heard_at) > witness::ASK_AGAIN_AFTER;
+            let does_answer = self.report.lock().is_some();
+            if is_due
+                && does_answer
+                && let Some(testimony) = witness::ask(port, peer, &self.address, &mut call_time)
+            {
+                if testimony == Testimony::Missed && last != Some(testimony) {
+                    tracing::warn!(worker = self.address, %peer, "another server says that it cannot call a worker");
+                }
+                self.testimonies.lock()[peer.index()] = Some(testimony);
+                heard_at = clock::now();
+            }
+            thread::sleep(ASK_EVERY);
+        }
+    }
+
+    fn ask(
+        &self,
+        port: &Port,
+        charter: &Charter,
+        call_time: &mut CallTime,
+        stopping: &AtomicBool,
+    ) -> io::Result<Infallible> {
         let due = || -> Instant { clock::now() + TIME_TO_ANSWER };
-        let mut wire = Call::Roll.make(port, &self.address, due())?;
+        let mut wire = call_time.limit(|deadline| Call::Roll.make(port, &self.address, deadline))?;
         while !stopping.load(Relaxed) {
             wire.send(&charter.terms().operators, due())?;
             let report = wire.recv(due())?;
             if self.report.lock().replace(report).is_none() {
                 tracing::info!(worker = self.address, "a worker answers");
+                *self.testimonies.lock() = Default::default();
             }
             // A hang-up ends this wait, so the next attempt goes without a worker that has just been killed.
             wire.stream.wait(Event::Readable, ASK_EVERY)?;
@@ -150,6 +199,7 @@ mod tests {
         let report =
             Report { release: RELEASE.into(), circuit: CIRCUIT, servers_reached: 6, peak_rss_bytes: 0 };
         *roll.0[0].report.lock() = Some(report);
+        roll.0[0].testimonies.lock().fill(Some(Testimony::Reached));
         roll.note_reach(ADDRESS, RunId::FIRST, false);
         roll
     }
@@ -169,7 +219,7 @@ mod tests {
         assert_eq!(roll.offer(run, Machines::All), [ADDRESS]);
     }
 
-    /// Nobody calls it between runs, so the mark of a short fault would stay.
+    /// No committee calls it between runs, so the mark of a short fault would stay.
     #[test]
     fn it_counts_as_unreachable_only_in_that_run() {
         let health = |run| with_a_missed_worker().statuses(run)[0].health;

@@ -22,9 +22,10 @@ use super::{
     follower,
     line::BEAT,
     site::Site,
+    worker_links,
 };
 use crate::{
-    links::{Hello, Messages, Port, TlsNetwork},
+    links::{CallTime, Hello, Messages, Port, TlsNetwork},
     middleware::Middleware,
 };
 
@@ -32,7 +33,7 @@ use crate::{
 const PATIENCE: Duration = Duration::from_secs(20);
 /// Far more than the list of a million firms takes.
 const MOST_ASSIGNMENT_BYTES: usize = 1 << 30;
-/// How often a worker calls each other server, to see whether it is cut off, and how long that may take.
+/// How often a worker calls each other server, to see whether it is cut off, and how long that may take at first.
 const CALL_EVERY: Duration = Duration::from_secs(1);
 const TIME_TO_CALL: Duration = Duration::from_secs(2);
 
@@ -84,6 +85,7 @@ pub fn serve_as_worker_on(
         }
         scope.spawn(|| worker.answer(Call::Roll, Worker::report));
         scope.spawn(|| worker.answer(Call::Assignment, Worker::work));
+        scope.spawn(|| worker.answer(Call::TestLinks, Worker::test_links));
         worker.port.listen(|| worker.is_open(), |_, _, _| Err(ErrorKind::NotFound.into()));
         Ok(worker.next_operators.get_or_init(|| worker.charter.terms().operators.clone()).clone())
     })
@@ -161,14 +163,15 @@ impl Worker {
         Ok(())
     }
 
+    fn test_links(&self, wire: Connection) -> io::Result<()> {
+        worker_links::answer(&self.port, wire, clock::now() + PATIENCE)
+    }
+
     fn keep_calling(&self, peer: ServerId) {
+        let mut call_time = CallTime::from(TIME_TO_CALL);
         while self.is_open() {
-            let began = clock::now();
-            let deadline = began + TIME_TO_CALL;
-            let call = self
-                .port
-                .dial(peer, deadline)
-                .and_then(|mut wire| wire.send(&Hello::Probe { bytes: 0 }, deadline));
+            let call =
+                call_time.limit(|due| self.port.dial(peer, due)?.send(&Hello::Probe { bytes: 0 }, due));
             self.is_unreachable[peer.index()].store(call.is_err(), Relaxed);
             // A server that has just started should soon count.
             thread::sleep(if call.is_ok() { CALL_EVERY } else { 4 * BEAT });

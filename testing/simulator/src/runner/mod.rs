@@ -21,6 +21,7 @@ use gridlock_clearing::{Error, Job, Mode, Outline};
 use gridlock_platform::{clock, thread};
 use gridlock_protocol::{
     AuditShare, BookId, Charter, Digest, Escrow, Refusal, RunId, RunStatus, ServerId, StatementBundle,
+    WorkerStatus,
 };
 use gridlock_rules::run::{Roster, RunEntry, RunState, Vote};
 use gridlock_runner::{Circuit, Config, HeldBook, Host, Middleware, Runner, Start};
@@ -247,6 +248,10 @@ impl Runs for Process {
 
     fn status(&self) -> Option<RunStatus> {
         self.runner()?.status()
+    }
+
+    fn workers(&self) -> Vec<WorkerStatus> {
+        self.runner().map_or(Vec::new(), |runner| runner.workers())
     }
 
     fn has_caught_up(&self) -> bool {

@@ -20,6 +20,7 @@ use crate::world::World;
 
 /// What a lost packet costs.
 const RETRANSMISSION: Duration = Duration::from_millis(200);
+const PACKET_BYTES: usize = 1500;
 const GREETING_TIME: Duration = Duration::from_secs(20);
 
 /// One incarnation of a server or a worker, as the network knows it.
@@ -73,7 +74,7 @@ fn delay(world: &World, from: ServerId, to: ServerId) -> Duration {
     let faults = world.network_faults.lock();
     let is_slow = faults.slow.contains(&from) || faults.slow.contains(&to);
     let usual = if world.run_ports_are_far_apart { 10..40 } else { 1..4 };
-    let far_ms = faults.far_ms.get(&from).max(faults.far_ms.get(&to));
+    let far_ms = faults.far_ms.get(&from).max(faults.far_ms.get(&to)).filter(|_| from != to);
     os::millis(if is_slow { 300..2500 } else { usual })
         + Duration::from_millis(far_ms.copied().unwrap_or(0))
         + RETRANSMISSION * (os::below(100) < faults.loss_percent).into()
@@ -196,8 +197,11 @@ impl Network<ServerId, Hello> for Port {
 }
 
 impl Pipe {
-    fn push(&self, delay: Duration, message: Option<Vec<u8>>) {
-        self.messages.lock().push_back((clock::now() + delay, message));
+    /// The message takes `time_to_send` once those before it have left.
+    fn push(&self, delay: Duration, time_to_send: Duration, message: Option<Vec<u8>>) {
+        let mut messages = self.messages.lock();
+        let behind = messages.back().filter(|_| !time_to_send.is_zero()).map_or(clock::now(), |&(at, _)| at);
+        messages.push_back((behind.max(clock::now() + delay) + time_to_send, message));
         self.changed.notify_all();
     }
 }
@@ -218,7 +222,7 @@ impl Socket {
 
 impl Drop for Socket {
     fn drop(&mut self) {
-        self.outgoing.push(self.delay() + self.owner.power.silence(), None);
+        self.outgoing.push(self.delay() + self.owner.power.silence(), Duration::ZERO, None);
     }
 }
 
@@ -233,7 +237,14 @@ impl Stream for End {
         } else if let Some(Wanted::Seeds(_)) = wanted {
             owner.world.checker.saw_seeds_of_a_run(socket.peer.operator, &message);
         }
-        socket.outgoing.push(delay, Some(message));
+        if message.len() > PACKET_BYTES && owner.world.workers.loses_large_packets(owner.place, socket.peer) {
+            delay += Duration::from_hours(24);
+        }
+        let rate = owner.world.network_faults.lock().run_bytes_a_second;
+        let rate = rate.filter(|_| socket.peer.operator != owner.place.operator);
+        let time_to_send =
+            rate.map_or(Duration::ZERO, |rate| Duration::from_secs(message.len() as u64) / rate);
+        socket.outgoing.push(delay, time_to_send, Some(message));
         Ok(())
     }
 

@@ -36,6 +36,10 @@ pub enum Defect {
     CutFromItsSiblings,
     /// From the other operators' workers, although it and every server reach each other.
     CutFromItsCounterparts,
+    /// From the workers of this one operator.
+    CutFromWorkersOf(ServerId),
+    /// Its calls to the other operators' workers succeed, and then the first long message holds up each stream.
+    LosesLargePackets,
 }
 
 #[derive(Default)]
@@ -138,13 +142,18 @@ impl Workers {
     /// Whether a defect of the first keeps the two apart.
     pub(super) fn is_cut(&self, from: Place, to: Place) -> bool {
         match self.defect(from) {
-            None | Some(Defect::Off | Defect::Paused) => false,
+            None | Some(Defect::Off | Defect::Paused | Defect::LosesLargePackets) => false,
             Some(Defect::CutOff) => true,
             Some(Defect::CutFromOtherOperators) => to.operator != from.operator,
             Some(Defect::CutFromItsServer) => to == Place::of_server(from.operator),
             Some(Defect::CutFromItsSiblings) => to.operator == from.operator && to.machine > 0,
             Some(Defect::CutFromItsCounterparts) => to.operator != from.operator && to.machine > 0,
+            Some(Defect::CutFromWorkersOf(operator)) => to.operator == operator && to.machine > 0,
         }
+    }
+
+    pub(super) fn loses_large_packets(&self, from: Place, to: Place) -> bool {
+        self.defect(from) == Some(Defect::LosesLargePackets) && to.operator != from.operator && to.machine > 0
     }
 
     pub(super) fn endpoint(&self, place: Place) -> Option<Arc<Endpoint>> {

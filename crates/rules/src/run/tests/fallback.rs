@@ -101,12 +101,38 @@ fn two_liars_gain_no_pause_and_take_no_machine_from_the_honest_five() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: restarts idle healthy workers")]
-fn a_member_that_restarts_twice_costs_no_machine() {
-    let mut it = Follower::new();
-    for _ in 0..2 {
-        it.select(five());
-        it.log.cast(servers(&[1]), Vote::Complain(RunFault::Restarted.by(ServerId::ALL[0])));
+fn a_member_that_restarts_or_fails_seven_times_costs_no_machine_but_no_fault_is_believed_for_ever() {
+    for fault in [RunFault::Restarted, RunFault::Disconnected, RunFault::Silent, RunFault::Local] {
+        let mut it = Follower::new();
+        let machines = Vec::from_iter((0..13).map(|_| {
+            let (.., machines) = it.select(five());
+            it.log.cast(servers(&[1]), Vote::Complain(fault.by(ServerId::ALL[0])));
+            machines
+        }));
+        assert_eq!((&machines[..8], machines[12]), (&[Machines::All; 8][..], Machines::One));
     }
-    assert_eq!(it.select(five()).2, Machines::All, "known bug: restarts idle healthy workers");
+}
+
+#[test]
+fn liars_who_make_honest_members_blame_each_other_take_no_machine_from_the_honest_five() {
+    let mut it = Follower::new();
+    for _ in 0..10 {
+        let (_, committee, _) = it.select(servers(&[1, 2, 3, 6, 7]));
+        assert_ne!(committee, five());
+        it.log.cast(servers(&[1]), Vote::Complain(RunFault::Unreachable.by(ServerId::ALL[1])));
+    }
+    assert_eq!(it.select(five()).2, Machines::All);
+}
+
+#[test]
+#[should_panic(expected = "known bug: a passing fault idles workers for the rest of the run")]
+fn workers_are_tried_again_after_a_long_time_without_a_fault() {
+    let mut it = Follower::new();
+    (0..3).for_each(|_| _ = it.fail(five()));
+    for _ in 0..500 {
+        it.select(five());
+        it.log.interval(2, 2);
+    }
+    let (.., machines) = it.select(five());
+    assert_eq!(machines, Machines::All, "known bug: a passing fault idles workers for the rest of the run");
 }

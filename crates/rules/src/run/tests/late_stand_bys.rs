@@ -59,6 +59,22 @@ fn nor_from_stand_bys_that_fetch_it_for_minutes() {
 }
 
 #[test]
+fn a_server_that_takes_no_calls_is_not_waited_for_as_a_stand_by() {
+    let (mut log, five) = (Log::new(), servers(&[1, 2, 3, 4, 5]));
+    let [restarted, witness, .., dead, _] = ServerId::ALL;
+    log.selection(five);
+    log.complain(witness, Some(restarted));
+    log.selection(servers(&[2, 3, 4, 5, 6]));
+    log.cast(Servers::of([restarted]), Vote::Present);
+    log.complain(witness, Some(dead));
+    for lasted in [Duration::ZERO, GRACE] {
+        let wait = Wait { gone: five.others(), ..lasted.into() };
+        five.iter().for_each(|me| log.answer_selection(me, 0, wait));
+    }
+    assert_eq!(log.committee(), Some(five));
+}
+
+#[test]
 #[should_panic(expected = "known bug: far committees are tried before the near five")]
 fn the_near_five_sit_again_once_a_crashed_one_is_back_and_a_far_committee_is_late() {
     let (mut log, near) = (Log::new(), servers(&[1, 2, 3, 4, 5]));
