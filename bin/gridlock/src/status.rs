@@ -43,6 +43,7 @@ pub fn run(Args { charter }: Args, json: bool) -> anyhow::Result<()> {
     let forecasts = Vec::from_iter(forecasts);
     let forecast = agreed_forecast(&forecasts);
     summary.extend(forecast.iter().flat_map(|&forecast| describe_forecast(forecast, &forecasts)));
+    summary.extend(describe_obstacles(&answers));
     summary.extend(describe_workers(&workers));
 
     if json {
@@ -108,6 +109,18 @@ fn describe_workers(workers: &[Vec<WorkerStatus>]) -> Vec<String> {
     let all = workers.iter().flatten().count();
     let summary = (all > 0).then(|| format!("{} of {all} workers are ready.", all - lines.len()));
     summary.into_iter().chain(lines).collect()
+}
+
+/// In each server's own words.
+fn describe_obstacles(answers: &[Answer]) -> impl Iterator<Item = String> {
+    answers.iter().filter_map(|(server, answer)| {
+        let view = answer.as_ref().ok()?.run.as_ref()?;
+        Some(format!(
+            "Server {server} says that it is not ready for run {}: {}.",
+            view.run,
+            view.phase_and_obstacle().1?
+        ))
+    })
 }
 
 pub fn health(status: &Status) -> String {
@@ -215,9 +228,9 @@ fn agree(one: &Status, other: &Status) -> bool {
 /// The phase that three servers name. Of two such, it is the later.
 fn agreed_phase(run: RunId, by_progress: &[&Status]) -> String {
     let views = by_progress.iter().filter_map(|it| it.run.as_ref()).filter(|view| view.run == run);
-    let phases = Vec::from_iter(views.map(|view| &view.phase));
-    let is_agreed = |phase: &&&String| phases.iter().filter(|other| other == phase).count() >= WITNESSES;
-    phases.iter().rfind(is_agreed).map_or("between two phases".into(), |&phase| phase.clone())
+    let phases = Vec::from_iter(views.map(|view| view.phase_and_obstacle().0));
+    let is_agreed = |phase: &&&str| phases.iter().filter(|other| other == phase).count() >= WITNESSES;
+    phases.iter().rfind(is_agreed).map_or("between two phases".into(), |&phase| phase.into())
 }
 
 /// The median, since a server that lost its disk during the run saw only the end of it.
@@ -345,6 +358,18 @@ mod tests {
             assert_eq!(summarise(7, statuses).last().unwrap(), "  the truth");
         }
         assert!(!summarise(3, vec![&truth, &lie, &lie]).concat().contains("a lie"));
+    }
+
+    #[test]
+    fn servers_that_are_not_ready_say_why_and_still_agree_on_the_phase() {
+        let statuses = ServerId::ALL.map(|server| {
+            let mut run = RunStatus { phase: "waiting".into(), ..RunStatus::new(RunId::FIRST) };
+            run.add_obstacle(&format!("reason ({server})"));
+            Status { run: Some(run), ..Status::default() }
+        });
+        assert!(summarise(7, statuses.iter().collect()).concat().contains("done: waiting."));
+        let lines = Vec::from_iter(describe_obstacles(&[(ServerId::ALL[0], Ok(statuses[0].clone()))]));
+        assert_eq!(lines, ["Server 1 says that it is not ready for run 1: reason (1)."]);
     }
 
     #[test]

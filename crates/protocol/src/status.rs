@@ -189,6 +189,19 @@ pub struct RunStatus {
 }
 
 impl RunStatus {
+    const BEFORE_THE_OBSTACLE: &str = " (this server is not ready: ";
+
+    /// Adds to the phase what keeps this server from taking part.
+    pub fn add_obstacle(&mut self, obstacle: &str) {
+        self.phase += &format!("{}{obstacle})", Self::BEFORE_THE_OBSTACLE);
+    }
+
+    /// The phase as all servers see it, and what keeps this one from taking part.
+    pub fn phase_and_obstacle(&self) -> (&str, Option<&str>) {
+        let parts = self.phase.split_once(Self::BEFORE_THE_OBSTACLE);
+        parts.map_or((&self.phase, None), |(phase, obstacle)| (phase, obstacle.strip_suffix(')')))
+    }
+
     /// A run of which nothing else is known yet.
     pub fn new(run: RunId) -> Self {
         Self {

@@ -12,6 +12,7 @@ use rustix::time::{ClockId, clock_gettime};
 use crate::{
     circuit::{Circuit, Start},
     links::{Session, Wanted},
+    memory::MEMORY_LIMIT_BYTES,
 };
 
 /// Answers an authenticated peer's request for a file.
@@ -47,6 +48,11 @@ pub trait Middleware: Send + Sync {
     /// How long the average processor of this virtual machine has waited for a real one. Only Linux tells.
     fn stolen_time(&self) -> Duration {
         stolen_time(&std::fs::read_to_string("/proc/stat").unwrap_or_default()).unwrap_or_default()
+    }
+
+    /// The most memory that this process may use.
+    fn memory_limit_bytes(&self) -> Option<u64> {
+        *MEMORY_LIMIT_BYTES
     }
 
     /// Answers a request for a file.

@@ -136,7 +136,7 @@ fn describe(active: &ActiveRun, local: Option<&Local>, status: &mut RunStatus) {
     // A member is done a moment before the run is, and 1 would say that firms can fetch.
     status.progress = status.progress.min(0.999);
     if let Some(obstacle) = local.and_then(|local| local.obstacle.as_ref()) {
-        status.phase += &format!(" (this server is not ready: {obstacle})");
+        status.add_obstacle(obstacle);
     }
     list(&active.setbacks, status);
 }

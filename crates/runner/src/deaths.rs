@@ -1,0 +1,114 @@
+//! Keeps a run that does not fit in memory from killing this server again and again.
+//!
+//! The kernel gives no warning, and the forecast is too generous to refuse a run on its word. So a server notes on its disk
+//! where it takes a run up. If it keeps starting at that same checkpoint, it stays out for a growing time, and says why.
+
+use std::{
+    fs, io,
+    path::PathBuf,
+    time::{Duration, Instant},
+};
+
+use gridlock_platform::clock;
+use gridlock_protocol::{RunId, decode, encode};
+use serde::{Deserialize, Serialize};
+
+use crate::memory::MemoryNeed;
+
+const FIRST_PAUSE: Duration = Duration::from_mins(1);
+const PAUSE_GROWTH: u32 = 4;
+const LONGEST_PAUSE: Duration = Duration::from_hours(4);
+/// So many may have other causes.
+const FREE_DEATHS: u32 = 2;
+/// If the forecast is beyond the limit, each counts as so many.
+const WEIGHT_WHEN_SHORT: u32 = 2;
+
+/// A run, and the checkpoint that it lacks.
+type Point = (RunId, u32);
+
+/// What earlier processes have left.
+pub(crate) struct Deaths {
+    path: PathBuf,
+    earlier: Option<Note>,
+    started_at: Instant,
+    written: Option<Note>,
+}
+
+/// It only spares deaths, so it is not synced, and may be lost.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+struct Note {
+    point: Point,
+    /// How many processes have taken the run up there.
+    tries: u32,
+    /// Whoever restarts a server in its pause wants it to try at once.
+    is_pausing: bool,
+}
+
+impl Deaths {
+    pub fn read(path: PathBuf) -> Self {
+        let earlier = fs::read(&path).ok().and_then(|bytes| decode(&bytes).ok());
+        Self { path, earlier, started_at: clock::now(), written: None }
+    }
+
+    /// Notes that this server takes a run up at `point`, or says why it will not yet.
+    pub fn admit(&mut self, point: Point, need: MemoryNeed) -> io::Result<()> {
+        if !need.may_not_fit() {
+            return Ok(());
+        }
+        let earlier = self.earlier.filter(|note| note.point == point);
+        let deaths = earlier.map_or(0, |note| note.tries);
+        let pause = pause_after(deaths.saturating_mul(if need.is_beyond_the_limit() {
+            WEIGHT_WHEN_SHORT
+        } else {
+            1
+        }));
+        let is_pausing =
+            clock::since(self.started_at) < pause && earlier.is_some_and(|note| !note.is_pausing);
+        let note = Note { point, tries: deaths.saturating_add((!is_pausing).into()), is_pausing };
+        if self.written.replace(note) != Some(note) {
+            fs::write(&self.path, encode(&note)).ok();
+        }
+        if !is_pausing {
+            return Ok(());
+        }
+        let how_likely = if need.is_beyond_the_limit() { "probably" } else { "perhaps" };
+        Err(io::Error::other(format!(
+            "it has died {deaths} times at this point of the run, {how_likely} for lack of memory. {need}. \
+             It stays out for {} min, or until it is restarted",
+            pause.as_secs() / 60
+        )))
+    }
+}
+
+fn pause_after(deaths: u32) -> Duration {
+    let Some(further) = deaths.checked_sub(FREE_DEATHS + 1) else { return Duration::ZERO };
+    FIRST_PAUSE.saturating_mul(PAUSE_GROWTH.saturating_pow(further)).min(LONGEST_PAUSE)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LARGE: MemoryNeed = MemoryNeed { bytes: 8 << 30, limit_bytes: Some(16 << 30) };
+
+    /// Whether each of a row of processes, which start at these checkpoints, takes part at once.
+    fn admitted<const N: usize>(need: MemoryNeed, checkpoints: [u32; N]) -> [bool; N] {
+        let dir = tempfile::tempdir().unwrap();
+        checkpoints.map(|checkpoint| {
+            let mut deaths = Deaths::read(dir.path().join("note"));
+            (0..5).all(|_| deaths.admit((RunId::FIRST, checkpoint), need).is_ok())
+        })
+    }
+
+    #[test]
+    fn a_server_stays_out_after_three_deaths_or_two_that_were_forecast_until_it_is_restarted() {
+        assert_eq!(admitted(LARGE, [1; 6]), [true, true, true, false, true, false]);
+        assert_eq!(admitted(MemoryNeed { limit_bytes: Some(4 << 30), ..LARGE }, [1; 3]), [true, true, false]);
+    }
+
+    #[test]
+    fn deaths_count_neither_in_a_small_run_nor_in_one_that_gets_on() {
+        assert_eq!(admitted(MemoryNeed::of(1000, 1, Some(16 << 30)), [1; 9]), [true; 9]);
+        assert_eq!(admitted(LARGE, [1, 1, 1, 2, 2, 2, 3]), [true; 7]);
+    }
+}

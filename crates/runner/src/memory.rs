@@ -1,0 +1,72 @@
+//! How much memory a run needs, and how much this server has.
+
+use std::{fmt, fs, sync::LazyLock};
+
+use rustix::process::{Resource, getrlimit};
+
+/// A member's peak memory, by counted slots, which allow for accounts and missed runs. The buffers of its lanes grow with the job until it has all of them.
+const BYTES_OF_AN_IDLE_SERVER: u64 = 450 << 20;
+const BYTES_A_SLOT: u64 = 370;
+const LANE_BYTES_A_SLOT: u64 = 1300;
+const MOST_LANE_BYTES: u64 = 2700 << 20;
+/// So much of a slot's bytes stays with the server, however many workers it has: it deals the input out.
+const UNDIVIDED_BYTES_A_SLOT: u64 = 120;
+/// A run that adds less is not what a server dies of, unless its limit is known to be too low.
+const BYTES_OF_A_TRIFLE: u64 = 64 << 20;
+
+/// Reading it takes many system calls, and anybody may ask for the status.
+pub(crate) static MEMORY_LIMIT_BYTES: LazyLock<Option<u64>> = LazyLock::new(memory_limit_bytes);
+
+/// What a run needs of a server's memory by the forecast, and what that has.
+#[derive(Clone, Copy)]
+pub(crate) struct MemoryNeed {
+    pub bytes: u64,
+    pub limit_bytes: Option<u64>,
+}
+
+impl MemoryNeed {
+    pub fn of(slots: u64, machines: u64, limit_bytes: Option<u64>) -> Self {
+        Self { bytes: memory_bytes(slots, machines), limit_bytes }
+    }
+
+    pub fn is_beyond_the_limit(self) -> bool {
+        self.limit_bytes.is_some_and(|limit| self.bytes > limit)
+    }
+
+    /// Other processes may have taken some of the limit.
+    pub fn may_not_fit(self) -> bool {
+        self.is_beyond_the_limit() || self.bytes > BYTES_OF_AN_IDLE_SERVER + BYTES_OF_A_TRIFLE
+    }
+}
+
+impl fmt::Display for MemoryNeed {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "The run needs up to {} MiB", self.bytes >> 20)?;
+        self.limit_bytes.map_or(Ok(()), |limit| write!(f, ", and its limit is {} MiB", limit >> 20))
+    }
+}
+
+/// That of the server, which needs more than any of its workers. With those it has half the lanes at most.
+pub(crate) fn memory_bytes(slots: u64, machines: u64) -> u64 {
+    let a_slot = UNDIVIDED_BYTES_A_SLOT + (BYTES_A_SLOT - UNDIVIDED_BYTES_A_SLOT) / machines;
+    let of_lanes = (MOST_LANE_BYTES / machines.min(2)).min(LANE_BYTES_A_SLOT * slots / machines);
+    BYTES_OF_AN_IDLE_SERVER + a_slot * slots + of_lanes
+}
+
+/// What a stand-by keeps mapped: most of what the solver needs. A gigabyte is touched soon enough.
+pub(crate) fn bytes_of_a_stand_by(slots: u64, machines: u64) -> u64 {
+    let of_a_member = memory_bytes(slots, machines).min(MEMORY_LIMIT_BYTES.unwrap_or(0));
+    (of_a_member / 3 * 2).saturating_sub(1 << 30)
+}
+
+/// The machine's memory, or the least that `ulimit` or a control group above this process allows. Only Linux tells.
+fn memory_limit_bytes() -> Option<u64> {
+    let read = |path: &str| fs::read_to_string(path).unwrap_or_default();
+    let (machine, groups) = (read("/proc/meminfo"), read("/proc/self/cgroup"));
+    let kibibytes = machine.strip_prefix("MemTotal:")?.split_whitespace().next()?.parse::<u64>().ok()?;
+    let group = std::path::Path::new(groups.lines().find_map(|line| line.strip_prefix("0::")).unwrap_or("/"));
+    let limits =
+        group.ancestors().map(|group| read(&format!("/sys/fs/cgroup{}/memory.max", group.display())));
+    let of_the_process = [Resource::As, Resource::Data].into_iter().filter_map(|it| getrlimit(it).current);
+    limits.filter_map(|limit| limit.trim().parse().ok()).chain(of_the_process).chain([kibibytes << 10]).min()
+}
