@@ -55,7 +55,7 @@ pub(crate) fn serve(
     };
     // The allowance may shrink while we wait.
     let has_time_to_connect = |(now, attempt): (ActiveRun, Attempt)| {
-        clock::since(context.selected_at) < time_to_connect(now.allowance(&attempt))
+        clock::since(context.selected_at) < time_to_connect(cx.allowance(&now, &attempt))
     };
     let plan = Plan {
         // A member with another circuit is then unreachable. It would otherwise fail a check, and pass for a liar.
@@ -63,7 +63,7 @@ pub(crate) fn serve(
         members: attempt.members(),
         channels: party::tuning(&books.roster.job).channels(),
         least_rate: cx.least_rate(),
-        timeout: time_to_connect(active.allowance(attempt)),
+        timeout: time_to_connect(cx.allowance(active, attempt)),
         is_wanted: &|| computing(cx, active).is_some_and(has_time_to_connect),
     };
     let Links { heartbeats, control, lanes, connections: _open } =
@@ -125,7 +125,7 @@ impl MemberContext<'_> {
             let used_before = std::mem::replace(&mut used, used_of_each());
             self.meter.count_processors(tick, used.saturating_sub(used_before));
             let liveness = heartbeats.beat(tick)?;
-            let terms = Terms { allowance: now.allowance(&attempt), saved: self.saved(&now) };
+            let terms = Terms { allowance: self.cx.allowance(&now, &attempt), saved: self.saved(&now) };
             let links = self.cx.links_among(attempt.present);
             let time_for = |work| self.timetable.time_for_part(work, self.progress_ppm(), links);
             let verdict = self.watchdog.lock().tick(tick, terms, &liveness, &self.meter, time_for);

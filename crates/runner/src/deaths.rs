@@ -87,7 +87,85 @@ fn pause_after(deaths: u32) -> Duration {
 
 #[cfg(test)]
 mod tests {
+    use std::{
+        net::TcpListener,
+        sync::{Arc, OnceLock},
+    };
+
+    use gridlock_book::FirmTag;
+    use gridlock_clearing::{Job, Mode};
+    use gridlock_protocol::BookId;
+    use gridlock_rules::run::{Roster, RunEntry, RunState, Vote};
+    use gridlock_sharing::ServerId;
+
     use super::*;
+    use crate::{Config, HeldBook, Host, Middleware, Runner, host::POLL, testing};
+
+    /// A server with too little memory, whose log waits for a committee.
+    #[derive(Default)]
+    struct Small {
+        is_ready: OnceLock<()>,
+    }
+
+    impl Middleware for Small {
+        fn memory_limit_bytes(&self) -> Option<u64> {
+            Some(300 << 20)
+        }
+    }
+
+    impl Host for Small {
+        fn state(&self) -> Option<Arc<RunState>> {
+            let mut state = RunState::default();
+            state.begin(RunId::FIRST);
+            Some(state.into())
+        }
+
+        fn submit(&self, entry: RunEntry) {
+            if let Vote::Ready { .. } = entry.vote {
+                self.is_ready.get_or_init(|| ());
+            }
+        }
+
+        fn roster(&self, _: RunId) -> io::Result<Roster> {
+            let (firms, audited, coins, matching) = Default::default();
+            let job = Job { firms, mode: Mode::Fixed, audited, coins, matching };
+            let (sources, archived, cutoff, to_refresh, reads_the_last_refresh) = Default::default();
+            Ok(Roster { job, sources, archived, cutoff, to_refresh, reads_the_last_refresh })
+        }
+
+        fn book(&self, _: FirmTag, _: BookId) -> io::Result<HeldBook> {
+            Err(io::ErrorKind::NotFound.into())
+        }
+    }
+
+    #[test]
+    fn a_runner_that_a_run_keeps_killing_says_so_and_does_not_report_ready() {
+        let dir = tempfile::tempdir().unwrap();
+        let obstacles = [(); 3].map(|()| {
+            let config = Config {
+                charter: testing::charter(ServerId::ALL.map(|_| "localhost:1".into())),
+                key: testing::key(ServerId::ALL[0]),
+                listener: TcpListener::bind("127.0.0.1:0").unwrap(),
+                dir: dir.path().into(),
+                interval: None,
+                workers: Vec::new(),
+                private_networks: Default::default(),
+            };
+            let small = Arc::<Small>::default();
+            let runner = Runner::start_with(config, small.clone(), small.clone()).unwrap();
+            while small.is_ready.get().is_none() {
+                if let Some(obstacle) = runner.status().unwrap().phase_and_obstacle().1 {
+                    return obstacle.to_owned();
+                }
+                std::thread::sleep(POLL);
+            }
+            String::new()
+        });
+        assert_eq!(obstacles[..2], ["", ""]);
+        assert!(
+            obstacles[2].contains("lack of memory. The run needs up to 450 MiB, and its limit is 300 MiB")
+        );
+    }
 
     const LARGE: MemoryNeed = MemoryNeed { bytes: 8 << 30, limit_bytes: Some(16 << 30) };
 

@@ -41,6 +41,8 @@ const SHORTEST_PROBE_BYTES: usize = 16 * PROBE_PIECE_BYTES;
 /// have changed, when the open run has grown enough to allow four times the bytes, or else this rarely.
 const ROUND_TRIPS_EVERY: Duration = Duration::from_secs(30);
 const ROUND_TRIPS_KEPT: Duration = Duration::from_secs(300);
+/// In a run, the usual round trip must have doubled, and grown by this much besides. Less may be the run's own doing.
+const LEAST_DETOUR: Duration = Duration::from_millis(10);
 const GROWTH: usize = 4;
 const RATES_EVERY: Duration = Duration::from_secs(3600);
 /// Arriving books share the link, so a rate that was measured beside them is measured again after this long without one.
@@ -56,6 +58,8 @@ struct Probe<'a> {
     call_time: Duration,
     /// The attempt for which servers were last measured, and which.
     newcomers: Option<(Digest, Servers)>,
+    /// The attempt in which it last looked for a detour.
+    looked_in: Option<Digest>,
     /// When rates were last measured, and with how many bytes.
     rates: Option<(Instant, usize)>,
     is_rate_due: bool,
@@ -95,7 +99,10 @@ pub(crate) fn run(cx: &Context) {
             Some(active) if probed != Some(active.run) => {
                 probed = probe.at_the_start(active).map(|()| active.run)
             }
-            Some(active) => probe.measure_newcomers(active),
+            Some(active) => {
+                probe.measure_newcomers(active);
+                probe.look_for_a_detour(active);
+            }
             None => probe.between_runs(),
         }
     }
@@ -112,6 +119,7 @@ impl<'a> Probe<'a> {
             round_trips: RecentRoundTrips::default(),
             call_time: CALL_TIME,
             newcomers: None,
+            looked_in: None,
             rates: None,
             is_rate_due: false,
             allowance,
@@ -152,6 +160,22 @@ impl<'a> Probe<'a> {
         }
     }
 
+    /// Once every committee on hand has failed, the sound one too, the routes may have changed since the run began.
+    fn look_for_a_detour(&mut self, active: &ActiveRun) {
+        let RunStage::Computing(attempt) = &active.stage else { return };
+        if active.has_untried_among(attempt.present) || self.looked_in.replace(attempt.id) == Some(attempt.id)
+        {
+            return;
+        }
+        let distances = Distances::of(round_trips(self.cx, attempt.present, self.call_time));
+        let before = *self.cx.round_trip.lock();
+        match distances.usual() {
+            Some(usual) if usual > 2 * before + LEAST_DETOUR => self.adopt(distances, usual),
+            Some(_) => {}
+            None => self.call_time = (2 * self.call_time).min(LONGEST_CALL),
+        }
+    }
+
     fn between_runs(&mut self) {
         let slots = self.cx.host.outlook().0.slots;
         if slots != self.open_run.0 {
@@ -186,12 +210,16 @@ impl<'a> Probe<'a> {
             thread::sleep(CALL_TIME);
             return None;
         };
+        self.adopt(distances, usual);
+        Some(())
+    }
+
+    fn adopt(&mut self, distances: Distances, usual: Duration) {
         self.call_time = (2 * ROUND_TRIPS_A_CALL * usual).clamp(CALL_TIME, LONGEST_CALL);
         *self.cx.round_trip.lock() = usual;
         self.cx.links.lock().round_trip_us = distances.needed_us(Servers::ALL);
         *self.cx.distances.lock() = distances;
         self.round_trips_at = Some(clock::now());
-        Some(())
     }
 
     /// In kilobytes a second.

@@ -24,16 +24,19 @@ impl Panics {
     }
 }
 
-/// Returns when `task` does, or is given up.
-pub(crate) fn keep_up(task: impl Fn(), is_stopping: impl Fn() -> bool) {
+/// A task has kept panicking.
+pub(crate) struct GivenUp;
+
+/// Returns when `task` does.
+pub(crate) fn keep_up(task: impl Fn(), is_stopping: impl Fn() -> bool) -> Result<(), GivenUp> {
     let mut panics = Panics::default();
     loop {
         let began = clock::now();
-        if catch_unwind(AssertUnwindSafe(&task)).is_ok()
-            || is_stopping()
-            || panics.are_too_many_with(clock::since(began))
-        {
-            return;
+        if catch_unwind(AssertUnwindSafe(&task)).is_ok() || is_stopping() {
+            return Ok(());
+        }
+        if panics.are_too_many_with(clock::since(began)) {
+            return Err(GivenUp);
         }
         thread::sleep(PAUSE);
     }

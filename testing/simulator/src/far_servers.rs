@@ -6,7 +6,9 @@ use std::sync::Arc;
 use gridlock_protocol::ServerId;
 use gridlock_rules::run::Servers;
 
+use super::faults::find_a_member;
 use super::scenarios::start_with_books;
+use super::workers::aborts_of;
 use super::world::World;
 use super::{clients, simulate, until};
 
@@ -40,5 +42,18 @@ fn two_far_servers_stand_by_night_after_night() {
         for _ in 0..2 {
             assert_eq!(Vec::from(night(world).await), near);
         }
+    });
+}
+
+#[test]
+fn routes_that_become_long_in_a_run_are_measured_once_each_committee_has_failed() {
+    simulate(0, 0, async |world| {
+        start(world, &[], 0).await;
+        let run = clients::runs(world).0;
+        clients::close(world, run).await;
+        find_a_member(world, false).await;
+        world.network_faults.lock().far_ms = ServerId::ALL.map(|server| (server, 1_500)).into();
+        until(world, "the result", || aborts_of(world, run).is_some()).await;
+        assert!(aborts_of(world, run) <= Some(2 * 21), "{:?}", aborts_of(world, run));
     });
 }

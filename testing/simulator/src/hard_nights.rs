@@ -42,7 +42,6 @@ fn trial(seed: u64) -> String {
             () = fail_writes(world, &five) => {}
             () = restart_those_that_exit(world, &five) => {}
         }
-        world.fail_journals(false);
         settle(world).await;
     })
 }
@@ -101,20 +100,17 @@ async fn save_and_clear(world: &World, five: &[ServerId]) {
     }
 }
 
-/// A few times, one disk or all journals of votes refuse to write for some seconds.
+/// A few times, the disk of a log, of books or of runs refuses to write for some seconds.
 async fn fail_writes(world: &World, five: &[ServerId]) {
     let rng = &world.rng;
     for _ in 0..rng.below(6) {
         rng.pause(0..rng.pick(&[2_000, 10_000, 60_000])).await;
-        let (victim, part) = (rng.pick(five), rng.below(4) as usize);
-        let fail = |do_fail| match world.disks(victim).get(part) {
-            Some(disk) => disk.lock().is_full = do_fail,
-            None => world.fail_journals(do_fail),
-        };
+        let victim = rng.pick(five);
+        let part = rng.below(3) as usize;
         tracing::info!(%victim, part, "failing writes");
-        fail(true);
+        world.disks(victim)[part].lock().is_full = true;
         rng.pause(100..5_000).await;
-        fail(false);
+        world.disks(victim)[part].lock().is_full = false;
     }
     std::future::pending().await
 }

@@ -190,48 +190,6 @@ fn damage_to_a_file_that_nobody_reads_is_found() {
 }
 
 #[test]
-fn a_run_that_does_not_fit_in_memory_says_so_and_kills_each_server_only_a_few_times() {
-    simulate(0, 0, async |world| {
-        world.memory_limit_bytes.get_or_init(|| 300 << 20);
-        start_with_books(world).await;
-        clients::close(world, clients::runs(world).0).await;
-        let mut deaths = ServerId::ALL.map(|_| 0);
-        let kill_each_member = async {
-            loop {
-                let member = find_a_member(world, false).await;
-                deaths[member.index()] += 1;
-                assert!(deaths[member.index()] <= 4, "{deaths:?}");
-                world.keep_off(&[member]).await;
-                // It would not compute in that attempt again.
-                world.start(member);
-                let is_out = || {
-                    world
-                        .api(member)
-                        .is_some_and(|api| api.node.state().is_some_and(|it| !it.is_member(member)))
-                };
-                until(world, "the end of the attempt", is_out).await;
-            }
-        };
-        let says_why = |&server: &ServerId| {
-            let run = world.api(server).and_then(|api| api.status().run);
-            run.is_some_and(|it| {
-                it.phase.contains("lack of memory") && it.phase.contains("its limit is 300 MiB")
-            })
-        };
-        let watch = async {
-            until(world, "three to say why", || world.honest().filter(says_why).count() >= 3).await;
-            world.rng.pause(120_000..120_001).await;
-        };
-        tokio::select! {
-            biased;
-            () = watch => {}
-            () = kill_each_member => {}
-        }
-        settle(world).await;
-    });
-}
-
-#[test]
 fn a_few_nights() {
     play(trial, 0..4);
 }

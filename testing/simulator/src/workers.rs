@@ -4,14 +4,16 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use commonware_runtime::deterministic::Config;
+use gridlock_fixtures as fixtures;
 use gridlock_platform::sync::Mutex;
-use gridlock_protocol::{QUORUM, RunId, SERVERS, ServerId, WorkerHealth};
+use gridlock_protocol::{QUORUM, RunId, SERVERS, Schedule, ServerId, WorkerHealth};
 
 use super::faults::find_a_member;
 use super::runner::workers::{Defect, Place};
 use super::scenarios::{play, run_campaign, start_with_books};
 use super::world::World;
-use super::{clients, nights, settle, simulate, until, within_limit};
+use super::{LIMITS, clients, nights, settle, simulate, simulate_on, until, within_limit};
 
 const FAULTS: usize = 6;
 
@@ -95,6 +97,12 @@ fn a_worker_that_was_paused_for_a_minute_in_a_run_has_a_shard_again() {
     });
 }
 
+/// There are none to tell before the run is published.
+pub fn aborts_of(world: &World, run: RunId) -> Option<u32> {
+    let runs = world.api(ServerId::ALL[0])?.node.core.replica.runs.read().clone();
+    Some(runs.published().get(&run)?.setbacks.intervals_redone)
+}
+
 /// The server and the number of each worker that the status names.
 fn not_ready(world: &World) -> Vec<(u8, usize)> {
     let mut named = Vec::new();
@@ -130,8 +138,7 @@ fn night_with(
         clients::close(world, run).await;
         let so_far = || {
             blamed.lock().extend(not_ready(world));
-            let runs = world.api(ServerId::ALL[0])?.node.core.replica.runs.read().clone();
-            Some(runs.published().get(&run)?.setbacks.intervals_redone)
+            aborts_of(world, run)
         };
         until(world, "the result", || so_far().is_some()).await;
         aborts = so_far();
@@ -167,19 +174,16 @@ fn seven_servers_end_a_night_although_three_workers_cannot_reach_their_counterpa
 
 #[test]
 fn workers_have_shards_at_a_round_trip_of_one_and_a_half_seconds() {
-    simulate(0, 0, async |world| {
+    simulate_on(Config::new(), fixtures::charter(Schedule::on_request(), LIMITS), 0, 0, async |world| {
         world.workers.add([1; SERVERS]);
         world.network_faults.lock().far_ms = ServerId::ALL.map(|server| (server, 750)).into();
         start_with_books(world).await;
-        until(world, "all workers to be ready", || not_ready(world).is_empty()).await;
-        settle(world).await;
-        world.network_faults.lock().far_ms = ServerId::ALL.map(|server| (server, 750)).into();
-        world.rng.pause(400_000..400_001).await;
-        world.workers.begun.store(0, Relaxed);
-        let run = clients::runs(world).0;
-        clients::close(world, run).await;
-        until(world, "the result", || clients::runs(world).1 == Some(run)).await;
-        assert_eq!(world.workers.begun.load(Relaxed), QUORUM);
+        world.rng.pause(60_000..60_001).await;
+        assert_eq!(not_ready(world), []);
+        clients::close(world, RunId::FIRST).await;
+        until(world, "the result", || aborts_of(world, RunId::FIRST).is_some()).await;
+        assert_eq!(aborts_of(world, RunId::FIRST), Some(0));
+        assert!(world.workers.begun.load(Relaxed) >= QUORUM);
     });
 }
 

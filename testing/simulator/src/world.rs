@@ -49,8 +49,6 @@ pub struct World {
     pub has_cast_a_late_vote: AtomicBool,
     /// A server whose state the test has altered, and which may therefore stop.
     pub altered: OnceLock<ServerId>,
-    /// What each server takes its limit on memory to be.
-    pub memory_limit_bytes: OnceLock<u64>,
     pub checker: Checker,
     pub network_faults: Mutex<NetworkFaults>,
     pub run_ports_are_far_apart: bool,
@@ -192,7 +190,6 @@ impl World {
             holds_a_vote_back: AtomicBool::new(false),
             has_cast_a_late_vote: AtomicBool::new(false),
             altered: OnceLock::new(),
-            memory_limit_bytes: OnceLock::new(),
             checker,
             network_faults,
             run_ports_are_far_apart,

@@ -38,7 +38,7 @@ pub(crate) fn with_shards(
         members: attempt.members(),
         operators: cx.charter.terms().operators.clone(),
         job: books.roster.job.clone(),
-        timeout: active.allowance(attempt).grace,
+        timeout: cx.allowance(active, attempt).grace,
         least_rate: cx.least_rate(),
         placement,
     };

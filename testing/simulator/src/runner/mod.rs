@@ -167,10 +167,6 @@ impl Middleware for Process {
         Duration::ZERO
     }
 
-    fn memory_limit_bytes(&self) -> Option<u64> {
-        self.world.memory_limit_bytes.get().copied()
-    }
-
     fn circuit(&self, fabric: &Fabric, job: &Job, start: Start) -> Result<Box<dyn Circuit>, Error> {
         Ok(Box::new(Mixer::new(fabric, job, start)?))
     }
