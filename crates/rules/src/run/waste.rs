@@ -25,7 +25,7 @@ const LEVEL_OF_HALF_SPEED_MS: u64 = 40_000;
 const LEVEL_OF_A_WRONG_GUESS_MS: u64 = 20_000;
 /// Liars can overstate the waste of their own committees, so more than this buys no time.
 const HIGHEST_LEVEL_MS: u64 = 600_000;
-/// The grace at that level.
+/// The grace at that level. It is the longest while some other committee may be in time.
 pub const LONGEST_GRACE: Duration = Duration::from_millis(GRACE_MS + HIGHEST_LEVEL_MS / LEVEL_OVER_GRACE);
 /// A change of committee counts as this much waste, besides the work that it loses.
 const CHANGE_MS: u64 = 3000;
@@ -133,12 +133,17 @@ impl Waste {
     }
 
     /// Half the grace is always left, so that a committee which gets on is not stopped in the middle of an interval.
-    pub fn allowance(&self, standing: Standing) -> Allowance {
+    ///
+    /// The grace grows without end if no other committee is there, or if `were_all_late`, the sound one too.
+    pub fn allowance(&self, standing: Standing, were_all_late: bool) -> Allowance {
         let grace_ms = grace_ms(standing.level_ms());
+        let is_unbounded = were_all_late || standing.rival_ms.is_none();
+        let excess_ms = if is_unbounded { standing.least_ms() - standing.level_ms() } else { 0 };
+        let further_ms = excess_ms / LEVEL_OVER_GRACE;
         let room_ms = standing.limit_ms().saturating_sub(standing.own_ms).min(HIGHEST_LEVEL_MS);
         Allowance {
-            grace: Duration::from_millis(grace_ms),
-            in_hand: Duration::from_millis(self.reserve_ms() + room_ms + grace_ms / 2),
+            grace: Duration::from_millis(grace_ms + further_ms),
+            in_hand: Duration::from_millis(self.reserve_ms() + room_ms + grace_ms / 2 + further_ms),
             pace: self.pace(standing),
         }
     }
@@ -172,7 +177,11 @@ impl Standing {
     }
 
     fn level_ms(self) -> u64 {
-        self.own_ms.min(self.rival_ms.unwrap_or(u64::MAX)).min(HIGHEST_LEVEL_MS)
+        self.least_ms().min(HIGHEST_LEVEL_MS)
+    }
+
+    fn least_ms(self) -> u64 {
+        self.own_ms.min(self.rival_ms.unwrap_or(u64::MAX))
     }
 }
 

@@ -4,7 +4,7 @@ use std::{mem, time::Duration};
 
 use gridlock_circuit::Fabric;
 use gridlock_platform::{clock, thread};
-use gridlock_rules::run::Complaint;
+use gridlock_rules::run::{Complaint, LONGEST_GRACE};
 
 use super::{
     assignment::Assignment,
@@ -38,7 +38,8 @@ pub(crate) fn with_shards(
         members: attempt.members(),
         operators: cx.charter.terms().operators.clone(),
         job: books.roster.job.clone(),
-        timeout: cx.allowance(active, attempt).grace,
+        // A worker does not learn when the grace shrinks.
+        timeout: cx.allowance(active, attempt).grace.min(LONGEST_GRACE),
         least_rate: cx.least_rate(),
         placement,
     };

@@ -218,12 +218,33 @@ fn honest_five_who_need_a_grace_of_up_to_80_seconds_get_it() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: sound servers that are silent for minutes never finish")]
 fn so_do_those_who_need_up_to_640() {
-    assert!(
-        (5..8).all(honest_five_get_their_grace),
-        "known bug: sound servers that are silent for minutes never finish"
-    );
+    assert!((5..8).all(honest_five_get_their_grace));
+}
+
+#[test]
+fn five_who_are_alone_get_any_grace_and_as_much_time_in_hand() {
+    let mut log = Log::new();
+    log.selection(servers(&[1, 2, 3, 4, 5]));
+    (0..40).for_each(|_| log.fail_alone(Servers::NONE));
+    let Allowance { grace, in_hand, .. } = log.allowance();
+    assert!(grace.min(in_hand).as_secs_f64() > HOUR_S);
+}
+
+#[test]
+#[should_panic(expected = "known bug: liars who are never late keep the grace at 153 s")]
+fn so_do_five_beside_liars_who_fail_in_other_ways() {
+    let mut log = Log::new();
+    for _ in 0..1000 {
+        log.cast(Servers::ALL, Vote::Ready { nonce: [0; 32], lost_ms: 200_000 });
+        let (complainant, fault) = match log.committee().unwrap().among(servers(&[1, 2])).iter().next() {
+            Some(liar) => (liar, RunFault::Restarted),
+            None if log.allowance().grace > LONGEST_GRACE => return,
+            None => (ServerId::ALL[6], RunFault::Overdue),
+        };
+        log.cast(Servers::of([complainant]), Vote::Complain(fault.by_someone()));
+    }
+    panic!("known bug: liars who are never late keep the grace at 153 s");
 }
 
 /// They need 5 s, doubled so many times. The limit is what doubling each committee's timeout would take, with half a
