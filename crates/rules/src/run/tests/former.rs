@@ -68,6 +68,8 @@ impl Log {
 
 fn former_log() -> Log {
     let charter = gridlock_fixtures::charter(gridlock_protocol::Schedule::on_request(), Default::default());
+    // The pinned hash covers the charter's id.
+    let charter = Charter::new(Terms { version: 2, ..charter.terms().clone() }).unwrap();
     Log { charter: Arc::new(charter), ..Log::new() }
 }
 
