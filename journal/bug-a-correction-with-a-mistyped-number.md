@@ -1,8 +1,9 @@
 # A correction with a mistyped number leaves its invoice offered
 
-**Fixed, unless it names another true invoice, by [a book without a list](a-book-without-a-list.md).** A correction of an unknown number closes that firm's e-invoices up to its date. `a_correction_that_names_the_wrong_invoice_holds_back_the_right_one` is expected to fail. The test is `a_correction_with_a_mistyped_number_holds_back_the_invoice_that_it_may_correct`.
+**Fixed.** A correction of an unknown number closes that firm's e-invoices up to its date: `a_correction_with_a_mistyped_number_holds_back_the_invoice_that_it_may_correct`.
 
-A correction now also closes that firm's earlier e-invoices whose amounts are nearer to its own than that of the one it names: `a_correction_holds_back_the_invoices_that_are_more_like_it_than_the_one_it_names`. A large true correction can therefore cost an undo. What stays open is a wrong reference to an invoice that is at least as near.
+One that names a known number may mean another too. We first closed those whose amounts were nearer to its own, which missed the others. Now all of that firm's earlier e-invoices [wait for an answer](asking-once.md): `a_correction_that_names_the_wrong_invoice_holds_back_the_right_one`.
+So each true correction costs one `withdraw --undo --counterparty`, if other e-invoices with that firm are open.
 
 ## Under the earlier design
 

@@ -24,13 +24,15 @@ Now, while a book that may be in a closed run is not known to be here, every row
 - The debt got back a number that it had had before, as when an old export is sent again. Now a row that returns counts as new.
 - The row was held back until the old setoff's statement was erased, and both firms then recovered into new folders. Now the newest book's mark stands until a person says that the run is booked, or confirms the row.
 
-**No fix for e-invoices.** If a supplier issues a debt anew, the new e-invoice names no other, and neither firm shows its program a credit note, the files are just those of new trade. The old file may stay or go either way.
-An e-invoice says nothing of what is booked, so the only check would be to ask about every new one. A caller of the library is in the same place unless it marks its rows as a ledger's.
+**Tests.** `a_debt_that_is_billed_anew_in_ledgers_keeps_its_setoff` and those after it. For the servers: `a_book_is_never_admitted_for_a_later_run_than_it_was_made_for` and `servers_refuse_a_book_that_was_made_for_a_run_that_has_closed`.
 
-**No fix if both numbers are listed at a cutoff.** Found by a review of the fix. If both firms enter the new invoice and cancel the old one only after a cutoff, both have confirmed two debts in that run, and both can be set off.
-Up to the cutoff their ledgers are, byte for byte, those of firms with a second order of the same amount, which must be cleared. The cancellation comes after the books are fixed.
-To ask about equal amounts would hold back every recurring bill, and miss a debt that is split or corrected. To let each new invoice wait for a run would only move the cutoff that matters.
-Both statements show both setoffs, so the firms can settle the difference.
+## If the old number stays, or is an e-invoice
 
-**Tests.** In `crates/client/tests/client/accounts.rs`: `a_debt_that_is_billed_anew_in_ledgers_keeps_its_setoff` and those after it. Those `…_without_a_credit_note_…` and `…_under_two_numbers_…` are expected to fail.
-For the servers: `a_book_is_never_admitted_for_a_later_run_than_it_was_made_for` and `servers_refuse_a_book_that_was_made_for_a_run_that_has_closed`.
+Those files are just those of new trade, and both numbers were set off. Now a new number [waits for an answer](asking-once.md) if it has the partner, side and amount of an invoice that is in the ledger, of an e-invoice that no note has taken back, or of one whose setoff the firm has not said to be booked.
+An amount that recurs is asked about once at most. The tests are `a_debt_that_is_billed_anew_without_a_credit_note_keeps_its_setoff` and `of_an_amount_that_recurs_at_most_the_second_bill_is_asked_about`.
+
+A debt that is billed anew at another amount, a month later, or as the third of its amount is still missed.
+
+## Two that come together
+
+This is open: `a_debt_that_both_firms_list_under_two_numbers_at_a_cutoff_is_set_off_once` is expected to fail. Both statements show both setoffs, so the firms can settle the difference.

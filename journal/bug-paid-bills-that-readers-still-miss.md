@@ -2,14 +2,6 @@
 
 **Found.** A model found these, in a check of the fixes to the readers. They are open, but for one part. In each, a paid bill is sent and may be set off.
 
-## A doubt goes with its file
-
-A batch holds a bill back. The next day's statement overwrites the file, nobody has answered, and the next sending by hand has the bill and no finding.
-
-**Cause.** The firm stores only that the bill awaits files (`Note::doubt`), which that sending lifts. The question is not stored.
-
-**Test,** expected to fail: `bills_wait_for_an_answer_about_a_batch_although_its_statement_has_gone`.
-
 ## Paid rows of a table
 
 | What was missed | Cause, in `table/marks.rs` |

@@ -33,15 +33,8 @@ The month of 25 unattended firms still loses under 2%.
 
 ## What has no fix
 
-In each of these, a true history gives the same bytes, and the safe side would hold back nearly every honest sending.
-
-| Case | Its true twin | What the safe side would cost |
-|---|---|---|
-| A copy has a bill that no sent export has ever shown as paid | A ledger in which it is still open | Every export. A printed date, a withdrawal or a pay day prevents it. |
-| An earlier export shares no invoice with a newer one, and is of the same hour, on the other side, or named by a person | Bills and sales, or two ledgers | Every firm with two files |
-| [`watch` takes payments for a booking](what-is-booked.md) | A firm that books its statements | 71% of what an unattended firm clears |
-| A correction names another true invoice | A true correction | All earlier e-invoices with that firm, at each correction |
-| A paid row has another id and another name | A second supplier with that number | Every small number |
+We argued that five more cases had none, since a true history gives the same bytes: a copy with a bill that no export has shown as paid, an earlier export beside a newer one, payments that look like a booking, a correction that names another invoice, and a paid row under another id and name.
+That was wrong. [The firm can be asked](asking-once.md).
 
 ## What servers see
 

@@ -31,10 +31,12 @@ So the lines of later statements now count for an earlier run too, which is soun
 On seven real servers, with 25 such firms and five nights, `watch` cleared 99.9% of what sending by hand did. At `f74d5809` it cleared 41%. It held back 13 rows in all, and told of 15 refunds that
 would have been due had a run not been booked. Those are false alarms, and say on which run they rest.
 
-## What remains
+## Remainders wait for the firm's word
 
-Amounts cannot tell a booking from payments that give the same amounts. So `watch` takes a run for booked that is not, if every invoice of its statement was also paid by bank, by at least its setoff, on both sides, and one only in part.
-For a statement of two lines, both payments must be of just the setoff. A debt is then set off twice only if the partner errs alike. The row, or a person's `--booked-through`, overrides the amounts.
+Amounts cannot tell a booking from payments that give the same amounts. So `watch` took a run for booked that was not, if every invoice of its statement was also paid by bank. If the partner erred alike, a paid remainder was set off. A model found that in its review of this design.
+
+No threshold mends it, since any ring of firms can err alike. But the 71% above is mostly lost on *other* invoices of those accounts, which are true debts in both histories. So the amounts still free those, and only the remainders wait until the firm says that the run is booked.
+That clears 84.4%, [where it was 99.75%](asking-once.md#the-cost). In the false history the refund shows once the firm says what it has booked. The tests are `watch_does_not_take_payments_of_just_the_setoffs_on_both_sides_for_their_booking` and `only_the_remainders_wait_while_nobody_says_that_their_run_is_booked`.
 
 ## A false answer
 
@@ -42,5 +44,7 @@ The same evidence checks what is said. An invoice that stands at just what it wa
 Otherwise one invoice may have been raised by just its setoff, and only the other changed rows of that run sit out.
 
 We also tried to let an invoice question a run if it stands as it would after paying only its remainder, until a person says that the files are up to date. That catches the likeliest false answer below the remainder.
-But honest ledgers give that amount too. Ten of the search's scenes then showed a false refund or held back true accounts, so it was undone. `a_bill_whose_remainder_was_paid_questions_what_is_said_to_be_booked` is expected to fail.
-A next try should hold back only that row and leave the run booked, which needs a place in the row for the answer.
+But honest ledgers give that amount too. Ten of the search's scenes then showed a false refund or held back true accounts, so it was undone.
+
+Now the run stays booked, and only the row [waits for an answer](asking-once.md). That is any row below its remainder when its run is first said to be booked, unless another stands at just its remainder or the ledger has its own row `Gridlock run N`.
+It costs firms that send by hand and never answer 0.47%. The test is `a_bill_whose_remainder_was_paid_questions_what_is_said_to_be_booked`.

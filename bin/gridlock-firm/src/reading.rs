@@ -1,7 +1,7 @@
 //! From the files that a firm gives to a change of its sheet. It only translates: the client's rules decide.
 
 use std::cell::OnceCell;
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 
 use anyhow::Result;
 use gridlock_book::{FirmTag, ReferenceTag, Side};
@@ -11,7 +11,7 @@ use gridlock_client::rules::{Export, Files, Key, Moment, Note, NoteKind};
 use gridlock_protocol::{Digest, RunId, date_of, day_of};
 use jiff::Timestamp;
 
-use crate::session::{BRIEFLY, Session};
+use crate::session::{BRIEFLY, Session, is_an_export};
 
 /// Files, each with its time of writing.
 #[derive(Clone, Default)]
@@ -136,15 +136,37 @@ pub fn files(firm: &Firm, given: &Given, import: &Import, booked_through: Option
             .iter()
             .map(|(plain, written)| [plain, written].map(|it| ReferenceTag::of(it).0).into())
             .collect(),
+        has_a_booking_row: import.booked_through.is_some(),
+        statements: statements(given, import),
         ..Files::default()
     }
+}
+
+/// See [`Files::statements`].
+fn statements(given: &Given, import: &Import) -> BTreeMap<u32, bool> {
+    let asking = import.findings.iter().filter(|it| it.problem.is_doubt_of_a_payment());
+    let asking = HashSet::<_>::from_iter(asking.map(|finding| match &finding.problem {
+        Problem::InDoubt { by, .. } => &*by.file,
+        _ => &*finding.place.file,
+    }));
+    let statements = given.sources.iter().zip(&import.files).filter(|(_, it)| it.is_bank_statement());
+    let mut all = BTreeMap::new();
+    for (source, _) in statements {
+        *all.entry(short_hash(source)).or_default() |= asking.contains(&*source.name);
+    }
+    all
+}
+
+fn short_hash(source: &Source) -> u32 {
+    let [a, b, c, d, ..] = Digest::of_bytes(&source.bytes).0;
+    u32::from_le_bytes([a, b, c, d])
 }
 
 /// An empty one for a file that is a table.
 fn export(firm: &Firm, given: &Given, import: &Import, file: usize) -> Option<Export> {
     let source = &given.sources[file];
     let summary = &import.files[file];
-    if summary.is_einvoice() || summary.is_bank_statement() || summary.is_unread() {
+    if !is_an_export(summary) {
         return None;
     }
     let id = Digest::of(
@@ -159,6 +181,7 @@ fn export(firm: &Firm, given: &Given, import: &Import, file: usize) -> Option<Ex
         id: u64::from_le_bytes(*id.0.first_chunk()?),
         written: printed.into_iter().fold(firm.moment(given.written[file]), Moment::min),
         is_from_a_folder: given.found.contains(&source.name),
+        contents: Some(short_hash(source)),
         ..Export::default()
     })
 }

@@ -69,9 +69,9 @@ pub fn describe_superseded(files: &Files) -> Vec<String> {
 /// As the command line says it.
 pub fn describe_held_back(held_back: &HeldBack) -> String {
     let how = match held_back.reason {
-        Reason::Withdrawn | Reason::Closed => " (withdraw --undo)",
         Reason::MissingMarks => " (withdraw --undo --all)",
         Reason::CameBack => " (--as-stated)",
+        reason if reason.can_be_undone() => " (withdraw --undo)",
         _ => "",
     };
     format!("{held_back}{how}")

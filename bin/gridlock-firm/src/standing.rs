@@ -17,7 +17,7 @@ pub struct Standing {
     pub book: Book,
     /// Changes wait in the queue.
     pub has_unsaved_changes: bool,
-    /// The inbox, or what `watch` was last given, has news that no book has taken whole.
+    /// The inbox, or what `watch` was last given, has news that no book has taken whole. Or refused files have.
     pub has_unsent_files: bool,
     pub is_from_elsewhere: bool,
     /// It stays until [`Self::note_shown`].
@@ -83,7 +83,8 @@ impl Standing {
     pub fn of(session: &Session, account: Option<&Account>) -> Result<Self> {
         let firm = &session.firm;
         let has_unsaved_changes = firm.has_unsaved_changes()?;
-        let has_unsent_files = session.has_unsent_files();
+        let pending = firm.pending(account)?;
+        let has_unsent_files = pending.has_refused_files || session.has_unsent_files();
         let participation = account.map(|it| Participation::of(firm, it)).transpose()?.unwrap_or_default();
         let book = match account {
             _ if has_unsaved_changes || has_unsent_files => Book::NotSaved,
@@ -98,7 +99,6 @@ impl Standing {
             let message = format!("{currency} {} from run {run} of {date}", Money::cents(setoff_cents));
             ToBook { run, date, setoff_cents, message }
         };
-        let pending = firm.pending(account)?;
         let saved = firm.saved_book()?;
         Ok(Self {
             book,
@@ -207,7 +207,7 @@ impl Standing {
         let what = if self.has_unsaved_changes {
             "Your last changes were NOT saved"
         } else {
-            "Your inbox or watched files have changes that were NOT saved"
+            "Your files have changes that were NOT saved"
         };
         let has_ended = self.participation.has_expired || self.participation.was_ended;
         format!(

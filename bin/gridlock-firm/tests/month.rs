@@ -29,8 +29,11 @@ struct Cli {
 
 #[derive(Clone, Copy, PartialEq)]
 enum Way {
-    ByHand,
+    /// A person vouches for each export, so nothing is asked.
+    AsStated,
     Unattended,
+    /// A person then says once for each run that it is booked.
+    UnattendedAndAnswered,
     /// Each ledger also has a row that says what is booked.
     UnattendedWithARow,
 }
@@ -150,8 +153,13 @@ impl Month {
             .unwrap();
         self.cooperative.pass(SignedDuration::from_secs(2));
         match way {
-            Way::ByHand => self.run(firm, &["send", &file, "--booked-through", &booked.to_string()]),
+            Way::AsStated => {
+                self.run(firm, &["send", &file, "--booked-through", &booked.to_string(), "--as-stated"])
+            }
             _ => self.run(firm, &["watch", "--once", &file]),
+        }
+        if way == Way::UnattendedAndAnswered {
+            self.run(firm, &["send", &file, "--booked-through", &booked.to_string()]);
         }
     }
 
@@ -192,13 +200,15 @@ fn cleared_cents(way: Way) -> u64 {
     (0..NIGHTS).map(night).sum()
 }
 
+/// Without a row or an answer, no remainder of a setoff is offered again.
 #[test]
-fn firms_that_book_their_statements_lose_under_2_percent_unattended() {
-    let ways = [Way::ByHand, Way::Unattended, Way::UnattendedWithARow];
-    let [by_hand, unattended, with_a_row] = std::thread::scope(|scope| {
+fn unattended_firms_lose_under_2_percent_if_they_say_what_is_booked_and_a_sixth_if_not() {
+    let ways = [Way::AsStated, Way::UnattendedAndAnswered, Way::Unattended, Way::UnattendedWithARow];
+    let [vouched_for, answered, unattended, with_a_row] = std::thread::scope(|scope| {
         ways.map(|way| scope.spawn(move || cleared_cents(way))).map(|it| it.join().unwrap())
     });
-    println!("by hand {by_hand}, unattended {:.2}%", 100.0 * unattended as f64 / by_hand as f64);
-    assert_eq!(with_a_row, by_hand);
-    assert!(unattended * 100 > by_hand * 98, "{unattended} against {by_hand}");
+    let percent = |cents: u64| 100.0 * cents as f64 / vouched_for as f64;
+    println!("of {vouched_for}: answered {:.2}%, unattended {:.2}%", percent(answered), percent(unattended));
+    assert_eq!(with_a_row, vouched_for);
+    assert!(percent(answered) > 98.0 && percent(unattended) > 83.0);
 }

@@ -444,6 +444,12 @@ impl Directory {
         }
     }
 
+    /// A browser keeps no such time.
+    pub fn written_ms(&self, name: &str) -> Option<u64> {
+        let written = jiff::Timestamp::try_from(self.0.join(name).metadata().ok()?.modified().ok()?).ok()?;
+        written.as_millisecond().try_into().ok()
+    }
+
     pub fn has(&self, name: &str) -> bool {
         files::exists(&self.0.join(name))
     }

@@ -185,8 +185,8 @@ impl Round<'_> {
         let firm = &self.session.firm;
         let unsure = "not saved: fewer than five servers agree, so try again later";
         let account = account.ok_or(Failure::new("servers_unreachable", unsure))?;
-        let waiting = "your files have changed so often that they are now sent hourly, and not once nine tenths of the \
-            books for this run are used. Send them yourself if an invoice has been paid";
+        let waiting = "your files have changed so often that they are now sent hourly at most. \
+            Send them yourself if an invoice has been paid";
         let may_send = firm.may_send_unattended(account, false)?
             || firm.may_send_unattended(account, self.is_last_chance(account).await)?;
         ensure!(may_send, Failure::new("too_many_books", waiting));

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use gridlock_client::rules::Reason;
 use gridlock_client::{Error, Sent};
-use gridlock_protocol::{Account, Receipt};
+use gridlock_protocol::{Account, Receipt, Refusal};
 use serde_json::{Value, json};
 
 use super::Output;
@@ -62,8 +62,14 @@ pub async fn save_showing(session: &Session, show: impl FnMut(&Receipt)) -> Resu
 }
 
 pub fn explain(error: Error) -> anyhow::Error {
-    let is_rejected = matches!(error, Error::Rejected(_));
-    anyhow::Error::from(error).context(if is_rejected { "refused" } else { "not saved" })
+    let context = match error {
+        Error::Rejected(_) => "refused",
+        Error::Refused(Refusal::TooManyBooks) => {
+            "not saved until the cutoff has passed, or the operators amend the charter to version 3"
+        }
+        _ => "not saved",
+    };
+    anyhow::Error::from(error).context(context)
 }
 
 /// What a command says once its book is saved.

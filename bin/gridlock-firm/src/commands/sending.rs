@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
 use gridlock_book::Side;
-use gridlock_bookkeeping::{Differences, FileSummary, Import, Problem, Severity};
+use gridlock_bookkeeping::{Differences, Import, Problem, Severity};
 use gridlock_client::rules::{self, Change, Extent, Key, Rejection};
 use gridlock_client::{Error, Preview};
 use serde_json::{Value, json};
@@ -17,7 +17,7 @@ use crate::failure::Failure;
 use crate::paths::Paths;
 use crate::reading::{self, Given};
 use crate::report;
-use crate::session::{BRIEFLY, Session};
+use crate::session::{BRIEFLY, Session, is_an_export};
 
 #[derive(clap::Args)]
 pub struct Files {
@@ -231,8 +231,6 @@ impl Send {
             );
             return Some(Failure::new("findings", message));
         }
-        let is_an_export =
-            |file: &FileSummary| !(file.is_einvoice() || file.is_bank_statement() || file.is_unread());
         let is_all_booked =
             self.booked_through > Some(0) && !self.add && import.files.iter().any(is_an_export);
         let closes_some = !import.amendments.is_empty() || !import.closed.is_empty();

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use gridlock_book::{Padding, normalise_firm_id};
 use gridlock_bookkeeping::{DateOrder, DecimalMark, Field, Mapping, Question, Scope, Source, check_vat_id};
-use gridlock_client::Firm;
+use gridlock_client::{Firm, Preview, rules::Change};
 use gridlock_protocol::{FirmId, SecretKey};
 use serde_json::json;
 
@@ -317,11 +317,18 @@ pub async fn padding(session: &Session, args: Hide, out: &Output) -> Result<()> 
     ensure!(args.at_least <= Some(most), "the charter allows {most} at most");
     let mut padding =
         Padding { min_slots_a_side: args.at_least.unwrap_or(0), hide_partners: args.hide_partners };
+    let fetch = async || session.firm.clone().with_timeout(BRIEFLY).fetch_statements().await.ok()?.account;
     if args.at_least.is_some() || args.hide_partners {
         session.firm.set_padding(padding)?;
+        let account = fetch().await;
+        if let Ok(Preview { over_quota: Some(refusal), .. }) =
+            session.firm.preview(Change::Pad(padding), account.as_ref())
+        {
+            out.warn(format!("Unless the servers have spare room for you, your next book goes without this padding: {refusal}."));
+        }
     } else {
         // Another computer may have chosen.
-        session.firm.clone().with_timeout(BRIEFLY).fetch_statements().await.ok();
+        fetch().await;
         padding = session.firm.padding()?;
     }
     // Each choice replaces the last one whole, so the user is told both halves.

@@ -174,6 +174,6 @@ fn describe(app: &App, draft: &Draft, is_sent: bool, import: &Import, foreseen: 
         "questions": import.questions().into_iter().take(SHOWN).collect::<Vec<_>>(),
         "meanings": app.session.settings()?.meanings,
         "contacts": app.session.settings()?.contacts,
-        "runs_to_book": app.session.runs_to_book(&import.items)?,
+        "runs_to_book": app.session.runs_to_book(import)?,
     }))
 }

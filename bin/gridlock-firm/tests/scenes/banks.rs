@@ -139,7 +139,7 @@ fn an_old_einvoice_waits_for_an_undo_in_any_folder_and_then_offers_no_more_than_
     }
 }
 
-fn batch(payments: &str) -> String {
+pub fn batch(payments: &str) -> String {
     format!(
         "<Document><BkToCstmrStmt><Stmt><Ntry><Amt Ccy='EUR'>70</Amt><CdtDbtInd>DBIT</CdtDbtInd>\
          <NtryDtls><Btch><PmtInfId>P1</PmtInfId></Btch>{payments}</NtryDtls></Ntry></Stmt></BkToCstmrStmt></Document>"
@@ -189,7 +189,6 @@ fn a_payment_of_just_the_remainder_takes_its_bill_out_under_any_name() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: a doubt ends with its file")]
 fn bills_wait_for_an_answer_about_a_batch_although_its_statement_has_gone() {
     let a = with_two_einvoices();
     a.write("inbox/bank.xml", &batch(""));
@@ -197,5 +196,5 @@ fn bills_wait_for_an_answer_about_a_batch_although_its_statement_has_gone() {
     assert_eq!(a.offer(), "");
     a.write("inbox/bank.xml", "<Document><BkToCstmrStmt><Stmt></Stmt></BkToCstmrStmt></Document>");
     a.run("send inbox");
-    assert_eq!(a.offer(), "", "known bug: a doubt ends with its file");
+    assert_eq!(a.offer(), "");
 }

@@ -17,9 +17,9 @@ fn an_export_is_offered_less_its_unbooked_setoffs_and_never_above_their_remainde
     for (booked, rows, offer) in [
         (1, "1=70 >2=120", "1=70 >2=120"),
         (1, "1=60 >2=120", "1=60 >2=120"),
-        (1, "1=60 >2=10", "1=60 >2=10"),
+        (1, "1=60 >2=10", ""),
         (1, "1=75 >2=120", "1=70 >2=120"),
-        (1, "1=75 >2=100", "1=70 >2=100"),
+        (1, "1=75 >2=100", "1=70"),
         (1, "1=500 >2=120", "1=70 >2=120"),
         (0, "1=100 >2=150", "1=70 >2=120"),
         (0, "1=90 >2=150", ">2=120"),
@@ -95,11 +95,10 @@ fn an_unbooked_setoff_is_not_made_again() {
 
 /// The same, but A says that it has booked the run.
 #[test]
-#[should_panic(expected = "known bug: a false answer below the remainder is not questioned")]
 fn a_bill_whose_remainder_was_paid_questions_what_is_said_to_be_booked() {
     let a = after_a_setoff(30);
     a.send_booked(1, "1=30");
-    assert_eq!(a.offer(), "", "known bug: a false answer below the remainder is not questioned");
+    assert_eq!(a.offer(), "");
 }
 
 /// Of 100, 30 is set off and 30 is paid. The firm books no setoff, and says that it has.
@@ -172,13 +171,12 @@ fn watch_does_not_take_a_payment_of_just_the_setoff_for_its_booking() {
 
 /// Nobody books the 300, and each firm pays just as much on account. The accounts are then those of a firm that has booked.
 #[test]
-#[should_panic(expected = "known bug: payments of just the setoffs pass for their booking")]
 fn watch_does_not_take_payments_of_just_the_setoffs_on_both_sides_for_their_booking() {
     let a = Desk::new();
     a.watch_export("1=1000 >2=800");
     a.night("1=300 >2=300");
     a.watch_export("1=700 >2=500");
-    assert!(a.offered("1") <= 400, "known bug: payments of just the setoffs pass for their booking");
+    assert!(a.offered("1") <= 400);
 }
 
 #[test]
@@ -231,7 +229,7 @@ fn a_number_used_again_does_not_inherit_the_old_setoffs() {
         assert_eq!(a.bills(), "", "it may be the old bill, corrected");
     }
     a.quiet_nights(35);
-    a.send_booked(1, again);
+    a.send_booked(1, &format!("{again} C/3=1"));
     assert_eq!(a.bills(), "1=40");
 }
 

@@ -231,7 +231,6 @@ fn of_two_exports_with_one_time_only_what_both_have_counts() {
 
 /// The bill was paid after Monday's export, and no later one has been sent.
 #[test]
-#[should_panic(expected = "known bug: a copy of an export passes for a new one")]
 fn a_copy_of_an_undated_export_renews_nothing() {
     let a = Desk::new();
     a.watch_export("41=1000");
@@ -239,7 +238,7 @@ fn a_copy_of_an_undated_export_renews_nothing() {
     let days_left = a.days_left("41");
     a.write("copy.csv", &a.read("open.csv"));
     a.watch("copy.csv");
-    assert_eq!(a.days_left("41"), days_left, "known bug: a copy of an export passes for a new one");
+    assert_eq!(a.days_left("41"), days_left);
 }
 
 #[test]

@@ -133,6 +133,7 @@ fn a_credit_note_that_names_the_wrong_invoice_holds_back_what_may_replace() {
     a.discard("14");
     a.issue("41=1000");
     a.watch("inbox");
+    a.put_back("41");
     a.night("41=1000");
     a.credit("C1=1000", Some("14"));
     a.issue("44=1000");
@@ -353,39 +354,30 @@ fn a_correction_with_a_mistyped_number_holds_back_the_invoice_that_it_may_correc
 }
 
 #[test]
-fn a_chain_of_corrections_whose_links_were_all_seen_holds_nothing_else_back() {
+fn a_chain_of_corrections_whose_links_were_all_seen_closes_nothing_else() {
     let a = Desk::new().with_a_sale();
     a.issue("41=1000 30=50");
     a.correct("30-K1=40", Some("30"));
     a.run("send inbox");
+    a.put_back("41");
     assert_eq!(a.offer(), "41=1000");
     a.discard("30 30-K1");
     a.correct("30-K2=30", Some("30-K1"));
     a.run("send inbox");
+    a.put_back("41");
     assert_eq!(a.offer(), "41=1000");
 }
 
 /// Bill 41 is corrected to 900, but the correction names bill 14, which is open too.
 #[test]
-fn a_correction_holds_back_the_invoices_that_are_more_like_it_than_the_one_it_names() {
-    for (named, offer) in [("14", ""), ("41", "14=5")] {
-        let a = Desk::new().with_a_sale();
-        a.issue("14=5 41=1000");
-        a.correct("41-K=900", Some(named));
-        a.run("send inbox");
-        assert_eq!(a.offer(), offer);
-    }
-}
-
-/// The same, but bill 14 is nearer to 900.
-#[test]
-#[should_panic(expected = "known bug: a correction that names another true invoice is believed")]
 fn a_correction_that_names_the_wrong_invoice_holds_back_the_right_one() {
-    let a = Desk::new().with_a_sale();
-    a.issue("14=950 41=1000");
-    a.correct("41-K=900", Some("14"));
-    a.run("send inbox");
-    assert!(a.offered("41") <= 900, "known bug: a correction that names another true invoice is believed");
+    for euros in [5, 950] {
+        let a = Desk::new().with_a_sale();
+        a.issue(&format!("14={euros} 41=1000 C/7=5"));
+        a.correct("41-K=900", Some("14"));
+        a.run("send inbox");
+        assert_eq!(a.offer(), "C/7=5");
+    }
 }
 
 /// Bill 1 is set off, and entered anew in the accounts as 9. That is credited, and issued anew as an e-invoice.
@@ -411,13 +403,12 @@ fn new_einvoices_go_ahead_when_one_that_was_set_off_in_full_is_gone() {
 /// Bill 41 is set off in full. The supplier then issues it anew under another number, and no e-invoice says so. The
 /// documents are just those of firms that have traded again.
 #[test]
-#[should_panic(expected = "known bug: a debt that is billed anew without a word is set off twice")]
 fn a_debt_that_is_billed_anew_without_a_credit_note_keeps_its_setoff() {
     let a = Stage::SetOff.desk();
     a.discard("41");
     a.issue("41-new=1000");
     a.run("send inbox");
-    assert_eq!(a.bills(), "", "known bug: a debt that is billed anew without a word is set off twice");
+    assert_eq!(a.bills(), "");
 }
 
 #[test]

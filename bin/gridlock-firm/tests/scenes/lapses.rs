@@ -55,8 +55,8 @@ fn no_edit_of_a_lapsed_book_brings_an_invoice_back() {
             assert_eq!(a.offer(), "", "{edit}");
             assert_eq!(a.run("status")["has_unsaved_changes"], false, "no advice to send again after {edit}");
         }
-        a.send("1=1 2=2");
-        assert_eq!(a.offer(), "2=2");
+        a.send("1=1 2=2 4=4");
+        assert_eq!(a.offer(), "2=2 4=4");
     }
 }
 
@@ -72,9 +72,9 @@ fn one_new_file_brings_back_no_expired_invoice_of_an_old_one() {
             a.watch("old.csv new.csv");
             assert_eq!(a.offer(), rows);
         }
-        a.export("old.csv", "1=1");
+        a.export("old.csv", "1=1 4=4");
         a.watch("old.csv new.csv");
-        assert_eq!(a.offer(), "1=1 3=3");
+        assert_eq!(a.offer(), "1=1 3=3 4=4");
     }
 }
 
@@ -131,6 +131,8 @@ fn a_fresh_export_whose_sending_failed_does_not_expire_with_the_book_before() {
     a.quiet_nights(11);
     a.export("many.csv", "A4=4");
     a.watch(files);
+    // It is asked whether the third file is of a third ledger.
+    a.run("withdraw --undo --all");
     assert_eq!(a.offer(), "A2=2 A3=3 A4=4");
 
     // They run out in their turn, also in a folder that never read those files.

@@ -65,10 +65,10 @@ fn a_disputed_invoice_stays_out_for_as_long_as_the_files_have_it() {
     let a = Desk::new();
     a.send("1=1 2=2");
     a.withdraw("1");
-    for nights in [20, 20, 45] {
+    for (sale, nights) in [20, 20, 45].into_iter().enumerate() {
         a.quiet_nights(nights);
-        a.watch_export("1=1 2=2");
-        assert_eq!(a.offer(), "2=2");
+        a.watch_export(&format!("1=1 2=2 >C/{sale}=3"));
+        assert_eq!(a.bills(), "2=2");
     }
 }
 
@@ -97,8 +97,8 @@ fn old_withdrawals_keep_no_new_invoice_from_watch_and_last_until_a_person_lifts_
     a.run("withdraw --all");
     a.send("kept=1");
     let heir = a.recovered("new");
-    assert!(held_back(&heir.watch_export("kept=1 new=1")[0]).is_empty());
-    assert_eq!(a.offer(), "kept=1 new=1");
+    assert!(held_back(&heir.watch_export("kept=1 new=2")[0]).is_empty());
+    assert_eq!(a.offer(), "kept=1 new=2");
     a.quiet_nights(32);
     heir.watch_export("kept=1");
     heir.run("withdraw --undo --counterparty B --number 8");

@@ -80,9 +80,9 @@ fn an_old_file_does_not_hide_that_a_new_one_has_the_same_invoice() {
     a.export("new.csv", "1=1");
     a.watch("old.csv new.csv");
     a.quiet_nights(31);
-    a.export("new.csv", "1=1");
+    a.export("new.csv", "1=1 2=2");
     a.watch("old.csv new.csv");
-    assert_eq!(a.offer(), "1=1");
+    assert_eq!(a.offer(), "1=1 2=2");
 }
 
 #[test]

@@ -13,7 +13,7 @@ use crate::{
 };
 
 /// Leaves a command's change in the queue.
-fn fails(a: &Desk, line: &str) {
+pub fn fails(a: &Desk, line: &str) {
     a.cooperative.faults().conduct.fill(Liar(|_| Refusal::Malformed.into()));
     a.error_of(line);
     a.cooperative.faults().conduct.fill(Honest);
@@ -201,7 +201,6 @@ fn a_change_that_another_program_has_rejected_fails_its_own_sending() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: an earlier export undoes a refused one")]
 fn a_bill_that_a_refused_export_shows_as_paid_does_not_return_with_an_earlier_one() {
     let a = Desk::new();
     a.cooperative.set_quota("A", 60);
@@ -211,7 +210,7 @@ fn a_bill_that_a_refused_export_shows_as_paid_does_not_return_with_an_earlier_on
     assert_eq!(a.error_of("send later.csv"), "over_quota");
     assert_eq!(a.offer(), "C/42=5");
     a.attempt("send earlier.csv");
-    assert_eq!(a.offer(), "C/42=5", "known bug: an earlier export undoes a refused one");
+    assert_eq!(a.offer(), "C/42=5");
 }
 
 #[test]
@@ -227,7 +226,6 @@ fn a_rejection_that_its_killed_command_never_told_is_told_by_the_next() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: a refused export passes for saved")]
 fn a_firm_whose_export_was_over_the_quota_is_not_called_saved() {
     let a = Desk::new();
     a.cooperative.set_quota("A", 60);
@@ -235,16 +233,17 @@ fn a_firm_whose_export_was_over_the_quota_is_not_called_saved() {
     a.export("later.csv", &many(300));
     assert_eq!(a.error_of("send later.csv"), "over_quota");
     let status = a.run("status").to_string();
-    assert!(!status.contains(r#""is_saved":true"#), "known bug: a refused export passes for saved");
+    assert!(!status.contains(r#""is_saved":true"#));
 }
 
 #[test]
-#[should_panic(expected = "known bug: saved padding blocks withdrawals")]
 fn padding_that_a_cut_quota_has_no_room_for_blocks_no_withdrawal() {
     let a = Desk::new();
     a.run("padding --at-least 100");
     a.send("1=5 2=5");
     a.cooperative.set_quota("A", 60);
     let told = a.attempt("withdraw --counterparty B --number 1").pop().unwrap();
-    assert_ne!(told["error"]["code"], "over_quota", "known bug: saved padding blocks withdrawals");
+    assert_eq!((&told["is_saved"], &told["dropped"][0]["code"]), (&true.into(), &"over_quota".into()));
+    a.send("1=5 2=5");
+    assert_eq!(a.offer(), "2=5");
 }

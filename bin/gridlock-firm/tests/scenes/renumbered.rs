@@ -34,7 +34,7 @@ fn a_debt_that_is_billed_anew_in_ledgers_keeps_its_setoff() {
 #[test]
 fn a_debt_keeps_its_setoff_although_its_new_number_comes_before_the_old_one_goes() {
     let a = after_a_setoff(100);
-    a.send("1=100 9=100");
+    a.send_as_stated("1=100 9=100");
     stay_out(&a, "9=100");
 }
 
@@ -42,6 +42,7 @@ fn a_debt_keeps_its_setoff_although_its_new_number_comes_before_the_old_one_goes
 fn a_debt_keeps_its_setoff_although_its_new_number_was_added_by_itself() {
     let a = after_a_setoff(100);
     a.add("9=100");
+    a.put_back("9");
     assert_eq!(a.bills(), "9=100");
     stay_out(&a, "9=100");
 }
@@ -50,7 +51,7 @@ fn a_debt_keeps_its_setoff_although_its_new_number_was_added_by_itself() {
 #[test]
 fn an_amount_that_once_went_ahead_covers_no_later_merger() {
     let a = after_a_setoff(100);
-    a.send("1=100 9=100");
+    a.send_as_stated("1=100 9=100");
     for rows in ["9=20", "9=60"] {
         stay_out(&a, rows);
     }
@@ -60,7 +61,7 @@ fn an_amount_that_once_went_ahead_covers_no_later_merger() {
 #[test]
 fn a_payment_does_not_hide_a_debt_that_is_merged_into_its_invoice() {
     let a = after_a_setoff(100);
-    a.send("1=100 3=100 9=200");
+    a.send_as_stated("1=100 3=100 9=200");
     a.night("3=100");
     for rows in ["1=100 9=200", "9=200"] {
         stay_out(&a, rows);

@@ -201,7 +201,7 @@ fn a_sending_that_was_killed_before_its_receipts_holds_no_new_invoice_back() {
     a.export("open.csv", "1=100 3=5");
     a.killed("send open.csv", Fate::Admitted);
     a.close();
-    for rows in ["1=100 3=5 4=5", "1=100 3=5 4=5 5=5", "1=100 3=5 4=5 5=5 6=5"] {
+    for rows in ["1=100 3=5 4=6", "1=100 3=5 4=6 5=7", "1=100 3=5 4=6 5=7 6=8"] {
         a.send(rows);
         assert_eq!(a.offer(), rows);
     }
@@ -211,7 +211,7 @@ fn a_sending_that_was_killed_before_its_receipts_holds_no_new_invoice_back() {
 #[test]
 fn an_amount_that_is_given_before_the_cutoff_and_sent_after_it_is_no_new_debt() {
     let a = crate::renumbered::after_a_setoff(30);
-    a.send("1=100 3=100");
+    a.send_as_stated("1=100 3=100");
     a.export("open.csv", "1=200");
     a.killed("send open.csv --booked-through 0 --as-stated", Fate::Lost);
     a.close();

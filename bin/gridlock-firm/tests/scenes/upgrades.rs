@@ -50,8 +50,8 @@ fn firm(a: &Desk) -> Firm {
 fn an_export_from_after_the_old_programs_last_list_is_taken_whole() {
     let a = Desk::new();
     make_old(&a, "office", "1=5", false);
-    a.send("1=5 2=5");
-    assert_eq!(a.offer(), "1=5 2=5");
+    a.send("1=5 2=6");
+    assert_eq!(a.offer(), "1=5 2=6");
 }
 
 #[test]

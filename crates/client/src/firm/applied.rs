@@ -22,6 +22,8 @@ pub(super) struct Applied {
     pub partners: BTreeMap<FirmTag, String>,
     /// The newest book was not believed, or it was such a fresh start and no files have come since.
     pub follows_a_fresh_start: bool,
+    /// What the saved sheet has given up for want of room.
+    pub cuts: Vec<Rejection>,
 }
 
 impl Firm {
@@ -41,7 +43,7 @@ impl Firm {
             Some(account) => self.admitted(account.sequence)?,
             None => self.newest()?,
         };
-        let sheet = self.sheet_of(newest)?;
+        let mut sheet = self.sheet_of(newest)?;
         let is_empty = sheet.rows.values().all(|row| row.invoice.is_none());
         let follows_a_fresh_start = sheet.awaits_files && sheet.fresh_start.is_some() && is_empty;
         let published =
@@ -67,7 +69,7 @@ impl Firm {
                 taken_before.push((entry.name, is_own.then_some(entry.change)));
                 continue;
             }
-            let given_ms = entry.given_ms();
+            let given_ms = self.given_ms(&entry);
             let is_late = !is_own && is_pressing;
             let mut is_overtaken = !is_own
                 && self.has_a_strangers_book_between(entry.base, newest.map_or(0, |it| it.sequence))?;
@@ -76,7 +78,7 @@ impl Firm {
                 Change::Files(files) => {
                     // Nobody is there to be asked, and too low an answer is safe.
                     if !is_own && files.sender == Sender::Person {
-                        files.booked.get_or_insert(sheet.booked);
+                        files.booked.get_or_insert(sheet.said_booked());
                     }
                     let has_einvoices = !files.einvoices.is_empty() || !files.notes.is_empty();
                     let basis = if has_einvoices { RunId(0) } else { files.booked.unwrap_or(sheet.booked) };
@@ -110,18 +112,23 @@ impl Firm {
         };
         let taken_before =
             Vec::from_iter(taken_before.into_iter().map(|(name, own)| (name, own.map_or(Ok(0), outcome))));
+        let lowered = room
+            .is_some_and(|room| room.lower_the_padding(&mut sheet, &facts))
+            .then_some(Rejection::PaddingLowered);
         let (mut sheet, mut outcomes) = match room {
             Some(room) => room.apply(sheet, queue, &facts),
             None => apply(sheet, queue, &facts),
         };
         sheet.applied = applied.split_off(applied.len().saturating_sub(remembered));
+        let shed = room.is_some_and(|room| room.shed(&mut sheet, &facts)).then_some(Rejection::Shed);
+        let cuts = lowered.into_iter().chain(shed).collect();
         for outcome in &mut outcomes {
             if *outcome == Err(Rejection::NothingToAddTo) && account.is_some_and(was_ended) {
                 *outcome = Err(Rejection::BookEnded);
             }
         }
         let outcomes = taken_before.into_iter().chain(names.into_iter().zip(outcomes)).collect();
-        Ok(Applied { sheet, facts, outcomes, partners, follows_a_fresh_start })
+        Ok(Applied { sheet, facts, outcomes, partners, follows_a_fresh_start, cuts })
     }
 }
 

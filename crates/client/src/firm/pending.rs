@@ -19,6 +19,8 @@ pub struct Pending {
     pub refunds: Vec<Refund>,
     /// See [`Firm::run_in_doubt`].
     pub run_in_doubt: Option<RunId>,
+    /// See [`Sheet::refused`].
+    pub has_refused_files: bool,
 }
 
 /// A reason not to pay an invoice in full.
@@ -50,7 +52,13 @@ impl Firm {
             closed_runs.extend(closed(account));
         }
         let refunds = Refund::all_of(&offer, &sheet, &partners);
-        Ok(Pending { closed_runs, unbooked, refunds, run_in_doubt: offer.run_in_doubt })
+        Ok(Pending {
+            closed_runs,
+            unbooked,
+            refunds,
+            run_in_doubt: offer.run_in_doubt,
+            has_refused_files: sheet.refused.is_some(),
+        })
     }
 
     /// Those of some listed invoices.

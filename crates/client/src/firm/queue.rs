@@ -65,11 +65,6 @@ impl Entry {
         name.ends_with(PRESSING)
     }
 
-    /// Release aeb6ae80 did not note it.
-    pub fn given_ms(&self) -> Option<u64> {
-        self.name.split(['-', '.']).nth(2)?.parse().ok()
-    }
-
     fn place(&self) -> (u64, &str) {
         (place_of(&self.name), &self.name)
     }
@@ -118,6 +113,12 @@ impl Firm {
     pub fn dequeue(&self) -> Result<(), Error> {
         let last = self.own_entries().pop();
         last.map_or(Ok(()), |entry| self.remove_entry(&entry.name))
+    }
+
+    /// Release aeb6ae80 did not put it in the name.
+    pub(super) fn given_ms(&self, Entry { name, .. }: &Entry) -> Option<u64> {
+        let noted = name.split(['-', '.']).nth(2).and_then(|ms| ms.parse().ok());
+        noted.or_else(|| self.directory.written_ms(&path_of(name)))
     }
 
     pub(super) fn remove_entry(&self, name: &str) -> Result<(), Error> {

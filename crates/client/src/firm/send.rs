@@ -63,7 +63,7 @@ impl Firm {
         let _lock = firm.directory.lock()?;
         let mut attempts = 1..SEND_ATTEMPTS;
         let mut open_run = RunId::FIRST;
-        let mut limit = None;
+        let mut limit: Option<Limit> = None;
         loop {
             firm.check_trusting_period()?;
             let mut account = firm.client.account(&firm.owner).await?;
@@ -77,14 +77,17 @@ impl Firm {
                 // It may have been padded for the earlier quota.
                 Err(Error::Refused(Refusal::OverQuota { max_slots, .. }))
                     if max_slots < account.max_slots && attempts.next().is_some() => {}
-                Err(error) if limit.is_none() => match room_after(&error, &account) {
-                    Some(slots) => limit = Some(Limit { slots, refusal: error }),
-                    None => return Err(error),
-                },
                 Err(error @ Error::Rejected(Rejection::NoRoom { .. })) => {
                     return Err(limit.map_or(error, |it| it.refusal));
                 }
-                outcome => return outcome,
+                // A book that fits its quota may still not fit the run.
+                Err(error) => match room_after(&error, &account) {
+                    Some(slots) if limit.as_ref().is_none_or(|it| slots < it.slots) => {
+                        limit = Some(Limit { slots, refusal: error })
+                    }
+                    _ => return Err(error),
+                },
+                sent => return sent,
             }
         }
     }
@@ -107,14 +110,13 @@ impl Firm {
             limit.map(|it| Rejection::NoRoom { code: it.refusal.code(), message: it.refusal.to_string() });
         let room = no_room.as_ref().map(|rejection| Room { fits: &fits, rejection });
         let apply_queue = || self.apply_queue_within(room.as_ref(), own, Some(account));
-        let Applied { mut sheet, facts, outcomes, partners, follows_a_fresh_start } = match apply_queue() {
+        let Applied { sheet, facts, outcomes, partners, follows_a_fresh_start, cuts } = match apply_queue() {
             Err(Error::File { .. }) => {
                 self.mend(account).await?;
                 apply_queue()?
             }
             applied => applied?,
         };
-        let shed = room.is_some_and(|room| room.shed(&mut sheet, &facts)).then_some(Rejection::Shed);
         let is_own = |name: &String| own.iter().any(|entry| entry.name == *name);
         let own_outcomes =
             || outcomes.iter().filter(|(name, _)| is_own(name)).map(|(_, outcome)| outcome.clone());
@@ -143,9 +145,7 @@ impl Firm {
         for (name, outcome) in &outcomes {
             outcome.as_ref().err().map_or(Ok(()), |why| self.note_rejected(name, why))?;
         }
-        if let Some(why) = &shed {
-            self.note_news(&News::of(why))?;
-        }
+        cuts.iter().try_for_each(|why| self.note_news(&News::of(why)))?;
         self.note_sealed(sealed.id())?;
         self.directory.write_book(&sealed)?;
         crate::files::kept().await;
@@ -162,7 +162,7 @@ impl Firm {
             self.forget_news(&[News::of(&rejection)])?;
             return Err(rejection.into());
         }
-        let dropped = outcomes.into_iter().filter_map(|(_, outcome)| outcome.err()).chain(shed).collect();
+        let dropped = outcomes.into_iter().filter_map(|(_, outcome)| outcome.err()).chain(cuts).collect();
         let end = self.charter().expiry(saved.admission.run, &account.abandoned);
         Ok(Sent {
             account: Account {

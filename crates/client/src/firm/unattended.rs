@@ -23,14 +23,16 @@ impl Firm {
     }
 
     /// Whether a program may send now with nobody at the keyboard. The charter limits the books for each run, so after
-    /// a quarter of those it sends hourly, or if this is its `last_chance` before the cutoff. It leaves a tenth.
+    /// a quarter of those it sends hourly, or if this is its `last_chance` before the cutoff. Under a charter
+    /// that [caps them](gridlock_protocol::Charter::caps_books) it leaves a tenth.
     pub fn may_send_unattended(&self, account: &Account, is_last_chance: bool) -> Result<bool, Error> {
         let Some(newest) = self.newest()?.filter(|book| book.run >= Some(account.open_run)) else {
             return Ok(true);
         };
         let used = newest.sequence + 1 - newest.replaces_from.min(newest.sequence);
         let most = u64::from(self.charter().limits().max_books_a_run);
+        let has_room = !self.charter().caps_books() || used < most - most / RESERVED_PART;
         let is_due = is_last_chance || self.now().ms >= newest.noticed.ms.saturating_add(SPACING_MS);
-        Ok(used < most.div_ceil(PROMPT_PART) || (is_due && used < most - most / RESERVED_PART))
+        Ok(used < most.div_ceil(PROMPT_PART) || (is_due && has_room))
     }
 }

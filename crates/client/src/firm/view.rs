@@ -142,6 +142,40 @@ impl fmt::Display for HeldBack {
                 "may have been withdrawn, given a pay day or credited in a book that is lost or was over its quota. \
                  Repeat those that you gave, and then put the rest back"
             ),
+            Reason::UnclearPayment => write!(
+                f,
+                "may be paid, but a bank statement does not tell. Answer that statement's warning, and send your files \
+                 again with it"
+            ),
+            Reason::UnansweredPayment => write!(
+                f,
+                "may be paid: a bank statement did not tell, and has left your files with its warning unanswered. If \
+                 it is open, put it back"
+            ),
+            Reason::BilledAnew => write!(
+                f,
+                "has the amount of an earlier invoice with that firm, and may bill the same debt again. If it is a debt \
+                 of its own, put it back"
+            ),
+            Reason::PaidUnderAnotherId => write!(
+                f,
+                "has the number of a paid invoice with another id, which may be the same firm's. If it is open, put it back"
+            ),
+            Reason::MayBeCorrected => write!(
+                f,
+                "may be what a correction means that names another invoice with that firm. If it is open in full, put \
+                 it back"
+            ),
+            Reason::OldExport => write!(
+                f,
+                "is from an export that may be out of date: it is just like an old one, or a newer one for its side lies \
+                 beside it. Export again. If it is open all the same, put it back"
+            ),
+            Reason::BelowRemainder => write!(
+                f,
+                "shows less than run {run} left of it, as it may after a payment if that run is not booked. Check that \
+                 its amount is without that setoff. If so, put it back"
+            ),
             Reason::MissingBook => write!(
                 f,
                 "may be set off in run {run} by a book from another computer. Send again when that run is published"

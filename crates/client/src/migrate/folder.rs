@@ -78,7 +78,7 @@ pub fn folder(directory: &Directory, saved: Option<(u64, BookId)>, now: Moment) 
         .into_sheet(accounts_for, now);
 
     // It wrote its list whenever it was given an export, so any later export is newer.
-    let listed_ms = written_ms(&directory.0.join("invoices.json")).filter(|&ms| ms > sheet.newest_ms);
+    let listed_ms = directory.written_ms("invoices.json").filter(|&ms| ms > sheet.newest_ms);
     sheet.unattended_from_ms = listed_ms.map_or(now.ms, |ms| ms.min(now.ms));
 
     // That release too took this file for a whole book if it could not read it.
@@ -96,12 +96,6 @@ pub fn folder(directory: &Directory, saved: Option<(u64, BookId)>, now: Moment) 
         newest: newest.map(|book| (book.sequence, book.id)),
         is_unsaved: lacks_files || directory.read_or_default("unsaved.json")?,
     })
-}
-
-/// A browser keeps no such time.
-fn written_ms(path: &std::path::Path) -> Option<u64> {
-    let written = jiff::Timestamp::try_from(path.metadata().ok()?.modified().ok()?).ok()?;
-    written.as_millisecond().try_into().ok()
 }
 
 /// What a book adds to its rows, if it is here, and the last run that it accounts for.

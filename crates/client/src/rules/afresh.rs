@@ -104,6 +104,7 @@ impl Sheet {
             }
             let row = self.row(key);
             row.lowest_cents = row.lowest_cents.into_iter().chain(lowest).min();
+            row.doubts.restrict_by(&theirs.doubts);
             if is_open {
                 // Its amount is not believed, unless it is never offered.
                 let cents = theirs
@@ -114,6 +115,8 @@ impl Sheet {
             }
             row.seen = today;
         }
+        self.contents.extend(other.contents.iter().filter(|it| it.1 <= today));
+        self.unclear_statements.extend(&other.unclear_statements);
         comebacks::add_traces(self, other.traces.clone());
     }
 }

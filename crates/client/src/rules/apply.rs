@@ -6,7 +6,7 @@ use gridlock_book::{Day, Invoice};
 
 use super::{
     Change, Export, Extent, Facts, Files, Key, Outcome, Queued, Rejection, SHAPE_DAYS, Sheet,
-    afresh::hiding_more, booked, comebacks, einvoices, exports,
+    afresh::hiding_more, booked, comebacks, copies::Ages, einvoices, exports, refused, twins::Twins,
 };
 
 /// Applies the queue in order. Of a change that is rejected, only what keeps invoices out is taken.
@@ -43,7 +43,7 @@ impl Sheet {
                 match checked {
                     Ok(()) => Ok(self.read(files, unread, facts)),
                     Err(rejection) => {
-                        self.read_what_they_close(files, facts);
+                        self.read_what_they_close(files, &rejection, facts);
                         Err(rejection)
                     }
                 }
@@ -85,8 +85,17 @@ impl Sheet {
         }
     }
 
-    pub(super) fn read_what_they_close(&mut self, files: Files, facts: &Facts) {
-        if let Some(files) = files.only_what_they_close() {
+    pub(super) fn read_what_they_close(&mut self, files: Files, rejection: &Rejection, facts: &Facts) {
+        let is_whole = files.extent != Extent::Addition;
+        let is_sound = |export: &Export| match rejection {
+            Rejection::OldFiles { name, .. } => export.name != *name,
+            other => *other != Rejection::Overtaken,
+        };
+        let is_news = |export: &Export| is_sound(export) && export.written.ms > self.newest_ms;
+        if matches!(rejection, Rejection::NoRoom { .. }) || files.exports.iter().any(is_news) {
+            self.refused = self.refused.filter(|&it| it != Extent::Addition).or(Some(files.extent));
+        }
+        if let Some(files) = files.only_what_they_close_or_lack(|export| is_whole && is_sound(export)) {
             self.read(files, Vec::new(), facts);
         }
     }
@@ -96,21 +105,34 @@ impl Sheet {
         let spent_notes = self.spent_notes();
         unread.retain(|export| export.written.ms > self.newest_ms);
         if files.can_only_close() {
-            exports::read_what_lowers(self, std::mem::take(&mut files.exports), &files.closed);
+            refused::read(self, &mut files);
         } else if exports::corrects_a_clock(self, &files, facts) {
             for ms in [&mut self.newest_ms, &mut self.unattended_from_ms, &mut self.amended_ms] {
                 *ms = files.given.ms.min(*ms);
             }
         }
         let count = files.invoices().count();
+        self.refused.take_if(|refused| {
+            !files.can_only_close() && (files.extent != Extent::Addition || *refused == Extent::Addition)
+        });
         self.follow_renamings(&files, facts);
         let is_unlisted = |key: &Key| self.rows.get(key).is_none_or(|row| row.invoice.is_none());
         let beside_a_bad_file = files.invoices().filter(|_| files.extent == Extent::Damaged);
         let waiting = Vec::from_iter(beside_a_bad_file.map(Key::of).filter(is_unlisted));
         let in_doubt =
             HashSet::<_>::from_iter(self.rows.iter().filter(|it| it.1.lacks_marks).map(|it| *it.0));
-        let left_the_ledger = self.read_exports(&mut files, &unread, facts);
+        let twins = Twins::of(self, &files, facts);
+        let paid_elsewhere = self.paid_but_never_open(&files);
+        let stated = files.exports.iter().filter(|_| files.is_as_stated).flat_map(|it| &it.invoices);
+        let stated = stated.map(Key::of).collect();
+        self.reconsider_unclear_payments(&files);
+        let left_the_ledger = self.read_exports(&mut files, &unread, &stated, facts);
         einvoices::read(self, &files, &left_the_ledger, facts);
+        twins.raise_doubts(self, facts);
+        self.doubt_their_namesakes(&paid_elsewhere);
+        for key in stated {
+            self.rows.entry(key).and_modify(|row| row.doubts.answer());
+        }
         for (_, row) in self.rows.iter_mut().filter(|(key, row)| row.lacks_marks && !in_doubt.contains(key)) {
             // A date that lies ahead does not show that an invoice is new.
             row.lacks_marks = row.issued() <= self.marks_lost_on || row.issued() > Some(files.given.day);
@@ -128,13 +150,19 @@ impl Sheet {
     }
 
     /// Gives the numbers that the ledger no longer has.
-    fn read_exports(&mut self, files: &mut Files, unread: &[Export], facts: &Facts) -> HashSet<Key> {
+    fn read_exports(
+        &mut self,
+        files: &mut Files,
+        unread: &[Export],
+        stated: &HashSet<Key>,
+        facts: &Facts,
+    ) -> HashSet<Key> {
         let before = comebacks::Ledger::of(self, unread);
         let may_be_older = exports::may_be_older(self, files);
-        let stated = files.exports.iter().filter(|_| files.is_as_stated).flat_map(|it| &it.invoices);
-        let stated = stated.map(Key::of).collect();
+        let ages = Ages::of(self, files);
         let left_the_ledger = exports::read(self, files, facts);
-        comebacks::note(self, &before, &stated);
+        ages.raise_doubts(self, facts);
+        comebacks::note(self, &before, stated);
         if files.extent != Extent::Addition {
             comebacks::note_those_gone(self, &before);
         }

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use gridlock_protocol::RunId;
 
-use super::{CreditSource, ExportFile, Facts, Key, Setoff, Sheet};
+use super::{CreditSource, ExportFile, Extent, Facts, Files, Key, Reason, Setoff, Sheet};
 
 /// With three, one instalment and one payment between two firms pass for a booking.
 const LEAST_COINCIDENCES: usize = 4;
@@ -126,13 +126,41 @@ pub(super) fn last_uncontradicted(sheet: &Sheet, facts: &Facts) -> RunId {
 /// its setoff, so it is outweighed by another that shows its run or a later one.
 pub(super) fn lower_to_what_is_not_denied(sheet: &mut Sheet, facts: &Facts) {
     let runs = evidence(sheet, facts);
-    let last_shown = runs.range(..=sheet.booked).rfind(|(_, it)| it.shown > 0).map(|(&run, _)| run);
+    let last_shown = last_shown(&runs, sheet.booked);
     let is_unbooked = |&(&run, it): &(&RunId, &Evidence)| {
         it.is_denied == [true; 2] || (it.is_denied.contains(&true) && Some(run) > last_shown)
     };
     if let Some((run, _)) = runs.iter().find(is_unbooked) {
         change_bases(sheet, |basis, _| basis.min(RunId(run.0.saturating_sub(1))));
     }
+}
+
+/// Call it once the bases are settled. Payments can give the very amounts of a booking, so the invoices of a run wait
+/// until the firm says that it is booked. And a person may say so wrongly. So an invoice that stands below its remainder
+/// is asked about, unless another stands at just its own or the ledger itself has said it.
+pub(super) fn note_who_says_so(sheet: &mut Sheet, files: &Files, said_before: RunId, facts: &Facts) {
+    let least = if files.extent == Extent::Addition { said_before } else { RunId(0) };
+    let said = files.booked.map_or(said_before, |run| run.max(least)).min(sheet.booked);
+    sheet.inferred_after = (said < sheet.booked || files.booked.is_none()).then_some(said);
+    let last_shown = last_shown(&evidence(sheet, facts), sheet.booked);
+    for (key, setoffs) in &facts.setoffs {
+        let Some(row) = sheet.rows.get_mut(key) else { continue };
+        let Some(exported) = row.exported else { continue };
+        match setoffs.iter().rfind(|it| it.run <= said.min(exported.basis)) {
+            _ if files.has_a_booking_row => _ = row.doubts.end(Reason::BelowRemainder),
+            None => _ = row.doubts.end(Reason::BelowRemainder),
+            Some(it)
+                if it.run > said_before && Some(it.run) > last_shown && exported.cents < it.left_cents =>
+            {
+                row.doubts.raise_anew(Reason::BelowRemainder);
+            }
+            Some(_) => {}
+        }
+    }
+}
+
+fn last_shown(runs: &BTreeMap<RunId, Evidence>, booked: RunId) -> Option<RunId> {
+    runs.range(..=booked).rfind(|(_, it)| it.shown > 0).map(|(&run, _)| run)
 }
 
 /// A run without setoffs needs no booking. So a later folder does not miss its statement.

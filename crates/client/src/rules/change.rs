@@ -1,6 +1,6 @@
 //! What a firm can ask of its sheet, and why that may be rejected.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet};
 
 use gridlock_book::{
     Day, FirmTag, Invoice, Padding, ReferenceTag, Side, normalise_firm_id, normalise_number,
@@ -8,7 +8,7 @@ use gridlock_book::{
 use gridlock_protocol::RunId;
 use serde::{Deserialize, Serialize};
 
-use super::{Key, Moment, Sheet};
+use super::{Key, Moment, Sheet, since_3};
 use crate::Choices;
 
 /// One command's wish.
@@ -181,20 +181,23 @@ pub struct Files {
     pub unpaid_cents: Vec<(Key, u64)>,
     /// Each [number](Key::number) that was read without its label, and the one that release f74d5809 read there.
     pub respelled: BTreeSet<(u64, u64)>,
+    /// The ledger itself says what is `booked`, by a row.
+    #[serde(with = "since_3")]
+    pub has_a_booking_row: bool,
+    /// A hash of each bank statement, and whether that has a question.
+    #[serde(with = "since_3")]
+    pub statements: BTreeMap<u32, bool>,
 }
 
 impl Files {
-    /// For files that cannot be taken whole: what they show as paid, credit or take back, if there can be any.
-    pub fn only_what_they_close(self) -> Option<Self> {
-        self.only_what_they_close_or_lack(|_| false)
-    }
-
-    /// The same, and what they lack on a side whose exports were all read whole.
+    /// For files that cannot be taken whole: what they show as paid or due sooner, credit or take back, and what they
+    /// lack on a side whose exports were all read whole.
     pub fn only_what_they_close_or_lack(mut self, is_whole: impl Fn(&Export) -> bool) -> Option<Self> {
         self.exports.iter_mut().filter(|it| !is_whole(it)).for_each(|it| it.id = Export::PARTIAL);
-        let closed = HashSet::<_>::from_iter(&self.closed);
-        self.einvoices.retain(|invoice| closed.contains(&Key::of(invoice)));
-        let closes_some = !self.closed.is_empty() || !self.notes.is_empty() || !self.exports.is_empty();
+        let closes_some = !(self.closed.is_empty()
+            && self.notes.is_empty()
+            && self.exports.is_empty()
+            && self.einvoices.is_empty());
         closes_some.then_some(Self { sender: Sender::Watch, extent: Extent::Addition, booked: None, ..self })
     }
 
@@ -245,6 +248,9 @@ pub struct Export {
     pub invoices: Vec<Invoice>,
     /// Its unallocated credits and payments on account, by their own numbers.
     pub credits: Vec<(Key, u64)>,
+    /// A hash of its contents alone, if it is a file.
+    #[serde(with = "since_3")]
+    pub contents: Option<u32>,
 }
 
 impl Export {
@@ -282,7 +288,7 @@ pub enum NoteKind {
     /// It is among the e-invoices, and may bill their debt again.
     Replacement,
     /// It is no e-invoice, but a bank statement that may show [`Note::key`] as paid. That is held back until whole files
-    /// come without such a note.
+    /// come with that statement and without such a note.
     Doubt,
     /// A [correction](Self::Correction) to so many cents.
     CorrectionTo(Option<Day>, u64),
@@ -349,6 +355,11 @@ pub enum Rejection {
          operators to raise it, and send your files again"
     )]
     Shed,
+    /// The padding that was saved no longer fits.
+    #[error(
+        "your padding was over your quota, so it now just fills that. Choose it again if the operators raise it"
+    )]
+    PaddingLowered,
 }
 
 impl Rejection {
@@ -364,7 +375,7 @@ impl Rejection {
             Self::WhichSide => "which_side",
             Self::Overtaken => "overtaken",
             Self::NoRoom { code, .. } => code,
-            Self::Shed => "over_quota",
+            Self::Shed | Self::PaddingLowered => "over_quota",
         }
     }
 }

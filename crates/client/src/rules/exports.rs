@@ -13,10 +13,10 @@ use super::{
 /// A file server's clock may be so far ahead of this machine's.
 const CLOCK_SLACK_MS: u64 = 5 * 60 * 1000;
 /// Exports that are written within this time of each other are of one sitting.
-const SITTING_MS: u64 = 60 * 60 * 1000;
+pub(super) const SITTING_MS: u64 = 60 * 60 * 1000;
 
 impl Files {
-    fn date_of(&self, export: &Export) -> Moment {
+    pub(super) fn date_of(&self, export: &Export) -> Moment {
         if self.is_as_stated { self.given } else { export.written.min(self.given) }
     }
 
@@ -89,7 +89,7 @@ impl Files {
 }
 
 impl Sheet {
-    fn untouched(&self, export: &Export, files: &Files) -> Option<ExportFile> {
+    pub(super) fn untouched(&self, export: &Export, files: &Files) -> Option<ExportFile> {
         let is_whole = files.extent != Extent::Addition;
         self.exports.iter().copied().find(|file| file.id == export.id && is_whole && !files.is_as_stated)
     }
@@ -162,6 +162,7 @@ pub(super) fn read(sheet: &mut Sheet, files: &mut Files, facts: &Facts) -> HashS
     let has_exports = !exports.is_empty();
     let is_addition = files.extent == Extent::Addition;
     let stated = files.booked.unwrap_or(sheet.booked);
+    let said_before = sheet.said_booked();
     let mut open = Vec::new();
     let mut kept = HashSet::new();
     let mut read = Vec::new();
@@ -291,42 +292,11 @@ pub(super) fn read(sheet: &mut Sheet, files: &mut Files, facts: &Facts) -> HashS
             booked::raise_to_what_is_borne_out(sheet, facts);
         }
         booked::lower_to_what_is_not_denied(sheet, facts);
+        booked::note_who_says_so(sheet, files, said_before, facts);
         let is_unsaid = files.booked.is_none() && files.sender == Sender::Watch;
         sheet.may_be_booked = if is_unsaid { booked::last_uncontradicted(sheet, facts) } else { RunId(0) };
     }
     gone
-}
-
-/// For exports that are not taken. Their credits count until the next whole files, and an invoice that they lack or show
-/// lower waits for those.
-pub(super) fn read_what_lowers(sheet: &mut Sheet, exports: Vec<Export>, closed: &[Key]) {
-    for side in Side::BOTH {
-        let on_side = || exports.iter().filter(|export| export.invoices.iter().any(|it| it.side == side));
-        if on_side().all(|it| it.id != Export::PARTIAL) && on_side().any(|it| it.written.ms > sheet.newest_ms)
-        {
-            let open = HashSet::<_>::from_iter(on_side().flat_map(|it| &it.invoices).map(Key::of));
-            let lacking = sheet.rows.iter_mut().filter(|(key, _)| key.side == side && !open.contains(key));
-            lacking.filter(|(_, row)| row.exported.is_some()).for_each(|(_, row)| row.dated = None);
-        }
-    }
-    let closed = HashSet::<_>::from_iter(closed);
-    for export in exports.into_iter().filter(|it| it.written.ms > sheet.newest_ms) {
-        for invoice in &export.invoices {
-            if let Some(row) = sheet.rows.get_mut(&Key::of(invoice))
-                && row.invoice.as_ref().is_some_and(|it| it.amount_cents > invoice.amount_cents)
-            {
-                row.dated = None;
-            }
-        }
-        for (key, cents) in export.credits {
-            let is_its_payment = closed.contains(&key) && sheet.rows.contains_key(&key);
-            if !is_its_payment && sheet.rows.range(key.numbers()).next().is_some() {
-                let source = CreditSource::Ledger(Some(export.id));
-                let credit = sheet.credits.entry(key).or_insert(Credit { number: key.number, cents, source });
-                credit.cents = credit.cents.max(cents);
-            }
-        }
-    }
 }
 
 /// In that order the rows of a large sheet are found in the cache.

@@ -116,7 +116,7 @@ impl Sheet {
         // Whoever undoes many means those that are only in doubt, and not the marks that are known.
         let ends_the_doubt = self.marks_lost_on.is_some() && matches!(which, Which::All);
         let is_in_doubt =
-            |(key, row): (&Key, &Row)| row.lacks_marks && which.names(key) && !self.is_past_its_time(row);
+            |(key, row): (&Key, &Row)| row.is_in_doubt() && which.names(key) && !self.is_past_its_time(row);
         let ends_a_doubt = ends_the_doubt || (!which.is_by_number() && self.rows.iter().any(is_in_doubt));
         let Day(ended_on) = *self.doubt_ended_by(which);
         let is_repeated =
@@ -130,12 +130,14 @@ impl Sheet {
                 && (which.is_by_number() || credit.is_a_guess())
         };
         let notes = BTreeSet::from_iter(self.credits.iter().filter(is_named_note).map(|(&own, _)| own));
+        let is_marked = |row: &Row| {
+            !is_only_in_doubt
+                && (row.is_withdrawn || row.has_come_back() || row.einvoice.is_some_and(EInvoice::is_out))
+        };
         let is_out = |row: &Row| {
-            let is_marked =
-                row.is_withdrawn || row.has_come_back() || row.einvoice.is_some_and(EInvoice::is_out);
             // Or what lingers would count in the shape again.
             let is_meant = which.is_by_number() || !self.is_past_its_time(row);
-            is_meant && (row.lacks_marks || (is_marked && !is_only_in_doubt))
+            is_meant && (row.is_in_doubt() || is_marked(row))
         };
         let keys = match self.named(which, is_out, Rejection::NothingToUndo) {
             Err(Rejection::NothingToUndo) if is_repeated || !notes.is_empty() => Vec::new(),
@@ -152,15 +154,19 @@ impl Sheet {
         if matches!(which, Which::All) && !is_only_in_doubt {
             self.lift_all_bars();
         }
+        // The firm was never told that it may pay an invoice that only had a question.
+        let may_be_paid = |key: &&Key| self.rows[*key].lacks_marks || is_marked(&self.rows[*key]);
+        let waiting = Vec::from_iter(keys.iter().filter(may_be_paid).copied());
         self.mark(&keys, facts, |row| {
             row.lacks_marks = false;
+            row.doubts.answer();
             if !is_only_in_doubt {
                 row.is_withdrawn = false;
                 row.lowest_cents = row.lowest_cents.and(row.exported.map(|it| it.cents));
                 row.einvoice.iter_mut().for_each(|einvoice| einvoice.is_reopened = einvoice.is_closed);
             }
         });
-        self.wait_for_newer_files(&keys, given_ms);
+        self.wait_for_newer_files(&waiting, given_ms);
         let is_one_number = matches!(which, Which::With { number: Some(_), .. });
         Ok(if is_one_number { keys.len().min(1) } else { keys.len() } + notes.len())
     }

@@ -13,7 +13,7 @@
 //! | Time runs forward | An offer counts from its file's date. No older file is taken, and what has fallen rises only by a person's word. |
 //! | The account bounds the offer | For each partner and side, offers and runs in progress never exceed the balance less unbooked setoffs. |
 //! | Marks outlast files | Only a person lifts a withdrawal. Any other mark ends [`OFFER_DAYS`] after the last file that had its invoice, unless it still lowers its account, and an e-invoice that returns then counts as paid. |
-//! | Ignorance offers nothing | What cannot be known is left out and explained. |
+//! | Ignorance offers nothing | What cannot be known is left out and explained. A [doubt](Doubts) lasts until it is answered. |
 //!
 //! `journal/a-book-without-a-list.md` has the reasons.
 
@@ -23,7 +23,9 @@ mod barred;
 mod booked;
 mod change;
 mod comebacks;
+mod copies;
 mod deficits;
+mod doubts;
 mod einvoices;
 mod exports;
 mod facts;
@@ -31,9 +33,12 @@ mod forgetting;
 mod marks;
 mod notes;
 mod offer;
+mod refused;
 mod renaming;
 mod room;
 mod sheet;
+mod since_3;
+mod twins;
 
 pub use self::{
     afresh::start_afresh,
@@ -43,6 +48,7 @@ pub use self::{
         Change, Choosing, Export, Extent, Files, Note, NoteKind, Outcome, Queued, Rejection, Sender, Which,
     },
     comebacks::Trace,
+    doubts::Doubts,
     facts::{Facts, Missing, Moment, Setoff},
     offer::{Offer, Offered, Reason, Refund, offer},
     sheet::{Credit, CreditSource, EInvoice, ExportFile, Exported, Key, Peak, Row, Sheet},

@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, HashSet};
 
 use gridlock_book::{Day, FirmTag, normalise_firm_id};
 
-use super::{Credit, CreditSource, EInvoice, Files, Key, Moment, Note, NoteKind, Row, Sheet};
+use super::{Credit, CreditSource, EInvoice, Files, Key, Moment, Note, NoteKind, Reason, Row, Sheet};
 
 /// Of the numbers in a note that no file has had, so many get a mark. Or one document could fill the book.
 const MOST_UNKNOWN_NAMES: usize = 8;
@@ -20,7 +20,7 @@ pub(super) fn read(sheet: &mut Sheet, files: &Files, new: &HashSet<Key>) -> Vec<
     let mut closing = Vec::new();
     for note in &files.notes {
         if matches!(note.kind, NoteKind::Doubt) {
-            sheet.credits.insert(note.key.part(note.key.number), Credit::doubt(note.key.number));
+            sheet.rows.entry(note.key).and_modify(|row| row.doubts.raise_anew(Reason::UnclearPayment));
             continue;
         }
         let is_new_credit =
@@ -132,26 +132,22 @@ fn read_note(
                 }
             }
             NoteKind::Correction(issued) | NoteKind::CorrectionTo(issued, _) => {
-                // Its reference may be mistyped: into no known number, or into that of an invoice less like it.
-                let distance = |row: &Row| match note.kind {
-                    NoteKind::CorrectionTo(_, cents) => {
-                        Some(row.invoice.as_ref()?.amount_cents.abs_diff(cents))
-                    }
-                    _ => None,
-                };
-                let of_the_named = named(own)
-                    .filter(|&key| key != own)
-                    .filter_map(|key| distance(sheet.rows.get(&key)?))
-                    .min();
-                let may_be_meant = |row: &Row| {
-                    let is_nearer = distance(row).is_some_and(|it| Some(it) < of_the_named);
-                    ((is_astray && !names.is_empty()) || is_nearer)
-                        && (issued.is_none() || row.issued() <= issued)
-                };
                 let its_mark = sheet.rows.get(&own).and_then(|row| row.einvoice);
                 let is_new = its_mark.is_none_or(|it| it.is_only_named || !it.is_closed);
-                let account = sheet.rows.range(own.numbers()).filter(|(key, _)| is_new || new.contains(key));
-                closing.extend(account.filter(|(_, row)| may_be_meant(row)).map(|(&key, _)| key));
+                // Its reference may be mistyped: into no known number, or into that of another invoice.
+                let may_be_meant = |(key, row): &(&Key, &mut Row)| {
+                    (is_new || new.contains(key))
+                        && !names.is_empty()
+                        && (issued.is_none() || row.issued() <= issued)
+                };
+                for (&key, row) in sheet.rows.range_mut(own.numbers()).filter(may_be_meant) {
+                    if is_astray {
+                        closing.push(key);
+                    } else if row.invoice.is_some() && row.exported.is_none() && !names.contains(&own.number)
+                    {
+                        row.doubts.raise_anew(Reason::MayBeCorrected);
+                    }
+                }
                 for key in named(own).chain([own]) {
                     mark(sheet, key, today).is_only_named &= key != own;
                     closing.push(key);

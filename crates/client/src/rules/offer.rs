@@ -5,7 +5,8 @@
 //! 2. Its *spare* is its line, less the most that runs in progress can set off on it. That of an e-invoice that
 //!    may have been paid is at most minus its credits.
 //! 3. It offers its line, but no more than its last setoff left, while that is unbooked or recent.
-//! 4. An exported row whose setoff may or may not be booked sits out if its line is below that remainder.
+//! 4. An exported row whose setoff may or may not be booked sits out if its line is below that remainder, or if
+//!    only the amounts say that it is.
 //! 5. Negative spares add up to the *shortfall*. Whole invoices are left out until their spares cover it.
 //! 6. If the lines add up to less than zero, that is a refund, unless it rests on a run that may well be booked.
 
@@ -70,6 +71,20 @@ pub enum Reason {
     CameBack,
     /// It is from before a fresh start, and a book is lost that may have withdrawn or credited it.
     MissingMarks,
+    /// A bank statement among the files may show it as paid, and has a question.
+    UnclearPayment,
+    /// The same, but that statement has gone unanswered.
+    UnansweredPayment,
+    /// It may bill an earlier invoice of the same amount again.
+    BilledAnew,
+    /// A paid row has its number, under another firm's id.
+    PaidUnderAnotherId,
+    /// A correction names another invoice with that firm, and may mean this one.
+    MayBeCorrected,
+    /// Its export may be a copy, or may have been left beside a newer one of the same ledger.
+    OldExport,
+    /// It is below what its last setoff left. That is said to be booked, but no amount bears it out.
+    BelowRemainder,
 }
 
 impl Reason {
@@ -80,7 +95,14 @@ impl Reason {
 
     /// Whether a person's undo lifts it.
     pub fn can_be_undone(self) -> bool {
-        matches!(self, Self::Withdrawn | Self::Closed | Self::CameBack | Self::MissingMarks)
+        use Reason::*;
+
+        match self {
+            Withdrawn | Closed | CameBack | MissingMarks | UnansweredPayment | BilledAnew
+            | PaidUnderAnotherId | MayBeCorrected | OldExport | BelowRemainder => true,
+            Credited | AwaitsFiles | MayBeBooked | Raised | Shortfall | MissingStatement | MissingBook
+            | UnclearPayment => false,
+        }
     }
 }
 
@@ -259,6 +281,10 @@ impl<'a> Reckoning<'a> {
         let cents = line.cents.clamp(0, MAX_AMOUNT_CENTS.into()) as u64;
         let is_in_doubt =
             |run| line.basis.is_some_and(|basis| run > basis || self.denied_runs.contains(&run));
+        let is_inferred = |run| {
+            row.exported.is_some_and(|it| run <= it.basis)
+                && self.sheet.inferred_after.is_some_and(|said| run > said)
+        };
 
         if row.is_withdrawn {
             return held_back(Reason::Withdrawn, RunId(0));
@@ -281,12 +307,17 @@ impl<'a> Reckoning<'a> {
         if facts.at_stake.is_none() {
             return held_back(Reason::MissingBook, facts.published.next());
         }
-        let doubt = self.sheet.credits.get(&line.key.part(line.key.number)).filter(|it| it.is_a_doubt());
-        let Some(last_day) = last_day.filter(|_| doubt.is_none()) else {
+        if let Some(reason) = row.doubts.first().filter(|_| cents > 0) {
+            return held_back(
+                reason,
+                last.filter(|_| reason == Reason::BelowRemainder).map_or(RunId(0), |it| it.run),
+            );
+        }
+        let Some(last_day) = last_day else {
             return held_back(Reason::AwaitsFiles, RunId(0));
         };
         match last {
-            Some(last) if cents < last.left_cents && is_in_doubt(last.run) => {
+            Some(last) if (cents < last.left_cents && is_in_doubt(last.run)) || is_inferred(last.run) => {
                 held_back(Reason::MayBeBooked, last.run)
             }
             Some(last) if cents > last.left_cents => {

@@ -41,13 +41,37 @@ impl Room<'_> {
             sheet.end_what_exceeds(files.invoices());
         }
         let before = sheet.clone();
-        sheet.read_what_they_close(files, facts);
+        sheet.read_what_they_close(files, self.rejection, facts);
         if !self.holds(sheet, facts) {
             sheet.rows.retain(|key, _| before.rows.contains_key(key));
             for (own, _) in sheet.credits.extract_if(.., |own, _| !before.credits.contains_key(own)) {
                 sheet.rows.range_mut(own.numbers()).for_each(|(_, row)| row.dated = None);
             }
         }
+    }
+
+    /// The largest count up to `most` with which the sheet fits, or else 0.
+    fn most_that_fits(
+        &self,
+        sheet: &Sheet,
+        most: usize,
+        set: impl Fn(&mut Sheet, usize),
+        facts: &Facts,
+    ) -> usize {
+        Vec::from_iter(1..=most).partition_point(|&count| {
+            let mut sheet = sheet.clone();
+            set(&mut sheet, count);
+            self.holds(&sheet, facts)
+        })
+    }
+
+    /// Padding that no longer fits is lowered until it just does. Servers know that bound, so they learn nothing by it.
+    /// Says whether it was.
+    pub fn lower_the_padding(&self, sheet: &mut Sheet, facts: &Facts) -> bool {
+        let empty = Sheet { padding: sheet.padding, ..Sheet::default() };
+        let pad = |sheet: &mut Sheet, slots: usize| sheet.padding.min_slots_a_side = slots as u32;
+        pad(sheet, self.most_that_fits(&empty, empty.padding.min_slots_a_side as usize, pad, facts));
+        sheet.padding != empty.padding
     }
 
     /// For a sheet that is too large by itself, as after a cut in the quota. Its newest invoices give up their slots,
@@ -58,12 +82,13 @@ impl Room<'_> {
         {
             return false;
         }
-        let mut listed = Vec::from_iter(sheet.listed().into_iter().map(|(key, ..)| key));
+        let listed = Vec::from_iter(sheet.listed().into_iter().map(|(key, ..)| key));
+        let keep = |sheet: &mut Sheet, count: usize| {
+            listed[count..].iter().for_each(|&key| sheet.row(key).invoice = None)
+        };
+        let count = self.most_that_fits(sheet, listed.len(), keep, facts);
+        keep(sheet, count);
         while !self.holds(sheet, facts) {
-            if !listed.is_empty() {
-                listed.drain(listed.len() / 2..).for_each(|key| sheet.row(key).invoice = None);
-                continue;
-            }
             if sheet.rows.is_empty() && sheet.credits.is_empty() {
                 sheet.barred.forget_the_older_half();
             }

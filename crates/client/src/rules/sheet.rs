@@ -1,12 +1,15 @@
 //! All that a firm has to remember. Each book's backup holds it. Run 0 stands for none.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use gridlock_book::{Day, Entry, FirmTag, Invoice, Padding, ReferenceTag, Side};
 use gridlock_protocol::{RunId, day_of};
 use serde::{Deserialize, Serialize};
 
-use super::{Barred, Facts, Missing, Moment, REMAINDER_RUNS, Trace};
+use super::{Barred, Doubts, Extent, Facts, Missing, Moment, REMAINDER_RUNS, Trace, since_3};
 use crate::Choices;
 
 /// So many marks take the room of one slot in a backup.
@@ -119,9 +122,21 @@ pub struct Sheet {
     /// The invoices and the marks.
     #[serde(with = "without_keys")]
     pub rows: BTreeMap<Key, Row>,
-    /// When an undo for one firm, and one for all, last ended a doubt, or day 0. A backup holds it apart from the rest.
-    #[serde(skip)]
+    /// When an undo for one firm, and one for all, last ended a doubt, or day 0.
+    #[serde(with = "since_3")]
     pub doubt_ended_on: [Day; 2],
+    /// Of the runs after this one, only the amounts say that they are [booked](Self::booked), and not the firm.
+    #[serde(with = "since_3")]
+    pub inferred_after: Option<RunId>,
+    /// The [contents](super::Export::contents) of the last exports, oldest first, each with the day when they were new.
+    #[serde(with = "since_3")]
+    pub contents: Vec<(u32, Day)>,
+    /// The [bank statements](super::Files::statements) that had a question when they were last read.
+    #[serde(with = "since_3")]
+    pub unclear_statements: BTreeSet<u32>,
+    /// Files of this extent were refused although they had news, and none have been taken in their place.
+    #[serde(with = "since_3")]
+    pub refused: Option<Extent>,
 }
 
 /// What is known of one number. Without its invoice it is a *mark*, which has no slot.
@@ -145,6 +160,9 @@ pub struct Row {
     pub lowest_cents: Option<u64>,
     /// It may have had a mark that is lost. Only a person's undo lifts this too.
     pub lacks_marks: bool,
+    /// See [`Doubts`].
+    #[serde(with = "since_3")]
+    pub doubts: Doubts,
 }
 
 /// A row of an export.
@@ -204,15 +222,6 @@ pub struct Credit {
 }
 
 impl Credit {
-    /// Stands for a [doubt](super::NoteKind::Doubt). No export has it, so the next whole files end it.
-    pub(super) fn doubt(number: u64) -> Self {
-        Self { number, cents: 0, source: CreditSource::Ledger(Some(ExportFile::AWAY)) }
-    }
-
-    pub(super) fn is_a_doubt(&self) -> bool {
-        *self == Self::doubt(self.number)
-    }
-
     /// Whether it is a guess since its note names the other side.
     pub(super) fn is_swapped(&self) -> bool {
         matches!(self.source, CreditSource::Note { is_a_guess: true, came_ms: 1.., .. })
@@ -292,10 +301,14 @@ pub(crate) fn parse_day(date: &str) -> Option<Day> {
     Some(date).filter(|date| !date.is_empty())?.parse().ok().map(day_of)
 }
 
-pub(super) fn take_the_earlier_due_date(invoice: &mut Invoice, other: &Invoice) {
-    if parse_day(&other.due).is_some_and(|due| parse_day(&invoice.due).is_none_or(|own| due < own)) {
+/// Says whether it was earlier.
+pub(super) fn take_the_earlier_due_date(invoice: &mut Invoice, other: &Invoice) -> bool {
+    let is_earlier =
+        parse_day(&other.due).is_some_and(|due| parse_day(&invoice.due).is_none_or(|own| due < own));
+    if is_earlier {
         invoice.due.clone_from(&other.due);
     }
+    is_earlier
 }
 
 impl Row {
@@ -306,6 +319,11 @@ impl Row {
     /// Whether it is neither withdrawn nor counts as paid.
     pub fn is_open(&self) -> bool {
         !self.is_withdrawn && (self.exported.is_some() || !self.einvoice.is_some_and(EInvoice::is_out))
+    }
+
+    /// Whether it waits for a person to say that it is open.
+    pub(super) fn is_in_doubt(&self) -> bool {
+        self.lacks_marks || (self.invoice.is_some() && self.is_open() && self.doubts.await_an_answer())
     }
 
     /// Whether the ledger shows more than it had fallen to.
@@ -350,6 +368,11 @@ impl Sheet {
         let of_exports = self.exports.iter().map(|file| file.basis);
         let recent = RunId(published.0.saturating_sub(REMAINDER_RUNS));
         of_rows.flatten().chain(of_exports).fold(recent, RunId::min)
+    }
+
+    /// The last run that the firm or its ledger has said to be booked.
+    pub(crate) fn said_booked(&self) -> RunId {
+        self.inferred_after.map_or(self.booked, |run| run.min(self.booked))
     }
 
     /// Whether the firm's ledger speaks, and not only e-invoices. Only then is it news that a number is absent.
@@ -418,9 +441,10 @@ impl Sheet {
             let rows = || self.rows.iter().filter(move |(key, _)| key.side == side);
             let mut partners =
                 Vec::from_iter(rows().filter(|it| it.1.invoice.is_some()).map(|it| it.0.partner));
-            let credits = self.credits.iter().filter(|&(&own, credit)| {
-                own.side == side && !credit.is_a_doubt() && self.lingering_since(own, credit).is_none()
-            });
+            let credits = self
+                .credits
+                .iter()
+                .filter(|&(&own, credit)| own.side == side && self.lingering_since(own, credit).is_none());
             let marks = rows().filter(|&(&key, row)| self.is_a_counted_mark(key, row)).count()
                 + MARKS_A_CREDIT * credits.count()
                 + self.barred.count(side).div_ceil(BARRED_A_MARK);

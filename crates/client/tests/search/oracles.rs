@@ -274,7 +274,10 @@ impl World {
             self.take(Step::Do(who, Command::EndTheDoubt))?;
             made = self.make(who, Command::SendFresh)?;
         }
-        if made.reasons.contains(&Some(Reason::CameBack)) {
+        if [Reason::CameBack, Reason::BilledAnew, Reason::OldExport, Reason::BelowRemainder]
+            .iter()
+            .any(|&it| made.reasons.contains(&Some(it)))
+        {
             made = self.make(who, Command::SendAsStated)?;
         }
         Ok(made)

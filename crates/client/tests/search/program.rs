@@ -251,7 +251,7 @@ impl World {
                 id: 3 * snapshot.tick + part + ((invoices.len() as u64) << 32),
                 written,
                 invoices,
-                credits: Vec::new(),
+                ..Export::default()
             }
         };
         let parts = 1 + usize::from(self.scene.several_exports);

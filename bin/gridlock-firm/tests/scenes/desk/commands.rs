@@ -140,6 +140,12 @@ impl Desk {
         self.run(&format!("withdraw --counterparty B --number {number}"))
     }
 
+    /// Answers the question about a bill of B's: it is open.
+    #[track_caller]
+    pub fn put_back(&self, number: &str) -> Value {
+        self.run(&format!("withdraw --undo --counterparty B --number {number}"))
+    }
+
     /// Says that a bill of B's will be paid in so many days.
     #[track_caller]
     pub fn pay_in(&self, days: i32, number: &str) -> Value {

@@ -1,0 +1,162 @@
+//! Where files cannot tell, one invoice waits until the firm has answered once.
+
+use jiff::SignedDuration;
+use serde_json::Value;
+
+use crate::desk::Desk;
+
+/// Each invoice that `status` shows as held back, with its code.
+fn questions(a: &Desk) -> String {
+    let describe = |it: &Value| {
+        format!("{}:{}", it["invoice"]["number"].as_str().unwrap(), it["code"].as_str().unwrap())
+    };
+    Vec::from_iter(a.run("status")["held_back"].as_array().unwrap().iter().map(describe)).join(" ")
+}
+
+/// Each raises a doubt about B's bill 9 over 60, and gives the files that did. Bill 2 is open, and bill 3 withdrawn.
+type Raise = fn(&Desk) -> &'static str;
+const DOUBTS: [(&str, Raise); 6] = [
+    ("billed_anew", |a| {
+        a.send("1=60 2=5 3=7");
+        a.export("open.csv", "1=60 2=5 3=7 9=60");
+        "open.csv"
+    }),
+    ("paid_under_another_id", |a| {
+        a.export("open.csv", "2=5 3=7 9=60");
+        a.export("paid.csv", "C/9=0");
+        "open.csv paid.csv"
+    }),
+    ("may_be_corrected", |a| {
+        a.issue("9=60 14=52");
+        a.correct("9-K=50", Some("14"));
+        "open.csv inbox"
+    }),
+    ("old_export", |a| {
+        a.export("monday.csv", "9=60");
+        a.issue("2=5");
+        a.run("send monday.csv");
+        a.export("tuesday.csv", "4=6");
+        "monday.csv tuesday.csv"
+    }),
+    ("below_remainder", |a| {
+        a.send("2=5 3=7 9=100");
+        a.night("9=30");
+        a.export("open.csv", "2=5 3=7 9=60");
+        "open.csv --booked-through 1"
+    }),
+    ("unanswered_payment", |a| {
+        a.issue("9=60");
+        a.write("inbox/bank.xml", &crate::banks::batch(""));
+        a.run("send open.csv inbox");
+        assert_eq!(questions(a), "9:unclear_payment");
+        a.remove("inbox/bank.xml");
+        "open.csv inbox"
+    }),
+];
+
+#[test]
+fn each_doubt_holds_back_one_invoice_on_every_computer_until_it_is_answered_once() {
+    for (code, raise) in DOUBTS {
+        for which in ["--counterparty B --number 9", "--all"] {
+            let a = Desk::new().with_a_sale();
+            a.send("2=5 3=7");
+            a.withdraw("3");
+            let send = format!("send {}", raise(&a));
+            a.run(&send);
+            let laptop = a.recovered("laptop");
+            for line in ["send", &send] {
+                laptop.run(line);
+                assert_eq!((questions(&laptop), a.offered("9")), (format!("9:{code}"), 0));
+            }
+            a.run(&format!("withdraw --undo {which}"));
+            assert_eq!(a.offered("9"), 60, "{code}");
+            a.attempt(&format!("withdraw --undo {which}"));
+            laptop.run(&send);
+            assert_eq!((&*questions(&laptop), a.offered("9"), a.offered("3")), ("", 60, 0), "{code}");
+        }
+    }
+}
+
+#[test]
+fn a_doubt_outlasts_a_new_key() {
+    for (code, raise) in DOUBTS {
+        let a = Desk::new().with_a_sale();
+        a.send("2=5 3=7");
+        let files = raise(&a);
+        a.run(&format!("send {files}"));
+        a.replace_key();
+        a.run("send");
+        files.split(' ').filter(|it| it.ends_with(".csv")).for_each(|name| a.write(name, &a.read(name)));
+        a.run(&format!("send {files}"));
+        assert_eq!(a.offered("9"), 0, "{code}");
+    }
+}
+
+#[test]
+fn of_an_amount_that_recurs_at_most_the_second_bill_is_asked_about() {
+    for (days, asked) in [(1, "1:billed_anew"), (7, "1:billed_anew"), (28, "")] {
+        let a = Desk::new();
+        let mut rows = String::new();
+        for number in 0..4 {
+            rows += &format!(" {number}=100@{}", a.date(0));
+            a.watch_export(&rows);
+            a.quiet_nights(days);
+        }
+        assert_eq!(questions(&a), asked, "{days}");
+    }
+}
+
+#[test]
+fn a_ledger_that_never_changes_is_asked_about_once_a_month() {
+    let a = Desk::new();
+    a.watch_export("41=1000");
+    for _ in 0..2 {
+        for asked in ["", "41:old_export"] {
+            a.quiet_nights(20);
+            a.watch_export("41=1000");
+            assert_eq!(questions(&a), asked);
+        }
+        a.run("withdraw --undo --all");
+        assert_eq!(a.days_left("41"), Some(30));
+    }
+    a.quiet_nights(31);
+    a.watch_export("41=1000");
+    a.watch_export("41=1000 42=5");
+    assert_eq!(a.offer(), "41=1000 42=5");
+}
+
+#[test]
+fn two_ledgers_are_asked_about_once_and_not_if_they_are_exported_together() {
+    for (hours, asked) in [(0, ""), (2, "1:old_export")] {
+        let a = Desk::new();
+        let send = |first, second| {
+            a.export("first.csv", first);
+            a.cooperative.pass(SignedDuration::from_hours(hours));
+            a.export("second.csv", second);
+            a.run("send first.csv second.csv");
+            questions(&a)
+        };
+        assert_eq!(send("1=1", "2=2"), asked);
+        assert_eq!(send("1=1 3=3", "2=2 4=4"), "");
+    }
+}
+
+#[test]
+fn only_the_remainders_wait_while_nobody_says_that_their_run_is_booked() {
+    let a = Desk::new();
+    a.watch_export("1=1000 >2=800");
+    a.night("1=300 >2=300");
+    a.watch_export("1=700 >2=500 3=50");
+    assert_eq!((&*a.offer(), &*questions(&a)), ("3=50", "1:may_be_booked 2:may_be_booked"));
+    a.run("send open.csv --booked-through 1");
+    a.watch_export("1=700 >2=500 3=50");
+    assert_eq!(a.offer(), "1=700 3=50 >2=500");
+}
+
+#[test]
+fn a_part_payment_is_not_asked_about_if_the_ledger_says_what_is_booked() {
+    let a = crate::renumbered::after_a_setoff(30);
+    a.write("open.csv", "side,counterparty,number,amount\npayable,B,1,60.00\npayable,B,Gridlock run 1,0.00");
+    a.run("send open.csv --booked-through 1");
+    assert_eq!(a.offer(), "1=60");
+}

@@ -1,0 +1,85 @@
+//! Exports that may be older than their times say: a copy, or one that was left beside its successor.
+
+use std::collections::{HashMap, HashSet};
+
+use gridlock_book::{Day, Side};
+
+use super::{Export, Extent, Facts, Files, Key, Reason, Sheet, exports::SITTING_MS};
+
+/// The contents of so many exports are remembered.
+const REMEMBERED: usize = 32;
+
+/// What is suspected of the rows of the exports that are about to be read.
+#[derive(Default)]
+pub(super) struct Ages {
+    /// Those of an export with new contents.
+    fresh: Vec<Key>,
+    /// Those of one whose contents are known, each with the last day on which it was known to be open.
+    copied: HashMap<Key, Day>,
+    /// Those of one beside which a further, newer export has come on their side.
+    left_beside: HashSet<Key>,
+}
+
+impl Ages {
+    /// It also remembers their contents.
+    pub fn of(sheet: &mut Sheet, files: &Files) -> Self {
+        let mut ages = Self { left_beside: left_beside(sheet, files), ..Self::default() };
+        for export in &files.exports {
+            let keys = export.invoices.iter().map(Key::of);
+            let known = sheet.contents.extract_if(.., |it| Some(it.0) == export.contents).min();
+            let since = known.filter(|_| !files.is_as_stated).map(|(_, day)| day);
+            match since {
+                Some(day) => {
+                    let dated =
+                        |key| sheet.rows.get(&key).and_then(|row| row.dated).map_or(day, |it| it.max(day));
+                    ages.copied.extend(keys.map(|key| (key, dated(key))));
+                }
+                None if sheet.untouched(export, files).is_none() => ages.fresh.extend(keys),
+                None => {}
+            }
+            sheet.contents.extend(export.contents.zip(since.or(Some(files.date_of(export).day))));
+        }
+        sheet.contents.drain(..sheet.contents.len().saturating_sub(REMEMBERED));
+        ages
+    }
+
+    /// Call it once they have been read. A copy renews no offer. Where that keeps an invoice out, the firm is asked.
+    pub fn raise_doubts(self, sheet: &mut Sheet, facts: &Facts) {
+        for key in &self.fresh {
+            sheet.rows.entry(*key).and_modify(|row| _ = row.doubts.end(Reason::OldExport));
+        }
+        for (key, day) in self.copied {
+            let Some(row) = sheet.rows.get_mut(&key).filter(|row| row.dated > Some(day)) else { continue };
+            let would_take_part = sheet.choices.last_day(row) >= Some(facts.now.day);
+            let renewed = row.dated.replace(day);
+            if would_take_part && sheet.choices.last_day(row) < Some(facts.now.day) {
+                row.dated = renewed;
+                row.doubts.raise_anew(Reason::OldExport);
+            }
+        }
+        for key in self.left_beside {
+            sheet.rows.entry(key).and_modify(|row| row.doubts.raise(Reason::OldExport));
+        }
+    }
+}
+
+/// Two exports of one side that share no invoice may be of two ledgers, or of one in which all has been paid. That is
+/// asked when their number grows, unless they are new and of one sitting.
+fn left_beside(sheet: &Sheet, files: &Files) -> HashSet<Key> {
+    let mut keys = HashSet::new();
+    for side in Side::BOTH.into_iter().filter(|_| files.extent != Extent::Addition) {
+        let on_side =
+            Vec::from_iter(files.exports.iter().filter(|it| it.invoices.iter().any(|it| it.side == side)));
+        if on_side.len() <= sheet.exports.iter().filter(|file| file.sides[side as usize]).count() {
+            continue;
+        }
+        let newest_ms = on_side.iter().map(|it| it.written.ms).max().unwrap_or(0);
+        let is_older = |export: &&Export| {
+            let slack_ms = if sheet.untouched(export, files).is_some() { 0 } else { SITTING_MS };
+            export.written.ms.saturating_add(slack_ms) < newest_ms
+        };
+        let invoices = on_side.into_iter().filter(is_older).flat_map(|export| &export.invoices);
+        keys.extend(invoices.filter(|it| it.side == side).map(Key::of));
+    }
+    keys
+}

@@ -1,0 +1,109 @@
+//! Where files cannot tell whether an invoice is open, that invoice alone waits until the firm has answered.
+//!
+//! A doubt is kept in its row. So it outlasts the file that raised it, reaches the firm's other computers, and takes no
+//! room in the book's shape. `journal/asking-once.md` has the reasons and the costs.
+
+use std::collections::{BTreeSet, HashMap, HashSet};
+
+use serde::{Deserialize, Serialize};
+
+use super::{Extent, Files, Key, Reason, Sheet, Trace};
+
+/// Those of one invoice.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Doubts {
+    open: BTreeSet<Reason>,
+    answered: BTreeSet<Reason>,
+}
+
+impl Doubts {
+    /// The one to show, if any is open.
+    pub fn first(&self) -> Option<Reason> {
+        self.open.first().copied()
+    }
+
+    /// Unless it has been answered.
+    pub(super) fn raise(&mut self, reason: Reason) {
+        if !self.answered.contains(&reason) {
+            self.open.insert(reason);
+        }
+    }
+
+    /// For a cause that is new, so that no earlier answer holds.
+    pub(super) fn raise_anew(&mut self, reason: Reason) {
+        self.answered.remove(&reason);
+        self.open.insert(reason);
+    }
+
+    /// For a doubt that later files have cleared up. Says whether it was open.
+    pub(super) fn end(&mut self, reason: Reason) -> bool {
+        self.answered.remove(&reason);
+        self.open.remove(&reason)
+    }
+
+    pub(super) fn has_had(&self, reason: Reason) -> bool {
+        self.open.contains(&reason) || self.answered.contains(&reason)
+    }
+
+    pub(super) fn note_answered(&mut self, reason: Reason) {
+        self.answered.insert(reason);
+    }
+
+    pub(super) fn await_an_answer(&self) -> bool {
+        self.open.iter().any(|reason| reason.can_be_undone())
+    }
+
+    /// A person says that the invoice is open.
+    pub(super) fn answer(&mut self) {
+        self.answered.extend(self.open.extract_if(.., |reason| reason.can_be_undone()));
+    }
+
+    /// Takes the questions of a row that is not believed, and none of its answers.
+    pub(super) fn restrict_by(&mut self, other: &Self) {
+        self.open.extend(&other.open);
+    }
+}
+
+impl Sheet {
+    /// Call it before the notes are read, which raise again what the bank statements still cannot tell. If a statement
+    /// has gone with its question open, no answer to that can be applied, so the invoices themselves need one.
+    pub(super) fn reconsider_unclear_payments(&mut self, files: &Files) {
+        if files.extent != Extent::Addition {
+            let asked = std::mem::take(&mut self.unclear_statements);
+            let has_one_gone = asked.iter().any(|id| !files.statements.contains_key(id));
+            for row in self.rows.values_mut() {
+                if row.doubts.end(Reason::UnclearPayment) && has_one_gone {
+                    row.doubts.raise_anew(Reason::UnansweredPayment);
+                }
+            }
+        }
+        self.unclear_statements.extend(files.statements.iter().filter(|it| *it.1).map(|it| it.0));
+    }
+
+    /// A firm may have several ids and names. So a paid row that was never open may be of any invoice with its number.
+    /// Call it before the files are read, and give the result to [`Self::doubt_their_namesakes`] afterwards.
+    pub(super) fn paid_but_never_open(&self, files: &Files) -> Vec<Key> {
+        if files.closed.is_empty() {
+            return Vec::new();
+        }
+        let traced = HashSet::<_>::from_iter(self.traces.iter().copied());
+        let given = HashSet::<_>::from_iter(files.invoices().map(Key::of));
+        let was_open = |key: &Key| {
+            self.rows.contains_key(key) || given.contains(key) || traced.contains(&Trace::of(key))
+        };
+        files.closed.iter().filter(|key| !was_open(key)).copied().collect()
+    }
+
+    pub(super) fn doubt_their_namesakes(&mut self, paid: &[Key]) {
+        let mut partners = HashMap::<_, Vec<_>>::new();
+        paid.iter().for_each(|key| partners.entry((key.side, key.number)).or_default().push(key.partner));
+        for (key, row) in &mut self.rows {
+            if partners
+                .get(&(key.side, key.number))
+                .is_some_and(|all| all.iter().any(|&it| it != key.partner))
+            {
+                row.doubts.raise(Reason::PaidUnderAnotherId);
+            }
+        }
+    }
+}
