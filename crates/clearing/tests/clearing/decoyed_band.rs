@@ -102,13 +102,9 @@ fn as_at_full_size(rows: Vec<Row>) -> Vec<u64> {
 }
 
 #[test]
-#[should_panic(expected = "known bug: the largest nights lack the guard")]
 fn so_it_does_on_the_schedule_of_a_full_size_night() {
     for seed in 1..=8 {
         let share = honest_share(seed, as_at_full_size);
-        assert!(
-            share >= 0.99,
-            "known bug: the largest nights lack the guard, and draw {seed} leaves {share}"
-        );
+        assert!(share >= 0.99, "draw {seed} leaves {share}");
     }
 }

@@ -6,7 +6,6 @@ use gridlock_economies::Economy;
 use crate::common::*;
 
 #[test]
-#[should_panic(expected = "known bug: a small night with a few giants")]
 fn a_small_night_with_a_few_giants_comes_within_a_ten_millionth() {
     let economy = Economy::read("tests/economies/few-giants.csv".as_ref()).unwrap();
     let best = best_total(economy.rows());
@@ -15,7 +14,7 @@ fn a_small_night_with_a_few_giants_comes_within_a_ten_millionth() {
         let lost = best - cleared.audit.total_cents;
         assert!(
             lost <= best / 10_000_000,
-            "known bug: a small night with a few giants loses {lost} cents with `--seed {seed}`"
+            "a small night with a few giants loses {lost} cents with `--seed {seed}`"
         );
     }
 }

@@ -27,7 +27,6 @@ fn share_beside_a_chain(seed: u64, solve: Solve) -> f64 {
 }
 
 #[test]
-#[should_panic(expected = "known bug: a long chain")]
 fn a_chain_of_20_000_colluders_leaves_honest_firms_99_per_cent() {
     let share = share_beside_a_chain(11, |rows| {
         // As `gridlock rehearse --seed 2` does it. A file lacks the firms that have no invoice.
@@ -35,14 +34,13 @@ fn a_chain_of_20_000_colluders_leaves_honest_firms_99_per_cent() {
         Economy::numbered(rows).write(file.path()).unwrap();
         clear_with_coins(&Economy::read(file.path()).unwrap(), Mode::Fixed, "2".parse().unwrap()).setoffs
     });
-    assert!(share >= 0.99, "known bug: a long chain leaves {share}");
+    assert!(share >= 0.99, "a long chain leaves {share}");
 }
 
 #[test]
-#[should_panic(expected = "known bug: a long circle")]
 fn a_band_of_30_000_honest_firms_in_a_circle_is_cleared() {
     for seed in 1..=3 {
         let (share, _) = share(two_ahead(30_000, seed), Mode::Fixed);
-        assert!(share >= 0.999, "known bug: a long circle clears {share} in draw {seed}");
+        assert!(share >= 0.999, "a long circle clears {share} in draw {seed}");
     }
 }

@@ -358,10 +358,9 @@ fn so_is_one_with_a_side_of_24() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: a large lattice")]
 fn so_is_a_large_lattice() {
     for seed in 1..=8 {
         let share = share_of_a_lattice(24, seed);
-        assert!(share >= 0.999, "known bug: a large lattice of cents cleared {share}");
+        assert!(share >= 0.999, "a large lattice of cents cleared {share}");
     }
 }

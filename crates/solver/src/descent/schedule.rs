@@ -2,7 +2,7 @@
 //!
 //! Everything is an integer, so that all servers compute the same circuit.
 
-use super::tuning::{LARGE, MEDIUM, SMALL, Tuning};
+use super::tuning::{LARGE, SMALL, Tuning};
 use crate::Census;
 use crate::tree::{Mend, Probe};
 
@@ -11,7 +11,10 @@ pub const FLOW_FRACTION: usize = 5;
 /// Fraction bits of a price.
 pub const PRICE_FRACTION: usize = 12;
 /// The bits of a price, its sign included. Prices wrap around, so only their differences mean anything.
-pub const PRICE_BITS: usize = 28;
+///
+/// The gains around a circle add up to its length, and its bottleneck may have them all. A gain that wraps around turns
+/// into a loss, which empties the circle. So this holds a circle of a million firms eight times, since gains overshoot.
+pub const PRICE_BITS: usize = 36;
 /// The same for a gain. A price needs more, since it adds up many short steps.
 pub const GAIN_FRACTION: usize = 8;
 pub const GAIN_BITS: usize = PRICE_BITS - PRICE_FRACTION + GAIN_FRACTION;
@@ -22,7 +25,10 @@ pub const HEAVIEST: i32 = 63;
 /// An account's unit is 2 to a multiple of this.
 pub const DIGIT_BITS: usize = 4;
 /// The bits of a step of a price, without its sign.
-pub const STEP_BITS: usize = PRICE_FRACTION + 7;
+///
+/// When another account becomes a circle's bottleneck, a gain of about the circle's length must move there within a few
+/// Newton steps. Till then the flow round the circle swings, or drains away.
+pub const STEP_BITS: usize = PRICE_FRACTION + 14;
 /// In a firm's total weight, its accounts have one of so many weights, down from its heaviest. Lighter ones count too much.
 pub const SUMMED_WEIGHTS: usize = 16;
 /// An account is *tiny* if the logarithm of its capacity, in quarters, is below this. That is 256 cents.
@@ -136,11 +142,9 @@ impl DescentSchedule {
     /// The schedule for a night of this size. No count falls as the night grows.
     pub fn for_census(census: Census) -> Self {
         let (steps, iterations, tuning) = match census.firms {
-            0..=16 => (14, 5, SMALL),
-            17..=128 => (16, 6, SMALL),
-            129..=512 => (24, 8, MEDIUM),
-            513..=131_072 => (28, 9, MEDIUM),
-            _ => (28, 9, LARGE),
+            0..=16 => (28, 5, SMALL),
+            17..=128 => (32, 6, SMALL),
+            _ => (40, 12, LARGE),
         };
         let weight = census.accounts + ACCOUNTS_A_FIRM * census.firms;
         Self {

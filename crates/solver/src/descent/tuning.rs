@@ -63,10 +63,7 @@ pub struct Tuning {
     pub ramp: Curve,
 }
 
-/// For the largest nights. It is cautious enough for wide meshes, whose Newton steps stay rough.
-///
-/// It lacks the opening of [`MEDIUM`], which guards against long bands, since that leaves a full-size `regions` several
-/// times further from balance. Add it once that is mended. See `journal/a-slower-opening.md`.
+/// For all but small nights. It is cautious enough for wide meshes, whose Newton steps stay rough.
 pub const LARGE: Tuning = Tuning {
     trial_bits: 13,
     pulled_steps: 100,
@@ -74,9 +71,9 @@ pub const LARGE: Tuning = Tuning {
     squeeze: 1,
     below_bound: 150,
     first_slack: -328,
-    opening_barrier: [0; OPENING_STEPS],
-    opening_pull: [0; OPENING_STEPS],
-    least_tiny_slack: -275,
+    opening_barrier: [480, 300, 200, 100],
+    opening_pull: [150, 150, 100, 0],
+    least_tiny_slack: -240,
     snap_gain: -242,
     snap_room: [985, 882, 1031],
     steps_on_first_tree: 3,
@@ -89,7 +86,7 @@ pub const LARGE: Tuning = Tuning {
     least_slack: [-338, -295, -330, -260, -230, -60, 230],
     keep: [133, 119, 112, 111, 131, 215, 184],
     growth: [557, 487, 539, 554, 602, 461, 466],
-    rounding: [-148, 91, 238, 281, 277, 250, 254],
+    rounding: [-60, 161, 188, 121, 137, 100, 124],
     scale_over: [45, 76, 86, -148],
     slack_fall: [153, 236, 163, 72],
     inward: [228, 277, 357, 232],
@@ -105,15 +102,6 @@ pub const LARGE: Tuning = Tuning {
     least_limit: [22, 201, 175, 107],
     momentum: [60, 50, 63, 53],
     ramp: [69, 52, 57, 51],
-};
-
-/// The same with a slower opening, and a gentler push towards whole cents.
-pub const MEDIUM: Tuning = Tuning {
-    opening_barrier: [480, 300, 200, 100],
-    opening_pull: [150, 150, 100, 0],
-    least_tiny_slack: -240,
-    rounding: [-60, 161, 188, 121, 137, 100, 124],
-    ..LARGE
 };
 
 /// For nights so small that a few iterations solve each Newton step well.

@@ -117,7 +117,7 @@ fn modelled(firms: usize, debts: &Debts, schedule: &DescentSchedule) -> Outcome 
 /// What the circuit leaves.
 struct Descended {
     flow: Vec<i64>,
-    prices: Vec<i32>,
+    prices: Vec<i64>,
     /// Each stage, and what it cost.
     stages: Vec<(DescentStage, Tally)>,
 }
@@ -137,7 +137,7 @@ fn descended(firms: usize, debts: &Debts, schedule: &DescentSchedule, lanes: usi
         stages.push((stage, since(before, opener.tally())));
     }
     let flow = read(opener, &super::flow(state, graph));
-    let prices = read(opener, &super::prices(state, graph)).into_iter().map(|price| price as i32).collect();
+    let prices = read(opener, &super::prices(state, graph));
     super::remove(state);
     Tree::remove(&Oblivious::new(opener, graph), state);
     assert_eq!(state.ids(), [], "the descent leaves nothing but its results");

@@ -31,7 +31,7 @@ pub trait Trees {
 /// What a descent leaves.
 pub struct Outcome {
     pub flow: Vec<i64>,
-    pub prices: Vec<i32>,
+    pub prices: Vec<i64>,
     pub tree: PlainTree,
 }
 
@@ -63,11 +63,11 @@ impl Network {
         largest
     }
 
-    fn gains<'a>(&'a self, prices: &'a [i32]) -> impl Iterator<Item = i32> + 'a {
+    fn gains<'a>(&'a self, prices: &'a [i64]) -> impl Iterator<Item = i32> + 'a {
         self.ends().map(|(from, to)| {
             let dropped = PRICE_FRACTION - GAIN_FRACTION;
             let gain = (prices[to] >> dropped) - (prices[from] >> dropped) + (1 << GAIN_FRACTION);
-            wrap_price(gain << dropped) >> dropped
+            (wrap_price(gain << dropped) >> dropped) as i32
         })
     }
 }
@@ -100,8 +100,8 @@ pub fn log(value: impl Into<i128> + Copy) -> i32 {
     4 * top(value) + (value.into() << 2 >> top(value) & 3) as i32
 }
 
-fn wrap_price(price: i32) -> i32 {
-    price << (32 - PRICE_BITS) >> (32 - PRICE_BITS)
+fn wrap_price(price: i64) -> i64 {
+    price << (64 - PRICE_BITS) >> (64 - PRICE_BITS)
 }
 
 fn magnitude(value: i128) -> i128 {
@@ -228,7 +228,7 @@ impl Stepper {
         Self { divisor, limit, ..Self::default() }
     }
 
-    fn answer(&mut self, rule: &Rule, may_double: bool, imbalance: i128) -> i32 {
+    fn answer(&mut self, rule: &Rule, may_double: bool, imbalance: i128) -> i64 {
         let falls = imbalance < 0;
         let scaled = magnitude(imbalance << (PRICE_FRACTION as i32 + rule.weight_fraction));
         let length = (scaled >> self.divisor).min((1 << self.limit) - 1) as i32;
@@ -242,7 +242,7 @@ impl Stepper {
         let [halves, doubles] = [halves, doubles].map(i32::from);
         self.longest = longest + doubles - halves;
         self.divisor += halves - doubles;
-        (length << doubles >> halves) * if falls { -1 } else { 1 }
+        i64::from(length << doubles >> halves) * if falls { -1 } else { 1 }
     }
 }
 
@@ -351,8 +351,8 @@ pub fn descend(
             let from_above = tree.down(steps, |above, own| wrap_price(above + own));
             for (firm, velocity) in velocities.iter_mut().enumerate() {
                 let own = firms[firm].answer(rule, false, own[firm]) / if iteration == 0 { 2 } else { 1 };
-                *velocity =
-                    wrap_price(((*velocity * rule.momentum(iteration) + 4) >> 3) + own + from_above[firm]);
+                let repeated = (*velocity * i64::from(rule.momentum(iteration)) + 4) >> 3;
+                *velocity = wrap_price(repeated + own + from_above[firm]);
                 prices[firm] = wrap_price(prices[firm] + *velocity);
             }
         }
