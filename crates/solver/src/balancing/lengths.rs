@@ -1,15 +1,16 @@
 //! The lengths of the arcs, which make a sweep's paths wide and cheap.
 //!
-//! An arc is *wide* if its residual capacity is several times the mean imbalance, or as large as the largest flow at its two
-//! firms. The second test keeps giant imbalances elsewhere from making all arcs look alike. Each bit that an arc lacks puts
-//! it in a later *class*, and so does a loss at the descent's prices.
+//! An arc is *wide* if its residual capacity is several times the mean imbalance in its component, or as large as the largest
+//! flow at its two firms. The second test keeps giant imbalances elsewhere from making all arcs look alike. Each bit that an
+//! arc lacks puts it in a later *class*, and so does a loss at the descent's prices.
 
 use gridlock_book::Side::{self, Payable, Receivable};
-use gridlock_circuit::{Abort, Bits, Int, Key, Machine, Reduction, Scalar, SecretState, Vector};
-use gridlock_graph::{Graph, Sides};
+use gridlock_circuit::{Abort, Bits, Int, Key, Machine, Reduction, SecretState, Vector};
+use gridlock_graph::{Forest, Graph, Sides};
 
 use super::flows::Flows;
 use super::schedule::Sweep;
+use crate::components;
 use crate::descent::{GAIN_FRACTION, gains};
 use crate::labels::Direction;
 
@@ -23,7 +24,7 @@ pub const BITS_OVER_MEAN: i128 = 2;
 const TOLL_BITS: usize = 2;
 
 /// The last result of [`mean_bits`].
-const MEAN_BITS: Key<Scalar> = Key::new("balancing: bits of the mean imbalance");
+const MEAN_BITS: Key<Vector> = Key::new("balancing: bits of the mean imbalance");
 /// For each account, the bits of the largest flow that its two firms had at the start.
 const LARGEST_BITS: Sides<Key<Vector>> = Sides([
     Key::new("balancing: largest beside payables"),
@@ -70,10 +71,10 @@ impl Lengths {
         state.put(machine, &[MEAN_BITS.with(mean_bits)])
     }
 
-    pub fn load(state: &mut SecretState, graph: &Graph, lanes: usize) -> Self {
+    pub fn load(state: &mut SecretState, graph: &Graph) -> Self {
         let [largest_bits, toll] = [LARGEST_BITS, TOLL]
             .map(|keys| Sides::from_fn(|side| state.get(keys[side], graph.accounts(side).inner())));
-        Self { mean_bits: state.get_scalar(MEAN_BITS, lanes), largest_bits, toll }
+        Self { mean_bits: state.get(MEAN_BITS, &graph.firms), largest_bits, toll }
     }
 
     pub fn remove(state: &mut SecretState) {
@@ -86,8 +87,8 @@ impl Lengths {
         Sides::from_fn(|side| {
             let width = &flows.width(side, direction);
             let toll = &self.toll[side];
-            let mut lacking =
-                self.largest_bits[side].min(&self.mean_bits.plus(BITS_OVER_MEAN).fill(width.span())) - width;
+            let over_mean = flows.graph.accounts(side).spread(&self.mean_bits.plus(BITS_OVER_MEAN));
+            let mut lacking = self.largest_bits[side].min(&over_mean) - width;
             if sweep.heeds_prices {
                 let loses = toll.bit(0) ^ Bits::constant(width.span(), side == direction.lowering_side());
                 lacking = lacking + (toll >> 1).when(&loses);
@@ -98,7 +99,7 @@ impl Lengths {
 
     /// For each class, the sinks that are in it.
     pub fn sinks(&self, flows: &Flows, direction: Direction) -> Vec<Bits> {
-        let lacking = self.mean_bits.fill(&flows.graph.firms) - flows.surplus.magnitude().bit_length();
+        let lacking = &self.mean_bits - flows.surplus.magnitude().bit_length();
         by_class(&lacking, &flows.sinks(direction), SINK_CLASSES)
     }
 }
@@ -113,10 +114,11 @@ fn by_class(lacking: &Int, condition: &Bits, count: usize) -> Vec<Bits> {
     classes
 }
 
-/// A scalar: about the bits of the mean imbalance of the firms that have any.
-pub fn mean_bits(machine: &mut Machine, surplus: &Int) -> Result<Int, Abort> {
-    let totals = machine.totals(&[surplus.magnitude(), Int::from(&surplus.is_nonzero())])?;
-    let bits = (totals[0].bit_length() - totals[1].bit_length()).positive_part();
+/// For each firm, about the bits of the mean imbalance of the firms in its tree that have any.
+pub fn mean_bits(machine: &mut Machine, tree: &Forest, surplus: &Int) -> Result<Int, Abort> {
+    let sum = components::sums_at_roots(machine, tree, &surplus.magnitude())?;
+    let count = components::sums_at_roots(machine, tree, &Int::from(&surplus.is_nonzero()))?;
+    let bits = components::of_root(machine, tree, &(sum.bit_length() - count.bit_length()).positive_part())?;
     machine.schedule_early(bits.bits());
     Ok(bits)
 }

@@ -32,6 +32,7 @@ use self::splitting::Splitting;
 pub use self::stage::BalanceStage;
 use crate::components::{self, Negative};
 use crate::labels::Direction;
+use crate::schedule::Census;
 use crate::tree::{MEND_WEIGHTS, Mend, MendStage, Tree, WEIGHT_BITS};
 
 /// Mends draw their coins by number, and the descent has those below this.
@@ -185,14 +186,14 @@ impl<'a, 'b> Balancing<'_, 'a, 'b> {
         let before = Flows::load(self.state, self.graph);
         let sent = self.state.take(SENT, &self.graph.firms);
         let after = before.after_sending(self.machine, &tree, &sent, Direction::Surplus)?;
-        let mean_bits = self.machine.defer(|machine| mean_bits(machine, &after.surplus))?;
+        let mean_bits = self.machine.defer(|machine| mean_bits(machine, &tree, &after.surplus))?;
         self.prepare_sweep(&after, &mean_bits)?;
         Ok(if sweep == 0 { BalanceStage::Between { sweep } } else { BalanceStage::Flood { sweep } })
     }
 
     fn flood(&mut self, number: usize) -> Result<BalanceStage, Abort> {
         let (sweep, direction) = (self.schedule.sweep(number), Direction::of_phase(number));
-        let lengths = Lengths::load(self.state, self.graph, self.machine.lanes());
+        let lengths = Lengths::load(self.state, self.graph);
         let flows = Flows::load(self.state, self.graph);
         let classes = lengths.classes(&flows, &sweep, direction);
         let sinks = lengths.sinks(&flows, direction);
@@ -222,8 +223,9 @@ impl<'a, 'b> Balancing<'_, 'a, 'b> {
         let forest = Forest::load(self.machine, self.state, PATHS)?;
         Forest::remove(self.machine, self.state, PATHS);
         let before = Flows::load(self.state, self.graph);
+        let tree = Tree::load(self.machine, self.state)?;
         // The next sweep goes by the imbalance before this one, which can be measured in layers that are there anyway.
-        let mean_bits = self.machine.defer(|machine| mean_bits(machine, &before.surplus))?;
+        let mean_bits = self.machine.defer(|machine| mean_bits(machine, &tree, &before.surplus))?;
         let sent = self.state.take(SENT, &self.graph.firms);
         let after = before.after_sending(self.machine, &forest, &sent, Direction::of_phase(number))?;
         self.prepare_sweep(&after, &mean_bits)?;
@@ -262,12 +264,9 @@ impl<'a, 'b> Balancing<'_, 'a, 'b> {
     }
 
     fn splitting(&mut self) -> Splitting<'_, 'a, 'b> {
-        Splitting {
-            machine: self.machine,
-            state: self.state,
-            graph: self.graph,
-            rows: splitting::rows_by_round(self.graph, self.schedule.split_rounds),
-        }
+        let graph = self.graph;
+        let census = Census { firms: graph.firms.len(), accounts: graph.accounts(Payable).inner().len() };
+        Splitting { machine: self.machine, state: self.state, graph, rows: self.schedule.split_rows(census) }
     }
 }
 

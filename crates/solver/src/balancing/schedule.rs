@@ -1,9 +1,8 @@
 //! How long the balancing runs. `journal/balancing.md` says how the counts were found.
 
-use super::splitting::Shape;
+use super::splitting::rows_by_round;
 use crate::schedule::Census;
 
-const MOST_ROUNDS: usize = 29;
 /// A larger mesh can still be out of balance after two cycles, so it gets a third of so many sweeps.
 const MOST_FIRMS_IN_TWO_CYCLES: usize = 1 << 16;
 const THIRD_CYCLE: usize = 4;
@@ -51,14 +50,14 @@ impl BalanceSchedule {
         };
         // Each round but the last takes out at least one firm, and the last nets what joins two.
         let firms = firms.max(2);
-        let split_rounds = MOST_ROUNDS.min(2 * firms.ilog2() as usize + spare_rounds).min(firms - 1);
+        let split_rounds = (2 * firms.ilog2() as usize + spare_rounds).min(firms - 1);
         let sweeps = first_cycle + cycle + if firms > MOST_FIRMS_IN_TWO_CYCLES { THIRD_CYCLE } else { 0 };
         Self { sweeps, first_cycle, cycle, passes, last_passes, wait, split_rounds }
     }
 
-    /// For estimates: the rows in each round of splitting, if the books' lengths are as uneven as a market's.
-    pub fn usual_split_rows(&self, Census { firms, accounts }: Census) -> Vec<usize> {
-        Shape::usual(firms, accounts).rows(self.split_rounds)
+    /// The rows of the table in each round of splitting.
+    pub fn split_rows(&self, Census { firms, accounts }: Census) -> Vec<usize> {
+        rows_by_round(firms, accounts, self.split_rounds)
     }
 
     /// How many sweeps come before the last whole cycle.

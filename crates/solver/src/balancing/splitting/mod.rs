@@ -39,7 +39,7 @@ use gridlock_graph::{Graph, Oblivious, Sides};
 
 use self::arcs::Arcs;
 use self::round::{DROPPED, ENDS, Round, SIZE};
-pub use self::rows::Shape;
+pub use self::rows::by_round as rows_by_round;
 pub use self::stage::SplitStage;
 use crate::numbers::low;
 
@@ -58,11 +58,6 @@ pub struct Splitting<'s, 'a, 'b> {
     pub graph: &'a Graph,
     /// For each round, the most arcs that it keeps after its sort. The last round only nets them.
     pub rows: Vec<usize>,
-}
-
-/// The length of the table in each of so many rounds.
-pub fn rows_by_round(graph: &Graph, rounds: usize) -> Vec<usize> {
-    Shape::of(books(graph), graph.accounts(Payable).inner().len()).rows(rounds)
 }
 
 /// Each firm's accounts of both sides.

@@ -3,6 +3,8 @@ use std::collections::BTreeMap;
 use gridlock_circuit::{Clear, Opener};
 
 use super::*;
+use crate::Census;
+use crate::balancing::BalanceSchedule;
 use crate::test_graphs::{graph, read};
 
 type Flow = BTreeMap<(usize, usize), i64>;
@@ -88,8 +90,7 @@ fn tangle(firms: usize, payables: usize) -> Flow {
     flow
 }
 
-/// The share of the honest firms' circles that is kept beside the colluders' flow. The table has no more room for its
-/// accounts than that of a full-size night.
+/// The share of the honest firms' circles that is kept beside the colluders' flow.
 fn kept_beside(honest: &Flow, colluders: &Flow) -> f64 {
     let firms = |flow: &Flow| 1 + flow.keys().map(|&(debtor, creditor)| debtor.max(creditor)).max().unwrap();
     let first = firms(honest);
@@ -98,9 +99,7 @@ fn kept_beside(honest: &Flow, colluders: &Flow) -> f64 {
         colluders.iter().map(|(&(debtor, creditor), &cents)| ((first + debtor, first + creditor), cents)),
     );
     let firms = firms(&flow);
-    let mut books = vec![2; firms];
-    flow.keys().flat_map(|&(debtor, creditor)| [debtor, creditor]).for_each(|firm| books[firm] += 1);
-    let rows = Shape::of(books, flow.len() + firms).rows_with_room(0, 29);
+    let rows = rows_by_round(firms, flow.len() + firms, 29);
     circles(firms, &flow, &rows, 1)[..honest.len()].iter().sum::<i64>() as f64
         / honest.values().sum::<i64>() as f64
 }
@@ -159,10 +158,22 @@ fn nor_do_colluders_whose_volumes_rise_along_a_band() {
 
 /// The colluders' books pass for hubs, which the others do not have.
 #[test]
-#[should_panic(expected = "known bug: colluders shortened")]
 fn nor_do_colluders_with_long_books_beside_an_honest_tangle() {
     let kept = kept_beside(&tangle(2700, 8), &tangle(300, 35));
-    assert!(kept > 0.99, "known bug: colluders shortened the table, and {kept} was kept");
+    assert!(kept > 0.99, "colluders shortened the table, and {kept} was kept");
+}
+
+#[test]
+fn no_further_firm_or_payable_shortens_the_table() {
+    let sizes = Vec::from_iter(std::iter::successors(Some(1), |size| Some(size + 1 + size / 4)).take(72));
+    let is_no_shorter = |small: [usize; 2], large: [usize; 2]| {
+        let [small, large] = [small, large].map(|[firms, payables]| rows_by_round(firms, payables, 40));
+        small.iter().zip(large).all(|(small, large)| *small <= large)
+    };
+    for (pair, &other) in sizes.windows(2).flat_map(|pair| sizes.iter().map(move |other| (pair, other))) {
+        assert!(is_no_shorter([pair[0], other], [pair[1], other]), "{pair:?} firms");
+        assert!(is_no_shorter([other, pair[0]], [other, pair[1]]), "{pair:?} payables");
+    }
 }
 
 /// Its circles close late.
@@ -170,4 +181,25 @@ fn torus() -> Flow {
     let side = 40;
     let ahead = |firm: usize| [firm - firm % side + (firm + 1) % side, (firm + side) % (side * side)];
     (0..side * side).flat_map(|firm| ahead(firm).map(|next| (firm, next)).into_iter().zip([7, 11])).collect()
+}
+
+/// Each firm of a cube owes a cent to the next in each direction, or the whole row owes the other way.
+#[test]
+fn the_circles_of_a_large_lattice_close_within_the_rounds_of_its_night() {
+    const SIDE: usize = 44;
+    let firms = SIDE.pow(3);
+    let (mut flow, random) = (Flow::new(), &mut fastrand::Rng::with_seed(5));
+    let mut names = Vec::from_iter(0..firms);
+    random.shuffle(&mut names);
+    for stride in [1, SIDE, SIDE * SIDE] {
+        for first in (0..firms).filter(|firm| (firm / stride).is_multiple_of(SIDE)) {
+            let at = |place: usize| names[first + place % SIDE * stride];
+            let ahead = if random.bool() { 1 } else { SIDE - 1 };
+            flow.extend((0..SIDE).map(|place| ((at(place), at(place + ahead)), 1)));
+        }
+    }
+    let census = Census { firms, accounts: flow.len() + firms };
+    let rows = BalanceSchedule::for_census(census).split_rows(census);
+    let kept = circles(firms, &flow, &rows, 1).iter().sum::<i64>() as f64 / flow.len() as f64;
+    assert!(kept > 0.999, "{kept}");
 }

@@ -1,5 +1,6 @@
 //! The circuit against a model on plain integers, and what the whole balancing leaves.
 
+mod components;
 mod costs;
 mod model;
 
@@ -7,7 +8,7 @@ use gridlock_book::Side::{self, Payable};
 use gridlock_circuit::{Clear, Coins, Int, Opener, SecretState};
 use gridlock_graph::{Graph, Oblivious, Sides};
 
-use self::model::{Model, Parents};
+use self::model::{Arc, Model, Parents};
 use super::flood::Codes;
 use super::{BalanceSchedule, BalanceStage, Balancing};
 use crate::Census;
@@ -24,6 +25,8 @@ struct Case {
     debts: Vec<(usize, usize, i64)>,
     flow: Vec<i64>,
     price: Vec<i64>,
+    /// A firm that the tree has not reached.
+    stray: Option<usize>,
 }
 
 impl Case {
@@ -63,10 +66,12 @@ impl Case {
     /// Stores a tree of the accounts with most room, and begins.
     fn begin(&self, opener: &mut Opener, state: &mut SecretState, graph: &Graph) -> BalanceStage {
         let model = self.model();
-        let weight = |(&flow, &capacity): (&i64, &i64)| {
-            i64::from(capacity > 0) + i64::from(64 - flow.min(capacity - flow).leading_zeros())
+        let weight = |arc: &Arc| {
+            let (flow, capacity) = (model.flow[arc.account], model.capacity[arc.account]);
+            let weight = i64::from(capacity > 0) + i64::from(64 - flow.min(capacity - flow).leading_zeros());
+            if self.stray.is_some_and(|firm| [arc.firm, arc.far].contains(&firm)) { 0 } else { weight }
         };
-        let weights = Vec::from_iter(model.flow.iter().zip(&model.capacity).map(weight));
+        let weights = Vec::from_iter(model.arcs[Payable].iter().map(weight));
         let [weights, flow] =
             [&weights, &model.flow].map(|it| secret(opener, graph.accounts(Payable).inner(), it));
         let price = secret(opener, &graph.firms, &self.price);
@@ -189,22 +194,6 @@ fn small_firms_beside_giants_balance_without_splitting() {
             as f64
     };
     assert!(small(&flow) > 0.97 * small(&case.model().flow));
-}
-
-/// One round of splitting keeps only what pairs of firms owe each other.
-#[test]
-fn a_component_that_balances_is_not_split_with_one_that_does_not() {
-    let random = &mut fastrand::Rng::with_seed(4);
-    let mut case = Case::default();
-    case.add_circles(40, 20, 0.0, random);
-    let balanced = case.flow.iter().sum::<i64>();
-    case.add_circles(40, 20, 0.9, random);
-    let (flow, was_split) =
-        case.balance(&BalanceSchedule { sweeps: 0, split_rounds: 1, ..case.schedule() }, 2, false);
-    let payables = case.model().arcs[Payable].clone();
-    let kept = payables.iter().zip(flow).filter(|(arc, _)| arc.firm < 40).map(|(_, cents)| cents);
-    assert!(was_split);
-    assert_eq!(kept.sum::<i64>(), balanced);
 }
 
 #[test]

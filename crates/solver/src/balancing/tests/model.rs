@@ -28,7 +28,9 @@ pub struct Model {
     gain: Vec<i64>,
     /// Each firm's largest flow at the start.
     largest: Vec<i64>,
-    mean_bits: i64,
+    /// Each firm's root in the tree of the last settling.
+    roots: Vec<usize>,
+    mean_bits: Vec<i64>,
 }
 
 fn bits(value: i64) -> i64 {
@@ -65,7 +67,8 @@ impl Model {
             arcs,
             flow,
             largest,
-            mean_bits: 0,
+            roots: Vec::new(),
+            mean_bits: Vec::new(),
         }
     }
 
@@ -92,11 +95,13 @@ impl Model {
         self.flow[arc.account] += if Self::lowers(arc, sign) { -amount } else { amount };
     }
 
-    fn measure(&self) -> i64 {
-        let surplus = self.surplus();
-        let sum = surplus.iter().map(|&it| it.max(!it)).sum();
-        let count = surplus.iter().filter(|&&it| it != 0).count();
-        (bits(sum) - bits(count as i64)).max(0)
+    fn measure(&self) -> Vec<i64> {
+        let (mut sums, mut counts) = (vec![0; self.firms], vec![0; self.firms]);
+        for (surplus, &root) in self.surplus().into_iter().zip(&self.roots) {
+            sums[root] += surplus.max(!surplus);
+            counts[root] += i64::from(surplus != 0);
+        }
+        self.roots.iter().map(|&root| (bits(sums[root]) - bits(counts[root])).max(0)).collect()
     }
 
     pub fn settle(&mut self, tree: &Parents) {
@@ -106,6 +111,8 @@ impl Model {
             let wish = surplus[link.firm] + below[link.firm];
             self.send(link, 1, wish.clamp(-self.residual(link, -1), self.residual(link, 1)));
         }
+        let root = |firm| std::iter::successors(Some(firm), |&firm: &usize| Some(tree[firm]?.far)).last();
+        self.roots = (0..self.firms).filter_map(root).collect();
         self.mean_bits = self.measure();
     }
 
@@ -114,7 +121,8 @@ impl Model {
         let gain = self.gain[arc.account];
         let loses = sweep.heeds_prices && Self::lowers(arc, sign) != (gain < 0);
         let toll = if loses { ((gain.max(!gain) + 1024) / 2048).min(3) } else { 0 };
-        let lacking = own.min(self.mean_bits + BITS_OVER_MEAN as i64) - bits(self.residual(arc, sign)) + toll;
+        let lacking =
+            own.min(self.mean_bits[arc.firm] + BITS_OVER_MEAN as i64) - bits(self.residual(arc, sign)) + toll;
         lacking.clamp(0, CLASSES as i64 - 1) as usize
     }
 
@@ -123,8 +131,8 @@ impl Model {
         let (surplus, mut reached) = (self.surplus(), vec![None; self.firms]);
         let mut parents: Parents = vec![None; self.firms];
         for (pass, codes) in codes.iter().enumerate() {
-            for (reached, &surplus) in reached.iter_mut().zip(&surplus) {
-                let class = (self.mean_bits - bits(surplus.max(!surplus))).clamp(0, SINK_CLASSES as i64 - 1);
+            for ((reached, &surplus), mean_bits) in reached.iter_mut().zip(&surplus).zip(&self.mean_bits) {
+                let class = (mean_bits - bits(surplus.max(!surplus))).clamp(0, SINK_CLASSES as i64 - 1);
                 if surplus * sign < 0 && joins_at(sweep, class as usize) == pass {
                     reached.get_or_insert(pass);
                 }
