@@ -4,7 +4,7 @@
 
 **The rule** is in `crates/rules/src/run/fallback.rs`. Each server counts the aborts since the last checkpoint.
 
-- A member offers half of its machines after two aborts whose suspects all sit in its committee, and one after three. From four on, the attempt's id gives one attempt in four all machines again.
+- A member offers half of its machines after two aborts whose suspects all sit in its committee, and one after three. From four on, the attempt's id gives one attempt in four all machines again. [Since then](bug-restarts-idle-healthy-workers.md), plain failures count less, and none until the committee itself has failed.
 - A server reports ready 3 s later for each abort of the committee that is next, or as soon as three others have.
 
 | Option | Verdict |
@@ -35,7 +35,7 @@ On real processes, a run that aeb6ae80 began with a broken link between workers 
 **By the pause, after a mishap of the five.** Liars could already sit until each of their 20 committees had wasted as much as the five. A pause before an attempt that saves nothing is reported as that committee's waste, so it comes out of the same sum. Each committee can overshoot by its last pause, and one more pause is free for each checkpoint, which sets all counts back.
 
 **By the fall to one machine, up to the whole gain of workers.** By reading, a liar can send its list of workers late to one honest member, so that another's worker calls that one in vain and complains of it. A flood can do the same. Three such aborts put the honest five on one machine each for the rest of that run.
-With four machines, that night then takes about 1.7 times as long and twice the memory. We did not play it. We accept it, since the five cannot tell it from a broken link.
+With four machines, that night then takes about 1.7 times as long and twice the memory. We did not play it. We first accepted it, since the five cannot tell it from a broken link. It now takes a failure of the five themselves.
 
 ## What it costs
 

@@ -18,4 +18,8 @@ A worker may not be at the caller's own public address either, nor at the charte
 
 **Tests.** `a_private_address_is_called_as_our_own_worker_but_not_as_another_operators`, and `crates/net/src/destination/tests.rs`. On real servers, listeners of ours on four members' loopback got 120 calls in one attempt before, and none after.
 
-**Cost.** A cooperative whose names stand for private addresses must set `private_networks` as it upgrades. A flooded worker gets 5 calls in the test of reach, where it had 30. Firms' programs still call whatever the charter's names stand for.
+**Two flaws of that fix** were found by a model that checked it. A server that could not bind its port asked for amendments with the firms' client, which has no guard. It now uses the server's setting, and no other caller in a server or worker lacks it.
+And operators that share a host with a public address refused each other's workers. That is now allowed where the charter shows the sharing, by a number or by one name for both.
+The tests are `a_server_that_cannot_listen_asks_for_amendments_only_where_it_may_call` and `a_worker_may_be_at_the_callers_public_address_only_if_…`.
+
+**Cost.** A cooperative whose names stand for private addresses must set `private_networks` as it upgrades. A flooded worker gets 5 calls in the test of reach, where it had 30. Firms' programs and operators' commands still call whatever the charter's names stand for.

@@ -12,6 +12,8 @@ and a listener never looked at its accepting thread again. Nor would anybody hav
 
 We first counted the record of nights among the lasting tasks. But it ends on purpose beside a later release's file, and the test of that then hung.
 
+A model that checked this found that the runner's count of panics never fell, so five in a year would have stopped a server. Ten minutes of work now end a row of them.
+
 **Cost.** None.
 
-**Tests.** `a_server_whose_journal_of_votes_cannot_be_locked_exits_with_1`, and `the_death_of_an_accepting_thread_is_noticed`. No way is known to make the other tasks die, so no test does.
+**Tests.** `a_server_whose_journal_of_votes_cannot_be_locked_exits_with_1`, `the_death_of_an_accepting_thread_is_noticed`, `a_server_stops_when_a_thread_of_its_runner_keeps_panicking` and `panics_that_are_far_apart_do_not_add_up`. No way is known to make the other tasks die, so no test does.

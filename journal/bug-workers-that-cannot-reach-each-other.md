@@ -11,4 +11,20 @@ A worker that cannot reach its own operator's others, which [once cost five atte
 
 **Tests.** `five_servers_end_a_night_although_a_worker_cannot_reach_its_counterparts` and those after it in the simulator, and `run/tests/fallback.rs`.
 
-**Cost.** [Liars can leave workers idle](a-floor-under-every-run.md#what-two-liars-gain). Such a worker still costs more than one attempt, and is ready again between runs.
+**Cost.** [It idled healthy workers](bug-restarts-idle-healthy-workers.md).
+
+## One attempt, and only the worker at fault
+
+That left such a worker two or three attempts, and then had every healthy one sit out. So once an attempt has failed in a way that a link could explain, each worker calls all other machines of the committee before the shards are placed, and asks each for 64 KiB.
+A worker is left out if three members miss it, or if it misses a machine that its siblings reach. Of a link that is still broken then, both ends are left out. The fall to fewer machines remains beneath that.
+
+| In the simulator, one worker | Attempts lost before | Workers named | Now |
+|---|---|---|---|
+| reaches no other operator's worker | 2 | 5 | 1 attempt, 1 worker |
+| reaches none of its two siblings | 2 | 10 | The same |
+| reaches no worker of one operator | 3 | 10 | The same |
+| loses large packets | 2 | 5 | The same |
+| Three workers of seven operators reach no others | 19 | | 1 attempt |
+
+To test before every attempt would lose none. But two liars could then idle all workers of their committees without a failure, and a busy machine that answers late would cost a healthy night its workers.
+The test sends zeros between public addresses, so it shows nothing of any book. It takes about five round trips, or 1.5 s more if a link is broken. A liar's addresses are then called by each honest worker too.
