@@ -1,6 +1,6 @@
 # A cut quota ended small books for their padding
 
-**Fixed, but for padded books behind a backlog.** Found by a review of the fix for [the shape of a book](bug-shape-shows-the-size-of-a-book.md).
+**Fixed.** Found by a review of the fix for [the shape of a book](bug-shape-shows-the-size-of-a-book.md).
 
 **How it showed.** That fix made the fault test `with_two_servers_down_a_third_moves_and_cutoffs_limits_and_the_auditor_change` fail, and the test was then given a charter without padding. But the test was right.
 Two firms save two invoices each, and the operators lower `max_book_slots` to 16. Each book had counted for 12. Padded, it counted for 96, so it was ended and nothing was set off.
@@ -21,6 +21,6 @@ Four tests of the client had also been given a charter without padding. All four
 - `what_servers_see_of_a_book_depends_on_neither_names_nor_results` runs on both charters, since the usual shape could hide a fault of the larger books.
 - So does `a_suppliers_name_does_not_change_the_length_of_the_backup`. On the default one its name is ten times as long, so that it still overflows the backup.
 
-**What remains.** Padding widens [a known bug](bug-books-that-do-not-fit.md). A quota of 224 holds the usual shape behind three closed runs, where it held the smallest book behind nineteen and more. Beyond that a book needs spare room, and is refused if there is none.
+**What remained,** until [firms could leave waiting runs](bug-servers-refused-a-withdrawal.md). Padding widens [a known bug](bug-books-that-do-not-fit.md). A quota of 224 holds the usual shape behind three closed runs, where it held the smallest book behind nineteen and more. Beyond that a book needs spare room, and is refused if there is none.
 Sending again without padding would show the book's size, and by calculation gain one run, since the padded book before it is in each of those runs. So we did not build that.
-`the_usual_shape_needs_no_spare_room_behind_four_closed_runs` is expected to fail.
+`the_usual_shape_needs_no_spare_room_behind_four_closed_runs` was expected to fail.

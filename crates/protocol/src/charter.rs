@@ -127,7 +127,8 @@ pub struct Limits {
     /// The disk that books may take, for the open run and for the kept ones. It bounds the quotas too: see
     /// [`Self::run_slots`].
     pub max_kept_megabytes: u32,
-    /// How many books one firm may save between two cutoffs.
+    /// How many books one firm may save between two cutoffs without a pause. Servers cannot tell which book is a
+    /// withdrawal, so further ones are only paced, unless the charter [caps them](Charter::caps_books).
     pub max_books_a_run: u32,
     /// How many operators must sign to enrol a firm or replace its key. At least three, since whoever
     /// can replace a key can read that firm's book.

@@ -28,6 +28,8 @@ const COPIED: Rate = Rate { a_second: 8 << 20, burst: 256 << 20 };
 const COPIED_SEEDS: Rate = Rate { a_second: 8 << 20, burst: 16 << 20 };
 /// Seconds for which the log is given to take one message of the operators, before a repeat is submitted.
 const SUBMITTED: Rate = Rate { a_second: 1, burst: 0 };
+/// Seconds of pause after each book of a firm that has sent many for one run.
+const PAUSED: Rate = Rate { a_second: 1, burst: 0 };
 
 /// Large books and statements in hand at once. One that is larger than this is handled alone.
 const LARGE_BYTES_AT_ONCE: u64 = 64 << 20;
@@ -42,6 +44,8 @@ pub enum Spending {
     Requests(Option<FirmTag>),
     /// Bytes written for a firm.
     Written(FirmTag),
+    /// Seconds for which a firm that has sent many books must wait with the next.
+    Paused(FirmTag),
     /// Bytes read for a firm, or else for the auditor.
     Read(Option<FirmTag>),
     /// Bytes copied for a peer.
@@ -57,6 +61,7 @@ impl Spending {
         match self {
             Self::Requests(_) => REQUESTS,
             Self::Written(_) => WRITTEN,
+            Self::Paused(_) => PAUSED,
             Self::Read(_) => READ,
             Self::Copied(_) => COPIED,
             Self::CopiedSeeds(_) => COPIED_SEEDS,

@@ -181,12 +181,11 @@ fn a_command_asks_again_if_the_other_computer_has_replaced_the_book() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: no withdrawal is saved once a run's books are used up")]
 fn a_withdrawal_is_saved_after_any_number_of_books() {
     let a = Desk::with(Limits { max_books_a_run: 3, ..Limits::default() });
     (0..3).for_each(|_| drop(a.send("1=5")));
     a.attempt("withdraw --all");
-    assert_eq!(a.offer(), "", "known bug: no withdrawal is saved once a run's books are used up");
+    assert_eq!(a.offer(), "");
 }
 
 #[test]

@@ -220,3 +220,19 @@ fn an_amount_that_is_given_before_the_cutoff_and_sent_after_it_is_no_new_debt() 
     a.night_of_all();
     assert!(a.bills_set_off() <= 200);
 }
+
+#[test]
+fn a_withdrawal_is_saved_although_no_room_is_spare_to_catch_up_on_the_waiting_runs() {
+    let a = Desk::with(gridlock_protocol::Limits { max_run_slots: 96, ..Default::default() }).with_a_sale();
+    a.send("1=100 2=100");
+    (0..6).for_each(|_| a.close());
+    a.run("withdraw --counterparty B --number 1");
+    a.publish("2=30");
+    (0..5).for_each(|_| a.publish_all());
+    assert_eq!(a.bills_set_off(), 30);
+    a.run("send");
+    assert_eq!(a.offer(), "2=70");
+    a.night_of_all();
+    a.run("statement --run 7");
+    a.run("verify");
+}

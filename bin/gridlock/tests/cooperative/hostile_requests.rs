@@ -144,7 +144,12 @@ async fn bad_requests_are_refused_and_change_nothing() {
         it.client.save(&it.book(&other, sequence, None, 4)).await.unwrap();
     }
     it.until_all_know(&other).await;
-    it.all_refuse_book(Refusal::TooManyBooks, &it.book(&other, 4, None, 4)).await;
+    // Any two books have three servers in common.
+    let began = std::time::Instant::now();
+    for sequence in 4..=5 {
+        it.client.save(&it.book(&other, sequence, None, 4)).await.unwrap();
+    }
+    assert!(began.elapsed() >= Duration::from_secs(5), "books beyond a run's number are not paced");
 
     // Replayed, also by a server that was sent the original.
     it.all_refuse_book(Refusal::Superseded { newest: 2 }, &old).await;

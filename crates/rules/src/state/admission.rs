@@ -1,6 +1,7 @@
 //! Which books the state takes. A server asks before it stores one, and the log asks again at each attestation.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use gridlock_book::FirmTag;
 use gridlock_protocol::{Admission, BookHeader, Charter, Invalid, Limits, Refusal, RunId, ServerId};
@@ -96,9 +97,26 @@ impl State {
         if run > self.open {
             self.calendar.note_late_book();
         }
+        let lacks_room = self.check_catch_up(limits, &self.firms[&book.firm], book, run).is_err();
+        let waiting = self.runs_waiting_before(run);
         self.change_firm(limits, book.firm, |state| {
-            state.firms.entry(book.firm).and_modify(|firm| firm.admit(book, run, limits.book_expiry_runs));
+            state.firms.entry(book.firm).and_modify(|firm| {
+                if lacks_room {
+                    firm.leave(waiting);
+                }
+                firm.admit(book, run, limits.book_expiry_runs);
+            });
         });
+    }
+
+    /// The runs between the one in progress and `run`. Nothing has read their books yet.
+    fn runs_waiting_before(&self, run: RunId) -> Range<RunId> {
+        self.first_undecided().next()..run
+    }
+
+    /// Whether `firm` has saved [`Limits::max_books_a_run`] books for the run that its next would be for.
+    pub fn has_sent_many(&self, limits: &Limits, firm: FirmTag) -> bool {
+        self.firm(firm).is_ok_and(|firm| firm.books_sent_for(self.open) >= limits.max_books_a_run)
     }
 
     /// The oldest give way, and not the newest, so that books which never reach five cannot shut others out.
@@ -144,6 +162,10 @@ impl State {
         let first_bridged = RunId(RunId::after(self.published()).0.saturating_sub(MAX_BRIDGED_RUNS.into()));
         let first_bridged = first_bridged.max(charter.oldest_retained(self.published().unwrap_or(RunId(0))));
         let first_bridged = first_bridged.max(self.first_run_under_kept_seeds(charter));
+        // Any book may be a withdrawal, and if it is refused, the book before it goes on offering what is paid.
+        let saves_withdrawals = charter.terms().version >= 3;
+        let takes_the_same_room =
+            saves_withdrawals && firm.fits_in_its_standing_book(book, limits, self.horizon());
 
         if book.generation != firm.generation {
             Err(Refusal::Unauthorised)
@@ -155,9 +177,9 @@ impl State {
             Err(Refusal::Late { run })
         } else if !book.shape.is_valid() || book.sequence - firm.sequence > BookHeader::MAX_SEQUENCE_STEP {
             Err(Invalid::Shape.into())
-        } else if !self.allows_book(limits, firm, book.counted_slots()) {
+        } else if !takes_the_same_room && !self.allows_book(limits, firm, book.counted_slots()) {
             Err(Refusal::OverQuota { slots: book.counted_slots(), max_slots: self.quota(limits, firm) })
-        } else if firm.books_sent_for(run) >= limits.max_books_a_run {
+        } else if charter.caps_books() && firm.books_sent_for(run) >= limits.max_books_a_run {
             Err(Refusal::TooManyBooks)
         } else if book.accounts_for > self.published() {
             Err(Refusal::NotPublished)
@@ -166,18 +188,28 @@ impl State {
         {
             Err(Refusal::TooFarBehind { run })
         } else {
-            self.check_catch_up(limits, firm, *book, run).map(|()| None)
+            match self.check_catch_up(limits, firm, *book, run) {
+                Err(Refusal::RunFull) if saves_withdrawals => {
+                    let mut absent = firm.clone();
+                    absent.leave(self.runs_waiting_before(run));
+                    self.check_catch_up(limits, &absent, *book, run)
+                }
+                checked => checked,
+            }
+            .map(|()| None)
         }
     }
 
     /// The runs that a book missed may take it over its quota. If the firm could have accounted for more of them, it
     /// must. If they are all waiting to be published, the book gets what room is spare.
+    /// `firm` gives the missed runs, and may be a copy that has left some.
     fn check_catch_up(&self, limits: &Limits, firm: &Firm, book: Summary, run: RunId) -> Result<(), Refusal> {
+        let present = self.firm(book.firm)?;
         let slots = firm.slots_of_new(book, run, &self.abandoned);
         match self.published().filter(|&latest| book.accounts_for < Some(latest)) {
-            _ if slots <= book.counted_slots().max(self.quota(limits, firm).into()) => Ok(()),
+            _ if slots <= book.counted_slots().max(self.quota(limits, present).into()) => Ok(()),
             Some(run) => Err(Refusal::TooFarBehind { run }),
-            None if self.has_room_for_book(limits, firm, slots) => Ok(()),
+            None if self.has_room_for_book(limits, present, slots) => Ok(()),
             None => Err(Refusal::RunFull),
         }
     }

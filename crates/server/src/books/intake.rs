@@ -22,6 +22,8 @@ const BYTES_A_SECOND: u64 = 500_000;
 const MAX_UNLOGGED: usize = 1 << 16;
 /// Writes and entries that one firm may have under way.
 const MAX_PINS_A_FIRM: u32 = 2 * PENDING_A_SERVER as u32;
+/// The seconds between a firm's books beyond `max_books_a_run`. A client keeps trying for much longer.
+const PAUSE_AFTER_MANY_S: u64 = 5;
 /// Calls that wait for one book's receipt. A further one takes the place of the oldest.
 const MAX_WAITING_A_BOOK: usize = 4;
 /// Entries under way at once. While they are, the next one fills up, so batches grow with the load.
@@ -111,7 +113,11 @@ impl Books {
         if pins >= MAX_PINS_A_FIRM {
             return Err(Refusal::Busy);
         }
-        let spending = match self.holds(summary.key()) {
+        let is_held = self.holds(summary.key());
+        if !is_held && core.replica.state.read().has_sent_many(core.enacted().limits(), header.firm) {
+            core.rate_limits.take(Spending::Paused(header.firm), PAUSE_AFTER_MANY_S)?;
+        }
+        let spending = match is_held {
             true => Spending::Read(Some(header.firm)),
             false => Spending::Written(header.firm),
         };

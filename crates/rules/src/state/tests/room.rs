@@ -225,8 +225,37 @@ fn missed_runs_count_in_the_quota_and_the_forecast() {
 }
 
 #[test]
-fn behind_several_closed_runs_a_book_gets_spare_room_and_none_that_is_reserved() {
+fn a_firm_leaves_the_waiting_runs_only_if_no_room_is_spare_for_its_catch_up() {
     let mut coop = Cooperative::with_quotas(cap(400), &[100; 3]);
+    for _ in 0..2 {
+        (0..3).for_each(|firm| _ = coop.send(firm, 100).unwrap());
+        coop.close();
+    }
+    assert_eq!([0, 1].map(|firm| coop.send(firm, 100)), [Ok(Some(3)), Ok(Some(3))]);
+    assert_eq!((coop.counted(), coop.set_quota(3, 1)), (400, false));
+    assert_eq!([0, 1, 2].map(|firm| &coop.firm(firm).ended[..]), [&[][..], &[(2, RunId(2))], &[]]);
+    assert_eq!([coop.publish().len(), coop.publish().len()], [3, 2]);
+    let mut third = coop.night();
+    third.sort();
+    assert_eq!(third, [(false, vec![1]), (false, vec![1, 2]), (true, vec![2])]);
+}
+
+#[test]
+fn a_spared_book_can_be_replaced_by_one_that_would_be_spared_too() {
+    for (version, slots, accounts, is_taken) in
+        [(3, 32, 32, true), (3, 32, 4, false), (3, 36, 36, false), (2, 32, 32, false)]
+    {
+        let mut coop = Cooperative::with_quotas(Limits::default(), &[1000]).under_version(version);
+        coop.store(&ALL, Summary { shape: shape([32; 2], [32; 2]), ..coop.padded(0, 8) }).unwrap();
+        assert!(coop.set_quota(0, 20));
+        let next = Summary { shape: shape([slots; 2], [accounts; 2]), ..coop.padded(0, 8) };
+        assert_eq!((coop.store(&ALL, next).is_ok(), coop.counted()), (is_taken, 96));
+    }
+}
+
+#[test]
+fn behind_several_closed_runs_a_book_gets_spare_room_and_none_that_is_reserved() {
+    let mut coop = Cooperative::with_quotas(cap(400), &[100; 3]).under_version(2);
     (0..3).for_each(|firm| _ = coop.send(firm, 100).unwrap());
     (0..2).for_each(|_| coop.close());
     assert_eq!([0, 1].map(|firm| coop.send(firm, 100)), [Ok(Some(3)), Err(Refusal::RunFull)]);
@@ -360,17 +389,15 @@ fn firms_that_take_the_spare_room_in_turn_and_then_stay_away_do_not_fill_the_dis
 }
 
 #[test]
-#[should_panic(expected = "known bug: a book within its quota is refused")]
 fn a_book_within_its_quota_is_taken_however_many_closed_runs_wait() {
     let mut coop = Cooperative::with_quotas(cap(100), &[100]);
     coop.send(0, 100).unwrap();
     (0..2).for_each(|_| coop.close());
-    assert_eq!(coop.send(0, 100), Ok(Some(3)), "known bug: a book within its quota is refused");
+    assert_eq!(coop.send(0, 100), Ok(Some(3)));
 }
 
 /// The least quota that holds 32 slots a side. Without its padding, the book would be taken behind nineteen.
 #[test]
-#[should_panic(expected = "known bug: a book is refused for its usual padding")]
 fn the_usual_shape_needs_no_spare_room_behind_four_closed_runs() {
     let send = |shape, closed| {
         let mut coop = Cooperative::with_quotas(cap(224), &[224]);
@@ -379,11 +406,7 @@ fn the_usual_shape_needs_no_spare_room_behind_four_closed_runs() {
         coop.store(&ALL, Summary { shape, ..coop.padded(0, 8) })
     };
     assert_eq!(send(shape([4; 2], [4; 2]), 19), Ok(Some(20)));
-    assert_eq!(
-        send(shape([32; 2], [32; 2]), 4),
-        Ok(Some(5)),
-        "known bug: a book is refused for its usual padding"
-    );
+    assert_eq!(send(shape([32; 2], [32; 2]), 4), Ok(Some(5)));
 }
 
 #[test]
@@ -560,11 +583,19 @@ fn whatever_happens_the_sums_are_right_and_a_run_fits() {
                     _ = coop.store(&ALL, Summary { accounts_for, ..book });
                 }
                 _ => {
-                    let is_behind = coop.state.open_run().0 > coop.state.first_undecided().0 + 1;
+                    let input = |coop: &Cooperative| {
+                        coop.state.roster(&coop.charter, active?).map(|it| format!("{it:?}"))
+                    };
+                    let before = input(&coop);
                     let quota = coop.quota(firm % enrolled).max(8);
                     let slots = [quota, quota / 2, 3 * quota][usize::from(size % 3)];
                     let sent = coop.send(firm % enrolled, slots);
-                    assert!(sent.is_ok() || is_behind || slots > quota, "{seed}, {step}: {sent:?}");
+                    assert!(sent.is_ok() || slots > quota, "{seed}, {step}: {sent:?}");
+                    assert_eq!(
+                        input(&coop),
+                        before,
+                        "{seed}, {step}: a book has changed the run in progress"
+                    );
                 }
             }
             let mut recounted = coop.state.clone();
