@@ -57,6 +57,12 @@ pub enum Error {
     /// Its newest book has a backup in a later format.
     #[error("your newest book was saved by a later release of this program. Upgrade it on this computer too")]
     LaterBook,
+    /// Three servers, and so an honest one, have an amendment in a later format.
+    #[error(
+        "the cooperative's charter has a term that this program cannot read. Upgrade it now: until then nothing is \
+         sent or withdrawn, and your last book stands"
+    )]
+    LaterCharter,
     /// A book's escrow does not give its seeds, which no server can check, and a refresh has erased those.
     #[error("a book that was sent with an earlier key was made so that nobody can open it or its statements")]
     FalseEscrow,
@@ -114,7 +120,7 @@ impl Error {
             Self::NoStatement(_) => "no_statement",
             Self::NoSetoff { .. } => "no_setoff",
             Self::NotAttested(_) => "not_attested",
-            Self::LaterBook => "upgrade_needed",
+            Self::LaterBook | Self::LaterCharter => "upgrade_needed",
             Self::FalseEscrow => "unreadable_book",
             Self::File { .. } => "file",
             Self::Charter { .. } | Self::OtherCharter | Self::OlderCharter => "bad_charter",

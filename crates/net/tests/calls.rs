@@ -718,3 +718,23 @@ async fn a_silent_connection_is_given_up_although_later_calls_wait() {
     let outcomes = tokio::join!(link.call(Duration::from_secs(2), vec![2]), link.call(TIMEOUT, vec![3]));
     assert_eq!(outcomes, (Err(NetError::TimedOut), Err(NetError::Lost)));
 }
+
+/// TCP and TLS each take a round trip. Over loopback, both are spent before the listener hears of the call.
+#[tokio::test]
+#[should_panic(expected = "known bug: the limit on a handshake does not grow")]
+async fn a_peer_is_reached_in_the_end_although_a_round_trip_takes_over_five_seconds() {
+    let near = start(Audience::Peers, Default::default(), echo).await;
+    let (far_socket, far) = socket_and_charter().await;
+    tokio::spawn(async move {
+        while let Ok((mut caller, _)) = far_socket.accept().await {
+            let address = near.operator(FIRST).peer_address.clone();
+            tokio::spawn(async move {
+                tokio::time::sleep(Duration::from_secs(15)).await;
+                tokio::io::copy_bidirectional(&mut caller, &mut TcpStream::connect(address).await?).await
+            });
+        }
+    });
+    let link = Link::to_peer(&far, FIRST, &key(4), &Default::default());
+    let reached = tokio::time::timeout(Duration::from_secs(35), call_until_answered(&link)).await;
+    assert!(reached.is_ok(), "known bug: the limit on a handshake does not grow");
+}

@@ -230,7 +230,8 @@ impl Charter {
         last.map_or(&self.founding, |last| &last.message.amendment.terms)
     }
 
-    fn all_terms(&self) -> impl Iterator<Item = &Terms> {
+    /// The founding terms, and then those of each amendment.
+    pub fn all_terms(&self) -> impl Iterator<Item = &Terms> {
         [&self.founding].into_iter().chain(self.enactments.iter().map(|it| &it.message.amendment.terms))
     }
 }

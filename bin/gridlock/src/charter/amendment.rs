@@ -2,12 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::fs::{MetadataExt, fchown};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use gridlock_client::Client;
-use gridlock_protocol::{Amendment, Charter, Endorsed, QUORUM, SERVERS, Terms, WITNESSES};
+use gridlock_protocol::{Amendment, Charter, Endorsed, QUORUM, SERVERS, Terms, WITNESSES, version_of};
 use jiff::Timestamp;
 use serde_json::{Value, json};
 
@@ -32,6 +34,7 @@ pub async fn amend(Amend { to, signing }: Amend) -> anyhow::Result<Report> {
     let charter = client.charter();
     terms.schedule.spell_out_zone(Timestamp::now());
     charter.check_successor(&terms).with_context(name)?;
+    check_new_zone(charter, &terms).with_context(name)?;
     let report = if enacted_terms(charter) == Some(&terms) {
         ensure!(
             answered >= WITNESSES,
@@ -47,7 +50,7 @@ pub async fn amend(Amend { to, signing }: Amend) -> anyhow::Result<Report> {
             name(),
             charter.amendments()
         );
-        check_releases(&client, terms.version).await.context("nothing was proposed")?;
+        check_releases(&client, &terms).await.context("nothing was proposed")?;
         let last_run = last_run_of_proposal(&client).await;
         let wish = Endorsed::new(Amendment { replaces: charter.digest(), last_run, terms: terms.clone() });
         signing.begin(&client, Proposal::Amend(wish.into())).await?
@@ -64,8 +67,24 @@ fn enacted_terms(charter: &Charter) -> Option<&Terms> {
     charter.enactments().last().map(|last| &last.message.amendment.terms)
 }
 
-/// Fails if `version` is new and fewer than five servers could go on under it, since it can never be lowered.
-pub async fn check_releases(client: &Client, version: u8) -> anyhow::Result<()> {
+/// What operators must know if `terms` are the first of this charter that some firms' programs cannot read.
+fn warning_about_firms(charter: &Charter, terms: &Terms) -> Option<String> {
+    let version = version_of(terms);
+    charter.all_terms().all(|earlier| version_of(earlier) < version).then(|| {
+        format!(
+            "this sets a term that came with version {version}. A firm whose program is older can then neither send, \
+             withdraw nor fetch, while its book still stands. No later amendment undoes that, so have all firms upgrade first"
+        )
+    })
+}
+
+/// Fails if the version is new and fewer than five servers could go on under it, since it can never be lowered. Warns of
+/// servers and firms that would be left behind.
+pub async fn check_releases(client: &Client, terms: &Terms) -> anyhow::Result<()> {
+    if let Some(warning) = warning_about_firms(client.charter(), terms) {
+        eprintln!("Warning: {warning}.");
+    }
+    let version = terms.version;
     if version <= client.charter().terms().version {
         return Ok(());
     }
@@ -88,6 +107,9 @@ pub async fn update(file: CharterFile) -> anyhow::Result<Report> {
     ensure!(answered > 0 || is_amended, "no server is ready to answer: see `gridlock status`");
     // Former operators can tell of old amendments, so it takes five servers to make the copy any younger.
     if answered < QUORUM {
+        eprintln!(
+            "Warning: only {answered} servers answered, so this copy may lack amendments, and its date stays."
+        );
         if is_amended {
             let date = fs::metadata(&file.charter)?.modified()?;
             write(&file.charter, client.charter())?;
@@ -114,13 +136,21 @@ async fn follow_through_a_restart(client: &Client) -> usize {
     }
 }
 
-/// It may be a server's own copy, without which that does not start.
+/// It may be a server's own copy, without which that does not start. So it keeps its owner and its mode.
 fn write(path: &Path, charter: &Charter) -> anyhow::Result<()> {
     let partial = path.with_extension("partial");
     let folder = path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."));
     let write = || {
-        fs::write(&partial, charter.to_toml())?;
-        File::open(&partial)?.sync_all()?;
+        let _ = fs::remove_file(&partial);
+        let mut file = File::create_new(&partial)?;
+        file.write_all(charter.to_toml().as_bytes())?;
+        if let Ok(old) = fs::metadata(path) {
+            // Only root can give a file away, but a member of its group can keep that.
+            let _ = fchown(&file, Some(old.uid()), Some(old.gid()))
+                .or_else(|_| fchown(&file, None, Some(old.gid())));
+            file.set_permissions(old.permissions())?;
+        }
+        file.sync_all()?;
         fs::rename(&partial, path)?;
         File::open(folder)?.sync_all()
     };
@@ -135,8 +165,15 @@ pub fn check(charter: &Charter, amendment: &Amendment) -> anyhow::Result<()> {
             "this does not amend the charter in force, or no server has told of that one. Have it proposed again"
         );
         charter.check_successor(&amendment.terms)?;
+        check_new_zone(charter, &amendment.terms)?;
     }
     Ok(())
+}
+
+/// A zone that is in force does not stand in the way of other amendments.
+fn check_new_zone(charter: &Charter, terms: &Terms) -> anyhow::Result<()> {
+    let is_new = terms.schedule.time_zone != charter.terms().schedule.time_zone;
+    if is_new { founding::check_zone(&terms.schedule) } else { Ok(()) }
 }
 
 pub fn is_enacted(charter: &Charter, amendment: &Amendment) -> bool {
@@ -198,7 +235,7 @@ fn flatten(path: &str, value: &Value, show: &mut impl FnMut(String, String)) {
 
 #[cfg(test)]
 mod tests {
-    use gridlock_protocol::{Operator, SecretKey, ServerId};
+    use gridlock_protocol::{Operator, Schedule, SecretKey, ServerId, Since};
 
     use super::*;
 
@@ -213,5 +250,46 @@ mod tests {
         let disk = gridlock_syncs::Disk::default();
         write(&disk.path().join("charter.toml"), &charter).unwrap();
         assert_eq!(disk.after_a_cut("charter.toml"), Some(charter.to_toml().into_bytes()));
+    }
+
+    #[test]
+    fn a_copy_that_was_brought_up_to_date_keeps_its_owner_and_mode() {
+        let (folder, charter) = (tempfile::tempdir().unwrap(), founded());
+        let path = folder.path().join("charter.toml");
+        fs::write(&path, "").unwrap();
+        // It takes root.
+        let _ = std::os::unix::fs::chown(&path, Some(7400), Some(7401));
+        fs::set_permissions(&path, std::os::unix::fs::PermissionsExt::from_mode(0o604)).unwrap();
+        let access = || path.metadata().map(|it| (it.uid(), it.gid(), it.mode())).unwrap();
+        let before = access();
+        write(&path, &charter).unwrap();
+        assert_eq!(access(), before);
+    }
+
+    #[test]
+    fn operators_are_warned_of_the_first_term_that_older_programs_cannot_read() {
+        let plain = Terms { hides_members: Since(None), ..founded().terms().clone() };
+        let hiding = Terms { hides_members: Since(Some(true)), ..plain.clone() };
+        let is_warned =
+            |from: &Terms, to| warning_about_firms(&Charter::new(from.clone()).unwrap(), to).is_some();
+        assert!(is_warned(&plain, &hiding) && !is_warned(&plain, &plain) && !is_warned(&hiding, &hiding));
+    }
+
+    #[test]
+    fn a_zone_whose_offset_would_be_read_the_wrong_way_round_is_refused_unless_it_is_in_force() {
+        let with_zone = |zone: &str| {
+            let schedule = Schedule { time_zone: zone.into(), ..Schedule::on_request() };
+            Charter::new(Terms { schedule, ..founded().terms().clone() }).unwrap()
+        };
+        let is_taken = |zone| check_new_zone(&with_zone("UTC+2"), with_zone(zone).terms()).is_ok();
+        assert_eq!(["UTC+1", "utc-5", "GMT+01:00", "UTC1", "<UTC>+1", "CET+1"].map(is_taken), [false; 6]);
+        assert_eq!(
+            ["UTC+2", "UTC", "UTC0", "GMT0BST,M3.5.0/1,M10.5.0", "JST-9", "<+04>-4"].map(is_taken),
+            [true; 6]
+        );
+    }
+
+    fn founded() -> Charter {
+        gridlock_fixtures::charter(Schedule::on_request(), Default::default())
     }
 }

@@ -71,6 +71,22 @@ fn rule(flag: &str, cutoff: Option<Time>, mode: Option<ScheduleMode>) -> anyhow:
     Ok(cutoff.map(|cutoff| CutoffRule { cutoff, mode }))
 }
 
+/// POSIX counts offsets westward, and people who write `UTC+1` count them eastward. No zone's own rule has an offset
+/// after UTC or GMT, or a plus after its name.
+pub fn check_zone(Schedule { time_zone, .. }: &Schedule) -> anyhow::Result<()> {
+    let rule = time_zone.to_uppercase().replace(['<', '>'], "");
+    let (name, rest) = rule.split_at(rule.find(|it: char| !it.is_ascii_alphabetic()).unwrap_or(rule.len()));
+    let has_offset =
+        rest.chars().take_while(|it| !it.is_ascii_alphabetic()).any(|it| ('1'..='9').contains(&it));
+    let is_misleading = matches!(name, "UTC" | "GMT") || !name.is_empty() && rest.starts_with('+');
+    ensure!(
+        !(has_offset && is_misleading),
+        "the time zone {time_zone:?} would be read as a POSIX rule, in which + is west of Greenwich and - is east. Give \
+         the zone's name, such as Europe/Ljubljana or Africa/Lagos"
+    );
+    Ok(())
+}
+
 pub fn assemble(args: Assemble) -> anyhow::Result<Report> {
     let load = |path: &PathBuf| Operator::load(path).with_context(|| path.display().to_string());
     let operators = args.operators.iter().map(load).collect::<anyhow::Result<_>>()?;
@@ -80,6 +96,7 @@ pub fn assemble(args: Assemble) -> anyhow::Result<Report> {
         month_end: rule("--month-end", args.month_end, args.month_end_mode)?,
     };
     schedule.spell_out_zone(Timestamp::now());
+    check_zone(&schedule)?;
     let (auditor, gives_reasons) = args.disclosures.decide()?;
     let limits = Limits { max_further_blocks: args.max_blocks, ..Limits::for_firms(args.firms) };
     let terms = Terms {
@@ -122,7 +139,7 @@ pub fn describe(charter: &Charter) -> Report {
     lines.push(match next_cutoff.zip(terms.schedule.zone()) {
         Some((cutoff, zone)) => format!(
             "Next cutoff by this schedule: {}. The open run may have another: see `gridlock status`.",
-            cutoff.at.to_zoned(zone).strftime("%F %R %Z")
+            cutoff.at.to_zoned(zone).strftime("%F %R UTC%:z")
         ),
         None => "This schedule has no cutoffs: a run closes when five operators ask.".into(),
     });

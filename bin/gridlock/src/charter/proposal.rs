@@ -96,7 +96,7 @@ pub async fn sign(args: Sign) -> anyhow::Result<Report> {
     );
     if let Proposal::Amend(wish) = &proposal {
         amendment::check(client.charter(), &wish.message).context("nothing was signed")?;
-        amendment::check_releases(&client, wish.message.terms.version).await.context("nothing was signed")?;
+        amendment::check_releases(&client, &wish.message.terms).await.context("nothing was signed")?;
     }
     if !args.keys.is_empty() || args.list.is_given() {
         args.list.check(&client, &args.keys, &records).await.context("nothing was signed")?;

@@ -1,4 +1,4 @@
-//! How a server that cannot listen finds out whether it has been moved.
+//! How a server that cannot start on its charter finds out whether that has been amended.
 
 use std::net::IpAddr;
 use std::sync::Arc;
@@ -28,7 +28,7 @@ impl Host for Guarded {
 }
 
 /// Asks the peers for amendments, and says whether it has stored any. One may have moved this server while it was down,
-/// or have been only on a disk that is lost.
+/// have given it its seat, or have been only on a disk that is lost.
 pub fn learns_of_amendments(dir: &ServerDir) -> bool {
     let (Ok(charter), Ok(settings)) = (dir.charter(), dir.settings()) else { return false };
     let Ok(runtime) = tokio::runtime::Runtime::new() else { return false };

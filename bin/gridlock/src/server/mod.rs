@@ -117,8 +117,9 @@ pub fn run(args: Args, json: bool) -> anyhow::Result<()> {
             }
             let dir = ServerDir::new(dir);
             let Err(stopped) = gridlock_server::run(&dir);
-            let has_moved = || matches!(stopped, ServerError::Listen { .. }) && learns_of_amendments(&dir);
-            if matches!(stopped, ServerError::MustRestart) || has_moved() {
+            let may_be_outdated =
+                matches!(stopped, ServerError::Listen { .. } | ServerError::NotInCharter(_));
+            if matches!(stopped, ServerError::MustRestart) || may_be_outdated && learns_of_amendments(&dir) {
                 let program = std::env::current_exe().ok().filter(|path| path.exists());
                 return Err(once_more(program.unwrap_or(THIS_PROGRAM.into())).exec().into());
             }

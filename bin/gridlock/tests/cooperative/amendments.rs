@@ -334,3 +334,22 @@ fn a_firm_with_a_new_key_is_told_that_too_few_servers_answer_and_its_old_folder_
     cluster.resume(ServerId::ALL[2]);
     assert_eq!(workdir.run("firm statement --dir new").unwrap()["payables"]["setoff_cents"], 3000);
 }
+
+#[test]
+fn a_newcomer_starts_on_a_copy_of_the_charter_from_before_its_time() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let Logs(cluster) = &Logs(workdir.found(Limits::default(), &[]));
+    let [.., seat] = ServerId::ALL;
+    cluster.kill(&[seat]);
+    fs::rename(cluster.server_dir(seat), dir.path().join("former")).unwrap();
+    let port = Hosts::loopback().unwrap().first_port;
+    let newcomer = workdir.run(&format!("server init --dir coop/server-7 --port {port}")).unwrap();
+    workdir.amend(|terms| terms.operators[seat.index()] = serde_json::from_value(newcomer).unwrap());
+    workdir.until(6, |status| {
+        status["health"] == "Serving" && status["unaware_of_replacement"] == serde_json::json!([])
+    });
+    fs::copy(dir.path().join("former/charter.toml"), cluster.server_dir(seat).join("charter.toml")).unwrap();
+    cluster.start(seat).unwrap();
+    workdir.until(7, |status| status["health"] == "Serving");
+}

@@ -1,11 +1,13 @@
 //! Following the charter's amendments. An enactment proves itself, so it is taken from any one server.
 
-use std::sync::{Arc, PoisonError};
+use std::sync::{Arc, PoisonError, atomic::Ordering::Relaxed};
 use std::time::Duration;
 
+use gridlock_net::NetError;
 use gridlock_net::runtime::{Instant, JoinSet};
 use gridlock_protocol::{
-    Amendment, Charter, Enactment, Endorsed, Invalid, QUORUM, Request, Response, ServerId,
+    Amendment, Charter, DecodeError, Enactment, Endorsed, Invalid, QUORUM, Request, Response, ServerId,
+    WITNESSES,
 };
 
 use super::fanout::{Fanout, Recipients};
@@ -17,6 +19,19 @@ const TIMEOUT: Duration = Duration::from_secs(3);
 const CONFIRMATION_LASTS: Duration = Duration::from_secs(60);
 /// The least time between two searches that nobody waits for.
 const SEARCH_GAP: Duration = Duration::from_secs(1);
+
+impl Shared {
+    /// Only an amendment is ever sent in a version that its asker has not used.
+    pub(super) fn note_version(&self, server: ServerId, answer: &Result<Response, NetError>) {
+        let is_ahead = matches!(answer, Err(NetError::Unreadable(DecodeError::Version(_))));
+        self.is_ahead[server.index()].fetch_or(is_ahead, Relaxed);
+    }
+
+    pub(super) fn check_version(&self) -> Result<(), Error> {
+        let ahead = self.is_ahead.iter().filter(|is_ahead| is_ahead.load(Relaxed)).count();
+        if ahead < WITNESSES { Ok(()) } else { Err(Error::LaterCharter) }
+    }
+}
 
 impl Client {
     /// Asks the servers for amendments, and returns once five have answered or the others have failed to. Every
@@ -96,6 +111,7 @@ impl Client {
         loop {
             let known = self.charter().amendments();
             let answer = self.link(server).request(TIMEOUT, &|_| Request::Enactments(known)).await;
+            self.shared().note_version(server, &answer);
             let Ok(Response::Enactments(enactments)) = answer else { return false };
             self.follow(&enactments);
             if self.charter().amendments() == known {

@@ -114,6 +114,7 @@ impl<'a> Fanout<'a> {
 
     async fn next_answer(&mut self) -> Result<(ServerId, Response), Error> {
         loop {
+            self.client.shared().check_version()?;
             if let Some(refusal) = self.final_refusal() {
                 let is_replaced = refusal == Refusal::UnknownFirm && self.client.was_a_member;
                 return Err(Error::Refused(if is_replaced { Refusal::Unauthorised } else { refusal }));
@@ -126,6 +127,7 @@ impl<'a> Fanout<'a> {
                     let is_seated = key == self.client.charter().operator(server).key;
                     let answer = if is_seated { answer } else { Err(NetError::WrongKey) };
                     self.servers[server.index()].heard = true;
+                    self.client.shared().note_version(server, &answer);
                     self.client.shared().suspect[server.index()].store(answer.is_err(), Relaxed);
                     match answer {
                         Ok(Response::Refused(refusal)) => self.reject(server, Trouble::Refused(refusal)),

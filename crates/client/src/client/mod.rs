@@ -96,6 +96,8 @@ struct Shared {
     backlog: Backlog,
     /// Whether a server failed or kept silent when last asked.
     suspect: [AtomicBool; SERVERS],
+    /// Whether a server has answered in a later version than this program reads.
+    is_ahead: [AtomicBool; SERVERS],
     /// A permit is held for each saved book that is still on its way to a slow server.
     lingering: Arc<Semaphore>,
     /// Signatures found good. Many receipts share one, and all statements of a run share five.
@@ -118,6 +120,7 @@ impl Shared {
             turn: Default::default(),
             backlog: Backlog::default(),
             suspect: Default::default(),
+            is_ahead: Default::default(),
             lingering: Arc::new(Semaphore::new(MAX_LINGERING as usize)),
             verified: Mutex::default(),
         }

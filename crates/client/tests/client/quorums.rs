@@ -493,3 +493,53 @@ async fn a_paced_client_is_silent_for_a_whole_step_however_little_it_has_to_do()
     client.keep_pace().await;
     assert!(began.elapsed() >= 2 * step);
 }
+
+/// So many servers have an amendment of a later release, and the others none.
+struct Ahead(usize);
+
+impl gridlock_client::Host for Ahead {
+    fn now(&self) -> jiff::Timestamp {
+        jiff::Timestamp::now()
+    }
+
+    fn pause(&self, length: std::time::Duration) -> std::time::Duration {
+        length
+    }
+
+    fn link(
+        &self,
+        _: &Charter,
+        server: ServerId,
+        _: Option<std::net::IpAddr>,
+    ) -> Arc<dyn gridlock_client::Transport> {
+        Arc::new(Amended(server.index() < self.0))
+    }
+}
+
+struct Amended(bool);
+
+impl gridlock_client::Transport for Amended {
+    fn request<'a>(
+        &'a self,
+        _: std::time::Duration,
+        build: gridlock_client::BuildRequest<'a>,
+    ) -> futures::future::BoxFuture<'a, Result<Response, gridlock_net::NetError>> {
+        Box::pin(std::future::ready(match build(Session([0; 32])) {
+            Request::Enactments(_) if self.0 => Response::from_wire(&[VERSION + 1, 0]).map_err(Into::into),
+            Request::Enactments(_) => Ok(Response::Enactments(Vec::new())),
+            _ => Ok(account(self.0.into())),
+        }))
+    }
+}
+
+#[tokio::test]
+async fn a_firm_is_told_to_upgrade_if_three_servers_have_an_amendment_that_it_cannot_read() {
+    let stage = Stage::new().await;
+    let client = |ahead| Client::on(Arc::new(Ahead(ahead)), stage.charter.clone());
+    let owner = Owner { tag: FirmTag::of("A"), key: SecretKey::generate() };
+    assert!(client(2).account(&owner).await.is_ok());
+    for ahead in [3, SERVERS] {
+        assert_eq!(client(ahead).account(&owner).await.unwrap_err().code(), "upgrade_needed");
+        assert_eq!(client(ahead).save(&stage.book()).await.unwrap_err().code(), "upgrade_needed");
+    }
+}

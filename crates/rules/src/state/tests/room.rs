@@ -609,3 +609,26 @@ fn whatever_happens_the_sums_are_right_and_a_run_fits() {
         }
     }
 }
+
+/// As `docs/enrol-a-firm.md` words it.
+#[test]
+fn the_guides_quota_is_enough() {
+    use gridlock_book::{Entry, FirmTag, ReferenceTag, Side};
+
+    let sizes = || (0..70u64).chain([129, 130, 150, 257, 1025, 1100]);
+    for (bills, invoices) in sizes().flat_map(|size| [(size, 0), (size, size)]) {
+        for partners in sizes().filter(|partners| (1..=bills.max(1)).contains(partners)) {
+            let entry = |side, number: u64| Entry {
+                side,
+                counterparty: FirmTag(1 + number % partners),
+                reference: ReferenceTag(number),
+                amount_cents: 1,
+            };
+            let entries = (0..bills).map(|it| entry(Side::Payable, it));
+            let entries = Vec::from_iter(entries.chain((0..invoices).map(|it| entry(Side::Receivable, it))));
+            let counted = counted_slots(Book::lay_out(&entries, Padding::default()).unwrap().shape, 0);
+            let quota = ((bills + invoices) * 9 / 8 + 8).max(3 * partners * 9 / 8 + 12);
+            assert!(counted <= quota, "{bills}, {invoices}, {partners}: {counted} is over {quota}");
+        }
+    }
+}
