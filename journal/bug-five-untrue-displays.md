@@ -10,6 +10,7 @@
 | It counted suspended firms as taking part | It counted books | It leaves them out |
 | After five disks were replaced in turn, it said that no run had been published | Each server had its own record of nights, which nothing repaired | The figures are in the replicated state |
 
-A night's minutes are each server's own measurement, and still go with its disk. The page shows a dash once fewer than three have them. That is open, and `so_do_the_minutes_of_its_nights` is expected to fail.
+A night's minutes are each server's own measurement, and went with its disk, so the page showed a dash once five disks had been replaced. At a start and after each run, a server now asks its peers for the nights that it lacks, and keeps their median.
+That takes five figures, or three if all six peers have answered, so two liars cannot have theirs copied while honest peers are away. It costs a short query to each. Keeping the minutes in the replicated state would have needed a new entry of the log. The test is `so_do_the_minutes_of_its_nights`.
 
 **The tests** are the first two in `cooperative/displays.rs`, and `a_suspension_holds_for_the_runs_that_close_under_it_and_voids_no_book`.

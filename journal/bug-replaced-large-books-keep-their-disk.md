@@ -1,11 +1,17 @@
 # Replaced large books keep their disk
 
-**Open.** Found by a model that tested the store of aeb6ae80.
+**Fixed.** Found by a model that tested the store of aeb6ae80.
 
-**How it shows.** 28 firms replace books of 31 MB with small ones. The store of large books then holds none, and takes 866 MB until further large books are written. Nothing is lost.
+**How it showed.** 28 firms replace books of 31 MB with small ones. The store of large books then holds none, and takes 866 MB until further large books are written. Nothing is lost.
 
 **Cause.** Compaction goes by the sizes of levels, and the removal of 256 KiB takes 20 bytes.
 
-**Not tried yet.** A full compaction, whenever the tables are far larger than the books, would free it. But that needs room for a second copy of all books, just when the disk may be full, and writes wait for it. It should go by ranges of keys.
+**Fix.** Each store now and then adds up its values' lengths, in a hundredth of one thread's time. If its tables take over twice that and 256 MiB, it compacts them all. So it rewrites fewer bytes than it frees, also after a restart.
+It does not begin unless the disk has room for a copy of what is kept.
 
-**Test.** `removed_large_books_give_their_disk_back` is expected to fail.
+**Options.** Going by ranges of keys would need less room. But fjall takes no strategy from outside, and its own merges a table of removals with all that it overlaps. Counting removals would miss those from before a restart.
+fjall keeps the tables that its last compaction replaced until the next change, so the store makes an empty one. The test therefore counts files, and no longer fjall's own figure.
+
+**What it costs.** No other compaction of that store runs meanwhile, so writes wait if over 1.5 GB come in that time, by calculation.
+
+**Test.** `removed_large_books_give_their_disk_back`.

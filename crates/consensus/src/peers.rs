@@ -60,6 +60,8 @@ pub enum Query {
         /// Which piece, from 0.
         number: u32,
     },
+    /// How long past nights took by its clock. That cannot be checked, so the asker takes a median.
+    Nights,
 }
 
 impl Query {
@@ -75,6 +77,7 @@ impl Query {
     fn read_answer<T: DeserializeOwned>(&self, answer: &[u8]) -> Option<T> {
         let is_in_proportion = match self {
             Self::Books { keys, .. } => list_len(answer)? <= keys.len(),
+            Self::Nights => list_len(answer)? <= gridlock_protocol::Night::KEPT,
             Self::Log(messages::Query::Blocks { .. }) => list_len(answer)? <= BLOCKS_AN_ANSWER,
             Self::Log(_) | Self::Amendments { .. } | Self::Circuit | Self::Piece { .. } => {
                 answer.len() <= MAX_PLAIN_ANSWER_BYTES

@@ -1,12 +1,15 @@
 //! One server, apart from its sockets, its files and its part in a run's computation.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, select_all};
 use gridlock_book::FirmTag;
 use gridlock_platform::network::Transport;
-use gridlock_protocol::{Charter, Invalid, PublicKey, Refusal, SecretKey, ServerId, encode};
+use gridlock_platform::sync::Mutex;
+use gridlock_protocol::{Charter, Invalid, PublicKey, Refusal, RunId, SecretKey, ServerId, encode};
 
 use crate::amendments::Amendments;
 use crate::books::Books;
@@ -71,6 +74,13 @@ impl Core {
     /// The charter as the replicated state has amended it. The two match while the state's lock is held.
     pub fn enacted(&self) -> Arc<Charter> {
         self.replica.charter.read().clone()
+    }
+
+    /// Waits until another run is published, when a server has least to do, or for a day and a half at most.
+    pub(crate) async fn after_the_next_run(&self) {
+        let last = self.replica.runs.read().published().keys().next_back().copied();
+        let published = self.replica.runs.when(|runs| runs.published().keys().next_back().copied() > last);
+        self.platform.within(Duration::from_hours(36), published).await;
     }
 
     /// Has `verify` check a signature against a firm's key, and gives that key's generation. A stranger gets the same
@@ -160,6 +170,8 @@ pub struct Node {
     pub amendments: Arc<Amendments>,
     /// Which peers it can compute with.
     pub circuits: Arc<Circuits>,
+    /// See [`Night::seconds`](gridlock_protocol::Night::seconds). Whoever runs the node fills it.
+    pub seconds_of_nights: Arc<Mutex<BTreeMap<RunId, u32>>>,
     log_store: Arc<dyn Store>,
     book_store: Arc<dyn Store>,
 }
@@ -199,7 +211,15 @@ impl Node {
         let books = Books::open(core.clone(), book_store.clone());
         let amendments = Arc::new(Amendments::new(core.clone()));
         let circuits = Arc::new(Circuits::new(core.clone()));
-        Ok(Self { amendments, circuits, core, books, log_store, book_store })
+        Ok(Self {
+            amendments,
+            circuits,
+            seconds_of_nights: Arc::default(),
+            core,
+            books,
+            log_store,
+            book_store,
+        })
     }
 
     /// Runs the server until it cannot go on.
@@ -248,6 +268,7 @@ impl Node {
             Some(Query::Amendments { known, newest }) => self.amendments.answer(known, newest.as_deref()),
             Some(Query::Circuit) => self.circuits.answer(),
             Some(Query::Piece { key, number }) => encode(&self.books.piece_for(from, key, number)),
+            Some(Query::Nights) => encode(&*self.seconds_of_nights.lock()),
             None => Vec::new(),
         }
     }

@@ -10,6 +10,8 @@ use gridlock_economies::{Books, Economy, Row};
 use gridlock_protocol::{RunId, ScheduleMode, ServerId};
 use gridlock_server::Settings;
 
+use crate::amendments::Logs;
+use crate::firm::Workdir;
 use crate::{Cooperative, PATIENCE, files_under, get};
 
 pub fn triangle() -> Economy {
@@ -310,4 +312,48 @@ async fn four_restarted_servers_give_out_a_published_statement() {
     let fetch = simulated.fetch(&cooperative.client, RunId::FIRST, |visit| _ = visit.outcome.unwrap());
     let is_given = tokio::time::timeout(std::time::Duration::from_secs(15), fetch).await.is_ok();
     assert!(is_given, "known bug: restarted servers give no statement while fewer than five are up");
+}
+
+/// Found only at the restart, the three would stop the log.
+#[tokio::test(flavor = "multi_thread")]
+async fn logs_that_rot_on_three_nights_do_not_surface_in_one_restart() {
+    use std::os::unix::fs::FileExt;
+
+    let cooperative = Cooperative::start(&Founding::default()).await;
+    for (run, &server) in (1..).zip(&ServerId::ALL[..3]) {
+        cooperative.until_all_seven_serve().await;
+        let log = cooperative.server_dir(server).data_path().join("log");
+        let mark = fs::read(log.join("mark")).unwrap();
+        fs::File::options().write(true).open(log.join("0.jnl")).unwrap().write_all_at(b"rot", 60).unwrap();
+        cooperative.clear(RunId(run)).await;
+        let began = std::time::Instant::now();
+        while fs::read(log.join("mark")).is_ok_and(|it| it == mark) {
+            assert!(began.elapsed() < PATIENCE, "server {server} keeps a damaged log");
+            tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+        }
+    }
+    cooperative.until_all_seven_serve().await;
+    cooperative.cluster.kill(&ServerId::ALL);
+    cooperative.restart_the_dead().await;
+}
+
+/// As `docs/replace-a-dead-disk.md` says.
+#[test]
+fn servers_go_on_without_a_book_that_three_disks_have_taken_with_them() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let Logs(cluster) = &Logs(workdir.found(Default::default(), &["A", "B"]));
+    workdir.until(7, |status| status["health"] == "Serving");
+    cluster.kill(&ServerId::ALL[5..]);
+    workdir.send_a_circle();
+    cluster.kill(&ServerId::ALL[..3]);
+    ServerId::ALL[..3].iter().for_each(|&server| cluster.wipe(server).unwrap());
+    workdir.run("server recover --dir coop/server-1 --vote-at-once").unwrap();
+    cluster.start_all().unwrap();
+    workdir.until(5, |status| status["health"] == "Copying" && status["books_missing"] == 2);
+
+    workdir.as_operators("close --run 1");
+    workdir.as_operators("abandon --run 1");
+    workdir.send_a_circle();
+    assert_eq!(workdir.clear("A", 2)["setoff_cents"], 3000);
 }

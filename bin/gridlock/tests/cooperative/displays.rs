@@ -124,7 +124,6 @@ fn it_tells_of_missing_audits_and_waits_for_only_one() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: a night's minutes go with the disks")]
 fn so_do_the_minutes_of_its_nights() {
     let dir = tempfile::tempdir().unwrap();
     let workdir = Workdir(dir.path());
@@ -138,10 +137,7 @@ fn so_do_the_minutes_of_its_nights() {
     }
     workdir.until(7, |status| status["health"] == "Serving" && status["published"] == 1);
     workdir.run(&format!("report {CHARTER}")).unwrap();
-    assert!(
-        !read(dir.path(), "report.html").contains("– min"),
-        "known bug: a night's minutes go with the disks"
-    );
+    assert!(!read(dir.path(), "report.html").contains("– min"), "a night's minutes go with the disks");
 }
 
 /// The book is within `max_book_slots`, and its firm has only a share.

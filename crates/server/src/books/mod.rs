@@ -73,6 +73,8 @@ struct Index {
     missing: BTreeMap<BookKey, Priority>,
     /// Missing books that did not come in time from their firms, or were damaged. It may list some that have come.
     overdue: BTreeSet<BookKey>,
+    /// Missing books of which no peer that should hold a certain seed has it. That takes more than two faults.
+    lost: BTreeSet<BookKey>,
     /// The missing books by [`Priority`], with when each was noticed or last tried. They may list some that have come.
     repairs: [VecDeque<(SystemTime, BookKey)>; 2],
     /// Ends once all erasures that were queued so far are done.
@@ -251,11 +253,16 @@ impl Books {
     }
 
     /// Waits until the books that are now missing, with this priority or more, have come or are no longer needed.
+    /// A lost one is not urgent: it cannot be replaced or ended unless five servers answer.
     async fn await_backlog(&self, priority: Priority) {
         let is_awaited = |(&key, &listed): (&BookKey, &Priority)| (listed <= priority).then_some(key);
         let mut backlog: Vec<_> = self.index.lock().missing.iter().filter_map(is_awaited).collect();
-        while let Some(last) = backlog.last() {
-            if self.index.lock().missing.contains_key(last) {
+        let is_to_come = |key| {
+            let index = self.index.lock();
+            index.missing.contains_key(&key) && !(priority == Priority::Urgent && index.lost.contains(&key))
+        };
+        while let Some(&last) = backlog.last() {
+            if is_to_come(last) {
                 self.core.platform.sleep(REPAIR_POLL).await;
             } else {
                 backlog.pop();
@@ -297,6 +304,7 @@ impl Books {
                 index.entries.entry(key).or_default().is_durable = true;
                 index.missing.remove(&key);
                 index.overdue.remove(&key);
+                index.lost.remove(&key);
             }
         }
     }

@@ -3,7 +3,8 @@
 //! At each start and after each run, the store's keys are compared with the replicated state, a range at a time.
 //! What the state has dropped is erased, and so are the seeds that a refresh has covered.
 //! What the store lacks is listed for repair. After a start, every
-//! older book is also read once, slowly, so that damage is found before the book is needed.
+//! older book is also read once, slowly, so that damage is found before the book is needed. After each run a further
+//! stretch of all books is, so that rot does not gather on several servers until they restart together.
 
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
@@ -13,7 +14,7 @@ use std::time::Duration;
 
 use gridlock_book::FirmTag;
 use gridlock_consensus::halt::Halted;
-use gridlock_rules::state::Summary;
+use gridlock_rules::state::{Firm, State, Summary};
 
 use super::{Books, Keep, Priority, REPAIR_POLL, Record, is_refreshed, keys_of};
 
@@ -23,6 +24,8 @@ const RANGE_GAP: Duration = Duration::from_millis(1);
 /// Reading pauses for [`READ_GAP`] after this many bytes, which makes 100 MB/s at most.
 const READ_BYTES: u64 = 1 << 20;
 const READ_GAP: Duration = Duration::from_millis(10);
+/// A stretch ends after so many bytes, so that the 460 GB of the default charter are read in about a week.
+const STRETCH_BYTES: u64 = 64 << 30;
 
 /// The firms whose tags, and so whose keys in the store, begin with this byte.
 fn firms_from(first_byte: u8) -> RangeInclusive<FirmTag> {
@@ -40,6 +43,7 @@ impl Books {
             self.read_older_books().await;
             self.await_backlog(Priority::Background).await;
             self.is_complete.store(true, Ordering::Release);
+            self.keep_reading().await;
         };
         futures::join!(at_start, async {
             loop {
@@ -110,23 +114,45 @@ impl Books {
     async fn read_older_books(&self) {
         let mut bytes = 0;
         for first_byte in 0..=u8::MAX {
-            for book in self.older_books(firms_from(first_byte)) {
-                // That lists it for repair if it fails.
-                self.core.rate_limits.turn(book.bytes()).await.work(|| self.get_only(book.key(), Keep::Head));
-                bytes += book.bytes();
-                if bytes >= READ_BYTES {
-                    self.core.platform.sleep(READ_GAP * (bytes / READ_BYTES) as u32).await;
-                    bytes %= READ_BYTES;
-                }
-            }
+            let older =
+                self.books_of(first_byte, |state, firm| firm.books.len() - state.books_in_use(firm).len());
+            self.read_slowly(older, &mut bytes).await;
         }
         tracing::info!("checked all older books");
     }
 
-    fn older_books(&self, firms: RangeInclusive<FirmTag>) -> Vec<Summary> {
+    async fn keep_reading(&self) {
+        let mut first_bytes = (0..=u8::MAX).cycle();
+        loop {
+            self.core.after_the_next_run().await;
+            let mut bytes = 0;
+            for first_byte in first_bytes.by_ref().take(1 << u8::BITS) {
+                self.read_slowly(self.books_of(first_byte, |_, firm| firm.books.len()), &mut bytes).await;
+                if bytes >= STRETCH_BYTES {
+                    break;
+                }
+            }
+            tracing::info!(bytes, "checked a stretch of the books");
+        }
+    }
+
+    /// Adds what it reads to `bytes`.
+    async fn read_slowly(&self, books: Vec<Summary>, bytes: &mut u64) {
+        for book in books {
+            // That lists it for repair if it fails.
+            self.core.rate_limits.turn(book.bytes()).await.work(|| self.get_only(book.key(), Keep::Head));
+            let gaps = (*bytes % READ_BYTES + book.bytes()) / READ_BYTES;
+            *bytes += book.bytes();
+            if gaps > 0 {
+                self.core.platform.sleep(READ_GAP * gaps as u32).await;
+            }
+        }
+    }
+
+    /// Of each firm whose tag begins with this byte, the oldest `count`.
+    fn books_of(&self, first_byte: u8, count: impl Fn(&State, &Firm) -> usize) -> Vec<Summary> {
         let state = self.core.replica.state.read();
-        let firms = state.firms().range(firms).map(|(_, firm)| firm);
-        let older = firms.flat_map(|firm| &firm.books[..firm.books.len() - state.books_in_use(firm).len()]);
-        older.map(|book| book.summary).collect()
+        let firms = state.firms().range(firms_from(first_byte)).map(|(_, firm)| firm);
+        firms.flat_map(|firm| &firm.books[..count(&state, firm)]).map(|book| book.summary).collect()
     }
 }

@@ -22,7 +22,7 @@ use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use gridlock_net::ListenerLimits;
-use gridlock_protocol::{Charter, Operator, Refusal, Request, Response, SecretKey, ServerId};
+use gridlock_protocol::{Charter, Operator, QUORUM, Refusal, Request, Response, SecretKey, ServerId};
 use gridlock_runner::Runner;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::TcpListener;
@@ -55,6 +55,8 @@ const BACKLOG: i32 = 4096;
 const OTHER_FILES: usize = 4096;
 /// Lets the peers and the operators fetch a certificate before this server restarts. They would wait otherwise.
 const RESTART_GRACE: Duration = Duration::from_secs(1);
+/// All servers check their logs at the same moment, so they take turns of this length to rebuild one.
+const REBUILD_TURN: Duration = Duration::from_secs(15);
 
 /// Runs the server in `dir` until it cannot go on. It may be killed at any moment.
 pub fn run(dir: &ServerDir) -> Result<Infallible, ServerError> {
@@ -102,10 +104,13 @@ pub fn run_with(dir: &ServerDir, middleware: &impl Middleware) -> Result<Infalli
             let for_runs = listen(settings.listen_runs.as_ref().unwrap_or(&operator.run_address))?;
             let monitor = listen_for_the_monitor(&settings, &charter)?;
 
-            let node = open_node(dir, &settings, &charter, me, &key, &platform, middleware)?;
+            let (node, log_store) = open_node(dir, &settings, &charter, me, &key, &platform, middleware)?;
             let runner = start_runner(dir, &settings, &node, for_runs, middleware)?;
-            let runs =
-                Arc::new(runs::Blocking::new(runner, Nights::open(dir.data(Data::Nights)), dir.clone()));
+            let runs = Arc::new(runs::Blocking::new(
+                runner,
+                Nights::open(dir.data(Data::Nights), &node),
+                dir.clone(),
+            ));
             let metrics = Arc::new(Metrics::new(&dir.data_path()));
             let api = Api { node: node.clone(), runs: runs.clone() };
 
@@ -130,6 +135,7 @@ pub fn run_with(dir: &ServerDir, middleware: &impl Middleware) -> Result<Infalli
             let noting = async move { noting.nights.follow(&followed).await };
             tokio::spawn(node.core.halt.clone().on_panic_of("nights", noting));
             tasks.push(("results", runs.clone().watch_results().boxed()));
+            tasks.push(("log's scrub", scrub_log(node.clone(), log_store, dir.clone()).boxed()));
             tasks.push(("circuits", node.circuits.clone().keep_up().boxed()));
             let (own_dir, charter_id, books) = (dir.clone(), charter.id(), node.books.clone());
             let catching_up = runs.clone();
@@ -169,6 +175,23 @@ pub fn run_with(dir: &ServerDir, middleware: &impl Middleware) -> Result<Infalli
     Err(ServerError::MustRestart)
 }
 
+/// Has a log that has gone bad rebuilt while the others are sound. Three that were found at one restart would stop it.
+async fn scrub_log(node: Node, store: Arc<FjallStore>, dir: ServerDir) {
+    loop {
+        node.core.after_the_next_run().await;
+        let (store, path) = (store.clone(), dir.data(Data::Log));
+        let Ok(Err(error)) = tokio::task::spawn_blocking(move || store.verify(&path)).await else { continue };
+        let is_damage = !matches!(&error, StoreError::Failed(reason) if !bad_sector::may_explain(reason));
+        tokio::time::sleep(REBUILD_TURN * node.core.me.index() as u32).await;
+        // It still votes rightly from memory, and without five others it would not be readmitted.
+        if is_damage && node.core.peers.reachable().len() >= QUORUM {
+            node.core.halt.because(error);
+        } else {
+            tracing::error!(%error, "the log's files fail their check, which is repeated after the next run");
+        }
+    }
+}
+
 /// Waits for the older books too, since what was set aside may have the last copy of one.
 async fn erase_set_aside(dir: ServerDir, books: &Books) {
     while !books.is_complete() {
@@ -197,7 +220,7 @@ async fn follow_amendments(
     Err(ServerError::MustRestart)
 }
 
-/// Opens the stores. A damaged one is swapped for an empty one, which the peers will fill.
+/// Opens the stores. A damaged one is swapped for an empty one, which the peers will fill. Also gives that of the log.
 fn open_node(
     dir: &ServerDir,
     settings: &Settings,
@@ -206,26 +229,28 @@ fn open_node(
     key: &SecretKey,
     platform: &Platform,
     middleware: &impl Middleware,
-) -> Result<Node, ServerError> {
+) -> Result<(Node, Arc<FjallStore>), ServerError> {
     let try_open = || {
         let transport =
             middleware.transport(Arc::new(links::Links::new(charter, key, &settings.private_networks)));
-        Node::open(Parts {
+        let log_store = Arc::new(FjallStore::open(&dir.data(Data::Log)).map_err(OpenError::Log)?);
+        let node = Node::open(Parts {
             charter: charter.clone(),
             me,
             key: key.clone(),
             platform: platform.clone(),
             transport,
-            log_store: Arc::new(FjallStore::open(&dir.data(Data::Log)).map_err(OpenError::Log)?),
+            log_store: log_store.clone(),
             book_store: Arc::new(open_book_store(&dir.data(Data::Books)).map_err(OpenError::Books)?),
             journal: "journal".into(),
             snapshot_every_bytes: SNAPSHOT_EVERY_BYTES,
-        })
+        })?;
+        Ok((node, log_store))
     };
     let mut swaps = 0;
     loop {
         let (part, error) = match try_open() {
-            Ok(node) => return Ok(node),
+            Ok(opened) => return Ok(opened),
             Err(OpenError::Log(error)) => (Data::Log, error),
             Err(OpenError::Books(error)) => (Data::Books, error),
         };

@@ -7,7 +7,7 @@
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use fjall::compaction::Leveled;
 use fjall::{AbstractTree, Database, Keyspace, KeyspaceCreateOptions, PersistMode};
@@ -16,6 +16,10 @@ use super::on_fjall::{Joined, classify};
 use super::{Failure, StoreError, failed};
 
 const POLL: Duration = Duration::from_millis(50);
+/// After a chore, the next waits so many times as long as that took, within these bounds.
+const RESTS_A_CHORE: u32 = 100;
+const LEAST_REST: Duration = Duration::from_secs(1);
+const LONGEST_REST: Duration = Duration::from_secs(3600);
 /// Writes wait at so many tables in the first level, or full memory tables. fjall's own waits begin at 30 and at 4, and
 /// go on for ever if the disk fails meanwhile.
 const MAX_NEW_TABLES: usize = 24;
@@ -44,17 +48,31 @@ pub struct Compactor {
 }
 
 impl Tables {
-    pub fn start_compacting(&self, strategy: Leveled) -> Result<Compactor, StoreError> {
+    /// The thread also does a `chore` now and then, when no level is full.
+    pub fn start_compacting(
+        &self,
+        strategy: Leveled,
+        chore: impl Fn(&Self) -> Result<(), StoreError> + Send + 'static,
+    ) -> Result<Compactor, StoreError> {
         let (tables, strategy, (stop, stopped)) = (self.clone(), Arc::new(strategy), mpsc::channel());
         let compact = move || {
-            let mut has_changed = false;
+            let (mut has_changed, mut chore_at) = (false, Instant::now());
+            let mut work = || {
+                let has_changed = tables.step(&strategy)?;
+                let began = Instant::now();
+                if !has_changed && began >= chore_at {
+                    chore(&tables)?;
+                    chore_at =
+                        Instant::now() + (RESTS_A_CHORE * began.elapsed()).clamp(LEAST_REST, LONGEST_REST);
+                }
+                Ok(has_changed)
+            };
             let pause = |has_changed| if has_changed { Duration::ZERO } else { POLL };
             while stopped.recv_timeout(pause(has_changed)) == Err(RecvTimeoutError::Timeout) {
                 let step = || {
-                    has_changed =
-                        catch_unwind(AssertUnwindSafe(|| tables.step(&strategy))).unwrap_or_else(|_| {
-                            Err(StoreError::Damaged("the store cannot be compacted".into()))
-                        })?;
+                    has_changed = catch_unwind(AssertUnwindSafe(&mut work)).unwrap_or_else(|_| {
+                        Err(StoreError::Damaged("the store cannot be compacted".into()))
+                    })?;
                     Ok(())
                 };
                 if tables.failure.guard(step).is_err() {
@@ -72,14 +90,39 @@ impl Tables {
         let mut has_changed = false;
         for tree in self.keyspaces.iter().map(|keyspace| &keyspace.tree) {
             let before = tree.current_version().id();
-            let unread_before = self.database.supervisor.snapshot_tracker.get_seqno_safe_to_gc();
-            tree.compact(strategy.clone(), unread_before).map_err(|error| classify(error.into()))?;
+            tree.compact(strategy.clone(), self.unread_before()).map_err(|error| classify(error.into()))?;
             has_changed |= tree.current_version().id() != before;
         }
         if has_changed {
-            (0..SNAPSHOTS_A_SWEEP).for_each(|_| drop(self.database.snapshot()));
+            self.sweep();
         }
         Ok(has_changed)
+    }
+
+    /// No reader needs what was replaced before this sequence number.
+    pub fn unread_before(&self) -> u64 {
+        self.database.supervisor.snapshot_tracker.get_seqno_safe_to_gc()
+    }
+
+    fn sweep(&self) {
+        (0..SNAPSHOTS_A_SWEEP).for_each(|_| drop(self.database.snapshot()));
+    }
+
+    /// fjall keeps the tables that its last compaction replaced until the next change. Dropping a range that has no
+    /// key is one.
+    pub fn remove_replaced_files(&self, keyspace: &Keyspace) -> Result<(), StoreError> {
+        let remove = || {
+            keyspace.tree.drop_range::<&[u8], _>(&[][..]..=&[][..])?;
+            self.sweep();
+            keyspace.tree.get_version_history_lock().maintenance(keyspace.path(), self.unread_before())
+        };
+        remove().map_err(|error| classify(error.into()))
+    }
+
+    /// Has all that is written to `keyspace` so far put into tables.
+    pub fn flush(&self, keyspace: &Keyspace) -> Result<(), StoreError> {
+        keyspace.rotate_memtable().map_err(classify)?;
+        self.wait_while(|| keyspace.sealed_memtable_count() > 0)
     }
 
     /// Waits while flushes or compactions are far behind, unless one of them fails.
@@ -87,7 +130,11 @@ impl Tables {
         let is_full = |keyspace: &Keyspace| {
             keyspace.l0_table_count() >= MAX_NEW_TABLES || keyspace.sealed_memtable_count() >= MAX_SEALED
         };
-        while self.keyspaces.iter().any(is_full) {
+        self.wait_while(|| self.keyspaces.iter().any(is_full))
+    }
+
+    fn wait_while(&self, is_behind: impl Fn() -> bool) -> Result<(), StoreError> {
+        while is_behind() {
             self.failure.guard(|| self.database.persist(PersistMode::Buffer).map_err(failed))?;
             std::thread::sleep(POLL);
         }
@@ -147,7 +194,7 @@ mod tests {
     fn a_store_of_many_levels_goes_on_taking_writes() {
         let dir = tempfile::tempdir().unwrap();
         let tables = tables_in(dir.path());
-        let _compactor = tables.start_compacting(small_levels()).unwrap();
+        let _compactor = tables.start_compacting(small_levels(), |_| Ok(())).unwrap();
         (0..450).for_each(|_| flush_a_table(&tables).unwrap());
     }
 
@@ -169,7 +216,7 @@ mod tests {
         let tables = tables_in(dir.path());
         fill_the_first_level(&tables);
         files_in(dir.path()).iter().for_each(|table| fs::write(table, b"gone").unwrap());
-        let _compactor = tables.start_compacting(small_levels()).unwrap();
+        let _compactor = tables.start_compacting(small_levels(), |_| Ok(())).unwrap();
         assert!(matches!(tables.await_room(), Err(StoreError::Damaged(_))));
     }
 }

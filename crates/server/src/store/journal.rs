@@ -13,11 +13,12 @@
 //! The mark's value then names the batch before it. Where that is in no journal, it must be in the tables.
 
 use std::fs::{self, File};
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, ErrorKind, Read, Write};
 use std::path::{Path, PathBuf};
 
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::verify::open_uncached;
 use super::{StoreError, failed, random_id};
 
 // The journal's format in fjall 3. Numbers are little-endian.
@@ -84,6 +85,27 @@ pub fn mend(dir: &Path, on_damage: OnDamage) -> Result<Option<u64>, StoreError> 
     mended.and_then(|left_out| unlocked.map(|()| left_out))
 }
 
+/// Fails if a journal has a bad batch with a successor. It changes nothing, so the store may be open.
+pub fn check(dir: &Path) -> Result<(), StoreError> {
+    let Some(mark) = read_mark(dir).map_err(failed)? else { return Ok(()) };
+    for path in journals_in(dir).map_err(failed)? {
+        let mut journal = Vec::new();
+        open_uncached(&path).and_then(|mut file| file.read_to_end(&mut journal)).map_err(failed)?;
+        let mut at = 0;
+        while let Some(bytes) = batch_bytes(&journal[at..]) {
+            at += bytes;
+        }
+        if next_batch(&journal[at..], mark).is_some() {
+            return Err(bad_write(&path, at));
+        }
+    }
+    Ok(())
+}
+
+fn bad_write(path: &Path, at: usize) -> StoreError {
+    StoreError::Damaged(format!("{} has a bad write at byte {at}", path.display()))
+}
+
 /// Numbers of batches.
 #[derive(Default)]
 struct Sequence {
@@ -127,7 +149,7 @@ fn mend_one(
         } else if on_damage == OnDamage::Skip {
             tracing::warn!(path = %path.display(), at, "skipping a damaged write");
         } else {
-            return Err(StoreError::Damaged(format!("{} has a bad write at byte {at}", path.display())));
+            return Err(bad_write(path, at));
         }
         (rest, is_altered) = (next.unwrap_or_default(), true);
     }

@@ -4,7 +4,9 @@ mod by_size;
 mod compaction;
 mod journal;
 mod on_fjall;
+mod reclaim;
 mod values;
+mod verify;
 
 pub use gridlock_platform::disk::{Batch, Failure, Store, StoreError};
 

@@ -71,6 +71,15 @@ impl Values {
         keys.filter(|key| !key.as_ref().is_ok_and(|key| key == TOUCHED)).collect()
     }
 
+    /// The sum over all long values. It reads every entry.
+    pub fn bytes_in_pieces(&self) -> Result<u64, StoreError> {
+        let bytes_of = |entry: Slice| match decode(&entry) {
+            Ok(Entry::Long { bytes, .. }) => bytes as u64,
+            _ => 0,
+        };
+        self.entries.iter().map(|item| item.value().map(bytes_of).map_err(classify)).sum()
+    }
+
     pub fn size(&self, key: &[u8]) -> Result<Option<u64>, StoreError> {
         Ok(self.entry(key)?.map(|entry| match entry {
             Entry::Short(value) => value.len() as u64,
