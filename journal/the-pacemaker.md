@@ -40,7 +40,7 @@ In `two_liars_cannot_hide_that_honest_servers_are_slow`, syncs suddenly take 1.5
 | Backoff also goes at once to the third longest view of the last round | 67 s | 86 s |
 
 The second step helps because skipping a view needs the slow servers' votes too, so each step of doubling cost five slow views. Liars who vote to skip take that away, but make the failed views quick.
-We took that length once and not twice, or servers could double each other's timeouts. A client gives up after 60 s, so that first sending must still be repeated.
+We took that length once and not twice, or servers could double each other's timeouts. A client gives up after 60 s, so that first sending had to be repeated, until [the pacemaker looked at who has voted](bug-slow-disks-beside-liars.md).
 
 We also built a cut of the backoff when an absent server comes back. It changed nothing, 16.7 s against 16.5, and was dropped.
 

@@ -14,14 +14,19 @@ use super::env::Env;
 use super::epoch::leader_of;
 use super::mempool::{Mempool, Pending};
 use super::pace::{IDLE_WAIT, MAX_BATCHING, SHORT_WAIT};
-use super::rollback::vote_log::VoteLog;
+use super::rollback::vote_log::{Ballot, VoteLog};
 use super::timeout::Timeout;
+use super::turnout::Turnout;
 
 /// A server's turns are skipped once it has said nothing for so long, and in so many whole views.
 const SILENCE: Duration = Duration::from_secs(3);
 const SILENT_VIEWS: u64 = 2;
 /// A block that comes more views late than this is not timed.
 const TIMED_VIEWS: usize = 256;
+/// A server that has voted for a block waits for a fifth voter for so many times what its slowest peer takes to witness
+/// a vote. That peer may be lying, and votes may be lost, so there is a limit.
+const FIFTH_VOTER_IN_WITNESSINGS: u32 = 12;
+const LONGEST_FOR_A_FIFTH_VOTER: Duration = Duration::from_secs(20);
 
 /// The view that the consensus library is in.
 #[derive(Clone, Copy)]
@@ -51,6 +56,7 @@ pub(super) struct Pacemaker {
     due_at: Mutex<BTreeMap<u64, SystemTime>>,
     /// When each server was last heard, and in which view.
     heard: Mutex<[(SystemTime, u64); SERVERS]>,
+    turnout: Watched<Turnout>,
 }
 
 impl Pacemaker {
@@ -64,6 +70,7 @@ impl Pacemaker {
             timeout: Mutex::new(Timeout::new(now)),
             due_at: Mutex::default(),
             heard: Mutex::new([(now, 0); SERVERS]),
+            turnout: Watched::default(),
         }
     }
 
@@ -99,6 +106,11 @@ impl Pacemaker {
         self.heard.lock()[peer.index()] = (self.env.platform.now(), view);
     }
 
+    /// `peer` has sent a vote in `view`.
+    pub fn hear_vote(&self, peer: ServerId, view: u64, ballot: Ballot) {
+        self.turnout.update(|turnout| turnout.note(peer, view, ballot));
+    }
+
     /// `peer` has sent a block for `view`.
     pub fn hear_block(&self, peer: ServerId, view: u64) {
         let due_at = self.due_at.lock().get(&view).copied();
@@ -120,6 +132,7 @@ impl Pacemaker {
                 biased;
                 () = self.current.when(|current| current.view != view) => false,
                 () = self.time(view) => true,
+                () = self.turnout.when(|turnout| turnout.is_hopeless(view)) => true,
             };
             // If servers take turns to give up just too early, views end with blocks and yet none becomes final.
             if has_timed_out || self.current.read().final_view + (SERVERS as u64) < view {
@@ -151,6 +164,23 @@ impl Pacemaker {
             platform.sleep(self.timeout().saturating_sub(platform.since(due_at))).await;
             // A vote to skip would queue behind those under way, and they may show that the disks have slowed down.
             let _ = self.vote_log.witnessed().await;
+        }
+        if self.vote_log.last_open_view() >= view {
+            self.await_a_fifth_voter(view).await;
+        }
+    }
+
+    /// No view ends before five have voted in it. To vote for skipping it sooner, after voting for its block, would
+    /// gain nothing, and keep that block from becoming final when a slow server's vote comes.
+    async fn await_a_fifth_voter(&self, view: u64) {
+        let (platform, began) = (&self.env.platform, self.env.platform.now());
+        let limit =
+            (FIFTH_VOTER_IN_WITNESSINGS * self.vote_log.slowest_witness()).min(LONGEST_FOR_A_FIFTH_VOTER);
+        let are_five = |turnout: &Turnout| turnout.makes_five(view);
+        let were_five = are_five(&self.turnout.read());
+        if !were_five && platform.within(limit, self.turnout.when(are_five)).await.is_some() {
+            // The library has yet to count that vote.
+            platform.sleep(platform.since(began).min(self.timeout())).await;
         }
     }
 
