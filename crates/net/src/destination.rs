@@ -115,7 +115,7 @@ impl PrivateNetworks {
         address: &str,
     ) -> Destination {
         let [ours, theirs] = [caller, operator].map(|it| &charter.operator(it).run_address);
-        let is_agreed = theirs.parse::<SocketAddr>().is_ok() || host_of(theirs) == host_of(ours);
+        let is_agreed = number_of(theirs).is_some() || host_of(theirs) == host_of(ours);
         let ports = charter.terms().operators.iter().flat_map(|it| [&it.address, &it.peer_address]);
         Destination {
             address: address.into(),
@@ -187,6 +187,12 @@ fn host_of(address: &str) -> Option<&str> {
     address.rsplit_once(':').map(|(host, _)| host)
 }
 
+/// The host, if it needs no name server. The resolver also takes an IPv6 number without brackets, as 0.1.0 wrote it.
+fn number_of(address: &str) -> Option<IpAddr> {
+    let in_brackets = address.parse::<SocketAddr>().ok().map(|it| it.ip());
+    Some(in_brackets.or_else(|| host_of(address)?.parse().ok())?.to_canonical())
+}
+
 fn is_private(ip: IpAddr) -> bool {
     match ip {
         IpAddr::V6(v6) if NAT64.contains(&ip) => is_private(Ipv4Addr::from_bits(v6.to_bits() as u32).into()),
@@ -205,11 +211,11 @@ fn is_of_this_machine(address: SocketAddr) -> bool {
 
 /// The /24 or /64 of an address that needs no name server, or all of loopback if it is there.
 fn subnet_of(address: &str) -> Vec<IpNet> {
-    match address.parse::<SocketAddr>().map(|it| it.ip().to_canonical()) {
-        Ok(ip) if ip.is_loopback() => LOOPBACK.into(),
-        Ok(ip) => vec![IpNet::new_assert(ip, if ip.is_ipv4() { 24 } else { 64 })],
-        Err(_) if address.starts_with("localhost:") => LOOPBACK.into(),
-        Err(_) => Vec::new(),
+    match number_of(address) {
+        Some(ip) if ip.is_loopback() => LOOPBACK.into(),
+        Some(ip) => vec![IpNet::new_assert(ip, if ip.is_ipv4() { 24 } else { 64 })],
+        None if address.starts_with("localhost:") => LOOPBACK.into(),
+        None => Vec::new(),
     }
 }
 

@@ -141,16 +141,17 @@ impl Charter {
         self.in_force_on
     }
 
-    /// The same copy, known to be in force at `now`: it has just been founded, or five servers have said so.
+    /// The same copy, known to be in force at `now`: it has just been founded, or five servers have said so. A clock
+    /// that is behind makes it no older.
     pub fn in_force_at(self, now: Timestamp) -> Self {
-        Self { in_force_on: Some(utc_date(now)), ..self }
+        Self { in_force_on: Some(utc_date(now)).max(self.in_force_on), ..self }
     }
 
-    /// Does that to a copy's `text`, and leaves the rest as it was written. Gives nothing if it has no date or has that.
+    /// Does that to a copy's `text`, and leaves the rest as it was written. Gives nothing if it has no earlier date.
     pub fn redate(text: &str, now: Timestamp) -> Option<String> {
-        let [old, new] =
-            [date_note(text)?, &utc_date(now).to_string()].map(|date| DATE_NOTE.to_owned() + date);
-        (old != new).then(|| text.replacen(&old, &new, 1))
+        let (noted, today) = (date_note(text)?, utc_date(now));
+        let [old, new] = [noted, &today.to_string()].map(|date| DATE_NOTE.to_owned() + date);
+        (noted.trim().parse::<Date>().ok()? < today).then(|| text.replacen(&old, &new, 1))
     }
 
     /// The text of its file.

@@ -490,6 +490,10 @@ fn a_copy_expires_by_the_date_inside_it() {
     let renewed = Charter::redate(&text, "2020-12-31T09:00:00Z".parse().unwrap()).unwrap();
     assert_eq!(renewed, text.replace("2020-01-01", "2020-12-31"));
     assert_eq!(Charter::from_toml(&renewed).unwrap().confirmed_at_s(after(400)).unwrap(), after(365));
+
+    assert_eq!(Charter::redate(&renewed, founded), None, "a clock that is behind has aged the copy");
+    let copy = Charter::from_toml(&renewed).unwrap();
+    assert_eq!(copy.clone().in_force_at(founded), copy);
 }
 
 #[test]

@@ -149,6 +149,7 @@ fn write(path: &Path, charter: &Charter) -> anyhow::Result<()> {
             let _ = fchown(&file, Some(old.uid()), Some(old.gid()))
                 .or_else(|_| fchown(&file, None, Some(old.gid())));
             file.set_permissions(old.permissions())?;
+            file.set_modified(old.modified()?.max(file.metadata()?.modified()?))?;
         }
         file.sync_all()?;
         fs::rename(&partial, path)?;

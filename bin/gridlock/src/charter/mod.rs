@@ -105,12 +105,13 @@ pub async fn follow_amendments(client: &Client, file: &Path) {
 /// Renews both dates by which [`Charter::load`] goes. Only the date in the text changes, so it is written in place.
 fn renew_date(path: &Path) -> std::io::Result<()> {
     let mut file = std::fs::File::options().read(true).write(true).open(path)?;
+    let modified = file.metadata()?.modified()?;
     if let Some(text) = Charter::redate(&std::io::read_to_string(&mut file)?, jiff::Timestamp::now()) {
         file.write_all_at(text.as_bytes(), 0)?;
         // A date that a person has written may have been longer.
         file.set_len(text.len() as u64)?;
     }
-    file.set_modified(SystemTime::now())
+    file.set_modified(SystemTime::now().max(modified))
 }
 
 #[derive(clap::Args)]

@@ -97,6 +97,7 @@ pub fn run(args: Args, json: bool) -> anyhow::Result<()> {
         Command::Init { dir, name, host, port } => {
             let name = name.unwrap_or_else(|| dir.file_name().unwrap_or_default().to_string_lossy().into());
             let dir = ServerDir::new(dir);
+            let host = if host.parse::<std::net::Ipv6Addr>().is_ok() { format!("[{host}]") } else { host };
             let operator = dir.init(&name, [0, 1, 2].map(|offset| format!("{host}:{}", port + offset)))?;
             if json {
                 println!("{}", json!(operator));

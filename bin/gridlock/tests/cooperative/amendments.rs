@@ -250,7 +250,8 @@ fn copying_a_charter_does_not_renew_it_and_five_servers_word_does() {
     workdir.until(7, |status| status["health"] == "Serving");
     let copy_from = |days: i64| {
         let then = jiff::Timestamp::now() - jiff::SignedDuration::from_hours(24 * days);
-        let text = Charter::redate(&read(dir.path(), "coop/charter.toml"), then).unwrap();
+        let founded = Charter::new(Terms::load(&dir.path().join("coop/charter.toml")).unwrap()).unwrap();
+        let text = founded.in_force_at(then).to_toml();
         fs::write(dir.path().join("copy.toml"), &text).unwrap();
         text
     };

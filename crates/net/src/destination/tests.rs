@@ -89,3 +89,10 @@ fn a_worker_may_be_at_the_callers_public_address_only_if_the_charter_has_its_ser
         assert_eq!(refusal(servers, worker), Some("this machine's own"), "{worker}");
     }
 }
+
+#[tokio::test]
+async fn an_ipv6_number_in_the_charter_is_called_with_or_without_brackets() {
+    for address in ["[fd00::1]:7401", "fd00::1:7401"] {
+        assert!(is_called(PrivateNetworks::default().server(address)).await, "{address}");
+    }
+}
