@@ -23,6 +23,8 @@ A third fault, or a lost vote, lets them hold one view for 20 s longer, if they 
 
 *Nor by the second.* An honest server that has voted to skip does not vote for the block. The other four are too few, so the block could pass only by the vote of a liar among the three, who may withhold it anyway.
 
+Another model reviewed this argument and the code.
+
 ## Measured
 
 In the simulator, with syncs of 1.5 s at one or two of the five honest servers, on five seeds:
