@@ -84,6 +84,11 @@ impl Session {
         Ok(import)
     }
 
+    /// Payments are compared with remainders. So bank statements must be read again, if there were only these `runs` then.
+    pub fn is_stale(&self, import: &Import, runs: &[RunId]) -> Result<bool> {
+        Ok(import.files.iter().any(|it| it.is_bank_statement()) && self.firm.runs()? != runs)
+    }
+
     /// Fetches who has joined, whatever the files hold. Without the servers it calls nobody an outsider.
     pub async fn check_members(&self, import: &mut Import) -> Result<()> {
         let firm = self.firm.clone().with_timeout(BRIEFLY);
@@ -138,6 +143,7 @@ pub fn files(firm: &Firm, given: &Given, import: &Import, booked_through: Option
             .collect(),
         has_a_booking_row: import.booked_through.is_some(),
         statements: statements(given, import),
+        weighed_after: firm.runs().ok().and_then(|mut runs| runs.pop()).unwrap_or_default(),
         ..Files::default()
     }
 }

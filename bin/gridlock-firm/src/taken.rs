@@ -14,6 +14,7 @@ use crate::ledger_ids::{self, Exported};
 use crate::reading::Given;
 use crate::report;
 use crate::session::Session;
+use crate::watched::Done;
 
 const FILE: &str = "taken.json";
 
@@ -26,12 +27,14 @@ pub struct Taken {
     pub by_hand: Option<Digest>,
     /// A sentence for each of the last exports that was left out for a newer one.
     pub left_out: Vec<String>,
+    /// The fingerprint that the watched files had when a person has since sent or added any.
+    #[serde(default)]
+    watched_then: Option<Digest>,
 }
 
 #[derive(Serialize, Deserialize)]
 struct Note {
-    /// Unless a person has only added some.
-    taken: Option<Taken>,
+    taken: Taken,
     ids: Exported,
 }
 
@@ -39,12 +42,16 @@ impl Session {
     /// `files` are made from `given` and `import`.
     pub fn enqueue_files(&self, files: Files, given: &Given, import: &Import) -> Result<()> {
         let left_out = report::describe_superseded(&files);
+        let watched_then = || Some(self.watched(&Done::of(&self.firm).ok()?).read().ok()??.fingerprint());
         let taken = match (files.sender, files.extent) {
-            (Sender::Watch, _) => Some(Taken { watched_ms: Some(files.given.ms), by_hand: None, left_out }),
-            (Sender::Person, Extent::Addition) => None,
-            (Sender::Person, _) => {
-                Some(Taken { watched_ms: None, by_hand: Some(given.fingerprint()), left_out })
-            }
+            (Sender::Watch, _) => Taken { watched_ms: Some(files.given.ms), left_out, ..Taken::default() },
+            (Sender::Person, Extent::Addition) => Taken { watched_then: watched_then(), ..Taken::default() },
+            (Sender::Person, _) => Taken {
+                watched_ms: None,
+                by_hand: Some(given.fingerprint()),
+                left_out,
+                watched_then: watched_then(),
+            },
         };
         let ids = Exported::of(&self.firm, self.notes().into_iter().map(|note| note.ids), &files, import);
         self.firm.enqueue(Change::Files(files))?;
@@ -60,7 +67,7 @@ impl Session {
     }
 
     pub fn taken(&self) -> Taken {
-        self.notes().into_iter().filter_map(|note| note.taken).fold(self.stored(), Taken::followed_by)
+        self.notes().into_iter().map(|note| note.taken).fold(self.stored(), Taken::followed_by)
     }
 
     /// A [statement](Self::statement) with the ledger's ids.
@@ -72,7 +79,7 @@ impl Session {
     fn store_notes(&self) -> Result<(), Error> {
         self.firm.take_notes(|Note { taken, ids }| {
             ledger_ids::store(&self.firm, ids)?;
-            taken.map_or(Ok(()), |taken| self.firm.write_json(FILE, &self.stored().followed_by(taken)))
+            self.firm.write_json(FILE, &self.stored().followed_by(taken))
         })
     }
 
@@ -87,7 +94,16 @@ impl Session {
 }
 
 impl Taken {
+    /// Whether the watched files have changed since a person's sending, if only back to what `watch` has sent.
+    pub fn was_before(&self, watched: &Given) -> bool {
+        self.watched_then.is_some() && !watched.has_fingerprint(self.watched_then)
+    }
+
     fn followed_by(self, next: Self) -> Self {
+        let is_an_addition = next.watched_ms.is_none() && next.by_hand.is_none();
+        if is_an_addition {
+            return Self { watched_then: next.watched_then, ..self };
+        }
         Self { watched_ms: next.watched_ms.or(self.watched_ms), ..next }
     }
 }

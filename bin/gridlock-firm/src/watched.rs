@@ -80,17 +80,23 @@ impl Session {
         if is_in_use { inbox.found_from(self.firm.path()) } else { Paths::default() }
     }
 
-    /// Whether the inbox, or else what `watch` was last given, differs from the files that were last taken whole.
+    /// The inbox, or else what `watch` was last given.
+    pub fn watched(&self, done: &Done) -> Paths {
+        Some(self.inbox(done))
+            .filter(|it| !it.is_empty())
+            .unwrap_or_else(|| done.paths.found_from(self.firm.path()))
+    }
+
+    /// Whether those differ from the files that were last taken whole.
     pub fn has_unsent_files(&self) -> bool {
         // `watch` sends nothing while its file is damaged.
         let Ok(done) = Done::of(&self.firm) else { return true };
         let taken = self.taken();
-        let mut paths = self.inbox(&done);
-        if paths.is_empty() && taken.by_hand.is_none() {
-            paths = done.paths.found_from(self.firm.path());
-        }
+        let is_replaced = taken.by_hand.is_some() && self.inbox(&done).is_empty();
         let is_whole = !done.is_sent_in_part && !done.was_rejected(&taken);
-        match paths.read() {
+        match self.watched(&done).read() {
+            Ok(Some(given)) if taken.was_before(&given) => true,
+            _ if is_replaced => false,
             Ok(None) => false,
             Ok(Some(given)) => {
                 !(given.has_fingerprint(taken.by_hand) || (is_whole && given.has_fingerprint(done.sent)))

@@ -1,7 +1,7 @@
 //! Withdrawals and pay days.
 
 use anyhow::Result;
-use gridlock_book::Side;
+use gridlock_book::{Side, normalise_firm_id};
 use gridlock_bookkeeping::plain_number;
 use gridlock_client::rules::{Change, Key, Which};
 use jiff::civil::Date;
@@ -37,8 +37,9 @@ pub struct Withdraw {
 }
 
 pub async fn withdraw(session: &Session, args: Withdraw, out: &Output) -> Result<()> {
+    let partner = args.counterparty.map(|id| partner(session, id, args.number.as_deref()));
     let change = |number: Option<&str>| {
-        let which = args.counterparty.as_ref().map_or(Which::All, |id| Which::with(id, number, args.side));
+        let which = partner.as_ref().map_or(Which::All, |id| Which::with(id, number, args.side));
         if args.undo { Change::Undo(which) } else { Change::Withdraw(which) }
     };
     edit(session, change, args.number.as_deref(), if args.undo { "undone" } else { "withdrawn" }, out).await
@@ -70,9 +71,19 @@ pub async fn pay_day(session: &Session, args: PayDay, out: &Output) -> Result<()
             "That pay day is a year or more ahead, and takes the place of any due date. Check its year.",
         );
     }
-    let change =
-        |number: Option<&str>| Change::PayDay(Which::with(&args.counterparty, number, args.side), day);
+    let partner = partner(session, args.counterparty, args.number.as_deref());
+    let change = |number: Option<&str>| Change::PayDay(Which::with(&partner, number, args.side), day);
     edit(session, change, args.number.as_deref(), "invoices", out).await
+}
+
+/// The id under which files are read, unless such an invoice was listed before a contact redirected the one that is given.
+fn partner(session: &Session, id: String, number: Option<&str>) -> String {
+    let mut contacts = session.settings().map(|it| it.contacts).unwrap_or_default().into_iter();
+    let contact = contacts.find(|(name, _)| normalise_firm_id(name) == normalise_firm_id(&id));
+    let given = Which::with(&id, number.map(plain_number).as_deref(), None);
+    let is_unlisted =
+        |_: &String| session.firm.sheet().is_ok_and(|it| !it.listed().iter().any(|it| given.names(&it.0)));
+    contact.and_then(|(_, other)| other).filter(is_unlisted).unwrap_or(id)
 }
 
 fn side(text: &str) -> Result<Side, &'static str> {

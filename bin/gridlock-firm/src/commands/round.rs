@@ -8,7 +8,7 @@ use anyhow::{Result, ensure};
 use gridlock_bookkeeping::{FileSummary, Finding, Import, Severity, Source, one_line};
 use gridlock_client::rules::{Change, Export, Extent, Files, Sender};
 use gridlock_client::{Error, Firm, Sent};
-use gridlock_protocol::{Account, Digest, SERVERS};
+use gridlock_protocol::{Account, Digest, RunId, SERVERS};
 use serde_json::{Value, json};
 use tokio::runtime::Builder;
 
@@ -50,18 +50,23 @@ struct Round<'a> {
     import: Option<Import>,
     /// The files as they were when a sending rejected them.
     rejected: Option<Given>,
+    /// Those that this round has put in the queue.
+    queued: Option<Given>,
     sent: Option<(Sent, Value)>,
 }
 
 /// Rounds come about so often as `every` says.
 pub fn run(session: &Session, paths: &Paths, every: Duration, done: &mut Done) -> Result<Outcome> {
     let session = &Session { firm: session.firm.clone().patient() };
-    let mut round = Round { session, paths, every, done, import: None, rejected: None, sent: None };
+    let mut round =
+        Round { session, paths, every, done, import: None, rejected: None, queued: None, sent: None };
     // Every connection ends with this runtime, even one that a server keeps waiting for an answer.
     let network = Builder::new_multi_thread().worker_threads(SERVERS).enable_all().build()?;
     let exchanged = network.block_on(async {
+        let runs = session.firm.runs()?;
         let queued = round.enqueue_if_changed().await;
         let account = session.fetch().await?.account;
+        let queued = round.weigh_again(&runs).and(queued);
         let saved = round.send(queued, account.as_ref()).await;
         anyhow::Ok((account, saved))
     });
@@ -84,8 +89,8 @@ impl Round<'_> {
             self.done.store(firm)?;
         }
         let (given, all) = self.paths.read_what_can_be();
-        if given.has_fingerprint(self.done.sent) {
-            let taken = self.session.taken();
+        let taken = self.session.taken();
+        if given.has_fingerprint(self.done.sent) && !taken.was_before(&given) {
             let was_rejected = self.done.was_rejected(&taken) && !given.has_fingerprint(taken.by_hand);
             let is_all_sent = !self.done.is_sent_in_part && !was_rejected;
             // The firm may have answered a question since.
@@ -94,8 +99,11 @@ impl Round<'_> {
                 return all;
             }
             let import = self.session.import(&given.sources)?;
-            // Only a bank statement raises questions that are no errors.
-            if is_all_sent && !import.files.iter().any(FileSummary::is_bank_statement) {
+            // Release aeb6ae80 did not note the settings, and asked nothing about bank statements.
+            if is_all_sent
+                && self.done.settings.is_none()
+                && !import.files.iter().any(FileSummary::is_bank_statement)
+            {
                 self.done.settings = settings;
                 return all;
             }
@@ -119,7 +127,22 @@ impl Round<'_> {
         };
         *self.done = enqueue(self.session, &given, &import, done)?;
         self.import = Some(import);
+        self.queued = Some(given);
         all
+    }
+
+    /// See [`Session::is_stale`].
+    fn weigh_again(&mut self, runs: &[RunId]) -> Result<()> {
+        if let (Some(given), Some(import)) = (&self.queued, &mut self.import)
+            && self.session.is_stale(import, runs)?
+        {
+            // Or a crash would leave them neither queued nor to be read.
+            Done { sent: None, ..self.done.clone() }.store(&self.session.firm)?;
+            self.session.firm.dequeue()?;
+            *import = self.session.import(&given.sources)?;
+            *self.done = enqueue(self.session, given, import, self.done.clone())?;
+        }
+        Ok(())
     }
 
     fn settings(&self) -> Result<Digest> {

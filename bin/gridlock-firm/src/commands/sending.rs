@@ -48,9 +48,13 @@ impl Files {
 /// It goes as far as [`send`] does before that seals a book, and leaves the queue alone.
 pub async fn check(session: &Session, mut args: Send, out: &Output) -> Result<()> {
     let given = args.files.paths().read()?.context("name the files to check")?;
+    let runs = session.firm.runs()?;
     let mut import = session.import(&given.sources)?;
     session.check_members(&mut import).await?;
     let fetched = session.firm.clone().with_timeout(BRIEFLY).fetch_statements().await;
+    if session.is_stale(&import, &runs)? {
+        import = session.import(&given.sources)?;
+    }
     let account = fetched.ok().and_then(|it| it.account);
     args.match_payments(session, &mut import)?;
     let (changes, _) = args.changes(session, &import)?;
@@ -137,6 +141,7 @@ pub async fn send(session: &Session, args: Send, out: &Output) -> Result<()> {
         );
         return send_again(session, out).await;
     };
+    let runs = session.firm.runs()?;
     let mut import = std::thread::scope(|scope| {
         scope.spawn(|| session.firm.read_ahead());
         session.import(&given.sources)
@@ -150,10 +155,14 @@ pub async fn send(session: &Session, args: Send, out: &Output) -> Result<()> {
     let ahead = (!args.add).then(|| args.changes(session, &import));
     session.check_members(&mut import).await?;
     let fetched = session.fetch().await;
-    if args.add {
-        // What an addition closes depends on the newest book.
+    let is_stale = session.is_stale(&import, &runs)?;
+    // What an addition closes depends on the newest book.
+    if args.add || is_stale {
         if is_queued {
             session.firm.dequeue()?;
+        }
+        if is_stale {
+            import = session.import(&given.sources)?;
         }
         args.enqueue(session, &given, &mut import)?;
     }

@@ -198,3 +198,30 @@ fn bills_wait_for_an_answer_about_a_batch_although_its_statement_has_gone() {
     a.run("send inbox");
     assert_eq!(a.offer(), "");
 }
+
+#[test]
+fn a_payment_of_the_remainder_counts_although_this_folder_had_not_heard_of_the_setoff() {
+    for command in ["send inbox", "watch --once inbox", "send"] {
+        let a = with_two_einvoices();
+        a.write("inbox/bank.xml", &PAYS_THE_FIRST.replace("The rest of 20001", "Anna Berger"));
+        if command == "send" {
+            crate::queue::fails(&a, "send inbox");
+        }
+        a.attempt(command);
+        assert_eq!(a.offer(), "20002=100", "{command}");
+        assert_eq!(held_back(&a.run("status")).is_empty(), command != "send");
+    }
+}
+
+#[test]
+fn a_queued_bank_statement_may_pay_a_bill_that_the_other_computer_has_added() {
+    let a = Desk::new();
+    a.issue("20002=100");
+    a.run("send inbox");
+    a.issue("20001=70");
+    a.another("laptop").run("send inbox");
+    a.write("bank.xml", &PAYS_THE_FIRST.replace(">70<", ">170<").replace("20001", "20001 and 20002"));
+    crate::queue::fails(&a, "send --add bank.xml");
+    a.run("send");
+    assert_eq!(a.offer(), "");
+}

@@ -246,3 +246,14 @@ fn padding_that_a_cut_quota_has_no_room_for_blocks_no_withdrawal() {
     a.send("1=5 2=5");
     assert_eq!(a.offer(), "2=5");
 }
+
+#[test]
+fn a_queued_withdrawal_of_chosen_invoices_holds_although_another_book_lacks_them() {
+    let [office, laptop] = two_computers("41=1000 9=5");
+    let firm = Firm::open_on(office.cooperative.host(), &office.folder()).unwrap();
+    firm.withdraw_invoices(|invoice| invoice.number == "41").unwrap();
+    laptop.send("9=5");
+    office.run("send");
+    office.send_as_stated("41=1000 9=5");
+    assert_eq!(office.offer(), "9=5");
+}

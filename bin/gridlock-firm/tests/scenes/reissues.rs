@@ -327,3 +327,63 @@ fn withdrawals_of_spent_numbers_show_no_setoff() {
     };
     assert!(hides_setoffs(|_| {}, withdraw), "known bug: a withdrawal revives what lingers");
 }
+
+/// 300 of e-invoice 41, over 1,000, are set off.
+fn set_off_in_part() -> Desk {
+    let a = Desk::new();
+    a.issue("41=1000");
+    a.export("open.csv", ">7=300");
+    a.run("send inbox open.csv");
+    a.night("41=300 >7=300");
+    a.export("open.csv", ">8=5000");
+    a
+}
+
+const SEND_ALL: &str = "send inbox open.csv --booked-through 1";
+
+#[test]
+fn a_balance_under_the_number_of_a_former_einvoice_lowers_its_account() {
+    for is_credited in [true, false] {
+        let a = set_off_in_part();
+        if is_credited {
+            a.credit("G1=1000", Some("41"));
+            a.run(SEND_ALL);
+        }
+        a.send_booked(1, "41=-300 42=900");
+        assert_eq!(a.bills(), "");
+    }
+}
+
+#[test]
+fn an_export_of_the_other_side_ends_no_deficit() {
+    let a = set_off_in_part();
+    a.credit("G1=1000", Some("41"));
+    a.run(SEND_ALL);
+    a.discard("41 G1");
+    a.run(SEND_ALL);
+    a.issue("42=900");
+    a.run(SEND_ALL);
+    assert_eq!(a.bills(), "");
+}
+
+#[test]
+fn a_correction_that_is_credited_at_once_keeps_the_setoff_of_what_it_corrects() {
+    for chain in [&["41", "K2"][..], &["41", "K2", "K1"]] {
+        let a = set_off_in_part();
+        chain.windows(2).for_each(|it| a.correct(&format!("{}=1000", it[1]), Some(it[0])));
+        a.credit("G1=1000", chain.last().copied());
+        assert_eq!(a.run(SEND_ALL)["refunds"][0]["amount_cents"], 30_000);
+        a.issue("42=900");
+        a.run(SEND_ALL);
+        assert_eq!(a.bills(), "");
+    }
+}
+
+#[test]
+fn a_credit_note_lowers_its_own_side_although_the_other_has_the_number_that_it_names() {
+    let a = Desk::new();
+    a.issue(">3=1200 9=1000");
+    a.credit("G1=1000", Some("3"));
+    a.run("send inbox");
+    assert_eq!(a.offer(), "");
+}

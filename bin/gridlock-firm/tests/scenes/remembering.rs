@@ -250,3 +250,30 @@ fn marks_follow_their_bills_although_a_sending_had_them_under_neither_id() {
     a.send("C/1=100 >7=5");
     assert_eq!(a.offer(), ">7=5", "known bug: marks do not follow an id that is corrected in two steps");
 }
+
+#[test]
+fn a_withdrawal_holds_under_an_id_that_a_contact_redirects() {
+    for was_sent in [false, true] {
+        let a = Desk::new();
+        a.send(if was_sent { "41=100 >C/7=5" } else { ">C/7=5" });
+        a.run("contact B C");
+        a.attempt("withdraw --counterparty B --number 41");
+        assert_eq!(a.offer(), ">C/7=5");
+        a.send("41=100 >C/7=5");
+        assert_eq!(a.offer(), ">C/7=5");
+    }
+}
+
+#[test]
+fn a_bill_drops_out_before_the_due_dates_of_both_its_export_and_its_einvoice() {
+    for (issued_as, exported_as) in [(3, 40), (-20, 3)] {
+        let a = Desk::new();
+        a.issue_due("41", "41=1000", issued_as);
+        a.write(
+            "open.csv",
+            &format!("side,counterparty,number,amount,due\npayable,B,41,1000,{}", a.date(exported_as)),
+        );
+        a.run("send inbox open.csv");
+        assert_eq!(a.offer(), "");
+    }
+}

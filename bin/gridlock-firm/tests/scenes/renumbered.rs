@@ -155,3 +155,15 @@ fn a_debt_that_both_firms_list_under_two_numbers_at_a_cutoff_is_set_off_once() {
         "known bug: a debt that both firms list under two numbers is set off twice"
     );
 }
+
+#[test]
+fn an_added_payment_without_a_number_replaces_no_other() {
+    let a = Desk::new();
+    let write = |name, rows| a.write(name, &format!("side,counterparty,number,amount\n{rows}"));
+    write("open.csv", "payable,B,1,600\npayable,B,2,300\npayable,B,,-300");
+    a.run("send open.csv");
+    write("added.csv", "payable,B,,-600");
+    a.run("send --add added.csv");
+    assert!(a.run("send --add added.csv")["refunds"].as_array().unwrap().is_empty());
+    assert_eq!(a.offer(), "");
+}

@@ -110,3 +110,30 @@ fn the_last_chance_goes_by_the_open_runs_own_cutoff() {
         assert_eq!(a.offer(), "1=1");
     }
 }
+
+#[test]
+fn a_bill_that_was_sent_by_hand_and_has_gone_again_between_two_rounds_is_taken_out() {
+    for line in ["send inbox", "send --add inbox/42.xml"] {
+        let a = Desk::new();
+        a.issue("7=5");
+        a.watch("inbox");
+        a.issue("42=640");
+        a.run(line);
+        a.discard("42");
+        assert_eq!(a.run("status")["is_saved"], false);
+        a.watch("inbox");
+        assert_eq!((&*a.offer(), &a.run("status")["is_saved"]), ("7=5", &true.into()));
+    }
+}
+
+#[test]
+fn watch_reads_an_export_again_when_an_answer_is_corrected() {
+    let a = Desk::new();
+    a.learn("41 42");
+    a.write("open.csv", "side,counterparty,number,amount,status\npayable,B,41,300,E\npayable,B,42,5,open");
+    for (meaning, offer) in [("debt", "41=300 42=5"), ("no-debt", "42=5")] {
+        a.run(&format!("meaning payables status E {meaning}"));
+        a.watch("open.csv");
+        assert_eq!(a.offer(), offer);
+    }
+}

@@ -99,7 +99,7 @@ fn a_file_that_is_damaged_or_of_a_later_version_is_an_error_and_is_left_as_it_is
 }
 
 #[test]
-fn watch_leaves_room_for_a_withdrawal() {
+fn watch_sends_hourly_after_a_quarter_of_a_runs_books() {
     let a = Desk::new();
     let watch = |cents: u64| {
         a.watch_export(&format!("1={cents} 2=2"));
@@ -110,7 +110,7 @@ fn watch_leaves_room_for_a_withdrawal() {
         a.cooperative.pass(SignedDuration::from_hours(1));
         watch(cents)
     };
-    assert_eq!((31..=100).filter(hourly).count(), 65);
+    assert_eq!((31..=100).filter(hourly).count(), 70);
     a.withdraw("2");
     assert_eq!(a.offer(), "1=100");
 }

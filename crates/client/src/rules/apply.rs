@@ -35,6 +35,7 @@ impl Sheet {
         let given_ms = given_ms.unwrap_or(u64::MAX).min(facts.now.ms);
         match change {
             Change::Files(mut files) => {
+                self.doubt_what_was_not_weighed(&mut files, is_overtaken, facts);
                 let unread = files.take_the_superseded();
                 let checked = match is_overtaken && files.given.ms < self.given_ms {
                     true => Err(Rejection::Overtaken),

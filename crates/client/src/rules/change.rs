@@ -187,6 +187,9 @@ pub struct Files {
     /// A hash of each bank statement, and whether that has a question.
     #[serde(with = "since_3")]
     pub statements: BTreeMap<u32, bool>,
+    /// Their payments were compared with the remainders after this run.
+    #[serde(with = "since_3")]
+    pub weighed_after: RunId,
 }
 
 impl Files {

@@ -7,7 +7,7 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Extent, Files, Key, Reason, Sheet, Trace};
+use super::{Extent, Facts, Files, Key, Note, Reason, Row, Sheet, Trace};
 
 /// Those of one invoice.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -78,6 +78,20 @@ impl Sheet {
             }
         }
         self.unclear_statements.extend(files.statements.iter().filter(|it| *it.1).map(|it| it.0));
+    }
+
+    /// Files that have waited in the queue were weighed without the setoffs that came since. If they are overtaken and only
+    /// add, then also without the other computer's invoices. So their bank statements cannot tell of those.
+    pub(super) fn doubt_what_was_not_weighed(&self, files: &mut Files, is_overtaken: bool, facts: &Facts) {
+        let lacks_invoices = is_overtaken && files.extent == Extent::Addition;
+        let is_unweighed = |(key, row): &(&Key, &Row)| {
+            let has_news = row.exported.is_none() && facts.cents_after(files.weighed_after, key) > 0;
+            row.invoice.is_some() && row.is_open() && (lacks_invoices || has_news)
+        };
+        let rows = self.rows.iter().take_while(|_| !files.statements.is_empty());
+        let doubts = Vec::from_iter(rows.filter(is_unweighed).map(|(&key, _)| Note::doubt(key)));
+        files.statements.values_mut().for_each(|has_a_question| *has_a_question |= !doubts.is_empty());
+        files.notes.extend(doubts);
     }
 
     /// A firm may have several ids and names. So a paid row that was never open may be of any invoice with its number.

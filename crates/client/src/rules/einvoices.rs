@@ -53,7 +53,9 @@ pub(super) fn read(sheet: &mut Sheet, files: &Files, left_the_ledger: &HashSet<K
         let is_a_second_copy = !present.insert(key);
         new.extend(is_new.then_some(key));
         if row.exported.is_some_and(|it| it.cents > 0) {
-            if let Some(exported) = row.invoice.as_mut().filter(|it| it.due.is_empty()) {
+            // A date that has passed must not hide the later one that the ledger gives.
+            let is_to_come = parse_day(&invoice.due) >= Some(today);
+            if let Some(exported) = row.invoice.as_mut().filter(|it| it.due.is_empty() || is_to_come) {
                 take_the_earlier_due_date(exported, invoice);
             }
             continue;
@@ -87,7 +89,9 @@ pub(super) fn read(sheet: &mut Sheet, files: &Files, left_the_ledger: &HashSet<K
         }
     }
     // What has gone was paid before the credit notes that come with these files, for all that is known.
-    let has_only_exports = present.is_empty() && !sheet.exports.is_empty();
+    let has_only_exports = [0, 1].map(|side| {
+        present.is_empty() && sheet.exports.iter().any(|file| file.sides[side] || file.sides == [false; 2])
+    });
     let gone =
         note_those_gone(sheet, |key| is_whole && !present.contains(key), left_the_ledger, has_only_exports);
     // One that was reopened while its file was away has not gone since.
@@ -105,7 +109,7 @@ pub(super) fn read(sheet: &mut Sheet, files: &Files, left_the_ledger: &HashSet<K
         if is_shown.contains(key) { owed } else { owed.saturating_sub(deficit.cover_cents) }
     });
 
-    let closing = [forgotten, notes::read(sheet, files, &new)].concat();
+    let closing = [forgotten, notes::read(sheet, files, &new, facts)].concat();
     count_as_paid(sheet, &closing, facts, |_, _| 0);
     close_again(sheet, facts);
     for key in &gone {
@@ -171,7 +175,7 @@ fn note_those_gone(
     sheet: &mut Sheet,
     has_gone: impl Fn(&Key) -> bool,
     left_the_ledger: &HashSet<Key>,
-    has_only_exports: bool,
+    has_only_exports: [bool; 2],
 ) -> Vec<Key> {
     let exported = sheet.rows.iter().filter(|(_, row)| row.exported.is_some());
     let accounts_in_the_ledger: HashSet<Key> = exported.map(|(key, _)| key.account()).collect();
@@ -180,7 +184,8 @@ fn note_those_gone(
         let Some(einvoice) = &mut row.einvoice else { continue };
         einvoice.was_exported |= row.exported.is_some() || left_the_ledger.contains(key);
         if has_gone(key) {
-            einvoice.was_exported |= has_only_exports || accounts_in_the_ledger.contains(&key.account());
+            einvoice.was_exported |=
+                has_only_exports[key.side as usize] || accounts_in_the_ledger.contains(&key.account());
             gone.push(*key);
         }
     }

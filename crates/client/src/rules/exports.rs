@@ -2,12 +2,12 @@
 
 use std::collections::{HashMap, HashSet};
 
-use gridlock_book::{Invoice, Side};
+use gridlock_book::{Invoice, ReferenceTag, Side};
 use gridlock_protocol::RunId;
 
 use super::{
-    Credit, CreditSource, Export, ExportFile, Exported, Extent, Facts, Files, Key, Moment, OFFER_DAYS,
-    Rejection, Row, Sender, Sheet, booked, sheet::take_the_earlier_due_date,
+    Credit, CreditSource, EInvoice, Export, ExportFile, Exported, Extent, Facts, Files, Key, Moment,
+    OFFER_DAYS, Rejection, Row, Sender, Sheet, booked, sheet::take_the_earlier_due_date,
 };
 
 /// A file server's clock may be so far ahead of this machine's.
@@ -176,6 +176,11 @@ pub(super) fn read(sheet: &mut Sheet, files: &mut Files, facts: &Facts) -> HashS
             for (key, invoice) in in_order_of_keys(export.invoices) {
                 let Some(row) = sheet.rows.get_mut(&key) else { continue };
                 let Some(exported) = row.exported.filter(|it| it.file == Some(file.id)) else { continue };
+                // The firm may have corrected how it is read.
+                if let Some(listed) = row.invoice.as_mut().filter(|_| date.ms >= sheet.amended_ms) {
+                    take_the_earlier_due_date(listed, &invoice);
+                    row.dated.take_if(|_| invoice.amount_cents < exported.cents);
+                }
                 // It may have had no slot for want of room, or beside a bad file.
                 if exported.cents == invoice.amount_cents {
                     row.invoice.get_or_insert(invoice);
@@ -222,7 +227,11 @@ pub(super) fn read(sheet: &mut Sheet, files: &mut Files, facts: &Facts) -> HashS
             row.seen = row.seen.max(file.date.day);
             open.push(key);
         }
-        for (key, cents) in export.credits {
+        for (mut key, cents) in export.credits {
+            // Without a number, one that is added corrects no other.
+            if is_addition && key.number == ReferenceTag::of("").0 {
+                key = key.part(export.id);
+            }
             let none = Credit { number: key.number, cents: 0, source: CreditSource::Ledger(source) };
             let credit = credits.entry(key).or_insert(none);
             credit.cents = credit.cents.max(cents);
@@ -265,8 +274,16 @@ pub(super) fn read(sheet: &mut Sheet, files: &mut Files, facts: &Facts) -> HashS
         sheet.exports = read;
     }
     // A payment under an invoice's own number closes that, and is no credit beside it.
+    let credited = sheet.credited();
+    let given = HashSet::<_>::from_iter(files.einvoices.iter().map(Key::of));
     for key in &files.closed {
-        if sheet.rows.get(key).is_some_and(|row| is_addition || row.einvoice.is_some()) {
+        let Some((row, credit)) = sheet.rows.get(key).zip(credits.get(key)) else { continue };
+        // But once its e-invoice has gone, it may be the balance of a number that was settled twice.
+        let may_be_a_balance = |it: EInvoice| {
+            let is_explained = credited.contains_key(key) || credit.cents <= it.all_set_off_cents(key, facts);
+            !given.contains(key) && (it.was_exported || is_explained)
+        };
+        if is_addition || row.einvoice.is_some_and(|it| !may_be_a_balance(it)) {
             credits.remove(key);
         }
     }

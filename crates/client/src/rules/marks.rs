@@ -60,7 +60,7 @@ impl Sheet {
         match (self.named(which, is_in_files, Rejection::NoSuchInvoice), which) {
             (Err(Rejection::WhichSide), _) if !is_late => Err(Rejection::WhichSide),
             (_, Which::With { number: Some(_), .. }) => Ok(which.keys()),
-            (_, Which::These(_)) if self.knows_none() => Ok(which.keys()),
+            (_, Which::These(_)) if is_late || self.knows_none() => Ok(which.keys()),
             (listed, _) => listed,
         }
     }

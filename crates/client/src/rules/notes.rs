@@ -4,13 +4,13 @@ use std::collections::{BTreeSet, HashSet};
 
 use gridlock_book::{Day, FirmTag, normalise_firm_id};
 
-use super::{Credit, CreditSource, EInvoice, Files, Key, Moment, Note, NoteKind, Reason, Row, Sheet};
+use super::{Credit, CreditSource, EInvoice, Facts, Files, Key, Moment, Note, NoteKind, Reason, Row, Sheet};
 
 /// Of the numbers in a note that no file has had, so many get a mark. Or one document could fill the book.
 const MOST_UNKNOWN_NAMES: usize = 8;
 
 /// Gives the e-invoices that they close. `new` are those that were read for the first time.
-pub(super) fn read(sheet: &mut Sheet, files: &Files, new: &HashSet<Key>) -> Vec<Key> {
+pub(super) fn read(sheet: &mut Sheet, files: &Files, new: &HashSet<Key>, facts: &Facts) -> Vec<Key> {
     let today = files.given.day;
     let corrections = files
         .notes
@@ -18,7 +18,12 @@ pub(super) fn read(sheet: &mut Sheet, files: &Files, new: &HashSet<Key>) -> Vec<
         .filter(|note| matches!(note.kind, NoteKind::Correction(_) | NoteKind::CorrectionTo(..)));
     let corrections = HashSet::from_iter(corrections.map(|note| note.key));
     let mut closing = Vec::new();
-    for note in &files.notes {
+    // A correction of a correction comes after that.
+    let mut notes = Vec::from_iter(&files.notes);
+    notes.sort_by_key(|note| {
+        note.names.iter().any(|&number| corrections.contains(&Key { number, ..note.key }))
+    });
+    for note in notes {
         if matches!(note.kind, NoteKind::Doubt) {
             sheet.rows.entry(note.key).and_modify(|row| row.doubts.raise_anew(Reason::UnclearPayment));
             continue;
@@ -38,13 +43,32 @@ pub(super) fn read(sheet: &mut Sheet, files: &Files, new: &HashSet<Key>) -> Vec<
         {
             closing.push(note.key);
         }
+        let open_cents = open_on_a_new_correction(sheet, note, facts);
         closing.extend(read_note(sheet, note, &corrections, new, files.given));
+        if let Some(einvoice) = sheet.rows.get_mut(&note.key).and_then(|row| row.einvoice.as_mut()) {
+            einvoice.cents = einvoice.cents.min(open_cents.unwrap_or(u64::MAX));
+        }
         for partner in other_ids(sheet, note) {
             let note = Note { key: Key { partner, ..note.key }, ..note.clone() };
             closing.extend(read_note(sheet, &note, &corrections, new, files.given));
         }
     }
     closing
+}
+
+/// A correction bills the debt of those that it names. So it takes up a credit note only as far as that is open.
+fn open_on_a_new_correction(sheet: &Sheet, note: &Note, facts: &Facts) -> Option<u64> {
+    let NoteKind::CorrectionTo(_, cents) = note.kind else { return None };
+    if sheet.rows.get(&note.key).and_then(|row| row.einvoice).is_some_and(|it| !it.is_only_named) {
+        return None;
+    }
+    let settled = |&number: &u64| {
+        let key = Key { number, ..note.key };
+        let einvoice = sheet.rows.get(&key)?.einvoice.filter(|it| !it.is_only_named)?;
+        let open = einvoice.cents.saturating_sub(einvoice.all_set_off_cents(&key, facts));
+        Some(if einvoice.is_closed { cents.saturating_sub(open) } else { einvoice.cents - open })
+    };
+    Some(note.names.iter().filter_map(settled).fold(cents, u64::saturating_sub))
 }
 
 /// An e-invoice whose last day had passed when a note named it may have been paid by then, as if that were its pay day.
@@ -111,6 +135,8 @@ fn read_note(
     let swapped = note.key.on_the_other_side();
     let (sides, is_astray) = match (is_known(note.key), is_known(swapped)) {
         (true, _) => (vec![note.key], false),
+        // But both firms may use that number.
+        (false, true) if matches!(note.kind, NoteKind::Credit(_)) => (vec![swapped, note.key], false),
         (false, true) => (vec![swapped], false),
         (false, false) => (vec![note.key, swapped], true),
     };
@@ -119,12 +145,12 @@ fn read_note(
     {
         sheet.credits.remove(&swapped);
     }
-    for own in sides {
+    for &own in &sides {
         let closed = named(own).skip(usize::from(matches!(note.kind, NoteKind::Credit(_))));
         closed.filter(|&key| key != own).for_each(|key| close_its_export(sheet, key, given));
         match note.kind {
             NoteKind::Credit(cents) => {
-                credit(sheet, own, &names, cents, is_astray && own == swapped, given);
+                credit(sheet, own, &names, cents, own != sides[0], given);
                 // Which of several it lowers by how much is not said, so none of them is offered again.
                 for key in named(own).skip(1) {
                     mark(sheet, key, today);
