@@ -92,17 +92,23 @@ fn a_pay_day_for_a_plainer_spelling_forgets_no_setoff() {
 
 /// That release cannot read a sheet, so it makes its book from its own list.
 #[test]
-#[should_panic(expected = "known bug: the old program does not see the new one's withdrawals")]
 fn a_withdrawal_outlasts_a_book_of_the_old_program() {
     let a = Desk::new();
     a.send("41=1000");
     a.withdraw("41");
     let Book { shape, bytes, .. } = Book::lay_out(&[bill("41", 1000).entry()], Padding::default()).unwrap();
-    let draft = Draft { sequence: 3, accounts_for: None, shape, slots: bytes, backup: Vec::new() };
+    let draft = Draft {
+        sequence: 3,
+        accounts_for: None,
+        shape,
+        slots: bytes,
+        backup: vec![0; 128 * shape.slots() + 1024],
+    };
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         let firm = firm(&a);
         let owner = Owner { tag: firm.id().tag(), key: a.key() };
-        firm.client().save(&SealedBook::seal(firm.charter(), &owner, draft)).await.ok();
+        let saved = firm.client().save(&SealedBook::seal(firm.charter(), &owner, draft)).await;
+        assert_eq!(saved.err().map(|error| error.code()), Some("upgrade_needed"));
     });
-    assert_eq!(a.offer(), "", "known bug: the old program does not see the new one's withdrawals");
+    assert_eq!(a.offer(), "");
 }

@@ -173,6 +173,10 @@ impl State {
             Err(if book.epoch < charter.epoch() { Refusal::OldEpoch } else { Refusal::NotYet })
         } else if book.sequence <= firm.sequence {
             Err(Refusal::Superseded { newest: firm.sequence })
+        } else if charter.terms().version >= 3
+            && firm.books.last().is_some_and(|it| book.is_blind_to(&it.summary))
+        {
+            Err(Refusal::Version { supported: charter.terms().version })
         } else if book.made_for.is_some_and(|made_for| made_for < run) {
             Err(Refusal::Late { run })
         } else if !book.shape.is_valid() || book.sequence - firm.sequence > BookHeader::MAX_SEQUENCE_STEP {
