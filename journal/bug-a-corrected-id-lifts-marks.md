@@ -6,8 +6,8 @@
 
 **Cause.** Marks were kept by the id alone.
 
-**Fix.** If a marked invoice goes just as another comes with its number, and with its amount or its partner's name, that takes over its marks. A sending in between that has neither still loses them.
+**Fix.** If a marked invoice goes just as another comes with its number, and with its amount or its partner's name, that takes over its marks. After a sending in between that has neither, only the number is left to compare, and for 30 days the firm is [asked](asking-once.md).
 
-**Tests.** `marks_follow_their_bills_when_a_contacts_id_is_corrected`.
+**Tests.** `marks_follow_their_bills_when_a_contacts_id_is_corrected` and `marks_follow_their_bills_although_a_sending_had_them_under_neither_id`.
 
 **Cost.** A coincidence holds an invoice back.

@@ -42,6 +42,8 @@ pub enum Request {
     Refresh(Endorsed<Refresh>),
     /// Anyone. Answered by [`Response::Workers`].
     Workers,
+    /// Anyone. Answered by [`Response::Time`].
+    Time(crate::VariantSince<3, ()>),
 }
 
 impl Request {
@@ -121,6 +123,8 @@ pub enum Response {
     Workers(Vec<crate::WorkerStatus>),
     /// See [`Question::MembersDigest`].
     MembersDigest(Vec<MembersDigest>),
+    /// Milliseconds since 1970, by the server's clock.
+    Time(crate::VariantSince<3, u64>),
 }
 
 impl Response {

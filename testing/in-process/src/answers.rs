@@ -32,6 +32,12 @@ impl Cooperative {
             Request::Ask(asked) => self.servers().ask(me, &asked),
             Request::Enactments(_) => Ok(Response::Enactments(Vec::new())),
             Request::Status => Ok(Response::Status(self.servers().status().into())),
+            Request::Time(_) => {
+                let ahead = self.faults().firms_clock_is_ahead_by;
+                Ok(Response::Time(gridlock_protocol::VariantSince(
+                    (self.servers().now - ahead).as_millisecond() as u64,
+                )))
+            }
             _ => Err(Refusal::Malformed),
         };
         match (conduct, truth.unwrap_or_else(Response::from)) {

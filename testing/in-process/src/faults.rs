@@ -28,6 +28,8 @@ pub struct Faults {
     pub held: Option<BookId>,
     /// This book never arrives, and its sender is refused.
     pub lost: Option<BookId>,
+    /// Servers tell a time that is so much earlier.
+    pub firms_clock_is_ahead_by: jiff::SignedDuration,
 }
 
 impl Default for Faults {
@@ -38,6 +40,7 @@ impl Default for Faults {
             holds_the_next_book: false,
             held: None,
             lost: None,
+            firms_clock_is_ahead_by: jiff::SignedDuration::ZERO,
         }
     }
 }

@@ -230,25 +230,25 @@ fn deleting_an_old_statement_repeats_no_setoff() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: a clock that is ahead makes a bill look overdue")]
 fn a_bill_that_is_due_tomorrow_drops_out_whatever_the_clock_says() {
     let a = Desk::new();
     a.issue_due("41", "41=1000", 1);
     a.cooperative.pass(SignedDuration::from_hours(31 * 24));
+    a.cooperative.faults().firms_clock_is_ahead_by = SignedDuration::from_hours(31 * 24);
+    a.export("inbox/open.csv", ">7=5");
     a.run("send inbox");
     a.cooperative.pass(SignedDuration::from_hours(-31 * 24));
-    assert_eq!(a.offer(), "", "known bug: a clock that is ahead makes a bill look overdue");
+    assert_eq!((&*a.offer(), a.days_left(">7")), (">7=5", Some(30)));
 }
 
 #[test]
-#[should_panic(expected = "known bug: marks do not follow an id that is corrected in two steps")]
 fn marks_follow_their_bills_although_a_sending_had_them_under_neither_id() {
     let a = Desk::new();
     a.send("1=100 >7=5");
     a.withdraw("1");
     a.send(">7=5");
     a.send("C/1=100 >7=5");
-    assert_eq!(a.offer(), ">7=5", "known bug: marks do not follow an id that is corrected in two steps");
+    assert_eq!(a.offer(), ">7=5");
 }
 
 #[test]

@@ -1,15 +1,18 @@
-//! What a firm may fetch besides its statements: the list of members, and attestations.
+//! What a firm may fetch besides its statements: the time, the list of members, and attestations.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use futures::stream::{self, StreamExt, TryStreamExt};
 use gridlock_net::runtime::{Instant, timeout_at};
 use gridlock_protocol::{
-    Attestation, Attested, Dateline, Invalid, MemberPrefix, MembersDigest, QUORUM, Question, Response,
-    SERVERS, ServerId, Signature, StatementBundle, WITNESSES,
+    Attestation, Attested, Dateline, Invalid, MemberPrefix, MembersDigest, QUORUM, Question, Request,
+    Response, SERVERS, ServerId, Signature, StatementBundle, VariantSince, WITNESSES,
 };
 
-use super::{Client, fanout::Recipients};
+use super::{
+    Client,
+    fanout::{Fanout, Recipients},
+};
 use crate::{Error, Owner, SealedBook, Trouble};
 
 /// How long the last two servers get to attest, once five have.
@@ -23,6 +26,22 @@ fn in_turn(owner: &Owner, known: u32) -> Recipients {
 }
 
 impl Client {
+    /// The median of five servers' clocks, in milliseconds since 1970. It lies between those of two honest ones.
+    pub(crate) async fn servers_time_ms(&self) -> Result<u64, Error> {
+        let unobserved = Self { observer: None, ..self.clone() };
+        let mut fanout =
+            Fanout::start(&unobserved, Recipients::All, 0, |_, _| Request::Time(VariantSince(())));
+        let mut times = Vec::new();
+        while times.len() < QUORUM {
+            match fanout.next().await? {
+                (_, Response::Time(VariantSince(ms))) => times.push(ms),
+                (server, _) => fanout.reject(server, Invalid::Mismatch.into()),
+            }
+        }
+        times.sort_unstable();
+        Ok(times[QUORUM / 2])
+    }
+
     /// The next members after the first `known`, as three servers, and so an honest one, have them. Only one sends
     /// each stretch. There may be more if they are [`MembersDigest::MAX_MEMBERS`].
     pub async fn members_after(&self, owner: &Owner, known: u32) -> Result<Vec<MemberPrefix>, Error> {

@@ -76,6 +76,7 @@ impl Firm {
             let Entry { name, mut change, .. } = entry;
             match &mut change {
                 Change::Files(files) => {
+                    self.correct_times(files);
                     // Nobody is there to be asked, and too low an answer is safe.
                     if !is_own && files.sender == Sender::Person {
                         files.booked.get_or_insert(sheet.said_booked());

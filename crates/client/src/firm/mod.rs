@@ -3,6 +3,7 @@
 mod applied;
 mod books;
 mod charter;
+mod clock;
 mod fetch;
 mod members;
 mod news;
@@ -57,6 +58,8 @@ pub struct Firm {
     owner: Owner,
     client: Client,
     is_paced: bool,
+    /// By how much a sending has found the host's clock to be ahead.
+    ahead_ms: u64,
     /// What this value and its clones have put in the queue since their last sending.
     own_entries: Arc<Mutex<Vec<queue::Entry>>>,
     last_opened: Arc<Mutex<Option<Arc<OpenBook>>>>,
@@ -133,6 +136,7 @@ impl Firm {
             id: profile.id,
             directory,
             is_paced: false,
+            ahead_ms: 0,
             own_entries: Arc::default(),
             last_opened: Arc::default(),
         };
@@ -251,7 +255,7 @@ impl Firm {
 
     /// The time, by its host's clock.
     pub fn now(&self) -> Moment {
-        self.moment(self.client.now())
+        self.moment(self.client.now() - Duration::from_millis(self.ahead_ms))
     }
 
     /// A time, with its date in the charter's time zone.

@@ -58,7 +58,7 @@ impl Firm {
     /// The same, with all that there is to tell.
     pub async fn send_and_report(&self, mut watch: impl FnMut(&Receipt)) -> Result<Sent, Error> {
         let own = std::mem::take(&mut *self.own_entries());
-        let firm = self.at_pace();
+        let mut firm = self.at_pace();
         crate::files::kept().await;
         let _lock = firm.directory.lock()?;
         let mut attempts = 1..SEND_ATTEMPTS;
@@ -66,7 +66,7 @@ impl Firm {
         let mut limit: Option<Limit> = None;
         loop {
             firm.check_trusting_period()?;
-            let mut account = firm.client.account(&firm.owner).await?;
+            let mut account = firm.account_and_time().await?;
             account.open_run = account.open_run.max(open_run);
             match firm.attempt(&account, &own, limit.as_ref(), &mut watch).await {
                 Err(error) if firm.is_outdated(&account, &error).await => {}

@@ -159,7 +159,8 @@ impl fmt::Display for HeldBack {
             ),
             Reason::PaidUnderAnotherId => write!(
                 f,
-                "has the number of a paid invoice with another id, which may be the same firm's. If it is open, put it back"
+                "has the number of a paid or withdrawn invoice with another id, which may be the same firm's. If it is \
+                 open, put it back"
             ),
             Reason::MayBeCorrected => write!(
                 f,

@@ -5,7 +5,7 @@ use std::collections::{HashMap, HashSet};
 use gridlock_book::{Day, Invoice};
 
 use super::{
-    Change, Export, Extent, Facts, Files, Key, Outcome, Queued, Rejection, SHAPE_DAYS, Sheet,
+    Change, Export, Extent, Facts, Files, Key, Outcome, Queued, Reason, Rejection, SHAPE_DAYS, Sheet,
     afresh::hiding_more, booked, comebacks, copies::Ages, einvoices, exports, refused, twins::Twins,
 };
 
@@ -123,6 +123,7 @@ impl Sheet {
         let in_doubt =
             HashSet::<_>::from_iter(self.rows.iter().filter(|it| it.1.lacks_marks).map(|it| *it.0));
         let twins = Twins::of(self, &files, facts);
+        let may_be_renamed = self.may_be_renamed(&files);
         let paid_elsewhere = self.paid_but_never_open(&files);
         let stated = files.exports.iter().filter(|_| files.is_as_stated).flat_map(|it| &it.invoices);
         let stated = stated.map(Key::of).collect();
@@ -131,6 +132,9 @@ impl Sheet {
         einvoices::read(self, &files, &left_the_ledger, facts);
         twins.raise_doubts(self, facts);
         self.doubt_their_namesakes(&paid_elsewhere);
+        for key in may_be_renamed {
+            self.rows.entry(key).and_modify(|row| row.doubts.raise(Reason::PaidUnderAnotherId));
+        }
         for key in stated {
             self.rows.entry(key).and_modify(|row| row.doubts.answer());
         }

@@ -19,6 +19,17 @@ impl Sheet {
         }
     }
 
+    /// The new invoices with the number of a marked one that has left the files earlier, under another id. Its amount and
+    /// name are gone, so only the firm can tell whether they are the same.
+    pub(super) fn may_be_renamed(&self, files: &Files) -> Vec<Key> {
+        let has_left =
+            |(_, row): &(&Key, &Row)| row.invoice.is_none() && row.dated.is_some() && row.may_be_paid();
+        let left =
+            HashSet::<_>::from_iter(self.rows.iter().filter(has_left).map(|(key, _)| (key.side, key.number)));
+        let keys = files.invoices().take_while(|_| !left.is_empty()).map(Key::of);
+        keys.filter(|key| left.contains(&(key.side, key.number)) && !self.rows.contains_key(key)).collect()
+    }
+
     /// The marked invoices that go just as one comes with their number, and with their amount or their partner's name.
     fn with_another_partner(&self, files: &Files) -> Vec<(Key, Key)> {
         let mut marked = HashMap::<_, Vec<(Key, &Invoice)>>::new();
