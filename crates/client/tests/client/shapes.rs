@@ -227,7 +227,8 @@ async fn servers_cannot_tell_whether_a_list_has_changed_however_often_it_is_sent
 async fn a_program_that_sends_unattended_leaves_room_for_a_withdrawal() {
     let cooperative = Cooperative::new(Limits { max_books_a_run: 12, ..Limits::default() });
     let firm = cooperative.enrol("A", &SecretKey::generate());
-    while firm.may_send_unattended(&firm.account().await.unwrap(), true).unwrap() {
+    for _ in 0..13 {
+        assert!(firm.may_send_unattended(&firm.account().await.unwrap(), true).unwrap());
         send(&firm, mutual(&firm, 100, 150), Basis::AsIssued).await;
     }
     firm.withdraw_invoices(|_| true).unwrap();
