@@ -57,6 +57,8 @@ pub(super) struct Pacemaker {
     /// When each server was last heard, and in which view.
     heard: Mutex<[(SystemTime, u64); SERVERS]>,
     turnout: Watched<Turnout>,
+    /// The last view for which each peer has sent a block.
+    proposed_in: Mutex<[u64; SERVERS]>,
 }
 
 impl Pacemaker {
@@ -71,6 +73,7 @@ impl Pacemaker {
             due_at: Mutex::default(),
             heard: Mutex::new([(now, 0); SERVERS]),
             turnout: Watched::default(),
+            proposed_in: Mutex::default(),
         }
     }
 
@@ -116,6 +119,8 @@ impl Pacemaker {
         let due_at = self.due_at.lock().get(&view).copied();
         let lateness = due_at.map_or(Duration::ZERO, |then| self.env.platform.since(then));
         self.timeout.lock().note_block(peer, lateness);
+        let last = &mut self.proposed_in.lock()[peer.index()];
+        *last = view.max(*last);
     }
 
     /// Waits until the view that the library is in has timed out.
@@ -160,8 +165,8 @@ impl Pacemaker {
         self.until_due(platform.since(block_at)).await;
         let due_at = platform.now();
         self.note_due(view, due_at);
-        while platform.since(due_at) < self.timeout() {
-            platform.sleep(self.timeout().saturating_sub(platform.since(due_at))).await;
+        while platform.since(due_at) < self.timeout_of(view) {
+            platform.sleep(self.timeout_of(view).saturating_sub(platform.since(due_at))).await;
             // A vote to skip would queue behind those under way, and they may show that the disks have slowed down.
             let _ = self.vote_log.witnessed().await;
         }
@@ -181,6 +186,16 @@ impl Pacemaker {
         if !were_five && platform.within(limit, self.turnout.when(are_five)).await.is_some() {
             // The library has yet to count that vote.
             platform.sleep(platform.since(began).min(self.timeout())).await;
+        }
+    }
+
+    fn timeout_of(&self, view: u64) -> Duration {
+        let (leader, whole) = (leader_of(view), self.timeout());
+        let was_sent = leader == self.env.me || self.proposed_in.lock()[leader.index()] >= view;
+        if was_sent || self.vote_log.last_open_view() >= view {
+            whole
+        } else {
+            self.timeout.lock().length_without_a_block()
         }
     }
 

@@ -94,6 +94,13 @@ impl Timeout {
         self.measured().max(self.backoff).min(LONGEST)
     }
 
+    /// The same while the view's block has not come. A block is sent before any vote, and so takes one lap of the four.
+    /// But a leader's slow disk can make it enter the view late, so no more than the slack is taken off.
+    pub fn length_without_a_block(&self) -> Duration {
+        let voting = ((LAPS_A_VIEW - 1) * self.laps.median()).min(SLACK);
+        (self.measured() - voting).max(self.backoff).min(LONGEST)
+    }
+
     fn measured(&self) -> Duration {
         SLACK + LAPS_A_VIEW * self.laps.median()
     }
