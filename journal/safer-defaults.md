@@ -21,7 +21,7 @@ A signed date would need five servers for each renewal of a file, and none could
 `wrong_key` is now the client's conclusion: no firm is ever struck off, so a folder that the servers once knew has a replaced key. A new folder with a wrong key is told `not_enrolled`, in words that name both causes.
 The status still needs no key. It has counts and no names, and a firm needs it before it is enrolled.
 
-**The list** stays on by default, since a mistyped id otherwise keeps an invoice out of every run without a word. Asking for one partner at a time would tell the servers who trades with whom. So this remains [a known issue](bug-firms-are-told-who-is-a-member.md).
+**The list** stays on by default, since a mistyped id otherwise keeps an invoice out of every run without a word. Asking for one partner at a time would tell the servers who trades with whom. We [changed that default later](bug-firms-are-told-who-is-a-member.md).
 
 **The page.** A forged page enforces nothing, of course. But no cooperative gets browsers to work without publishing the hash by which a forged one is recognised. Firms that have joined are not locked out.
 

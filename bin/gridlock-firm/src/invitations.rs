@@ -21,13 +21,15 @@ pub struct Inviter {
     pub cooperative: Option<String>,
     pub settings: Settings,
     pub members: Option<Members>,
+    /// These are left out even without that list.
+    pub members_by_setoffs: Members,
 }
 
 /// The partners that are not known to be members, best first.
 #[derive(Serialize)]
 pub struct Ranking {
     pub currency: String,
-    /// Without a list of members, every partner is ranked.
+    /// Without a list of members, every partner is ranked with whom nothing has been set off.
     pub knows_the_members: bool,
     pub partners: Vec<Partner>,
     /// What could not be read, and so is not counted.
@@ -59,6 +61,7 @@ impl Session {
             cooperative: Some(self.firm.charter().terms().name.clone()),
             settings: self.settings()?,
             members: self.firm.members()?,
+            members_by_setoffs: self.firm.members_by_setoffs()?,
         })
     }
 }
@@ -108,7 +111,8 @@ impl Inviter {
         let mut partners = Vec::new();
         for (id, Account { name, cents: [payable_cents, receivable_cents] }) in accounts {
             let contact = stand_ins.get(&id);
-            let is_a_member = contact.is_none() && self.members.as_ref().is_some_and(|it| it.contains(&id));
+            let mut lists = self.members.iter().chain([&self.members_by_setoffs]);
+            let is_a_member = contact.is_none() && lists.any(|it| it.contains(&id));
             if !is_a_member && (payable_cents > 0 || receivable_cents > 0) {
                 partners.push(Partner {
                     name: one_line(name.as_ref().or(contact).unwrap_or(&id)).to_string(),
@@ -180,7 +184,10 @@ impl Ranking {
         } else if self.partners.is_empty() {
             notes.push("No invoice is open with a firm that is not a member.".into());
         } else if !self.knows_the_members {
-            notes.push("No list of members is here, so all your partners are ranked.".into());
+            notes.push(
+                "No list of members is here, so all partners with whom you have had no setoff are ranked."
+                    .into(),
+            );
         } else if self.partners.iter().any(|partner| partner.id.is_none()) {
             notes.push("A partner whose id you have not given may be a member already.".into());
         }

@@ -29,6 +29,10 @@ pub struct Args {
     /// Name an auditor in the charter, whose key is `auditor.key` in the folder.
     #[arg(long)]
     audit: bool,
+    // Off by default, as in a charter. `Terms::hides_members` says what it gains and when to turn it on.
+    /// Have the charter give firms the list of members.
+    #[arg(long, conflicts_with = "stop")]
+    gives_members: bool,
     /// Size its limits for so many firms, as `charter assemble --firms` does.
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=i64::from(Limits::MOST_FIRMS)))]
     firms: Option<u32>,
@@ -46,7 +50,7 @@ pub struct Args {
 }
 
 pub fn run(
-    Args { dir, stop, audit, firms, hosts, first_port, machines }: Args,
+    Args { dir, stop, audit, gives_members, firms, hosts, first_port, machines }: Args,
     json: bool,
 ) -> anyhow::Result<()> {
     let seven =
@@ -55,7 +59,7 @@ pub fn run(
     let is_elsewhere = hosts.is_some();
     if Cluster::exists(&dir) {
         ensure!(
-            !audit && firms.is_none() && !is_elsewhere,
+            !audit && !gives_members && firms.is_none() && !is_elsewhere,
             "{} has a charter already. Give --dir a new folder",
             dir.display()
         );
@@ -70,7 +74,7 @@ pub fn run(
         let limits = firms.map_or_else(Limits::default, Limits::for_firms);
         Cluster::found(
             &dir,
-            &Founding { limits, hosts, audited: audit, machines, ..Founding::on_all_cores() },
+            &Founding { limits, hosts, audited: audit, machines, gives_members, ..Founding::on_all_cores() },
         )?;
     }
 

@@ -44,10 +44,10 @@ pub struct Terms {
     /// setoffs, so it is off unless the founders or an amendment choose it.
     #[serde(default)]
     pub gives_reasons: bool,
-    // Off by default. It keeps from each firm who else is a member. It is off because a mistyped id then goes
-    // unnoticed, and its invoices are never set off; how often was not measured. Turn it on if membership is to be
-    // secret. See `journal/safer-defaults.md`.
-    /// Whether firms are given no list of the members.
+    // On unless it is set to false. The list gains a warning of a mistyped id, whose invoices are never set off; how
+    // often was not measured. It is withheld because promise 5 gives a firm only its setoffs. Set this to false if
+    // membership is no secret. See `journal/bug-firms-are-told-who-is-a-member.md`.
+    /// Whether firms are given no list of the members. Without this term they get none.
     #[serde(default)]
     pub hides_members: Since<2, bool>,
     /// When runs close.
@@ -364,7 +364,7 @@ impl Charter {
 
     /// See [`Terms::hides_members`].
     pub fn hides_members(&self) -> bool {
-        self.terms.hides_members.0 == Some(true)
+        self.terms.hides_members.0 != Some(false)
     }
 
     /// Who runs a server, and where.

@@ -100,6 +100,8 @@ impl Servers {
                 Response::Book(self.books[&id].deposit_at(me).into())
             }
             Question::Statement(_, run) => Response::Statement(self.statement(tag, run)?.clone().into()),
+            Question::Members(..) if charter.hides_members() => Response::Members(Vec::new()),
+            Question::MembersDigest(..) if charter.hides_members() => Response::MembersDigest(Vec::new()),
             Question::Members(_, known) => {
                 Response::Members(self.log.state.enrolled_after(known, MemberPrefix::MAX_AN_ANSWER).into())
             }

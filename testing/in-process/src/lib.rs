@@ -56,7 +56,17 @@ struct Servers {
 impl Cooperative {
     /// One whose runs close on request.
     pub fn new(limits: Limits) -> Self {
-        let charter = gridlock_fixtures::charter(Schedule::on_request(), limits);
+        Self::under(gridlock_fixtures::charter(Schedule::on_request(), limits))
+    }
+
+    /// The same, with a charter that gives firms the list of members.
+    pub fn with_a_list_of_members() -> Self {
+        let mut terms = gridlock_fixtures::charter(Schedule::on_request(), Limits::default()).terms().clone();
+        terms.hides_members.0 = Some(false);
+        Self::under(Charter::new(terms).unwrap())
+    }
+
+    fn under(charter: Charter) -> Self {
         let servers = Servers {
             now: FOUNDED.parse().unwrap(),
             log: Log::new(charter.clone()),

@@ -153,7 +153,15 @@ fn found(dir: &Path, hosts: Hosts, cutoff_in_s: Option<u32>, gives_reasons: bool
     let (hosts, schedule, limits) = (Some(hosts), Some(schedule), faults::limits());
     Ok(Cluster::found(
         dir,
-        &Founding { hosts, audited: true, gives_reasons, schedule, limits, ..Founding::on_all_cores() },
+        &Founding {
+            hosts,
+            audited: true,
+            gives_reasons,
+            gives_members: true,
+            schedule,
+            limits,
+            ..Founding::on_all_cores()
+        },
     )?)
 }
 

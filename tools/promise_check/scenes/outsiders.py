@@ -14,11 +14,15 @@ from . import scene
 from .servers import CIRCLE, bills, clear_the_circle, know_the_cutoff, save_a_circle, with_cutoff
 
 
+def with_members(charter: str) -> str:
+    return charter.replace("gives_reasons =", "hides_members = false\ngives_reasons =", 1)
+
+
 def mislead(c, liars, lies):
     """The firm hears all seven, then the liars and three others, then the liars and one. It may refuse, but never err."""
     for liar, accomplice in liars, reversed(liars):
         c.needs_liar(liar, "--lies", lies, "--accomplice", accomplice)
-    c.open(edit=with_cutoff(time.time() + 7200))
+    c.open(edit=lambda charter: with_members(with_cutoff(time.time() + 7200)(charter)))
     a, b = save_a_circle(c)
     c.enrol(*(f"M{n}" for n in range(8)))
     c.night("P16 P73")
@@ -168,7 +172,7 @@ def former_operators_and_old_proposals(c):
 
 @scene("enrolment", minutes=2)
 def old_keys_and_members_while_firms_enrol(c):
-    c.open()
+    c.open(edit=with_members)
     [a] = c.enrol("A")
     with c.storm():
         c.need(a.insist("recover"))  # A folder that the servers have never known is told `not_enrolled`.

@@ -51,6 +51,7 @@ pub fn run(folder: &Folder, args: Args, out: &Output) -> Result<()> {
             cooperative: None,
             settings: Settings::default(),
             members: None,
+            members_by_setoffs: Default::default(),
         },
     };
     for (given, own) in [(id, &inviter.id), (currency, &inviter.currency)] {

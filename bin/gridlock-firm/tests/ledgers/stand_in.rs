@@ -11,7 +11,7 @@ use std::sync::{Arc, Mutex};
 use clap::Parser;
 use gridlock_firm::Console;
 use gridlock_in_process::Cooperative;
-use gridlock_protocol::{Limits, SecretKey};
+use gridlock_protocol::SecretKey;
 use jiff::SignedDuration;
 
 #[derive(Parser)]
@@ -30,7 +30,7 @@ fn main() -> anyhow::Result<std::process::ExitCode> {
         print!("{printed}");
         return Ok(u8::from(has_failed).into());
     }
-    let cooperative = Cooperative::new(Limits::default());
+    let cooperative = Cooperative::with_a_list_of_members();
     std::fs::write(&words[1], cooperative.charter().to_toml())?;
     let listener = UnixListener::bind(socket)?;
     println!("serving");

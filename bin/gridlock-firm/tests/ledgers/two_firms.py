@@ -68,7 +68,7 @@ class TwoFirms(unittest.TestCase):
     def found_with_seven_servers(self):
         local = [PROGRAM, "local", "--dir", self.folder / "coop"]
         self.addCleanup(subprocess.run, [*local, "--stop"], check=True, stdout=subprocess.DEVNULL)
-        subprocess.run(local, check=True, stdout=subprocess.DEVNULL)
+        subprocess.run([*local, "--gives-members"], check=True, stdout=subprocess.DEVNULL)
         for firm in BAKER, MILL:
             key = self.firm(firm).init(self.folder / "coop/charter.toml", firm)["key"]
             self.operators("enrol", "--id", firm, "--firm-key", key)

@@ -26,7 +26,7 @@ fn figures(report: &Value) -> Value {
 
 #[test]
 fn partners_that_are_no_members_are_ranked_by_what_could_be_set_off() {
-    let a = Desk::new();
+    let a = Desk::with_a_list_of_members();
     a.write("open.csv", EXPORT);
     a.run("contact Hotel --not-a-member");
     a.run("send open.csv --despite-errors");
@@ -35,6 +35,17 @@ fn partners_that_are_no_members_are_ranked_by_what_could_be_set_off() {
     assert_eq!(a.run("invite open.csv --top 1")["more_partners"], 2);
     assert_eq!(a.run("invite")["partners"][0]["id"], "D", "the book has only partners with an id");
     assert_eq!(a.run("contact"), json!({"Hotel": null}), "no stand-in is remembered");
+}
+
+#[test]
+fn without_a_list_a_setoff_shows_that_a_partner_is_a_member() {
+    let a = Desk::new();
+    a.send("1=10 >C/2=10 D/3=5");
+    let ranked = || a.run("invite")["partners"].as_array().unwrap().len();
+    assert_eq!(ranked(), 3);
+    a.night("1=4 >C/2=4");
+    a.run("status");
+    assert_eq!((ranked(), &a.run("invite")["partners"][0]["id"]), (1, &json!("D")));
 }
 
 #[test]

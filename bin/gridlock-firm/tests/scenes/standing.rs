@@ -171,7 +171,7 @@ fn status_says_what_the_folder_knows_although_the_servers_fail() {
 
 #[test]
 fn a_list_and_an_invitation_have_what_is_held_back() {
-    let a = Desk::new().with_a_sale();
+    let a = Desk::with_a_list_of_members().with_a_sale();
     a.send("D/1=100 D/2=5000 D/C1=-10 D/3=7");
     a.night("");
     a.run("withdraw --counterparty D --number 3");

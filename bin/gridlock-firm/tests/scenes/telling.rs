@@ -109,7 +109,7 @@ fn events_stay_in_the_outbox_in_their_order() {
 
 #[test]
 fn nobody_is_called_an_outsider_by_a_list_of_members_that_may_be_old() {
-    let a = Desk::new();
+    let a = Desk::with_a_list_of_members();
     a.send(">1=1");
     a.cooperative.enrol("D", gridlock_protocol::SecretKey::generate().public());
     let refuses = gridlock_in_process::Conduct::Liar(|_| gridlock_protocol::Refusal::Malformed.into());
@@ -120,9 +120,8 @@ fn nobody_is_called_an_outsider_by_a_list_of_members_that_may_be_old() {
 
 /// B is a member, and D is not.
 #[test]
-#[should_panic(expected = "known bug: a firm is told who else is a member")]
 fn a_firm_receives_nothing_but_its_own_setoffs() {
     let a = Desk::new();
     let findings = |rows| a.send(rows)["findings"].as_array().unwrap().len();
-    assert_eq!(findings("1=1"), findings("D/1=1"), "known bug: a firm is told who else is a member");
+    assert_eq!(findings("1=1"), findings("D/1=1"));
 }

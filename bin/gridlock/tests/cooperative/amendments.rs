@@ -304,13 +304,19 @@ fn a_charter_can_keep_from_firms_who_else_is_a_member() {
     let dir = tempfile::tempdir().unwrap();
     let workdir = Workdir(dir.path());
     let _cluster = Logs(workdir.found(Limits::default(), &["A", "B"]));
+    let firm = gridlock_client::Firm::open(&dir.path().join("A")).unwrap();
+    let key = gridlock_protocol::SecretKey::load(&dir.path().join("A/firm.key")).unwrap();
+    let owner = gridlock_client::Owner { tag: firm.id().tag(), key };
+    let by_default = tokio::runtime::Runtime::new().unwrap().block_on(firm.client().members_after(&owner, 0));
+    assert_eq!(by_default.unwrap(), []);
+
     workdir.amend(|terms| terms.hides_members.0 = Some(true));
     workdir.until(7, |status| status["health"] == "Serving");
     for partner in ["b", "c"] {
         let sent = workdir.send("A", &format!("payable,{partner},1,1.00"), "").unwrap();
         assert_eq!(sent["findings"], serde_json::json!([]));
     }
-    workdir.amend(|terms| terms.hides_members.0 = None);
+    workdir.amend(|terms| terms.hides_members.0 = Some(false));
     let is_warned =
         |_| workdir.send("A", "payable,c,1,1.00", "").unwrap()["findings"] != serde_json::json!([]);
     assert!((0..20).any(is_warned));

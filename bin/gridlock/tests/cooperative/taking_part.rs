@@ -45,7 +45,7 @@ fn each_ordinary_mistake_gets_its_reason_once_the_charter_and_the_partner_agree(
     let workdir = Workdir(dir.path());
     let _cluster = Logs(workdir.found(Limits::default(), &["A", "B", "C"]));
     assert_eq!(workdir.error_of("firm choose --dir A --tell-partners yes"), "bad_setting");
-    workdir.amend(|terms| terms.gives_reasons = true);
+    workdir.amend(|terms| (terms.gives_reasons, terms.hides_members.0) = (true, Some(false)));
     workdir.run("firm choose --dir A --tell-partners yes").unwrap();
 
     let of_a = MISTAKES.map(|(number, amount, ..)| format!("payable,b,{number},{amount}\n")).concat();

@@ -24,6 +24,11 @@ impl Cooperative {
         Self { servers: gridlock_in_process::Cooperative::new(limits), scratch: tempfile::tempdir().unwrap() }
     }
 
+    pub fn with_a_list_of_members() -> Self {
+        let servers = gridlock_in_process::Cooperative::with_a_list_of_members();
+        Self { servers, scratch: tempfile::tempdir().unwrap() }
+    }
+
     /// Enrols a firm, or replaces its key, and gives it a new folder: "A-0", "B-1" and so on.
     pub fn enrol(&self, id: &str, key: &SecretKey) -> Firm {
         self.servers.enrol(id, key.public());

@@ -48,6 +48,8 @@ pub struct Founding {
     pub audited: bool,
     /// Whether it lets firms be told why an invoice did not match.
     pub gives_reasons: bool,
+    /// Whether it gives firms the list of members.
+    pub gives_members: bool,
     /// When runs close, if not only on request.
     pub schedule: Option<Schedule>,
     /// The charter's limits.
@@ -65,6 +67,7 @@ impl Default for Founding {
             version: None,
             audited: false,
             gives_reasons: false,
+            gives_members: false,
             schedule: None,
             limits: Limits::default(),
             settings: Settings { threads: Some(2), ..Settings::default() },
@@ -130,6 +133,7 @@ impl Cluster {
         terms.version = founding.version.unwrap_or(terms.version);
         terms.limits = founding.limits;
         terms.gives_reasons = founding.gives_reasons;
+        terms.hides_members.0 = founding.gives_members.then_some(false);
         terms.schedule = founding.schedule.clone().unwrap_or(terms.schedule);
         if founding.audited {
             let (key, path) = (SecretKey::generate(), dir.join(AUDITOR_KEY));

@@ -40,6 +40,7 @@ pub async fn play(
     episodes: &[Episode],
 ) -> anyhow::Result<Verdict> {
     let mut founding = Founding { audited: load.seed.is_multiple_of(2), limits, ..Founding::default() };
+    founding.gives_members = load.extras;
     founding.gives_reasons = load.extras && !load.seed.is_multiple_of(5);
     Cluster::found(dir, &founding)?;
     let cluster = Cluster::open(binary, dir, Lifetime::WithUs)?;

@@ -28,6 +28,9 @@ pub(super) fn choose(clients: &Clients, rng: &mut Rng) -> Choice {
 /// Asks the library for all members.
 pub(super) async fn list_members(clients: &Clients, firm: Firm) {
     let (from_ms, client) = (clients.recorder.now_ms(), clients.client_of(Some(firm)));
+    if client.charter().hides_members() {
+        return;
+    }
     let mut members = Vec::new();
     while members.len() % MemberPrefix::MAX_AN_ANSWER == 0 {
         match client.members_after(&clients.owners[firm], members.len() as u32).await {

@@ -50,9 +50,17 @@ impl Desk {
     }
 
     pub fn with(limits: Limits) -> Self {
+        Self::within(Cooperative::new(limits))
+    }
+
+    pub fn with_a_list_of_members() -> Self {
+        Self::within(Cooperative::with_a_list_of_members())
+    }
+
+    fn within(cooperative: Cooperative) -> Self {
         let world =
             World { dir: TempDir::new().unwrap(), names: Mutex::default(), set_off: Mutex::default() };
-        let desk = Self { cooperative: Cooperative::new(limits), world: world.into(), folder: "office" };
+        let desk = Self { cooperative, world: world.into(), folder: "office" };
         fs::write(desk.path("charter.toml"), desk.cooperative.charter().to_toml()).unwrap();
         fs::create_dir(desk.path("inbox")).unwrap();
         ["B", "C"].iter().for_each(|id| desk.cooperative.enrol(id, SecretKey::generate().public()));
