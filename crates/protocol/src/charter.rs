@@ -33,8 +33,7 @@ pub struct Terms {
     // what nobody else does, and the bound cost 10,024 gates an invoice on top of 67,629 at 400,000 firms (recorded
     // in `494e824`). Turn it on if somebody is to watch whether the schedule is long enough. See
     // `journal/the-auditors-bound.md` and `journal/fewer-gates.md`.
-    /// Who may learn each run's total, its upper bound and whether it fell back. From version 2 on, also what was
-    /// sent and what matched.
+    /// Who may learn each run's total, its upper bound and whether it fell back.
     pub auditor: Option<PublicKey>,
     // Off by default. It gains an explanation where a mistake of number or amount leaves an invoice out, as 12 of
     // 16 ordinary ones did, for about 15 gates an invoice by count. How much more is cleared for it was not
@@ -50,6 +49,12 @@ pub struct Terms {
     /// Whether firms are given no list of the members. Without this term they get none.
     #[serde(default)]
     pub hides_members: Since<2, bool>,
+    // Off by default. It gains the match rate in the manager's report. It is off because exact sums show single
+    // firms, and let an auditor with one firm's help test a partner's invoices. Turn it on if the members trust the
+    // auditor with that. See `journal/bug-the-auditors-totals-showed-single-firms.md`.
+    /// Whether the auditor also learns the number and the sum of the rows that were sent, and of those that matched.
+    #[serde(default)]
+    pub audits_matching: Since<3, bool>,
     /// When runs close.
     pub schedule: Schedule,
     /// What is kept, and what is allowed.
@@ -240,6 +245,7 @@ impl Terms {
             auditor: None,
             gives_reasons: false,
             hides_members: Since::default(),
+            audits_matching: Since::default(),
             schedule: Schedule::on_request(),
             limits: Limits::default(),
             web: Web::default(),
@@ -256,6 +262,7 @@ impl Terms {
             auditor,
             gives_reasons,
             hides_members,
+            audits_matching,
             schedule,
             limits,
             web,
@@ -271,6 +278,7 @@ impl Terms {
                 auditor,
                 gives_reasons,
                 hides_members,
+                audits_matching,
                 schedule,
                 limits,
                 &web.page_sha256,

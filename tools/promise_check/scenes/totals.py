@@ -19,7 +19,7 @@ def cents_in_ofx(path: str) -> list[int]:
 
 def totals_for_the_auditor_and_the_ledger(c: Cooperative) -> None:
     """Beside a ring, one invoice is disputed, and one is listed by its creditor alone. The books stand for two runs."""
-    c.open(is_audited=True)
+    c.open(is_audited=True, edit=lambda charter: charter.replace("gives_reasons =", "audits_matching = true\ngives_reasons =", 1))
     firms = c.enrol("A", "B", "C")
     ring = c.owe([("A", "B", 1, 6001), ("A", "B", 2, 4002), ("B", "C", 3, 20_000), ("C", "A", 4, 30_000)])
     unmatched = {"A": [("A", "C", 5, 700)], "B": [("C", "B", 6, 90)], "C": [("A", "C", 5, 701)]}

@@ -5,8 +5,8 @@ use std::io::{self, BufRead, IsTerminal, Write};
 use anyhow::{Context, bail};
 use gridlock_protocol::{PublicKey, Terms};
 
-const AUDITOR: &str = "An auditor learns each night's totals of debt sent, matched and cleared. Among few firms, \
-                       those can show one firm's debts. Without one, nobody can tell how well the cooperative works.";
+const AUDITOR: &str = "An auditor learns each night's total of debt cleared, and a bound on it. Among few firms, \
+                       those can show one firm's setoffs. Without one, nobody can tell how well the cooperative works.";
 const REASONS: &str = "With reasons, a firm learns whether a partner who consents has listed an invoice, and at \
                        the same amount. Without them, it cannot tell a mistyped invoice from one on no circle.";
 
@@ -16,7 +16,7 @@ const REASONS: &str = "With reasons, a firm learns whether a partner who consent
 pub struct Disclosures {
     // Off by default, since an auditor learns totals and costs gates. `Terms::auditor` says what it gains and when
     // to turn it on. See `journal/the-auditors-bound.md`.
-    /// The public key of an auditor, who learns each night's totals of debt sent, matched and cleared.
+    /// The public key of an auditor, who learns each night's total of debt cleared, and a bound on it.
     #[arg(long, value_name = "KEY")]
     auditor: Option<PublicKey>,
     /// Name no auditor, and do not ask.

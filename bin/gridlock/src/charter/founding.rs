@@ -150,7 +150,9 @@ pub fn describe(charter: &Charter) -> Report {
     lines.extend(terms.web.urls.iter().map(|url| format!("  Browsers call {}", one_line(url))));
     lines.push(format!("Version of the rules: {}. Other terms:", terms.version));
     // By their names in the file, so that none can be left out here.
-    let parts = [json!(terms.schedule), json!(terms.limits), json!({"hides_members": terms.hides_members})];
+    let disclosed =
+        json!({"hides_members": charter.hides_members(), "audits_matching": terms.audits_matching});
+    let parts = [json!(terms.schedule), json!(terms.limits), disclosed];
     let values = parts.iter().filter_map(|part| part.as_object()).flatten();
     lines.extend(
         values

@@ -300,6 +300,23 @@ fn addresses_that_were_corrected_in_every_copy_outlast_an_amendment_without_them
 }
 
 #[test]
+fn a_charter_can_tell_the_auditor_what_was_sent_and_matched() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = Logs(workdir.found(Limits::default(), &["A", "B"]));
+    let auditor = workdir.run("charter auditor-key --out auditor.key").unwrap()["key"].take();
+    workdir.amend(|terms| {
+        terms.auditor = serde_json::from_value(auditor).unwrap();
+        terms.audits_matching.0 = Some(true);
+    });
+    workdir.send("A", "payable,b,7,100.00\nreceivable,b,8,60.00", "").unwrap();
+    workdir.send("B", "receivable,a,7,100.00\npayable,a,8,60.00", "").unwrap();
+    workdir.clear("A", 1);
+    let audit = workdir.run(&format!("charter audit {CHARTER} --key auditor.key --run 1")).unwrap();
+    assert_eq!([&audit["sent_cents"], &audit["matched_rows"]], [32_000, 4]);
+}
+
+#[test]
 fn a_charter_can_keep_from_firms_who_else_is_a_member() {
     let dir = tempfile::tempdir().unwrap();
     let workdir = Workdir(dir.path());

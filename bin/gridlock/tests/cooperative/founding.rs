@@ -102,7 +102,7 @@ async fn seven_operators_found_a_cooperative_enrol_firms_and_replace_a_key() {
         .unwrap();
     let audit = answer(dir, &format!("charter audit {CHARTER} --key auditor.key --run 1"));
     assert_eq!((&audit["total_cents"], &audit["fell_back"]), (&json!(12_000), &json!(false)));
-    assert_eq!((&audit["sent_cents"], &audit["matched_rows"]), (&json!(32_000), &json!(4)));
+    assert!(audit["sent_cents"].is_null() && audit["matched_rows"].is_null(), "by default: {audit}");
     let statement = answer(dir, "firm statement --dir a");
     assert_eq!(
         statement["payables"],

@@ -33,8 +33,7 @@ impl State {
         let matching = Matching {
             day: day_of(terms.schedule.date_at(cutoff.at)),
             gives_reasons: terms.gives_reasons,
-            // Those who signed a charter of version 1 let an auditor learn less.
-            withholds_turnout: terms.version < 2,
+            withholds_turnout: terms.audits_matching.0 != Some(true),
         };
         let entrants = self.firms.iter().filter_map(|(&tag, firm)| {
             let book = firm.book_in(run)?;
