@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Admission, Amendment, AuditShare, BookHeader, BookId, Charter, CharterId, DecodeError, Deposit,
     Enactment, Endorsed, Enrolment, Escrow, Invalid, Member, MemberPrefix, MembersDigest, Night, PublicKey,
-    Receipt, Refresh, Rescheduling, RunId, ScheduleMode, SecretKey, Signable, Signature, StatementBundle,
-    Status, VERSION, decode,
+    Receipt, Refresh, Rescheduling, RunId, ScheduleMode, SecretKey, Signable, Signature, Since,
+    StatementBundle, Status, VERSION, decode,
 };
 
 /// A request. Variants are only ever added at the end.
@@ -168,6 +168,15 @@ impl Signable for Abandonment {
 pub struct Lookup {
     /// Whose record.
     pub firm: FirmTag,
+    /// The server and the connection that it is for, so that a copy is worthless. Version 3 demands it.
+    pub recipient: Since<3, (ServerId, Session)>,
+}
+
+impl Lookup {
+    /// The only form that `server` takes on `session` under this charter.
+    pub fn new(charter: &Charter, server: ServerId, session: Session, firm: FirmTag) -> Self {
+        Self { firm, recipient: Since((charter.terms().version >= 3).then_some((server, session))) }
+    }
 }
 
 impl Signable for Lookup {
@@ -213,7 +222,7 @@ impl Question {
 }
 
 /// Names one TLS connection. Both ends derive it from the handshake (RFC 9266), and nobody else can.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Session(pub [u8; 32]);
 
 /// A question, signed for one server on one connection. A server cannot pass it on to collect the

@@ -58,7 +58,11 @@ pub fn requests() -> Vec<Request> {
         Request::Enactments(0),
         Request::Close(fixtures::early_close(charter, run)),
         Request::Abandon(fixtures::abandonment(charter, run)),
-        Request::Member(fixtures::endorsed(charter, Lookup { firm: owner.tag }, &five[..1])),
+        Request::Member(fixtures::endorsed(
+            charter,
+            Lookup::new(charter, five[0], Session([0; 32]), owner.tag),
+            &five[..1],
+        )),
         Request::Reschedule(fixtures::endorsed(charter, Rescheduling { run, revision: 0, cutoff }, five)),
         Request::Amend(fixtures::amendment(charter, |terms| terms.name.push('!')).into()),
         Request::Refresh(fixtures::endorsed(charter, Refresh { after: None }, five)),

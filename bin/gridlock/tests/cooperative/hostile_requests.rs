@@ -8,8 +8,8 @@ use gridlock_client::{Client, Draft, Error, Owner, SealedBook};
 use gridlock_cluster::Founding;
 use gridlock_net::Link;
 use gridlock_protocol::{
-    EarlyClose, Endorsed, Enrolment, FirmId, Invalid, Limits, Member, Question, Refusal, Request, Response,
-    RunId, SERVERS, ScheduleMode, SecretKey, ServerId, Session, SignedQuestion, VERSION, decode,
+    EarlyClose, Endorsed, Enrolment, FirmId, Invalid, Limits, Lookup, Member, Question, Refusal, Request,
+    Response, RunId, SERVERS, ScheduleMode, SecretKey, ServerId, Session, SignedQuestion, VERSION, decode,
 };
 
 use crate::Cooperative;
@@ -120,6 +120,15 @@ async fn bad_requests_are_refused_and_change_nothing() {
     let saved = it.client.save(&current).await.unwrap();
     it.until_all_know(&victim).await;
     let before = it.client.account(&victim).await.unwrap();
+
+    // An operator's look-up, passed on by a server or replayed on another connection.
+    let lookup = |server, session| {
+        Request::Member(it.endorse(Lookup::new(it.client.charter(), server, session, victim.tag), 1))
+    };
+    it.all_refuse(Refusal::Unauthorised, |server, session| lookup(neighbour(server), session)).await;
+    it.all_refuse(Refusal::Unauthorised, |server, _| lookup(server, Session([0; 32]))).await;
+    let unbound = it.endorse(Lookup { firm: victim.tag, recipient: Default::default() }, 1);
+    it.all_refuse(Refusal::Unauthorised, |_, _| Request::Member(unbound.clone())).await;
 
     // Malformed.
     let link = Link::to_api(it.client.charter(), ServerId::ALL[0]);

@@ -38,9 +38,12 @@ impl Client {
 
     /// The record in force under `firm`, as five servers state it to an operator.
     pub async fn member(&self, firm: FirmTag, operator: &SecretKey) -> Result<Member, Error> {
-        let mut lookup = Endorsed::new(Lookup { firm });
-        lookup.endorse(self.charter(), operator)?;
-        let mut fanout = Fanout::start(self, Recipients::All, 0, move |_, _| Request::Member(lookup.clone()));
+        let (charter, key) = (self.charter().clone(), operator.clone());
+        let seat = charter.server_with(&key.public()).ok_or(Invalid::NotAnOperator)?;
+        let mut fanout = Fanout::start(self, Recipients::All, 0, move |server, session| {
+            let message = Lookup::new(&charter, server, session, firm);
+            Request::Member(Endorsed { message, signatures: vec![(seat, key.sign(charter.id(), &message))] })
+        });
         let mut heard = BTreeMap::new();
         loop {
             match fanout.next().await? {
