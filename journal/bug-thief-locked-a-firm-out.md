@@ -26,16 +26,16 @@ A thief could also label its accomplice's slot as another firm's in the backup, 
   Nearly every firm has such a gap, so this also stops one that has merely lost its key and its folder. Nothing tells the two cases apart.
 - A backup unpacks to at most eight times its usual length: 512 bytes a slot and 8 KiB.
 
-**Still open.** The statements of a book with a false escrow stay unreadable once a refresh has passed. The partners' statements show the same setoffs, but an accomplice need not tell.
+**The statements of a book with a false escrow** still stayed unreadable once a refresh had passed. The partners' statements show the same setoffs, but an accomplice need not tell.
 
-We tried the plain fix on `540d32f`: the refresh keeps a book's own 21 seeds in escrow, as it does an audit's. It takes a few lines, and on seven real servers the new key then read the thief's statement.
+We first tried the plain fix on `540d32f`: the refresh keeps a book's own 21 seeds in escrow, as it does an audit's. It takes a few lines, and on seven real servers the new key then read the thief's statement.
 But it needs 672 bytes for each kept book in place of 32. A server's share of that took 2.0 GB for a million books, and it is held throughout the run. By calculation that is 24 GB for the 12 million of a full cooperative, as much again for the masks,
 and 8 GB for what is sealed. Servers have 32 GiB, of which the run takes 12. So every refresh of that size would run out of memory, which is worse than the bug, and we took the change out.
 
 A smaller escrow will not do: a thief's seeds are any 672 bytes, and no server can tell its book from the others. Keeping them only for the books in the refresh's run would pass the test, and the thief would only have to replace its book first.
-A fix is possible if the refresh reads, seals and writes in slices. It would add 8 GB to what each refresh seals, stores and copies (calculated), and have the committee wait for its disks, which it never does now. That is not built.
+[The refresh now does it in batches](bug-a-false-escrow-hid-statements.md).
 
-Padding that the firm chose only in a book that is not kept is still lost, and `recover` tells the firm to check it. Holding invoices back does not help, since they keep their slots, and a sending that waited for an answer would leave the thief's book standing.
+**Still open.** Padding that the firm chose only in a book that is not kept is still lost, and `recover` tells the firm to check it. Holding invoices back does not help, since they keep their slots, and a sending that waited for an answer would leave the thief's book standing.
 The folder cannot tell how much was chosen, and the most that a book may have is refused when no room is spare. A thief can in any case show servers the firm's size, by sending its list unpadded. What the firm loses is the hiding of later changes.
 No client can bring that padding back: two firms that chose differently in the replaced book leave the same bytes with the servers, and one shape cannot be right for both unless it is the largest.
 Servers could keep each firm's largest shape, which they have seen anyway. That changes the replicated state, and would have a new key begin with whatever a thief had padded to. There was no time to try it.
@@ -44,4 +44,4 @@ The question about old invoices has [two limits](bug-a-bad-file-costs-a-pay-day.
 A thief can also leave the limits stricter or the padding larger than they were, which `choose` and `padding` undo.
 
 **Tests.** `crates/client/tests/client/thieves.rs`, `a_firm_ends_a_thiefs_book_that_has_a_false_escrow` and `watch_does_not_take_a_thiefs_word_for_what_is_booked`.
-Expected to fail: `a_thief_cannot_drop_padding_that_was_chosen_since_the_last_run` and `a_new_key_reads_the_statement_of_a_thiefs_book_that_has_a_false_escrow`.
+Expected to fail: `a_thief_cannot_drop_padding_that_was_chosen_since_the_last_run`.

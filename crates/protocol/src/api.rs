@@ -9,7 +9,7 @@ use crate::{
     Admission, Amendment, AuditShare, BookHeader, BookId, Charter, CharterId, DecodeError, Deposit,
     Enactment, Endorsed, Enrolment, Escrow, Invalid, Member, MemberPrefix, MembersDigest, Night, PublicKey,
     Receipt, Refresh, Rescheduling, RunId, ScheduleMode, SecretKey, Signable, Signature, Since,
-    StatementBundle, Status, VERSION, decode,
+    StatementBundle, Status, VERSION, VariantSince, decode,
 };
 
 /// A request. Variants are only ever added at the end.
@@ -108,7 +108,7 @@ pub enum Response {
     Enactments(Vec<Endorsed<Enactment>>),
     /// See [`Request::Refresh`].
     RefreshDue,
-    /// See [`Question::Escrow`].
+    /// See [`Question::Escrow`] and [`Question::OwnSeeds`].
     Escrow(Box<Escrow>),
     /// See [`Question::Members`].
     Members(Vec<MemberPrefix>),
@@ -203,6 +203,8 @@ pub enum Question {
     Attestation(FirmTag, RunId),
     /// The hashes of the next answers to [`Self::Members`], so that only one server need send each.
     MembersDigest(FirmTag, u32),
+    /// As [`Self::Escrow`], but for all 21 seeds, which open a book even if its header's escrow is false.
+    OwnSeeds(VariantSince<3, (FirmTag, BookId)>),
 }
 
 impl Question {
@@ -212,6 +214,7 @@ impl Question {
             Self::Account(firm)
             | Self::Book(firm, _)
             | Self::Escrow(firm, _)
+            | Self::OwnSeeds(VariantSince((firm, _)))
             | Self::Statement(firm, _)
             | Self::Members(firm, _)
             | Self::MembersDigest(firm, _)

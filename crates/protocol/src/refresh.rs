@@ -30,6 +30,11 @@ impl Refresh {
         Label::new("seeds of a refreshed book", &[&book.0])
     }
 
+    /// Derives those under which a book's own 21 are kept.
+    pub fn own_seeds_label(book: BookId) -> Label {
+        Label::new("seeds of a book's own seeds", &[&book.0])
+    }
+
     /// Derives an audit's.
     pub fn audit_label(run: RunId) -> Label {
         Label::new("seeds of a refreshed audit", &[&run.0.to_le_bytes()])
@@ -51,8 +56,8 @@ impl Refresh {
     }
 }
 
-/// One server's part in giving back what a refresh has erased: the seed from which a book's own derive, or an
-/// audit's 21. Three honest parts make a whole. None can be checked alone, but what they open can.
+/// One server's part in giving back what a refresh has erased: the seed from which a book's own derive, or a
+/// book's or an audit's 21. Three honest parts make a whole. None can be checked alone, but what they open can.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Escrow {
     /// Sealed under [`Self::label`].

@@ -21,9 +21,9 @@ use crate::{
 };
 
 /// Something that the committee has sealed.
-pub(crate) enum Work {
+pub(crate) enum Work<'a> {
     Checkpoint(checkpoint::Sealed, Box<SealingSeeds>, Timing),
-    Result(Box<results::Sealed>, Option<Box<Resealed>>),
+    Result(Box<results::Sealed>, Option<Box<Resealed<'a>>>),
 }
 
 pub(crate) struct CheckpointWriter<'a> {
@@ -38,7 +38,7 @@ impl<'a> CheckpointWriter<'a> {
         Self { context, parts, next_number: context.active.next_checkpoint() }
     }
 
-    pub fn run(mut self, queue: Receiver<Work>) -> Result<(), Complaint> {
+    pub fn run(mut self, queue: Receiver<Work<'_>>) -> Result<(), Complaint> {
         for work in queue {
             let (began, mut pin) = (clock::now(), self.context.cx.store.pin());
             let vote = self.write(work, &mut pin).map_err(|error| {
@@ -53,7 +53,7 @@ impl<'a> CheckpointWriter<'a> {
         Ok(())
     }
 
-    fn write(&mut self, work: Work, pin: &mut Pin<'_>) -> io::Result<Vote> {
+    fn write(&mut self, work: Work<'_>, pin: &mut Pin<'_>) -> io::Result<Vote> {
         let MemberContext { active, attempt, books, .. } = self.context;
         match work {
             Work::Result(sealed, resealed) => {

@@ -25,6 +25,7 @@ use crate::{
     intervals::{self, Interval},
     links::{ControlMessage, TlsChannel, TlsTransport},
     member::{MemberContext, computing},
+    own_seeds,
     pages::{Allowance, resident_bytes},
     party::{committee_of, complaint_of, tuning_of_a_shard},
     reseal::{BookSeeds, Resealed},
@@ -44,13 +45,13 @@ struct Evaluator<'a> {
 }
 
 /// Computes from `start` to the result, and hands what it seals to the checkpoint writer.
-pub(crate) fn compute(
-    context: &MemberContext<'_>,
+pub(crate) fn compute<'a>(
+    context: &'a MemberContext<'a>,
     control: TlsChannel,
     lanes: TlsTransport,
     start: Start,
     sealed: BTreeSet<PartId>,
-    writer: RendezvousSender<Work>,
+    writer: RendezvousSender<Work<'a>>,
 ) -> Result<(), Complaint> {
     with_shards(context, control, |control, fabric| {
         lead(context, control, fabric, lanes, start, sealed, writer)
@@ -58,14 +59,14 @@ pub(crate) fn compute(
 }
 
 /// The first shard's part of that.
-fn lead(
-    context: &MemberContext<'_>,
+fn lead<'a>(
+    context: &'a MemberContext<'a>,
     mut control: TlsChannel,
     fabric: Fabric,
     lanes: TlsTransport,
     start: Start,
     sealed: BTreeSet<PartId>,
-    writer: RendezvousSender<Work>,
+    writer: RendezvousSender<Work<'a>>,
 ) -> Result<(), Complaint> {
     let MemberContext { cx, active, attempt, books, .. } = context;
     let job = &books.roster.job;
@@ -129,7 +130,7 @@ pub(crate) fn agree(control: &mut TlsChannel, is_in_favour: bool) -> Result<bool
     }
 }
 
-impl Evaluator<'_> {
+impl<'a> Evaluator<'a> {
     fn take_all_steps(&mut self, run: &mut dyn Circuit, mut sealer: Sealer<Timing>) -> Result<(), Complaint> {
         let context @ MemberContext { cx, active, .. } = self.context;
         let mut interval = Interval::first(context.selected_at);
@@ -191,7 +192,7 @@ impl Evaluator<'_> {
         computing(cx, active).is_some_and(|(now, _)| now.next_checkpoint() == due)
     }
 
-    fn seal_result(mut self, run: Box<dyn Circuit>, coins: Coins) -> Result<Work, Complaint> {
+    fn seal_result(mut self, run: Box<dyn Circuit>, coins: Coins) -> Result<Work<'a>, Complaint> {
         let MemberContext { cx, active, attempt, books, .. } = self.context;
         let (and_gates, layers) = (run.cost().and_gates(), run.cost().layers());
         tracing::info!(and_gates, layers, "sealing the result");
@@ -219,16 +220,31 @@ impl Evaluator<'_> {
     }
 
     /// If the run ends with a refresh, seals all that is kept under new seeds. Its own statements then get those.
-    fn refresh(&mut self) -> Result<Option<(Resealed, BookSeeds)>, Complaint> {
+    fn refresh(&mut self) -> Result<Option<(Resealed<'a>, BookSeeds)>, Complaint> {
         let MemberContext { cx, active, attempt, books, .. } = self.context;
         let Some((secrets, kept)) = books.to_reseal.as_ref().zip(books.roster.to_refresh.as_ref()) else {
             return Ok(None);
         };
         let (began, seeds) = (clock::now(), deal(&mut self.control, cx.me, Purpose::Refresh(active.run))?);
-        let sealed = secrets.seal(&mut self.member, seeds, attempt.id, kept, &books.present);
-        let sealed = sealed.map_err(|fault| complaint_of(&fault))?;
+        let sealed = secrets.seal(&mut self.member, seeds.clone(), attempt.id, kept, &books.present);
+        let (mut resealed, next) = sealed.map_err(|fault| complaint_of(&fault))?;
+        for books in kept.chunks(own_seeds::BOOKS_A_BATCH) {
+            let batch = self.with_the_disk(|| own_seeds::Batch::read(&*cx.host, &cx.store, books))?;
+            let sealed = batch.seal(&mut self.member, &seeds.seeds).map_err(|fault| complaint_of(&fault))?;
+            for (last, part) in sealed {
+                let (parts, pin) = resealed.own_seeds.get_or_insert_with(|| (Vec::new(), cx.store.pin()));
+                parts.push((last, self.with_the_disk(|| pin.write_blob(&part))?));
+            }
+        }
         tracing::info!(books = kept.len(), took = ?clock::since(began), "sealed all that is kept under new seeds");
-        Ok(Some(sealed))
+        Ok(Some((resealed, next)))
+    }
+
+    fn with_the_disk<T>(&self, work: impl FnOnce() -> std::io::Result<T>) -> Result<T, Complaint> {
+        let began = clock::now();
+        let outcome = work().inspect_err(|error| tracing::error!(%error, "cannot keep the books' own seeds"));
+        self.context.watchdog.lock().allow_for_disks(clock::since(began));
+        outcome.map_err(|_| self.context.local_fault())
     }
 
     fn blame(&self, error: &gridlock_clearing::Error) -> Complaint {

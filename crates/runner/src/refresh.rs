@@ -6,7 +6,7 @@ use std::io::{self, ErrorKind};
 
 use gridlock_book::FirmTag;
 use gridlock_custody::SeedsRef;
-use gridlock_protocol::{BookHeader, BookId, Escrow, Refresh, RunId};
+use gridlock_protocol::{BookHeader, BookId, Escrow, Refresh, RunId, Since};
 use gridlock_rules::run::{BlobRef, Roster, RunState};
 use gridlock_sharing::{HeldSeeds, Planes};
 use rayon::prelude::*;
@@ -28,11 +28,15 @@ pub(crate) const ESCROW_BYTES: usize = 32;
 pub(crate) struct Manifest {
     /// Each book's and each audit's seeds derive from these.
     pub seeds: SeedsRef,
-    /// Lists of records in order of key, each with the key of its last.
-    pub parts: Vec<((FirmTag, BookId), BlobRef)>,
+    pub parts: Parts,
     /// The seeds of each earlier audit that was kept, in escrow.
     pub audits: Vec<(RunId, Vec<u8>)>,
+    /// See [`own_seeds`](crate::own_seeds).
+    pub own_seeds: Since<3, Parts>,
 }
+
+/// Lists of records in order of key, each with the key of its last.
+pub(crate) type Parts = Vec<((FirmTag, BookId), BlobRef)>;
 
 /// One book.
 #[derive(Serialize, Deserialize)]
@@ -48,13 +52,14 @@ pub(crate) struct Record {
 
 impl Manifest {
     pub fn files(&self) -> Vec<Wanted> {
-        let parts = self.parts.iter().map(|&(_, part)| Wanted::Blob(part));
+        let parts = self.parts.iter().chain(self.own_seeds.0.iter().flatten());
+        let parts = parts.map(|&(_, part)| Wanted::Blob(part));
         [Wanted::Seeds(self.seeds.clone().into())].into_iter().chain(parts).collect()
     }
 }
 
 /// The last refresh's manifest, and this server's seeds of it.
-fn open(store: &RunStore, state: &RunState) -> io::Result<(Manifest, HeldSeeds)> {
+pub(crate) fn open(store: &RunStore, state: &RunState) -> io::Result<(Manifest, HeldSeeds)> {
     let manifest: Manifest = store.read_value(state.last_refresh().ok_or_else(not_covered)?)?;
     let seeds = store.seeds.read(&manifest.seeds)?;
     Ok((manifest, seeds))

@@ -8,13 +8,14 @@ use std::io;
 use gridlock_circuit::Column;
 use gridlock_custody::SealingSeeds;
 use gridlock_mpc::{Fault, Member};
-use gridlock_protocol::{Digest, Escrow, Refresh, RunId, encode};
-use gridlock_rules::run::{BlobRef, KeptBook, RunState};
+use gridlock_protocol::{Digest, Escrow, Refresh, RunId, Since, encode};
+use gridlock_rules::run::{Artifact, BlobRef, KeptBook, RunState};
 use gridlock_sharing::{HeldSeeds, Planes, Seeds};
 use rayon::prelude::*;
 
 use crate::{
-    refresh::{self, ESCROW_BYTES, KeptBooks, Manifest, PART_BYTES, Record},
+    artifact::OnDisk,
+    refresh::{self, ESCROW_BYTES, KeptBooks, Manifest, PART_BYTES, Parts, Record},
     results::ResultManifest,
     shares::{self, cut},
     store::{Pin, RunStore},
@@ -28,10 +29,12 @@ pub(crate) struct Secrets {
 }
 
 /// A refresh that the committee has sealed, on its way to the disk.
-pub(crate) struct Resealed {
+pub(crate) struct Resealed<'a> {
     seeds: SealingSeeds,
     /// In the order of [`Secrets::share`].
     blob: Vec<u8>,
+    /// The parts that [`own_seeds`](crate::own_seeds) has sealed under the same seeds. They are on the disk already.
+    pub own_seeds: Option<(Parts, Pin<'a>)>,
     audits: Vec<RunId>,
 }
 
@@ -63,6 +66,9 @@ impl Secrets {
         kept: &KeptBooks<'_>,
         books: &[KeptBook],
     ) -> io::Result<Self> {
+        if state.last_refresh().is_some_and(|last| !Artifact::Refresh(last).is_complete(store)) {
+            return Err(io::Error::other("the last refresh is still being fetched"));
+        }
         let audits: Vec<RunId> = state.published().keys().copied().collect();
         let share = filled(lengths(books, &audits), |mut pieces| {
             for ((&run, published), planes) in state.published().iter().zip(pieces.split_off(books.len())) {
@@ -73,7 +79,7 @@ impl Secrets {
                     store.seeds.read(&manifest.audit_seeds(run))?.add_share_of_seeds(planes);
                 }
             }
-            (books, pieces).into_par_iter().try_for_each(|(&KeptBook { key, slot_bytes }, mut planes)| {
+            (books, pieces).into_par_iter().try_for_each(|(&KeptBook { key, slot_bytes, .. }, mut planes)| {
                 let book =
                     if slot_bytes > 0 { kept.get(key.0, key.1) } else { kept.without_slots(key.0, key.1) }?;
                 book.add_escrow(cut(&mut planes, ESCROW_BYTES));
@@ -84,14 +90,14 @@ impl Secrets {
     }
 
     /// Seals them under `seeds`, which must be fresh. Gives the run's books' next seeds too, linked to the `last`.
-    pub fn seal(
+    pub fn seal<'a>(
         &self,
         member: &mut Member,
         seeds: SealingSeeds,
         attempt: Digest,
         books: &[KeptBook],
         last: &BookSeeds,
-    ) -> Result<(Resealed, BookSeeds), Fault> {
+    ) -> Result<(Resealed<'a>, BookSeeds), Fault> {
         let of_books = books.par_iter().map(|book| Refresh::book_label(book.key.1));
         let labels = of_books.chain(self.audits.par_iter().map(|&run| Refresh::audit_label(run)));
         let masks = filled::<Fault>(lengths(books, &self.audits), |pieces| {
@@ -116,11 +122,12 @@ impl Secrets {
         let sealed = member.seal(&share, masks)?;
         let link = |(earlier, sealed): (&Vec<u8>, &[u8])| [earlier, &attempt.0[..], sealed].concat();
         let links = last.links.iter().zip(sealed.chunks(Seeds::BYTES)).map(link).collect();
-        Ok((Resealed { seeds, blob, audits: self.audits.clone() }, BookSeeds { seeds: next, links }))
+        let resealed = Resealed { seeds, blob, own_seeds: None, audits: self.audits.clone() };
+        Ok((resealed, BookSeeds { seeds: next, links }))
     }
 }
 
-impl Resealed {
+impl Resealed<'_> {
     /// Syncs it to the disk, and gives its manifest. `links` are those of the run's books.
     pub fn write(self, books: &[KeptBook], links: &[Vec<u8>], pin: &mut Pin<'_>) -> io::Result<BlobRef> {
         pin.write_seeds(&self.seeds.public, &self.seeds.seeds)?;
@@ -138,6 +145,8 @@ impl Resealed {
             }
         }
         let audits = self.audits.into_iter().zip(rest.chunks(Seeds::BYTES).map(Vec::from)).collect();
-        pin.write_blob(&encode(&Manifest { seeds: self.seeds.public, parts, audits }))
+        let own_seeds = Since(self.own_seeds.as_ref().map(|(parts, _)| parts.clone()));
+        own_seeds.0.iter().flatten().for_each(|(_, part)| pin.hold(part.digest));
+        pin.write_blob(&encode(&Manifest { seeds: self.seeds.public, parts, audits, own_seeds }))
     }
 }

@@ -41,6 +41,7 @@ pub fn requests() -> Vec<Request> {
         Question::Book(owner.tag, book.id()),
         Question::Statement(owner.tag, run),
         Question::Escrow(owner.tag, book.id()),
+        Question::OwnSeeds(gridlock_protocol::VariantSince((owner.tag, book.id()))),
         Question::Audit(run),
         Question::Members(owner.tag, 0),
         Question::MembersDigest(owner.tag, 0),

@@ -119,7 +119,7 @@ impl Servers {
                     signature: operator_key(me).sign(charter.id(), &attestation),
                 }
             }
-            Question::Escrow(..) => Refusal::NotYet.into(),
+            Question::Escrow(..) | Question::OwnSeeds(_) => Refusal::NotYet.into(),
             Question::Audit(_) => Refusal::Unauthorised.into(),
         })
     }

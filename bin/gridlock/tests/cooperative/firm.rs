@@ -41,8 +41,12 @@ impl Workdir<'_> {
 
     /// Starts seven servers, and enrols these firms.
     pub fn found(&self, limits: Limits, firms: &[&str]) -> Cluster {
+        self.found_as(&Founding { limits, ..Founding::default() }, firms)
+    }
+
+    pub fn found_as(&self, founding: &Founding, firms: &[&str]) -> Cluster {
         let coop = self.0.join("coop");
-        Cluster::found(&coop, &Founding { limits, ..Founding::default() }).unwrap();
+        Cluster::found(&coop, founding).unwrap();
         let cluster = Cluster::open(BINARY.as_ref(), &coop, Lifetime::WithUs).unwrap();
         cluster.start_all().unwrap();
         for firm in firms {

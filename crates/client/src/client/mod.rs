@@ -23,7 +23,7 @@ use gridlock_net::runtime::{Instant, sleep, timeout, timeout_at};
 use gridlock_protocol::{
     Account, Admission, BookHeader, BookId, Charter, Deposit, Digest, Escrow, Invalid, QUORUM, Question,
     Receipt, Refusal, Request, Response, RunId, SERVERS, Saved, SecretKey, ServerId, SignedQuestion,
-    StatementBundle, WITNESSES,
+    StatementBundle, VariantSince, WITNESSES,
 };
 use gridlock_sharing::Seeds;
 use jiff::Timestamp;
@@ -340,8 +340,8 @@ impl Client {
     }
 
     /// Fetches one of a firm's books. One honest server is enough if the book was sealed under the
-    /// firm's present key. Otherwise it takes the seeds of three, or after a refresh their escrows,
-    /// and fails with [`Error::FalseEscrow`] if whoever sealed it made those useless.
+    /// firm's present key. Otherwise it takes the seeds of three, or after a refresh their escrows.
+    /// It fails with [`Error::FalseEscrow`] if its header's is false, and it was refreshed before version 3.
     pub async fn book(&self, owner: &Owner, id: BookId) -> Result<SealedBook, Error> {
         let mut fanout =
             self.ask(Recipients::OneByOne(owner.tag.0), &owner.key, Question::Book(owner.tag, id));
@@ -379,15 +379,33 @@ impl Client {
     }
 
     async fn with_seeds_from_escrow(&self, owner: &Owner, book: SealedBook) -> Result<SealedBook, Error> {
-        let mut fanout = self.ask(Recipients::All, &owner.key, Question::Escrow(owner.tag, book.id()));
+        match self.open_escrow(owner, &book, Question::Escrow(owner.tag, book.id()), seeds_from).await {
+            Err(Error::FalseEscrow) => {}
+            outcome => return outcome,
+        }
+        let for_all = Question::OwnSeeds(VariantSince((owner.tag, book.id())));
+        match self.open_escrow(owner, &book, for_all, Seeds::from_bytes).await {
+            Err(Error::Refused(Refusal::NotKept | Refusal::Version { .. })) => Err(Error::FalseEscrow),
+            outcome => outcome,
+        }
+    }
+
+    async fn open_escrow<const N: usize>(
+        &self,
+        owner: &Owner,
+        book: &SealedBook,
+        question: Question,
+        seeds_from: fn(&[u8; N]) -> Seeds,
+    ) -> Result<SealedBook, Error> {
+        let mut fanout = self.ask(Recipients::All, &owner.key, question);
         let mut parts = BTreeMap::new();
         loop {
             let (server, response) = fanout.next().await?;
             if let Response::Escrow(escrow) = response {
                 parts.insert(server, *escrow);
             }
-            let with_seeds = |master: &_| {
-                Some(SealedBook { seeds: seeds_from(master), ..book.clone() })
+            let with_seeds = |opened: &_| {
+                Some(SealedBook { seeds: seeds_from(opened), ..book.clone() })
                     .filter(|book| book.check().is_ok())
             };
             let parts: Vec<_> = parts.values().collect();

@@ -59,7 +59,7 @@ pub use fallback::{Fallback, Machines};
 use former::Former;
 use nights::{Night, Nights};
 pub use release::{Published, Release};
-pub use roster::{KeptBook, Roster, Sources};
+pub use roster::{KeptBook, OwnSeeds, Roster, Sources};
 pub use selection::Selection;
 pub use servers::{MEMBERS, Servers};
 pub use setbacks::{AbortedAttempt, Setbacks};

@@ -29,6 +29,17 @@ pub struct KeptBook {
     pub key: (FirmTag, BookId),
     /// The length of its slots if it is in the run. Otherwise it is 0, since no circuit will read them again.
     pub slot_bytes: usize,
+    /// Where its 21 seeds are, if the refresh is to keep those in escrow too.
+    pub own_seeds: Option<OwnSeeds>,
+}
+
+/// Where the seeds are that a firm dealt for a book.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OwnSeeds {
+    /// Each server still has its 15.
+    Held,
+    /// In the last refresh, unless one has dropped them.
+    InEscrow,
 }
 
 /// Where one firm's input comes from.

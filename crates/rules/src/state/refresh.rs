@@ -7,7 +7,7 @@ use gridlock_protocol::{Charter, Endorsed, QUORUM, Refresh, RunId};
 use serde::{Deserialize, Serialize};
 
 use super::{Admitted, State};
-use crate::run::KeptBook;
+use crate::run::{KeptBook, OwnSeeds};
 
 /// The refreshes that are to come.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -96,11 +96,17 @@ impl State {
     }
 
     /// What the run in progress is to seal again, if it ends with a refresh.
-    pub(super) fn books_to_refresh(&self, run: RunId) -> Option<Vec<KeptBook>> {
+    pub(super) fn books_to_refresh(&self, charter: &Charter, run: RunId) -> Option<Vec<KeptBook>> {
+        let version = charter.terms_of(run).version;
         let begun = self.firms.values().flat_map(|firm| &firm.books).filter(|book| book.first_run <= run);
         let describe = |book: &Admitted| KeptBook {
             key: book.summary.key(),
             slot_bytes: if book.last_run >= run { book.summary.shape.book_bytes() } else { 0 },
+            own_seeds: match self.is_refreshed(book) {
+                _ if version < 3 => None,
+                true => Some(OwnSeeds::InEscrow),
+                false => Some(OwnSeeds::Held),
+            },
         };
         let mut books: Vec<_> = self.refreshes.is_under_way.then(|| begun.map(describe).collect())?;
         books.sort_unstable_by_key(|book| book.key);

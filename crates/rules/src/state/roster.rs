@@ -62,7 +62,7 @@ impl State {
         let retained = charter.oldest_retained(run);
         let mut archived: Vec<_> = last_statements.filter(|&(last, _)| last < retained).collect();
         archived.sort_unstable();
-        let to_refresh = self.books_to_refresh(run);
+        let to_refresh = self.books_to_refresh(charter, run);
         let mut read = self
             .firms
             .values()

@@ -86,6 +86,11 @@ impl Watchdog {
         self.now.sat += time;
     }
 
+    /// All members have had to read or write the same, which `took` this one so long. The others may take twice that.
+    pub fn allow_for_disks(&mut self, took: Duration) {
+        self.now.allowed += 2 * took;
+    }
+
     pub fn begin_step(&mut self, meter: &Meter) {
         self.step = Step { began_at: meter.work(), ..Step::default() };
     }

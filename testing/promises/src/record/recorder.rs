@@ -147,7 +147,9 @@ impl Recorder {
                     Asked::Book { firm: self.firms[&tag], sequence: self.books.lock()[&id].book.sequence }
                 }
                 Question::Statement(tag, run) => Asked::Statement { firm: self.firms[&tag], run: run.0 },
-                Question::Escrow(..) => unreachable!("no recorded firm loses its key"),
+                Question::Escrow(..) | Question::OwnSeeds(_) => {
+                    unreachable!("no recorded firm loses its key")
+                }
                 Question::Members(tag, _) | Question::MembersDigest(tag, _) => {
                     Asked::Members { firm: self.firms[&tag] }
                 }
