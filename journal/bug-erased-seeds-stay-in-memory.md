@@ -1,9 +1,24 @@
-# Erased seeds stay in the servers' memory (open)
+# Erased seeds stayed in the servers' memory
 
 **Found by** a model that tested the guards and the operators' tools at `aeb6ae80`, on real servers, in three tries of three.
 
-**How it showed.** Save four books, restart all servers, and run a night with a refresh. Thirty seconds after all seven report the old seeds erased, five to seven still have all 15 old seeds of some books in their memory. After another restart none has.
+**How it showed.** Save four books, restart all servers, and run a night with a refresh. Thirty seconds after all seven reported the old seeds erased, five to seven still had all 15 old seeds of some books in their memory. After another restart none had.
 
-**Cause,** by reading: `BookSeedFile::get` and `read` in `custody`, and `FjallStore::get` in `server`, copy seeds into buffers that are never overwritten. Which copy survives was not traced.
+**Cause.** A seed is overwritten when it is dropped. But reading, decoding and moving it leave copies in freed buffers and on stacks, and TLS leaves more.
 
-**Fix.** None was tried, and there is no test yet.
+**Fix.** A process that has had seeds which a refresh has covered replaces itself with a fresh one, as it does when the seats are amended. Only that one says that the seeds are erased.
+It waits until they are off its disk, no run is in progress and four peers can be reached. The seven take turns by the clock: 2 s each, and 2 s more for every 4,096 firms.
+
+| Option | |
+|---|---|
+| Overwrite the buffers that we know of | The compiler and the libraries make copies that we do not know of. One seed completes what two other servers had. |
+| An allocator that overwrites what is freed | It misses stacks and live buffers, and every gigabyte of a run would pay. |
+| **Start afresh** | It also clears the shares of the run. |
+
+**Why it is safe.** Another model reviewed this. To its peers it is a crash, which any server may have at any time. The moment depends only on public things. The new process has no old seeds on its disk, and repairs none, so it does not start again. Nothing is stored or sent, so old releases are not affected.
+
+**Cost.** Each server is away for one start after each refresh. While two others are down, saves wait for it. The status says "erased" up to seven turns later, which is 23 minutes at 400,000 firms.
+
+**What stays.** The kernel does not overwrite the pages that it takes back, unless it has `init_on_free=1`. Workers do not start afresh. They get no book's seeds, but have had shares.
+
+**Tests.** `no_old_seed_is_in_the_memory_of_a_server_that_says_erased` and `five_servers_start_afresh_after_a_refresh_and_go_on_without_the_other_two`.

@@ -59,6 +59,8 @@ pub struct Books {
     is_scrub_due: Watched<bool>,
     /// The last refresh for which this process has erased the older seeds.
     erased_for: Mutex<Option<RunId>>,
+    /// See [`Self::has_held_erased_seeds`].
+    has_held_erased_seeds: AtomicBool,
     /// Held while any books are read for this peer.
     copying_for: [Mutex<()>; ServerId::COUNT],
 }
@@ -148,6 +150,7 @@ impl Books {
             is_complete: Default::default(),
             is_scrub_due: Default::default(),
             erased_for: Mutex::default(),
+            has_held_erased_seeds: Default::default(),
             copying_for: Default::default(),
         })
     }
@@ -176,6 +179,11 @@ impl Books {
             overdue.pop_first();
         }
         overdue.is_empty() && self.is_complete.load(Ordering::Acquire)
+    }
+
+    /// Whether this process has had seeds that a refresh has covered since. It says so before [`Self::erased_for`] moves.
+    pub fn has_held_erased_seeds(&self) -> bool {
+        self.has_held_erased_seeds.load(Ordering::Acquire)
     }
 
     /// The latest refresh from before which no book's seeds are left.

@@ -35,7 +35,7 @@ fn firms_from(first_byte: u8) -> RangeInclusive<FirmTag> {
 
 impl Books {
     pub(super) async fn scrub(self: Arc<Self>) {
-        self.compare_when_due().await;
+        self.compare_when_due(true).await;
         let at_start = async {
             self.is_ready.when(|&is_ready| is_ready).await;
             self.await_backlog(Priority::Background).await;
@@ -47,17 +47,18 @@ impl Books {
         };
         futures::join!(at_start, async {
             loop {
-                self.compare_when_due().await;
+                self.compare_when_due(false).await;
             }
         });
     }
 
-    async fn compare_when_due(&self) {
+    async fn compare_when_due(&self, is_first: bool) {
         self.is_scrub_due.when(|&is_due| is_due).await;
         self.is_scrub_due.update(|is_due| *is_due = false);
         let refreshed = self.core.replica.state.read().runs().refreshed();
         let is_new = refreshed > *self.erased_for.lock();
         if is_new {
+            self.has_held_erased_seeds.fetch_or(!is_first, Ordering::Release);
             // Seeds that were queued before the refresh must be there to be listed. None are queued after it.
             self.erase(&mut self.index.lock(), vec![Record::Seeds.prefix().into()]);
             self.await_erasures().await;
@@ -79,7 +80,9 @@ impl Books {
             }
         }
         if let Some(run) = refreshed.filter(|_| is_new) {
-            tracing::info!(%run, "erased the books' seeds from before the refresh");
+            if self.has_held_erased_seeds() {
+                tracing::info!(%run, "erased the books' seeds from before the refresh");
+            }
             *self.erased_for.lock() = refreshed;
         }
     }
@@ -92,6 +95,10 @@ impl Books {
         for (&tag, firm) in state.firms().range(firms) {
             let older = firm.books.len() - state.books_in_use(firm).len();
             has_older |= older > 0;
+            let mut refreshed = firm.books.iter().filter(|book| state.is_refreshed(book));
+            if refreshed.any(|book| stored.contains(&Record::Seeds.of(book.summary.key()))) {
+                self.has_held_erased_seeds.store(true, Ordering::Release);
+            }
             // Takes a book's records off the list, and tells whether they were all on it.
             let mut spare = |key, has_seeds: bool| {
                 stored.remove(&Record::Contents.of(key))

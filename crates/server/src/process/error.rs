@@ -11,9 +11,10 @@ use gridlock_consensus::halt::Halted;
 /// Why a server could not be set up, or has stopped.
 #[derive(Debug, thiserror::Error)]
 pub enum ServerError {
-    /// While the server ran, a damaged store was set aside, or the charter's seats were amended.
+    /// While the server ran, a damaged store was set aside, the charter's seats were amended, or seeds were erased.
     #[error(
-        "a damaged store was set aside, or keys or addresses were amended: start the server again, and it will catch up"
+        "a damaged store was set aside, keys or addresses were amended, or seeds were erased: \
+         start the server again, and it will catch up"
     )]
     MustRestart,
     /// `init` would overwrite a key.

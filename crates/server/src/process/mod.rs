@@ -3,6 +3,7 @@
 mod bad_sector;
 mod dir;
 mod error;
+mod forgetting;
 mod format;
 mod links;
 mod metrics;
@@ -110,6 +111,7 @@ pub fn run_with(dir: &ServerDir, middleware: &impl Middleware) -> Result<Infalli
                 runner,
                 Nights::open(dir.data(Data::Nights), &node),
                 dir.clone(),
+                node.books.clone(),
             ));
             let metrics = Arc::new(Metrics::new(&dir.data_path()));
             let api = Api { node: node.clone(), runs: runs.clone() };
@@ -148,6 +150,7 @@ pub fn run_with(dir: &ServerDir, middleware: &impl Middleware) -> Result<Infalli
             tokio::select! {
                 reason = node.supervise(tasks) => Err(ServerError::Halted(reason)),
                 name = runs.ended_task() => Err(ServerError::Halted(Halted::TaskEnded(name))),
+                () = forgetting::until_due(&node, &runs) => Err(ServerError::MustRestart),
                 failure = follow_amendments(dir, &settings, &node) => failure,
             }
         },

@@ -1,6 +1,6 @@
 //! One server's process, whoever started it.
 
-use std::fs::{File, TryLockError};
+use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
@@ -27,7 +27,11 @@ pub enum Lifetime {
 pub(super) fn start(binary: &Path, role: &str, dir: &Path, lifetime: Lifetime) -> io::Result<()> {
     let mut log = File::options().create(true).append(true).open(dir.join("log"))?;
     let mut command = Command::new(binary);
-    command.args(["server", role, "--dir"]).arg(dir).stdout(log.try_clone()?).stderr(log.try_clone()?);
+    command
+        .args(["server", role, "--dir"])
+        .arg(std::path::absolute(dir)?)
+        .stdout(log.try_clone()?)
+        .stderr(log.try_clone()?);
     match lifetime {
         // Only we hold the pipe's other end, and the system closes it even if we are killed.
         Lifetime::WithUs => command.arg("--exit-with-stdin").stdin(Stdio::piped()),
@@ -46,11 +50,14 @@ pub(super) fn start(binary: &Path, role: &str, dir: &Path, lifetime: Lifetime) -
 }
 
 /// The server that runs in `dir` now, if any. The file `pid` outlives its process, and the number may
-/// since have gone to another, but the lock on it does not.
+/// since have gone to another, but the lock on it does not. One that is starting afresh lacks the lock for a moment.
 pub(super) fn find(dir: &Path) -> Option<Pid> {
     let file = File::open(ServerDir::new(dir).pid_path()).ok()?;
-    let Err(TryLockError::WouldBlock) = file.try_lock_shared() else { return None };
-    Pid::from_raw(io::read_to_string(file).ok()?.trim().parse().ok().filter(|&pid| pid > 1)?)
+    let is_locked = matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock));
+    let pid = io::read_to_string(file).ok()?.trim().parse().ok().filter(|&pid| pid > 1)?;
+    let words = format!("\0server\0run\0--dir\0{}\0", std::path::absolute(dir).ok()?.display());
+    let runs_here = || fs::read_to_string(format!("/proc/{pid}/cmdline")).is_ok_and(|it| it.contains(&words));
+    Pid::from_raw(pid).filter(|_| is_locked || runs_here())
 }
 
 /// Signals the server in `dir`. One that is not running needs no signal.
