@@ -7,7 +7,19 @@
 **Fix, in part.** The digits were there to order an account, and [the client now does that alone](bug-order-beyond-64-invoices.md). So all 63 bits are a hash. A second text for a given number takes 2⁶³ tries, or years on a
 graphics card, divided by the number of invoices of which any would do. Numbers beyond 2²⁴ no longer wrap round in the order, either.
 
-**Still open.** Whoever issues an invoice can first look for two numbers with one tag, and use one of them. That takes 2³² tries, and took us five minutes of a processor. Both then have a long random part, and their digits
-need no longer agree. The other firm's statement has the true number. Servers can attest only what is in a slot, so the fix is a fourth word in every slot and in the join. That was not tried.
+**Two prepared numbers.** Whoever issues an invoice can first look for two numbers with one tag, issue one, and name the other. That takes 2³² tries, and took us five minutes of a processor.
 
-**Tests.** `the_giver_of_a_notice_cannot_change_a_numbers_letters`. Expected to fail: `the_giver_of_a_notice_cannot_change_a_number_that_it_chose_for_that`.
+**Fixed for the firm that gets the notice.** `verify-notice` and the page compare its numbers with that firm's own statement, and call the notice not genuine if one differs. Everybody else is told that the issuer's numbers are its own word (`numbers_confirmed`).
+Nothing is sent, and the words and proof of a notice stay as they were. It costs one reading of a statement. Another model reviewed it.
+
+**Still open for a stranger.** With the charter alone, such a notice verifies. We worked through these:
+
+| Option | |
+|---|---|
+| Bind the full text in the giver's book | The giver lists the false number from the start. Only the debtor knows the true one, and only the tag passes between their books. |
+| Prove only short numbers | The creditor issues a long one and names a short one. Any two sets with 2⁶³ pairs will do, and ordinary numbers are that many. |
+| The seven spare bits of a slot | 2³⁵ tries in place of 2³². |
+| A slow or salted hash | No book of an earlier release would match any more. |
+| A fourth word in each slot | It is the only full fix. It must pass through the join, and changes books, statements, backups and the keys of a firm's folder. Earlier programs send none, so a creditor would pose as one until those are shut out. It is not built. |
+
+**Tests.** `the_giver_of_a_notice_cannot_change_a_numbers_letters` and `the_other_firm_refuses_a_notice_with_a_second_number_that_the_creditor_has_prepared`. Expected to fail: `the_giver_of_a_notice_cannot_change_a_number_that_it_chose_for_that`.

@@ -2,12 +2,14 @@
 //!
 //! The words are made from the proof, both when it is written and when it is checked. So they cannot be edited.
 
+use std::collections::HashMap;
 use std::fmt::Write;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use encoding_rs::UTF_8;
-use gridlock_book::Side;
+use gridlock_book::{ReferenceTag, Side, normalise_number};
 use gridlock_bookkeeping::Money;
+use gridlock_client::Firm;
 use gridlock_protocol::{Charter, FirmId, Notice, ProvedLine, RunId, ServerId, decode, encode};
 use jiff::civil::Date;
 use serde::Serialize;
@@ -16,6 +18,8 @@ use crate::failure::Failure;
 
 const TITLE: &str = "NOTICE OF SETOFF";
 const PROOF: &str = "----- Proof -----";
+const UNCONFIRMED: &str = "\n\nThe numbers of the invoices that its giver has issued are that firm's word. The other firm can \
+                           confirm them, by checking this notice once it has its own statement of the run.";
 const PROOF_BYTES_A_LINE: usize = 48;
 
 /// What a notice has been verified to say.
@@ -29,6 +33,8 @@ pub struct VerifiedNotice {
     date: Date,
     invoices: Vec<ProvedLine>,
     former_signers: Vec<ServerId>,
+    /// Whether the other firm's own statement has the same numbers. The proof has only their tags.
+    numbers_confirmed: bool,
     #[serde(skip)]
     proof: Vec<u8>,
 }
@@ -45,6 +51,7 @@ impl VerifiedNotice {
             to: notice.to.clone(),
             run: notice.run,
             date: notice.dateline.date,
+            numbers_confirmed: false,
             proof: encode(notice),
         })
     }
@@ -91,9 +98,34 @@ impl VerifiedNotice {
             );
             Ok(verified)
         };
-        read().map_err(|error| {
-            Failure::new("bad_notice", format!("this notice is NOT genuine: {error:#}")).into()
-        })
+        read().map_err(not_genuine)
+    }
+
+    /// Compares its numbers with the statement of `firm`, if it is to that firm and the statement is here. Whoever issued
+    /// an invoice may have prepared a second number with the same tag, and only the other firm knows which it has confirmed.
+    pub fn confirm_numbers(&mut self, firm: &Firm) -> Result<()> {
+        let Some(statement) = (*firm.id() == self.to).then(|| firm.statement(self.run).ok()).flatten() else {
+            return Ok(());
+        };
+        let partner = self.from.tag();
+        let own =
+            statement.lines.iter().map(|(invoice, _)| (invoice.entry(), normalise_number(&invoice.number)));
+        let own = own.filter(|(entry, _)| entry.counterparty == partner);
+        let own: HashMap<_, _> = own.map(|(entry, number)| ((entry.side, entry.reference), number)).collect();
+        self.numbers_confirmed = true;
+        for line in &self.invoices {
+            let named = normalise_number(&line.number);
+            let side = if line.side == Side::Payable { Side::Receivable } else { Side::Payable };
+            match own.get(&(side, ReferenceTag::of(&named))) {
+                Some(own) if *own != named => {
+                    return Err(not_genuine(anyhow!(
+                        "it names the invoice {named}, but that setoff was on {own}"
+                    )));
+                }
+                found => self.numbers_confirmed &= found.is_some(),
+            }
+        }
+        Ok(())
     }
 
     pub fn to_file(&self) -> String {
@@ -109,7 +141,9 @@ impl VerifiedNotice {
                 format!("\n\nOf its signers, {count} no longer served when it was checked. Five others did.")
             }
         };
-        self.words() + &note
+        let has_the_givers_numbers = self.invoices.iter().any(|line| line.side == Side::Receivable);
+        let doubt = if has_the_givers_numbers && !self.numbers_confirmed { UNCONFIRMED } else { "" };
+        self.words() + &note + doubt
     }
 
     fn words(&self) -> String {
@@ -152,6 +186,10 @@ impl VerifiedNotice {
         text + "\nAnybody who has the cooperative's charter can check this notice, on Gridlock's page or with\n\
                 gridlock-firm verify-notice --charter charter.toml FILE"
     }
+}
+
+fn not_genuine(error: anyhow::Error) -> anyhow::Error {
+    Failure::new("bad_notice", format!("this notice is NOT genuine: {error:#}")).into()
 }
 
 /// The giver chooses how numbers are spelt, and must not steer the layout with them.

@@ -67,7 +67,10 @@ pub fn verify(folder: &Folder, args: Verify, out: &Output) -> Result<()> {
     };
     let bytes =
         read_file(&args.file)?.ok_or(Failure::new("bad_notice", "this file is too large to be a notice"))?;
-    let notice = VerifiedNotice::read(&charter, &bytes)?;
+    let mut notice = VerifiedNotice::read(&charter, &bytes)?;
+    if let Some(Session { firm }) = folder.open().ok().filter(|it| it.firm.charter().id() == charter.id()) {
+        notice.confirm_numbers(&firm)?;
+    }
     let verdict =
         format!("This notice is genuine: five servers of the charter {} vouch for it.", charter.digest());
     out.print(&notice, format!("{}\n\n{verdict}", notice.describe()))

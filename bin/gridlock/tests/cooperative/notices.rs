@@ -43,6 +43,7 @@ fn a_notice_verifies_from_the_charter_alone_and_shows_no_other_line() {
     let date = &workdir.run("firm statement --dir A --run 1").unwrap()["date"];
     assert!(of_a["date"] == *date && of_b["date"] == *date);
 
+    assert_eq!(workdir.run("firm verify-notice --dir B notice.txt").unwrap()["numbers_confirmed"], true);
     let text = read(dir.path(), "notice.txt");
     assert!(!text.contains("CAFE") && !text.contains("SECRET"));
     for (from, to) in [("30.00", "90.00"), ("To:   B", "To:   CAFE"), ("Proof -----\n0", "Proof -----\n1")] {
@@ -58,6 +59,21 @@ fn a_notice_verifies_from_the_charter_alone_and_shows_no_other_line() {
     assert_eq!((&late["run"], &late["invoices"]), (&json!(1), &line("Receivable", "3", 0, Some(5000), 3000)));
     cluster.kill(&ServerId::ALL);
     assert_eq!(workdir.notice("A", "b", 1), of_a);
+}
+
+/// The two numbers have one tag. A issues the first to B, and lists the second.
+#[test]
+fn the_other_firm_refuses_a_notice_with_a_second_number_that_the_creditor_has_prepared() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _cluster = Logs(workdir.found(Limits::default(), &["A", "B"]));
+    workdir.send("A", "receivable,b,AKUUYQSKTLTWLTWYK1,100.00\npayable,b,2,30.00", "").unwrap();
+    workdir.send("B", "payable,a,AMJNXQOXWRTMTSOLN1,100.00\nreceivable,a,INV-02,30.00", "").unwrap();
+    assert_eq!(workdir.clear("B", 1)["setoff_cents"], 3000);
+    assert_eq!(workdir.notice("A", "b", 1)["numbers_confirmed"], false);
+    for flags in ["", &format!(" {CHARTER}")] {
+        assert_eq!(workdir.error_of(&format!("firm verify-notice --dir B notice.txt{flags}")), "bad_notice");
+    }
 }
 
 /// Runs 2 and 4 end with a refresh, and all servers are restarted. B has sent another book, and then loses its folder.
