@@ -6,7 +6,7 @@ mod extras;
 mod fanout;
 mod host;
 mod operator;
-mod pace;
+pub(crate) mod pace;
 
 use std::{
     collections::{BTreeMap, HashSet},

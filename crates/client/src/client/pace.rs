@@ -7,6 +7,18 @@ use std::{
 
 use gridlock_net::runtime::Instant;
 
+/// About three times what a slot of the book takes, and a little more than one takes that a statement has set off.
+/// `journal/bug-notify-command-stopped-watch.md` has the measurements.
+const TIME_A_SLOT: Duration = Duration::from_micros(40);
+const TIME_A_SLOT_OF_A_STATEMENT: Duration = Duration::from_micros(1);
+const LONGEST_ALLOWANCE: Duration = Duration::from_secs(2);
+
+/// Time for the work between two requests, even if every run has set off every slot. Servers know both numbers.
+pub fn allowance(slots: usize, statements: usize) -> Duration {
+    let a_slot = TIME_A_SLOT + TIME_A_SLOT_OF_A_STATEMENT.mul_f64(statements as f64);
+    a_slot.mul_f64(slots as f64).min(LONGEST_ALLOWANCE)
+}
+
 /// Every pause is made up to a step, or to the least power of two of steps that holds it. It counts from the last
 /// answer and not by the clock, or a server could time an answer to just before the end of a step.
 pub struct Pace {
@@ -45,6 +57,23 @@ mod tests {
         let pace = Pace::new(Duration::from_millis(500));
         let pause = |ms| ms + pace.rest_after(Duration::from_millis(ms)).as_millis() as u64;
         assert_eq!([0, 131, 432, 501, 2001, 3999].map(pause), [500, 500, 500, 1000, 4000, 4000]);
+    }
+
+    /// Without any setoff and with all, where the work takes as long as we measured.
+    fn pauses(slots: u32, statements: u32) -> [Duration; 2] {
+        let pace = Pace::new(Duration::from_millis(50) + allowance(slots as usize, statements as usize));
+        let work = [0, slots * statements].map(|setoffs| {
+            Duration::from_millis(6) + Duration::from_micros(12) * slots + Duration::from_nanos(850) * setoffs
+        });
+        work.map(|work| work + pace.rest_after(work))
+    }
+
+    #[test]
+    fn a_pause_does_not_depend_on_the_setoffs() {
+        for (slots, statements) in [(64, 3650), (1000, 1000), (5000, 365), (10_000, 24), (40_000, 35)] {
+            let [without_setoffs, with] = pauses(slots, statements);
+            assert_eq!(without_setoffs, with, "{slots} slots, {statements} statements");
+        }
     }
 
     #[test]
