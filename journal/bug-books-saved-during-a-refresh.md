@@ -16,10 +16,14 @@ So two disks from just before and two others from after are as good as four from
 Every refresh therefore has a stretch in which a seized disk counts both as before and as after, like the update phase of Herzberg and others. A book that is saved within it loses nothing by keeping its seeds, against any adversary
 that such a refresh could stop. Even refusing books during a refresh would not remove that stretch.
 
-**What could still be gained.** Ours begins at the run's cutoff, and could begin as late as the dealing of the new seeds, which is hours later at full size. We have not built the one way to move it, and have tried two ways around it in the rules:
+**What could still be gained.** Ours begins at the run's cutoff, and could begin as late as the dealing of the new seeds, which is hours later at full size. We have not built the one way to move it, have tried two ways around it in the rules, and have thought two more through:
 
 - Fix the list of books at the dealing. A later book's link would have to be kept for its first statement, and its slots sealed again without being in the run. That is a second protocol, and the stretch stays.
 - Follow every scheduled refresh with another, as a requested one is. The test below still failed, since the book keeps its seeds until the second is published, and that has a stretch just as long. It would double the cost, and leave firms one night to have a statement attested. We [adopted it later](safer-defaults.md) all the same, once servers kept their roots.
 - Refuse books while a refresh is under way. No book is then left out, but for the hours of that run no firm can save one, not even to withdraw a paid invoice, and a run that pauses stops all saves. We did not keep it.
+- Refuse all but withdrawals. Servers must not be able to tell one from another book, and it is a whole book with new seeds too.
+- Have the firm deal a second set of seeds for afterwards, or have `watch` send again. Disks from before would hold both sets, and a firm that is away sends nothing.
+
+[Sealing the disks](bug-a-server-that-missed-a-refresh.md) would stop somebody who only takes disks, but not one who breaks into running servers.
 
 **The tests.** `a_book_that_is_saved_during_a_requested_refresh_is_covered_by_the_next_run` shows the fix. `a_refresh_covers_every_book_that_was_saved_before_it_was_published` is expected to fail.
