@@ -21,7 +21,7 @@ use gridlock_rules::run::{RunState, Servers};
 
 use crate::{
     context::Context,
-    links::{Hello, Messages},
+    links::{CallTime, Hello, LONGEST_CALL, Messages},
     repair::ANSWER_TIME,
     root_store::{ROW_BYTES, RootStore, Row},
 };
@@ -38,6 +38,7 @@ const ROOT_BYTES_A_PEER: Rate = Rate { a_second: 1_000_000, burst: 2 << 30 };
 
 pub(crate) fn run(cx: &Context) {
     let (mut seen, mut pause, mut due_at) = (None, FIRST_PAUSE, clock::now());
+    let mut call_times = ServerId::ALL.map(|_| CallTime::from(ANSWER_TIME));
     for state in cx.states() {
         let Some(&last) = state.published().keys().next_back() else { continue };
         if seen.replace(last) != Some(last) {
@@ -46,7 +47,7 @@ pub(crate) fn run(cx: &Context) {
         }
         if clock::now() >= due_at {
             for peer in Servers::ALL.without(cx.me).iter().take_while(|_| !cx.is_stopping()) {
-                call(cx, peer, last)
+                call(cx, peer, &mut call_times[peer.index()], last)
                     .unwrap_or_else(|error| tracing::debug!(%peer, %error, "cannot copy roots"));
             }
             cx.has_sought_roots.store(true, Ordering::Release);
@@ -80,10 +81,10 @@ fn has_a_statement(cx: &Context, run: RunId, row: &Row) -> bool {
     cx.host.shape_of_statement(run, row.firm).is_some()
 }
 
-fn call(cx: &Context, peer: ServerId, last: RunId) -> io::Result<()> {
-    let (own, deadline) = (&cx.store.roots, clock::now() + ANSWER_TIME);
-    let mut wire = cx.port.dial(peer, deadline)?;
-    wire.send(&Hello::Roots, deadline)?;
+fn call(cx: &Context, peer: ServerId, time: &mut CallTime, last: RunId) -> io::Result<()> {
+    let own = &cx.store.roots;
+    let mut wire = time.limit(|deadline| cx.port.dial(peer, deadline))?;
+    wire.send(&Hello::Roots, clock::now() + LONGEST_CALL)?;
     take_offers(cx, &mut wire, own, last, |run, mut rows| {
         rows.retain(|row| row.root(&cx.key, run).is_some());
         let _one_at_a_time = cx.storing_roots.lock();
@@ -124,7 +125,7 @@ fn take_offers(
 /// For the next message of something that `began` then.
 fn deadline(cx: &Context, began: Instant) -> io::Result<Instant> {
     let may_go_on = clock::since(began) < CALL_TIME && !cx.is_stopping();
-    may_go_on.then(|| clock::now() + ANSWER_TIME).ok_or(ErrorKind::TimedOut.into())
+    may_go_on.then(|| clock::now() + LONGEST_CALL).ok_or(ErrorKind::TimedOut.into())
 }
 
 /// Answers each peer's calls, one at a time.
@@ -160,7 +161,7 @@ impl Source {
                     wire.send(&page, deadline(cx, began)?)?;
                 }
             }
-            wire.send(&None::<(RunId, usize)>, clock::now() + ANSWER_TIME)?;
+            wire.send(&None::<(RunId, usize)>, clock::now() + LONGEST_CALL)?;
         }
         Ok(())
     }
