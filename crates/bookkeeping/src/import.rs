@@ -7,7 +7,7 @@ use gridlock_book::{Invoice, Side};
 use jiff::civil::Date;
 use serde::Serialize;
 
-use crate::bank::{Payments, camt};
+use crate::bank::{Paid, Payments, camt};
 use crate::record::{Parties, Reading, identity};
 use crate::review::Review;
 use crate::settings::key;
@@ -75,6 +75,8 @@ pub struct Import {
     pub credits: Vec<crate::Credit>,
     /// The last run that a row numbered `Gridlock run N` says is booked. Such a row is no item.
     pub booked_through: Option<u64>,
+    /// From this place on, it is a bank statement that [contradicts](Self::contradicted) them.
+    pub(crate) first_paid: usize,
     pub(crate) strangers: Strangers,
     pub(crate) payments: Payments,
 }
@@ -198,11 +200,12 @@ impl Import {
                 self.unknown_contacts.remove(&name);
             }
         }
-        let mut decided: HashSet<_> = self.items.iter().map(|it| identity(&it.invoice)).collect();
-        decided.extend(self.closed.iter().cloned());
         let listed = Vec::from_iter(listed);
         let given = self.items.iter().chain(&self.contradicted).map(|item| &item.invoice);
         let paid = self.payments.paid(&Vec::from_iter(given.chain(listed.iter().copied())));
+        self.reopen_all_but(&paid);
+        let mut decided: HashSet<_> = self.items.iter().map(|it| identity(&it.invoice)).collect();
+        decided.extend(self.closed.iter().cloned());
         let listed = Vec::from_iter(listed.into_iter().filter(|it| !decided.contains(&identity(it))));
         for &invoice in &listed {
             if let Some(by) = paid.by(invoice) {
@@ -225,6 +228,21 @@ impl Import {
             self.findings.push(Finding { place: row.closing.place.clone(), problem });
         }
         self.hold_back_those_in_doubt(&listed);
+    }
+
+    /// Of those that the files alone showed as paid. One that is there twice stays out, since its copies were not compared.
+    fn reopen_all_but(&mut self, paid: &Paid) {
+        let mut counts = BTreeMap::<_, usize>::new();
+        self.contradicted.iter().for_each(|it| *counts.entry(identity(&it.invoice)).or_default() += 1);
+        let is_open = |it: &mut Item| paid.by(&it.invoice).is_none() && counts[&identity(&it.invoice)] == 1;
+        let open = Vec::from_iter(self.contradicted.extract_if(self.first_paid.., is_open));
+        let identities = HashSet::<_>::from_iter(open.iter().map(|it| identity(&it.invoice)));
+        let places =
+            open.iter().filter_map(|it| Some((self.payments.place_of(&it.invoice)?, &it.invoice.number)));
+        let places = BTreeSet::from_iter(places);
+        self.closed.retain(|it| !identities.contains(it));
+        self.findings.retain(|it| !matches!(&it.problem, Problem::Paid { number, .. } if places.contains(&(&it.place, number))));
+        self.items.extend(open);
     }
 
     /// A ledger knows of its own payments, so of the files' invoices only e-invoices wait. As the last step, it also counts

@@ -397,3 +397,64 @@ fn a_copy_of_an_e_invoice_with_nothing_left_to_pay_closes_it() {
     folder.files.remove(1);
     assert_eq!(folder.import().closed.len(), 1, "the first copy may be in the book already");
 }
+
+fn unpaid_cents(folder: &Folder) -> Vec<u64> {
+    folder.import().unpaid_cents.into_iter().map(|(_, cents)| cents).collect()
+}
+
+#[test]
+fn the_payments_for_one_invoice_add_up_and_each_counts_once() {
+    let [first, half] = ["600.00", "200.00"].map(|it| payment("Eifel Mill", it, "INV-0877"));
+    let on = |day| half.replace("2026-12-21", day);
+    let booked = |id| half.replace("<NtryDtls>", &format!("<AcctSvcrRef>{id}1</AcctSvcrRef><NtryDtls>"));
+    let back = entry("200.00", "<RvslInd>true</RvslInd>");
+    for (statements, cents) in [
+        (vec![first.clone(), half.clone()], 20_000),
+        (vec![half.repeat(2), half.repeat(2)], 60_000),
+        (vec![half.clone(), on("2026-12-28")], 60_000),
+        (vec![half.clone(), on("2026-12-22")], 80_000),
+        (vec![half.clone(), back, on("2026-12-28")], 80_000),
+        (vec![first.repeat(2)], 40_000),
+        (vec![booked("A"), booked("B"), booked("A"), half.clone()], 60_000),
+    ] {
+        assert_eq!(
+            unpaid_cents(&Folder::with(&Vec::from_iter(statements.iter().map(String::as_str)))),
+            [cents]
+        );
+    }
+}
+
+#[test]
+fn a_payment_that_names_a_paid_invoice_may_be_for_another() {
+    let twice = payment("Eifel Mill", "1000.00", "INV-0877").repeat(2);
+    assert!(Folder::with(&[&twice]).outcome().ends_with("INV-0878? unclear_payment"));
+}
+
+#[test]
+fn a_payment_counts_although_its_invoice_is_credited() {
+    let mut folder = Folder::with(&[&payment("Eifel Mill", "1000.00", "INV-0877")]);
+    let names = "<BillingReference><InvoiceDocumentReference><ID>INV-0877</ID></InvoiceDocumentReference></BillingReference>";
+    let note = bill("Eifel Mill GmbH", "G-1", "1000.00", "").replace(">380<", ">381<");
+    folder.files.push(note.replace("</Invoice>", &format!("{names}</Invoice>")));
+    assert_eq!((unpaid_cents(&folder), folder.import().closed.len()), (vec![0], 1));
+}
+
+#[test]
+fn a_payment_for_a_listed_invoice_closes_none_that_is_added_with_it() {
+    let listed = Folder::with(&[]).import().items;
+    let listed = listed.iter().map(|it| &it.invoice).filter(|it| it.number == "INV-0877");
+    let mut folder = Folder::with(&[&payment("Eifel Mill", "1000.00", "INV-0877")]);
+    folder.files.remove(0);
+    let mut import = folder.import();
+    import.check_against(listed);
+    assert!(import.items.iter().any(|it| it.invoice.number == "INV-0878"));
+    assert_eq!(import.closed.len(), 1);
+    assert_eq!(
+        import
+            .findings
+            .iter()
+            .filter(|it| matches!(it.problem, gridlock_bookkeeping::Problem::Paid { .. }))
+            .count(),
+        1
+    );
+}

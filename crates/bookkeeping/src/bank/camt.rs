@@ -81,8 +81,12 @@ fn read_entry(
     message_id: &str,
     message: &mut Message,
 ) -> Result<(), Problem> {
+    let returns = select(entry, "NtryDtls/TxDtls").into_iter().chain([entry]);
+    let is_returned = is_a_return(entry);
+    let returns = returns.filter(|&it| is_returned || is_a_return(it));
+    message.returned_cents.extend(returns.filter_map(|it| amount(it, currency).ok()?));
     // The payment that it takes back may be made again, so its invoice stays out.
-    if is_a_return(entry) {
+    if is_returned {
         return Ok(());
     }
     let side = side(entry).ok_or(Problem::Missing("payment's direction"))?;
@@ -94,6 +98,8 @@ fn read_entry(
     }
     let booked = select(entry, "Amt").pop();
     let booked_cents = booked.and_then(|it| cents(it).ok()).map_or(0, i64::unsigned_abs);
+    let is_of_a_statement = entry.parent().is_some_and(|it| it.has_tag_name("Stmt"));
+    let booking = Some(text_at(entry, "AcctSvcrRef")).filter(|it| is_of_a_statement && !is_filler(it));
     let entry_codes = codes(entry);
     // `is_all` if it stands for the whole entry.
     let payment = |node, is_all: bool, is_batch: bool| {
@@ -114,6 +120,7 @@ fn read_entry(
             names: names(node, side),
             account: account(node, side),
             id: text_at(node, "Refs/EndToEndId"),
+            booking: booking.clone(),
             purpose: Purpose::of(&[codes(node), entry_codes.clone()].concat(), &texts, is_batch),
             texts,
             is_batch,

@@ -8,6 +8,7 @@ use jiff::civil::Date;
 
 use super::evidence::Debts;
 use super::gaps::Contents;
+use super::shares::Shares;
 use super::weighing::{CannotTell, Party, Unknown, weigh};
 use super::{Clues, Message, Payment};
 use crate::bounds::value;
@@ -36,7 +37,7 @@ pub(crate) struct Payments {
 #[derive(Default)]
 pub(crate) struct Paid {
     by: HashMap<Identity, Place>,
-    /// The largest payment that is plainly for an invoice. They are not added up, since two files may show the same.
+    /// The sum of the payments that are plainly for an invoice.
     cents: HashMap<Entry, u64>,
 }
 
@@ -51,7 +52,11 @@ pub(crate) struct Doubts {
 
 /// What an entry or a missing page says of some invoices, given the firm's answers.
 enum Outcome {
-    Paid { invoices: Vec<usize>, shares: Vec<(usize, u64)> },
+    /// `shares` has all that is plainly paid of an invoice so far.
+    Paid {
+        invoices: Vec<usize>,
+        shares: Vec<(usize, u64)>,
+    },
     CannotTell(Problem, CannotTell),
 }
 
@@ -98,8 +103,7 @@ impl Payments {
                 }
                 for (at, cents) in shares {
                     places[at] = Some(place.clone());
-                    let largest = paid.cents.entry(debts.all[at].invoice.entry()).or_default();
-                    *largest = cents.max(*largest);
+                    paid.cents.insert(debts.all[at].invoice.entry(), cents);
                 }
             });
             paid.by.extend(by_identity(&debts, places));
@@ -159,6 +163,8 @@ impl Payments {
         let contacts = HashMap::<_, _>::from_iter(
             self.settings.contacts.iter().map(|(name, id)| (key(name), party(id))),
         );
+        let returned = HashSet::<_>::from_iter(self.messages.iter().flat_map(|(_, it)| &it.returned_cents));
+        let mut sums = HashMap::<usize, Shares>::new();
         for (at, (file, message)) in self.messages.iter().enumerate() {
             for payment in message.payments.iter().filter(|it| it.side == side) {
                 let place = Place { file: file.clone(), line: payment.line };
@@ -168,6 +174,23 @@ impl Payments {
                 if payment.sum.as_ref().is_some_and(|sum| contents.lists(sum, at)) {
                     // The other file speaks for it, but may lack its text.
                     verdict = verdict.only_what_it_names();
+                }
+                let has_come_back = payment.cents.is_some_and(|it| returned.contains(&it));
+                for (invoice, cents) in &mut verdict.shares {
+                    let (debt, sum) = (&debts.all[*invoice], sums.entry(*invoice).or_default());
+                    // It may have last month's text.
+                    if sum.add(*cents, payment, at, has_come_back) && sum.cents > debt.invoice.amount_cents {
+                        let mut held = debts.of_firm[debt.firm].clone();
+                        held.retain(|&it| it != *invoice && Some(debts.all[it].issued) <= sum.last_day);
+                        verdict.doubts.push(CannotTell {
+                            unknown: Unknown::Invoices,
+                            concerned: held.clone(),
+                            held,
+                        });
+                        sum.cents -= *cents;
+                    }
+                    *cents = sum.cents.max(*cents);
+                    sum.cents = *cents;
                 }
                 found(
                     &place,

@@ -1,7 +1,8 @@
 //! Bank statements, which tell what an e-invoice cannot: that it has been paid.
 //!
 //! `camt` reads one file, and `gaps` finds what all files together leave out. For each payment, `evidence` collects what
-//! points to a firm or an invoice, and `weighing` gives the verdict: paid, or cannot tell. `matching` applies that.
+//! points to a firm or an invoice, and `weighing` gives the verdict: paid, or cannot tell. `matching` applies that,
+//! and `shares` adds up.
 
 pub(crate) mod camt;
 mod evidence;
@@ -9,6 +10,7 @@ mod gaps;
 mod matching;
 mod names;
 mod purpose;
+mod shares;
 mod weighing;
 
 use gridlock_book::Side;
@@ -25,6 +27,8 @@ pub(crate) struct Message {
     /// Of each entry that lists all its payments.
     listed: Vec<Sum>,
     pages: Vec<Page>,
+    /// The amounts of payments that have come back.
+    returned_cents: Vec<u64>,
 }
 
 /// Money that has left the account, or come into it.
@@ -46,6 +50,8 @@ struct Payment {
     texts: Vec<String>,
     /// The payer's own id for it, which may be an invoice's number.
     id: String,
+    /// The bank's reference for its entry in a camt.053. Other messages may give the same payment another.
+    booking: Option<String>,
     purpose: Purpose,
     /// It stands for payments that its entry does not list.
     is_batch: bool,

@@ -239,6 +239,7 @@ impl Case<'_> {
             verdict.shares = named.keys().map(|at| (*at, amount(at))).collect();
             return true;
         } else if cents == named.keys().map(remainder).sum::<u64>() {
+            verdict.shares = named.keys().map(|at| (*at, remainder(at))).collect();
             return true;
         }
         // Less than the invoices is paid with a discount, or in parts.
