@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import fs from "node:fs";
 import { dir, serve } from "./harness.js";
-import { csv, knownBug, member, night, open, partnerOf, rowsWith, scene, withoutThreeServers } from "./scene.js";
+import { csv, member, night, open, partnerOf, rowsWith, scene, withoutThreeServers } from "./scene.js";
 
 async function client(name) {
   const a = member(`${name}/bakery`);
@@ -67,10 +67,12 @@ scene("advice on what is booked can be followed on the client's own page", async
   await page.see("Saved: 1 · To book: 0 · Need attention: 0");
 });
 
-knownBug("a new client is listed without a restart", async () => {
+scene("a new client is listed without a restart", async () => {
   const { page } = await client("growing");
   member("growing/dairy");
   await page.reload();
   await page.see("Saved: 1");
-  assert.match(await page.text("#summary"), /2 clients/, "known bug: folders are found only at the start");
+  await page.seeIn("#summary", "2 clients");
+  await page.goto(`${page.url()}1/`);
+  await page.seeIn("#identity", "dairy");
 });

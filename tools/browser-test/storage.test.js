@@ -31,6 +31,16 @@ scene("an unsaved withdrawal outlasts the browser, and is not removed with the f
   });
   await page.saved();
   assert.deepEqual(await night(b), ["42", "7"]);
+
+  // The program takes no further call, as while it is busy with a large book.
+  await page.row(7, "has set off");
+  await page.evaluate(() => (Worker.prototype.postMessage = ({ given }) => (globalThis.isAsked ||= given[1] === "withdraw")));
+  await page.pressIn(7, "Withdraw");
+  await page.waitForFunction(() => globalThis.isAsked, { polling: 100 });
+  await page.browser().close();
+  page = await open(undefined, `${dir}/profile`);
+  await page.unlock(password);
+  await page.row(7, "was withdrawn");
 });
 
 /** The page on the database that an earlier release left in this archive. */

@@ -33,8 +33,9 @@ const script = await bundle("page.js", "esm");
 const hash = createHash("sha256").update(script).digest("base64");
 const policy = `default-src 'none'; script-src 'sha256-${hash}' 'wasm-unsafe-eval'; style-src 'unsafe-inline'; img-src data:; `
   + "worker-src blob:; connect-src ws: wss: http://127.0.0.1:*; base-uri 'none'; form-action 'none'";
+const [, version] = read("../../../../../Cargo.toml").match(/^version = "(.*)"$/m);
 const page = read("index.html")
-  .replace("<title>", (tag) => `<meta http-equiv="content-security-policy" content="${policy}">\n${tag}`)
+  .replace("<title>", (tag) => `<meta http-equiv="content-security-policy" content="${policy}">\n<meta name="generator" content="Gridlock ${version}">\n${tag}`)
   .replaceAll("icon.svg", () => `data:image/svg+xml;base64,${btoa(read("icon.svg"))}`)
   .replace('<link rel="stylesheet" href="page.css">', () => `<style>${read("page.css")}</style>`)
   .replace('<script type="module" src="page.js"></script>', () => `<script type="module">${script}</script>`);

@@ -89,6 +89,11 @@ impl Book {
         Ok(if is_in_doubt { Which::All } else { Which::These(self.liftable().map(|(key, _)| key).collect()) })
     }
 
+    pub fn listed(&self) -> BTreeSet<Key> {
+        let open = self.open.iter().map(|it| &it.invoice);
+        open.chain(self.held_back.iter().map(|it| &it.invoice)).map(Key::of).collect()
+    }
+
     fn liftable(&self) -> impl Iterator<Item = (Key, Reason)> {
         self.held_back
             .iter()

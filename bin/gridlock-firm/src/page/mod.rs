@@ -17,7 +17,7 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use gridlock_client::rules::Rejection;
 use gridlock_client::{Error, Host, System, Trouble};
-use gridlock_protocol::{Account, Refusal};
+use gridlock_protocol::{Account, Digest, Refusal};
 use serde_json::{Value, from_slice, json};
 use tokio::sync::{Mutex, watch};
 
@@ -34,7 +34,7 @@ const TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The program behind one firm's page.
 pub struct Program {
-    /// It is opened anew when the firm takes a fresh charter.
+    /// It is opened anew when the firm takes a fresh charter or a new key.
     app: Mutex<Arc<App>>,
 }
 
@@ -54,19 +54,29 @@ impl Program {
     pub async fn answer(&self, call: Call<'_>) -> Result<Value, String> {
         let answer = match (call.method, call.path) {
             ("PUT", "charter") => self.renew_charter(&call.body).await,
-            _ => {
-                let app = self.app.lock().await.clone();
-                app.answer(call).await
-            }
+            _ => async { self.present().await?.answer(call).await }.await,
         };
         answer.map_err(|error| sentence(&error))
     }
+
+    async fn present(&self) -> Result<Arc<App>> {
+        let mut app = self.app.lock().await;
+        if key_file(&app.session)? != app.key_file {
+            *app = app.reopen()?.into();
+        }
+        Ok(app.clone())
+    }
+}
+
+fn key_file(session: &Session) -> Result<Option<Digest>> {
+    Ok(session.firm.read_file("firm.key")?.map(|bytes| Digest::of_bytes(&bytes)))
 }
 
 /// One firm, and what its page is in the middle of.
 struct App {
     folder: Folder,
     session: Session,
+    key_file: Option<Digest>,
     draft: Arc<Mutex<draft::Draft>>,
     progress: watch::Sender<sending::Progress>,
     /// Held while a change is queued, and while a sending decides to end. So none is left behind.
@@ -92,8 +102,10 @@ pub struct Call<'a> {
 
 impl App {
     fn open(folder: Folder) -> Result<Self> {
+        let session = folder.open()?;
         Ok(Self {
-            session: folder.open()?,
+            key_file: key_file(&session)?,
+            session,
             folder,
             draft: Arc::default(),
             progress: watch::Sender::default(),
@@ -139,6 +151,7 @@ impl App {
             ("PUT", "contacts") => return self.add_contacts(name, body).await,
             ("POST", "send") => return self.start_sending(from_slice(&body)?).await,
             ("POST", "send-again") => return self.send_again().await,
+            ("POST", "send-unasked") => return self.send_unasked().await,
             ("POST", "withdraw") => return self.withdraw(from_slice(&body)?).await,
             ("POST", "undo") => return self.undo(from_slice(&body)?).await,
             ("POST", "undo-listed") => return self.undo_listed(&from_slice::<String>(&body)?).await,

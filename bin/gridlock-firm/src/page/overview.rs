@@ -88,6 +88,7 @@ impl App {
         overview["was_enrolled"] = json!(firm.was_enrolled());
         overview["failure"] = json!(failure);
         overview["amendments"] = json!(firm.charter().amendments());
+        overview["key"] = json!(firm.public_key());
         overview["new_page"] = json!(self.new_page()?);
         overview["statements"] = json!(fetched.summaries.values().rev().collect::<Vec<_>>());
         Ok(overview)

@@ -54,6 +54,9 @@ pub struct Progress {
     /// The news of which the outcome tells.
     #[serde(skip)]
     pub refusals: Vec<News>,
+    /// The same in words. A sending that is stuck tells of them when it ends at last.
+    #[serde(skip)]
+    refused: Vec<String>,
     outcome: Option<Outcome>,
     /// The outcome is a failure that has left the queue as it was.
     pub is_stuck: bool,
@@ -96,8 +99,26 @@ impl App {
         self.start(|_, _| Ok(())).await
     }
 
+    /// What `watch` has queued must not take the books that are left for a person. Answers whether it is being sent.
+    pub async fn send_unasked(self: &Arc<Self>) -> Result<Value> {
+        let account = self.account.borrow().clone().filter(|_| !self.progress.borrow().is_stuck);
+        match account {
+            Some(account) if !self.session.firm.may_send_unattended(&account, true)? => Ok(false.into()),
+            _ => self.send_again().await,
+        }
+    }
+
     /// One invoice, or all.
     pub async fn withdraw(self: &Arc<Self>, invoice: Option<Invoice>) -> Result<Value> {
+        let firm = &self.session.firm;
+        // The next book knows none of an earlier key's invoices, though the page lists them.
+        if let Some(id) = firm.saved_book()?.filter(|_| invoice.is_none())
+            && !firm.is_under_present_key(id)?
+            && let listed = self.book.lock().await.listed()
+            && !listed.is_empty()
+        {
+            self.folder.open()?.firm.enqueue(Change::Withdraw(Which::These(listed)))?;
+        }
         let (which, name) = invoice.map_or((Which::All, "all invoices".into()), |it| (only(&it), it.number));
         self.edit(Change::Withdraw(which), format!("the withdrawal of {name}")).await
     }
@@ -124,7 +145,7 @@ impl App {
         if firm.saved_book()?.is_some() || firm.has_unsaved_changes()? {
             return self.edit(change, "your choices".into()).await.map(|_| true.into());
         }
-        firm.enqueue(change)?;
+        self.folder.open()?.firm.enqueue(change)?;
         // Another computer may have saved one.
         let has_a_book = match firm.clone().with_timeout(TIMEOUT).account().await {
             Err(Error::Refused(Refusal::UnknownFirm | Refusal::Unauthorised)) => false,
@@ -156,17 +177,17 @@ impl App {
         let is_sending = self.progress.borrow().is_sending;
         let has_earlier_changes = self.session.firm.has_unsaved_changes()?;
         let mut new = Progress::default();
-        if is_sending {
-            // The sending takes its own session's changes at a moment of its choice. This one is like a command's.
-            enqueue(&self.folder.open()?, &mut new)?;
-        } else {
-            enqueue(&self.session, &mut new)?;
-        }
+        // A session sends its own changes even if another program has sent them since, so none outlasts its sending.
+        let session = self.folder.open()?;
+        enqueue(&session, &mut new)?;
         self.progress.send_modify(|progress| {
             let goes_on = is_sending || (progress.is_stuck && has_earlier_changes);
             if !goes_on {
                 *progress = Progress { turn: progress.turn, ..Progress::default() };
                 progress.changes.extend(has_earlier_changes.then(|| "your earlier changes".into()));
+            }
+            if new.revision.is_some() {
+                progress.refused.clear();
             }
             progress.changes.extend(new.changes);
             progress.marked.extend(new.marked);
@@ -178,17 +199,16 @@ impl App {
             progress.outcome = None;
         });
         if !is_sending {
-            gridlock_client::runtime::spawn(self.clone().send_the_queue());
+            gridlock_client::runtime::spawn(self.clone().send_the_queue(session));
         }
         Ok(Value::Null)
     }
 
-    async fn send_the_queue(self: Arc<Self>) {
-        let firm = &self.session.firm;
-        let mut refusals = Vec::new();
+    async fn send_the_queue(self: Arc<Self>, session: Session) {
+        let firm = &session.firm;
         loop {
             let turn = self.progress.borrow().turn;
-            let sent = self.send(&mut refusals).await;
+            let sent = self.send(&session).await;
             let _gate = self.gate.lock().await;
             let is_stuck = firm.has_unsaved_changes().unwrap_or(true);
             if is_stuck && self.progress.borrow().turn != turn {
@@ -196,6 +216,7 @@ impl App {
             }
             return self.progress.send_modify(|progress| {
                 progress.is_stuck = is_stuck && sent.is_err();
+                let mut refusals = progress.refused.clone();
                 if !is_stuck && !refusals.is_empty() && progress.changes.len() > refusals.len() {
                     refusals.push("Your other changes were saved.".into());
                 }
@@ -211,7 +232,7 @@ impl App {
     }
 
     /// Saves one book, and adds a sentence for each change that is refused. Gives its run, unless one of its own is.
-    async fn send(&self, refusals: &mut Vec<String>) -> Result<Option<RunId>> {
+    async fn send(&self, session: &Session) -> Result<Option<RunId>> {
         self.progress.send_modify(|progress| progress.receipts.clear());
         let show = |receipt: &Receipt| {
             self.progress.send_modify(|progress| {
@@ -221,7 +242,7 @@ impl App {
                 }
             });
         };
-        let (run, rejections) = match self.session.save(show).await {
+        let (run, rejections) = match session.save(show).await {
             Ok(sent) => {
                 self.note_sent(&sent)?;
                 (Some(sent.saved.admission.run), sent.dropped)
@@ -235,9 +256,9 @@ impl App {
             self.progress.send_modify(|progress| {
                 progress.may_confirm |= matches!(rejection, Rejection::OldFiles { .. });
                 progress.refusals.push(news.clone());
+                progress.refused.push(sentence(&Error::Rejected(rejection).into()));
             });
-            self.session.firm.note_news(&news)?;
-            refusals.push(sentence(&Error::Rejected(rejection).into()));
+            session.firm.note_news(&news)?;
         }
         Ok(run)
     }

@@ -109,7 +109,7 @@ impl App {
             "closed_runs": standing.sentences_on_runs()[..standing.closed_runs.len()],
             "book": book,
             // The invoices are shown anew when this changes.
-            "sheet": (signs.book, is_unsaved, today, fetched_through, turn, &standing.closed_runs, takes_no_part),
+            "sheet": (signs.book, is_unsaved, today, fetched_through, turn, &standing.closed_runs, takes_no_part, held),
         }))
     }
 }

@@ -10,6 +10,7 @@ use tokio::sync::{oneshot, watch};
 use tokio::time::{sleep, timeout};
 
 use super::report::Report;
+use crate::commands::ui::Served;
 use crate::failure::Failure;
 use crate::session::Folder;
 use crate::standing::Matter;
@@ -39,6 +40,8 @@ pub struct Row {
     /// That of its folder.
     pub name: String,
     pub folder: String,
+    #[serde(skip)]
+    pub client: Arc<Served>,
     pub is_busy: bool,
     #[serde(flatten)]
     pub report: Report,
@@ -64,14 +67,16 @@ impl Row {
     }
 }
 
+#[derive(Default)]
 pub struct Board {
-    pub folders: Vec<Folder>,
     rows: watch::Sender<Vec<Row>>,
 }
 
 impl Board {
-    pub fn of(folders: Vec<Folder>) -> Arc<Self> {
-        let row = |Folder { path, .. }: &Folder| Row {
+    /// Those that are new. The others keep their places, by which their pages go.
+    pub fn add(&self, mut folders: Vec<Folder>) {
+        let row = |folder @ Folder { path, .. }: &Folder| Row {
+            client: Served::of(folder.clone()),
             name: path.file_name().unwrap_or(path.as_os_str()).to_string_lossy().into_owned(),
             folder: path.display().to_string(),
             is_busy: false,
@@ -79,8 +84,14 @@ impl Board {
             begun: (Task::Look, 0),
             failure: None,
         };
-        let rows = watch::Sender::new(folders.iter().map(row).collect());
-        Arc::new(Self { folders, rows })
+        self.rows.send_modify(|rows| {
+            folders.retain(|new| rows.iter().all(|it| it.client.folder.path != new.path));
+            rows.extend(folders.iter().map(row));
+        });
+    }
+
+    pub fn client(&self, place: usize) -> Option<Arc<Served>> {
+        Some(self.rows.borrow().get(place)?.client.clone())
     }
 
     pub fn rows(&self) -> Vec<Row> {
@@ -101,7 +112,7 @@ impl Board {
 
     /// Waits until no client is busy, and shows each as it ends.
     pub async fn finished(&self, mut show: impl FnMut(&Row)) -> Vec<Row> {
-        let mut waiting = Vec::from_iter(0..self.folders.len());
+        let mut waiting = Vec::from_iter(0..self.rows.borrow().len());
         let are_all_done = |rows: &Vec<Row>| {
             waiting.extract_if(.., |place| !rows[*place].is_busy).for_each(|place| show(&rows[place]));
             waiting.is_empty()
@@ -111,7 +122,7 @@ impl Board {
 
     async fn work(self: Arc<Self>, place: usize, begun @ (task, _): (Task, u64)) {
         sleep(TURN * (place / AT_ONCE) as u32).await;
-        let folder = self.folders[place].clone();
+        let folder = self.rows.borrow()[place].client.folder.clone();
         let (sender, receiver) = oneshot::channel();
         // A runtime would wait for its own blocking threads before it lets the program end.
         std::thread::spawn(move || {

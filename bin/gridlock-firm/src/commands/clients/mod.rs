@@ -4,6 +4,7 @@ mod board;
 mod page;
 mod report;
 
+use std::collections::BTreeSet;
 use std::fmt::Write as _;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -35,20 +36,22 @@ pub struct Args {
 }
 
 pub async fn run(host: Arc<dyn Host>, args: Args, out: &Output) -> Result<()> {
-    let mut paths = Vec::new();
-    for folder in &args.folders {
-        paths.extend(firms_in(folder)?);
-    }
-    paths.sort();
-    paths.dedup();
+    let find = move || {
+        let mut paths = BTreeSet::new();
+        for folder in &args.folders {
+            paths.extend(firms_in(folder)?);
+        }
+        Ok(Vec::from_iter(paths.into_iter().map(|path| Folder { host: host.clone(), path })))
+    };
+    let board = Arc::<Board>::default();
+    board.add(find()?);
     ensure!(
-        !paths.is_empty(),
+        !board.rows().is_empty(),
         Failure::new("no_firm", "there is no firm's folder there: name the folder that holds them")
     );
-    let board = Board::of(paths.into_iter().map(|path| Folder { host: host.clone(), path }).collect());
     board.start(if args.send { Task::Send } else { Task::Look });
     if args.ui {
-        return page::serve(board, args.port, out).await;
+        return page::serve(board, find, args.port, out).await;
     }
 
     let rows = board
@@ -72,7 +75,11 @@ pub async fn run(host: Arc<dyn Host>, args: Args, out: &Output) -> Result<()> {
         Failure::new("some_clients_failed", text).with_report(report)
     );
     out.print(report, text)?;
-    let mut shown = board.folders.iter().zip(reports()).filter(|(_, it)| args.send && !it.news.is_empty());
+    let mut shown = rows
+        .iter()
+        .map(|it| &it.client.folder)
+        .zip(reports())
+        .filter(|(_, it)| args.send && !it.news.is_empty());
     shown.try_for_each(|(folder, report)| Ok(folder.open()?.firm.forget_news(&report.news)?))
 }
 

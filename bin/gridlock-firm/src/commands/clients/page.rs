@@ -10,17 +10,26 @@ use axum::{Json, Router};
 use super::board::{Board, Row, Task};
 use crate::commands::{Output, ui};
 use crate::page::reworded;
+use crate::session::Folder;
 
 const OWN_ASSETS: [ui::Asset; 2] = [
     ("", "text/html", include_str!("../../page/assets/clients.html")),
     ("clients.js", "text/javascript", include_str!("../../page/assets/clients.js")),
 ];
 
-pub async fn serve(board: Arc<Board>, port: u16, out: &Output) -> Result<()> {
+pub async fn serve(
+    board: Arc<Board>,
+    find: impl Fn() -> Result<Vec<Folder>> + Clone + Send + Sync + 'static,
+    port: u16,
+    out: &Output,
+) -> Result<()> {
     ui::listen(port, out, |prefix| {
         let at = |path: &str| format!("{prefix}{path}");
         let start = |task| {
+            let find = find.clone();
             post(move |State(board): State<Arc<Board>>| async move {
+                // If a folder cannot be read, the clients in it show that.
+                board.add(find().unwrap_or_default());
                 board.start(task);
                 rows(&board)
             })
@@ -32,10 +41,10 @@ pub async fn serve(board: Arc<Board>, port: u16, out: &Output) -> Result<()> {
             .route(&at("api/send"), start(Task::Send))
             .with_state(board.clone())
             .merge(ui::assets(prefix, shared.chain(OWN_ASSETS)));
-        board.folders.iter().enumerate().fold(overview, |router, (place, folder)| {
-            let prefix = at(&format!("{place}/"));
-            router.merge(ui::assets(&prefix, ui::ASSETS)).merge(ui::program(&prefix, folder.clone()))
-        })
+        let prefix = at("{place}/");
+        overview
+            .merge(ui::assets(&prefix, ui::ASSETS))
+            .merge(ui::programs(&prefix, move |place| board.client(place)))
     })
     .await
 }

@@ -3,7 +3,7 @@
 //! The browser then only shows things. Files are read, and the book is split, by this program, with the
 //! firm's folder. Dropped files are held in memory and never written anywhere.
 //!
-//! The page is the file that the charter vouches for, if the firm has it. Otherwise it is that file's sources, which are
+//! The page is the file that the charter vouches for, if the firm has it and it is of this release. Otherwise it is that file's sources, which are
 //! built into this program, without the WebAssembly that they do not need here.
 
 mod guard;
@@ -32,6 +32,8 @@ use crate::session::{Folder, Session};
 /// The page sends one byte more than a file may have, which shows that it is too large.
 const MAX_BODY_BYTES: usize = gridlock_bookkeeping::MAX_FILE_BYTES + 1;
 const PAGE: &str = "gridlock.html";
+const RELEASE: &str =
+    concat!(r#"<meta name="generator" content="Gridlock "#, env!("CARGO_PKG_VERSION"), r#"">"#);
 /// That file has a policy of its own, which allows its script. This one narrows it.
 const POLICY_OF_THE_FILE: &str = "connect-src 'self'; frame-ancestors 'none'";
 
@@ -99,6 +101,8 @@ pub async fn serve(folder: Folder, Args { port, page }: Args, out: &Output) -> a
         Some(path) => Some(vouched_page(&session, &path).await?),
         None => None,
     };
+    // A page of another release would make requests that this program does not know, and pass over its warnings.
+    let page = page.filter(|page| String::from_utf8_lossy(page).contains(RELEASE));
     session.note_page()?;
     drop(session);
     listen(port, out, |prefix| {
@@ -110,7 +114,8 @@ pub async fn serve(folder: Folder, Args { port, page }: Args, out: &Output) -> a
             Some(page) => Router::new().route(prefix, get((headers, Bytes::from(page)))),
             None => assets(prefix, ASSETS),
         };
-        page.merge(program(prefix, folder))
+        let served = Served::of(folder);
+        page.merge(programs(prefix, move |_| Some(served.clone())))
     })
     .await
 }
@@ -123,16 +128,25 @@ pub fn assets(prefix: &str, assets: impl IntoIterator<Item = Asset>) -> Router {
 }
 
 /// One firm's program, which is opened when it is first called.
-struct Served {
-    folder: Folder,
+pub struct Served {
+    pub folder: Folder,
     program: OnceCell<Program>,
 }
 
-pub fn program(prefix: &str, folder: Folder) -> Router {
+impl Served {
+    pub fn of(folder: Folder) -> Arc<Self> {
+        Arc::new(Self { folder, program: OnceCell::new() })
+    }
+}
+
+type Finder = Arc<dyn Fn(usize) -> Option<Arc<Served>> + Send + Sync>;
+
+/// `find` gets the `{place}` in the prefix, if that has one.
+pub fn programs(prefix: &str, find: impl Fn(usize) -> Option<Arc<Served>> + Send + Sync + 'static) -> Router {
     Router::new()
         .route(&format!("{prefix}api/{{path}}"), any(call))
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
-        .with_state(Arc::new(Served { folder, program: OnceCell::new() }))
+        .with_state(Arc::new(find) as Finder)
 }
 
 /// Serves what `routes` makes under a secret prefix, until the program is ended.
@@ -161,14 +175,22 @@ struct Named {
     name: String,
 }
 
+#[derive(serde::Deserialize)]
+struct Target {
+    #[serde(default)]
+    place: usize,
+    path: String,
+}
+
 async fn call(
-    State(served): State<Arc<Served>>,
+    State(find): State<Finder>,
     method: Method,
-    Path(path): Path<String>,
+    Path(Target { place, path }): Path<Target>,
     Query(Named { name }): Query<Named>,
     body: Bytes,
 ) -> Result<Json<Value>, (StatusCode, String)> {
     let refuse = |sentence| (StatusCode::UNPROCESSABLE_ENTITY, sentence);
+    let served = find(place).ok_or((StatusCode::NOT_FOUND, "There is no such client.".to_owned()))?;
     let Folder { host, path: folder } = served.folder.clone();
     let opened = served.program.get_or_try_init(async || Program::open_on(host, folder)).await;
     let program = opened.map_err(|error| refuse(sentence(&error)))?;

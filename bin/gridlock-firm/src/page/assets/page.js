@@ -67,7 +67,7 @@ function showBookedQuestion(runs) {
   $("booked-question").hidden = runs.length === 0;
   fill($("booked"), option("", "Please choose"),
     runs.toReversed().map((run, i) => option(run, i === 0 ? `All of them, up to ${nameOfRun(run)}` : `Up to ${nameOfRun(run)}`)),
-    option(0, `None from ${nameOfRun(runs[0])} on`));
+    option((statements.get(runs[0])?.summed_from ?? runs[0] ?? 1) - 1, `None from ${nameOfRun(runs[0])} on`));
 }
 
 async function send() {
@@ -91,7 +91,10 @@ async function send() {
 async function queue(how, what) {
   if (standing) closeSuccess(standing.progress);
   showUnsent();
-  const isUnderWay = (await call("POST", how, what)) !== false;
+  // A large book may keep the program busy for seconds.
+  const askFirst = (event) => event.preventDefault();
+  addEventListener("beforeunload", askFirst);
+  const isUnderWay = (await call("POST", how, what).finally(() => removeEventListener("beforeunload", askFirst))) !== false;
   follow().catch(showError);
   return isUnderWay;
 }
@@ -127,7 +130,7 @@ const showStanding = inTurn(async () => {
     fill($("enrolment"), said.map((it) => [it, " "])).hidden = said.length === 0;
   });
   await ifChanged("sheet", sheet, async () => {
-    await showLists();
+    await Promise.all([showLists(), showFirm()]);
     reviewAgain();
   }).finally(showUnsent);
 });
@@ -138,7 +141,7 @@ async function sendWhatIsQueued() {
   retry.at ??= Date.now() + retry.pauseMs;
   if (Date.now() < retry.at) return;
   retry = { pauseMs: Math.min(2 * retry.pauseMs, LAST_RETRY_MS) };
-  await queue("send-again");
+  await queue("send-unasked");
 }
 
 function timeLeft(until) {
@@ -183,6 +186,7 @@ async function choose() {
   try {
     await showFirm();
     const isUnderWay = await queue("choices", { stands_days: days("stands-days"), days_before_paying: days("drop-days"), tells_partners: $("tell").checked });
+    await showFirm();
     await follow();
     isSaved = !isUnderWay || hasSucceeded(standing.progress);
   } finally {
@@ -238,7 +242,7 @@ const saveRequest = () => save(`join-${firm.id}.csv`, "text/csv", `id,key\n${fir
 
 /** Servers do not tell a new key whether its id is a member's. */
 function joiningView({ is_enrolled: mayBeEnrolled, was_enrolled: wasEnrolled }) {
-  const standing = wasEnrolled ? "The cooperative no longer knows this key. "
+  const standing = wasEnrolled ? "The cooperative no longer knows this key. If it was replaced, use the new one, and never ask for a key that may be stolen. Otherwise: "
     : mayBeEnrolled ? "The servers have not confirmed that you are a member. " : "You are not a member yet, or this key is new. ";
   return [
     el("strong", {}, standing), link(wasEnrolled ? "Save your request for this key" : "Save your request to join", saveRequest),
@@ -252,7 +256,7 @@ const showOverview = inTurn(async () => {
   const { amendments, new_page: hash, statements: all } = overview;
   fill($("cutoff"), cutoffView(overview));
   statements = new Map(all.map((it) => [it.run, it]));
-  await ifChanged("amendments", amendments, showFirm);
+  await ifChanged("amendments", [amendments, overview.key], showFirm);
   await ifChanged("new-page", hash, () => (fill($("new-page"), hash && newPageView(hash)).hidden = hash === null));
   await showStanding();
   await ifChanged("statements", all, () => {

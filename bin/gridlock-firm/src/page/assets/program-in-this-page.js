@@ -10,6 +10,8 @@ const ITERATIONS = 600_000;
 const HEADER = "header";
 /** The record that names the present version of every file, so that none can be deleted or put back alone. */
 const INDEX = "index";
+/** The names of withdrawals that the program, which may be busy, has not taken yet begin so. */
+const CLICK = "click/";
 /** No two of these look alike. Twenty of them are 100 bits. */
 const SYMBOLS = "abcdefghijkmnpqrstuvwxyz23456789";
 
@@ -208,7 +210,7 @@ async function unlock(salt) {
 
 async function forget() {
   // Names are not encrypted, so this needs no password.
-  const isUnsaved = (await read((files) => files.getAllKeys())).some((name) => /^firm\/queue\/.*\.change$/.test(name));
+  const isUnsaved = (await read((files) => files.getAllKeys())).some((name) => name.startsWith(CLICK) || /^firm\/queue\/.*\.change$/.test(name));
   const warning = isUnsaved ? "Your last changes were NOT saved, and would be lost. The servers may then set off invoices that you have taken out.\n\n" : "";
   if (!confirm(`${warning}Remove your firm from this browser? You will need your recovery code to come back.`)) return;
   database.close();
@@ -236,6 +238,12 @@ export async function start() {
   if (stored) await complete($("unlock"), () => unlock(stored.salt));
   const header = stored ?? await join();
   if (header.owesTheCode) await showRecoveryCode(header);
+  for (const { name, iv, bytes } of await read((files) => files.getAll(IDBKeyRange.bound(CLICK, `${CLICK}~`)))) {
+    // Any local page may have put a record there.
+    const click = await crypto.subtle.decrypt(cipher(name, iv), secret, bytes).catch(() => undefined);
+    if (click) await ask("POST", "withdraw", "", click);
+    await write([], [name]);
+  }
 }
 
 export async function ask(method, path, name, body) {
@@ -243,5 +251,7 @@ export async function ask(method, path, name, body) {
   // A long table is the firm's own export, and reading it twice would take seconds.
   const isALongTable = /\.csv$/i.test(name) && bytes.length > 1 << 20;
   if (method === "PUT" && ["file", "contacts"].includes(path) && !isALongTable) await run("try_reading", name, bytes);
-  return JSON.parse(await run("call", method, path, name, bytes).finally(keep));
+  const click = path === "withdraw" && await toRecord(CLICK + crypto.randomUUID(), bytes);
+  if (click) await write([click], []);
+  return JSON.parse(await run("call", method, path, name, bytes).finally(() => keep().then(() => click && write([], [click.name]))));
 }

@@ -1,0 +1,93 @@
+// A page, and the program behind it, may stay open for weeks.
+
+import assert from "node:assert/strict";
+import { createHash } from "node:crypto";
+import fs from "node:fs";
+import { amend, dir, file, gridlock, operators } from "./harness.js";
+import { csv, member, night, pageOf, rowsWith, scene, trading, withoutThreeServers } from "./scene.js";
+
+async function choose(page, days) {
+  await page.locator("#drop-days").fill(`${days}`);
+  await page.gone("Kept.");
+  await page.press("Keep these choices");
+  await page.see("Kept.");
+}
+
+const chosenDays = (firm) => firm("choose").choices.days_before_paying;
+
+scene("a choice can be changed back", async () => {
+  const { a, page } = await trading(41);
+  const before = chosenDays(a);
+  await choose(page, 2);
+  await choose(page, before);
+  assert.equal(chosenDays(a), before);
+});
+
+scene("an old choice does not return with a later click", async () => {
+  const [a, b] = [member(), member()];
+  const page = await pageOf(a);
+  await page.see("servers answer");
+  await choose(page, 2);
+  const address = page.url();
+  await page.goto("about:blank");
+  a("send", csv("first.csv", rowsWith(b, 41)));
+  for (let days = 3; days <= 20; days++) a("choose", "--drop-out-days", `${days}`);
+  await page.goto(address);
+  await page.pressIn(41, "Withdraw");
+  await page.saved();
+  assert.equal(chosenDays(a), 20);
+});
+
+scene("the program takes a new key without a restart", async () => {
+  const { a, b, page } = await trading(41, 42);
+  const { key } = gridlock("firm", "--dir", "fresh", "init", "--charter", "coop/charter.toml", "--id", a.id);
+  operators("replace-key", "--id", a.id, "--firm-key", key);
+  fs.copyFileSync(`${dir}/fresh/firm.key`, `${dir}/${a.folder}/firm.key`);
+  a("recover");
+  await page.reload();
+  await page.see("sent with an earlier key");
+  await page.row(41);
+  await page.answer(true, () => page.press("Withdraw all"));
+  await page.saved();
+  const { held_back } = a("send", csv("later.csv", rowsWith(b, 41, 42)));
+  assert.deepEqual(held_back.map((it) => it.code), Array(3).fill("withdrawn"), "all that the page listed is withdrawn");
+});
+
+scene("the answer that no new run is booked leaves the earlier ones booked, and rows show their setoffs", async () => {
+  const { a, b } = await trading(41);
+  operators("close");
+  operators("abandon", "--run", "1");
+  assert.deepEqual(await night(a), ["41", "7"]);
+  let page;
+  await withoutThreeServers(async () => {
+    page = await pageOf(a);
+    await page.row(7);
+  });
+  await page.row(7, "Run 2 has set off");
+  await page.add(csv("unbooked.csv", rowsWith(b, 41)));
+  await page.see("Which setoffs have you already booked");
+  assert.equal(await page.$eval("#booked option:last-child", (it) => it.value), "1");
+});
+
+scene("a row stays under the pointer while the one above it leaves", async () => {
+  const [a, b] = [member(), member()];
+  a("send", csv("many.csv", Array.from({ length: 40 }, (_, i) => `payable,${b.id},,${100 + i},10.00`)));
+  const page = await pageOf(a);
+  let aim;
+  await withoutThreeServers(async () => {
+    await page.pressIn(101, "Withdraw");
+    await page.row(101, "Not saved yet");
+    const { x, y } = await (await page.row(103)).boundingBox();
+    await page.mouse.move(...(aim = [x + 10, y + 10]));
+  });
+  await page.saved();
+  assert.equal(await page.evaluate((aim) => document.elementFromPoint(...aim).closest("tr").cells[2].textContent, aim), "103");
+});
+
+scene("`ui` serves no page of another release", async () => {
+  const a = member();
+  const other = "<!doctype html><title>Gridlock</title>";
+  amend((text) => text.replace("[web]", `[web]\npage_sha256 = "${createHash("sha256").update(other).digest("hex")}"`));
+  file(`${a.folder}/gridlock.html`, other);
+  await (await pageOf(a)).see("servers answer");
+});
