@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { createHash } from "node:crypto";
 import fs from "node:fs";
 import { amend, dir, file, gridlock, operators } from "./harness.js";
-import { csv, member, night, pageOf, rowsWith, scene, trading, withoutThreeServers } from "./scene.js";
+import { csv, knownBug, member, night, pageOf, rowsWith, scene, trading, withoutThreeServers } from "./scene.js";
 
 async function choose(page, days) {
   await page.locator("#drop-days").fill(`${days}`);
@@ -82,6 +82,25 @@ scene("a row stays under the pointer while the one above it leaves", async () =>
   });
   await page.saved();
   assert.equal(await page.evaluate((aim) => document.elementFromPoint(...aim).closest("tr").cells[2].textContent, aim), "103");
+});
+
+scene("an answer that is given by command reaches the review", async () => {
+  const { a, b, page } = await trading(41);
+  await page.add(csv("next.csv", rowsWith(b, 41), "payable,OTHER1,,9,1.00"));
+  await page.see("Send 3 invoices");
+  a("contact", "OTHER1", "--not-a-member");
+  await page.reload();
+  await page.see("Send 2 invoices");
+});
+
+knownBug("a withdrawal outlasts the correction of its side", async () => {
+  const [a, b] = [member(), member()];
+  a("send", csv("slip.csv", `receivable,${b.id},,41,10.00`));
+  const page = await pageOf(a);
+  await page.pressIn(41, "Withdraw");
+  await page.saved();
+  a("send", csv("right.csv", `payable,${b.id},,41,10.00`));
+  assert.deepEqual(a("status").held_back.map((it) => it.code), ["withdrawn"], "known bug: the page marks one side only");
 });
 
 scene("`ui` serves no page of another release", async () => {

@@ -7,7 +7,16 @@ use gridlock_book::{Side, normalise_firm_id, normalise_number};
 use crate::number::run_named;
 use crate::record::{Kind, Parties, Record};
 use crate::settings::key;
+use crate::words::WordList;
 use crate::{Item, Problem};
+
+/// Parts of the types of credits and payments. Some are also in those of debts, so the firm has been asked first.
+static LOWERING_WORDS: WordList = WordList::new(
+    "PAYMENT PMT RECEIPT CREDIT KREDIT GUTSCHRIFT STORN KORREKTUR ZAHLUNG WEISUNG LASTSCHRIFT ERSTATTUNG PAIEMENT \
+     REGLEMENT VIREMENT ACOMPTE PAGAMENT BONIFICO INCASSO ACCONTO PAGO COBRO ABONO BETALING BETALNING HYVITYS MAKSU \
+     SUORITUS PLACIL UPLATA ODOBRENJE PLATBA UHRADA KOREKTA PRZELEW WPŁATA ZAPŁATA JOVAIR",
+);
+static LOWERING_CODES: WordList = WordList::new("CN CRN CM GS NC KG DG KZ DZ ZA PAY");
 
 /// A credit or a payment that the ledger has not allocated. It lowers what is owed in its account.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -31,7 +40,7 @@ impl Credit {
             Kind::Credit => true,
             // Where a column tells payments apart, they need no sign.
             Kind::Excluded(Problem::NotAnInvoice(kind)) => {
-                record.amount_cents < 0 || ["PAYMENT", "PMT"].iter().any(|word| key(kind).contains(word))
+                record.amount_cents < 0 || LOWERING_WORDS.is_within(kind) || LOWERING_CODES.has(kind)
             }
             Kind::Invoice => record.amount_cents < 0,
             Kind::Correction | Kind::Excluded(_) => false,

@@ -263,3 +263,18 @@ fn a_paid_row_waits_whatever_else_its_header_says() {
     missed.retain(|&column| read(&settings(), &two_rows(column)) == "1 2");
     assert!(missed.is_empty(), "{missed:?}");
 }
+
+#[test]
+fn a_credit_or_a_payment_that_is_said_to_be_no_debt_needs_no_sign() {
+    for (kind, credits) in [("Gutschrift", 1), ("Zahlung", 1), ("Règlement", 1), ("KZ", 1), ("Angebot", 0)] {
+        let mut settings = Settings::default();
+        settings.set_contact("Mill", Some("DE1")).unwrap();
+        let columns =
+            [(Field::Name, "Firm"), (Field::Number, "Ref"), (Field::Amount, "Amount"), (Field::Type, "Art")];
+        let columns = columns.map(|(field, header)| (field, header.to_owned())).into();
+        settings.add_mapping(Mapping { columns, ..Mapping::default() }).unwrap();
+        let file = two_rows(["Art", "Rechnung", kind]);
+        settings.set_meaning(imported(&settings, &[&file]).questions()[0].0.clone(), Some(false));
+        assert_eq!(imported(&settings, &[&file]).credits.len(), credits, "{kind}");
+    }
+}

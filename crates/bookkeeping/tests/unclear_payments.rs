@@ -458,3 +458,11 @@ fn a_payment_for_a_listed_invoice_closes_none_that_is_added_with_it() {
         1
     );
 }
+
+#[test]
+fn a_credit_note_that_has_been_allocated_keeps_its_amount() {
+    let mut folder = Folder::with(&[]);
+    let note = bill("Eifel Mill GmbH", "G-1", "0.00", "").replace(">380<", ">381<");
+    folder.files.push(note.replace("<PayableAmount>", "<PrepaidAmount>10.00</PrepaidAmount><PayableAmount>"));
+    assert_eq!(folder.import().amendments[0].amount_cents, 1000);
+}

@@ -27,6 +27,7 @@ from . import Error
 from .items import SIGN_OF_DEBT, Item, Setoff, Side, check_booking, plain, to_send
 from .ledger import label, last_run, main
 
+_ADVANCE_DAYS = 21
 ACCOUNT = "Gridlock"
 _SIDES: dict[int, Side] = {gnucash.ACCT_TYPE_PAYABLE: "payable", gnucash.ACCT_TYPE_RECEIVABLE: "receivable"}
 _PARTNERS = {"payable": ("gncVendor", business.Vendor), "receivable": ("gncCustomer", business.Customer)}
@@ -197,8 +198,14 @@ def _without_doubted(book: Any, invoices: list[Item]) -> list[Item]:
             if not split.GetLot() and (cents := -SIGN_OF_DEBT[side] * _cents(split.GetAmount())) > 0:
                 text = f"{split.GetParent().GetDescription()} {split.GetMemo()}".casefold()
                 paid = split.GetParent().GetDate().date()
-                earlier = (it for it in invoices if it.side == side and it.amount_cents > 0 and (it.issued or paid) <= paid)
-                doubted.update(it for it in earlier if it.amount_cents == cents or (it.name and it.name.casefold() in text))
+                for it in invoices:
+                    signs = (it.amount_cents == cents) + bool(it.name and it.name.casefold() in text)
+                    # A bill may be posted after it was paid, but last month's equal payment is further off.
+                    days_before = ((it.issued or paid) - paid).days
+                    is_named = it.number.casefold() in re.split(r"[\s,;]+", text)
+                    needed = 1 if days_before <= 0 or is_named else 2 if days_before <= _ADVANCE_DAYS else 3
+                    if it.side == side and it.amount_cents > 0 and signs >= needed:
+                        doubted.add(it)
     for invoice in doubted:
         cause = "a payment in its account may be for it. Use Assign as payment on that"
         warnings.warn(f"{invoice.number} with {invoice.counterparty} is left out: {cause}", stacklevel=1)

@@ -27,6 +27,7 @@ struct Foreseen {
 impl App {
     pub async fn review(&self) -> Result<Value> {
         let draft = &mut *self.draft.lock().await;
+        draft.follow(self.session.settings()?);
         let is_sent = draft.is_sent(&self.session)?;
         let import = match draft.import.take() {
             Some(current) => current,

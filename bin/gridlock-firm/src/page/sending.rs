@@ -72,6 +72,7 @@ enum Outcome {
 impl App {
     pub async fn start_sending(self: &Arc<Self>, order: Order) -> Result<Value> {
         let mut draft = self.draft.lock().await;
+        draft.follow(self.session.settings()?);
         let import = draft.reviewed(order.revision, order.despite_errors)?;
         let given = draft.given();
         let files = reading::files(&self.session.firm, &given, import, order.booked_through);

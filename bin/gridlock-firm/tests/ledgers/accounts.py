@@ -91,7 +91,7 @@ class Baker:
         new("account.statement.rule.line", rule=once, amount="0", party=cooperative)
         new("account.statement.rule.line", rule=once, amount="1")
 
-    def enter(self, cents, bill_number=None, button="post", **values):
+    def enter(self, cents, bill_number=None, button="post", payee=None, **values):
         """Gives the creditor's number."""
         invoice = Model.get("account.invoice")(type="in" if bill_number else "out")
         invoice.party = self.mill
@@ -100,6 +100,7 @@ class Baker:
         invoice.payment_term_date = DUE
         for name, value in values.items():
             setattr(invoice, name, value)
+        invoice.alternative_payees.extend(filter(None, [payee]))
         invoice.lines.new(account=self.accounts["expense" if bill_number else "revenue"], quantity=1, unit_price=Decimal(cents) / 100)
         invoice.save()
         confirmed(invoice.click, button)
@@ -200,12 +201,13 @@ class Mill:
             amount = gnucash.GncNumeric(cents if debtor == BAKER else -cents, 100)
             self.invoices(book)[debtor, number].ApplyPayment(None, self.account("BANK"), amount, gnucash.GncNumeric(1), ISSUED, "", "")
 
-    def transfer(self, source, target, cents, date):
+    def transfer(self, source, target, cents, date, text=""):
         """As in a register, on no invoice."""
         with self.open() as book:
             payment = gnucash.Transaction(book)
             payment.BeginEdit()
             payment.SetCurrency(self.account("BANK").GetCommodity())
+            payment.SetDescription(text)
             payment.SetDate(date.day, date.month, date.year)
             for account, debit in (target, cents), (source, -cents):
                 split = gnucash.Split(book)

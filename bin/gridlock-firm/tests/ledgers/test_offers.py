@@ -4,7 +4,7 @@ import datetime
 import json
 from decimal import Decimal
 
-from accounts import BAKER, DUE, ISSUED, MILL, Model
+from accounts import BAKER, DUE, ISSUED, MILL, Model, new
 from gridlock.ledger import plain
 from two_firms import TwoFirms, undone
 
@@ -25,6 +25,23 @@ class Offers(TwoFirms):
         self.trade(300)
         self.mill.transfer("BANK", "PAYABLE", 300, ISSUED)
         self.assertEqual(self.connect(self.both), ["warning"])
+        self.assertEqual(self.night(), 0)
+
+    def test_so_does_one_from_before_the_bill_was_posted(self):
+        self.found()
+        self.trade(500, "7")
+        self.trade(300)
+        for days, codes in (30, []), (1, ["warning"]):
+            self.mill.transfer("BANK", "PAYABLE", 300, ISSUED - datetime.timedelta(days), "To Baker")
+            self.assertEqual(self.connect(self.both), codes)
+        self.assertEqual(self.night(), 0)
+
+    def test_a_credit_note_with_another_payee_lowers_what_is_offered(self):
+        self.found()
+        self.trade(500, "7")
+        self.trade(500)
+        self.baker.enter(-500, "G-1", payee=new("party.party", name="Factor"))
+        self.assertEqual(self.connect(self.both), ["shortfall"])
         self.assertEqual(self.night(), 0)
 
     def test_a_payment_that_came_back_holds_nothing_back(self):
