@@ -80,20 +80,6 @@ function payDay(row, queue) {
   return [day, " ", set];
 }
 
-/** Gives what scrolls that row back to its place, so that a click does not hit the next one. */
-function holdRowUnderPointer() {
-  /** @type {(selector: string) => HTMLTableRowElement[]} */
-  const rows = (selector) => [...document.querySelectorAll(selector)].filter((it) => it instanceof HTMLTableRowElement);
-  /** @type {(row: HTMLTableRowElement) => string} */
-  const nameOf = ({ cells }) => [0, 1, 2].map((at) => cells[at]?.firstChild?.textContent).join();
-  const [hovered] = rows("#saved tr:hover:has(td)");
-  const [top, list] = [hovered?.getBoundingClientRect().top, hovered?.closest("#open-invoices, #held-back")?.id];
-  return () => {
-    const same = hovered && rows(`#${list} tr`).find((it) => nameOf(it) === nameOf(hovered));
-    if (same) scrollBy({ top: same.getBoundingClientRect().top - top, behavior: "instant" });
-  };
-}
-
 /**
  * Puts the lists on the page, and gives what draws them anew.
  * @param {Actions} actions
@@ -114,8 +100,7 @@ export function bookLists({ queue, withdrawAll }) {
 
   return async () => {
     const { count, held_back, reasons, withdrawable, undoable, listing, payables, receivables } = await busy("Reading your book…", call("GET", "book", undefined));
-    const putBack = holdRowUnderPointer();
-    await Promise.all([stillOpen.show(count).then(putBack), heldBack.show(held_back).then(putBack)]);
+    await Promise.all([stillOpen.show(count), heldBack.show(held_back)]);
     fill($("book-totals"), `You owe ${own.currency} ${payables}, and are owed ${own.currency} ${receivables}.`);
     fill($("all-open"), count > 0 && "Give a firm its list, and it can drop that on its own page to see each difference. ",
       withdrawable > 0 && link("Withdraw all", guarded(() => withdrawAll(withdrawable))));
@@ -124,6 +109,5 @@ export function bookLists({ queue, withdrawAll }) {
       : ["Undo all", "Are all of them still open?"];
     fill($("all-held-back"), undoable > 1 && link(undo, guarded(() => confirm(question) && queue("undo-listed", listing))));
     $("saved")?.toggleAttribute("hidden", count + held_back === 0);
-    putBack();
   };
 }

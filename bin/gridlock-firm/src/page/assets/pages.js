@@ -42,9 +42,15 @@ export function pagedList({ list, className, title, header, open = false }, cell
    */
   function draw(rows) {
     const before = drawn;
+    const hovered = table.querySelector("tr:hover");
+    const top = hovered?.getBoundingClientRect().top ?? 0;
     drawn = new Map(rows.map((it) => [JSON.stringify(it), before.get(JSON.stringify(it)) ?? row("td", cellsOf(it))]));
     for (const [text, line] of before) if (!drawn.has(text)) line.remove();
     for (const [place, line] of [...drawn.values()].entries()) if (table.children[place + 1] !== line) table.children[place].after(line);
+    // That row stays under the pointer, so that a click does not hit the next one.
+    for (let box = table.parentElement; box && hovered?.isConnected; box = box.parentElement) {
+      box.scrollTop += hovered.getBoundingClientRect().top - top;
+    }
   }
 
   async function ask() {
