@@ -182,7 +182,7 @@ fn is_offered_despite(rows: &str) -> bool {
 }
 
 #[test]
-fn a_paid_row_counts_under_another_id_of_the_same_name() {
+fn so_does_one_that_is_added_later() {
     assert!(!is_offered_despite("payable,AT2,Mill,41,0.00"));
 }
 
