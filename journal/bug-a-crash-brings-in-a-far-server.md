@@ -1,7 +1,5 @@
 # One crash cost twenty committees if it brought in a farther server
 
-**This is partly open.**
-
 **Found** by a model, in a test of runs under faults.
 
 **How it showed.** One of five near servers died in a run, so every committee that was left had a server 20 ms away. The rest of the night took 403 s and 23 committees.
@@ -15,4 +13,5 @@ The worst round trip among the members would have let a liar set the pace.
 
 **Cost.** None without a fault.
 
-**What is left.** Once the crashed server is back, the near pace holds again, but the rules weigh its crash above distance and try other far committees first. To mend that changes how the log is applied, so it must wait for a version of the format. `the_near_five_sit_again_once_a_crashed_one_is_back_and_a_far_committee_is_late` is expected to fail.
+**Once the crashed server was back,** the near pace held again, but the rules weighed its crash above distance and tried other far committees first. [From version 3](selections-from-version-3.md) the near five go first after one far committee has been late.
+The test is `the_near_five_sit_again_once_a_crashed_one_is_back_and_a_far_committee_is_late`. Liars gain one committee by it.

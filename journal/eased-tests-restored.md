@@ -22,7 +22,7 @@ A model that read the history of release aeb6ae80 listed fourteen tests and chec
 | A second computer's invoice | The export was written before the other's book, and not after. | Both orders are played. An earlier export must keep the invoice. A later one must drop it, name it, and say that the last book came from elsewhere. | The old form fails on aeb6ae80. It rested on the refusal of a folder that is behind, and now every sending starts from the newest book. To keep the invoice then would set off one that the newest export shows as paid. |
 | A night of 40 minutes | A spoilt committee counts 16 s, and not 90. | Unchanged, and still expected to fail. The 40 minutes are its limit, and the 16 s a measured cost. | A set-up of 4.7 s, two intervals of 3.6 s and 4 s, from [the bound](../docs/failing-servers.md). |
 
-The three limits of committees are those of doubled timeouts, which [the rule of least waste](least-waste.md) replaced because liars could hoard them. [The grace](bug-long-silences-never-finished.md) has since been mended.
+The three limits of committees are those of doubled timeouts, which [the rule of least waste](least-waste.md) replaced because liars could hoard them. [The grace](bug-long-silences-never-finished.md) and [the 28 failures](selections-from-version-3.md) have since been mended. The 20 handovers [would cost too much](selections-from-version-3.md#each-committee-is-not-tried-only-once).
 
 ## The long histories
 

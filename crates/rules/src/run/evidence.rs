@@ -133,6 +133,17 @@ impl Evidence {
         far.iter().for_each(|server| self.far[server.index()].insert(witness));
     }
 
+    /// Those whom no three servers find far.
+    pub fn near(&self) -> Servers {
+        Servers::ALL.iter().filter(|server| self.far[server.index()].len() < WITNESSES).collect()
+    }
+
+    /// Whether some committee has been late in this run, and this one has not.
+    pub fn were_only_others_late(&self, committee: Servers) -> bool {
+        let late = Vec::from_iter(self.suspicions.late_in(self.run));
+        !late.is_empty() && !late.contains(&committee)
+    }
+
     /// How much speaks against the guess that the two outside `committee` are the faulty ones.
     pub fn doubt(&self, committee: Servers) -> Doubt {
         let unexplained = |suspects: &&Servers| suspects.is_within(committee);
@@ -143,7 +154,6 @@ impl Evidence {
             committee.others().among(in_all.others()).len()
         };
         let hints = self.hints.iter().filter(|(suspects, _)| unexplained(suspects));
-        let is_far = |member: &ServerId| self.far[member.index()].len() >= WITNESSES;
         Doubt {
             lies_unexplained: self.lies.iter().filter(unexplained).count(),
             failures_unexplained: self.failures.iter().filter(unexplained).count(),
@@ -154,7 +164,7 @@ impl Evidence {
             not_the_only_culprit: not_in_all(&mut setbacks()),
             not_the_only_one_unseen: not_in_all(&mut setbacks().filter(|set| set.len() == MEMBERS)),
             hints_unexplained: hints.map(|(_, &count)| u64::from(count)).sum(),
-            far_members: committee.iter().filter(is_far).count(),
+            far_members: committee.among(self.near().others()).len(),
         }
     }
 }

@@ -28,7 +28,7 @@ const HIGHEST_LEVEL_MS: u64 = 600_000;
 /// The grace at that level. It is the longest while some other committee may be in time.
 pub const LONGEST_GRACE: Duration = Duration::from_millis(GRACE_MS + HIGHEST_LEVEL_MS / LEVEL_OVER_GRACE);
 /// A change of committee counts as this much waste, besides the work that it loses.
-const CHANGE_MS: u64 = 3000;
+pub(super) const CHANGE_MS: u64 = 3000;
 /// Once five are ready, the others have this long to make a better committee.
 const LEAST_WAIT: Duration = Duration::from_secs(1);
 /// They have no more than this for each attempt so far, whatever waste has been reported.
@@ -37,6 +37,8 @@ const LONGEST_WAIT_AN_ATTEMPT: Duration = Duration::from_secs(10);
 /// the checkpoint it gets this long, and so many times that committee's waste.
 const WAIT_FOR_A_STAND_BY_MS: u64 = 30_000;
 const WAIT_OVER_ITS_WASTE: u64 = 5;
+/// See [`Waste::note_absence`].
+const ABSENCE_OVER_ITS_WASTE: u64 = 2;
 /// The reserve holds a fiftieth of the night, and no less than the least.
 const RESERVE_MS_A_SECOND: u64 = 20;
 /// What the reserve holds on a short night.
@@ -127,9 +129,13 @@ impl Waste {
         self.add(committee, CHANGE_MS);
     }
 
-    /// A committee that was expected and has not come counts as if it had sat through its grace.
-    pub fn note_absence(&mut self, committee: Servers) {
-        self.add(committee, grace_ms(self.of(committee)));
+    /// A committee that was expected and has not come counts as if it had sat through its grace. One that keeps doing so
+    /// catches up with `goal_ms` by a part of the time for which it was awaited.
+    pub fn note_absence(&mut self, committee: Servers, goal_ms: u64) {
+        let waste_ms = self.of(committee);
+        let towards_ms =
+            goal_ms.saturating_sub(waste_ms).min(ABSENCE_OVER_ITS_WASTE * waste_ms.saturating_sub(GRACE_MS));
+        self.add(committee, grace_ms(waste_ms).max(towards_ms.min(HIGHEST_LEVEL_MS)));
     }
 
     /// Half the grace is always left, so that a committee which gets on is not stopped in the middle of an interval.

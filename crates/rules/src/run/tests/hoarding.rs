@@ -66,13 +66,9 @@ fn liars_who_stand_by_cannot_keep_the_honest_five_short_of_time() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: the longest grace takes over 28 failures")]
 fn nor_can_they_for_more_than_28_failures() {
     let grace = grace_beside_lying_stand_bys(28);
-    assert!(
-        grace >= LONGEST_GRACE,
-        "known bug: the longest grace takes over 28 failures, which give {grace:?}"
-    );
+    assert!(grace >= LONGEST_GRACE, "{grace:?}");
 }
 
 /// No honest server fails. Server 7 only needs 20 s more than the others to get ready, or to fetch a new checkpoint.

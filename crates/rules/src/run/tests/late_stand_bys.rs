@@ -75,7 +75,6 @@ fn a_server_that_takes_no_calls_is_not_waited_for_as_a_stand_by() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: far committees are tried before the near five")]
 fn the_near_five_sit_again_once_a_crashed_one_is_back_and_a_far_committee_is_late() {
     let (mut log, near) = (Log::new(), servers(&[1, 2, 3, 4, 5]));
     let [crashed, witness, ..] = ServerId::ALL;
@@ -86,9 +85,26 @@ fn the_near_five_sit_again_once_a_crashed_one_is_back_and_a_far_committee_is_lat
     log.cast(Servers::of([crashed]), Vote::Present);
     log.interval(100, 2);
     assert_eq!(log.committee(), None);
-    assert_eq!(
-        log.selection(Servers::ALL),
-        Some(near),
-        "known bug: far committees are tried before the near five"
-    );
+    assert_eq!(log.selection(Servers::ALL), Some(near));
+}
+
+/// Servers of aeb6ae80 may still count the same votes. The hash was printed by this test under its rules.
+#[test]
+fn before_version_3_selections_lead_to_the_states_that_they_did() {
+    let (mut log, mut dice, mut hash) = (Log::new(), Dice(0), Digest([0; 32]));
+    log.charter = Charter::new(Terms { version: 2, ..log.charter.terms().clone() }).unwrap().into();
+    for _ in 0..100 {
+        log.cast(Servers::ALL, Vote::Far(servers(&[6, 7])));
+        for _ in 0..40 {
+            let (ready, lost_ms) = (dice.few().others(), dice.below(2) * dice.below(20_000));
+            log.cast(ready, Vote::Ready { nonce: [0; 32], lost_ms });
+            log.cast(ready, Vote::Proceed);
+            log.cast(dice.few().others(), Vote::Present);
+            hash = Digest::of("states", &(hash, log.committee(), &log.active().committees));
+            let fault = [RunFault::Overdue, RunFault::Silent][dice.below(2) as usize];
+            log.cast(Servers::ALL, Vote::Complain(fault.by(dice.server())));
+        }
+        log.finish_and_begin_the_next();
+    }
+    assert_eq!(hash.to_string(), "85e890c7907ff8707051bde088622e4ee05407e98985723f5aa474f362d5a35d");
 }

@@ -44,7 +44,7 @@ fn first_night() -> Committees {
     Committees::new(Evidence::new(RunId::FIRST, Suspicions::default()), BTreeMap::new())
 }
 
-/// No committee but the honest one is ever selected twice.
+/// Unless two servers are far, no committee but the honest one is ever selected twice.
 const MOST: u32 = 20;
 
 impl Search {
@@ -61,7 +61,9 @@ impl Search {
             Mortal::Fickle(_) | Mortal::None => vec![mortal],
         };
         let tried = Servers::committees().filter(|&it| committees.waste_ms(it) > 0).count() as u32;
-        let ceiling = MOST - tried.min(MOST);
+        // The search must find out how often the near five can sit.
+        let is_anybody_far = committees.evidence.near() != Servers::ALL;
+        let ceiling = if is_anybody_far { u32::MAX } else { MOST - tried.min(MOST) };
         let mut worst = 0;
         let absences = self.liars.iter().map(|liar| Servers::of([liar]));
         let absences: Vec<_> = [Servers::default()].into_iter().chain(absences).collect();
@@ -69,8 +71,10 @@ impl Search {
             let ready =
                 if let Mortal::Dead(dead) = fate { absent.others().without(dead) } else { absent.others() };
             let mut committees = committees.clone();
-            let selected = committees.select(ready, true);
-            assert!(selected.is_none_or(|it| committees.waste_ms(it) == 0), "a committee sits twice");
+            let favourite = committees.near_five_to_try_again();
+            let selected = committees.select(ready, true, favourite);
+            let is_untried = selected.is_none_or(|it| committees.waste_ms(it) == 0);
+            assert!(is_untried || selected == favourite, "a committee sits twice");
             for (next, fate) in selected.map_or(Vec::new(), |it| self.endings(&committees, it, fate)) {
                 if worst < ceiling {
                     worst = worst.max(1 + self.worst(&next, fate));
@@ -167,13 +171,11 @@ fn a_liar_and_a_crash_spoil_six() {
 }
 
 #[test]
-#[ignore = "takes 10 s"]
 fn a_liar_and_a_server_that_is_back_at_once_spoil_eight() {
     assert_eq!(worst_of(a_liar_and(Mortal::Fickle), spoil_unseen), 8);
 }
 
 #[test]
-#[ignore = "takes 20 s"]
 fn two_who_fall_silent_or_accuse_others_of_it_spoil_five() {
     assert_eq!(worst_of(two_liars(), quarrel), 5);
 }
@@ -190,4 +192,40 @@ fn two_liars_spoil_twenty() {
 #[test]
 fn one_who_sends_slowly_unseen_has_three_committees_replaced() {
     assert_eq!(worst_of(one_liar(), |_, _| vec![Move::SendSlowly]), 3);
+}
+
+fn night_with_two_far_servers() -> Committees {
+    let mut committees = first_night();
+    Servers::ALL.iter().for_each(|witness| committees.evidence.note_far(witness, super::servers(&[6, 7])));
+    committees
+}
+
+#[test]
+fn one_liar_spoils_no_more_if_two_servers_are_far() {
+    let worst = |(liars, mortal)| {
+        Search { liars, moves: spoil, known: HashMap::new() }.worst(&night_with_two_far_servers(), mortal)
+    };
+    assert_eq!(one_liar().map(worst).max(), Some(3));
+}
+
+/// They end the near five's turns without being late, and make all others late.
+#[test]
+fn two_liars_have_the_near_five_sit_twice_at_most_and_no_other_committee_twice() {
+    let mut most_turns = 0;
+    for (liars, _) in two_liars() {
+        let mut committees = night_with_two_far_servers();
+        let near = committees.evidence.near();
+        let mut turns = BTreeMap::<Servers, u32>::new();
+        while let Some(committee) = committees.select(Servers::ALL, true, committees.near_five_to_try_again())
+            && let Some(complainant) = liars.among(committee).iter().next()
+        {
+            *turns.entry(committee).or_default() += 1;
+            assert!(turns[&committee] <= if committee == near { 2 } else { 1 });
+            most_turns = most_turns.max(turns[&committee]);
+            let complaint =
+                if committee == near { RunFault::Restarted } else { RunFault::Overdue }.by_someone();
+            committees.note_abort(&AbortedAttempt { attempt_number: 0, committee, complainant, complaint });
+        }
+    }
+    assert_eq!(most_turns, 2);
 }
