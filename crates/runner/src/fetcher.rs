@@ -2,6 +2,7 @@
 //! commitment, so one honest holder is enough and a liar can only waste time.
 //!
 //! While a run waits for its next committee, that time is short: a peer that lags is not waited for, but *raced* by another.
+//! If three peers were too slow with one file, one of them is honest and the link is thin. All then get twice what that needed.
 
 use std::{
     io::{self, ErrorKind, Write},
@@ -22,7 +23,7 @@ use crate::{
     context::Context,
     host::POLL,
     links::{Hello, Messages, Wanted},
-    repair::{ANSWER_TIME, MAX_STRETCH, PIECE_BYTES, PIECE_TIME},
+    repair::{ANSWER_TIME, LONGEST_PIECE_TIME, MAX_STRETCH, PIECE_BYTES, PIECE_TIME},
 };
 
 const MAX_STRETCH_OF_AN_ANSWER: u32 = 3;
@@ -31,6 +32,8 @@ const DEMOTION: Duration = Duration::from_secs(60);
 /// A transfer does not lag for this long, and so many round trips, in which it connects and gathers speed.
 const HEAD_START: Duration = Duration::from_millis(150);
 const HEAD_START_ROUND_TRIPS: u32 = 6;
+/// A transfer that lags is raced after this long even if no run waits. Or else a liar could trickle as if the link were thin.
+const LONGEST_ALONE: Duration = Duration::from_mins(10);
 
 /// What has been seen of each peer.
 #[derive(Default)]
@@ -43,6 +46,8 @@ struct Experience {
     waited: [Duration; ServerId::COUNT],
     /// How many times more than the usual time a peer gets.
     stretch: u32,
+    /// What each piece gets besides, since the link has proved thin.
+    thin_piece_time: Duration,
     demoted_at: [Option<Instant>; ServerId::COUNT],
 }
 
@@ -61,13 +66,16 @@ struct RaceState {
     /// Whether the file is on disk. From then on nothing is stored, so nothing comes back after it was erased.
     is_won: bool,
     has_timed_out: bool,
+    /// What a piece needed in each transfer that ran out of time while bytes were coming.
+    needs: Vec<Duration>,
 }
 
 struct Transfer {
     peer: ServerId,
     /// When it will lag, unless more arrives.
     lags_at: Instant,
-    has_begun: bool,
+    /// How many of a blob have come.
+    bytes: u64,
 }
 
 impl Fetcher {
@@ -83,12 +91,14 @@ impl Fetcher {
             seeds: Repair::new(cx.me),
             is_won: false,
             has_timed_out: false,
+            needs: Vec::new(),
         };
         let race =
             Arc::new(Race { wanted: wanted.clone(), state: state.into(), changed: Condvar::default() });
         let mut peers = self.queue(cx.me).into_iter();
+        let mut last_asked_at = clock::now();
         loop {
-            let is_urgent = is_a_run_waiting(cx);
+            let is_urgent = is_a_run_waiting(cx) || clock::since(last_asked_at) > LONGEST_ALONE;
             let mut state = race.state.lock();
             if state.is_won {
                 self.0.lock().stretch /= 2;
@@ -104,8 +114,9 @@ impl Fetcher {
                 state.transfers.push(Transfer {
                     peer,
                     lags_at: clock::now() + head_start(*cx.links.lock()),
-                    has_begun: false,
+                    bytes: 0,
                 });
+                last_asked_at = clock::now();
                 let race = race.clone();
                 scope.spawn(move || self.take_part(cx, peer, &race));
             } else if state.transfers.is_empty() {
@@ -136,17 +147,32 @@ impl Fetcher {
     fn take_part(&self, cx: &Context, peer: ServerId, race: &Race) {
         let _entry = Entry { race, peer };
         let began = clock::now();
-        let stretch = self.0.lock().stretch;
-        let outcome = race.ask(cx, peer, stretch);
-        self.0.lock().waited[peer.index()] += clock::since(began);
-        if let Err(error) = outcome {
-            tracing::debug!(%peer, %error, "a peer did not deliver a file");
-            let has_timed_out = error.kind() == ErrorKind::TimedOut;
-            let mut state = race.state.lock();
-            state.has_timed_out |= has_timed_out;
-            if has_timed_out || state.transfers.iter().any(|it| it.peer == peer && it.has_begun) {
-                self.demote(peer);
+        let Experience { stretch, thin_piece_time, .. } = *self.0.lock();
+        let piece_time = PIECE_TIME * (1 + stretch) + thin_piece_time;
+        let outcome = race.ask(cx, peer, stretch, piece_time);
+        let took = clock::since(began);
+        self.0.lock().waited[peer.index()] += took;
+        let mut state = race.state.lock();
+        let bytes = state.transfers.iter().find(|it| it.peer == peer).map_or(0, |it| it.bytes);
+        let a_piece = (bytes > 0).then(|| took.mul_f64(PIECE_BYTES as f64 / bytes as f64));
+        let Err(error) = outcome else {
+            let thin = &mut self.0.lock().thin_piece_time;
+            *thin = a_piece.map_or(*thin, |time| (4 * time.min(took)).clamp(*thin / 2, *thin));
+            return;
+        };
+        tracing::debug!(%peer, %error, "a peer did not deliver a file");
+        let has_timed_out = error.kind() == ErrorKind::TimedOut;
+        state.has_timed_out |= has_timed_out;
+        if let Some(time) = a_piece.filter(|_| has_timed_out) {
+            state.needs.push(time.max(piece_time));
+            state.needs.sort_unstable();
+            if let Some(&of_an_honest_peer) = state.needs.iter().nth_back(WITNESSES - 1) {
+                let thin = &mut self.0.lock().thin_piece_time;
+                *thin = (2 * of_an_honest_peer).clamp(*thin, LONGEST_PIECE_TIME);
             }
+        }
+        if has_timed_out || bytes > 0 {
+            self.demote(peer);
         }
     }
 }
@@ -165,12 +191,14 @@ impl Drop for Entry<'_> {
 }
 
 impl Race {
-    fn ask(&self, cx: &Context, peer: ServerId, stretch: u32) -> io::Result<()> {
-        let deadline = clock::now() + ANSWER_TIME * (1 + stretch.min(MAX_STRETCH_OF_AN_ANSWER));
+    fn ask(&self, cx: &Context, peer: ServerId, stretch: u32, piece_time: Duration) -> io::Result<()> {
+        let deadline = clock::now()
+            + ANSWER_TIME * (1 + stretch.min(MAX_STRETCH_OF_AN_ANSWER))
+            + head_start(*cx.links.lock());
         let mut wire = cx.port.dial(peer, deadline)?;
         wire.send(&Hello::Fetch(self.wanted.clone()), deadline)?;
         match &self.wanted {
-            Wanted::Blob(blob) => self.receive_blob(cx, peer, *blob, wire, deadline, stretch),
+            Wanted::Blob(blob) => self.receive_blob(cx, peer, *blob, wire, deadline, piece_time),
             Wanted::Seeds(keys) => self.collect_seeds(cx, keys, wire.recv(deadline)?),
         }
     }
@@ -182,7 +210,7 @@ impl Race {
         blob: BlobRef,
         mut wire: Connection,
         mut due: Instant,
-        stretch: u32,
+        piece_time: Duration,
     ) -> io::Result<()> {
         let mut draft = cx.store.draft()?;
         let mut hasher = blake3::Hasher::new();
@@ -194,14 +222,21 @@ impl Race {
             }
             let piece = &mut piece[..(blob.bytes - offset).min(PIECE_BYTES as u64) as usize];
             // A fast start buys no long silence later.
-            due = due.min(clock::now() + ANSWER_TIME) + PIECE_TIME * (1 + stretch);
-            wire.recv_bytes(piece, due)?;
+            due = due.min(clock::now() + ANSWER_TIME + head_start(links)) + piece_time;
+            let outcome = wire.recv_bytes(piece, due);
+            let bytes = offset + if outcome.is_ok() { piece.len() } else { wire.available() } as u64;
+            self.state
+                .lock()
+                .transfers
+                .iter_mut()
+                .filter(|it| it.peer == peer)
+                .for_each(|it| it.bytes = bytes);
+            outcome?;
             let received = clock::now();
             hasher.update(piece);
             draft.write_all(piece)?;
             due += clock::since(received);
             for transfer in self.state.lock().transfers.iter_mut().filter(|it| it.peer == peer) {
-                transfer.has_begun = true;
                 let earned = links.time_to_send(piece.len() as u64) + clock::since(received);
                 transfer.lags_at = (transfer.lags_at + earned).min(clock::now() + head_start(links));
             }

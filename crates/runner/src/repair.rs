@@ -31,6 +31,8 @@ pub(crate) const PIECE_BYTES: usize = 128 << 10;
 pub(crate) const ANSWER_TIME: Duration = Duration::from_secs(3);
 pub(crate) const PIECE_TIME: Duration = Duration::from_millis(32);
 pub(crate) const MAX_STRETCH: u32 = 64;
+/// What a piece may take besides, on a link that has proved thin. It makes 2 kB/s.
+pub(crate) const LONGEST_PIECE_TIME: Duration = Duration::from_secs(64);
 /// A server has two threads that fetch, each so many files at once.
 pub(crate) const FILES_AT_ONCE: usize = 3;
 const FILES_AT_ONCE_A_PEER: usize = 2 * FILES_AT_ONCE + 1;
@@ -73,9 +75,10 @@ impl Source {
     ) -> io::Result<()> {
         let _busy =
             self.busy[peer.index()].iter().find_map(Mutex::try_lock).ok_or(ErrorKind::ResourceBusy)?;
-        let deadline = || clock::now() + ANSWER_TIME + PIECE_TIME * MAX_STRETCH;
         match wanted {
-            Wanted::Seeds(keys) => wire.send(&cx.store.seeds.for_peer(&keys, peer)?, deadline()),
+            Wanted::Seeds(keys) => {
+                wire.send(&cx.store.seeds.for_peer(&keys, peer)?, clock::now() + ANSWER_TIME)
+            }
             Wanted::Blob(blob) => {
                 let (mut file, mut piece) = (cx.store.open_blob(blob)?, vec![0; PIECE_BYTES]);
                 // The length in the request is only the peer's word.
@@ -95,12 +98,25 @@ impl Source {
                         uplink.wait_for_a_gap(cx.bytes_sent.load(Ordering::Relaxed), clock::now());
                     let gives_way = cx.host.state().is_some_and(|state| state.is_member(cx.me));
                     thread::sleep(if gives_way { wait.max(for_a_gap) } else { wait });
-                    wire.send_bytes(&piece[..count], deadline())?;
+                    send_piece(cx, &mut wire, &piece[..count])?;
                     cx.bytes_sent.fetch_add(count as u64, Ordering::Relaxed);
                 }
             }
         }
     }
+}
+
+/// Waits as long as the peer would, unless the runner stops.
+fn send_piece(cx: &Context, wire: &mut Connection, piece: &[u8]) -> io::Result<()> {
+    let deadline = clock::now() + ANSWER_TIME + PIECE_TIME * MAX_STRETCH + LONGEST_PIECE_TIME;
+    let mut outcome = wire.send_bytes(piece, clock::now() + ANSWER_TIME);
+    while outcome.as_ref().is_err_and(|error| error.kind() == ErrorKind::TimedOut)
+        && clock::now() < deadline
+        && !cx.is_stopping()
+    {
+        outcome = wire.drive(clock::now() + ANSWER_TIME, |_| true);
+    }
+    outcome
 }
 
 /// Those of the last checkpoint, or else of the last result.

@@ -11,7 +11,7 @@ use gridlock_protocol::{Limits, Member, Request, Schedule, ServerId};
 
 use super::scenarios::{serving, start_with_books};
 use super::world::{Image, World};
-use super::{LIMITS, clients, simulate_on};
+use super::{LIMITS, clients, settle, simulate_on, until};
 
 fn without_runs(limits: Limits, story: impl AsyncFnOnce(&Arc<World>) + Send) {
     simulate_on(Config::new(), fixtures::charter(Schedule::on_request(), limits), 1, 0, story);
@@ -68,6 +68,20 @@ fn a_new_disk_is_filled_over_a_thin_link() {
     });
 }
 
+#[test]
+fn the_files_of_a_run_are_copied_over_a_thin_link() {
+    without_runs(LIMITS, async |world| {
+        let [wiped, dead, ..] = ServerId::ALL;
+        start_with_books(world).await;
+        settle(world).await;
+        world.keep_off(&[wiped, dead]).await;
+        world.restore(wiped, Image::default()).await;
+        world.network_faults.lock().time_for_a_piece = Duration::from_secs(30);
+        world.start(wiped);
+        until(world, "the files", || world.runner(wiped).is_some_and(|it| it.has_the_right_files())).await;
+    });
+}
+
 /// The first is too slow on average, and the second for any piece.
 #[test]
 fn a_large_book_is_copied_over_a_thin_link() {
@@ -106,7 +120,7 @@ fn a_link_that_has_proved_thin_is_not_filled_with_copies_of_the_same_blocks() {
             world.network_faults.lock().cuts.clear();
             let began = world.rng.0.now();
             let goal = height(ahead);
-            super::until(world, "the missed blocks", || height(behind) >= goal).await;
+            until(world, "the missed blocks", || height(behind) >= goal).await;
             world.rng.0.since(began).as_secs()
         };
         time_to_catch_up().await;

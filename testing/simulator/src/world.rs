@@ -79,6 +79,8 @@ pub struct NetworkFaults {
     pub far_ms: std::collections::BTreeMap<ServerId, u64>,
     /// What each stream between two operators' run ports carries.
     pub run_bytes_a_second: Option<u32>,
+    /// How long each piece of a run's file takes to trickle in. It stands for a thin link that several share.
+    pub time_for_a_piece: Duration,
     /// These are sent no blocks, and their queries for some fail at once.
     pub denied_blocks: BTreeSet<ServerId>,
     /// How long a query for a piece of a snapshot is held up. It stands for a large state.

@@ -109,7 +109,6 @@ fn a_checkpoint_or_result_that_counts_late_survives_a_restart() {
 }
 
 #[test]
-#[ignore = "waits half a minute for the honest members to give up"]
 fn a_result_that_counts_just_as_the_honest_give_up_survives() {
     hold_back_the_last_votes(NEVER, |_| thread::sleep(Duration::from_secs(31)));
 }

@@ -240,6 +240,13 @@ impl Stream for End {
         if message.len() > PACKET_BYTES && owner.world.workers.loses_large_packets(owner.place, socket.peer) {
             delay += Duration::from_hours(24);
         }
+        let time = owner.world.network_faults.lock().time_for_a_piece;
+        if matches!(wanted, Some(Wanted::Blob(_))) && !time.is_zero() {
+            let packets = message.chunks(message.len().div_ceil(20));
+            let time_to_send = time / packets.len() as u32;
+            packets.for_each(|packet| socket.outgoing.push(delay, time_to_send, Some(packet.into())));
+            return Ok(());
+        }
         let rate = owner.world.network_faults.lock().run_bytes_a_second;
         let rate = rate.filter(|_| socket.peer.operator != owner.place.operator);
         let time_to_send =
