@@ -117,7 +117,8 @@ impl MemberContext<'_> {
         let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
         let mut last = clock::now();
         let middleware = &self.cx.middleware;
-        let used_of_each = || middleware.processor_time() / cores + middleware.stolen_time();
+        let used_of_each =
+            || middleware.processor_time() / cores + middleware.stolen_time() + middleware.time_in_queues();
         let mut used = used_of_each();
         while let Some((now, attempt)) = computing(self.cx, self.active) {
             self.meter.verdict()?;

@@ -1,16 +1,22 @@
 //! The layers of a runner that its caller may wrap.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{
+    io,
+    sync::{Arc, LazyLock},
+    time::Duration,
+};
 
 use gridlock_circuit::Fabric;
 use gridlock_clearing::{Error, Job};
 use gridlock_mpc::{Member, Transport};
 use gridlock_platform::network::Connection;
+use gridlock_platform::sync::Mutex;
 use gridlock_sharing::ServerId;
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::{
     circuit::{Circuit, Start},
+    crowding::Crowding,
     links::{Session, Wanted},
     memory::MEMORY_LIMIT_BYTES,
 };
@@ -48,6 +54,12 @@ pub trait Middleware: Send + Sync {
     /// How long the average processor of this virtual machine has waited for a real one. Only Linux tells.
     fn stolen_time(&self) -> Duration {
         stolen_time(&std::fs::read_to_string("/proc/stat").unwrap_or_default()).unwrap_or_default()
+    }
+
+    /// How long this process's threads have waited for processors that other programs were using.
+    fn time_in_queues(&self) -> Duration {
+        static CROWDING: LazyLock<Mutex<Crowding>> = LazyLock::new(Mutex::default);
+        CROWDING.lock().waited(self.processor_time())
     }
 
     /// The most memory that this process may use.

@@ -167,6 +167,10 @@ impl Middleware for Process {
         Duration::ZERO
     }
 
+    fn time_in_queues(&self) -> Duration {
+        Duration::ZERO
+    }
+
     fn circuit(&self, fabric: &Fabric, job: &Job, start: Start) -> Result<Box<dyn Circuit>, Error> {
         Ok(Box::new(Mixer::new(fabric, job, start)?))
     }
