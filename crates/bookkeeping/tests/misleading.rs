@@ -182,7 +182,7 @@ fn is_offered_despite(rows: &str) -> bool {
 }
 
 #[test]
-fn so_does_one_that_is_added_later() {
+fn so_does_one_in_another_file() {
     assert!(!is_offered_despite("payable,AT2,Mill,41,0.00"));
 }
 

@@ -103,7 +103,7 @@ class Tryton:
 
     def _read(self) -> tuple[int, list[Item]]:
         last = _booked_through(records(self._pool, self._company))
-        invoices = [it for it in self._invoices([("state", "=", "posted")]) if _can_be_set_off(it) or not _is_a_credit(it)]
+        invoices = self._invoices([("state", "=", "posted")])
         allocated = {line for invoice in invoices for line in _open_lines(invoice)}
         others = {line: item for line, item in self._partners_lines().items() if line not in allocated}
         refunds = [item for line, item in others.items() if item.amount_cents > 0 and line.journal.type in ("cash", "statement")]
@@ -228,13 +228,9 @@ def firm_id_of(party: Any) -> str:
 
 
 def _can_be_set_off(invoice: Any) -> bool:
-    """Not if it is to be paid to somebody else, or needs a rate of exchange."""
-    return bool(invoice.party.tax_identifier and not invoice.alternative_payees and invoice.currency == invoice.company.currency)
-
-
-def _is_a_credit(invoice: Any) -> bool:
-    """It lowers its party's balance, whoever its payee is."""
-    return bool(invoice.total_amount < 0 and invoice.currency == invoice.company.currency)
+    """Not if it is to be paid to somebody else, or needs a rate of exchange. A credit note counts whoever its payee is."""
+    is_assigned = invoice.alternative_payees and invoice.total_amount >= 0
+    return bool(invoice.party.tax_identifier and not is_assigned and invoice.currency == invoice.company.currency)
 
 
 def _open_lines(invoice: Any) -> list[Any]:
