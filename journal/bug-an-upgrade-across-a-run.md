@@ -23,5 +23,8 @@ Until then both releases have the same bytes after every entry, so it does not m
 
 **What it costs.** Five or six upgraded servers no longer go on by themselves. A server that goes back to `f74d5809` within the run in which the last other one leaves it counts as faulty.
 
+**The way past a dead server** at first made operators tell the auditor more, since version 2 did. A model found that when it listed the known bugs. Those totals now take a term of their own, so raising the version reveals nothing.
+Books above 2 MiB are still not copied between the two releases. That ends when a holder is upgraded, and we keep no code for old programs.
+
 **The tests** are `no_votes_part_the_state_from_that_of_a_server_which_may_still_run_f74d5809`, which failed before, `the_last_old_vote_fixes_a_result_only_until_all_are_upgraded`, and those on that release's disks.
 We also upgraded real servers of `f74d5809` once, first three, then five, then all, and closed a run at each stage. None stopped, and the runs that had waited were published.
