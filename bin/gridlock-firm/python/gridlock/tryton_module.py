@@ -9,8 +9,8 @@ from trytond.exceptions import UserError
 from trytond.model import ModelView, Workflow
 from trytond.pool import Pool, PoolMeta
 
-from ..items import plain
-from ..tryton import firm_id_of, records
+from .items import plain
+from .tryton import firm_id_of, records
 
 _REFERENCE = re.compile(r"GL(\d+)-(\d+|END)")
 
