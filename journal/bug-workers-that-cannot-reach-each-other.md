@@ -16,7 +16,8 @@ A worker that cannot reach its own operator's others, which [once cost five atte
 ## One attempt, and only the worker at fault
 
 That left such a worker two or three attempts, and then had every healthy one sit out. So once an attempt has failed in a way that a link could explain, each worker calls all other machines of the committee before the shards are placed, and asks each for 64 KiB.
-A worker is left out if three members miss it, or if it misses a machine that its siblings reach. Of a link that is still broken then, both ends are left out. The fall to fewer machines remains beneath that.
+A worker is left out if three members miss it, or it misses three, or a sibling. In a committee that has failed before, so is one that misses a machine which its siblings reach, and then both ends of any link that is still broken.
+We first did that in every committee. But two liars could then have idled all workers for a night, with one complaint and by taking no calls from them. The fall to fewer machines remains beneath all this.
 
 | In the simulator, one worker | Attempts lost before | Workers named | Now |
 |---|---|---|---|
@@ -26,5 +27,7 @@ A worker is left out if three members miss it, or if it misses a machine that it
 | loses large packets | 2 | 5 | The same |
 | Three workers of seven operators reach no others | 19 | | 1 attempt |
 
-To test before every attempt would lose none. But two liars could then idle all workers of their committees without a failure, and a busy machine that answers late would cost a healthy night its workers.
+To test before every attempt would lose none. But a busy machine that answers late would cost a healthy night its workers.
 The test sends zeros between public addresses, so it shows nothing of any book. It takes about five round trips, or 1.5 s more if a link is broken. A liar's addresses are then called by each honest worker too.
+
+**What is left.** With seven up, single broken links cost an attempt each until a committee is found that has none, and a whole round if every one has some. `three_broken_links_between_workers_cost_three_attempts_at_most` is expected to fail.

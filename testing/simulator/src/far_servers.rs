@@ -57,3 +57,28 @@ fn routes_that_become_long_in_a_run_are_measured_once_each_committee_has_failed(
         assert!(aborts_of(world, run) <= Some(2 * 21), "{:?}", aborts_of(world, run));
     });
 }
+
+/// The forecast shows which round trip a server goes by. A full disk keeps the run from ending.
+#[test]
+#[should_panic(expected = "known bug: a round trip that was measured under load stands for the run")]
+fn a_server_that_restarts_in_a_run_soon_has_its_true_round_trips() {
+    let mut forecasts = [0; 2];
+    simulate(0, 0, async |world| {
+        let forecast = || world.api(FIRST).unwrap().runs.forecast().unwrap().seconds;
+        start(world, &[], 0).await;
+        forecasts[0] = forecast();
+        world.keep_off(&ServerId::ALL[5..]).await;
+        world.disks(ServerId::ALL[1])[2].lock().is_full = true;
+        clients::close(world, clients::runs(world).0).await;
+        find_a_member(world, false).await;
+        world.keep_off(&[FIRST]).await;
+        world.network_faults.lock().far_ms.insert(FIRST, 40);
+        world.start(FIRST);
+        world.rng.pause(20_000..20_001).await;
+        world.network_faults.lock().far_ms.clear();
+        world.rng.pause(100_000..100_001).await;
+        forecasts[1] = forecast();
+    });
+    let [before, after] = forecasts;
+    assert!(after <= 2 * before, "known bug: a round trip that was measured under load stands for the run");
+}

@@ -173,6 +173,25 @@ fn seven_servers_end_a_night_although_three_workers_cannot_reach_their_counterpa
 }
 
 #[test]
+#[should_panic(expected = "known bug: single broken links between workers cost several attempts")]
+fn three_broken_links_between_workers_cost_three_attempts_at_most() {
+    let mut aborts = 0;
+    simulate_on(Config::new(), fixtures::charter(Schedule::on_request(), LIMITS), 0, 0, async |world| {
+        world.workers.add([1; SERVERS]);
+        for &[operator, other] in ServerId::ALL.as_chunks().0 {
+            world.workers.damage(Place { operator, machine: 1 }, Defect::CutFromWorkersOf(other));
+        }
+        start_with_books(world).await;
+        world.rng.pause(10_000..10_001).await;
+        clients::close(world, RunId::FIRST).await;
+        until(world, "the result", || aborts_of(world, RunId::FIRST).is_some()).await;
+        aborts = aborts_of(world, RunId::FIRST).unwrap();
+    });
+    assert!(aborts <= 21 + 1);
+    assert!(aborts <= 3, "known bug: single broken links between workers cost several attempts");
+}
+
+#[test]
 fn workers_have_shards_at_a_round_trip_of_one_and_a_half_seconds() {
     simulate_on(Config::new(), fixtures::charter(Schedule::on_request(), LIMITS), 0, 0, async |world| {
         world.workers.add([1; SERVERS]);

@@ -6,13 +6,7 @@ use gridlock_circuit::Fabric;
 use gridlock_platform::{clock, thread};
 use gridlock_rules::run::{Complaint, LONGEST_GRACE};
 
-use super::{
-    assignment::Assignment,
-    follower,
-    placement::Placement,
-    reach::{self, Reach},
-    site::Site,
-};
+use super::{assignment::Assignment, findings::Reach, follower, placement::Placement, reach, site::Site};
 use crate::{
     links::{Meter, TlsChannel},
     member::{MemberContext, computing},

@@ -8,6 +8,7 @@
 
 mod assignment;
 mod calls;
+mod findings;
 mod first;
 mod follower;
 mod line;

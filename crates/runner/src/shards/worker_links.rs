@@ -45,16 +45,3 @@ pub(super) fn answer(port: &Port, mut wire: Connection, read_by: Instant) -> io:
         calls.into_iter().try_for_each(|call| wire.send(&call.join().unwrap_or(true), deadline + NOISE))
     })
 }
-
-/// Leaves out one of the `fit` after another, each time the one with the most broken links, until none is broken among them.
-pub(super) fn part_siblings(fit: &mut Vec<usize>, misses: impl Fn(usize, usize) -> bool) {
-    loop {
-        let broken_links = |one: usize| {
-            fit.iter().filter(|&&other| other != one && (misses(one, other) || misses(other, one))).count()
-        };
-        let Some((1.., worst)) = fit.iter().map(|&worker| (broken_links(worker), worker)).max() else {
-            return;
-        };
-        fit.retain(|&worker| worker != worst);
-    }
-}

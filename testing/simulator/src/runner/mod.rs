@@ -20,8 +20,8 @@ use gridlock_circuit::Fabric;
 use gridlock_clearing::{Error, Job, Mode, Outline};
 use gridlock_platform::{clock, thread};
 use gridlock_protocol::{
-    AuditShare, BookId, Charter, Digest, Escrow, Refusal, RunId, RunStatus, ServerId, StatementBundle,
-    WorkerStatus,
+    AuditShare, BookId, Charter, Digest, Escrow, Forecast, Refusal, RunId, RunStatus, ServerId,
+    StatementBundle, WorkerStatus,
 };
 use gridlock_rules::run::{Roster, RunEntry, RunState, Vote};
 use gridlock_runner::{Circuit, Config, HeldBook, Host, Middleware, Runner, Start};
@@ -252,6 +252,10 @@ impl Runs for Process {
 
     fn status(&self) -> Option<RunStatus> {
         self.runner()?.status()
+    }
+
+    fn forecast(&self) -> Option<Forecast> {
+        self.runner()?.forecast()
     }
 
     fn workers(&self) -> Vec<WorkerStatus> {

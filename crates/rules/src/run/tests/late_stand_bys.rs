@@ -108,3 +108,14 @@ fn before_version_3_selections_lead_to_the_states_that_they_did() {
     }
     assert_eq!(hash.to_string(), "85e890c7907ff8707051bde088622e4ee05407e98985723f5aa474f362d5a35d");
 }
+
+#[test]
+#[should_panic(expected = "known bug: liars can draw out the copy of a checkpoint")]
+fn liars_can_at_most_double_the_six_seconds_that_the_largest_checkpoint_needs() {
+    let links = LinkSpeed { kilobytes_a_second: 120_000, round_trip_us: 20_000 };
+    let longest = links.time_to_copy(750_000_000);
+    assert!(
+        longest.as_secs() <= 12,
+        "known bug: liars can draw out the copy of a checkpoint, to {longest:?}"
+    );
+}

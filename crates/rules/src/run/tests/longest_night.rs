@@ -142,3 +142,31 @@ fn a_night_that_is_slow_for_no_visible_reason_loses_little_in_looking_for_a_bett
         }
     }
 }
+
+#[test]
+#[should_panic(
+    expected = "known bug: hosts that are starved beyond what is measured have committees replaced"
+)]
+fn a_night_on_starved_hosts_replaces_no_committee() {
+    let scene = Scene { slower_processors: 2.5, slower_unseen: 1.5, ..Scene::healthy(MEASURED) };
+    let changes = scene.play(&mut after_a_healthy_night(MEASURED)).changes;
+    assert_eq!(
+        changes, 0,
+        "known bug: hosts that are starved beyond what is measured have committees replaced"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known bug: a member that freezes costs over 8 s")]
+fn a_member_that_freezes_costs_eight_seconds_at_most() {
+    let seconds = |visits_s| {
+        let mut log = Log::new();
+        log.cast(Servers::ALL, Vote::Far(servers(&[1, 2])));
+        Scene { visits_s, ..Scene::healthy(MEASURED) }.play(&mut log).seconds
+    };
+    let lost_s = [300.0, 601.0, 902.0].map(|at_s| seconds(Some((at_s, 1e6))) - seconds(None));
+    assert!(
+        lost_s.iter().all(|&it| it <= 8.0),
+        "known bug: a member that freezes costs over 8 s: {lost_s:?}"
+    );
+}
