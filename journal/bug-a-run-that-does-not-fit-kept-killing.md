@@ -15,4 +15,6 @@ A run that adds under 64 MiB, within the limit, never counts. Meanwhile the serv
 
 **Tests.** Those in `crates/runner/src/deaths.rs`. Seven real servers with 40,000 invoices, killed at 240 MiB by a limit that they could not see, died 16 times in all before three stayed out and said why.
 
-**Cost.** A server that is restarted three times between two checkpoints of a large run is out for a minute. The run still has to be abandoned, or given more memory.
+**We first counted every start.** A model that read the fix saw that an operator who restarts a sound server would then be told of memory, and wait. So a signal that can be caught, or a known error, erases the note.
+
+**Cost.** A server that is killed three times between two checkpoints of a large run is out for a minute. The run still has to be abandoned, or given more memory.

@@ -5,7 +5,7 @@
 
 use std::{
     fs, io,
-    path::PathBuf,
+    path::{Path, PathBuf},
     time::{Duration, Instant},
 };
 
@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::memory::MemoryNeed;
 
+const FILE: &str = "tries";
 const FIRST_PAUSE: Duration = Duration::from_mins(1);
 const PAUSE_GROWTH: u32 = 4;
 const LONGEST_PAUSE: Duration = Duration::from_hours(4);
@@ -44,8 +45,14 @@ struct Note {
     is_pausing: bool,
 }
 
+/// Says that the server whose runner has this `dir` is ending for a known reason, and so has not died of a run.
+pub fn note_orderly_stop(dir: &Path) {
+    fs::remove_file(dir.join(FILE)).ok();
+}
+
 impl Deaths {
-    pub fn read(path: PathBuf) -> Self {
+    pub fn read(dir: &Path) -> Self {
+        let path = dir.join(FILE);
         let earlier = fs::read(&path).ok().and_then(|bytes| decode(&bytes).ok());
         Self { path, earlier, started_at: clock::now(), written: None }
     }
@@ -173,7 +180,7 @@ mod tests {
     fn admitted<const N: usize>(need: MemoryNeed, checkpoints: [u32; N]) -> [bool; N] {
         let dir = tempfile::tempdir().unwrap();
         checkpoints.map(|checkpoint| {
-            let mut deaths = Deaths::read(dir.path().join("note"));
+            let mut deaths = Deaths::read(dir.path());
             (0..5).all(|_| deaths.admit((RunId::FIRST, checkpoint), need).is_ok())
         })
     }
@@ -182,6 +189,15 @@ mod tests {
     fn a_server_stays_out_after_three_deaths_or_two_that_were_forecast_until_it_is_restarted() {
         assert_eq!(admitted(LARGE, [1; 6]), [true, true, true, false, true, false]);
         assert_eq!(admitted(MemoryNeed { limit_bytes: Some(4 << 30), ..LARGE }, [1; 3]), [true, true, false]);
+    }
+
+    #[test]
+    fn an_orderly_stop_is_no_death() {
+        let dir = tempfile::tempdir().unwrap();
+        for _ in 0..9 {
+            assert!(Deaths::read(dir.path()).admit((RunId::FIRST, 1), LARGE).is_ok());
+            note_orderly_stop(dir.path());
+        }
     }
 
     #[test]

@@ -8,14 +8,15 @@ use signal_hook::low_level::{emulate_default_handler, signal_name};
 
 const FATAL_SIGNALS: [i32; 8] = [SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2, SIGALRM, SIGXCPU];
 
-/// The process still dies of the signal, as its supervisor expects.
-pub fn log_fatal_signals() -> io::Result<()> {
+/// After its `last_act`, the process still dies of the signal, as its supervisor expects.
+pub fn log_fatal_signals(last_act: impl Fn() + Send + 'static) -> io::Result<()> {
     let ignored = ignored_signals().unwrap_or(u64::MAX);
     let mut signals =
         Signals::new(FATAL_SIGNALS.into_iter().filter(|signal| ignored >> (signal - 1) & 1 == 0))?;
     thread::Builder::new().name("signals".into()).spawn(move || {
         for signal in &mut signals {
             tracing::info!(signal = signal_name(signal), "stopping on a signal");
+            last_act();
             emulate_default_handler(signal).ok();
         }
     })?;

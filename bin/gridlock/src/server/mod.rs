@@ -112,12 +112,16 @@ pub fn run(args: Args, json: bool) -> anyhow::Result<()> {
         }
         Command::Run { dir, exit_with_stdin } => {
             start_logging(json);
-            log_fatal_signals()?;
+            let dir = ServerDir::new(dir);
+            let own_dir = dir.clone();
+            log_fatal_signals(move || own_dir.note_orderly_stop())?;
             if exit_with_stdin {
                 exit_when_stdin_closes();
             }
-            let dir = ServerDir::new(dir);
             let Err(stopped) = gridlock_server::run(&dir);
+            if matches!(stopped, ServerError::MustRestart | ServerError::Halted(_)) {
+                dir.note_orderly_stop();
+            }
             let may_be_outdated =
                 matches!(stopped, ServerError::Listen { .. } | ServerError::NotInCharter(_));
             if matches!(stopped, ServerError::MustRestart) || may_be_outdated && learns_of_amendments(&dir) {
@@ -128,7 +132,7 @@ pub fn run(args: Args, json: bool) -> anyhow::Result<()> {
         }
         Command::Work { dir, listen, exit_with_stdin } => {
             start_logging(json);
-            log_fatal_signals()?;
+            log_fatal_signals(|| ())?;
             if exit_with_stdin {
                 exit_when_stdin_closes();
             }

@@ -135,6 +135,11 @@ impl ServerDir {
         Ok(futures::executor::block_on(log::waive_readmission(&store))?)
     }
 
+    /// Keeps this end of the server from counting as a death for lack of memory.
+    pub fn note_orderly_stop(&self) {
+        gridlock_runner::note_orderly_stop(&self.data(Data::Runs));
+    }
+
     /// The server's secret key.
     pub fn key(&self) -> Result<SecretKey, ServerError> {
         SecretKey::load(&self.key_path()).map_err(|source| ServerError::Key { path: self.key_path(), source })
