@@ -251,7 +251,6 @@ fn no_schedule_lets_a_coin_or_a_verdict_out_too_soon() {
 }
 
 #[test]
-#[ignore = "ten times the work of the test above"]
 fn no_schedule_does_so_for_any_two_liars() {
     let _alone = ONE_TEST_AT_A_TIME.lock();
     SCRIPTS.into_iter().flat_map(|script| attacks(script, None)).for_each(assert_has_no_faults);

@@ -188,12 +188,16 @@ fn a_member_and_a_stand_by_cannot_read_what_is_sealed() {
 }
 
 #[test]
-#[ignore = "441 games, and then whole nights for every pair, take minutes"]
-fn no_pair_can_tell_in_any_committee_or_in_a_whole_night() {
+fn no_pair_can_tell_in_any_committee() {
     let in_committee = |(round, committee)| {
         Game::new(move |ones, keyring| squares(ones, keyring, committee)).every_pair_guesses(round)
     };
     assert_is_chance((1..).zip(Committee::all()).map(in_committee).sum(), 21 * 21);
+}
+
+#[test]
+#[ignore = "23 whole nights on shares take 4 GB and far longer than any other test"]
+fn no_pair_can_tell_in_a_whole_night() {
     let whole =
         Game::new(|is_busy, keyring| night(is_busy, keyring, [[6, 7], [1, 5], [2, 3]].map(without), true, 1));
     assert_is_chance(whole.every_pair_guesses(22), 21);

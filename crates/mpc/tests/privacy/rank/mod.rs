@@ -102,13 +102,11 @@ fn what_two_servers_receive_is_uniform_whatever_the_secrets() {
 }
 
 #[test]
-#[ignore = "21 times the work of the test above"]
 fn what_two_servers_receive_is_uniform_in_every_committee() {
     Committee::all().for_each(|committee| assert_is_private(committee, &OPERATIONS));
 }
 
 #[test]
-#[ignore = "takes minutes"]
 fn returns_to_lanes_hide_the_secrets_in_every_committee_and_need_their_masks() {
     Committee::all().for_each(|committee| assert_is_private(committee, &TO_LANES));
     for operation in TO_LANES {
