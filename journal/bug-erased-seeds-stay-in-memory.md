@@ -7,7 +7,7 @@
 **Cause.** A seed is overwritten when it is dropped. But reading, decoding and moving it leave copies in freed buffers and on stacks, and TLS leaves more.
 
 **Fix.** A process that has had seeds which a refresh has covered replaces itself with a fresh one, as it does when the seats are amended. Only that one says that the seeds are erased.
-It waits until they are off its disk, no run is in progress and four peers can be reached. The seven take turns by the clock: 2 s each, and 2 s more for every 4,096 firms.
+It waits until they are off its disk, its log passes its check, no run is in progress and five peers can be reached. The seven take turns by the clock: 2 s each, and 2 s more for every 4,096 firms.
 
 | Option | |
 |---|---|
@@ -17,8 +17,10 @@ It waits until they are off its disk, no run is in progress and four peers can b
 
 **Why it is safe.** Another model reviewed this. To its peers it is a crash, which any server may have at any time. The moment depends only on public things. The new process has no old seeds on its disk, and repairs none, so it does not start again. Nothing is stored or sent, so old releases are not affected.
 
-**Cost.** Each server is away for one start after each refresh. While two others are down, saves wait for it. The status says "erased" up to seven turns later, which is 23 minutes at 400,000 firms.
+**Our first form needed only four peers.** A model that tested it found that with two servers down the five restarts overlapped, and a sending took 22 s. If one of the five had a rotten log, it set that aside, and nothing was saved until a sixth came back.
+
+**Cost.** Each server is away for one start after each refresh. While two are down, the others keep the old seeds in memory, and do not say "erased". The status says "erased" up to seven turns later, which is 23 minutes at 400,000 firms.
 
 **What stays.** The kernel does not overwrite the pages that it takes back, unless it has `init_on_free=1`. Workers do not start afresh. They get no book's seeds, but have had shares.
 
-**Tests.** `no_old_seed_is_in_the_memory_of_a_server_that_says_erased` and `five_servers_start_afresh_after_a_refresh_and_go_on_without_the_other_two`.
+**Tests.** `no_old_seed_is_in_the_memory_of_a_server_that_says_erased` and `five_servers_start_afresh_only_once_a_sixth_is_back`.

@@ -132,12 +132,12 @@ fn an_operator_whose_key_is_lost_is_replaced_and_saved_books_stand() {
     assert_eq!(workdir.to_book("B"), [3000, 0]);
     assert_eq!(workdir.run("firm verify --dir A").unwrap()["saved_books"], 1);
 
-    workdir.until(5, |status| status["refreshed"] == 2 && status["has_erased_old_seeds"] == true);
+    workdir.until_five_disks_are_erased(cluster, 2);
 
     let former = workdir.run(&format!("charter close {CHARTER} --key former/identity.key --out close.json"));
     assert!(former.unwrap_err().contains("not that of an operator"));
     cluster.start_all().unwrap();
-    workdir.until(7, |status| status["health"] == "Serving");
+    workdir.until(7, |status| status["health"] == "Serving" && status["has_erased_old_seeds"] == true);
 
     // A firm that has been away for a year must be handed the charter again.
     fs::write(dir.path().join("B/confirmed.json"), r#"{"version":1,"contents":0}"#).unwrap();

@@ -137,7 +137,7 @@ pub fn run_with(dir: &ServerDir, middleware: &impl Middleware) -> Result<Infalli
             let noting = async move { noting.nights.follow(&followed).await };
             tokio::spawn(node.core.halt.clone().on_panic_of("nights", noting));
             tasks.push(("results", runs.clone().watch_results().boxed()));
-            tasks.push(("log's scrub", scrub_log(node.clone(), log_store, dir.clone()).boxed()));
+            tasks.push(("log's scrub", scrub_log(node.clone(), log_store.clone(), dir.clone()).boxed()));
             tasks.push(("circuits", node.circuits.clone().keep_up().boxed()));
             let (own_dir, charter_id, books) = (dir.clone(), charter.id(), node.books.clone());
             let catching_up = runs.clone();
@@ -150,7 +150,7 @@ pub fn run_with(dir: &ServerDir, middleware: &impl Middleware) -> Result<Infalli
             tokio::select! {
                 reason = node.supervise(tasks) => Err(ServerError::Halted(reason)),
                 name = runs.ended_task() => Err(ServerError::Halted(Halted::TaskEnded(name))),
-                () = forgetting::until_due(&node, &runs) => Err(ServerError::MustRestart),
+                () = forgetting::until_due(&node, &runs, log_store, dir.data(Data::Log)) => Err(ServerError::MustRestart),
                 failure = follow_amendments(dir, &settings, &node) => failure,
             }
         },
