@@ -41,7 +41,7 @@ A first rule for recurring amounts wanted three different dates of issue. An exp
 |---|---|---|
 | Unattended, with a row `Gridlock run N`, as the connectors do | 100% | 100% |
 | With one `--booked-through` for each run | 100% | 99.53% |
-| Unattended, and never say what is booked | 99.75% | 84.44% |
+| Unattended, and never say what is booked | 99.75% | 84.43% |
 
 The aim was to lose under 2%. The last row misses it, and the test's bound for it fell from 98% to 83%. That month has no recurring amounts, corrections or unchanged ledgers. Their costs are counted in `scenes/doubts.rs`:
 one question for a daily or weekly series, none for a monthly one, and one a month for a ledger that never changes.

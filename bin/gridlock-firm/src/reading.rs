@@ -1,13 +1,13 @@
 //! From the files that a firm gives to a change of its sheet. It only translates: the client's rules decide.
 
 use std::cell::OnceCell;
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use anyhow::Result;
 use gridlock_book::{FirmTag, ReferenceTag, Side};
 use gridlock_bookkeeping::{Amendment, Circumstances, Import, Item, Problem, Source};
 use gridlock_client::Firm;
-use gridlock_client::rules::{Export, Files, Key, Moment, Note, NoteKind};
+use gridlock_client::rules::{Export, Files, Key, Mention, Moment, Note, NoteKind};
 use gridlock_protocol::{Digest, RunId, date_of, day_of};
 use jiff::Timestamp;
 
@@ -143,6 +143,7 @@ pub fn files(firm: &Firm, given: &Given, import: &Import, booked_through: Option
             .collect(),
         has_a_booking_row: import.booked_through.is_some(),
         statements: statements(given, import),
+        mentions: mentions(given, import),
         weighed_after: firm.runs().ok().and_then(|mut runs| runs.pop()).unwrap_or_default(),
         ..Files::default()
     }
@@ -161,6 +162,15 @@ fn statements(given: &Given, import: &Import) -> BTreeMap<u32, bool> {
         *all.entry(short_hash(source)).or_default() |= asking.contains(&*source.name);
     }
     all
+}
+
+/// See [`Files::mentions`].
+fn mentions(given: &Given, import: &Import) -> BTreeMap<u32, BTreeSet<Mention>> {
+    let mut by_name = BTreeMap::<_, BTreeSet<_>>::new();
+    for (name, side, text) in import.payment_texts() {
+        by_name.entry(name).or_default().extend(Mention::all_in(text, side));
+    }
+    given.sources.iter().filter_map(|it| by_name.remove(&*it.name).map(|all| (short_hash(it), all))).collect()
 }
 
 fn short_hash(source: &Source) -> u32 {

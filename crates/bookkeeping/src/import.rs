@@ -283,6 +283,11 @@ impl Import {
         self.findings.sort_by(|a, b| (a.problem.severity(), &a.place).cmp(&(b.problem.severity(), &b.place)));
     }
 
+    /// What is written about each bank payment, with its file's name and the side of what it may pay.
+    pub fn payment_texts(&self) -> impl Iterator<Item = (&str, Side, &str)> {
+        self.payments.texts()
+    }
+
     /// Sums the invoices on one side.
     pub fn total(&self, side: Side) -> Total {
         let on_side = self.items.iter().filter(|item| item.invoice.side == side);

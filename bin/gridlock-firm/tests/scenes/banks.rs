@@ -225,3 +225,58 @@ fn a_queued_bank_statement_may_pay_a_bill_that_the_other_computer_has_added() {
     a.run("send");
     assert_eq!(a.offer(), "");
 }
+
+/// A statement in `inbox` that pays B, in place of the last.
+fn pay(a: &Desk, euros: u64, text: &str) {
+    let party = "<NtryDtls><TxDtls><RltdPties><Cdtr><Nm>B</Nm></Cdtr></RltdPties></TxDtls></NtryDtls></Ntry>";
+    let statement = PAYS_THE_FIRST.replace(">70<", &format!(">{euros}<")).replace("</Ntry>", party);
+    a.write("inbox/bank.xml", &statement.replace("The rest of 20001", text));
+    a.run("send inbox");
+}
+
+#[test]
+fn a_bill_waits_if_a_statement_that_has_gone_named_it_before_its_file_came() {
+    let a = Desk::new();
+    a.issue("20001=100");
+    pay(&a, 164, "Invoices 20001, 20002");
+    a.remove("inbox/bank.xml");
+    a.issue("20002=64 20003=5");
+    assert!(held_back(&a.recovered("laptop").run("send inbox")).contains(&"20002"));
+    assert_eq!(a.offer(), "20003=5");
+    a.put_back("20002");
+    assert_eq!(a.offer(), "20002=64 20003=5");
+}
+
+#[test]
+#[should_panic(expected = "known bug: payments in statements that never lie together are not added up")]
+fn instalments_that_pay_what_was_set_off_are_shown_as_a_refund() {
+    let a = with_two_einvoices();
+    pay(&a, 60, "Invoice 20001");
+    pay(&a, 40, "Invoice 20001");
+    let refund = &a.run("status")["refunds"][0]["amount_cents"];
+    assert_eq!(refund, 3000, "known bug: payments in statements that never lie together are not added up");
+}
+
+#[test]
+#[should_panic(expected = "known bug: a credit for a short payment shows a refund")]
+fn a_credit_note_for_what_a_payment_left_shows_no_refund() {
+    let a = with_two_einvoices();
+    a.discard("20001");
+    pay(&a, 90, "Invoice 20002");
+    a.credit("G1=10", Some("20002"));
+    assert!(
+        a.run("send inbox")["refunds"][0].is_null(),
+        "known bug: a credit for a short payment shows a refund"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known bug: an e-invoice that shows its setoff has it taken off again")]
+fn an_einvoice_that_is_written_anew_without_its_setoff_shows_no_refund() {
+    let a = with_two_einvoices();
+    a.discard("20001");
+    a.night("20002=60");
+    a.issue("20002=40");
+    let refund = &a.run("send inbox")["refunds"][0];
+    assert!(refund.is_null(), "known bug: an e-invoice that shows its setoff has it taken off again");
+}

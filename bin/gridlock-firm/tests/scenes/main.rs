@@ -14,6 +14,7 @@ mod credit_notes;
 mod desk;
 mod doubts;
 mod erased;
+mod histories;
 mod interruptions;
 mod invitations;
 mod lapses;

@@ -86,6 +86,11 @@ impl Payments {
         }
     }
 
+    pub fn texts(&self) -> impl Iterator<Item = (&str, Side, &str)> {
+        let payments = self.messages.iter().flat_map(|(file, it)| it.payments.iter().map(move |payment| (&**file, payment)));
+        payments.flat_map(|(file, it)| it.texts.iter().map(move |text| (file, it.side, text.as_str())))
+    }
+
     /// Where its e-invoice is, if that is among the files.
     pub fn place_of(&self, invoice: &Invoice) -> Option<&Place> {
         self.einvoices.get(&document(invoice)).map(|(place, _)| place)

@@ -149,8 +149,7 @@ impl fmt::Display for HeldBack {
             ),
             Reason::UnansweredPayment => write!(
                 f,
-                "may be paid: a bank statement did not tell, and has left your files with its warning unanswered. If \
-                 it is open, put it back"
+                "may be paid, by a bank statement that could not tell and has left your files. If it is open, put it back"
             ),
             Reason::BilledAnew => write!(
                 f,

@@ -124,6 +124,7 @@ impl Sheet {
             HashSet::<_>::from_iter(self.rows.iter().filter(|it| it.1.lacks_marks).map(|it| *it.0));
         let twins = Twins::of(self, &files, facts);
         let may_be_renamed = self.may_be_renamed(&files);
+        let paid_early = self.note_early_payments(&files);
         let paid_elsewhere = self.paid_but_never_open(&files);
         let stated = files.exports.iter().filter(|_| files.is_as_stated).flat_map(|it| &it.invoices);
         let stated = stated.map(Key::of).collect();
@@ -132,8 +133,12 @@ impl Sheet {
         einvoices::read(self, &files, &left_the_ledger, facts);
         twins.raise_doubts(self, facts);
         self.doubt_their_namesakes(&paid_elsewhere);
-        for key in may_be_renamed {
-            self.rows.entry(key).and_modify(|row| row.doubts.raise(Reason::PaidUnderAnotherId));
+        for (keys, reason) in
+            [(may_be_renamed, Reason::PaidUnderAnotherId), (paid_early, Reason::UnansweredPayment)]
+        {
+            for key in keys {
+                self.rows.entry(key).and_modify(|row| row.doubts.raise(reason));
+            }
         }
         for key in stated {
             self.rows.entry(key).and_modify(|row| row.doubts.answer());

@@ -8,7 +8,7 @@ use gridlock_book::{
 use gridlock_protocol::RunId;
 use serde::{Deserialize, Serialize};
 
-use super::{Key, Moment, Sheet, since_3};
+use super::{Key, Mention, Moment, Sheet, since_3};
 use crate::Choices;
 
 /// One command's wish.
@@ -187,6 +187,9 @@ pub struct Files {
     /// A hash of each bank statement, and whether that has a question.
     #[serde(with = "since_3")]
     pub statements: BTreeMap<u32, bool>,
+    /// For each of those, the numbers in its payments.
+    #[serde(with = "since_3")]
+    pub mentions: BTreeMap<u32, BTreeSet<Mention>>,
     /// Their payments were compared with the remainders after this run.
     #[serde(with = "since_3")]
     pub weighed_after: RunId,

@@ -26,6 +26,7 @@ mod comebacks;
 mod copies;
 mod deficits;
 mod doubts;
+mod early_payments;
 mod einvoices;
 mod exports;
 mod facts;
@@ -49,6 +50,7 @@ pub use self::{
     },
     comebacks::Trace,
     doubts::Doubts,
+    early_payments::{Mention, Unmatched},
     facts::{Facts, Missing, Moment, Setoff},
     offer::{Offer, Offered, Reason, Refund, offer},
     sheet::{Credit, CreditSource, EInvoice, ExportFile, Exported, Key, Peak, Row, Sheet},

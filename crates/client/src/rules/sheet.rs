@@ -9,7 +9,7 @@ use gridlock_book::{Day, Entry, FirmTag, Invoice, Padding, ReferenceTag, Side};
 use gridlock_protocol::{RunId, day_of};
 use serde::{Deserialize, Serialize};
 
-use super::{Barred, Doubts, Extent, Facts, Missing, Moment, REMAINDER_RUNS, Trace, since_3};
+use super::{Barred, Doubts, Extent, Facts, Missing, Moment, REMAINDER_RUNS, Trace, Unmatched, since_3};
 use crate::Choices;
 
 /// So many marks take the room of one slot in a backup.
@@ -137,6 +137,9 @@ pub struct Sheet {
     /// Files of this extent were refused although they had news, and none have been taken in their place.
     #[serde(with = "since_3")]
     pub refused: Option<Extent>,
+    /// For recent bank statements, the numbers in their payments that no invoice had.
+    #[serde(with = "since_3")]
+    pub unmatched: BTreeMap<u32, Unmatched>,
 }
 
 /// What is known of one number. Without its invoice it is a *mark*, which has no slot.
