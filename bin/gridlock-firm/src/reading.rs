@@ -4,10 +4,10 @@ use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use anyhow::Result;
-use gridlock_book::{FirmTag, ReferenceTag, Side};
+use gridlock_book::{FirmTag, Invoice, ReferenceTag, Side};
 use gridlock_bookkeeping::{Amendment, Circumstances, Import, Item, Problem, Source};
 use gridlock_client::Firm;
-use gridlock_client::rules::{Export, Files, Key, Mention, Moment, Note, NoteKind};
+use gridlock_client::rules::{Export, Files, Key, Mention, Moment, Note, NoteKind, Payments};
 use gridlock_protocol::{Digest, RunId, date_of, day_of};
 use jiff::Timestamp;
 
@@ -128,6 +128,10 @@ pub fn files(firm: &Firm, given: &Given, import: &Import, booked_through: Option
     // Without its e-invoice, one that is only in doubt would count as paid.
     einvoices.extend(import.in_doubt.iter().filter(|it| it.is_as_issued).map(|it| it.invoice.clone()));
     let doubts = import.in_doubt.iter().map(|item| Note::doubt(Key::of(&item.invoice)));
+    let payments = |(invoice, unpaid_cents): &(Invoice, u64)| {
+        let days = import.paid_on.get(&invoice.entry())?.map(day_of);
+        Some((Key::of(invoice), Payments { cents: invoice.amount_cents - unpaid_cents, days }))
+    };
     Files {
         given: firm.now(),
         booked: booked_through.into_iter().chain(import.booked_through).min().map(RunId),
@@ -144,6 +148,7 @@ pub fn files(firm: &Firm, given: &Given, import: &Import, booked_through: Option
         has_a_booking_row: import.booked_through.is_some(),
         statements: statements(given, import),
         mentions: mentions(given, import),
+        payments: import.unpaid_cents.iter().filter_map(payments).collect(),
         weighed_after: firm.runs().ok().and_then(|mut runs| runs.pop()).unwrap_or_default(),
         ..Files::default()
     }

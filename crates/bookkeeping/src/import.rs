@@ -1,9 +1,9 @@
 //! From a firm's files to the invoices for its book, and a report on everything else.
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
-use gridlock_book::{Invoice, Side};
+use gridlock_book::{Entry, Invoice, Side};
 use jiff::civil::Date;
 use serde::Serialize;
 
@@ -61,6 +61,8 @@ pub struct Import {
     pub closed: Vec<(Side, String, String)>,
     /// Those of them whose payment a bank statement plainly shows, each with what that left of its amount.
     pub unpaid_cents: Vec<(Invoice, u64)>,
+    /// For each of those, the days of its first and last payments.
+    pub paid_on: HashMap<Entry, [Date; 2]>,
     /// Each row that has an invoice as open although it is [closed](Self::closed), and each of a ledger that an
     /// amendment names.
     pub contradicted: Vec<Item>,
@@ -227,6 +229,7 @@ impl Import {
             };
             self.findings.push(Finding { place: row.closing.place.clone(), problem });
         }
+        self.paid_on = paid.days;
         self.hold_back_those_in_doubt(&listed);
     }
 

@@ -229,7 +229,9 @@ fn a_queued_bank_statement_may_pay_a_bill_that_the_other_computer_has_added() {
 /// A statement in `inbox` that pays B, in place of the last.
 fn pay(a: &Desk, euros: u64, text: &str) {
     let party = "<NtryDtls><TxDtls><RltdPties><Cdtr><Nm>B</Nm></Cdtr></RltdPties></TxDtls></NtryDtls></Ntry>";
-    let statement = PAYS_THE_FIRST.replace(">70<", &format!(">{euros}<")).replace("</Ntry>", party);
+    let statement = PAYS_THE_FIRST
+        .replace(">70<", &format!(">{euros}<"))
+        .replace("</Ntry>", &format!("<BookgDt><Dt>{}</Dt></BookgDt>{party}", a.date(0)));
     a.write("inbox/bank.xml", &statement.replace("The rest of 20001", text));
     a.run("send inbox");
 }
@@ -248,13 +250,17 @@ fn a_bill_waits_if_a_statement_that_has_gone_named_it_before_its_file_came() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: payments in statements that never lie together are not added up")]
 fn instalments_that_pay_what_was_set_off_are_shown_as_a_refund() {
     let a = with_two_einvoices();
-    pay(&a, 60, "Invoice 20001");
+    // It was pending at first.
+    for _ in 0..2 {
+        pay(&a, 60, "Invoice 20001");
+        a.quiet_nights(1);
+    }
+    assert!(a.run("status")["refunds"][0].is_null());
     pay(&a, 40, "Invoice 20001");
     let refund = &a.run("status")["refunds"][0]["amount_cents"];
-    assert_eq!(refund, 3000, "known bug: payments in statements that never lie together are not added up");
+    assert_eq!(refund, 3000);
 }
 
 #[test]
@@ -279,4 +285,14 @@ fn an_einvoice_that_is_written_anew_without_its_setoff_shows_no_refund() {
     a.issue("20002=40");
     let refund = &a.run("send inbox")["refunds"][0];
     assert!(refund.is_null(), "known bug: an e-invoice that shows its setoff has it taken off again");
+}
+
+#[test]
+fn a_question_outlasts_its_statement_although_those_files_were_refused() {
+    let a = Desk::new();
+    a.issue("20001=100");
+    a.write("inbox/bank.xml", &batch(""));
+    assert_eq!(a.error_of("send inbox --booked-through 9"), "not_published");
+    a.remove("inbox/bank.xml");
+    assert_eq!(held_back(&a.run("send inbox")), ["20001"]);
 }

@@ -39,6 +39,8 @@ pub(crate) struct Paid {
     by: HashMap<Identity, Place>,
     /// The sum of the payments that are plainly for an invoice.
     cents: HashMap<Entry, u64>,
+    /// The days of the first and the last of those that have any.
+    pub days: HashMap<Entry, [Date; 2]>,
 }
 
 /// What the statements cannot tell.
@@ -56,6 +58,7 @@ enum Outcome {
     Paid {
         invoices: Vec<usize>,
         shares: Vec<(usize, u64)>,
+        day: Option<Date>,
     },
     CannotTell(Problem, CannotTell),
 }
@@ -87,7 +90,10 @@ impl Payments {
     }
 
     pub fn texts(&self) -> impl Iterator<Item = (&str, Side, &str)> {
-        let payments = self.messages.iter().flat_map(|(file, it)| it.payments.iter().map(move |payment| (&**file, payment)));
+        let payments = self
+            .messages
+            .iter()
+            .flat_map(|(file, it)| it.payments.iter().map(move |payment| (&**file, payment)));
         payments.flat_map(|(file, it)| it.texts.iter().map(move |text| (file, it.side, text.as_str())))
     }
 
@@ -102,13 +108,18 @@ impl Payments {
         for (side, debts) in self.debts(invoices) {
             let mut places = vec![None; debts.all.len()];
             self.for_each_outcome(side, &debts, |place, outcome| {
-                let Outcome::Paid { invoices, shares } = outcome else { return };
+                let Outcome::Paid { invoices, shares, day } = outcome else { return };
                 for at in invoices {
                     places[at].get_or_insert_with(|| place.clone());
                 }
                 for (at, cents) in shares {
                     places[at] = Some(place.clone());
-                    paid.cents.insert(debts.all[at].invoice.entry(), cents);
+                    let entry = debts.all[at].invoice.entry();
+                    paid.cents.insert(entry, cents);
+                    if let Some(day) = day {
+                        let days = paid.days.entry(entry).or_insert([day; 2]);
+                        *days = [days[0].min(day), days[1].max(day)];
+                    }
                 }
             });
             paid.by.extend(by_identity(&debts, places));
@@ -199,7 +210,11 @@ impl Payments {
                 }
                 found(
                     &place,
-                    Outcome::Paid { invoices: Vec::from_iter(verdict.paid), shares: verdict.shares },
+                    Outcome::Paid {
+                        invoices: Vec::from_iter(verdict.paid),
+                        shares: verdict.shares,
+                        day: payment.date,
+                    },
                 );
                 for doubt in verdict.doubts.into_iter().filter(|it| !it.concerned.is_empty()) {
                     let question = Question::new(side, Question::PAYMENT, &payment.description());
@@ -232,8 +247,8 @@ impl Payments {
     fn answered(&self, ask: fn(Question) -> Problem, question: Question, doubt: CannotTell) -> Outcome {
         match self.settings.meaning(&question) {
             None => Outcome::CannotTell(ask(question), doubt),
-            Some(Meaning::Debt) => Outcome::Paid { invoices: Vec::new(), shares: Vec::new() },
-            Some(_) => Outcome::Paid { invoices: doubt.held, shares: Vec::new() },
+            Some(Meaning::Debt) => Outcome::Paid { invoices: Vec::new(), shares: Vec::new(), day: None },
+            Some(_) => Outcome::Paid { invoices: doubt.held, shares: Vec::new(), day: None },
         }
     }
 }

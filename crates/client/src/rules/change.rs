@@ -8,7 +8,7 @@ use gridlock_book::{
 use gridlock_protocol::RunId;
 use serde::{Deserialize, Serialize};
 
-use super::{Key, Mention, Moment, Sheet, since_3};
+use super::{Key, Mention, Moment, Payments, Sheet, since_3};
 use crate::Choices;
 
 /// One command's wish.
@@ -187,7 +187,10 @@ pub struct Files {
     /// A hash of each bank statement, and whether that has a question.
     #[serde(with = "since_3")]
     pub statements: BTreeMap<u32, bool>,
-    /// For each of those, the numbers in its payments.
+    /// What they plainly pay of each e-invoice, as far as they give days.
+    #[serde(with = "since_3")]
+    pub payments: Vec<(Key, Payments)>,
+    /// For each statement, the numbers in its payments.
     #[serde(with = "since_3")]
     pub mentions: BTreeMap<u32, BTreeSet<Mention>>,
     /// Their payments were compared with the remainders after this run.

@@ -6,7 +6,7 @@ use gridlock_book::{Day, Invoice, MAX_AMOUNT_CENTS};
 use gridlock_protocol::RunId;
 
 use super::{
-    CreditSource, EInvoice, Extent, Facts, Files, Key, OFFER_DAYS, Sender, Sheet, Trace,
+    CreditSource, EInvoice, Extent, Facts, Files, Key, OFFER_DAYS, Payments, Row, Sender, Sheet, Trace,
     deficits::{Deficit, Deficits},
     notes,
     sheet::{parse_day, take_the_earlier_due_date},
@@ -82,6 +82,10 @@ pub(super) fn read(sheet: &mut Sheet, files: &Files, left_the_ledger: &HashSet<K
         }
     }
 
+    for &(key, payments) in &files.payments {
+        sheet.rows.entry(key).and_modify(|row| add_payments(row, payments));
+    }
+
     for (own, credit) in sheet.credits.iter_mut().filter(|_| is_whole) {
         if let CreditSource::Note { came_ms, is_in_files, .. } = &mut credit.source {
             *is_in_files &=
@@ -114,6 +118,19 @@ pub(super) fn read(sheet: &mut Sheet, files: &Files, left_the_ledger: &HashSet<K
     close_again(sheet, facts);
     for key in &gone {
         sheet.rows.entry(*key).and_modify(|row| _ = row.invoice.take_if(|_| row.exported.is_none()));
+    }
+}
+
+/// Statements need not lie together. Of those that may show the same payment, the larger sum counts.
+fn add_payments(row: &mut Row, new: Payments) {
+    let sum = |all: &mut dyn Iterator<Item = &Payments>| all.fold(0, |sum, it| it.cents.saturating_add(sum));
+    if new.cents > sum(&mut row.payments.iter().filter(|it| !it.are_apart_from(new))) {
+        row.payments.retain(|it| it.are_apart_from(new));
+        row.payments.push(new);
+    }
+    if let (Some(einvoice), Some(invoice), None) = (&mut row.einvoice, &row.invoice, row.exported) {
+        einvoice.cents =
+            einvoice.cents.min(invoice.amount_cents.saturating_sub(sum(&mut row.payments.iter())));
     }
 }
 

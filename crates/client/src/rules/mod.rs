@@ -53,7 +53,7 @@ pub use self::{
     early_payments::{Mention, Unmatched},
     facts::{Facts, Missing, Moment, Setoff},
     offer::{Offer, Offered, Reason, Refund, offer},
-    sheet::{Credit, CreditSource, EInvoice, ExportFile, Exported, Key, Peak, Row, Sheet},
+    sheet::{Credit, CreditSource, EInvoice, ExportFile, Exported, Key, Payments, Peak, Row, Sheet},
 };
 pub(crate) use self::{room::Room, sheet::parse_day};
 

@@ -25,7 +25,7 @@ pub(super) fn read(sheet: &mut Sheet, files: &Files, new: &HashSet<Key>, facts: 
     });
     for note in notes {
         if matches!(note.kind, NoteKind::Doubt) {
-            sheet.rows.entry(note.key).and_modify(|row| row.doubts.raise_anew(Reason::UnclearPayment));
+            sheet.row(note.key).doubts.raise_anew(Reason::UnclearPayment);
             continue;
         }
         let is_new_credit =

@@ -166,6 +166,30 @@ pub struct Row {
     /// See [`Doubts`].
     #[serde(with = "since_3")]
     pub doubts: Doubts,
+    /// What all bank statements so far have paid of its e-invoice. No payment is in two of these.
+    #[serde(with = "since_3")]
+    pub payments: Vec<Payments>,
+}
+
+/// Some payments for one invoice.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Payments {
+    /// Their sum.
+    pub cents: u64,
+    /// The days of the first and the last.
+    pub days: [Day; 2],
+}
+
+impl Payments {
+    /// A payment may be pending in one statement, and be booked so much later in the next.
+    const BOOKING_DAYS: u16 = 4;
+
+    /// Whether none of them can be among the others.
+    pub(super) fn are_apart_from(self, other: Self) -> bool {
+        let slack = if self.cents == other.cents { Self::BOOKING_DAYS } else { 0 };
+        let is_before = |a: Self, b: Self| a.days[1].0.saturating_add(slack) < b.days[0].0;
+        is_before(self, other) || is_before(other, self)
+    }
 }
 
 /// A row of an export.
