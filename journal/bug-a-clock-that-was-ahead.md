@@ -6,9 +6,10 @@
 
 **Cause.** Rows are dated by the firm's clock, so all looked overdue.
 
-**Fix.** Each sending asks the servers for the time, beside its account. If its own clock is over a day ahead of the median of five, it goes by theirs, and dates back the exports that lie ahead. That needs a charter of version 3.
+**Fix.** Each sending asks the servers for the time, beside its account. If its own clock is over a day ahead of four of the first five, it goes by theirs, and dates its exports back if any lies ahead. That needs a charter of version 3.
 Under an earlier one, rows that are dated ahead wait for files from the next sending by a right clock. A time in the account would keep five servers from agreeing on it.
 
 **Tests.** `a_clock_that_was_ahead_voids_no_later_pay_day` and `a_bill_that_is_due_tomorrow_drops_out_whatever_the_clock_says`.
 
 **Cost.** One more small request to each server, in the same round trip. It is the same for every book. A computer whose clock is days behind holds back newer rows.
+Two liars can keep a wrong clock from being noticed.

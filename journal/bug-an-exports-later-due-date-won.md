@@ -6,7 +6,7 @@
 
 **Cause.** The e-invoice's date counted only if the export had none.
 
-**Fix.** The earlier counts, until it has passed.
+**Fix.** The earlier counts, until a week after it.
 
 **Test.** `a_bill_drops_out_before_the_due_dates_of_both_its_export_and_its_einvoice`.
 

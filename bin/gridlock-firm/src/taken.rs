@@ -30,6 +30,9 @@ pub struct Taken {
     /// The fingerprint that the watched files had when a person has since sent or added any.
     #[serde(default)]
     watched_then: Option<Digest>,
+    /// When that was.
+    #[serde(default)]
+    pub by_hand_ms: Option<u64>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -48,11 +51,13 @@ impl Session {
             (Sender::Person, Extent::Addition) => Taken { watched_then: watched_then(), ..Taken::default() },
             (Sender::Person, _) => Taken {
                 watched_ms: None,
+                by_hand_ms: None,
                 by_hand: Some(given.fingerprint()),
                 left_out,
                 watched_then: watched_then(),
             },
         };
+        let taken = Taken { by_hand_ms: (files.sender == Sender::Person).then_some(files.given.ms), ..taken };
         let ids = Exported::of(&self.firm, self.notes().into_iter().map(|note| note.ids), &files, import);
         self.firm.enqueue(Change::Files(files))?;
         Ok(self.firm.attach_note(&Note { taken, ids })?)
@@ -102,7 +107,7 @@ impl Taken {
     fn followed_by(self, next: Self) -> Self {
         let is_an_addition = next.watched_ms.is_none() && next.by_hand.is_none();
         if is_an_addition {
-            return Self { watched_then: next.watched_then, ..self };
+            return Self { watched_then: next.watched_then, by_hand_ms: next.by_hand_ms, ..self };
         }
         Self { watched_ms: next.watched_ms.or(self.watched_ms), ..next }
     }

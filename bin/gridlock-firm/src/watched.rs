@@ -26,6 +26,8 @@ pub struct Done {
     pub sent: Option<Digest>,
     /// When those were put in the queue, if anything of them was.
     pub given_ms: Option<u64>,
+    /// See [`Taken::by_hand_ms`], as of then.
+    pub by_hand_ms: Option<u64>,
     /// A digest of the settings with which they were read.
     pub settings: Option<Digest>,
     /// Some of those had errors, so their new invoices were not sent.

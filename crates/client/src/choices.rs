@@ -35,13 +35,18 @@ impl Default for Choices {
 }
 
 impl Choices {
+    /// An invoice is out for so many days before its pay day, and after it.
+    pub(crate) fn margin(&self) -> u16 {
+        self.days_before_paying.unwrap_or(0).max(1)
+    }
+
     /// The last date of a run in which a row can be set off, unless it waits for newer files.
     pub fn last_day(&self, row: &Row) -> Option<Day> {
         let invoice = row.invoice.as_ref()?;
         let Day(dated) = row.dated?;
         let is_paid_when_due = invoice.side == Side::Payable && self.days_before_paying.is_some();
         let due = parse_day(&invoice.due).filter(|_| is_paid_when_due);
-        let margin = self.days_before_paying.unwrap_or(0).max(1);
+        let margin = self.margin();
         // An invoice that is still listed well after its pay day was not paid then.
         let paid = row.pay_day.into_iter().chain(due).find(|paid| dated < paid.0.saturating_add(margin));
         let stands = dated.saturating_add(self.stands_days.unwrap_or(OFFER_DAYS).min(OFFER_DAYS));

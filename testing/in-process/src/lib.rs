@@ -66,7 +66,8 @@ impl Cooperative {
         Self::under(Charter::new(terms).unwrap())
     }
 
-    fn under(charter: Charter) -> Self {
+    /// Under any charter that has the fixtures' operators.
+    pub fn under(charter: Charter) -> Self {
         let servers = Servers {
             now: FOUNDED.parse().unwrap(),
             log: Log::new(charter.clone()),

@@ -133,6 +133,9 @@ async fn edit(
     if !out.json && failure.is_none() {
         out.print((), format!("{what} {}.", count(sent.count, "invoice")))?;
     }
+    if is_an_undo && sent.count == 0 && number.is_none() {
+        out.warn("For a week after a question, this lifts no withdrawal. To lift one, give its --number.");
+    }
     let named = [plain.as_deref(), number].map(|number| match change(number) {
         Change::Withdraw(which) | Change::PayDay(which, Some(_)) => Some(which),
         _ => None,

@@ -90,7 +90,8 @@ impl Round<'_> {
         }
         let (given, all) = self.paths.read_what_can_be();
         let taken = self.session.taken();
-        if given.has_fingerprint(self.done.sent) && !taken.was_before(&given) {
+        let has_changed_back = taken.by_hand_ms != self.done.by_hand_ms && taken.was_before(&given);
+        if given.has_fingerprint(self.done.sent) && !has_changed_back {
             let was_rejected = self.done.was_rejected(&taken) && !given.has_fingerprint(taken.by_hand);
             let is_all_sent = !self.done.is_sent_in_part && !was_rejected;
             // The firm may have answered a question since.
@@ -120,6 +121,7 @@ impl Round<'_> {
         let [is_sent_in_part, is_refused] = damage(&import, all.is_ok());
         let done = Done {
             sent: Some(given.fingerprint()),
+            by_hand_ms: taken.by_hand_ms,
             settings: Some(self.settings()?),
             is_sent_in_part,
             is_refused,

@@ -50,11 +50,11 @@ pub async fn check(session: &Session, mut args: Send, out: &Output) -> Result<()
     let given = args.files.paths().read()?.context("name the files to check")?;
     let runs = session.firm.runs()?;
     let mut import = session.import(&given.sources)?;
-    session.check_members(&mut import).await?;
     let fetched = session.firm.clone().with_timeout(BRIEFLY).fetch_statements().await;
     if session.is_stale(&import, &runs)? {
         import = session.import(&given.sources)?;
     }
+    session.check_members(&mut import).await?;
     let account = fetched.ok().and_then(|it| it.account);
     args.match_payments(session, &mut import)?;
     let (changes, _) = args.changes(session, &import)?;
@@ -153,7 +153,6 @@ pub async fn send(session: &Session, args: Send, out: &Output) -> Result<()> {
     // This takes the longer the more has changed, so it comes before servers can time it.
     let book = session.firm.saved_book()?;
     let ahead = (!args.add).then(|| args.changes(session, &import));
-    session.check_members(&mut import).await?;
     let fetched = session.fetch().await;
     let is_stale = session.is_stale(&import, &runs)?;
     // What an addition closes depends on the newest book.
@@ -166,6 +165,7 @@ pub async fn send(session: &Session, args: Send, out: &Output) -> Result<()> {
         }
         args.enqueue(session, &given, &mut import)?;
     }
+    session.check_members(&mut import).await?;
 
     let (changes, changes_as_json) = match ahead {
         Some(Ok(ahead)) if session.firm.saved_book()? == book => ahead,

@@ -160,3 +160,55 @@ fn a_part_payment_is_not_asked_about_if_the_ledger_says_what_is_booked() {
     a.run("send open.csv --booked-through 1");
     assert_eq!(a.offer(), "1=60");
 }
+
+#[test]
+fn a_remainder_waits_for_the_firms_word_however_long_that_takes() {
+    let a = Desk::new();
+    a.watch_export("1=1000 >2=800");
+    a.night("1=300 >2=300");
+    for number in 3..7 {
+        a.watch_export(&format!("1=700 >2=500 {number}=50"));
+        assert_eq!(a.offer(), format!("{number}=50"));
+        a.quiet_nights(20);
+    }
+    a.send_booked(81, "1=700 >2=500");
+    assert_eq!(a.offer(), "1=700 >2=500");
+}
+
+#[test]
+fn an_addition_that_says_what_is_booked_answers_no_question() {
+    let a = crate::renumbered::after_a_setoff(30);
+    a.export("added.csv", "2=5");
+    a.run("send --add added.csv --booked-through 1");
+    a.send_booked(1, "1=30 2=5");
+    assert_eq!(questions(&a), "1:below_remainder");
+}
+
+#[test]
+fn an_answer_that_comes_after_its_question_has_ended_lifts_no_withdrawal() {
+    for is_answered in [true, false] {
+        let a = Desk::new();
+        a.watch_export("41=1000 C/3=7");
+        a.run("withdraw --counterparty C --number 3");
+        a.quiet_nights(31);
+        a.watch_export("41=1000 C/3=7");
+        if is_answered {
+            a.run("withdraw --undo --counterparty B");
+        }
+        a.watch_export("41=1000 42=5 C/3=7");
+        assert!(a.text("withdraw --undo --all").contains("lifts no withdrawal"));
+        a.watch_export("41=1000 C/3=7 43=6");
+        assert_eq!(a.offer(), "41=1000 43=6");
+    }
+}
+
+#[test]
+fn a_withdrawn_number_is_asked_about_when_it_comes_under_another_id() {
+    for first in ["1=100 >7=5", ">7=5"] {
+        let a = Desk::new();
+        a.send(first);
+        a.attempt("withdraw --counterparty B --number 1");
+        a.send("C/1=90 >7=5");
+        assert_eq!(questions(&a), "1:paid_under_another_id");
+    }
+}

@@ -361,6 +361,8 @@ fn an_export_of_the_other_side_ends_no_deficit() {
     a.run(SEND_ALL);
     a.discard("41 G1");
     a.run(SEND_ALL);
+    a.export("open.csv", "");
+    a.run(SEND_ALL);
     a.issue("42=900");
     a.run(SEND_ALL);
     assert_eq!(a.bills(), "");

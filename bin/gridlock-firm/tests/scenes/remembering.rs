@@ -277,3 +277,15 @@ fn a_bill_drops_out_before_the_due_dates_of_both_its_export_and_its_einvoice() {
         assert_eq!(a.offer(), "");
     }
 }
+
+#[test]
+fn exports_keep_their_order_when_the_clock_is_corrected() {
+    let a = Desk::new();
+    a.cooperative.faults().firms_clock_is_ahead_by = SignedDuration::from_hours(40);
+    for (name, rows) in [("inbox/monday.csv", "41=1000 42=5"), ("inbox/tuesday.csv", "42=5")] {
+        a.export(name, rows);
+        a.cooperative.pass(SignedDuration::from_hours(24));
+    }
+    a.run("send inbox");
+    assert_eq!(a.offer(), "42=5");
+}

@@ -137,3 +137,14 @@ fn watch_reads_an_export_again_when_an_answer_is_corrected() {
         assert_eq!(a.offer(), offer);
     }
 }
+
+#[test]
+fn a_refused_export_costs_one_book_although_a_person_has_sent_before() {
+    let a = Desk::new();
+    a.export("old.csv", "1=5 2=6");
+    a.watch_export("1=5");
+    a.run("send open.csv");
+    a.rename("old.csv", "open.csv");
+    (0..3).for_each(|_| drop(a.watch("open.csv")));
+    assert_eq!(a.cooperative.newest_book("A").unwrap().sequence, 3);
+}

@@ -99,8 +99,12 @@ fn a_file_that_is_damaged_or_of_a_later_version_is_an_error_and_is_left_as_it_is
 }
 
 #[test]
-fn watch_sends_hourly_after_a_quarter_of_a_runs_books() {
-    let a = Desk::new();
+fn watch_leaves_room_for_a_withdrawal() {
+    watch_a_hundred_exports(&Desk::under_version(2), 65);
+    watch_a_hundred_exports(&Desk::new(), 70);
+}
+
+fn watch_a_hundred_exports(a: &Desk, sent_hourly: usize) {
     let watch = |cents: u64| {
         a.watch_export(&format!("1={cents} 2=2"));
         a.offered("1") == cents
@@ -110,7 +114,7 @@ fn watch_sends_hourly_after_a_quarter_of_a_runs_books() {
         a.cooperative.pass(SignedDuration::from_hours(1));
         watch(cents)
     };
-    assert_eq!((31..=100).filter(hourly).count(), 70);
+    assert_eq!((31..=100).filter(hourly).count(), sent_hourly);
     a.withdraw("2");
     assert_eq!(a.offer(), "1=100");
 }

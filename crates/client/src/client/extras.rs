@@ -26,7 +26,7 @@ fn in_turn(owner: &Owner, known: u32) -> Recipients {
 }
 
 impl Client {
-    /// The median of five servers' clocks, in milliseconds since 1970. It lies between those of two honest ones.
+    /// The second latest of five servers' clocks, in milliseconds since 1970. So three that are slow do not move it back.
     pub(crate) async fn servers_time_ms(&self) -> Result<u64, Error> {
         let unobserved = Self { observer: None, ..self.clone() };
         let mut fanout =
@@ -39,7 +39,7 @@ impl Client {
             }
         }
         times.sort_unstable();
-        Ok(times[QUORUM / 2])
+        Ok(times[QUORUM - 2])
     }
 
     /// The next members after the first `known`, as three servers, and so an honest one, have them. Only one sends

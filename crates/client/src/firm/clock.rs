@@ -31,7 +31,9 @@ impl Firm {
         let now = self.now();
         let ahead_ms = files.given.ms.saturating_sub(now.ms);
         if ahead_ms > SLACK_MS {
-            for export in files.exports.iter_mut().filter(|export| export.written > now) {
+            // All or none, since their order decides which of them count.
+            let has_dated_them = files.exports.iter().any(|export| export.written > now);
+            for export in files.exports.iter_mut().filter(|_| has_dated_them) {
                 let ms = export.written.ms.saturating_sub(ahead_ms).try_into().unwrap_or(i64::MAX);
                 export.written =
                     self.moment(Timestamp::from_millisecond(ms).unwrap_or(Timestamp::UNIX_EPOCH));

@@ -144,7 +144,7 @@ impl fmt::Display for HeldBack {
             ),
             Reason::UnclearPayment => write!(
                 f,
-                "may be paid, but a bank statement does not tell. Answer any warning about that statement, and send your files \
+                "may be paid, but a bank statement does not tell. Answer any warning about that statement, and send all your files \
                  again with it"
             ),
             Reason::UnansweredPayment => write!(

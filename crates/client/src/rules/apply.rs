@@ -5,7 +5,7 @@ use std::collections::{HashMap, HashSet};
 use gridlock_book::{Day, Invoice};
 
 use super::{
-    Change, Export, Extent, Facts, Files, Key, Outcome, Queued, Reason, Rejection, SHAPE_DAYS, Sheet,
+    Change, Export, Extent, Facts, Files, Key, Outcome, Queued, Reason, Rejection, Row, SHAPE_DAYS, Sheet,
     afresh::hiding_more, booked, comebacks, copies::Ages, einvoices, exports, refused, twins::Twins,
 };
 
@@ -113,6 +113,10 @@ impl Sheet {
             }
         }
         let count = files.invoices().count();
+        // These files may end a question that a person is about to answer.
+        if self.rows.values().any(Row::has_a_question) {
+            self.doubt_ended_on = [facts.now.day; 2];
+        }
         self.refused.take_if(|refused| {
             !files.can_only_close() && (files.extent != Extent::Addition || *refused == Extent::Addition)
         });
@@ -129,8 +133,9 @@ impl Sheet {
         let stated = files.exports.iter().filter(|_| files.is_as_stated).flat_map(|it| &it.invoices);
         let stated = stated.map(Key::of).collect();
         self.reconsider_unclear_payments(&files);
+        let had_exports = !self.exports.is_empty();
         let left_the_ledger = self.read_exports(&mut files, &unread, &stated, facts);
-        einvoices::read(self, &files, &left_the_ledger, facts);
+        einvoices::read(self, &files, &left_the_ledger, had_exports, facts);
         twins.raise_doubts(self, facts);
         self.doubt_their_namesakes(&paid_elsewhere);
         for (keys, reason) in

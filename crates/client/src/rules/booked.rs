@@ -135,26 +135,44 @@ pub(super) fn lower_to_what_is_not_denied(sheet: &mut Sheet, facts: &Facts) {
     }
 }
 
+/// What the firm has said to be booked: of its whole ledger, and of each row with a setoff.
+pub(super) struct Said(RunId, BTreeMap<Key, RunId>);
+
+impl Said {
+    pub fn of(sheet: &Sheet, facts: &Facts) -> Self {
+        let said = sheet.said_booked();
+        let of_row = |key: &Key| Some((*key, sheet.rows.get(key)?.exported?.basis.min(said)));
+        Self(said, facts.setoffs.keys().filter_map(of_row).collect())
+    }
+}
+
 /// Call it once the bases are settled. Payments can give the very amounts of a booking, so the invoices of a run wait
 /// until the firm says that it is booked. And a person may say so wrongly. So an invoice that stands below its remainder
 /// is asked about, unless another stands at just its own or the ledger itself has said it.
-pub(super) fn note_who_says_so(sheet: &mut Sheet, files: &Files, said_before: RunId, facts: &Facts) {
-    let least = if files.extent == Extent::Addition { said_before } else { RunId(0) };
-    let said = files.booked.map_or(said_before, |run| run.max(least)).min(sheet.booked);
+pub(super) fn note_who_says_so(sheet: &mut Sheet, files: &Files, Said(before, of_rows): Said, facts: &Facts) {
+    let least = if files.extent == Extent::Addition { before } else { RunId(0) };
+    let said = files.booked.map_or(before, |run| run.max(least)).min(sheet.booked);
     sheet.inferred_after = (said < sheet.booked || files.booked.is_none()).then_some(said);
     let last_shown = last_shown(&evidence(sheet, facts), sheet.booked);
-    for (key, setoffs) in &facts.setoffs {
-        let Some(row) = sheet.rows.get_mut(key) else { continue };
+    let covers_old_setoffs = said >= sheet.needs_runs_after(facts.published);
+    for (key, row) in &mut sheet.rows {
         let Some(exported) = row.exported else { continue };
-        match setoffs.iter().rfind(|it| it.run <= said.min(exported.basis)) {
+        let mut booked = facts.setoffs_after(RunId(0), key).iter().filter(|it| it.run <= exported.basis);
+        match booked.clone().next_back() {
+            Some(last) if last.run > said => row.doubts.raise_anew(Reason::MayBeBooked),
+            None if !covers_old_setoffs => {}
+            _ => _ = row.doubts.end(Reason::MayBeBooked),
+        }
+        let is_news = |run: RunId| run > *of_rows.get(key).unwrap_or(&before) && Some(run) > last_shown;
+        match booked.rfind(|it| it.run <= said) {
             _ if files.has_a_booking_row => _ = row.doubts.end(Reason::BelowRemainder),
-            None => _ = row.doubts.end(Reason::BelowRemainder),
-            Some(it)
-                if it.run > said_before && Some(it.run) > last_shown && exported.cents < it.left_cents =>
-            {
-                row.doubts.raise_anew(Reason::BelowRemainder);
+            None if facts.setoffs.contains_key(key) && said >= exported.basis => {
+                _ = row.doubts.end(Reason::BelowRemainder)
             }
-            Some(_) => {}
+            Some(it) if is_news(it.run) && exported.cents < it.left_cents => {
+                row.doubts.raise_anew(Reason::BelowRemainder)
+            }
+            _ => {}
         }
     }
 }

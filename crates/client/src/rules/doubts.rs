@@ -9,6 +9,9 @@ use serde::{Deserialize, Serialize};
 
 use super::{Extent, Facts, Files, Key, Note, Reason, Row, Sheet, Trace};
 
+/// The backup has room for so many.
+const MOST_UNCLEAR_STATEMENTS: usize = 64;
+
 /// Those of one invoice.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Doubts {
@@ -78,6 +81,10 @@ impl Sheet {
             }
         }
         self.unclear_statements.extend(files.statements.iter().filter(|it| *it.1).map(|it| it.0));
+        if self.unclear_statements.len() > MOST_UNCLEAR_STATEMENTS {
+            // It stands for one that has gone.
+            self.unclear_statements = [0].into();
+        }
     }
 
     /// Files that have waited in the queue were weighed without the setoffs that came since. If they are overtaken and only

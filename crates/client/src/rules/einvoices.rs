@@ -12,10 +12,17 @@ use super::{
     sheet::{parse_day, take_the_earlier_due_date},
 };
 
-pub(super) fn read(sheet: &mut Sheet, files: &Files, left_the_ledger: &HashSet<Key>, facts: &Facts) {
+pub(super) fn read(
+    sheet: &mut Sheet,
+    files: &Files,
+    left_the_ledger: &HashSet<Key>,
+    had_exports: bool,
+    facts: &Facts,
+) {
     let today = files.given.day;
     let is_whole = files.extent != Extent::Addition;
     let credited = sheet.credits_by_number(|_, source| matches!(source, CreditSource::Note { .. }));
+    let margin = sheet.choices.margin();
     let mut present = HashSet::new();
     let mut new = HashSet::new();
     let forgotten = mark_those_that_may_be_forgotten(sheet, files, &credited, facts);
@@ -53,8 +60,9 @@ pub(super) fn read(sheet: &mut Sheet, files: &Files, left_the_ledger: &HashSet<K
         let is_a_second_copy = !present.insert(key);
         new.extend(is_new.then_some(key));
         if row.exported.is_some_and(|it| it.cents > 0) {
-            // A date that has passed must not hide the later one that the ledger gives.
-            let is_to_come = parse_day(&invoice.due) >= Some(today);
+            // A date that has long passed must not hide the later one that the ledger gives.
+            let is_to_come =
+                parse_day(&invoice.due).is_some_and(|due| today.0 < due.0.saturating_add(margin));
             if let Some(exported) = row.invoice.as_mut().filter(|it| it.due.is_empty() || is_to_come) {
                 take_the_earlier_due_date(exported, invoice);
             }
@@ -93,8 +101,10 @@ pub(super) fn read(sheet: &mut Sheet, files: &Files, left_the_ledger: &HashSet<K
         }
     }
     // What has gone was paid before the credit notes that come with these files, for all that is known.
+    // An empty export may be of either side, unless it is the first and takes the place of the e-invoices.
     let has_only_exports = [0, 1].map(|side| {
-        present.is_empty() && sheet.exports.iter().any(|file| file.sides[side] || file.sides == [false; 2])
+        present.is_empty()
+            && sheet.exports.iter().any(|file| file.sides[side] || (!had_exports && file.sides == [false; 2]))
     });
     let gone =
         note_those_gone(sheet, |key| is_whole && !present.contains(key), left_the_ledger, has_only_exports);

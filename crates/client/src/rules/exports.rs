@@ -162,7 +162,7 @@ pub(super) fn read(sheet: &mut Sheet, files: &mut Files, facts: &Facts) -> HashS
     let has_exports = !exports.is_empty();
     let is_addition = files.extent == Extent::Addition;
     let stated = files.booked.unwrap_or(sheet.booked);
-    let said_before = sheet.said_booked();
+    let said_before = booked::Said::of(sheet, facts);
     let mut open = Vec::new();
     let mut kept = HashSet::new();
     let mut read = Vec::new();
@@ -187,6 +187,16 @@ pub(super) fn read(sheet: &mut Sheet, files: &mut Files, facts: &Facts) -> HashS
                 }
                 open.push(key);
             }
+            let source = CreditSource::Ledger(Some(file.id));
+            let is_new =
+                |(key, _): &(Key, u64)| date.ms >= sheet.amended_ms && !sheet.credits.contains_key(key);
+            credits.extend(
+                export
+                    .credits
+                    .into_iter()
+                    .filter(is_new)
+                    .map(|(key, cents)| (key, Credit { number: key.number, cents, source })),
+            );
             kept.insert(file.id);
             read.push(file);
             continue;

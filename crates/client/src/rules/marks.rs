@@ -6,7 +6,7 @@ use gridlock_book::{Day, Side};
 
 use super::{Credit, CreditSource, EInvoice, Facts, Key, Outcome, Rejection, Row, Sheet, Which, parse_day};
 
-/// For so many days after an undo has ended a doubt, the same command means no more than that.
+/// For so many days after a doubt was open, an undo for many invoices means no more than to answer that.
 const REPEATING_DAYS: u16 = 7;
 
 impl Sheet {
@@ -148,7 +148,7 @@ impl Sheet {
         }
         self.credits.retain(|own, _| !notes.contains(own));
         if ends_a_doubt {
-            *self.doubt_ended_by(which) = facts.now.day;
+            self.doubt_ended_on = [facts.now.day; 2];
         }
         self.marks_lost_on.take_if(|_| ends_the_doubt);
         if matches!(which, Which::All) && !is_only_in_doubt {

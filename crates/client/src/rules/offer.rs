@@ -281,10 +281,6 @@ impl<'a> Reckoning<'a> {
         let cents = line.cents.clamp(0, MAX_AMOUNT_CENTS.into()) as u64;
         let is_in_doubt =
             |run| line.basis.is_some_and(|basis| run > basis || self.denied_runs.contains(&run));
-        let is_inferred = |run| {
-            row.exported.is_some_and(|it| run <= it.basis)
-                && self.sheet.inferred_after.is_some_and(|said| run > said)
-        };
 
         if row.is_withdrawn {
             return held_back(Reason::Withdrawn, RunId(0));
@@ -310,14 +306,15 @@ impl<'a> Reckoning<'a> {
         if let Some(reason) = row.doubts.first().filter(|_| cents > 0) {
             return held_back(
                 reason,
-                last.filter(|_| reason == Reason::BelowRemainder).map_or(RunId(0), |it| it.run),
+                last.filter(|_| matches!(reason, Reason::BelowRemainder | Reason::MayBeBooked))
+                    .map_or(RunId(0), |it| it.run),
             );
         }
         let Some(last_day) = last_day else {
             return held_back(Reason::AwaitsFiles, RunId(0));
         };
         match last {
-            Some(last) if (cents < last.left_cents && is_in_doubt(last.run)) || is_inferred(last.run) => {
+            Some(last) if cents < last.left_cents && is_in_doubt(last.run) => {
                 held_back(Reason::MayBeBooked, last.run)
             }
             Some(last) if cents > last.left_cents => {

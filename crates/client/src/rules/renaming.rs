@@ -19,15 +19,24 @@ impl Sheet {
         }
     }
 
-    /// The new invoices with the number of a marked one that has left the files earlier, under another id. Its amount and
-    /// name are gone, so only the firm can tell whether they are the same.
+    /// The other new invoices with the number of a marked one that these files lack. Only the firm can tell whether they
+    /// are the same.
     pub(super) fn may_be_renamed(&self, files: &Files) -> Vec<Key> {
-        let has_left =
-            |(_, row): &(&Key, &Row)| row.invoice.is_none() && row.dated.is_some() && row.may_be_paid();
-        let left =
-            HashSet::<_>::from_iter(self.rows.iter().filter(has_left).map(|(key, _)| (key.side, key.number)));
-        let keys = files.invoices().take_while(|_| !left.is_empty()).map(Key::of);
-        keys.filter(|key| left.contains(&(key.side, key.number)) && !self.rows.contains_key(key)).collect()
+        let was_listed =
+            |key: Key| self.rows.get(&key).is_some_and(|row| row.invoice.is_some() || row.dated.is_some());
+        // A number is marked on both sides.
+        let is_meant = |(key, row): &(&Key, &Row)| {
+            (row.is_withdrawn || row.pay_day.is_some())
+                && (was_listed(**key) || !was_listed(key.on_the_other_side()))
+        };
+        let marked = Vec::from_iter(self.rows.iter().filter(is_meant).map(|(&key, _)| key));
+        let given = HashSet::<_>::from_iter(files.invoices().take_while(|_| !marked.is_empty()).map(Key::of));
+        let lacking = marked.iter().filter(|key| !given.contains(key));
+        let lacking = HashSet::<_>::from_iter(lacking.map(|key| (key.side, key.number)));
+        given
+            .into_iter()
+            .filter(|key| lacking.contains(&(key.side, key.number)) && !self.rows.contains_key(key))
+            .collect()
     }
 
     /// The marked invoices that go just as one comes with their number, and with their amount or their partner's name.

@@ -122,7 +122,7 @@ pub struct Sheet {
     /// The invoices and the marks.
     #[serde(with = "without_keys")]
     pub rows: BTreeMap<Key, Row>,
-    /// When an undo for one firm, and one for all, last ended a doubt, or day 0.
+    /// When a doubt may last have ended, or day 0: for an undo for one firm, and for one for all.
     #[serde(with = "since_3")]
     pub doubt_ended_on: [Day; 2],
     /// Of the runs after this one, only the amounts say that they are [booked](Self::booked), and not the firm.
@@ -350,7 +350,11 @@ impl Row {
 
     /// Whether it waits for a person to say that it is open.
     pub(super) fn is_in_doubt(&self) -> bool {
-        self.lacks_marks || (self.invoice.is_some() && self.is_open() && self.doubts.await_an_answer())
+        self.lacks_marks || self.has_a_question()
+    }
+
+    pub(super) fn has_a_question(&self) -> bool {
+        self.invoice.is_some() && self.is_open() && self.doubts.await_an_answer()
     }
 
     /// Whether the ledger shows more than it had fallen to.

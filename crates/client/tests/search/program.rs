@@ -1,6 +1,12 @@
 //! What a firm's program does around the real rules: it fetches, reads its files, and makes the next book.
 
-use std::{array::from_fn, collections::BTreeMap, rc::Rc, sync::LazyLock};
+use std::{
+    array::from_fn,
+    collections::BTreeMap,
+    hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
+    rc::Rc,
+    sync::LazyLock,
+};
 
 use gridlock_book::{Day, Invoice, Side};
 use gridlock_client::rules::{
@@ -250,6 +256,12 @@ impl World {
                 // A real one is a hash of the contents too, so a file that lacks a row is another file.
                 id: 3 * snapshot.tick + part + ((invoices.len() as u64) << 32),
                 written,
+                contents: Some(BuildHasherDefault::<DefaultHasher>::new().hash_one((
+                    part,
+                    snapshot.accounts.amounts,
+                    snapshot.accounts.credits,
+                    snapshot.accounts.booked,
+                )) as u32),
                 invoices,
                 ..Export::default()
             }

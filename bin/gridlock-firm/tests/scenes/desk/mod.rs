@@ -14,7 +14,7 @@ use std::{
 
 use gridlock_book::Entry;
 use gridlock_in_process::Cooperative;
-use gridlock_protocol::{Limits, SecretKey, date_of};
+use gridlock_protocol::{Charter, Limits, SecretKey, Terms, date_of};
 use jiff::{SignedDuration, ToSpan};
 use tempfile::TempDir;
 
@@ -51,6 +51,11 @@ impl Desk {
 
     pub fn with(limits: Limits) -> Self {
         Self::within(Cooperative::new(limits))
+    }
+
+    pub fn under_version(version: u8) -> Self {
+        let terms = Terms { version, ..Cooperative::new(Limits::default()).charter().terms().clone() };
+        Self::within(Cooperative::under(Charter::new(terms).unwrap()))
     }
 
     pub fn with_a_list_of_members() -> Self {
