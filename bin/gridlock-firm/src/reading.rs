@@ -7,7 +7,7 @@ use anyhow::Result;
 use gridlock_book::{FirmTag, Invoice, ReferenceTag, Side};
 use gridlock_bookkeeping::{Amendment, Circumstances, Import, Item, Problem, Source};
 use gridlock_client::Firm;
-use gridlock_client::rules::{Export, Files, Key, Mention, Moment, Note, NoteKind, Payments};
+use gridlock_client::rules::{Bank, Export, Files, Key, Mention, Moment, Note, NoteKind, Payments};
 use gridlock_protocol::{Digest, RunId, date_of, day_of};
 use jiff::Timestamp;
 
@@ -146,15 +146,17 @@ pub fn files(firm: &Firm, given: &Given, import: &Import, booked_through: Option
             .map(|(plain, written)| [plain, written].map(|it| ReferenceTag::of(it).0).into())
             .collect(),
         has_a_booking_row: import.booked_through.is_some(),
-        statements: statements(given, import),
-        mentions: mentions(given, import),
-        payments: import.unpaid_cents.iter().filter_map(payments).collect(),
-        weighed_after: firm.runs().ok().and_then(|mut runs| runs.pop()).unwrap_or_default(),
+        bank: Box::new(Bank {
+            statements: statements(given, import),
+            mentions: mentions(given, import),
+            payments: import.unpaid_cents.iter().filter_map(payments).collect(),
+            weighed_after: firm.runs().ok().and_then(|mut runs| runs.pop()).unwrap_or_default(),
+        }),
         ..Files::default()
     }
 }
 
-/// See [`Files::statements`].
+/// See [`Bank::statements`].
 fn statements(given: &Given, import: &Import) -> BTreeMap<u32, bool> {
     let asking = import.findings.iter().filter(|it| it.problem.is_doubt_of_a_payment());
     let asking = HashSet::<_>::from_iter(asking.map(|finding| match &finding.problem {
@@ -169,7 +171,7 @@ fn statements(given: &Given, import: &Import) -> BTreeMap<u32, bool> {
     all
 }
 
-/// See [`Files::mentions`].
+/// See [`Bank::mentions`].
 fn mentions(given: &Given, import: &Import) -> BTreeMap<u32, BTreeSet<Mention>> {
     let mut by_name = BTreeMap::<_, BTreeSet<_>>::new();
     for (name, side, text) in import.payment_texts() {

@@ -228,7 +228,9 @@ fn a_queued_bank_statement_may_pay_a_bill_that_the_other_computer_has_added() {
 
 /// A statement in `inbox` that pays B, in place of the last.
 fn pay(a: &Desk, euros: u64, text: &str) {
-    let party = "<NtryDtls><TxDtls><RltdPties><Cdtr><Nm>B</Nm></Cdtr></RltdPties></TxDtls></NtryDtls></Ntry>";
+    a.run("contact Bravo B");
+    let party =
+        "<NtryDtls><TxDtls><RltdPties><Cdtr><Nm>Bravo</Nm></Cdtr></RltdPties></TxDtls></NtryDtls></Ntry>";
     let statement = PAYS_THE_FIRST
         .replace(">70<", &format!(">{euros}<"))
         .replace("</Ntry>", &format!("<BookgDt><Dt>{}</Dt></BookgDt>{party}", a.date(0)));
@@ -252,6 +254,7 @@ fn a_bill_waits_if_a_statement_that_has_gone_named_it_before_its_file_came() {
 #[test]
 fn instalments_that_pay_what_was_set_off_are_shown_as_a_refund() {
     let a = with_two_einvoices();
+    a.discard("20002");
     // It was pending at first.
     for _ in 0..2 {
         pay(&a, 60, "Invoice 20001");
@@ -281,6 +284,7 @@ fn a_credit_note_for_what_a_payment_left_shows_no_refund() {
 fn an_einvoice_that_is_written_anew_without_its_setoff_shows_no_refund() {
     let a = with_two_einvoices();
     a.discard("20001");
+    a.run("send inbox");
     a.night("20002=60");
     a.issue("20002=40");
     let refund = &a.run("send inbox")["refunds"][0];

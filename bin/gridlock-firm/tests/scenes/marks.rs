@@ -100,7 +100,7 @@ fn old_withdrawals_keep_no_new_invoice_from_watch_and_last_until_a_person_lifts_
     assert!(held_back(&heir.watch_export("kept=1 new=2")[0]).is_empty());
     assert_eq!(a.offer(), "kept=1 new=2");
     a.quiet_nights(32);
-    heir.watch_export("kept=1");
+    heir.watch_export("kept=1 newer=3");
     heir.run("withdraw --undo --counterparty B --number 8");
     heir.send_as_stated("7=5 8=5");
     assert_eq!(a.offer(), "8=5");

@@ -70,7 +70,7 @@ fn an_invoice_that_a_bad_file_hid_comes_back_with_its_pay_day() {
 
 #[test]
 fn a_report_holds_only_so_many_findings() {
-    let a = Desk::new();
+    let a = Desk::with_a_list_of_members();
     let report = a.send(&format!("A2/1=1 {}", "2=0 ".repeat(15_000)));
     let findings = report["findings"].as_array().unwrap();
     assert_eq!((findings.len(), &findings[0]["severity"]), (10_000, &json!("warning")));

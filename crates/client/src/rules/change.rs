@@ -184,17 +184,21 @@ pub struct Files {
     /// The ledger itself says what is `booked`, by a row.
     #[serde(with = "since_3")]
     pub has_a_booking_row: bool,
-    /// A hash of each bank statement, and whether that has a question.
+    /// See [`Bank`].
     #[serde(with = "since_3")]
+    pub bank: Box<Bank>,
+}
+
+/// What must be remembered of the bank statements among some files, since they may have gone by the next.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Bank {
+    /// A hash of each, and whether it has a question.
     pub statements: BTreeMap<u32, bool>,
-    /// What they plainly pay of each e-invoice, as far as they give days.
-    #[serde(with = "since_3")]
-    pub payments: Vec<(Key, Payments)>,
-    /// For each statement, the numbers in its payments.
-    #[serde(with = "since_3")]
+    /// For each, the numbers in its payments.
     pub mentions: BTreeMap<u32, BTreeSet<Mention>>,
+    /// What they plainly pay of each e-invoice, as far as they give days.
+    pub payments: Vec<(Key, Payments)>,
     /// Their payments were compared with the remainders after this run.
-    #[serde(with = "since_3")]
     pub weighed_after: RunId,
 }
 

@@ -73,14 +73,14 @@ impl Sheet {
     pub(super) fn reconsider_unclear_payments(&mut self, files: &Files) {
         if files.extent != Extent::Addition {
             let asked = std::mem::take(&mut self.unclear_statements);
-            let has_one_gone = asked.iter().any(|id| !files.statements.contains_key(id));
+            let has_one_gone = asked.iter().any(|id| !files.bank.statements.contains_key(id));
             for row in self.rows.values_mut() {
                 if row.doubts.end(Reason::UnclearPayment) && has_one_gone {
                     row.doubts.raise_anew(Reason::UnansweredPayment);
                 }
             }
         }
-        self.unclear_statements.extend(files.statements.iter().filter(|it| *it.1).map(|it| it.0));
+        self.unclear_statements.extend(files.bank.statements.iter().filter(|it| *it.1).map(|it| it.0));
         if self.unclear_statements.len() > MOST_UNCLEAR_STATEMENTS {
             // It stands for one that has gone.
             self.unclear_statements = [0].into();
@@ -92,12 +92,12 @@ impl Sheet {
     pub(super) fn doubt_what_was_not_weighed(&self, files: &mut Files, is_overtaken: bool, facts: &Facts) {
         let lacks_invoices = is_overtaken && files.extent == Extent::Addition;
         let is_unweighed = |(key, row): &(&Key, &Row)| {
-            let has_news = row.exported.is_none() && facts.cents_after(files.weighed_after, key) > 0;
+            let has_news = row.exported.is_none() && facts.cents_after(files.bank.weighed_after, key) > 0;
             row.invoice.is_some() && row.is_open() && (lacks_invoices || has_news)
         };
-        let rows = self.rows.iter().take_while(|_| !files.statements.is_empty());
+        let rows = self.rows.iter().take_while(|_| !files.bank.statements.is_empty());
         let doubts = Vec::from_iter(rows.filter(is_unweighed).map(|(&key, _)| Note::doubt(key)));
-        files.statements.values_mut().for_each(|has_a_question| *has_a_question |= !doubts.is_empty());
+        files.bank.statements.values_mut().for_each(|has_a_question| *has_a_question |= !doubts.is_empty());
         files.notes.extend(doubts);
     }
 

@@ -38,7 +38,7 @@ impl Sheet {
     pub(super) fn note_early_payments(&mut self, files: &Files) -> Vec<Key> {
         let today = files.given.day;
         let was_named = |invoice: &&Invoice| {
-            let mut gone = self.unmatched.iter().filter(|(id, _)| !files.statements.contains_key(id));
+            let mut gone = self.unmatched.iter().filter(|(id, _)| !files.bank.statements.contains_key(id));
             gone.any(|(_, it)| {
                 Mention::of(invoice).is_some_and(|mention| it.mentions.contains(&mention))
                     && parse_day(&invoice.issued) <= Some(it.day)
@@ -49,16 +49,16 @@ impl Sheet {
         let named = files.einvoices.iter().filter(was_named).map(Key::of).filter(is_new).collect();
 
         self.unmatched.retain(|_, it| today.0 <= it.day.0.saturating_add(OFFER_DAYS));
-        if !files.statements.is_empty() {
+        if !files.bank.statements.is_empty() {
             let listed = self.rows.values().filter_map(|row| row.invoice.as_ref());
             let known = HashSet::<_>::from_iter(listed.chain(files.invoices()).filter_map(Mention::of));
-            for (&id, mentions) in &files.mentions {
+            for (&id, mentions) in &files.bank.mentions {
                 let mentions =
                     mentions.iter().filter(|it| !known.contains(it)).copied().collect::<BTreeSet<_>>();
                 if !mentions.is_empty() && !self.unmatched.contains_key(&id) {
                     // A statement that grows from day to day is kept once.
                     self.unmatched.retain(|id, it| {
-                        files.statements.contains_key(id) || !it.mentions.is_subset(&mentions)
+                        files.bank.statements.contains_key(id) || !it.mentions.is_subset(&mentions)
                     });
                     self.unmatched.insert(id, Unmatched { day: today, mentions });
                 }

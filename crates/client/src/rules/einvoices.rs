@@ -90,7 +90,7 @@ pub(super) fn read(
         }
     }
 
-    for &(key, payments) in &files.payments {
+    for &(key, payments) in &files.bank.payments {
         sheet.rows.entry(key).and_modify(|row| add_payments(row, payments));
     }
 

@@ -46,7 +46,8 @@ pub use self::{
     apply::apply,
     barred::Barred,
     change::{
-        Change, Choosing, Export, Extent, Files, Note, NoteKind, Outcome, Queued, Rejection, Sender, Which,
+        Bank, Change, Choosing, Export, Extent, Files, Note, NoteKind, Outcome, Queued, Rejection, Sender,
+        Which,
     },
     comebacks::Trace,
     doubts::Doubts,

@@ -131,7 +131,7 @@ pub struct Sheet {
     /// The [contents](super::Export::contents) of the last exports, oldest first, each with the day when they were new.
     #[serde(with = "since_3")]
     pub contents: Vec<(u32, Day)>,
-    /// The [bank statements](super::Files::statements) that had a question when they were last read.
+    /// The [bank statements](super::Bank::statements) that had a question when they were last read.
     #[serde(with = "since_3")]
     pub unclear_statements: BTreeSet<u32>,
     /// Files of this extent were refused although they had news, and none have been taken in their place.
