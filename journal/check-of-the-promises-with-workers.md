@@ -24,10 +24,13 @@ The two mended scenes and the thief's also passed on a build between these.
 
 ## A paused worker died
 
-**This is open.** At 311fb475 a worker was stopped with SIGSTOP during an attempt, and continued 61 s later, after the run. Half a second after that its process was gone, with nothing in its log. The scene did not yet record how a worker ends, nor when.
+At 311fb475 a worker was stopped with SIGSTOP during an attempt, and continued 61 s later, after the run. Half a second after that its process was gone, with nothing in its log. The scene did not yet record how a worker ends, nor when.
 Its server had carried on, and the night equalled its rehearsal. `status` truly said that the worker did not answer.
 
 We then paused twelve workers in an attempt for 12 s, and twelve for 61 s. All 24 lived. A silent end suggests a signal, and one from outside on that shared machine is not ruled out. The scene was not played again, and now records the exit code.
+
+**It has since been repeated.** When a process group loses the parent that tied it to its session, and one of its processes is stopped, the kernel sends them all SIGHUP. A real worker that was paused when its starter ended died so, and one that was running lived.
+That is how [a paused server ended](the-last-check-of-the-promises.md#a-paused-server-was-hung-up) in a later check, and it fits all that was seen here. That build logged no signals, so this death cannot be proved to be the same. Neither systemd nor `nohup` lets it happen.
 
 ## What else broke
 

@@ -44,6 +44,8 @@ A need halves with each quick answer, down to four times what that took. For dat
 | The operators' wait for the log; the pauses before resending, hedging and repair; the graces at a start | | They end no work |
 | Queues of votes, the last four blocks of a peer, 32 MiB for a peer, a muted peer | | What is dropped is sent again or fetched |
 
+The runner's [calls](bug-far-servers-failed-every-set-up.md) grow up to 20 s, and [its transfers](bug-files-of-runs-never-came-over-a-thin-link.md) may slow to 2 kB/s. A worker has 2 s to answer its own server, and is otherwise only left out.
+
 ## Still fixed
 
 None of these was shown to fail on real servers. The edges are calculated.
