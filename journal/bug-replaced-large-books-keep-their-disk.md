@@ -15,3 +15,6 @@ fjall keeps the tables that its last compaction replaced until the next change, 
 **What it costs.** No other compaction of that store runs meanwhile, so writes wait if over 1.5 GB come in that time, by calculation.
 
 **Test.** `removed_large_books_give_their_disk_back`.
+
+**A very large book in a rush** had once [got no receipt, and filled the disks](saves-at-full-rate.md). We could not repeat that at the size that three cores allow. Among 400 firms a second, a book of 2.1 million slots was saved in 29 s, once.
+All 37,987 others were saved within 2.6 s, and one server wrote 1.3 GB. It was not tried at 5,000 firms a second, so its cause is still unknown.
