@@ -9,12 +9,11 @@ use gridlock_circuit::Column;
 use gridlock_custody::SealingSeeds;
 use gridlock_mpc::{Fault, Member};
 use gridlock_protocol::{Digest, Escrow, Refresh, RunId, Since, encode};
-use gridlock_rules::run::{Artifact, BlobRef, KeptBook, RunState};
+use gridlock_rules::run::{BlobRef, KeptBook, RunState};
 use gridlock_sharing::{HeldSeeds, Planes, Seeds};
 use rayon::prelude::*;
 
 use crate::{
-    artifact::OnDisk,
     refresh::{self, ESCROW_BYTES, KeptBooks, Manifest, PART_BYTES, Parts, Record},
     results::ResultManifest,
     shares::{self, cut},
@@ -66,7 +65,9 @@ impl Secrets {
         kept: &KeptBooks<'_>,
         books: &[KeptBook],
     ) -> io::Result<Self> {
-        if state.last_refresh().is_some_and(|last| !Artifact::Refresh(last).is_complete(store)) {
+        let last = state.last_refresh().map(|last| store.read_value::<Manifest>(last)).transpose()?;
+        let own_seeds = last.and_then(|last| last.own_seeds.0).unwrap_or_default();
+        if !own_seeds.iter().all(|&(_, part)| store.has_blob(part)) {
             return Err(io::Error::other("the last refresh is still being fetched"));
         }
         let audits: Vec<RunId> = state.published().keys().copied().collect();
