@@ -14,7 +14,9 @@
 | Struck runs of rich text | The workbook's reader gives only a cell's own style |
 
 **Fix.** A header that begins with a word for "paid" counts whatever follows. A cell that speaks of a payment counts under any header and at any place, unless the word before it denies that. `Amount due` no longer shows that payments are deducted, and a blank balance is zero. A struck run is marked while the workbook is unpacked, since the library gives no styles within a cell. `Paid to`, over names, is no longer asked about.
-It costs one question for a payment beside `Amount due` without a total, for a running balance with blanks, and for a text such as "delivered duty paid".
+It costs one question for a payment beside `Amount due` without a total.
+
+A model's check of that fix wrote some 130 further columns. About 40 open rows got new questions, and an answer about "we haven't paid yet" silenced a later "paid". Over 50 paid rows were still missed. A second fix took most of the first kind, and some of the second. **Lists of words cannot end this.** What is left to try is to ask about any unread column that repeats the amount in only some rows, whatever its header.
 
 A lower `Balance` or `Outstanding` beside `Amount due` is asked about: `a_balance_below_the_amount_due_is_asked_about`. It costs one question if a running balance is below a row's amount.
 

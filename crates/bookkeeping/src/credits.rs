@@ -10,11 +10,11 @@ use crate::settings::key;
 use crate::words::WordList;
 use crate::{Item, Problem};
 
-/// Parts of the types of credits and payments. Some are also in those of debts, so the firm has been asked first.
+/// How the types of credits and payments end. Some may be those of debts too, so the firm has been asked first.
 static LOWERING_WORDS: WordList = WordList::new(
-    "PAYMENT PMT RECEIPT CREDIT KREDIT GUTSCHRIFT STORN KORREKTUR ZAHLUNG WEISUNG LASTSCHRIFT ERSTATTUNG PAIEMENT \
-     REGLEMENT VIREMENT ACOMPTE PAGAMENT BONIFICO INCASSO ACCONTO PAGO COBRO ABONO BETALING BETALNING HYVITYS MAKSU \
-     SUORITUS PLACIL UPLATA ODOBRENJE PLATBA UHRADA KOREKTA PRZELEW WPŁATA ZAPŁATA JOVAIR",
+    "RECEIPT KREDITNOTA GUTSCHRIFT STORNO STORNORECHNUNG KORREKTUR ZAHLUNG ZAHLUNGSEINGANG ZAHLUNGSAUSGANG WEISUNG \
+     LASTSCHRIFT PAIEMENT REGLEMENT VIREMENT PAGAMENTO BONIFICO INCASSO PAGO COBRO ABONO BETALING BETALNING HYVITYS \
+     HYVITYSLASKU SUORITUS PLACILO UPLATA ODOBRENJE PLATBA UHRADA KOREKTA PRZELEW WPŁATA ZAPŁATA JOVAIRAS",
 );
 static LOWERING_CODES: WordList = WordList::new("CN CRN CM GS NC KG DG KZ DZ ZA PAY");
 
@@ -40,7 +40,10 @@ impl Credit {
             Kind::Credit => true,
             // Where a column tells payments apart, they need no sign.
             Kind::Excluded(Problem::NotAnInvoice(kind)) => {
-                record.amount_cents < 0 || LOWERING_WORDS.is_within(kind) || LOWERING_CODES.has(kind)
+                record.amount_cents < 0
+                    || ["PAYMENT", "PMT"].iter().any(|word| key(kind).contains(word))
+                    || LOWERING_WORDS.iter().any(|word| key(kind).ends_with(word))
+                    || LOWERING_CODES.has(kind)
             }
             Kind::Invoice => record.amount_cents < 0,
             Kind::Correction | Kind::Excluded(_) => false,

@@ -234,10 +234,15 @@ impl Import {
     }
 
     /// Of those that the files alone showed as paid. One that is there twice stays out, since its copies were not compared.
+    /// So does one with a payment's amount, since the listed invoice may have been paid before.
     fn reopen_all_but(&mut self, paid: &Paid) {
         let mut counts = BTreeMap::<_, usize>::new();
         self.contradicted.iter().for_each(|it| *counts.entry(identity(&it.invoice)).or_default() += 1);
-        let is_open = |it: &mut Item| paid.by(&it.invoice).is_none() && counts[&identity(&it.invoice)] == 1;
+        let is_open = |it: &mut Item| {
+            paid.by(&it.invoice).is_none()
+                && !self.payments.has_one_for(&it.invoice)
+                && counts[&identity(&it.invoice)] == 1
+        };
         let open = Vec::from_iter(self.contradicted.extract_if(self.first_paid.., is_open));
         let identities = HashSet::<_>::from_iter(open.iter().map(|it| identity(&it.invoice)));
         let places =

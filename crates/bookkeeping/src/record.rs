@@ -61,6 +61,8 @@ pub(crate) struct Record {
     pub amends: Vec<String>,
     /// Those of earlier ones that a plain invoice names. It may replace them, or they may be its instalments.
     pub follows: Vec<String>,
+    /// What an e-invoice has taken off its amount as paid or allocated.
+    pub prepaid_cents: i64,
 }
 
 #[derive(Clone, PartialEq)]

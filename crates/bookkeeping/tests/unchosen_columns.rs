@@ -119,6 +119,11 @@ fn an_ordinary_column_raises_no_question() {
         ["Terms", "2% if paid in 10 days", "to be paid at once"],
         ["Paid to", "Mill", "Mill"],
         ["Payee", "Mill", ""],
+        ["Notes", "still hasn't paid", "wird am 15.2. bezahlt"],
+        ["Description", "Flour and carriage paid", "Google Ads paid search"],
+        ["Supplier balance", "", "130.00"],
+        ["Outstanding 2027", "0.00", "40.00"],
+        ["Planned payment", "1", "1"],
         ["Due now", "90.00", ""],
         ["Balance 31-60", "0.00", "40.00"],
         ["", "0", "1"],
@@ -250,6 +255,10 @@ fn a_paid_row_waits_whatever_else_its_header_says() {
     let mut missed = vec![
         ["Payée", "Non", "Oui"],
         ["Payee", "Non", "Oui"],
+        ["Facture payée le", "", "2027-01-05"],
+        ["Amount paid (net of discount)", "", "39.20"],
+        ["Reste à payer", "90.00", "0.00"],
+        ["Left to pay", "90.00", ""],
         ["Soldée", "", "Oui"],
         ["Reminder", "second", "already paid"],
         ["Notes", "", "No dispute, it was paid on Monday"],
@@ -277,4 +286,17 @@ fn a_credit_or_a_payment_that_is_said_to_be_no_debt_needs_no_sign() {
         settings.set_meaning(imported(&settings, &[&file]).questions()[0].0.clone(), Some(false));
         assert_eq!(imported(&settings, &[&file]).credits.len(), credits, "{kind}");
     }
+}
+
+#[test]
+fn an_answer_about_one_note_does_not_hold_for_another_with_the_same_word() {
+    let settings = answered(&two_rows(["Notes", "", "the deposit was paid"]), |_| true);
+    assert_eq!(read(&settings, &two_rows(["Notes", "", "paid"])), "1 unknown_meaning");
+}
+
+#[test]
+#[should_panic(expected = "known bug: a mark in words that no list has is passed over")]
+fn a_paid_row_waits_under_any_header() {
+    let found = read(&settings(), &two_rows(["Zahlbetrag", "", "40.00"]));
+    assert_ne!(found, "1 2", "known bug: a mark in words that no list has is passed over");
 }

@@ -466,3 +466,66 @@ fn a_credit_note_that_has_been_allocated_keeps_its_amount() {
     folder.files.push(note.replace("<PayableAmount>", "<PrepaidAmount>10.00</PrepaidAmount><PayableAmount>"));
     assert_eq!(folder.import().amendments[0].amount_cents, 1000);
 }
+
+fn note_on_877(due: &str, prepaid: &str) -> String {
+    let names = "<BillingReference><InvoiceDocumentReference><ID>INV-0877</ID></InvoiceDocumentReference></BillingReference>";
+    let note = bill("Eifel Mill GmbH", "G-1", due, "").replace(">380<", ">381<");
+    let note =
+        note.replace("<PayableAmount>", &format!("<PrepaidAmount>{prepaid}</PrepaidAmount><PayableAmount>"));
+    note.replace("</Invoice>", &format!("{names}</Invoice>"))
+}
+
+#[test]
+fn what_is_allocated_of_a_credit_counts_up_to_its_invoice() {
+    for (invoice, due, prepaid, cents) in
+        [("1000", "300", "700", 100_000), ("600", "600", "400", 60_000), ("0", "0", "1000", 0)]
+    {
+        let mut folder = Folder::with(&[]);
+        folder.files = vec![bill("Eifel Mill GmbH", "INV-0877", invoice, ""), note_on_877(due, prepaid)];
+        assert_eq!(folder.import().amendments[0].amount_cents, cents);
+    }
+}
+
+#[test]
+fn a_bill_that_is_paid_less_its_credit_is_not_overpaid() {
+    let mut folder = Folder::with(&[&payment("Eifel Mill", "800.00", "INV-0877")]);
+    folder.files.push(note_on_877("200", "0"));
+    assert_eq!(folder.import().closed, []);
+}
+
+#[test]
+fn a_payment_that_came_back_in_any_way_counts_once() {
+    let paid = payment("Eifel Mill", "400.00", "INV-0877");
+    let sent_back = paid.replace("DBIT", "CRDT");
+    for back in [entry("400.00", "<NtryDtls><TxDtls><RtrInf>AM04</RtrInf></TxDtls></NtryDtls>"), sent_back] {
+        assert_eq!(unpaid_cents(&Folder::with(&[&paid.repeat(2), &back])), [60_000]);
+    }
+}
+
+#[test]
+fn an_added_bill_with_a_payments_amount_stays_out_whatever_that_names() {
+    let listed = Folder::with(&[]).import().items;
+    let mut folder = Folder::with(&[&payment("Eifel Mill", "1000.00", "INV-0877")]);
+    folder.files[0] = bill("Eifel Mill GmbH", "INV-0900", "1000.00", "");
+    let mut import = folder.import();
+    import.check_against(listed.iter().map(|it| &it.invoice));
+    assert!(import.items.iter().all(|it| it.invoice.number != "INV-0900"));
+}
+
+#[test]
+fn a_copy_that_is_assigned_to_a_factor_closes_an_e_invoice() {
+    let mut folder = Folder::with(&[]);
+    folder.files.push(folder.files[0].replace("</Invoice>", "<Note>#ACC#Sold</Note></Invoice>"));
+    is_not_sent(&folder, "INV-0877");
+}
+
+#[test]
+#[should_panic(expected = "known bug: only plain payments add up")]
+fn a_part_that_is_paid_with_another_bill_adds_up_too() {
+    let paid = [("600.00", "INV-0877"), ("650.00", "INV-0877 INV-0878")]
+        .map(|(cents, text)| payment("Eifel Mill", cents, text));
+    assert!(
+        unpaid_cents(&Folder::with(&[&paid.concat()])).iter().all(|&it| it == 0),
+        "known bug: only plain payments add up"
+    );
+}

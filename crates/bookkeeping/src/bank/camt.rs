@@ -81,9 +81,10 @@ fn read_entry(
     message_id: &str,
     message: &mut Message,
 ) -> Result<(), Problem> {
-    let returns = select(entry, "NtryDtls/TxDtls").into_iter().chain([entry]);
-    let is_returned = is_a_return(entry);
-    let returns = returns.filter(|&it| is_returned || is_a_return(it));
+    let transactions = select(entry, "NtryDtls/TxDtls");
+    let is_returned =
+        is_a_return(entry) || (!transactions.is_empty() && transactions.iter().all(|&it| is_a_return(it)));
+    let returns = transactions.iter().copied().chain([entry]).filter(|&it| is_returned || is_a_return(it));
     message.returned_cents.extend(returns.filter_map(|it| amount(it, currency).ok()?));
     // The payment that it takes back may be made again, so its invoice stays out.
     if is_returned {
@@ -92,10 +93,6 @@ fn read_entry(
     let side = side(entry).ok_or(Problem::Missing("payment's direction"))?;
     let dates = ["BookgDt/*", "ValDt/*"].into_iter().flat_map(|path| select(entry, path)).map(date);
     let date = dates.collect::<Result<Vec<_>, _>>()?.into_iter().flatten().max();
-    let transactions = select(entry, "NtryDtls/TxDtls");
-    if !transactions.is_empty() && transactions.iter().all(|&it| is_a_return(it)) {
-        return Ok(());
-    }
     let booked = select(entry, "Amt").pop();
     let booked_cents = booked.and_then(|it| cents(it).ok()).map_or(0, i64::unsigned_abs);
     let is_of_a_statement = entry.parent().is_some_and(|it| it.has_tag_name("Stmt"));

@@ -102,6 +102,12 @@ impl Payments {
         self.einvoices.get(&document(invoice)).map(|(place, _)| place)
     }
 
+    /// Whether a payment has just its amount.
+    pub fn has_one_for(&self, invoice: &Invoice) -> bool {
+        let mut all = self.messages.iter().flat_map(|(_, it)| &it.payments);
+        all.any(|it| (it.side, it.cents) == (invoice.side, Some(invoice.amount_cents)))
+    }
+
     /// Which of these invoices are paid.
     pub fn paid(&self, invoices: &[&Invoice]) -> Paid {
         let mut paid = Paid::default();
@@ -179,7 +185,11 @@ impl Payments {
         let contacts = HashMap::<_, _>::from_iter(
             self.settings.contacts.iter().map(|(name, id)| (key(name), party(id))),
         );
-        let returned = HashSet::<_>::from_iter(self.messages.iter().flat_map(|(_, it)| &it.returned_cents));
+        let mut returned = HashSet::new();
+        for (_, message) in &self.messages {
+            returned.extend(message.returned_cents.iter().copied());
+            returned.extend(message.payments.iter().filter(|it| it.side != side).filter_map(|it| it.cents));
+        }
         let mut sums = HashMap::<usize, Shares>::new();
         for (at, (file, message)) in self.messages.iter().enumerate() {
             for payment in message.payments.iter().filter(|it| it.side == side) {

@@ -7,7 +7,7 @@ use jiff::civil::Date;
 use super::Payment;
 
 /// A payment may be pending in one file, and be booked so much later in the next.
-const BOOKING_DAYS: i32 = 4;
+const BOOKING_DAYS: i32 = 6;
 /// Further equal payments count as the same, which bounds the work.
 const MAX_EQUAL: usize = 64;
 

@@ -83,6 +83,7 @@ impl Table<'_> {
             due,
             amends: Vec::new(),
             follows: Vec::new(),
+            prepaid_cents: 0,
         })
     }
 

@@ -24,6 +24,8 @@ static PAYMENTS: WordList = WordList::new(
 static OPEN: WordList = WordList::new(
     "OPEN UNPAID OUTSTANDING DUE BALANCE REMAIN RESIDU OWING OWED OFFEN UNBEZAHLT REST SALDO SOLDE PENDIENTE",
 );
+/// Parts of further headers of a balance. Over the chosen amount they may stand for the whole invoice.
+static LEFT: WordList = WordList::new("TOPAY ZUZAHLEN APAYER");
 static VALID: WordList = WordList::new("ACTIVE AKTIV VALID APPROVED POSTED GEBUCHT FREIGEGEBEN");
 static STATUSES: WordList = WordList::new("STATUS STATUT STATO ESTADO PAYMENTSTATE");
 /// Parts of headers that are about something else, even as a status or beside one of those words.
@@ -37,7 +39,8 @@ static OTHER_MATTERS: WordList = WordList::new(
 static HARMLESS: WordList = WordList::new(
     "CREDITOR LIEFER SENT VIEWED ATTACH TAX VAT STEUER MWST COUNTRY LAND PAYS REGION CITY TOWN CANTON KANTON PROVINC \
      ADDRESS STREET NAME CONTACT CUSTOMER SUPPLIER VENDOR USER CLERK BEARBEITER SALES DEPARTMENT DEPT ABTEILUNG CENTRE \
-     CENTER KOSTENSTELLE PROJE BRANCH LOCATION COMPANY LANGUAGE PRIORIT UNIT EINHEIT CURR ACCOUNT KONTO DUE FALLIG",
+     CENTER KOSTENSTELLE PROJE BRANCH LOCATION COMPANY LANGUAGE PRIORIT UNIT EINHEIT CURR ACCOUNT KONTO DUE FALLIG \
+     PLANNED EXPECTED PAYMENTRUN PAYMENTDAYS CONTROL",
 );
 /// Whole headers of that kind.
 static SHORT_HARMLESS: WordList = WordList::new("TERM REP BY INITIALS ORT KST UST IVA TVA BTW UOM");
@@ -55,8 +58,10 @@ static DONE: WordList = WordList::new("YES Y TRUE X JA OUI DONE COMPLETE COMPLET
 static PAID: WordList = WordList::new(
     "PAID BEZAHLT GEZAHLT BEGLICHEN AUSGEGLICHEN REGLEE SOLDEE ACQUITTEE PAGADO PAGADA PAGATO PAGATA BETAALD",
 );
+/// What follows these is not so, or not yet, or is of something else.
 static NEGATIONS: WordList = WordList::new(
-    "NOT NO NON PAS NICHT NIET BE PARTLY PARTIALLY TEILWEISE IF WHEN UNLESS UNTIL WENN FALLS BIS SI",
+    "NOT NO NON PAS NICHT NIET BE PARTLY PARTIALLY TEILWEISE IF WHEN UNLESS UNTIL WENN FALLS BIS SI T NEVER \
+     WIRD SERA MOET CARRIAGE FREIGHT DUTY PORT",
 );
 const STRUCK: &str = "struck through";
 /// A column of codes has no more values, and none longer.
@@ -79,7 +84,7 @@ pub(super) enum Column {
     Open,
     Codes,
     /// Such as `Due now`: a balance of which a blank cell says nothing.
-    Age,
+    Part,
     /// Only a cell that says so itself counts.
     Other,
     /// Such as `Delivery status`. Only a cell that speaks of a payment counts.
@@ -136,23 +141,35 @@ impl Table<'_> {
         };
         let first_word = words(header).into_iter().next().unwrap_or_default();
         // `Balance 31-60` is one of several, and `Balance at 08.01.2027` is the whole.
-        let has_a_year = || header.split(|c: char| !c.is_numeric()).any(|it| it.len() == 4);
-        let is_dated = || has_a_year() || header.split_whitespace().any(is_date);
+        let is_an_age = key(&first_word) == "DUE" && !key(header).contains("AMOUNT");
+        let is_dated = || !is_an_age && header.split_whitespace().any(is_date);
+        let names_a_balance =
+            || words(header).iter().any(|it| OPEN.has(it) && key(it) != "DUE") || LEFT.is_within(header);
         let may_be_lower = || {
             (!has_digits(header) || is_dated())
-                && (!self.is_amount_open() || (!self.is_amount_net() && (OPEN.has(header) || is_dated())))
+                && (!self.is_amount_open() || (!self.is_amount_net() && names_a_balance()))
         };
-        let are_names =
-            || cells.iter().all(|it| !it.is_empty() && !is_date(it) && !NO.has(it) && !DONE.has(it));
+        // Unlike a running balance, or one of fees.
+        let repeats_the_amounts = || {
+            let compared = |row| {
+                Some(self.cents_in(row, at)?.cmp(&self.cents_in(row, self.layout.columns[&Field::Amount])?))
+            };
+            self.entries().filter_map(compared).max().is_some_and(|it| it.is_eq())
+        };
         let has_names = || cells.iter().any(|it| !words(it).is_empty() && !NO.has(it) && !DONE.has(it));
+        let has_marks = || cells.iter().any(|it| DONE.has(it) || is_date(it));
         let is_past = is_of_the_last(header) && self.is_amount_open();
-        if key(header) == "PAIDTO" && has_names() && are_names() {
+        // `Shipping paid` is of another matter, and `Amount paid less discount` is not.
+        let speaks_of_paying = words(header).iter().any(|it| says_paid(it))
+            && (says_paid(&first_word)
+                || !(OTHER_MATTERS.is_within(&first_word) || OPEN.is_within(&first_word)));
+        if key(header) == "PAIDTO" && has_names() && !has_marks() {
             Column::OtherMatter
-        } else if says_paid(&first_word) && !STATUSES.is_within(header)
-            || key(header) == "PAYEE" && !has_names() && cells.iter().any(|it| DONE.has(it) || is_date(it))
+        } else if speaks_of_paying && !is_past && !STATUSES.is_within(header)
+            || key(header) == "PAYEE" && !has_names() && has_marks()
         {
             Column::Ended
-        } else if OTHER_MATTERS.is_within(header) {
+        } else if OTHER_MATTERS.is_within(header) && !LEFT.is_within(header) {
             Column::OtherMatter
         } else if STATUSES.is_within(header) {
             Column::Status
@@ -160,9 +177,8 @@ impl Table<'_> {
             Column::Other
         } else if ENDED.is_within(header) && !OPEN.is_within(header) && !is_past {
             Column::Ended
-        } else if OPEN.is_within(header) && may_be_lower() && are_amounts() {
-            let is_an_age = key(&first_word) == "DUE" && !key(header).contains("AMOUNT");
-            if is_an_age { Column::Age } else { Column::Balance }
+        } else if (OPEN.is_within(header) || LEFT.is_within(header)) && may_be_lower() && are_amounts() {
+            if is_an_age || !repeats_the_amounts() { Column::Part } else { Column::Balance }
         } else if (OPEN.is_within(header) && !key(header).contains("DUE") || VALID.is_within(header))
             && are_flags()
         {
@@ -290,13 +306,13 @@ impl Column {
             }
             Self::Payments if DONE.has(cell) => Some(cell.to_owned()),
             Self::Ended | Self::Codes => (!cell.is_empty()).then(|| cell.to_owned()),
-            Self::Age if cell.is_empty() => None,
-            Self::Balance | Self::Age if has_digits(cell) || is_nothing(cell) => {
+            Self::Part if !has_digits(cell) && cell != "-" => says_ended(cell),
+            Self::Balance | Self::Part if has_digits(cell) || is_nothing(cell) => {
                 Some(Question::LESS.to_owned())
             }
             Self::Open if NO.has(cell) || cell == "0" => Some(cell.to_owned()),
             Self::OtherMatter => says_ended(cell).filter(|it| words(it).iter().any(|word| says_paid(word))),
-            Self::Open | Self::Balance | Self::Age | Self::Payments | Self::Other => says_ended(cell),
+            Self::Open | Self::Balance | Self::Part | Self::Payments | Self::Other => says_ended(cell),
         }
     }
 }
@@ -309,7 +325,8 @@ fn is_nothing(cell: &str) -> bool {
 
 /// Without their accents, the French words are a payee and a balance.
 fn says_paid(word: &str) -> bool {
-    PAID.has(word) || (["PAYE", "PAYEE", "SOLDE"].contains(&key(word).as_str()) && !word.is_ascii())
+    PAID.has(word)
+        || (["PAYE", "PAYEE", "PAYEES", "SOLDE", "REGLE"].contains(&key(word).as_str()) && !word.is_ascii())
 }
 
 /// The words of a cell such as `Cancelled` or `paid on 3 January`, up to the one that says so.
@@ -322,19 +339,25 @@ fn says_ended(cell: &str) -> Option<String> {
          BEZAHLT GEZAHLT BEGLICHEN AUSGEGLICHEN ERLEDIGT STORNO STORNIERT GUTSCHRIFT PAYE REGLE REGLEE \
          ANNULE ANNULEE AVOIR PAGADO PAGADA ANULADA PAGATO PAGATA ANNULLATA BETAALD CREDITNOTA DOBROPIS",
     );
-    static BETWEEN: WordList = WordList::new("YET BEEN FULLY ENCORE ANCORA VOLL VOLLSTANDIG GANZ");
+    static HOW_OR_WHEN: WordList = WordList::new("ON BY IN VIA AM PER LE PAR IL EL OP");
     if Meaning::of_status(cell) == Some(Meaning::NoDebt) || cell.eq_ignore_ascii_case("cancel") {
         return Some(cell.to_owned());
     }
-    let words = words(cell);
-    (0..words.len()).find_map(|at| {
-        let is_early = at < FIRST_WORDS;
-        let is_said = says_paid(&words[at])
-            || (is_early && (WHOLE.has(&words[at]) || WHOLE.has(&words[..=at].concat())));
-        let is_denied =
-            || words[..at].iter().rfind(|it| !BETWEEN.has(it)).is_some_and(|it| NEGATIONS.has(it));
-        (is_said && !is_denied()).then(|| words[if is_early { 0 } else { at }..=at].join(" "))
-    })
+    let mut said = Vec::new();
+    for clause in cell.split([',', ';']).map(words) {
+        for (at, word) in clause.iter().enumerate().take_while(|(_, it)| !NEGATIONS.has(it)) {
+            said.push(word.clone());
+            let is_last = || clause.get(at + 1).is_none_or(|it| HOW_OR_WHEN.has(it));
+            let is_said = match said.len() {
+                ..=FIRST_WORDS => says_paid(word) || WHOLE.has(word) || WHOLE.has(&said.concat()),
+                _ => says_paid(word) && is_last(),
+            };
+            if is_said {
+                return Some(said.join(" "));
+            }
+        }
+    }
+    None
 }
 
 /// Whether all of a header names something that an unpaid invoice has too: how or when to pay it, or its tax.
