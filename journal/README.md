@@ -119,6 +119,7 @@ Each has the problem, the options with their numbers, and what we got wrong.
 - [One platform under the servers](one-platform.md)
 - [One listener](one-listener.md)
 - [Deadlines and evictions in the log, the store and the listener](deadlines.md)
+- [Two changes to the selection, from version 3](selections-from-version-3.md)
 
 **Releases**
 
@@ -154,6 +155,8 @@ Each has the problem, the options with their numbers, and what we got wrong.
 - [Where a firm stands](where-a-firm-stands.md)
 - [The page shows the folder](the-page-shows-the-folder.md)
 - [When a reader cannot tell whether a bill is paid](cannot-tell.md)
+- [Asking once](asking-once.md)
+- [Marks outside the shape](marks-outside-the-shape.md)
 
 **Test tools**
 
@@ -213,6 +216,7 @@ Each has the problem, the options with their numbers, and what we got wrong.
 - [The check of the promises with carriers](check-of-the-promises-with-carriers.md)
 - [The check of the promises at c9880de4](the-last-check-of-the-promises.md)
 - [Fresh tests of aeb6ae80, and checks of the first fixes](checks-before-0.2.0.md)
+- [What the fixes since aeb6ae80 cost](what-the-fixes-cost.md)
 
 **Privacy and the protocol**
 

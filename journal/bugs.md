@@ -82,7 +82,7 @@ One page for each bug found since `07b5525`: how it showed, its cause, its fix a
 - [An operator signed and submitted a proposal before seeing it](bug-operators-signed-unseen.md)
 - [One server could use a refused abandonment on a later run](bug-refused-request-used-later.md)
 - [A third lost key cannot be replaced within a year](bug-a-third-operator-waits-a-year.md) (open)
-- [A firm receives more than its own setoffs](bug-firms-are-told-who-is-a-member.md) (open)
+- [A firm receives more than its own setoffs](bug-firms-are-told-who-is-a-member.md)
 - [A proposal that was made during a restart had lapsed at once](bug-a-proposal-had-lapsed-at-once.md)
 - [A proposal that had lapsed was signed if the servers were slow](bug-a-lapsed-proposal-was-signed-among-slow-servers.md)
 - [A short list of amendments was taken for the whole](bug-a-short-list-of-amendments.md)
@@ -94,12 +94,12 @@ One page for each bug found since `07b5525`: how it showed, its cause, its fix a
 ### Quotas and padding
 
 - [Servers see a larger book's rough numbers of invoices and partners](bug-shape-shows-the-size-of-a-book.md) (partly open)
-- [A cut quota ended small books for their padding](bug-padding-ended-small-books.md) (partly open)
+- [A cut quota ended small books for their padding](bug-padding-ended-small-books.md)
 - [A book that a cut in its quota had ended was called expired](bug-an-ended-book-was-called-expired.md)
 - [Padding hid a thin economy from the solver](bug-padding-hid-a-thin-economy.md)
 - [A rehearsal could not repeat a run on firms' own books](bug-rehearsals-did-not-pad.md)
 - [The default padding took some full-size nights over eight hours](bug-padded-nights-over-eight-hours.md)
-- [Books could overfill a run for good, and shut out honest ones](bug-books-that-do-not-fit.md) (partly open)
+- [Books could overfill a run for good, and shut out honest ones](bug-books-that-do-not-fit.md)
 - [Reserved quotas refused honest firms while the run had room](bug-default-quotas-refused-honest-firms.md) (partly open)
 - [A long expiry hung all seven servers](bug-long-expiry-hangs-the-servers.md)
 - [A new quota refused a book that was under way as signed by a wrong key](bug-a-new-quota-refused-a-book.md)
@@ -195,7 +195,7 @@ One page for each bug found since `07b5525`: how it showed, its cause, its fix a
 - [A credit note under another VAT id was passed over](bug-a-credit-note-under-another-vat-id.md)
 - [A credit note with a mistyped number was believed](bug-a-credit-note-with-a-mistyped-number.md) (fixed, unless it is another invoice's)
 - [An answer covered a credit note that was reopened](bug-an-answer-covered-a-reopened-credit-note.md)
-- [A correction with a mistyped number leaves its invoice offered](bug-a-correction-with-a-mistyped-number.md) (fixed for invoices that were sent, otherwise open)
+- [A correction with a mistyped number leaves its invoice offered](bug-a-correction-with-a-mistyped-number.md)
 - [One credit note fills the backup's room for credited numbers](bug-one-credit-note-fills-the-backup.md)
 - [A corrected or credited e-invoice was set off twice](bug-corrected-einvoice-set-off-twice.md)
 - [A newer book's credit notes and padding were dropped](bug-a-newer-book-dropped-credit-notes.md)
@@ -224,7 +224,7 @@ One page for each bug found since `07b5525`: how it showed, its cause, its fix a
 - [A row that says "paid" left its invoice in the book](bug-a-paid-row-left-its-invoice-in.md)
 - [A paid row was passed over if its contact was not known](bug-a-paid-row-of-an-unknown-contact.md)
 - [A paid row was passed over if it gave another id of the same firm](bug-a-paid-row-under-another-id.md)
-- [A row under another id can still be taken for another firm's](bug-a-row-under-another-id-is-another-firms.md) (open)
+- [A row under another id can still be taken for another firm's](bug-a-row-under-another-id-is-another-firms.md)
 - [A payment or a credit without a minus sign left its invoice in the book](bug-a-payment-without-a-sign.md)
 - [A choice of columns was passed over without a word](bug-a-choice-of-columns-was-passed-over.md)
 - [Rows that a workbook's filter hides were sent](bug-hidden-rows-were-sent.md)

@@ -12,7 +12,9 @@ Each was made by a model that wrote none of the code, on real processes.
 
 The histories' checker found all 15 planted violations. It was eased twice after alarms, and nobody else has checked that: it accepts an exit with 1 while a disk is full, and `old_files` after another computer's pay day.
 
-## Leads that nobody has followed
+## Leads
+
+All but the moved page have been followed since, and were bugs.
 
 - Stores are read through only at a start, so rot on three servers could surface in one joint restart. `runs/roots` has no checksum.
 - `Request::Member` is not bound to its connection. `padding --at-least` is not checked against the quota.
@@ -27,3 +29,21 @@ Seven servers with workers were upgraded one by one three times, under load and 
 
 Another model read the changed tests. It found the restored checkers stricter, and the replaced fault tests as strict. A fuzz invariant had become weaker, and is restored. No browser test presses "Send them again" any more.
 It also read the privacy arguments, and found two ways in which a book's shape had come to depend on setoffs.
+
+## Of `7eb82344`
+
+Three further models had an hour each.
+
+| Part | What was played | New bugs |
+|---|---|---|
+| The firm's side and the connectors | Nine random campaigns, with about 430 accounts, 33 runs and 400 kills | 25. Twenty could set off a settled or withdrawn debt |
+| The pages | Chromium and Firefox, with about 70 checked rounds of random clicks | 16. The worst saved the old choice and said "Kept" |
+| The core and operators' tools | Eight recorded histories with 45 runs, 4,155 books and 289 faults; 87 runs of operators' acts; two upgrades; 36 damaged disks | Four, none a loss or a wrong setoff |
+
+Of 274 promises, 120 held, 7 were broken and 147 were not checked. "Held" means at a small size, and often for part of a row. The checker caught 29 of 30 planted violations, and missed one in an outage, which it exempts. It was eased once, for the documented refusal of a refresh. Three runs with workers missed its time limits on crowded cores.
+
+Leads that nobody has followed:
+
+- Going from exports back to e-invoices closes open bills and shows false refunds. A credit note in both an export and a file counts twice. `--despite-errors` drops a credit with a damaged number.
+- The page cannot mark a refund as paid, and its bar's "may have set off" stays after the publication.
+- A clock that is ahead probably extends a charter's 300 days. Two stuck disks cost 30 s, and the status blames nobody. `simulate` fails firms during a replacement.
