@@ -150,8 +150,8 @@ def _send(firm: Firm, items: list[Item], booked_through: int, as_stated: bool, r
     # This asks the servers, so it is done whatever the items are.
     drop_out_days = firm.choose()["choices"]["days_before_paying"] or 0
     today = datetime.date.today()
-    # With this row, a list without invoices is not taken for a mistake.
-    mark = Item("payable", "Gridlock", label(booked_through), 0, "")
+    # With this row, a list without invoices is not taken for a mistake, nor an unchanged one for a copy.
+    mark = Item("payable", "Gridlock", label(booked_through), 0, "", name=f"Gridlock {datetime.datetime.now()}")
     rows = [{**asdict(it), "due": due_date(it, today, drop_out_days)} for it in [*items, mark]]
     for row in rows:
         del row["instalments"]
