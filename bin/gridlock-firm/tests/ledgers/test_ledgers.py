@@ -113,7 +113,7 @@ class Ledgers(TwoFirms):
         self.trade(5000, "7")
         files = {}
         for run, first in (1, "xml"), (2, "ofx"), (3, "xml"):
-            self.trade(300)
+            self.trade(300 + run)
             self.assertEqual(self.connect([self.baker], f"--booked-through={run - 1}") + self.connect([self.mill]), [])
             self.night()
             for extension, file_format in ("xml", "camt_053_001"), ("ofx", "ofx"):
