@@ -37,6 +37,7 @@ Under versions 1 and 2 every verdict is as before. `admit` has a firm leave runs
 
 - A firm's 101st book and later ones can take 5 to 10 s longer.
 - A firm that leaves waiting runs has no setoffs in them, although it has a receipt for one. Its debts are offered in the next, by its new book. Its account lists the ended books, in the form that all released programs read.
+- Its program does not say so, and still tells it to wait for those runs. A model that checked this fix found that. It is open: `a_firm_is_not_told_to_wait_for_a_run_that_it_has_left` is expected to fail.
 - Charters of versions 1 and 2 keep the old rules until they are amended.
 
 ## Options
