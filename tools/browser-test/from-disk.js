@@ -39,7 +39,7 @@ async function startProxy(ports) {
 
 let [page, ui] = [];
 try {
-  gridlock("local", "--dir", "coop");
+  gridlock("local", "--dir", "coop", "--gives-members");
   const { terms } = gridlock("charter", "show", "--charter", "coop/charter.toml");
   const proxy = await startProxy(terms.operator.map(({ address }) => Number(address.split(":")[1])));
   const urls = JSON.stringify(terms.operator.map((_, i) => `wss://operator-${i + 1}.test/`));
