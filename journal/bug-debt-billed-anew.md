@@ -36,3 +36,6 @@ A debt that is billed anew at another amount, a month later, or as the third of 
 ## Two that come together
 
 This is open: `a_debt_that_both_firms_list_under_two_numbers_at_a_cutoff_is_set_off_once` is expected to fail. Both statements show both setoffs, so the firms can settle the difference.
+
+We tried the same question for a pair of new numbers with one amount, which is three lines in `Twins::raise_doubts`. That scene then passed. But 18 of the other 360 failed, since they begin with two true bills of one amount, as many a firm's first export will.
+So the fix works, at one question for each such pair. It is not merged, since there was no time to port those scenes and to check the tests of the pages and connectors.

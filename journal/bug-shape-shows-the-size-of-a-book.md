@@ -29,3 +29,5 @@ A smaller cooperative could hide more than the default does, and its operators c
 
 **The tests.** `servers_see_the_same_shape_whatever_a_firm_lists_within_the_charters_usual_one`, in `crates/client/tests/client/main.rs`, and `the_usual_shape_needs_no_spare_room_behind_three_closed_runs`, in `crates/rules/src/state/tests/room.rs`.
 `by_default_servers_see_the_same_shape_whatever_a_firm_lists` lists 200 partners, and is expected to fail.
+
+**A second look** built nothing. A shape that does not depend on a book must hold the largest book that its firm may send, so it is the quota with an account for each slot. By the table above no night has time for that, and coarser rounding still shows a class of size.
