@@ -1,6 +1,6 @@
 //! From a sheet and its offer to a book's slots and backup. It does no I/O.
 //!
-//! The shape depends only on counts of invoices, marks and partners. It keeps the room of the last
+//! The shape depends only on counts of invoices and partners. It keeps the room of the last
 //! [90 days](crate::rules::SHAPE_DAYS), or servers would see when invoices are paid or set off.
 
 use gridlock_book::{Book, Day, Entry, Invoice, Options, Padding, Shape, Side, normalise_number};
@@ -17,8 +17,9 @@ pub struct Layout {
     pub backup: Vec<u8>,
 }
 
-/// If the book would be over the quota, it gives up its peaks, then the slots of what is withdrawn, and then all but
-/// the [traces](crate::rules::Barred) of that. It forgets no withdrawal, since servers may have spare room.
+/// If the book would be over the quota, it gives up its peaks, and then the slots of what is withdrawn.
+///
+/// A lost book may have hidden the firm's partners. So they are hidden until the firm ends that doubt, if that fits.
 pub fn lay_out(
     mut sheet: Sheet,
     offer: &Offer,
@@ -27,19 +28,26 @@ pub fn lay_out(
     quota: u32,
 ) -> Result<Layout, Error> {
     let today = facts.now.day;
-    let mut book = slots(&sheet, offer, limits.usual_slots_within(quota))?;
-    for save in [|_: &mut Sheet| {}, Sheet::make_marks_of_the_withdrawn, Sheet::bar_the_withdrawn] {
+    let usual_slots = limits.usual_slots_within(quota);
+    let may_have_hidden = sheet.fresh_start.is_some() && sheet.marks_lost_on == sheet.fresh_start;
+    let hiding = Padding { hide_partners: true, ..sheet.padding };
+    let hidden = may_have_hidden.then(|| slots(&sheet, hiding, offer, usual_slots).ok()).flatten();
+    let mut book = match hidden.filter(|book| counted_slots(book.shape) <= quota.into()) {
+        Some(book) => book,
+        None => slots(&sheet, sheet.padding, offer, usual_slots)?,
+    };
+    for save in [|_: &mut Sheet| {}, Sheet::make_marks_of_the_withdrawn] {
         if counted_slots(book.shape) <= quota.into() {
             break;
         }
         save(&mut sheet);
         sheet.peaks = vec![sheet.need(today)];
-        book = slots(&sheet, offer, limits.usual_slots_within(quota))?;
+        book = slots(&sheet, sheet.padding, offer, usual_slots)?;
     }
     let listed = sheet.rows.iter().filter(|(_, row)| row.invoice.is_some());
     let remarks = listed.map(|(key, row)| remark(key, row, offer, facts)).collect();
     let mut contents = Contents { sheet, remarks };
-    let backup = backup::pack(book.shape, &mut contents)?;
+    let backup = backup::pack(book.shape, &mut contents, today)?;
     Ok(Layout { book, contents, backup })
 }
 
@@ -49,7 +57,7 @@ pub fn counted_slots(shape: Shape) -> u64 {
 }
 
 /// An invoice that is set off in full or held back keeps its slot, or the shape would tell of the result.
-fn slots(sheet: &Sheet, offer: &Offer, usual_slots: u32) -> Result<Book, Error> {
+fn slots(sheet: &Sheet, chosen: Padding, offer: &Offer, usual_slots: u32) -> Result<Book, Error> {
     let slot = |(key, row): (&Key, &Row)| {
         let offered = offer.invoices.get(key)?;
         Some((
@@ -59,9 +67,9 @@ fn slots(sheet: &Sheet, offer: &Offer, usual_slots: u32) -> Result<Book, Error> 
     };
     let (entries, options): (Vec<Entry>, Vec<Options>) = sheet.rows.iter().filter_map(slot).unzip();
     let room = sheet.peaks.iter().copied().fold(Peak::default(), Peak::max);
-    let min_slots_a_side = room.slots.into_iter().fold(sheet.padding.min_slots_a_side, u32::max);
+    let min_slots_a_side = room.slots.into_iter().fold(chosen.min_slots_a_side, u32::max);
     let usual = Padding { min_slots_a_side, hide_partners: false }.or_usual(&entries, usual_slots);
-    let padding = if usual.hide_partners { usual } else { sheet.padding };
+    let padding = if usual.hide_partners { usual } else { chosen };
     Ok(Book::lay_out_at_least(&entries, |place| options[place], padding, room.slots, room.accounts)?)
 }
 
@@ -102,13 +110,6 @@ impl Sheet {
     fn make_marks_of_the_withdrawn(&mut self) {
         self.rows.values_mut().filter(|row| row.is_withdrawn).for_each(|row| row.invoice = None);
     }
-
-    /// A row that goes can only lower its account. The mark of an e-invoice stays, since it has setoffs to count.
-    fn bar_the_withdrawn(&mut self) {
-        let is_plain =
-            |key: &Key, row: &mut Row| row.is_withdrawn && row.einvoice.is_none() && *key != key.account();
-        self.rows.extract_if(.., is_plain).for_each(|(key, _)| self.barred.add(key));
-    }
 }
 
 #[cfg(test)]
@@ -120,7 +121,7 @@ mod tests {
     use crate::rules::{Credit, CreditSource, EInvoice, Moment, apply};
 
     #[test]
-    fn a_book_that_outgrows_its_quota_keeps_its_withdrawals() {
+    fn withdrawals_that_outgrow_their_room_still_keep_their_invoices_out() {
         let key = |number| Key { side: Side::Payable, partner: FirmTag(1), number };
         let mut sheet = Sheet::default();
         (0..1000).for_each(|number| sheet.row(key(number)).is_withdrawn = true);
@@ -128,11 +129,13 @@ mod tests {
         let (sheet, _) = apply(sheet, Vec::new(), &facts);
         let mut sheet =
             lay_out(sheet, &Offer::default(), &facts, &Limits::default(), 20).unwrap().contents.sheet;
-        assert!((0..1000).all(|number| sheet.row(key(number)).is_withdrawn));
+        let rows = Vec::from_iter((0..1000).map(|number| sheet.row(key(number)).clone()));
+        assert!(rows.iter().all(|row| row.is_withdrawn || row.lacks_marks));
+        assert!(rows.iter().filter(|row| row.is_withdrawn).count() >= 200);
     }
 
     #[test]
-    fn a_backup_full_of_marks_credits_or_barred_numbers_has_the_usual_length() {
+    fn a_backup_full_of_marks_credits_or_barred_numbers_has_the_usual_shape_and_length() {
         let mut rng = fastrand::Rng::with_seed(1);
         let [mut marks, mut credits, mut barred] = <[Sheet; 3]>::default();
         for side in Side::BOTH.repeat(2048) {
@@ -157,6 +160,7 @@ mod tests {
             let (sheet, _) = apply(sheet, Vec::new(), &facts);
             let layout = lay_out(sheet, &Offer::default(), &facts, &Limits::default(), u32::MAX).unwrap();
             assert_eq!(layout.backup.len(), backup::usual_backup_bytes(layout.book.shape));
+            assert_eq!(layout.book.shape.slots(), 2 * Limits::default().usual_slots_a_side as usize);
         }
     }
 }

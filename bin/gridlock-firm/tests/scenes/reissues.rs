@@ -310,13 +310,11 @@ fn undoing_all_shows_no_setoff_on_withdrawn_bills() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: a credit note revives what lingers")]
 fn credit_notes_that_return_show_no_setoff() {
-    assert!(hides_setoffs(|_| {}, credit_a_hundred), "known bug: a credit note revives what lingers");
+    assert!(hides_setoffs(|_| {}, credit_a_hundred));
 }
 
 #[test]
-#[should_panic(expected = "known bug: a withdrawal revives what lingers")]
 fn withdrawals_of_spent_numbers_show_no_setoff() {
     let withdraw = |a: &Desk| {
         for number in 0..20 {
@@ -325,7 +323,7 @@ fn withdrawals_of_spent_numbers_show_no_setoff() {
             a.quiet_nights(1);
         }
     };
-    assert!(hides_setoffs(|_| {}, withdraw), "known bug: a withdrawal revives what lingers");
+    assert!(hides_setoffs(|_| {}, withdraw));
 }
 
 /// 300 of e-invoice 41, over 1,000, are set off.

@@ -164,3 +164,21 @@ fn a_credit_is_never_read_as_a_debt() {
     a.run("meaning payables Feld7 2 no-debt");
     assert_eq!(a.run("check --payables bills.csv")["payables"], json!({"count": 1, "amount_cents": 9000}));
 }
+
+#[test]
+fn a_flood_of_credit_notes_changes_no_size_and_costs_only_its_own_account() {
+    let a = Desk::new();
+    let sizes = || a.cooperative.newest_book("A").map(|book| (book.shape, book.backup_bytes));
+    a.issue("41=1000 C/7=5 C/8=6");
+    a.run("send inbox");
+    a.run("withdraw --counterparty C --number 8");
+    a.discard("8");
+    let before = sizes();
+    (0..1000).for_each(|number| a.credit(&format!("G{number}=1"), Some(&format!("old{number}"))));
+    a.run("send inbox");
+    assert_eq!((sizes(), &*a.offer()), (before, "C/7=5"));
+    (0..1000).for_each(|number| a.discard(&format!("G{number}")));
+    a.issue("old5=1 42=9 C/8=6 C/9=7");
+    a.run("send inbox");
+    assert_eq!((sizes(), &*a.offer()), (before, "C/7=5 C/9=7"));
+}

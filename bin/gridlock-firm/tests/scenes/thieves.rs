@@ -219,8 +219,7 @@ fn a_thief_cannot_drop_the_mark_of_a_bill_that_is_dated_ahead_or_comes_back_a_mo
 }
 
 #[test]
-#[should_panic(expected = "known bug: a thief can drop padding that no kept book has")]
-fn a_thief_cannot_drop_padding_that_was_chosen_since_the_last_run() {
+fn a_thief_cannot_show_partners_that_were_hidden_since_the_last_run() {
     let a = Desk::new();
     a.run("padding --hide-partners");
     a.send(&crate::rows::many(100));
@@ -230,11 +229,20 @@ fn a_thief_cannot_drop_padding_that_was_chosen_since_the_last_run() {
     heir.send(&crate::rows::many(1000));
     let shape = heir.cooperative.newest_book("A").unwrap().shape;
     let side = gridlock_book::Side::Payable;
-    assert_eq!(
-        shape.accounts_on(side),
-        shape.slots_on(side),
-        "known bug: a thief can drop padding that no kept book has"
-    );
+    assert_eq!(shape.accounts_on(side), shape.slots_on(side));
+}
+
+#[test]
+#[should_panic(expected = "known bug: a thief can drop a least size that no kept book has")]
+fn a_thief_cannot_drop_a_least_size_that_was_chosen_since_the_last_run() {
+    let a = Desk::new();
+    a.run("padding --at-least 200");
+    a.send("1=5");
+    a.run("padding --at-least 0");
+    a.run("send");
+    heir_of(&a, false).send(&crate::rows::many(100));
+    let slots = a.cooperative.newest_book("A").unwrap().shape.slots();
+    assert!(slots >= 400, "known bug: a thief can drop a least size that no kept book has");
 }
 
 /// A second computer chose them, and the office has never heard of that.

@@ -139,7 +139,7 @@ impl fmt::Display for HeldBack {
             ),
             Reason::MissingMarks => write!(
                 f,
-                "may have been withdrawn, given a pay day or credited in a book that is lost or was over its quota. \
+                "may have been withdrawn, given a pay day or credited in a book that is lost or had no room for that. \
                  Repeat those that you gave, and then put the rest back"
             ),
             Reason::UnclearPayment => write!(

@@ -3,7 +3,6 @@
 
 use std::collections::BTreeMap;
 
-use gridlock_book::Side;
 use serde::{Deserialize, Serialize};
 
 use super::{Key, Trace};
@@ -17,7 +16,7 @@ type OldestFirst = [Vec<Trace>; 2];
 
 impl From<OldestFirst> for Barred {
     fn from(sides: OldestFirst) -> Self {
-        Self(sides.map(|traces| traces.into_iter().zip(0..).collect()))
+        Self(sides.map(|traces| traces.into_iter().zip(1..).collect()))
     }
 }
 
@@ -36,6 +35,10 @@ impl Barred {
         self.0[key.side as usize].insert(Trace::of(&key), usize::MAX);
     }
 
+    pub(super) fn add_as_the_oldest(&mut self, key: Key) {
+        self.0[key.side as usize].entry(Trace::of(&key)).or_insert(0);
+    }
+
     pub(super) fn add_all(&mut self, other: &Self) {
         self.0.iter_mut().zip(&other.0).for_each(|(ours, theirs)| ours.extend(theirs));
     }
@@ -49,12 +52,8 @@ impl Barred {
         self.0[key.side as usize].remove(&Trace::of(&key)).is_some()
     }
 
-    pub(super) fn count(&self, side: Side) -> usize {
-        self.0[side as usize].len()
-    }
-
-    pub(crate) fn is_empty(&self) -> bool {
-        self.0.iter().all(BTreeMap::is_empty)
+    pub(super) fn len(&self) -> usize {
+        self.0.iter().map(BTreeMap::len).sum()
     }
 
     pub(crate) fn forget_the_older_half(&mut self) {
@@ -65,7 +64,7 @@ impl Barred {
 
 #[cfg(test)]
 mod tests {
-    use gridlock_book::Invoice;
+    use gridlock_book::{Invoice, Side};
 
     use super::*;
     use crate::rules::{Change, Facts, Files, Moment, Sheet, apply};

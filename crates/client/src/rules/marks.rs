@@ -53,11 +53,7 @@ impl Sheet {
     /// The invoices that a person means. A number is taken on trust where it is not listed, since its file may yet
     /// come. If it is listed on both sides the person is asked, unless the change [is late](super::Queued::is_late).
     pub(super) fn to_mark(&self, which: &Which, is_late: bool) -> Result<Vec<Key>, Rejection> {
-        let waits_for_a_slot = |row: &Row| {
-            row.exported.is_some_and(|it| it.cents > 0) || row.einvoice.is_some_and(|it| !it.is_closed)
-        };
-        let is_in_files = |row: &Row| row.invoice.is_some() || waits_for_a_slot(row);
-        match (self.named(which, is_in_files, Rejection::NoSuchInvoice), which) {
+        match (self.named(which, Row::is_in_files, Rejection::NoSuchInvoice), which) {
             (Err(Rejection::WhichSide), _) if !is_late => Err(Rejection::WhichSide),
             (_, Which::With { number: Some(_), .. }) => Ok(which.keys()),
             (_, Which::These(_)) if is_late || self.knows_none() => Ok(which.keys()),

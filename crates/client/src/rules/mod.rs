@@ -24,6 +24,7 @@ mod booked;
 mod change;
 mod comebacks;
 mod copies;
+mod crowding;
 mod deficits;
 mod doubts;
 mod early_payments;

@@ -75,7 +75,7 @@ impl Room<'_> {
     }
 
     /// For a sheet that is too large by itself, as after a cut in the quota. Its newest invoices give up their slots,
-    /// then its marks all but their traces, and then the oldest of those go. Says whether anything did.
+    /// and then its marks all but their traces. Says whether anything did.
     pub fn shed(&self, sheet: &mut Sheet, facts: &Facts) -> bool {
         if self.holds(sheet, facts)
             || !self.holds(&Sheet { padding: sheet.padding, ..Sheet::default() }, facts)
@@ -88,10 +88,7 @@ impl Room<'_> {
         };
         let count = self.most_that_fits(sheet, listed.len(), keep, facts);
         keep(sheet, count);
-        while !self.holds(sheet, facts) {
-            if sheet.rows.is_empty() && sheet.credits.is_empty() {
-                sheet.barred.forget_the_older_half();
-            }
+        if !self.holds(sheet, facts) {
             let credited = sheet.credited().into_keys();
             let out = std::mem::take(&mut sheet.rows)
                 .into_iter()
@@ -100,9 +97,6 @@ impl Room<'_> {
             sheet.credits.clear();
             sheet.awaits_files = true;
             sheet.marks_lost_on = sheet.marks_lost_on.max(Some(facts.now.day));
-            if sheet.barred.is_empty() {
-                break;
-            }
         }
         true
     }

@@ -12,14 +12,11 @@ use serde::{Deserialize, Serialize};
 use super::{Barred, Doubts, Extent, Facts, Missing, Moment, REMAINDER_RUNS, Trace, Unmatched, since_3};
 use crate::Choices;
 
-/// So many marks take the room of one slot in a backup.
-const MARKS_A_SLOT: usize = 4;
+/// So many rows without their invoices take the room of one slot in a backup.
+const ROWS_A_SLOT: usize = 4;
 
-/// A credit has a third tag, and a time.
-const MARKS_A_CREDIT: usize = 2;
-
-/// So many [barred](Barred) numbers take the room of one mark.
-const BARRED_A_MARK: usize = 5;
+/// A credit has a third tag.
+const ROWS_A_CREDIT: usize = 2;
 
 /// What makes two invoices the same one. The amount is no part of it, since it may be corrected.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -348,6 +345,18 @@ impl Row {
         !self.is_withdrawn && (self.exported.is_some() || !self.einvoice.is_some_and(EInvoice::is_out))
     }
 
+    /// Whether the files have it as open, listed or not.
+    pub(super) fn is_in_files(&self) -> bool {
+        self.invoice.is_some()
+            || self.exported.is_some_and(|it| it.cents > 0)
+            || self.einvoice.is_some_and(|it| !it.is_closed)
+    }
+
+    /// It may have got none for want of room, or beside a bad file.
+    pub(super) fn waits_for_a_slot(&self) -> bool {
+        self.invoice.is_none() && self.is_in_files() && !self.is_withdrawn
+    }
+
     /// Whether it waits for a person to say that it is open.
     pub(super) fn is_in_doubt(&self) -> bool {
         self.lacks_marks || self.has_a_question()
@@ -452,20 +461,8 @@ impl Sheet {
         })
     }
 
-    /// Some marks live in a backup's slack: those that linger, the amounts of an export that is away, whose slots are
-    /// still there, and the twin of a person's mark on the other side.
-    fn is_a_counted_mark(&self, key: Key, row: &Row) -> bool {
-        let is_a_twin = || {
-            let other = self.rows.get(&key.on_the_other_side());
-            other.is_some_and(|it| it.may_be_paid() && (it.invoice.is_some() || it.dated > row.dated))
-        };
-        let is_from_a_file = row.exported.is_some() || row.einvoice.is_some();
-        row.invoice.is_none()
-            && !self.is_past_its_time(row)
-            && (is_from_a_file || (row.may_be_paid() && !is_a_twin()))
-    }
-
-    /// The room that it needs now. That depends only on counts, never on setoffs.
+    /// The room that it needs now. That depends only on how many invoices, rows and partners its files have: never on
+    /// setoffs, marks or credit notes.
     pub(crate) fn need(&self, day: Day) -> Peak {
         let mut need = Peak { day, ..Peak::default() };
         for side in Side::BOTH {
@@ -475,11 +472,10 @@ impl Sheet {
             let credits = self
                 .credits
                 .iter()
-                .filter(|&(&own, credit)| own.side == side && self.lingering_since(own, credit).is_none());
-            let marks = rows().filter(|&(&key, row)| self.is_a_counted_mark(key, row)).count()
-                + MARKS_A_CREDIT * credits.count()
-                + self.barred.count(side).div_ceil(BARRED_A_MARK);
-            need.slots[side as usize] = (partners.len() + marks.div_ceil(MARKS_A_SLOT)) as u32;
+                .filter(|(own, it)| own.side == side && matches!(it.source, CreditSource::Ledger(_)));
+            let without_slots =
+                rows().filter(|(_, row)| row.waits_for_a_slot()).count() + ROWS_A_CREDIT * credits.count();
+            need.slots[side as usize] = (partners.len() + without_slots.div_ceil(ROWS_A_SLOT)) as u32;
             partners.dedup();
             need.accounts[side as usize] = partners.len() as u32;
         }
