@@ -6,7 +6,7 @@
 |---|---|---|---|
 | With a clock two days ahead, Monday's export beat Tuesday's | Only exports that lay ahead were dated back | All or none | `exports_keep_their_order_when_the_clock_is_corrected` |
 | After a sending by hand, a refused export cost a book each round | Only files that were taken ended the note of that sending | `watch` notes that it has seen it | `a_refused_export_costs_one_book_although_a_person_has_sent_before` |
-| All partners were called not enrolled | Files were read again after the members were checked | The other order | None |
+| All partners were called not enrolled | Files were read again after the members were checked | They are read once | None |
 | A withdrawn bill was set off under a corrected id and amount | Only marks that had left earlier were compared | Any that the files lack | `a_withdrawn_number_is_asked_about_when_it_comes_under_another_id` |
 | An undo for all lifted every withdrawal, if its question had just ended | Only the same command counted as a repeat | For a week after any question it lifts none | `an_answer_that_comes_after_its_question_has_ended_lifts_no_withdrawal` |
 | A remainder was offered after 35 runs, with nobody having said that it is booked | Its setoff was no longer looked at | It is a doubt in the row | `a_remainder_waits_for_the_firms_word_however_long_that_takes` |

@@ -6,8 +6,9 @@
 
 **Cause.** Files are read before the fetch, so that they are queued even if that hangs.
 
-**Fix.** They are read again if the fetch brings a run. If they have waited in the queue, the invoices that they were not weighed against [are in doubt](asking-once.md).
+**Fix.** A remainder that they were not weighed against [is in doubt](asking-once.md), if a payment is up to a tenth below it or below all that is open with its firm. So are all invoices, after an addition that another computer has overtaken.
+We first read the files again after the fetch. But that fell between two requests, so a server could see from the pause that a firm gives bank statements.
 
 **Test.** `a_payment_of_the_remainder_counts_although_this_folder_had_not_heard_of_the_setoff` and `a_queued_bank_statement_may_pay_a_bill_that_the_other_computer_has_added`.
 
-**Cost.** A second reading after each run, whether or not that set anything off. It falls between two requests, so with large files a server can see from the pause that a firm gives bank statements.
+**Cost.** Such a remainder waits until the files are sent again.

@@ -32,7 +32,7 @@ As before, the numbers of unmatched payments, what lingers, and the traces go fi
 
 ## The cost
 
-A withdrawal used to be kept for ever. By calculation the usual shape of 32 slots a side now has room for about 1,200, and that of 8 for about 300. Beyond that the firm is asked to repeat those that still matter.
+A withdrawal used to be kept for ever. An empty book of 32 slots a side now has room for 1,450, and one of 8 for 450 but not 520: `the_usual_shapes_have_room_for_so_many_old_withdrawals`. Its invoices take some of that. A firm with 8 open e-invoices and one mark a month [loses none in two years](../bin/gridlock-firm/tests/scenes/suppliers.rs). Beyond that the firm is asked to repeat those that still matter.
 A forgotten number that returns with a later date is offered, and so is a reissue that comes over 30 days after its account lost its notes.
 
 ## Padding after a theft
@@ -43,3 +43,5 @@ A least size is still lost. The only size that is sure to be no less is the whol
 ## Tests
 
 `a_flood_of_credit_notes_changes_no_size_and_costs_only_its_own_account`, `a_backup_full_of_marks_credits_or_barred_numbers_has_the_usual_shape_and_length`, `withdrawals_that_outgrow_their_room_still_keep_their_invoices_out` and `a_thief_cannot_show_partners_that_were_hidden_since_the_last_run`.
+
+Another model reviewed this argument, and accepted the two unit tests that it changed.

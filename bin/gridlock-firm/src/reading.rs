@@ -84,11 +84,6 @@ impl Session {
         Ok(import)
     }
 
-    /// Payments are compared with remainders. So bank statements must be read again, if there were only these `runs` then.
-    pub fn is_stale(&self, import: &Import, runs: &[RunId]) -> Result<bool> {
-        Ok(import.files.iter().any(|it| it.is_bank_statement()) && self.firm.runs()? != runs)
-    }
-
     /// Fetches who has joined, whatever the files hold. Without the servers it calls nobody an outsider.
     pub async fn check_members(&self, import: &mut Import) -> Result<()> {
         let firm = self.firm.clone().with_timeout(BRIEFLY);
@@ -150,10 +145,16 @@ pub fn files(firm: &Firm, given: &Given, import: &Import, booked_through: Option
             statements: statements(given, import),
             mentions: mentions(given, import),
             payments: import.unpaid_cents.iter().filter_map(payments).collect(),
-            weighed_after: firm.runs().ok().and_then(|mut runs| runs.pop()).unwrap_or_default(),
+            weighed_after: last_run(firm),
+            amounts: import.payment_amounts().collect(),
         }),
         ..Files::default()
     }
+}
+
+/// The last run of which the folder has a statement, or 0.
+pub fn last_run(firm: &Firm) -> RunId {
+    firm.runs().ok().and_then(|mut runs| runs.pop()).unwrap_or_default()
 }
 
 /// See [`Bank::statements`].

@@ -296,6 +296,11 @@ impl Import {
         self.payments.texts()
     }
 
+    /// The side and the cents of each bank payment.
+    pub fn payment_amounts(&self) -> impl Iterator<Item = (Side, u64)> {
+        self.payments.amounts()
+    }
+
     /// Sums the invoices on one side.
     pub fn total(&self, side: Side) -> Total {
         let on_side = self.items.iter().filter(|item| item.invoice.side == side);

@@ -135,6 +135,20 @@ mod tests {
     }
 
     #[test]
+    fn the_usual_shapes_have_room_for_so_many_old_withdrawals() {
+        let mut rng = fastrand::Rng::with_seed(1);
+        for (usual_slots_a_side, count, fits) in [(8, 450, true), (8, 520, false), (32, 1450, true)] {
+            let mut sheet = Sheet::default();
+            (0..count).for_each(|_| {
+                sheet.barred.add(Key { side: Side::Payable, partner: FirmTag(1), number: rng.u64(..) })
+            });
+            let limits = Limits { usual_slots_a_side, ..Limits::default() };
+            let layout = lay_out(sheet, &Offer::default(), &Facts::at(Moment::default()), &limits, u32::MAX);
+            assert_eq!(layout.unwrap().contents.sheet.marks_lost_on.is_none(), fits, "{count}");
+        }
+    }
+
+    #[test]
     fn a_backup_full_of_marks_credits_or_barred_numbers_has_the_usual_shape_and_length() {
         let mut rng = fastrand::Rng::with_seed(1);
         let [mut marks, mut credits, mut barred] = <[Sheet; 3]>::default();

@@ -8,7 +8,7 @@ use anyhow::{Result, ensure};
 use gridlock_bookkeeping::{FileSummary, Finding, Import, Severity, Source, one_line};
 use gridlock_client::rules::{Change, Export, Extent, Files, Sender};
 use gridlock_client::{Error, Firm, Sent};
-use gridlock_protocol::{Account, Digest, RunId, SERVERS};
+use gridlock_protocol::{Account, Digest, SERVERS};
 use serde_json::{Value, json};
 use tokio::runtime::Builder;
 
@@ -50,23 +50,18 @@ struct Round<'a> {
     import: Option<Import>,
     /// The files as they were when a sending rejected them.
     rejected: Option<Given>,
-    /// Those that this round has put in the queue.
-    queued: Option<Given>,
     sent: Option<(Sent, Value)>,
 }
 
 /// Rounds come about so often as `every` says.
 pub fn run(session: &Session, paths: &Paths, every: Duration, done: &mut Done) -> Result<Outcome> {
     let session = &Session { firm: session.firm.clone().patient() };
-    let mut round =
-        Round { session, paths, every, done, import: None, rejected: None, queued: None, sent: None };
+    let mut round = Round { session, paths, every, done, import: None, rejected: None, sent: None };
     // Every connection ends with this runtime, even one that a server keeps waiting for an answer.
     let network = Builder::new_multi_thread().worker_threads(SERVERS).enable_all().build()?;
     let exchanged = network.block_on(async {
-        let runs = session.firm.runs()?;
         let queued = round.enqueue_if_changed().await;
         let account = session.fetch().await?.account;
-        let queued = round.weigh_again(&runs).and(queued);
         let saved = round.send(queued, account.as_ref()).await;
         anyhow::Ok((account, saved))
     });
@@ -129,22 +124,7 @@ impl Round<'_> {
         };
         *self.done = enqueue(self.session, &given, &import, done)?;
         self.import = Some(import);
-        self.queued = Some(given);
         all
-    }
-
-    /// See [`Session::is_stale`].
-    fn weigh_again(&mut self, runs: &[RunId]) -> Result<()> {
-        if let (Some(given), Some(import)) = (&self.queued, &mut self.import)
-            && self.session.is_stale(import, runs)?
-        {
-            // Or a crash would leave them neither queued nor to be read.
-            Done { sent: None, ..self.done.clone() }.store(&self.session.firm)?;
-            self.session.firm.dequeue()?;
-            *import = self.session.import(&given.sources)?;
-            *self.done = enqueue(self.session, given, import, self.done.clone())?;
-        }
-        Ok(())
     }
 
     fn settings(&self) -> Result<Digest> {

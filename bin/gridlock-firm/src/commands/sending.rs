@@ -8,6 +8,7 @@ use gridlock_book::Side;
 use gridlock_bookkeeping::{Differences, Import, Problem, Severity};
 use gridlock_client::rules::{self, Change, Extent, Key, Rejection};
 use gridlock_client::{Error, Preview};
+use gridlock_protocol::RunId;
 use serde_json::{Value, json};
 
 use super::review::{describe, summary};
@@ -48,12 +49,9 @@ impl Files {
 /// It goes as far as [`send`] does before that seals a book, and leaves the queue alone.
 pub async fn check(session: &Session, mut args: Send, out: &Output) -> Result<()> {
     let given = args.files.paths().read()?.context("name the files to check")?;
-    let runs = session.firm.runs()?;
+    args.read_after = reading::last_run(&session.firm);
     let mut import = session.import(&given.sources)?;
     let fetched = session.firm.clone().with_timeout(BRIEFLY).fetch_statements().await;
-    if session.is_stale(&import, &runs)? {
-        import = session.import(&given.sources)?;
-    }
     session.check_members(&mut import).await?;
     let account = fetched.ok().and_then(|it| it.account);
     args.match_payments(session, &mut import)?;
@@ -130,9 +128,12 @@ pub struct Send {
     /// Send what could be read, even if some rows or files could not.
     #[arg(long)]
     despite_errors: bool,
+    /// The last run that was known when the files were read.
+    #[arg(skip)]
+    read_after: RunId,
 }
 
-pub async fn send(session: &Session, args: Send, out: &Output) -> Result<()> {
+pub async fn send(session: &Session, mut args: Send, out: &Output) -> Result<()> {
     let Some(given) = args.files.paths().read()? else {
         let has_options = args.add || args.booked_through.is_some() || args.as_stated || args.despite_errors;
         ensure!(
@@ -141,7 +142,7 @@ pub async fn send(session: &Session, args: Send, out: &Output) -> Result<()> {
         );
         return send_again(session, out).await;
     };
-    let runs = session.firm.runs()?;
+    args.read_after = reading::last_run(&session.firm);
     let mut import = std::thread::scope(|scope| {
         scope.spawn(|| session.firm.read_ahead());
         session.import(&given.sources)
@@ -154,14 +155,10 @@ pub async fn send(session: &Session, args: Send, out: &Output) -> Result<()> {
     let book = session.firm.saved_book()?;
     let ahead = (!args.add).then(|| args.changes(session, &import));
     let fetched = session.fetch().await;
-    let is_stale = session.is_stale(&import, &runs)?;
     // What an addition closes depends on the newest book.
-    if args.add || is_stale {
+    if args.add {
         if is_queued {
             session.firm.dequeue()?;
-        }
-        if is_stale {
-            import = session.import(&given.sources)?;
         }
         args.enqueue(session, &given, &mut import)?;
     }
@@ -207,11 +204,13 @@ impl Send {
     }
 
     fn files(&self, session: &Session, given: &Given, import: &Import) -> rules::Files {
-        rules::Files {
+        let mut files = rules::Files {
             extent: if self.add { Extent::Addition } else { Extent::Whole },
             is_as_stated: self.as_stated,
             ..reading::files(&session.firm, given, import, self.booked_through)
-        }
+        };
+        files.bank.weighed_after = self.read_after;
+        files
     }
 
     /// The option is refused if a row of the files says less.

@@ -148,3 +148,16 @@ fn a_refused_export_costs_one_book_although_a_person_has_sent_before() {
     (0..3).for_each(|_| drop(a.watch("open.csv")));
     assert_eq!(a.cooperative.newest_book("A").unwrap().sequence, 3);
 }
+
+#[test]
+#[should_panic(expected = "known bug: watch misses a bill that another computer sent from its folder")]
+fn a_bill_that_another_computer_has_sent_and_has_gone_again_between_two_rounds_is_taken_out() {
+    let a = Desk::new();
+    a.issue("7=5");
+    a.watch("inbox");
+    a.issue("42=640");
+    a.another("laptop").run("send inbox");
+    a.discard("42");
+    a.watch("inbox");
+    assert_eq!(a.offer(), "7=5", "known bug: watch misses a bill that another computer sent from its folder");
+}

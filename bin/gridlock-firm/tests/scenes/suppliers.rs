@@ -182,3 +182,38 @@ fn a_flood_of_credit_notes_changes_no_size_and_costs_only_its_own_account() {
     a.run("send inbox");
     assert_eq!((sizes(), &*a.offer()), (before, "C/7=5 C/9=7"));
 }
+
+/// In the smallest usual shape, 8 e-invoices are open. Each month 11 are paid, and one is withdrawn or credited.
+#[test]
+fn an_ordinary_small_firm_has_room_for_two_years_of_marks() {
+    let a = Desk::with(gridlock_protocol::Limits { usual_slots_a_side: 8, ..Default::default() });
+    let row = |number: u32| format!("DE81234567{}/RE{number}={}", number % 7, 100 + number);
+    let mut marked = Vec::new();
+    for third in 0..3 * 24 {
+        let first = 4 * third;
+        (first..first + 4).for_each(|number| a.issue(&row(number)));
+        if third >= 2 {
+            (first - 8..first - 4).for_each(|number| a.discard(&format!("RE{number}")));
+        }
+        let sent = a.watch("inbox");
+        assert!(sent[0]["attention"][0].is_null(), "month {}", third / 3);
+        if third % 6 == 0 {
+            a.run(&format!("withdraw --counterparty DE81234567{} --number RE{first}", first % 7));
+        } else if third % 3 == 0 {
+            a.credit(&row(first).replace("/RE", "/G"), Some(&format!("RE{first}")));
+            a.watch("inbox");
+            a.discard(&format!("G{first}"));
+        }
+        marked.extend((third % 3 == 0).then(|| row(first)));
+        a.quiet_nights(10);
+        let sheet =
+            gridlock_client::Firm::open_on(a.cooperative.host(), &a.folder()).unwrap().sheet().unwrap();
+        let has_lost_some =
+            sheet.marks_lost_on.is_some() || sheet.rows.keys().any(|key| *key == key.account());
+        assert!(!has_lost_some, "month {}", third / 3);
+    }
+    let offer = a.offer();
+    a.issue(&marked.join(" "));
+    a.watch("inbox");
+    assert_eq!(a.offer(), offer);
+}

@@ -89,6 +89,10 @@ impl Payments {
         }
     }
 
+    pub fn amounts(&self) -> impl Iterator<Item = (Side, u64)> {
+        self.messages.iter().flat_map(|(_, it)| &it.payments).filter_map(|it| Some((it.side, it.cents?)))
+    }
+
     pub fn texts(&self) -> impl Iterator<Item = (&str, Side, &str)> {
         let payments = self
             .messages

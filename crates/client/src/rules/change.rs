@@ -200,6 +200,8 @@ pub struct Bank {
     pub payments: Vec<(Key, Payments)>,
     /// Their payments were compared with the remainders after this run.
     pub weighed_after: RunId,
+    /// The side and the cents of each payment.
+    pub amounts: BTreeSet<(Side, u64)>,
 }
 
 impl Files {

@@ -44,6 +44,10 @@ impl Doubts {
         self.open.remove(&reason)
     }
 
+    pub(super) fn is_open(&self, reason: Reason) -> bool {
+        self.open.contains(&reason)
+    }
+
     pub(super) fn has_had(&self, reason: Reason) -> bool {
         self.open.contains(&reason) || self.answered.contains(&reason)
     }
@@ -74,8 +78,12 @@ impl Sheet {
         if files.extent != Extent::Addition {
             let asked = std::mem::take(&mut self.unclear_statements);
             let has_one_gone = asked.iter().any(|id| !files.bank.statements.contains_key(id));
-            for row in self.rows.values_mut() {
-                if row.doubts.end(Reason::UnclearPayment) && has_one_gone {
+            // Nor does a statement ask about an invoice that a note takes back.
+            let named = HashSet::<_>::from_iter(
+                files.notes.iter().flat_map(|it| it.names.iter().map(|&number| Key { number, ..it.key })),
+            );
+            for (key, row) in &mut self.rows {
+                if row.doubts.end(Reason::UnclearPayment) && (has_one_gone || named.contains(key)) {
                     row.doubts.raise_anew(Reason::UnansweredPayment);
                 }
             }
@@ -87,12 +95,30 @@ impl Sheet {
         }
     }
 
-    /// Files that have waited in the queue were weighed without the setoffs that came since. If they are overtaken and only
-    /// add, then also without the other computer's invoices. So their bank statements cannot tell of those.
+    /// Files are read before the fetch, so their payments were not compared with the remainders of later setoffs. If they
+    /// are overtaken and only add, then not with the other computer's invoices either. So they cannot tell of those.
     pub(super) fn doubt_what_was_not_weighed(&self, files: &mut Files, is_overtaken: bool, facts: &Facts) {
         let lacks_invoices = is_overtaken && files.extent == Extent::Addition;
-        let is_unweighed = |(key, row): &(&Key, &Row)| {
-            let has_news = row.exported.is_none() && facts.cents_after(files.bank.weighed_after, key) > 0;
+        let remainder = |(key, row): (&Key, &Row)| {
+            let einvoice = row.einvoice.filter(|it| !it.is_closed && row.exported.is_none());
+            einvoice.map_or(0, |it| it.cents.saturating_sub(it.all_set_off_cents(key, facts)))
+        };
+        // With up to a tenth off.
+        let is_paid = |side, cents: u64| {
+            files.bank.amounts.range((side, cents - cents.div_ceil(10))..=(side, cents)).next().is_some()
+        };
+        let mut totals = HashMap::<Key, u64>::new();
+        for it in self.rows.iter().take_while(|_| !files.bank.amounts.is_empty()) {
+            let total = totals.entry(it.0.account()).or_default();
+            *total = total.saturating_add(remainder(it));
+        }
+        let is_unweighed = |&(key, row): &(&Key, &Row)| {
+            let cents = remainder((key, row));
+            let has_news = cents > 0
+                && facts.cents_after(files.bank.weighed_after, key) > 0
+                && totals
+                    .get(&key.account())
+                    .is_some_and(|&total| is_paid(key.side, cents) || is_paid(key.side, total));
             row.invoice.is_some() && row.is_open() && (lacks_invoices || has_news)
         };
         let rows = self.rows.iter().take_while(|_| !files.bank.statements.is_empty());

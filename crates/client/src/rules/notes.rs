@@ -72,11 +72,13 @@ fn open_on_a_new_correction(sheet: &Sheet, note: &Note, facts: &Facts) -> Option
 }
 
 /// An e-invoice whose last day had passed when a note named it may have been paid by then, as if that were its pay day.
+/// So may one of which a bank statement could not tell.
 fn note_what_had_dropped_out(sheet: &mut Sheet, note: &Note, today: Day) {
     for &number in &note.names {
         if let Some(row) = sheet.rows.get_mut(&Key { number, ..note.key })
             && row.exported.is_none()
-            && sheet.choices.last_day(row).is_some_and(|last_day| last_day < today)
+            && (sheet.choices.last_day(row).is_some_and(|last_day| last_day < today)
+                || row.doubts.is_open(Reason::UnansweredPayment))
         {
             row.pay_day.get_or_insert(today);
         }
