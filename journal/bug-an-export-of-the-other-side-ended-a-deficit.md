@@ -6,7 +6,7 @@
 
 **Cause.** With no e-invoice among the files, any export was taken to speak for all of them, on both sides.
 
-**Fix.** It speaks only for its own sides, or for both if it is empty and the first.
+**Fix.** It speaks only for its own sides. An empty one speaks for both, unless the ledger has only ever had one.
 
 **Test.** `an_export_of_the_other_side_ends_no_deficit`.
 

@@ -11,7 +11,7 @@
 | An undo for all lifted every withdrawal, if its question had just ended | Only the same command counted as a repeat | For a week after any question it lifts none | `an_answer_that_comes_after_its_question_has_ended_lifts_no_withdrawal` |
 | A remainder was offered after 35 runs, with nobody having said that it is booked | Its setoff was no longer looked at | It is a doubt in the row | `a_remainder_waits_for_the_firms_word_however_long_that_takes` |
 | `--add --booked-through` kept a later question from being asked | What had been said was kept for the whole ledger | For each row | `an_addition_that_says_what_is_booked_answers_no_question` |
-| An empty export of sales ended a supplier's debt | It spoke for both sides | Only if it is the first | `an_export_of_the_other_side_ends_no_deficit` |
+| An empty export of sales ended a supplier's debt | It spoke for both sides | Not if the ledger has only had sales. A first try, only if it is the first export, hid a refund in the search. | `an_export_of_the_other_side_ends_no_deficit` |
 
 Three more were only read, and were mended without a test. A bill came back the day after its e-invoice's due date. A corrected answer brought no new credit under `watch`. And the list of statements with a question had no bound.
 

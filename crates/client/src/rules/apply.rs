@@ -133,9 +133,8 @@ impl Sheet {
         let stated = files.exports.iter().filter(|_| files.is_as_stated).flat_map(|it| &it.invoices);
         let stated = stated.map(Key::of).collect();
         self.reconsider_unclear_payments(&files);
-        let had_exports = !self.exports.is_empty();
         let left_the_ledger = self.read_exports(&mut files, &unread, &stated, facts);
-        einvoices::read(self, &files, &left_the_ledger, had_exports, facts);
+        einvoices::read(self, &files, &left_the_ledger, facts);
         twins.raise_doubts(self, facts);
         self.doubt_their_namesakes(&paid_elsewhere);
         for (keys, reason) in

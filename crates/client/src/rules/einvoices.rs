@@ -12,13 +12,7 @@ use super::{
     sheet::{parse_day, take_the_earlier_due_date},
 };
 
-pub(super) fn read(
-    sheet: &mut Sheet,
-    files: &Files,
-    left_the_ledger: &HashSet<Key>,
-    had_exports: bool,
-    facts: &Facts,
-) {
+pub(super) fn read(sheet: &mut Sheet, files: &Files, left_the_ledger: &HashSet<Key>, facts: &Facts) {
     let today = files.given.day;
     let is_whole = files.extent != Extent::Addition;
     let credited = sheet.credits_by_number(|_, source| matches!(source, CreditSource::Note { .. }));
@@ -101,10 +95,11 @@ pub(super) fn read(
         }
     }
     // What has gone was paid before the credit notes that come with these files, for all that is known.
-    // An empty export may be of either side, unless it is the first and takes the place of the e-invoices.
+    // An empty export speaks for both sides, unless the ledger has only ever had the other.
     let has_only_exports = [0, 1].map(|side| {
+        let may_have_it = sheet.exported_sides[side] || !sheet.exported_sides[1 - side];
         present.is_empty()
-            && sheet.exports.iter().any(|file| file.sides[side] || (!had_exports && file.sides == [false; 2]))
+            && sheet.exports.iter().any(|file| file.sides[side] || (may_have_it && file.sides == [false; 2]))
     });
     let gone =
         note_those_gone(sheet, |key| is_whole && !present.contains(key), left_the_ledger, has_only_exports);

@@ -215,6 +215,7 @@ pub(super) fn read(sheet: &mut Sheet, files: &mut Files, facts: &Facts) -> HashS
             latest_basis,
             sides: Side::BOTH.map(has_side),
         };
+        sheet.exported_sides = [0, 1].map(|side| sheet.exported_sides[side] || file.sides[side]);
         let source = (!is_addition).then_some(file.id);
         open.sort();
         let of_other_exports = open.len();

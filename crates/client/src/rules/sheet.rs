@@ -134,6 +134,9 @@ pub struct Sheet {
     /// Files of this extent were refused although they had news, and none have been taken in their place.
     #[serde(with = "since_3")]
     pub refused: Option<Extent>,
+    /// Whether any export has had payables, and receivables.
+    #[serde(with = "since_3")]
+    pub exported_sides: [bool; 2],
     /// For recent bank statements, the numbers in their payments that no invoice had.
     #[serde(with = "since_3")]
     pub unmatched: BTreeMap<u32, Unmatched>,
