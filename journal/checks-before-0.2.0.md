@@ -47,3 +47,11 @@ Leads that nobody has followed:
 - Going from exports back to e-invoices closes open bills and shows false refunds. A credit note in both an export and a file counts twice. `--despite-errors` drops a credit with a damaged number.
 - The page cannot mark a refund as paid, and its bar's "may have set off" stays after the publication.
 - A clock that is ahead probably extends a charter's 300 days. Two stuck disks cost 30 s, and the status blames nobody. `simulate` fails firms during a replacement.
+
+## Of the fixes to those
+
+Each group had a new model, with a quarter to half an hour in which to run anything, so most finds ran once.
+
+- **Readers and connectors:** about ten faults that the fixes had caused, which are mended, and many inputs of the same kinds that they miss.
+- **The firm's rules:** 16 finds and leads. Open beyond the known issues: two servers that report future times can keep a wrong clock from being corrected. Recurring bills may be asked about repeatedly. It found tests less strict: `month.rs` allows 83% for firms that never answer, `credit_notes` has lost a case, three files avoid identical exports, and the search excuses three more reasons.
+- **The servers:** four finds, of which two were in the restart after a refresh. An upgrade from `aeb6ae80` under load, with the amendment in mid-run, lost nothing. A recovered folder once said `incomplete` after its firm had left runs. No test on real servers covers version 2's cap now, and the promises' checker passes over members that are hidden.

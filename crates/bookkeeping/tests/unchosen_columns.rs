@@ -300,3 +300,9 @@ fn a_paid_row_waits_under_any_header() {
     let found = read(&settings(), &two_rows(["Zahlbetrag", "", "40.00"]));
     assert_ne!(found, "1 2", "known bug: a mark in words that no list has is passed over");
 }
+
+#[test]
+fn nor_does_one_about_a_blank_balance_hold_for_a_zero() {
+    let settings = answered(&two_rows(["Balance", "90.00", ""]), |_| true);
+    assert_eq!(read(&settings, &two_rows(["Balance", "90.00", "0.00"])), "1 unknown_meaning");
+}

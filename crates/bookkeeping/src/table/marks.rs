@@ -306,6 +306,7 @@ impl Column {
             }
             Self::Payments if DONE.has(cell) => Some(cell.to_owned()),
             Self::Ended | Self::Codes => (!cell.is_empty()).then(|| cell.to_owned()),
+            Self::Balance if cell.is_empty() => Some("blank".to_owned()),
             Self::Part if !has_digits(cell) && cell != "-" => says_ended(cell),
             Self::Balance | Self::Part if has_digits(cell) || is_nothing(cell) => {
                 Some(Question::LESS.to_owned())
