@@ -53,5 +53,5 @@ Leads that nobody has followed:
 Each group had a new model, with a quarter to half an hour in which to run anything, so most finds ran once.
 
 - **Readers and connectors:** about ten faults that the fixes had caused, which are mended, and many inputs of the same kinds that they miss.
-- **The firm's rules:** 16 finds and leads. Open beyond the known issues: two servers that report future times can keep a wrong clock from being corrected. Recurring bills may be asked about repeatedly. It found tests less strict: `month.rs` allows 83% for firms that never answer, `credit_notes` has lost a case, three files avoid identical exports, and the search excuses three more reasons.
+- **The firm's rules:** 16 finds and leads. Recurring bills may be asked about repeatedly. It found tests less strict: `month.rs` allows 83% for firms that never answer, `credit_notes` has lost a case, three files avoid identical exports, and the search excuses three more reasons.
 - **The servers:** four finds, of which two were in the restart after a refresh. An upgrade from `aeb6ae80` under load, with the amendment in mid-run, lost nothing. A recovered folder once said `incomplete` after its firm had left runs. No test on real servers covers version 2's cap now, and the promises' checker passes over members that are hidden.
