@@ -15,7 +15,7 @@ A test showed each of them at `91df863f`.
 | 1 | **The solver could choose its vault.** It swapped its `Oblivious` for one on a backend of its own, called `with_vault` on the real one, and swapped back. The sort then opened the solver's bits as stored outcomes, unshuffled. | Fixed in `dffc52f3`. A vault is now given with the opener, which the solver lacks. |
 | 2 | **A sort could not resume after a level without comparisons,** and would panic in every attempt. Only a table of one row showed it. | Fixed in `dffc52f3`, with a test |
 | 3 | **A known bug was called fixed by a weaker test.** `nor_from_stand_bys_that_fetch_it_for_minutes` assumed that a copy takes at most three times its link time. But each liar can send rubbish for that long before the hash fails, which makes seven. In the model of the rules, the liars' committee was then allowed 2.3 times the timetable. | The wait and the test use seven since `35a2709c`. The night still waits for the copy, and that is a known issue again. No test sends such rubbish over a socket. |
-| 4 | **A part stays vouched for through `SecretState::import`,** even with another column. `Forest::load` then makes a route of it, which would open its values in shuffled order. | **Contained, not removed.** Since `35a2709c` a test refuses `Opener` and `::import` in the solver's source. The forest's five parts belong in the vault, and vouching could then go. |
+| 4 | **A part stays vouched for through `SecretState::import`,** even with another column. `Forest::load` then makes a route of it, which would open its values in shuffled order. | **Contained, not removed.** Since `35a2709c` a test refuses `Opener` and `::import` in the solver's source. The forest's five parts belong in the vault, and vouching could then go. [That is now done](bug-the-solver-could-forge-a-stored-forest.md). |
 
 Faults 1 and 4 take deliberate code in the solver that honest operators run. No server or firm can cause them.
 

@@ -26,7 +26,7 @@ use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Abort, Bits, Column, Evaluated, Fabric, Int, Machine, Opener, Rows, Span, width_of};
+use crate::{Abort, Bits, Column, Evaluated, Fabric, Int, Machine, Rows, Span, width_of};
 
 /// Names a piece of state whose kind `K` is [`Vector`], [`Scalar`] or [`Table`].
 #[derive(Clone, Copy)]
@@ -110,8 +110,6 @@ struct Description {
     format: Format,
     /// Whether it was written while the state was [lent](SecretState::lend).
     is_borrowers: bool,
-    /// Whether it was last written by [`SecretState::put_vouched`].
-    is_vouched: bool,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -150,30 +148,13 @@ impl SecretState {
         Ok(())
     }
 
-    /// The same for code that has the right to open values, and will rely on these. A borrower has no opener.
-    pub fn put_vouched(&mut self, opener: &mut Opener, entries: &[Entry]) -> Result<(), Abort> {
-        self.put(opener, entries)?;
-        for Entry { name, .. } in entries {
-            self.parts.entry(name.clone()).and_modify(|(description, _)| description.is_vouched = true);
-        }
-        Ok(())
-    }
-
-    /// Whether a part is still as [`SecretState::put_vouched`] left it. That is public.
-    pub fn is_vouched<K>(&self, key: Key<K>) -> bool {
-        self.parts.get(&key.name()).is_some_and(|(description, _)| description.is_vouched)
-    }
-
     /// Keeps a table.
     pub fn put_rows(&mut self, key: Key<Table>, rows: Rows) {
         self.insert(key.name(), Format::Rows { row_words: rows.row_words() }, Secret::Rows(Rc::new(rows)));
     }
 
     fn insert(&mut self, name: String, format: Format, secret: Secret) {
-        self.parts.insert(
-            name,
-            (Description { step: self.step, format, is_borrowers: false, is_vouched: false }, secret),
-        );
+        self.parts.insert(name, (Description { step: self.step, format, is_borrowers: false }, secret));
     }
 
     /// Lends untrusted code a state that has only the parts that were written in earlier loans. It is a panic if
@@ -313,7 +294,7 @@ impl SecretState {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Clear;
+    use crate::{Clear, Opener};
 
     const OWN: Key<Vector> = Key::new("own");
     const BORROWERS: Key<Vector> = Key::new("borrower's");
@@ -340,12 +321,8 @@ mod tests {
     #[test]
     fn a_part_that_is_not_whole_rows_is_refused() {
         for (row_words, is_whole) in [(0, false), (2, false), (3, true), (usize::MAX, false)] {
-            let description = Description {
-                step: 0,
-                format: Format::Rows { row_words },
-                is_borrowers: false,
-                is_vouched: false,
-            };
+            let description =
+                Description { step: 0, format: Format::Rows { row_words }, is_borrowers: false };
             let catalogue = Catalogue([("table".into(), description)].into());
             let part = (PartId { name: "table".into(), step: 0 }, Column::from_bytes(&[0; 24]));
             assert_eq!(SecretState::import(0, catalogue, vec![part]).is_some(), is_whole);

@@ -29,7 +29,8 @@ impl<'a, 'b> Oblivious<'a, 'b> {
     }
 
     /// The same with a *vault*: a part of the checkpoints that the solver cannot reach. [Sorts](crate::Sort), their
-    /// [orders](crate::Order) and [links](crate::Links) are kept there, and panic without one. A graph must always get the same.
+    /// [orders](crate::Order), [links](crate::Links) and [stored forests](crate::ForestKey) are kept there, and panic without
+    /// one. A graph must always get the same.
     pub fn with_vault(opener: &'a mut Opener<'b>, graph: &'a Graph, vault: &'a mut SecretState) -> Self {
         Self { vault: Some(vault), ..Self::new(opener, graph) }
     }

@@ -147,10 +147,10 @@ fn a_planted_circle_is_found() {
     }
 }
 
-/// With either it could put other bits under the name of a part that is vouched for. See docs/forest.md.
+/// With a backend of its own it could make a forest of any bits. See docs/forest.md.
 #[test]
-fn the_solver_has_no_opener_and_imports_no_state() {
+fn the_solver_has_no_opener() {
     for (module, text) in sources_of("crates/solver") {
-        assert!(!text.contains("Opener") && !text.contains("::import"), "`{}` does", module.join("::"));
+        assert!(!text.contains("Opener"), "`{}` has one", module.join("::"));
     }
 }

@@ -3,8 +3,6 @@
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use gridlock_circuit::{Key, SecretState, Vector};
-
 use super::*;
 
 /// What `new` makes of the forest of `old`.
@@ -133,23 +131,4 @@ fn a_forest_on_a_hostile_graph_is_refused_before_anything_is_opened() {
     let refusal = catch_unwind(AssertUnwindSafe(|| planned.tour(machine).map(drop))).unwrap_err();
     assert_eq!(refusal.downcast_ref(), Some(&"this forest was planned on another graph"));
     assert_eq!(machine.tally(), Default::default());
-}
-
-#[test]
-fn a_stored_forest_that_was_altered_passes_the_guard_again() {
-    const KEY: Key<Vector> = Key::new("forest");
-    for seed in 0..30 {
-        let case = Case::random(&mut Rng::with_seed(seed));
-        let (mut backend, mut state) = (Clear::new(2), SecretState::default());
-        let opener = &mut Opener::new(&mut backend).unwrap();
-        let graph = case.graph(opener).unwrap();
-        let marks = case.candidates(&graph).0.map(|marks| Int::from(&marks));
-        let height = case.height(&graph);
-        let parts = [KEY.numbered(0).with(&marks[0]), KEY.numbered(1).with(&marks[1]), KEY.with(&height)];
-        state.put(opener, &parts).unwrap();
-        let has_parent =
-            Forest::load(&mut Oblivious::new(opener, &graph), &mut state, KEY).unwrap().has_parent().clone();
-        let expected = Vec::from_iter(case.links().iter().map(Option::is_some));
-        assert_eq!(opener.open(&has_parent, Leak::Optimality).unwrap(), expected);
-    }
 }

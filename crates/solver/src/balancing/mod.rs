@@ -33,13 +33,11 @@ pub use self::stage::BalanceStage;
 use crate::components::{self, Negative};
 use crate::labels::Direction;
 use crate::schedule::Census;
-use crate::tree::{MEND_WEIGHTS, Mend, MendStage, Tree, WEIGHT_BITS};
+use crate::tree::{MEND_WEIGHTS, Mend, MendStage, PATHS, Tree, WEIGHT_BITS};
 
 /// Mends draw their coins by number, and the descent has those below this.
 const FIRST_MEND: usize = 1 << 16;
 
-/// A sweep's forest.
-const PATHS: Key<Vector> = Key::new("balancing: paths");
 /// The excess that each firm is about to send to its parent.
 const SENT: Key<Vector> = Key::new("balancing: sent");
 /// Whether the sweeps have failed. It is there once the splitting has begun.
@@ -169,12 +167,12 @@ impl<'a, 'b> Balancing<'_, 'a, 'b> {
         let mending = mend_before(sweep).record(self.machine, self.state, self.coins, stage)?;
         Ok(match mending.finish(self.machine, self.state)? {
             Some(stage) => BalanceStage::Mend { sweep, stage },
-            None => Tree::adopt_mended(self.machine, self.state).map(|()| BalanceStage::Settle { sweep })?,
+            None => Tree::adopt_mended(self.machine).map(|()| BalanceStage::Settle { sweep })?,
         })
     }
 
     fn settle(&mut self, sweep: usize) -> Result<BalanceStage, Abort> {
-        let tree = Tree::load(self.machine, self.state)?;
+        let tree = Tree::load(self.machine)?;
         let before = Flows::load(self.state, self.graph);
         let sent = push::subtree_surpluses(self.machine, &tree, &before)?;
         self.state.put(self.machine, &[SENT.with(&sent)])?;
@@ -182,7 +180,7 @@ impl<'a, 'b> Balancing<'_, 'a, 'b> {
     }
 
     fn move_in_tree(&mut self, sweep: usize) -> Result<BalanceStage, Abort> {
-        let tree = Tree::load(self.machine, self.state)?;
+        let tree = Tree::load(self.machine)?;
         let before = Flows::load(self.state, self.graph);
         let sent = self.state.take(SENT, &self.graph.firms);
         let after = before.after_sending(self.machine, &tree, &sent, Direction::Surplus)?;
@@ -205,13 +203,13 @@ impl<'a, 'b> Balancing<'_, 'a, 'b> {
 
     fn tour(&mut self, sweep: usize) -> Result<BalanceStage, Abort> {
         let Paths { candidates, height } = Paths::take(self.state, self.graph);
-        Forest::new(self.machine, &candidates, &height)?.store(self.machine, self.state, PATHS)?;
+        Forest::new(self.machine, &candidates, &height)?.store(self.machine, PATHS)?;
         Ok(BalanceStage::Push { sweep })
     }
 
     fn push(&mut self, sweep: usize) -> Result<BalanceStage, Abort> {
         let direction = Direction::of_phase(sweep);
-        let forest = Forest::load(self.machine, self.state, PATHS)?;
+        let forest = Forest::load(self.machine, PATHS)?;
         let flows = Flows::load(self.state, self.graph);
         let [most, _] = flows.bounds(&forest, direction);
         let sent = push::amounts(self.machine, &forest, &flows.excess(direction), &most)?;
@@ -220,10 +218,10 @@ impl<'a, 'b> Balancing<'_, 'a, 'b> {
     }
 
     fn move_along_paths(&mut self, number: usize) -> Result<BalanceStage, Abort> {
-        let forest = Forest::load(self.machine, self.state, PATHS)?;
-        Forest::remove(self.machine, self.state, PATHS);
+        let forest = Forest::load(self.machine, PATHS)?;
+        Forest::remove(self.machine, PATHS);
         let before = Flows::load(self.state, self.graph);
-        let tree = Tree::load(self.machine, self.state)?;
+        let tree = Tree::load(self.machine)?;
         // The next sweep goes by the imbalance before this one, which can be measured in layers that are there anyway.
         let mean_bits = self.machine.defer(|machine| mean_bits(machine, &tree, &before.surplus))?;
         let sent = self.state.take(SENT, &self.graph.firms);
@@ -239,7 +237,7 @@ impl<'a, 'b> Balancing<'_, 'a, 'b> {
 
     fn find_failures(&mut self) -> Result<BalanceStage, Abort> {
         Lengths::remove(self.state);
-        let tree = Tree::load(self.machine, self.state)?;
+        let tree = Tree::load(self.machine)?;
         let flows = Flows::load(self.state, self.graph);
         let Negative { in_component, overall } =
             components::where_negative(self.machine, &tree, &-&Int::from(&flows.surplus.is_nonzero()))?;
@@ -249,7 +247,7 @@ impl<'a, 'b> Balancing<'_, 'a, 'b> {
     }
 
     fn rank(&mut self) -> Result<BalanceStage, Abort> {
-        let place = Tree::load(self.machine, self.state)?.seniority();
+        let place = Tree::load(self.machine)?.seniority();
         let coins = self.coins;
         self.splitting().rank(&place, coins).map(|()| BalanceStage::Fill)
     }

@@ -115,7 +115,7 @@ impl Descent<'_, '_, '_> {
     }
 
     fn start(&mut self) -> Result<Parts, Abort> {
-        Tree::plant(self.machine, self.state)?;
+        Tree::plant(self.machine)?;
         let capacities = Capacities::new(self.graph);
         capacities.store(self.machine, self.state)?;
         let bound = capacities.tightened(self.machine, self.graph, self.schedule.tightenings)?;
@@ -143,11 +143,11 @@ impl Descent<'_, '_, '_> {
     fn survey(&mut self, step: usize) -> Result<Parts, Abort> {
         let graph = self.graph;
         let rule = &self.rule(step);
-        let old_tree = Tree::load(self.machine, self.state)?;
+        let old_tree = Tree::load(self.machine)?;
         if self.schedule.mend(step).is_some() {
-            Tree::adopt_mended(self.machine, self.state)?;
+            Tree::adopt_mended(self.machine)?;
         }
-        let tree = &Tree::load(self.machine, self.state)?;
+        let tree = &Tree::load(self.machine)?;
         let old_links = Sides::from_fn(|side| Int::from(&old_tree.to_parent(side)));
         let keeps_link = (step > 0).then(|| tree.at_parent_arc(&old_links).bit(0));
         let [weights, gain, gain_bits] =
@@ -166,7 +166,7 @@ impl Descent<'_, '_, '_> {
     }
 
     fn probe(&mut self, step: usize) -> Result<Parts, Abort> {
-        let tree = &Tree::load(self.machine, self.state)?;
+        let tree = &Tree::load(self.machine)?;
         let subtrees = Subtrees { tree, rule: &self.rule(step), coins: self.coins };
         let stepper = subtrees.stepper(self.machine, self.state)?;
         self.answer(step, 0, &stepper)
@@ -175,7 +175,7 @@ impl Descent<'_, '_, '_> {
     fn answer(&mut self, step: usize, done: usize, subtrees: &Stepper) -> Result<Parts, Abort> {
         let graph = self.graph;
         let rule = &self.rule(step);
-        let tree = Tree::load(self.machine, self.state)?;
+        let tree = Tree::load(self.machine)?;
         let trial = self.state.take(TRIALS, graph.accounts(Payable).inner());
         let [of_firms, of_subtrees] =
             Sums::load(self.state, graph).imbalances(self.machine, &tree, &trial)?;
@@ -187,7 +187,7 @@ impl Descent<'_, '_, '_> {
     fn try_prices(&mut self, step: usize, done: usize) -> Result<Parts, Abort> {
         let graph = self.graph;
         let rule = &self.rule(step);
-        let tree = Tree::load(self.machine, self.state)?;
+        let tree = Tree::load(self.machine)?;
         let own = Stepper::last_step(self.state, FIRM_STEPS, &graph.firms);
         // A firm's first step counts half.
         let own = Step { length: &own.length >> usize::from(done == 0), ..own };

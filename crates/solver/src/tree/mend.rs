@@ -106,13 +106,13 @@ impl Mend {
         let graph = machine.graph();
         let weights = state.get(MEND_WEIGHTS, graph.accounts(Payable).inner());
         let weights = weights.assume_range(0..=(1 << WEIGHT_BITS) - 1);
-        let old = Forest::load(machine, state, IN_USE)?;
+        let old = Forest::load(machine, IN_USE)?;
         let is_untouched = match stage {
             MendStage::Cut => true,
             MendStage::Choose(0) | MendStage::Join(0) => self.is_first,
             _ => false,
         };
-        let pieces = if is_untouched { old.clone() } else { Forest::load(machine, state, MENDED)? };
+        let pieces = if is_untouched { old.clone() } else { Forest::load(machine, MENDED)? };
 
         let outcome = machine.defer(|machine| {
             let parts = match stage {
@@ -161,7 +161,7 @@ impl Mending<'_> {
             Outcome::Parts(parts) => {
                 state.put(machine, &Vec::from_iter(parts.iter().map(|(key, value)| key.with(value))))?
             }
-            Outcome::Forest(planned) => planned.tour(machine)?.store(machine, state, MENDED)?,
+            Outcome::Forest(planned) => planned.tour(machine)?.store(machine, MENDED)?,
         }
         if self.next.is_none() {
             state.remove(MEND_WEIGHTS);

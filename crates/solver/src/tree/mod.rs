@@ -12,8 +12,8 @@ mod weak_links;
 
 use std::ops::Deref;
 
-use gridlock_circuit::{Abort, Bits, Int, Key, Machine, SecretState, Vector};
-use gridlock_graph::{Forest, Oblivious, Sides};
+use gridlock_circuit::{Abort, Bits, Int, Machine, SecretState};
+use gridlock_graph::{Forest, ForestKey, Oblivious, Sides};
 
 pub use self::mend::{MEND_WEIGHTS, Mend, MendStage};
 pub use self::probe::Probe;
@@ -21,36 +21,38 @@ pub use self::probe::Probe;
 /// A weight is a logarithm to base 2 of so many bits.
 pub const WEIGHT_BITS: usize = 6;
 
-const IN_USE: Key<Vector> = Key::new("tree");
-const MENDED: Key<Vector> = Key::new("mended tree");
+const IN_USE: ForestKey = ForestKey(0);
+const MENDED: ForestKey = ForestKey(1);
+/// The only other forest that the solver stores: a sweep's.
+pub const PATHS: ForestKey = ForestKey(2);
 
 /// The solver's forest. It is kept from step to step.
 pub struct Tree<'a>(Forest<'a>);
 
 impl<'a> Tree<'a> {
     /// Stores the tree that has no links.
-    pub fn plant(machine: &mut Oblivious, state: &mut SecretState) -> Result<(), Abort> {
+    pub fn plant(machine: &mut Oblivious) -> Result<(), Abort> {
         let graph = machine.graph();
         let none = Sides::from_fn(|side| Bits::constant(graph.accounts(side).inner(), false));
-        Forest::new(machine, &none, &Int::constant(&graph.firms, 0))?.store(machine, state, IN_USE)
+        Forest::new(machine, &none, &Int::constant(&graph.firms, 0))?.store(machine, IN_USE)
     }
 
     /// The tree in use. This is free, except that a run that was resumed makes one tour.
-    pub fn load(machine: &mut Oblivious<'a, '_>, state: &mut SecretState) -> Result<Self, Abort> {
-        Forest::load(machine, state, IN_USE).map(Self)
+    pub fn load(machine: &mut Oblivious<'a, '_>) -> Result<Self, Abort> {
+        Forest::load(machine, IN_USE).map(Self)
     }
 
     /// Puts the result of a [`Mend`] that has ended in the place of the tree in use.
-    pub fn adopt_mended(machine: &mut Oblivious, state: &mut SecretState) -> Result<(), Abort> {
-        Forest::load(machine, state, MENDED)?.store(machine, state, IN_USE)?;
-        Forest::remove(machine, state, MENDED);
+    pub fn adopt_mended(machine: &mut Oblivious) -> Result<(), Abort> {
+        Forest::load(machine, MENDED)?.store(machine, IN_USE)?;
+        Forest::remove(machine, MENDED);
         Ok(())
     }
 
     /// Drops it from the state, with any mend that is under way.
-    pub fn remove(machine: &Oblivious, state: &mut SecretState) {
-        Forest::remove(machine, state, IN_USE);
-        Forest::remove(machine, state, MENDED);
+    pub fn remove(machine: &mut Oblivious, state: &mut SecretState) {
+        Forest::remove(machine, IN_USE);
+        Forest::remove(machine, MENDED);
         Mend::remove(state);
     }
 

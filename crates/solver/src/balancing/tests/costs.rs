@@ -34,7 +34,7 @@ fn what_each_stage_costs() {
         if let SolverStage::Descend { solve, .. } = stage {
             stage = SolverStage::Balance {
                 solve,
-                stage: state.lend(|state, _| case.begin(opener, state, graph)),
+                stage: state.lend(|state, vault| case.begin(opener, [state, vault], graph)),
             };
             let price = Int::constant(&graph.firms, 0);
             let parts = [ROUGH.with(graph.capacity(Payable)), PRICE.with(&price)];

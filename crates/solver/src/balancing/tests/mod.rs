@@ -5,7 +5,7 @@ mod costs;
 mod model;
 
 use gridlock_book::Side::{self, Payable};
-use gridlock_circuit::{Clear, Coins, Int, Opener, SecretState};
+use gridlock_circuit::{Clear, Coins, Column, Int, Opener, SecretState};
 use gridlock_graph::{Graph, Oblivious, Sides};
 
 use self::model::{Arc, Model, Parents};
@@ -64,7 +64,12 @@ impl Case {
     }
 
     /// Stores a tree of the accounts with most room, and begins.
-    fn begin(&self, opener: &mut Opener, state: &mut SecretState, graph: &Graph) -> BalanceStage {
+    fn begin(
+        &self,
+        opener: &mut Opener,
+        [state, vault]: [&mut SecretState; 2],
+        graph: &Graph,
+    ) -> BalanceStage {
         let model = self.model();
         let weight = |arc: &Arc| {
             let (flow, capacity) = (model.flow[arc.account], model.capacity[arc.account]);
@@ -77,15 +82,15 @@ impl Case {
         let price = secret(opener, &graph.firms, &self.price);
         let price = price.assume_range(-1 << (PRICE_BITS - 1)..=(1 << (PRICE_BITS - 1)) - 1);
 
-        let machine = &mut Oblivious::new(opener, graph);
-        Tree::plant(machine, state).unwrap();
+        let machine = &mut Oblivious::with_vault(opener, graph, vault);
+        Tree::plant(machine).unwrap();
         state.put(machine, &[MEND_WEIGHTS.with(&weights.assume_range(0..=63))]).unwrap();
         let mend = Mend { rounds: 4, weak: 1, is_first: true, number: 0 };
         let mut next = Some(mend.first_stage());
         while let Some(stage) = next {
             next = mend.step(machine, state, COINS, stage).unwrap();
         }
-        Tree::adopt_mended(machine, state).unwrap();
+        Tree::adopt_mended(machine).unwrap();
         Balancing::begin(machine, state, &flow, &price).unwrap()
     }
 
@@ -95,7 +100,7 @@ impl Case {
         let opener = &mut Opener::new(&mut backend).unwrap();
         let mut graph = self.graph(opener);
         let mut state = SecretState::default();
-        let first = state.lend(|state, _| self.begin(opener, state, &graph));
+        let first = state.lend(|state, vault| self.begin(opener, [state, vault], &graph));
         let (mut next, mut progress) = (Some(first), 0.0);
         while let Some(stage) = next {
             assert!((progress..1.0).contains(&stage.progress(schedule)));
@@ -113,7 +118,7 @@ impl Case {
         let machine = &mut Oblivious::new(opener, &graph);
         let balanced =
             state.lend(|state, _| Balancing { machine, state, graph: &graph, schedule, coins: COINS }.take());
-        state.lend(|state, _| Tree::remove(machine, state));
+        state.lend(|state, vault| Tree::remove(&mut Oblivious::with_vault(opener, &graph, vault), state));
         assert_eq!(state.ids(), []);
 
         let mut model = self.model();
@@ -126,8 +131,8 @@ impl Case {
     }
 }
 
-fn read_tree(opener: &mut Opener, graph: &Graph, state: &mut SecretState, model: &Model) -> Parents {
-    let tree = Tree::load(&mut Oblivious::new(opener, graph), state).unwrap();
+fn read_tree(opener: &mut Opener, graph: &Graph, vault: &mut SecretState, model: &Model) -> Parents {
+    let tree = Tree::load(&mut Oblivious::with_vault(opener, graph, vault)).unwrap();
     let marks = Sides::from_fn(|side| Int::from(&tree.to_parent(side)));
     let mut parents = vec![None; model.firms];
     for side in Side::BOTH {
@@ -149,15 +154,13 @@ fn settling_and_every_sweep_equal_the_model() {
         let (mut backend, mut model) = (Clear::new(lanes), case.model());
         let opener = &mut Opener::new(&mut backend).unwrap();
         let graph = &case.graph(opener);
-        let mut state = SecretState::default();
-        let mut stage = case.begin(opener, &mut state, graph);
+        let [state, vault] = &mut [(); 2].map(|()| SecretState::default());
+        let mut stage = case.begin(opener, [state, vault], graph);
 
         for number in 0..=schedule.sweeps {
             while stage.sweeps_done() != Some(number) {
                 match stage {
-                    BalanceStage::Settle { .. } => {
-                        model.settle(&read_tree(opener, graph, &mut state, &model))
-                    }
+                    BalanceStage::Settle { .. } => model.settle(&read_tree(opener, graph, vault, &model)),
                     BalanceStage::Push { sweep: number } => {
                         let (sweep, codes) = (schedule.sweep(number), Codes::draw(COINS, graph, number));
                         let of_pass = |pass| Sides::from_fn(|side| read(opener, &codes.of(side, pass)));
@@ -165,12 +168,12 @@ fn settling_and_every_sweep_equal_the_model() {
                     }
                     _ => {}
                 }
-                let machine = &mut Oblivious::new(opener, graph);
-                let mut balancing = Balancing { machine, state: &mut state, graph, schedule, coins: COINS };
+                let machine = &mut Oblivious::with_vault(opener, graph, vault);
+                let mut balancing = Balancing { machine, state, graph, schedule, coins: COINS };
                 stage = balancing.step(stage).unwrap().unwrap();
             }
-            let machine = &mut Oblivious::new(opener, graph);
-            let mut balancing = Balancing { machine, state: &mut state, graph, schedule, coins: COINS };
+            let machine = &mut Oblivious::with_vault(opener, graph, vault);
+            let mut balancing = Balancing { machine, state, graph, schedule, coins: COINS };
             let (flow, is_balanced) = (balancing.flow(), balancing.is_balanced().unwrap());
             assert!(read(opener, &flow) == model.flow, "{firms} firms, before sweep {number}");
             assert_eq!(
@@ -204,4 +207,21 @@ fn when_the_sweeps_fail_the_result_is_valid_and_the_same_on_any_lanes_and_after_
     let (flow, was_split) = case.balance(schedule, 1, false);
     assert!(was_split && 2 * flow.iter().sum::<i64>() > case.flow.iter().sum());
     assert!(case.balance(schedule, 3, true) == (flow, true));
+}
+
+/// The clear backend refuses a route that is no permutation, where servers would open its destinations.
+#[test]
+fn a_solver_that_forges_its_whole_state_has_nothing_opened() {
+    let mut case = Case::default();
+    case.add_circles(20, 10, 0.5, &mut fastrand::Rng::with_seed(5));
+    let mut backend = Clear::new(1);
+    let opener = &mut Opener::new(&mut backend).unwrap();
+    let [before, graph] = &[(); 2].map(|()| case.graph(opener));
+    let [state, vault] = &mut [(); 2].map(|()| SecretState::default());
+    let stage = case.begin(opener, [state, vault], before);
+
+    let forged = state.ids().into_iter().map(|id| (id.clone(), Column::zeros(1, state.export(&id).len())));
+    *state = SecretState::import(state.step, state.catalogue(), forged.collect()).unwrap();
+    let machine = &mut Oblivious::with_vault(opener, graph, vault);
+    Balancing { machine, state, graph, schedule: &case.schedule(), coins: COINS }.step(stage).unwrap();
 }

@@ -56,6 +56,7 @@ struct CircuitTrees<'a, 'b> {
     graph: &'a Graph,
     network: &'a Network,
     state: SecretState,
+    vault: SecretState,
 }
 
 impl CircuitTrees<'_, '_> {
@@ -68,9 +69,9 @@ impl CircuitTrees<'_, '_> {
 impl Trees for CircuitTrees<'_, '_> {
     fn mend(&mut self, mend: Mend, weights: &[i32]) -> PlainTree {
         let weights = self.payables(weights);
-        let machine = &mut Oblivious::new(self.opener, self.graph);
+        let machine = &mut Oblivious::with_vault(self.opener, self.graph, &mut self.vault);
         if mend.is_first {
-            Tree::plant(machine, &mut self.state).unwrap();
+            Tree::plant(machine).unwrap();
         }
         self.state.put(machine, &[MEND_WEIGHTS.with(&weights)]).unwrap();
         let mut next = Some(mend.first_stage());
@@ -78,8 +79,8 @@ impl Trees for CircuitTrees<'_, '_> {
             self.state.step += 1;
             next = mend.step(machine, &mut self.state, COINS, stage).unwrap();
         }
-        Tree::adopt_mended(machine, &mut self.state).unwrap();
-        let tree = Tree::load(machine, &mut self.state).unwrap();
+        Tree::adopt_mended(machine).unwrap();
+        let tree = Tree::load(machine).unwrap();
         let links = tree.read_links(machine, &Int::positions(weights.span()).plus(1)).unwrap();
         let ones = Int::constant(&self.graph.firms, 1).assume_range(0..=self.network.firms as i128);
         let depths = tree.ancestor_sums(machine, &ones).unwrap();
@@ -96,9 +97,9 @@ impl Trees for CircuitTrees<'_, '_> {
 
     fn probe(&mut self, probe: Probe, weights: &[i32]) -> Vec<i32> {
         let weights = self.payables(weights);
-        let machine = &mut Oblivious::new(self.opener, self.graph);
+        let machine = &mut Oblivious::with_vault(self.opener, self.graph, &mut self.vault);
         let weights = self.graph.copy_to_reverse_arcs(machine, &weights).unwrap();
-        let tree = Tree::load(machine, &mut self.state).unwrap();
+        let tree = Tree::load(machine).unwrap();
         let divisors = tree.probe(machine, &weights, probe, COINS).unwrap();
         read(self.opener, &divisors).into_iter().map(|divisor| divisor as i32).collect()
     }
@@ -110,7 +111,8 @@ fn modelled(firms: usize, debts: &Debts, schedule: &DescentSchedule) -> Outcome 
     let opener = &mut Opener::new(&mut backend).unwrap();
     let graph = &graph(opener, firms, debts);
     let network = &network(firms, debts);
-    let mut trees = CircuitTrees { opener, graph, network, state: SecretState::default() };
+    let mut trees =
+        CircuitTrees { opener, graph, network, state: SecretState::default(), vault: SecretState::default() };
     model::descend(network, schedule, flow_bits(graph), &mut trees)
 }
 
@@ -126,12 +128,12 @@ fn descended(firms: usize, debts: &Debts, schedule: &DescentSchedule, lanes: usi
     let mut backend = Clear::new(lanes);
     let opener = &mut Opener::new(&mut backend).unwrap();
     let graph = &graph(opener, firms, debts);
-    let state = &mut SecretState::default();
+    let [state, vault] = &mut [(); 2].map(|()| SecretState::default());
     let mut stages = Vec::new();
     let mut next = Some(DescentStage::FIRST);
     while let Some(stage) = next {
         let before = opener.tally();
-        let machine = &mut Oblivious::new(opener, graph);
+        let machine = &mut Oblivious::with_vault(opener, graph, vault);
         next = Descent { machine, state, graph, schedule, coins: COINS }.step(stage).unwrap();
         state.step += 1;
         stages.push((stage, since(before, opener.tally())));
@@ -139,7 +141,7 @@ fn descended(firms: usize, debts: &Debts, schedule: &DescentSchedule, lanes: usi
     let flow = read(opener, &super::flow(state, graph));
     let prices = read(opener, &super::prices(state, graph));
     super::remove(state);
-    Tree::remove(&Oblivious::new(opener, graph), state);
+    Tree::remove(&mut Oblivious::with_vault(opener, graph, vault), state);
     assert_eq!(state.ids(), [], "the descent leaves nothing but its results");
     Descended { flow, prices, stages }
 }

@@ -14,8 +14,8 @@ fn count(night: &mut Night, name: &str, work: impl FnOnce(&mut Oblivious, &mut S
 }
 
 fn count_circuit(night: &mut Night, name: &str, circuit: impl FnOnce(&mut Oblivious, &Tree) -> Int) {
-    count(night, name, |machine, state| {
-        let tree = Tree::load(machine, state).unwrap();
+    count(night, name, |machine, _| {
+        let tree = Tree::load(machine).unwrap();
         let result = circuit(machine, &tree);
         machine.evaluate(result.bits()).unwrap();
     });
@@ -58,7 +58,7 @@ fn print_costs(firms: usize, lanes: usize, first_rounds: usize) {
         tree.probe(machine, &weights, Probe { samples: 4, gain: 3, number: 0 }, COINS).unwrap()
     });
     night.resume(Clear::new(lanes));
-    count(night, "tour after resuming", |machine, state| _ = Tree::load(machine, state).unwrap());
+    count(night, "tour after resuming", |machine, _| _ = Tree::load(machine).unwrap());
 }
 
 #[test]

@@ -91,7 +91,7 @@ fn neither_lanes_nor_shuffles_nor_resuming_at_every_stage_change_the_tree() {
             }
             assert_eq!(resumed.adopt(), straight.mend(mend, weights));
         }
-        resumed.step(|machine, state| Tree::remove(machine, state));
+        resumed.step(Tree::remove);
         assert_eq!(resumed.state.ids(), []);
     }
 }
@@ -129,7 +129,7 @@ fn a_stage_shares_its_layers_with_sums_along_the_old_tree() {
         let mut layers = 0;
         for stage in STAGES {
             night.step(|machine, state| {
-                let tree = Tree::load(machine, state).unwrap();
+                let tree = Tree::load(machine).unwrap();
                 let mut mending = Some(later(1, 2).record(machine, state, COINS, stage).unwrap());
                 assert_eq!(machine.tally().layers, 0);
                 if let Some(mending) = mending.take_if(|_| !is_beside) {

@@ -159,7 +159,7 @@ struct Night {
 impl Night {
     fn new(economy: &Economy, backend: Clear) -> Self {
         let mut night = Self::resumed(economy, backend, SecretState::default());
-        night.step(|machine, state| Tree::plant(machine, state).unwrap());
+        night.step(|machine, _| Tree::plant(machine).unwrap());
         night
     }
 
@@ -178,7 +178,7 @@ impl Night {
 
     fn step<T>(&mut self, work: impl FnOnce(&mut Oblivious, &mut SecretState) -> T) -> T {
         let opener = &mut Opener::new(&mut self.backend).unwrap();
-        work(&mut Oblivious::new(opener, &self.graph), &mut self.state)
+        self.state.lend(|state, vault| work(&mut Oblivious::with_vault(opener, &self.graph, vault), state))
     }
 
     fn payables(&self) -> Span {
@@ -191,8 +191,8 @@ impl Night {
 
     /// What a circuit makes of the tree in use.
     fn read(&mut self, circuit: impl FnOnce(&mut Oblivious, &Tree) -> Int) -> Vec<i64> {
-        let result = self.step(|machine, state| {
-            let tree = Tree::load(machine, state).unwrap();
+        let result = self.step(|machine, _| {
+            let tree = Tree::load(machine).unwrap();
             let result = circuit(machine, &tree);
             machine.evaluate(result.bits()).unwrap();
             result
@@ -223,7 +223,7 @@ impl Night {
     }
 
     fn adopt(&mut self) -> Parents {
-        self.step(|machine, state| Tree::adopt_mended(machine, state).unwrap());
+        self.step(|machine, _| Tree::adopt_mended(machine).unwrap());
         self.parents()
     }
 
