@@ -2,7 +2,7 @@
 //!
 //! Everything is an integer, so that all servers compute the same circuit.
 
-use super::tuning::{LARGE, SMALL, Tuning};
+use super::tuning::{LARGE, MEDIUM, SMALL, Tuning};
 use crate::Census;
 use crate::tree::{Mend, Probe};
 
@@ -144,6 +144,7 @@ impl DescentSchedule {
         let (steps, iterations, tuning) = match census.firms {
             0..=16 => (28, 5, SMALL),
             17..=128 => (32, 6, SMALL),
+            129..=4096 => (40, 12, MEDIUM),
             _ => (40, 12, LARGE),
         };
         let weight = census.accounts + ACCOUNTS_A_FIRM * census.firms;
@@ -216,7 +217,7 @@ impl DescentSchedule {
                 over_slack: quarters(at(&tuning.pull_over_slack)),
             }),
             least_slack: quarters(at(&tuning.least_slack)),
-            least_tiny_slack: quarters(at(&tuning.least_slack).min(tuning.least_tiny_slack)),
+            least_tiny_slack: quarters(at(&tuning.least_tiny_slack)),
             slack_fall: quarters(at(&tuning.slack_fall)),
             inward: quarters(at(&tuning.inward)),
             boost: quarters(at(&tuning.boost)),
@@ -277,7 +278,8 @@ impl Rule {
     /// No account's gain is shifted right by less than this to give its move.
     pub fn least_shift(&self) -> i32 {
         let most_room_bits = (self.trial_bits - self.growth) as i32;
-        GAIN_FRACTION as i32 - most_room_bits - (self.boost - self.least_tiny_slack + 3).div_euclid(4)
+        let least_slack = self.least_slack.min(self.least_tiny_slack);
+        GAIN_FRACTION as i32 - most_room_bits - (self.boost - least_slack + 3).div_euclid(4)
     }
 
     /// Whether a subtree's step may double in an iteration.

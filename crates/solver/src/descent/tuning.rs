@@ -28,7 +28,7 @@ pub struct Tuning {
     /// slope along a long band. If its flows fill up before that, draining them takes more steps than there are.
     pub opening_barrier: [i32; OPENING_STEPS],
     pub opening_pull: [i32; OPENING_STEPS],
-    pub least_tiny_slack: i32,
+    pub least_tiny_slack: FineCurve,
     pub snap_gain: i32,
     pub snap_room: [i32; SNAPPING_STEPS],
     /// The first tree serves so many steps, in which the flows grow.
@@ -42,6 +42,7 @@ pub struct Tuning {
     pub weak: Curve,
     pub weaker_in_turn: Curve,
     pub barrier: FineCurve,
+    /// A circle that gains little for its length moves only by that gain over this floor.
     pub least_slack: FineCurve,
     pub keep: FineCurve,
     pub growth: FineCurve,
@@ -63,7 +64,7 @@ pub struct Tuning {
     pub ramp: Curve,
 }
 
-/// For all but small nights. It is cautious enough for wide meshes, whose Newton steps stay rough.
+/// For large nights. It is cautious enough for wide meshes, whose Newton steps stay rough.
 pub const LARGE: Tuning = Tuning {
     trial_bits: 13,
     pulled_steps: 100,
@@ -73,7 +74,7 @@ pub const LARGE: Tuning = Tuning {
     first_slack: -328,
     opening_barrier: [480, 300, 200, 100],
     opening_pull: [150, 150, 100, 0],
-    least_tiny_slack: -240,
+    least_tiny_slack: [-338, -295, -330, -260, -240, -240, -240],
     snap_gain: -242,
     snap_room: [985, 882, 1031],
     steps_on_first_tree: 3,
@@ -104,6 +105,12 @@ pub const LARGE: Tuning = Tuning {
     ramp: [69, 52, 57, 51],
 };
 
+/// The same with a lower floor under the slacks, which brings long circles of giants to their optimum.
+///
+/// Larger nights would gain too, but the flow round a circle of 100,000 firms then swings. Give it to them once that is
+/// mended. See `journal/longer-steps-and-a-lower-floor.md`.
+pub const MEDIUM: Tuning = Tuning { least_slack: [-338, -295, -430, -560, -530, -160, 230], ..LARGE };
+
 /// For nights so small that a few iterations solve each Newton step well.
 pub const SMALL: Tuning = Tuning {
     trial_bits: 13,
@@ -114,7 +121,7 @@ pub const SMALL: Tuning = Tuning {
     first_slack: -273,
     opening_barrier: [0; OPENING_STEPS],
     opening_pull: [0; OPENING_STEPS],
-    least_tiny_slack: 0,
+    least_tiny_slack: [-1011, -571, -132, -120, -108, -158, -207],
     snap_gain: -249,
     snap_room: [739, 1786, 1285],
     steps_on_first_tree: 2,
@@ -124,7 +131,7 @@ pub const SMALL: Tuning = Tuning {
     weak: [172, 49, 150, 91],
     weaker_in_turn: [-59, -47, 26, -85],
     barrier: [395, -17, -428, -645, -861, -1491, -2120],
-    least_slack: [-1011, -571, -132, -120, -108, -158, -207],
+    least_slack: [-1011, -571, -332, -370, -358, -358, -307],
     keep: [98, 146, 194, 224, 254, 248, 241],
     growth: [624, 615, 605, 550, 494, 503, 513],
     rounding: [-233, -1, 174, 346, 381, 427, 406],
@@ -137,7 +144,7 @@ pub const SMALL: Tuning = Tuning {
     samples: [400, 400, 400, 400],
     learned_below: [-64, 150, 31, 72],
     learned_above: [79, 298, -78, -57],
-    firm_gain: [-26, 44, -25, 30],
+    firm_gain: [-26, 44, -125, -120],
     subtree_gain: [185, 214, 174, 215],
     limit: [-145, -48, -91, -56],
     least_limit: [154, 154, 154, 154],

@@ -1,6 +1,7 @@
 //! What the schedules clear, and that no firm's debts steer those of firms that it has nothing to do with.
 
 use super::super::DescentSchedule;
+use super::measurements::total_and_imbalance;
 use super::model::Network;
 use super::plain_trees::settled;
 use super::{Debts, descended, network, random_debts, schedule};
@@ -121,4 +122,21 @@ fn a_larger_night_never_gets_a_shorter_descent() {
     for firms in (1..5000).chain((13..22).map(|bits| 1 << bits)) {
         assert!(counts(firms).iter().zip(counts(firms + 1)).all(|(&small, large)| small <= large), "{firms}");
     }
+}
+
+/// Each firm owes the next two. Its bottleneck's gain is about its length, and must move as the flows change.
+#[test]
+fn a_circle_of_100_000_firms_comes_to_rest() {
+    const FIRMS: usize = 100_000;
+    let mut random = fastrand::Rng::with_seed(1);
+    let debt = |i: usize| (i / 2, (i / 2 + 1 + i % 2) % FIRMS, random.i64(40_000..200_000));
+    let debts = Vec::from_iter((0..2 * FIRMS).map(debt));
+    let network = &network(FIRMS, &debts);
+    let [one, other] = [1, 2].map(|seed| {
+        let [total, imbalance] = total_and_imbalance(network, &schedule(FIRMS, &debts), seed);
+        assert!(imbalance == 0.0, "coins {seed} leave {imbalance} of {total} cents out of balance");
+        total
+    });
+    // The least amount on every debt is a valid flow.
+    assert!(one > 4e4 * debts.len() as f64 && (one - other).abs() < 1e-5 * one, "{one} and {other}");
 }
