@@ -13,8 +13,9 @@ use crate::components::{self, Negative};
 
 /// The balancing seldom gives up more than 2 to this power times the imbalance that it removes.
 const MARGIN_BITS: usize = 10;
-/// A pair is large if each firm owes the other 2 to this power cents. Errors on smaller ones are too small to matter.
-const LARGE_BITS: usize = 26;
+/// A pair is large if each firm owes the other 2 to this power cents. Errors on smaller ones seldom add up to the lead
+/// of honest firms, and those would lose by having them netted. See `journal/bug-near-ties-forced-the-floor.md`.
+const LARGE_BITS: usize = 22;
 
 /// The part of the `floor` that the balancing of a `rough` flow with this `surplus` must keep. It is a valid flow.
 pub fn certain_part(

@@ -9,6 +9,7 @@ mod few_giants;
 mod fingerprints;
 mod gated_band;
 mod long_chains;
+mod near_ties;
 mod nights;
 mod oblivious;
 mod options;
