@@ -44,8 +44,16 @@ impl Report {
     pub fn follow(&self, state: &RunState, bytes_sent: u64) {
         let mut local = self.0.lock();
         let Some(ActiveRun { run, .. }) = state.active() else {
-            if let Some(local) = local.as_mut().filter(|local| state.published().contains_key(&local.run)) {
-                local.published_at.get_or_insert_with(now);
+            if let Some(local) = local.as_mut().filter(|local| local.published_at.is_none())
+                && let Some(published) = state.published().get(&local.run)
+            {
+                local.published_at = Some(now());
+                if published.outcome.publication.certified == Some(false) {
+                    tracing::warn!(
+                        run = %local.run,
+                        "the result is valid, but was not proved optimal within the charter's max_further_blocks"
+                    );
+                }
             }
             return;
         };

@@ -161,3 +161,19 @@ fn a_demo_that_was_stopped_while_founding_leaves_a_folder_that_the_next_can_use(
     fs::remove_dir(obstacle).unwrap();
     gridlock(dir.path(), demo);
 }
+
+/// Every second debt of a ring is owed back. The ring clears one debt more than its pairs, which the descent hardly sees.
+#[test]
+fn servers_say_so_if_until_optimal_has_not_proved_its_result() {
+    let dir = &TempDir::new().unwrap();
+    let dir = dir.path();
+    let ring = (0..101).map(|firm| (firm, (firm + 1) % 101));
+    let back = ring.clone().skip(1).step_by(2).map(|(debtor, creditor)| (creditor, debtor));
+    let row = |((debtor, creditor), number)| format!("{number},{debtor},{creditor},100000000\n");
+    let rows = String::from_iter(ring.chain(back).zip(0..).map(row));
+    fs::write(dir.join("e.csv"), format!("invoice,debtor,creditor,amount_cents\n{rows}")).unwrap();
+    gridlock(dir, "demo --invoices e.csv --until-optimal --max-blocks 0 --report r.json --dir d");
+    assert_eq!(json(&read(dir, "r.json"))["certified"], false, "this economy shows nothing");
+    let logs = outsider(dir).last_words(usize::MAX);
+    assert!(logs.contains("not proved optimal"), "{logs}");
+}
