@@ -1,6 +1,6 @@
 # A longer descent, with wider prices
 
-**The problem.** Four kinds of night get a wrong answer. Each now has a test that is expected to fail, in `crates/clearing/tests/clearing`.
+**The problem.** Four kinds of night got a wrong answer. Each has a test in `crates/clearing/tests/clearing`.
 
 | Bug | Seen | Test |
 |---|---|---|
@@ -9,7 +9,7 @@
 | [A small night with a few giants](bug-a-small-night-with-a-few-giants.md) | 1.1e-5, which was 487,065 euros | `few_giants.rs` |
 | [A long circle of honest firms](bug-a-long-circle-clears-nothing.md) | Nothing is cleared | `long_chains.rs` |
 
-**The candidate** is [a patch](a-longer-descent.patch), which is **not applied**. It changes only public counts and widths, so it opens nothing new.
+**The candidate** is applied, with [two more changes that it needed](longer-steps-and-a-lower-floor.md). *Today* on this page is aeb6ae80. The candidate changes only public counts and widths, so it opens nothing new.
 
 - Prices have 24 whole bits and not 16.
 - All nights of over 128 firms share one set of constants, with the slower opening.
@@ -96,7 +96,7 @@ We chose 24 whole bits by calculation, so that a circle of a million firms may o
 | 40 × 24 | 5,802,132,601; 0 | 5,802,132,319; 0 |
 | 56 × 18 | 5,802,132,964; 0 | 5,802,132,437; 0 |
 
-So the iterations should probably grow with the logarithm of the firms. 40 × 24 would cost a full-size `regions` a calculated 1.2e12 more gates and 80,000 more layers.
+So we guessed that the iterations should grow with the logarithm of the firms. 40 × 24 would cost a full-size `regions` a calculated 1.2e12 more gates and 80,000 more layers. [That guess was wrong](longer-steps-and-a-lower-floor.md#long-circles).
 
 ## The opening at full size
 
@@ -138,16 +138,3 @@ So a full-size `regions` costs 55% more gates and 53% more layers. The estimates
 
 - **The better of two solves** would double the cost. The first circle fails with half of all coins, so it would still fail a quarter of the time. And the larger total is the colluders', which says little of honest firms.
 - **A second solve on what the first has left** would cost as much. It cannot take back a setoff, and a circle that cleared nothing would be the same problem again. It may still be the way to confine a failure of the sweeps.
-
-## What is left to run
-
-Apply the patch with `git apply journal/a-longer-descent.patch`. It raises `CIRCUIT`, and expects the four tests and that of large lattices to pass.
-
-1. **Decide the iterations of the largest nights.** Rehearse circles of 100,000 to 400,000 firms, and chains of as many colluders, with 12, 18 and 24.
-2. **Measure how far nights of 17 to 512 firms with giants fall short.** If it is over 1e-7, give all nights of over 16 firms the larger nights' constants.
-3. **Run all tests.** With the patch, in release, we ran the solver's `descent` and `schedule`, and the clearing's `bound`, `estimates`, `oblivious`, `options`, `quality`, `sparse`, five of `validity` and the fourth draw of `bands`. All passed but one.
-   `nor_do_they_if_they_trade_with_one_of_them` is expected to fail, and with the patch it does not. Nothing here closes that leak, so the test needs another draw. Tests on real servers have small nights, whose layers nearly double.
-4. **Fresh seeds** of `tools/quality.py --suite ordinary real thin shapes attacks`. None has met the patch. OR-Tools takes 100 s on `wrap` and a rehearsal 20 s on one core, so use `--cache`, and try many coins.
-5. **Full size:** more coins of `regions`, and `market`, `spot`, `plane` and the six bands beside 140,000 firms. `regions` takes about 30 minutes of one core.
-6. **Honest economies whose sweeps fail** still have no test. The sweeps balanced all three circles and the large lattice. Long books that shorten the splitting's table, and the cap of `until-optimal`, are untouched too.
-7. Count the costs in `docs/` and the solver's README again, fit `outline.rs`, and time a night. Compare a night on real servers with its rehearsal, and upgrade from aeb6ae80 across a run.

@@ -50,6 +50,8 @@ So the opening may have made `wrap` worse, though the model says not. It is too 
 
 ## It is off in the largest nights
 
+It was so in aeb6ae80. [Now it is on](bug-large-nights-lacked-the-guard-against-bands.md).
+
 Economies of 100,000 firms hid a cost that full-size ones show. These are the imbalances that the descent leaves.
 
 | | `regions`: median | Over 1e-5 | `plane`: median of 4 or 8 |

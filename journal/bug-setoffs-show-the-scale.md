@@ -19,6 +19,21 @@ If *h* < *d*, the promise makes the run change its result. To hide whether that 
 
 This is an argument over the ways that we could think of, and no proof. An exact solver would also [show colluders something](bug-setoffs-show-debts-between-others.md) of the firms that they trade with.
 
+## With the longer descent
+
+The old probe read nothing in eight draws, since the solver had become exact on its giant pairs. That closed nothing: [one ring that nearly ties with its pairs](bug-near-ties-forced-the-floor.md) reads the bit, and both tests now use that.
+
+We then tried two ways to close it, in the circuit. A ring of 1,001 colluders and a triangle stood beside 3,000 honest invoices, all of one cent or all of the largest amount.
+
+| Pairs that are netted for certain | A ring of giant debts | One of just under 2²² cents |
+|---|---|---|
+| The large ones, if in doubt, as now | Reads the bit | Reads it |
+| The large ones, always | Reads nothing | **Reads it,** from the last comparison with the floor |
+| All, always | Reads nothing | Reads nothing |
+
+Only the last closes both, and netting all pairs so cost an honest `regions` 10.9%. A wrong answer every night is worse than this bit, so we took neither.
+What is left to try is to split the *difference* from the floor into circles, and keep those that gain. That compares no totals. But every night would then depend on a second splitting, whose netting mixes circles of different gains.
+
 ## Choices by component
 
 The floor, its doubt and the splitting's result are now chosen [for each connected component](a-cheaper-splitting.md#choices-by-component). So the probe below needs a confirmed invoice with an honest firm.

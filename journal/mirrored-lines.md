@@ -43,7 +43,7 @@ No round makes more rows than it is given, so a table that never shrinks cannot 
 - **Credit.** Each account brings one unit, netted rows pool theirs, and the poorest rows are cut. Then a row with enough credit provably stays. But a dropped row takes a path of hundreds of accounts with it,
   so this protects nobody from colluders with ordinary ties. It also needs a selection in each round.
 
-What is left is a [known issue](../docs/balancing.md#limits): colluders' long books can pass for the hubs of an economy that has none.
+What was left is [now mended](bug-long-books-shortened-the-table.md): colluders' long books could pass for the hubs of an economy that has none.
 
 ## Mirrored lines
 
