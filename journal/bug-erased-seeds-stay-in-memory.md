@@ -18,9 +18,12 @@ It waits until they are off its disk, its log passes its check, no run is in pro
 **Why it is safe.** Another model reviewed this. To its peers it is a crash, which any server may have at any time. The moment depends only on public things. The new process has no old seeds on its disk, and repairs none, so it does not start again. Nothing is stored or sent, so old releases are not affected.
 
 **Our first form needed only four peers.** A model that tested it found that with two servers down the five restarts overlapped, and a sending took 22 s. If one of the five had a rotten log, it set that aside, and nothing was saved until a sixth came back.
+Two older tests have only five servers, and now wait for the erasure in the logs. Another model checked that change.
+
+That model also pointed out that workers keep shares of the books. A worker knows nothing of refreshes, so it now starts afresh whenever ten minutes have passed since its last attempt. An attempt that is given to it in that moment fails.
 
 **Cost.** Each server is away for one start after each refresh. While two are down, the others keep the old seeds in memory, and do not say "erased". The status says "erased" up to seven turns later, which is 23 minutes at 400,000 firms.
 
-**What stays.** The kernel does not overwrite the pages that it takes back, unless it has `init_on_free=1`. Workers do not start afresh. They get no book's seeds, but have had shares.
+**What stays.** The kernel does not overwrite the pages that it takes back, unless it has `init_on_free=1`.
 
-**Tests.** `no_old_seed_is_in_the_memory_of_a_server_that_says_erased` and `five_servers_start_afresh_only_once_a_sixth_is_back`.
+**Tests.** `no_old_seed_is_in_the_memory_of_a_server_that_says_erased` and `five_servers_start_afresh_only_once_a_sixth_is_back`. In the simulator, `a_worker_that_has_had_shares_starts_afresh_once_and_works_again`.

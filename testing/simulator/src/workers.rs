@@ -97,6 +97,21 @@ fn a_worker_that_was_paused_for_a_minute_in_a_run_has_a_shard_again() {
     });
 }
 
+#[test]
+fn a_worker_that_has_had_shares_starts_afresh_once_and_works_again() {
+    simulate(0, 0, async |world| {
+        let workers = &world.workers;
+        workers.add([1; SERVERS]);
+        start_with_books(world).await;
+        settle(world).await;
+        world.rng.pause(660_000..660_001).await;
+        assert!((QUORUM..=SERVERS).contains(&workers.fresh_starts.load(Relaxed)));
+        workers.begun.store(0, Relaxed);
+        settle(world).await;
+        assert!(workers.begun.load(Relaxed) >= QUORUM);
+    });
+}
+
 /// There are none to tell before the run is published.
 pub fn aborts_of(world: &World, run: RunId) -> Option<u32> {
     let runs = world.api(ServerId::ALL[0])?.node.core.replica.runs.read().clone();

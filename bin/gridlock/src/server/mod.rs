@@ -125,8 +125,7 @@ pub fn run(args: Args, json: bool) -> anyhow::Result<()> {
             let may_be_outdated =
                 matches!(stopped, ServerError::Listen { .. } | ServerError::NotInCharter(_));
             if matches!(stopped, ServerError::MustRestart) || may_be_outdated && learns_of_amendments(&dir) {
-                let program = std::env::current_exe().ok().filter(|path| path.exists());
-                return Err(once_more(program.unwrap_or(THIS_PROGRAM.into())).exec().into());
+                return Err(start_afresh());
             }
             return Err(stopped.into());
         }
@@ -137,7 +136,11 @@ pub fn run(args: Args, json: bool) -> anyhow::Result<()> {
                 exit_when_stdin_closes();
             }
             let Err(stopped) = gridlock_server::work(&ServerDir::new(dir), listen.as_deref());
-            return Err(stopped.into());
+            return Err(if matches!(stopped, ServerError::MustRestart) {
+                start_afresh()
+            } else {
+                stopped.into()
+            });
         }
         Command::Recover { dir, vote_at_once } => {
             let dir = ServerDir::new(dir);
@@ -157,6 +160,12 @@ pub fn run(args: Args, json: bool) -> anyhow::Result<()> {
         }
     }
     Ok(())
+}
+
+/// Replaces this process, and so returns only an error.
+fn start_afresh() -> anyhow::Error {
+    let program = std::env::current_exe().ok().filter(|path| path.exists());
+    once_more(program.unwrap_or(THIS_PROGRAM.into())).exec().into()
 }
 
 /// This very command.

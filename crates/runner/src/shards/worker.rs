@@ -8,11 +8,12 @@ use std::{
         Arc, OnceLock,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use gridlock_net::PrivateNetworks;
 use gridlock_platform::network::{Connection, Network};
+use gridlock_platform::sync::Mutex;
 use gridlock_platform::{clock, thread};
 use gridlock_protocol::{CIRCUIT, Charter, Operator, SecretKey, decode};
 use gridlock_sharing::ServerId;
@@ -36,6 +37,8 @@ const MOST_ASSIGNMENT_BYTES: usize = 1 << 30;
 /// How often a worker calls each other server, to see whether it is cut off, and how long that may take at first.
 const CALL_EVERY: Duration = Duration::from_secs(1);
 const TIME_TO_CALL: Duration = Duration::from_secs(2);
+/// So long after its last attempt a worker stops, so that its process can start afresh without the shares.
+const TIME_TO_FORGET: Duration = Duration::from_secs(600);
 
 struct Worker {
     charter: Arc<Charter>,
@@ -45,11 +48,14 @@ struct Worker {
     is_unreachable: [AtomicBool; ServerId::COUNT],
     /// Those with whom to start again. Setting them stops the worker.
     next_operators: OnceLock<Vec<Operator>>,
+    /// How many attempts it has in hand, and when the last ended.
+    attempts: Mutex<(usize, Option<Instant>)>,
     peak_rss_bytes: fn() -> u64,
 }
 
-/// Runs shards for the server whose `key` this is. It returns only when that server names other operators than the
-/// charter does, and must then be called again with those.
+/// Runs shards for the server whose `key` this is. It returns when that server names other operators than the
+/// charter does, and must then be called again with those. It returns the charter's own once it has long been idle after
+/// an attempt, and should then be called in a fresh process.
 pub fn serve_as_worker(
     charter: Arc<Charter>,
     key: &SecretKey,
@@ -77,6 +83,7 @@ pub fn serve_as_worker_on(
         middleware,
         is_unreachable: Default::default(),
         next_operators: OnceLock::new(),
+        attempts: Mutex::default(),
         peak_rss_bytes,
     };
     thread::scope(|scope| {
@@ -86,7 +93,10 @@ pub fn serve_as_worker_on(
         scope.spawn(|| worker.answer(Call::Roll, Worker::report));
         scope.spawn(|| worker.answer(Call::Assignment, Worker::work));
         scope.spawn(|| worker.answer(Call::TestLinks, Worker::test_links));
-        worker.port.listen(|| worker.is_open(), |_, _, _| Err(ErrorKind::NotFound.into()));
+        worker.port.listen(
+            || worker.is_open() && !worker.is_due_to_forget(),
+            |_, _, _| Err(ErrorKind::NotFound.into()),
+        );
         Ok(worker.next_operators.get_or_init(|| worker.charter.terms().operators.clone()).clone())
     })
 }
@@ -94,6 +104,10 @@ pub fn serve_as_worker_on(
 impl Worker {
     fn is_open(&self) -> bool {
         self.next_operators.get().is_none()
+    }
+
+    fn is_due_to_forget(&self) -> bool {
+        matches!(*self.attempts.lock(), (0, Some(ended_at)) if clock::since(ended_at) > TIME_TO_FORGET)
     }
 
     /// Whether the charter has the `operators` that the server names. If not, the worker stops, to start again with those.
@@ -154,12 +168,15 @@ impl Worker {
         drop((wire, bytes));
 
         tracing::info!(machine, shards = site.assignment.placement.shards(), "began an attempt");
+        self.attempts.lock().0 += 1;
         thread::scope(|scope| {
             let _running = site
                 .start(scope, &self.port, |shard| follower::run(&site, &self.port, &*self.middleware, shard));
             while site.pause() && self.is_open() {}
         });
         tracing::info!(is_finished = site.is_finished(), "ended an attempt");
+        let mut attempts = self.attempts.lock();
+        *attempts = (attempts.0 - 1, Some(clock::now()));
         Ok(())
     }
 

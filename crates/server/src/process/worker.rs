@@ -38,6 +38,10 @@ pub fn work(dir: &ServerDir, address: Option<&str>) -> Result<Infallible, Server
             peak_rss_bytes,
         )
         .map_err(|source| ServerError::Listen { address: address.into(), source })?;
+        if operators == charter.terms().operators {
+            tracing::info!("starting again, to clear the shares from memory");
+            return Err(ServerError::MustRestart);
+        }
         // The server has checked the amendments, and a worker needs nothing of them but keys and addresses.
         charter = Charter::new(Terms { operators, ..charter.terms().clone() })
             .map_err(|source| ServerError::Charter { path: dir.charter_path(), source: source.into() })?;

@@ -55,8 +55,12 @@ pub(super) fn find(dir: &Path) -> Option<Pid> {
     let file = File::open(ServerDir::new(dir).pid_path()).ok()?;
     let is_locked = matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock));
     let pid = io::read_to_string(file).ok()?.trim().parse().ok().filter(|&pid| pid > 1)?;
-    let words = format!("\0server\0run\0--dir\0{}\0", std::path::absolute(dir).ok()?.display());
-    let runs_here = || fs::read_to_string(format!("/proc/{pid}/cmdline")).is_ok_and(|it| it.contains(&words));
+    let dir = std::path::absolute(dir).ok()?;
+    let words = ["run", "work"].map(|role| format!("\0server\0{role}\0--dir\0{}\0", dir.display()));
+    let runs_here = || {
+        fs::read_to_string(format!("/proc/{pid}/cmdline"))
+            .is_ok_and(|it| words.iter().any(|words| it.contains(words)))
+    };
     Pid::from_raw(pid).filter(|_| is_locked || runs_here())
 }
 

@@ -51,6 +51,8 @@ pub struct Workers {
     pub begun: AtomicUsize,
     /// And how many from a checkpoint.
     pub resumed: AtomicUsize,
+    /// How often one has stopped to clear its memory.
+    pub fresh_starts: AtomicUsize,
 }
 
 /// One incarnation.
@@ -184,6 +186,8 @@ impl Worker {
             let port = Box::new(Port(endpoint.clone()));
             let operators = serve_as_worker_on(charter.clone(), key, port, self.clone(), || 0).unwrap();
             endpoint.close();
+            let is_afresh = self.power.is_on() && operators == charter.terms().operators;
+            self.world.workers.fresh_starts.fetch_add(is_afresh.into(), Relaxed);
             charter = Charter::new(Terms { operators, ..charter.terms().clone() }).unwrap().into();
         }
     }
