@@ -55,3 +55,21 @@ So few giants form long circles, and the optimum gains a cent in dozens of their
 - **Debts of a few cents keep their old floor.** The push towards whole cents goes by the slack, and with the lower one `so_is_a_large_lattice` lost 1.3e-3. A higher one made three lattices of 13,824 firms exact, but did nothing for larger ones in the model, so we left it.
 
 These constants cost next to nothing.
+
+## Fresh rehearsals
+
+These are of the circuit, against OR-Tools. The only seed that we tried is 4801.
+
+| Economies | Firms | Worst |
+|---|--:|---|
+| `tools/quality.py --suite shapes thin`; `market` | 300; 100 and 2,000 | All 29 exact |
+| All 53 attacks of `tools/attacks.py`, on `nightly` | 1,000 | Honest firms keep 100.000% |
+| 24 other chains, bands and decoys, on `nightly` | 10,000 | They keep all that they would clear alone |
+| A band and a chain of firms that keep their trade, likewise | 10,000 | They keep **86% and 91%** of that |
+| Six bands of 1,200 colluders, on `nightly` | 140,000 | They keep 100.0007% |
+| A random graph with 1.5 invoices a firm | 400,000 | Loses 1.7e-6 |
+
+In the two low draws the whole economy is within 5e-7 of its optimum. So we think that the optimum itself prefers the colluders' longer circles, but we did not compute what it leaves honest firms.
+
+Nine lines, squares and random graphs of 10,000 firms lost under 5e-7, but with the lower floor that we then took from that size. For the same reason we stopped a full-size `regions` and square before they ended, and had no time to begin them again.
+In the circuit, each long circle has had only one set of coins, and none has been compared with OR-Tools.
