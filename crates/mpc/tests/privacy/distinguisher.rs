@@ -45,8 +45,8 @@ pub fn in_blobs(worlds: [&World; 3]) -> Clue {
 }
 
 /// The best clue in the messages, and the best in those that the coalition itself sent.
-/// `sorted_rows` is the length of the table that is sorted, if any.
-pub fn in_messages(coalition: &[ServerId], worlds: [&World; 3], sorted_rows: usize) -> [Clue; 2] {
+/// `sorted_rows` are the lengths of the tables that are sorted.
+pub fn in_messages(coalition: &[ServerId], worlds: [&World; 3], sorted_rows: &[usize]) -> [Clue; 2] {
     let mut best = [Clue::default(); 2];
     for place in worlds[0].moves.keys().filter(|(member, ..)| coalition.contains(member)) {
         let logs = worlds.map(|world| &world.moves[place]);
@@ -61,11 +61,12 @@ pub fn in_messages(coalition: &[ServerId], worlds: [&World; 3], sorted_rows: usi
             let planes = planes.map(|planes| planes.into_iter().map(|(_, plane)| plane).collect::<Vec<_>>());
             // The outcomes of comparing all pairs of n rows are far from independent. By the variance of
             // Kendall's tau, their count strays √(n/3) times as far at most. Each shard opens its part of them.
-            let comparisons = sorted_rows * sorted_rows.saturating_sub(1) / 2;
-            let parts = Span::even(worlds[0].shards, comparisons).ranges();
-            let is_sort = topic == Topic::OpenShares
-                && parts.iter().any(|part| planes[0][0].len() == part.len().div_ceil(64));
-            let spread = if is_sort { (sorted_rows as f64 / 3.0).sqrt() } else { 1.0 };
+            let words = planes[0][0].len();
+            let is_sort_of = |&&rows: &&usize| {
+                let parts = Span::even(worlds[0].shards, rows * (rows - 1) / 2).ranges();
+                topic == Topic::OpenShares && parts.iter().any(|part| words == part.len().div_ceil(64))
+            };
+            let spread = sorted_rows.iter().find(is_sort_of).map_or(1.0, |&rows| (rows as f64 / 3.0).sqrt());
             if topic == Topic::OpenShares {
                 let score = best_score(moves.map(|one| vec![opened(one)]), 1)[0] / spread;
                 best[0] = best[0].stronger(Clue { score, topic: Some(topic) });

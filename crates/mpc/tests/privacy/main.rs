@@ -19,7 +19,7 @@ use std::thread;
 use distinguisher::{Clue, in_blobs, in_messages};
 use gridlock_mpc::{Committee, Tag, Topic};
 use gridlock_sharing::{Pair, Prg, ServerId};
-use nights::{ARCS_OF_MANY, SLOTS, night, squares, tree_and_splitting};
+use nights::{ARCS, ARCS_OF_MANY, SLOTS, night, squares, tree_and_splitting};
 use world::{Keyring, Kind, World};
 
 /// The allocator of the program itself. Building circuits is mostly small allocations.
@@ -30,8 +30,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 struct Game {
     script: Box<dyn Fn(bool, Keyring) -> World + Send + Sync>,
     references: [World; 2],
-    /// The length of the tables that it sorts.
-    sorted_rows: usize,
+    /// The lengths of the tables that it sorts.
+    sorted_rows: &'static [usize],
 }
 
 /// What a coalition found. Scores are positive where they point to the truth.
@@ -52,7 +52,7 @@ impl Game {
     fn new(script: impl Fn(bool, Keyring) -> World + Send + Sync + 'static) -> Self {
         let references = [true, false].map(|input| script(input, Keyring::default()));
         assert!(outline(&references[0]) == outline(&references[1]), "steps or lengths depend on the input");
-        Self { script: Box::new(script), references, sorted_rows: SLOTS }
+        Self { script: Box::new(script), references, sorted_rows: &[SLOTS] }
     }
 
     fn play(&self, coalition: &[ServerId], leak: Option<Kind>, draw: u64) -> Findings {
@@ -139,7 +139,7 @@ fn nor_can_they_if_each_is_two_shards() {
 #[test]
 fn nor_can_they_by_the_growing_tree_or_a_round_of_splitting() {
     let script = |is_busy, keyring| tree_and_splitting(is_busy, keyring, [[1, 2], [3, 4]].map(without));
-    let game = Game { sorted_rows: ARCS_OF_MANY, ..Game::new(script) };
+    let game = Game { sorted_rows: &[ARCS_OF_MANY], ..Game::new(script) };
     assert_is_chance(game.every_pair_guesses(0), 21);
     let clue = game.play(&servers([5, 7]), Some(Kind::Hop), 1).best();
     assert!(clue.is_proof() && clue.score > 0.0, "shuffles that hide nothing went unnoticed");
@@ -196,9 +196,10 @@ fn no_pair_can_tell_in_any_committee() {
 }
 
 #[test]
-#[ignore = "23 whole nights on shares take 4 GB and far longer than any other test"]
+#[ignore = "23 whole nights on shares take 4 GB and ten minutes of a core"]
 fn no_pair_can_tell_in_a_whole_night() {
     let whole =
         Game::new(|is_busy, keyring| night(is_busy, keyring, [[6, 7], [1, 5], [2, 3]].map(without), true, 1));
+    let whole = Game { sorted_rows: &[SLOTS, ARCS], ..whole };
     assert_is_chance(whole.every_pair_guesses(22), 21);
 }

@@ -16,6 +16,9 @@ const SLOTS_A_SIDE: u64 = 16;
 /// Few enough that the sort compares all pairs at once, so that its lengths too follow from the shape.
 pub const SLOTS: usize = (2 * FIRMS * SLOTS_A_SIDE) as usize;
 
+/// The splitting sorts each of their payables and imbalances in the same way.
+pub const ARCS: usize = (FIRMS * (SLOTS_A_SIDE + 1)) as usize;
+
 /// Enough firms for trees and paths of some depth. Each has two slots a side.
 const MANY_FIRMS: u64 = 129;
 /// The splitting sorts each firm's two payables and its imbalance. These too are few enough to compare all pairs at once.
