@@ -51,6 +51,7 @@ Each has the problem, the options with their numbers, and what we got wrong.
 - [A slower opening](a-slower-opening.md)
 - [Mirrored lines, and a table that colluders cannot steer](mirrored-lines.md)
 - [A longer descent, with wider prices](a-longer-descent.md)
+- [Longer steps for prices, and a lower floor under the slacks](longer-steps-and-a-lower-floor.md)
 
 **Former solvers**
 
@@ -217,6 +218,7 @@ Each has the problem, the options with their numbers, and what we got wrong.
 - [The check of the promises at c9880de4](the-last-check-of-the-promises.md)
 - [Fresh tests of aeb6ae80, and checks of the first fixes](checks-before-0.2.0.md)
 - [What the fixes since aeb6ae80 cost](what-the-fixes-cost.md)
+- [The privacy games on the longer circuit](the-privacy-games-on-the-longer-circuit.md)
 
 **Privacy and the protocol**
 
