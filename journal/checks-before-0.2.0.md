@@ -55,3 +55,5 @@ Each group had a new model, with a quarter to half an hour in which to run anyth
 - **Readers and connectors:** about ten faults that the fixes had caused, which are mended, and many inputs of the same kinds that they miss.
 - **The firm's rules:** 16 finds and leads. Recurring bills may be asked about repeatedly. It found tests less strict: `month.rs` allows 83% for firms that never answer, `credit_notes` has lost a case, three files avoid identical exports, and the search excuses three more reasons.
 - **The servers:** four finds, of which two were in the restart after a refresh. An upgrade from `aeb6ae80` under load, with the amendment in mid-run, lost nothing. A recovered folder once said `incomplete` after its firm had left runs. No test on real servers covers version 2's cap now, and the promises' checker passes over members that are hidden.
+- **The pages:** three new finds, one of them caused by a fix, and one earlier find that is not mended. All are among the known issues.
+- **The solver** was only read. Nothing is newly opened. The descent's test that it "leaves nothing but its results" does not look into the vault, where forests now are. `SHIFT_BITS` was not widened with the gains, which may cost quality.
