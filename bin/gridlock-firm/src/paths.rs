@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use gridlock_book::Side;
 use gridlock_bookkeeping::Source;
+use gridlock_protocol::Digest;
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
@@ -45,6 +46,14 @@ impl Paths {
         (given, all)
     }
 
+    /// A digest of the times of the folders among and within them. It changes when a file comes or goes.
+    pub fn stamp(&self) -> Digest {
+        Digest::of(
+            "gridlock v1 watched folders",
+            &Vec::from_iter(self.0.iter().flat_map(|it| folder_times(&it.0))),
+        )
+    }
+
     /// As the firm's folder keeps them: they hold from any working directory, and those within it move with it.
     pub fn kept_in(&self, folder: &Path) -> Self {
         let resolved = |path: &Path| {
@@ -71,6 +80,13 @@ pub fn entries(folder: &Path) -> Vec<PathBuf> {
     let mut paths = Vec::from_iter(shown.map(|entry| entry.path()));
     paths.sort();
     paths
+}
+
+fn folder_times(path: &Path) -> Vec<Timestamp> {
+    let own =
+        path.metadata().ok().filter(|it| it.is_dir()).and_then(|it| it.modified().ok()?.try_into().ok());
+    let within = entries(path).into_iter().filter(|it| it.is_dir() && !it.is_symlink());
+    own.into_iter().chain(within.flat_map(|it| folder_times(&it))).collect()
 }
 
 fn gather(path: &Path, all: &mut Result<()>) -> Vec<Source> {

@@ -104,6 +104,11 @@ impl Taken {
         self.watched_then.is_some() && !watched.has_fingerprint(self.watched_then)
     }
 
+    /// Whether a person has sent other whole files since.
+    pub fn replaces(&self, watched: &Given) -> bool {
+        self.by_hand.is_some() && !watched.has_fingerprint(self.by_hand)
+    }
+
     fn followed_by(self, next: Self) -> Self {
         let is_an_addition = next.watched_ms.is_none() && next.by_hand.is_none();
         if is_an_addition {

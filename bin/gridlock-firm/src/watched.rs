@@ -28,6 +28,8 @@ pub struct Done {
     pub given_ms: Option<u64>,
     /// See [`Taken::by_hand_ms`], as of then.
     pub by_hand_ms: Option<u64>,
+    /// The [stamp](Paths::stamp) of their folders then. Another computer may send a file that comes and goes.
+    pub stamp: Option<Digest>,
     /// A digest of the settings with which they were read.
     pub settings: Option<Digest>,
     /// Some of those had errors, so their new invoices were not sent.
@@ -54,6 +56,10 @@ impl Done {
 
     pub fn store(&self, firm: &Firm) -> Result<()> {
         Ok(firm.write_json(DONE, self)?)
+    }
+
+    pub fn has_another_stamp_than(&self, paths: &Paths) -> bool {
+        self.stamp.is_some_and(|it| it != paths.stamp())
     }
 
     /// Whether any sending has rejected the files that were last put in the queue.
@@ -96,13 +102,17 @@ impl Session {
         let taken = self.taken();
         let is_replaced = taken.by_hand.is_some() && self.inbox(&done).is_empty();
         let is_whole = !done.is_sent_in_part && !done.was_rejected(&taken);
-        match self.watched(&done).read() {
+        let paths = self.watched(&done);
+        match paths.read() {
             Ok(Some(given)) if taken.was_before(&given) => true,
             _ if is_replaced => false,
             Ok(None) => false,
-            Ok(Some(given)) => {
-                !(given.has_fingerprint(taken.by_hand) || (is_whole && given.has_fingerprint(done.sent)))
+            Ok(Some(_))
+                if done.has_another_stamp_than(&paths) && self.firm.is_from_elsewhere().unwrap_or(true) =>
+            {
+                true
             }
+            Ok(Some(given)) => !given.has_fingerprint(taken.by_hand.or(done.sent.filter(|_| is_whole))),
             Err(_) => true,
         }
     }

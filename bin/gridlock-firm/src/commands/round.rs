@@ -85,7 +85,9 @@ impl Round<'_> {
         }
         let (given, all) = self.paths.read_what_can_be();
         let taken = self.session.taken();
-        let has_changed_back = taken.by_hand_ms != self.done.by_hand_ms && taken.was_before(&given);
+        let replaces_the_inbox = taken.replaces(&given) && *self.paths == self.session.inbox(self.done);
+        let has_changed_back = self.done.has_another_stamp_than(self.paths)
+            || (taken.by_hand_ms != self.done.by_hand_ms && (replaces_the_inbox || taken.was_before(&given)));
         if given.has_fingerprint(self.done.sent) && !has_changed_back {
             let was_rejected = self.done.was_rejected(&taken) && !given.has_fingerprint(taken.by_hand);
             let is_all_sent = !self.done.is_sent_in_part && !was_rejected;
@@ -111,12 +113,13 @@ impl Round<'_> {
                 return all;
             }
         }
-        let (given, all) = self.settled(given).await;
+        let (given, stamp, all) = self.settled(given).await;
         let import = self.session.import(&given.sources)?;
         let [is_sent_in_part, is_refused] = damage(&import, all.is_ok());
         let done = Done {
             sent: Some(given.fingerprint()),
             by_hand_ms: taken.by_hand_ms,
+            stamp,
             settings: Some(self.settings()?),
             is_sent_in_part,
             is_refused,
@@ -132,19 +135,20 @@ impl Round<'_> {
     }
 
     /// A file that keeps changing is left out, like one that cannot be opened.
-    async fn settled(&self, mut given: Given) -> (Given, Result<()>) {
+    async fn settled(&self, mut given: Given) -> (Given, Option<Digest>, Result<()>) {
         let mut before = Given::default();
         for _ in 0..MAX_SETTLINGS {
             self.session.firm.client().wait(SETTLING).await;
+            let stamp = self.paths.stamp();
             let (now, all) = self.paths.read_what_can_be();
             before = std::mem::replace(&mut given, now);
             if before.fingerprint() == given.fingerprint() {
-                return (given, all);
+                return (given, Some(stamp), all);
             }
         }
         let restless =
             "your files keep changing and were not sent, so invoices that were paid may still be set off";
-        (given.unchanged_since(&before), Err(Failure::new("file", restless).into()))
+        (given.unchanged_since(&before), None, Err(Failure::new("file", restless).into()))
     }
 
     /// Sends whatever is in the queue, even if the files have an error. The account is there if five servers agreed.

@@ -1,11 +1,11 @@
 //! From files to a saved book.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
 use gridlock_book::Side;
-use gridlock_bookkeeping::{Differences, Import, Problem, Severity};
+use gridlock_bookkeeping::{Differences, FileSummary, Import, Problem, Severity};
 use gridlock_client::rules::{self, Change, Extent, Key, Rejection};
 use gridlock_client::{Error, Preview};
 use gridlock_protocol::RunId;
@@ -131,6 +131,9 @@ pub struct Send {
     /// The last run that was known when the files were read.
     #[arg(skip)]
     read_after: RunId,
+    /// See [`rules::Bank::compared_with`].
+    #[arg(skip)]
+    compared_with: Option<BTreeSet<Key>>,
 }
 
 pub async fn send(session: &Session, mut args: Send, out: &Output) -> Result<()> {
@@ -184,7 +187,12 @@ pub async fn send(session: &Session, mut args: Send, out: &Output) -> Result<()>
 
 impl Send {
     /// Gives a sentence for each export that is superseded, unless the files are refused.
-    fn enqueue(&self, session: &Session, given: &Given, import: &mut Import) -> Result<Option<Vec<String>>> {
+    fn enqueue(
+        &mut self,
+        session: &Session,
+        given: &Given,
+        import: &mut Import,
+    ) -> Result<Option<Vec<String>>> {
         self.match_payments(session, import)?;
         if self.refusal(import).is_some() {
             return Ok(None);
@@ -196,9 +204,13 @@ impl Send {
     }
 
     /// A payment that is added may be for any invoice in the book, even one that is withdrawn or paid already.
-    fn match_payments(&self, session: &Session, import: &mut Import) -> Result<()> {
+    fn match_payments(&mut self, session: &Session, import: &mut Import) -> Result<()> {
         if self.add {
-            import.check_against(session.firm.sheet()?.listed().into_iter().map(|(_, invoice, _)| invoice));
+            let sheet = session.firm.sheet()?;
+            let (keys, invoices): (_, Vec<_>) =
+                sheet.listed().into_iter().map(|(key, invoice, _)| (key, invoice)).unzip();
+            import.check_against(invoices);
+            self.compared_with = Some(keys);
         }
         Ok(())
     }
@@ -210,6 +222,7 @@ impl Send {
             ..reading::files(&session.firm, given, import, self.booked_through)
         };
         files.bank.weighed_after = self.read_after;
+        files.bank.compared_with = self.compared_with.clone().filter(|_| !files.bank.statements.is_empty());
         files
     }
 
@@ -241,13 +254,15 @@ impl Send {
         }
         let is_all_booked =
             self.booked_through > Some(0) && !self.add && import.files.iter().any(is_an_export);
-        let closes_some = !import.amendments.is_empty() || !import.closed.is_empty();
+        let may_close_some = !import.amendments.is_empty()
+            || !import.closed.is_empty()
+            || import.files.iter().any(FileSummary::is_bank_statement);
         let are_paid = import
             .findings
             .iter()
             .any(|it| matches!(it.problem, Problem::Paid { .. } | Problem::InDoubt { .. }));
         let is_meant =
-            (self.add && closes_some) || are_paid || is_all_booked || import.booked_through.is_some();
+            (self.add && may_close_some) || are_paid || is_all_booked || import.booked_through.is_some();
         let is_empty = import.items.is_empty() && import.credits.is_empty() && !is_meant;
         let message =
             "nothing was sent, since there are no invoices. To empty the book, use `withdraw --all`";

@@ -267,20 +267,15 @@ fn instalments_that_pay_what_was_set_off_are_shown_as_a_refund() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: a credit for a short payment shows a refund")]
 fn a_credit_note_for_what_a_payment_left_shows_no_refund() {
     let a = with_two_einvoices();
     a.discard("20001");
     pay(&a, 90, "Invoice 20002");
     a.credit("G1=10", Some("20002"));
-    assert!(
-        a.run("send inbox")["refunds"][0].is_null(),
-        "known bug: a credit for a short payment shows a refund"
-    );
+    assert!(a.run("send inbox")["refunds"][0].is_null());
 }
 
 #[test]
-#[should_panic(expected = "known bug: an e-invoice that shows its setoff has it taken off again")]
 fn an_einvoice_that_is_written_anew_without_its_setoff_shows_no_refund() {
     let a = with_two_einvoices();
     a.discard("20001");
@@ -288,7 +283,7 @@ fn an_einvoice_that_is_written_anew_without_its_setoff_shows_no_refund() {
     a.night("20002=60");
     a.issue("20002=40");
     let refund = &a.run("send inbox")["refunds"][0];
-    assert!(refund.is_null(), "known bug: an e-invoice that shows its setoff has it taken off again");
+    assert!(refund.is_null());
 }
 
 #[test]

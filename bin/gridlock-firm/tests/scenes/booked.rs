@@ -264,3 +264,31 @@ fn a_firm_that_books_and_pays_between_runs_has_nothing_held_back() {
         assert_eq!((&a.send_booked(1, rows)["held_back"], &*a.offer()), (&json!([]), rows));
     }
 }
+
+/// Of 100, 30 is set off and 30 is paid. The firm books no setoff and says that it has, but its bank knows better.
+#[test]
+fn a_payment_of_just_the_setoff_in_a_bank_statement_questions_what_is_said_to_be_booked() {
+    for (paid, asked) in [(">30<", "1:below_remainder"), (">31<", "")] {
+        let a = after_a_setoff(30);
+        let statement = crate::banks::batch("<TxDtls><RmtInf><Ustrd>On account</Ustrd></RmtInf></TxDtls>");
+        a.write("bank.xml", &statement.replace(">70<", paid));
+        a.export("open.csv", "1=70 >3=500");
+        a.run("send open.csv bank.xml --booked-through 1");
+        assert_eq!(crate::doubts::questions(&a), asked);
+        a.attempt("withdraw --undo --all");
+        a.run("send open.csv bank.xml --booked-through 1");
+        assert_eq!(a.offered("1"), 70);
+    }
+}
+
+/// It is paid the day after the sending, three weeks early, and Gridlock is not told.
+#[test]
+#[should_panic(expected = "known bug: a bill that is paid early without a word stays on offer")]
+fn a_bill_that_is_paid_away_from_its_due_date_is_not_set_off() {
+    let a = Desk::new();
+    a.issue_due("41", "41=1000", 22);
+    a.run("send inbox");
+    a.quiet_nights(1);
+    a.discard("41");
+    assert_eq!(a.offer(), "", "known bug: a bill that is paid early without a word stays on offer");
+}

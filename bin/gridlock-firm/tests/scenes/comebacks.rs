@@ -253,3 +253,42 @@ fn a_bill_that_has_left_the_ledger_does_not_return_as_an_einvoice() {
     a.run("send open.csv inbox");
     assert_eq!(a.offer(), "1=100 2=1");
 }
+
+#[test]
+fn an_advance_that_goes_to_a_bill_from_after_the_last_export_holds_back_no_older_one() {
+    let a = Desk::new();
+    a.send("1=100 A1=-40");
+    a.quiet_nights(3);
+    a.send(&format!("1=100 2=60@{}", a.date(-1)));
+    assert_eq!(a.offer(), "1=100 2=60");
+}
+
+/// Bill 2 came and was paid between two sendings. Then an export from that time is copied.
+#[test]
+fn a_copy_of_an_export_that_was_never_sent_is_asked_about_if_it_ends_before_the_last() {
+    let a = Desk::new();
+    let [first, second, third] = [-9, -6, -3].map(|days| a.date(days));
+    a.watch_export(&format!("1=10@{first} 3=30@{third}"));
+    a.watch_export(&format!("1=10@{first} 2=20@{second}"));
+    assert_eq!((&*a.offer(), &*crate::doubts::questions(&a)), ("1=10", "2:old_export"));
+    a.watch_export(&format!("1=10@{first} 2=20@{second} 4=40@{}", a.date(0)));
+    assert_eq!(a.offer(), "1=10 2=20 4=40");
+}
+
+/// The bill is paid after that export, and no later one is made.
+#[test]
+#[should_panic(
+    expected = "known bug: a copy of the newest export passes for a new one if that was never sent"
+)]
+fn a_copy_of_an_export_that_was_never_sent_counts_from_when_that_was_written() {
+    let a = Desk::new();
+    a.export("open.csv", "41=1000");
+    a.quiet_nights(31);
+    a.write("copy.csv", &a.read("open.csv"));
+    a.watch("copy.csv");
+    assert_eq!(
+        a.offer(),
+        "",
+        "known bug: a copy of the newest export passes for a new one if that was never sent"
+    );
+}

@@ -6,7 +6,7 @@ use serde_json::Value;
 use crate::desk::Desk;
 
 /// Each invoice that `status` shows as held back, with its code.
-fn questions(a: &Desk) -> String {
+pub fn questions(a: &Desk) -> String {
     let describe = |it: &Value| {
         format!("{}:{}", it["invoice"]["number"].as_str().unwrap(), it["code"].as_str().unwrap())
     };

@@ -5,9 +5,11 @@
 //!
 //! Invoices are written as in [`rows`]: `1=100 >2=30` is a bill of 100.00 from the firm B, and an invoice of 30.00 to it.
 
+mod additions;
 mod banks;
 mod booked;
 mod clients;
+mod clocks;
 mod comebacks;
 mod computers;
 mod credit_notes;
@@ -17,6 +19,7 @@ mod erased;
 mod histories;
 mod interruptions;
 mod invitations;
+mod kinds;
 mod lapses;
 mod marks;
 mod old_files;

@@ -257,3 +257,13 @@ fn a_queued_withdrawal_of_chosen_invoices_holds_although_another_book_lacks_them
     office.send_as_stated("41=1000 9=5");
     assert_eq!(office.offer(), "9=5");
 }
+
+#[test]
+#[should_panic(expected = "known bug: version 2 saves no withdrawal once a run's books are used up")]
+fn a_withdrawal_is_saved_after_any_number_of_books_under_version_2() {
+    let a = Desk::under_version(2);
+    a.send("1=5");
+    (1..a.cooperative.charter().limits().max_books_a_run).for_each(|_| _ = a.run("send"));
+    a.attempt("withdraw --all");
+    assert_eq!(a.offer(), "", "known bug: version 2 saves no withdrawal once a run's books are used up");
+}

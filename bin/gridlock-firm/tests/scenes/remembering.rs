@@ -6,7 +6,7 @@ use crate::desk::{Desk, held_back};
 
 impl Desk {
     /// Puts an e-invoice in the inbox under this name, which is due in so many days.
-    fn issue_due(&self, name: &str, row: &str, days: i32) {
+    pub fn issue_due(&self, name: &str, row: &str, days: i32) {
         self.learn(row);
         let today = self.date(0);
         let text = crate::rows::Row { issued: &today, ..crate::rows::Row::parse(row) }.as_einvoice(380, None);

@@ -150,7 +150,6 @@ fn a_refused_export_costs_one_book_although_a_person_has_sent_before() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: watch misses a bill that another computer sent from its folder")]
 fn a_bill_that_another_computer_has_sent_and_has_gone_again_between_two_rounds_is_taken_out() {
     let a = Desk::new();
     a.issue("7=5");
@@ -159,5 +158,17 @@ fn a_bill_that_another_computer_has_sent_and_has_gone_again_between_two_rounds_i
     a.another("laptop").run("send inbox");
     a.discard("42");
     a.watch("inbox");
-    assert_eq!(a.offer(), "7=5", "known bug: watch misses a bill that another computer sent from its folder");
+    assert_eq!(a.offer(), "7=5");
+}
+
+#[test]
+fn two_computers_that_watch_one_folder_do_not_answer_each_others_books() {
+    let a = Desk::new();
+    let laptop = a.another("laptop");
+    a.issue("7=5 8=6");
+    let rounds = || (0..3).for_each(|_| _ = [&a, &laptop].map(|it| it.watch("inbox")));
+    rounds();
+    a.discard("8");
+    rounds();
+    assert_eq!([books(&a), books(&laptop)], [2, 2]);
 }

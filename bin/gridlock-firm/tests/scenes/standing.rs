@@ -235,3 +235,18 @@ fn only_its_owner_can_read_a_file_with_invoices() {
         assert_eq!(path.metadata().unwrap().permissions().mode() & 0o077, 0, "{path:?}");
     }
 }
+
+#[test]
+fn a_client_is_not_saved_while_other_files_have_taken_the_place_of_its_inbox() {
+    let a = client("1=1");
+    a.send("1=1 2=2");
+    attention(&a, &["not_saved"]);
+    assert_eq!(
+        codes(&a.attempt("clients office --send")[0]["clients"][0]),
+        json!(["old_files", "not_saved"])
+    );
+    a.export("office/inbox/exports/open.csv", "1=1 3=3");
+    a.run("clients office --send");
+    attention(&a, &[]);
+    assert_eq!(a.offer(), "1=1 3=3");
+}

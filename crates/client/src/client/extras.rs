@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use futures::stream::{self, StreamExt, TryStreamExt};
+use gridlock_net::runtime::timeout;
 use gridlock_net::runtime::{Instant, timeout_at};
 use gridlock_protocol::{
     Attestation, Attested, Dateline, Invalid, MemberPrefix, MembersDigest, QUORUM, Question, Request,
@@ -25,21 +26,40 @@ fn in_turn(owner: &Owner, known: u32) -> Recipients {
     Recipients::OneByOne(owner.tag.0.wrapping_add(stretch))
 }
 
+/// How long a further server is waited for if the clocks of five are split.
+const TIE_BREAK: Duration = Duration::from_secs(10);
+
+async fn next_time_ms(fanout: &mut Fanout<'_>) -> Result<u64, Error> {
+    loop {
+        match fanout.next().await? {
+            (_, Response::Time(VariantSince(ms))) => return Ok(ms),
+            (server, _) => fanout.reject(server, Invalid::Mismatch.into()),
+        }
+    }
+}
+
 impl Client {
-    /// The second latest of five servers' clocks, in milliseconds since 1970. So three that are slow do not move it back.
-    pub(crate) async fn servers_time_ms(&self) -> Result<u64, Error> {
+    /// The servers' time in milliseconds since 1970, if it is before `bound_ms`. It is the third earliest of five or more
+    /// clocks, so two liars cannot move it. If just three are so early, four others can outvote them.
+    pub(crate) async fn servers_time_before(&self, bound_ms: u64) -> Result<Option<u64>, Error> {
         let unobserved = Self { observer: None, ..self.clone() };
         let mut fanout =
             Fanout::start(&unobserved, Recipients::All, 0, |_, _| Request::Time(VariantSince(())));
         let mut times = Vec::new();
         while times.len() < QUORUM {
-            match fanout.next().await? {
-                (_, Response::Time(VariantSince(ms))) => times.push(ms),
-                (server, _) => fanout.reject(server, Invalid::Mismatch.into()),
-            }
+            times.push(next_time_ms(&mut fanout).await?);
         }
+        let count_early = |times: &[u64]| times.iter().filter(|&&ms| ms < bound_ms).count();
+        while count_early(&times) == WITNESSES {
+            if times.len() == SERVERS {
+                return Ok(None);
+            }
+            let Ok(Ok(ms)) = timeout(TIE_BREAK, next_time_ms(&mut fanout)).await else { break };
+            times.push(ms);
+        }
+        self.pace.iter().for_each(|pace| pace.restart());
         times.sort_unstable();
-        Ok(times[QUORUM - 2])
+        Ok(Some(times[WITNESSES - 1]).filter(|&ms| ms < bound_ms))
     }
 
     /// The next members after the first `known`, as three servers, and so an honest one, have them. Only one sends

@@ -1,6 +1,8 @@
 //! A clock that is days ahead makes every bill look overdue, so that none drops out before it is paid. A sending then
 //! goes by the servers' time.
 
+use std::time::Duration;
+
 use gridlock_protocol::Account;
 use jiff::Timestamp;
 
@@ -14,16 +16,25 @@ const SLACK_MS: u64 = 24 * 60 * 60 * 1000;
 impl Firm {
     /// Asks for the account and the time at once. From then on [`Self::now`] is not far ahead of the servers.
     pub(super) async fn account_and_time(&mut self) -> Result<Account, Error> {
-        let time = async {
-            match self.charter().terms().version {
-                ..3 => Ok(None),
-                _ => Ok(self.client.servers_time_ms().await.ok()),
-            }
-        };
-        let (account, true_ms) = futures::future::try_join(self.account(), time).await?;
-        let own_ms = self.moment(self.client.now()).ms;
-        self.ahead_ms = true_ms.map(|ms| own_ms.saturating_sub(ms)).filter(|&ms| ms > SLACK_MS).unwrap_or(0);
+        let lead = async { Ok(self.measure_lead_ms().await) };
+        let (account, ahead_ms) = futures::future::try_join(self.account(), lead).await?;
+        self.ahead_ms = Some(ahead_ms);
         Ok(account)
+    }
+
+    /// The host's time, less its lead. It asks the servers unless a sending has.
+    pub(super) async fn checked_time(&self) -> Timestamp {
+        let ahead_ms = if let Some(ms) = self.ahead_ms { ms } else { self.measure_lead_ms().await };
+        self.client.now() - Duration::from_millis(ahead_ms)
+    }
+
+    async fn measure_lead_ms(&self) -> u64 {
+        let own_ms = || self.moment(self.client.now()).ms;
+        if self.charter().terms().version < 3 {
+            return 0;
+        }
+        let true_ms = self.client.servers_time_before(own_ms().saturating_sub(SLACK_MS)).await;
+        true_ms.ok().flatten().map_or(0, |ms| own_ms().saturating_sub(ms))
     }
 
     /// Files that were given by such a clock count as given now. Exports that it has dated keep their age.

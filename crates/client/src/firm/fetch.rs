@@ -130,7 +130,7 @@ impl Firm {
 
     /// Fetches whatever an agreed account mentions and the directory lacks.
     pub(super) async fn catch_up(&self, account: &Account) -> Result<(), Error> {
-        self.note_charter_in_force()?;
+        self.note_charter_in_force().await?;
         let newest = account.book.as_ref();
         let client = newest.map_or_else(|| self.client.clone(), |newest| self.client.expecting(newest));
         let (firm, here) = (Self { client, ..self.clone() }, self.directory.runs()?);

@@ -59,7 +59,7 @@ pub struct Firm {
     client: Client,
     is_paced: bool,
     /// By how much a sending has found the host's clock to be ahead.
-    ahead_ms: u64,
+    ahead_ms: Option<u64>,
     /// What this value and its clones have put in the queue since their last sending.
     own_entries: Arc<Mutex<Vec<queue::Entry>>>,
     last_opened: Arc<Mutex<Option<Arc<OpenBook>>>>,
@@ -136,7 +136,7 @@ impl Firm {
             id: profile.id,
             directory,
             is_paced: false,
-            ahead_ms: 0,
+            ahead_ms: None,
             own_entries: Arc::default(),
             last_opened: Arc::default(),
         };
@@ -259,7 +259,7 @@ impl Firm {
 
     /// The time, by its host's clock.
     pub fn now(&self) -> Moment {
-        self.moment(self.client.now() - Duration::from_millis(self.ahead_ms))
+        self.moment(self.client.now() - Duration::from_millis(self.ahead_ms.unwrap_or(0)))
     }
 
     /// A time, with its date in the charter's time zone.

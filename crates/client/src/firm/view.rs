@@ -119,7 +119,8 @@ impl fmt::Display for HeldBack {
             ),
             Reason::Shortfall if run.0 == 0 => write!(
                 f,
-                "is kept out to cover a credit with that firm. Allocate the credit in your accounts, and export again"
+                "is kept out to cover a credit with that firm. Allocate the credit in your accounts, and export again. \
+                 Once they have it, take its credit note out of your files"
             ),
             Reason::Shortfall => write!(
                 f,
@@ -168,13 +169,13 @@ impl fmt::Display for HeldBack {
             ),
             Reason::OldExport => write!(
                 f,
-                "is from an export that may be out of date: it is just like an old one, or a newer one for its side lies \
-                 beside it. Export again. If it is open all the same, put it back"
+                "is from an export that may be out of date: it is just like an old one, ends before the last, or a newer \
+                 one for its side lies beside it. Export again. If it is open all the same, put it back"
             ),
             Reason::BelowRemainder => write!(
                 f,
-                "shows less than run {run} left of it, as it may after a payment if that run is not booked. Check that \
-                 its amount is without that setoff. If so, put it back"
+                "may have fallen by a payment, and not by booking run {run}. Check that its amount is without that \
+                 setoff. If so, put it back"
             ),
             Reason::MissingBook => write!(
                 f,

@@ -112,6 +112,7 @@ impl Sheet {
                 *ms = files.given.ms.min(*ms);
             }
         }
+        files.drop_notes_that_exports_have();
         let count = files.invoices().count();
         // These files may end a question that a person is about to answer.
         if self.rows.values().any(Row::has_a_question) {

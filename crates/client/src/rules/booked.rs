@@ -148,7 +148,8 @@ impl Said {
 
 /// Call it once the bases are settled. Payments can give the very amounts of a booking, so the invoices of a run wait
 /// until the firm says that it is booked. And a person may say so wrongly. So an invoice that stands below its remainder
-/// is asked about, unless another stands at just its own or the ledger itself has said it.
+/// is asked about, unless another stands at just its own or the ledger itself has said it. So is one of whose setoff a
+/// bank statement shows a payment.
 pub(super) fn note_who_says_so(sheet: &mut Sheet, files: &Files, Said(before, of_rows): Said, facts: &Facts) {
     let least = if files.extent == Extent::Addition { before } else { RunId(0) };
     let said = files.booked.map_or(before, |run| run.max(least)).min(sheet.booked);
@@ -163,13 +164,17 @@ pub(super) fn note_who_says_so(sheet: &mut Sheet, files: &Files, Said(before, of
             None if !covers_old_setoffs => {}
             _ => _ = row.doubts.end(Reason::MayBeBooked),
         }
-        let is_news = |run: RunId| run > *of_rows.get(key).unwrap_or(&before) && Some(run) > last_shown;
+        let is_newly_said = |run: RunId| run > *of_rows.get(key).unwrap_or(&before) && run <= said;
+        let is_news = |run: RunId| is_newly_said(run) && Some(run) > last_shown;
+        let was_paid_too = booked
+            .clone()
+            .any(|it| is_newly_said(it.run) && files.bank.amounts.contains(&(key.side, it.cents)));
         match booked.rfind(|it| it.run <= said) {
             _ if files.has_a_booking_row => _ = row.doubts.end(Reason::BelowRemainder),
             None if facts.setoffs.contains_key(key) && said >= exported.basis => {
                 _ = row.doubts.end(Reason::BelowRemainder)
             }
-            Some(it) if is_news(it.run) && exported.cents < it.left_cents => {
+            Some(it) if was_paid_too || (is_news(it.run) && exported.cents < it.left_cents) => {
                 row.doubts.raise_anew(Reason::BelowRemainder)
             }
             _ => {}

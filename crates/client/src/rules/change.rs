@@ -184,6 +184,9 @@ pub struct Files {
     /// The ledger itself says what is `booked`, by a row.
     #[serde(with = "since_3")]
     pub has_a_booking_row: bool,
+    /// The [numbers](Key::number) of the exports' credits that have no digit, such as `Payment`.
+    #[serde(with = "since_3")]
+    pub mere_words: BTreeSet<u64>,
     /// See [`Bank`].
     #[serde(with = "since_3")]
     pub bank: Box<Bank>,
@@ -200,6 +203,8 @@ pub struct Bank {
     pub payments: Vec<(Key, Payments)>,
     /// Their payments were compared with the remainders after this run.
     pub weighed_after: RunId,
+    /// If a person has added them, the invoices that were listed then.
+    pub compared_with: Option<BTreeSet<Key>>,
     /// The side and the cents of each payment.
     pub amounts: BTreeSet<(Side, u64)>,
 }

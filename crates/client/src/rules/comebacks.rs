@@ -5,10 +5,10 @@
 
 use std::collections::{BTreeMap, HashSet};
 
-use gridlock_book::Side;
+use gridlock_book::{Day, Side};
 use serde::{Deserialize, Serialize};
 
-use super::{CreditSource, Export, Key, Row, Sheet};
+use super::{Credit, CreditSource, Export, Exported, Key, Row, Sheet};
 
 /// A sheet keeps the latest traces: so many for each slot that it has needed, and [`SPARE_TRACES`] more.
 const TRACES_A_SLOT: usize = 2;
@@ -32,16 +32,21 @@ pub(super) struct Ledger {
     amounts: BTreeMap<Key, u64>,
     credits: BTreeMap<Key, u64>,
     files: usize,
+    /// The date of its newest export, unless it has a credit from any other file.
+    day: Option<Day>,
 }
 
 impl Ledger {
     /// `unread` are exports that were superseded before anybody sent them.
     pub fn of(sheet: &Sheet, unread: &[Export]) -> Self {
         let amounts = sheet.rows.iter().filter_map(|(&key, row)| Some((key, row.exported?.cents)));
+        let is_from_another_file = |it: &Credit| matches!(it.source, CreditSource::Ledger(id) if sheet.exports.iter().all(|file| Some(file.id) != id));
+        let days = sheet.exports.iter().map(|it| it.date.day).chain(unread.iter().map(|it| it.written.day));
         let mut ledger = Self {
             amounts: amounts.collect(),
             credits: credits_of(sheet).collect(),
             files: sheet.exports.len(),
+            day: days.max().filter(|_| !sheet.credits.values().any(is_from_another_file)),
         };
         for export in unread {
             for invoice in &export.invoices {
@@ -59,6 +64,13 @@ impl Ledger {
         let exceeds =
             |(key, row): &(&Key, &Row)| row.exported.map(|it| it.cents) > self.amounts.get(key).copied();
         sheet.rows.iter().filter(exceeds).map(|(&key, _)| key).collect()
+    }
+
+    /// The exports that can be no older copies, since they have an invoice that was issued after it.
+    fn plainly_newer_exports(&self, sheet: &Sheet) -> HashSet<u64> {
+        let is_later =
+            |row: &&Row| self.day.is_some() && self.day < row.issued() && row.issued() <= row.dated;
+        sheet.rows.values().filter(is_later).filter_map(|row| row.exported?.file).collect()
     }
 
     /// The accounts that have lost more credits than their invoices have taken up.
@@ -88,12 +100,15 @@ fn credits_of(sheet: &Sheet) -> impl Iterator<Item = (Key, u64)> {
 pub(super) fn note(sheet: &mut Sheet, before: &Ledger, stated: &HashSet<Key>) {
     let traced = HashSet::<_>::from_iter(sheet.traces.iter().copied());
     let with_a_lost_credit = before.accounts_with_a_lost_credit(sheet);
+    let newer =
+        if with_a_lost_credit.is_empty() { HashSet::new() } else { before.plainly_newer_exports(sheet) };
     let mut back = HashSet::new();
     for (key, row) in &mut sheet.rows {
-        let Some(cents) = row.exported.map(|it| it.cents) else { continue };
+        let Some(Exported { cents, file, .. }) = row.exported else { continue };
+        let may_be_older = file.is_none_or(|id| !newer.contains(&id));
         let fallen_to = match before.amounts.get(key) {
             // That credit may have been their payment.
-            Some(_) if with_a_lost_credit.contains(&key.account()) => Some(0),
+            Some(_) if may_be_older && with_a_lost_credit.contains(&key.account()) => Some(0),
             Some(&earlier) => (cents < earlier).then_some(cents),
             None if traced.contains(&Trace::of(key)) => {
                 back.insert(Trace::of(key));

@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 
 use gridlock_book::{Day, Side};
 
-use super::{Export, Extent, Facts, Files, Key, Reason, Sheet, exports::SITTING_MS};
+use super::{Export, Extent, Facts, Files, Key, Reason, Sheet, exports::SITTING_MS, parse_day};
 
 /// The contents of so many exports are remembered.
 const REMEMBERED: usize = 32;
@@ -16,14 +16,15 @@ pub(super) struct Ages {
     fresh: Vec<Key>,
     /// Those of one whose contents are known, each with the last day on which it was known to be open.
     copied: HashMap<Key, Day>,
-    /// Those of one beside which a further, newer export has come on their side.
-    left_beside: HashSet<Key>,
+    /// Those of one beside which a further, newer export has come on their side, and the new ones of one that ends early.
+    suspect: HashSet<Key>,
 }
 
 impl Ages {
     /// It also remembers their contents.
     pub fn of(sheet: &mut Sheet, files: &Files) -> Self {
-        let mut ages = Self { left_beside: left_beside(sheet, files), ..Self::default() };
+        let mut ages = Self { suspect: left_beside(sheet, files), ..Self::default() };
+        ages.suspect.extend(new_in_an_earlier_one(sheet, files));
         for export in &files.exports {
             let keys = export.invoices.iter().map(Key::of);
             let known = sheet.contents.extract_if(.., |it| Some(it.0) == export.contents).min();
@@ -57,7 +58,7 @@ impl Ages {
                 row.doubts.raise_anew(Reason::OldExport);
             }
         }
-        for key in self.left_beside {
+        for key in self.suspect {
             sheet.rows.entry(key).and_modify(|row| row.doubts.raise(Reason::OldExport));
         }
     }
@@ -82,4 +83,18 @@ fn left_beside(sheet: &Sheet, files: &Files) -> HashSet<Key> {
         keys.extend(invoices.filter(|it| it.side == side).map(Key::of));
     }
     keys
+}
+
+/// Exports that lack the newest invoice of the last ones on a side, and have none as new, may be from before those. What
+/// only they have may then have come and been paid in between.
+fn new_in_an_earlier_one(sheet: &Sheet, files: &Files) -> Vec<Key> {
+    let mut known_through = [None; 2];
+    for (key, row) in sheet.rows.iter().filter(|(_, row)| row.exported.is_some_and(|it| it.file.is_some())) {
+        known_through[key.side as usize] = row.issued().max(known_through[key.side as usize]);
+    }
+    let invoices =
+        || files.exports.iter().filter(|_| files.extent != Extent::Addition).flat_map(|it| &it.invoices);
+    let newest = invoices().filter_map(|it| parse_day(&it.issued)).max();
+    let early = invoices().filter(|it| newest.is_some() && newest < known_through[it.side as usize]);
+    early.map(Key::of).filter(|key| !sheet.rows.contains_key(key)).collect()
 }

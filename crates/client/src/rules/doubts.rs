@@ -75,20 +75,35 @@ impl Sheet {
     /// Call it before the notes are read, which raise again what the bank statements still cannot tell. If a statement
     /// has gone with its question open, no answer to that can be applied, so the invoices themselves need one.
     pub(super) fn reconsider_unclear_payments(&mut self, files: &Files) {
-        if files.extent != Extent::Addition {
-            let asked = std::mem::take(&mut self.unclear_statements);
+        let is_whole = files.extent != Extent::Addition;
+        let asked = &self.unclear_statements;
+        let is_answered = |id| files.bank.statements.get(id) == Some(&false);
+        if is_whole || (!files.can_only_close() && !asked.is_empty() && asked.iter().all(is_answered)) {
             let has_one_gone = asked.iter().any(|id| !files.bank.statements.contains_key(id));
             // Nor does a statement ask about an invoice that a note takes back.
             let named = HashSet::<_>::from_iter(
                 files.notes.iter().flat_map(|it| it.names.iter().map(|&number| Key { number, ..it.key })),
             );
-            for (key, row) in &mut self.rows {
+            // Nor about an export's rows. But one from before the statement came may not know of its payments.
+            let earlier =
+                files.exports.iter().filter(|it| files.date_of(it).ms < self.unclear_ms.min(files.given.ms));
+            let unweighed = HashSet::<_>::from_iter(earlier.flat_map(|it| &it.invoices).map(Key::of));
+            for (key, row) in self.rows.iter_mut().filter(|(key, _)| has_one_gone || !unweighed.contains(key))
+            {
                 if row.doubts.end(Reason::UnclearPayment) && (has_one_gone || named.contains(key)) {
                     row.doubts.raise_anew(Reason::UnansweredPayment);
                 }
             }
+            if !self.rows.values().any(|row| row.doubts.is_open(Reason::UnclearPayment)) {
+                self.unclear_statements.clear();
+            }
         }
-        self.unclear_statements.extend(files.bank.statements.iter().filter(|it| *it.1).map(|it| it.0));
+        for (&id, _) in files.bank.statements.iter().filter(|it| *it.1) {
+            self.unclear_statements.insert(id);
+            if !is_whole {
+                self.unclear_ms = files.given.ms;
+            }
+        }
         if self.unclear_statements.len() > MOST_UNCLEAR_STATEMENTS {
             // It stands for one that has gone.
             self.unclear_statements = [0].into();
@@ -98,7 +113,13 @@ impl Sheet {
     /// Files are read before the fetch, so their payments were not compared with the remainders of later setoffs. If they
     /// are overtaken and only add, then not with the other computer's invoices either. So they cannot tell of those.
     pub(super) fn doubt_what_was_not_weighed(&self, files: &mut Files, is_overtaken: bool, facts: &Facts) {
-        let lacks_invoices = is_overtaken && files.extent == Extent::Addition;
+        let own = HashSet::<_>::from_iter(
+            files.invoices().take_while(|_| files.bank.compared_with.is_some()).map(Key::of),
+        );
+        let was_unknown = |key: &Key| match &files.bank.compared_with {
+            Some(listed) => !listed.contains(key) && !own.contains(key),
+            None => is_overtaken && files.extent == Extent::Addition,
+        };
         let remainder = |(key, row): (&Key, &Row)| {
             let einvoice = row.einvoice.filter(|it| !it.is_closed && row.exported.is_none());
             einvoice.map_or(0, |it| it.cents.saturating_sub(it.all_set_off_cents(key, facts)))
@@ -119,7 +140,7 @@ impl Sheet {
                 && totals
                     .get(&key.account())
                     .is_some_and(|&total| is_paid(key.side, cents) || is_paid(key.side, total));
-            row.invoice.is_some() && row.is_open() && (lacks_invoices || has_news)
+            row.invoice.is_some() && row.is_open() && (was_unknown(key) || has_news)
         };
         let rows = self.rows.iter().take_while(|_| !files.bank.statements.is_empty());
         let doubts = Vec::from_iter(rows.filter(is_unweighed).map(|(&key, _)| Note::doubt(key)));

@@ -77,6 +77,11 @@ pub(super) fn read(sheet: &mut Sheet, files: &Files, left_the_ledger: &HashSet<K
         }
     }
 
+    // A ledger that is only away has dropped no invoice, so an e-invoice can come to take the place of its row.
+    let is_taken_over = |key: &Key| new.contains(key) && sheet.rows[key].lowest_cents.is_some();
+    let left_the_ledger =
+        &HashSet::from_iter(left_the_ledger.iter().copied().filter(|key| !is_taken_over(key)));
+
     // Setoffs beyond what a payment has left were settled twice, and take the line below zero.
     for &(key, cents) in &files.unpaid_cents {
         if let Some(einvoice) = sheet.rows.get_mut(&key).and_then(|row| row.einvoice.as_mut()) {
@@ -122,7 +127,10 @@ pub(super) fn read(sheet: &mut Sheet, files: &Files, left_the_ledger: &HashSet<K
     count_as_paid(sheet, &closing, facts, |_, _| 0);
     close_again(sheet, facts);
     for key in &gone {
-        sheet.rows.entry(*key).and_modify(|row| _ = row.invoice.take_if(|_| row.exported.is_none()));
+        if let Some(row) = sheet.rows.get_mut(key).filter(|row| row.exported.is_none()) {
+            row.last_billed = row.billed();
+            row.invoice = None;
+        }
     }
 }
 
@@ -177,7 +185,11 @@ fn mark_those_that_may_be_forgotten(
         if mark.is_some_and(|row| row.einvoice.is_some() || row.exported.is_some()) {
             continue;
         }
-        let had_fallen = mark.and_then(|row| row.lowest_cents).is_some_and(|it| it < invoice.amount_cents);
+        let basis = sheet.basis_of(key.side).min(sheet.said_booked());
+        let booked = facts.cents_after(RunId(0), &key) - facts.cents_after(basis, &key);
+        let had_fallen = mark
+            .and_then(|row| row.lowest_cents)
+            .is_some_and(|it| it.saturating_add(booked) < invoice.amount_cents);
         let is_traced = traced.remove(&Trace::of(&key)) || had_fallen;
         if is_traced || (mark.is_none_or(|row| row.pay_day.is_some()) && may_be_old(invoice)) {
             let row = sheet.row(key);

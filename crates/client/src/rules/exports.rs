@@ -239,9 +239,15 @@ pub(super) fn read(sheet: &mut Sheet, files: &mut Files, facts: &Facts) -> HashS
             open.push(key);
         }
         for (mut key, cents) in export.credits {
-            // Without a number, one that is added corrects no other.
-            if is_addition && key.number == ReferenceTag::of("").0 {
-                key = key.part(export.id);
+            // One that is added is a further one, unless it has the true number and the amount of another.
+            if is_addition && !sheet.rows.contains_key(&key) {
+                let differs =
+                    |old: &Credit| matches!(old.source, CreditSource::Ledger(_)) && old.cents != cents;
+                if key.number == ReferenceTag::of("").0 || files.mere_words.contains(&key.number) {
+                    key = key.part(export.id);
+                } else if sheet.credits.get(&key).is_some_and(differs) {
+                    key = key.part(cents);
+                }
             }
             let none = Credit { number: key.number, cents: 0, source: CreditSource::Ledger(source) };
             let credit = credits.entry(key).or_insert(none);

@@ -9,6 +9,16 @@ use super::{Credit, CreditSource, EInvoice, Facts, Files, Key, Moment, Note, Not
 /// Of the numbers in a note that no file has had, so many get a mark. Or one document could fill the book.
 const MOST_UNKNOWN_NAMES: usize = 8;
 
+impl Files {
+    /// A credit note that names no invoice says no more than the ledger's row for it, and less of its side.
+    pub(super) fn drop_notes_that_exports_have(&mut self) {
+        let rows = HashSet::<_>::from_iter(self.exports.iter().flat_map(|it| &it.credits));
+        self.notes.retain(|note| {
+            !matches!(note.kind, NoteKind::Credit(cents) if note.names.is_empty() && rows.contains(&(note.key, cents)))
+        });
+    }
+}
+
 /// Gives the e-invoices that they close. `new` are those that were read for the first time.
 pub(super) fn read(sheet: &mut Sheet, files: &Files, new: &HashSet<Key>, facts: &Facts) -> Vec<Key> {
     let today = files.given.day;

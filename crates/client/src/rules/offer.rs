@@ -124,7 +124,8 @@ struct Line<'a> {
     key: Key,
     row: Option<&'a Row>,
     cents: i128,
-    /// The same without the credit notes that may not be meant, or that the ledger may show already.
+    /// The same without the credit notes that may not be meant, or that the ledger may show already, and without
+    /// the payments that are only presumed.
     sure_cents: i128,
     /// By how much that is higher if the runs that may be booked are.
     doubt_cents: i128,
@@ -244,9 +245,18 @@ impl<'a> Reckoning<'a> {
             None => by_einvoice,
         };
         let gross = by_ledger.into_iter().chain(by_einvoice).min().unwrap_or(0);
-        let if_booked = in_ledger.map(|(cents, basis)| less_setoffs(cents, basis.max(sheet.may_be_booked)));
-        let gross_if_booked = if_booked.into_iter().chain(by_einvoice).min().unwrap_or(0);
         let credit = |credits: &BTreeMap<Key, u64>| i128::from(credits.get(&key).copied().unwrap_or(0));
+        // A row whose export is away may be as open as it was.
+        let away = row.and_then(|row| row.lowest_cents).filter(|_| exported.is_none()).unwrap_or(0);
+        let sure_if_booked = |run: RunId| {
+            let by_ledger = in_ledger.map(|(cents, basis)| less_setoffs(cents.max(away), basis.max(run)));
+            let cents =
+                by_ledger.into_iter().chain(by_einvoice).min().unwrap_or(0) - credit(&self.sure_credits);
+            let unsure =
+                row.filter(|_| cents < 0 && exported.is_none()).map_or(0, |row| self.unsure_cents(&key, row));
+            cents + i128::from(unsure).min(cents.abs())
+        };
+        let sure_cents = sure_if_booked(RunId(0));
         let at_stake = facts.at_stake.as_ref().and_then(|it| it.get(&key)).copied().unwrap_or(0);
         // An e-invoice that may have been paid takes up no credit.
         let may_be_paid = exported.is_none() && row.is_some_and(Row::may_be_paid);
@@ -262,12 +272,28 @@ impl<'a> Reckoning<'a> {
             key,
             row,
             cents: gross - credit(&self.credits),
-            sure_cents: gross - credit(&self.sure_credits),
-            doubt_cents: gross_if_booked - gross,
+            sure_cents,
+            doubt_cents: sure_if_booked(sheet.may_be_booked) - sure_cents,
             spare_cents: unpaid - credit(&self.credits) - i128::from(at_stake),
             basis,
             missing: missing.map(|it| it.run),
         }
+    }
+
+    /// What may have been taken off an e-invoice twice: a credit for what its payments left, which counts as paid, and
+    /// the setoffs without which it has been written anew.
+    fn unsure_cents(&self, key: &Key, row: &Row) -> u64 {
+        let Some(((cents, _), einvoice)) = row.billed().zip(row.counted_einvoice()) else { return 0 };
+        let unexplained = row
+            .payments
+            .iter()
+            .fold(cents.saturating_sub(einvoice.cents), |rest, it| rest.saturating_sub(it.cents));
+        let credit = self.sure_credits.get(key).filter(|_| !row.payments.is_empty());
+        let shown = self.facts.setoffs_after(RunId(0), key).iter().find(|it| it.left_cents == cents);
+        let set_off = shown.map_or(0, |it| {
+            einvoice.all_set_off_cents(key, self.facts).saturating_sub(self.facts.cents_after(it.run, key))
+        });
+        credit.map_or(0, |&it| it.min(unexplained)).saturating_add(set_off)
     }
 
     /// What a number would offer if it were alone in its account.
@@ -288,7 +314,8 @@ impl<'a> Reckoning<'a> {
         if !row.is_open() {
             return held_back(Reason::Closed, RunId(0));
         }
-        if self.credited.contains_key(&line.key) {
+        // One that lacks its marks takes up no credit, so the firm must be asked about it.
+        if self.credited.contains_key(&line.key) && !row.lacks_marks {
             return held_back(Reason::Credited, RunId(0));
         }
         if let Some(run) = line.missing {

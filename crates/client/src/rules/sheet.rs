@@ -131,6 +131,9 @@ pub struct Sheet {
     /// The [bank statements](super::Bank::statements) that had a question when they were last read.
     #[serde(with = "since_3")]
     pub unclear_statements: BTreeSet<u32>,
+    /// When one that was only added last had a question.
+    #[serde(with = "since_3")]
+    pub unclear_ms: u64,
     /// Files of this extent were refused although they had news, and none have been taken in their place.
     #[serde(with = "since_3")]
     pub refused: Option<Extent>,
@@ -169,6 +172,9 @@ pub struct Row {
     /// What all bank statements so far have paid of its e-invoice. No payment is in two of these.
     #[serde(with = "since_3")]
     pub payments: Vec<Payments>,
+    /// The amount and the date of issue of its e-invoice, once that file has gone.
+    #[serde(with = "since_3")]
+    pub last_billed: Option<(u64, Option<Day>)>,
 }
 
 /// Some payments for one invoice.
@@ -341,6 +347,11 @@ pub(super) fn take_the_earlier_due_date(invoice: &mut Invoice, other: &Invoice) 
 impl Row {
     pub(crate) fn issued(&self) -> Option<Day> {
         parse_day(&self.invoice.as_ref()?.issued)
+    }
+
+    /// Its amount and its date of issue.
+    pub(super) fn billed(&self) -> Option<(u64, Option<Day>)> {
+        self.invoice.as_ref().map(|it| (it.amount_cents, self.issued())).or(self.last_billed)
     }
 
     /// Whether it is neither withdrawn nor counts as paid.

@@ -25,6 +25,11 @@ impl Desk {
 
     pub fn remove(&self, name: &str) {
         fs::remove_file(self.path(name)).unwrap();
+        #[cfg(unix)]
+        fs::File::open(self.path(name).parent().unwrap())
+            .unwrap()
+            .set_modified(self.cooperative.now().into())
+            .unwrap();
     }
 
     /// Moves a file, which keeps its time.
