@@ -30,6 +30,8 @@ pub struct Standing {
     pub held_back: Vec<HeldBack>,
     /// A sentence for each of the last exports that was left out for a newer one.
     pub left_out: Vec<String>,
+    /// The first that the last files' bank statements have.
+    bank_question: Option<String>,
     pub refunds: Vec<Refund>,
     pub run_in_doubt: Option<RunId>,
     pub unreadable_runs: Vec<RunId>,
@@ -100,6 +102,7 @@ impl Standing {
             ToBook { run, date, setoff_cents, message }
         };
         let saved = firm.saved_book()?;
+        let taken = session.taken();
         Ok(Self {
             book,
             has_unsaved_changes,
@@ -110,7 +113,8 @@ impl Standing {
             closed_runs: pending.closed_runs,
             to_book: pending.unbooked.into_iter().map(to_book).collect(),
             held_back: saved.map(|book| firm.held_back(book)).transpose()?.unwrap_or_default(),
-            left_out: session.taken().left_out,
+            left_out: taken.left_out,
+            bank_question: taken.bank_question,
             refunds: pending.refunds,
             run_in_doubt: pending.run_in_doubt,
             unreadable_runs: firm.unreadable_runs()?,
@@ -158,6 +162,7 @@ impl Standing {
             );
         }
         self.left_out.iter().take(1).for_each(|sentence| note("left_out", sentence));
+        self.bank_question.iter().for_each(|sentence| note("bank_question", sentence));
         if let Some(warning) = report::describe_unreadable(&self.unreadable_runs) {
             note("unreadable_book", &format!("Take care: {warning}."));
         }

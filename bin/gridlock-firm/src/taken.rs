@@ -33,6 +33,12 @@ pub struct Taken {
     /// When that was.
     #[serde(default)]
     pub by_hand_ms: Option<u64>,
+    /// The first question about the bank statements among the last whole ones.
+    #[serde(default)]
+    pub bank_question: Option<String>,
+    /// Later files of this extent had errors or no invoices, so a person's sending took nothing of them.
+    #[serde(default)]
+    pub refused: Option<Extent>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -50,17 +56,28 @@ impl Session {
             (Sender::Watch, _) => Taken { watched_ms: Some(files.given.ms), left_out, ..Taken::default() },
             (Sender::Person, Extent::Addition) => Taken { watched_then: watched_then(), ..Taken::default() },
             (Sender::Person, _) => Taken {
-                watched_ms: None,
-                by_hand_ms: None,
                 by_hand: Some(given.fingerprint()),
                 left_out,
                 watched_then: watched_then(),
+                ..Taken::default()
             },
         };
-        let taken = Taken { by_hand_ms: (files.sender == Sender::Person).then_some(files.given.ms), ..taken };
+        let question = import.findings.iter().find(|it| it.problem.is_doubt_of_a_payment());
+        let taken = Taken {
+            bank_question: question.map(|it| format!("{it}.")),
+            by_hand_ms: (files.sender == Sender::Person).then_some(files.given.ms),
+            ..taken
+        };
         let ids = Exported::of(&self.firm, self.notes().into_iter().map(|note| note.ids), &files, import);
         self.firm.enqueue(Change::Files(files))?;
         Ok(self.firm.attach_note(&Note { taken, ids })?)
+    }
+
+    /// For files that are not put in the queue. They count as unsent until others are.
+    pub fn note_refused(&self, extent: Extent) -> Result<()> {
+        let taken = self.stored();
+        let refused = taken.refused.filter(|&it| it == Extent::Whole).or(Some(extent));
+        Ok(self.firm.write_json(FILE, &Taken { refused, ..taken })?)
     }
 
     /// Sends the queue.
@@ -112,7 +129,12 @@ impl Taken {
     fn followed_by(self, next: Self) -> Self {
         let is_an_addition = next.watched_ms.is_none() && next.by_hand.is_none();
         if is_an_addition {
-            return Self { watched_then: next.watched_then, by_hand_ms: next.by_hand_ms, ..self };
+            return Self {
+                watched_then: next.watched_then,
+                by_hand_ms: next.by_hand_ms,
+                refused: self.refused.filter(|&it| it == Extent::Whole),
+                ..self
+            };
         }
         Self { watched_ms: next.watched_ms.or(self.watched_ms), ..next }
     }

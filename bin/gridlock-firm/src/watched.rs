@@ -104,6 +104,7 @@ impl Session {
         let is_whole = !done.is_sent_in_part && !done.was_rejected(&taken);
         let paths = self.watched(&done);
         match paths.read() {
+            _ if taken.refused.is_some() => true,
             Ok(Some(given)) if taken.was_before(&given) => true,
             _ if is_replaced => false,
             Ok(None) => false,

@@ -42,15 +42,20 @@ impl Choices {
 
     /// The last date of a run in which a row can be set off, unless it waits for newer files.
     pub fn last_day(&self, row: &Row) -> Option<Day> {
+        row.invoice.as_ref()?;
+        let dated = row.dated?;
+        let stands = dated.0.saturating_add(self.stands_days.unwrap_or(OFFER_DAYS).min(OFFER_DAYS));
+        let paid = self.next_pay_day(row, dated);
+        Some(Day(paid.map_or(stands, |paid| stands.min(paid.0.saturating_sub(self.margin())))))
+    }
+
+    /// When a row is paid that was open on this day.
+    pub(crate) fn next_pay_day(&self, row: &Row, Day(dated): Day) -> Option<Day> {
         let invoice = row.invoice.as_ref()?;
-        let Day(dated) = row.dated?;
         let is_paid_when_due = invoice.side == Side::Payable && self.days_before_paying.is_some();
         let due = parse_day(&invoice.due).filter(|_| is_paid_when_due);
-        let margin = self.margin();
         // An invoice that is still listed well after its pay day was not paid then.
-        let paid = row.pay_day.into_iter().chain(due).find(|paid| dated < paid.0.saturating_add(margin));
-        let stands = dated.saturating_add(self.stands_days.unwrap_or(OFFER_DAYS).min(OFFER_DAYS));
-        Some(Day(paid.map_or(stands, |paid| stands.min(paid.0.saturating_sub(margin)))))
+        row.pay_day.into_iter().chain(due).find(|paid| dated < paid.0.saturating_add(self.margin()))
     }
 }
 

@@ -84,6 +84,14 @@ impl Round<'_> {
             self.done.store(firm)?;
         }
         let (given, all) = self.paths.read_what_can_be();
+        // That of release aeb6ae80 depends on how the paths were typed.
+        if self.done.stamp.is_none()
+            && self.done.sent != Some(given.fingerprint())
+            && given.has_fingerprint(self.done.sent)
+        {
+            self.done.sent = Some(given.fingerprint());
+            self.done.store(firm)?;
+        }
         let taken = self.session.taken();
         let replaces_the_inbox = taken.replaces(&given) && *self.paths == self.session.inbox(self.done);
         let has_changed_back = self.done.has_another_stamp_than(self.paths)

@@ -195,6 +195,7 @@ impl Send {
     ) -> Result<Option<Vec<String>>> {
         self.match_payments(session, import)?;
         if self.refusal(import).is_some() {
+            session.note_refused(self.extent())?;
             return Ok(None);
         }
         let files = self.files(session, given, import);
@@ -215,9 +216,13 @@ impl Send {
         Ok(())
     }
 
+    fn extent(&self) -> Extent {
+        if self.add { Extent::Addition } else { Extent::Whole }
+    }
+
     fn files(&self, session: &Session, given: &Given, import: &Import) -> rules::Files {
         let mut files = rules::Files {
-            extent: if self.add { Extent::Addition } else { Extent::Whole },
+            extent: self.extent(),
             is_as_stated: self.as_stated,
             ..reading::files(&session.firm, given, import, self.booked_through)
         };
@@ -261,8 +266,12 @@ impl Send {
             .findings
             .iter()
             .any(|it| matches!(it.problem, Problem::Paid { .. } | Problem::InDoubt { .. }));
-        let is_meant =
-            (self.add && may_close_some) || are_paid || is_all_booked || import.booked_through.is_some();
+        let is_meant = (self.add && may_close_some)
+            || are_paid
+            || !import.amended.is_empty()
+            || !import.contradicted.is_empty()
+            || is_all_booked
+            || import.booked_through.is_some();
         let is_empty = import.items.is_empty() && import.credits.is_empty() && !is_meant;
         let message =
             "nothing was sent, since there are no invoices. To empty the book, use `withdraw --all`";

@@ -432,3 +432,35 @@ fn a_note_beside_a_forgotten_einvoice_shows_a_refund_only_if_that_was_paid_first
         assert_eq!(a.offered("old"), 0);
     }
 }
+
+#[test]
+fn a_credit_note_for_the_last_einvoice_is_saved() {
+    let a = Desk::new();
+    a.issue("41=1000");
+    a.run("send inbox");
+    a.credit("G1=1000", Some("41"));
+    a.run("send inbox");
+    assert_eq!(a.offer(), "");
+}
+
+#[test]
+fn a_correction_that_has_a_new_number_and_names_none_asks_about_the_earlier_einvoices() {
+    let a = Desk::new();
+    a.issue("41=1000 C/7=5");
+    a.run("send inbox");
+    a.correct("42=600", None);
+    a.run("send inbox");
+    assert_eq!((&*a.offer(), &*crate::doubts::questions(&a)), ("C/7=5", "41:may_be_corrected"));
+}
+
+#[test]
+fn a_correction_that_names_the_right_invoice_costs_another_only_one_answer() {
+    let a = Desk::new().with_a_sale();
+    a.issue("14=5 41=1000");
+    a.correct("41-K=900", Some("41"));
+    a.run("send inbox");
+    assert_eq!((&*a.offer(), &*crate::doubts::questions(&a)), ("", "14:may_be_corrected"));
+    a.run("withdraw --undo --all");
+    a.run("send inbox");
+    assert_eq!(a.offer(), "14=5");
+}

@@ -212,3 +212,38 @@ fn a_withdrawn_number_is_asked_about_when_it_comes_under_another_id() {
         assert_eq!(questions(&a), "1:paid_under_another_id");
     }
 }
+
+#[test]
+fn an_einvoice_does_not_return_after_its_pay_day_until_it_is_said_to_be_unpaid() {
+    for has_a_pay_day in [false, true] {
+        let a = Desk::new();
+        a.issue_due("41", "41=1000", if has_a_pay_day { 60 } else { 10 });
+        a.issue_due("40", "40=5", -10);
+        a.run("send inbox");
+        if has_a_pay_day {
+            a.pay_in(10, "41");
+        }
+        a.quiet_nights(17);
+        a.watch("inbox");
+        a.run("send inbox");
+        assert_eq!((&*a.offer(), &*questions(&a)), ("40=5", "41:past_pay_day"));
+        a.put_back("41");
+        a.quiet_nights(1);
+        a.run("send inbox");
+        assert_eq!(a.offer(), "40=5 41=1000");
+    }
+}
+
+#[test]
+fn putting_the_rest_back_after_a_new_key_answers_no_question_that_was_not_shown() {
+    let a = Desk::new();
+    a.issue("9=60 >8=5");
+    a.write("inbox/bank.xml", &crate::banks::batch(""));
+    a.run("send inbox");
+    a.remove("inbox/bank.xml");
+    a.run("send inbox");
+    let heir = a.with_a_new_key("heir");
+    heir.end_the_doubt(&heir.run("send inbox"));
+    heir.run("send inbox");
+    assert_eq!((&*a.offer(), &*questions(&heir)), (">8=5", "9:unanswered_payment"));
+}

@@ -250,3 +250,32 @@ fn a_client_is_not_saved_while_other_files_have_taken_the_place_of_its_inbox() {
     attention(&a, &[]);
     assert_eq!(a.offer(), "1=1 3=3");
 }
+
+#[test]
+fn a_firm_is_not_saved_after_files_with_an_error_until_others_have_been_taken() {
+    let a = Desk::new();
+    a.send("1=1 2=2");
+    a.try_to_send("2=2 3=abc", "");
+    a.add("4=4");
+    attention(&a, &["not_saved"]);
+    a.send("2=2 3=3");
+    attention(&a, &[]);
+    a.try_to_send("5=abc", "--add");
+    attention(&a, &["not_saved"]);
+    a.add("5=5");
+    attention(&a, &[]);
+}
+
+#[test]
+fn a_question_about_a_bank_statement_needs_attention_until_it_is_answered() {
+    let a = client(">1=1");
+    a.issue("41=1000");
+    a.rename("inbox/41.xml", "office/inbox/41.xml");
+    let payment = "<TxDtls><RltdPties><Cdtr><Nm>Huber</Nm></Cdtr></RltdPties></TxDtls>";
+    a.write("office/inbox/bank.xml", &crate::banks::batch(payment));
+    assert_eq!(codes(&a.run("clients office --send")["clients"][0]), json!(["bank_question"]));
+    attention(&a, &["bank_question"]);
+    a.run("contact Huber --not-a-member");
+    a.run("clients office --send");
+    attention(&a, &[]);
+}

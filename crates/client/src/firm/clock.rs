@@ -12,6 +12,8 @@ use crate::rules::Files;
 
 /// A clock that is less far ahead is believed.
 const SLACK_MS: u64 = 24 * 60 * 60 * 1000;
+/// How long a fetch waits for the time, once five servers have answered it.
+const PATIENCE: Duration = Duration::from_secs(5);
 
 impl Firm {
     /// Asks for the account and the time at once. From then on [`Self::now`] is not far ahead of the servers.
@@ -24,7 +26,11 @@ impl Firm {
 
     /// The host's time, less its lead. It asks the servers unless a sending has.
     pub(super) async fn checked_time(&self) -> Timestamp {
-        let ahead_ms = if let Some(ms) = self.ahead_ms { ms } else { self.measure_lead_ms().await };
+        let ahead_ms = if let Some(ms) = self.ahead_ms {
+            ms
+        } else {
+            self.clone().with_timeout(PATIENCE).measure_lead_ms().await
+        };
         self.client.now() - Duration::from_millis(ahead_ms)
     }
 

@@ -177,6 +177,10 @@ impl fmt::Display for HeldBack {
                 "may have fallen by a payment, and not by booking run {run}. Check that its amount is without that \
                  setoff. If so, put it back"
             ),
+            Reason::PastPayDay => write!(
+                f,
+                "is past its pay day or due date, and its e-invoice would not show a payment. If it is unpaid, put it back"
+            ),
             Reason::MissingBook => write!(
                 f,
                 "may be set off in run {run} by a book from another computer. Send again when that run is published"

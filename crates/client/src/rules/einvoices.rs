@@ -6,7 +6,8 @@ use gridlock_book::{Day, Invoice, MAX_AMOUNT_CENTS};
 use gridlock_protocol::RunId;
 
 use super::{
-    CreditSource, EInvoice, Extent, Facts, Files, Key, OFFER_DAYS, Payments, Row, Sender, Sheet, Trace,
+    CreditSource, EInvoice, Extent, Facts, Files, Key, OFFER_DAYS, Payments, Reason, Row, Sender, Sheet,
+    Trace,
     deficits::{Deficit, Deficits},
     notes,
     sheet::{parse_day, take_the_earlier_due_date},
@@ -16,7 +17,8 @@ pub(super) fn read(sheet: &mut Sheet, files: &Files, left_the_ledger: &HashSet<K
     let today = files.given.day;
     let is_whole = files.extent != Extent::Addition;
     let credited = sheet.credits_by_number(|_, source| matches!(source, CreditSource::Note { .. }));
-    let margin = sheet.choices.margin();
+    let choices = sheet.choices;
+    let margin = choices.margin();
     let mut present = HashSet::new();
     let mut new = HashSet::new();
     let forgotten = mark_those_that_may_be_forgotten(sheet, files, &credited, facts);
@@ -25,6 +27,7 @@ pub(super) fn read(sheet: &mut Sheet, files: &Files, left_the_ledger: &HashSet<K
         let fresh_start = sheet.fresh_start;
         let row = sheet.row(key);
         let is_new = row.einvoice.is_none();
+        let last_open = row.dated.or(Some(row.seen).filter(|_| !is_new || row.pay_day.is_some()));
         let issued = parse_day(&invoice.issued);
         // The issuer's day may begin sooner than the charter's.
         let is_ahead_of = |day: Day| issued.is_some_and(|issued| issued.0 > day.0.saturating_add(1));
@@ -71,6 +74,11 @@ pub(super) fn read(sheet: &mut Sheet, files: &Files, left_the_ledger: &HashSet<K
         row.invoice = Some(invoice);
         if files.sender == Sender::Person {
             row.dated = Some(today);
+            if last_open.is_some_and(|day| {
+                day < today && choices.next_pay_day(row, day) != choices.next_pay_day(row, today)
+            }) {
+                row.doubts.raise_anew(Reason::PastPayDay);
+            }
         } else if is_new || came_early {
             let is_credible = issued > fresh_start && !is_ahead_of(today);
             row.dated = issued.filter(|_| is_credible).map(|issued| issued.min(today));

@@ -154,8 +154,10 @@ impl Sheet {
         let may_be_paid = |key: &&Key| self.rows[*key].lacks_marks || is_marked(&self.rows[*key]);
         let waiting = Vec::from_iter(keys.iter().filter(may_be_paid).copied());
         self.mark(&keys, facts, |row| {
-            row.lacks_marks = false;
-            row.doubts.answer();
+            // Its questions were not shown beside that.
+            if !std::mem::take(&mut row.lacks_marks) || which.is_by_number() {
+                row.doubts.answer();
+            }
             if !is_only_in_doubt {
                 row.is_withdrawn = false;
                 row.lowest_cents = row.lowest_cents.and(row.exported.map(|it| it.cents));

@@ -145,6 +145,8 @@ fn read_note(
     let is_known = |own| named(own).any(|key| is_seen(key) && !is_bare(key));
     // A buyer who writes a note may well appear in it as the seller. Only what it names can tell.
     let swapped = note.key.on_the_other_side();
+    let has_an_invoices_number =
+        [note.key, swapped].iter().any(|key| sheet.rows.get(key).and_then(Row::billed).is_some());
     let (sides, is_astray) = match (is_known(note.key), is_known(swapped)) {
         (true, _) => (vec![note.key], false),
         // But both firms may use that number.
@@ -172,14 +174,14 @@ fn read_note(
             NoteKind::Correction(issued) | NoteKind::CorrectionTo(issued, _) => {
                 let its_mark = sheet.rows.get(&own).and_then(|row| row.einvoice);
                 let is_new = its_mark.is_none_or(|it| it.is_only_named || !it.is_closed);
-                // Its reference may be mistyped: into no known number, or into that of another invoice.
+                // Its reference may be missing, or be mistyped: into no known number, or into that of another invoice.
                 let may_be_meant = |(key, row): &(&Key, &mut Row)| {
                     (is_new || new.contains(key))
-                        && !names.is_empty()
+                        && !(names.is_empty() && has_an_invoices_number)
                         && (issued.is_none() || row.issued() <= issued)
                 };
                 for (&key, row) in sheet.rows.range_mut(own.numbers()).filter(may_be_meant) {
-                    if is_astray {
+                    if is_astray && !names.is_empty() {
                         closing.push(key);
                     } else if row.invoice.is_some() && row.exported.is_none() && !names.contains(&own.number)
                     {

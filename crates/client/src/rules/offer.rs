@@ -85,6 +85,8 @@ pub enum Reason {
     OldExport,
     /// It is below what its last setoff left. That is said to be booked, but no amount bears it out.
     BelowRemainder,
+    /// It is an e-invoice whose pay day or due date has passed, and no file would show its payment.
+    PastPayDay,
 }
 
 impl Reason {
@@ -99,7 +101,7 @@ impl Reason {
 
         match self {
             Withdrawn | Closed | CameBack | MissingMarks | UnansweredPayment | BilledAnew
-            | PaidUnderAnotherId | MayBeCorrected | OldExport | BelowRemainder => true,
+            | PaidUnderAnotherId | MayBeCorrected | OldExport | BelowRemainder | PastPayDay => true,
             Credited | AwaitsFiles | MayBeBooked | Raised | Shortfall | MissingStatement | MissingBook
             | UnclearPayment => false,
         }
