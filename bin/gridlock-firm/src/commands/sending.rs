@@ -195,7 +195,10 @@ impl Send {
     ) -> Result<Option<Vec<String>>> {
         self.match_payments(session, import)?;
         if self.refusal(import).is_some() {
-            session.note_refused(self.extent())?;
+            let newest_ms = session.firm.sheet().map_or(0, |sheet| sheet.newest_ms);
+            if given.written.iter().any(|&time| session.firm.moment(time).ms > newest_ms) {
+                session.note_refused(self.extent())?;
+            }
             return Ok(None);
         }
         let files = self.files(session, given, import);

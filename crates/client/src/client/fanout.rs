@@ -179,7 +179,9 @@ impl<'a> Fanout<'a> {
 
     fn ask_another_after(&mut self, pause: Duration) {
         if let Some(server) = self.unasked.pop() {
-            self.hedge_at = Instant::now() + pause + HEDGE + self.extra / 20;
+            // Each further answer slows the others if it is the firm's own line that is thin.
+            let earlier = (SERVERS - 1 - self.unasked.len()) as u32;
+            self.hedge_at = Instant::now() + pause + HEDGE + self.extra / 20 * 4_u32.pow(earlier.min(2));
             self.ask(server, pause);
         }
     }
@@ -202,7 +204,7 @@ impl<'a> Fanout<'a> {
         let key = shared.charter.operator(server).key;
         let link = shared.link(server);
         let build = self.build.clone();
-        let timeout = ATTEMPT + self.extra + self.place.ahead;
+        let timeout = self.time_for_an_attempt();
         let observer = self.client.observer.clone();
         self.attempts.spawn(async move {
             if !pause.is_zero() {
@@ -215,6 +217,11 @@ impl<'a> Fanout<'a> {
             }
             (server, key, answer)
         });
+    }
+
+    /// All seven may share one line, and an attempt that is given up begins from nothing.
+    fn time_for_an_attempt(&self) -> Duration {
+        ATTEMPT + self.extra * SERVERS as u32 + self.place.ahead
     }
 
     fn has_heard_all(&self) -> bool {
@@ -267,16 +274,34 @@ mod tests {
 
     use super::*;
 
-    /// It never yields, so no connection is made and none carries anything. It reads the deadlines, and waits for none.
-    #[tokio::test]
-    async fn timeouts_stop_growing_while_nothing_is_carried() {
+    fn charter() -> Charter {
         let operators = ServerId::ALL.map(|server| {
             let address = format!("127.0.0.1:{}", server.index() + 1);
             let (peer_address, run_address) = (address.clone(), address.clone());
             let key = SecretKey::generate().public();
             Operator { name: String::new(), key, address, peer_address, run_address }
         });
-        let client = Client::new(Charter::new(Terms::new("Silent", "EUR", operators.to_vec())).unwrap());
+        Charter::new(Terms::new("Silent", "EUR", operators.to_vec())).unwrap()
+    }
+
+    /// A line of 2 Mbit/s carries this book in 10 s. The test reads the limits, and waits for none.
+    #[tokio::test]
+    async fn a_large_book_gets_the_time_for_a_thin_line_either_way() {
+        let client = Client::new(charter());
+        let start = |recipients| Fanout::start(&client, recipients, 2_500_000, |_, _| Request::Enactments(0));
+        assert!(start(Recipients::All).time_for_an_attempt().as_secs() >= 7 * 10);
+        let mut download = start(Recipients::OneByOne(0));
+        (0..2).for_each(|_| download.ask_another());
+        assert!(
+            (download.hedge_at - download.started).as_secs() >= 20,
+            "a fourth server would share the line"
+        );
+    }
+
+    /// It never yields, so no connection is made and none carries anything. It reads the deadlines, and waits for none.
+    #[tokio::test]
+    async fn timeouts_stop_growing_while_nothing_is_carried() {
+        let client = Client::new(charter());
         let start = |_| Fanout::start(&client, Recipients::All, 1_000_000, |_, _| Request::Enactments(0));
         let waiting = Vec::from_iter((0..1000).map(start));
         let timeouts = [0, 499, 999].map(|i| (waiting[i].latest_deadline() - waiting[i].started).as_secs());
