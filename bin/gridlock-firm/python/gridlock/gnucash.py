@@ -26,8 +26,8 @@ from gnucash import gnucash_core_c as core
 from . import Error
 from .items import SIGN_OF_DEBT, Item, Setoff, Side, check_booking, plain, to_send
 from .ledger import label, last_run, main
+from .unassigned import Entry, may_be_paid
 
-_ADVANCE_DAYS = 21
 ACCOUNT = "Gridlock"
 _SIDES: dict[int, Side] = {gnucash.ACCT_TYPE_PAYABLE: "payable", gnucash.ACCT_TYPE_RECEIVABLE: "receivable"}
 _PARTNERS = {"payable": ("gncVendor", business.Vendor), "receivable": ("gncCustomer", business.Customer)}
@@ -140,13 +140,17 @@ def _last_run(book: Any) -> int:
 
 def _partners(book: Any, side: Side) -> list[Any]:
     """Those with a VAT id."""
+    return list(filter(_firm_id, _all_partners(book, side)))
+
+
+def _all_partners(book: Any, side: Side) -> list[Any]:
     kind, wrapper = _PARTNERS[side]
     query = gnucash.Query()
     query.search_for(kind)
     query.set_book(book)
     found = [wrapper(instance=it) for it in query.run()]
     query.destroy()
-    return list(filter(_firm_id, found))
+    return found
 
 
 def _firm_id(partner: Any) -> str:
@@ -194,22 +198,24 @@ def _without_doubted(book: Any, invoices: list[Item]) -> list[Item]:
     doubted: set[Item] = set()
     for account in _accounts(book, *_SIDES):
         side = _SIDES[account.GetType()]
-        for split in account.GetSplitList():
-            if not split.GetLot() and (cents := -SIGN_OF_DEBT[side] * _cents(split.GetAmount())) > 0:
-                text = f"{split.GetParent().GetDescription()} {split.GetMemo()}".casefold()
-                paid = split.GetParent().GetDate().date()
-                for it in invoices:
-                    signs = (it.amount_cents == cents) + bool(it.name and it.name.casefold() in text)
-                    # A bill may be posted after it was paid, but last month's equal payment is further off.
-                    days_before = ((it.issued or paid) - paid).days
-                    is_named = it.number.casefold() in re.split(r"[\s,;]+", text)
-                    needed = 1 if days_before <= 0 or is_named else 2 if days_before <= _ADVANCE_DAYS else 3
-                    if it.side == side and it.amount_cents > 0 and signs >= needed:
-                        doubted.add(it)
+        entries = [_entry(split, side) for split in account.GetSplitList() if not split.GetLot()]
+        names = [it.GetName() for it in _all_partners(book, side)]
+        lots = (gnucash.GncLot(instance=it) for it in core.xaccAccountGetLotList(account.instance))
+        amounts = {SIGN_OF_DEBT[side] * _cents(it.get_balance()) for it in lots}
+        doubted |= may_be_paid(entries, [it for it in invoices if it.side == side and it.amount_cents > 0], names, amounts)
     for invoice in doubted:
         cause = "a payment in its account may be for it. Use Assign as payment on that"
         warnings.warn(f"{invoice.number} with {invoice.counterparty} is left out: {cause}", stacklevel=1)
     return [it for it in invoices if it not in doubted]
+
+
+def _entry(split: Any, side: Side) -> Entry:
+    return Entry(-SIGN_OF_DEBT[side] * _cents(split.GetAmount()), split.GetParent().GetDate().date(), _text(split.GetParent()))
+
+
+def _text(transaction: Any) -> str:
+    of_splits = [text for it in transaction.GetSplitList() for text in (it.GetMemo(), it.GetAction())]
+    return "\n".join(filter(None, [transaction.GetNum(), transaction.GetDescription(), transaction.GetNotes(), *of_splits]))
 
 
 def _item(invoice: Any, partner: Any, side: Side, cents: int, currency: str) -> Item:
@@ -232,12 +238,8 @@ def _book(book: Any, memo: str, time: datetime.datetime, setoffs: list[Setoff]) 
     if len(usable) != 1:
         raise Error("ledger", f"GnuCash needs just one account of the type Bank with the name {ACCOUNT}, in the cooperative's currency")
     clearing = usable[0]
-    # A register's entry is on no invoice, so the open amounts do not show it.
-    for split in clearing.GetSplitList() if setoffs else []:
-        if any(it.GetAccount().GetType() in _SIDES and not it.GetLot() for it in split.GetParent().GetSplitList()):
-            if split.GetParent().GetDate().date() >= time.date() - datetime.timedelta(days=1):
-                cause = f"the account {ACCOUNT} has an entry on no invoice, so {memo} may have been booked by hand"
-                raise Error("say_what_is_booked", f"{cause}. Use Assign as payment on it, or delete it")
+    if setoffs and _is_imported(clearing, memo, time.date(), setoffs):
+        setoffs = []
     before = list(_lots(book))
     lots = [it for it in before if it.item.currency == _currency(clearing)]
     by_id = {it.item.ledger_id: it for it in lots if it.invoice}
@@ -254,6 +256,23 @@ def _book(book: Any, memo: str, time: datetime.datetime, setoffs: list[Setoff]) 
     if not setoffs:
         _record(book, clearing, time, memo)
     check_booking((it.item for it in before), (it.item for it in _lots(book)), setoffs, _currency(clearing))
+
+
+def _is_imported(clearing: Any, memo: str, date: datetime.date, setoffs: list[Setoff]) -> bool:
+    """Raises if that cannot be told. A register's entry is on no invoice, so the open amounts do not show it."""
+    imported = 0
+    for split in clearing.GetSplitList():
+        transaction = split.GetParent()
+        is_of_the_run = bool(re.search(f"^{memo}, ", _text(transaction), re.MULTILINE))
+        are_assigned = [bool(it.GetLot()) for it in transaction.GetSplitList() if it.GetAccount().GetType() in _SIDES]
+        is_recent = transaction.GetDate().date() >= date - datetime.timedelta(days=1)
+        if (is_recent and not all(are_assigned)) or (is_of_the_run and not any(are_assigned)):
+            cause = f"the account {ACCOUNT} has an entry on no invoice, so {memo} may have been booked by hand"
+            raise Error("say_what_is_booked", f"{cause}. Use Assign as payment on it, or delete it")
+        imported += is_of_the_run * abs(_cents(split.GetAmount()))
+    if 0 < imported < sum(it.cents for it in setoffs):
+        raise Error("say_what_is_booked", f"the account {ACCOUNT} has a part of {memo}. Book the rest, and give that run as --booked-through")
+    return imported > 0
 
 
 def _first_dealing(book: Any, setoff: Setoff, currency: str) -> tuple[Any, Any]:

@@ -80,21 +80,29 @@ def sync(firm: Firm, ledger: Ledger, booked_through: int | None = None, as_state
             ledger.book(through, datetime.date.today(), [])
         is_answered = booked_through == through
         is_known = answer is not None and answer <= through
+        last, items = ledger.read() if statements else (through, items)
         for statement in statements:
-            last, items = ledger.read()
             run = statement["run"]
             if last >= run:
                 continue
             accounts = Accounts(items, firm.run("contact"))
-            if not is_answered and (not is_known or accounts.may_show_some(statement)):
+            if is_answered:
+                # One number cannot say that a later run is booked and an earlier one is not.
+                is_in_doubt = statement is not statements[0] and accounts.shows(statement)
+            else:
+                is_in_doubt = not is_known or accounts.may_show_some(statement)
+            if is_in_doubt:
                 report["problems"] = [it for it in report["problems"] if it["code"] not in _ECHOES_OF_THE_QUESTION]
                 runs = ", ".join(str(it["run"]) for it in statements if it["run"] >= run)
                 message = f"the ledger has no record of these runs, which may have been booked by hand: {runs}"
-                raise Error("say_what_is_booked", f"{message}. Give the last that was, or else {last}, as --booked-through")
+                raise Error("say_what_is_booked", f"{message}. Give the last up to which all were, or else {last}, as --booked-through")
             if statement.get("incomplete"):
                 raise Error("incomplete", f"the statement of run {run} may lack some setoffs. Book it by hand, and give --booked-through {run}")
             ledger.book(run, datetime.date.fromisoformat(statement["date"]), accounts.setoffs(statement))
-            report["booked"].append(run)
+            before, (last, items) = items, ledger.read()
+            # One that the ledger finds imported is only recorded.
+            if set(items) != set(before):
+                report["booked"].append(run)
         if answer is None:
             _write_note(note, 0)
     return report

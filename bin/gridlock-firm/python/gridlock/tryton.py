@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import argparse
 import datetime
+import re
 from collections.abc import Callable
 from contextlib import suppress
 from decimal import Decimal
@@ -32,16 +33,53 @@ class Record(NamedTuple):
     has_setoffs: bool
     is_cancelled: bool
 
+    def stands_for(self, run: int) -> bool:
+        return self.run == run or (self.run > run and not self.has_setoffs)
 
-def records(pool: Any, company: int) -> list[Record]:
-    """The copy that cancels a move is none."""
-    moves = set(pool.get("account.move").search([("company", "=", company), ("journal.code", "=", JOURNAL)]))
-    cancelled = {move.origin: move for move in moves}
-    return [
-        Record(cancelled.get(move, move).id, last_run([move.description]), any(it.debit or it.credit for it in move.lines), move in cancelled)
-        for move in moves
-        if move.origin not in moves
-    ]
+
+class Booked:
+    """Which runs a company has booked, by the connector, by import or by its word. The connector and the module both go by it."""
+
+    def __init__(self, pool: Any, company: int, but_for_move: int = 0) -> None:
+        moves = set(pool.get("account.move").search([("company", "=", company), ("journal.code", "=", JOURNAL), ("id", "!=", but_for_move)]))
+        cancelled = {move.origin: move for move in moves}
+        records = [
+            Record(cancelled.get(move, move).id, last_run([move.description]), any(it.debit or it.credit for it in move.lines), move in cancelled)
+            for move in moves
+            # The copy that cancels a move is none.
+            if move.origin not in moves
+        ]
+        self._standing = [it for it in records if not it.is_cancelled]
+        self._cancelled = [it for it in records if it.is_cancelled and it.run]
+        self._pool, self._company = pool, company
+
+    def through(self) -> int:
+        """It stops before the first run whose setoffs were cancelled and have not been recorded since."""
+        gaps = [it.run - 1 for it in self._cancelled if it.has_setoffs and not self.is_recorded(it.run)]
+        return min([max((it.run for it in self._standing), default=0), *gaps])
+
+    def is_recorded(self, run: int) -> bool:
+        """By a move. The connector goes in order, so a later run's will do, unless one that stood for this run was cancelled."""
+        standing, cancelled = ([it for it in moves if it.stands_for(run)] for moves in (self._standing, self._cancelled))
+        if not cancelled:
+            return any(it.run >= run for it in self._standing)
+        undone = max((it.id for it in cancelled if it.has_setoffs), default=0)
+        return any(it.run == run or it.id > undone for it in standing)
+
+    def is_imported(self, run: int) -> bool:
+        """That says nothing of earlier runs."""
+        if not self._pool.get("ir.module").search([("name", "=", "account_statement"), ("state", "in", ["activated", "to upgrade"])]):
+            return False
+        domain = [("statement.company", "=", self._company), ("statement.state", "in", ["validated", "posted"]), ("number", "like", f"GL{run}-%")]
+        statements = {it.statement for it in self._pool.get("account.statement.origin").search(domain) if run_of(it)}
+        moves = {str(line.move) for it in statements for line in it.lines if line.move and line.amount}
+        return bool(moves - {str(it.origin) for it in self._pool.get("account.move").search([("origin", "in", list(moves))])})
+
+
+def run_of(origin: Any) -> int | None:
+    """Of a line of an imported statement, unless it is a real bank's."""
+    found = re.fullmatch(r"GL(\d+)-(\d+|END)", origin.number or "")
+    return int(found[1]) if found and "Gridlock run" in (origin.description or "") else None
 
 
 class Tryton:
@@ -102,7 +140,7 @@ class Tryton:
                 raise Error("in_use", f"Tryton's database says: {error}. Try again") from error
 
     def _read(self) -> tuple[int, list[Item]]:
-        last = _booked_through(records(self._pool, self._company))
+        last = Booked(self._pool, self._company).through()
         invoices = self._invoices([("state", "=", "posted")])
         allocated = {line for invoice in invoices for line in _open_lines(invoice)}
         others = {line: item for line, item in self._partners_lines().items() if line not in allocated}
@@ -116,9 +154,11 @@ class Tryton:
         # SQLite ignores this lock, and takes its own at the first write. So nothing is decided before that.
         Move.lock()
         move = self._new_move(date, label(run))
-        others = [it for it in records(self._pool, self._company) if it.id != move.id]
-        if _booked_through(others) >= run or any(it.run == run and setoffs and not it.is_cancelled for it in others):
+        booked = Booked(self._pool, self._company, but_for_move=move.id)
+        if booked.through() >= run or (setoffs and booked.is_recorded(run)):
             raise _BookedAlready
+        if booked.is_imported(run):
+            setoffs = []
         before = self._partners_lines()
         # Tryton posts no move without a line.
         lines = [] if setoffs else [Line(move=move, account=self._any_account(), debit=0, credit=0)]
@@ -198,17 +238,6 @@ class Tryton:
             credit=max(-debit, Decimal(0)),
             description=f"Setoff of {setoff.number}",
         )
-
-
-def _booked_through(moves: list[Record]) -> int:
-    """It stops before the first run whose setoffs were cancelled and have not been booked since."""
-    standing = [it for it in moves if not it.is_cancelled]
-
-    def is_made_good(gap: Record) -> bool:
-        return any(it.run == gap.run or (it.run > gap.run and it.id > gap.id and not it.has_setoffs) for it in standing)
-
-    gaps = [it.run - 1 for it in moves if it.run and it.is_cancelled and it.has_setoffs and not is_made_good(it)]
-    return min([max((it.run for it in standing), default=0), *gaps])
 
 
 def firm_id_of(party: Any) -> str:

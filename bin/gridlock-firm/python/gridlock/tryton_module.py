@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import re
 from typing import Any
 
 from trytond.exceptions import UserError
@@ -10,15 +9,7 @@ from trytond.model import ModelView, Workflow
 from trytond.pool import Pool, PoolMeta
 
 from .items import plain
-from .tryton import firm_id_of, records
-
-_REFERENCE = re.compile(r"GL(\d+)-(\d+|END)")
-
-
-def _run_of(origin: Any) -> int | None:
-    """Unless the line is a real bank's."""
-    found = _REFERENCE.fullmatch(origin.number or "")
-    return int(found[1]) if found and "Gridlock run" in (origin.description or "") else None
+from .tryton import JOURNAL, Booked, firm_id_of, run_of
 
 
 class Statement(metaclass=PoolMeta):  # type: ignore[metaclass]
@@ -33,13 +24,13 @@ class Statement(metaclass=PoolMeta):  # type: ignore[metaclass]
         pool.get("account.move").lock()
         cls.write(statements, {})
         for statement in statements:
-            for run in set(filter(None, map(_run_of, statement.origins))):
-                others = [("statement", "!=", statement.id), ("statement.company", "=", statement.company.id)]
-                booked = [("statement.state", "in", ["validated", "posted"]), ("number", "like", f"GL{run}-%")]
-                is_imported = any(map(_run_of, pool.get("account.statement.origin").search(others + booked)))
-                moves = records(pool, statement.company.id)
-                if is_imported or any(it.run == run and it.has_setoffs and not it.is_cancelled for it in moves):
+            for run in set(filter(None, map(run_of, statement.origins))):
+                booked = Booked(pool, statement.company.id)
+                if booked.is_imported(run):
                     raise UserError(f"Gridlock run {run} is booked already. Cancel this copy of its statement.")
+                if booked.is_recorded(run):
+                    cause = f"Gridlock run {run} is booked already, as a move for it or a later run in the journal {JOURNAL} says"
+                    raise UserError(f"{cause}. Cancel this statement, or that move if it is wrong.")
             super().validate_statement([statement])  # type: ignore[misc]
 
 
@@ -53,7 +44,7 @@ class RuleLine(metaclass=PoolMeta):  # type: ignore[metaclass]
 
 
 def _invoices(origin: Any, keywords: dict[str, Any]) -> list[Any]:
-    if not (_run_of(origin) and keywords.get("party") and keywords.get("invoice")):
+    if not (run_of(origin) and keywords.get("party") and keywords.get("invoice")):
         return []
     domain = [("rec_name", "=", keywords["invoice"]), ("company", "=", origin.company.id), ("state", "=", "posted")]
     found = Pool().get("account.invoice").search([*domain, ("type", "=", "out" if origin.amount > 0 else "in")])

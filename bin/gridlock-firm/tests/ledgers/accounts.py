@@ -196,10 +196,10 @@ class Mill:
             entry.SetQuantity(gnucash.GncNumeric(1))
             invoice.PostToAccount(self.account("RECEIVABLE" if debtor == BAKER else "PAYABLE"), ISSUED, DUE, "", True, False)
 
-    def pay(self, debtor, number, cents):
+    def pay(self, debtor, number, cents, account="BANK", memo=""):
         with self.open() as book:
             amount = gnucash.GncNumeric(cents if debtor == BAKER else -cents, 100)
-            self.invoices(book)[debtor, number].ApplyPayment(None, self.account("BANK"), amount, gnucash.GncNumeric(1), ISSUED, "", "")
+            self.invoices(book)[debtor, number].ApplyPayment(None, self.account(account), amount, gnucash.GncNumeric(1), ISSUED, memo, "")
 
     def transfer(self, source, target, cents, date, text=""):
         """As in a register, on no invoice."""

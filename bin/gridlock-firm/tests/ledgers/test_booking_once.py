@@ -2,6 +2,7 @@
 
 import datetime
 import fcntl
+import json
 import os
 import shutil
 from dataclasses import replace
@@ -191,6 +192,49 @@ class BookingOnce(TwoFirms):
         with self.assertRaisesRegex(Exception, "run 1 is booked already"):
             self.baker.import_statement(*self.statement())
         self.check(self.baker)
+
+    def test_nor_can_one_that_was_said_to_be_booked_until_that_is_taken_back(self):
+        self.connect([self.baker], "--booked-through=1")
+        statement = self.baker.read_statement(*self.statement())
+        with self.assertRaisesRegex(Exception, "run 1 is booked already"):
+            statement.click("validate_statement")
+        Wizard("account.move.cancel", find("account.move", ("journal.code", "=", "GRIDLOCK"))).execute("cancel")
+        statement.click("validate_statement")
+        self.check(self.baker)
+
+    def test_an_imported_run_is_only_recorded_whatever_the_answer(self):
+        self.baker.import_statement(*self.statement())
+        for key in self.bill, self.sale:
+            self.mill.pay(*key, 300, "Gridlock", f"Gridlock run 1, invoice {key[1]}")
+        for firm in self.both:
+            self.assertEqual(json.loads(self.start(firm, "--booked-through=0").communicate()[0])["booked"], [])
+        self.assertEqual(self.connect(self.both), [])
+        self.check(*self.both)
+
+    def test_an_import_that_was_reversed_is_booked_by_the_connector(self):
+        self.baker.import_statement(*self.statement())
+        moves = [it for it in find("account.move", ("journal.type", "=", "statement")) if it.lines]
+        Wizard("account.move.unreconcile_lines", [line for it in moves for line in it.lines if line.reconciliation])
+        Wizard("account.move.cancel", moves).execute("cancel")
+        self.assertEqual(self.connect([self.baker]), [])
+        self.check(self.baker)
+
+    def test_a_run_that_was_booked_otherwise_after_a_cancelled_one_is_not_booked_again(self):
+        self.assertEqual(self.connect(self.both), [])
+        first = find("account.move", ("journal.code", "=", "GRIDLOCK"))
+        sale = self.trade(50)
+        self.assertEqual(self.connect(self.both), [])
+        self.assertEqual(self.night(), 50)
+        Wizard("account.move.unreconcile_lines", [it for it in first[0].lines if it.reconciliation])
+        Wizard("account.move.cancel", first).execute("cancel")
+        for is_by_hand in False, True:
+            with self.subTest(is_by_hand), undone(self.baker):
+                for key in [self.bill, sale] * is_by_hand:
+                    self.baker.pay(*key, 50)
+                if not is_by_hand:
+                    self.baker.import_statement(*self.statement())
+                self.connect([self.baker], "--booked-through=0")
+                self.check(self.baker)
 
     def test_a_file_that_was_opened_after_a_killed_booking_is_left_alone(self):
         ledger = GnuCash(self.mill.file)

@@ -105,7 +105,7 @@ class Ledgers(TwoFirms):
 
     def test_so_it_is_with_the_rules_of_aeb6ae80_and_no_module(self):
         self.baker.add_the_second_rule_of_aeb6ae80()
-        with patch("gridlock.tryton_module._run_of", lambda _: None):
+        with patch("gridlock.tryton_module.run_of", lambda _: None):
             self.import_each_twice("end balance")
 
     def import_each_twice(self, refusal):
@@ -142,6 +142,11 @@ class Ledgers(TwoFirms):
                 statement.click("post")
         self.assertLess(self.baker.debts()[BAKER], 5000)
         self.check(self.baker)
+
+    def test_known_bug_without_the_module_both_copies_are_booked(self):
+        with patch("gridlock.tryton_module.run_of", lambda _: None), self.assertRaises(AssertionError):
+            self.test_so_are_two_copies_that_are_imported_before_either_is_validated()
+        self.assertEqual(self.baker.debts()[BAKER], 4400, "known bug: stock Tryton books two drafts of one statement")
 
     def test_what_needs_a_person_is_told_and_nothing_is_booked_twice(self):
         self.found()

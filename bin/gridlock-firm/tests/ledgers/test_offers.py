@@ -2,9 +2,11 @@
 
 import datetime
 import json
+import warnings
 from decimal import Decimal
 
-from accounts import BAKER, DUE, ISSUED, MILL, Model, new
+from accounts import BAKER, DUE, ISSUED, MILL, Model, business, new
+from gridlock.gnucash import GnuCash
 from gridlock.ledger import plain
 from two_firms import TwoFirms, undone
 
@@ -35,6 +37,25 @@ class Offers(TwoFirms):
             self.mill.transfer("BANK", "PAYABLE", 300, ISSUED - datetime.timedelta(days), "To Baker")
             self.assertEqual(self.connect(self.both), codes)
         self.assertEqual(self.night(), 0)
+
+    def test_so_does_one_that_may_be_for_it_however_it_is_worded(self):
+        with self.mill.open() as book:
+            book.VendorLookupByID("000001").SetName("Bäckerei Sonne GmbH")
+            business.Vendor(book, "2", book.get_table().lookup("CURRENCY", "EUR"), "Stadtwerke GmbH")
+        self.mill.enter(MILL, "N-2", 30_000)
+        for days_before, cents, text, is_offered in [
+            (1, 30_000, "Invoice #N-2", False),
+            (40, 10_000, "(n 002).", False),
+            (5, 10_000, "BAECKEREI, deposit", False),
+            (5, 29_400, "", False),
+            (0, 10_000, "Transfer", False),
+            (5, 10_000, "Transfer", True),
+            (0, 10_000, "Stadtwerke GmbH", True),
+            (40, 30_000, "Sonne N-21", True),
+        ]:
+            with self.subTest(text), undone(self.mill), warnings.catch_warnings(record=True):
+                self.mill.transfer("BANK", "PAYABLE", cents, ISSUED - datetime.timedelta(days_before), text)
+                self.assertEqual(bool(GnuCash(self.mill.file).read()[1]), is_offered)
 
     def test_a_credit_note_with_another_payee_lowers_what_is_offered(self):
         self.found()
