@@ -187,10 +187,9 @@ fn each_export_keeps_its_own_amount_and_due_date() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: a credit that only an unknown word marks is read as a debt")]
 fn a_word_of_an_unlisted_language_marks_a_credit() {
     let found = read(&settings(), &two_rows(["Laji", "Lasku", "Hyvitys"]));
-    assert_ne!(found, "1 2", "known bug: a credit that only an unknown word marks is read as a debt");
+    assert_ne!(found, "1 2");
 }
 
 #[test]
@@ -295,10 +294,9 @@ fn an_answer_about_one_note_does_not_hold_for_another_with_the_same_word() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: a mark in words that no list has is passed over")]
 fn a_paid_row_waits_under_any_header() {
     let found = read(&settings(), &two_rows(["Zahlbetrag", "", "40.00"]));
-    assert_ne!(found, "1 2", "known bug: a mark in words that no list has is passed over");
+    assert_ne!(found, "1 2");
 }
 
 #[test]

@@ -1,5 +1,7 @@
 //! Due dates in a column that the firm has not chosen, and whose header or cells leave a doubt.
 
+use std::cmp::Reverse;
+
 use gridlock_book::Side;
 use jiff::civil::Date;
 
@@ -11,7 +13,7 @@ use crate::words::WordList;
 use crate::{DateOrder, Field, Question, Settings};
 
 /// Parts of the headers of other days: of the invoice, its booking, the delivery or a discount.
-static OTHER_DAYS: WordList = WordList::new(
+pub(super) static OTHER_DAYS: WordList = WordList::new(
     "ISSUE EMISSION EMISION EMISSAO IZDAJ IZDAVANJ WYSTAWIEN VYSTAVEN POSTING POSTED BOOKING BUCHUNG CREATED \
      MODIFIED UPDATED PRINTED ORDERDATE BESTELLDAT DELIVER LIEFERDAT DISCOUNT SKONTO ESCOMPTE",
 );
@@ -23,7 +25,8 @@ static PLAIN_DATES: WordList = WordList::new(
      FAKTURADATUM FAKTURADATO DATUMRACUNA DOCDATE INVDATE ISSUED",
 );
 /// Parts of a header under which a number may be a day.
-static DAY_WORDS: WordList = WordList::new("DATE DATUM DATA DATO FECHA VTO VENC SCAD VALUT TERMIN EXPIR");
+pub(super) static DAY_WORDS: WordList =
+    WordList::new("DATE DATUM DATA DATO FECHA VTO VENC SCAD VALUT TERMIN EXPIR");
 
 /// The columns that may hold due dates, where none are read yet.
 #[derive(Default)]
@@ -38,9 +41,7 @@ impl Dues {
         if layout.is_sign_known || layout.columns.contains_key(&Field::Due) {
             return Self::default();
         }
-        let is_of_issue = |name: &str| ISSUED_HEADERS.has(name) || PLAIN_DATES.has(name);
-        let issued =
-            layout.columns.get(&Field::Issued).copied().or(header.cells.iter().position(is_of_issue));
+        let issued = column_of_issue(layout, header);
         let may_be_due = |&(column, name): &(usize, &str)| {
             if layout.is_read(column) || OTHER_DAYS.is_within(name) {
                 false
@@ -53,6 +54,7 @@ impl Dues {
                 today
                     .and_then(|it| it.tomorrow().ok())
                     .is_some_and(|day| cells(body, column).any(|it| is_after(it, day)))
+                    || issued.is_some_and(|issued| has_terms(body, column, issued))
             } else if mostly(body, column, is_date) {
                 issued.is_none_or(|issued| body.iter().any(|row| may_be_later(row, column, issued)))
             } else {
@@ -85,6 +87,23 @@ impl Dues {
     }
 }
 
+fn is_of_issue(header: &str) -> bool {
+    ISSUED_HEADERS.has(header) || PLAIN_DATES.has(header)
+}
+
+/// Chosen or not. `Invoice date` says more than `Date`.
+pub(super) fn column_of_issue(layout: &Layout, header: &Row) -> Option<usize> {
+    let named = header.cells.iter().enumerate().filter(|(_, name)| is_of_issue(name));
+    let longest = named.min_by_key(|(_, name)| Reverse(name.len()));
+    layout.columns.get(&Field::Issued).copied().or(longest.map(|(column, _)| column))
+}
+
+/// Whether half of its days are a week or more after those of issue. A bill is booked sooner.
+fn has_terms(body: &[Row], column: usize, issued: usize) -> bool {
+    let days = Vec::from_iter(body.iter().filter_map(|row| days_after(row, column, issued).min()));
+    !days.is_empty() && 2 * days.iter().filter(|&&it| it >= 7).count() >= days.len()
+}
+
 /// Only a bill drops out before it is due, so nobody is asked about receivables.
 fn question(header: &str) -> Question {
     Question::new(Side::Payable, Question::DUE, header)
@@ -111,13 +130,16 @@ fn is_after(cell: &str, day: Date) -> bool {
     readings.into_iter().flatten().min().is_some_and(|date| date > day)
 }
 
-/// With the day or the month first. A bill may be due on its day of issue, so the same day counts.
+/// A bill may be due on its day of issue, so the same day counts.
 fn may_be_later(row: &Row, column: usize, issued: usize) -> bool {
-    let text = |at| row.cells.get(at).unwrap_or_default();
-    let both = |order| parse_date(text(column), order).zip(parse_date(text(issued), order));
-    let readings = [DateOrder::DayFirst, DateOrder::MonthFirst].map(both);
-    match readings {
-        [None, None] => is_date(text(column)),
-        _ => readings.into_iter().flatten().any(|(date, issued)| date >= issued),
-    }
+    let most = days_after(row, column, issued).max();
+    most.map_or_else(|| row.cells.get(column).is_some_and(is_date), |days| days >= 0)
+}
+
+/// With the day or the month first.
+fn days_after(row: &Row, column: usize, issued: usize) -> impl Iterator<Item = i32> {
+    [DateOrder::DayFirst, DateOrder::MonthFirst].into_iter().filter_map(move |order| {
+        let date = |at| parse_date(row.cells.get(at)?, order);
+        Some((date(column)? - date(issued)?).get_days())
+    })
 }

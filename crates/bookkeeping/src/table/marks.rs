@@ -3,10 +3,13 @@
 //!
 //! Only a status that is understood is obeyed. About anything else the firm is asked, once for each header and value.
 
+use std::cell::LazyCell;
 use std::collections::{HashMap, HashSet};
 
 use gridlock_book::Side;
 
+use super::cells::{NO, has_digits, is_nothing};
+use super::contents::{Contents, is_label, says_debt};
 use super::layout::{ENDED, Style, is_date};
 use super::{Row, Table};
 use crate::meaning::Meaning;
@@ -51,8 +54,6 @@ static KINDS: WordList = WordList::new(
 static CREDIT_CODES: WordList = WordList::new("CN CRN CM GS NC KG DG");
 static CREDIT_WORDS: WordList =
     WordList::new("CREDITNOTE CREDITNOTES CREDITMEMO GUTSCHRIFT GUTSCHRIFTEN AVOIR CREDITNOTA DOBROPIS");
-static NO: WordList =
-    WordList::new("NO N FALSE F NONE NULL NA NEIN FALSCH NON FAUX FALSO NEE NEJ NE NIE EI TNO");
 static DONE: WordList = WordList::new("YES Y TRUE X JA OUI DONE COMPLETE COMPLETED RECEIVED MADE ERFOLGT");
 /// Whole words that speak of a payment wherever they stand. A delivery too may be closed or cancelled.
 static PAID: WordList = WordList::new(
@@ -63,6 +64,8 @@ static NEGATIONS: WordList = WordList::new(
     "NOT NO NON PAS NICHT NIET BE PARTLY PARTIALLY TEILWEISE IF WHEN UNLESS UNTIL WENN FALLS BIS SI T NEVER \
      WIRD SERA MOET CARRIAGE FREIGHT DUTY PORT",
 );
+const BLANK: &str = "blank";
+const ZERO: &str = "zero";
 const STRUCK: &str = "struck through";
 /// A column of codes has no more values, and none longer.
 const MAX_CODES: usize = 4;
@@ -85,6 +88,12 @@ pub(super) enum Column {
     Codes,
     /// Such as `Due now`: a balance of which a blank cell says nothing.
     Part,
+    /// It has the amount in only some rows, which may be those that are paid or those that are not.
+    Amounts,
+    /// It has a day in only some rows.
+    Days,
+    /// Like codes, but whole words.
+    Labels,
     /// Only a cell that says so itself counts.
     Other,
     /// Such as `Delivery status`. Only a cell that speaks of a payment counts.
@@ -98,20 +107,64 @@ pub(super) enum Marks {
     CannotTell(Vec<Question>),
 }
 
-/// The columns that say something of some row. Each has its cells that do, with what is asked about them.
-pub(super) type MarkColumns = Vec<(usize, Column, HashMap<String, String>)>;
+/// A column that says something of some row.
+pub(super) struct MarkColumn {
+    at: usize,
+    column: Column,
+    /// Its cells that do, with what is asked about them.
+    asked: HashMap<String, String>,
+    /// See [`Table::is_taken_off`].
+    is_taken_off: bool,
+}
 
 impl Table<'_> {
-    pub(super) fn find_marks(&self) -> MarkColumns {
-        let mut columns = Vec::new();
-        for at in self.unread_columns().filter(|&at| !self.currencies.has_units_in(at)) {
-            let cells = HashSet::from_iter(self.entries().map(|row| row.cells.get(at).unwrap_or_default()));
-            let column = self.column(at, &cells);
-            let asked = cells.into_iter().filter_map(|cell| Some((cell, column.asks_about(cell)?)));
-            let asked = HashMap::from_iter(asked.map(|(cell, value)| (cell.to_owned(), value)));
-            columns.extend((!asked.is_empty()).then_some((at, column, asked)));
+    pub(super) fn find_marks(&self) -> Vec<MarkColumn> {
+        let cells = |at| HashSet::from_iter(self.entries().map(|row| row.cells.get(at).unwrap_or_default()));
+        let unread = self.unread_columns().filter(|&at| !self.currencies.has_units_in(at));
+        let columns = Vec::from_iter(unread.map(|at| (at, self.column(at, &cells(at)))));
+        let is_unknown = |column| matches!(column, Column::Other | Column::Codes | Column::Payments);
+        let contents =
+            self.contents(&Vec::from_iter(columns.iter().filter(|it| is_unknown(it.1)).map(|it| it.0)));
+        let marks = columns.into_iter().map(|(at, column)| {
+            let header = &self.header.cells[at];
+            let column = match (column, contents.get(&at).copied().or_else(|| self.answered_contents(at))) {
+                (Column::Other | Column::Codes, Some(Contents::Amounts)) => Column::Amounts,
+                (Column::Other, Some(Contents::Days)) if !is_of_the_terms(header) => Column::Days,
+                _ if HARMLESS.is_within(header) || SHORT_HARMLESS.has(header) || is_of_the_terms(header) => {
+                    column
+                }
+                (Column::Other, Some(Contents::Labels)) => Column::Labels,
+                (Column::Payments, Some(Contents::Labels)) if !cells(at).into_iter().any(has_digits) => {
+                    Column::Labels
+                }
+                _ => column,
+            };
+            let asked = cells(at)
+                .into_iter()
+                .filter_map(|cell| column.asks_about(cell).map(|it| (cell.to_owned(), it)));
+            let asked = HashMap::from_iter(asked);
+            MarkColumn { at, column, is_taken_off: !asked.is_empty() && self.is_taken_off(at), asked }
+        });
+        marks.filter(|it| !it.asked.is_empty()).collect()
+    }
+
+    /// Once the firm has said that a column marks rows, it does so too on a day when all its cells are alike.
+    fn answered_contents(&self, at: usize) -> Option<Contents> {
+        let header = key(&self.asked_as(at));
+        let answers =
+            Vec::from_iter(self.reader.settings.meanings.iter().filter(|it| key(&it.0.column) == header));
+        let has = |values: &[&str]| answers.iter().any(|it| values.contains(&&*it.0.value));
+        if answers.iter().all(|(_, is_debt)| *is_debt) {
+            None
+        } else if has(&[BLANK, ZERO, Question::LESS]) {
+            Some(Contents::Amounts)
+        } else if has(&[Question::FILLED]) {
+            Some(Contents::Days)
+        } else {
+            let is_unlisted =
+                |(question, is_debt): &&(Question, bool)| !is_debt && says_ended(&question.value).is_none();
+            answers.iter().any(is_unlisted).then_some(Contents::Labels)
         }
-        columns
     }
 
     fn column(&self, at: usize, cells: &HashSet<&str>) -> Column {
@@ -235,16 +288,25 @@ impl Table<'_> {
     }
 
     fn marks_in<'r>(&self, row: &'r Row, side: Side) -> impl Iterator<Item = (Column, &'r str, Question)> {
-        self.marks.iter().filter_map(move |&(at, column, ref asked)| {
+        let amount = move || self.cents_in(row, self.layout.columns[&Field::Amount]);
+        let may_be_paid =
+            |it: &&MarkColumn| matches!(it.column, Column::Ended | Column::Payments | Column::Amounts);
+        let is_paid_in_part = LazyCell::new(move || {
+            self.marks.iter().filter(may_be_paid).take(MAX_QUESTIONS).any(|it| self.adds_up(row, it.at))
+        });
+        self.marks.iter().filter_map(move |&MarkColumn { at, column, ref asked, is_taken_off }| {
             let cell = row.cells.get(at)?;
-            let value = asked.get(cell)?;
-            let amount = || self.cents_in(row, self.layout.columns[&Field::Amount]);
-            let is_in_the_amount = match &**value {
-                Question::FILLED => self.is_deducted(row, at),
+            let value = &**asked.get(cell)?;
+            let is_less = || self.cents_in(row, at).is_some_and(|it| Some(it) < amount());
+            let is_in_the_amount = match value {
+                Question::FILLED if self.cents_in(row, at).is_none() => *is_paid_in_part,
+                Question::FILLED => (is_taken_off && self.is_a_part(row, at)) || self.adds_up(row, at),
                 Question::LESS if is_nothing(cell) => amount() == Some(0),
-                Question::LESS => self.cents_in(row, at).is_none_or(|it| Some(it) >= amount()),
+                Question::LESS => !is_less(),
                 _ => false,
             };
+            let is_a_part = column == Column::Amounts && value == Question::FILLED && is_less();
+            let value = if is_a_part { Question::LESS } else { value };
             (!is_in_the_amount).then(|| (column, cell, Question::new(side, &self.asked_as(at), value)))
         })
     }
@@ -262,7 +324,7 @@ impl Table<'_> {
     }
 
     /// Whether payments have surely been taken off. `Amount due` may be what was due at first.
-    fn is_amount_net(&self) -> bool {
+    pub(super) fn is_amount_net(&self) -> bool {
         let header = key(self.layout.cell(self.header, Field::Amount));
         self.layout.is_known_report || OPEN.is_within(&header.replace("DUE", ""))
     }
@@ -273,24 +335,8 @@ impl Table<'_> {
     }
 
     /// Without its sign.
-    fn cents_in(&self, row: &Row, column: usize) -> Option<i128> {
+    pub(super) fn cents_in(&self, row: &Row, column: usize) -> Option<i128> {
         self.amount_in(row, column).ok().map(|it| i128::from(it.cents).abs())
-    }
-
-    /// Whether this column has a paid amount that the row's own amount is already without.
-    fn is_deducted(&self, row: &Row, at: usize) -> bool {
-        /// Totals are looked for among so many columns.
-        const WIDTH: usize = 64;
-        static NO_AMOUNTS: WordList =
-            WordList::new("CLEAR CLRNG AUSGL AUGDT AUGBL DOC BELEG DATUM DATEPAID PAIDDATE PAIDON");
-        let cents = |column| self.cents_in(row, column);
-        let Some((paid, amount)) = cents(at).zip(cents(self.layout.columns[&Field::Amount])) else {
-            return false;
-        };
-        let is_a_part = self.is_amount_net()
-            && !NO_AMOUNTS.is_within(&self.header.cells[at])
-            && (paid < amount || (paid > amount && has_cents(&row.cells[at])));
-        is_a_part || self.unread_columns().take(WIDTH).any(|total| cents(total) == Some(paid + amount))
     }
 }
 
@@ -304,9 +350,15 @@ impl Column {
             Self::Ended | Self::Payments if has_digits(cell) && !["1", "-1"].contains(&cell) => {
                 Some(Question::FILLED.to_owned())
             }
+            Self::Amounts if is_nothing(cell) => Some(if cell.is_empty() { BLANK } else { ZERO }.to_owned()),
+            Self::Amounts | Self::Days if has_digits(cell) && !is_nothing(cell) => {
+                Some(Question::FILLED.to_owned())
+            }
+            Self::Labels if is_label(cell) && !says_debt(cell) => says_ended(cell).or(Some(cell.to_owned())),
+            Self::Amounts | Self::Days | Self::Labels => says_ended(cell),
             Self::Payments if DONE.has(cell) => Some(cell.to_owned()),
             Self::Ended | Self::Codes => (!cell.is_empty()).then(|| cell.to_owned()),
-            Self::Balance if cell.is_empty() => Some("blank".to_owned()),
+            Self::Balance if cell.is_empty() => Some(BLANK.to_owned()),
             Self::Part if !has_digits(cell) && cell != "-" => says_ended(cell),
             Self::Balance | Self::Part if has_digits(cell) || is_nothing(cell) => {
                 Some(Question::LESS.to_owned())
@@ -316,12 +368,6 @@ impl Column {
             Self::Open | Self::Balance | Self::Part | Self::Payments | Self::Other => says_ended(cell),
         }
     }
-}
-
-fn is_nothing(cell: &str) -> bool {
-    let is_zero = has_digits(cell) && !cell.contains(|c| ('1'..='9').contains(&c));
-    let rest = cell.trim_matches(['-', '–', '—', '.', '/', ' ', '€', '£', '$', '☐']);
-    is_zero || rest.is_empty() || CODES.has_exactly(rest) && rest != cell || NO.has(cell)
 }
 
 /// Without their accents, the French words are a payee and a balance.
@@ -386,12 +432,4 @@ fn is_of_the_terms(header: &str) -> bool {
 /// Such as `Last paid on`.
 fn is_of_the_last(header: &str) -> bool {
     ["LAST", "LETZTE"].iter().any(|it| key(header).starts_with(it))
-}
-
-fn has_digits(cell: &str) -> bool {
-    cell.contains(char::is_numeric)
-}
-
-fn has_cents(cell: &str) -> bool {
-    cell.contains(['.', ','])
 }

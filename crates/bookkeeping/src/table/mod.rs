@@ -1,6 +1,9 @@
 //! CSV files and sheets, from plain lists to reports that were laid out for the eye.
 
+mod cells;
+mod contents;
 mod currency;
+mod deducted;
 mod dues;
 mod entry;
 mod headings;
@@ -28,7 +31,7 @@ use self::dues::Dues;
 use self::headings::Headings;
 use self::layout::{Layout, Style};
 pub use self::list::{List, read_contacts, whole_number};
-use self::marks::MarkColumns;
+use self::marks::MarkColumn;
 use self::outline::{Outline, Role};
 use self::rows::DELIMITERS;
 pub(crate) use self::rows::{Formatting, Row};
@@ -215,7 +218,7 @@ struct Table<'a> {
     /// How many cells its rows have, if all have as many.
     common_width: Option<usize>,
     currencies: Currencies,
-    marks: MarkColumns,
+    marks: Vec<MarkColumn>,
 }
 
 struct Entry {
