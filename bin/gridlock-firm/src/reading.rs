@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use anyhow::Result;
 use gridlock_book::{FirmTag, Invoice, ReferenceTag, Side};
-use gridlock_bookkeeping::{Amendment, Circumstances, Import, Item, Problem, Source};
+use gridlock_bookkeeping::{Amendment, Circumstances, Import, Item, PaidSum, Problem, Source};
 use gridlock_client::Firm;
 use gridlock_client::rules::{Bank, Export, Files, Key, Mention, Moment, Note, NoteKind, Payments};
 use gridlock_protocol::{Digest, RunId, date_of, day_of};
@@ -74,11 +74,16 @@ impl Session {
             is_outsider,
         };
         let sheet = OnceCell::new();
-        let setoffs = &|| {
-            let rows = sheet.get_or_init(|| self.firm.sheet()).iter().flat_map(|sheet| sheet.rows.values());
-            rows.filter_map(|row| Some((row.invoice.clone()?, row.einvoice?.set_off_cents))).collect()
+        let rows = || sheet.get_or_init(|| self.firm.sheet()).iter().flat_map(|sheet| sheet.rows.values());
+        let setoffs =
+            &|| rows().filter_map(|row| Some((row.invoice.clone()?, row.einvoice?.set_off_cents))).collect();
+        let payments = &|| {
+            let sum = |it: &Payments| PaidSum { cents: it.cents, days: it.days.map(date_of) };
+            let paid = rows().filter(|row| !row.payments.is_empty());
+            paid.filter_map(|row| Some((row.invoice.clone()?, row.payments.iter().map(sum).collect())))
+                .collect()
         };
-        let circumstances = Circumstances { today: Some(date_of(self.firm.now().day)), setoffs };
+        let circumstances = Circumstances { today: Some(date_of(self.firm.now().day)), setoffs, payments };
         let import = gridlock_bookkeeping::import_under(circumstances, sources, firm, &self.settings()?);
         sheet.into_inner().transpose()?;
         Ok(import)
@@ -139,9 +144,9 @@ pub fn files(firm: &Firm, given: &Given, import: &Import, booked_through: Option
     // Without its e-invoice, one that is only in doubt would count as paid.
     einvoices.extend(import.in_doubt.iter().filter(|it| it.is_as_issued).map(|it| it.invoice.clone()));
     let doubts = import.in_doubt.iter().map(|item| Note::doubt(Key::of(&item.invoice)));
-    let payments = |(invoice, unpaid_cents): &(Invoice, u64)| {
-        let days = import.paid_on.get(&invoice.entry())?.map(day_of);
-        Some((Key::of(invoice), Payments { cents: invoice.amount_cents - unpaid_cents, days }))
+    let payments = |(invoice, _): &(Invoice, u64)| {
+        let PaidSum { cents, days } = *import.paid.get(&invoice.entry())?;
+        Some((Key::of(invoice), Payments { cents, days: days.map(day_of) }))
     };
     Files {
         given: firm.now(),

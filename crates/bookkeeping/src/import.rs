@@ -7,7 +7,8 @@ use gridlock_book::{Entry, Invoice, Side};
 use jiff::civil::Date;
 use serde::Serialize;
 
-use crate::bank::{Paid, Payments, camt};
+use crate::bank::{Paid, Payments, Unexplained, camt};
+use crate::circumstances::{Circumstances, PaidSum};
 use crate::record::{Parties, Reading, identity};
 use crate::review::Review;
 use crate::settings::key;
@@ -23,21 +24,6 @@ pub struct Firm<'a> {
     pub currency: &'a str,
     /// Whether an id is known not to be a member's.
     pub is_outsider: &'a dyn Fn(&str) -> bool,
-}
-
-/// What the firm knows beyond its files and its answers.
-#[derive(Clone, Copy)]
-pub struct Circumstances<'a> {
-    /// No invoice was issued later.
-    pub today: Option<Date>,
-    /// The e-invoices that have had setoffs, each with their sum. It is called only if there is a bank statement.
-    pub setoffs: &'a dyn Fn() -> Vec<(Invoice, u64)>,
-}
-
-impl Default for Circumstances<'_> {
-    fn default() -> Self {
-        Self { today: None, setoffs: &Vec::new }
-    }
 }
 
 /// What a set of files holds.
@@ -61,8 +47,10 @@ pub struct Import {
     pub closed: Vec<(Side, String, String)>,
     /// Those of them whose payment a bank statement plainly shows, each with what that left of its amount.
     pub unpaid_cents: Vec<(Invoice, u64)>,
-    /// For each of those, the days of its first and last payments.
-    pub paid_on: HashMap<Entry, [Date; 2]>,
+    /// For each of those, its booked payments.
+    pub paid: HashMap<Entry, PaidSum>,
+    /// The bank payments that no invoice accounts for.
+    pub unexplained_payments: Vec<Unexplained>,
     /// Each row that has an invoice as open although it is [closed](Self::closed), and each of a ledger that an
     /// amendment names.
     pub contradicted: Vec<Item>,
@@ -229,7 +217,7 @@ impl Import {
             };
             self.findings.push(Finding { place: row.closing.place.clone(), problem });
         }
-        self.paid_on = paid.days;
+        self.paid = paid.booked;
         self.hold_back_those_in_doubt(&listed);
     }
 
@@ -267,6 +255,7 @@ impl Import {
             self.contradicted.iter().map(|it| &it.invoice).chain(&self.amended).chain(&self.also_exported),
         );
         let doubts = self.payments.doubts(&open, &others);
+        self.unexplained_payments = doubts.unexplained;
 
         for (finding, waiting) in doubts.questions {
             if let Problem::UnknownParty(name) = &finding.problem {
@@ -383,7 +372,7 @@ pub fn import_under(
         review.report(place, Problem::PaymentsUnknown);
     }
 
-    payments.consult(settings, circumstances.setoffs);
+    payments.consult(settings, circumstances);
     let mut import = review.finish(files, payments);
     import.hold_back_those_in_doubt(&[]);
     import

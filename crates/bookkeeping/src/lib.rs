@@ -22,6 +22,7 @@
 
 mod bank;
 mod bounds;
+mod circumstances;
 mod credits;
 mod date;
 mod difference;
@@ -46,12 +47,14 @@ mod words;
 mod workbook;
 mod xml;
 
+pub use bank::Unexplained;
 pub use bounds::{MAX_FILE_BYTES, one_line, value as kept_value};
+pub use circumstances::{Circumstances, PaidSum};
 pub use credits::Credit;
 pub use date::DateOrder;
 pub use difference::Differences;
 pub use finding::{Finding, Place, Problem, Severity};
-pub use import::{Amendment, Circumstances, FileSummary, Firm, Import, Item, Total, import, import_under};
+pub use import::{Amendment, FileSummary, Firm, Import, Item, Total, import, import_under};
 pub use meaning::{Question, Scope};
 pub use money::{DecimalMark, Money};
 pub use number::plain_number;

@@ -150,7 +150,8 @@ fn what_a_payment_leaves_of_an_invoice_is_told_only_where_that_is_plain() {
     for (name, amount, text, unpaid) in [
         ("MUELLER MUEHLE", "300.00", "RE-2026-0041 RE-2026-0042", &[0, 0][..]),
         ("MUELLER MUEHLE", "98.00", "RE-2026-0041", &[200]),
-        ("MUELLER MUEHLE", "250.00", "RE-2026-0041 RE-2026-0042", &[]),
+        ("MUELLER MUEHLE", "250.00", "RE-2026-0041 RE-2026-0042", &[5000, 5000]),
+        ("MUELLER MUEHLE", "90.00", "RE-2026-0041 RE-2026-0042", &[]),
         ("MUELLER MUEHLE", "100.00", "On account", &[]),
         ("A payment service", "60.00", "RE-2026-0041", &[]),
     ] {

@@ -82,7 +82,7 @@ impl Folder {
         let sources = Vec::from_iter(self.files.iter().enumerate().map(source));
         let firm = Firm { id: "DE800000000", currency: "EUR", is_outsider: &|_| false };
         import_under(
-            Circumstances { today: None, setoffs: &|| self.setoffs.clone() },
+            Circumstances { setoffs: &|| self.setoffs.clone(), ..Circumstances::default() },
             &sources,
             firm,
             &self.settings,
@@ -520,12 +520,110 @@ fn a_copy_that_is_assigned_to_a_factor_closes_an_e_invoice() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: only plain payments add up")]
 fn a_part_that_is_paid_with_another_bill_adds_up_too() {
     let paid = [("600.00", "INV-0877"), ("650.00", "INV-0877 INV-0878")]
         .map(|(cents, text)| payment("Eifel Mill", cents, text));
-    assert!(
-        unpaid_cents(&Folder::with(&[&paid.concat()])).iter().all(|&it| it == 0),
-        "known bug: only plain payments add up"
+    assert!(unpaid_cents(&Folder::with(&[&paid.concat()])).iter().all(|&it| it == 0));
+}
+
+fn to_the_mill(amount: &str, text: &str, day: &str) -> String {
+    payment("Eifel Mill", amount, text).replace("12-21", day)
+}
+
+fn paid_back(party: &str, amount: &str, text: &str) -> String {
+    payment(party, amount, text).replace("DBIT", "CRDT").replace("Cdtr", "Dbtr")
+}
+
+fn returned(party: &str, amount: &str, text: &str) -> String {
+    paid_back(party, amount, text).replace("</TxDtls>", "<RtrInf>AC04</RtrInf></TxDtls>")
+}
+
+#[test]
+fn a_payment_counts_for_what_it_must_have_paid_of_each_bill() {
+    for (payments, unpaid) in [
+        (&[("1002.50", "INV-0877")][..], &[0][..]),
+        (&[("1250.00", "INV-0877")], &[0]),
+        (&[("600.00", "INV-0877"), ("405.00", "INV-0877 and fee")], &[0]),
+        (&[("600.00", "INV-0877"), ("650.00", "INV-0877")], &[0]),
+        (&[("1225.00", "INV-0877 INV-0878 less 2%")], &[2000, 500]),
+        (&[("650.00", "INV-0877 INV-0878"), ("600.00", "INV-0877")], &[0, 0]),
+        (&[("900.00", "INV-0877 INV-0878")], &[35_000]),
+    ] {
+        let statement =
+            String::from_iter(payments.iter().map(|(amount, text)| to_the_mill(amount, text, "12-21")));
+        assert_eq!(unpaid_cents(&Folder::with(&[&statement, &statement])), unpaid, "{payments:?}");
+    }
+}
+
+#[test]
+fn an_advance_holds_back_the_invoices_that_follow_whatever_its_amount() {
+    let advances = ["1225.00", "400.00"].map(|it| to_the_mill(it, "Our order", "11-28"));
+    all_give("INV-0877? INV-0878? unclear_payment", &advances);
+}
+
+#[test]
+fn a_payment_service_may_take_a_fee_or_pay_before_the_invoice() {
+    for (amount, text, day) in [
+        ("461.56", "Ihr Einkauf bei Albers", "12-21"),
+        ("450.00", "Ihr Einkauf bei Albers", "11-28"),
+        ("461.56", "Ihr Einkauf bei Albers", "11-28"),
+        ("450.00", "Ihr Einkauf", "11-28"),
+    ] {
+        let mut folder = Folder::with(&[&payment("PayPal", amount, text).replace("12-21", day)]);
+        folder.files[2] = bill("Albers KG", "311", "3000.00", "");
+        folder.files[3] = bill("Albers KG", "312", "450.00", "");
+        is_not_sent(&folder, "312");
+        folder.settings.set_contact("PayPal", None).unwrap();
+        is_not_sent(&folder, "312");
+        assert_eq!(folder.answered(true).outcome(), "");
+    }
+}
+
+#[test]
+fn a_strangers_money_takes_back_no_payment() {
+    let [first, second] = ["12-02", "12-30"].map(|day| to_the_mill("1000.00", "INV-0877", day));
+    for back in [paid_back("Stadtwerke", "1000.00", "Deposit"), returned("Stadtwerke", "1000.00", "Power")] {
+        is_not_sent(&Folder::with(&[&first, &back, &second]), "INV-0878");
+    }
+}
+
+#[test]
+fn what_may_be_one_payment_counts_once_and_holds_back_as_two_would() {
+    let pending =
+        |amount| to_the_mill(amount, "INV-0877", "12-02").replace("<BookgDt>", "<Sts>PDNG</Sts><BookgDt>");
+    let [first, again] = ["12-02", "12-30"].map(|day| to_the_mill("400.00", "INV-0877", day));
+    assert_eq!(unpaid_cents(&Folder::with(&[&pending("400.00"), &again])), [60_000]);
+    for back in [returned("Eifel Mill", "396.50", ""), returned("", "403.00", "INV-0877")] {
+        assert_eq!(unpaid_cents(&Folder::with(&[&first, &back, &again])), [60_000]);
+        assert_eq!(unpaid_cents(&Folder::with(&[&first, &back, &back, &again.repeat(2)])), [20_000]);
+    }
+    is_not_sent(
+        &Folder::with(&[&pending("1000.00"), &to_the_mill("1000.00", "INV-0877", "12-30")]),
+        "INV-0878",
     );
+}
+
+#[test]
+fn a_payment_that_has_plainly_come_back_does_not_count() {
+    let bounced =
+        to_the_mill("1000.00", "INV-0877", "12-02") + &returned("Eifel Mill", "1000.00", "INV-0877");
+    assert_eq!(unpaid_cents(&Folder::with(&[&bounced])), [0; 0]);
+    assert_eq!(Folder::with(&[&bounced]).outcome(), "INV-0877");
+    assert_eq!(
+        unpaid_cents(&Folder::with(&[&bounced, &to_the_mill("700.00", "The rest of INV-0877", "12-30")])),
+        [30_000]
+    );
+}
+
+#[test]
+fn a_payment_that_no_invoice_explains_is_given_with_its_firm() {
+    let statement = [
+        to_the_mill("250.00", "INV-0878", "12-21"),
+        to_the_mill("1640.00", "All open bills", "12-21"),
+        entry("3100.00", &code("SALA")),
+        payment("Stadtwerke", "130.00", "Power"),
+    ];
+    let unexplained = Folder::with(&[&statement.concat()]).import().unexplained_payments;
+    let found = Vec::from_iter(unexplained.iter().map(|it| (it.cents, it.firm.as_deref())));
+    assert_eq!(found, [(Some(164_000), Some("XEIF")), (Some(13_000), None)]);
 }

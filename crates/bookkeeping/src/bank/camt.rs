@@ -84,19 +84,16 @@ fn read_entry(
     let transactions = select(entry, "NtryDtls/TxDtls");
     let is_returned =
         is_a_return(entry) || (!transactions.is_empty() && transactions.iter().all(|&it| is_a_return(it)));
-    let returns = transactions.iter().copied().chain([entry]).filter(|&it| is_returned || is_a_return(it));
-    message.returned_cents.extend(returns.filter_map(|it| amount(it, currency).ok()?));
-    // The payment that it takes back may be made again, so its invoice stays out.
-    if is_returned {
-        return Ok(());
-    }
-    let side = side(entry).ok_or(Problem::Missing("payment's direction"))?;
+    let side = side(entry)
+        .or(is_returned.then_some(Side::Payable))
+        .ok_or(Problem::Missing("payment's direction"))?;
     let dates = ["BookgDt/*", "ValDt/*"].into_iter().flat_map(|path| select(entry, path)).map(date);
     let date = dates.collect::<Result<Vec<_>, _>>()?.into_iter().flatten().max();
     let booked = select(entry, "Amt").pop();
     let booked_cents = booked.and_then(|it| cents(it).ok()).map_or(0, i64::unsigned_abs);
     let is_of_a_statement = entry.parent().is_some_and(|it| it.has_tag_name("Stmt"));
     let booking = Some(text_at(entry, "AcctSvcrRef")).filter(|it| is_of_a_statement && !is_filler(it));
+    let is_pending = ["PDNG", "INFO", "FUTR"].contains(&text_at(entry, "Sts").trim());
     let entry_codes = codes(entry);
     // `is_all` if it stands for the whole entry.
     let payment = |node, is_all: bool, is_batch: bool| {
@@ -114,6 +111,7 @@ fn read_entry(
             cents,
             booked_cents,
             date,
+            is_pending,
             names: names(node, side),
             account: account(node, side),
             id: text_at(node, "Refs/EndToEndId"),
@@ -126,6 +124,14 @@ fn read_entry(
     };
     let is_single = transactions.len() <= 1;
     let nodes = if transactions.is_empty() { &[entry][..] } else { &transactions };
+    for &node in nodes.iter().filter(|&&it| is_returned || is_a_return(it)) {
+        let names = Side::BOTH.map(|side| names(node, side)).concat();
+        message.returns.extend(payment(node, is_single, false).map(|it| Payment { names, ..it }));
+    }
+    // The payment that it takes back may be made again, so its invoice stays out.
+    if is_returned {
+        return Ok(());
+    }
     let listed = nodes.iter().filter(|&&it| !is_a_return(it)).map(|&it| payment(it, is_single, false));
     let mut payments = listed.collect::<Result<Vec<_>, _>>()?;
 

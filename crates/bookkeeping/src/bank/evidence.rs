@@ -8,6 +8,7 @@ use jiff::civil::Date;
 
 use super::names::{Likeness, Name};
 use super::{Clues, Payment};
+use crate::circumstances::PaidSum;
 use crate::settings::key;
 
 /// Of words and groups of digits in one number, reference or account.
@@ -25,6 +26,8 @@ pub(super) struct Debt<'a> {
     pub issued: Date,
     /// What setoffs have left of it.
     pub remainder_cents: u64,
+    /// By earlier statements, which may be among these.
+    pub paid: Vec<PaidSum>,
 }
 
 /// The invoices of one side, and indexes of them. Firms and invoices go by their places.
@@ -72,14 +75,14 @@ pub(super) struct Evidence {
 
 impl<'a> Debts<'a> {
     /// One that several files have counts once, with its smallest amount.
-    pub fn add(&mut self, invoice: &'a Invoice, set_off_cents: u64, clues: &Clues) {
+    pub fn add(&mut self, invoice: &'a Invoice, set_off_cents: u64, paid: Vec<PaidSum>, clues: &Clues) {
         let firm = *self.firms.entry(normalise_firm_id(&invoice.counterparty)).or_insert(self.of_firm.len());
         self.of_firm.resize_with(self.firms.len(), Vec::new);
         let number = normalise_number(&invoice.number);
         let at = *self.places.entry((firm, number.clone())).or_insert(self.all.len());
         let issued = invoice.issued.parse().unwrap_or(Date::MIN);
         let remainder_cents = invoice.amount_cents.saturating_sub(set_off_cents);
-        let debt = Debt { invoice, firm, number: number.clone(), issued, remainder_cents };
+        let debt = Debt { invoice, firm, number: number.clone(), issued, remainder_cents, paid };
         if at == self.all.len() {
             self.all.push(debt);
             self.of_firm[firm].push(at);
@@ -105,6 +108,20 @@ impl<'a> Debts<'a> {
                 self.names_in_texts.entry(form).or_default().push((firm, likeness));
             }
         }
+    }
+
+    /// Normalised.
+    pub fn id_of(&self, firm: usize) -> String {
+        normalise_firm_id(&self.all[self.of_firm[firm][0]].invoice.counterparty)
+    }
+
+    pub fn only_one_named(&self, payment: &Payment) -> Option<usize> {
+        let Evidence { mentions, by_name, .. } = self.evidence(payment);
+        let mut named = mentions.into_iter().filter(|(at, it)| {
+            it.is_whole
+                && (it.is_unmistakable || (it.is_no_date && by_name.contains_key(&self.all[*at].firm)))
+        });
+        named.next().filter(|_| named.next().is_none()).map(|(at, _)| at)
     }
 
     pub fn evidence(&self, payment: &Payment) -> Evidence {

@@ -1,6 +1,6 @@
 //! The payments of all statements against a firm's invoices: which are paid, and of which that cannot be told.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
 use gridlock_book::{Entry, Invoice, Side, normalise_firm_id, normalise_number};
@@ -8,10 +8,12 @@ use jiff::civil::Date;
 
 use super::evidence::Debts;
 use super::gaps::Contents;
-use super::shares::Shares;
+use super::returns::Returns;
+use super::shares::{Shares, Split, Sum};
 use super::weighing::{CannotTell, Party, Unknown, weigh};
 use super::{Clues, Message, Payment};
 use crate::bounds::value;
+use crate::circumstances::{Circumstances, PaidSum};
 use crate::meaning::Meaning;
 use crate::record::{Identity, Parties, Record, identity};
 use crate::settings::key;
@@ -31,7 +33,25 @@ pub(crate) struct Payments {
     messages: Vec<(Arc<str>, Message)>,
     einvoices: HashMap<Document, (Place, Clues)>,
     set_off_cents: HashMap<Identity, u64>,
+    paid_before: HashMap<Identity, Vec<PaidSum>>,
     settings: Settings,
+}
+
+/// A bank payment that may be for an invoice which is not known yet.
+#[derive(Clone, Debug)]
+pub struct Unexplained {
+    /// The name of its statement.
+    pub file: Arc<str>,
+    /// That of the invoices which it may pay.
+    pub side: Side,
+    /// Unless it is in another currency.
+    pub cents: Option<u64>,
+    /// A pending one may have none.
+    pub date: Option<Date>,
+    /// Of the other party, as the bank spells them.
+    pub names: Vec<String>,
+    /// Its normalised id, if that is known. A payment that may be with several firms is given for each.
+    pub firm: Option<String>,
 }
 
 #[derive(Default)]
@@ -39,8 +59,8 @@ pub(crate) struct Paid {
     by: HashMap<Identity, Place>,
     /// The sum of the payments that are plainly for an invoice.
     cents: HashMap<Entry, u64>,
-    /// The days of the first and the last of those that have any.
-    pub days: HashMap<Entry, [Date; 2]>,
+    /// Those of them that are booked.
+    pub booked: HashMap<Entry, PaidSum>,
 }
 
 /// What the statements cannot tell.
@@ -50,16 +70,15 @@ pub(crate) struct Doubts {
     pub held: HashMap<Identity, Place>,
     /// What the firm is asked, each at its first entry, and how many invoices wait for that.
     pub questions: Vec<(Finding, usize)>,
+    pub unexplained: Vec<Unexplained>,
 }
 
 /// What an entry or a missing page says of some invoices, given the firm's answers.
 enum Outcome {
-    /// `shares` has all that is plainly paid of an invoice so far.
-    Paid {
-        invoices: Vec<usize>,
-        shares: Vec<(usize, u64)>,
-        day: Option<Date>,
-    },
+    Paid(Vec<usize>),
+    /// All that is plainly paid of an invoice.
+    Sum(usize, Sum),
+    Unexplained(Unexplained),
     CannotTell(Problem, CannotTell),
 }
 
@@ -80,12 +99,13 @@ impl Payments {
         }
     }
 
-    /// Takes the firm's answers and setoffs, if there is a statement to weigh with them.
-    pub fn consult(&mut self, settings: &Settings, setoffs: &dyn Fn() -> Vec<(Invoice, u64)>) {
+    /// Takes what the firm knows, if there is a statement to weigh with it.
+    pub fn consult(&mut self, settings: &Settings, known: Circumstances) {
         if !self.messages.is_empty() {
             self.settings = settings.clone();
-            self.set_off_cents =
-                setoffs().iter().map(|(invoice, cents)| (identity(invoice), *cents)).collect();
+            self.set_off_cents = (known.setoffs)().iter().map(|(it, cents)| (identity(it), *cents)).collect();
+            self.paid_before =
+                (known.payments)().into_iter().map(|(it, sums)| (identity(&it), sums)).collect();
         }
     }
 
@@ -117,20 +137,19 @@ impl Payments {
         let mut paid = Paid::default();
         for (side, debts) in self.debts(invoices) {
             let mut places = vec![None; debts.all.len()];
-            self.for_each_outcome(side, &debts, |place, outcome| {
-                let Outcome::Paid { invoices, shares, day } = outcome else { return };
-                for at in invoices {
-                    places[at].get_or_insert_with(|| place.clone());
-                }
-                for (at, cents) in shares {
-                    places[at] = Some(place.clone());
-                    let entry = debts.all[at].invoice.entry();
-                    paid.cents.insert(entry, cents);
-                    if let Some(day) = day {
-                        let days = paid.days.entry(entry).or_insert([day; 2]);
-                        *days = [days[0].min(day), days[1].max(day)];
+            self.for_each_outcome(side, &debts, |place, outcome| match outcome {
+                Outcome::Paid(invoices) => {
+                    for at in invoices {
+                        places[at].get_or_insert_with(|| place.clone());
                     }
                 }
+                Outcome::Sum(at, sum) => {
+                    places[at] = Some(place.clone());
+                    let entry = debts.all[at].invoice.entry();
+                    paid.cents.insert(entry, sum.cents);
+                    paid.booked.extend(sum.booked.map(|it| (entry, it)));
+                }
+                Outcome::Unexplained(_) | Outcome::CannotTell(..) => {}
             });
             paid.by.extend(by_identity(&debts, places));
         }
@@ -146,8 +165,10 @@ impl Payments {
             let is_open = Vec::from_iter(debts.all.iter().map(|it| open.contains(&identity(it.invoice))));
             let mut places = vec![None; debts.all.len()];
             self.for_each_outcome(side, &debts, |place, outcome| {
-                let Outcome::CannotTell(problem, CannotTell { concerned, held, .. }) = outcome else {
-                    return;
+                let (problem, CannotTell { concerned, held, .. }) = match outcome {
+                    Outcome::CannotTell(problem, doubt) => (problem, doubt),
+                    Outcome::Unexplained(payment) => return doubts.unexplained.push(payment),
+                    Outcome::Paid(_) | Outcome::Sum(..) => return,
                 };
                 if !concerned.iter().any(|&at| is_open[at]) {
                     return;
@@ -173,7 +194,9 @@ impl Payments {
             let no_clues = Clues::default();
             for invoice in invoices.iter().filter(|it| it.side == side) {
                 let clues = self.einvoices.get(&document(invoice)).map_or(&no_clues, |(_, clues)| clues);
-                debts.add(invoice, self.set_off_cents.get(&identity(invoice)).copied().unwrap_or(0), clues);
+                let identity = identity(invoice);
+                let paid = self.paid_before.get(&identity).cloned().unwrap_or_default();
+                debts.add(invoice, self.set_off_cents.get(&identity).copied().unwrap_or(0), paid, clues);
             }
             (side, debts)
         };
@@ -182,66 +205,33 @@ impl Payments {
 
     fn for_each_outcome(&self, side: Side, debts: &Debts, mut found: impl FnMut(&Place, Outcome)) {
         let contents = Contents::of(self.messages.iter().map(|(_, message)| message));
-        let party = |id: &Option<String>| {
-            let firm = id.as_ref().and_then(|id| debts.firms.get(&normalise_firm_id(id)));
-            firm.map_or(Party::Other, |&firm| Party::Firm(firm))
-        };
         let contacts = HashMap::<_, _>::from_iter(
-            self.settings.contacts.iter().map(|(name, id)| (key(name), party(id))),
+            self.settings.contacts.iter().map(|(name, id)| (key(name), id.as_deref().map(normalise_firm_id))),
         );
-        let mut returned = HashSet::new();
-        for (_, message) in &self.messages {
-            returned.extend(message.returned_cents.iter().copied());
-            returned.extend(message.payments.iter().filter(|it| it.side != side).filter_map(|it| it.cents));
-        }
-        let mut sums = HashMap::<usize, Shares>::new();
+        let mut splits = Vec::new();
         for (at, (file, message)) in self.messages.iter().enumerate() {
             for payment in message.payments.iter().filter(|it| it.side == side) {
                 let place = Place { file: file.clone(), line: payment.line };
-                let name = payment.party();
-                let party = contacts.get(&key(&name)).copied().unwrap_or(Party::Unknown);
+                let contact = contacts.get(&key(&payment.party()));
+                let party = contact.map_or(Party::Unknown, |id| {
+                    id.as_ref()
+                        .and_then(|id| debts.firms.get(id))
+                        .map_or(Party::Other, |&firm| Party::Firm(firm))
+                });
                 let mut verdict = weigh(payment, party, debts);
                 if payment.sum.as_ref().is_some_and(|sum| contents.lists(sum, at)) {
                     // The other file speaks for it, but may lack its text.
                     verdict = verdict.only_what_it_names();
                 }
-                let has_come_back = payment.cents.is_some_and(|it| returned.contains(&it));
-                for (invoice, cents) in &mut verdict.shares {
-                    let (debt, sum) = (&debts.all[*invoice], sums.entry(*invoice).or_default());
-                    // It may have last month's text.
-                    if sum.add(*cents, payment, at, has_come_back) && sum.cents > debt.invoice.amount_cents {
-                        let mut held = debts.of_firm[debt.firm].clone();
-                        held.retain(|&it| it != *invoice && Some(debts.all[it].issued) <= sum.last_day);
-                        verdict.doubts.push(CannotTell {
-                            unknown: Unknown::Invoices,
-                            concerned: held.clone(),
-                            held,
-                        });
-                        sum.cents -= *cents;
-                    }
-                    *cents = sum.cents.max(*cents);
-                    sum.cents = *cents;
-                }
-                found(
-                    &place,
-                    Outcome::Paid {
-                        invoices: Vec::from_iter(verdict.paid),
-                        shares: verdict.shares,
-                        day: payment.date,
-                    },
-                );
+                splits.extend(verdict.split.map(|split| (payment, at, split)));
+                found(&place, Outcome::Paid(Vec::from_iter(verdict.paid)));
                 for doubt in verdict.doubts.into_iter().filter(|it| !it.concerned.is_empty()) {
-                    let question = Question::new(side, Question::PAYMENT, &payment.description());
-                    let outcome = match doubt.unknown {
-                        Unknown::Payments => self.answered(Problem::Batch, question, doubt),
-                        Unknown::Party if !key(&name).is_empty() => {
-                            Outcome::CannotTell(Problem::UnknownParty(name.clone()), doubt)
-                        }
-                        Unknown::Party | Unknown::Invoices => {
-                            self.answered(Problem::UnclearPayment, question, doubt)
-                        }
-                    };
-                    found(&place, outcome);
+                    found(&place, self.asked(payment, doubt));
+                }
+                let Some(firms) = verdict.unexplained else { continue };
+                let ids = firms.iter().map(|&firm| Some(debts.id_of(firm)));
+                for id in ids.chain(firms.is_empty().then(|| contact.cloned().flatten())) {
+                    found(&place, payment.unexplained(file, id));
                 }
             }
             for page in &message.pages {
@@ -256,13 +246,56 @@ impl Payments {
                 }
             }
         }
+        self.add_up(side, debts, splits, found);
+    }
+
+    /// Each payment comes with the place of its file.
+    fn add_up(
+        &self,
+        side: Side,
+        debts: &Debts,
+        mut splits: Vec<(&Payment, usize, Split)>,
+        mut found: impl FnMut(&Place, Outcome),
+    ) {
+        splits.sort_by_key(|(it, _, split)| {
+            (it.is_pending || it.date.is_none(), it.date, matches!(split, Split::Among { .. }))
+        });
+        let mut shares = Shares::new(debts, Returns::of(self.messages.iter().map(|(_, it)| it), side));
+        let mut places = HashMap::new();
+        for (payment, file, split) in splits {
+            let place = Place { file: self.messages[file].0.clone(), line: payment.line };
+            let overpaid = shares.add(payment, file, &split);
+            for firm in BTreeSet::from_iter(overpaid.into_iter().map(|at| debts.all[at].firm)) {
+                let mut held = debts.of_firm[firm].clone();
+                held.retain(|&at| debts.all[at].issued <= payment.date.unwrap_or(Date::MAX));
+                let doubt = CannotTell { unknown: Unknown::Invoices, concerned: held.clone(), held };
+                found(&place, self.asked(payment, doubt));
+                found(&place, payment.unexplained(&place.file, Some(debts.id_of(firm))));
+            }
+            places.extend(split.named().into_iter().map(|at| (at, place.clone())));
+        }
+        for (at, sum) in shares.sums() {
+            let whole_file = || Place { file: self.messages[0].0.clone(), line: 1 };
+            found(&places.remove(&at).unwrap_or_else(whole_file), Outcome::Sum(at, sum));
+        }
+    }
+
+    fn asked(&self, payment: &Payment, doubt: CannotTell) -> Outcome {
+        let question = Question::new(payment.side, Question::PAYMENT, &payment.description());
+        match doubt.unknown {
+            Unknown::Payments => self.answered(Problem::Batch, question, doubt),
+            Unknown::Party if !key(&payment.party()).is_empty() => {
+                Outcome::CannotTell(Problem::UnknownParty(payment.party()), doubt)
+            }
+            Unknown::Party | Unknown::Invoices => self.answered(Problem::UnclearPayment, question, doubt),
+        }
     }
 
     fn answered(&self, ask: fn(Question) -> Problem, question: Question, doubt: CannotTell) -> Outcome {
         match self.settings.meaning(&question) {
             None => Outcome::CannotTell(ask(question), doubt),
-            Some(Meaning::Debt) => Outcome::Paid { invoices: Vec::new(), shares: Vec::new(), day: None },
-            Some(_) => Outcome::Paid { invoices: doubt.held, shares: Vec::new(), day: None },
+            Some(Meaning::Debt) => Outcome::Paid(Vec::new()),
+            Some(_) => Outcome::Paid(doubt.held),
         }
     }
 }
@@ -299,6 +332,18 @@ impl Payment {
             name if !self.has_a_party() && name.len() <= 3 => String::new(),
             name => value(name).into_owned(),
         }
+    }
+
+    fn unexplained(&self, file: &Arc<str>, firm: Option<String>) -> Outcome {
+        let Self { side, cents, date, .. } = *self;
+        Outcome::Unexplained(Unexplained {
+            file: file.clone(),
+            side,
+            cents,
+            date,
+            names: self.names.clone(),
+            firm,
+        })
     }
 
     /// It is the same in each file that has this payment.

@@ -2,7 +2,7 @@
 //!
 //! `camt` reads one file, and `gaps` finds what all files together leave out. For each payment, `evidence` collects what
 //! points to a firm or an invoice, and `weighing` gives the verdict: paid, or cannot tell. `matching` applies that,
-//! and `shares` adds up.
+//! and `shares` adds up, less the `returns`.
 
 pub(crate) mod camt;
 mod evidence;
@@ -10,6 +10,7 @@ mod gaps;
 mod matching;
 mod names;
 mod purpose;
+mod returns;
 mod shares;
 mod weighing;
 
@@ -17,6 +18,7 @@ use gridlock_book::Side;
 use jiff::civil::Date;
 
 use self::gaps::{Page, Sum};
+pub use self::matching::Unexplained;
 pub(crate) use self::matching::{Paid, Payments};
 use self::purpose::Purpose;
 
@@ -27,8 +29,8 @@ pub(crate) struct Message {
     /// Of each entry that lists all its payments.
     listed: Vec<Sum>,
     pages: Vec<Page>,
-    /// The amounts of payments that have come back.
-    returned_cents: Vec<u64>,
+    /// What the bank marks as come back. Each has the names of both parties, since banks differ in which is which.
+    returns: Vec<Payment>,
 }
 
 /// Money that has left the account, or come into it.
@@ -42,6 +44,7 @@ struct Payment {
     booked_cents: u64,
     /// A pending one may have none.
     date: Option<Date>,
+    is_pending: bool,
     /// Of the other party, and of any for which that acts.
     names: Vec<String>,
     /// The other party's, or nothing.

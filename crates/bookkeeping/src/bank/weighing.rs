@@ -13,6 +13,8 @@ use super::Payment;
 use super::evidence::{Debts, Evidence, Mention};
 use super::names::Likeness;
 use super::purpose::Purpose;
+use super::returns::fee;
+use super::shares::Split;
 
 /// A shorter number may be a day or a month.
 const TELLING_LENGTH: usize = 3;
@@ -31,8 +33,10 @@ pub(super) struct Verdict {
     pub paid: BTreeSet<usize>,
     /// Those of them that its texts name.
     named: BTreeSet<usize>,
-    /// How much of it is for which invoice, where that is plain.
-    pub shares: Vec<(usize, u64)>,
+    /// How much of it is for those.
+    pub split: Option<Split>,
+    /// If it may be for an invoice that is not here: the firms that it is with, if any is known.
+    pub unexplained: Option<BTreeSet<usize>>,
     pub doubts: Vec<CannotTell>,
 }
 
@@ -109,6 +113,9 @@ impl Case<'_> {
             return verdict;
         }
 
+        if !firms.is_empty() && !self.payment.is_batch {
+            verdict.split = self.beyond(&named, &others);
+        }
         let names_none = verdict.named.is_empty();
         verdict.paid.extend(others.into_iter().filter(|&at| !(names_none && self.is_to_a_namesake(at))));
         let may_pay_anything = self.payment.purpose == Purpose::Unknown;
@@ -119,15 +126,11 @@ impl Case<'_> {
         if theirs.iter().any(|&at| self.is_exact(at) && self.is_earlier(at)) {
             return verdict;
         }
-        let paid_together = self.first_run_paid(&theirs);
-        let may_be_paid = |at: usize| self.is_near(at, USUAL_DEDUCTION) || paid_together.contains(&at);
-        verdict.hold(
-            Unknown::Invoices,
-            theirs.into_iter().filter(|&at| may_be_paid(at) && self.follows_soon(at)),
-        );
+        verdict.hold(Unknown::Invoices, self.paid_in_advance(&theirs, may_pay_anything));
         if self.payment.purpose == Purpose::NoInvoice {
             return verdict;
         }
+        verdict.unexplained = (may_pay_anything || !firms.is_empty()).then(|| firms.clone());
         // An account may also be that of a firm whose e-invoices do not name it.
         if !firms.iter().any(|firm| self.found.by_name.contains_key(firm)) {
             let equal = self.all(|at| self.is_exact(at) && self.is_earlier(at));
@@ -143,6 +146,40 @@ impl Case<'_> {
             self.doubt_the_party(&mut verdict);
         }
         verdict
+    }
+
+    /// Of one firm's invoices: the later ones that it fits, or else all later ones if it `may_be_a_deposit` that the
+    /// earlier ones do not use up.
+    fn paid_in_advance(&self, theirs: &[usize], may_be_a_deposit: bool) -> Vec<usize> {
+        let together = self.first_run_paid(theirs);
+        let fits = |at: &usize| self.is_near(*at, USUAL_DEDUCTION) || together.contains(at);
+        let earlier = theirs.iter().filter(|&&at| self.is_earlier(at));
+        let owed = earlier.map(|&at| self.debts.all[at].invoice.amount_cents).sum::<u64>();
+        let mut later = Vec::from_iter(theirs.iter().copied().filter(|&at| self.follows_soon(at)));
+        if later.iter().any(fits)
+            || !may_be_a_deposit
+            || self.payment.cents.is_none_or(|it| it <= owed + fee(owed))
+        {
+            later.retain(fits);
+        }
+        later
+    }
+
+    /// For a payment that exceeds the invoices that it names: which of the `others` may have had the rest.
+    fn beyond(&self, named: &BTreeMap<usize, Mention>, others: &[usize]) -> Option<Split> {
+        let (named, by_chance): (Vec<_>, Vec<_>) =
+            named.keys().partition(|at| self.is_telling(**at, &named[at]));
+        let mut others = [others, &by_chance].concat();
+        let (cents, debts) = (self.payment.cents?, named.iter().map(|&at| &self.debts.all[at]));
+        let excess = cents.saturating_sub(debts.clone().map(|it| it.invoice.amount_cents).sum());
+        let beyond_remainders = cents.saturating_sub(debts.map(|it| it.remainder_cents).sum());
+        let fitting = |cents| others.iter().copied().find(|&at| self.fits(at, cents, USUAL_DEDUCTION));
+        if let Some(other) = fitting(beyond_remainders).or_else(|| fitting(excess)) {
+            others = vec![other];
+        } else if excess <= fee(cents) {
+            others.clear();
+        }
+        Some(Split::Among { named, others })
     }
 
     /// The earliest of these invoices that follow each other and add up to it.
@@ -236,10 +273,10 @@ impl Case<'_> {
         let amount = |&at: &usize| self.debts.all[at].invoice.amount_cents;
         let remainder = |&at: &usize| self.debts.all[at].remainder_cents;
         if cents == named.keys().map(amount).sum::<u64>() {
-            verdict.shares = named.keys().map(|at| (*at, amount(at))).collect();
+            verdict.split = Some(Split::Plain(named.keys().map(|at| (*at, amount(at))).collect()));
             return true;
         } else if cents == named.keys().map(remainder).sum::<u64>() {
-            verdict.shares = named.keys().map(|at| (*at, remainder(at))).collect();
+            verdict.split = Some(Split::Plain(named.keys().map(|at| (*at, remainder(at))).collect()));
             return true;
         }
         // Less than the invoices is paid with a discount, or in parts.
@@ -257,9 +294,19 @@ impl Case<'_> {
         if !plain.iter().any(|at| is_sure(at) || self.is_near(*at, MAX_DEDUCTION)) {
             rivals.extend(others().filter(|&at| self.is_near(at, MAX_DEDUCTION)));
         }
-        if let ([only], 1, true) = (&plain[..], named.len(), is_firm_known && rivals.is_empty()) {
-            verdict.shares.push((*only, cents));
-        }
+        let by_chance = named.keys().filter(|at| !is_plain(at));
+        let others = Vec::from_iter(by_chance.chain(&rivals).copied());
+        let discounted = |off: u64| {
+            let shares = Vec::from_iter(plain.iter().map(|at| (*at, amount(at) * (100 - off) / 100)));
+            let sum = shares.iter().map(|it| it.1).sum::<u64>();
+            (sum..sum + shares.len() as u64).contains(&cents).then_some(Split::Plain(shares))
+        };
+        let split = match plain[..] {
+            _ if !others.is_empty() => None,
+            [only] => Some(Split::Plain(vec![(only, cents)])),
+            _ => DISCOUNTS.into_iter().find_map(discounted),
+        };
+        verdict.split = is_firm_known.then(|| split.unwrap_or(Split::Among { named: plain, others }));
         verdict.hold(Unknown::Invoices, rivals);
         true
     }
@@ -278,15 +325,13 @@ impl Case<'_> {
             mentions.get(&at).is_some_and(|it| (it.is_whole && it.is_labelled) || self.is_telling(at, it))
         };
         if is_for_invoices && !self.payment.names.is_empty() {
-            // A payment service is no member, and pays another firm each time. One word may be there by chance.
-            let is_meant = |firm: &usize| {
-                let theirs = &self.debts.of_firm[*firm];
-                by_text[firm] > Likeness::Alike
-                    || is_all_that_is_owed(theirs)
-                    || theirs.iter().any(|&at| is_named(at) || self.is_discounted(at))
-            };
-            let theirs = self.invoices_of(by_text.keys().copied().filter(is_meant));
-            verdict.hold(Unknown::Invoices, theirs.into_iter().filter(|&at| self.is_earlier(at)));
+            // A payment service is no member, and pays another firm each time, with a fee and often with the order.
+            let theirs = self.invoices_of(by_text.keys().copied());
+            let earlier = theirs.iter().copied().filter(|&at| self.is_earlier(at));
+            verdict.hold(Unknown::Invoices, earlier.chain(self.paid_in_advance(&theirs, true)));
+        }
+        if is_for_invoices && verdict.paid.is_empty() {
+            verdict.hold(Unknown::Invoices, self.all(|at| self.is_exact(at) && self.follows_soon(at)));
         }
         if self.party != Party::Unknown {
             return;

@@ -142,10 +142,12 @@ pub(super) fn read(sheet: &mut Sheet, files: &Files, left_the_ledger: &HashSet<K
     }
 }
 
-/// Statements need not lie together. Of those that may show the same payment, the larger sum counts.
+/// Statements need not lie together. Of those that may show the same payment, the larger sum counts. One that
+/// spans all the others was added up with them, and is less if a payment has come back.
 fn add_payments(row: &mut Row, new: Payments) {
     let sum = |all: &mut dyn Iterator<Item = &Payments>| all.fold(0, |sum, it| it.cents.saturating_add(sum));
-    if new.cents > sum(&mut row.payments.iter().filter(|it| !it.are_apart_from(new))) {
+    let spans_all = row.payments.iter().all(|it| new.days[0] <= it.days[0] && it.days[1] <= new.days[1]);
+    if spans_all || new.cents > sum(&mut row.payments.iter().filter(|it| !it.are_apart_from(new))) {
         row.payments.retain(|it| it.are_apart_from(new));
         row.payments.push(new);
     }
