@@ -36,19 +36,7 @@ pub struct Credit {
 impl Credit {
     pub(crate) fn of(record: &Record, counterparty: &str, file: usize) -> Option<Self> {
         let Parties::Ledger { side, .. } = record.parties else { return None };
-        let is_a_credit = match &record.kind {
-            Kind::Credit => true,
-            // Where a column tells payments apart, they need no sign.
-            Kind::Excluded(Problem::NotAnInvoice(kind)) => {
-                record.amount_cents < 0
-                    || ["PAYMENT", "PMT"].iter().any(|word| key(kind).contains(word))
-                    || LOWERING_WORDS.iter().any(|word| key(kind).ends_with(word))
-                    || LOWERING_CODES.has(kind)
-            }
-            Kind::Invoice => record.amount_cents < 0,
-            Kind::Correction | Kind::Excluded(_) => false,
-        };
-        (is_a_credit && record.amount_cents != 0).then(|| Self {
+        is_credit(record).then(|| Self {
             side,
             counterparty: counterparty.to_owned(),
             number: normalise_number(&record.number),
@@ -56,6 +44,22 @@ impl Credit {
             file,
         })
     }
+}
+
+pub(crate) fn is_credit(record: &Record) -> bool {
+    let is_a_credit = match &record.kind {
+        Kind::Credit => true,
+        // Where a column tells payments apart, they need no sign.
+        Kind::Excluded(Problem::NotAnInvoice(kind)) => {
+            record.amount_cents < 0
+                || ["PAYMENT", "PMT"].iter().any(|word| key(kind).contains(word))
+                || LOWERING_WORDS.iter().any(|word| key(kind).ends_with(word))
+                || LOWERING_CODES.has(kind)
+        }
+        Kind::Invoice => record.amount_cents < 0,
+        Kind::Correction | Kind::Excluded(_) => false,
+    };
+    is_a_credit && record.amount_cents != 0
 }
 
 /// What is left of the credits beyond the invoices with their own numbers, which are left out. A credit that

@@ -304,3 +304,14 @@ fn nor_does_one_about_a_blank_balance_hold_for_a_zero() {
     let settings = answered(&two_rows(["Balance", "90.00", ""]), |_| true);
     assert_eq!(read(&settings, &two_rows(["Balance", "90.00", "0.00"])), "1 unknown_meaning");
 }
+
+#[test]
+fn a_credit_counts_although_its_number_or_its_date_is_damaged() {
+    for rest in ["1.2E+11,2027-02-01", "G1,2027-02-31"] {
+        let file =
+            format!("side,counterparty,amount,number,due\npayable,DE1,-4.00,{rest}\npayable,DE1,9.00,1,");
+        let import = imported(&settings(), &[&file]);
+        assert_eq!(Vec::from_iter(import.credits.iter().map(|it| it.cents)), [400]);
+        assert_eq!(import.count(Severity::Error), 1);
+    }
+}

@@ -198,7 +198,7 @@ def _without_doubted(book: Any, invoices: list[Item]) -> list[Item]:
     doubted: set[Item] = set()
     for account in _accounts(book, *_SIDES):
         side = _SIDES[account.GetType()]
-        entries = [_entry(split, side) for split in account.GetSplitList() if not split.GetLot()]
+        entries = [_entry(split, side) for split in account.GetSplitList() if not split.GetLot() and not _is_a_setoff(split)]
         names = [it.GetName() for it in _all_partners(book, side)]
         lots = (gnucash.GncLot(instance=it) for it in core.xaccAccountGetLotList(account.instance))
         amounts = {SIGN_OF_DEBT[side] * _cents(it.get_balance()) for it in lots}
@@ -207,6 +207,10 @@ def _without_doubted(book: Any, invoices: list[Item]) -> list[Item]:
         cause = "a payment in its account may be for it. Use Assign as payment on that"
         warnings.warn(f"{invoice.number} with {invoice.counterparty} is left out: {cause}", stacklevel=1)
     return [it for it in invoices if it not in doubted]
+
+
+def _is_a_setoff(split: Any) -> bool:
+    return any(it.GetAccount().GetName() == ACCOUNT for it in split.GetParent().GetSplitList())
 
 
 def _entry(split: Any, side: Side) -> Entry:

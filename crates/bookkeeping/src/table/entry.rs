@@ -16,12 +16,12 @@ use crate::{DateOrder, DecimalMark, Field, Problem, Question};
 
 impl Table<'_> {
     /// Of the row at this place. `part` is the last heading that names a side.
-    pub(super) fn record(
+    pub(super) fn entry(
         &self,
         at: usize,
         part: &str,
         notes: &mut Vec<(usize, Problem)>,
-    ) -> Result<Record, Problem> {
+    ) -> Result<Entry, Problem> {
         let row = &self.body[at];
         let cell = |field| self.layout.cell(row, field);
         self.check_width(row)?;
@@ -33,9 +33,9 @@ impl Table<'_> {
         // A spreadsheet makes 2026.10 into 2026.1, 2026-11 into a date, and may show 42 as RE-42.
         let is_converted =
             row.number_in(self.layout.columns[&Field::Number]).is_some() && number.contains(['.', '-', ' ']);
-        if is_converted || is_damaged(&number) {
-            return Err(Problem::DamagedNumber(number));
-        } else if is_damaged(cell(Field::Counterparty)) {
+        let mut damage =
+            (is_converted || is_damaged(&number)).then(|| Problem::DamagedNumber(number.clone()));
+        if is_damaged(cell(Field::Counterparty)) {
             return Err(Problem::DamagedId(cell(Field::Counterparty).to_owned()));
         }
         let name = match cell(Field::Counterparty) {
@@ -60,17 +60,21 @@ impl Table<'_> {
                 if !priced.doubts.iter().any(|it| matches!(it, Problem::UnknownDateOrder(_))) {
                     priced.doubts.push(question);
                 }
-                Ok(None)
+                None
             }
-            Err(_) if is_undecided => Ok(None),
-            date => date,
+            Err(_) if is_undecided => None,
+            Err(problem) => {
+                damage.get_or_insert(problem);
+                None
+            }
+            Ok(date) => date,
         };
         let [issued, due] =
-            if is_debt || is_undecided { [date(Field::Issued)?, date(Field::Due)?] } else { [None; 2] };
+            if is_debt || is_undecided { [date(Field::Issued), date(Field::Due)] } else { [None; 2] };
         if (is_debt || is_undecided) && side == Side::Payable {
             priced.doubts.extend(self.dues.questions(self.header).into_iter().map(Problem::UnknownDates));
         }
-        Ok(Record {
+        let record = Record {
             line: row.line,
             kind,
             parties: Parties::Ledger { side, other },
@@ -84,7 +88,8 @@ impl Table<'_> {
             amends: Vec::new(),
             follows: Vec::new(),
             prepaid_cents: 0,
-        })
+        };
+        Ok(Entry { at, record, damage })
     }
 
     /// A workbook's numbers have a point, whatever its texts have.

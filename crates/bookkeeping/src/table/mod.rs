@@ -42,7 +42,7 @@ use crate::date::may_have_year_first;
 use crate::meaning::Meaning;
 use crate::record::{Reading, Record};
 use crate::settings::key;
-use crate::{DateOrder, DecimalMark, Field, Problem, Settings};
+use crate::{DateOrder, DecimalMark, Field, Problem, Settings, credits};
 
 /// The header must be among this many rows at the top.
 const TOP_ROWS: usize = 30;
@@ -225,6 +225,8 @@ struct Entry {
     /// The place of its row in the body.
     at: usize,
     record: Record,
+    /// What is wrong with its number or a date.
+    damage: Option<Problem>,
 }
 
 impl Table<'_> {
@@ -254,8 +256,8 @@ impl Table<'_> {
                 reading.other_lines.push(row.line);
                 continue;
             }
-            match self.record(at, part, &mut reading.problems) {
-                Ok(record) => entries.push(Entry { at, record }),
+            match self.entry(at, part, &mut reading.problems) {
+                Ok(entry) => entries.push(entry),
                 Err(Problem::UnknownSide) if std::mem::replace(&mut is_side_reported, true) => {}
                 Err(problem) => reading.problems.push((row.line, problem)),
             }
@@ -263,6 +265,15 @@ impl Table<'_> {
         for side in Side::BOTH {
             self.read_signs(side, &mut entries);
         }
+        // A book may be sent despite errors, and a credit must count then too.
+        entries.retain_mut(|Entry { record, damage, .. }| {
+            let Some(problem) = damage.take() else { return true };
+            if matches!(problem, Problem::DamagedNumber(_)) {
+                record.number.clear();
+            }
+            reading.problems.push((record.line, problem));
+            credits::is_credit(record)
+        });
         if self.layout.style != Style::Items {
             self.ask_about_a_lone_sum(&mut entries, &sums);
             let counted =
