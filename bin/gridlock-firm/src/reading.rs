@@ -79,7 +79,8 @@ impl Session {
             &|| rows().filter_map(|row| Some((row.invoice.clone()?, row.einvoice?.set_off_cents))).collect();
         let payments = &|| {
             let sum = |it: &Payments| PaidSum { cents: it.cents, days: it.days.map(date_of) };
-            let paid = rows().filter(|row| !row.payments.is_empty());
+            let paid = rows()
+                .filter(|row| !row.payments.is_empty() && row.einvoice.is_some_and(|it| !it.is_reopened));
             paid.filter_map(|row| Some((row.invoice.clone()?, row.payments.iter().map(sum).collect())))
                 .collect()
         };
@@ -143,7 +144,8 @@ pub fn files(firm: &Firm, given: &Given, import: &Import, booked_through: Option
     einvoices.extend(import.amended.iter().filter(|it| !of_ledgers.contains(&Key::of(it))).cloned());
     // Without its e-invoice, one that is only in doubt would count as paid.
     einvoices.extend(import.in_doubt.iter().filter(|it| it.is_as_issued).map(|it| it.invoice.clone()));
-    let doubts = import.in_doubt.iter().map(|item| Note::doubt(Key::of(&item.invoice)));
+    let of_ledgers = import.may_be_paid.iter().map(|(side, id, number)| key(*side, id, number));
+    let doubts = import.in_doubt.iter().map(|item| Key::of(&item.invoice)).chain(of_ledgers).map(Note::doubt);
     let payments = |(invoice, _): &(Invoice, u64)| {
         let PaidSum { cents, days } = *import.paid.get(&invoice.entry())?;
         Some((Key::of(invoice), Payments { cents, days: days.map(day_of) }))

@@ -57,6 +57,8 @@ pub struct Import {
     /// The invoices of which the bank statements cannot tell whether they are paid. They are neither items nor closed.
     /// One that was only [listed](Self::check_against) has no files.
     pub in_doubt: Vec<Item>,
+    /// The side, firm and number of each item of which its own ledger cannot tell that.
+    pub may_be_paid: Vec<(Side, String, String)>,
     /// The e-invoices whose numbers a ledger has too. There the ledger's row is the item.
     pub also_exported: Vec<Invoice>,
     /// Each number that [`plain_number`](crate::plain_number) has changed, and how it was written. Both are normalised.

@@ -42,6 +42,7 @@ mod source;
 mod statement;
 mod strangers;
 mod table;
+mod terms;
 mod vat;
 mod words;
 mod workbook;

@@ -36,9 +36,12 @@ const INVOICE_TYPES: [&str; 22] = [
 const CREDIT_WORDS: [&str; 4] = ["CREDIT", "REFUND", "DOBROPIS", "AVOIR"];
 /// Words in a type, which mean that money has moved or that there is no invoice behind the entry.
 const OTHER_WORDS: [&str; 7] = ["PAYMENT", "PMT", "JOURNAL", "DEPOSIT", "CHECK", "CHEQUE", "EXPENSE"];
+/// The status of a row that counts in its account, and is held back.
+pub(crate) const MAY_BE_PAID: &str = "MAYBEPAID";
 /// Statuses of an invoice that is owed. An empty one takes nothing back.
-const OWED_STATUSES: [&str; 22] = [
+const OWED_STATUSES: [&str; 23] = [
     "",
+    MAY_BE_PAID,
     "OPEN",
     "UNPAID",
     "NOTPAID",

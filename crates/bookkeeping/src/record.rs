@@ -44,6 +44,8 @@ impl Reading {
 /// One document: usually an invoice.
 #[derive(Clone)]
 pub(crate) struct Record {
+    /// Its ledger has it as open, and has a payment that may be for it.
+    pub may_be_paid: bool,
     pub line: usize,
     pub kind: Kind,
     pub parties: Parties,

@@ -627,3 +627,75 @@ fn a_payment_that_no_invoice_explains_is_given_with_its_firm() {
     let found = Vec::from_iter(unexplained.iter().map(|it| (it.cents, it.firm.as_deref())));
     assert_eq!(found, [(Some(164_000), Some("XEIF")), (Some(13_000), None)]);
 }
+
+#[test]
+fn a_payment_beyond_what_is_left_of_its_bills_may_be_for_any_others() {
+    let paid = to_the_mill("420.00", "From INV-0877 on", "12-21");
+    let (mut set_off, mut credited) = (Folder::with(&[&paid]), Folder::with(&[&paid]));
+    set_off.setoffs = vec![(Folder::with(&[]).import().items[0].invoice.clone(), 90_000)];
+    credited.files.push(note_on_877("900", "0"));
+    for mut folder in [set_off, credited] {
+        folder.files.push(bill("Eifel Mill GmbH", "INV-0879", "70.00", ""));
+        is_not_sent(&folder, "INV-0878");
+    }
+}
+
+#[test]
+fn a_mistyped_number_hides_no_exact_amount() {
+    all_give("INV-0877 INV-0878? unclear_payment", &[to_the_mill("250.00", "INV-0877", "12-21")]);
+    let answered = Folder::with(&[&to_the_mill("250.00", "INV-0877", "12-21")]).answered(true);
+    assert_eq!(unpaid_cents(&answered), [75_000]);
+}
+
+#[test]
+fn a_net_payment_holds_back_the_sale_that_it_may_have_settled() {
+    let swap = |it: String| {
+        it.replace("SupplierP", "\0").replace("CustomerP", "SupplierP").replace('\0', "CustomerP")
+    };
+    for (amount, text, is_sent) in [
+        ("600.00", "INV-0877 less our A-50123", false),
+        ("580.00", "INV-0877 less 2% and A-50123", false),
+        ("600.00", "INV-0877, netted", false),
+        ("850.00", "Balance", false),
+        ("1000.00", "INV-0877", true),
+        ("500.00", "INV-0877", true),
+    ] {
+        let mut folder = Folder::with(&[&to_the_mill(amount, text, "12-21")]);
+        folder.files.push(swap(bill("Eifel Mill GmbH", "A-50123", "400.00", "")));
+        assert_eq!(folder.import().items.iter().any(|it| it.invoice.number == "A-50123"), is_sent, "{text}");
+    }
+}
+
+#[test]
+fn a_payment_counts_on_an_invoice_that_is_credited_in_part() {
+    let mut folder = Folder::with(&[&to_the_mill("1000.00", "INV-0877", "12-21")]);
+    folder.files.push(note_on_877("400", "0"));
+    assert_eq!(unpaid_cents(&folder), [0]);
+}
+
+#[test]
+#[should_panic(expected = "known bug: an added statement knows no payment references")]
+fn an_added_payment_by_reference_closes_only_its_invoice() {
+    let listed = Folder::with(&[]).import().items;
+    let mut folder = Folder::with(&[&to_the_mill("250.00", "7731045", "12-21")]);
+    folder.files.drain(..5);
+    let mut import = folder.import();
+    import.check_against(listed.iter().map(|it| &it.invoice));
+    assert!(import.closed.len() == 1, "known bug: an added statement knows no payment references");
+}
+
+#[test]
+fn a_bill_without_a_due_date_is_due_by_its_terms() {
+    for (terms, due) in [
+        ("Zahlbar bis 15.01.2027 ohne Abzug", "2027-01-15"),
+        ("2% in 10 days, 30 days net", "2026-12-31"),
+        ("14 Tage ab 01.12.2026, danach 40,00 EUR und 19 % Zinsen", "2026-12-15"),
+        ("Zahlbar sofort", "2026-12-01"),
+        ("", ""),
+    ] {
+        let mut folder = Folder::with(&[]);
+        let terms = format!("<PaymentTerms><Note>{terms}</Note></PaymentTerms></Invoice>");
+        folder.files = vec![folder.files[0].replace("</Invoice>", &terms)];
+        assert_eq!(folder.import().items[0].invoice.due, due, "{terms}");
+    }
+}

@@ -17,7 +17,7 @@ from pathlib import Path
 
 __all__ = ["Error", "Firm", "verify_notice"]
 
-_COLUMNS = ["side", "counterparty", "number", "amount", "name", "issued", "due", "currency", "ledger_id"]
+_COLUMNS = ["side", "counterparty", "number", "amount", "name", "issued", "due", "currency", "ledger_id", "status"]
 _WARNINGS = {
     "refunds": "more was settled with some firms than was owed",
     "is_from_elsewhere": "the newest book was sent from another computer, or by a thief of the key",

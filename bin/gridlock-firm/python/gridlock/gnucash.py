@@ -13,7 +13,7 @@ import tempfile
 import warnings
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from subprocess import DEVNULL, PIPE, Popen
 from typing import Any
@@ -59,7 +59,7 @@ class GnuCash:
             lots = [it for it in _lots(session.book) if it.item.amount_cents]
             invoices = [it.item for it in lots if it.invoice]
             others = [it.item for it in lots if not it.invoice]
-            return _last_run(session.book), to_send(_without_doubted(session.book, invoices), others)
+            return _last_run(session.book), to_send(_with_doubts(session.book, invoices), others)
 
     def book(self, run: int, date: datetime.date, setoffs: list[Setoff]) -> None:
         with self._lock() as (folder, scratch):
@@ -193,8 +193,8 @@ def _lots(book: Any) -> Iterator[_Lot]:
                 yield _Lot(Item(side, _firm_id(partner), "", cents, currency), partner, account, None)
 
 
-def _without_doubted(book: Any, invoices: list[Item]) -> list[Item]:
-    """A payment that was entered in a register has no partner. So each invoice that it may be for is left out."""
+def _with_doubts(book: Any, invoices: list[Item]) -> list[Item]:
+    """A payment that was entered in a register has no partner. So each invoice that it may be for is held back."""
     doubted: set[Item] = set()
     for account in _accounts(book, *_SIDES):
         side = _SIDES[account.GetType()]
@@ -205,8 +205,8 @@ def _without_doubted(book: Any, invoices: list[Item]) -> list[Item]:
         doubted |= may_be_paid(entries, [it for it in invoices if it.side == side and it.amount_cents > 0], names, amounts)
     for invoice in doubted:
         cause = "a payment in its account may be for it. Use Assign as payment on that"
-        warnings.warn(f"{invoice.number} with {invoice.counterparty} is left out: {cause}", stacklevel=1)
-    return [it for it in invoices if it not in doubted]
+        warnings.warn(f"{invoice.number} with {invoice.counterparty} is held back: {cause}", stacklevel=1)
+    return [replace(it, may_be_paid=it in doubted) for it in invoices]
 
 
 def _is_a_setoff(split: Any) -> bool:

@@ -27,6 +27,7 @@ class Item:
     """What is open on an invoice. A negative amount is a credit or a payment that is not allocated.
 
     Give each of those by itself, and never less a debt. `instalments` are the due dates of an invoice that has several.
+    One that `may_be_paid` counts in its account, and is held back.
     """
 
     side: Side
@@ -39,6 +40,7 @@ class Item:
     issued: datetime.date | None = None
     due: datetime.date | None = None
     instalments: tuple[datetime.date, ...] = ()
+    may_be_paid: bool = False
 
 
 @dataclass(frozen=True)

@@ -163,10 +163,13 @@ def _send(firm: Firm, items: list[Item], booked_through: int, as_stated: bool, r
     rows = [{**asdict(it), "due": due_date(it, today, drop_out_days)} for it in [*items, mark]]
     for row in rows:
         del row["instalments"]
+        row["status"] = "may be paid" if row.pop("may_be_paid") else ""
     # One bad row must not keep paid invoices in the book. It takes part again once it is mended.
     sent = firm.send(rows, booked_through, despite_errors=True, as_stated=as_stated)
     report["saved"] = sent.get("saved")
-    report["problems"] += [{"code": it["code"], "message": it["message"]} for it in sent.get("held_back", [])]
+    # The ledger has said why.
+    told = "unclear_payment" if any(it.may_be_paid for it in items) else None
+    report["problems"] += [{"code": it["code"], "message": it["message"]} for it in sent.get("held_back", []) if it["code"] != told]
     report["problems"] += [{"code": "refund", "message": it["message"]} for it in sent.get("refunds", [])]
     item_in_line = dict(enumerate(items, start=2))
     for finding in sent.get("findings", []):

@@ -55,7 +55,20 @@ class Offers(TwoFirms):
         ]:
             with self.subTest(text), undone(self.mill), warnings.catch_warnings(record=True):
                 self.mill.transfer("BANK", "PAYABLE", cents, ISSUED - datetime.timedelta(days_before), text)
-                self.assertEqual(bool(GnuCash(self.mill.file).read()[1]), is_offered)
+                self.assertEqual(GnuCash(self.mill.file).read()[1][0].may_be_paid, not is_offered)
+
+    def test_such_a_bill_shows_no_refund_and_returns_with_the_doubts_end(self):
+        self.found()
+        self.trade(300, "7")
+        self.trade(1000)
+        self.assertEqual(self.connect(self.both), [])
+        self.assertEqual(self.night(), 300)
+        self.trade(200, "8")
+        with undone(self.mill):
+            self.mill.transfer("BANK", "PAYABLE", 50, ISSUED, "To Baker")
+            self.assertEqual(self.connect([self.mill]), ["warning"])
+        self.assertEqual(self.connect(self.both), [])
+        self.assertEqual(self.night(), 200)
 
     def test_a_credit_note_with_another_payee_lowers_what_is_offered(self):
         self.found()

@@ -59,3 +59,14 @@ fn so_does_one_that_came_back_with_a_fee() {
         a.quiet_nights(3);
     }
 }
+
+#[test]
+fn a_bill_that_is_reopened_forgets_its_payments() {
+    let a = with_30_of_100_set_off();
+    shows(&a, BOOKED, 70);
+    a.remove("inbox/bank.xml");
+    a.put_back("20001");
+    a.run("send inbox");
+    a.quiet_nights(10);
+    assert_eq!(shows(&a, BOOKED, 70), 0);
+}

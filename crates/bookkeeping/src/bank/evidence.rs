@@ -26,6 +26,8 @@ pub(super) struct Debt<'a> {
     pub issued: Date,
     /// What setoffs have left of it.
     pub remainder_cents: u64,
+    /// By the credit notes among the files.
+    pub credited_cents: u64,
     /// By earlier statements, which may be among these.
     pub paid: Vec<PaidSum>,
 }
@@ -75,14 +77,21 @@ pub(super) struct Evidence {
 
 impl<'a> Debts<'a> {
     /// One that several files have counts once, with its smallest amount.
-    pub fn add(&mut self, invoice: &'a Invoice, set_off_cents: u64, paid: Vec<PaidSum>, clues: &Clues) {
+    pub fn add(
+        &mut self,
+        invoice: &'a Invoice,
+        [set_off_cents, credited_cents]: [u64; 2],
+        paid: Vec<PaidSum>,
+        clues: &Clues,
+    ) {
         let firm = *self.firms.entry(normalise_firm_id(&invoice.counterparty)).or_insert(self.of_firm.len());
         self.of_firm.resize_with(self.firms.len(), Vec::new);
         let number = normalise_number(&invoice.number);
         let at = *self.places.entry((firm, number.clone())).or_insert(self.all.len());
         let issued = invoice.issued.parse().unwrap_or(Date::MIN);
         let remainder_cents = invoice.amount_cents.saturating_sub(set_off_cents);
-        let debt = Debt { invoice, firm, number: number.clone(), issued, remainder_cents, paid };
+        let debt =
+            Debt { invoice, firm, number: number.clone(), issued, remainder_cents, credited_cents, paid };
         if at == self.all.len() {
             self.all.push(debt);
             self.of_firm[firm].push(at);
@@ -108,6 +117,10 @@ impl<'a> Debts<'a> {
                 self.names_in_texts.entry(form).or_default().push((firm, likeness));
             }
         }
+    }
+
+    pub fn has(&self, firm: usize, number: &str) -> bool {
+        self.places.contains_key(&(firm, number.to_owned()))
     }
 
     /// Normalised.

@@ -10,7 +10,7 @@ use super::evidence::Debts;
 use super::gaps::Contents;
 use super::returns::Returns;
 use super::shares::{Shares, Split, Sum};
-use super::weighing::{CannotTell, Party, Unknown, weigh};
+use super::weighing::{CannotTell, Party, Unknown, netted, weigh};
 use super::{Clues, Message, Payment};
 use crate::bounds::value;
 use crate::circumstances::{Circumstances, PaidSum};
@@ -33,6 +33,7 @@ pub(crate) struct Payments {
     messages: Vec<(Arc<str>, Message)>,
     einvoices: HashMap<Document, (Place, Clues)>,
     set_off_cents: HashMap<Identity, u64>,
+    pub credited_cents: HashMap<Identity, u64>,
     paid_before: HashMap<Identity, Vec<PaidSum>>,
     settings: Settings,
 }
@@ -135,9 +136,10 @@ impl Payments {
     /// Which of these invoices are paid.
     pub fn paid(&self, invoices: &[&Invoice]) -> Paid {
         let mut paid = Paid::default();
-        for (side, debts) in self.debts(invoices) {
+        let both = self.debts(invoices);
+        for ((side, debts), (_, opposite)) in both.iter().zip(both.iter().rev()) {
             let mut places = vec![None; debts.all.len()];
-            self.for_each_outcome(side, &debts, |place, outcome| match outcome {
+            self.for_each_outcome(*side, debts, opposite, |place, outcome| match outcome {
                 Outcome::Paid(invoices) => {
                     for at in invoices {
                         places[at].get_or_insert_with(|| place.clone());
@@ -151,7 +153,7 @@ impl Payments {
                 }
                 Outcome::Unexplained(_) | Outcome::CannotTell(..) => {}
             });
-            paid.by.extend(by_identity(&debts, places));
+            paid.by.extend(by_identity(debts, places));
         }
         paid
     }
@@ -160,11 +162,12 @@ impl Payments {
     pub fn doubts(&self, open: &[&Invoice], others: &[&Invoice]) -> Doubts {
         let mut doubts = Doubts::default();
         let mut asked = HashMap::new();
-        for (side, debts) in self.debts(&[open, others].concat()) {
+        let both = self.debts(&[open, others].concat());
+        for ((side, debts), (_, opposite)) in both.iter().zip(both.iter().rev()) {
             let open = HashSet::<_>::from_iter(open.iter().map(|it| identity(it)));
             let is_open = Vec::from_iter(debts.all.iter().map(|it| open.contains(&identity(it.invoice))));
             let mut places = vec![None; debts.all.len()];
-            self.for_each_outcome(side, &debts, |place, outcome| {
+            self.for_each_outcome(*side, debts, opposite, |place, outcome| {
                 let (problem, CannotTell { concerned, held, .. }) = match outcome {
                     Outcome::CannotTell(problem, doubt) => (problem, doubt),
                     Outcome::Unexplained(payment) => return doubts.unexplained.push(payment),
@@ -182,7 +185,7 @@ impl Payments {
                     places[at].get_or_insert_with(|| place.clone());
                 }
             });
-            doubts.held.extend(by_identity(&debts, places));
+            doubts.held.extend(by_identity(debts, places));
         }
         doubts
     }
@@ -196,29 +199,47 @@ impl Payments {
                 let clues = self.einvoices.get(&document(invoice)).map_or(&no_clues, |(_, clues)| clues);
                 let identity = identity(invoice);
                 let paid = self.paid_before.get(&identity).cloned().unwrap_or_default();
-                debts.add(invoice, self.set_off_cents.get(&identity).copied().unwrap_or(0), paid, clues);
+                let settled = [&self.set_off_cents, &self.credited_cents]
+                    .map(|it| it.get(&identity).copied().unwrap_or(0));
+                debts.add(invoice, settled, paid, clues);
             }
             (side, debts)
         };
         Side::BOTH.into_iter().filter(|_| !self.messages.is_empty()).map(of_side).collect()
     }
 
-    fn for_each_outcome(&self, side: Side, debts: &Debts, mut found: impl FnMut(&Place, Outcome)) {
+    fn for_each_outcome(
+        &self,
+        side: Side,
+        debts: &Debts,
+        opposite: &Debts,
+        mut found: impl FnMut(&Place, Outcome),
+    ) {
         let contents = Contents::of(self.messages.iter().map(|(_, message)| message));
         let contacts = HashMap::<_, _>::from_iter(
             self.settings.contacts.iter().map(|(name, id)| (key(name), id.as_deref().map(normalise_firm_id))),
         );
         let mut splits = Vec::new();
         for (at, (file, message)) in self.messages.iter().enumerate() {
-            for payment in message.payments.iter().filter(|it| it.side == side) {
+            for payment in &message.payments {
                 let place = Place { file: file.clone(), line: payment.line };
                 let contact = contacts.get(&key(&payment.party()));
-                let party = contact.map_or(Party::Unknown, |id| {
-                    id.as_ref()
-                        .and_then(|id| debts.firms.get(id))
-                        .map_or(Party::Other, |&firm| Party::Firm(firm))
-                });
-                let mut verdict = weigh(payment, party, debts);
+                let party = |debts: &Debts| {
+                    let firm = |id: &Option<String>| debts.firms.get(id.as_ref()?).copied();
+                    contact.map_or(Party::Unknown, |id| firm(id).map_or(Party::Other, Party::Firm))
+                };
+                if payment.side != side {
+                    if !debts.all.is_empty() {
+                        found(&place, self.asked(payment, netted(payment, party(opposite), opposite, debts)));
+                    }
+                    continue;
+                }
+                let mut verdict = weigh(payment, party(debts), debts);
+                if let Some(Split::Among { others, .. }) = &mut verdict.split
+                    && self.settings.meaning(&payment.question()) == Some(Meaning::Debt)
+                {
+                    others.retain(|at| verdict.paid.contains(at));
+                }
                 if payment.sum.as_ref().is_some_and(|sum| contents.lists(sum, at)) {
                     // The other file speaks for it, but may lack its text.
                     verdict = verdict.only_what_it_names();
@@ -281,7 +302,7 @@ impl Payments {
     }
 
     fn asked(&self, payment: &Payment, doubt: CannotTell) -> Outcome {
-        let question = Question::new(payment.side, Question::PAYMENT, &payment.description());
+        let question = payment.question();
         match doubt.unknown {
             Unknown::Payments => self.answered(Problem::Batch, question, doubt),
             Unknown::Party if !key(&payment.party()).is_empty() => {
@@ -347,8 +368,9 @@ impl Payment {
     }
 
     /// It is the same in each file that has this payment.
-    fn description(&self) -> String {
+    fn question(&self) -> Question {
         let amount = Money::cents(self.cents.unwrap_or(self.booked_cents));
-        self.date.map_or_else(|| format!("{amount:#}"), |date| format!("{amount:#} on {date}"))
+        let value = self.date.map_or_else(|| format!("{amount:#}"), |date| format!("{amount:#} on {date}"));
+        Question::new(self.side, Question::PAYMENT, &value)
     }
 }

@@ -54,6 +54,14 @@ impl Purpose {
     }
 }
 
+pub(super) fn speaks_of_a_part(texts: &[String]) -> bool {
+    static PARTS: WordList = WordList::new(
+        "REST REMAINDER PART PARTIAL INSTALMENT INSTALLMENT DEPOSIT RESTBETRAG RESTZAHLUNG TEILZAHLUNG TEILBETRAG RATE \
+         ANZAHLUNG ACOMPTE ACCONTO",
+    );
+    texts.iter().flat_map(|it| words(it)).any(|it| PARTS.has(&it))
+}
+
 /// Unlike `Bulk Foods`, it is no firm's name.
 pub(super) fn is_only_a_batch(name: &str) -> bool {
     speaks_of_a_batch(name) && words(name).iter().all(|it| BATCH_WORDS.is_within(it) || FILLERS.has(it))

@@ -12,7 +12,7 @@ use jiff::civil::Date;
 use super::Payment;
 use super::evidence::{Debts, Evidence, Mention};
 use super::names::Likeness;
-use super::purpose::Purpose;
+use super::purpose::{Purpose, speaks_of_a_part};
 use super::returns::fee;
 use super::shares::Split;
 
@@ -80,6 +80,29 @@ pub(super) enum Party {
 
 pub(super) fn weigh(payment: &Payment, party: Party, debts: &Debts) -> Verdict {
     Case { payment, party, debts, found: debts.evidence(payment) }.verdict()
+}
+
+/// Which of `debts` may have been taken off a payment of `opposite` ones with the same firm: those that it names, or that
+/// make up for what it falls short by. `party` is by `opposite`.
+pub(super) fn netted(payment: &Payment, party: Party, opposite: &Debts, debts: &Debts) -> CannotTell {
+    let case = Case { payment, party, debts: opposite, found: opposite.evidence(payment) };
+    let mut held = Vec::new();
+    for firm in case.firms() {
+        let Some(&same) = debts.firms.get(&opposite.id_of(firm)) else { continue };
+        let own = Case { payment, party: Party::Firm(same), debts, found: debts.evidence(payment) };
+        let mut paid =
+            Vec::from_iter(opposite.of_firm[firm].iter().copied().filter(|&at| case.is_earlier(at)));
+        if paid.iter().any(|&at| case.is_named(at)) {
+            paid.retain(|&at| case.is_named(at));
+        }
+        let owed = paid.iter().map(|&at| opposite.all[at].remainder_cents).sum::<u64>();
+        let short = payment.cents.map_or(0, |cents| owed.saturating_sub(cents));
+        let theirs = debts.of_firm[same].iter().copied().filter(|&at| own.is_earlier(at));
+        let is_all = pays(short, theirs.clone().map(|at| debts.all[at].remainder_cents).sum(), 0);
+        let is_named = |at: usize| own.is_named(at) && !opposite.has(firm, &debts.all[at].number);
+        held.extend(theirs.filter(|&at| is_all || own.fits(at, short, 0) || is_named(at)));
+    }
+    CannotTell { unknown: Unknown::Invoices, concerned: held.clone(), held }
 }
 
 struct Case<'a> {
@@ -286,21 +309,34 @@ impl Case<'_> {
             return false;
         }
         let others = || others.iter().copied();
-        // What exceeds the remainders may be for an invoice that it does not name.
-        let excess = cents.saturating_sub(plain.iter().map(remainder).sum());
-        let mut rivals = Vec::from_iter(others().filter(|&at| self.fits(at, excess, USUAL_DEDUCTION)));
-        // A bare number may count loaves, and then the amount says more.
-        let is_sure = |at: &usize| named[at].is_labelled || named[at].is_unmistakable;
-        if !plain.iter().any(|at| is_sure(at) || self.is_near(*at, MAX_DEDUCTION)) {
-            rivals.extend(others().filter(|&at| self.is_near(at, MAX_DEDUCTION)));
-        }
-        let by_chance = named.keys().filter(|at| !is_plain(at));
-        let others = Vec::from_iter(by_chance.chain(&rivals).copied());
         let discounted = |off: u64| {
             let shares = Vec::from_iter(plain.iter().map(|at| (*at, amount(at) * (100 - off) / 100)));
             let sum = shares.iter().map(|it| it.1).sum::<u64>();
             (sum..sum + shares.len() as u64).contains(&cents).then_some(Split::Plain(shares))
         };
+        // What exceeds the remainders may be for an invoice that it does not name, or for several.
+        let left = |at: &usize| remainder(at).saturating_sub(self.debts.all[*at].credited_cents);
+        let [excess, most] = [plain.iter().map(remainder).sum(), plain.iter().map(left).sum()]
+            .map(|it| cents.saturating_sub(it));
+        let fits = |&at: &usize| [excess, most].iter().any(|&it| self.fits(at, it, USUAL_DEDUCTION));
+        let mut rivals = Vec::from_iter(others().filter(fits));
+        if rivals.is_empty() && most > fee(cents) && DISCOUNTS.into_iter().find_map(discounted).is_none() {
+            rivals.extend(others());
+        }
+        // Its number may be mistyped.
+        let is_left = pays(cents, plain.iter().map(left).sum(), USUAL_DEDUCTION);
+        if !is_left && !speaks_of_a_part(&self.payment.texts) {
+            rivals.extend(others().filter(|&at| self.is_discounted(at)));
+        }
+        // A bare number may count loaves, and then the amount says more.
+        let is_sure = |at: &usize| named[at].is_labelled || named[at].is_unmistakable;
+        if !plain.iter().any(|at| is_sure(at) || self.is_near(*at, MAX_DEDUCTION)) {
+            rivals.extend(others().filter(|&at| self.is_near(at, MAX_DEDUCTION)));
+        }
+        rivals.sort_unstable();
+        rivals.dedup();
+        let by_chance = named.keys().filter(|at| !is_plain(at));
+        let others = Vec::from_iter(by_chance.chain(&rivals).copied());
         let split = match plain[..] {
             _ if !others.is_empty() => None,
             [only] => Some(Split::Plain(vec![(only, cents)])),
@@ -314,15 +350,12 @@ impl Case<'_> {
     /// It is with no firm for certain. To hold back all that it may be for would stop a firm that pays for its power, so
     /// only those wait to which something points.
     fn doubt_the_party(&self, verdict: &mut Verdict) {
-        let Evidence { by_name, by_text, mentions, .. } = &self.found;
+        let Evidence { by_name, by_text, .. } = &self.found;
         let is_for_invoices = self.payment.purpose == Purpose::Unknown;
         let is_all_that_is_owed = |invoices: &Vec<usize>| {
             let earlier = invoices.iter().filter(|&&at| self.is_earlier(at));
             let owed = earlier.map(|&at| self.debts.all[at].remainder_cents).sum();
             self.payment.cents.is_some_and(|cents| pays(cents, owed, 0))
-        };
-        let is_named = |at: usize| {
-            mentions.get(&at).is_some_and(|it| (it.is_whole && it.is_labelled) || self.is_telling(at, it))
         };
         if is_for_invoices && !self.payment.names.is_empty() {
             // A payment service is no member, and pays another firm each time, with a fee and often with the order.
@@ -341,7 +374,7 @@ impl Case<'_> {
             let firm = self.firm_of(at);
             by_name.contains_key(&firm)
                 || by_text.contains_key(&firm)
-                || is_named(at)
+                || self.is_named(at)
                 || (verdict.paid.is_empty() && (is_paid_off[firm] || self.is_discounted(at)))
         };
         let likely = self.all(|at| self.is_earlier(at) && is_pointed_at(at));
@@ -351,6 +384,13 @@ impl Case<'_> {
             (true, true) => (self.all(|at| self.is_earlier(at)), likely),
         };
         verdict.doubts.push(CannotTell { unknown: Unknown::Party, concerned, held });
+    }
+
+    fn is_named(&self, at: usize) -> bool {
+        self.found
+            .mentions
+            .get(&at)
+            .is_some_and(|it| (it.is_whole && it.is_labelled) || self.is_telling(at, it))
     }
 
     /// Whether it is more than a day, a month or a year that happens to be the invoice's number.

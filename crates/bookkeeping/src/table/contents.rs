@@ -16,7 +16,7 @@ use crate::meaning::Meaning;
 use crate::money::CODES;
 use crate::settings::key;
 use crate::words::{WordList, words};
-use crate::{DateOrder, Field, Question};
+use crate::{DateOrder, Field};
 
 /// Parts of the headers of an amount's age.
 static AGES: WordList = WordList::new("DUE CURRENT OLDER OUTSTANDING FALLIG FAELLIG ECHU VENCID SCADUT");
@@ -86,11 +86,8 @@ impl Table<'_> {
 
     fn open<'r>(&self, row: &'r Row) -> Option<Open<'r>> {
         let cents = self.amount_in(row, self.layout.columns[&Field::Amount]).ok()?.cents;
-        let [header, status] = [self.header, row].map(|it| self.layout.cell(it, Field::Status));
-        let question = Question::new(self.side_of(row).unwrap_or(Side::Payable), header, status);
-        let status = self.reader.settings.meaning(&question).or(Meaning::of_status(status));
         let kind = [Field::Type, Field::Side, Field::Currency].map(|it| self.layout.cell(row, it));
-        (cents != 0 && status.is_none_or(|it| it == Meaning::Debt)).then(|| Open {
+        (cents != 0 && !self.has_ended(row, self.side_of(row).unwrap_or(Side::Payable))).then(|| Open {
             row,
             cents: i128::from(cents).abs(),
             kind: (cents < 0, kind),

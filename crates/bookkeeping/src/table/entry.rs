@@ -3,10 +3,11 @@
 use gridlock_book::Side;
 use jiff::civil::Date;
 
+use super::currency::Priced;
 use super::marks::Marks;
 use super::{Entry, Row, Table};
 use crate::date::{is_ambiguous, parse_date, parse_day_number};
-use crate::meaning::Meaning;
+use crate::meaning::{MAY_BE_PAID, Meaning};
 use crate::money::{Amount, AmountError, parse_amount};
 use crate::number::{as_whole_number, is_damaged, run_named};
 use crate::record::{Kind, Parties, Party, Record};
@@ -28,7 +29,9 @@ impl Table<'_> {
         if let Some(&field) = self.layout.columns.keys().find(|&&field| cell(field) == UNCALCULATED) {
             return Err(Problem::Uncalculated(self.layout.cell(self.header, field).to_owned()));
         }
-        let amount = self.amount_in(row, self.layout.columns[&Field::Amount])?;
+        let on_other_side = self.on_other_side(row);
+        let own_cents = || self.amount_in(row, self.layout.columns[&Field::Amount]).map(|it| it.cents);
+        let cents = on_other_side.map_or_else(own_cents, Ok)?;
         let number = cell(Field::Number).to_owned();
         // A spreadsheet makes 2026.10 into 2026.1, 2026-11 into a date, and may show 42 as RE-42.
         let is_converted =
@@ -44,12 +47,21 @@ impl Table<'_> {
             _ => cell(Field::Name).to_owned(),
         };
         let other = Party { name, id: as_whole_number(cell(Field::Counterparty)).into_owned() };
-        let says_what_is_booked = amount.cents == 0 && run_named(&number).is_some();
+        let says_what_is_booked = cents == 0 && run_named(&number).is_some();
         let side = if says_what_is_booked { Side::Payable } else { self.side_of(row)? };
-        let mut priced = self.price(at, side, &number)?;
+        let mut priced = match on_other_side {
+            Some(cents) => Priced { cents, currency: cell(Field::Currency).to_owned(), doubts: Vec::new() },
+            None => self.price(at, side, &number)?,
+        };
 
         // Nobody is asked about a row on which nothing is open.
-        let kind = if priced.cents == 0 { Kind::Invoice } else { self.kind_of(at, side, &mut priced.doubts) };
+        let kind = if priced.cents == 0 {
+            Kind::Invoice
+        } else if on_other_side.is_some() {
+            Kind::Credit
+        } else {
+            self.kind_of(at, side, &mut priced.doubts)
+        };
         let is_debt = priced.cents != 0 && kind == Kind::Invoice;
         let is_undecided = matches!(kind, Kind::Excluded(Problem::UnknownMeaning(_)));
         if is_debt {
@@ -88,6 +100,7 @@ impl Table<'_> {
             amends: Vec::new(),
             follows: Vec::new(),
             prepaid_cents: 0,
+            may_be_paid: key(cell(Field::Status)) == MAY_BE_PAID,
         };
         Ok(Entry { at, record, damage })
     }
@@ -193,7 +206,7 @@ impl Table<'_> {
     }
 
     /// By the firm's answer for this header, beside whichever others: those change when it names one more column.
-    fn are_debts_negative(&self, side: Side) -> bool {
+    pub(super) fn are_debts_negative(&self, side: Side) -> bool {
         let amount = self.layout.cell(self.header, Field::Amount);
         self.reader.settings.meanings.iter().any(|(answered, is_debt)| {
             *is_debt

@@ -38,7 +38,7 @@ struct Preset {
 
 /// That of the Python module's files. No mapping applies to it, since one for another file may name some of its columns.
 const OWN_HEADER: [&str; 7] = ["side", "counterparty", "number", "amount", "name", "issued", "due"];
-const OWN_EXTRAS: [&str; 2] = ["currency", "ledger_id"];
+const OWN_EXTRAS: [&str; 3] = ["currency", "ledger_id", "status"];
 
 const PRESETS: [Preset; 4] = [
     Preset {
@@ -197,7 +197,7 @@ impl Layout {
             let has_title = |start| titles.iter().any(|title| title.starts_with(start));
             let mut presets = PRESETS.iter().filter(|preset| preset.title.is_none_or(has_title));
             let extras = header.strip_prefix(&OWN_HEADER.map(key));
-            let is_own = extras.is_some_and(|it| it.is_empty() || it == OWN_EXTRAS.map(key));
+            let is_own = extras.is_some_and(|it| it.len() != 1 && OWN_EXTRAS.map(key).starts_with(it));
             let mappings = if is_own { &[] } else { mappings };
             let mut layout =
                 Self::choose(mappings, presets.find_map(|it| Self::of_preset(it, header)), header)?;

@@ -257,7 +257,12 @@ impl Table<'_> {
             let kind = match self.reader.settings.meaning(&question).or(known) {
                 Some(Meaning::Debt) => continue,
                 Some(_) if CREDIT_CODES.has(cell) || CREDIT_WORDS.has(cell) => Kind::Credit,
-                Some(_) if column == Column::Codes => Kind::Excluded(Problem::NotAnInvoice(cell.to_owned())),
+                Some(_)
+                    if column == Column::Codes
+                        || (column == Column::Labels && says_ended(cell).is_none()) =>
+                {
+                    Kind::Excluded(Problem::NotAnInvoice(cell.to_owned()))
+                }
                 Some(_) => Kind::Excluded(Problem::NotApproved {
                     number: self.layout.cell(row, Field::Number).to_owned(),
                     status: format!("{}: {cell}", question.column),
@@ -270,6 +275,30 @@ impl Table<'_> {
             return Marks::NotOpen(kind);
         }
         if questions.is_empty() { Marks::Open } else { Marks::CannotTell(questions) }
+    }
+
+    /// The status or the mark by which a row is settled or void. A code may be a kind of document instead.
+    pub(super) fn ending(&self, at: usize, side: Side) -> Option<String> {
+        let row = &self.body[at];
+        if self.has_ended(row, side) {
+            return Some(self.layout.cell(row, Field::Status).to_owned());
+        }
+        let (_, _, mark) =
+            self.marks_over(at, side).chain(self.marks_in(row, side)).find(|(column, cell, question)| {
+                let known = Meaning::of_status(cell).filter(|_| *column == Column::Status);
+                !(matches!(column, Column::Codes | Column::Labels)
+                    || CREDIT_CODES.has(cell)
+                    || CREDIT_WORDS.has(cell))
+                    && self.reader.settings.meaning(question).or(known).is_some_and(|it| it != Meaning::Debt)
+            })?;
+        Some(format!("{}: {}", mark.column, mark.value))
+    }
+
+    /// By the status that is read.
+    pub(super) fn has_ended(&self, row: &Row, side: Side) -> bool {
+        let [header, status] = [self.header, row].map(|it| self.layout.cell(it, Field::Status));
+        let meaning = self.reader.settings.meaning(&Question::new(side, header, status));
+        meaning.or(Meaning::of_status(status)).is_some_and(|it| it != Meaning::Debt)
     }
 
     /// A sheet's name or a heading such as `Paid` is like a cell in each of its rows, and so is a line through one.

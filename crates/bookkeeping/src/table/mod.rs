@@ -10,6 +10,7 @@ mod headings;
 mod instalments;
 mod layout;
 mod list;
+mod lowering;
 mod marks;
 mod outline;
 mod parts;
@@ -161,11 +162,13 @@ impl Reader<'_> {
             common_width: widths.next().filter(|&first| widths.all(|width| width == first)),
             currencies: Currencies::default(),
             marks: Vec::new(),
+            other_side: None,
         };
         let amounts =
             Vec::from_iter(body.iter().map(|row| Some(table.amount_in(row, amount_column).ok()?.cents)));
         let sums = sums::sums(outline, &amounts);
         table.currencies = table.find_currencies(sheet, titles, &sums);
+        table.other_side = table.find_other_side();
         table.marks = table.find_marks();
 
         let footnotes =
@@ -219,6 +222,8 @@ struct Table<'a> {
     common_width: Option<usize>,
     currencies: Currencies,
     marks: Vec<MarkColumn>,
+    /// See [`Self::find_other_side`].
+    other_side: Option<usize>,
 }
 
 struct Entry {
@@ -264,6 +269,7 @@ impl Table<'_> {
         }
         for side in Side::BOTH {
             self.read_signs(side, &mut entries);
+            self.read_credits(side, &mut entries);
         }
         // A book may be sent despite errors, and a credit must count then too.
         entries.retain_mut(|Entry { record, damage, .. }| {

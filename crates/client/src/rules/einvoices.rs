@@ -35,6 +35,7 @@ pub(super) fn read(sheet: &mut Sheet, files: &Files, left_the_ledger: &HashSet<K
         let einvoice =
             row.einvoice.get_or_insert(EInvoice { cents: invoice.amount_cents, ..EInvoice::default() });
         if files.sender == Sender::Person && einvoice.is_reopened && einvoice.is_closed {
+            row.payments.clear();
             *einvoice = EInvoice {
                 cents: invoice.amount_cents,
                 is_closed: false,

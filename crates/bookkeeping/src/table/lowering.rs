@@ -1,0 +1,130 @@
+//! Which of the rows that are no debts lower their account. In doubt one does, which can only lower what is offered.
+
+use std::collections::{HashMap, HashSet};
+
+use gridlock_book::Side;
+
+use super::{Entry, Row, Table};
+use crate::credits::is_credit;
+use crate::meaning::Meaning;
+use crate::record::{Kind, Parties, Record};
+use crate::settings::key;
+use crate::words::WordList;
+use crate::{Field, Problem};
+
+/// Parts of the types of documents that are not booked.
+static UNBOOKED: WordList = WordList::new(
+    "QUOT ESTIMATE ORDER DRAFT PROFORMA DELIVERY REMINDER ANGEBOT AUFTRAG BESTELLUNG ENTWURF LIEFERSCHEIN MAHNUNG DEVIS \
+     COMMANDE BROUILLON PRESUPUESTO PEDIDO PREVENTIVO OFFERT",
+);
+static VOID: WordList = WordList::new(
+    "DRAFT SUBMITTED APPROVAL VOID DELETED CANCEL REVERSED ENTWURF STORNIERT BROUILLON ANNUL ANULAD",
+);
+/// Parts of the header of kinds of document.
+static KINDS: WordList = WordList::new("TYP TIPO KIND BELEGART BUCHUNGSART SIGN");
+/// Parts of the headers of an account's two sides.
+const SIDES: [[&str; 2]; 6] = [
+    ["DEBIT", "CREDIT"],
+    ["SOLL", "HABEN"],
+    ["DEBE", "HABER"],
+    ["DARE", "AVERE"],
+    ["DEBET", "KREDIT"],
+    ["DEBET", "CREDIT"],
+];
+
+impl Table<'_> {
+    /// If the amount's column is one side of an account: that of the other. Where the headers do not tell, it is one that
+    /// has an amount just where the first has none, and only under the numbers of invoices.
+    pub(super) fn find_other_side(&self) -> Option<usize> {
+        let amount = self.layout.columns[&Field::Amount];
+        let has_one = |row: &Row, at| self.cents_in(row, at).is_some_and(|it| it > 0);
+        let (invoices, others): (Vec<_>, Vec<_>) = self.entries().partition(|row| has_one(row, amount));
+        others.first()?;
+        let own = key(&self.header.cells[amount]);
+        let is_named = |&at: &usize| {
+            let other = key(&self.header.cells[at]);
+            own != other
+                && SIDES.iter().any(|[a, b]| own.replace(a, b) == other || own.replace(b, a) == other)
+        };
+        let name =
+            |row| [Field::Name, Field::Counterparty, Field::Number].map(|it| self.layout.cell(row, it));
+        let names = HashSet::<_>::from_iter(invoices.iter().map(|row| name(row)));
+        let mirrors = |&at: &usize| {
+            others.iter().any(|row| has_one(row, at) && names.contains(&name(row)))
+                && invoices.iter().all(|row| !has_one(row, at))
+        };
+        self.unread_columns()
+            .find(is_named)
+            .or_else(|| self.unread_columns().find(mirrors).filter(|_| !self.is_amount_net()))
+    }
+
+    /// What a row has only in that column.
+    pub(super) fn on_other_side(&self, row: &Row) -> Option<i64> {
+        let cents = self.amount_in(row, self.other_side?).ok()?.cents;
+        let is_alone = self.cents_in(row, self.layout.columns[&Field::Amount]) == Some(0)
+            || self.layout.cell(row, Field::Amount).is_empty();
+        (cents != 0 && is_alone).then_some(cents)
+    }
+
+    /// Makes credits of just those rows of a side that lower their account. One that is marked as settled does so
+    /// only beyond the bills with the same mark.
+    pub(super) fn read_credits(&self, side: Side, entries: &mut [Entry]) {
+        let account = |record: &Record| match &record.parties {
+            Parties::Ledger { side: own, other } if *own == side => {
+                Some([&other.id, &other.name].map(|it| key(it)))
+            }
+            _ => None,
+        };
+        let are_debts_negative = self.are_debts_negative(side);
+        let has_signs = entries.iter().any(|it| it.record.amount_cents < 0) || are_debts_negative;
+        let mut settled = HashMap::<_, i64>::new();
+        let mut marked = Vec::new();
+        for Entry { at, record, .. } in entries {
+            let is_opposite = (record.amount_cents < 0) != are_debts_negative;
+            let lowers = match &record.kind {
+                Kind::Excluded(Problem::NotAnInvoice(kind)) => {
+                    is_opposite || is_credit(record) || (!has_signs && self.may_be_a_credit(*at, kind))
+                }
+                Kind::Excluded(Problem::NotApproved { .. }) => is_opposite,
+                _ if is_credit(record) => true,
+                _ => continue,
+            };
+            let Some(account) = account(record) else { continue };
+            match (lowers, self.ending(*at, side)) {
+                (true, None) if !is_credit(record) => record.amount_cents = -record.amount_cents.abs(),
+                (true, Some(mark)) => marked.push((record, (account, mark))),
+                (false, Some(mark)) => {
+                    let sum = settled.entry((account, mark)).or_default();
+                    *sum = sum.saturating_add(record.amount_cents.abs());
+                }
+                (_, None) => {}
+            }
+        }
+        for (record, key) in marked {
+            let (status, cents) = (key.1.clone(), record.amount_cents.abs());
+            let bills = settled.entry(key).or_default();
+            let used = cents.min(*bills);
+            *bills -= used;
+            if used == cents || VOID.is_within(&status) {
+                record.kind = Kind::Excluded(Problem::NotApproved { number: record.number.clone(), status });
+            } else {
+                record.amount_cents = used - cents;
+                if !is_credit(record) {
+                    record.kind = Kind::Credit;
+                }
+            }
+        }
+    }
+
+    /// Of a kind of document of which the firm has said only that it is no debt.
+    fn may_be_a_credit(&self, at: usize, kind: &str) -> bool {
+        let row = &self.body[at];
+        let is_a_kind = self.layout.cell(row, Field::Type) == kind
+            || row
+                .cells
+                .iter()
+                .zip(self.header.cells.iter())
+                .any(|(cell, header)| cell == kind && KINDS.is_within(header));
+        is_a_kind && Meaning::of_type(kind).is_none() && !UNBOOKED.is_within(kind)
+    }
+}

@@ -1,0 +1,80 @@
+//! Which rows of an export lower their account.
+
+use gridlock_book::Side;
+use gridlock_bookkeeping::{Field, Firm, Import, Mapping, Settings, Source, import};
+
+/// Each question is answered: only these values are debts.
+fn answered(file: &str, debts: &[&str]) -> Import {
+    let mut settings = Settings::default();
+    settings.set_contact("Mill", Some("DE1")).unwrap();
+    let columns = [Field::Name, Field::Number, Field::Amount]
+        .into_iter()
+        .zip(file.split([',', '\n']).map(str::to_owned));
+    settings.add_mapping(Mapping { columns: columns.collect(), ..Mapping::default() }).unwrap();
+    let read = |settings: &Settings| {
+        let source = Source { side: Some(Side::Payable), ..Source::new("file", file.into()) };
+        import(&[source], Firm { id: "DE800000000", currency: "EUR", is_outsider: &|_| false }, settings)
+    };
+    for (question, _) in read(&settings).questions() {
+        settings.set_meaning(question.clone(), Some(debts.contains(&&*question.value)));
+    }
+    read(&settings)
+}
+
+fn credits(file: &str, debts: &[&str]) -> u64 {
+    answered(file, debts).credits.iter().map(|it| it.cents).sum()
+}
+
+#[test]
+fn a_row_that_is_no_debt_lowers_its_account_unless_it_is_known_not_to() {
+    for (header, debt, other, cents) in [
+        ("Type", "PI", "4.00,PC", 400),
+        ("S/H", "H", "4.00,S", 400),
+        ("Doc kind", "PI", "4.00,PA", 400),
+        ("Laji", "Lasku", "4.00,Hyvitys", 400),
+        ("Status", "Open", "-4.00,Unapplied", 400),
+        ("Status", "Open", "-4.00,Paid", 400),
+        ("Status", "Open", "-4.00,Draft", 0),
+        ("Type", "PI", "4.00,Purchase order", 0),
+        ("Apmaksāts", "Nē", "4.00,Jā", 0),
+    ] {
+        let file = format!("Firm,Ref,Amount,{header}\nMill,1,9.00,{debt}\nMill,2,{other}");
+        assert_eq!(credits(&file, &[debt]), cents, "{file}");
+    }
+    let with_signs = "Firm,Ref,Amount,Type\nMill,1,9.00,PI\nMill,2,-4.00,PC\nMill,3,2.00,PO";
+    assert_eq!(credits(with_signs, &["PI"]), 400);
+}
+
+#[test]
+fn a_credit_that_is_void_or_used_up_lowers_nothing() {
+    for (rows, cents) in [
+        ("Status\nMill,1,9.00,Bill,Open\nMill,2,4.00,Credit note,Draft\nMill,3,4.00,Credit note,Voided", 0),
+        ("Status\nMill,1,9.00,Bill,Paid\nMill,2,9.00,Payment,Paid", 0),
+        ("Status\nMill,1,9.00,Bill,Paid\nMill,2,13.00,Payment,Paid", 400),
+        (
+            "Clearing date\nMill,1,9.00,Bill,2027-01-04\nMill,2,9.00,Payment,2027-01-04\nMill,3,4.00,Payment,",
+            400,
+        ),
+    ] {
+        assert_eq!(credits(&format!("Firm,Ref,Amount,Type,{rows}"), &[]), cents, "{rows}");
+    }
+}
+
+#[test]
+fn a_payment_may_have_a_column_of_its_own() {
+    for (file, cents, open) in [
+        ("Credit,Debit\nMill,1,9.00,0.00\nMill,B7,0.00,4.00", 400, 1),
+        ("Haben,Soll\nMill,1,9.00,\nMill,B7,,4.00", 400, 1),
+        ("Ma,Wn\nMill,1,9.00,0.00\nMill,1,0.00,9.00", 0, 0),
+        ("Open,Paid\nMill,1,9.00,0.00\nMill,2,0.00,4.00", 0, 1),
+    ] {
+        let file = format!("Firm,Ref,{file}");
+        assert_eq!((credits(&file, &[]), answered(&file, &[]).items.len()), (cents, open), "{file}");
+    }
+}
+
+#[test]
+fn the_contact_of_a_credit_is_asked_about() {
+    let import = answered("Firm,Ref,Amount,Type\nMill,1,9.00,Bill\nMill:Oven,2,9.00,Payment", &[]);
+    assert_eq!(Vec::from_iter(import.unknown_contacts.keys()), ["Mill:Oven"]);
+}
