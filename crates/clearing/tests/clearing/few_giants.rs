@@ -21,25 +21,39 @@ fn a_small_night_with_a_few_giants_comes_within_a_ten_millionth() {
 }
 
 /// So few giants form long circles, between which the optimum gains a cent in dozens of accounts.
+fn about_one_giant_a_firm(most_firms: u32, seed: u64) -> Vec<Row> {
+    let random = &mut fastrand::Rng::with_seed(seed);
+    let firms = random.u32(most_firms / 2 + 1..=most_firms);
+    let (ordinary, giants) = (random.u32(2 * firms..8 * firms), random.u32(firms / 2..2 * firms));
+    let mut rows = Vec::new();
+    for number in 0..ordinary + giants {
+        let (debtor, creditor) = (random.u32(..firms), random.u32(..firms));
+        let bits = random.u32(..22);
+        let cents = match number < ordinary {
+            true => random.u64(1 << bits..2 << bits),
+            false => MAX_AMOUNT_CENTS - random.u64(..1000),
+        };
+        rows.extend((debtor != creditor).then(|| Row::new(debtor, creditor, cents)));
+    }
+    rows
+}
+
 #[test]
 fn so_do_larger_nights_with_about_one_giant_a_firm() {
     for (most_firms, seed) in [(128, 20), (512, 18)] {
-        let random = &mut fastrand::Rng::with_seed(seed);
-        let firms = random.u32(most_firms / 2 + 1..=most_firms);
-        let (ordinary, giants) = (random.u32(2 * firms..8 * firms), random.u32(firms / 2..2 * firms));
-        let mut rows = Vec::new();
-        for number in 0..ordinary + giants {
-            let (debtor, creditor) = (random.u32(..firms), random.u32(..firms));
-            let bits = random.u32(..22);
-            let cents = match number < ordinary {
-                true => random.u64(1 << bits..2 << bits),
-                false => MAX_AMOUNT_CENTS - random.u64(..1000),
-            };
-            rows.extend((debtor != creditor).then(|| Row::new(debtor, creditor, cents)));
-        }
+        let rows = about_one_giant_a_firm(most_firms, seed);
         let best = best_total(&rows);
         let coins = format!("{seed:x}").parse().unwrap();
         let lost = best - clear_with_coins(&Economy::numbered(rows), Mode::Fixed, coins).audit.total_cents;
         assert!(lost <= best / 10_000_000, "a night of {firms} firms loses {lost} cents");
     }
+}
+
+#[test]
+fn so_do_they_among_5000_firms() {
+    let mut rows = about_one_giant_a_firm(512, 18);
+    rows.extend((512..5000).map(|firm| Row::new(firm, firm % 512, 10_000)));
+    let best = best_total(&rows);
+    let lost = best - clear(&Economy::numbered(rows), Mode::Fixed).audit.total_cents;
+    assert!(lost <= best / 10_000_000, "{lost} of {best} cents are lost");
 }

@@ -1,4 +1,4 @@
-//! Colluders on whose debts the descent ends below pair netting, so that their whole component might take that instead.
+//! Colluders on whose debts a descent could end below pair netting, so that their whole component might take that instead.
 
 use gridlock_clearing::Mode;
 use gridlock_economies::generate::{Kind, Recipe};
@@ -8,7 +8,7 @@ use crate::common::*;
 
 const RING: u32 = 1001;
 
-/// Every second debt is owed back. The pairs clear one debt more than the ring, which is too little for the descent to see.
+/// Every second debt is owed back. The pairs clear only one debt more than the ring.
 pub fn ring_that_nearly_ties_with_its_pairs(first: u32, cents: u64) -> impl Iterator<Item = Row> {
     let ring = (0..RING).map(move |place| Row::new(first + place, first + (place + 1) % RING, cents));
     ring.clone().step_by(2).map(move |row| Row::new(row.creditor, row.debtor, cents)).chain(ring)
@@ -35,8 +35,7 @@ fn rings_that_nearly_tie_with_their_pairs_leave_honest_firms_99_per_cent() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: near ties of small pairs")]
 fn so_they_do_if_all_debts_are_small() {
     let share = honest_share(4);
-    assert!(share >= 0.99, "known bug: near ties of small pairs leave {share}");
+    assert!(share >= 0.99, "near ties of small pairs leave {share}");
 }

@@ -2,21 +2,23 @@
 //!
 //! Everything is an integer, so that all servers compute the same circuit.
 
-use super::tuning::{LARGE, MEDIUM, SMALL, Tuning};
+use super::tuning::{LARGE, SMALL, Tuning};
 use crate::Census;
 use crate::tree::{Mend, Probe};
 
 /// Fraction bits of a flow. The unit is public, so that no book can change another firm's.
 pub const FLOW_FRACTION: usize = 5;
 /// Fraction bits of a price.
-pub const PRICE_FRACTION: usize = 12;
+pub const PRICE_FRACTION: usize = 28;
 /// The bits of a price, its sign included. Prices wrap around, so only their differences mean anything.
 ///
 /// The gains around a circle add up to its length, and its bottleneck may have them all. A gain that wraps around turns
 /// into a loss, which empties the circle. So this holds a circle of a million firms eight times, since gains overshoot.
-pub const PRICE_BITS: usize = 36;
-/// The same for a gain. A price needs more, since it adds up many short steps.
-pub const GAIN_FRACTION: usize = 8;
+pub const PRICE_BITS: usize = 52;
+/// Fraction bits of a gain. A price needs more, since it adds up many short steps.
+///
+/// A circle may gain only 1 in all, which its accounts share. This resolves a share of a millionth.
+pub const GAIN_FRACTION: usize = 24;
 pub const GAIN_BITS: usize = PRICE_BITS - PRICE_FRACTION + GAIN_FRACTION;
 /// The most fraction bits that a weight has.
 const WEIGHT_FRACTION: i32 = 8;
@@ -144,8 +146,8 @@ impl DescentSchedule {
         let (steps, iterations, tuning) = match census.firms {
             0..=16 => (28, 5, SMALL),
             17..=128 => (32, 6, SMALL),
-            129..=4096 => (40, 12, MEDIUM),
-            _ => (40, 12, LARGE),
+            // The wider a mesh, the more slowly its slacks must fall. Each doubling from 32,768 firms adds two steps.
+            firms => (40 + 2 * firms.ilog2().saturating_sub(14) as usize, 12, LARGE),
         };
         let weight = census.accounts + ACCOUNTS_A_FIRM * census.firms;
         Self {

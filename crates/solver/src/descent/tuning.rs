@@ -42,7 +42,8 @@ pub struct Tuning {
     pub weak: Curve,
     pub weaker_in_turn: Curve,
     pub barrier: FineCurve,
-    /// A circle that gains little for its length moves only by that gain over this floor.
+    /// A circle that gains little for its length moves only by that gain over this floor. So it falls until the
+    /// longest circles move, and then rises again to calm the flows. See `journal/bug-near-ties-forced-the-floor.md`.
     pub least_slack: FineCurve,
     pub keep: FineCurve,
     pub growth: FineCurve,
@@ -74,7 +75,7 @@ pub const LARGE: Tuning = Tuning {
     first_slack: -328,
     opening_barrier: [480, 300, 200, 100],
     opening_pull: [150, 150, 100, 0],
-    least_tiny_slack: [-338, -295, -330, -260, -240, -240, -240],
+    least_tiny_slack: [-338, -295, -330, -900, -1200, -500, -240],
     snap_gain: -242,
     snap_room: [985, 882, 1031],
     steps_on_first_tree: 3,
@@ -83,8 +84,8 @@ pub const LARGE: Tuning = Tuning {
     rounds: [300, 330, 300, 280, 240, 200, 200],
     weak: [86, 142, 194, 210],
     weaker_in_turn: [450, 450, 400, 0],
-    barrier: [235, -368, -641, -932, -1141, -1663, -2010],
-    least_slack: [-338, -295, -330, -260, -230, -60, 230],
+    barrier: [235, -368, -641, -1100, -2000, -2500, -2900],
+    least_slack: [-338, -295, -330, -900, -1800, -1100, -300],
     keep: [133, 119, 112, 111, 131, 215, 184],
     growth: [557, 487, 539, 554, 602, 461, 466],
     rounding: [-60, 161, 188, 121, 137, 100, 124],
@@ -105,12 +106,6 @@ pub const LARGE: Tuning = Tuning {
     ramp: [69, 52, 57, 51],
 };
 
-/// The same with a lower floor under the slacks, which brings long circles of giants to their optimum.
-///
-/// Larger nights would gain too, but the flow round a circle of 100,000 firms then swings. Give it to them once that is
-/// mended. See `journal/longer-steps-and-a-lower-floor.md`.
-pub const MEDIUM: Tuning = Tuning { least_slack: [-338, -295, -430, -560, -530, -160, 230], ..LARGE };
-
 /// For nights so small that a few iterations solve each Newton step well.
 pub const SMALL: Tuning = Tuning {
     trial_bits: 13,
@@ -121,7 +116,7 @@ pub const SMALL: Tuning = Tuning {
     first_slack: -273,
     opening_barrier: [0; OPENING_STEPS],
     opening_pull: [0; OPENING_STEPS],
-    least_tiny_slack: [-1011, -571, -132, -120, -108, -158, -207],
+    least_tiny_slack: [-1011, -571, -332, -700, -700, -700, -307],
     snap_gain: -249,
     snap_room: [739, 1786, 1285],
     steps_on_first_tree: 2,
@@ -130,8 +125,8 @@ pub const SMALL: Tuning = Tuning {
     rounds: [200, 200, 200, 200, 200, 200, 200],
     weak: [172, 49, 150, 91],
     weaker_in_turn: [-59, -47, 26, -85],
-    barrier: [395, -17, -428, -645, -861, -1491, -2120],
-    least_slack: [-1011, -571, -332, -370, -358, -358, -307],
+    barrier: [395, -17, -428, -900, -1400, -1800, -2120],
+    least_slack: [-1011, -571, -332, -700, -700, -700, -307],
     keep: [98, 146, 194, 224, 254, 248, 241],
     growth: [624, 615, 605, 550, 494, 503, 513],
     rounding: [-233, -1, 174, 346, 381, 427, 406],

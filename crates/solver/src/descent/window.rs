@@ -7,13 +7,13 @@ use gridlock_circuit::{Abort, Bits, Int, Key, Machine, SecretState, Vector};
 use gridlock_graph::Graph;
 
 use super::point::{Capacities, Point};
-use super::schedule::{DIGIT_BITS, FLOW_FRACTION, GAIN_FRACTION, Rule};
+use super::schedule::{DIGIT_BITS, FLOW_FRACTION, GAIN_BITS, GAIN_FRACTION, Rule};
 use super::weights;
 use crate::numbers::{Shifter, at_most, complemented_when, low, mask, one_hot, plus, wrapped};
 
-/// The bits of the amount by which a gain is shifted, and of its lower digit.
-const SHIFT_BITS: usize = 5;
-const FINE_SHIFT_BITS: usize = 2;
+/// The bits of the amount by which a gain is shifted, and of its lower digit. The longest shift leaves nothing of any gain.
+const SHIFT_BITS: usize = GAIN_BITS.ilog2() as usize + 1;
+const FINE_SHIFT_BITS: usize = 3;
 /// The barrier does not pull an account whose room is more than a quarter of its capacity.
 const LEAST_PULLED_GAP: i32 = 8;
 

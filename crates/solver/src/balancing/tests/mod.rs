@@ -12,7 +12,7 @@ use self::model::{Arc, Model, Parents};
 use super::flood::Codes;
 use super::{BalanceSchedule, BalanceStage, Balancing};
 use crate::Census;
-use crate::descent::PRICE_BITS;
+use crate::descent::{PRICE_BITS, PRICE_FRACTION};
 use crate::test_graphs::{graph, read, secret};
 use crate::tree::{MEND_WEIGHTS, Mend, Tree};
 
@@ -24,6 +24,7 @@ struct Case {
     /// `(debtor, creditor, capacity)`.
     debts: Vec<(usize, usize, i64)>,
     flow: Vec<i64>,
+    /// In 4,096ths.
     price: Vec<i64>,
     /// A firm that the tree has not reached.
     stray: Option<usize>,
@@ -79,7 +80,7 @@ impl Case {
         let weights = Vec::from_iter(model.arcs[Payable].iter().map(weight));
         let [weights, flow] =
             [&weights, &model.flow].map(|it| secret(opener, graph.accounts(Payable).inner(), it));
-        let price = secret(opener, &graph.firms, &self.price);
+        let price = &secret(opener, &graph.firms, &self.price) << (PRICE_FRACTION - 12);
         let price = price.assume_range(-1 << (PRICE_BITS - 1)..=(1 << (PRICE_BITS - 1)) - 1);
 
         let machine = &mut Oblivious::with_vault(opener, graph, vault);

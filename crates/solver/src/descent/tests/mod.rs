@@ -142,7 +142,7 @@ fn descended(firms: usize, debts: &Debts, schedule: &DescentSchedule, lanes: usi
     let prices = read(opener, &super::prices(state, graph));
     super::remove(state);
     Tree::remove(&mut Oblivious::with_vault(opener, graph, vault), state);
-    assert_eq!(state.ids(), [], "the descent leaves nothing but its results");
+    assert_eq!([state.ids(), vault.ids()], [[], []], "the descent leaves nothing but its results");
     Descended { flow, prices, stages }
 }
 

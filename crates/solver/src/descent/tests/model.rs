@@ -63,11 +63,11 @@ impl Network {
         largest
     }
 
-    fn gains<'a>(&'a self, prices: &'a [i64]) -> impl Iterator<Item = i32> + 'a {
+    fn gains<'a>(&'a self, prices: &'a [i64]) -> impl Iterator<Item = i64> + 'a {
         self.ends().map(|(from, to)| {
             let dropped = PRICE_FRACTION - GAIN_FRACTION;
             let gain = (prices[to] >> dropped) - (prices[from] >> dropped) + (1 << GAIN_FRACTION);
-            (wrap_price(gain << dropped) >> dropped) as i32
+            wrap_price(gain << dropped) >> dropped
         })
     }
 }
@@ -169,13 +169,13 @@ impl Point {
         Window {
             centre: room + pull - fraction * push as i16,
             most: ((1 << (reach - unit_bits)) - 1).min(self.capacity >> unit_bits) as i16,
-            shift: (GAIN_FRACTION as i32 - per_gain).clamp(rule.least_shift(), rule.least_shift() + 31) as i8,
+            shift: (GAIN_FRACTION as i32 - per_gain).max(rule.least_shift()) as i8,
             unit_bits: unit_bits as u8,
             is_full: self.is_full,
         }
     }
 
-    fn moved(&self, rule: &Rule, window: &Window, gain: i32) -> Self {
+    fn moved(&self, rule: &Rule, window: &Window, gain: i64) -> Self {
         let capacity = self.capacity >> window.unit_bits;
         let was = self.room >> window.unit_bits;
         let trial = window.trial(gain);
@@ -200,14 +200,14 @@ impl Point {
 }
 
 impl Window {
-    fn trial(&self, gain: i32) -> i128 {
+    fn trial(&self, gain: i64) -> i128 {
         let length = (magnitude(i128::from(gain) << 21) >> (20 + self.shift) as u32) + 1;
         let moved = if (gain < 0) == self.is_full { length >> 1 } else { -(length >> 1) };
         (i128::from(self.centre) + moved).max(0).min(self.most.into())
     }
 
     /// The flow, less the capacity of a full account.
-    fn change(&self, gain: i32) -> i128 {
+    fn change(&self, gain: i64) -> i128 {
         let room = self.trial(gain) << self.unit_bits;
         if self.is_full { -room } else { room }
     }
@@ -231,7 +231,7 @@ impl Stepper {
     fn answer(&mut self, rule: &Rule, may_double: bool, imbalance: i128) -> i64 {
         let falls = imbalance < 0;
         let scaled = magnitude(imbalance << (PRICE_FRACTION as i32 + rule.weight_fraction));
-        let length = (scaled >> self.divisor).min((1 << self.limit) - 1) as i32;
+        let length = (scaled >> self.divisor).min((1 << self.limit) - 1) as i64;
         let bits = top(2 * length + 1);
         let longest = self.longest.max(bits);
         let halves = self.longest > 0 && falls != self.fell && bits >= self.limit.min(self.longest + 1);
@@ -242,7 +242,7 @@ impl Stepper {
         let [halves, doubles] = [halves, doubles].map(i32::from);
         self.longest = longest + doubles - halves;
         self.divisor += halves - doubles;
-        i64::from(length << doubles >> halves) * if falls { -1 } else { 1 }
+        (length << doubles >> halves) * if falls { -1 } else { 1 }
     }
 }
 

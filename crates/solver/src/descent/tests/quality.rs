@@ -140,3 +140,19 @@ fn a_circle_of_100_000_firms_comes_to_rest() {
     // The least amount on every debt is a valid flow.
     assert!(one > 4e4 * debts.len() as f64 && (one - other).abs() < 1e-5 * one, "{one} and {other}");
 }
+
+/// Every second debt of a ring is owed back, and those pairs clear one debt more than the ring.
+#[test]
+fn a_gain_of_one_debt_is_found_on_a_circle_of_any_length() {
+    for (firms, cents) in [(125, 1 << 22), (1001, 255), (5001, 1 << 32), (50_001, 1 << 22)] {
+        let ring = (0..firms).map(|firm| (firm, (firm + 1) % firms, cents));
+        let debts =
+            Vec::from_iter(ring.clone().step_by(2).map(|(from, to, _)| (to, from, cents)).chain(ring));
+        let [total, imbalance] = total_and_imbalance(&network(firms, &debts), &schedule(firms, &debts), 1);
+        let lost = (firms + 1) as f64 - total / cents as f64;
+        assert!(
+            lost < 0.01 && imbalance == 0.0,
+            "{firms} firms lose {lost} of a debt, and leave {imbalance}"
+        );
+    }
+}
