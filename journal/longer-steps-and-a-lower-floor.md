@@ -49,7 +49,7 @@ So few giants form long circles, and the optimum gains a cent in dozens of their
 | **1, 3, 3, 1, 0** | 1e-7 | 4e-9; 1.4e-8 |
 
 - **Long circles then swung, so only nights of up to 4,096 firms have it.** We had given it to all, until our new test of a long circle failed. In the model, `even` circles of 100,000 firms ended about 0.6% off in 3 of 7 runs, and with the old floor in none of 5.
-  `two` and `band` were exact with both. So were three `even` circles of 4,096 firms with the lower floor, in 24 runs. Larger nights with so many giants are therefore not mended, and we have not measured them.
+  `two` and `band` were exact with both. So were three `even` circles of 4,096 firms with the lower floor, in 24 runs. Larger nights were mended later, by [finer gains](bug-near-ties-forced-the-floor.md#the-fix).
 - **Small nights swung too,** in about one draw of 4,000, and ended over 1e-2 out of balance. With a still lower floor that was 14 draws of 3,000. Of thirteen changes only one helped: a shorter step for each firm, late in the descent, which left none.
   With that and a floor 1 to 2.5 bits lower, the worst errors are 8e-9 in 12,000 draws of up to 16 firms, 4e-10 in 4,000 of up to 32, and 8e-10 in 1,200 of up to 128. We chose on those draws.
 - **Debts of a few cents keep their old floor.** The push towards whole cents goes by the slack, and with the lower one `so_is_a_large_lattice` lost 1.3e-3. A higher one made three lattices of 13,824 firms exact, but did nothing for larger ones in the model, so we left it.
@@ -69,7 +69,7 @@ These are of the circuit, against OR-Tools. The only seed that we tried is 4801.
 | Six bands of 1,200 colluders, on `nightly` | 140,000 | They keep 100.0007% |
 | A random graph with 1.5 invoices a firm | 400,000 | Loses 1.7e-6 |
 
-In the two low draws the whole economy is within 5e-7 of its optimum. So we think that the optimum itself prefers the colluders' longer circles, but we did not compute what it leaves honest firms.
+The two low draws are no fault of the solver. Both totals are the optimum to the cent, which prefers the colluders' longer circles through their real trade. Honest firms keep 100.4% and 101.8% of the least that an optimum leaves them, by OR-Tools.
 
 Nine lines, squares and random graphs of 10,000 firms lost under 5e-7, but with the lower floor that we then took from that size. For the same reason we stopped a full-size `regions` and square before they ended, and had no time to begin them again.
 In the circuit, each long circle has had only one set of coins, and none has been compared with OR-Tools.

@@ -45,7 +45,7 @@ fn so_do_larger_nights_with_about_one_giant_a_firm() {
         let best = best_total(&rows);
         let coins = format!("{seed:x}").parse().unwrap();
         let lost = best - clear_with_coins(&Economy::numbered(rows), Mode::Fixed, coins).audit.total_cents;
-        assert!(lost <= best / 10_000_000, "a night of {firms} firms loses {lost} cents");
+        assert!(lost <= best / 10_000_000, "up to {most_firms} firms lose {lost} cents");
     }
 }
 
