@@ -20,10 +20,10 @@
 The 28 GiB of the default cap are the forecast's formula, which was fitted to a market. No run of hostile books was measured at full size.
 By calculation from generated economies of 400,000 firms and 12 million invoices, a `market` counts for 27 million slots, and a `spot`, with one invoice a pair, for 54 million. In the first, 19,000 firms need more than 180.
 
-**What remained,** until [firms could leave waiting runs](bug-servers-refused-a-withdrawal.md), which the argument below overlooked. No reservation covers a queue of any length. Behind two or more unpublished runs, a book may need more than its quota for its catch-up: behind two, if it fills over half. It then needs spare room, and is refused if there is none.
+**What remained,** until [the catch-up read from the disk](bug-a-firm-left-the-waiting-runs.md). No reservation covers a queue of any length. Behind two or more unpublished runs, a book may need more than its quota for its catch-up: behind two, if it fills over half. It then needs spare room, and is refused if there is none.
 Room runs out if books with their catch-up fill the run, or if the operators have promised it all as quotas. `a_book_within_its_quota_is_taken_however_many_closed_runs_wait` was expected to fail.
 A firm may have had another book in each waiting run, and each holds setoffs that the new book needs, so no rule of admission can bound that. A catch-up that read one old book at a time from the disk would.
-That changes how a run takes and checks its input, and has not been built. The catch-up's own tables are in batches already, so it is the input that grows.
+That changes how a run takes and checks its input, and was not built at first. The catch-up's own tables are in batches already, so it is the input that grows.
 We tried admitting such books regardless. `whatever_happens_the_sums_are_right_and_a_run_fits` then found runs over the cap, which is the first bug of this page, and worse than a refusal.
 Reserving twice each quota would cover two waiting runs and no more, and by calculation a month end would then not fit. Until the runs are published or abandoned, a refused firm's earlier book stands, unless the operators [end it](../docs/enrol-a-firm.md#end-a-firms-book).
 

@@ -13,31 +13,21 @@
 **The fix** is one rule: a book that is within its quota, or takes the room of the one that stands, is admitted.
 
 1. The log counts a firm's books and refuses none for that. Beyond `max_books_a_run`, each server takes a new one only every 5 s, and says `Busy` in between.
-2. If no room is spare for a catch-up, the firm leaves the runs that wait behind the one in progress: its earlier books are ended from there on, as by a cut quota. The new book then misses one run at most, which its quota covers.
+2. A catch-up [needs no room for the number of its runs](bug-a-firm-left-the-waiting-runs.md). Our first fix had the firm leave those runs, which broke its receipts.
 3. A book is taken if it counts for no more than the standing one, and a cut would spare it too.
 
 ## The argument
 
 *Replicas agree.* All three changes are in `verdict_for`, and wait for `version >= 3` of the enacted charter. aeb6ae80 stops at the amendment that raises it, and does not start on such a charter.
-Under versions 1 and 2 every verdict is as before. `admit` has a firm leave runs only if its catch-up has no room, and under those versions such a book never gets there. No entry and no field of the state is new, so snapshots have the same bytes. The pause is no part of the state.
+Under versions 1 and 2 every verdict is as before. No entry and no field of the state is new, so snapshots have the same bytes. The pause is no part of the state.
 
-*No run in progress changes.* Only runs after the first undecided one are left, and a roster exists for that one alone. Its books, its catch-ups, its archive and its refresh ask only whether a book reaches that run, which stays so. The random test compares the roster before and after each sending.
-
-*No debt is settled twice.* Nothing is set off in a run that the firm has left, and the new book catches up on every run that it is still in. If the run in progress is abandoned, ended books stay ended.
-
-*Refreshes hold.* One in the run in progress seals the old book again, since it is in that run. One in a run that the firm has left waits, as it does for any book that needs an earlier run.
-
-*No run is overfilled.* The catch-up is checked again without the runs that are left, against the same reservation. Those runs only shrink.
-
-*Nothing new is revealed.* All three rules go by counts and public shapes. Partners see no setoff in a run that the firm has left, as when its book is ended or expires.
+*Nothing new is revealed.* All three rules go by counts and public shapes.
 
 *Load stays bounded.* A firm could already have 16 books a second written and attested, by sending each to four servers. Only its newest book for a run is kept.
 
 ## What it costs
 
 - A firm's 101st book and later ones can take 5 to 10 s longer.
-- A firm that leaves waiting runs has no setoffs in them, although it has a receipt for one. Its debts are offered in the next, by its new book. Its account lists the ended books, in the form that all released programs read.
-- Its program does not say so, and still tells it to wait for those runs. A model that checked this fix found that. It is open: `a_firm_is_not_told_to_wait_for_a_run_that_it_has_left` is expected to fail.
 - Charters of versions 1 and 2 keep the old rules until they are amended.
 
 ## Options
@@ -50,6 +40,6 @@ Under versions 1 and 2 every verdict is as before. `admit` has a firm leave runs
 | A catch-up from the last book alone | It changes the circuit and the client together, and a mistake settles a debt twice |
 
 **The tests.** `a_withdrawal_is_saved_after_any_number_of_books`, `a_book_within_its_quota_is_taken_however_many_closed_runs_wait` and `the_usual_shape_needs_no_spare_room_behind_four_closed_runs` were expected to fail, and pass.
-New are `no_number_of_books_keeps_a_firm_from_replacing_the_last`, `a_firm_leaves_the_waiting_runs_only_if_no_room_is_spare_for_its_catch_up` and `a_spared_book_can_be_replaced_by_one_that_would_be_spared_too`.
+New are `no_number_of_books_keeps_a_firm_from_replacing_the_last` and `a_spared_book_can_be_replaced_by_one_that_would_be_spared_too`.
 `whatever_happens_the_sums_are_right_and_a_run_fits` no longer excuses a refusal behind closed runs. The tests of the old rules run under version 2, and `bad_requests_are_refused_and_change_nothing` checks the pause in place of the cap.
 `backlog.rs` plays both kinds of refresh on real servers, with the firm's own program. Another model reviewed the argument and the changed fault test.

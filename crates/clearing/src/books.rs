@@ -21,17 +21,22 @@ pub struct Place {
     statement: Option<usize>,
 }
 
-/// For each firm, its present book and then those whose runs it missed.
+impl Place {
+    /// The book that begins at `end`, which is moved past it.
+    pub fn next(end: &mut usize, shape: Shape, has_statement: bool) -> Self {
+        let (book, statement) = (*end, *end + shape.book_bytes() / 8);
+        *end = statement + if has_statement { shape.statement_bytes() / 8 } else { 0 };
+        Self { slots: shape.slots(), book, statement: has_statement.then_some(statement) }
+    }
+}
+
+/// For each firm, its present book and then those whose runs it missed, unless it is far behind.
 pub fn places(job: &Job) -> impl Iterator<Item = Vec<Place>> {
     let mut end = 0;
     job.firms.iter().map(move |firm| {
-        let mut place = |shape: Shape, has_statement: bool| {
-            let (book, statement) = (end, end + shape.book_bytes() / 8);
-            end = statement + if has_statement { shape.statement_bytes() / 8 } else { 0 };
-            Place { slots: shape.slots(), book, statement: has_statement.then_some(statement) }
-        };
-        let current = place(firm.shape, firm.history == History::Standing);
-        [current].into_iter().chain(firm.missed().iter().map(|&shape| place(shape, true))).collect()
+        let current = Place::next(&mut end, firm.shape, firm.history == History::Standing);
+        let missed = if firm.is_far_behind() { &[] } else { firm.missed() };
+        [current].into_iter().chain(missed.iter().map(|&shape| Place::next(&mut end, shape, true))).collect()
     })
 }
 

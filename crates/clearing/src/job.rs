@@ -37,6 +37,16 @@ impl Job {
         self.firms.iter().map(|firm| firm.shape.slots()).sum()
     }
 
+    /// That of the book which a firm had in a run that it has missed.
+    pub fn shape_in(&self, run: Missed) -> Shape {
+        self.firms[run.firm].missed()[run.turn]
+    }
+
+    /// The length of that book and its statement.
+    pub fn bytes_of(&self, run: Missed) -> usize {
+        self.shape_in(run).book_bytes() + self.shape_in(run).statement_bytes()
+    }
+
     pub(crate) fn input_bytes(&self) -> usize {
         self.firms.iter().map(Participant::input_bytes).sum()
     }
@@ -110,6 +120,21 @@ pub enum History {
     },
     /// The book was in the last published run. Its input is the book and then that run's statement.
     Standing,
+    /// As `New`, but its input is the book alone. The run [asks](crate::Run::wanted) for the earlier books and their
+    /// statements a batch at a time, so that any number of them fit in memory.
+    FarBehind {
+        /// The shapes of those earlier books, oldest first.
+        missed: Vec<Shape>,
+    },
+}
+
+/// A run that a book has missed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Missed {
+    /// Its place among those that the book has missed.
+    pub turn: usize,
+    /// The book's place in [`Job::firms`].
+    pub firm: usize,
 }
 
 impl Participant {
@@ -118,11 +143,17 @@ impl Participant {
         Self { tag, shape, history: History::New { missed: Vec::new() }, is_suspended: false }
     }
 
-    pub(crate) fn missed(&self) -> &[Shape] {
+    /// The shapes of its books in the runs that it has missed.
+    pub fn missed(&self) -> &[Shape] {
         match &self.history {
-            History::New { missed } => missed,
+            History::New { missed } | History::FarBehind { missed } => missed,
             History::Standing => &[],
         }
+    }
+
+    /// Whether those books are left out of the input.
+    pub fn is_far_behind(&self) -> bool {
+        matches!(self.history, History::FarBehind { .. })
     }
 
     /// The length of this firm's part of the run's input. See [`History`] for what it holds.
@@ -133,6 +164,7 @@ impl Participant {
                     missed.iter().map(|old| old.book_bytes() + old.statement_bytes()).sum()
                 }
                 History::Standing => self.shape.statement_bytes(),
+                History::FarBehind { .. } => 0,
             }
     }
 }

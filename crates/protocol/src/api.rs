@@ -296,8 +296,8 @@ pub struct Account {
     pub statements: Vec<RunId>,
     /// All runs that the operators have given up, oldest first. They decide which run was a book's last.
     pub abandoned: Vec<RunId>,
-    /// Its books that were over a quota which the operators cut, or that left waiting runs to make room for its next:
-    /// each one's sequence number, and the first run that it was left out of.
+    /// Its books that were over a quota which the operators cut: each one's sequence number, and the first
+    /// run that it was left out of.
     pub ended: Vec<(u64, RunId)>,
 }
 

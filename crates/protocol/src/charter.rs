@@ -236,6 +236,12 @@ impl Default for Limits {
 }
 
 impl Terms {
+    /// Whether a book that has missed several runs catches up on them a batch at a time, and so needs no memory for
+    /// their number.
+    pub fn catches_up_from_disk(&self) -> bool {
+        self.version >= 3
+    }
+
     /// Terms with the usual limits, no auditor and no cutoffs.
     pub fn new(name: &str, currency: &str, operators: Vec<Operator>) -> Self {
         Self {

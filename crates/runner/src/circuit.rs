@@ -1,7 +1,7 @@
 //! What a committee evaluates. A runner knows it only as steps, between any two of which it can be saved.
 
 use gridlock_circuit::{Backend, Column, Fabric};
-use gridlock_clearing::{Cost, Error, Job, Output, PartId, Run};
+use gridlock_clearing::{Cost, Error, Job, Missed, Output, PartId, Run};
 
 /// This server's shares of where the circuit stands. For all shards but the first, the columns are empty.
 pub enum Start {
@@ -18,6 +18,10 @@ pub enum Start {
 
 /// A computation on shares. In a real cooperative it is the clearing, a [`Run`].
 pub trait Circuit {
+    /// See [`Run::wanted`].
+    fn wanted(&self) -> Vec<Missed>;
+    /// See [`Run::supply`].
+    fn supply(&mut self, old_books: Column);
     /// Does the next piece of work.
     fn step(&mut self, backend: &mut dyn Backend) -> Result<(), Error>;
     /// Whether no step is left.
@@ -53,6 +57,14 @@ impl Start {
 }
 
 impl Circuit for Run {
+    fn wanted(&self) -> Vec<Missed> {
+        self.wanted()
+    }
+
+    fn supply(&mut self, old_books: Column) {
+        self.supply(old_books);
+    }
+
     fn step(&mut self, backend: &mut dyn Backend) -> Result<(), Error> {
         self.step(backend)
     }

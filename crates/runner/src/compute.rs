@@ -176,7 +176,10 @@ impl<'a> Evaluator<'a> {
 
     /// One step of the circuit. `tools/timeline.py` adds up what this logs.
     fn step(&mut self, run: &mut dyn Circuit) -> Result<(), Complaint> {
-        let (phase, began) = (run.phase(), clock::now());
+        let (phase, began, wanted) = (run.phase(), clock::now(), run.wanted());
+        if !wanted.is_empty() {
+            run.supply(self.with_the_disk(|| self.context.books.read_missed(self.context.cx, &wanted))?);
+        }
         self.context.cx.middleware.step(run, &mut self.member).map_err(|error| self.blame(&error))?;
         let (and_gates, layers) = (run.cost().and_gates(), run.cost().layers());
         let (seconds, bytes_sent) = (clock::since(began).as_secs_f64(), self.context.meter.bytes_sent());
@@ -242,7 +245,8 @@ impl<'a> Evaluator<'a> {
 
     fn with_the_disk<T>(&self, work: impl FnOnce() -> std::io::Result<T>) -> Result<T, Complaint> {
         let began = clock::now();
-        let outcome = work().inspect_err(|error| tracing::error!(%error, "cannot keep the books' own seeds"));
+        let outcome =
+            work().inspect_err(|error| tracing::error!(%error, "the run cannot read or write its data"));
         self.context.watchdog.lock().allow_for_disks(clock::since(began));
         outcome.map_err(|_| self.context.local_fault())
     }

@@ -6,9 +6,9 @@ use std::{
     io::{self, ErrorKind},
 };
 
-use gridlock_book::Shape;
+use gridlock_book::{FirmTag, Shape};
 use gridlock_circuit::Column;
-use gridlock_clearing::{History, Participant};
+use gridlock_clearing::{History, Missed, Participant};
 use gridlock_protocol::{Publication, RunId, Slice};
 use gridlock_rules::run::{Roster, RunState, Sources};
 use gridlock_sharing::{HeldSeeds, Planes, Seeds, planes_of};
@@ -65,6 +65,13 @@ impl Books {
         self.keep(cx, state, &kept, present.collect::<io::Result<_>>()?)
     }
 
+    /// This server's share of what the circuit [wants](gridlock_clearing::Run::wanted) beyond the input.
+    pub fn read_missed(&self, cx: &Context, runs: &[Missed]) -> io::Result<Column> {
+        let state = cx.host.state().ok_or_else(|| io::Error::other("the log is not up to date"))?;
+        let kept = KeptBooks::open(&*cx.host, &cx.store, &state, &self.roster)?;
+        share_of_missed(&kept, &open_earlier(cx, &state, &self.roster)?, &self.roster, runs)
+    }
+
     fn keep(
         &mut self,
         cx: &Context,
@@ -72,6 +79,7 @@ impl Books {
         kept: &KeptBooks<'_>,
         present: Vec<Present>,
     ) -> io::Result<()> {
+        check_missed(cx, state, kept, &self.roster)?;
         if let Some(books) = self.roster.to_refresh.as_ref().filter(|_| self.to_reseal.is_none()) {
             self.to_reseal = Some(reseal::Secrets::share(&cx.store, state, kept, books)?);
         }
@@ -100,13 +108,32 @@ struct Earlier<'a> {
     release: Seeds,
 }
 
-/// The input, and the seeds of each firm's book, which will mask its statement.
-fn share(
-    cx: &Context,
+impl Earlier<'_> {
+    fn slice(&self, firm: FirmTag) -> io::Result<Slice> {
+        self.result.slice(firm)?.ok_or_else(|| misfit("a run that the firm was not in"))
+    }
+
+    /// XORs this server's share of a firm's book in this run and of its statement into the front of `planes`, and takes
+    /// that off.
+    fn add_missed(
+        &self,
+        kept: &KeptBooks<'_>,
+        firm: FirmTag,
+        shape: Shape,
+        planes: &mut Planes<'_>,
+    ) -> io::Result<()> {
+        let slice = self.slice(firm)?;
+        let book = kept.get(firm, slice.book)?;
+        book.add_slots(cut(planes, shape.book_bytes()))?;
+        add_statement(&book, slice, shape, &self.attempt, &self.release, cut(planes, shape.statement_bytes()))
+    }
+}
+
+fn open_earlier<'a>(
+    cx: &'a Context,
     state: &RunState,
-    kept: &KeptBooks<'_>,
     roster: &Roster,
-) -> io::Result<(Column, Vec<Present>)> {
+) -> io::Result<BTreeMap<RunId, Earlier<'a>>> {
     let runs: BTreeSet<RunId> = roster.sources.iter().flat_map(|it| it.earlier.iter().copied()).collect();
     let open = |run| {
         let published = state.published().get(&run).ok_or_else(|| misfit("a run that is no longer kept"))?;
@@ -116,8 +143,50 @@ fn share(
             Earlier { result: OpenResult::open_for_all(&cx.store, &published.outcome)?, attempt, release },
         ))
     };
-    let earlier = runs.into_iter().map(open).collect::<io::Result<_>>()?;
+    runs.into_iter().map(open).collect()
+}
 
+/// Reads and drops all that the circuit will want, so that a server which lacks some of it is in no committee.
+fn check_missed(cx: &Context, state: &RunState, kept: &KeptBooks<'_>, roster: &Roster) -> io::Result<()> {
+    let far_behind = roster.job.firms.iter().enumerate().filter(|(_, it)| it.is_far_behind());
+    let runs: Vec<_> = far_behind
+        .flat_map(|(firm, it)| (0..it.missed().len()).map(move |turn| Missed { turn, firm }))
+        .collect();
+    if runs.is_empty() {
+        return Ok(());
+    }
+    let earlier = open_earlier(cx, state, roster)?;
+    runs.par_iter().try_for_each(|&run| share_of_missed(kept, &earlier, roster, &[run]).map(drop))
+}
+
+fn share_of_missed(
+    kept: &KeptBooks<'_>,
+    earlier: &BTreeMap<RunId, Earlier<'_>>,
+    Roster { job, sources, .. }: &Roster,
+    runs: &[Missed],
+) -> io::Result<Column> {
+    let lengths = runs.iter().map(|&run| job.bytes_of(run));
+    let mut old_books = shares::zeros(8 * lengths.clone().sum::<usize>());
+    (runs, shares::split(&mut old_books, lengths)).into_par_iter().try_for_each(
+        |(&missed, mut planes)| {
+            let run = sources[missed.firm]
+                .earlier
+                .get(missed.turn)
+                .ok_or_else(|| misfit("too few earlier runs"))?;
+            earlier[run].add_missed(kept, job.firms[missed.firm].tag, job.shape_in(missed), &mut planes)
+        },
+    )?;
+    Ok(old_books)
+}
+
+/// The input, and the seeds of each firm's book, which will mask its statement.
+fn share(
+    cx: &Context,
+    state: &RunState,
+    kept: &KeptBooks<'_>,
+    roster: &Roster,
+) -> io::Result<(Column, Vec<Present>)> {
+    let earlier = open_earlier(cx, state, roster)?;
     let lengths = roster.job.firms.iter().map(Participant::input_bytes);
     let mut input = shares::zeros(8 * lengths.clone().sum::<usize>());
     let seeds = (&roster.job.firms, &roster.sources, shares::split(&mut input, lengths))
@@ -136,28 +205,22 @@ fn share_of_firm(
 ) -> io::Result<Present> {
     let book = kept.get(firm.tag, sources.book)?;
     book.add_slots(cut(&mut planes, firm.shape.book_bytes()))?;
-    let shapes = match &firm.history {
-        History::New { missed } => missed.as_slice(),
-        History::Standing => std::slice::from_ref(&firm.shape),
-    };
-    if shapes.len() != sources.earlier.len() {
-        return Err(misfit("too many or too few earlier runs"));
-    }
-    for (&shape, run) in shapes.iter().zip(&sources.earlier) {
-        let Earlier { result, attempt, release } = &earlier[run];
-        let found = result.slice(firm.tag)?;
-        let slice = found.ok_or_else(|| misfit("a run that the firm was not in"))?;
-        let old_book;
-        let its_book = match firm.history {
-            History::Standing if slice.book == sources.book => &book,
-            History::Standing => return Err(misfit("a standing book that was not in the last run")),
-            History::New { .. } => {
-                old_book = kept.get(firm.tag, slice.book)?;
-                old_book.add_slots(cut(&mut planes, shape.book_bytes()))?;
-                &old_book
+    match (&firm.history, &sources.earlier[..]) {
+        (History::New { missed }, runs) if missed.len() == runs.len() => {
+            for (&shape, run) in missed.iter().zip(runs) {
+                earlier[run].add_missed(kept, firm.tag, shape, &mut planes)?;
             }
-        };
-        add_statement(its_book, slice, shape, attempt, release, cut(&mut planes, shape.statement_bytes()))?;
+        }
+        (History::FarBehind { missed }, runs) if missed.len() == runs.len() => {}
+        (History::Standing, [run]) => {
+            let last = &earlier[run];
+            let slice = last.slice(firm.tag)?;
+            if slice.book != sources.book {
+                return Err(misfit("a standing book that was not in the last run"));
+            }
+            add_statement(&book, slice, firm.shape, &last.attempt, &last.release, planes)?;
+        }
+        _ => return Err(misfit("too many or too few earlier runs")),
     }
     Ok(seeds_of(book))
 }

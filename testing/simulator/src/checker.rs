@@ -164,8 +164,10 @@ impl Checker {
         let slots = |book| record.sent[&book].unseal().slots;
         for (&run, publication) in &record.results {
             let (Roster { job, sources, .. }, mut input) = (&record.rosters[&run], Vec::new());
+            let mut old_books = Vec::new();
             for (firm, sources) in job.firms.iter().zip(sources) {
                 input.extend(slots(sources.book));
+                let input = if firm.is_far_behind() { &mut old_books } else { &mut input };
                 for (book, statement) in
                     sources.earlier.iter().map(|&earlier| &expected[&(earlier, firm.tag)])
                 {
@@ -174,7 +176,7 @@ impl Checker {
                 }
             }
             let job = Job { coins: Coins { seed: publication.seed.0 }, ..job.clone() };
-            let (mut statements, audit) = circuit::in_the_clear(&job, &input);
+            let (mut statements, audit) = circuit::in_the_clear(&job, &input, &old_books);
             for (firm, sources) in job.firms.iter().zip(sources) {
                 let statement = statements.drain(..firm.shape.statement_bytes()).collect();
                 expected.insert((run, firm.tag), (sources.book, statement));

@@ -228,24 +228,27 @@ fn a_withdrawal_is_saved_although_no_room_is_spare_to_catch_up_on_the_waiting_ru
     (0..6).for_each(|_| a.close());
     a.run("withdraw --counterparty B --number 1");
     a.publish("2=30");
-    (0..5).for_each(|_| a.publish_all());
-    assert_eq!(a.bills_set_off(), 30);
+    (0..5).for_each(|_| a.publish("2=2"));
     a.run("send");
-    assert_eq!(a.offer(), "2=70");
+    assert_eq!(a.offer(), "2=60");
     a.night_of_all();
+    assert_eq!(a.bills_set_off(), 100);
     a.run("statement --run 7");
     a.run("verify");
 }
 
 #[test]
-#[should_panic(expected = "known bug: a firm is not told that it has left the waiting runs")]
-fn a_firm_is_not_told_to_wait_for_a_run_that_it_has_left() {
+fn a_firm_that_sends_behind_waiting_runs_stays_in_them_and_is_told_so() {
     let a = Desk::with(gridlock_protocol::Limits { max_run_slots: 96, ..Default::default() }).with_a_sale();
     a.send("1=100 2=100");
     (0..6).for_each(|_| a.close());
     a.withdraw("1");
     let status = a.text("status");
     assert!(status.contains("Run 1 has closed, and may still"), "{status}");
-    let is_misled = status.contains("Run 2 has closed, and may still");
-    assert!(!is_misled, "known bug: a firm is not told that it has left the waiting runs");
+    assert!(status.contains("Run 2 has closed, and may still"), "{status}");
+    (0..6).for_each(|_| a.publish("2=10"));
+    a.night_of_all();
+    assert_eq!(a.bills_set_off(), 100);
+    a.run("statement --run 2");
+    a.run("verify");
 }

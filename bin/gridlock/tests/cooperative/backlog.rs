@@ -7,8 +7,8 @@ use gridlock_protocol::{Limits, ServerId};
 use crate::amendments::Logs;
 use crate::firm::Workdir;
 
-/// The two shares take all the room, and hold a catch-up on three runs. So A leaves runs 2 to 4.
-fn leave_the_waiting_runs(refreshing: u64) {
+/// The two shares take all the room, and would not hold the input of a catch-up on four runs.
+fn send_behind_waiting_runs(refreshing: u64) {
     let dir = tempfile::tempdir().unwrap();
     let workdir = Workdir(dir.path());
     let Logs(cluster) = &Logs(workdir.found(Limits { max_run_slots: 64, ..Limits::default() }, &["A", "B"]));
@@ -33,7 +33,7 @@ fn leave_the_waiting_runs(refreshing: u64) {
     cluster.start_all().unwrap();
 
     assert_eq!(workdir.clear("A", 5)["setoff_cents"], 7000);
-    assert_eq!(workdir.to_book("A"), [3000, 7000]);
+    assert_eq!(workdir.to_book("A"), [3000, 0, 0, 0, 7000]);
     assert_eq!(workdir.to_book("B"), [3000, 0, 0, 0, 7000]);
     assert_eq!(workdir.run("firm status --dir A").unwrap()["standing"]["was_ended"], false);
     workdir.run("firm verify --dir A").unwrap();
@@ -41,11 +41,11 @@ fn leave_the_waiting_runs(refreshing: u64) {
 }
 
 #[test]
-fn a_firm_that_has_left_the_waiting_runs_catches_up_on_a_run_that_ended_with_a_refresh() {
-    leave_the_waiting_runs(1);
+fn a_firm_stays_in_the_waiting_runs_and_catches_up_on_one_that_ended_with_a_refresh() {
+    send_behind_waiting_runs(1);
 }
 
 #[test]
-fn a_refresh_waits_for_a_firm_that_has_left_its_run() {
-    leave_the_waiting_runs(2);
+fn a_refresh_waits_for_a_firm_that_catches_up_on_an_earlier_run() {
+    send_behind_waiting_runs(2);
 }

@@ -1,14 +1,15 @@
 //! The steps from the books to the graph of accounts.
 
 use gridlock_book::Side::{self, Payable, Receivable};
-use gridlock_circuit::{Abort, Bits, Int, Key, Leak, Table, Vector};
+use gridlock_circuit::{Abort, Bits, Int, Key, Leak, Rows, SecretState, Table, Vector};
 use gridlock_graph::{Graph, Sides, complete_permutation, permutation_span};
 use gridlock_solver::SolverStage;
 
 use super::{INPUT, Stage, StepContext, Verdicts};
 use crate::accounts::{self, Grouping};
-use crate::books::{self, NAME_BITS, Names};
-use crate::catch_up::{self, CatchUp};
+use crate::books::{self, NAME_BITS, Names, Place};
+use crate::catch_up::{Batches, CatchUp};
+use crate::job::{Job, Missed};
 use crate::join::{self, Choices};
 use crate::slices::Slice;
 use crate::sort_join::{Records, SortJoin};
@@ -37,6 +38,13 @@ pub const REVERSE_ARCS: Key<Vector> = Key::new("mates");
 /// For each batch, the names and setoffs of its old books.
 const MISSED: Key<Table> = Key::new("missed runs of batch");
 
+/// Keeps what a batch needs of the books and statements of these `runs`, which were not in the input.
+pub fn put_missed(state: &mut SecretState, job: &Job, batch: usize, runs: &[Missed], old_books: &Rows) {
+    let mut end = 0;
+    let places = Vec::from_iter(runs.iter().map(|&run| Place::next(&mut end, job.shape_in(run), true)));
+    state.put_rows(MISSED.numbered(batch), books::names_and_setoffs(old_books, &places));
+}
+
 impl<'a> StepContext<'a, '_> {
     /// Cuts the input into parts that each go as soon as they are used. No checkpoint has to seal it whole.
     pub(super) fn read(&mut self) -> Result<Stage, Abort> {
@@ -54,8 +62,9 @@ impl<'a> StepContext<'a, '_> {
             ],
         )?;
         self.state.put_rows(NAMES, books::names(&input, &present));
-        for batch in 0..self.batches() {
-            let old_books = self.batch(batch).old_books(&places);
+        let Batches { all, in_input } = Batches::of(self.job, self.sizes);
+        for (batch, runs) in all[..in_input].iter().enumerate() {
+            let old_books = Vec::from_iter(runs.iter().map(|run| places[run.firm][1 + run.turn]));
             self.state.put_rows(MISSED.numbered(batch), books::names_and_setoffs(&input, &old_books));
         }
         Ok(self.after_batches(0))
@@ -82,16 +91,12 @@ impl<'a> StepContext<'a, '_> {
         Ok(self.after_batches(batch + 1))
     }
 
-    fn batches(&self) -> usize {
-        catch_up::batches(self.job, self.sizes).len()
-    }
-
     fn batch(&self, batch: usize) -> CatchUp<'a> {
-        CatchUp::new(self.job, self.sizes, batch, self.machine.lanes())
+        CatchUp::new(self.job, Batches::of(self.job, self.sizes).all.swap_remove(batch), self.machine.lanes())
     }
 
     fn after_batches(&self, done: usize) -> Stage {
-        if done < self.batches() {
+        if done < Batches::of(self.job, self.sizes).all.len() {
             Stage::CatchUp { batch: done, sort_join: None }
         } else {
             Stage::Join(None)

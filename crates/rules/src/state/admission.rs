@@ -1,10 +1,9 @@
 //! Which books the state takes. A server asks before it stores one, and the log asks again at each attestation.
 
 use std::collections::VecDeque;
-use std::ops::Range;
 
 use gridlock_book::FirmTag;
-use gridlock_protocol::{Admission, BookHeader, Charter, Invalid, Limits, Refusal, RunId, ServerId};
+use gridlock_protocol::{Admission, BookHeader, Charter, Invalid, Limits, Refusal, RunId, ServerId, Terms};
 use serde::{Deserialize, Serialize};
 
 use super::calendar::Period;
@@ -78,7 +77,7 @@ impl State {
             let run = if period == Period::OpenRun { self.open } else { self.open.next() };
             if let Some(book) = self.firms.get_mut(&tag).and_then(|firm| firm.take_complete(id)) {
                 match self.verdict_for(charter, &book, run) {
-                    Ok(None) => self.admit(charter.limits(), book, run),
+                    Ok(None) => self.admit(charter.terms(), book, run),
                     Err(Refusal::Late { .. }) if run > self.open => self.calendar.note_late_book(),
                     _ => {}
                 }
@@ -93,25 +92,16 @@ impl State {
         if self.admit_dated(charter).is_empty() { Changed::Runs } else { Changed::Everything }
     }
 
-    fn admit(&mut self, limits: &Limits, book: Summary, run: RunId) {
+    fn admit(&mut self, terms: &Terms, book: Summary, run: RunId) {
         if run > self.open {
             self.calendar.note_late_book();
         }
-        let lacks_room = self.check_catch_up(limits, &self.firms[&book.firm], book, run).is_err();
-        let waiting = self.runs_waiting_before(run);
-        self.change_firm(limits, book.firm, |state| {
-            state.firms.entry(book.firm).and_modify(|firm| {
-                if lacks_room {
-                    firm.leave(waiting);
-                }
-                firm.admit(book, run, limits.book_expiry_runs);
-            });
+        self.change_firm(terms, book.firm, |state| {
+            state
+                .firms
+                .entry(book.firm)
+                .and_modify(|firm| firm.admit(book, run, terms.limits.book_expiry_runs));
         });
-    }
-
-    /// The runs between the one in progress and `run`. Nothing has read their books yet.
-    fn runs_waiting_before(&self, run: RunId) -> Range<RunId> {
-        self.first_undecided().next()..run
     }
 
     /// Whether `firm` has saved [`Limits::max_books_a_run`] books for the run that its next would be for.
@@ -181,7 +171,7 @@ impl State {
             Err(Refusal::Late { run })
         } else if !book.shape.is_valid() || book.sequence - firm.sequence > BookHeader::MAX_SEQUENCE_STEP {
             Err(Invalid::Shape.into())
-        } else if !takes_the_same_room && !self.allows_book(limits, firm, book.counted_slots()) {
+        } else if !takes_the_same_room && !self.allows_book(charter.terms(), firm, book.counted_slots()) {
             Err(Refusal::OverQuota { slots: book.counted_slots(), max_slots: self.quota(limits, firm) })
         } else if charter.caps_books() && firm.books_sent_for(run) >= limits.max_books_a_run {
             Err(Refusal::TooManyBooks)
@@ -192,29 +182,21 @@ impl State {
         {
             Err(Refusal::TooFarBehind { run })
         } else {
-            match self.check_catch_up(limits, firm, *book, run) {
-                Err(Refusal::RunFull) if saves_withdrawals => {
-                    let mut absent = firm.clone();
-                    absent.leave(self.runs_waiting_before(run));
-                    self.check_catch_up(limits, &absent, *book, run)
-                }
-                checked => checked,
-            }
-            .map(|()| None)
+            self.check_catch_up(charter.terms(), firm, *book, run).map(|()| None)
         }
     }
 
     /// The runs that a book missed may take it over its quota. If the firm could have accounted for more of them, it
-    /// must. If they are all waiting to be published, the book gets what room is spare.
-    /// `firm` gives the missed runs, and may be a copy that has left some.
-    fn check_catch_up(&self, limits: &Limits, firm: &Firm, book: Summary, run: RunId) -> Result<(), Refusal> {
-        let present = self.firm(book.firm)?;
-        let slots = firm.slots_of_new(book, run, &self.abandoned);
+    /// must. If they are all waiting to be published, the book gets what room is spare. From version 3 on it needs
+    /// none for their number.
+    fn check_catch_up(&self, terms: &Terms, firm: &Firm, book: Summary, run: RunId) -> Result<(), Refusal> {
+        let load = firm.load_of_new(book, run, &self.abandoned);
+        let allowed = book.counted_slots().max(self.quota(&terms.limits, firm).into());
+        let memory = load.memory(terms);
         match self.published().filter(|&latest| book.accounts_for < Some(latest)) {
-            _ if slots <= book.counted_slots().max(self.quota(limits, present).into()) => Ok(()),
-            Some(run) => Err(Refusal::TooFarBehind { run }),
-            None if self.has_room_for_book(limits, present, slots) => Ok(()),
-            None => Err(Refusal::RunFull),
+            Some(run) if load.work() > allowed => Err(Refusal::TooFarBehind { run }),
+            _ if memory <= allowed || self.has_room_for_book(terms, firm, memory) => Ok(()),
+            _ => Err(Refusal::RunFull),
         }
     }
 }

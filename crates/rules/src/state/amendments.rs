@@ -69,7 +69,7 @@ impl State {
         }
         match charter.check_successor(&amendment.terms).map_err(|_| Refusal::CannotAmend)? {
             Some(_) if !self.amendments.may_replace(charter) => Err(Refusal::TooManyReplaced),
-            _ if !self.has_room_under(&amendment.terms.limits) => Err(Refusal::QuotasDoNotFit),
+            _ if !self.has_room_under(&amendment.terms) => Err(Refusal::QuotasDoNotFit),
             _ => Ok(()),
         }
     }
@@ -92,7 +92,7 @@ impl State {
         let amendment = self.amendments.adopted.take_if(|_| is_due)?;
         let (terms, open_run) = (&amendment.terms, self.open);
         // Firms may have been enrolled or sent books since it was adopted.
-        if !self.has_room_under(&terms.limits) {
+        if !self.has_room_under(terms) {
             return None;
         }
         if let Ok(Some(seat)) = charter.check_successor(terms) {

@@ -242,7 +242,7 @@ impl State {
     /// Whether enrolling `member` would change anything.
     pub fn would_enrol(&self, charter: &Charter, member: &Member) -> bool {
         member.follows(self.firms.get(&member.id.tag()).map(|firm| &firm.member))
-            && self.has_room_for_member(charter.limits(), member)
+            && self.has_room_for_member(charter.terms(), member)
     }
 
     /// What is known of a firm.
@@ -351,11 +351,11 @@ impl State {
                 let tag = member.id.tag();
                 // This voids books that the firm had under way. A new one has none.
                 replaced.extend(self.firms.contains_key(&tag).then_some(tag));
-                self.change_firm(charter.limits(), tag, |state| state.enrol(charter, member));
+                self.change_firm(charter.terms(), tag, |state| state.enrol(charter, member));
             }
         }
         if self.firms.len() > known || !replaced.is_empty() {
-            self.update_shares(charter.limits());
+            self.update_shares(charter.terms());
         }
         Changed::Firms(replaced)
     }
@@ -383,7 +383,7 @@ impl State {
 
     fn count_open_run(&mut self, charter: &Charter) {
         self.outline_of_open = self.firms.values().map(|firm| firm.outline_in(self.open)).sum();
-        self.divide_room(charter.limits());
+        self.divide_room(charter.terms());
     }
 
     fn set_last_runs(&mut self, charter: &Charter, from: RunId) {

@@ -3,12 +3,12 @@
 //! A run that is too large could never be published, and a server whose disk is full stops. So the quotas together
 //! never exceed [`Limits::run_slots`]. The operators' enrolments and amendments are refused for want of room, and a
 //! book within its quota never is. Firms that have no quota of their own get equal shares of a part of what the others
-//! leave. The rest is spare: it goes to their larger books, and to the catch-up of any book, while it lasts.
+//! leave. The rest is spare: it goes to their larger books, and before version 3 to the catch-up of any book, while it lasts.
 
 use std::ops::{Add, Sub};
 
 use gridlock_book::FirmTag;
-use gridlock_protocol::{Limits, Member};
+use gridlock_protocol::{Limits, Member, Terms};
 use serde::{Deserialize, Serialize};
 
 use super::census::{Census, Counted};
@@ -95,56 +95,56 @@ impl State {
     }
 
     /// Whether a book of `firm` may count for so many slots by itself.
-    pub(super) fn allows_book(&self, limits: &Limits, firm: &Firm, slots: u64) -> bool {
-        if slots <= self.quota(limits, firm).into() {
+    pub(super) fn allows_book(&self, terms: &Terms, firm: &Firm, slots: u64) -> bool {
+        if slots <= self.quota(&terms.limits, firm).into() {
             return true;
         }
-        let (firms, own, all) = (self.firms.len(), self.claim(limits, firm), self.room.claimed);
-        let room = limits.run_slots(firms);
+        let (firms, own, all) = (self.firms.len(), self.claim(terms, firm), self.room.claimed);
+        let room = terms.limits.run_slots(firms);
         let (spare, more) = (room.saturating_sub(all.reserved), slots.saturating_sub(own.reserved));
-        slots <= firm.member.quota(limits, u32::MAX).into()
+        slots <= firm.member.quota(&terms.limits, u32::MAX).into()
             && more <= spare.saturating_sub(room / PARTS_FOR_THE_RESERVE).max(spare / PARTS_OF_THE_RESERVE)
-            && all.kept + slots.saturating_sub(own.kept) <= limits.kept_slots(firms)
+            && all.kept + slots.saturating_sub(own.kept) <= terms.limits.kept_slots(firms)
     }
 
     /// Whether `firm` may bring so many slots into a run. Beyond its quota, it gets only what nobody has reserved.
-    pub(super) fn has_room_for_book(&self, limits: &Limits, firm: &Firm, slots: u64) -> bool {
-        let more = slots.saturating_sub(self.claim(limits, firm).reserved);
-        more == 0 || self.room.claimed.reserved + more <= limits.run_slots(self.firms.len())
+    pub(super) fn has_room_for_book(&self, terms: &Terms, firm: &Firm, slots: u64) -> bool {
+        let more = slots.saturating_sub(self.claim(terms, firm).reserved);
+        more == 0 || self.room.claimed.reserved + more <= terms.limits.run_slots(self.firms.len())
     }
 
     /// Whether there is room for the quota in this record. There always is if it asks for no more than the firm has.
-    pub(super) fn has_room_for_member(&self, limits: &Limits, member: &Member) -> bool {
+    pub(super) fn has_room_for_member(&self, terms: &Terms, member: &Member) -> bool {
         let firm = self.firms.get(&member.id.tag());
-        let old = firm.map(|firm| self.claim(limits, firm)).unwrap_or_default();
-        let new = Claim::new(|share| member.quota(limits, share), self.room.share, old.used);
+        let old = firm.map(|firm| self.claim(terms, firm)).unwrap_or_default();
+        let new = Claim::new(|share| member.quota(&terms.limits, share), self.room.share, old.used);
         let firms = self.firms.len() + usize::from(firm.is_none());
-        self.room.claimed.least - old.least + new.least <= limits.run_slots(firms)
+        self.room.claimed.least - old.least + new.least <= terms.limits.run_slots(firms)
     }
 
     /// Whether amended limits would leave room for all quotas.
-    pub(super) fn has_room_under(&self, limits: &Limits) -> bool {
-        let least: u64 = self.firms.values().map(|firm| self.claim(limits, firm).least).sum();
-        least <= limits.run_slots(self.firms.len())
+    pub(super) fn has_room_under(&self, terms: &Terms) -> bool {
+        let least: u64 = self.firms.values().map(|firm| self.claim(terms, firm).least).sum();
+        least <= terms.limits.run_slots(self.firms.len())
     }
 
     /// Adds or changes one firm, and keeps the sums.
-    pub(super) fn change_firm(&mut self, limits: &Limits, tag: FirmTag, change: impl FnOnce(&mut Self)) {
+    pub(super) fn change_firm(&mut self, terms: &Terms, tag: FirmTag, change: impl FnOnce(&mut Self)) {
         let part = |state: &Self| {
             let firm = state.firms.get(&tag);
-            firm.map(|firm| (state.claim(limits, firm), firm.outline_in(state.open))).unwrap_or_default()
+            firm.map(|firm| (state.claim(terms, firm), firm.outline_in(state.open))).unwrap_or_default()
         };
         let (old_claim, old_outline) = part(self);
-        self.tell_census(limits, tag, Census::remove);
+        self.tell_census(terms, tag, Census::remove);
         change(self);
-        self.tell_census(limits, tag, Census::add);
+        self.tell_census(terms, tag, Census::add);
         let (new_claim, new_outline) = part(self);
         self.room.claimed = self.room.claimed - old_claim + new_claim;
         self.outline_of_open = self.outline_of_open - old_outline + new_outline;
     }
 
-    fn tell_census(&mut self, limits: &Limits, tag: FirmTag, tell: fn(&mut Census, FirmTag, Counted)) {
-        if let Some(firm) = self.firms.get(&tag).map(|firm| self.counted(limits, firm))
+    fn tell_census(&mut self, terms: &Terms, tag: FirmTag, tell: fn(&mut Census, FirmTag, Counted)) {
+        if let Some(firm) = self.firms.get(&tag).map(|firm| self.counted(terms, firm))
             && let Some(census) = &mut self.census.0
         {
             tell(census, tag, firm);
@@ -152,47 +152,47 @@ impl State {
     }
 
     /// Works out the shares, after a change that may bear on every firm.
-    pub(super) fn divide_room(&mut self, limits: &Limits) {
+    pub(super) fn divide_room(&mut self, terms: &Terms) {
         self.census.0 = None;
-        self.update_shares(limits);
+        self.update_shares(terms);
     }
 
     /// The same, if firms have changed only by [`Self::change_firm`]. It visits none unless the share changes, and
     /// then only those that have books.
-    pub(super) fn update_shares(&mut self, limits: &Limits) {
+    pub(super) fn update_shares(&mut self, terms: &Terms) {
         let is_counted = self.census.0.is_some();
-        let census = self.census.0.take().unwrap_or_else(|| self.take_census(limits));
-        let share = census.share(limits.run_slots(self.firms.len()));
+        let census = self.census.0.take().unwrap_or_else(|| self.take_census(terms));
+        let share = census.share(terms.limits.run_slots(self.firms.len()));
         if !is_counted || share != self.room.share {
             self.room.share = share;
-            let without_books = Claim::new(|share| share.min(limits.max_book_slots), share, 0);
-            self.room.claimed = census.claims(without_books, |tag| self.claim(limits, &self.firms[&tag]));
+            let without_books = Claim::new(|share| share.min(terms.limits.max_book_slots), share, 0);
+            self.room.claimed = census.claims(without_books, |tag| self.claim(terms, &self.firms[&tag]));
         }
         self.census.0 = Some(census);
     }
 
-    fn take_census(&self, limits: &Limits) -> Census {
+    fn take_census(&self, terms: &Terms) -> Census {
         let mut census = Census::default();
-        self.firms.iter().for_each(|(&tag, firm)| census.add(tag, self.counted(limits, firm)));
+        self.firms.iter().for_each(|(&tag, firm)| census.add(tag, self.counted(terms, firm)));
         census
     }
 
-    fn counted(&self, limits: &Limits, firm: &Firm) -> Counted {
-        let claim = self.claim(limits, firm);
+    fn counted(&self, terms: &Terms, firm: &Firm) -> Counted {
+        let claim = self.claim(terms, firm);
         match firm.member.max_slots {
             Member::EQUAL_SHARE => Counted::Sharer { used: claim.used, has_books: !firm.books.is_empty() },
-            _ => Counted::Promised { quota: firm.member.quota(limits, 0).into(), claim },
+            _ => Counted::Promised { quota: firm.member.quota(&terms.limits, 0).into(), claim },
         }
     }
 
-    fn claim(&self, limits: &Limits, firm: &Firm) -> Claim {
-        let used = firm.slots_at_most(limits, self.horizon(), &self.abandoned);
-        let mut claim = Claim::new(|share| firm.member.quota(limits, share), self.room.share, used);
+    fn claim(&self, terms: &Terms, firm: &Firm) -> Claim {
+        let used = firm.slots_at_most(terms, self.horizon(), &self.abandoned);
+        let mut claim = Claim::new(|share| firm.member.quota(&terms.limits, share), self.room.share, used);
         // A firm's last books are kept for as long as it stays away, and may have been over its share.
         if firm.member.max_slots == Member::EQUAL_SHARE {
-            let share = u64::from(firm.member.quota(limits, self.room.share));
+            let share = u64::from(firm.member.quota(&terms.limits, self.room.share));
             let over = firm.books.iter().map(|book| book.summary.counted_slots().saturating_sub(share));
-            claim.kept = claim.kept.max(share + over.sum::<u64>().div_ceil(limits.kept_runs()));
+            claim.kept = claim.kept.max(share + over.sum::<u64>().div_ceil(terms.limits.kept_runs()));
         }
         claim
     }

@@ -41,8 +41,12 @@ impl State {
                 Some(last) => (History::Standing, vec![last]),
                 None => {
                     let missed = firm.missed_by(book, &self.abandoned);
-                    let (earlier, missed) = missed.map(|(run, old)| (run, old.summary.shape)).unzip();
-                    (History::New { missed }, earlier)
+                    let (earlier, missed): (_, Vec<_>) =
+                        missed.map(|(run, old)| (run, old.summary.shape)).unzip();
+                    match missed.len() > 1 && terms.catches_up_from_disk() {
+                        true => (History::FarBehind { missed }, earlier),
+                        false => (History::New { missed }, earlier),
+                    }
                 }
             };
             Some((

@@ -1,7 +1,7 @@
 //! The first shard decides when the circuit steps, is saved and ends, and the others do as it says.
 
 use gridlock_circuit::{Abort, Backend, Column, Fabric, ShardLost};
-use gridlock_clearing::{Coins, Cost, Error, Job, Output, PartId};
+use gridlock_clearing::{Coins, Cost, Error, Job, Missed, Output, PartId};
 use gridlock_protocol::{decode, encode};
 use gridlock_sharing::{HeldSeeds, Label};
 use serde::{Deserialize, Serialize};
@@ -73,6 +73,14 @@ impl Leader {
 }
 
 impl Circuit for Leader {
+    fn wanted(&self) -> Vec<Missed> {
+        self.run.wanted()
+    }
+
+    fn supply(&mut self, old_books: Column) {
+        self.run.supply(old_books);
+    }
+
     fn step(&mut self, backend: &mut dyn Backend) -> Result<(), Error> {
         Order::Step.give(&self.fabric);
         self.run.step(backend)

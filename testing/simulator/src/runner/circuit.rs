@@ -7,7 +7,7 @@
 //! Between steps each shard holds its own rows, as in the clearing. Within one, the first collects them to do the adding.
 
 use gridlock_circuit::{Abort, Backend, Clear, Column, Fabric, Opener, Rows, Span, Tally};
-use gridlock_clearing::{Audit, Cost, Error, Job, Output, PartId};
+use gridlock_clearing::{Audit, Cost, Error, Job, Missed, Output, PartId};
 use gridlock_platform::thread;
 use gridlock_runner::{Circuit, Start};
 
@@ -21,14 +21,17 @@ pub struct Mixer {
     step: u32,
     /// It is sealed once, and later checkpoints refer to that.
     input: Rows,
+    /// The books and statements that are not in the input. The first step adds them.
+    supplied: Option<Column>,
     statements: Rows,
     cost: Cost,
 }
 
 /// The statements and the audit that a job must come to.
-pub fn in_the_clear(job: &Job, input: &[u8]) -> (Vec<u8>, Vec<u8>) {
+pub fn in_the_clear(job: &Job, input: &[u8], old_books: &[u8]) -> (Vec<u8>, Vec<u8>) {
     let start = Start::Input(Column::from_bytes(input));
     let mut mixer = Box::new(Mixer::new(&Fabric::default(), job, start).unwrap());
+    mixer.supply(Column::from_bytes(old_books));
     while !mixer.is_done() {
         mixer.mix(&mut Clear::new(1)).unwrap();
     }
@@ -48,7 +51,15 @@ impl Mixer {
         };
         let input = Rows::deal(fabric, input, 1)?;
         let statements = Rows::deal(fabric, statements, 1)?;
-        Ok(Self { fabric: fabric.clone(), job: job.clone(), step, input, statements, cost: cost_of(step) })
+        Ok(Self {
+            fabric: fabric.clone(),
+            job: job.clone(),
+            step,
+            input,
+            supplied: None,
+            statements,
+            cost: cost_of(step),
+        })
     }
 
     /// From one to four, by the run's coins.
@@ -59,6 +70,9 @@ impl Mixer {
     fn mix(&mut self, backend: &mut dyn Backend) -> Result<(), Abort> {
         let mut statements = self.statements.collect();
         self.add_the_input(&mut statements);
+        if let Some(old_books) = self.supplied.take() {
+            (0..old_books.planes()).for_each(|it| self.add(old_books.plane(it), statements.plane_mut(it)));
+        }
         self.statements = Rows::deal(&self.fabric, statements, 1)?;
         if (u32::from(self.job.coins.seed[1]) + self.step).is_multiple_of(3) && statement_words(&self.job) > 0
         {
@@ -91,10 +105,14 @@ impl Mixer {
                 let words = input.split_off(..firm.input_bytes() / 8).unwrap();
                 let statement = statements.split_off_mut(..firm.shape.statement_bytes() / 8).unwrap();
                 statement.rotate_left(1);
-                for (place, word) in words.iter().enumerate() {
-                    statement[place % statement.len()] ^= word.rotate_left(place as u32 + self.step);
-                }
+                self.add(words, statement);
             }
+        }
+    }
+
+    fn add(&self, words: &[u64], sums: &mut [u64]) {
+        for (place, word) in words.iter().enumerate() {
+            sums[place % sums.len()] ^= word.rotate_left(place as u32 + self.step);
         }
     }
 }
@@ -113,6 +131,15 @@ fn cost_of(steps: u32) -> Cost {
 }
 
 impl Circuit for Mixer {
+    fn wanted(&self) -> Vec<Missed> {
+        let firms = self.job.firms.iter().enumerate().filter(|(_, it)| self.step == 0 && it.is_far_behind());
+        firms.flat_map(|(firm, it)| (0..it.missed().len()).map(move |turn| Missed { turn, firm })).collect()
+    }
+
+    fn supply(&mut self, old_books: Column) {
+        self.supplied = Some(old_books);
+    }
+
     fn step(&mut self, backend: &mut dyn Backend) -> Result<(), Error> {
         // Shards take longer, so that a worker can be lost between a checkpoint and the end.
         thread::sleep(os::millis(10..if self.fabric.shards() == 1 { 300 } else { 1_000 }));

@@ -61,6 +61,19 @@ impl Cooperative {
         self.state.roster(&self.charter, self.state.runs().active().unwrap().run).unwrap().job.slots()
     }
 
+    /// The same with the old books in its input: for one the larger of the two, and for each further one their mean.
+    fn slots_in_memory(&self) -> usize {
+        let roster = self.state.roster(&self.charter, self.state.runs().active().unwrap().run).unwrap();
+        let of_firm = |firm: &gridlock_clearing::Participant| {
+            let mut old = Vec::from_iter(firm.missed().iter().map(|it| it.slots()));
+            old.sort_unstable();
+            let (new, largest) = (firm.shape.slots(), old.pop().unwrap_or(0));
+            let further = old.iter().filter(|_| !firm.is_far_behind()).map(|old| (new + old) / 2);
+            new.max(largest) + further.sum::<usize>()
+        };
+        roster.job.firms.iter().map(of_firm).sum()
+    }
+
     fn counted(&self) -> u64 {
         self.state.outlook(&self.charter).2
     }
@@ -225,19 +238,19 @@ fn missed_runs_count_in_the_quota_and_the_forecast() {
 }
 
 #[test]
-fn a_firm_leaves_the_waiting_runs_only_if_no_room_is_spare_for_its_catch_up() {
-    let mut coop = Cooperative::with_quotas(cap(400), &[100; 3]);
+fn a_firm_stays_in_the_waiting_runs_and_needs_no_spare_room_for_its_catch_up() {
+    let mut coop = Cooperative::with_quotas(cap(300), &[100; 3]);
     for _ in 0..2 {
         (0..3).for_each(|firm| _ = coop.send(firm, 100).unwrap());
         coop.close();
     }
     assert_eq!([0, 1].map(|firm| coop.send(firm, 100)), [Ok(Some(3)), Ok(Some(3))]);
-    assert_eq!((coop.counted(), coop.set_quota(3, 1)), (400, false));
-    assert_eq!([0, 1, 2].map(|firm| &coop.firm(firm).ended[..]), [&[][..], &[(2, RunId(2))], &[]]);
-    assert_eq!([coop.publish().len(), coop.publish().len()], [3, 2]);
+    assert_eq!((coop.counted(), coop.set_quota(3, 1)), (300, false));
+    assert!((0..3).all(|firm| coop.firm(firm).ended.is_empty()));
+    assert_eq!([coop.publish().len(), coop.publish().len()], [3, 3]);
     let mut third = coop.night();
     third.sort();
-    assert_eq!(third, [(false, vec![1]), (false, vec![1, 2]), (true, vec![2])]);
+    assert_eq!(third, [(false, vec![1, 2]), (false, vec![1, 2]), (true, vec![2])]);
 }
 
 #[test]
@@ -290,7 +303,7 @@ fn a_hundred_firms_shrink_no_share_and_cannot_use_up_the_room_for_books_above_it
     let mut coop = Cooperative::with_quotas(Limits::default(), &[SHARE; 101]);
     let idle = coop.firm(0).clone();
     coop.state.firms.extend((101..400_000).map(|tag| (gridlock_book::FirmTag(tag), idle.clone())));
-    coop.state.divide_room(coop.charter.limits());
+    coop.state.divide_room(coop.charter.terms());
     for hostile in 1..=100 {
         let mut sizes = std::iter::successors(Some(1 << 23), |slots| Some(slots / 10 * 9));
         sizes.find(|&slots| coop.send(hostile, slots).is_ok());
@@ -304,7 +317,7 @@ fn takes_forty_shares_after_a_hundred_greedy_firms(firms: u32) -> bool {
     let mut coop = Cooperative::with_quotas(cap(firms * 180), &[SHARE; 101]);
     let idle = coop.firm(0).clone();
     coop.state.firms.extend((101..firms).map(|tag| (gridlock_book::FirmTag(tag.into()), idle.clone())));
-    coop.state.divide_room(coop.charter.limits());
+    coop.state.divide_room(coop.charter.terms());
     for hostile in 1..=100 {
         let book = coop.padded(hostile, 8);
         let lengths = std::iter::successors(Some(u32::MAX), |bytes| Some(bytes / 10 * 9));
@@ -586,11 +599,20 @@ fn whatever_happens_the_sums_are_right_and_a_run_fits() {
                     let input = |coop: &Cooperative| {
                         coop.state.roster(&coop.charter, active?).map(|it| format!("{it:?}"))
                     };
-                    let before = input(&coop);
+                    let in_closed_runs = |coop: &Cooperative| {
+                        let book_in = |run| Some(coop.firm(firm % enrolled).book_in(RunId(run))?.summary.id);
+                        Vec::from_iter((1..coop.state.open_run().0).map(book_in))
+                    };
+                    let (before, books_before) = (input(&coop), in_closed_runs(&coop));
                     let quota = coop.quota(firm % enrolled).max(8);
                     let slots = [quota, quota / 2, 3 * quota][usize::from(size % 3)];
                     let sent = coop.send(firm % enrolled, slots);
                     assert!(sent.is_ok() || slots > quota, "{seed}, {step}: {sent:?}");
+                    assert_eq!(
+                        in_closed_runs(&coop),
+                        books_before,
+                        "{seed}, {step}: a book has left its run"
+                    );
                     assert_eq!(
                         input(&coop),
                         before,
@@ -601,11 +623,11 @@ fn whatever_happens_the_sums_are_right_and_a_run_fits() {
             let mut recounted = coop.state.clone();
             recounted.count_open_run(&coop.charter);
             let mut updated = coop.state.clone();
-            updated.update_shares(coop.charter.limits());
+            updated.update_shares(coop.charter.terms());
             assert_eq!(updated.room, recounted.room, "{seed}, {step}: the census has missed a change");
             assert_eq!(recounted.outlook(&coop.charter), coop.state.outlook(&coop.charter));
-            assert!(coop.counted() <= CAP.into() && coop.state.has_room_under(coop.charter.limits()));
-            assert!(coop.state.runs().active().is_none() || coop.slots_in_progress() <= CAP as usize);
+            assert!(coop.counted() <= CAP.into() && coop.state.has_room_under(coop.charter.terms()));
+            assert!(coop.state.runs().active().is_none() || coop.slots_in_memory() <= CAP as usize);
         }
     }
 }
