@@ -124,7 +124,20 @@ impl ServerDir {
         self.check_format_of_the_folder()?;
         [Data::Log, Data::Votes, Data::Books, Data::Runs, Data::CharterId]
             .into_iter()
-            .try_for_each(|part| self.set_aside(part))
+            .try_for_each(|part| self.set_aside(part))?;
+        format::note(&self.data_path()).map_err(at(&self.data_path()))
+    }
+
+    /// Fails unless `data/` was founded or recovered. Where its disk is not mounted, there is an empty folder.
+    pub(super) fn check_data(&self) -> Result<(), ServerError> {
+        let signs = [
+            self.data(Data::Log),
+            self.data(Data::Books),
+            self.aside_path(),
+            format::path(&self.data_path()),
+        ];
+        let may_exist = |path: &PathBuf| path.try_exists().unwrap_or(true);
+        signs.iter().any(may_exist).then_some(()).ok_or(ServerError::NoData(self.data_path()))
     }
 
     /// After [`Self::recover`], lets the server vote at its next start without waiting to be readmitted.
@@ -350,6 +363,17 @@ fn is_intact(stored: &str) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_empty_mount_point_is_no_data_until_it_is_recovered() {
+        let root = tempfile::tempdir().unwrap();
+        let dir = ServerDir::new(root.path());
+        dir.init("A", Default::default()).and_then(|_| dir.check_data()).unwrap();
+        fs::remove_dir_all(dir.data_path()).unwrap();
+        fs::create_dir_all(dir.data_path().join("lost+found")).unwrap();
+        assert!(matches!(dir.check_data(), Err(ServerError::NoData(_))));
+        dir.recover().and_then(|()| dir.check_data()).unwrap();
+    }
 
     #[test]
     fn a_store_is_set_aside_although_an_earlier_erasure_was_cut_short() {

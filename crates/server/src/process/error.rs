@@ -90,7 +90,7 @@ pub enum ServerError {
     #[error("{} is missing; copy identity.key and charter.toml there from this operator's server", .0.display())]
     NotAWorker(PathBuf),
     /// There is no data directory.
-    #[error("{} is missing; mount its disk, or start afresh with `gridlock server recover`", .0.display())]
+    #[error("{} is missing or empty; mount its disk, or start afresh with `gridlock server recover`", .0.display())]
     NoData(PathBuf),
     /// A file cannot be read or written.
     #[error("cannot use {}", path.display())]

@@ -5,7 +5,7 @@
 
 use std::fs::{self, File};
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 /// Covers all that has no version of its own, such as the file of the books' seeds, and a result's index, tree and slices.
 /// A folder that names no version has the first.
@@ -24,6 +24,11 @@ pub(super) fn later_version(data: &Path) -> io::Result<Option<u32>> {
 
 /// Names this release's version. Call it before anything is written in that.
 pub(super) fn note(data: &Path) -> io::Result<()> {
-    File::create(data.join(format!("{PREFIX}{FORMAT}")))?;
+    File::create(path(data))?;
     File::open(data)?.sync_all()
+}
+
+/// The file that names it.
+pub(super) fn path(data: &Path) -> PathBuf {
+    data.join(format!("{PREFIX}{FORMAT}"))
 }

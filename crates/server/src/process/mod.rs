@@ -72,9 +72,7 @@ pub fn run_with(dir: &ServerDir, middleware: &impl Middleware) -> Result<Infalli
     if let Some(version) = charter.unknown_version() {
         return Err(ServerError::Halted(Halted::Outdated(version)));
     }
-    if !dir.data_path().is_dir() {
-        return Err(ServerError::NoData(dir.data_path()));
-    }
+    dir.check_data()?;
     settings.check(&dir.given_charter()?, swap::is_possible())?;
     let _claim = dir.claim()?;
     dir.check_formats()?;
