@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use gridlock_book::{Book, BookError};
 use gridlock_client::{Client, Draft, Error, Owner, SealedBook, usual_backup_bytes};
-use gridlock_protocol::{Charter, FirmId, Invalid, Limits, Member, Publication, RunId, Saved, SecretKey};
+use gridlock_protocol::{
+    Charter, FirmId, Invalid, Limits, Member, Publication, Refusal, RunId, Saved, SecretKey,
+};
 use gridlock_rules::state::counted_slots;
 use rayon::prelude::*;
 use tokio::task::JoinSet;
@@ -140,7 +142,17 @@ impl<'a> SimulatedFirms<'a> {
         on_outcome: impl FnMut(FirmOutcome<Saved>),
     ) -> Result<(), BookError> {
         let send = |client: Client, actor: Actor, book: Book| async move {
-            client.save(&actor.seal(client.charter(), &actor.owner(), &book)).await
+            loop {
+                let sealed = actor.seal(client.charter(), &actor.owner(), &book);
+                let saved = client.save(&sealed).await;
+                if !matches!(saved, Err(Error::Refused(Refusal::OldEpoch))) {
+                    return saved;
+                }
+                client.follow_amendments().await;
+                if client.charter().epoch() == sealed.header().epoch {
+                    return saved;
+                }
+            }
         };
         self.play(client, send, on_outcome).await
     }

@@ -154,6 +154,24 @@ fn an_operator_whose_key_is_lost_is_replaced_and_saved_books_stand() {
 }
 
 #[test]
+fn simulated_firms_seal_their_books_again_after_a_replacement() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let Logs(cluster) = &Logs(workdir.found(Limits::default(), &[]));
+    workdir.until(7, |status| status["health"] == "Serving");
+    let (runtime, economy) = (tokio::runtime::Runtime::new().unwrap(), crate::disks::triangle());
+    let books = gridlock_economies::Books::of(&economy);
+    let simulated = gridlock_cluster::SimulatedFirms::everyone(&books);
+    let charter = cluster.operators().charter();
+    let client = gridlock_client::Client::new(charter.clone());
+    runtime.block_on(cluster.operators().enrol(&client, &simulated.members(charter).unwrap())).unwrap();
+
+    cluster.kill(&ServerId::ALL[6..]);
+    workdir.amend(|terms| terms.operators[6].key = gridlock_protocol::SecretKey::generate().public());
+    runtime.block_on(simulated.send(&client, |visit| _ = visit.outcome.unwrap())).unwrap();
+}
+
+#[test]
 fn a_charter_is_updated_although_all_seven_are_restarting() {
     let dir = tempfile::tempdir().unwrap();
     let workdir = Workdir(dir.path());
