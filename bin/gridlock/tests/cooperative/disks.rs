@@ -351,6 +351,12 @@ fn servers_go_on_without_a_book_that_three_disks_have_taken_with_them() {
     workdir.run("server recover --dir coop/server-1 --vote-at-once").unwrap();
     cluster.start_all().unwrap();
     workdir.until(5, |status| status["health"] == "Copying" && status["books_missing"] == 2);
+    let [restarted, .., down] = ServerId::ALL;
+    workdir.until(7, |status| status["health"] == "Copying" || status["health"] == "Serving");
+    cluster.kill(&[restarted, down]);
+    cluster.start(restarted).unwrap();
+    workdir.until(4, |status| status["health"] == "Copying" && status["books_missing"] == 2);
+    cluster.start(down).unwrap();
 
     workdir.as_operators("close --run 1");
     workdir.as_operators("abandon --run 1");

@@ -75,8 +75,8 @@ struct Index {
     missing: BTreeMap<BookKey, Priority>,
     /// Missing books that did not come in time from their firms, or were damaged. It may list some that have come.
     overdue: BTreeSet<BookKey>,
-    /// Missing books of which no peer that should hold a certain seed has it. That takes more than two faults.
-    lost: BTreeSet<BookKey>,
+    /// Missing books that the reachable peers cannot complete, which takes more than two faults. True if a seed is gone.
+    lost: BTreeMap<BookKey, bool>,
     /// The missing books by [`Priority`], with when each was noticed or last tried. They may list some that have come.
     repairs: [VecDeque<(SystemTime, BookKey)>; 2],
     /// Ends once all erasures that were queued so far are done.
@@ -267,7 +267,8 @@ impl Books {
         let mut backlog: Vec<_> = self.index.lock().missing.iter().filter_map(is_awaited).collect();
         let is_to_come = |key| {
             let index = self.index.lock();
-            index.missing.contains_key(&key) && !(priority == Priority::Urgent && index.lost.contains(&key))
+            index.missing.contains_key(&key)
+                && !(priority == Priority::Urgent && index.lost.contains_key(&key))
         };
         while let Some(&last) = backlog.last() {
             if is_to_come(last) {

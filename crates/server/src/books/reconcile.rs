@@ -105,6 +105,7 @@ impl Books {
     fn review_missing(&self, state: &State, index: &mut Index, tag: FirmTag) {
         let Ok(firm) = state.firm(tag) else { return };
         index.missing.extract_if(keys_of(tag), |&(_, id), _| firm.book(id).is_none()).for_each(drop);
+        index.lost.extract_if(keys_of(tag), |&(_, id), _| firm.book(id).is_none()).for_each(drop);
         for key in state.books_in_use(firm).iter().map(|book| book.summary.key()) {
             if !index.holds(key) {
                 index.list_missing(key, Priority::Urgent, self.core.platform.now());
