@@ -62,6 +62,8 @@ pub enum Query {
     },
     /// How long past nights took by its clock. That cannot be checked, so the asker takes a median.
     Nights,
+    /// Whether it saves books. That cannot be checked either, and only times a restart.
+    IsReady,
 }
 
 impl Query {
@@ -79,7 +81,7 @@ impl Query {
             Self::Books { keys, .. } => list_len(answer)? <= keys.len(),
             Self::Nights => list_len(answer)? <= gridlock_protocol::Night::KEPT,
             Self::Log(messages::Query::Blocks { .. }) => list_len(answer)? <= BLOCKS_AN_ANSWER,
-            Self::Log(_) | Self::Amendments { .. } | Self::Circuit | Self::Piece { .. } => {
+            Self::Log(_) | Self::Amendments { .. } | Self::Circuit | Self::IsReady | Self::Piece { .. } => {
                 answer.len() <= MAX_PLAIN_ANSWER_BYTES
             }
         };

@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures::future::{join, join_all};
 use gridlock_consensus::peers::Query;
 use gridlock_platform::sync::Mutex;
-use gridlock_protocol::{CIRCUIT, Endorsed, QUORUM, SERVERS, ServerId, Signature, decode, encode};
+use gridlock_protocol::{CIRCUIT, Endorsed, Health, QUORUM, SERVERS, ServerId, Signature, decode, encode};
 use gridlock_rules::run::Servers;
 use gridlock_rules::state::{Command, Upgraded};
 
@@ -115,6 +115,14 @@ impl Circuits {
     }
 }
 
+/// During an upgrade the next operator waits for this pause as for `serving`, so it stands for nothing less.
+pub(crate) fn qualify(health: Health, releases: Result<(), MixedReleases>) -> Health {
+    match (health, releases) {
+        (Health::Serving, Err(mixed)) => Health::Paused(mixed.to_string()),
+        (health, _) => health,
+    }
+}
+
 /// Two liars cannot make this fail while the five others are up.
 fn check(reachable: &[ServerId], answers: &BTreeMap<ServerId, Option<Answer>>) -> Result<(), MixedReleases> {
     let is_another = |answer: &Option<Answer>| answer.is_none_or(|(circuit, _)| circuit != CIRCUIT);
@@ -127,6 +135,14 @@ fn check(reachable: &[ServerId], answers: &BTreeMap<ServerId, Option<Answer>>) -
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_pause_for_other_releases_hides_no_server_that_is_catching_up_or_copying() {
+        let beside_others = |health| qualify(health, Err(MixedReleases::Circuits(Servers::ALL)));
+        assert_eq!(beside_others(Health::CatchingUp), Health::CatchingUp);
+        assert_eq!(beside_others(Health::Copying), Health::Copying);
+        assert!(matches!(beside_others(Health::Serving), Health::Paused(_)));
+    }
 
     #[test]
     fn a_server_pauses_only_if_other_releases_leave_it_short_of_five() {

@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::FutureExt;
-use futures::future::{BoxFuture, select_all};
+use futures::future::{self, BoxFuture, select_all};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use gridlock_book::FirmTag;
 use gridlock_platform::network::Transport;
 use gridlock_platform::sync::Mutex;
-use gridlock_protocol::{Charter, Invalid, PublicKey, Refusal, RunId, SecretKey, ServerId, encode};
+use gridlock_protocol::{Charter, Invalid, PublicKey, QUORUM, Refusal, RunId, SecretKey, ServerId, encode};
 
 use crate::amendments::Amendments;
 use crate::books::Books;
@@ -22,6 +23,8 @@ use gridlock_consensus::log::{self, Engine, Log, Ticket};
 use gridlock_consensus::peers::{Peers, Query};
 use gridlock_platform::Platform;
 use gridlock_rules::state::Command;
+
+const PEER_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Named tasks that are meant to run for ever.
 pub type Tasks = Vec<(&'static str, BoxFuture<'static, ()>)>;
@@ -269,7 +272,17 @@ impl Node {
             Some(Query::Circuit) => self.circuits.answer(),
             Some(Query::Piece { key, number }) => encode(&self.books.piece_for(from, key, number)),
             Some(Query::Nights) => encode(&*self.seconds_of_nights.lock()),
+            Some(Query::IsReady) => encode(&self.books.is_ready()),
             None => Vec::new(),
         }
+    }
+
+    /// Whether five peers say that they save books. A release that does not know the question counts if it answers.
+    pub async fn are_five_others_ready(&self) -> bool {
+        let peers = &self.core.peers;
+        let answers: FuturesUnordered<_> =
+            peers.all().map(|peer| peers.ask_for_bytes(peer, &Query::IsReady, PEER_TIMEOUT)).collect();
+        let ready = answers.filter(|it| future::ready(it.as_ref().is_some_and(|it| *it != encode(&false))));
+        ready.take(QUORUM).count().await == QUORUM
     }
 }

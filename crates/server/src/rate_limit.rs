@@ -37,17 +37,20 @@ const LARGE_ITEMS_AT_ONCE: u64 = 4;
 /// Items up to this size have a queue of their own, so that they do not wait while a huge one is written.
 const MIDDLING_BYTES: u64 = 256 << 10;
 
+/// A firm and the generation of its key, so that a new key pays nothing of what a thief has spent.
+pub type FirmKey = (FirmTag, u32);
+
 /// Who spends what. Only authenticated parties are named, so there are few accounts for each enrolled firm.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Spending {
     /// Requests of a firm, or else of the auditor.
-    Requests(Option<FirmTag>),
+    Requests(Option<FirmKey>),
     /// Bytes written for a firm.
-    Written(FirmTag),
+    Written(FirmKey),
     /// Seconds for which a firm that has sent many books must wait with the next.
-    Paused(FirmTag),
+    Paused(FirmKey),
     /// Bytes read for a firm, or else for the auditor.
-    Read(Option<FirmTag>),
+    Read(Option<FirmKey>),
     /// Bytes copied for a peer.
     Copied(ServerId),
     /// Bytes copied for a peer that has asked for seeds alone.
@@ -175,7 +178,7 @@ mod tests {
 
     #[test]
     fn a_small_book_can_follow_a_large_one_at_once() {
-        let (mut buckets, firm) = (Buckets::default(), Spending::Written(FirmTag(1)));
+        let (mut buckets, firm) = (Buckets::default(), Spending::Written((FirmTag(1), 0)));
         let mut is_taken =
             |bytes, hours| buckets.take(firm, bytes, SystemTime::UNIX_EPOCH + Duration::from_hours(hours));
         assert!(is_taken(48 << 20, 0) && is_taken(20 << 10, 0));
@@ -197,7 +200,7 @@ mod tests {
         let mut buckets = Buckets::default();
         let mut granted = |firm, now_ms| {
             let now = SystemTime::UNIX_EPOCH + Duration::from_millis(now_ms);
-            (0..9).filter(|_| buckets.take(Spending::Written(FirmTag(firm)), 8 << 20, now)).count()
+            (0..9).filter(|_| buckets.take(Spending::Written((FirmTag(firm), 0)), 8 << 20, now)).count()
         };
         let hour = 3_600_000;
         assert_eq!([granted(1, hour), granted(2, hour), granted(1, hour + 31_000)], [3, 3, 0]);
@@ -206,7 +209,7 @@ mod tests {
 
         let mut large = |now_s| {
             let now = SystemTime::UNIX_EPOCH + Duration::from_secs(now_s);
-            (0..9).filter(|_| buckets.take(Spending::Written(FirmTag(3)), 32 << 20, now)).count()
+            (0..9).filter(|_| buckets.take(Spending::Written((FirmTag(3), 0)), 32 << 20, now)).count()
         };
         assert_eq!([large(0), large(63), large(64), large(191), large(192)], [3, 0, 1, 0, 1]);
 
@@ -214,7 +217,7 @@ mod tests {
             let now = SystemTime::UNIX_EPOCH + Duration::from_secs(now_s);
             (0..9).filter(|_| buckets.take(Spending::Read(firm), 8 << 20, now)).count()
         };
-        let firm = Some(FirmTag(1));
+        let firm = Some((FirmTag(1), 0));
         assert_eq!([read(firm, 32), read(None, 32), read(firm, 35), read(firm, 36)], [3, 3, 0, 1]);
     }
 }

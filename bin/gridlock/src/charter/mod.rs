@@ -245,7 +245,7 @@ async fn witnessed<T: Ord>(client: &Client, value: impl Fn(Status) -> Option<T>)
     loop {
         let answers = client.statuses(Duration::from_secs(3)).await;
         let statuses: Vec<_> = answers.into_iter().filter_map(|(_, status)| status.ok()).collect();
-        let up_to_date = statuses.iter().filter(|status| status.health.takes_part()).count();
+        let up_to_date = statuses.iter().filter(|status| crate::status::saves_books(status)).count();
         if up_to_date >= QUORUM || Instant::now() > deadline {
             let mut values: Vec<T> = statuses.into_iter().filter_map(&value).collect();
             values.sort();

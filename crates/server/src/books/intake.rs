@@ -101,7 +101,8 @@ impl Books {
         header.check()?;
         // Every server has the signature. Only the firm has our seeds, so only it can use up its rate limits.
         deposit.check_seeds(core.me)?;
-        core.rate_limits.take(Spending::Requests(Some(header.firm)), 1)?;
+        let sender = (header.firm, generation);
+        core.rate_limits.take(Spending::Requests(Some(sender)), 1)?;
         let summary = Summary::of(header, generation);
         core.replica.state.read().verdict(&core.enacted(), &summary)?;
         // Until this server starts again under the new keys, it would give the former operator copies.
@@ -115,11 +116,11 @@ impl Books {
         }
         let is_held = self.holds(summary.key());
         if !is_held && core.replica.state.read().has_sent_many(core.enacted().limits(), header.firm) {
-            core.rate_limits.take(Spending::Paused(header.firm), PAUSE_AFTER_MANY_S)?;
+            core.rate_limits.take(Spending::Paused(sender), PAUSE_AFTER_MANY_S)?;
         }
         let spending = match is_held {
-            true => Spending::Read(Some(header.firm)),
-            false => Spending::Written(header.firm),
+            true => Spending::Read(Some(sender)),
+            false => Spending::Written(sender),
         };
         core.rate_limits.take(spending, summary.bytes())?;
         Ok(summary)

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use gridlock_protocol::{QUORUM, SERVERS};
+use gridlock_protocol::SERVERS;
 
 use super::runs::Blocking;
 use crate::node::Node;
@@ -24,21 +24,22 @@ pub(super) async fn until_due(node: &Node, runs: &Blocking, log: Arc<FjallStore>
         refreshed.is_some_and(|run| node.books.erased_for() == Some(run) && runs.has_erased_files_for(run))
     };
     loop {
-        until(|| node.books.has_held_erased_seeds() && has_erased() && can_be_spared(node)).await;
+        until(|| node.books.has_held_erased_seeds() && has_erased() && is_idle(node)).await;
         let (log, path) = (log.clone(), path.clone());
         if let Ok(Ok(())) = tokio::task::spawn_blocking(move || log.verify(&path)).await {
             break;
         }
         node.core.after_the_next_run().await;
     }
-    until(|| has_its_turn_begun(node) && has_erased() && can_be_spared(node)).await;
+    // A start can take longer than any turn.
+    while !(has_its_turn_begun(node) && node.are_five_others_ready().await && has_erased() && is_idle(node)) {
+        tokio::time::sleep(POLL).await;
+    }
     tracing::info!("starting again, to clear the erased seeds from memory");
 }
 
-/// No run is in progress, and five others can keep the log going.
-fn can_be_spared(node: &Node) -> bool {
-    let is_idle = node.core.replica.state.read().runs().active().is_none();
-    is_idle && node.core.peers.reachable().len() >= QUORUM
+fn is_idle(node: &Node) -> bool {
+    node.core.replica.state.read().runs().active().is_none()
 }
 
 fn has_its_turn_begun(node: &Node) -> bool {
