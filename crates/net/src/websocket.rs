@@ -92,7 +92,11 @@ pub fn connect(url: &str) -> io::Result<DuplexStream> {
     // The wrapper waits for the socket to open. But it makes a Blob of each message, which is slow for a large book.
     let outgoing = unfold((sink, socket), |(mut sink, socket), bytes: Vec<u8>| async move {
         if socket.ready_state() == web_sys::WebSocket::CONNECTING {
-            sink.send(Message::Bytes(bytes)).await?;
+            tokio::select! {
+                biased;
+                sent = sink.send(Message::Bytes(bytes)) => sent?,
+                () = holds_up_others() => return Err(WebSocketError::ConnectionError),
+            }
         } else {
             socket.send_with_u8_array(&bytes).map_err(|_| WebSocketError::ConnectionError)?;
         }
@@ -105,4 +109,26 @@ pub fn connect(url: &str) -> io::Result<DuplexStream> {
     let (stream, carry) = as_bytes(incoming, Box::pin(outgoing));
     crate::runtime::spawn(carry);
     Ok(stream)
+}
+
+/// Ends once the caller's has long been the oldest of several sockets that are opening. Firefox opens only one at a time
+/// to an IP address (RFC 6455, section 4.1), and a page cannot see addresses.
+#[cfg(target_family = "wasm")]
+async fn holds_up_others() {
+    use std::{rc::Rc, time::Duration};
+
+    const PATIENCE: Duration = Duration::from_secs(2);
+    thread_local! {
+        static LINE: Rc<tokio::sync::Mutex<()>> = Rc::default();
+    }
+
+    let line = LINE.with(Rc::clone);
+    let _first = line.lock().await;
+    loop {
+        crate::runtime::sleep(PATIENCE).await;
+        let is_alone = Rc::strong_count(&line) == 2;
+        if !is_alone {
+            return;
+        }
+    }
 }
