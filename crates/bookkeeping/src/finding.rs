@@ -60,6 +60,8 @@ pub enum Problem {
     TooBig,
     #[error("this file is a picture, or something else that is no list of invoices. Take it out")]
     NotText,
+    #[error("this file is empty. Export it again, or take it out")]
+    Empty,
     #[error("this file is not the PDF or XML that its name says, or it is damaged")]
     Damaged,
     #[error(
@@ -328,7 +330,7 @@ impl Problem {
             Self::TwoColumns(_) | Self::Twice(_) => ("ambiguous", Error),
             Self::UnreadableDate(_) => ("unreadable_date", Error),
             Self::UnknownEncoding { .. } => ("unknown_encoding", Error),
-            Self::UnknownColumns => ("unknown_columns", Error),
+            Self::UnknownColumns | Self::Empty => ("unknown_columns", Error),
             Self::UnknownSide => ("unknown_side", Error),
             Self::BadXml(_) => ("bad_xml", Error),
             Self::OpenQuote | Self::WrongWidth { .. } | Self::BadSide(_) => ("bad_row", Error),

@@ -193,7 +193,9 @@ fn unknown_columns<'a>(tops: impl DoubleEndedIterator<Item = &'a [Row]>) -> Read
     // The likeliest header is the first of the fullest rows.
     let tails = tops.flat_map(|top| (0..top.len()).map(|at| &top[at..]));
     let likeliest = tails.rev().max_by_key(|tail| tail[0].filled().count()).unwrap_or_default();
-    let line = likeliest.first().map_or(1, |header| header.line);
+    let Some(line) = likeliest.first().map(|header| header.line) else {
+        return Reading::failed(1, Problem::Empty);
+    };
     Reading { preview: Preview::of(likeliest, None), ..Reading::failed(line, Problem::UnknownColumns) }
 }
 
