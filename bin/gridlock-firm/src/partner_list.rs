@@ -1,9 +1,12 @@
 //! Two firms compare their open invoices with each other. No server takes part.
 
+use std::collections::{BTreeSet, HashSet};
+
 use anyhow::{Result, ensure};
 use encoding_rs::UTF_8;
 use gridlock_book::{Invoice, Side, normalise_firm_id};
 use gridlock_bookkeeping::{Differences, MAX_FILE_BYTES, Money, kept_value};
+use gridlock_client::rules::Key;
 use gridlock_client::{Error, Owed};
 use gridlock_protocol::RunId;
 use serde::{Deserialize, Serialize};
@@ -22,6 +25,9 @@ pub struct PartnerList {
     pub invoices: Vec<Invoice>,
     /// What is allocated to no invoice, among payables and among receivables. Release aeb6ae80 did not say.
     credit_cents: Option<[u64; 2]>,
+    /// The places, from 0, of the invoices that have dropped out or are held back.
+    #[serde(default)]
+    not_offered: BTreeSet<usize>,
 }
 
 /// How a partner's list differs from the firm's own. In each pair the firm's invoice is first.
@@ -35,6 +41,9 @@ pub struct Comparison {
     only_yours: Vec<Invoice>,
     only_theirs: Vec<Invoice>,
     credits_differ: Vec<Credits>,
+    /// These two have dropped out or are held back, whether or not the firms agree on them.
+    not_offered_by_you: Vec<Invoice>,
+    not_offered_by_them: Vec<Invoice>,
 }
 
 /// What each firm has allocated to no invoice, on one side of the firm's own.
@@ -62,6 +71,13 @@ fn open_with(session: &Session, partner: &str) -> Result<(Vec<Invoice>, [u64; 2]
     Ok((invoices, credits, published))
 }
 
+/// Tells of an open invoice whether no run from today on can set it off.
+fn takes_no_part(Session { firm }: &Session) -> Result<impl Fn(&Invoice) -> bool> {
+    let offered = firm.offered()?.into_iter().filter(|it| it.last_day >= Some(firm.today()));
+    let offered = HashSet::<_>::from_iter(offered.map(|it| Key::of(&it.invoice)));
+    Ok(move |invoice: &Invoice| !offered.contains(&Key::of(invoice)))
+}
+
 impl PartnerList {
     pub async fn for_partner(session: &Session, id: &str) -> Result<Self> {
         let (from, to) = (session.firm.id().to_string(), normalise_firm_id(id));
@@ -73,7 +89,9 @@ impl PartnerList {
             name: String::new(),
             ..invoice
         };
+        let takes_no_part = takes_no_part(session)?;
         Ok(Self {
+            not_offered: (0..open.len()).filter(|&place| takes_no_part(&open[place])).collect(),
             invoices: open.into_iter().map(mirrored).collect(),
             from,
             to,
@@ -116,7 +134,9 @@ impl PartnerList {
             |side| Credits { side, your_cents: credits[side as usize], their_cents: theirs[side as usize] };
         let credits_differ =
             Side::BOTH.into_iter().map(of_side).filter(|it| it.your_cents != it.their_cents).collect();
-        Ok(Comparison { credits_differ, ..self.compare_with(session, ours)? })
+        let mut not_offered_by_you = ours.clone();
+        not_offered_by_you.retain(takes_no_part(session)?);
+        Ok(Comparison { credits_differ, not_offered_by_you, ..self.compare_with(session, ours)? })
     }
 
     fn check_id(&self, session: &Session) -> Result<()> {
@@ -129,6 +149,8 @@ impl PartnerList {
     pub fn compare_with(self, session: &Session, mut ours: Vec<Invoice>) -> Result<Comparison> {
         self.check_id(session)?;
         ours.retain(|it| normalise_firm_id(&it.counterparty) == self.from);
+        let not_offered_by_them =
+            self.not_offered.iter().filter_map(|&place| self.invoices.get(place).cloned()).collect();
         let mut found = Differences::between(ours, self.invoices);
         Ok(Comparison {
             counterparty: self.from,
@@ -139,6 +161,8 @@ impl PartnerList {
             only_yours: found.dropped,
             only_theirs: found.added,
             credits_differ: Vec::new(),
+            not_offered_by_you: Vec::new(),
+            not_offered_by_them,
         })
     }
 }
@@ -164,6 +188,15 @@ impl Comparison {
             lines.extend(
                 invoices.iter().map(|it| format!("{} of {}: only {who} have it.", name(it), money(it))),
             );
+        }
+        for (invoices, whose) in [(&self.not_offered_by_you, "your"), (&self.not_offered_by_them, "their")] {
+            lines.extend(invoices.iter().map(|it| {
+                format!(
+                    "{} of {} cannot be set off: in {whose} book it has dropped out or is held back.",
+                    name(it),
+                    money(it)
+                )
+            }));
         }
         for Credits { side, your_cents, their_cents } in &self.credits_differ {
             let among = if *side == Side::Payable { "bills" } else { "invoices" };
