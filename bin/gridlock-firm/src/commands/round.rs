@@ -13,7 +13,6 @@ use serde_json::{Value, json};
 use tokio::runtime::Builder;
 
 use super::{review, saving};
-use crate::cooperative_status::CooperativeStatus;
 use crate::failure::Failure;
 use crate::paths::Paths;
 use crate::reading::{self, Given};
@@ -204,20 +203,11 @@ impl Round<'_> {
         let account = account.ok_or(Failure::new("servers_unreachable", unsure))?;
         let waiting = "your files have changed so often that they are now sent hourly at most. \
             Send them yourself if an invoice has been paid";
-        let may_send = firm.may_send_unattended(account, false)?
-            || firm.may_send_unattended(account, self.is_last_chance(account).await)?;
+        let may_send = self.session.may_send_unattended(account, self.every).await?;
         ensure!(may_send, Failure::new("too_many_books", waiting));
         self.done.is_untold = true;
         self.done.store(firm)?;
         saving::save_showing(self.session, |_| {}).await
-    }
-
-    /// Whether the cutoff may come before the round after the next. The open run may keep one that the charter's
-    /// schedule no longer has, so the servers are asked.
-    async fn is_last_chance(&self, account: &Account) -> bool {
-        let status = CooperativeStatus::of(&self.session.firm).await;
-        let soon = self.session.firm.client().now() + 2 * self.every;
-        status.open_run != Some(account.open_run) || status.next_cutoff.is_some_and(|cutoff| cutoff <= soon)
     }
 }
 

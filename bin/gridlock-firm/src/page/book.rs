@@ -38,7 +38,11 @@ enum Unsaved {
 }
 
 impl Book {
-    fn read(Session { firm }: &Session, account: Option<&Account>) -> Result<Self> {
+    fn read(
+        Session { firm }: &Session,
+        account: Option<&Account>,
+        unconfirmed_run: Option<RunId>,
+    ) -> Result<Self> {
         let mut book = Self::default();
         let is_unsaved = firm.has_unsaved_changes()?;
         let mut saved = Vec::new();
@@ -73,9 +77,15 @@ impl Book {
 
         if let Some(account) = account {
             book.why_no_part = Participation::of(firm, account)?.why_no_part();
-            for it in firm.unbooked_setoffs(account, |_| true)? {
-                let amount = it.setoff_cents.map(|cents| Money::cents(cents).to_string());
-                book.setoffs.entry(Key::of(&it.invoice)).or_default().push((it.run, amount));
+        }
+        for it in firm.unbooked_setoffs(account, |_| true)? {
+            let amount = it.setoff_cents.map(|cents| Money::cents(cents).to_string());
+            book.setoffs.entry(Key::of(&it.invoice)).or_default().push((it.run, amount));
+        }
+        if let Some(run) = unconfirmed_run {
+            for key in book.listed() {
+                let runs = book.setoffs.entry(key).or_default();
+                runs.extend(runs.iter().all(|it| it.0 != run).then_some((run, None)));
             }
         }
         Ok(book)
@@ -150,7 +160,7 @@ impl App {
     pub async fn read_book(&self) -> Result<Value> {
         let mut book = self.book.lock().await;
         let account = self.account.borrow().clone();
-        *book = Book::read(&self.session, account.as_ref())?;
+        *book = Book::read(&self.session, account.as_ref(), *self.unconfirmed_run.borrow())?;
         let Book { open, held_back, .. } = &*book;
         let total = |side| {
             let on_its_side = open.iter().map(|it| &it.invoice).filter(|it| it.side == side);

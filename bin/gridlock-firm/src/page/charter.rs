@@ -23,7 +23,7 @@ impl Program {
     pub(super) async fn renew_charter(&self, bytes: &[u8]) -> Result<Value> {
         let mut app = self.app.lock().await;
         app.folder.open()?.firm.renew_charter(&app.fresh_charter(bytes)?)?;
-        *app = app.reopen()?.into();
+        *app = App { account: app.account.clone(), ..app.reopen()? }.into();
         Ok(Value::Null)
     }
 }

@@ -17,7 +17,7 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use gridlock_client::rules::Rejection;
 use gridlock_client::{Error, Host, System, Trouble};
-use gridlock_protocol::{Account, Digest, Refusal};
+use gridlock_protocol::{Account, Digest, Refusal, RunId};
 use serde_json::{Value, from_slice, json};
 use tokio::sync::{Mutex, watch};
 
@@ -83,6 +83,8 @@ struct App {
     gate: Arc<Mutex<()>>,
     /// Of the last fetch or sending on which five servers agreed.
     account: watch::Sender<Option<Account>>,
+    /// A run that may have closed without that account's showing it.
+    unconfirmed_run: watch::Sender<Option<RunId>>,
     fetched: Mutex<overview::Fetched>,
     standing: Mutex<Option<(standing::Signs, Value)>>,
     book: Mutex<book::Book>,
@@ -111,6 +113,7 @@ impl App {
             progress: watch::Sender::default(),
             gate: Arc::default(),
             account: watch::Sender::default(),
+            unconfirmed_run: watch::Sender::default(),
             fetched: Mutex::default(),
             standing: Mutex::default(),
             book: Mutex::default(),
@@ -154,6 +157,7 @@ impl App {
             ("POST", "send-unasked") => return self.send_unasked().await,
             ("POST", "withdraw") => return self.withdraw(from_slice(&body)?).await,
             ("POST", "undo") => return self.undo(from_slice(&body)?).await,
+            ("POST", "refunded") => return self.note_refund(from_slice(&body)?).await,
             ("POST", "undo-listed") => return self.undo_listed(&from_slice::<String>(&body)?).await,
             ("POST", "written") => return self.date_file(&name, from_slice(&body)?).await,
             ("GET", "review") => {}
@@ -248,6 +252,10 @@ pub fn sentence(error: &anyhow::Error) -> String {
         },
         _ => format!("{error:#}").replace(" (--as-stated)", ""),
     };
+    let begins_with_a_file = text.split(' ').next().is_some_and(|word| word.contains(['.', '/']));
+    if begins_with_a_file {
+        return text + ".";
+    }
     let mut chars = text.chars();
     chars.next().into_iter().flat_map(char::to_uppercase).chain(chars).chain(['.']).collect()
 }

@@ -69,6 +69,7 @@ impl App {
                 Err(error) => failure = Some(sentence(&error.into())),
             }
         }
+        self.note_unconfirmed_run(&cooperative)?;
         let runs = if has_news { firm.runs()? } else { Vec::new() };
         for run in runs {
             if let Entry::Vacant(entry) = fetched.summaries.entry(run) {

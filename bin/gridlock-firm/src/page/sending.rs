@@ -2,11 +2,13 @@
 //! ask how far it is.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use anyhow::{Context, Result};
-use gridlock_book::{Invoice, Padding};
-use gridlock_client::rules::{Change, Files, Key, Reason, Rejection, Which};
-use gridlock_client::{Choices, Error, News, Sent};
+use anyhow::{Context, Result, ensure};
+use gridlock_book::{Invoice, Padding, Side};
+use gridlock_bookkeeping::plain_number;
+use gridlock_client::rules::{Change, Choosing, Files, Key, Reason, Rejection, Which};
+use gridlock_client::{Choices, Error, News, Preview, Sent};
 use gridlock_protocol::{Receipt, Refusal, RunId};
 use jiff::civil::Date;
 use serde::{Deserialize, Serialize};
@@ -16,6 +18,9 @@ use super::{App, SHOWN, TIMEOUT, sentence};
 use crate::reading;
 use crate::report::{self, count};
 use crate::session::Session;
+
+/// The longest that an open page waits from one try to the next.
+const LAST_RETRY: Duration = Duration::from_secs(120);
 
 #[derive(Deserialize)]
 pub struct Order {
@@ -38,17 +43,15 @@ pub struct Progress {
     changes: Vec<String>,
     /// The invoices that those keep out.
     #[serde(skip)]
-    marked: Vec<Which>,
+    pub marked: Vec<Which>,
     /// That of the files among them.
     revision: Option<u64>,
-    /// What must be said of those.
+    /// What must be said of those, and of a fresh start.
     remarks: Vec<String>,
     /// The servers, from 1, whose receipts have come.
     receipts: Vec<u8>,
     /// Why each invoice was held back.
     held_back: Vec<String>,
-    /// Setoffs on those invoices, refunds, and a fresh start.
-    warnings: Vec<String>,
     /// Whether the files look old, so that saying that they are up to date would help.
     may_confirm: bool,
     /// The news of which the outcome tells.
@@ -100,11 +103,13 @@ impl App {
         self.start(|_, _| Ok(())).await
     }
 
-    /// What `watch` has queued must not take the books that are left for a person. Answers whether it is being sent.
+    /// It sends no more often than `watch` would. Answers whether the queue is being sent.
     pub async fn send_unasked(self: &Arc<Self>) -> Result<Value> {
-        let account = self.account.borrow().clone().filter(|_| !self.progress.borrow().is_stuck);
+        let account = self.account.borrow().clone();
         match account {
-            Some(account) if !self.session.firm.may_send_unattended(&account, true)? => Ok(false.into()),
+            Some(account) if !self.session.may_send_unattended(&account, LAST_RETRY).await? => {
+                Ok(false.into())
+            }
             _ => self.send_again().await,
         }
     }
@@ -120,12 +125,49 @@ impl App {
         {
             self.folder.open()?.firm.enqueue(Change::Withdraw(Which::These(listed)))?;
         }
-        let (which, name) = invoice.map_or((Which::All, "all invoices".into()), |it| (only(&it), it.number));
+        let (which, name) =
+            invoice.map_or((Which::All, "all invoices".into()), |it| (self.to_mark(&it), it.number));
         self.edit(Change::Withdraw(which), format!("the withdrawal of {name}")).await
     }
 
+    /// Its file may have been sent as the wrong side. So as by command, the number is marked on the other side too, unless
+    /// that has an invoice of its own.
+    fn to_mark(&self, invoice: &Invoice) -> Which {
+        let (own, sheet) = (Key::of(invoice), self.session.firm.sheet());
+        let is_free = |key: &Key| {
+            sheet.as_ref().is_ok_and(|it| it.rows.get(key).is_none_or(|row| row.invoice.is_none()))
+        };
+        let both = Side::BOTH.into_iter().map(|side| Key { side, ..own });
+        Which::These(both.filter(|key| *key == own || is_free(key)).collect())
+    }
+
+    /// The same undo by command can also put an invoice back, which nobody means here.
+    pub async fn note_refund(
+        self: &Arc<Self>,
+        (side, partner, number): (Side, String, String),
+    ) -> Result<Value> {
+        let firm = &self.session.firm;
+        let which = Which::with(&partner, Some(&plain_number(&number)), Some(side));
+        let is_withdrawn = firm.sheet()?.rows.iter().any(|(key, row)| which.names(key) && row.is_withdrawn);
+        let cents = |it: &Preview| it.refunds.iter().map(|it| u128::from(it.amount_cents)).sum::<u128>();
+        let kept_out = |it: &Preview| it.held_back.iter().filter(|it| it.reason.is_final()).count();
+        let before = firm.preview(Change::Choose(Choosing::default()), None)?;
+        let after = match firm.preview(Change::Undo(which.clone()), None) {
+            Err(Error::Rejected(_)) => None,
+            preview => Some(preview?),
+        };
+        ensure!(
+            !is_withdrawn
+                && after.is_some_and(|it| cents(&it) < cents(&before) && kept_out(&it) == kept_out(&before)),
+            "that is no credit note of this refund, or it or its invoice is still in your files. Send them without \
+             both first. If you send exports, book the refund, and export again"
+        );
+        self.edit(Change::Undo(which), format!("the refund for {number}")).await
+    }
+
     pub async fn undo(self: &Arc<Self>, invoice: Invoice) -> Result<Value> {
-        self.edit(Change::Undo(only(&invoice)), format!("the undo for {}", invoice.number)).await
+        self.edit(Change::Undo(Which::only(Key::of(&invoice))), format!("the undo for {}", invoice.number))
+            .await
     }
 
     pub async fn undo_listed(self: &Arc<Self>, listing: &str) -> Result<Value> {
@@ -135,7 +177,8 @@ impl App {
 
     pub async fn set_pay_day(self: &Arc<Self>, (invoice, date): (Invoice, Option<Date>)) -> Result<Value> {
         let day = date.map(|date| self.session.pay_day(date)).transpose()?;
-        self.edit(Change::PayDay(only(&invoice), day), format!("the pay day of {}", invoice.number)).await
+        self.edit(Change::PayDay(self.to_mark(&invoice), day), format!("the pay day of {}", invoice.number))
+            .await
     }
 
     /// Answers whether a book is being sent for it.
@@ -265,28 +308,16 @@ impl App {
     }
 
     fn note_sent(&self, sent: &Sent) -> Result<()> {
-        let (firm, currency) = (&self.session.firm, self.session.currency());
+        let firm = &self.session.firm;
         self.note_account(&sent.account);
-        let Progress { marked, revision, .. } = self.progress.borrow().clone();
-        let mut warnings = Vec::new();
-        if !marked.is_empty() {
-            let setoffs =
-                firm.unbooked_setoffs(&sent.account, |key| marked.iter().any(|it| it.names(key)))?;
-            warnings.extend(setoffs.iter().take(SHOWN).map(|it| report::describe_setoff(it, currency)));
-        }
-        warnings.extend(sent.refunds.iter().map(|it| report::describe_refund(it, currency)));
-        warnings.extend(sent.is_a_fresh_start.then(|| report::FRESH_START.into()));
+        let revision = self.progress.borrow().revision;
         let mut held_back = firm.held_back(sent.saved.admission.book)?;
         held_back.retain(|it| revision.is_some() || !it.reason.is_final());
         self.progress.send_modify(|progress| {
             progress.held_back = held_back.iter().take(SHOWN).map(ToString::to_string).collect();
-            progress.warnings = warnings;
+            progress.remarks.extend(sent.is_a_fresh_start.then(|| report::FRESH_START.into()));
             progress.may_confirm |= held_back.iter().any(|it| it.reason == Reason::CameBack);
         });
         Ok(())
     }
-}
-
-fn only(invoice: &Invoice) -> Which {
-    Which::only(Key::of(invoice))
 }

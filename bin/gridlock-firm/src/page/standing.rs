@@ -3,18 +3,21 @@
 use anyhow::Result;
 use gridlock_book::Day;
 use gridlock_client::News;
+use gridlock_client::rules::Which;
 use gridlock_protocol::{Account, BookId, RunId, Saved};
 use serde_json::{Value, json};
 
-use super::{App, reworded};
+use super::{App, SHOWN, reworded};
+use crate::cooperative_status::CooperativeStatus;
+use crate::report;
 use crate::standing::{Matter, Standing};
 
 const NOT_BELIEVED: &str = "The book that the servers hold was sent with an earlier key, perhaps by a thief, or cannot \
     be read. It is set off until you save another: send your open invoices, or withdraw all.";
 
 /// The page has other places for these.
-const SHOWN_ELSEWHERE: [&str; 6] =
-    ["not_saved", "no_book", "held_back", "dropped", "from_elsewhere", "left_out"];
+const SHOWN_ELSEWHERE: [&str; 7] =
+    ["not_saved", "no_book", "held_back", "dropped", "from_elsewhere", "left_out", "refund"];
 const UNSENT_FILES: &str = "Your inbox or watched files have changes that were NOT saved.";
 
 /// A standing takes long for a large book, so it is worked out anew only when one of these has changed.
@@ -25,6 +28,7 @@ pub struct Signs {
     today: Day,
     fetched_through: Option<RunId>,
     account: Option<Account>,
+    unconfirmed_run: Option<RunId>,
     turn: u64,
     /// For what only another program knows to have changed.
     minute: u64,
@@ -33,12 +37,29 @@ pub struct Signs {
 impl App {
     /// A slow fetch may end after a later sending.
     pub fn note_account(&self, account: &Account) {
+        self.unconfirmed_run.send_replace(None);
         let age = |it: &Account| (it.open_run, it.sequence);
         self.account.send_modify(|known| {
             if known.as_ref().is_none_or(|known| age(known) <= age(account)) {
                 *known = Some(account.clone());
             }
         });
+    }
+
+    /// Three servers can tell of a closed run, but it takes five to tell whether the firm is in it.
+    pub fn note_unconfirmed_run(&self, cooperative: &CooperativeStatus) -> Result<()> {
+        let firm = &self.session.firm;
+        let confirmed = self.account.borrow().as_ref().map(|it| it.open_run);
+        let run = match cooperative.open_run {
+            None if confirmed.is_some() => return Ok(()),
+            None => {
+                let first = firm.first_and_last_receipts()?.map(|[first, _]| first.admission.run);
+                first.max(Some(RunId::after(firm.gapless_through()?)))
+            }
+            open => cooperative.running.as_ref().map(|it| it.run).filter(|_| confirmed < open),
+        };
+        self.unconfirmed_run.send_replace(firm.saved_book()?.and(run));
+        Ok(())
     }
 
     pub async fn standing(&self) -> Result<Value> {
@@ -52,12 +73,13 @@ impl App {
             today: firm.today(),
             fetched_through: firm.gapless_through()?,
             account: self.account.borrow().clone(),
+            unconfirmed_run: *self.unconfirmed_run.borrow(),
             turn: progress.turn,
             minute: firm.now().ms / 60_000,
         };
         let mut shown = match last.take() {
             Some((before, shown)) if before == signs => shown,
-            _ => self.describe_standing(&signs)?,
+            _ => self.describe_standing(&signs, if progress.is_sending { &[] } else { &progress.marked })?,
         };
         *last = Some((signs, shown.clone()));
         let news = firm.news()?.into_iter().filter(|it| !progress.refusals.contains(it));
@@ -71,7 +93,7 @@ impl App {
         Ok(Value::Null)
     }
 
-    fn describe_standing(&self, signs: &Signs) -> Result<Value> {
+    fn describe_standing(&self, signs: &Signs, marked: &[Which]) -> Result<Value> {
         let firm = &self.session.firm;
         let standing = Standing::of(&self.session, signs.account.as_ref())?;
         let takes_no_part = standing.participation.why_no_part();
@@ -100,16 +122,29 @@ impl App {
         trouble.extend(standing.has_unsent_files.then(|| UNSENT_FILES.to_owned()));
         trouble
             .extend(standing.matters().iter().filter(|it| !SHOWN_ELSEWHERE.contains(&it.code)).map(reworded));
+        let mut closed_runs = standing.sentences_on_runs()[..standing.closed_runs.len()].to_vec();
+        closed_runs.extend(signs.unconfirmed_run.map(|run| {
+            format!("Run {run} may have closed with your book in it, and too few servers answer to tell. Wait for it before you pay.")
+        }));
+        let currency = self.session.currency();
+        let mut setoffs = Vec::new();
+        if !marked.is_empty() {
+            let all = firm.unbooked_setoffs(&signs.account, |key| marked.iter().any(|it| it.names(key)))?;
+            setoffs.extend(all.iter().take(SHOWN).map(|it| report::describe_setoff(it, currency)));
+        }
         let Signs { is_unsaved, today, fetched_through, turn, .. } = signs;
         Ok(json!({
             "trouble": trouble.into_iter().reduce(|a, b| format!("{a} {b}")),
             "is_not_believed": is_not_believed,
             "is_from_elsewhere": book.is_none() && signs.book.or(held).is_some(),
             "is_unsaved": is_unsaved,
-            "closed_runs": standing.sentences_on_runs()[..standing.closed_runs.len()],
+            "closed_runs": closed_runs,
+            // On the invoices that the last sending has kept out.
+            "setoffs": setoffs,
+            "refunds": report::refunds(&standing.refunds, currency),
             "book": book,
             // The invoices are shown anew when this changes.
-            "sheet": (signs.book, is_unsaved, today, fetched_through, turn, &standing.closed_runs, takes_no_part, held),
+            "sheet": (signs.book, is_unsaved, today, fetched_through, turn, &closed_runs, takes_no_part, held),
         }))
     }
 }

@@ -5,7 +5,8 @@ use std::time::Duration;
 use gridlock_client::Host;
 use gridlock_firm::page::{Call, Program};
 use gridlock_fixtures::bill;
-use gridlock_in_process::Conduct::{Honest, Mute};
+use gridlock_in_process::Conduct::{Honest, Liar, Mute};
+use gridlock_protocol::{Refusal, Response};
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
 
@@ -36,6 +37,10 @@ impl Page {
     /// Starts a sending, and gives its progress once it has ended.
     fn post(&self, path: &str, body: Value) -> Value {
         self.call("POST", path, "", body);
+        self.outcome()
+    }
+
+    fn outcome(&self) -> Value {
         let pause = |_: &_| std::thread::sleep(Duration::from_millis(5));
         (0..).inspect(pause).map(|_| self.get("progress")).find(|it| !it["outcome"].is_null()).unwrap()
     }
@@ -194,4 +199,70 @@ fn a_run_in_doubt_is_shown_until_a_person_says_what_is_booked() {
     assert!(page.get("overview")["trouble"].as_str().unwrap().contains("whether run 1 is booked"));
     a.send_booked(1, "C/3=1");
     assert_eq!(page.get("overview")["trouble"], Value::Null);
+}
+
+#[test]
+fn a_reopened_page_sends_a_withdrawal_from_the_books_that_are_left_for_a_person() {
+    let a = Desk::under_version(2);
+    a.send("1=1 2=2");
+    (0..90).for_each(|_| drop(a.run("send")));
+    a.cooperative.faults().conduct.fill(Mute);
+    Page::of(&a).call("POST", "withdraw", "", shown("1"));
+    a.cooperative.faults().conduct.fill(Honest);
+    let page = Page::of(&a);
+    assert_eq!(page.get("overview")["is_unsaved"], true);
+    assert_ne!(page.call("POST", "send-unasked", "", ""), false);
+    page.outcome();
+    assert_eq!(a.offer(), "2=2");
+}
+
+#[test]
+fn a_refused_export_is_not_called_saved_once_a_later_change_is() {
+    let a = Desk::new();
+    a.export("old.csv", "1=1 2=2 3=3");
+    a.send("1=1 2=2");
+    let page = Page::of(&a);
+    page.drop_in(&a, "old.csv");
+    let revision = page.get("review")["revision"].take();
+    a.cooperative.faults().holds_the_next_book = true;
+    page.call(
+        "POST",
+        "send",
+        "",
+        json!({"revision": revision, "despite_errors": false, "hide_partners": false}),
+    );
+    while a.cooperative.faults().held.is_none() {
+        std::thread::sleep(Duration::from_millis(1));
+    }
+    page.call("POST", "withdraw", "", shown("1"));
+    a.cooperative.faults().conduct.fill(Liar(|response| match response {
+        Response::Account(_) => Refusal::Malformed.into(),
+        other => other,
+    }));
+    a.cooperative.faults().held = None;
+    assert_eq!(page.outcome()["is_stuck"], true);
+    a.cooperative.faults().conduct.fill(Honest);
+    let outcome = page.post("send-unasked", Value::Null)["outcome"].take();
+    assert!(outcome["failed"].as_str().is_some_and(|it| it.starts_with("old.csv is older")), "{outcome}");
+    assert_eq!(a.offer(), "2=2");
+}
+
+#[test]
+fn saying_that_a_refund_is_paid_puts_no_credited_bill_back() {
+    let a = Desk::new().with_a_sale();
+    a.issue("41=1000");
+    a.run("send inbox");
+    a.night("41=300");
+    a.credit("G1=1000", Some("41"));
+    a.run("send inbox");
+    a.discard("G1");
+    a.run("send inbox");
+    let (page, paid) = (Page::of(&a), json!(["Payable", "B", "G1"]));
+    let call = Call { method: "POST", path: "refunded", name: String::new(), body: paid.to_string().into() };
+    assert!(page.runtime.block_on(page.program.answer(call)).is_err());
+
+    a.discard("41");
+    assert_eq!(a.run("send inbox")["refunds"][0]["amount_cents"], 30_000);
+    page.post("refunded", paid);
+    assert_eq!((&a.run("status")["refunds"], &*a.bills()), (&json!([]), ""));
 }

@@ -61,14 +61,15 @@ impl Firm {
         })
     }
 
-    /// Those of some listed invoices.
-    pub fn unbooked_setoffs(
+    /// Those of some listed invoices. Only an account tells of closed runs.
+    pub fn unbooked_setoffs<'a>(
         &self,
-        account: &Account,
+        account: impl Into<Option<&'a Account>>,
         is_named: impl Fn(&Key) -> bool,
     ) -> Result<Vec<UnbookedSetoff>, Error> {
         let Applied { sheet, facts, .. } = self.applied()?;
-        let in_closed_runs = self.in_closed_runs(account)?;
+        let account = account.into();
+        let in_closed_runs = account.map(|it| self.in_closed_runs(it)).transpose()?.flatten();
         let missing =
             facts.missing.map(|it| it.run).filter(|&run| run > known_booked(&sheet, facts.published));
         let mut all = Vec::new();
@@ -77,8 +78,10 @@ impl Firm {
             // An e-invoice shows no setoff.
             let shown = row.exported.map_or(RunId(0), |it| it.basis);
             let setoffs = facts.setoffs.get(key).into_iter().flatten().map(|it| (it.run, Some(it.cents)));
-            let closed =
-                closed(account).filter(|_| in_closed_runs.as_ref().is_none_or(|it| it.contains(key)));
+            let closed = account
+                .into_iter()
+                .flat_map(closed)
+                .filter(|_| in_closed_runs.as_ref().is_none_or(|it| it.contains(key)));
             let runs = setoffs.chain(missing.into_iter().chain(closed).map(|run| (run, None)));
             let unbooked =
                 |(run, setoff_cents)| UnbookedSetoff { invoice: invoice.clone(), run, setoff_cents };

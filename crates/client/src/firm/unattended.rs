@@ -2,8 +2,9 @@
 
 use gridlock_protocol::{Account, RunId};
 
-use super::{Firm, applied::has_lapsed};
+use super::{Firm, applied::has_lapsed, queue::Entry};
 use crate::Error;
+use crate::rules::{Change, Files, Sender};
 
 /// One in so many of the books that a firm may send for a run are sent unattended without delay.
 const PROMPT_PART: u64 = 4;
@@ -24,7 +25,8 @@ impl Firm {
 
     /// Whether a program may send now with nobody at the keyboard. The charter limits the books for each run, so after
     /// a quarter of those it sends hourly, or if this is its `last_chance` before the cutoff. Under a charter
-    /// that [caps them](gridlock_protocol::Charter::caps_books) it leaves a tenth.
+    /// that [caps them](gridlock_protocol::Charter::caps_books) it leaves a tenth. Those are for what a person asks, so
+    /// that never waits.
     pub fn may_send_unattended(&self, account: &Account, is_last_chance: bool) -> Result<bool, Error> {
         let Some(newest) = self.newest()?.filter(|book| book.run >= Some(account.open_run)) else {
             return Ok(true);
@@ -33,6 +35,11 @@ impl Firm {
         let most = u64::from(self.charter().limits().max_books_a_run);
         let has_room = !self.charter().caps_books() || used < most - most / RESERVED_PART;
         let is_due = is_last_chance || self.now().ms >= newest.noticed.ms.saturating_add(SPACING_MS);
-        Ok(used < most.div_ceil(PROMPT_PART) || (is_due && has_room))
+        let is_a_persons = |Entry { name, change, .. }: &Entry| {
+            Entry::is_pressing(name) && !matches!(change, Change::Files(Files { sender: Sender::Watch, .. }))
+        };
+        Ok(used < most.div_ceil(PROMPT_PART)
+            || (is_due && has_room)
+            || self.queue_with(&[])?.iter().any(is_a_persons))
     }
 }

@@ -56,7 +56,7 @@ impl Sheet {
         match (self.named(which, Row::is_in_files, Rejection::NoSuchInvoice), which) {
             (Err(Rejection::WhichSide), _) if !is_late => Err(Rejection::WhichSide),
             (_, Which::With { number: Some(_), .. }) => Ok(which.keys()),
-            (_, Which::These(_)) if is_late || self.knows_none() => Ok(which.keys()),
+            (listed, Which::These(_)) if listed.is_ok() || is_late || self.knows_none() => Ok(which.keys()),
             (listed, _) => listed,
         }
     }

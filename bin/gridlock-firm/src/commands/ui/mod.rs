@@ -40,7 +40,7 @@ const POLICY_OF_THE_FILE: &str = "connect-src 'self'; frame-ancestors 'none'";
 /// Path, media type and content.
 pub type Asset = (&'static str, &'static str, &'static str);
 
-pub const ASSETS: [Asset; 14] = [
+pub const ASSETS: [Asset; 15] = [
     ("", "text/html", include_str!("../../page/assets/index.html")),
     ("page.css", "text/css", include_str!("../../page/assets/page.css")),
     ("page.js", "text/javascript", include_str!("../../page/assets/page.js")),
@@ -49,6 +49,7 @@ pub const ASSETS: [Asset; 14] = [
     ("bar.js", "text/javascript", include_str!("../../page/assets/bar.js")),
     ("common.js", "text/javascript", include_str!("../../page/assets/common.js")),
     ("pages.js", "text/javascript", include_str!("../../page/assets/pages.js")),
+    ("pointer.js", "text/javascript", include_str!("../../page/assets/pointer.js")),
     ("invitations.js", "text/javascript", include_str!("../../page/assets/invitations.js")),
     ("drops.js", "text/javascript", include_str!("../../page/assets/drops.js")),
     ("statements.js", "text/javascript", include_str!("../../page/assets/statements.js")),

@@ -10,11 +10,18 @@ import { $, bad, call, el, fill, firm, guarded, link } from "./common.js";
  * @property {string[]} changes
  * @property {number[]} receipts
  * @property {string[]} remarks
- * @property {string[]} warnings
  * @property {string[]} held_back
  * @property {{saved: number} | {failed: string} | null} outcome
  */
-/** @typedef {{progress: Progress, is_unsaved: boolean, closed_runs: string[], news: {message: string, news: unknown}[]}} Standing */
+/**
+ * @typedef {object} Standing
+ * @property {Progress} progress
+ * @property {boolean} is_unsaved
+ * @property {string[]} closed_runs
+ * @property {string[]} setoffs
+ * @property {{message: string}[]} refunds
+ * @property {{message: string, news: unknown}[]} news
+ */
 
 /**
  * The turn of a success that is no longer shown.
@@ -56,10 +63,11 @@ function receiptsOf({ receipts }) {
  * @param {string[]} unsent Sentences on what is only on this page so far.
  */
 export function showBar(standing, unsent) {
-  const { progress, is_unsaved, closed_runs, news } = standing;
-  if (is_unsaved || (shown === "" && progress.warnings.length + progress.remarks.length === 0)) closeSuccess(progress);
+  const { progress, is_unsaved, closed_runs, setoffs, refunds, news } = standing;
+  const warnings = [...setoffs, ...refunds.map((it) => it.message)];
+  if (is_unsaved || (shown === "" && warnings.length + progress.remarks.length === 0)) closeSuccess(progress);
   // Redrawing what has not changed would take the focus from a link.
-  const state = JSON.stringify([progress, is_unsaved, closed_runs, news, unsent, closedTurn]);
+  const state = JSON.stringify([progress, is_unsaved, warnings, closed_runs, news, unsent, closedTurn]);
   if (shown === state) return;
   shown = state;
 
@@ -68,7 +76,7 @@ export function showBar(standing, unsent) {
   const close = hasSucceeded(progress) && link("Close", () => (closeSuccess(progress), showBar(standing, unsent)));
   fill($("progress"), isShown && [
     el("div", {}, el("p", {}, verdictOn(progress), " ", close),
-      [...unsent, ...progress.warnings, ...closed_runs, ...progress.remarks].map(bad),
+      [...unsent, ...warnings, ...closed_runs, ...progress.remarks].map(bad),
       progress.held_back.map((why) => el("p", {}, strong("bad", "Held back: "), `${why}.`))),
     receiptsOf(progress),
   ]).hidden = !isShown;

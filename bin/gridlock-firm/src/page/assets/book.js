@@ -1,7 +1,8 @@
 // The invoices in the book. Each row says what is not saved of it, and can be withdrawn or given a pay day.
 
 import { $, bad, busy, call, el, fill, firm, guarded, link, save } from "./common.js";
-import { pagedList } from "./pages.js";
+import { idOf, pagedList } from "./pages.js";
+import { steadily } from "./pointer.js";
 
 /**
  * @typedef {object} Row
@@ -26,9 +27,6 @@ const UNSAVED = { removal: "Not saved yet: it is still in the servers' book.", c
  * @type {Map<string, {number: string, day: string}>}
  */
 const typedDays = new Map();
-
-/** @param {Row} row */
-const idOf = ({ side, counterparty, number }) => JSON.stringify([side, counterparty, number]);
 
 export const unsetPayDays = () => [...typedDays.values()].map(({ number }) => `The pay day that you typed for ${number} is not set.`);
 
@@ -102,8 +100,8 @@ export function bookLists({ queue, withdrawAll }) {
     const { count, held_back, reasons, withdrawable, undoable, listing, payables, receivables } = await busy("Reading your book…", call("GET", "book", undefined));
     await Promise.all([stillOpen.show(count), heldBack.show(held_back)]);
     fill($("book-totals"), `You owe ${own.currency} ${payables}, and are owed ${own.currency} ${receivables}.`);
-    fill($("all-open"), count > 0 && "Give a firm its list, and it can drop that on its own page to see each difference. ",
-      withdrawable > 0 && link("Withdraw all", guarded(() => withdrawAll(withdrawable))));
+    steadily(() => fill($("all-open"), count > 0 && "Give a firm its list, and it can drop that on its own page to see each difference. ",
+      withdrawable > 0 && link("Withdraw all", guarded(() => withdrawAll(withdrawable)))));
     const [undo, question] = reasons.includes("missing_marks")
       ? ["Put the rest back", "Have you repeated every withdrawal and pay day, and added every credit note?"]
       : ["Undo all", "Are all of them still open?"];

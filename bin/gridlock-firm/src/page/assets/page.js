@@ -4,6 +4,7 @@ import { closeSuccess, hasSucceeded, showBar } from "./bar.js";
 import { bookLists, unsetPayDays } from "./book.js";
 import { $, bad, busy, call, el, fill, firm, guarded, isCharter, link, onDrop, option, plural, quiet, save, takeChosen } from "./common.js";
 import { showInvitations } from "./invitations.js";
+import { steadily } from "./pointer.js";
 import { start } from "./program.js";
 import { add, change, compareLists, reviews } from "./review.js";
 import { statementRow } from "./statements.js";
@@ -29,7 +30,7 @@ let retry;
 /** Redrawing what has not changed would take the focus from a link, or the selection from a key. */
 async function ifChanged(part, state, draw) {
   const text = JSON.stringify(state);
-  if (shownParts.get(part) !== text) await draw();
+  if (shownParts.get(part) !== text) await steadily(draw);
   shownParts.set(part, text);
 }
 
@@ -62,12 +63,16 @@ function nameOfRun(run) {
 /** There is no default answer, since a wrong guess could set an invoice off twice. */
 function showBookedQuestion(runs) {
   if (`${runs.map(nameOfRun)}` === $("booked").dataset.runs && $("booked").dataset.revision === `${review.revision}`) return;
-  Object.assign($("booked").dataset, { runs: `${runs.map(nameOfRun)}`, revision: review.revision });
+  // The names of the runs may come later than the question.
+  const question = `${review.revision} ${runs}`;
+  const answer = $("booked").dataset.question === question ? $("booked").value : "";
+  Object.assign($("booked").dataset, { runs: `${runs.map(nameOfRun)}`, revision: review.revision, question });
   $("booked").required = runs.length > 0;
   $("booked-question").hidden = runs.length === 0;
   fill($("booked"), option("", "Please choose"),
     runs.toReversed().map((run, i) => option(run, i === 0 ? `All of them, up to ${nameOfRun(run)}` : `Up to ${nameOfRun(run)}`)),
     option((statements.get(runs[0])?.summed_from ?? runs[0] ?? 1) - 1, `None from ${nameOfRun(runs[0])} on`));
+  $("booked").value = answer;
 }
 
 async function send() {
@@ -119,14 +124,15 @@ const reviewAgain = inTurn(() => change("GET", "review").then(compareLists).catc
 
 const showStanding = inTurn(async () => {
   standing = await call("GET", "standing");
-  const { book, is_unsaved, is_from_elsewhere, closed_runs, trouble, is_not_believed, sheet, progress } = standing;
+  const { book, is_unsaved, is_from_elsewhere, closed_runs, trouble, refunds, is_not_believed, sheet, progress } = standing;
+  if (!is_unsaved || progress.is_sending) showWaiting(false);
   // "Saved" must not stand beside the earlier book's rows.
   if (!hasSucceeded(progress)) showUnsent();
   if (hasSucceeded(progress) && $("chosen").className === "bad") fill($("chosen"));
   await ifChanged("book", [book, is_unsaved, is_from_elsewhere, closed_runs], () => fill($("book"), bookView(standing), closed_runs.map(bad)));
-  await ifChanged("enrolment", [trouble, overview?.failure, overview?.is_enrolled, overview?.was_enrolled], () => {
+  await ifChanged("enrolment", [trouble, refunds, overview?.failure, overview?.is_enrolled, overview?.was_enrolled], () => {
     const mustJoin = overview && !(overview.is_enrolled && overview.was_enrolled);
-    const said = [overview?.failure, trouble, is_not_believed && link("Withdraw all", guarded(() => withdrawAll())), mustJoin && joiningView(overview)].filter(Boolean);
+    const said = [overview?.failure, trouble, is_not_believed && link("Withdraw all", guarded(() => withdrawAll())), ...refunds.map(refundView), mustJoin && joiningView(overview)].filter(Boolean);
     fill($("enrolment"), said.map((it) => [it, " "])).hidden = said.length === 0;
   });
   await ifChanged("sheet", sheet, async () => {
@@ -141,7 +147,20 @@ async function sendWhatIsQueued() {
   retry.at ??= Date.now() + retry.pauseMs;
   if (Date.now() < retry.at) return;
   retry = { pauseMs: Math.min(2 * retry.pauseMs, LAST_RETRY_MS) };
-  await queue("send-unasked");
+  showWaiting(!(await queue("send-unasked")));
+}
+
+function showWaiting(isWaiting) {
+  $("retrying").hidden = isWaiting;
+  $("waiting").hidden = !isWaiting;
+}
+
+function refundView({ side, counterparty, message }) {
+  const notePaid = guarded(async () => {
+    const number = prompt("What is the number of the credit note that has been refunded, or taken off a payment?")?.trim();
+    if (number) await queue("refunded", [side, counterparty, number]);
+  });
+  return [message, " ", link("It has been refunded", notePaid)];
 }
 
 function timeLeft(until) {

@@ -1,10 +1,16 @@
 // A list of any length, with a search and pages. The program does the searching, so only one page is ever here.
 
 import { call, el, fill, guarded } from "./common.js";
+import { steadily } from "./pointer.js";
 
 const ROWS_A_PAGE = 100;
 /** A shorter list needs no search. */
 const SEARCHED_FROM = 10;
+
+/** @typedef {{side: string, counterparty: string, number: string}} Named */
+
+/** @param {Named} invoice */
+export const idOf = ({ side, counterparty, number }) => JSON.stringify([side, counterparty, number]);
 
 /**
  * Its element stays while its rows change, and so do the search, the page and whether it is unfolded.
@@ -33,24 +39,22 @@ export function pagedList({ list, className, title, header, open = false }, cell
   const element = el("details", { className, open, hidden: true }, el("summary", {}, title, total), controls,
     el("div", { className: "scroll", tabIndex: 0, role: "group", ariaLabel: title }, table));
 
-  /** @type {Map<string, HTMLElement>} */
+  /** @type {Map<string, {line: HTMLElement, text: string}>} */
   let drawn = new Map();
 
   /**
    * A row that has not changed is left alone, since a click or a date may be under way in it.
-   * @param {unknown[]} rows
+   * @param {Named[]} rows
    */
   function draw(rows) {
     const before = drawn;
-    const hovered = table.querySelector("tr:hover");
-    const top = hovered?.getBoundingClientRect().top ?? 0;
-    drawn = new Map(rows.map((it) => [JSON.stringify(it), before.get(JSON.stringify(it)) ?? row("td", cellsOf(it))]));
-    for (const [text, line] of before) if (!drawn.has(text)) line.remove();
-    for (const [place, line] of [...drawn.values()].entries()) if (table.children[place + 1] !== line) table.children[place].after(line);
-    // That row stays under the pointer, so that a click does not hit the next one.
-    for (let box = table.parentElement; box && hovered?.isConnected; box = box.parentElement) {
-      box.scrollTop += hovered.getBoundingClientRect().top - top;
-    }
+    drawn = new Map(rows.map((it) => {
+      const { line, text } = before.get(idOf(it)) ?? { line: el("tr"), text: "" };
+      if (text !== JSON.stringify(it)) fill(line, cellsOf(it).map((cell) => el("td", {}, cell)));
+      return [idOf(it), { line, text: JSON.stringify(it) }];
+    }));
+    for (const [id, { line }] of before) if (!drawn.has(id)) line.remove();
+    for (const [place, { line }] of [...drawn.values()].entries()) if (table.children[place + 1] !== line) table.children[place].after(line);
   }
 
   async function ask() {
@@ -61,7 +65,7 @@ export function pagedList({ list, className, title, header, open = false }, cell
       isStale = true;
     }
     if (isStale) return;
-    draw(rows);
+    steadily(() => draw(rows));
     const [first, last, all] = [skip + 1, skip + rows.length, found].map((it) => it.toLocaleString("en"));
     fill(place, found === 0 ? "None was found." : `${first} to ${last} of ${all}`);
     Object.assign(previous, { hidden: found <= ROWS_A_PAGE, disabled: skip === 0 });
@@ -80,10 +84,12 @@ export function pagedList({ list, className, title, header, open = false }, cell
 
   /** @param {number} count */
   async function show(count) {
-    controls.hidden = count < SEARCHED_FROM;
+    steadily(() => {
+      controls.hidden = count < SEARCHED_FROM;
+      element.hidden = count === 0;
+    });
     if (controls.hidden) search.value = "";
     fill(total, count.toLocaleString("en"));
-    element.hidden = count === 0;
     await refresh();
   }
 

@@ -2,6 +2,7 @@
 
 import { $, bad, busy, call, el, fill, firm, genuine, guarded, link, option, plural, quiet, takeChosen, verdict } from "./common.js";
 import { pagedList } from "./pages.js";
+import { steadily } from "./pointer.js";
 
 const FIELDS = {
   name: "Other firm's name", counterparty: "Other firm's id", number: "Invoice number", amount: "Open amount",
@@ -29,6 +30,12 @@ export async function change(method, path, body, name) {
   const review = await busy("Reading…", call(method, path, body, name));
   if (review.revision < shownRevision) return;
   shownRevision = review.revision;
+  steadily(() => show(review));
+  await toSend.show(review.payables.count + review.receivables.count);
+  if (method !== "GET") await compareLists();
+}
+
+function show(review) {
   fill($("files"), review.files.map(fileRow));
   $("review").hidden = review.files.length === 0;
   fill($("totals"), total("You owe", review.payables), total("You are owed", review.receivables));
@@ -38,8 +45,6 @@ export async function change(method, path, body, name) {
   showDateQuestion(review.needs_date_order);
   showLists(review);
   reviews.dispatchEvent(new CustomEvent("change", { detail: review }));
-  await toSend.show(review.payables.count + review.receivables.count);
-  if (method !== "GET") await compareLists();
 }
 
 /** Partners' lists by name. They are compared anew whenever the firm's own files change. */
@@ -156,6 +161,7 @@ function total(title, { count, amount }) {
 let contactQuestions = new Map();
 
 function showContactQuestions(unknown) {
+  const focused = $("contact-rows").querySelector(":focus");
   const questions = unknown.map(([name, count]) => {
     const { id, outsider } = contactQuestions.get(name) ?? {
       id: el("input", { type: "text", ariaLabel: `Id of ${name}`, placeholder: "VAT number", spellcheck: false }),
@@ -168,6 +174,7 @@ function showContactQuestions(unknown) {
   });
   contactQuestions = new Map(questions.map((it) => [it.name, it]));
   fill($("contact-rows"), questions.map(({ row }) => row));
+  focused?.focus({ preventScroll: true });
   $("contacts").hidden = questions.length === 0;
   $("contacts").onsubmit = guarded(() => {
     const answered = questions.filter(({ id, outsider }) => outsider.checked || id.value.trim());
