@@ -14,7 +14,5 @@
 | The review ignored an answer that was given by command | It was kept whatever the settings said | It follows them |
 | A click hit another row when the one above was saved | The rows moved up | The row under the pointer is scrolled back |
 | With 100,000 invoices, a withdrawal was lost with the tab | The busy program had not taken it yet | The page stores it first (`storage.test.js`). Before any other change is lost so, the browser asks. |
-| An idle page sent all that `watch` held back, until no book was left for a withdrawal | It skipped that reserve | It keeps it. No test |
-| A refused export was called saved after a retry | The retry forgot the refusal | It is kept until the sending ends. No test |
-
-**Still open.** A withdrawal on the page does not follow its bill to the other side (expected to fail). After a reload with under five servers, rows do not say that a closed run may set them off.
+| An idle page sent all that `watch` held back, until no book was left for a withdrawal | It skipped that reserve | It [keeps the pace of `watch`](bug-a-reopened-page-leaves-a-withdrawal-unsent.md) |
+| A refused export was called saved after a retry | The retry forgot the refusal | It is kept until the sending ends (`a_refused_export_is_not_called_saved_once_a_later_change_is`) |

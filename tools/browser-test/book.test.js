@@ -1,7 +1,8 @@
 // What the page shows of the book is true, and each of its rows can be kept out.
 
 import assert from "node:assert/strict";
-import { SLOW, amend, gridlock, operators } from "./harness.js";
+import fs from "node:fs";
+import { SLOW, amend, file, gridlock, operators, root } from "./harness.js";
 import { csv, inDays, member, pageOf, partnerOf, rowsWith, savedNumbers, scene, trading } from "./scene.js";
 
 scene("Enter sets a pay day, and one that is only typed is said not to be set", async () => {
@@ -85,16 +86,35 @@ scene("marks follow their bills when a contact's id is corrected", async () => {
   a("pay-day", "--counterparty", "15012557", "--number", "42", inDays(2));
   const page = await pageOf(a);
   await page.add(exported());
-  await page.locator("#remembered summary").click();
+  await page.hit("#remembered summary");
   await page.press("Forget");
   await page.locator('[aria-label="Id of Mill"]').fill(b.id);
   await page.press("Remember");
   await page.waitForSelector("#contacts", { hidden: true });
-  await page.locator("#send-button").click();
+  await page.hit("#send-button");
   await page.see("Five receipts are enough");
   assert.deepEqual(savedNumbers(a, b), ["42", "43", "7"]);
   await page.row(42, "No longer");
   await page.row(43, "Until");
+});
+
+scene("a refund can be said to be paid", async () => {
+  const [a, b] = [member(), member()];
+  const bill = (number) => fs.readFileSync(`${root}/crates/bookkeeping/tests/fixtures/einvoices/ubl.xml`, "utf8")
+    .replaceAll("DE800000000", a.id).replaceAll("DE 855 555 555", b.id).replaceAll("P-2026-118", number).replace(/\d{4}-\d\d-\d\d/g, inDays(0));
+  a("send", file("41.xml", bill("41")), file("G1.xml", bill("G1").replace(">380<", ">381<").replaceAll("647.9", "747.9")));
+  const page = await pageOf(a);
+  const sayPaid = async (number) => {
+    page.once("dialog", (dialog) => dialog.accept(number));
+    await page.press("It has been refunded");
+  };
+  await page.seeInWindow("owes you a refund of EUR 100.00");
+  await sayPaid("G1");
+  await page.seeInWindow("is still in your files");
+  a("send", "41.xml");
+  await sayPaid("G1");
+  await page.seeInWindow("That is the refund for G1. Five receipts");
+  await page.gone("owes you a refund");
 });
 
 scene("a withdrawal after a scheduled cutoff says that the closed run may set the bill off", async () => {

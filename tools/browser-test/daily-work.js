@@ -11,7 +11,7 @@ import { BAKERY, MILL, OUTSIDER, book, currentCharter, dir, file, freshProfile, 
 let page;
 
 const seeIn = (selector, text) => page.waitForFunction((it, text) => document.querySelector(it)?.textContent.includes(text), {}, selector, text);
-const pressIn = (selector, label) => page.locator(`${selector} button:not([hidden])::-p-text(${label})`).click();
+const pressIn = (selector, label) => page.hit(`${selector} button`, label);
 const valueOf = (selector) => page.$eval(selector, (field) => field.value);
 const search = (text) => page.$eval("#open-invoices input[type=search]", (field, text) => {
   field.value = text;
@@ -96,7 +96,7 @@ try {
     await (await page.waitForSelector("#files select")).select("Payable");
     await page.press("Send 620 invoices");
     await page.see("Still open620");
-    await page.locator("#open-invoices summary").click();
+    await page.hit("#open-invoices summary");
     await pressIn("#open-invoices", "Next");
     await seeIn("#open-invoices", "101 to 200 of 620");
     await page.type("#open-invoices input[type=search]", "r1620");

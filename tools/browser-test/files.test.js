@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import fs from "node:fs";
 import { currentCharter, dir, file } from "./harness.js";
-import { csv, dated, inDays, knownBug, member, night, open, pageOf, rowsWith, scene, trading } from "./scene.js";
+import { HEADER, csv, dated, inDays, member, night, open, pageOf, rowsWith, scene, trading } from "./scene.js";
 
 scene("files without an invoice empty the book only after a question", async () => {
   const { page } = await trading(41);
@@ -76,14 +76,41 @@ scene("a ranking by the book says that it lacks those who are no members", async
   await page.seeInWindow("Give your files to rank them too");
 });
 
-knownBug("a comparison says that a bill has dropped out at the other firm", async () => {
+scene("a comparison says that a bill has dropped out at the other firm", async () => {
   const { a, b } = await trading(41);
   a("pay-day", "--counterparty", b.id, "--number", "41", inDays(2));
   a("list-for", "--counterparty", b.id, "--out", "dropped.json");
   const page = await pageOf(b);
   await page.add(`${dir}/dropped.json`);
-  await page.see("agree: ");
-  assert.match(await page.text("#compared"), /Invoice 41/, "known bug: it counts as agreed, though no run will match it");
+  await page.seeInWindow("Invoice 41 of 1,000.00 cannot be set off: in their book");
+  assert.equal((await page.text("#compared")).match(/cannot be set off/g).length, 1);
+  b("list-for", "--counterparty", a.id, "--out", "whole.json");
+  assert.deepEqual(a("compare", "whole.json").not_offered_by_you.map((it) => it.number), ["41"]);
+});
+
+scene("an empty file and a plain title get advice that can be followed", async () => {
+  const page = await pageOf(member());
+  await page.loaded();
+  await page.add(file("empty.csv", ""));
+  await page.seeInWindow("this file is empty");
+  await page.hit("#files button", "Remove");
+  await page.gone("empty.csv");
+  await page.add(file("titled.csv", `Bakery Schmidt\n${HEADER}\npayable,MILL,,1,1.00\npayable,MILL,,2,1.00`));
+  await page.seeInWindow("2 rows waiting");
+  assert.doesNotMatch(await page.text("main"), /gridlock firm/);
+  await page.press("Amounts are in plain EUR");
+  await page.see("Send 2 invoices");
+});
+
+scene("an id can be typed while the review is made anew", async () => {
+  const { a, b, page } = await trading(41);
+  await page.add(csv("named.csv", rowsWith(b, 41), "payable,,Dairy,9,1.00"));
+  await page.hit('[aria-label="Id of Dairy"]');
+  await page.keyboard.type("DE");
+  a("withdraw", "--counterparty", b.id, "--number", "41");
+  await page.seeIn("#lists", "was withdrawn");
+  await page.keyboard.type("136");
+  assert.equal(await page.$eval('[aria-label="Id of Dairy"]', (field) => field.value), "DE136");
 });
 
 let notice;

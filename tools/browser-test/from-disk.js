@@ -80,14 +80,14 @@ try {
     for (const [name, text] of [[fixture("open-items.xlsx"), "3 invoices to send"], [fixture("factur-x.pdf"), "e-invoice (CII)"], [bomb, "unpacks to too much"]]) {
       await page.choose("#picker", name);
       await page.see(text);
-      await page.locator("#files button::-p-text(Remove)").click();
+      await page.hit("#files button", "Remove");
       await page.waitForSelector("#files li", { hidden: true });
     }
   });
 
   await step("it is asked which letters it uses, sends, and gets its statement", async () => {
     await page.locator("#stands-days").fill("7");
-    await page.locator("#tell").click();
+    await page.hit("#tell");
     await page.press("Keep these choices");
     await page.see("Kept.");
     await page.choose("#picker", book("open.csv", `payable,${MILL},Kati\xe8,1,1000.00`, `receivable,${MILL},,2,600.00`, `payable,${MILL},,3,75.00`, `payable,${OUTSIDER},,9,1.00`));
@@ -106,6 +106,7 @@ try {
     await page.see("Not known for 1 invoice");
     await page.press("1 invoice did not match");
     await page.see("the other firm has another amount");
+    assert.match(await page.text("#details"), /Payable\s.*\s3\s+the other firm has another amount/);
     await page.evaluate(() => (URL.createObjectURL = (blob) => (blob.text().then((text) => (window.noticeText = text)), "#")));
     await page.press("Save the notice");
     const text = await (await page.waitForFunction(() => window.noticeText)).jsonValue();
@@ -115,7 +116,7 @@ try {
 
     const stranger = await freshProfile(proxy);
     await stranger.setUp(charter, "");
-    await stranger.locator("#join summary").click();
+    await stranger.hit("#join summary");
     await stranger.choose("#notice-file", file("forged.txt", text.replace("600.00", "700.00")));
     await stranger.see("NOT genuine");
     gridlock("firm", "notice", "--dir", "mill", "--counterparty", BAKERY, "--out", "mills.txt");
@@ -128,12 +129,12 @@ try {
   });
 
   await step("an invoice that will be paid today drops out", async () => {
-    await page.locator("#saved summary").click();
+    await page.hit("#saved summary");
     await page.$eval('[aria-label="Pay day of 9"]', (input) => {
       input.valueAsDate = new Date();
       input.dispatchEvent(new Event("input"));
     });
-    await page.locator("#saved td button:not([hidden])::-p-text(Set)").click();
+    await page.hit("#saved td button", "Set");
     await page.see("1 invoice has dropped out");
     await page.see("No longer");
     await page.inspect("4c-pay-day");
@@ -166,6 +167,10 @@ try {
     await page.press("Continue");
     await page.see("has a typing mistake");
     await page.locator("#old-code").fill(code.toLowerCase());
+    await page.locator("#own-id").fill(BAKERY.slice(2));
+    await page.press("Continue");
+    await page.see("Give the id with which you joined, with its country");
+    await page.locator("#own-id").fill(BAKERY);
     await page.press("Continue");
     await page.see("EUR 600.00 set off");
     await page.see("Still open2");

@@ -9,7 +9,7 @@ import path from "node:path";
 import axe from "axe-core";
 import puppeteer from "puppeteer-core";
 
-export const kind = process.argv[2] ?? "chromium";
+export const kind = process.argv[2] ?? process.env.TEST_BROWSER ?? "chromium";
 export const root = path.resolve(import.meta.dirname, "../..");
 export const binary = path.resolve(process.env.GRIDLOCK ?? path.join(root, "target/release/gridlock"));
 export const dir = fs.mkdtempSync(path.join(os.tmpdir(), "gridlock-browser-"));
@@ -50,13 +50,21 @@ export async function freshProfile(proxy, address = `file://${PAGE}`, userDataDi
   const page = await browser.newPage();
   page.setDefaultTimeout(Number(process.env.PATIENCE_MS ?? 120_000));
   // Firefox reports a dead server as an error of the page.
-  page.on("pageerror", (error) => error.message.includes("wss://") || errors.push(error));
+  page.on("pageerror", (error) => /wss?:\/\//.test(error.message) || errors.push(error));
   await page.setViewport({ width: 1180, height: 760 });
   await page.goto(address);
   return Object.assign(page, {
     see: (text, options) => page.waitForFunction((it) => document.body.innerText.includes(it), { polling: 200, ...options }, text),
     text: (selector) => page.$eval(selector, (element) => element.innerText),
-    press: (text) => page.locator(`button::-p-text(${text})`).click(),
+    press: (text) => page.hit("button", text),
+    /** Clicks once it is enabled and in the window, with nothing over it. That is one go, since the page may move at any time. */
+    hit: (selector, text = "") => page.waitForFunction((selector, text) => {
+      const target = [...document.querySelectorAll(selector)].find((it) => it.textContent.includes(text) && it.checkVisibility() && !it.disabled);
+      if (!target) return false;
+      const isReached = () => [...target.getClientRects()].some(({ x, y, width, height }) => target.contains(document.elementFromPoint(x + width / 2, y + height / 2)));
+      if (!isReached()) target.scrollIntoView({ block: "center" });
+      return isReached() && (target.focus(), target.click(), true);
+    }, { polling: 100 }, selector, text).catch((error) => assert.fail(`${error.message}: ${selector} ${text}`)),
     choose: async (selector, ...names) => (await page.$(selector)).uploadFile(...names),
     /** A real drop of files and folders, as only Chromium can be told to make. */
     async drop(...files) {

@@ -162,7 +162,7 @@ try {
   });
 
   await step("an invoice is not said to have failed to match because its partner does not tell", async () => {
-    await page.locator("#tell").click();
+    await page.hit("#tell");
     await page.press("Keep these choices");
     await page.see("Kept.");
     await page.drop(book("open.csv", `payable,${MILL},,1,1000.00`, `receivable,${MILL},,2,600.00`, `payable,${MILL},,3,70.00`));
@@ -247,7 +247,7 @@ try {
     await send();
     // The credit has gone without being allocated, so this may be an old export.
     await seeIn(".held-back", "may be an old copy");
-    await page.locator("#stated").click();
+    await page.hit("#stated");
     await page.press("Send 2 invoices");
     await page.see("You owe EUR 470.00");
     assert.match(await page.answer(false, () => pressIn("#saved", "", "Withdraw all")), /Withdraw all 2 invoices/);

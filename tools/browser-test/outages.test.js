@@ -1,8 +1,8 @@
 // No change is lost while servers are away, and none looks saved.
 
 import assert from "node:assert/strict";
-import { SLOW, gridlock, signal } from "./harness.js";
-import { csv, dated, rowsWith, savedNumbers, scene, trading, withoutThreeServers } from "./scene.js";
+import { SLOW, gridlock, operators, signal } from "./harness.js";
+import { csv, dated, pageOf, rowsWith, savedNumbers, scene, trading, withoutThreeServers } from "./scene.js";
 
 scene("a withdrawal during a sending is kept", async () => {
   const { a, b, page } = await trading(41, 42, 43);
@@ -62,4 +62,22 @@ scene("a failed withdrawal says so in its row, and is sent when the servers are 
   await page.see("You owe EUR 800.00", SLOW);
   await page.saved();
   assert.equal(a("status").has_unsaved_changes, false);
+});
+
+scene("a run that waits for servers is not forgotten with the page, and its warning ends with it", async () => {
+  const { a } = await trading(41, 42);
+  operators("close");
+  let page;
+  await withoutThreeServers(async () => {
+    page = await pageOf(a);
+    await page.seeInWindow("Run 1 may have closed with your book in it");
+    await page.row(41, "Run 1 may have set it off");
+    await page.pressIn(41, "Withdraw");
+  });
+  await page.seeInWindow("Take care: run 1 ");
+  await page.see("EUR 1,800.00 set off", SLOW);
+  await page.seeInWindow("Take care: run 1 has set off EUR 1,000.00");
+  await page.gone("may have");
+
+  await withoutThreeServers(async () => (await pageOf(a)).row(41, "Run 1 has set off 1,000.00"));
 });

@@ -32,9 +32,6 @@ export const scene = (name, play) => test(name, async () => {
   }
 });
 
-/** `play` asserts the promise last, with a message that begins "known bug". It turns red once that holds. */
-export const knownBug = (name, play) => scene(`known bug: ${name}`, () => assert.rejects(play, /known bug/));
-
 export async function until(isSo) {
   for (const end = Date.now() + SLOW.timeout; Date.now() < end; await pause(200)) if (await isSo()) return;
   assert.fail(`it never came that ${isSo}`);
@@ -68,6 +65,7 @@ export async function trading(...numbers) {
   a("send", csv("sent.csv", rowsWith(b, ...numbers)));
   const page = await pageOf(a);
   await page.see("Saved for run");
+  await page.loaded();
   return { a, b, page };
 }
 
@@ -144,6 +142,8 @@ export async function open(address, profile, proxy) {
       await page.waitForSelector("#work", { visible: true });
       await page.choose("#picker", ...files);
     },
+    /** Until then the page grows, and moves what a test has scrolled to. */
+    loaded: () => wait(() => document.querySelector("#cutoff .figure") && document.querySelector("#statements li") && document.querySelector("#busy").hidden),
     saved: () => page.seeInWindow("Five receipts are enough"),
     files: () => page.$$eval("#files li > div", (rows) => rows.map((row) => row.firstChild.textContent)),
   }));

@@ -3,8 +3,8 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import http from "node:http";
-import { BAKERY, SLOW, dir, file, operators, root, run } from "./harness.js";
-import { csv, night, open, partnerOf, rowsWith, scene, withoutThreeServers } from "./scene.js";
+import { BAKERY, MILL, SLOW, dir, file, operators, root, run, signal } from "./harness.js";
+import { csv, member, night, open, partnerOf, rowsWith, scene, withoutThreeServers } from "./scene.js";
 
 scene("an unsaved withdrawal outlasts the browser, and is not removed with the firm unasked", async () => {
   const b = partnerOf({ id: BAKERY });
@@ -41,6 +41,26 @@ scene("an unsaved withdrawal outlasts the browser, and is not removed with the f
   page = await open(undefined, `${dir}/profile`);
   await page.unlock(password);
   await page.row(7, "was withdrawn");
+});
+
+scene("two frozen servers keep the page from no other at their address", async () => {
+  const { id } = member();
+  signal([1, 2], "SIGSTOP");
+  try {
+    const page = await open();
+    await page.seeInWindow("If you have moved or renamed it, put it back");
+    await page.setUp(`${dir}/coop/charter.toml`, MILL);
+    await page.press("Continue");
+    await page.press("I have kept it");
+    await page.see("5 of 7 servers answer");
+    operators("enrol", "--firms", file("join.csv", `id,key\n${await page.text("#enrolment .code")}\n`));
+    await page.waitForSelector("#enrolment", { hidden: true });
+    await page.add(csv("open.csv", `payable,${id},,1,1.00`));
+    await page.press("Send 1 invoice");
+    await page.saved();
+  } finally {
+    signal([1, 2], "SIGCONT");
+  }
 });
 
 /** The page on the database that an earlier release left in this archive. */

@@ -1,0 +1,13 @@
+# A refund could not be marked as paid on the page
+
+**Found by** a model, in the check of the pages at `7eb82344`.
+
+**How it showed.** A firm that sends e-invoices was shown a refund, and had bills held back for it, long after it was paid.
+
+**Cause.** Only `withdraw --undo` could end it.
+
+**Fix.** The page asks for the credit note's number, and queues that undo. It refuses one that lowers no refund, or that would put a credited or withdrawn invoice back.
+
+**Test.** In `tools/browser-test`, `book.test.js`: "a refund can be said to be paid". Also `saying_that_a_refund_is_paid_puts_no_credited_bill_back`.
+
+**Cost.** None.
