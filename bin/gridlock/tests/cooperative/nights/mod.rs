@@ -19,6 +19,10 @@ const HISTORY: &str = "history.jsonl";
 const EXPIRY_RUNS: u64 = 3;
 const NIGHTS: u64 = 10;
 const RETENTION_RUNS: u64 = 4;
+/// A kept run has a manifest, an index, a tree, slices, the audit's seeds, and each server's roots.
+const FILES_A_RUN: usize = 5 + ServerId::COUNT;
+/// In the end the archive has statements of one run: a list, one part, and each server's roots.
+const ARCHIVE_FILES: usize = 2 + ServerId::COUNT;
 
 /// Read each statement, and send an up-to-date book every day.
 const DILIGENT: Range<usize> = 0..3;
@@ -47,7 +51,7 @@ struct Nights {
 async fn ten_nights_keep_every_promise_and_no_cent_is_set_off_twice() {
     let mut nights = Nights::start().await;
     let mut random = fastrand::Rng::with_seed(1);
-    let (mut stale_on_both_sides, mut refusals, mut saved_mid_run, mut files) = (0, 0, 0, Vec::new());
+    let (mut stale_on_both_sides, mut refusals, mut saved_mid_run) = (0, 0, 0);
     for run in 1..=NIGHTS {
         nights.trade.go_on(&mut random);
         refusals += nights.send_the_days_books(run).await;
@@ -65,13 +69,12 @@ async fn ten_nights_keep_every_promise_and_no_cent_is_set_off_twice() {
         nights.cooperative.until_published(RunId(run)).await;
         stale_on_both_sides += nights.stale_on_both_sides(run);
         nights.fetch(run).await;
-        files.push(nights.run_files());
     }
     assert!(stale_on_both_sides > 0 && refusals > 0 && saved_mid_run > 0, "the test missed its cases");
     nights.recorder.note(What::Calm);
     let verdict = check(&history::read(&nights.cooperative.dir.path().join(HISTORY)).unwrap()).unwrap();
     assert!(verdict.violations.is_empty() && verdict.runs == NIGHTS as usize, "{verdict}");
-    nights.check_erasure(files[RETENTION_RUNS as usize]).await;
+    nights.check_erasure().await;
 }
 
 impl Nights {
@@ -174,19 +177,18 @@ impl Nights {
         stale.windows(2).filter(|pair| pair[0] == pair[1]).count()
     }
 
-    /// The most files that any server keeps for runs: checkpoints, results and their keys.
-    fn run_files(&self) -> usize {
+    /// How many files each server keeps for runs: checkpoints, results, their keys and their roots.
+    fn run_files(&self) -> [usize; ServerId::COUNT] {
         fn count(path: &Path) -> usize {
             std::fs::read_dir(path)
                 .map_or(1, |entries| entries.flatten().map(|entry| count(&entry.path())).sum())
         }
         let of = |server| count(&self.cooperative.cluster.server_dir(server).join("data/runs"));
-        ServerId::ALL.into_iter().map(of).max().unwrap()
+        ServerId::ALL.map(of)
     }
 
-    /// The latest runs can be fetched, older ones cannot, and the servers hold no more files than when
-    /// the retention period was first full.
-    async fn check_erasure(&self, files_when_full: usize) {
+    /// The latest runs can be fetched, older ones cannot, and each server holds just the files of those that can.
+    async fn check_erasure(&self) {
         let (client, owner) = (&self.cooperative.client, &self.owners[DILIGENT.start]);
         let last_erased = NIGHTS - RETENTION_RUNS;
         assert!(client.statement(owner, RunId(last_erased + 1)).await.unwrap().is_some());
@@ -194,8 +196,8 @@ impl Nights {
         assert!(matches!(statement, Err(Error::Refused(Refusal::NotKept))));
         let book = client.book(owner, self.books[0].1.book).await;
         assert!(matches!(book, Err(Error::Refused(Refusal::NotKept))));
-        let has_tidied =
-            Watch::start(client).until(1, |_| self.run_files() <= files_when_full, PATIENCE).await;
-        assert!(has_tidied, "{} files, up from {files_when_full}", self.run_files());
+        let needed = [RETENTION_RUNS as usize * FILES_A_RUN + ARCHIVE_FILES; ServerId::COUNT];
+        let has_tidied = Watch::start(client).until(1, |_| self.run_files() == needed, PATIENCE).await;
+        assert!(has_tidied, "{:?} files, where {needed:?} are needed", self.run_files());
     }
 }
