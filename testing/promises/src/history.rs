@@ -49,6 +49,8 @@ pub enum What {
     Fetched { firm: Firm, run: Run, had_book: bool },
     /// The client library gave a firm a list of so many members, which lacks so many of the firms played.
     Members { firm: Firm, listed: usize, missing: usize },
+    /// It gave so many under a charter that hides them.
+    HiddenMembers { firm: Firm, listed: usize },
     /// A firm wrote a notice of its setoffs with another, and this is what a verifier made of it.
     Noticed { firm: Firm, run: Run, to: Firm, proved: Result<Proved, String> },
     /// The client library gave up on a request.

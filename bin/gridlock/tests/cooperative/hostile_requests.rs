@@ -23,8 +23,11 @@ struct Target {
 
 impl Target {
     async fn start(limits: Limits) -> Self {
-        let cooperative =
-            Cooperative::start(&Founding { audited: true, limits, ..Founding::default() }).await;
+        Self::founded(&Founding { audited: true, limits, ..Founding::default() }).await
+    }
+
+    async fn founded(founding: &Founding) -> Self {
+        let cooperative = Cooperative::start(founding).await;
         Self { client: cooperative.client.with_timeout(PATIENCE), cooperative }
     }
 
@@ -107,6 +110,18 @@ impl Target {
 
 fn neighbour(server: ServerId) -> ServerId {
     ServerId::ALL[(server.index() + 1) % SERVERS]
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_charter_of_version_2_still_limits_the_books_of_a_run() {
+    let limits = Limits { max_books_a_run: 3, ..Limits::default() };
+    let it = Target::founded(&Founding { version: Some(2), limits, ..Founding::default() }).await;
+    let (firm, _) = it.enrol("FIRM", None, 64).await;
+    for sequence in 1..=3 {
+        it.client.save(&it.book(&firm, sequence, None, 4)).await.unwrap();
+    }
+    it.until_all_know(&firm).await;
+    it.all_refuse_book(Refusal::TooManyBooks, &it.book(&firm, 4, None, 4)).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -76,6 +76,11 @@ pub(super) fn check(facts: &Facts, verdict: &mut Verdict) {
                     format!("at {}, firm {firm} got {listed} members, without {missing}", event.to_ms)
                 });
             }
+            What::HiddenMembers { firm, listed } => {
+                verdict.require(listed == 0, Promise::TrueMembers, || {
+                    format!("at {}, firm {firm} got {listed} members that are hidden", event.to_ms)
+                });
+            }
             What::Noticed { firm, run, to, ref proved } => {
                 let due = notice_due(facts, firm, run, to);
                 verdict.notices += 1;

@@ -36,7 +36,7 @@ pub enum Promise {
     TrueReason,
     /// Until a refresh, each statement is attested, and a notice proves what both firms' statements say.
     TrueNotice,
-    /// The list of members has everybody who was enrolled, and nobody else.
+    /// The list of members has everybody who was enrolled, and nobody else. Where it is hidden, it has nobody.
     TrueMembers,
     /// No setoff exceeds what is outstanding.
     WithinInvoice,

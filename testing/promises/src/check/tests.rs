@@ -301,6 +301,11 @@ fn a_list_of_members_with_one_too_few_or_too_many() {
 }
 
 #[test]
+fn a_member_that_should_be_hidden() {
+    catches(Promise::TrueMembers, |history| history.at(500, What::HiddenMembers { firm: 0, listed: 1 }));
+}
+
+#[test]
 fn a_setoff_larger_than_its_invoice() {
     catches(Promise::WithinInvoice, |history| {
         history.rewrite(1, 0, &[(100, 81), (120, 81)]);

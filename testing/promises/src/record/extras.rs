@@ -28,9 +28,6 @@ pub(super) fn choose(clients: &Clients, rng: &mut Rng) -> Choice {
 /// Asks the library for all members.
 pub(super) async fn list_members(clients: &Clients, firm: Firm) {
     let (from_ms, client) = (clients.recorder.now_ms(), clients.client_of(Some(firm)));
-    if client.charter().hides_members() {
-        return;
-    }
     let mut members = Vec::new();
     while members.len() % MemberPrefix::MAX_AN_ANSWER == 0 {
         match client.members_after(&clients.owners[firm], members.len() as u32).await {
@@ -38,6 +35,9 @@ pub(super) async fn list_members(clients: &Clients, firm: Firm) {
             Ok(more) => members.extend(more),
             Err(error) => return clients.recorder.failed(from_ms, firm, Asked::Members { firm }, &error),
         }
+    }
+    if client.charter().hides_members() {
+        return clients.recorder.note_since(from_ms, What::HiddenMembers { firm, listed: members.len() });
     }
     let (listed, members) = (members.len(), HashSet::<_>::from_iter(members));
     let missing = clients.owners.iter().filter(|it| !members.contains(&MemberPrefix::of(it.tag))).count();

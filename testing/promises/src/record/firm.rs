@@ -50,6 +50,9 @@ impl Bookkeeper {
             }
             if self.rng.u8(..4) == 0 {
                 self.clients.account(self.firm).await;
+                if self.clients.client.charter().hides_members() {
+                    extras::list_members(&self.clients, self.firm).await;
+                }
             }
             if self.clients.load.extras && self.rng.u8(..8) == 0 {
                 extras::list_members(&self.clients, self.firm).await;
