@@ -17,7 +17,7 @@ use crate::{Error, Trouble, Troubles};
 
 /// How long one attempt may take, bulk data aside. Servers hold a request for 20 s at most.
 const ATTEMPT: Duration = Duration::from_secs(25);
-/// The slowest upload for which we allow, to each of seven servers at once.
+/// The slowest line for which we allow. All copies of the bulk data share it.
 const BYTES_A_SECOND: u64 = 100_000;
 /// How long one server has to itself, bulk data aside, before the next is asked as well.
 const HEDGE: Duration = Duration::from_secs(1);
@@ -45,7 +45,7 @@ type Build = dyn Fn(ServerId, Session) -> Request + Send + Sync;
 pub struct Fanout<'a> {
     pub client: &'a Client,
     build: Arc<Build>,
-    /// Time allowed on top of the usual, for bulk data.
+    /// How long one copy of the bulk data may take.
     extra: Duration,
     place: Place<'a>,
     pub started: Instant,
@@ -155,7 +155,23 @@ impl<'a> Fanout<'a> {
     }
 
     fn latest_deadline(&self) -> Instant {
-        self.place.clock_starts(self.started) + self.client.options.timeout + self.extra
+        self.place.clock_starts(self.started) + self.client.options.timeout + self.time_for_copies()
+    }
+
+    /// For as many as travel at once.
+    fn time_for_copies(&self) -> Duration {
+        self.extra * if self.recipients == Recipients::All { SERVERS } else { WITNESSES } as u32
+    }
+
+    /// It grows with each attempt, so that a longer timeout helps on a still slower line.
+    fn attempt_time(&self, server: ServerId) -> Duration {
+        ATTEMPT + self.time_for_copies() * self.servers[server.index()].asked + self.place.ahead
+    }
+
+    /// One of any three servers is sound, so further copies would only take the line from it.
+    fn hedge_time(&self) -> Duration {
+        let awaited = self.servers.iter().filter(|state| state.asked > 0 && !state.heard).count();
+        HEDGE + if awaited == WITNESSES { self.time_for_copies() } else { self.extra / 20 }
     }
 
     /// Notes that a server's answer will not do, and asks it again after a pause.
@@ -179,10 +195,8 @@ impl<'a> Fanout<'a> {
 
     fn ask_another_after(&mut self, pause: Duration) {
         if let Some(server) = self.unasked.pop() {
-            // Each further answer slows the others if it is the firm's own line that is thin.
-            let earlier = (SERVERS - 1 - self.unasked.len()) as u32;
-            self.hedge_at = Instant::now() + pause + HEDGE + self.extra / 20 * 4_u32.pow(earlier.min(2));
             self.ask(server, pause);
+            self.hedge_at = Instant::now() + pause + self.hedge_time();
         }
     }
 
@@ -204,7 +218,7 @@ impl<'a> Fanout<'a> {
         let key = shared.charter.operator(server).key;
         let link = shared.link(server);
         let build = self.build.clone();
-        let timeout = self.time_for_an_attempt();
+        let timeout = self.attempt_time(server);
         let observer = self.client.observer.clone();
         self.attempts.spawn(async move {
             if !pause.is_zero() {
@@ -217,11 +231,6 @@ impl<'a> Fanout<'a> {
             }
             (server, key, answer)
         });
-    }
-
-    /// All seven may share one line, and an attempt that is given up begins from nothing.
-    fn time_for_an_attempt(&self) -> Duration {
-        ATTEMPT + self.extra * SERVERS as u32 + self.place.ahead
     }
 
     fn has_heard_all(&self) -> bool {
@@ -274,37 +283,44 @@ mod tests {
 
     use super::*;
 
-    fn charter() -> Charter {
+    /// The tests never yield, so no connection is made and none carries anything. They read deadlines, and wait for none.
+    fn client() -> Client {
         let operators = ServerId::ALL.map(|server| {
             let address = format!("127.0.0.1:{}", server.index() + 1);
             let (peer_address, run_address) = (address.clone(), address.clone());
             let key = SecretKey::generate().public();
             Operator { name: String::new(), key, address, peer_address, run_address }
         });
-        Charter::new(Terms::new("Silent", "EUR", operators.to_vec())).unwrap()
+        Client::new(Charter::new(Terms::new("Silent", "EUR", operators.to_vec())).unwrap())
     }
 
-    /// A line of 2 Mbit/s carries this book in 10 s. The test reads the limits, and waits for none.
     #[tokio::test]
-    async fn a_large_book_gets_the_time_for_a_thin_line_either_way() {
-        let client = Client::new(charter());
-        let start = |recipients| Fanout::start(&client, recipients, 2_500_000, |_, _| Request::Enactments(0));
-        assert!(start(Recipients::All).time_for_an_attempt().as_secs() >= 7 * 10);
-        let mut download = start(Recipients::OneByOne(0));
-        (0..2).for_each(|_| download.ask_another());
+    async fn seven_copies_of_a_book_have_the_time_that_one_line_needs_for_them() {
+        let client = client();
+        let save = Fanout::start(&client, Recipients::All, 2_000_000, |_, _| Request::Enactments(0));
+        let needed = Duration::from_secs(140);
         assert!(
-            (download.hedge_at - download.started).as_secs() >= 20,
-            "a fourth server would share the line"
+            save.attempt_time(ServerId::ALL[0]) > needed && save.latest_deadline() > save.started + needed
         );
     }
 
-    /// It never yields, so no connection is made and none carries anything. It reads the deadlines, and waits for none.
+    #[tokio::test]
+    async fn three_downloads_have_the_line_to_themselves() {
+        let client = client();
+        let mut fetch =
+            Fanout::start(&client, Recipients::OneByOne(0), 4_000_000, |_, _| Request::Enactments(0));
+        (0..2).for_each(|_| fetch.ask_another());
+        let needed = Duration::from_secs(120);
+        assert!(fetch.attempt_time(ServerId::ALL[6]) > needed);
+        assert!(fetch.hedge_at.min(fetch.latest_deadline()) > fetch.started + needed);
+    }
+
     #[tokio::test]
     async fn timeouts_stop_growing_while_nothing_is_carried() {
-        let client = Client::new(charter());
+        let client = client();
         let start = |_| Fanout::start(&client, Recipients::All, 1_000_000, |_, _| Request::Enactments(0));
         let waiting = Vec::from_iter((0..1000).map(start));
         let timeouts = [0, 499, 999].map(|i| (waiting[i].latest_deadline() - waiting[i].started).as_secs());
-        assert_eq!(timeouts, [70, 80, 80]);
+        assert_eq!(timeouts, [130, 140, 140]);
     }
 }
