@@ -58,7 +58,7 @@ export function pagedList({ list, className, title, header, open = false }, cell
   }
 
   async function ask() {
-    /** @type {{found: number, rows: unknown[]}} */
+    /** @type {{found: number, rows: Named[]}} */
     const { found, rows } = await call("POST", "rows", { list, search: search.value, skip, take: ROWS_A_PAGE });
     if (skip >= found && skip > 0) {
       skip = 0;
