@@ -180,8 +180,10 @@ impl Nights {
     /// How many files each server keeps for runs: checkpoints, results, their keys and their roots.
     fn run_files(&self) -> [usize; ServerId::COUNT] {
         fn count(path: &Path) -> usize {
-            std::fs::read_dir(path)
-                .map_or(1, |entries| entries.flatten().map(|entry| count(&entry.path())).sum())
+            // Only a server with little memory notes its tries.
+            std::fs::read_dir(path).map_or(usize::from(!path.ends_with("tries")), |entries| {
+                entries.flatten().map(|entry| count(&entry.path())).sum()
+            })
         }
         let of = |server| count(&self.cooperative.cluster.server_dir(server).join("data/runs"));
         ServerId::ALL.map(of)
