@@ -10,3 +10,5 @@ A model listed the folders ten times a second. After the fifth night the fullest
 **Fix.** The test works out what a server needs, and waits until each of the seven has just that many files. That is stricter: the old bound could hide a leak behind a checkpoint's files, and did not notice a missing file.
 
 **Cost.** None.
+
+**The same copying** failed `it_tells_of_missing_audits_and_waits_for_only_one` once, which removed `data/runs` file by file while its server wrote there. It now renames the folder.

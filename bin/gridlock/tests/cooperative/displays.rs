@@ -114,7 +114,9 @@ fn it_tells_of_missing_audits_and_waits_for_only_one() {
     workdir.until(7, |status| status["health"] == "Serving" && status["published"] == 2);
     cluster.kill(&ServerId::ALL[3..]);
     for &server in &ServerId::ALL[..3] {
-        std::fs::remove_dir_all(cluster.server_dir(server).join("data/runs")).unwrap();
+        // The server may be writing there, so the folder goes in one step.
+        let data = cluster.server_dir(server);
+        std::fs::rename(data.join("data/runs"), data.join("lost")).unwrap();
     }
     let words = format!("report {CHARTER} --auditor-key auditor.key");
     let mut report = std::process::Command::new(crate::BINARY);
