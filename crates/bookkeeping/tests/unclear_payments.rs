@@ -674,14 +674,13 @@ fn a_payment_counts_on_an_invoice_that_is_credited_in_part() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: an added statement knows no payment references")]
 fn an_added_payment_by_reference_closes_only_its_invoice() {
     let listed = Folder::with(&[]).import().items;
     let mut folder = Folder::with(&[&to_the_mill("250.00", "7731045", "12-21")]);
     folder.files.drain(..5);
     let mut import = folder.import();
     import.check_against(listed.iter().map(|it| &it.invoice));
-    assert!(import.closed.len() == 1, "known bug: an added statement knows no payment references");
+    assert_eq!((import.closed.len(), import.in_doubt.len()), (1, 1));
 }
 
 #[test]

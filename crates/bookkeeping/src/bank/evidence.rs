@@ -28,6 +28,8 @@ pub(super) struct Debt<'a> {
     pub remainder_cents: u64,
     /// By the credit notes among the files.
     pub credited_cents: u64,
+    /// Its e-invoice is not among the files, so its reference is not known.
+    pub lacks_clues: bool,
     /// By earlier statements, which may be among these.
     pub paid: Vec<PaidSum>,
 }
@@ -90,8 +92,17 @@ impl<'a> Debts<'a> {
         let at = *self.places.entry((firm, number.clone())).or_insert(self.all.len());
         let issued = invoice.issued.parse().unwrap_or(Date::MIN);
         let remainder_cents = invoice.amount_cents.saturating_sub(set_off_cents);
-        let debt =
-            Debt { invoice, firm, number: number.clone(), issued, remainder_cents, credited_cents, paid };
+        let lacks_clues = clues.names.is_empty();
+        let debt = Debt {
+            invoice,
+            firm,
+            number: number.clone(),
+            issued,
+            remainder_cents,
+            credited_cents,
+            lacks_clues,
+            paid,
+        };
         if at == self.all.len() {
             self.all.push(debt);
             self.of_firm[firm].push(at);

@@ -140,7 +140,12 @@ impl Case<'_> {
             verdict.split = self.beyond(&named, &others);
         }
         let names_none = verdict.named.is_empty();
-        verdict.paid.extend(others.into_iter().filter(|&at| !(names_none && self.is_to_a_namesake(at))));
+        let others = others.into_iter().filter(|&at| !(names_none && self.is_to_a_namesake(at)));
+        let may_name_another = names_none && self.may_name_one_of(&theirs);
+        let (doubted, paid): (Vec<_>, Vec<_>) =
+            others.partition(|&at| may_name_another && !self.is_exact(at));
+        verdict.paid.extend(paid);
+        verdict.hold(Unknown::Invoices, doubted);
         let may_pay_anything = self.payment.purpose == Purpose::Unknown;
         if self.payment.is_batch {
             verdict.hold(Unknown::Payments, self.all(|at| may_pay_anything && self.is_earlier(at)));
@@ -169,6 +174,16 @@ impl Case<'_> {
             self.doubt_the_party(&mut verdict);
         }
         verdict
+    }
+
+    /// Whether it has a reference, and the amount of one whose reference is not known.
+    fn may_name_one_of(&self, invoices: &[usize]) -> bool {
+        const REFERENCE_DIGITS: usize = 7;
+        let has_one = |text: &String| {
+            text.replace(' ', "").split(|c: char| !c.is_numeric()).any(|it| it.len() >= REFERENCE_DIGITS)
+        };
+        invoices.iter().any(|&at| self.debts.all[at].lacks_clues && self.is_exact(at))
+            && self.payment.texts.iter().any(has_one)
     }
 
     /// Of one firm's invoices: the later ones that it fits, or else all later ones if it `may_be_a_deposit` that the
