@@ -1,7 +1,8 @@
 //! Stands in for `gridlock-firm` and its servers, where a night on real ones would take too long.
 //!
-//! `stand-in serve CHARTER` keeps a cooperative in its process. Any other call hands its words to that one, through the
-//! socket that `STAND_IN` names. Those are `enrol ID FOLDER`, `night`, or a firm's command with `--json`.
+//! `stand-in serve CHARTER [--gives-members]` keeps a cooperative in its process. Any other call hands its words to
+//! that one, through the socket that `STAND_IN` names.
+//! Those are `enrol ID FOLDER`, `night`, or a firm's command with `--json`.
 
 use std::io::{BufRead, BufReader, Write};
 use std::os::unix::net::{UnixListener, UnixStream};
@@ -30,7 +31,11 @@ fn main() -> anyhow::Result<std::process::ExitCode> {
         print!("{printed}");
         return Ok(u8::from(has_failed).into());
     }
-    let cooperative = Cooperative::with_a_list_of_members();
+    let cooperative = if words.iter().any(|it| it == "--gives-members") {
+        Cooperative::with_a_list_of_members()
+    } else {
+        Cooperative::new(Default::default())
+    };
     std::fs::write(&words[1], cooperative.charter().to_toml())?;
     let listener = UnixListener::bind(socket)?;
     println!("serving");

@@ -101,7 +101,7 @@ class Offers(TwoFirms):
         self.check(*self.both)
 
     def test_warnings_are_passed_on(self):
-        self.found()
+        self.found("--gives-members")
         with self.mill.open() as book:
             book.CustomerLookupByID("000001").SetNotes(f"VAT ID: {BAKER[2:]}")
             book.VendorLookupByID("000001").SetNotes("VAT ID: DE526003832")

@@ -54,11 +54,11 @@ class TwoFirms(unittest.TestCase):
         self.open = {}
         self.runs = 0
 
-    def found(self):
+    def found(self, *options):
         """A cooperative whose nights take no time."""
         self.enterContext(patch.dict(os.environ, STAND_IN=str(self.folder / "socket")))
         self.enterContext(patch("gridlock._program", lambda: STAND_IN))
-        servers = self.enterContext(subprocess.Popen([STAND_IN, "serve", self.folder / "charter.toml"], stdout=subprocess.PIPE))
+        servers = self.enterContext(subprocess.Popen([STAND_IN, "serve", self.folder / "charter.toml", *options], stdout=subprocess.PIPE))
         self.addCleanup(servers.kill)
         servers.stdout.readline()
         for firm in BAKER, MILL:
@@ -68,7 +68,7 @@ class TwoFirms(unittest.TestCase):
     def found_with_seven_servers(self):
         local = [PROGRAM, "local", "--dir", self.folder / "coop"]
         self.addCleanup(subprocess.run, [*local, "--stop"], check=True, stdout=subprocess.DEVNULL)
-        subprocess.run([*local, "--gives-members"], check=True, stdout=subprocess.DEVNULL)
+        subprocess.run(local, check=True, stdout=subprocess.DEVNULL)
         for firm in BAKER, MILL:
             key = self.firm(firm).init(self.folder / "coop/charter.toml", firm)["key"]
             self.operators("enrol", "--id", firm, "--firm-key", key)
