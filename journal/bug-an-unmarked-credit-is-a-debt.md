@@ -10,4 +10,4 @@
 
 **The cost** is up to four answers for a layout with such a column.
 
-**The tests** are `a_credit_is_never_read_as_a_debt` and `a_column_of_codes_may_mark_credits`. A whole word of an unlisted language under an unlisted header is still missed, since a description looks the same: `a_word_of_an_unlisted_language_marks_a_credit` is expected to fail.
+**The tests** are `a_credit_is_never_read_as_a_debt` and `a_column_of_codes_may_mark_credits`. A whole word of an unlisted language is [asked about since](bug-marks-in-unlisted-words.md).

@@ -1,6 +1,6 @@
 # Paid bills that the readers still miss
 
-**Found.** A model found these, in a check of the fixes to the readers. They are open, but for one part. In each, a paid bill is sent and may be set off.
+**Found.** A model found these, in a check of the fixes to the readers. [The rest is mended since](bug-marks-in-unlisted-words.md). In each, a paid bill is sent and may be set off.
 
 ## Paid rows of a table
 

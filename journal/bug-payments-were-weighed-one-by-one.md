@@ -11,7 +11,6 @@
 
 **Cost.** A bill that was truly paid twice costs one question.
 
-**Still open.** Payments add up only while their statements are among the same files.
-Nor does one add up that has a fee, a discount or another bill in it. So a reissue can still be set off, and a refund be missed.
+**What that left** is [mended since](bug-payments-that-did-not-add-up.md).
 
 **A model's check of this fix found that it broke four things,** which are mended, each with a test. A bill that was paid less its credit held back the next. A payment counted twice if its return had no amount of its own, or was a plain transfer, or if it was pending for five days. And `--add` reopened a bill that was paid under last month's number.
