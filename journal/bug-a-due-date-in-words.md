@@ -10,4 +10,4 @@
 
 **Test.** `a_bill_without_a_due_date_is_due_by_its_terms`.
 
-**Cost.** Such a bill now stays out around that day. "End of next month" and "two weeks" are taken for "at once", so those need a pay day.
+**Cost.** Such a bill now stays out around that day, like any other, so under `watch` one that is payable at once never takes part. Six of the ten published sample invoices that were tried have only such terms. "End of next month" and "two weeks" are taken for "at once", so those need a pay day.

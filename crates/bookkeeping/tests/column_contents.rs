@@ -128,3 +128,10 @@ fn past_days_under_date_may_be_due_dates_if_they_follow_those_of_issue() {
     assert_eq!(read(&settings(), "Firm,Ref,Open,Date,Invoice date\nMill,1,1.00,2027-01-08,2026-12-09"), "?");
     assert_eq!(read(&settings(), "Firm,Ref,Open,Date,Invoice date\nMill,1,1.00,2026-12-11,2026-12-09"), "1");
 }
+
+#[test]
+#[should_panic(expected = "known bug: a sentence in unlisted words is passed over")]
+fn a_sentence_in_any_language_may_say_that_a_row_is_paid() {
+    let found = read(&settings(), &file(["Notes", "", "hoidettu käteisellä viime viikolla", ""]));
+    assert_ne!(found, "123", "known bug: a sentence in unlisted words is passed over");
+}

@@ -78,3 +78,10 @@ fn the_contact_of_a_credit_is_asked_about() {
     let import = answered("Firm,Ref,Amount,Type\nMill,1,9.00,Bill\nMill:Oven,2,9.00,Payment", &[]);
     assert_eq!(Vec::from_iter(import.unknown_contacts.keys()), ["Mill:Oven"]);
 }
+
+#[test]
+#[should_panic(expected = "known bug: an order under an unlisted type counts as a credit")]
+fn an_order_lowers_nothing_whatever_it_is_called() {
+    let cents = credits("Firm,Ref,Amount,Type\nMill,1,9.00,Lasku\nMill,2,4.00,Tilaus", &["Lasku"]);
+    assert_eq!(cents, 0, "known bug: an order under an unlisted type counts as a credit");
+}

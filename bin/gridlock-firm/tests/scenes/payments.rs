@@ -8,9 +8,13 @@ const RETURNED: &str = "<CdtDbtInd>CRDT</CdtDbtInd><RvslInd>true</RvslInd>";
 
 /// Sends twice with today's statement, whose entry names bill 20001. Gives the refund in cents.
 fn shows(a: &Desk, kind: &str, euros: u64) -> u64 {
+    shows_with_text(a, kind, euros, "Invoice 20001")
+}
+
+fn shows_with_text(a: &Desk, kind: &str, euros: u64, text: &str) -> u64 {
     let statement = format!(
         "<Document><BkToCstmrStmt><Stmt><Ntry><Amt Ccy='EUR'>{euros}</Amt>{kind}<BookgDt><Dt>{}</Dt></BookgDt><NtryDtls>\
-         <TxDtls><RltdPties><Cdtr><Nm>Bravo</Nm></Cdtr></RltdPties><RmtInf><Ustrd>Invoice 20001</Ustrd></RmtInf></TxDtls>\
+         <TxDtls><RltdPties><Cdtr><Nm>Bravo</Nm></Cdtr></RltdPties><RmtInf><Ustrd>{text}</Ustrd></RmtInf></TxDtls>\
          </NtryDtls></Ntry></Stmt></BkToCstmrStmt></Document>",
         a.date(0)
     );
@@ -69,4 +73,15 @@ fn a_bill_that_is_reopened_forgets_its_payments() {
     a.run("send inbox");
     a.quiet_nights(10);
     assert_eq!(shows(&a, BOOKED, 70), 0);
+}
+
+#[test]
+#[should_panic(expected = "known bug: a return that names no invoice is forgotten")]
+fn a_return_needs_no_text() {
+    let a = with_30_of_100_set_off();
+    for (kind, text) in [(BOOKED, "Invoice 20001"), (RETURNED, "Account closed")] {
+        shows_with_text(&a, kind, 40, text);
+        a.quiet_nights(3);
+    }
+    assert_eq!(shows(&a, BOOKED, 40), 0, "known bug: a return that names no invoice is forgotten");
 }
