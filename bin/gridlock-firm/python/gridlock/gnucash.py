@@ -267,7 +267,9 @@ def _is_imported(clearing: Any, memo: str, date: datetime.date, setoffs: list[Se
     imported = 0
     for split in clearing.GetSplitList():
         transaction = split.GetParent()
-        is_of_the_run = bool(re.search(f"^{memo}, ", _text(transaction), re.MULTILINE))
+        # Other firms choose numbers and names, so only the first such text counts.
+        texts = filter(None, [split.GetMemo(), transaction.GetNotes(), transaction.GetDescription()])
+        is_of_the_run = next((it for it in texts if it.startswith("Gridlock run ")), "").startswith(f"{memo}, ")
         are_assigned = [bool(it.GetLot()) for it in transaction.GetSplitList() if it.GetAccount().GetType() in _SIDES]
         is_recent = transaction.GetDate().date() >= date - datetime.timedelta(days=1)
         if (is_recent and not all(are_assigned)) or (is_of_the_run and not any(are_assigned)):

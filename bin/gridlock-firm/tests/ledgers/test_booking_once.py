@@ -211,6 +211,14 @@ class BookingOnce(TwoFirms):
         self.assertEqual(self.connect(self.both), [])
         self.check(*self.both)
 
+    def test_a_suppliers_number_does_not_pass_for_an_import(self):
+        self.mill.enter(MILL, "Gridlock run 2, 5", 900)
+        ledger = GnuCash(self.mill.file)
+        setoffs = [it for it in self.setoffs(ledger) if "run" in it.number]
+        for run in 1, 2:
+            ledger.book(run, ISSUED, setoffs)
+        self.assertEqual(self.mill.remainders()[MILL, "Gridlock run 2, 5"], 300)
+
     def test_an_import_that_was_reversed_is_booked_by_the_connector(self):
         self.baker.import_statement(*self.statement())
         moves = [it for it in find("account.move", ("journal.type", "=", "statement")) if it.lines]
