@@ -6,7 +6,7 @@
 
 **Cause.** Only listed types were credits, a type overruled any status, and a row that was left out anyway was not looked at further.
 
-**Fix.** In `table/lowering.rs` a row that is no debt lowers its account, unless it is known not to: it is an order or the like, it is void, or the file writes credits with a sign. One that is marked as settled counts only beyond that firm's bills with the same mark.
+**Fix.** In `table/lowering.rs` a row that is no debt lowers its account, unless it is known not to: it is an order or the like, it is void, or the file writes credits with a sign. Those that are marked as settled do not if they come to just that firm's bills with the same mark. At first any such bill used them up, and a model's check found that an old one then hid an advance.
 The other side of `Debit` and `Credit` is read. A credit's unknown contact is asked about, if its side has invoices. A damaged credit is an error and still counts.
 
 **Test.** `credit_rows.rs`, and `a_credit_counts_although_its_number_or_its_date_is_damaged`.

@@ -11,3 +11,5 @@
 **Test.** `test_so_does_one_that_may_be_for_it_however_it_is_worded` and `test_such_a_bill_shows_no_refund_and_returns_with_the_doubts_end`.
 
 **Cost.** More bills wait until a payment is assigned. A part payment from before the posting, with no name and no number, is still missed.
+
+A model's check found that such a bill then covered a credit. Beside one, all of that partner's bills now wait: `test_nor_does_it_cover_a_credit`.

@@ -14,3 +14,5 @@ The reader starts from the sheet's sums. Pending payments are not remembered, an
 **Cost.** One question where a payment was pending for over six days, or a return has no text, and twice its amount would overpay the bill.
 
 **What is left.** A return that names no invoice, and is alone in a statement that then goes, takes nothing back. Nor does any return end a refund that was already shown. Reopening the bill ends both.
+
+**A model's check of this fix** found three false refunds that it had caused: from a named bill without a file, from bills that were withdrawn before the answer, and from one payment under two dates. A payment that does not pay off all its bills now counts only up to each one's remainder, and equal ones within four days are one. So such an overpayment shows no refund.

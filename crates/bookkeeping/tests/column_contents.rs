@@ -116,6 +116,7 @@ fn a_part_payment_that_the_sums_show_to_be_taken_off_gets_no_question() {
     assert_eq!(read(["Net,Total,Paid", "90.00,90.00,", "40.00,40.00,40.00", "250.00,250.00,"]), "13?");
     let beside_a_paid_one = "Firm,Ref,Amount due,Paid\nMill,1,0.00,90.00\nMill,2,40.00,20.00";
     assert_eq!(self::read(&settings(), beside_a_paid_one), "2");
+    assert_eq!(self::read(&settings(), &beside_a_paid_one.replace(" due", "")), "?");
 }
 
 #[test]

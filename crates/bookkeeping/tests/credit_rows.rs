@@ -50,7 +50,8 @@ fn a_credit_that_is_void_or_used_up_lowers_nothing() {
     for (rows, cents) in [
         ("Status\nMill,1,9.00,Bill,Open\nMill,2,4.00,Credit note,Draft\nMill,3,4.00,Credit note,Voided", 0),
         ("Status\nMill,1,9.00,Bill,Paid\nMill,2,9.00,Payment,Paid", 0),
-        ("Status\nMill,1,9.00,Bill,Paid\nMill,2,13.00,Payment,Paid", 400),
+        ("Status\nMill,1,9.00,Bill,Paid\nMill,2,13.00,Payment,Paid", 1300),
+        ("Status\nMill,1,9.00,Bill,Open\nMill,2,4.00,Payment,Submitted", 400),
         (
             "Clearing date\nMill,1,9.00,Bill,2027-01-04\nMill,2,9.00,Payment,2027-01-04\nMill,3,4.00,Payment,",
             400,

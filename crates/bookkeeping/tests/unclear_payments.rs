@@ -708,3 +708,12 @@ fn also_if_those_have_no_figure() {
     let is_right = folder.import().items.iter().all(|it| it.invoice.due == "2027-01-31");
     assert!(is_right, "known bug: terms without a figure mean at once");
 }
+
+#[test]
+fn what_may_be_for_an_absent_or_withdrawn_bill_shows_no_refund() {
+    for (amount, text) in [("830.00", "INV-0800 INV-0877 INV-0878"), ("650.00", "From INV-0877 on")] {
+        let mut folder = Folder::with(&[&to_the_mill(amount, text, "12-21")]);
+        folder.setoffs = vec![(Folder::with(&[]).import().items[0].invoice.clone(), 60_000)];
+        assert_eq!(unpaid_cents(&folder.answered(true))[0], 60_000, "{text}");
+    }
+}

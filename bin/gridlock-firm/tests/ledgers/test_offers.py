@@ -7,6 +7,7 @@ from decimal import Decimal
 
 from accounts import BAKER, DUE, ISSUED, MILL, Model, business, new
 from gridlock.gnucash import GnuCash
+from gridlock.items import Item, to_send
 from gridlock.ledger import plain
 from two_firms import TwoFirms, undone
 
@@ -69,6 +70,11 @@ class Offers(TwoFirms):
             self.assertEqual(self.connect([self.mill]), ["warning"])
         self.assertEqual(self.connect(self.both), [])
         self.assertEqual(self.night(), 200)
+
+    def test_nor_does_it_cover_a_credit(self):
+        bills = [Item("payable", MILL, number, 500, "EUR", may_be_paid=number == "7") for number in "78"]
+        for cents in 0, -500:
+            self.assertEqual(to_send(bills, [Item("payable", MILL, "", cents, "EUR")])[1].may_be_paid, bool(cents))
 
     def test_a_credit_note_with_another_payee_lowers_what_is_offered(self):
         self.found()

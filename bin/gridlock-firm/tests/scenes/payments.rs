@@ -52,6 +52,8 @@ fn a_payment_that_was_long_pending_counts_once() {
     a.quiet_nights(8);
     assert_eq!(shows(&a, BOOKED, 40), 0);
     a.quiet_nights(1);
+    assert_eq!(shows(&a, BOOKED, 40), 0);
+    a.quiet_nights(5);
     assert_eq!(shows(&a, BOOKED, 40), 1000);
 }
 

@@ -235,7 +235,8 @@ impl Payments {
                     continue;
                 }
                 let mut verdict = weigh(payment, party(debts), debts);
-                if let Some(Split::Among { others, .. }) = &mut verdict.split
+                if let Some(Split::Among { named, others }) = &mut verdict.split
+                    && payment.cents <= Some(named.iter().map(|&at| debts.all[at].remainder_cents).sum())
                     && self.settings.meaning(&payment.question()) == Some(Meaning::Debt)
                 {
                     others.retain(|at| verdict.paid.contains(at));

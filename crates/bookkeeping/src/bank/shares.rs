@@ -166,6 +166,7 @@ impl<'a> Shares<'a> {
         let share = |at: &usize| match payment.cents.unwrap_or(0).saturating_sub(all - left(at)) {
             // The rest is for a bill that is not here, which may have taken what the setoffs come to as well.
             cents if cents > self.amount(*at) + fee(self.amount(*at)) => self.debts.all[*at].remainder_cents,
+            cents if payment.cents < Some(all) => cents.min(self.debts.all[*at].remainder_cents),
             cents => cents.min(self.amount(*at)),
         };
         named.iter().map(|at| (*at, share(at))).filter(|it| it.1 > 0).collect()
@@ -227,6 +228,11 @@ impl PaidSum {
     }
 
     fn may_have(&self, payment: &Payment) -> bool {
-        payment.date.is_none_or(|day| (payment.is_pending || self.days[0] <= day) && day <= self.days[1])
+        // A report and the statement that takes its place may date one payment differently.
+        let slack = if payment.cents == Some(self.cents) { 4 } else { 0 };
+        payment.date.is_none_or(|day| {
+            (payment.is_pending || (self.days[0] - day).get_days() <= slack)
+                && (day - self.days[1]).get_days() <= slack
+        })
     }
 }

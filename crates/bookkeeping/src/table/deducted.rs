@@ -12,14 +12,14 @@ static NO_AMOUNTS: WordList =
     WordList::new("CLEAR CLRNG AUSGL AUGDT AUGBL DOC BELEG DATUM DATEPAID PAIDDATE PAIDON");
 
 impl Table<'_> {
-    /// Whether the amount's header says that what this column has is taken off, or a row shows it that is paid in full.
+    /// Whether the amount's header says that what this column has is taken off. `Amount due` needs a paid row to show it.
     pub(super) fn is_taken_off(&self, at: usize) -> bool {
         let is_paid_off = |row: &Row| {
             self.cents_in(row, self.layout.columns[&Field::Amount]) == Some(0)
                 && self.cents_in(row, at).is_some_and(|it| it > 0)
         };
         !NO_AMOUNTS.is_within(&self.header.cells[at])
-            && (self.is_amount_net() || self.entries().any(is_paid_off))
+            && (self.is_amount_net() || (self.is_amount_open() && self.entries().any(is_paid_off)))
     }
 
     /// Whether this cell, in such a column, is an amount and not the row's own.

@@ -17,9 +17,8 @@ static UNBOOKED: WordList = WordList::new(
     "QUOT ESTIMATE ORDER DRAFT PROFORMA DELIVERY REMINDER ANGEBOT AUFTRAG BESTELLUNG ENTWURF LIEFERSCHEIN MAHNUNG DEVIS \
      COMMANDE BROUILLON PRESUPUESTO PEDIDO PREVENTIVO OFFERT",
 );
-static VOID: WordList = WordList::new(
-    "DRAFT SUBMITTED APPROVAL VOID DELETED CANCEL REVERSED ENTWURF STORNIERT BROUILLON ANNUL ANULAD",
-);
+static VOID: WordList =
+    WordList::new("DRAFT VOID DELETED CANCEL REVERSED ENTWURF STORNIERT BROUILLON ANNUL ANULAD");
 /// Parts of the header of kinds of document.
 static KINDS: WordList = WordList::new("TYP TIPO KIND BELEGART BUCHUNGSART SIGN");
 /// Parts of the headers of an account's two sides.
@@ -66,8 +65,8 @@ impl Table<'_> {
         (cents != 0 && is_alone).then_some(cents)
     }
 
-    /// Makes credits of just those rows of a side that lower their account. One that is marked as settled does so
-    /// only beyond the bills with the same mark.
+    /// Makes credits of just those rows of a side that lower their account. Those that are marked as settled do
+    /// not if they come to just the bills with the same mark.
     pub(super) fn read_credits(&self, side: Side, entries: &mut [Entry]) {
         let account = |record: &Record| match &record.parties {
             Parties::Ledger { side: own, other } if *own == side => {
@@ -92,7 +91,11 @@ impl Table<'_> {
             let Some(account) = account(record) else { continue };
             match (lowers, self.ending(*at, side)) {
                 (true, None) if !is_credit(record) => record.amount_cents = -record.amount_cents.abs(),
-                (true, Some(mark)) => marked.push((record, (account, mark))),
+                (true, Some(mark)) => {
+                    let sum = settled.entry((account.clone(), mark.clone())).or_default();
+                    *sum = sum.saturating_sub(record.amount_cents.abs());
+                    marked.push((record, (account, mark)));
+                }
                 (false, Some(mark)) => {
                     let sum = settled.entry((account, mark)).or_default();
                     *sum = sum.saturating_add(record.amount_cents.abs());
@@ -101,14 +104,11 @@ impl Table<'_> {
             }
         }
         for (record, key) in marked {
-            let (status, cents) = (key.1.clone(), record.amount_cents.abs());
-            let bills = settled.entry(key).or_default();
-            let used = cents.min(*bills);
-            *bills -= used;
-            if used == cents || VOID.is_within(&status) {
+            let status = key.1.clone();
+            if settled[&key] == 0 || VOID.is_within(&status) {
                 record.kind = Kind::Excluded(Problem::NotApproved { number: record.number.clone(), status });
             } else {
-                record.amount_cents = used - cents;
+                record.amount_cents = -record.amount_cents.abs();
                 if !is_credit(record) {
                     record.kind = Kind::Credit;
                 }

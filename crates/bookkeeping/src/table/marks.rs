@@ -359,7 +359,7 @@ impl Table<'_> {
     }
 
     /// Whether the amount's header speaks of what is open.
-    fn is_amount_open(&self) -> bool {
+    pub(super) fn is_amount_open(&self) -> bool {
         self.layout.is_known_report || OPEN.is_within(self.layout.cell(self.header, Field::Amount))
     }
 
