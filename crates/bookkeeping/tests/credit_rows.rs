@@ -86,3 +86,9 @@ fn an_order_lowers_nothing_whatever_it_is_called() {
     let cents = credits("Firm,Ref,Amount,Type\nMill,1,9.00,Lasku\nMill,2,4.00,Tilaus", &["Lasku"]);
     assert_eq!(cents, 0, "known bug: an order under an unlisted type counts as a credit");
 }
+
+#[test]
+fn a_credit_under_a_bills_number_takes_it_out_whatever_its_mark() {
+    let file = "Firm,Ref,Amount,Type,Status\nMill,1,9.00,Bill,Open\nMill,1,-9.00,Credit note,Reversed";
+    assert!(answered(file, &[]).items.is_empty());
+}

@@ -35,7 +35,7 @@ static DESCRIPTIONS: WordList = WordList::new(
     "DESCRI MEMO NOTE NOTIZ COMMENT KOMMENTAR REMARK BEMERKUNG TEXT DETAIL SUBJECT BETREFF BESCHREIBUNG BEZEICHNUNG \
      ZWECK LIBELLE OBJET CONCEPTO OMSCHRIJVING ITEM PRODU ARTIKEL ARTICLE CATEGOR KATEGOR CLASS GROUP GRUPPE TRACKING \
      REFEREN OWNER BUYER APPROVER MANAGER RESPONSIBLE CREATEDBY ENTEREDBY WAREHOUSE LAGER SITE STORE FILIALE DIVISION \
-     JOURNAL SOURCE CHANNEL",
+     JOURNAL SOURCE CHANNEL KOSTEN VERKAUF STANDORT JOB MONTH MONAT",
 );
 /// Tax, freight and discounts are no more of an amount, in per cent.
 const MAX_EXTRAS: i128 = 25;
@@ -177,7 +177,11 @@ impl Table<'_> {
         });
         // Two rows cannot both differ and repeat.
         let repeats = labels.len() < rows.len() || rows.len() == 2;
-        let has_a_known_one = labels.len() > 1 && labels.iter().any(|it| says_debt(it));
+        let has_a_known_one = labels.len() > 1
+            && labels.iter().any(|it| says_debt(it))
+            && !["DESCRI", "TEXT", "AGING", "AGEING"]
+                .iter()
+                .any(|it| key(&self.header.cells[at]).contains(it));
         repeats
             && (has_a_known_one || (differs_within_a_firm && !DESCRIPTIONS.is_within(&self.header.cells[at])))
     }

@@ -2,7 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 
-use gridlock_book::Side;
+use gridlock_book::{Side, normalise_number};
 
 use super::{Entry, Row, Table};
 use crate::credits::is_credit;
@@ -17,8 +17,9 @@ static UNBOOKED: WordList = WordList::new(
     "QUOT ESTIMATE ORDER DRAFT PROFORMA DELIVERY REMINDER ANGEBOT AUFTRAG BESTELLUNG ENTWURF LIEFERSCHEIN MAHNUNG DEVIS \
      COMMANDE BROUILLON PRESUPUESTO PEDIDO PREVENTIVO OFFERT",
 );
-static VOID: WordList =
-    WordList::new("DRAFT VOID DELETED CANCEL REVERSED ENTWURF STORNIERT BROUILLON ANNUL ANULAD");
+static VOID: WordList = WordList::new(
+    "DRAFT REFUNDED REJECTED VOID DELETED CANCEL REVERSED ENTWURF STORNIERT BROUILLON ANNUL ANULAD",
+);
 /// Parts of the header of kinds of document.
 static KINDS: WordList = WordList::new("TYP TIPO KIND BELEGART BUCHUNGSART SIGN");
 /// Parts of the headers of an account's two sides.
@@ -77,7 +78,7 @@ impl Table<'_> {
         let are_debts_negative = self.are_debts_negative(side);
         let has_signs = entries.iter().any(|it| it.record.amount_cents < 0) || are_debts_negative;
         let mut settled = HashMap::<_, i64>::new();
-        let mut marked = Vec::new();
+        let (mut marked, mut open) = (Vec::new(), HashSet::new());
         for Entry { at, record, .. } in entries {
             let is_opposite = (record.amount_cents < 0) != are_debts_negative;
             let lowers = match &record.kind {
@@ -86,7 +87,10 @@ impl Table<'_> {
                 }
                 Kind::Excluded(Problem::NotApproved { .. }) => is_opposite,
                 _ if is_credit(record) => true,
-                _ => continue,
+                _ => {
+                    open.insert(normalise_number(&record.number));
+                    continue;
+                }
             };
             let Some(account) = account(record) else { continue };
             match (lowers, self.ending(*at, side)) {
@@ -105,7 +109,9 @@ impl Table<'_> {
         }
         for (record, key) in marked {
             let status = key.1.clone();
-            if settled[&key] == 0 || VOID.is_within(&status) {
+            // Under an open bill's number it takes that out, whatever its mark.
+            let is_on_a_bill = open.contains(&normalise_number(&record.number));
+            if !is_on_a_bill && (settled[&key] == 0 || VOID.is_within(&status)) {
                 record.kind = Kind::Excluded(Problem::NotApproved { number: record.number.clone(), status });
             } else {
                 record.amount_cents = -record.amount_cents.abs();
