@@ -75,9 +75,9 @@ async fn gather(client: &Client, auditor: Option<&SecretKey>) -> anyhow::Result<
     let mut trouble = trouble::since_last_night(&answers, client.now());
     let mut audits = auditor.map(|_| BTreeMap::new());
     if let Some((key, audits)) = auditor.zip(audits.as_mut()) {
-        let kept = client.charter().limits().statement_retention_runs as u64;
-        let newest = nights.last().map_or(0, |night| night.run.0);
-        let runs = nights.iter().map(|night| night.run).filter(|run| run.0 + kept > newest);
+        let newest = nights.last().map(|night| night.run).unwrap_or_default();
+        let oldest = client.charter().oldest_retained(newest);
+        let runs = nights.iter().map(|night| night.run).filter(|&run| run >= oldest);
         for run in runs.clone().rev() {
             match crate::charter::fetch_audit(client, key, run).await {
                 Ok(audit) => _ = audits.insert(run, audit),

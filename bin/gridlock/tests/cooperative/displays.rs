@@ -142,6 +142,21 @@ fn so_do_the_minutes_of_its_nights() {
     assert!(!read(dir.path(), "report.html").contains("– min"), "a night's minutes go with the disks");
 }
 
+#[test]
+fn a_longer_retention_makes_no_erased_audit_missing() {
+    let dir = tempfile::tempdir().unwrap();
+    let workdir = Workdir(dir.path());
+    let _logs = Logs(workdir.found(Limits { statement_retention_runs: 1, ..Limits::default() }, &["A", "B"]));
+    let auditor = workdir.run("charter auditor-key --out auditor.key").unwrap()["key"].take();
+    workdir.amend(|terms| terms.auditor = serde_json::from_value(auditor).unwrap());
+    workdir.send_a_circle();
+    (1..=2).for_each(|run| _ = workdir.clear("A", run));
+    workdir.until(7, |status| status["health"] == "Serving" && status["published"] == 2);
+    workdir.amend(|terms| terms.limits.statement_retention_runs = 35);
+    let report = workdir.run(&format!("report {CHARTER} --auditor-key auditor.key")).unwrap();
+    assert!(!report["trouble"].to_string().contains("audit"), "{report}");
+}
+
 /// The book is within `max_book_slots`, and its firm has only a share.
 #[test]
 fn a_book_for_which_no_room_is_spare_counts_for_the_alert() {
