@@ -92,11 +92,8 @@ pub fn connect(url: &str) -> io::Result<DuplexStream> {
     // The wrapper waits for the socket to open. But it makes a Blob of each message, which is slow for a large book.
     let outgoing = unfold((sink, socket), |(mut sink, socket), bytes: Vec<u8>| async move {
         if socket.ready_state() == web_sys::WebSocket::CONNECTING {
-            tokio::select! {
-                biased;
-                sent = sink.send(Message::Bytes(bytes)) => sent?,
-                () = holds_up_others() => return Err(WebSocketError::ConnectionError),
-            }
+            let opened = unless_it_holds_up_others(socket.url(), sink.send(Message::Bytes(bytes)));
+            opened.await.ok_or(WebSocketError::ConnectionError)??;
         } else {
             socket.send_with_u8_array(&bytes).map_err(|_| WebSocketError::ConnectionError)?;
         }
@@ -111,24 +108,45 @@ pub fn connect(url: &str) -> io::Result<DuplexStream> {
     Ok(stream)
 }
 
-/// Ends once the caller's has long been the oldest of several sockets that are opening. Firefox opens only one at a time
-/// to an IP address (RFC 6455, section 4.1), and a page cannot see addresses.
+/// Gives up a socket that has long been the oldest of several that are opening. Firefox opens only one at a time to an
+/// IP address (RFC 6455, section 4.1), and a page cannot see addresses. Five are spared, since the line may be slow.
 #[cfg(target_family = "wasm")]
-async fn holds_up_others() {
-    use std::{rc::Rc, time::Duration};
+async fn unless_it_holds_up_others<T>(url: String, opening: impl Future<Output = T>) -> Option<T> {
+    use std::{cell::RefCell, collections::BTreeSet, rc::Rc, time::Duration};
 
+    use gridlock_protocol::{QUORUM, SERVERS};
+
+    #[derive(Default)]
+    struct Line {
+        oldest: tokio::sync::Mutex<()>,
+        given_up: RefCell<BTreeSet<String>>,
+    }
     const PATIENCE: Duration = Duration::from_secs(2);
     thread_local! {
-        static LINE: Rc<tokio::sync::Mutex<()>> = Rc::default();
+        static LINE: Rc<Line> = Rc::default();
     }
 
     let line = LINE.with(Rc::clone);
-    let _first = line.lock().await;
-    loop {
-        crate::runtime::sleep(PATIENCE).await;
-        let is_alone = Rc::strong_count(&line) == 2;
-        if !is_alone {
-            return;
+    let holds_up_others = async {
+        let _oldest = line.oldest.lock().await;
+        loop {
+            crate::runtime::sleep(PATIENCE).await;
+            let is_alone = Rc::strong_count(&line) == 2;
+            let others = line.given_up.borrow().iter().filter(|&it| *it != url).count();
+            if !is_alone && others < SERVERS - QUORUM {
+                break;
+            }
+        }
+    };
+    tokio::select! {
+        biased;
+        opened = opening => {
+            line.given_up.borrow_mut().remove(&url);
+            Some(opened)
+        }
+        () = holds_up_others => {
+            line.given_up.borrow_mut().insert(url);
+            None
         }
     }
 }
