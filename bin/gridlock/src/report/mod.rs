@@ -89,8 +89,8 @@ async fn gather(client: &Client, auditor: Option<&SecretKey>) -> anyhow::Result<
                 }
             }
         }
-        let is_ours = |&run: &RunId| client.charter().terms_of(run).auditor == Some(key.public());
-        let missing = runs.filter(|run| is_ours(run) && !audits.contains_key(run));
+        let is_audited = |&run: &RunId| client.charter().terms_of(run).auditor.is_some();
+        let missing = runs.filter(|run| is_audited(run) && !audits.contains_key(run));
         let missing = Vec::from_iter(missing.map(|run| run.to_string())).join(", ");
         if !missing.is_empty() {
             trouble.push(format!(

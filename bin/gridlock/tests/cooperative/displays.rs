@@ -146,7 +146,8 @@ fn so_do_the_minutes_of_its_nights() {
 fn a_longer_retention_makes_no_erased_audit_missing() {
     let dir = tempfile::tempdir().unwrap();
     let workdir = Workdir(dir.path());
-    let _logs = Logs(workdir.found(Limits { statement_retention_runs: 1, ..Limits::default() }, &["A", "B"]));
+    let Logs(cluster) =
+        &Logs(workdir.found(Limits { statement_retention_runs: 1, ..Limits::default() }, &["A", "B"]));
     let auditor = workdir.run("charter auditor-key --out auditor.key").unwrap()["key"].take();
     workdir.amend(|terms| terms.auditor = serde_json::from_value(auditor).unwrap());
     workdir.send_a_circle();
@@ -155,6 +156,17 @@ fn a_longer_retention_makes_no_erased_audit_missing() {
     workdir.amend(|terms| terms.limits.statement_retention_runs = 35);
     let report = workdir.run(&format!("report {CHARTER} --auditor-key auditor.key")).unwrap();
     assert!(!report["trouble"].to_string().contains("audit"), "{report}");
+
+    // A new auditor is told of one that is missing.
+    let auditor = workdir.run("charter auditor-key --out new.key").unwrap()["key"].take();
+    workdir.amend(|terms| terms.auditor = serde_json::from_value(auditor).unwrap());
+    workdir.run(&format!("charter update {CHARTER}")).unwrap();
+    cluster.kill(&ServerId::ALL[3..]);
+    for &server in &ServerId::ALL[..3] {
+        std::fs::remove_dir_all(cluster.server_dir(server).join("data/runs")).unwrap();
+    }
+    workdir.run(&format!("report {CHARTER} --auditor-key new.key")).unwrap();
+    assert!(read(dir.path(), "report.html").contains("their values are missing: 2."));
 }
 
 /// The book is within `max_book_slots`, and its firm has only a share.
