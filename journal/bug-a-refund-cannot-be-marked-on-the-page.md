@@ -6,8 +6,8 @@
 
 **Cause.** Only `withdraw --undo` could end it.
 
-**Fix.** The page asks for the credit note's number, and queues that undo. It refuses one that lowers no refund, or that would put a credited or withdrawn invoice back.
+**Fix.** The page asks for the credit note's number, and queues that undo. It refuses one that lowers no refund, or that would put any invoice back: the undo forgets the whole note, and a refund may be only its excess. Our first version missed that, and another model found it.
 
-**Test.** In `tools/browser-test`, `book.test.js`: "a refund can be said to be paid". Also `saying_that_a_refund_is_paid_puts_no_credited_bill_back`.
+**Test.** In `tools/browser-test`, `book.test.js`: "a refund can be said to be paid". Also `saying_that_a_refund_is_paid_puts_no_credited_bill_back` and `the_refund_of_a_notes_excess_frees_no_bill_that_the_rest_covers`.
 
 **Cost.** None.

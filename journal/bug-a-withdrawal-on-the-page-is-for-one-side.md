@@ -6,7 +6,7 @@
 
 **Cause.** The command marks a number on both sides, and the page marked only its row.
 
-**Fix.** A withdrawal or a pay day names both sides, unless the other has an invoice with that number. The rules mark all that is named if any of it is listed.
+**Fix.** A withdrawal or a pay day names both sides, unless the other has an invoice or a pay day of its own. The rules mark all that is named if any of it is listed.
 Sending the command's own form would be simpler, but that is rejected if another computer has since listed the other side. An undo lifts only its own row, since the other mark may be one that a person gave.
 
 **Test.** In `tools/browser-test`, `lasting.test.js`: "a withdrawal outlasts the correction of its side" and "a withdrawal leaves an invoice of the other side with its number alone".

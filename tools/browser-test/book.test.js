@@ -27,6 +27,7 @@ scene("a bill that is held back can be withdrawn", async () => {
   const { a, b, page } = await trading(41);
   a("send", csv("credit.csv", rowsWith(b, 41), `payable,${b.id},,CN1,-10.00`));
   await page.row(41, "to cover a credit");
+  await page.seeIn("#book-totals", "without what is held back");
   await page.pressIn(41, "Withdraw");
   await page.row(41, "was withdrawn");
 });
@@ -102,7 +103,8 @@ scene("a refund can be said to be paid", async () => {
   const [a, b] = [member(), member()];
   const bill = (number) => fs.readFileSync(`${root}/crates/bookkeeping/tests/fixtures/einvoices/ubl.xml`, "utf8")
     .replaceAll("DE800000000", a.id).replaceAll("DE 855 555 555", b.id).replaceAll("P-2026-118", number).replace(/\d{4}-\d\d-\d\d/g, inDays(0));
-  a("send", file("41.xml", bill("41")), file("G1.xml", bill("G1").replace(">380<", ">381<").replaceAll("647.9", "747.9")));
+  const note = (number, amount) => file(`${number}.xml`, bill(number).replace(">380<", ">381<").replace("647.9", amount));
+  a("send", file("41.xml", bill("41")), note("G1", "100.0"), note("G2", "647.9"));
   const page = await pageOf(a);
   const sayPaid = async (number) => {
     page.once("dialog", (dialog) => dialog.accept(number));
@@ -115,6 +117,7 @@ scene("a refund can be said to be paid", async () => {
   await sayPaid("G1");
   await page.seeInWindow("That is the refund for G1. Five receipts");
   await page.gone("owes you a refund");
+  await page.row(41, "to cover a credit");
 });
 
 scene("a withdrawal after a scheduled cutoff says that the closed run may set the bill off", async () => {

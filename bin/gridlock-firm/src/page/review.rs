@@ -27,7 +27,7 @@ struct Foreseen {
 impl App {
     pub async fn review(&self) -> Result<Value> {
         let draft = &mut *self.draft.lock().await;
-        draft.follow(self.session.settings()?);
+        draft.follow(&self.session)?;
         let is_sent = draft.is_sent(&self.session)?;
         let import = match draft.import.take() {
             Some(current) => current,

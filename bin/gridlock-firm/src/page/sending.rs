@@ -75,7 +75,7 @@ enum Outcome {
 impl App {
     pub async fn start_sending(self: &Arc<Self>, order: Order) -> Result<Value> {
         let mut draft = self.draft.lock().await;
-        draft.follow(self.session.settings()?);
+        draft.follow(&self.session)?;
         let import = draft.reviewed(order.revision, order.despite_errors)?;
         let given = draft.given();
         let files = reading::files(&self.session.firm, &given, import, order.booked_through);
@@ -131,11 +131,17 @@ impl App {
     }
 
     /// Its file may have been sent as the wrong side. So as by command, the number is marked on the other side too, unless
-    /// that has an invoice of its own.
+    /// that has an invoice or a pay day of its own.
     fn to_mark(&self, invoice: &Invoice) -> Which {
         let (own, sheet) = (Key::of(invoice), self.session.firm.sheet());
         let is_free = |key: &Key| {
-            sheet.as_ref().is_ok_and(|it| it.rows.get(key).is_none_or(|row| row.invoice.is_none()))
+            sheet.as_ref().is_ok_and(|sheet| {
+                let pay_day = sheet.rows.get(&own).and_then(|row| row.pay_day);
+                sheet
+                    .rows
+                    .get(key)
+                    .is_none_or(|row| row.invoice.is_none() && row.pay_day.or(pay_day) == pay_day)
+            })
         };
         let both = Side::BOTH.into_iter().map(|side| Key { side, ..own });
         Which::These(both.filter(|key| *key == own || is_free(key)).collect())
@@ -150,7 +156,6 @@ impl App {
         let which = Which::with(&partner, Some(&plain_number(&number)), Some(side));
         let is_withdrawn = firm.sheet()?.rows.iter().any(|(key, row)| which.names(key) && row.is_withdrawn);
         let cents = |it: &Preview| it.refunds.iter().map(|it| u128::from(it.amount_cents)).sum::<u128>();
-        let kept_out = |it: &Preview| it.held_back.iter().filter(|it| it.reason.is_final()).count();
         let before = firm.preview(Change::Choose(Choosing::default()), None)?;
         let after = match firm.preview(Change::Undo(which.clone()), None) {
             Err(Error::Rejected(_)) => None,
@@ -158,9 +163,11 @@ impl App {
         };
         ensure!(
             !is_withdrawn
-                && after.is_some_and(|it| cents(&it) < cents(&before) && kept_out(&it) == kept_out(&before)),
-            "that is no credit note of this refund, or it or its invoice is still in your files. Send them without \
-             both first. If you send exports, book the refund, and export again"
+                && after.is_some_and(
+                    |it| cents(&it) < cents(&before) && it.held_back.len() == before.held_back.len()
+                ),
+            "that is no credit note of this refund, or it or an invoice that it covers is still in your files. Send them \
+             without those first. If you send exports, book the refund, and export again"
         );
         self.edit(Change::Undo(which), format!("the refund for {number}")).await
     }

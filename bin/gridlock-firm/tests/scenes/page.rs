@@ -266,3 +266,60 @@ fn saying_that_a_refund_is_paid_puts_no_credited_bill_back() {
     page.post("refunded", paid);
     assert_eq!((&a.run("status")["refunds"], &*a.bills()), (&json!([]), ""));
 }
+
+#[test]
+fn the_refund_of_a_notes_excess_frees_no_bill_that_the_rest_covers() {
+    let a = Desk::new();
+    a.issue("41=900");
+    a.credit("G1=1000", None);
+    a.run("send inbox");
+    a.discard("G1");
+    assert_eq!(a.run("send inbox")["refunds"][0]["amount_cents"], 10_000);
+    let (page, paid) = (Page::of(&a), json!(["Payable", "B", "G1"]));
+    let call = Call { method: "POST", path: "refunded", name: String::new(), body: paid.to_string().into() };
+    assert!(page.runtime.block_on(page.program.answer(call)).is_err());
+}
+
+#[test]
+fn a_payment_is_weighed_against_a_setoff_that_was_fetched_after_its_review() {
+    for (amount, text) in [(100, "20001"), (70, "Thank you")] {
+        let outcome = |is_fetched_first: bool| {
+            let a = Desk::new().with_a_sale();
+            a.issue("20001=100 20002=90");
+            a.run("send inbox");
+            let page = Page::of(&a);
+            a.write(
+                "bank.xml",
+                &format!(
+                    "<Document><BkToCstmrStmt><Stmt><Ntry><Amt Ccy='EUR'>{amount}</Amt><CdtDbtInd>DBIT</CdtDbtInd>\
+                     <NtryDtls><TxDtls><RltdPties><Cdtr><Nm>B</Nm></Cdtr></RltdPties></TxDtls></NtryDtls>\
+                     <AddtlNtryInf>{text}</AddtlNtryInf></Ntry></Stmt></BkToCstmrStmt></Document>"
+                ),
+            );
+            for name in ["inbox/20001.xml", "inbox/20002.xml", "bank.xml"] {
+                page.drop_in(&a, name);
+            }
+            if !is_fetched_first {
+                page.get("review");
+            }
+            a.night("20001=30");
+            page.get("overview");
+            page.send();
+            (a.bills(), page.get("book")["reasons"].take(), a.run("status")["refunds"].take())
+        };
+        assert_eq!(outcome(false), outcome(true), "{amount} for {text}");
+    }
+}
+
+#[test]
+fn a_pay_day_on_the_page_leaves_that_of_the_other_side_alone() {
+    let a = Desk::new();
+    a.send(">1=1");
+    a.attempt(&format!("pay-day --counterparty B --number 1 --side payable {}", a.date(2)));
+    let mut sale = shown("1");
+    sale["side"] = "Receivable".into();
+    let page = Page::of(&a);
+    page.post("pay-day", json!([sale, a.date(25)]));
+    a.send("1=1 >1=1");
+    assert_eq!(a.run("status")["outlook"]["dropped_out"], 1);
+}

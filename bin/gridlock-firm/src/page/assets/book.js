@@ -99,7 +99,7 @@ export function bookLists({ queue, withdrawAll }) {
   return async () => {
     const { count, held_back, reasons, withdrawable, undoable, listing, payables, receivables } = await busy("Reading your book…", call("GET", "book", undefined));
     await Promise.all([stillOpen.show(count), heldBack.show(held_back)]);
-    fill($("book-totals"), `You owe ${own.currency} ${payables}, and are owed ${own.currency} ${receivables}.`);
+    fill($("book-totals"), `You owe ${own.currency} ${payables}, and are owed ${own.currency} ${receivables}${held_back > 0 ? ", without what is held back" : ""}.`);
     steadily(() => fill($("all-open"), count > 0 && "Give a firm its list, and it can drop that on its own page to see each difference. ",
       withdrawable > 0 && link("Withdraw all", guarded(() => withdrawAll(withdrawable)))));
     const [undo, question] = reasons.includes("missing_marks")

@@ -157,7 +157,7 @@ function showWaiting(isWaiting) {
 
 function refundView({ side, counterparty, message }) {
   const notePaid = guarded(async () => {
-    const number = prompt("What is the number of the credit note that has been refunded, or taken off a payment?")?.trim();
+    const number = prompt("What is the number of the credit note that has been refunded or taken off a payment, so that nothing is left of it?")?.trim();
     if (number) await queue("refunded", [side, counterparty, number]);
   });
   return [message, " ", link("It has been refunded", notePaid)];
