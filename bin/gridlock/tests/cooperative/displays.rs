@@ -163,7 +163,9 @@ fn a_longer_retention_makes_no_erased_audit_missing() {
     workdir.run(&format!("charter update {CHARTER}")).unwrap();
     cluster.kill(&ServerId::ALL[3..]);
     for &server in &ServerId::ALL[..3] {
-        std::fs::remove_dir_all(cluster.server_dir(server).join("data/runs")).unwrap();
+        // In one step, since the server may be writing there.
+        let folder = cluster.server_dir(server);
+        std::fs::rename(folder.join("data/runs"), folder.join("lost-runs")).unwrap();
     }
     workdir.run(&format!("report {CHARTER} --auditor-key new.key")).unwrap();
     assert!(read(dir.path(), "report.html").contains("their values are missing: 2."));
