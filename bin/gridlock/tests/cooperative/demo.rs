@@ -162,18 +162,24 @@ fn a_demo_that_was_stopped_while_founding_leaves_a_folder_that_the_next_can_use(
     gridlock(dir.path(), demo);
 }
 
-/// Every second debt of a ring is owed back. The ring clears one debt more than its pairs, which the descent hardly sees.
+/// Every second debt of a ring is owed back. The ring clears one debt more than its pairs, and its debts are beyond the
+/// descent's greatest weight. The servers draw the coins, with which about one night in five is exact all the same.
 #[test]
 fn servers_say_so_if_until_optimal_has_not_proved_its_result() {
-    let dir = &TempDir::new().unwrap();
-    let dir = dir.path();
     let ring = (0..101).map(|firm| (firm, (firm + 1) % 101));
     let back = ring.clone().skip(1).step_by(2).map(|(debtor, creditor)| (creditor, debtor));
-    let row = |((debtor, creditor), number)| format!("{number},{debtor},{creditor},100000000\n");
-    let rows = String::from_iter(ring.chain(back).zip(0..).map(row));
-    fs::write(dir.join("e.csv"), format!("invoice,debtor,creditor,amount_cents\n{rows}")).unwrap();
-    gridlock(dir, "demo --invoices e.csv --until-optimal --max-blocks 0 --report r.json --dir d");
-    assert_eq!(json(&read(dir, "r.json"))["certified"], false, "this economy shows nothing");
-    let logs = outsider(dir).last_words(usize::MAX);
-    assert!(logs.contains("not proved optimal"), "{logs}");
+    let row = |((debtor, creditor), number)| format!("{number},{debtor},{creditor},1000000000000\n");
+    let debts = Vec::from_iter(ring.chain(back)).repeat(64);
+    let rows = String::from_iter(debts.into_iter().zip(0..).map(row));
+    let is_unproved = |_| {
+        let dir = &TempDir::new().unwrap();
+        let dir = dir.path();
+        fs::write(dir.join("e.csv"), format!("invoice,debtor,creditor,amount_cents\n{rows}")).unwrap();
+        gridlock(dir, "demo --invoices e.csv --until-optimal --max-blocks 0 --report r.json --dir d");
+        let is_unproved = json(&read(dir, "r.json"))["certified"] == false;
+        let logs = outsider(dir).last_words(usize::MAX);
+        assert_eq!(logs.contains("not proved optimal"), is_unproved, "{logs}");
+        is_unproved
+    };
+    assert!((0..10).any(is_unproved), "this economy shows nothing");
 }
