@@ -57,3 +57,17 @@ Each group had a new model, with a quarter to half an hour in which to run anyth
 - **The servers:** four finds, of which two were in the restart after a refresh. An upgrade from `aeb6ae80` under load, with the amendment in mid-run, lost nothing. A recovered folder once said `incomplete` after its firm had left runs. No test on real servers covers version 2's cap now, and the promises' checker passes over members that are hidden.
 - **The pages:** three new finds, one of them caused by a fix, and one earlier find that is not mended. All are among the known issues.
 - **The solver** was only read. Nothing is newly opened. The descent's test that it "leaves nothing but its results" does not look into the vault, where forests now are. `SHIFT_BITS` was not widened with the gains, which may cost quality.
+
+## Of `1861d63b`
+
+Three further models had an hour each.
+
+| Part | What was played | New bugs |
+|---|---|---|
+| The firm's side and the connectors | Seven kinds of firm over 38 nights, about 160 stories and files, and the page in Chromium and Firefox | 21, most in credits and payments. About half left a settled debt on offer |
+| The core | Seven recorded histories, seeds 770001 to 770006 and 770009, with 33 published runs, 1,299 books and 139 faults; 53 power cuts | Three. The worst kept a firm on a thin line from saving |
+| Operators' tools | 302 nights with refreshes and upgrades, 60 amendments, and 321 kinds of damage | Eight, none a loss or a wrong setoff |
+
+Of 274 promises, 137 held, 29 were broken and 108 were not checked. "Held" often means one small case. The checker caught all 15 planted violations. It was eased four times after alarms, and nobody else has checked that: for the code `billed_anew`, an exit with 1 under a disk error, the refusal of a second refresh, and a charter without `audits_matching`.
+
+All 22 reproductions of the servers' bugs of `aeb6ae80` passed, and 39 of the 41 older ones. The other two could not set their scenes, and pass with `private_networks` and `--booked-through`, as the changelog prescribes.
