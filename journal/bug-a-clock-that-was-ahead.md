@@ -12,4 +12,4 @@ Under an earlier one, rows that are dated ahead wait for files from the next sen
 **Tests.** `a_clock_that_was_ahead_voids_no_later_pay_day` and `a_bill_that_is_due_tomorrow_drops_out_whatever_the_clock_says`.
 
 **Cost.** One more small request to each server, in the same round trip. It is the same for every book. A computer whose clock is days behind holds back newer rows.
-Two liars can keep a wrong clock from being noticed.
+Two liars [could at first hide a wrong clock](bug-two-liars-hid-a-wrong-clock.md).

@@ -11,4 +11,9 @@ To ask about every e-invoice that is older than a statement which has gone would
 
 **Test.** `a_bill_waits_if_a_statement_that_has_gone_named_it_before_its_file_came`.
 
-**Cost.** A question if a number agrees by chance. A payment that names no number of three digits or more is still forgotten, and so are the oldest numbers when the backup is full.
+**Cost.** A question if a number agrees by chance. The oldest numbers are forgotten when the backup is full.
+
+## Without such a number
+
+Models found that "All open bills" and "Invoice 2027-42" were still forgotten. Now the sheet also keeps a hash of the party and the amount of each payment that no invoice explains. An e-invoice that the payment names explains it for those that come with it.
+The test is `a_bill_waits_if_a_statement_that_has_gone_may_have_paid_it_before_its_file_came`. It costs about 15 bytes a payment, and a question for each late file of that firm.

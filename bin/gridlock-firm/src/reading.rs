@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use anyhow::Result;
 use gridlock_book::{FirmTag, Invoice, ReferenceTag, Side};
-use gridlock_bookkeeping::{Amendment, Circumstances, Import, Item, PaidSum, Problem, Source};
+use gridlock_bookkeeping::{Amendment, Circumstances, Import, Item, PaidSum, Problem, Source, Unexplained};
 use gridlock_client::Firm;
 use gridlock_client::rules::{Bank, Export, Files, Key, Mention, Moment, Note, NoteKind, Payments};
 use gridlock_protocol::{Digest, RunId, date_of, day_of};
@@ -176,6 +176,7 @@ pub fn files(firm: &Firm, given: &Given, import: &Import, booked_through: Option
             payments: import.unpaid_cents.iter().filter_map(payments).collect(),
             weighed_after: last_run(firm),
             compared_with: None,
+            unexplained: import.unexplained_payments.iter().filter_map(|it| Some((it.side, it.cents?))).collect(),
             amounts: import.payment_amounts().collect(),
         }),
         ..Files::default()
@@ -204,9 +205,13 @@ fn statements(given: &Given, import: &Import) -> BTreeMap<u32, bool> {
 
 /// See [`Bank::mentions`].
 fn mentions(given: &Given, import: &Import) -> BTreeMap<u32, BTreeSet<Mention>> {
-    let mut by_name = BTreeMap::<_, BTreeSet<_>>::new();
+    let mut by_name = BTreeMap::<&str, BTreeSet<_>>::new();
     for (name, side, text) in import.payment_texts() {
         by_name.entry(name).or_default().extend(Mention::all_in(text, side));
+    }
+    for Unexplained { file, side, cents, names, firm, .. } in &import.unexplained_payments {
+        let parties = names.iter().chain(firm).filter_map(|it| Mention::of_party(it, *side));
+        by_name.entry(file).or_default().extend(parties.chain(cents.map(|it| Mention::of_cents(it, *side))));
     }
     given.sources.iter().filter_map(|it| by_name.remove(&*it.name).map(|all| (short_hash(it), all))).collect()
 }

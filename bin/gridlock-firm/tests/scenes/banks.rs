@@ -313,7 +313,6 @@ fn a_bill_that_a_batch_may_have_paid_stays_out_when_it_is_issued_anew() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: a payment that names no number is forgotten")]
 fn a_bill_waits_if_a_statement_that_has_gone_may_have_paid_it_before_its_file_came() {
     let a = Desk::new();
     a.issue("20001=100");
@@ -321,5 +320,59 @@ fn a_bill_waits_if_a_statement_that_has_gone_may_have_paid_it_before_its_file_ca
     a.remove("inbox/bank.xml");
     a.issue("20002=64");
     a.run("send inbox");
-    assert_eq!(a.offer(), "", "known bug: a payment that names no number is forgotten");
+    assert_eq!(a.offer(), "");
+}
+
+#[test]
+fn a_payment_that_has_gone_holds_back_no_later_bill_and_none_of_another_firm() {
+    let a = Desk::new();
+    a.issue("C/7=5");
+    pay(&a, 64, "Invoice 42");
+    a.remove("inbox/bank.xml");
+    a.quiet_nights(2);
+    a.issue(&format!("42=64@{0} C/8=6@{0} 43=9", a.date(-2)));
+    assert_eq!(held_back(&a.run("send inbox")), ["42"]);
+}
+
+#[test]
+fn a_payment_of_another_bill_does_not_hold_back_a_remainder_that_is_near_it() {
+    let a = Desk::new().with_a_sale();
+    a.issue("20001=100 20002=65");
+    pay(&a, 65, "Invoice 20002");
+    a.night("20001=30");
+    a.issue("C/9=5");
+    a.watch("inbox");
+    assert_eq!(a.offer(), "20001=70 C/9=5");
+}
+
+#[test]
+fn a_refund_ends_when_the_firm_says_that_it_has_been_paid() {
+    let a = Desk::new().with_a_sale();
+    a.issue("20001=100");
+    a.run("send inbox");
+    a.night("20001=30");
+    pay(&a, 100, "Invoice 20001");
+    a.discard("20001 bank");
+    a.issue("20002=20");
+    assert_eq!(a.run("send inbox")["refunds"][0]["amount_cents"], 1000);
+    a.put_back("20001");
+    assert!(a.run("send inbox")["refunds"][0].is_null());
+    assert_eq!(a.offer(), "20002=20");
+}
+
+#[test]
+fn only_an_undo_by_number_reopens_a_bill_that_a_statement_has_paid() {
+    for which in ["--all", "--counterparty B"] {
+        let a = Desk::new();
+        a.issue("20001=100 20002=5");
+        pay(&a, 100, "Invoice 20001");
+        a.remove("inbox/bank.xml");
+        a.run(&format!("withdraw {which}"));
+        (0..2).for_each(|_| _ = a.attempt(&format!("withdraw --undo {which}")));
+        a.run("send inbox");
+        assert_eq!(a.offer(), "20002=5");
+        a.put_back("20001");
+        a.run("send inbox");
+        assert_eq!(a.offer(), "20001=100 20002=5");
+    }
 }

@@ -267,3 +267,17 @@ fn a_withdrawal_is_saved_after_any_number_of_books_under_version_2() {
     a.attempt("withdraw --all");
     assert_eq!(a.offer(), "", "known bug: version 2 saves no withdrawal once a run's books are used up");
 }
+
+#[test]
+fn padding_that_makes_a_request_too_long_blocks_no_withdrawal() {
+    let a = Desk::new();
+    a.send("1=5 2=6");
+    a.run("padding --at-least 500");
+    a.cooperative.faults().takes_books_of = |book| book.shape.slots() < 500;
+    a.cooperative.faults().conduct.fill(Liar(|response| match response {
+        gridlock_protocol::Response::Refused(Refusal::Busy) => Refusal::TooLarge { max_bytes: 70_000 }.into(),
+        other => other,
+    }));
+    assert_eq!(a.withdraw("1")["dropped_unsaved_changes"], true);
+    assert_eq!(a.offer(), "2=6");
+}

@@ -112,3 +112,19 @@ fn a_withdrawal_outlasts_a_book_of_the_old_program() {
     });
     assert_eq!(a.offer(), "");
 }
+
+/// Its fingerprint has the path as it was typed.
+#[test]
+fn a_firm_whose_files_the_last_release_has_watched_stays_saved() {
+    use gridlock_protocol::Digest;
+
+    let a = Desk::new();
+    a.watch_export("1=5");
+    let typed = a.path("inbox/../open.csv");
+    let time = format!("{:?}", typed.metadata().unwrap().modified().ok());
+    let file = (typed.to_str().unwrap(), None::<gridlock_book::Side>, Digest::of_bytes(a.read("open.csv").as_bytes()), time);
+    let sent = Digest::of("gridlock v1 watched files", &vec![file]);
+    firm(&a).write_json("watch.json", &serde_json::json!({"sent": sent})).unwrap();
+    assert!(a.watch("inbox/../open.csv").is_empty());
+    assert_eq!(a.run("status")["is_saved"], true);
+}

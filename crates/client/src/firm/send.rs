@@ -1,6 +1,6 @@
 //! Making the next book from the newest and the queue, and saving it.
 
-use gridlock_protocol::{Account, Receipt, Refusal, RunId, Saved};
+use gridlock_protocol::{Account, Limits, Receipt, Refusal, RunId, Saved};
 
 use super::{Firm, News, Refund, applied::Applied, queue::Entry};
 use crate::backup::{Format, OpenBook};
@@ -186,8 +186,10 @@ impl Firm {
 /// How many slots a book may count for, if this error says that it was too large.
 fn room_after(error: &Error, account: &Account) -> Option<u64> {
     match error {
-        Error::Refused(Refusal::OverQuota { .. } | Refusal::TooLarge { .. }) => {
-            Some(account.max_slots.into())
+        Error::Refused(Refusal::OverQuota { .. }) => Some(account.max_slots.into()),
+        Error::Refused(Refusal::TooLarge { max_bytes }) => {
+            let slots = max_bytes.saturating_sub(Limits::KEPT_BYTES_A_BOOK) / Limits::KEPT_BYTES_A_SLOT;
+            Some(slots.min(account.max_slots.into()))
         }
         Error::Refused(Refusal::RunFull) => account.book.as_ref().map(|book| counted_slots(book.shape)),
         Error::Book(_) | Error::Backup => Some(u64::MAX),

@@ -98,7 +98,7 @@ impl fmt::Display for HeldBack {
             Reason::Closed => write!(
                 f,
                 "counts as paid, since its e-invoice was corrected, shown as paid or away from your files, or is as old \
-                 as paid ones that have long left them. If it is open, undo that"
+                 as paid ones that have long left them. If it is open, undo that by its number"
             ),
             Reason::Credited => {
                 write!(f, "has a credit note. If something is open on it, take that from your accounts")

@@ -197,7 +197,7 @@ pub struct Files {
 pub struct Bank {
     /// A hash of each, and whether it has a question.
     pub statements: BTreeMap<u32, bool>,
-    /// For each, the numbers in its payments.
+    /// For each, what points to the invoices that it may pay.
     pub mentions: BTreeMap<u32, BTreeSet<Mention>>,
     /// What they plainly pay of each e-invoice, as far as they give days.
     pub payments: Vec<(Key, Payments)>,
@@ -207,6 +207,8 @@ pub struct Bank {
     pub compared_with: Option<BTreeSet<Key>>,
     /// The side and the cents of each payment.
     pub amounts: BTreeSet<(Side, u64)>,
+    /// Those of them that no invoice explains.
+    pub unexplained: BTreeSet<(Side, u64)>,
 }
 
 impl Files {

@@ -124,9 +124,9 @@ impl Sheet {
             let einvoice = row.einvoice.filter(|it| !it.is_closed && row.exported.is_none());
             einvoice.map_or(0, |it| it.cents.saturating_sub(it.all_set_off_cents(key, facts)))
         };
-        // With up to a tenth off.
+        // With up to a tenth off, unless another invoice explains that payment.
         let is_paid = |side, cents: u64| {
-            files.bank.amounts.range((side, cents - cents.div_ceil(10))..=(side, cents)).next().is_some()
+            files.bank.amounts.contains(&(side, cents)) || files.bank.unexplained.range((side, cents - cents.div_ceil(10))..=(side, cents)).next().is_some()
         };
         let mut totals = HashMap::<Key, u64>::new();
         for it in self.rows.iter().take_while(|_| !files.bank.amounts.is_empty()) {

@@ -1,14 +1,15 @@
-//! A payment may name an e-invoice whose file comes only after that bank statement has gone. So the sheet keeps, for a
-//! while, the numbers in payments that belong to no invoice. An e-invoice that comes with one is [in doubt](super::Doubts).
+//! A payment may be for an e-invoice whose file comes only after that bank statement has gone. So the sheet keeps, for a
+//! while, the numbers in payments that belong to no invoice, and the parties and amounts of those that no invoice
+//! explains. An e-invoice that comes with one is [in doubt](super::Doubts).
 
 use std::collections::{BTreeSet, HashSet};
 
-use gridlock_book::{Day, Invoice, Side};
+use gridlock_book::{Day, Invoice, ReferenceTag, Side, normalise_firm_id};
 use serde::{Deserialize, Serialize};
 
 use super::{Files, Key, OFFER_DAYS, Sheet, parse_day};
 
-/// The last digits of a run of digits, and a side.
+/// The last digits of a run of digits, or a hash of a party or an amount. It is for one side.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Mention(u32, Side);
 
@@ -18,6 +19,17 @@ impl Mention {
         let runs = text.split(|it: char| !it.is_ascii_digit()).filter(|run| run.len() >= 3);
         let numbers = runs.filter_map(|run| run[run.len().saturating_sub(8)..].parse().ok());
         numbers.filter(|number| !(2020..2040).contains(number)).map(move |number| Self(number, side))
+    }
+
+    /// By its id or its name.
+    pub fn of_party(party: &str, side: Side) -> Option<Self> {
+        let plain = normalise_firm_id(party);
+        (!plain.is_empty()).then(|| Self(ReferenceTag::of(&plain).0 as u32, side))
+    }
+
+    /// Of a whole payment.
+    pub fn of_cents(cents: u64, side: Side) -> Self {
+        Self(!(cents as u32), side)
     }
 
     fn of(invoice: &Invoice) -> Option<Self> {
@@ -33,20 +45,32 @@ pub struct Unmatched {
     mentions: BTreeSet<Mention>,
 }
 
+impl Unmatched {
+    /// An invoice that it names explains a payment to that firm.
+    fn may_have_paid<'a>(&self, invoices: impl Iterator<Item = &'a Invoice>) -> Vec<Key> {
+        let has = |mention: Option<Mention>| mention.is_some_and(|it| self.mentions.contains(&it));
+        let earlier = invoices.filter(|it| parse_day(&it.issued) <= Some(self.day));
+        let (named, mut others): (Vec<_>, Vec<_>) = earlier.partition(|it| has(Mention::of(it)));
+        let explained = HashSet::<_>::from_iter(named.iter().map(|it| Key::of(it).account()));
+        others.retain(|it| {
+            let has_its_party = [&it.counterparty, &it.name].iter().any(|party| has(Mention::of_party(party, it.side)));
+            has(Some(Mention::of_cents(it.amount_cents, it.side))) || (has_its_party && !explained.contains(&Key::of(it).account()))
+        });
+        named.into_iter().chain(others).map(Key::of).collect()
+    }
+}
+
 impl Sheet {
-    /// Call it before the files are read. Gives their new e-invoices that a statement named which is not among them.
+    /// Call it before the files are read. Gives their new e-invoices that a statement which has gone may have paid.
     pub(super) fn note_early_payments(&mut self, files: &Files) -> Vec<Key> {
         let today = files.given.day;
-        let was_named = |invoice: &&Invoice| {
-            let mut gone = self.unmatched.iter().filter(|(id, _)| !files.bank.statements.contains_key(id));
-            gone.any(|(_, it)| {
-                Mention::of(invoice).is_some_and(|mention| it.mentions.contains(&mention))
-                    && parse_day(&invoice.issued) <= Some(it.day)
-            })
+        let is_new = |invoice: &&Invoice| {
+            self.rows.get(&Key::of(invoice)).is_none_or(|row| row.einvoice.is_none() && row.exported.is_none())
         };
-        let is_new =
-            |key: &Key| self.rows.get(key).is_none_or(|row| row.einvoice.is_none() && row.exported.is_none());
-        let named = files.einvoices.iter().filter(was_named).map(Key::of).filter(is_new).collect();
+        let mut named = Vec::new();
+        for (_, gone) in self.unmatched.iter().filter(|(id, _)| !files.bank.statements.contains_key(id)) {
+            named.extend(gone.may_have_paid(files.einvoices.iter().filter(is_new)));
+        }
 
         self.unmatched.retain(|_, it| today.0 <= it.day.0.saturating_add(OFFER_DAYS));
         if !files.bank.statements.is_empty() {

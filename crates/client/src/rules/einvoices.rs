@@ -41,6 +41,7 @@ pub(super) fn read(sheet: &mut Sheet, files: &Files, left_the_ledger: &HashSet<K
                 is_closed: false,
                 is_reopened: false,
                 was_exported: false,
+                is_shown_as_paid: false,
                 ..*einvoice
             };
         }
@@ -90,6 +91,10 @@ pub(super) fn read(sheet: &mut Sheet, files: &Files, left_the_ledger: &HashSet<K
     let is_taken_over = |key: &Key| new.contains(key) && sheet.rows[key].lowest_cents.is_some();
     let left_the_ledger =
         &HashSet::from_iter(left_the_ledger.iter().copied().filter(|key| !is_taken_over(key)));
+
+    for key in &files.closed {
+        sheet.rows.get_mut(key).into_iter().flat_map(|row| &mut row.einvoice).for_each(|it| it.is_shown_as_paid = true);
+    }
 
     // Setoffs beyond what a payment has left were settled twice, and take the line below zero.
     for &(key, cents) in &files.unpaid_cents {

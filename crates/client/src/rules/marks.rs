@@ -126,9 +126,10 @@ impl Sheet {
                 && (which.is_by_number() || credit.is_a_guess())
         };
         let notes = BTreeSet::from_iter(self.credits.iter().filter(is_named_note).map(|(&own, _)| own));
+        let can_reopen = |it: EInvoice| which.is_by_number() || !it.is_shown_as_paid;
         let is_marked = |row: &Row| {
             !is_only_in_doubt
-                && (row.is_withdrawn || row.has_come_back() || row.einvoice.is_some_and(EInvoice::is_out))
+                && (row.is_withdrawn || row.has_come_back() || row.einvoice.is_some_and(|it| it.is_out() && can_reopen(it)))
         };
         let is_out = |row: &Row| {
             // Or what lingers would count in the shape again.
@@ -143,6 +144,7 @@ impl Sheet {
             return Err(Rejection::Overtaken);
         }
         self.credits.retain(|own, _| !notes.contains(own));
+        keys.iter().filter(|_| which.is_by_number()).for_each(|&key| self.settle_an_overpayment(key, facts));
         if ends_a_doubt {
             self.doubt_ended_on = [facts.now.day; 2];
         }
@@ -161,12 +163,21 @@ impl Sheet {
             if !is_only_in_doubt {
                 row.is_withdrawn = false;
                 row.lowest_cents = row.lowest_cents.and(row.exported.map(|it| it.cents));
-                row.einvoice.iter_mut().for_each(|einvoice| einvoice.is_reopened = einvoice.is_closed);
+                row.einvoice.iter_mut().for_each(|it| it.is_reopened |= it.is_closed && can_reopen(*it));
             }
         });
         self.wait_for_newer_files(&waiting, given_ms);
         let is_one_number = matches!(which, Which::With { number: Some(_), .. });
         Ok(if is_one_number { keys.len().min(1) } else { keys.len() } + notes.len())
+    }
+
+    /// Of an e-invoice whose file has gone, a person says that what was paid beyond its remainder has come back.
+    fn settle_an_overpayment(&mut self, key: Key, facts: &Facts) {
+        if let Some(Row { invoice: None, einvoice: Some(einvoice), payments, .. }) = self.rows.get_mut(&key)
+            && !payments.is_empty()
+        {
+            einvoice.cents = einvoice.cents.max(einvoice.all_set_off_cents(&key, facts));
+        }
     }
 
     /// An invoice whose last day has passed may have been paid, so no change of that day brings it back.

@@ -226,6 +226,9 @@ pub struct EInvoice {
     pub was_exported: bool,
     /// No file has had it, but a note has named its number, which may be mistyped.
     pub is_only_named: bool,
+    /// A bank statement or a row has shown it as paid, so only an undo by its number reopens it.
+    #[serde(with = "since_3")]
+    pub is_shown_as_paid: bool,
 }
 
 impl EInvoice {
