@@ -32,6 +32,8 @@ pub enum Fault {
     FalseAmount,
     /// Accounts that are in order are not offered whole.
     Stuck,
+    /// An invoice waits for an answer, although no file has given cause for that question.
+    NeedlessQuestion,
     /// A command or a file that is given twice does more than it did once.
     ChangedByRepeating,
     /// An invoice is on offer although it has been withdrawn, credited or paid.
@@ -80,6 +82,8 @@ pub struct Truth {
     /// Those from before the key was replaced and which no person has lifted.
     inherited: [Option<Promise>; NUMBERS],
     pub was_careless: bool,
+    /// The accounts in all the files that each firm has given.
+    pub given: [Vec<Accounts>; 2],
     pub has_lied: [bool; 2],
     /// A setoff has hit an e-invoice that the firm had thrown away, or a thief's book has overdrawn one. The folder is
     /// then no true account.
@@ -267,6 +271,27 @@ impl World {
             .any(|it| (0..NUMBERS).any(|number| is_as_before(it, number)))
     }
 
+    /// If that is a question, whether the firm's files have given the cause that the manual names for it.
+    fn cause_of_question(&self, who: usize, number: usize, reason: Reason) -> Option<bool> {
+        let given = &self.truth.given[who];
+        let setoffs = |number: usize| self.statements.iter().filter(move |it| it.setoffs[number] > 0);
+        let amounts = |number: usize| {
+            let offered = setoffs(number).map(move |it| it.setoffs[number] + it.remainders[number]);
+            given.iter().flat_map(move |it| [it.amounts[number], it.beside[number]]).chain(offered).filter(|&it| it > 0)
+        };
+        let contents = |it: &Accounts| (it.amounts, it.credits, it.booked);
+        Some(match reason {
+            Reason::CameBack => true,
+            Reason::BilledAnew => {
+                let mut of_others = (0..NUMBERS).filter(|&it| it != number).flat_map(amounts);
+                of_others.any(|other| amounts(number).any(|own| own == other))
+            }
+            Reason::OldExport => given.iter().filter(|it| Some(contents(it)) == given.last().map(contents)).count() > 1,
+            Reason::BelowRemainder => setoffs(number).any(|it| amounts(number).any(|own| own < it.remainders[number])),
+            _ => return None,
+        })
+    }
+
     /// Gives a person's word where a book asks for it.
     fn do_as_told(&mut self, who: usize, mut made: Made) -> Result<Made, Fault> {
         if made.reasons.contains(&Some(Reason::MissingMarks)) {
@@ -274,10 +299,14 @@ impl World {
             self.take(Step::Do(who, Command::EndTheDoubt))?;
             made = self.make(who, Command::SendFresh)?;
         }
-        if [Reason::CameBack, Reason::BilledAnew, Reason::OldExport, Reason::BelowRemainder]
-            .iter()
-            .any(|&it| made.reasons.contains(&Some(it)))
-        {
+        let mut is_asked = false;
+        for (number, reason) in made.reasons.into_iter().enumerate() {
+            if let Some(has_a_cause) = reason.and_then(|it| self.cause_of_question(who, number, it)) {
+                ensure(has_a_cause, Fault::NeedlessQuestion)?;
+                is_asked = true;
+            }
+        }
+        if is_asked {
             made = self.make(who, Command::SendAsStated)?;
         }
         Ok(made)

@@ -16,7 +16,7 @@ use gridlock_client::rules::{
 use gridlock_protocol::{RunId, date_of};
 
 use crate::{
-    accounts::{Amounts, Entry, LINES, NUMBERS, Snapshot, sum},
+    accounts::{Accounts, Amounts, Entry, LINES, NUMBERS, Snapshot, sum},
     laws,
     oracles::Fault,
     steps::{Blind, Command},
@@ -208,6 +208,7 @@ impl World {
             _ => {}
         }
         self.truth.has_lied[who] |= matches!(command, SendSayingAllIsBooked | WatchTouched(_));
+        self.truth.given[who].push(snapshot.accounts);
         Some(snapshot)
     }
 
@@ -294,6 +295,8 @@ impl World {
                 self.happen(Entry::Invoice(number, 1));
                 self.enter_all(who);
                 self.firms[who].serial += 1;
+                let amounts = from_fn(|it| i8::from(it == number));
+                self.truth.given[who].push(Accounts { amounts, ..Accounts::default() });
                 let given = self.now();
                 let export = Export {
                     id: 3 * self.tick,

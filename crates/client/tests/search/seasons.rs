@@ -4,7 +4,7 @@
 
 use gridlock_book::{Day, Invoice, Side};
 use gridlock_client::rules::{
-    Change, Export, Extent, Facts, Files, Key, Moment, Note, NoteKind, Sender, Setoff, Sheet, Which, apply,
+    Change, Doubts, EInvoice, Row, Export, Extent, Facts, Files, Key, Moment, Note, NoteKind, Sender, Setoff, Sheet, Which, apply,
     offer, start_afresh,
 };
 use gridlock_protocol::date_of;
@@ -39,6 +39,8 @@ enum Step {
     Night(usize, bool),
     Wait(u16),
     NewKey,
+    /// The sheet is cut down to what release aeb6ae80 stored of one.
+    Upgrade,
 }
 
 /// How the files are sent after a step.
@@ -84,6 +86,29 @@ fn key(place: usize) -> Key {
     Key::of(&invoice(place, &Bill::default()))
 }
 
+fn as_of_version_2(new: Sheet) -> Sheet {
+    let row = |(key, row): (Key, Row)| {
+        let einvoice = row.einvoice.map(|it| EInvoice { is_shown_as_paid: false, ..it });
+        (key, Row { einvoice, doubts: Doubts::default(), payments: Vec::new(), last_billed: None, ..row })
+    };
+    Sheet {
+        choices: new.choices,
+        booked: new.booked,
+        newest_ms: new.newest_ms,
+        amended_ms: new.amended_ms,
+        given_ms: new.given_ms,
+        fresh_start: new.fresh_start,
+        awaits_files: new.awaits_files,
+        einvoices_forgotten_through: new.einvoices_forgotten_through,
+        peaks: new.peaks,
+        traces: new.traces,
+        barred: new.barred,
+        credits: new.credits,
+        rows: new.rows.into_iter().map(row).collect(),
+        ..Sheet::default()
+    }
+}
+
 impl Bill {
     fn line(&self) -> i64 {
         let billed = if self.is_credited { 0 } else { self.cents };
@@ -117,7 +142,7 @@ impl Folder {
 
         self.facts.now.ms += 1000;
         let place = match step {
-            Bill(_) | Wait(_) | NewKey => 0,
+            Bill(_) | Wait(_) | NewKey | Upgrade => 0,
             Credit(it)
             | Reissue(it)
             | Pay(it, _)
@@ -175,6 +200,7 @@ impl Folder {
                 self.sheet = start_afresh([old.clone()], false, self.facts.now);
                 self.sheet.remember_amounts_of(&old, self.facts.now.day);
             }
+            Upgrade => self.sheet = as_of_version_2(std::mem::take(&mut self.sheet)),
             _ => {}
         }
         self.send(way, statement)
@@ -311,4 +337,15 @@ fn half_a_year_of_einvoices() {
         with_a_reissued_setoff += u64::from(folder.bills.iter().any(|it| it.is_credited && it.set_off > 0));
     }
     assert!(with_a_reissued_setoff > histories / 10);
+}
+
+#[test]
+fn half_a_year_of_einvoices_with_an_upgrade() {
+    for seed in 0..crate::histories() / 20 {
+        let mut path = history(seed);
+        path.insert(fastrand::Rng::with_seed(seed).usize(..path.len()), (Step::Upgrade, Way::Watched));
+        if let Err(fault) = play(&path) {
+            panic!("seed {seed}: {fault:?} after {:?}", shorten(path, fault));
+        }
+    }
 }
