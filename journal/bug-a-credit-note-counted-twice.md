@@ -6,7 +6,7 @@
 
 **Cause.** The named row was left out of the export, and the credit still lowered the account.
 
-**Fix.** The row stays, held back as `credited`, and takes up the credit. A note that names nothing yields to the export's row with its number and amount.
+**Fix.** The row stays, held back as `credited`, and takes up the credit. A note counts only on the side where the export has a row with its number and amount.
 An export that shows the bill net, or the credit under another number, may show a payment or a second credit. So there both still count until the file has gone, and the warning says so.
 
 **Test.** `a_credit_note_that_the_export_has_too_counts_once`.

@@ -6,7 +6,7 @@
 
 **Cause.** A credit that has gone without lowering a known bill may mean that the export is an old copy.
 
-**Fix.** An export with an invoice that was issued after the last export is no copy. Without such a date the firm is still asked.
+**Fix.** An export with an invoice that was issued after the last export is no copy. Without such a date, or with a file fewer, the firm is still asked.
 
 **Test.** `an_advance_that_goes_to_a_bill_from_after_the_last_export_holds_back_no_older_one`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** A row whose export was away was taken for one that the ledger had dropped.
 
-**Fix.** For refunds, such a row keeps its last amount. A new e-invoice takes its place unless the ledger had shown less, booked setoffs aside. One that lay beside the export, or had left the files, still needs an undo: nobody may have tidied it away.
+**Fix.** For refunds, such a row keeps its last amount. A new e-invoice takes its place unless the ledger had shown less, booked setoffs aside, or had a credit with that firm. One that lay beside the export, or had left the files, still needs an undo: nobody may have tidied it away.
 
 **Test.** The first two in `scenes/kinds.rs`.
 

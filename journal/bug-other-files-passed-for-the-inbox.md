@@ -6,8 +6,9 @@
 
 **Cause.** The inbox was compared with what `watch` had last sent, and not with what the book had last taken.
 
-**Fix.** A person's whole files replace that fingerprint. `clients --send` then gives the inbox again, and is refused if its export is the older.
+**Fix.** A person's whole files replace that fingerprint. The client is "not saved" until its inbox changes or is sent by hand.
+At first `clients --send` gave the unchanged inbox again. A model that checked this showed that it dropped a payment in the newer files.
 
 **Test.** `a_client_is_not_saved_while_other_files_have_taken_the_place_of_its_inbox`.
 
-**Cost.** One more sending.
+**Cost.** None.

@@ -6,7 +6,7 @@
 
 **Cause.** Both rounds saw the same files.
 
-**Fix.** A round also sends if a watched folder's own time has changed. That depends on no file's contents.
+**Fix.** A round also sends if a watched folder's own time has changed, unless a person has sent files from this computer since. That depends on no file's contents.
 We first sent only if the fetch had also shown another computer's book. That reads files after the fetch, where the pause would show their kind, so it was dropped.
 
 **Test.** `a_bill_that_another_computer_has_sent_and_has_gone_again_between_two_rounds_is_taken_out`.

@@ -176,7 +176,11 @@ pub fn files(firm: &Firm, given: &Given, import: &Import, booked_through: Option
             payments: import.unpaid_cents.iter().filter_map(payments).collect(),
             weighed_after: last_run(firm),
             compared_with: None,
-            unexplained: import.unexplained_payments.iter().filter_map(|it| Some((it.side, it.cents?))).collect(),
+            unexplained: import
+                .unexplained_payments
+                .iter()
+                .filter_map(|it| Some((it.side, it.cents?)))
+                .collect(),
             amounts: import.payment_amounts().collect(),
         }),
         ..Files::default()

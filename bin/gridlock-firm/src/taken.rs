@@ -36,9 +36,9 @@ pub struct Taken {
     /// The first question about the bank statements among the last whole ones.
     #[serde(default)]
     pub bank_question: Option<String>,
-    /// Later files of this extent had errors or no invoices, so a person's sending took nothing of them.
+    /// The extent and the time of a person's later files, of which nothing was taken. In a note, those that it makes good.
     #[serde(default)]
-    pub refused: Option<Extent>,
+    pub refused: Option<(Extent, u64)>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -64,6 +64,7 @@ impl Session {
         };
         let question = import.findings.iter().find(|it| it.problem.is_doubt_of_a_payment());
         let taken = Taken {
+            refused: self.stored().refused,
             bank_question: question.map(|it| format!("{it}.")),
             by_hand_ms: (files.sender == Sender::Person).then_some(files.given.ms),
             ..taken
@@ -76,8 +77,16 @@ impl Session {
     /// For files that are not put in the queue. They count as unsent until others are.
     pub fn note_refused(&self, extent: Extent) -> Result<()> {
         let taken = self.stored();
-        let refused = taken.refused.filter(|&it| it == Extent::Whole).or(Some(extent));
+        let refused = Some((
+            taken.refused.map(|it| it.0).filter(|&it| it == Extent::Whole).unwrap_or(extent),
+            self.firm.now().ms,
+        ));
         Ok(self.firm.write_json(FILE, &Taken { refused, ..taken })?)
+    }
+
+    /// For when all invoices have been withdrawn, so that no file could take out more.
+    pub fn forget_refused(&self) -> Result<()> {
+        Ok(self.firm.write_json(FILE, &Taken { refused: None, ..self.stored() })?)
     }
 
     /// Sends the queue.
@@ -121,21 +130,13 @@ impl Taken {
         self.watched_then.is_some() && !watched.has_fingerprint(self.watched_then)
     }
 
-    /// Whether a person has sent other whole files since.
-    pub fn replaces(&self, watched: &Given) -> bool {
-        self.by_hand.is_some() && !watched.has_fingerprint(self.by_hand)
-    }
-
     fn followed_by(self, next: Self) -> Self {
         let is_an_addition = next.watched_ms.is_none() && next.by_hand.is_none();
+        let refused =
+            self.refused.filter(|it| Some(*it) != next.refused || (is_an_addition && it.0 == Extent::Whole));
         if is_an_addition {
-            return Self {
-                watched_then: next.watched_then,
-                by_hand_ms: next.by_hand_ms,
-                refused: self.refused.filter(|&it| it == Extent::Whole),
-                ..self
-            };
+            return Self { watched_then: next.watched_then, by_hand_ms: next.by_hand_ms, refused, ..self };
         }
-        Self { watched_ms: next.watched_ms.or(self.watched_ms), ..next }
+        Self { watched_ms: next.watched_ms.or(self.watched_ms), refused, ..next }
     }
 }

@@ -108,6 +108,7 @@ impl Session {
             Ok(Some(given)) if taken.was_before(&given) => true,
             _ if is_replaced => false,
             Ok(None) => false,
+            Ok(Some(given)) if given.sources.is_empty() && taken.by_hand.is_some() => false,
             Ok(Some(_))
                 if done.has_another_stamp_than(&paths) && self.firm.is_from_elsewhere().unwrap_or(true) =>
             {

@@ -112,7 +112,11 @@ async fn edit(
         Change::PayDay(_, None) => "Forgot the pay day of",
         _ => "Withdrew",
     };
+    let empties_the_book = matches!(first, Change::Withdraw(Which::All));
     session.firm.enqueue(first)?;
+    if empties_the_book {
+        session.forget_refused().ok();
+    }
     let mut sent = save(session, out).await;
     let may_be_the_other = match &sent {
         Ok(sent) => sent.count == 0 || is_an_undo,

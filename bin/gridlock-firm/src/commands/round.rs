@@ -92,9 +92,11 @@ impl Round<'_> {
             self.done.store(firm)?;
         }
         let taken = self.session.taken();
-        let replaces_the_inbox = taken.replaces(&given) && *self.paths == self.session.inbox(self.done);
-        let has_changed_back = self.done.has_another_stamp_than(self.paths)
-            || (taken.by_hand_ms != self.done.by_hand_ms && (replaces_the_inbox || taken.was_before(&given)));
+        // Unchanged files are no later word than a person's.
+        let has_changed_back = match taken.by_hand_ms {
+            Some(_) => taken.by_hand_ms != self.done.by_hand_ms && taken.was_before(&given),
+            None => self.done.has_another_stamp_than(self.paths),
+        };
         if given.has_fingerprint(self.done.sent) && !has_changed_back {
             let was_rejected = self.done.was_rejected(&taken) && !given.has_fingerprint(taken.by_hand);
             let is_all_sent = !self.done.is_sent_in_part && !was_rejected;

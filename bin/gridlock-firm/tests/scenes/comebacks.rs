@@ -292,3 +292,14 @@ fn a_copy_of_an_export_that_was_never_sent_counts_from_when_that_was_written() {
         "known bug: a copy of the newest export passes for a new one if that was never sent"
     );
 }
+
+#[test]
+fn a_new_bill_does_not_explain_a_credit_whose_file_is_missing() {
+    let a = Desk::new();
+    a.export("open.csv", "1=100");
+    a.export("credits.csv", "P1=-100");
+    a.run("send open.csv credits.csv");
+    a.quiet_nights(3);
+    a.send(&format!("1=100 2=60@{}", a.date(-1)));
+    assert_eq!(a.offer(), "2=60");
+}

@@ -79,3 +79,12 @@ fn a_new_key_asks_about_a_credited_einvoice_that_holds_back_a_new_bill() {
     heir.run("withdraw --undo --all");
     assert_eq!(a.offer(), "42=50");
 }
+
+#[test]
+fn an_einvoice_does_not_take_the_place_of_a_row_that_a_credit_may_have_paid() {
+    let a = Desk::new();
+    a.send("41=100 P1=-100");
+    a.issue("41=100");
+    a.run("send inbox");
+    assert_eq!(a.offer(), "");
+}

@@ -172,3 +172,15 @@ fn two_computers_that_watch_one_folder_do_not_answer_each_others_books() {
     rounds();
     assert_eq!([books(&a), books(&laptop)], [2, 2]);
 }
+
+#[test]
+fn a_temporary_file_does_not_have_watch_undo_what_a_person_has_added() {
+    let a = Desk::new();
+    a.issue("41=100");
+    a.watch("inbox");
+    a.add("P1=-100");
+    a.write("inbox/.lock", "");
+    a.remove("inbox/.lock");
+    a.watch("inbox");
+    assert_eq!(a.offer(), "");
+}

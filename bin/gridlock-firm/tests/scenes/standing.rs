@@ -241,10 +241,8 @@ fn a_client_is_not_saved_while_other_files_have_taken_the_place_of_its_inbox() {
     let a = client("1=1");
     a.send("1=1 2=2");
     attention(&a, &["not_saved"]);
-    assert_eq!(
-        codes(&a.attempt("clients office --send")[0]["clients"][0]),
-        json!(["old_files", "not_saved"])
-    );
+    assert_eq!(codes(&a.run("clients office --send")["clients"][0]), json!(["not_saved"]));
+    assert_eq!(a.offer(), "1=1 2=2");
     a.export("office/inbox/exports/open.csv", "1=1 3=3");
     a.run("clients office --send");
     attention(&a, &[]);
@@ -278,4 +276,15 @@ fn a_question_about_a_bank_statement_needs_attention_until_it_is_answered() {
     a.run("contact Huber --not-a-member");
     a.run("clients office --send");
     attention(&a, &[]);
+}
+
+#[test]
+fn refused_files_outlast_an_earlier_sending_and_end_with_a_withdrawal_of_all() {
+    let a = Desk::new();
+    a.export("open.csv", "1=1");
+    crate::queue::fails(&a, "send open.csv");
+    a.try_to_send("", "");
+    a.run("send");
+    attention(&a, &["not_saved"]);
+    assert_eq!(a.run("withdraw --all")["is_saved"], true);
 }

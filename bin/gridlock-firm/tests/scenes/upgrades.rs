@@ -122,7 +122,12 @@ fn a_firm_whose_files_the_last_release_has_watched_stays_saved() {
     a.watch_export("1=5");
     let typed = a.path("inbox/../open.csv");
     let time = format!("{:?}", typed.metadata().unwrap().modified().ok());
-    let file = (typed.to_str().unwrap(), None::<gridlock_book::Side>, Digest::of_bytes(a.read("open.csv").as_bytes()), time);
+    let file = (
+        typed.to_str().unwrap(),
+        None::<gridlock_book::Side>,
+        Digest::of_bytes(a.read("open.csv").as_bytes()),
+        time,
+    );
     let sent = Digest::of("gridlock v1 watched files", &vec![file]);
     firm(&a).write_json("watch.json", &serde_json::json!({"sent": sent})).unwrap();
     assert!(a.watch("inbox/../open.csv").is_empty());

@@ -3,7 +3,7 @@
 use gridlock_book::{Day, MAX_AMOUNT_CENTS, Padding};
 use gridlock_protocol::RunId;
 
-use super::{Credit, CreditSource, EInvoice, Moment, OFFER_DAYS, Peak, Sheet, comebacks};
+use super::{Credit, CreditSource, EInvoice, Moment, OFFER_DAYS, Peak, Reason, Sheet, comebacks};
 use crate::Choices;
 
 /// What stands for a sheet that cannot be read, or is under an earlier key and may be a thief's. It takes only
@@ -105,6 +105,11 @@ impl Sheet {
             let row = self.row(key);
             row.lowest_cents = row.lowest_cents.into_iter().chain(lowest).min();
             row.doubts.restrict_by(&theirs.doubts);
+            if theirs.exported.is_none()
+                && theirs.dated.is_some_and(|day| other.choices.passes_a_pay_day(theirs, day, today))
+            {
+                row.doubts.raise_anew(Reason::PastPayDay);
+            }
             if is_open {
                 // Its amount is not believed, unless it is never offered.
                 let cents = theirs

@@ -112,7 +112,6 @@ impl Sheet {
                 *ms = files.given.ms.min(*ms);
             }
         }
-        files.drop_notes_that_exports_have();
         let count = files.invoices().count();
         // These files may end a question that a person is about to answer.
         if self.rows.values().any(Row::has_a_question) {
@@ -134,8 +133,11 @@ impl Sheet {
         let stated = files.exports.iter().filter(|_| files.is_as_stated).flat_map(|it| &it.invoices);
         let stated = stated.map(Key::of).collect();
         self.reconsider_unclear_payments(&files);
+        let placed = files.notes_that_exports_have();
+        let with_a_credit = comebacks::credits_of(self).map(|(key, _)| key.account()).collect();
         let left_the_ledger = self.read_exports(&mut files, &unread, &stated, facts);
-        einvoices::read(self, &files, &left_the_ledger, facts);
+        einvoices::read(self, &files, &left_the_ledger, &with_a_credit, facts);
+        self.credits.retain(|own, it| !(it.is_swapped() && placed.contains(&own.on_the_other_side())));
         twins.raise_doubts(self, facts);
         self.doubt_their_namesakes(&paid_elsewhere);
         for (keys, reason) in

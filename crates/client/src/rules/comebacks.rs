@@ -70,7 +70,14 @@ impl Ledger {
     fn plainly_newer_exports(&self, sheet: &Sheet) -> HashSet<u64> {
         let is_later =
             |row: &&Row| self.day.is_some() && self.day < row.issued() && row.issued() <= row.dated;
-        sheet.rows.values().filter(is_later).filter_map(|row| row.exported?.file).collect()
+        let has_all_files = sheet.exports.len() >= self.files;
+        sheet
+            .rows
+            .values()
+            .filter(|_| has_all_files)
+            .filter(is_later)
+            .filter_map(|row| row.exported?.file)
+            .collect()
     }
 
     /// The accounts that have lost more credits than their invoices have taken up.
@@ -91,7 +98,7 @@ impl Ledger {
     }
 }
 
-fn credits_of(sheet: &Sheet) -> impl Iterator<Item = (Key, u64)> {
+pub(super) fn credits_of(sheet: &Sheet) -> impl Iterator<Item = (Key, u64)> {
     let of_the_ledger = sheet.credits.iter().filter(|(_, it)| matches!(it.source, CreditSource::Ledger(_)));
     of_the_ledger.map(|(&key, it)| (key, it.cents))
 }

@@ -126,7 +126,13 @@ impl Sheet {
         };
         // With up to a tenth off, unless another invoice explains that payment.
         let is_paid = |side, cents: u64| {
-            files.bank.amounts.contains(&(side, cents)) || files.bank.unexplained.range((side, cents - cents.div_ceil(10))..=(side, cents)).next().is_some()
+            files.bank.amounts.contains(&(side, cents))
+                || files
+                    .bank
+                    .unexplained
+                    .range((side, cents - cents.div_ceil(10))..=(side, cents))
+                    .next()
+                    .is_some()
         };
         let mut totals = HashMap::<Key, u64>::new();
         for it in self.rows.iter().take_while(|_| !files.bank.amounts.is_empty()) {

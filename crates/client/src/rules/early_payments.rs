@@ -53,8 +53,10 @@ impl Unmatched {
         let (named, mut others): (Vec<_>, Vec<_>) = earlier.partition(|it| has(Mention::of(it)));
         let explained = HashSet::<_>::from_iter(named.iter().map(|it| Key::of(it).account()));
         others.retain(|it| {
-            let has_its_party = [&it.counterparty, &it.name].iter().any(|party| has(Mention::of_party(party, it.side)));
-            has(Some(Mention::of_cents(it.amount_cents, it.side))) || (has_its_party && !explained.contains(&Key::of(it).account()))
+            let has_its_party =
+                [&it.counterparty, &it.name].iter().any(|party| has(Mention::of_party(party, it.side)));
+            has(Some(Mention::of_cents(it.amount_cents, it.side)))
+                || (has_its_party && !explained.contains(&Key::of(it).account()))
         });
         named.into_iter().chain(others).map(Key::of).collect()
     }
@@ -65,7 +67,9 @@ impl Sheet {
     pub(super) fn note_early_payments(&mut self, files: &Files) -> Vec<Key> {
         let today = files.given.day;
         let is_new = |invoice: &&Invoice| {
-            self.rows.get(&Key::of(invoice)).is_none_or(|row| row.einvoice.is_none() && row.exported.is_none())
+            self.rows
+                .get(&Key::of(invoice))
+                .is_none_or(|row| row.einvoice.is_none() && row.exported.is_none())
         };
         let mut named = Vec::new();
         for (_, gone) in self.unmatched.iter().filter(|(id, _)| !files.bank.statements.contains_key(id)) {

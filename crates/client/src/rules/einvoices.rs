@@ -13,7 +13,14 @@ use super::{
     sheet::{parse_day, take_the_earlier_due_date},
 };
 
-pub(super) fn read(sheet: &mut Sheet, files: &Files, left_the_ledger: &HashSet<Key>, facts: &Facts) {
+/// `with_a_credit` are the accounts in which the last exports had one.
+pub(super) fn read(
+    sheet: &mut Sheet,
+    files: &Files,
+    left_the_ledger: &HashSet<Key>,
+    with_a_credit: &HashSet<Key>,
+    facts: &Facts,
+) {
     let today = files.given.day;
     let is_whole = files.extent != Extent::Addition;
     let credited = sheet.credits_by_number(|_, source| matches!(source, CreditSource::Note { .. }));
@@ -76,9 +83,7 @@ pub(super) fn read(sheet: &mut Sheet, files: &Files, left_the_ledger: &HashSet<K
         row.invoice = Some(invoice);
         if files.sender == Sender::Person {
             row.dated = Some(today);
-            if last_open.is_some_and(|day| {
-                day < today && choices.next_pay_day(row, day) != choices.next_pay_day(row, today)
-            }) {
+            if last_open.is_some_and(|day| choices.passes_a_pay_day(row, day, today)) {
                 row.doubts.raise_anew(Reason::PastPayDay);
             }
         } else if is_new || came_early {
@@ -88,12 +93,19 @@ pub(super) fn read(sheet: &mut Sheet, files: &Files, left_the_ledger: &HashSet<K
     }
 
     // A ledger that is only away has dropped no invoice, so an e-invoice can come to take the place of its row.
-    let is_taken_over = |key: &Key| new.contains(key) && sheet.rows[key].lowest_cents.is_some();
+    let is_taken_over = |key: &Key| {
+        new.contains(key) && sheet.rows[key].lowest_cents.is_some() && !with_a_credit.contains(&key.account())
+    };
     let left_the_ledger =
         &HashSet::from_iter(left_the_ledger.iter().copied().filter(|key| !is_taken_over(key)));
 
     for key in &files.closed {
-        sheet.rows.get_mut(key).into_iter().flat_map(|row| &mut row.einvoice).for_each(|it| it.is_shown_as_paid = true);
+        sheet
+            .rows
+            .get_mut(key)
+            .into_iter()
+            .flat_map(|row| &mut row.einvoice)
+            .for_each(|it| it.is_shown_as_paid = true);
     }
 
     // Setoffs beyond what a payment has left were settled twice, and take the line below zero.

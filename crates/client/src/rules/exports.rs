@@ -7,7 +7,7 @@ use gridlock_protocol::RunId;
 
 use super::{
     Credit, CreditSource, EInvoice, Export, ExportFile, Exported, Extent, Facts, Files, Key, Moment,
-    OFFER_DAYS, Rejection, Row, Sender, Sheet, booked, sheet::take_the_earlier_due_date,
+    OFFER_DAYS, Reason, Rejection, Row, Sender, Sheet, booked, sheet::take_the_earlier_due_date,
 };
 
 /// A file server's clock may be so far ahead of this machine's.
@@ -235,6 +235,7 @@ pub(super) fn read(sheet: &mut Sheet, files: &mut Files, facts: &Facts) -> HashS
             row.exported = Some(Exported { cents: invoice.amount_cents, basis: file.basis, file: source });
             row.invoice = Some(invoice);
             row.dated = Some(file.date.day);
+            row.doubts.end(Reason::PastPayDay);
             row.seen = row.seen.max(file.date.day);
             open.push(key);
         }

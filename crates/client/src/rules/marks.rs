@@ -129,7 +129,9 @@ impl Sheet {
         let can_reopen = |it: EInvoice| which.is_by_number() || !it.is_shown_as_paid;
         let is_marked = |row: &Row| {
             !is_only_in_doubt
-                && (row.is_withdrawn || row.has_come_back() || row.einvoice.is_some_and(|it| it.is_out() && can_reopen(it)))
+                && (row.is_withdrawn
+                    || row.has_come_back()
+                    || row.einvoice.is_some_and(|it| it.is_out() && can_reopen(it)))
         };
         let is_out = |row: &Row| {
             // Or what lingers would count in the shape again.

@@ -10,12 +10,12 @@ use super::{Credit, CreditSource, EInvoice, Facts, Files, Key, Moment, Note, Not
 const MOST_UNKNOWN_NAMES: usize = 8;
 
 impl Files {
-    /// A credit note that names no invoice says no more than the ledger's row for it, and less of its side.
-    pub(super) fn drop_notes_that_exports_have(&mut self) {
+    /// The credit notes whose side is plain, since an export has a row with their number and amount.
+    pub(super) fn notes_that_exports_have(&self) -> HashSet<Key> {
         let rows = HashSet::<_>::from_iter(self.exports.iter().flat_map(|it| &it.credits));
-        self.notes.retain(|note| {
-            !matches!(note.kind, NoteKind::Credit(cents) if note.names.is_empty() && rows.contains(&(note.key, cents)))
-        });
+        let has_a_row =
+            |note: &&Note| matches!(note.kind, NoteKind::Credit(cents) if rows.contains(&(note.key, cents)));
+        self.notes.iter().filter(has_a_row).map(|note| note.key).collect()
     }
 }
 
@@ -88,6 +88,7 @@ fn note_what_had_dropped_out(sheet: &mut Sheet, note: &Note, today: Day) {
         if let Some(row) = sheet.rows.get_mut(&Key { number, ..note.key })
             && row.exported.is_none()
             && (sheet.choices.last_day(row).is_some_and(|last_day| last_day < today)
+                || row.doubts.is_open(Reason::PastPayDay)
                 || row.doubts.is_open(Reason::UnansweredPayment))
         {
             row.pay_day.get_or_insert(today);

@@ -277,7 +277,11 @@ impl World {
         let setoffs = |number: usize| self.statements.iter().filter(move |it| it.setoffs[number] > 0);
         let amounts = |number: usize| {
             let offered = setoffs(number).map(move |it| it.setoffs[number] + it.remainders[number]);
-            given.iter().flat_map(move |it| [it.amounts[number], it.beside[number]]).chain(offered).filter(|&it| it > 0)
+            given
+                .iter()
+                .flat_map(move |it| [it.amounts[number], it.beside[number]])
+                .chain(offered)
+                .filter(|&it| it > 0)
         };
         let contents = |it: &Accounts| (it.amounts, it.credits, it.booked);
         Some(match reason {
@@ -286,8 +290,12 @@ impl World {
                 let mut of_others = (0..NUMBERS).filter(|&it| it != number).flat_map(amounts);
                 of_others.any(|other| amounts(number).any(|own| own == other))
             }
-            Reason::OldExport => given.iter().filter(|it| Some(contents(it)) == given.last().map(contents)).count() > 1,
-            Reason::BelowRemainder => setoffs(number).any(|it| amounts(number).any(|own| own < it.remainders[number])),
+            Reason::OldExport => {
+                given.iter().filter(|it| Some(contents(it)) == given.last().map(contents)).count() > 1
+            }
+            Reason::BelowRemainder => {
+                setoffs(number).any(|it| amounts(number).any(|own| own < it.remainders[number]))
+            }
             _ => return None,
         })
     }

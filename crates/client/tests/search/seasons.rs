@@ -4,8 +4,8 @@
 
 use gridlock_book::{Day, Invoice, Side};
 use gridlock_client::rules::{
-    Change, Doubts, EInvoice, Row, Export, Extent, Facts, Files, Key, Moment, Note, NoteKind, Sender, Setoff, Sheet, Which, apply,
-    offer, start_afresh,
+    Change, Doubts, EInvoice, Export, Extent, Facts, Files, Key, Moment, Note, NoteKind, Row, Sender, Setoff,
+    Sheet, Which, apply, offer, start_afresh,
 };
 use gridlock_protocol::date_of;
 
