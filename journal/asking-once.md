@@ -12,7 +12,7 @@ A *doubt* is a reason in the invoice's row. It holds back that invoice alone, an
 
 | Code | Raised when | Not raised when |
 |---|---|---|
-| [`billed_anew`](bug-debt-billed-anew.md) | A new number has the partner, side and amount of one that still stands | A month lies between the two, or it is the third of that amount |
+| [`billed_anew`](bug-debt-billed-anew.md) | A new number has the partner, side and amount of one that still stands | A month lies between the two, or that amount is known to recur |
 | [`old_export`](bug-a-copy-renewed-an-export.md) | Only a copy would renew it, or a further export has come beside its own | The two exports are new, and of one hour |
 | [`paid_under_another_id`](bug-a-row-under-another-id-is-another-firms.md) | A paid row has its number under another id | That row was once open itself |
 | [`may_be_corrected`](bug-a-correction-with-a-mistyped-number.md) | A correction names another e-invoice with that firm | It is dated after the correction |
@@ -51,4 +51,4 @@ one question for a daily or weekly series, none for a monthly one, and one a mon
 - **A false answer.** If a firm says that it has booked, and its invoice stands at just the remainder since as much was paid, it has been asked already. To believe only a row would hold back every remainder of a firm that sends by hand, at the cost of the last row above. And a person types that row too.
 - **Two numbers for one debt that first come together,** or a reissue of an amount that recurs or that is a month later. See [the attempt](bug-debt-billed-anew.md#two-that-come-together).
 - **A payment of which no file tells.** No sending happens in which to ask. [A shorter standing gained nothing](paying-twice.md) in a model of firms that look weekly.
-- **A copy of an export that was never sent.** Nothing in it or in the book is older than its time.
+- **A copy of the newest export, if that was never sent.** Nothing in it or in the book is older than its time. [An earlier one is caught](bug-an-unsent-copy-passed-for-new.md).

@@ -31,7 +31,10 @@ Now, while a book that may be in a closed run is not known to be here, every row
 Those files are just those of new trade, and both numbers were set off. Now a new number [waits for an answer](asking-once.md) if it has the partner, side and amount of an invoice that is in the ledger, of an e-invoice that no note has taken back, or of one whose setoff the firm has not said to be booked.
 An amount that recurs is asked about once at most. The tests are `a_debt_that_is_billed_anew_without_a_credit_note_keeps_its_setoff` and `of_an_amount_that_recurs_at_most_the_second_bill_is_asked_about`.
 
-A debt that is billed anew at another amount, a month later, or as the third of its amount is still missed.
+Models then found three gaps, which are mended. A paid e-invoice was no twin once its file had gone, so its mark now keeps its amount and date for its 30 days. A monthly bill was never asked about again, so now only gaps other than a month show that an amount recurs. And a series was asked about anew whenever all its bills had been paid, so the sheet keeps the last 128 such amounts, in six bytes each.
+The tests are `an_amount_that_recurs_is_not_asked_about_again_once_all_its_bills_have_been_paid` and the two after it.
+
+A debt is still missed if it is billed anew at another amount, a month later, at an amount that recurs more often, or after it has left an export as paid. To catch the first, every new invoice would need a question.
 
 ## Two that come together
 

@@ -247,3 +247,39 @@ fn putting_the_rest_back_after_a_new_key_answers_no_question_that_was_not_shown(
     heir.run("send inbox");
     assert_eq!((&*a.offer(), &*questions(&heir)), (">8=5", "9:unanswered_payment"));
 }
+
+#[test]
+fn an_amount_that_recurs_is_not_asked_about_again_once_all_its_bills_have_been_paid() {
+    let a = Desk::new();
+    a.send("1=100");
+    a.send("1=100 2=100");
+    a.put_back("2");
+    for rows in ["C/7=5", "3=100", "3=100 4=100"] {
+        a.send(rows);
+        assert_eq!(a.offer(), rows);
+    }
+}
+
+#[test]
+fn a_monthly_bill_is_asked_about_if_it_comes_twice_in_one_month() {
+    let a = Desk::new();
+    let mut rows = String::new();
+    for (number, (days, asked)) in [(-35, ""), (-5, ""), (0, "2:billed_anew")].into_iter().enumerate() {
+        rows += &format!(" {number}=100@{}", a.date(days));
+        a.send(&rows);
+        assert_eq!(questions(&a), asked);
+    }
+}
+
+#[test]
+fn an_einvoice_is_asked_about_if_one_with_its_amount_was_paid_and_has_gone() {
+    let a = Desk::new();
+    a.issue("41=100 C/7=5");
+    a.run("send inbox");
+    a.discard("41");
+    a.run("send inbox");
+    a.quiet_nights(9);
+    a.issue("42=100");
+    a.run("send inbox");
+    assert_eq!((&*a.offer(), &*questions(&a)), ("C/7=5", "42:billed_anew"));
+}

@@ -126,6 +126,7 @@ impl Sheet {
         let waiting = Vec::from_iter(beside_a_bad_file.map(Key::of).filter(is_unlisted));
         let in_doubt =
             HashSet::<_>::from_iter(self.rows.iter().filter(|it| it.1.lacks_marks).map(|it| *it.0));
+        self.remember_what_recurs();
         let twins = Twins::of(self, &files, facts);
         let may_be_renamed = self.may_be_renamed(&files);
         let paid_early = self.note_early_payments(&files);

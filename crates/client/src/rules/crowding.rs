@@ -20,7 +20,8 @@ fn is_a_mark(key: &Key, row: &Row) -> bool {
 impl Sheet {
     /// Takes the next step, and says whether there was one.
     pub(crate) fn make_room(&mut self, today: Day) -> bool {
-        self.forget_early_payments()
+        !std::mem::take(&mut self.recurring).is_empty()
+            || self.forget_early_payments()
             || self.give_up_what_lingers()
             || !std::mem::take(&mut self.traces).is_empty()
             || self.bar_plain_marks()

@@ -48,6 +48,10 @@ impl Doubts {
         self.open.contains(&reason)
     }
 
+    pub(super) fn is_answered(&self, reason: Reason) -> bool {
+        self.answered.contains(&reason)
+    }
+
     pub(super) fn has_had(&self, reason: Reason) -> bool {
         self.open.contains(&reason) || self.answered.contains(&reason)
     }

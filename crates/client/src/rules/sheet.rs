@@ -143,6 +143,9 @@ pub struct Sheet {
     /// For recent bank statements, the numbers in their payments that no invoice had.
     #[serde(with = "since_3")]
     pub unmatched: BTreeMap<u32, Unmatched>,
+    /// Of the amounts that are known to recur in an account, oldest first.
+    #[serde(with = "since_3")]
+    pub recurring: Vec<Trace>,
 }
 
 /// What is known of one number. Without its invoice it is a *mark*, which has no slot.

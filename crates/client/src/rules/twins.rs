@@ -1,24 +1,25 @@
 //! A debt may be billed again under a new number, with no word of the old one. So a new invoice is in
-//! [doubt](super::Doubts) if it has a *twin*: an earlier one with its partner, side and amount, whose cancellation
-//! nothing would show. An amount that plainly recurs raises no doubt.
+//! [doubt](super::Doubts) if it has a *twin*: another with its partner, side and amount, whose cancellation nothing would
+//! show. One that comes a month after its twin raises no doubt, and nor does an amount that is known to recur.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap, HashSet},
     ops::RangeInclusive,
 };
 
-use gridlock_book::Day;
+use gridlock_book::{Day, normalise_number};
 
-use super::{Facts, Files, Key, Reason, Row, Sheet};
+use super::{Facts, Files, Key, Reason, Row, Sheet, Trace, parse_day};
 
 /// The days from one monthly bill to the next.
 const A_MONTH: RangeInclusive<u16> = 27..=35;
+/// So many amounts that recur are remembered beyond their invoices.
+const MOST_RECURRING: usize = 128;
 
-/// The invoices of one account with one amount.
+/// The invoices of one account with one amount, each with its date of issue.
 #[derive(Default)]
 struct Alike {
-    new: BTreeSet<Key>,
-    /// Each with its date of issue.
+    new: BTreeMap<Key, Option<Day>>,
     earlier: BTreeMap<Key, Option<Day>>,
 }
 
@@ -37,7 +38,8 @@ impl Twins {
         for invoice in files.invoices() {
             let key = Key::of(invoice);
             if !sheet.rows.get(&key).is_some_and(is_known) && !facts.setoffs.contains_key(&key) {
-                all.entry((key.account(), invoice.amount_cents)).or_default().new.insert(key);
+                let alike = all.entry((key.account(), invoice.amount_cents)).or_default();
+                alike.new.insert(key, parse_day(&invoice.issued));
             }
         }
         for (key, setoffs) in &facts.setoffs {
@@ -47,33 +49,71 @@ impl Twins {
             }
         }
         for (key, row) in &sheet.rows {
-            if let Some(alike) =
-                row.invoice.as_ref().and_then(|it| all.get_mut(&(key.account(), it.amount_cents)))
+            if let Some((cents, issued)) = row.billed()
+                && let Some(alike) = all.get_mut(&(key.account(), cents))
             {
-                alike.earlier.insert(*key, row.issued());
+                alike.earlier.insert(*key, issued);
             }
         }
-        all.retain(|_, alike| !alike.earlier.is_empty());
+        all.retain(|_, alike| alike.earlier.len() + alike.new.len() > 1);
         Self(all)
     }
 
     /// Call it afterwards.
     pub fn raise_doubts(self, sheet: &mut Sheet, facts: &Facts) {
         let credited = sheet.credited();
-        for ((_, cents), Alike { new, mut earlier }) in self.0 {
-            earlier.retain(|key, _| credited.get(key) < Some(&cents) && is_a_twin(sheet, key, facts));
-            for key in new.iter().filter(|_| !earlier.is_empty()) {
-                let Some(issued) = sheet.rows.get(key).map(Row::issued) else { continue };
-                let recurs = new.len() > 1 || recurs(sheet, &earlier, issued);
-                let doubts = &mut sheet.row(*key).doubts;
-                if recurs {
-                    doubts.note_answered(Reason::BilledAnew)
-                } else {
-                    doubts.raise(Reason::BilledAnew)
+        let recurring = HashSet::<_>::from_iter(sheet.recurring.iter().copied());
+        for ((account, cents), Alike { new, earlier }) in self.0 {
+            let mut twins = Vec::from_iter(earlier.iter().chain(&new).map(|(&key, &issued)| (key, issued)));
+            twins.retain(|(key, _)| credited.get(key) < Some(&cents) && is_a_twin(sheet, key, facts));
+            if twins.iter().all(|(key, _)| new.contains_key(key)) {
+                continue;
+            }
+            // Both firms should ask about the same one.
+            twins.sort_by_cached_key(|(key, issued)| {
+                let invoice = sheet.rows.get(key).and_then(|row| row.invoice.as_ref());
+                let number = invoice.map_or(String::new(), |it| normalise_number(&it.number));
+                (*issued, new.contains_key(key), number.len(), number)
+            });
+            let is_monthly = |pair: &[(Key, Option<Day>)]| {
+                pair[0].1.zip(pair[1].1).is_some_and(|(first, next)| A_MONTH.contains(&(next.0 - first.0)))
+            };
+            let pairs = Vec::from_iter(twins.windows(2).filter(|pair| !is_monthly(pair)));
+            let was_asked = |(key, _): &(Key, _)| {
+                sheet.rows.get(key).is_some_and(|row| row.doubts.has_had(Reason::BilledAnew))
+            };
+            if pairs.len() > 1
+                || recurring.contains(&amount_in(account, cents))
+                || twins.iter().any(was_asked)
+            {
+                for key in new.keys() {
+                    sheet.rows.entry(*key).and_modify(|row| row.doubts.note_answered(Reason::BilledAnew));
                 }
+                continue;
+            }
+            let can_wait = |key: &Key| new.contains_key(key) && sheet.rows.get(key).is_some_and(Row::is_open);
+            if let Some(key) = pairs.concat().into_iter().map(|(key, _)| key).rfind(can_wait) {
+                sheet.row(key).doubts.raise(Reason::BilledAnew);
             }
         }
     }
+}
+
+impl Sheet {
+    /// Call it before files are read, which may take the rows with these answers out.
+    pub(super) fn remember_what_recurs(&mut self) {
+        let answered = self.rows.iter().filter(|(_, row)| row.doubts.is_answered(Reason::BilledAnew));
+        let amounts =
+            BTreeSet::from_iter(answered.filter_map(|(key, row)| Some(amount_in(*key, row.billed()?.0))));
+        self.recurring.retain(|it| !amounts.contains(it));
+        self.recurring.extend(amounts);
+        self.recurring.drain(..self.recurring.len().saturating_sub(MOST_RECURRING));
+    }
+}
+
+fn amount_in(account: Key, cents: u64) -> Trace {
+    // A trace has the side in its lowest bit.
+    Trace::of(&Key { number: cents << 1, ..account })
 }
 
 /// A number that has left the ledger is none, since its setoffs bound its account until the firm says that they are booked.
@@ -81,14 +121,4 @@ fn is_a_twin(sheet: &Sheet, key: &Key, facts: &Facts) -> bool {
     let stands = |row: &Row| row.exported.is_some_and(|it| it.cents > 0) || row.counted_einvoice().is_some();
     let unconfirmed = facts.setoffs_after(sheet.said_booked(), key);
     sheet.rows.get(key).is_some_and(stands) || unconfirmed.first().is_some_and(|it| it.run <= sheet.booked)
-}
-
-/// It does if a month lies between the two, or if this is at least the third.
-fn recurs(sheet: &Sheet, twins: &BTreeMap<Key, Option<Day>>, issued: Option<Day>) -> bool {
-    twins.len() > 1
-        || twins.iter().any(|(key, &theirs)| {
-            let days = issued.zip(theirs).map_or(0, |(ours, theirs)| ours.0.saturating_sub(theirs.0));
-            A_MONTH.contains(&days)
-                || sheet.rows.get(key).is_some_and(|row| row.doubts.has_had(Reason::BilledAnew))
-        })
 }
