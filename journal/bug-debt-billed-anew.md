@@ -42,3 +42,5 @@ This is open: `a_debt_that_both_firms_list_under_two_numbers_at_a_cutoff_is_set_
 
 We tried the same question for a pair of new numbers with one amount, which is three lines in `Twins::raise_doubts`. That scene then passed. But 18 of the other 360 failed, since they begin with two true bills of one amount, as many a firm's first export will.
 So the fix works, at one question for each such pair. It is not merged, since there was no time to port those scenes and to check the tests of the pages and connectors.
+
+A second attempt is kept as [a patch](two-together.patch). That scene passed with it, and 15 others failed for the new question. The patch has them answer it, but they have not been run since, nor have the tests on real servers, in browsers and with ledgers.

@@ -38,3 +38,8 @@ Leaving all those out would exclude the very debts that setoff is for, so a bill
 
 It compares hashes and times of the files, which works on network folders and on Windows, where notifications differ. Files must be still for two seconds, since half an export would withdraw the other half. Its hard question is which statements are booked, for nobody is there to say.
 Demanding an answer would leave paid invoices in the book, which is the harm that it is there to prevent. At first it took the answer that left the fewest amounts in doubt, which [set cents off twice](bug-watch-guessed-what-was-booked.md). Now it goes by what a person last said.
+
+## A payment away from its due date
+
+This is open: `a_bill_that_is_paid_away_from_its_due_date_is_not_set_off` is expected to fail. Nothing reaches the servers between such a payment and the firm's next sending, so any book that stands for a night can set it off.
+The one early payment that files foretell is that for a cash discount. Taking its date as the due date would lose the drop-out before the true one, so it needs a second date in the sheet. That is not built.

@@ -48,3 +48,9 @@ But honest ledgers give that amount too. Ten of the search's scenes then showed 
 
 Now the run stays booked, and only the row [waits for an answer](asking-once.md). That is any row below its remainder when its run is first said to be booked, unless another stands at just its remainder or the ledger has its own row `Gridlock run N`.
 It costs firms that send by hand and never answer 0.47%. The test is `a_bill_whose_remainder_was_paid_questions_what_is_said_to_be_booked`.
+
+## No rule on amounts is safe
+
+One might believe an export in which every line of a statement has fallen by just its setoff, since both firms of an invoice would have to err. But let the firms of a circle pay each other what their statements list, and book only those payments. Every export is then the same, byte for byte, as if all had booked. So the two firms' evidence is not independent, and a rule that frees a remainder in one history sets off a paid amount in the other.
+
+Only the remainder less its setoffs once more is owed in both. To offer that is safe, but the statement would show a false open amount, and it would not match a partner who has said what is booked.
