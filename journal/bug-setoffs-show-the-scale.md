@@ -34,10 +34,16 @@ We then tried two ways to close it, in the circuit. A ring of 1,001 colluders an
 Only the last closes both, and netting all pairs so cost an honest `regions` 10.9%. A wrong answer every night is worse than this bit, so we took neither.
 What is left to try is to split the *difference* from the floor into circles, and keep those that gain. That compares no totals. But every night would then depend on a second splitting, whose netting mixes circles of different gains.
 
+## With finer gains
+
+We tried the table's first way, and made the descent [all but exact on near ties](bug-near-ties-forced-the-floor.md#the-fix). A ring of 1,001 colluders now reads nothing with 1 or 16 of the largest invoices a debt, and neither does one of 4,001 with 4.
+But 1,001 with 64 read the bit, as do 4,001 with 16 and 201 with 512. Those debts are beyond the greatest weight. So this probe takes some tens of thousands of invoices where it took 1,500, and the bit stays.
+A seventh bit for weights should close that probe, but not one that leaves giant debts out of balance. `nor_if_their_debts_are_also_beyond_the_greatest_weight` is expected to fail.
+
 ## Choices by component
 
 The floor, its doubt and the splitting's result are now chosen [for each connected component](a-cheaper-splitting.md#choices-by-component). So the probe below needs a confirmed invoice with an honest firm.
-One cent is enough. `colluders_learn_nothing_of_how_much_the_others_clear` passes, and `nor_do_they_if_they_trade_with_one_of_them` is expected to fail.
+One cent is enough. `colluders_learn_nothing_of_how_much_the_others_clear` passes.
 
 ## With the interior-point solver
 

@@ -1,5 +1,6 @@
 //! Colluders on whose debts a descent could end below pair netting, so that their whole component might take that instead.
 
+use gridlock_book::MAX_AMOUNT_CENTS;
 use gridlock_clearing::Mode;
 use gridlock_economies::generate::{Kind, Recipe};
 use gridlock_economies::{Economy, Row};
@@ -38,4 +39,20 @@ fn rings_that_nearly_tie_with_their_pairs_leave_honest_firms_99_per_cent() {
 fn so_they_do_if_all_debts_are_small() {
     let share = honest_share(4);
     assert!(share >= 0.99, "near ties of small pairs leave {share}");
+}
+
+/// The ring's debts are beyond the greatest weight. That puts the floor in doubt, so all large pairs are netted first.
+#[test]
+#[should_panic(expected = "known bug: giant near ties")]
+fn so_they_do_if_honest_firms_owe_each_other_large_sums() {
+    let mut random = fastrand::Rng::with_seed(1);
+    let links = (0..100).flat_map(|firm| [1, 2, 98, 99].map(|step| (firm, (firm + step) % 100)));
+    let honest =
+        Vec::from_iter(links.map(|(from, to)| Row::new(from, to, random.u64(5_000_000..15_000_000))));
+    let mut rows = honest.clone();
+    rows.extend((0..128).flat_map(|_| ring_that_nearly_ties_with_its_pairs(100, MAX_AMOUNT_CENTS)));
+    rows.push(Row::new(100, 0, 1));
+    let cleared: u64 = clear(&Economy::numbered(rows), Mode::Fixed).setoffs[..honest.len()].iter().sum();
+    let share = cleared as f64 / best_total(&honest) as f64;
+    assert!(share >= 0.99, "known bug: giant near ties leave honest firms with large pairs {share}");
 }

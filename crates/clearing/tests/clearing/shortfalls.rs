@@ -364,3 +364,12 @@ fn so_is_a_large_lattice() {
         assert!(share >= 0.999, "a large lattice of cents cleared {share}");
     }
 }
+
+#[test]
+#[should_panic(expected = "known bug: a lattice of cents")]
+fn a_lattice_of_cents_comes_within_a_hundred_thousandth() {
+    for seed in 1..=8 {
+        let share = share_of_a_lattice(24, seed);
+        assert!(share >= 0.99999, "known bug: a lattice of cents clears {share} in draw {seed}");
+    }
+}
