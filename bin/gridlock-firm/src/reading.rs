@@ -116,22 +116,6 @@ pub fn files(firm: &Firm, given: &Given, import: &Import, booked_through: Option
             exports[file].iter_mut().for_each(|export| export.invoices.push(item.as_in(file).clone()));
         }
     }
-    // A row that only a credit note keeps out takes up that credit. Or it would lower the account a second time.
-    let closed = Vec::from_iter(import.closed.iter().map(|(side, id, number)| key(*side, id, number)));
-    let mut is_only_credited = BTreeMap::from_iter(closed.iter().map(|&key| (key, false)));
-    for Amendment { side, counterparty, amends, is_credit, .. } in &import.amendments {
-        for number in amends {
-            *is_only_credited.entry(key(*side, counterparty, number)).or_insert(true) &=
-                *is_credit && amends.len() == 1;
-        }
-    }
-    for Item { invoice, is_as_issued, files, .. } in &import.contradicted {
-        if !is_as_issued && is_only_credited.get(&Key::of(invoice)) == Some(&true) {
-            files
-                .iter()
-                .for_each(|&file| exports[file].iter_mut().for_each(|it| it.invoices.push(invoice.clone())));
-        }
-    }
     for credit in &import.credits {
         let key = key(credit.side, &credit.counterparty, &credit.number);
         exports[credit.file].iter_mut().for_each(|export| export.credits.push((key, credit.cents)));
@@ -156,7 +140,7 @@ pub fn files(firm: &Firm, given: &Given, import: &Import, booked_through: Option
         exports: exports.into_iter().flatten().collect(),
         einvoices,
         notes: import.amendments.iter().map(|it| note(it, import)).chain(doubts).collect(),
-        closed,
+        closed: import.closed.iter().map(|(side, id, number)| key(*side, id, number)).collect(),
         unpaid_cents: import.unpaid_cents.iter().map(|(invoice, cents)| (Key::of(invoice), *cents)).collect(),
         respelled: import
             .respelled

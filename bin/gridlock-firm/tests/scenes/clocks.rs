@@ -61,6 +61,15 @@ fn a_clock_that_was_ahead_does_not_prolong_the_trust_in_a_charter() {
 }
 
 #[test]
+fn a_clock_that_was_behind_does_not_age_a_charter() {
+    let a = Desk::new();
+    a.send("41=1000");
+    with_the_clock_ahead(&a, -365, "status");
+    a.run("withdraw --all");
+    assert_eq!(a.offer(), "");
+}
+
+#[test]
 #[should_panic(expected = "known bug: under version 2 a clock that is ahead ignores due dates")]
 fn a_clock_that_is_ahead_is_noticed_under_version_2() {
     let a = Desk::under_version(2);

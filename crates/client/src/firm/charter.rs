@@ -39,8 +39,7 @@ impl Firm {
     /// After five servers have agreed on an account, and so on the charter.
     pub(super) async fn note_charter_in_force(&self) -> Result<(), Error> {
         self.store_charter()?;
-        if self.directory.confirmed_at_s()?.is_none_or(|then_s| then_s.abs_diff(self.now().ms / 1000) > DAY_S)
-        {
+        if self.unconfirmed_for_s()?.is_none_or(|age_s| age_s > DAY_S) {
             let now = self.checked_time().await;
             self.directory.write_charter(&self.directory.charter()?.in_force_at(now))?;
             self.directory.write_confirmed_at_s(self.moment(now).ms / 1000)?;

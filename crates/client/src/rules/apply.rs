@@ -135,9 +135,8 @@ impl Sheet {
         let stated = stated.map(Key::of).collect();
         self.reconsider_unclear_payments(&files);
         let placed = files.notes_that_exports_have();
-        let with_a_credit = comebacks::credits_of(self).map(|(key, _)| key.account()).collect();
         let left_the_ledger = self.read_exports(&mut files, &unread, &stated, facts);
-        einvoices::read(self, &files, &left_the_ledger, &with_a_credit, facts);
+        einvoices::read(self, &files, &left_the_ledger, facts);
         self.credits.retain(|own, it| !(it.is_swapped() && placed.contains(&own.on_the_other_side())));
         twins.raise_doubts(self, facts);
         self.doubt_their_namesakes(&paid_elsewhere);

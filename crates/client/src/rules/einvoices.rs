@@ -13,14 +13,7 @@ use super::{
     sheet::{parse_day, take_the_earlier_due_date},
 };
 
-/// `with_a_credit` are the accounts in which the last exports had one.
-pub(super) fn read(
-    sheet: &mut Sheet,
-    files: &Files,
-    left_the_ledger: &HashSet<Key>,
-    with_a_credit: &HashSet<Key>,
-    facts: &Facts,
-) {
+pub(super) fn read(sheet: &mut Sheet, files: &Files, left_the_ledger: &HashSet<Key>, facts: &Facts) {
     let today = files.given.day;
     let is_whole = files.extent != Extent::Addition;
     let credited = sheet.credits_by_number(|_, source| matches!(source, CreditSource::Note { .. }));
@@ -91,13 +84,6 @@ pub(super) fn read(
             row.dated = issued.filter(|_| is_credible).map(|issued| issued.min(today));
         }
     }
-
-    // A ledger that is only away has dropped no invoice, so an e-invoice can come to take the place of its row.
-    let is_taken_over = |key: &Key| {
-        new.contains(key) && sheet.rows[key].lowest_cents.is_some() && !with_a_credit.contains(&key.account())
-    };
-    let left_the_ledger =
-        &HashSet::from_iter(left_the_ledger.iter().copied().filter(|key| !is_taken_over(key)));
 
     for key in &files.closed {
         sheet
