@@ -48,9 +48,18 @@ What failed on the way, by the imbalance that the last tree could not carry:
 
 **Cost.** Counted in rehearsals of a `market`: 5% more layers at 12, 100 and 2,000 firms, and 5, 5 and 11% more gates. From 32,768 firms each doubling adds two steps, so a full-size descent is a fifth longer besides.
 
+These rehearsals have 400,000 firms and the fresh seed 5303. The two commits ran in turn on 32 idle cores, both economies at once. There was time for only two runs of each.
+
+| | Gates | Layers | Seconds | Cents cleared |
+|---|--:|--:|--:|--:|
+| `regions`, before | 2.57e12 | 150,728 | 626, 618 | 274,560,662,418 |
+| After | 3.22e12 | 183,830 | 739, 731 | 274,561,252,978 |
+| A square, before | 1.33e12 | 135,651 | 458, 445 | 15,852,378,629 |
+| After | 1.72e12 | 167,596 | 548, 531 | 15,852,379,310 |
+
 ## What remains
 
 - **Accounts of under 256 cents** keep a floor of 2⁻¹², since lattices of cents ended twice as far from balance with the lowest. A ring of over some thousands of them can lose a third of a debt, which is under a euro.
-- **The greatest weight** acts as a floor for giants. A ring of 1,001 debts of 2⁴⁰ cents loses 5e-12, but one of 2⁴⁶ cents still ends below its pairs. Those pairs are then netted for certain, with all others of over 42,000 euros in their component.
+- **The greatest weight** acts as a floor for giants. A ring of 1,001 debts of 2⁴⁰ cents loses 5e-12, but one of 2⁴⁶ cents still ends below its pairs. Those pairs are then netted for certain, with all others of over 42,000 euros in their component. Firms with only such pairs kept 95.6%, and `so_they_do_if_honest_firms_owe_each_other_large_sums` is expected to fail.
 
 **Tests.** `rings_that_nearly_tie_with_their_pairs_leave_honest_firms_99_per_cent`, `so_they_do_if_all_debts_are_small`, `a_gain_of_one_debt_is_found_on_a_circle_of_any_length` and `so_do_they_among_5000_firms`. `tools/attacks.py` has `near-ties` and `giant-near-ties`.
