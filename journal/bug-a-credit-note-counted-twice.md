@@ -11,4 +11,4 @@ An export that shows the bill net, or the credit under another number, may show 
 
 **Test.** `a_credit_note_that_the_export_has_too_counts_once`.
 
-**Cost.** A slot for that row.
+**Undone, for notes that name their bill.** A model that checked the fix found that the row then left no trace. So the bill was set off when the same export came without the note, and a true refund was not shown. That is worse than holding back too much. The test is expected to fail, and so is `a_credit_note_that_the_export_may_lack_counts_until_its_file_has_gone`.

@@ -11,3 +11,5 @@
 **Test.** The first two in `scenes/kinds.rs`.
 
 **Cost.** A true refund is not shown while its export is away, for up to 30 days.
+
+**Undone in part:** an e-invoice no longer takes the place of a row. See [the checks](checks-before-0.2.0.md#of-the-latest-fixes).

@@ -322,18 +322,24 @@ One page for each bug found since `07b5525`: how it showed, its cause, its fix a
 - [A bad file made `watch` forget a payment](bug-a-bad-file-makes-watch-forget-a-payment.md)
 - [The page took bad notices and lists for files of invoices](bug-a-bad-notice-is-taken-for-invoices.md)
 - [A ledger's balance under the number of a former e-invoice was dropped](bug-a-balance-under-an-einvoices-number-was-dropped.md)
+- [Padding that made a request too long blocked a withdrawal](bug-a-book-too-long-to-send.md)
 - [A browser test now and then waited for ever for a button](bug-a-browser-test-pressed-a-hidden-button.md)
 - [Tryton's connector took a cancelled run for booked, if a later one was](bug-a-cancelled-earlier-run-passed-for-booked.md)
 - [A run whose move was cancelled in Tryton still counted as booked](bug-a-cancelled-move-counted-as-booked.md)
+- [A clock that was ahead prolonged the trust in a charter](bug-a-clock-ahead-prolonged-a-charter.md)
 - [A clock that was ahead voided pay days and due dates](bug-a-clock-that-was-ahead.md)
 - [A column that showed a row as paid was ignored](bug-a-column-that-shows-a-row-as-paid-is-ignored.md)
 - [A comparison on the page went stale](bug-a-comparison-goes-stale.md)
+- [A comparison was silent on a bill that had dropped out](bug-a-comparison-hides-what-has-dropped-out.md)
 - [After a killed connector, the next booked into a GnuCash file that was open](bug-a-connector-booked-into-an-open-file.md)
 - [A copy of an export, or an earlier one beside a newer, kept a paid bill on offer](bug-a-copy-renewed-an-export.md)
 - [Correcting a contact's id lifted its marks](bug-a-corrected-id-lifts-marks.md)
+- [A correction that named nothing left its invoice on offer](bug-a-correction-that-named-nothing.md)
 - [The remedy for a correction offered nothing](bug-a-corrections-remedy-offers-nothing.md)
+- [A test counted the servers' files while they were still copying](bug-a-count-of-files-was-taken-too-early.md)
 - [One crash cost twenty committees if it brought in a farther server](bug-a-crash-brings-in-a-far-server.md)
 - [A credit was taken off twice after its remedy](bug-a-credit-is-taken-off-twice.md)
+- [A credit note counted twice beside an export](bug-a-credit-note-counted-twice.md)
 - [One credit note filled the book](bug-a-credit-note-fills-the-book.md)
 - [A credit note for two invoices showed a false refund](bug-a-credit-note-for-two-invoices.md)
 - [A credit note counted only against a sale with the number that it names](bug-a-credit-note-went-to-the-other-side.md)
@@ -341,13 +347,16 @@ One page for each bug found since `07b5525`: how it showed, its cause, its fix a
 - [A selection waited half a minute for a dead member](bug-a-dead-member-was-waited-for.md)
 - [A bank statement's question ended with its file](bug-a-doubt-ended-with-its-file.md)
 - [After a refused sending, the next drop removed the other files](bug-a-drop-after-a-refusal-removes-the-other-files.md)
+- [An e-invoice whose due date is only in its terms never dropped out](bug-a-due-date-in-words.md)
 - [One file overwrote the due date that another had given](bug-a-due-date-is-overwritten.md)
 - [A failed withdrawal looked like a saved one on the page](bug-a-failed-withdrawal-looks-saved-on-the-page.md)
 - [A failure of the sweeps spread](bug-a-failure-of-the-sweeps-spread.md)
 - [A thief's false escrow hid statements from the firm's new key](bug-a-false-escrow-hid-statements.md)
 - [Without a fault, a far server was chosen and committees were replaced](bug-a-far-server-is-chosen-and-replaced.md)
 - [A server over a second away never fetched a skipped view](bug-a-far-server-never-fetched-a-skipped-view.md)
+- [A firm that sent behind waiting runs left them, despite its receipts](bug-a-firm-left-the-waiting-runs.md)
 - [One flipped bit in the stored charter disabled a server](bug-a-flipped-bit-in-the-stored-charter.md)
+- [In Firefox, a frozen server blocked all at its address](bug-a-frozen-server-blocks-firefox.md)
 - [A book that outgrew its share forgot its withdrawals](bug-a-growing-book-forgets-withdrawals.md)
 - [A bill that was held back could not be withdrawn on the page](bug-a-held-back-bill-cannot-be-withdrawn-on-the-page.md)
 - [A hidden empty row got a workbook refused](bug-a-hidden-empty-row-gets-a-workbook-refused.md)
@@ -356,14 +365,21 @@ One page for each bug found since `07b5525`: how it showed, its cause, its fix a
 - [A long chain of colluders costs honest firms a part of their setoffs](bug-a-long-chain-costs-honest-firms.md)
 - [A long circle of honest firms clears nothing](bug-a-long-circle-clears-nothing.md)
 - [A long queue was applied twice](bug-a-long-queue-is-applied-twice.md)
+- [A longer retention alarmed the manager](bug-a-longer-retention-alarms-the-manager.md)
 - [An operator's look-up of a firm could be replayed](bug-a-lookup-could-be-replayed.md)
+- [After a book was lost, one server that was down stranded every other that restarted](bug-a-lost-book-stranded-restarted-servers.md)
 - [A missing page of a bank statement was not noticed](bug-a-missing-page-of-a-bank-statement-is-not-noticed.md)
+- [In Firefox, a moved page had no firm](bug-a-moved-page-has-no-firm.md)
 - [An operator's name rewrote what `charter show` said](bug-a-name-rewrote-charter-show.md)
 - [A Tryton partner with a national kind of VAT id never matched, and nobody was told](bug-a-national-vat-id-never-matched.md)
 - [A new key forgot what was paid](bug-a-new-key-forgets-payments.md)
+- [After a new key, one reason hid another](bug-a-new-key-hid-questions.md)
+- [A new key waited for what a thief had spent](bug-a-new-key-paid-for-the-thief.md)
 - [A number by chance, or a remainder, hid the bill that was paid](bug-a-number-by-chance-hides-the-paid-bill.md)
 - [A page that stayed open kept state of its own](bug-a-page-that-stayed-open.md)
 - [A copy of an e-invoice that was marked as paid left it on offer](bug-a-paid-copy-of-an-e-invoice-was-ignored.md)
+- [A paid e-invoice returned a week after its pay day](bug-a-paid-einvoice-returned-after-its-pay-day.md)
+- [A refund was still shown after it had been paid](bug-a-paid-refund-stayed.md)
 - [A paused server blamed its healthy worker](bug-a-paused-server-blames-its-worker.md)
 - [A worker that kept pausing was never left out](bug-a-pausing-worker-is-never-left-out.md)
 - [A pay day after the upgrade forgot an e-invoice's setoffs](bug-a-pay-day-after-the-upgrade-forgets-setoffs.md)
@@ -377,17 +393,22 @@ One page for each bug found since `07b5525`: how it showed, its cause, its fix a
 - [Padding over a cut quota blocked withdrawals, and one mark cost half a book](bug-a-quota-cost-more-than-it-must.md)
 - [A ranking by the book said that nothing is open with non-members](bug-a-ranking-by-the-book-denies-the-non-members.md)
 - [A refresh that was asked for during another was confirmed, and never came](bug-a-refresh-during-a-refresh-never-came.md)
+- [The restarts after a refresh could take all seven out at once](bug-a-refresh-took-all-seven-out.md)
+- [A refund could not be marked as paid on the page](bug-a-refund-cannot-be-marked-on-the-page.md)
 - [A refused export erased the ledger's ids](bug-a-refused-export-erased-the-ledgers-ids.md)
 - [A sending that was over the quota blocked all later ones](bug-a-refused-sending-blocks-the-queue.md)
 - [A refused sending showed servers that a firm had a setoff](bug-a-refused-sending-showed-a-setoff.md)
 - [A reissued e-invoice was set off in full after a month](bug-a-reissue-is-set-off-in-full-after-a-month.md)
 - [A reissue that was paid showed a refund that nobody owed](bug-a-reissue-shows-a-false-refund.md)
+- [A page that was opened during an outage knew of no run](bug-a-reload-forgets-a-closed-run.md)
 - [A reload hid that a sending was refused](bug-a-reload-hides-a-refused-sending.md)
 - [A reload showed an unsaved withdrawal as saved](bug-a-reload-shows-an-unsaved-withdrawal-as-saved.md)
+- [A reopened page left a withdrawal unsent, and an idle one used up books](bug-a-reopened-page-leaves-a-withdrawal-unsent.md)
 - [A repeated `withdraw --undo --all` lifted every withdrawal](bug-a-repeated-undo-lifts-withdrawals.md)
 - [A reposted invoice denied its run](bug-a-reposted-invoice-denies-its-run.md)
 - [After `--booked-through`, a restored ledger never got its missing runs](bug-a-restored-ledger-missed-its-runs.md)
 - [A returned transfer counted as a payment](bug-a-returned-transfer-counts-as-a-payment.md)
+- [The page weighed a payment without a setoff that came after the drop](bug-a-review-misses-a-later-setoff.md)
 - [A connector booked a run again that was booked by hand or by import](bug-a-run-booked-by-hand-was-booked-again.md)
 - [A run that did not fit in memory killed its servers again and again](bug-a-run-that-does-not-fit-kept-killing.md)
 - [A second GnuCash account named Gridlock had the old runs booked again](bug-a-second-account-hid-the-booked-runs.md)
@@ -402,16 +423,21 @@ One page for each bug found since `07b5525`: how it showed, its cause, its fix a
 - [A small night with a few giant invoices falls short](bug-a-small-night-with-a-few-giants.md)
 - [No bill could be withdrawn from a book that a cut quota had spared](bug-a-spared-book-takes-no-withdrawal.md)
 - [A stray correction closed its account again after an undo](bug-a-stray-correction-closes-again.md)
+- [A firm on a thin line could save no withdrawal](bug-a-thin-line-saved-no-withdrawal.md)
 - [A withdrawal of an unsent bill went to a sale with its number](bug-a-withdrawal-goes-to-the-wrong-side.md)
 - [A withdrawal missed an invoice that came later](bug-a-withdrawal-missed-its-invoice.md)
+- [A withdrawal on the page was for one side only](bug-a-withdrawal-on-the-page-is-for-one-side.md)
 - [A withdrawal was silent about a setoff](bug-a-withdrawal-was-silent-about-a-setoff.md)
 - [A workbook's merged, struck and flat rows were sent as open](bug-a-workbooks-merged-and-struck-cells-are-misread.md)
 - [A written bank statement cut the ledger's id](bug-a-written-statement-cuts-the-ledgers-id.md)
 - [A clock that was behind made a copy of the charter too old](bug-a-wrong-clock-aged-a-charter.md)
+- [Two added payments with one number counted as one](bug-added-payments-replaced-each-other.md)
 - [After a new key the page showed an empty book, while the old one was set off](bug-after-a-new-key-the-page-shows-an-empty-book.md)
 - [After a renewed charter, a tab sent another tab's files](bug-after-a-renewed-charter-a-tab-sends-other-files.md)
 - [A sending without the bills forgot what was paid on them](bug-an-absent-side-forgets-payments.md)
 - [An added payment without a number replaced an earlier one](bug-an-added-payment-replaced-another.md)
+- [The doubt of an added bank statement ended too soon, or not at all](bug-an-added-statements-doubt-ended-wrongly.md)
+- [An advance that went to a new bill held back the older ones](bug-an-advance-held-back-older-bills.md)
 - [An amendment locked out older programs, and they said "try again later"](bug-an-amendment-that-firms-cannot-read.md)
 - [What a refused export showed as paid did not hold](bug-an-earlier-export-undoes-a-refused-one.md)
 - [An e-invoice that a later one named stayed on offer](bug-an-einvoice-that-a-later-one-names-stays-on-offer.md)
@@ -421,50 +447,69 @@ One page for each bug found since `07b5525`: how it showed, its cause, its fix a
 - [An instalment was set off on the day before it was due](bug-an-instalment-was-set-off-when-due.md)
 - [An IPv6 number without brackets was taken for a name](bug-an-ipv6-number-was-taken-for-a-name.md)
 - [An old copy of the charter did not start a newcomer's server](bug-an-old-charter-started-no-newcomer.md)
+- [A payment of another bill held back a fresh remainder](bug-an-old-payment-held-back-a-remainder.md)
 - [An old program on another computer undid withdrawals](bug-an-old-program-undid-withdrawals.md)
 - [An undo that the last release had queued dropped the export behind it](bug-an-old-undo-dropped-the-export-behind-it.md)
 - [An old undo reopened a bill that was paid later](bug-an-old-undo-reopens-a-bill-paid-later.md)
 - [An older copy of an invoice spoke for a newer one](bug-an-older-export-speaks-for-a-newer-one.md)
 - [An overdue bill returned a day late](bug-an-overdue-bill-returns-a-day-late.md)
+- [An overtaken bank statement held back all bills](bug-an-overtaken-addition-held-back-all-bills.md)
 - [An overtaken pay day undid a later one](bug-an-overtaken-pay-day-undoes-a-later-one.md)
 - [A firm's own book passed for another computer's](bug-an-own-book-passes-for-a-strangers.md)
+- [An undo for all reopened paid e-invoices](bug-an-undo-for-all-reopened-paid-bills.md)
 - [A batch that listed no payments left its bills on offer](bug-an-unlisted-batch-leaves-its-bills-on-offer.md)
+- [An unmounted disk was taken for a new one](bug-an-unmounted-disk-was-taken-for-a-new-one.md)
 - [In Tryton, a bill that awaited posting hid a payment](bug-an-unposted-bill-hid-a-payment.md)
 - [A worker that no other operator could call counted as ready](bug-an-unreachable-worker-counted-as-ready.md)
+- [A copy of an export that was never sent passed for a new one](bug-an-unsent-copy-passed-for-new.md)
 - [A rejection that its killed command never told passed for saved](bug-an-untold-rejection-passed-for-saved.md)
 - [`charter update` by root stopped the server at its next start](bug-an-update-locked-the-server-out.md)
 - [The upgrade dropped an unsaved list in silence](bug-an-upgrade-drops-an-unsaved-list.md)
+- [During an upgrade, the status hid servers that were catching up](bug-an-upgrade-hid-who-was-catching-up.md)
 - [With all seven up, failed committees were tried again without a pause](bug-attempts-have-no-pause.md)
 - [`charter show` hid the limits](bug-charter-show-hid-the-limits.md)
 - [`check` passed what `send` refused](bug-check-passed-what-send-refused.md)
 - [`choose` succeeded without saving](bug-choose-succeeded-without-saving.md)
 - [`clients` and `watch` took each other's work for their own](bug-clients-and-watch-shared-one-note.md)
 - [`clients` called a client saved beside unsent files](bug-clients-called-unsent-files-saved.md)
+- [`clients` hid the questions about a bank statement](bug-clients-hid-a-banks-questions.md)
 - [Columns of payment terms stopped an export with a question](bug-columns-of-payment-terms-stopped-an-export.md)
+- [Rows that lower an account were dropped, and void ones counted](bug-credit-rows-were-dropped.md)
 - [Four credits and payments lowered nothing](bug-credits-that-lowered-nothing.md)
 - [Servers on crowded hosts fell behind the timetable without a fault](bug-crowded-hosts-were-taken-for-slow-servers.md)
 - [Deleting an old statement repeated its setoff](bug-deleted-statements-repeat-a-setoff.md)
 - [Enter did not set a pay day](bug-enter-does-not-set-a-pay-day.md)
 - [Erased seeds stayed in the servers' memory](bug-erased-seeds-stay-in-memory.md)
+- [A credit for a short payment, or a rewritten e-invoice, showed a false refund](bug-false-refunds-on-einvoices.md)
 - [Beyond 175 ms no link was measured](bug-far-servers-are-never-measured.md)
 - [Servers that were far apart failed their set-up, and lost their workers](bug-far-servers-failed-every-set-up.md)
 - [The files of runs never came over a thin link](bug-files-of-runs-never-came-over-a-thin-link.md)
+- [`status` said "saved" after a sending that had failed on an error](bug-files-with-errors-passed-for-saved.md)
+- [Going from exports to e-invoices closed open bills and showed false refunds](bug-from-exports-to-einvoices.md)
 - [What a check of the questions and the clock found](bug-gaps-in-asking-once.md)
+- [GnuCash's connector missed a register's payment, and a doubted bill counted as paid](bug-gnucash-missed-a-registers-payment.md)
+- [Held-back rows moved under the pointer](bug-held-back-rows-move-under-the-pointer.md)
+- [An import and a connector each booked the same run](bug-import-and-connector-booked-one-run.md)
 - [Instalments in statements that never lay together were not added up](bug-instalments-in-separate-statements.md)
 - [The largest nights lacked the guard against long bands](bug-large-nights-lacked-the-guard-against-bands.md)
 - [Large uploads pushed each other out just before their ends](bug-large-uploads-pushed-each-other-out.md)
 - [Lists and invitations lacked held-back invoices](bug-lists-and-invitations-lacked-held-back-invoices.md)
 - [Colluders' long books shortened the splitting's table](bug-long-books-shortened-the-table.md)
 - [Five servers that had to be silent for over 153 s never finished a run](bug-long-silences-never-finished.md)
+- [Paid rows and credits were missed under words that no list has](bug-marks-in-unlisted-words.md)
 - [Colluders' near ties forced a whole component down to pair netting](bug-near-ties-forced-the-floor.md)
 - [Nobody was paged while a run kept killing the servers](bug-nobody-was-paged-for-a-crash-loop.md)
+- [`status` said "not saved" after the upgrade](bug-not-saved-after-the-upgrade.md)
 - [Under `watch`, one bad file stopped the others](bug-one-bad-file-stopped-the-others.md)
 - [One failed write stopped the log, and the server did not exit](bug-one-failed-write-stopped-the-log.md)
 - [One failure of the journal of votes could end a server](bug-one-failure-ended-a-server.md)
 - [One press on the page emptied the book](bug-one-press-empties-the-book.md)
 - [One slow sync beside two stalling leaders made a save take over 2 s](bug-one-slow-sync-beside-stalling-leaders.md)
 - [Options were ignored, and looking at the padding erased it](bug-options-were-ignored.md)
+- [A client was called saved although other files had replaced its inbox](bug-other-files-passed-for-the-inbox.md)
 - [Paid bills that the readers still miss](bug-paid-bills-that-readers-still-miss.md)
+- [A payment left bills on offer that it had paid without naming them](bug-payments-for-bills-that-they-do-not-name.md)
+- [Payments with a fee, a discount or another bill did not add up, and others counted twice](bug-payments-that-did-not-add-up.md)
 - [A bank statement was weighed against an old state](bug-payments-were-weighed-before-the-fetch.md)
 - [A bank payment was weighed without the other payments, the credited invoices or the listed ones](bug-payments-were-weighed-one-by-one.md)
 - [The Python library warned only once](bug-python-warned-only-once.md)
@@ -479,8 +524,10 @@ One page for each bug found since `07b5525`: how it showed, its cause, its fix a
 - ["Saved" stood under files that were never sent](bug-saved-stands-under-unsent-files.md)
 - [`send` did not ask what is booked after a whole setoff](bug-send-does-not-ask-after-a-whole-setoff.md)
 - [The servers refused a withdrawal, and the paid bill was set off](bug-servers-refused-a-withdrawal.md)
+- [`simulate` failed firms during a replacement](bug-simulate-failed-firms-during-a-replacement.md)
 - [A restarted server filled its thin link with six copies of the same blocks](bug-six-copies-of-blocks-filled-a-thin-link.md)
 - [Slow disks beside two liars made a sending time out](bug-slow-disks-beside-liars.md)
+- [Smaller ways in which the page misled](bug-smaller-ways-in-which-the-page-misled.md)
 - [Other users could read a firm's statements](bug-statements-were-readable-by-all.md)
 - [Stock Tryton booked two drafts of a statement, and could take the wrong one of two parties](bug-stock-tryton-books-some-imports-wrongly.md)
 - [A server ran on without a listener, and a disk error at its start was a panic](bug-tasks-died-unseen.md)
@@ -488,10 +535,12 @@ One page for each bug found since `07b5525`: how it showed, its cause, its fix a
 - [The accountant's page advised an option of the command line](bug-the-accountants-page-advises-an-option.md)
 - [The accountant's page showed an old state, and lost a press](bug-the-accountants-page-shows-an-old-state.md)
 - [The auditor's totals showed single firms](bug-the-auditors-totals-showed-single-firms.md)
+- [The bar said "may have set off" after the publication](bug-the-bar-keeps-an-old-warning.md)
 - [The quota that the guide gave was too small](bug-the-guides-quota-was-too-small.md)
 - [The page discarded a withdrawal that was made during a sending](bug-the-page-discards-a-change-during-a-sending.md)
 - [The page did not say that a closed run may set off a withdrawn bill](bug-the-page-does-not-warn-of-a-closed-run.md)
 - [The page took a bill for a receivable](bug-the-page-takes-a-bill-for-a-receivable.md)
+- [The page wiped an answer, and took the focus from a field](bug-the-page-wipes-an-answer.md)
 - [The manager's report raised false alarms, and missed true ones](bug-the-report-misled.md)
 - [The page's review differed from what was sent](bug-the-review-differs-from-what-is-sent.md)
 - [The row that says what is booked was an error without an amount](bug-the-row-that-says-what-is-booked-is-an-error.md)
@@ -499,10 +548,12 @@ One page for each bug found since `07b5525`: how it showed, its cause, its fix a
 - [The first sending after the upgrade held back a fresh export](bug-the-upgrade-doubts-a-fresh-export.md)
 - [Two Tryton connectors at once booked a run twice](bug-two-connectors-booked-a-run-twice.md)
 - [Two credit notes with one number freed an invoice](bug-two-credit-notes-with-one-number.md)
+- [Two liars kept a firm from noticing that its clock was ahead](bug-two-liars-hid-a-wrong-clock.md)
 - ["Undo all" lifted withdrawals that the page did not list](bug-undo-all-lifts-what-it-does-not-list.md)
 - [`--time-zone UTC+1` closed runs two hours late](bug-utc-plus-one-was-west.md)
 - [Wages paid a namesake's bills, and "Group EUR" was a batch](bug-wages-paid-the-bills-of-a-namesake.md)
 - [`watch` never added an export's rows after a bad file](bug-watch-adds-no-rows-after-a-bad-file.md)
+- [`watch` missed a bill that another computer had sent from its folder](bug-watch-missed-a-file-that-came-and-went.md)
 - [`watch` missed its last chance before an amended cutoff](bug-watch-missed-an-amended-cutoff.md)
 - [`watch` missed a change that left its files as it had sent them](bug-watch-missed-changes-in-the-same-files.md)
 - [What lingers showed in a book's shape](bug-what-lingers-showed-in-the-shape.md)

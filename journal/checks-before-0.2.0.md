@@ -71,3 +71,20 @@ Three further models had an hour each.
 Of 274 promises, 137 held, 29 were broken and 108 were not checked. "Held" often means one small case. The checker caught all 15 planted violations. It was eased four times after alarms, and nobody else has checked that: for the code `billed_anew`, an exit with 1 under a disk error, the refusal of a second refresh, and a charter without `audits_matching`.
 
 All 22 reproductions of the servers' bugs of `aeb6ae80` passed, and 39 of the 41 older ones. The other two could not set their scenes, and pass with `private_networks` and `--booked-through`, as the changelog prescribes.
+
+## Of the latest fixes
+
+Each group had a new model. The mends that followed had none, and most of these finds' scripts were not run again.
+
+- **The firm's rules and the pages:** 22 finds, 19 of them caused by the fixes. Twelve were mended, and so was a slow clock that aged a charter. Two fixes were undone, since they let a settled bill be set off: [a credit note beside an export](bug-a-credit-note-counted-twice.md), and an e-invoice that took the place of a row whose export had gone. The rest are known issues.
+- **Readers and connectors:** seven, all caused by the fixes. Five were mended, among them three that set off what was not owed. Tryton was only read.
+- **Servers and solver:** none, in two scenes. Those were a catch-up behind waiting runs with workers and kills, and an upgrade from `aeb6ae80` under load.
+
+Leads:
+
+- "4 Wochen" may be read as four days, and Tryton may take a partly cancelled import for booked. An undo by number of `missing_marks` answers questions that were never shown.
+- `least_limit` was not rescaled with the prices, and the 370 bytes a slot were not measured again. In the model, `two-bands` ends up to 4e-4 out of balance. `near_ties.rs` may no longer guard the size of large pairs.
+- Two servers could restart together after a refresh on stale answers. With three servers down, a sending of 20 MB takes 24 minutes to fail, by calculation.
+- The ignored `forgers_pass_off_last_nights_result` had 21 aborts on crowded cores, where 20 are allowed. Of the other 22 ignored tests of liars, 14 passed and 8 did not end.
+
+Two sets of fixes are kept as patches, since their tests have not all run: `servers-fixes-not-landed.patch` and `two-together.patch`.
