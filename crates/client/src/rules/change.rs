@@ -1,6 +1,6 @@
 //! What a firm can ask of its sheet, and why that may be rejected.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use gridlock_book::{
     Day, FirmTag, Invoice, Padding, ReferenceTag, Side, normalise_firm_id, normalise_number,
@@ -8,7 +8,7 @@ use gridlock_book::{
 use gridlock_protocol::RunId;
 use serde::{Deserialize, Serialize};
 
-use super::{Key, Mention, Moment, Payments, Sheet, since_3};
+use super::{Key, Moment, Sheet};
 use crate::Choices;
 
 /// One command's wish.
@@ -18,8 +18,13 @@ pub enum Change {
     Files(Files),
     /// Keep these invoices out, whatever files say.
     Withdraw(Which),
-    /// Lift withdrawals, reopen what counts as paid, or forget a credit note that is named by its own number.
+    /// The same, for bills that are about to be paid. Each then explains one bank entry, and an unknown number stops
+    /// its account.
+    Pay(Which),
+    /// Lift what keeps invoices out. They then wait for newer files.
     Undo(Which),
+    /// Say that invoices are open. A [`View`](crate::View) makes it.
+    Confirm(Confirmation),
     /// Say when invoices will be paid, or take that back.
     PayDay(Which, Option<Day>),
     /// See [`Choices`].
@@ -28,6 +33,19 @@ pub enum Change {
     Pad(Padding),
     /// All that a folder of release f74d5809 held.
     Migrate(Box<Sheet>),
+}
+
+/// A person's word on what they were shown.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Confirmation {
+    /// What is open on each invoice.
+    pub open_cents: Vec<(Key, u64)>,
+    /// Those amounts show the setoffs up to this run.
+    pub after: RunId,
+    /// The [revision](Sheet::revision) that was shown.
+    pub revision: u32,
+    /// It answers for all invoices, so also for [marks that are lost](Sheet::marks_lost_on).
+    pub is_for_all: bool,
 }
 
 /// A change in its turn.
@@ -173,42 +191,51 @@ pub struct Files {
     pub exports: Vec<Export>,
     /// As issued.
     pub einvoices: Vec<Invoice>,
-    /// E-invoices that take others back.
-    pub notes: Vec<Note>,
-    /// The invoices that a row shows as paid or cancelled.
+    /// See [`Evidence`].
+    pub evidence: Vec<Evidence>,
+    /// The invoices that a table's row shows as paid or cancelled.
     pub closed: Vec<Key>,
-    /// Those of them whose payment a bank statement plainly shows, each with what that left of its amount as issued.
-    pub unpaid_cents: Vec<(Key, u64)>,
     /// Each [number](Key::number) that was read without its label, and the one that release f74d5809 read there.
     pub respelled: BTreeSet<(u64, u64)>,
-    /// The ledger itself says what is `booked`, by a row.
-    #[serde(with = "since_3")]
-    pub has_a_booking_row: bool,
-    /// The [numbers](Key::number) of the exports' credits that have no digit, such as `Payment`.
-    #[serde(with = "since_3")]
-    pub mere_words: BTreeSet<u64>,
-    /// See [`Bank`].
-    #[serde(with = "since_3")]
-    pub bank: Box<Bank>,
 }
 
-/// What must be remembered of the bank statements among some files, since they may have gone by the next.
-#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-pub struct Bank {
-    /// A hash of each, and whether it has a question.
-    pub statements: BTreeMap<u32, bool>,
-    /// For each, what points to the invoices that it may pay.
-    pub mentions: BTreeMap<u32, BTreeSet<Mention>>,
-    /// What they plainly pay of each e-invoice, as far as they give days.
-    pub payments: Vec<(Key, Payments)>,
-    /// Their payments were compared with the remainders after this run.
-    pub weighed_after: RunId,
-    /// If a person has added them, the invoices that were listed then.
-    pub compared_with: Option<BTreeSet<Key>>,
-    /// The side and the cents of each payment.
-    pub amounts: BTreeSet<(Side, u64)>,
-    /// Those of them that no invoice explains.
-    pub unexplained: BTreeSet<(Side, u64)>,
+/// Something that may have lowered a debt, and that is no part of a list's balance. It can only stop offers.
+///
+/// It *fits* if it names bills that are on offer, or just went through `pay`, and those have room for all of it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Evidence {
+    /// A hash that is the same in any file that has it, and differs for any other. Evidence is news once.
+    pub id: u64,
+    /// A hash of its file's contents, and of the answers by which that was read.
+    pub file: u64,
+    /// What it is.
+    pub kind: EvidenceKind,
+    /// Whose debts it lowers.
+    pub side: Side,
+    /// The other firm, if the file gives it exactly. Otherwise it stops the whole side.
+    pub partner: Option<FirmTag>,
+    /// What it calls that firm. It may be empty.
+    pub partner_name: String,
+    /// The [numbers](Key::number) that it states as invoices'. They stay out even if their files come later.
+    pub numbers: Vec<u64>,
+    /// Those of words in its text. They count only where that firm has such an invoice.
+    pub words: Vec<u64>,
+    /// By how much. If that is not known, it does not fit.
+    pub cents: Option<u64>,
+    /// When it was booked or issued. A list from a later day knows of a payment.
+    pub day: Option<Day>,
+}
+
+/// What a piece of [`Evidence`] is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum EvidenceKind {
+    /// A credit note, a correction, or an e-invoice that names an earlier one. Its buyer and seller may be swapped,
+    /// and its debt may be billed anew.
+    Note,
+    /// A bank entry, or a credit that is added.
+    Payment,
+    /// A row or a file that is not understood.
+    Unread,
 }
 
 impl Files {
@@ -217,7 +244,7 @@ impl Files {
     pub fn only_what_they_close_or_lack(mut self, is_whole: impl Fn(&Export) -> bool) -> Option<Self> {
         self.exports.iter_mut().filter(|it| !is_whole(it)).for_each(|it| it.id = Export::PARTIAL);
         let closes_some = !(self.closed.is_empty()
-            && self.notes.is_empty()
+            && self.evidence.is_empty()
             && self.exports.is_empty()
             && self.einvoices.is_empty());
         closes_some.then_some(Self { sender: Sender::Watch, extent: Extent::Addition, booked: None, ..self })
@@ -268,52 +295,22 @@ pub struct Export {
     pub is_from_a_folder: bool,
     /// What is open.
     pub invoices: Vec<Invoice>,
-    /// Its unallocated credits and payments on account, by their own numbers.
+    /// Its unallocated credits and payments on account, by their own numbers. Those of an addition are evidence.
     pub credits: Vec<(Key, u64)>,
+    /// Its other rows, such as those of non-members, with any tag that stands for the firm. They only tell which
+    /// exports are of one ledger. One without any row speaks for both sides.
+    pub other_rows: Vec<Key>,
+    /// The side that a person has said it is of.
+    pub side: Option<Side>,
+    /// The [accounts](Key::account) of which a row was read, or left out, by a guess. They show no refund.
+    pub guessed: BTreeSet<Key>,
     /// A hash of its contents alone, if it is a file.
-    #[serde(with = "since_3")]
     pub contents: Option<u32>,
 }
 
 impl Export {
     /// The id of one whose absent rows say nothing.
     pub(super) const PARTIAL: u64 = 0;
-}
-
-/// An e-invoice that takes back all or part of others.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Note {
-    /// Its own number, on the side of those others.
-    pub key: Key,
-    /// What it calls the other firm, normalised like an id. It may be empty.
-    pub partner_name: String,
-    /// Their [numbers](Key::number), if it gives any.
-    pub names: Vec<u64>,
-    /// What it does.
-    pub kind: NoteKind,
-}
-
-impl Note {
-    /// See [`NoteKind::Doubt`].
-    pub fn doubt(key: Key) -> Self {
-        Self { key, partner_name: String::new(), names: Vec::new(), kind: NoteKind::Doubt }
-    }
-}
-
-/// What a [`Note`] does.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub enum NoteKind {
-    /// It lowers the account by so many cents.
-    Credit(u64),
-    /// It was issued on this day in their place, and is not offered itself.
-    Correction(Option<Day>),
-    /// It is among the e-invoices, and may bill their debt again.
-    Replacement,
-    /// It is no e-invoice, but a bank statement that may show [`Note::key`] as paid. That is held back until whole files
-    /// come with that statement and without such a note.
-    Doubt,
-    /// A [correction](Self::Correction) to so many cents.
-    CorrectionTo(Option<Day>, u64),
 }
 
 /// Why a change was left out.
@@ -360,6 +357,12 @@ pub enum Rejection {
         "both you and that firm have issued an invoice with this number. Give --side payable or --side receivable"
     )]
     WhichSide,
+    /// A confirmation was made from a view that is out of date.
+    #[error("your invoices have changed since you were shown them. Look at them again, and confirm what is open")]
+    Outdated,
+    /// A confirmation is for more than the files and the setoffs leave.
+    #[error("more is confirmed than your files and the setoffs leave of that invoice. Send it with its true amount")]
+    MoreThanStated,
     /// See [`Queued::is_overtaken`].
     #[error("another computer has saved a book since this change was made. Repeat it, if you still mean it")]
     Overtaken,
@@ -395,6 +398,8 @@ impl Rejection {
             Self::BookEnded => "book_ended",
             Self::NoSuchInvoice | Self::NothingToUndo => "no_such_invoice",
             Self::WhichSide => "which_side",
+            Self::Outdated => "outdated",
+            Self::MoreThanStated => "more_than_stated",
             Self::Overtaken => "overtaken",
             Self::NoRoom { code, .. } => code,
             Self::Shed | Self::PaddingLowered => "over_quota",
