@@ -8,7 +8,7 @@ use gridlock_book::{
 use gridlock_protocol::RunId;
 use serde::{Deserialize, Serialize};
 
-use super::{Key, Moment, Sheet};
+use super::{Key, Moment, Paying, Scope, Sheet};
 use crate::Choices;
 
 /// One command's wish.
@@ -20,7 +20,7 @@ pub enum Change {
     Withdraw(Which),
     /// The same, for bills that are about to be paid. Each then explains one bank entry, and an unknown number stops
     /// its account.
-    Pay(Which),
+    Pay(Paying),
     /// Lift what keeps invoices out. They then wait for newer files.
     Undo(Which),
     /// Say that invoices are open. A [`View`](crate::View) makes it.
@@ -197,6 +197,8 @@ pub struct Files {
     pub closed: Vec<Key>,
     /// Each [number](Key::number) that was read without its label, and the one that release f74d5809 read there.
     pub respelled: BTreeSet<(u64, u64)>,
+    /// The ledger itself says what is `booked`, by a row.
+    pub has_a_booking_row: bool,
 }
 
 /// Something that may have lowered a debt, and that is no part of a list's balance. It can only stop offers.
@@ -206,7 +208,7 @@ pub struct Files {
 pub struct Evidence {
     /// A hash that is the same in any file that has it, and differs for any other. Evidence is news once.
     pub id: u64,
-    /// A hash of its file's contents, and of the answers by which that was read.
+    /// A hash of its file's contents.
     pub file: u64,
     /// What it is.
     pub kind: EvidenceKind,
@@ -304,6 +306,8 @@ pub struct Export {
     pub side: Option<Side>,
     /// The [accounts](Key::account) of which a row was read, or left out, by a guess. They show no refund.
     pub guessed: BTreeSet<Key>,
+    /// Where it has a row that is not understood and may lower a debt. Those invoices wait for as long as it does.
+    pub unclear: BTreeSet<Scope>,
     /// A hash of its contents alone, if it is a file.
     pub contents: Option<u32>,
 }
@@ -350,7 +354,7 @@ pub enum Rejection {
     #[error("no such invoice is listed")]
     NoSuchInvoice,
     /// None that has it is withdrawn or closed.
-    #[error("no such invoice is withdrawn or closed")]
+    #[error("no such invoice is withdrawn or closed. To say what is open on one that waits, use `confirm`")]
     NothingToUndo,
     /// A bill and an invoice have it.
     #[error(
