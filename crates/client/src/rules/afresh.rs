@@ -3,7 +3,7 @@
 use gridlock_book::{Day, MAX_AMOUNT_CENTS, Padding};
 use gridlock_protocol::RunId;
 
-use super::{Credit, CreditSource, EInvoice, Moment, OFFER_DAYS, Peak, Reason, Sheet, comebacks};
+use super::{Closed, EInvoice, Moment, OFFER_DAYS, Peak, Sheet};
 use crate::Choices;
 
 /// What stands for a sheet that cannot be read, or is under an earlier key and may be a thief's. It takes only
@@ -42,21 +42,21 @@ impl Sheet {
                 row.is_withdrawn = true;
                 row.seen = today;
             }
-            let lingers = other.is_past_its_time(theirs);
-            if let Some(closed) = theirs.einvoice.filter(|it| {
-                it.is_out() && (lingers || is_recent(theirs.seen) || theirs.pay_day.is_some_and(is_recent))
-            }) {
+            let paid = theirs.paid.and(Some(Closed::Paid));
+            let closed = theirs.closed.or(paid).map(|it| match it {
+                Closed::Credited { .. } => Closed::Credited { is_whole: false },
+                other => other,
+            });
+            if closed.is_some() && (is_recent(theirs.seen) || theirs.pay_day.is_some_and(is_recent)) {
                 let row = self.row(key);
+                row.out_after = if row.closed.is_some() { row.out_after.min(theirs.out_after) } else { theirs.out_after };
+                row.closed = row.closed.or(closed);
+                row.seen = today;
                 // Its setoffs are counted anew, from the statements.
-                let ours =
-                    row.einvoice.get_or_insert(EInvoice { set_off_cents: 0, basis: RunId(0), ..closed });
-                *ours = EInvoice {
-                    cents: ours.cents.min(closed.cents),
-                    is_closed: true,
-                    is_reopened: false,
-                    ..*ours
-                };
-                row.seen = if lingers { row.seen.max(theirs.seen).min(today) } else { today };
+                let uncounted = |it| EInvoice { set_off_cents: 0, basis: RunId(0), is_in_files: false, ..it };
+                row.einvoice = row.einvoice.or(theirs.einvoice.map(uncounted));
+            } else if matches!(closed, Some(Closed::Credited { .. })) {
+                self.barred.add(key);
             }
         }
         self.forget_einvoices_like(other, is_recent);
@@ -65,17 +65,8 @@ impl Sheet {
         for (&key, row) in &mut self.rows {
             row.is_withdrawn |= self.barred.remove(key);
         }
-        for (&own, &credit) in
-            other.credits.iter().filter(|it| matches!(it.1.source, CreditSource::Note { .. }))
-        {
-            let seen = other.lingering_since(own, &credit).map_or(today, |seen| seen.min(today));
-            let came_ms = match credit.source {
-                CreditSource::Note { came_ms, is_a_guess: true, .. } => came_ms,
-                _ => 0,
-            };
-            let source = CreditSource::Note { seen, came_ms, is_in_files: false, is_a_guess: true };
-            let ours = self.credits.entry(own).or_insert(Credit { source, ..credit });
-            ours.cents = ours.cents.max(credit.cents);
+        for (&(scope, _), stop) in &other.stops {
+            self.add_stop(scope, stop.as_of(today));
         }
     }
 
@@ -95,34 +86,24 @@ impl Sheet {
     /// Takes what the last files of such a sheet showed, so that the next are compared with those. Their invoices are
     /// then like those of a side that is away.
     pub fn remember_amounts_of(&mut self, other: &Self, today: Day) {
-        let credited = other.credited();
         for (&key, theirs) in &other.rows {
             let lowest = theirs.lowest_cents.into_iter().chain(theirs.exported.map(|it| it.cents)).min();
-            let is_open = theirs.einvoice.is_some_and(|it| !it.is_closed);
+            let is_open = theirs.closed.is_none() && theirs.einvoice.is_some_and(|it| it.is_in_files);
             if lowest.is_none() && !is_open {
                 continue;
             }
             let row = self.row(key);
             row.lowest_cents = row.lowest_cents.into_iter().chain(lowest).min();
-            row.doubts.restrict_by(&theirs.doubts);
-            if theirs.exported.is_none()
-                && theirs.dated.is_some_and(|day| other.choices.passes_a_pay_day(theirs, day, today))
-            {
-                row.doubts.raise_anew(Reason::PastPayDay);
-            }
+            theirs.doubts.iter().for_each(|&doubt| row.doubt(doubt));
             if is_open {
-                // Its amount is not believed, unless it is never offered.
-                let cents = theirs
-                    .einvoice
-                    .filter(|_| credited.contains_key(&key))
-                    .map_or(MAX_AMOUNT_CENTS, |it| it.cents);
-                row.einvoice.get_or_insert(EInvoice { cents, ..EInvoice::default() });
+                // Its amount is not believed.
+                let unknown = EInvoice { cents: MAX_AMOUNT_CENTS, is_in_files: true, ..EInvoice::default() };
+                row.einvoice.get_or_insert(unknown);
             }
             row.seen = today;
         }
         self.contents.extend(other.contents.iter().filter(|it| it.1 <= today));
-        self.unclear_statements.extend(&other.unclear_statements);
-        comebacks::add_traces(self, other.traces.clone());
+        self.add_traces(other.traces.clone());
     }
 }
 

@@ -5,8 +5,8 @@ use std::collections::{HashMap, HashSet};
 use gridlock_book::{Day, Invoice};
 
 use super::{
-    Change, Export, Extent, Facts, Files, Key, Outcome, Queued, Reason, Rejection, Row, SHAPE_DAYS, Sheet,
-    afresh::hiding_more, booked, comebacks, copies::Ages, einvoices, exports, refused, twins::Twins,
+    Change, Doubt, Export, Extent, Facts, Files, Key, Outcome, Queued, Rejection, SHAPE_DAYS, Sheet,
+    afresh::hiding_more, booked, einvoices, evidence, exports, lists, refused, twins::Twins,
 };
 
 /// Applies the queue in order. Of a change that is rejected, only what keeps invoices out is taken.
@@ -22,6 +22,7 @@ pub(super) fn apply_each(
 ) -> (Sheet, Vec<Outcome>) {
     sheet.note_peak(facts.now.day);
     sheet.end_what_has_no_true_date(facts);
+    einvoices::count_setoffs(&mut sheet, facts);
     let outcomes = queue.into_iter().map(|queued| change(&mut sheet, queued)).collect();
     booked::pass_runs_without_setoffs(&mut sheet, facts);
     einvoices::count_setoffs(&mut sheet, facts);
@@ -33,9 +34,12 @@ impl Sheet {
     pub(super) fn change(&mut self, queued: Queued, facts: &Facts) -> Outcome {
         let Queued { change, given_ms, is_late, is_overtaken } = queued;
         let given_ms = given_ms.unwrap_or(u64::MAX).min(facts.now.ms);
+        if matches!(change, Change::Files(_) | Change::Withdraw(_) | Change::Pay(_)) {
+            self.revision = self.revision.wrapping_add(1);
+        }
         match change {
             Change::Files(mut files) => {
-                self.doubt_what_was_not_weighed(&mut files, is_overtaken, facts);
+                files.make_evidence_of_added_credits();
                 let unread = files.take_the_superseded();
                 let checked = match is_overtaken && files.given.ms < self.given_ms {
                     true => Err(Rejection::Overtaken),
@@ -50,6 +54,9 @@ impl Sheet {
                 }
             }
             Change::Withdraw(which) => self.withdraw(&which, is_late, facts),
+            Change::Pay(paying) => self.pay(&paying, facts),
+            Change::Confirm(_) if is_overtaken => Err(Rejection::Overtaken),
+            Change::Confirm(confirmation) => self.confirm(&confirmation, given_ms, facts),
             Change::Undo(which) => self.undo(&which, is_overtaken, given_ms, facts),
             Change::PayDay(which, day) => {
                 let keys = self.to_mark(&which, is_late)?;
@@ -103,7 +110,6 @@ impl Sheet {
 
     /// `unread` are the exports that were superseded. Gives the number of invoices.
     fn read(&mut self, mut files: Files, mut unread: Vec<Export>, facts: &Facts) -> usize {
-        let spent_notes = self.spent_notes();
         unread.retain(|export| export.written.ms > self.newest_ms);
         if files.can_only_close() {
             refused::read(self, &mut files);
@@ -114,7 +120,7 @@ impl Sheet {
         }
         let count = files.invoices().count();
         // These files may end a question that a person is about to answer.
-        if self.rows.values().any(Row::has_a_question) {
+        if self.rows.values().any(|row| row.invoice.is_some() && !row.doubts.is_empty()) {
             self.doubt_ended_on = [facts.now.day; 2];
         }
         self.refused.take_if(|refused| {
@@ -129,27 +135,16 @@ impl Sheet {
         self.remember_what_recurs();
         let twins = Twins::of(self, &files, facts);
         let may_be_renamed = self.may_be_renamed(&files);
-        let paid_early = self.note_early_payments(&files);
-        let paid_elsewhere = self.paid_but_never_open(&files);
-        let stated = files.exports.iter().filter(|_| files.is_as_stated).flat_map(|it| &it.invoices);
-        let stated = stated.map(Key::of).collect();
-        self.reconsider_unclear_payments(&files);
-        let placed = files.notes_that_exports_have();
-        let left_the_ledger = self.read_exports(&mut files, &unread, &stated, facts);
-        einvoices::read(self, &files, &left_the_ledger, facts);
-        self.credits.retain(|own, it| !(it.is_swapped() && placed.contains(&own.on_the_other_side())));
+        let listed = lists::read(self, &mut files, &unread, facts);
+        let arrived = einvoices::read(self, &files, &listed, facts);
         twins.raise_doubts(self, facts);
-        self.doubt_their_namesakes(&paid_elsewhere);
-        for (keys, reason) in
-            [(may_be_renamed, Reason::PaidUnderAnotherId), (paid_early, Reason::UnansweredPayment)]
-        {
-            for key in keys {
-                self.rows.entry(key).and_modify(|row| row.doubts.raise(reason));
-            }
+        for key in may_be_renamed {
+            self.rows.entry(key).and_modify(|row| row.doubt(Doubt::AnotherId));
         }
-        for key in stated {
-            self.rows.entry(key).and_modify(|row| row.doubts.answer());
+        for key in listed.restated.iter().filter(|_| files.is_as_stated) {
+            self.rows.entry(*key).and_modify(|row| row.answer(Doubt::ends_by_a_list_as_stated));
         }
+        evidence::read(self, &files, &listed, &arrived, facts);
         for (_, row) in self.rows.iter_mut().filter(|(key, row)| row.lacks_marks && !in_doubt.contains(key)) {
             // A date that lies ahead does not show that an invoice is new.
             row.lacks_marks = row.issued() <= self.marks_lost_on || row.issued() > Some(files.given.day);
@@ -161,32 +156,9 @@ impl Sheet {
         if files.extent != Extent::Addition {
             self.awaits_files = false;
             self.given_ms = files.given.ms;
-            self.forget_what_is_spent(files.given.day, &spent_notes, facts);
+            self.forget_what_is_spent(files.given.day);
         }
         count
-    }
-
-    /// Gives the numbers that the ledger no longer has.
-    fn read_exports(
-        &mut self,
-        files: &mut Files,
-        unread: &[Export],
-        stated: &HashSet<Key>,
-        facts: &Facts,
-    ) -> HashSet<Key> {
-        let before = comebacks::Ledger::of(self, unread);
-        let may_be_older = exports::may_be_older(self, files);
-        let ages = Ages::of(self, files);
-        let left_the_ledger = exports::read(self, files, facts);
-        ages.raise_doubts(self, facts);
-        comebacks::note(self, &before, stated);
-        if files.extent != Extent::Addition {
-            comebacks::note_those_gone(self, &before);
-        }
-        if may_be_older {
-            self.wait_for_newer_files(&before.exceeded_in(self), facts.now.ms);
-        }
-        left_the_ledger
     }
 
     /// A lapsed book's invoices may have been paid without a word. And a date that lies ahead, by a clock that was

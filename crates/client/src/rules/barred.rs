@@ -5,7 +5,20 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Key, Trace};
+use super::Key;
+
+/// What is kept of a number that has left the files. Unlike a mark it takes no room in the book's shape.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Trace([u8; 6]);
+
+impl Trace {
+    /// Tags are hashes already.
+    pub(super) fn of(key: &Key) -> Self {
+        let [digest @ .., _, _] =
+            (key.partner.0.rotate_left(32) ^ key.number ^ key.side as u64).to_le_bytes();
+        Self(digest)
+    }
+}
 
 /// Among payables and among receivables: such numbers, each with its place by age. Only their order is stored.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -8,14 +8,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use gridlock_protocol::RunId;
 
-use super::{CreditSource, ExportFile, Extent, Facts, Files, Key, Reason, Setoff, Sheet};
+use super::{Doubt, EvidenceKind, ExportFile, Extent, Facts, Files, Key, Setoff, Sheet};
 
 /// With three, one instalment and one payment between two firms pass for a booking.
 const LEAST_COINCIDENCES: usize = 4;
 
 /// What the exported amounts say of one run.
 #[derive(Default)]
-struct Evidence {
+struct Signs {
     /// Among payables and among receivables: the lines of its statement for which the ledger speaks.
     lines: [usize; 2],
     /// Likewise: whether an invoice that is said to show its setoff stands at just what it was before.
@@ -33,7 +33,7 @@ struct Evidence {
 /// If such a run is not booked, nor is any later one. Then every invoice of those statements was settled a second time,
 /// on both sides, and one only in part. Each line counts as one such coincidence, and as two if it has fallen by just
 /// its setoff.
-fn borne_out(runs: &BTreeMap<RunId, Evidence>) -> Vec<(RunId, u64)> {
+fn borne_out(runs: &BTreeMap<RunId, Signs>) -> Vec<(RunId, u64)> {
     let mut borne_out = Vec::new();
     let mut coincidences = 0;
     let mut open_at_ms = None;
@@ -50,18 +50,18 @@ fn borne_out(runs: &BTreeMap<RunId, Evidence>) -> Vec<(RunId, u64)> {
     borne_out
 }
 
-fn evidence(sheet: &Sheet, facts: &Facts) -> BTreeMap<RunId, Evidence> {
-    let mut runs = BTreeMap::<RunId, Evidence>::new();
+fn signs(sheet: &Sheet, facts: &Facts) -> BTreeMap<RunId, Signs> {
+    let mut runs = BTreeMap::<RunId, Signs>::new();
     let written_ms = BTreeMap::from_iter(sheet.exports.iter().map(|file| (file.id, file.date.ms)));
     let mut unallocated = BTreeMap::<Key, u64>::new();
-    for (key, cents) in sheet.credits_by_number(|_, source| matches!(source, CreditSource::Ledger(_))) {
+    for (key, &cents) in &sheet.credits {
         let sum = unallocated.entry(key.account()).or_default();
         *sum = sum.saturating_add(cents);
     }
     for (key, setoffs) in &facts.setoffs {
         let row = sheet.rows.get(key);
         let exported = row.and_then(|row| row.exported);
-        if exported.is_none() && row.is_some_and(|row| row.counted_einvoice().is_some()) {
+        if exported.is_none() && row.and_then(|row| row.einvoice).is_some_and(|it| !it.was_exported) {
             continue;
         }
         let cents = exported.map_or(0, |it| it.cents);
@@ -99,14 +99,14 @@ fn is_a_sum_of(setoffs: &[Setoff], cents: u64) -> bool {
 
 /// The runs that are said to be booked, although an invoice plainly contradicts that.
 pub(super) fn denied_runs(sheet: &Sheet, facts: &Facts) -> BTreeSet<RunId> {
-    let denied = evidence(sheet, facts).into_iter().filter(|(_, it)| it.is_denied.contains(&true));
+    let denied = signs(sheet, facts).into_iter().filter(|(_, it)| it.is_denied.contains(&true));
     denied.map(|(run, _)| run).collect()
 }
 
 /// For when nobody has said what is booked: takes each run for booked that the amounts bear out. An export that is
 /// older than all that show it may be from before the booking.
 pub(super) fn raise_to_what_is_borne_out(sheet: &mut Sheet, facts: &Facts) {
-    let borne_out = borne_out(&evidence(sheet, facts));
+    let borne_out = borne_out(&signs(sheet, facts));
     change_bases(sheet, |basis, file| {
         let shows =
             |&&(run, ms): &&(RunId, u64)| file.is_some_and(|it| run <= it.latest_basis && ms <= it.date.ms);
@@ -117,7 +117,7 @@ pub(super) fn raise_to_what_is_borne_out(sheet: &mut Sheet, facts: &Facts) {
 /// The last run that may be booked, for all that the amounts say.
 pub(super) fn last_uncontradicted(sheet: &Sheet, facts: &Facts) -> RunId {
     let latest = sheet.exports.iter().map(|file| file.latest_basis).max().unwrap_or_default();
-    let runs = evidence(sheet, facts);
+    let runs = signs(sheet, facts);
     let contradicted = runs.range(sheet.booked.next()..).find(|(_, it)| it.is_contradicted);
     contradicted.map_or(latest, |(run, _)| latest.min(RunId(run.0.saturating_sub(1))))
 }
@@ -125,9 +125,9 @@ pub(super) fn last_uncontradicted(sheet: &Sheet, facts: &Facts) -> RunId {
 /// Lowers what is said to be booked where the amounts plainly contradict it. One invoice may have been raised by just
 /// its setoff, so it is outweighed by another that shows its run or a later one.
 pub(super) fn lower_to_what_is_not_denied(sheet: &mut Sheet, facts: &Facts) {
-    let runs = evidence(sheet, facts);
+    let runs = signs(sheet, facts);
     let last_shown = last_shown(&runs, sheet.booked);
-    let is_unbooked = |&(&run, it): &(&RunId, &Evidence)| {
+    let is_unbooked = |&(&run, it): &(&RunId, &Signs)| {
         it.is_denied == [true; 2] || (it.is_denied.contains(&true) && Some(run) > last_shown)
     };
     if let Some((run, _)) = runs.iter().find(is_unbooked) {
@@ -135,54 +135,36 @@ pub(super) fn lower_to_what_is_not_denied(sheet: &mut Sheet, facts: &Facts) {
     }
 }
 
-/// What the firm has said to be booked: of its whole ledger, and of each row with a setoff.
-pub(super) struct Said(RunId, BTreeMap<Key, RunId>);
-
-impl Said {
-    pub fn of(sheet: &Sheet, facts: &Facts) -> Self {
-        let said = sheet.said_booked();
-        let of_row = |key: &Key| Some((*key, sheet.rows.get(key)?.exported?.basis.min(said)));
-        Self(said, facts.setoffs.keys().filter_map(of_row).collect())
-    }
-}
-
-/// Call it once the bases are settled. Payments can give the very amounts of a booking, so the invoices of a run wait
-/// until the firm says that it is booked. And a person may say so wrongly. So an invoice that stands below its remainder
-/// is asked about, unless another stands at just its own or the ledger itself has said it. So is one of whose setoff a
-/// bank statement shows a payment.
-pub(super) fn note_who_says_so(sheet: &mut Sheet, files: &Files, Said(before, of_rows): Said, facts: &Facts) {
+/// Call it once the bases are settled, with what the firm had said `before`. It notes which amounts agree with the setoffs
+/// that are said to be booked: those at just their remainder, and lower ones if another amount or the ledger itself
+/// shows that booking. But a bank entry of just a setoff may be what has made its invoice fall.
+pub(super) fn note_who_says_so(sheet: &mut Sheet, files: &Files, before: RunId, facts: &Facts) {
     let least = if files.extent == Extent::Addition { before } else { RunId(0) };
     let said = files.booked.map_or(before, |run| run.max(least)).min(sheet.booked);
     sheet.inferred_after = (said < sheet.booked || files.booked.is_none()).then_some(said);
-    let last_shown = last_shown(&evidence(sheet, facts), sheet.booked);
-    let covers_old_setoffs = said >= sheet.needs_runs_after(facts.published);
+    let last_shown = last_shown(&signs(sheet, facts), sheet.booked);
+    let payments = files.evidence.iter().filter(|it| it.kind == EvidenceKind::Payment);
+    let payments = BTreeSet::from_iter(payments.filter_map(|it| Some((it.side, it.cents?))));
     for (key, row) in &mut sheet.rows {
         let Some(exported) = row.exported else { continue };
-        let mut booked = facts.setoffs_after(RunId(0), key).iter().filter(|it| it.run <= exported.basis);
-        match booked.clone().next_back() {
-            Some(last) if last.run > said => row.doubts.raise_anew(Reason::MayBeBooked),
-            None if !covers_old_setoffs => {}
-            _ => _ = row.doubts.end(Reason::MayBeBooked),
+        let through = exported.basis.min(said);
+        let news = facts.setoffs_after(row.agreed_through, key);
+        let mut booked = news.iter().filter(|it| it.run <= through);
+        if let Some(last) = booked.clone().next_back() {
+            let is_shown = files.has_a_booking_row || Some(last.run) <= last_shown;
+            let is_plain = exported.cents == last.left_cents || (exported.cents < last.left_cents && is_shown);
+            if !is_plain && !files.is_as_stated {
+                continue;
+            }
         }
-        let is_newly_said = |run: RunId| run > *of_rows.get(key).unwrap_or(&before) && run <= said;
-        let is_news = |run: RunId| is_newly_said(run) && Some(run) > last_shown;
-        let was_paid_too = booked
-            .clone()
-            .any(|it| is_newly_said(it.run) && files.bank.amounts.contains(&(key.side, it.cents)));
-        match booked.rfind(|it| it.run <= said) {
-            _ if files.has_a_booking_row => _ = row.doubts.end(Reason::BelowRemainder),
-            None if facts.setoffs.contains_key(key) && said >= exported.basis => {
-                _ = row.doubts.end(Reason::BelowRemainder)
-            }
-            Some(it) if was_paid_too || (is_news(it.run) && exported.cents < it.left_cents) => {
-                row.doubts.raise_anew(Reason::BelowRemainder)
-            }
-            _ => {}
+        row.agreed_through = row.agreed_through.max(through);
+        if let Some(it) = booked.find(|it| !files.has_a_booking_row && payments.contains(&(key.side, it.cents))) {
+            row.doubt(Doubt::PaidLikeItsSetoff(it.run));
         }
     }
 }
 
-fn last_shown(runs: &BTreeMap<RunId, Evidence>, booked: RunId) -> Option<RunId> {
+fn last_shown(runs: &BTreeMap<RunId, Signs>, booked: RunId) -> Option<RunId> {
     runs.range(..=booked).rfind(|(_, it)| it.shown > 0).map(|(&run, _)| run)
 }
 

@@ -315,6 +315,22 @@ pub struct Export {
 impl Export {
     /// The id of one whose absent rows say nothing.
     pub(super) const PARTIAL: u64 = 0;
+
+    pub(super) fn has_invoices_on(&self, side: Side) -> bool {
+        self.invoices.iter().any(|it| it.side == side)
+    }
+
+    /// Of its invoices and its other rows.
+    pub(super) fn keys(&self) -> impl Iterator<Item = Key> {
+        self.invoices.iter().map(Key::of).chain(self.other_rows.iter().copied())
+    }
+
+    /// Whether it is a list of this side. An empty one is of both.
+    pub(super) fn speaks_for(&self, side: Side) -> bool {
+        let has = |side| self.has_invoices_on(side) || self.other_rows.iter().any(|it| it.side == side);
+        let is_empty = self.invoices.is_empty() && self.other_rows.is_empty() && self.credits.is_empty();
+        has(side) || (is_empty && self.side.is_none_or(|own| own == side))
+    }
 }
 
 /// Why a change was left out.

@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 
 use gridlock_book::{Day, Side};
 
-use super::{Export, Extent, Facts, Files, Key, Reason, Sheet, exports::SITTING_MS, parse_day};
+use super::{Doubt, Export, Extent, Files, Key, Sheet, exports::SITTING_MS, parse_day};
 
 /// The contents of so many exports are remembered.
 const REMEMBERED: usize = 32;
@@ -13,7 +13,7 @@ const REMEMBERED: usize = 32;
 #[derive(Default)]
 pub(super) struct Ages {
     /// Those of an export with new contents.
-    fresh: Vec<Key>,
+    pub fresh: HashSet<Key>,
     /// Those of one whose contents are known, each with the last day on which it was known to be open.
     copied: HashMap<Key, Day>,
     /// Those of one beside which a further, newer export has come on their side, and the new ones of one that ends early.
@@ -44,22 +44,13 @@ impl Ages {
         ages
     }
 
-    /// Call it once they have been read. A copy renews no offer. Where that keeps an invoice out, the firm is asked.
-    pub fn raise_doubts(self, sheet: &mut Sheet, facts: &Facts) {
-        for key in &self.fresh {
-            sheet.rows.entry(*key).and_modify(|row| _ = row.doubts.end(Reason::OldExport));
+    /// Call it once they have been read. A copy renews no word.
+    pub fn raise_doubts(&self, sheet: &mut Sheet) {
+        for (key, &day) in &self.copied {
+            sheet.rows.entry(*key).and_modify(|row| row.dated = row.dated.min(Some(day)));
         }
-        for (key, day) in self.copied {
-            let Some(row) = sheet.rows.get_mut(&key).filter(|row| row.dated > Some(day)) else { continue };
-            let would_take_part = sheet.choices.last_day(row) >= Some(facts.now.day);
-            let renewed = row.dated.replace(day);
-            if would_take_part && sheet.choices.last_day(row) < Some(facts.now.day) {
-                row.dated = renewed;
-                row.doubts.raise_anew(Reason::OldExport);
-            }
-        }
-        for key in self.suspect {
-            sheet.rows.entry(key).and_modify(|row| row.doubts.raise(Reason::OldExport));
+        for key in &self.suspect {
+            sheet.rows.entry(*key).and_modify(|row| row.doubt(Doubt::OldList));
         }
     }
 }
@@ -70,8 +61,8 @@ fn left_beside(sheet: &Sheet, files: &Files) -> HashSet<Key> {
     let mut keys = HashSet::new();
     for side in Side::BOTH.into_iter().filter(|_| files.extent != Extent::Addition) {
         let on_side =
-            Vec::from_iter(files.exports.iter().filter(|it| it.invoices.iter().any(|it| it.side == side)));
-        if on_side.len() <= sheet.exports.iter().filter(|file| file.sides[side as usize]).count() {
+            Vec::from_iter(files.exports.iter().filter(|it| it.speaks_for(side)));
+        if on_side.len() <= sheet.exports.iter().filter(|file| file.speaks_for(side)).count() {
             continue;
         }
         let newest_ms = on_side.iter().map(|it| it.written.ms).max().unwrap_or(0);

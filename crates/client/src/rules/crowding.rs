@@ -1,16 +1,11 @@
-//! Marks and credit notes take no room in a book's shape, so they have only what its backup leaves. When that is too
+//! Marks and stops take no room in a book's shape, so they have only what its backup leaves. When that is too
 //! little they get coarser, step by step. No step for a mark raises an offer. `journal/marks-outside-the-shape.md` has the argument.
-
-use std::{
-    cmp::Reverse,
-    collections::{BTreeMap, BTreeSet},
-};
 
 use gridlock_book::Day;
 
-use super::{CreditSource, Key, Row, Sheet};
+use super::{Doubt, Key, Moment, Row, Sheet, Stop};
 
-/// So many [barred](super::Barred) numbers take about the room of one mark or credit note.
+/// So many [barred](super::Barred) numbers take about the room of one mark.
 const BARRED_A_MARK: usize = 5;
 
 fn is_a_mark(key: &Key, row: &Row) -> bool {
@@ -19,63 +14,48 @@ fn is_a_mark(key: &Key, row: &Row) -> bool {
 
 impl Sheet {
     /// Takes the next step, and says whether there was one.
-    pub(crate) fn make_room(&mut self, today: Day) -> bool {
+    pub(crate) fn make_room(&mut self, now: Moment) -> bool {
         !std::mem::take(&mut self.recurring).is_empty()
-            || self.forget_early_payments()
-            || self.give_up_what_lingers()
+            || self.seen.forget_the_older_half()
+            || self.give_up_what_was_only_named(now)
             || !std::mem::take(&mut self.traces).is_empty()
-            || self.bar_plain_marks()
-            || self.give_up_crowded_accounts(today)
-            || self.forget_old_bars(today)
+            || self.bar_marks()
+            || self.merge_stops()
+            || self.forget_old_bars(now.day)
     }
 
-    /// Those that only keep their own number out. It then returns as withdrawn.
-    fn bar_plain_marks(&mut self) -> bool {
-        let credited =
-            BTreeSet::from_iter(self.credits.iter().map(|(own, it)| Key { number: it.number, ..*own }));
-        let is_plain = |key: &Key, row: &mut Row| {
-            is_a_mark(key, row)
-                && !credited.contains(key)
-                && row.counted_einvoice().is_none_or(|it| it.cents >= it.set_off_cents)
+    /// Their accounts are stopped instead. So a supplier's documents cost only its own account.
+    fn give_up_what_was_only_named(&mut self, now: Moment) -> bool {
+        let was_only_named = |key: &Key, row: &mut Row| {
+            let is_unknown = row.einvoice.is_none() && row.dated.is_none() && row.pay_day.is_none();
+            is_a_mark(key, row) && is_unknown && row.closed.is_some() && !row.is_withdrawn && row.paid.is_none()
         };
+        let mut accounts = Vec::from_iter(self.rows.extract_if(.., was_only_named).map(|(key, _)| key.scope()));
+        accounts.dedup();
+        for &account in &accounts {
+            self.add_stop(account, Stop::new(Doubt::Note { day: now.day, cents: None }, now.day, now.ms));
+        }
+        !accounts.is_empty()
+    }
+
+    /// Their numbers then return as withdrawn.
+    fn bar_marks(&mut self) -> bool {
         let before = self.rows.len();
-        for (key, row) in self.rows.extract_if(.., is_plain) {
-            if row.may_be_paid() { self.barred.add(key) } else { self.barred.add_as_the_oldest(key) }
+        for (key, row) in self.rows.extract_if(.., |key, row| is_a_mark(key, row)) {
+            let is_a_persons = row.is_withdrawn || row.paid.is_some() || row.pay_day.is_some() || row.lacks_marks;
+            if is_a_persons { self.barred.add(key) } else { self.barred.add_as_the_oldest(key) }
         }
         self.rows.len() < before
     }
 
-    /// Half of the other marks and credit notes go, of the accounts with most, unless the bars take more room. All
-    /// invoices of those accounts then wait for a person. So a supplier's documents cost only its own account.
-    fn give_up_crowded_accounts(&mut self, today: Day) -> bool {
-        let is_a_note = |source| matches!(source, CreditSource::Note { .. });
-        let marks = self.rows.iter().filter(|(key, row)| is_a_mark(key, row)).map(|it| it.0);
-        let notes = self.credits.iter().filter(|it| is_a_note(it.1.source)).map(|it| it.0);
-        let mut counts = BTreeMap::<Key, usize>::new();
-        marks.chain(notes).for_each(|key| *counts.entry(key.account()).or_default() += 1);
-        let total: usize = counts.values().sum();
-        if BARRED_A_MARK * total <= self.barred.len() {
-            return false;
+    /// Those of accounts become their side's, unless the bars take more room.
+    fn merge_stops(&mut self) -> bool {
+        let has_most = 2 * BARRED_A_MARK * self.stops.len() > self.barred.len();
+        let of_accounts = Vec::from_iter(self.stops.extract_if(.., |((_, partner), _), _| has_most && partner.is_some()));
+        for &(((side, _), _), stop) in &of_accounts {
+            self.add_stop((side, None), stop);
         }
-        let mut counts = Vec::from_iter(counts);
-        counts.sort_by_key(|&(_, count)| Reverse(count));
-        let mut left = total;
-        for (account, count) in counts {
-            if 2 * left <= total {
-                break;
-            }
-            left -= count;
-            self.credits.extract_if(account.numbers(), |_, it| is_a_note(it.source)).for_each(drop);
-            for (key, row) in self.rows.extract_if(account.numbers(), |key, row| is_a_mark(key, row)) {
-                if row.may_be_paid() {
-                    self.barred.add(key);
-                }
-            }
-            self.rows.range_mut(account.numbers()).for_each(|(_, row)| row.lacks_marks = true);
-            self.rows.insert(account, Row { is_withdrawn: true, seen: today, ..Row::default() });
-        }
-        self.einvoices_forgotten_through = self.einvoices_forgotten_through.max(Some(today));
-        true
+        !of_accounts.is_empty()
     }
 
     /// Any invoice that is not dated later may have been among them.

@@ -1,67 +1,44 @@
-//! E-invoices. They show no setoff and no payment, so their amounts only fall, and one whose file has gone counts as paid.
+//! E-invoices. They show no setoff and no payment, so the sheet takes the setoffs off, and one whose file has gone counts
+//! as paid. Their place in the folder is the firm's word, which only a person renews.
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::HashSet;
 
-use gridlock_book::{Day, Invoice, MAX_AMOUNT_CENTS};
+use gridlock_book::{Day, Invoice};
 use gridlock_protocol::RunId;
 
 use super::{
-    CreditSource, EInvoice, Extent, Facts, Files, Key, OFFER_DAYS, Payments, Reason, Row, Sender, Sheet,
-    Trace,
-    deficits::{Deficit, Deficits},
-    notes,
+    Closed, Doubt, EInvoice, Extent, Facts, Files, Key, OFFER_DAYS, Sender, Sheet, Trace,
+    lists::Listed,
     sheet::{parse_day, take_the_earlier_due_date},
 };
 
-pub(super) fn read(sheet: &mut Sheet, files: &Files, left_the_ledger: &HashSet<Key>, facts: &Facts) {
+/// Gives those that were not listed before.
+pub(super) fn read(sheet: &mut Sheet, files: &Files, listed: &Listed, facts: &Facts) -> Vec<Key> {
     let today = files.given.day;
-    let is_whole = files.extent != Extent::Addition;
-    let credited = sheet.credits_by_number(|_, source| matches!(source, CreditSource::Note { .. }));
     let choices = sheet.choices;
-    let margin = choices.margin();
     let mut present = HashSet::new();
-    let mut new = HashSet::new();
-    let forgotten = mark_those_that_may_be_forgotten(sheet, files, &credited, facts);
+    let mut arrived = Vec::new();
+    close_those_that_return(sheet, files, listed, facts);
     for invoice in &files.einvoices {
         let key = Key::of(invoice);
         let fresh_start = sheet.fresh_start;
         let row = sheet.row(key);
         let is_new = row.einvoice.is_none();
-        let last_open = row.dated.or(Some(row.seen).filter(|_| !is_new || row.pay_day.is_some()));
         let issued = parse_day(&invoice.issued);
         // The issuer's day may begin sooner than the charter's.
         let is_ahead_of = |day: Day| issued.is_some_and(|issued| issued.0 > day.0.saturating_add(1));
         let came_early = row.dated.is_none() && row.issued() == issued && is_ahead_of(row.seen);
         let einvoice =
             row.einvoice.get_or_insert(EInvoice { cents: invoice.amount_cents, ..EInvoice::default() });
-        if files.sender == Sender::Person && einvoice.is_reopened && einvoice.is_closed {
-            row.payments.clear();
-            *einvoice = EInvoice {
-                cents: invoice.amount_cents,
-                is_closed: false,
-                is_reopened: false,
-                was_exported: false,
-                is_shown_as_paid: false,
-                ..*einvoice
-            };
-        }
         einvoice.cents = einvoice.cents.min(invoice.amount_cents);
-        einvoice.is_only_named = false;
-        // It may have been paid and forgotten, so it takes up no credit that came meanwhile.
-        if is_new
-            && has_run_out(invoice, today)
-            && files.sender == Sender::Watch
-            && credited.contains_key(&key)
-        {
-            einvoice.cents = einvoice.cents.min(facts.cents_after(RunId(0), &key));
-        }
+        einvoice.is_in_files = true;
+        einvoice.was_exported |= row.exported.is_some() || listed.gone.contains_key(&key);
         row.seen = row.seen.max(today);
         let is_a_second_copy = !present.insert(key);
-        new.extend(is_new.then_some(key));
         if row.exported.is_some_and(|it| it.cents > 0) {
             // A date that has long passed must not hide the later one that the ledger gives.
             let is_to_come =
-                parse_day(&invoice.due).is_some_and(|due| today.0 < due.0.saturating_add(margin));
+                parse_day(&invoice.due).is_some_and(|due| today.0 < due.0.saturating_add(choices.margin()));
             if let Some(exported) = row.invoice.as_mut().filter(|it| it.due.is_empty() || is_to_come) {
                 take_the_earlier_due_date(exported, invoice);
             }
@@ -73,11 +50,11 @@ pub(super) fn read(sheet: &mut Sheet, files: &Files, left_the_ledger: &HashSet<K
         if let Some(old) = row.invoice.as_ref().filter(|_| !is_its_word) {
             take_the_earlier_due_date(&mut invoice, old);
         }
-        row.invoice = Some(invoice);
+        arrived.extend(row.invoice.replace(invoice).is_none().then_some(key));
         if files.sender == Sender::Person {
-            row.dated = Some(today);
-            if last_open.is_some_and(|day| choices.passes_a_pay_day(row, day, today)) {
-                row.doubts.raise_anew(Reason::PastPayDay);
+            let pay_day = choices.next_pay_day(row, row.dated.unwrap_or_default());
+            if pay_day.is_none_or(|day| today < day) || (is_new && row.pay_day.is_none()) {
+                row.dated = Some(today);
             }
         } else if is_new || came_early {
             let is_credible = issued > fresh_start && !is_ahead_of(today);
@@ -86,103 +63,40 @@ pub(super) fn read(sheet: &mut Sheet, files: &Files, left_the_ledger: &HashSet<K
     }
 
     for key in &files.closed {
-        sheet
-            .rows
-            .get_mut(key)
-            .into_iter()
-            .flat_map(|row| &mut row.einvoice)
-            .for_each(|it| it.is_shown_as_paid = true);
-    }
-
-    // Setoffs beyond what a payment has left were settled twice, and take the line below zero.
-    for &(key, cents) in &files.unpaid_cents {
-        if let Some(einvoice) = sheet.rows.get_mut(&key).and_then(|row| row.einvoice.as_mut()) {
-            einvoice.cents = einvoice.cents.min(cents);
+        if let Some(row) = sheet.rows.get_mut(key).filter(|row| row.lone_einvoice().is_some() || row.invoice.is_some()) {
+            if row.exported.is_none_or(|it| it.cents == 0) {
+                row.close(Closed::Paid, facts);
+            }
         }
     }
-
-    for &(key, payments) in &files.bank.payments {
-        sheet.rows.entry(key).and_modify(|row| add_payments(row, payments));
-    }
-
-    for (own, credit) in sheet.credits.iter_mut().filter(|_| is_whole) {
-        if let CreditSource::Note { came_ms, is_in_files, .. } = &mut credit.source {
-            *is_in_files &=
-                sheet.exports.iter().any(|file| file.sides[own.side as usize] && file.date.ms < *came_ms);
-        }
-    }
-    // What has gone was paid before the credit notes that come with these files, for all that is known.
-    // An empty export speaks for both sides, unless the ledger has only ever had the other.
-    let has_only_exports = [0, 1].map(|side| {
-        let may_have_it = sheet.exported_sides[side] || !sheet.exported_sides[1 - side];
-        present.is_empty()
-            && sheet.exports.iter().any(|file| file.sides[side] || (may_have_it && file.sides == [false; 2]))
-    });
-    let gone =
-        note_those_gone(sheet, |key| is_whole && !present.contains(key), left_the_ledger, has_only_exports);
-    // One that was reopened while its file was away has not gone since.
-    let is_news = |key: &&Key| {
-        let row = &sheet.rows[*key];
-        row.invoice.is_some() || row.einvoice.is_some_and(|it| !it.is_closed)
-    };
-    let paid = files.closed.iter().chain(left_the_ledger).chain(gone.iter().filter(is_news));
-    let is_in = |key: &&Key| sheet.rows.get(key).and_then(|row| row.einvoice).is_some_and(|it| !it.is_out());
-    let paid = Vec::from_iter(BTreeSet::from_iter(paid.filter(is_in).copied()));
-    let is_shown = HashSet::<_>::from_iter(files.unpaid_cents.iter().map(|(key, _)| key));
-    let before = Deficits::of(sheet, facts);
-    count_as_paid(sheet, &paid, facts, |key, deficit| {
-        let owed = deficit.cents.saturating_sub(before.of_account(key).taken_up_cents);
-        if is_shown.contains(key) { owed } else { owed.saturating_sub(deficit.cover_cents) }
-    });
-
-    let closing = [forgotten, notes::read(sheet, files, &new, facts)].concat();
-    count_as_paid(sheet, &closing, facts, |_, _| 0);
-    close_again(sheet, facts);
-    for key in &gone {
-        if let Some(row) = sheet.rows.get_mut(key).filter(|row| row.exported.is_none()) {
+    let is_whole = files.extent != Extent::Addition;
+    for (key, row) in sheet.rows.iter_mut().filter(|(key, _)| is_whole && !present.contains(key)) {
+        let Some(einvoice) = row.einvoice.as_mut() else { continue };
+        let was_there = std::mem::take(&mut einvoice.is_in_files) || listed.gone.contains_key(key);
+        if row.exported.is_some() {
+            row.einvoice = None;
+        } else if was_there {
+            let seen = row.seen;
+            row.close(Closed::Gone, facts);
+            row.seen = seen;
             row.last_billed = row.billed();
             row.invoice = None;
         }
     }
-}
-
-/// Statements need not lie together. Of those that may show the same payment, the larger sum counts. One that
-/// spans all the others was added up with them, and is less if a payment has come back.
-fn add_payments(row: &mut Row, new: Payments) {
-    let sum = |all: &mut dyn Iterator<Item = &Payments>| all.fold(0, |sum, it| it.cents.saturating_add(sum));
-    let spans_all = row.payments.iter().all(|it| new.days[0] <= it.days[0] && it.days[1] <= new.days[1]);
-    if spans_all || new.cents > sum(&mut row.payments.iter().filter(|it| !it.are_apart_from(new))) {
-        row.payments.retain(|it| it.are_apart_from(new));
-        row.payments.push(new);
-    }
-    if let (Some(einvoice), Some(invoice), None) = (&mut row.einvoice, &row.invoice, row.exported) {
-        einvoice.cents =
-            einvoice.cents.min(invoice.amount_cents.saturating_sub(sum(&mut row.payments.iter())));
-    }
-}
-
-/// The amount of one that was closed unseen may be known by now, and a deficit may have ended.
-pub(super) fn close_again(sheet: &mut Sheet, facts: &Facts) {
-    let out = sheet.rows.iter().filter(|(_, row)| row.einvoice.is_some_and(EInvoice::is_out));
-    let out = Vec::from_iter(out.map(|(&key, _)| key));
-    count_as_paid(sheet, &out, facts, |_, deficit| deficit.cents);
+    arrived
 }
 
 fn has_run_out(invoice: &Invoice, today: Day) -> bool {
     parse_day(&invoice.issued).is_none_or(|issued| issued.0.saturating_add(OFFER_DAYS) < today.0)
 }
 
-/// An e-invoice that seems new counts as paid if it has left a trace, or is as old as one whose mark has ended. Traces
-/// make room for newer ones, and know it under any date. The date takes no room, and lasts.
-fn mark_those_that_may_be_forgotten(
-    sheet: &mut Sheet,
-    files: &Files,
-    credited: &BTreeMap<Key, u64>,
-    facts: &Facts,
-) -> Vec<Key> {
-    let mut forgotten = Vec::new();
+/// An e-invoice counts as paid if its number has left the list or a trace, or it is as old as one whose mark has ended.
+/// Traces make room for newer ones, and know it under any date. The date takes no room, and lasts.
+///
+/// One that first comes just as all the list's rows of its side go may have taken its place, and only waits.
+fn close_those_that_return(sheet: &mut Sheet, files: &Files, listed: &Listed, facts: &Facts) {
     if files.einvoices.is_empty() {
-        return forgotten;
+        return;
     }
     let last_day = sheet.einvoices_forgotten_through;
     let mut traced = HashSet::<_>::from_iter(sheet.traces.iter().copied());
@@ -196,85 +110,38 @@ fn mark_those_that_may_be_forgotten(
     for invoice in &files.einvoices {
         let key = Key::of(invoice);
         let mark = sheet.rows.get(&key);
-        if mark.is_some_and(|row| row.einvoice.is_some() || row.exported.is_some()) {
+        let has_left = listed.gone.contains_key(&key);
+        if mark.is_some_and(|row| row.exported.is_some() || (row.einvoice.is_some() && !has_left)) {
             continue;
         }
         let basis = sheet.basis_of(key.side).min(sheet.said_booked());
         let booked = facts.cents_after(RunId(0), &key) - facts.cents_after(basis, &key);
-        let had_fallen = mark
-            .and_then(|row| row.lowest_cents)
-            .is_some_and(|it| it.saturating_add(booked) < invoice.amount_cents);
-        let is_traced = traced.remove(&Trace::of(&key)) || had_fallen;
-        if is_traced || (mark.is_none_or(|row| row.pay_day.is_some()) && may_be_old(invoice)) {
-            let row = sheet.row(key);
-            // It takes up a credit that may have come before its payment, or that would show as a refund.
-            let was_paid_first = credited.contains_key(&key) || (is_traced && !row.is_withdrawn);
-            let cents = if was_paid_first { facts.cents_after(RunId(0), &key) } else { invoice.amount_cents };
-            row.einvoice = Some(EInvoice { cents, ..EInvoice::closed() });
-            forgotten.push(key);
+        let last_cents = mark.and_then(|row| row.lowest_cents).or(listed.gone.get(&key).copied());
+        let had_fallen = last_cents.is_some_and(|it| it.saturating_add(booked) < invoice.amount_cents);
+        let is_traced = traced.remove(&Trace::of(&key)) || had_fallen || has_left;
+        let is_side_listed = sheet.exports.iter().any(|it| !it.is_away() && it.sides[key.side as usize]);
+        if has_left && !had_fallen && !is_side_listed && mark.is_some_and(|row| row.einvoice.is_none()) {
+            sheet.row(key).doubt(Doubt::LeftTheList);
+        } else if is_traced || (mark.is_none_or(|row| row.pay_day.is_some()) && may_be_old(invoice)) {
+            sheet.row(key).close(Closed::Gone, facts);
         }
     }
     sheet.traces.retain(|trace| traced.contains(trace));
-    forgotten
 }
 
-/// Gives the e-invoices whose files have gone, and notes for which the ledger speaks from now on.
-fn note_those_gone(
-    sheet: &mut Sheet,
-    has_gone: impl Fn(&Key) -> bool,
-    left_the_ledger: &HashSet<Key>,
-    has_only_exports: [bool; 2],
-) -> Vec<Key> {
-    let exported = sheet.rows.iter().filter(|(_, row)| row.exported.is_some());
-    let accounts_in_the_ledger: HashSet<Key> = exported.map(|(key, _)| key.account()).collect();
-    let mut gone = Vec::new();
-    for (key, row) in &mut sheet.rows {
-        let Some(einvoice) = &mut row.einvoice else { continue };
-        einvoice.was_exported |= row.exported.is_some() || left_the_ledger.contains(key);
-        if has_gone(key) {
-            einvoice.was_exported |=
-                has_only_exports[key.side as usize] || accounts_in_the_ledger.contains(&key.account());
-            gone.push(*key);
-        }
-    }
-    gone
-}
-
-/// What is left counts as paid. So a later setoff or credit takes the line below zero.
-///
-/// Up to `taken_off` of its account's deficit counts as taken off that payment, and stays on the line. That shows no
-/// refund, and frees no other invoice.
-fn count_as_paid(sheet: &mut Sheet, keys: &[Key], facts: &Facts, taken_off: impl Fn(&Key, Deficit) -> u64) {
-    for key in keys {
-        if let Some(einvoice) = sheet.rows.get_mut(key).and_then(|row| row.einvoice.as_mut()) {
-            *einvoice = EInvoice { is_closed: true, is_reopened: false, ..*einvoice };
-        }
-    }
-    if keys.is_empty() {
-        return;
-    }
-    let mut deficits = Deficits::of(sheet, facts);
-    for key in keys {
-        let Some(einvoice) = sheet.rows.get_mut(key).and_then(|row| row.einvoice.as_mut()) else { continue };
-        let settled = deficits.settled_cents(key, *einvoice, facts);
-        let mut taken_up = 0;
-        let is_known = einvoice.cents < MAX_AMOUNT_CENTS && !einvoice.was_exported;
-        if let Some(deficit) = deficits.accounts.get_mut(&key.account()).filter(|_| is_known) {
-            taken_up = taken_off(key, *deficit).min(einvoice.cents.saturating_sub(settled));
-            deficit.cents -= taken_up;
-        }
-        einvoice.cents = einvoice.cents.min(settled.saturating_add(taken_up));
-    }
-}
-
-/// Takes each new setoff into the sheet, so that a later folder needs no old statement.
+/// Takes each new setoff into the sheet, so that a later folder needs no old statement. One that came after its
+/// e-invoice was paid or credited has settled that twice, and stops its account.
 pub(super) fn count_setoffs(sheet: &mut Sheet, facts: &Facts) {
-    for (key, row) in &mut sheet.rows {
-        if row.unknown_run(facts).is_none()
-            && let Some(einvoice) = &mut row.einvoice
-        {
-            einvoice.set_off_cents = einvoice.all_set_off_cents(key, facts);
-            einvoice.basis = einvoice.basis.max(facts.published);
+    let mut late = Vec::new();
+    for (key, row) in sheet.rows.iter_mut().filter(|(_, row)| row.unknown_run(facts).is_none()) {
+        let Some(einvoice) = &mut row.einvoice else { continue };
+        if row.closed.is_some() && row.exported.is_none() {
+            late.extend(facts.setoffs_after(einvoice.basis.max(row.out_after), key).last().map(|it| (*key, it.run)));
         }
+        einvoice.set_off_cents = einvoice.all_set_off_cents(key, facts);
+        einvoice.basis = einvoice.basis.max(facts.published);
+    }
+    for (key, run) in late {
+        sheet.stop(key.scope(), Doubt::LateSetoff(run), facts.now);
     }
 }

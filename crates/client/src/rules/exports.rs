@@ -2,12 +2,12 @@
 
 use std::collections::{HashMap, HashSet};
 
-use gridlock_book::{Invoice, ReferenceTag, Side};
+use gridlock_book::{Invoice, Side};
 use gridlock_protocol::RunId;
 
 use super::{
-    Credit, CreditSource, EInvoice, Export, ExportFile, Exported, Extent, Facts, Files, Key, Moment,
-    OFFER_DAYS, Reason, Rejection, Row, Sender, Sheet, booked, sheet::take_the_earlier_due_date,
+    Doubt, Export, ExportFile, Exported, Extent, Facts, Files, Key, Moment, OFFER_DAYS, Rejection, Row, Sender,
+    Sheet, booked, sheet::take_the_earlier_due_date,
 };
 
 /// A file server's clock may be so far ahead of this machine's.
@@ -21,28 +21,29 @@ impl Files {
     }
 
     /// For each export, whether it is left out as an earlier one of the same ledger as another, as in a folder that gets
-    /// a file each day. It is, if a newer one has any of its invoices. It may be, if one from a later sitting has
-    /// invoices on the same side, and then it is left out unless a person has said that it is meant.
+    /// a file each day. It is, if a newer one has any of its rows. It may be, if one from a later sitting speaks for
+    /// its side, and then it is left out unless a person has said that it is meant.
     fn which_are_superseded(&self) -> Vec<bool> {
         if let [_] = self.exports[..] {
             return vec![false];
         }
-        let keys =
-            Vec::from_iter(self.exports.iter().map(|it| Vec::from_iter(it.invoices.iter().map(Key::of))));
+        let keys = Vec::from_iter(self.exports.iter().map(|it| Vec::from_iter(it.keys())));
         let mut newest_with = HashMap::<Key, u64>::new();
-        let mut newest_on = [0; 2];
         for (export, keys) in self.exports.iter().zip(&keys) {
             for &key in keys {
-                for newest in [newest_with.entry(key).or_default(), &mut newest_on[key.side as usize]] {
-                    *newest = export.written.ms.max(*newest);
-                }
+                let newest = newest_with.entry(key).or_default();
+                *newest = export.written.ms.max(*newest);
             }
         }
+        let newest_on = Side::BOTH.map(|side| {
+            self.exports.iter().filter(|it| it.speaks_for(side)).map(|it| it.written.ms).max().unwrap_or(0)
+        });
         let is_superseded = |(export, keys): (&Export, &Vec<Key>)| {
             let ms = export.written.ms;
             let is_meant = !export.is_from_a_folder || self.is_as_stated || self.extent == Extent::Addition;
-            let is_outdated = |key: &Key| ms.saturating_add(SITTING_MS) < newest_on[key.side as usize];
-            keys.iter().any(|key| ms < newest_with[key] || (!is_meant && is_outdated(key)))
+            let is_outdated = |side: Side| ms.saturating_add(SITTING_MS) < newest_on[side as usize];
+            let sides = keys.iter().chain(export.credits.iter().map(|it| &it.0)).map(|key| key.side);
+            keys.iter().any(|key| ms < newest_with[key]) || (!is_meant && sides.into_iter().any(is_outdated))
         };
         self.exports.iter().zip(&keys).map(is_superseded).collect()
     }
@@ -156,48 +157,26 @@ pub(super) fn check(sheet: &Sheet, files: &Files, facts: &Facts) -> Result<(), R
     Ok(())
 }
 
-/// Takes the exports out of `files` and into the sheet. Gives the numbers that the ledger no longer has.
-pub(super) fn read(sheet: &mut Sheet, files: &mut Files, facts: &Facts) -> HashSet<Key> {
+/// Takes the exports out of `files` and into the sheet. Gives the rows that they have stated anew.
+pub(super) fn read(sheet: &mut Sheet, files: &mut Files, facts: &Facts) -> Vec<Key> {
     let exports = std::mem::take(&mut files.exports);
     let has_exports = !exports.is_empty();
     let is_addition = files.extent == Extent::Addition;
     let stated = files.booked.unwrap_or(sheet.booked);
-    let said_before = booked::Said::of(sheet, facts);
+    let said_before = sheet.said_booked();
     let mut open = Vec::new();
-    let mut kept = HashSet::new();
+    let mut restated = Vec::new();
     let mut read = Vec::new();
-    let mut credits = HashMap::<Key, Credit>::new();
+    if !is_addition {
+        take_credits(sheet, &exports, files, facts);
+    }
     for export in exports {
         let date = files.date_of(&export);
         let untouched = sheet.untouched(&export, files);
         // An untouched file is no news. But a person may have learnt to read more of it, or may say what it shows.
         let is_read_again = files.sender == Sender::Person && date.ms >= sheet.amended_ms;
         if let Some(file) = untouched.filter(|_| !is_read_again) {
-            for (key, invoice) in in_order_of_keys(export.invoices) {
-                let Some(row) = sheet.rows.get_mut(&key) else { continue };
-                let Some(exported) = row.exported.filter(|it| it.file == Some(file.id)) else { continue };
-                // The firm may have corrected how it is read.
-                if let Some(listed) = row.invoice.as_mut().filter(|_| date.ms >= sheet.amended_ms) {
-                    take_the_earlier_due_date(listed, &invoice);
-                    row.dated.take_if(|_| invoice.amount_cents < exported.cents);
-                }
-                // It may have had no slot for want of room, or beside a bad file.
-                if exported.cents == invoice.amount_cents {
-                    row.invoice.get_or_insert(invoice);
-                }
-                open.push(key);
-            }
-            let source = CreditSource::Ledger(Some(file.id));
-            let is_new =
-                |(key, _): &(Key, u64)| date.ms >= sheet.amended_ms && !sheet.credits.contains_key(key);
-            credits.extend(
-                export
-                    .credits
-                    .into_iter()
-                    .filter(is_new)
-                    .map(|(key, cents)| (key, Credit { number: key.number, cents, source })),
-            );
-            kept.insert(file.id);
+            open.extend(read_untouched(sheet, export, file));
             read.push(file);
             continue;
         }
@@ -205,8 +184,8 @@ pub(super) fn read(sheet: &mut Sheet, files: &mut Files, facts: &Facts) -> HashS
         let latest_basis =
             known.filter(|_| !files.is_as_stated).map_or(facts.published, |file| file.latest_basis);
         let has_side = |side| {
-            export.invoices.iter().any(|it| it.side == side)
-                || export.credits.iter().any(|it| it.0.side == side)
+            export.keys().chain(export.credits.iter().map(|it| it.0)).any(|key| key.side == side)
+                || export.side == Some(side)
         };
         let file = ExportFile {
             id: export.id,
@@ -216,7 +195,6 @@ pub(super) fn read(sheet: &mut Sheet, files: &mut Files, facts: &Facts) -> HashS
             sides: Side::BOTH.map(has_side),
         };
         sheet.exported_sides = [0, 1].map(|side| sheet.exported_sides[side] || file.sides[side]);
-        let source = (!is_addition).then_some(file.id);
         open.sort();
         let of_other_exports = open.len();
         for (key, mut invoice) in in_order_of_keys(export.invoices) {
@@ -231,28 +209,19 @@ pub(super) fn read(sheet: &mut Sheet, files: &mut Files, facts: &Facts) -> HashS
                 }
             }
             // What an addition changes stays with the export that had it, so that this does not change it back.
-            let source = source.or(row.exported.and_then(|old| old.file));
-            row.exported = Some(Exported { cents: invoice.amount_cents, basis: file.basis, file: source });
+            let source = if is_addition { row.exported.and_then(|old| old.file) } else { Some(file.id) };
+            // A confirmation may have said that this row shows more runs than the others.
+            let confirmed = row.exported.map(|old| old.basis.min(row.agreed_through));
+            let basis = file.basis.max(confirmed.filter(|_| files.booked.is_none()).unwrap_or_default());
+            if Some(basis) < confirmed {
+                row.agreed_through = basis;
+            }
+            row.exported = Some(Exported { cents: invoice.amount_cents, basis, file: source });
             row.invoice = Some(invoice);
-            row.dated = Some(file.date.day);
-            row.doubts.end(Reason::PastPayDay);
+            row.dated = row.dated.filter(|_| row.is_confirmed).max(Some(file.date.day));
             row.seen = row.seen.max(file.date.day);
             open.push(key);
-        }
-        for (mut key, cents) in export.credits {
-            // One that is added is a further one, unless it has the true number and the amount of another.
-            if is_addition && !sheet.rows.contains_key(&key) {
-                let differs =
-                    |old: &Credit| matches!(old.source, CreditSource::Ledger(_)) && old.cents != cents;
-                if key.number == ReferenceTag::of("").0 || files.mere_words.contains(&key.number) {
-                    key = key.part(export.id);
-                } else if sheet.credits.get(&key).is_some_and(differs) {
-                    key = key.part(cents);
-                }
-            }
-            let none = Credit { number: key.number, cents: 0, source: CreditSource::Ledger(source) };
-            let credit = credits.entry(key).or_insert(none);
-            credit.cents = credit.cents.max(cents);
+            restated.push(key);
         }
         if untouched.is_none() {
             sheet.newest_ms = sheet.newest_ms.max(date.ms);
@@ -263,25 +232,21 @@ pub(super) fn read(sheet: &mut Sheet, files: &mut Files, facts: &Facts) -> HashS
         read.push(file);
     }
 
-    let mut gone = HashSet::new();
     if is_addition {
         close(sheet, &files.closed, stated);
     } else {
         open.sort();
-        for (key, row) in sheet.rows.iter_mut().filter(|(key, _)| open.binary_search(key).is_err()) {
+        let mut has_one_gone = false;
+        for (_, row) in sheet.rows.iter_mut().filter(|(key, _)| open.binary_search(key).is_err()) {
             if row.exported.take().is_some() {
                 row.invoice = None;
-                gone.insert(*key);
+                has_one_gone = true;
             }
         }
         // Files without an export are news too, if they take its rows out.
-        if !has_exports && !gone.is_empty() {
+        if !has_exports && has_one_gone {
             sheet.newest_ms = sheet.newest_ms.max(files.given.ms);
         }
-        sheet.credits.retain(|_, credit| match credit.source {
-            CreditSource::Ledger(file) => file.map_or(!kept.is_empty(), |id| kept.contains(&id)),
-            CreditSource::Note { .. } => true,
-        });
         // A ledger whose export is away still bounds its accounts, for as long as that would have counted.
         let is_current = |file: &&ExportFile| {
             !has_exports && files.given.day.0 <= file.date.day.0.saturating_add(OFFER_DAYS)
@@ -290,36 +255,6 @@ pub(super) fn read(sheet: &mut Sheet, files: &mut Files, facts: &Facts) -> HashS
             sheet.exports.iter().filter(is_current).map(|file| ExportFile { id: ExportFile::AWAY, ..*file }),
         );
         sheet.exports = read;
-    }
-    // A payment under an invoice's own number closes that, and is no credit beside it.
-    let credited = sheet.credited();
-    let given = HashSet::<_>::from_iter(files.einvoices.iter().map(Key::of));
-    for key in &files.closed {
-        let Some((row, credit)) = sheet.rows.get(key).zip(credits.get(key)) else { continue };
-        // But once its e-invoice has gone, it may be the balance of a number that was settled twice.
-        let may_be_a_balance = |it: EInvoice| {
-            let is_explained = credited.contains_key(key) || credit.cents <= it.all_set_off_cents(key, facts);
-            !given.contains(key) && (it.was_exported || is_explained)
-        };
-        if is_addition || row.einvoice.is_some_and(|it| !may_be_a_balance(it)) {
-            credits.remove(key);
-        }
-    }
-    for (key, credit) in credits {
-        // A credit note that the ledger has too counts once, and under the number that it names.
-        let is_a_note =
-            |old: &Credit| matches!(old.source, CreditSource::Note { .. }) && old.cents >= credit.cents;
-        let is_needed = |old: &Credit| {
-            let named = Key { number: old.number, ..key };
-            let is_lone =
-                |row: &Row| row.exported.is_none() && row.einvoice.is_some_and(|it| !it.was_exported);
-            (sheet.rows.get(&named).is_some_and(is_lone)
-                && (is_addition || files.einvoices.iter().any(|it| Key::of(it) == named)))
-                || files.notes.iter().any(|note| note.key == key)
-        };
-        if !sheet.credits.get(&key).is_some_and(|old| is_a_note(old) && is_needed(old)) {
-            sheet.credits.insert(key, credit);
-        }
     }
     if has_exports {
         sheet.booked = if is_addition { stated.max(sheet.booked) } else { stated };
@@ -331,7 +266,58 @@ pub(super) fn read(sheet: &mut Sheet, files: &mut Files, facts: &Facts) -> HashS
         let is_unsaid = files.booked.is_none() && files.sender == Sender::Watch;
         sheet.may_be_booked = if is_unsaid { booked::last_uncontradicted(sheet, facts) } else { RunId(0) };
     }
-    gone
+    restated
+}
+
+/// Gives the rows that are still its own.
+fn read_untouched(sheet: &mut Sheet, export: Export, file: ExportFile) -> Vec<Key> {
+    let mut open = Vec::new();
+    for (key, invoice) in in_order_of_keys(export.invoices) {
+        let Some(row) = sheet.rows.get_mut(&key) else { continue };
+        let Some(exported) = row.exported.filter(|it| it.file == Some(file.id)) else { continue };
+        // The firm may have corrected how it is read.
+        if let Some(listed) = row.invoice.as_mut().filter(|_| file.date.ms >= sheet.amended_ms) {
+            take_the_earlier_due_date(listed, &invoice);
+            row.dated.take_if(|_| invoice.amount_cents < exported.cents);
+        }
+        // It may have had no slot for want of room, or beside a bad file.
+        if exported.cents == invoice.amount_cents {
+            row.invoice.get_or_insert(invoice);
+        }
+        open.push(key);
+    }
+    open
+}
+
+/// Those of whole files take the place of the last, and so does what they say of their guesses and unclear rows.
+fn take_credits(sheet: &mut Sheet, exports: &[Export], files: &Files, facts: &Facts) {
+    let is_news = |export: &Export| files.date_of(export).ms >= sheet.amended_ms;
+    // What came after these exports is not in them.
+    let mut credits = std::mem::take(&mut sheet.credits);
+    if exports.iter().all(is_news) {
+        credits.clear();
+        sheet.guessed.clear();
+    }
+    for &(key, cents) in exports.iter().flat_map(|it| &it.credits) {
+        let credit = credits.entry(key).or_default();
+        *credit = cents.max(*credit);
+    }
+    // A payment under an e-invoice's own number closes that, and is no credit beside it as far as it has room.
+    let closed = HashSet::<_>::from_iter(&files.closed);
+    for invoice in files.einvoices.iter().filter(|it| closed.contains(&Key::of(it))) {
+        let key = Key::of(invoice);
+        let room = invoice.amount_cents.saturating_sub(facts.cents_after(RunId(0), &key));
+        credits.extract_if(key..=key, |_, cents| *cents <= room).for_each(drop);
+    }
+    let may_be_short = HashSet::<_>::from_iter(credits.keys().chain(facts.setoffs.keys()).map(|it| it.account()));
+    let unclear = HashSet::<_>::from_iter(exports.iter().flat_map(|it| &it.unclear));
+    let is_unclear = |key: &Key| key.scopes().iter().any(|it| unclear.contains(it));
+    let is_guessed = |key: &Key| is_unclear(key) || exports.iter().any(|it| it.guessed.contains(key));
+    sheet.guessed.extend(may_be_short.into_iter().filter(is_guessed));
+    sheet.credits = credits;
+    for (_, row) in sheet.rows.iter_mut().filter(|(key, _)| !exports.is_empty() && !is_unclear(key)) {
+        row.doubts.remove(&Doubt::UnclearRow);
+    }
 }
 
 /// In that order the rows of a large sheet are found in the cache.
@@ -348,6 +334,7 @@ fn close(sheet: &mut Sheet, closed: &[Key], basis: RunId) {
         if let Some(exported) = &mut row.exported {
             *exported = Exported { cents: 0, basis, ..*exported };
             row.invoice = None;
+            sheet.guessed.insert(key.account());
         }
     }
 }

@@ -6,7 +6,7 @@ use gridlock_book::Day;
 use gridlock_protocol::RunId;
 use serde::{Deserialize, Serialize};
 
-use super::Key;
+use super::{Key, REMAINDER_RUNS};
 
 /// A point in time.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -69,13 +69,23 @@ impl Facts {
         }
     }
 
-    pub(super) fn setoffs_after(&self, run: RunId, key: &Key) -> &[Setoff] {
+    pub(crate) fn setoffs_after(&self, run: RunId, key: &Key) -> &[Setoff] {
         let all = self.setoffs.get(key).map_or(&[][..], Vec::as_slice);
         &all[all.partition_point(|setoff| setoff.run <= run)..]
     }
 
     pub(crate) fn cents_after(&self, run: RunId, key: &Key) -> u64 {
         self.setoffs_after(run, key).iter().fold(0, |sum, setoff| setoff.cents.saturating_add(sum))
+    }
+
+    /// The last setoff of a number, if that is recent or its amount does not show it.
+    pub(super) fn last_setoff(&self, basis: Option<RunId>, key: &Key) -> Option<&Setoff> {
+        let recent = RunId(self.published.0.saturating_sub(REMAINDER_RUNS));
+        self.setoffs_after(basis.map_or(recent, |basis| basis.min(recent)), key).last()
+    }
+
+    pub(super) fn at_stake_on(&self, key: &Key) -> u64 {
+        self.at_stake.as_ref().and_then(|all| all.get(key)).copied().unwrap_or(0)
     }
 
     pub(super) fn missing_after(&self, run: RunId) -> Option<Missing> {

@@ -1,18 +1,27 @@
-//! A person's word on single invoices: withdrawals, pay days, and their undoing.
-
-use std::collections::BTreeSet;
+//! A person's word on single invoices: withdrawals, pay days, their undoing, and confirmations.
 
 use gridlock_book::{Day, Side};
 
-use super::{Credit, CreditSource, EInvoice, Facts, Key, Outcome, Rejection, Row, Sheet, Which, parse_day};
+use super::{
+    Barred, Closed, Confirmation, Doubt, Facts, Key, Moment, Outcome, Reason, Rejection, Row, Sheet, Which, offer,
+    parse_day,
+};
 
 /// For so many days after a doubt was open, an undo for many invoices means no more than to answer that.
 const REPEATING_DAYS: u16 = 7;
+const DAY_MS: u64 = 86_400_000;
+
+impl Row {
+    fn withdraw(&mut self, facts: &Facts) {
+        self.note_going_out(facts);
+        self.is_withdrawn = true;
+    }
+}
 
 impl Sheet {
     pub(super) fn withdraw(&mut self, which: &Which, is_late: bool, facts: &Facts) -> Outcome {
         let keys = self.to_mark(which, is_late)?;
-        self.mark(&keys, facts, |row| row.is_withdrawn = true);
+        self.mark(&keys, facts, |row| row.withdraw(facts));
         if !which.is_by_number() {
             *self.doubt_ended_by(which) = Day(0);
         }
@@ -41,7 +50,7 @@ impl Sheet {
         let outcome =
             if disputed.is_empty() { Ok(self.count_of(&agreed)) } else { Err(Rejection::Overtaken) };
         disputed.retain(|key| day.is_some() && day < saved(key));
-        self.mark(&disputed, facts, |row| row.is_withdrawn = true);
+        self.mark(&disputed, facts, |row| row.withdraw(facts));
         self.mark(&agreed, facts, |row| row.pay_day = day);
         outcome
     }
@@ -53,7 +62,7 @@ impl Sheet {
     /// The invoices that a person means. A number is taken on trust where it is not listed, since its file may yet
     /// come. If it is listed on both sides the person is asked, unless the change [is late](super::Queued::is_late).
     pub(super) fn to_mark(&self, which: &Which, is_late: bool) -> Result<Vec<Key>, Rejection> {
-        match (self.named(which, Row::is_in_files, Rejection::NoSuchInvoice), which) {
+        match (self.named(which, |_, row| row.is_in_files(), Rejection::NoSuchInvoice), which) {
             (Err(Rejection::WhichSide), _) if !is_late => Err(Rejection::WhichSide),
             (_, Which::With { number: Some(_), .. }) => Ok(which.keys()),
             (listed, Which::These(_)) if listed.is_ok() || is_late || self.knows_none() => Ok(which.keys()),
@@ -78,10 +87,10 @@ impl Sheet {
     fn named(
         &self,
         which: &Which,
-        is_concerned: impl Fn(&Row) -> bool,
+        is_concerned: impl Fn(&Key, &Row) -> bool,
         none: Rejection,
     ) -> Result<Vec<Key>, Rejection> {
-        let named = self.rows.iter().filter(|(key, row)| which.names(key) && is_concerned(row));
+        let named = self.rows.iter().filter(|(key, row)| which.names(key) && is_concerned(key, row));
         let keys = Vec::from_iter(named.map(|(&key, _)| key));
         match which {
             Which::With { number: Some(_), .. } if self.listed_among(&keys) > 1 => Err(Rejection::WhichSide),
@@ -98,6 +107,7 @@ impl Sheet {
         }
     }
 
+    /// It lifts marks, after which their invoices wait for newer files. It also answers what a plain confirmation would.
     pub(super) fn undo(
         &mut self,
         which: &Which,
@@ -105,81 +115,120 @@ impl Sheet {
         given_ms: u64,
         facts: &Facts,
     ) -> Outcome {
-        which.keys().into_iter().filter(|_| !is_overtaken).for_each(|key| self.settle_if_it_lingers(key));
         let barred =
             Vec::from_iter(which.keys().into_iter().filter(|&key| !is_overtaken && self.barred.has(key)));
-        self.mark(&barred, facts, |row| row.is_withdrawn = true);
+        self.mark(&barred, facts, |row| row.withdraw(facts));
+        let offered = offer(self, facts).invoices;
+        let is_asked = |key: &Key, row: &Row| {
+            let is_plain = |it: Reason| it.is_confirmable() && it != Reason::MayBeBooked;
+            let hold = offered.get(key).and_then(|it| it.held_back).filter(|it| is_plain(it.reason));
+            hold.is_some_and(|it| !it.needs_open() && !row.has_risen() && !row.lacks_marks && row.dated.is_some())
+        };
         // Whoever undoes many means those that are only in doubt, and not the marks that are known.
         let ends_the_doubt = self.marks_lost_on.is_some() && matches!(which, Which::All);
-        let is_in_doubt =
-            |(key, row): (&Key, &Row)| row.is_in_doubt() && which.names(key) && !self.is_past_its_time(row);
-        let ends_a_doubt = ends_the_doubt || (!which.is_by_number() && self.rows.iter().any(is_in_doubt));
+        let is_in_doubt = |key: &Key, row: &Row| row.lacks_marks || is_asked(key, row);
+        let ends_a_doubt = ends_the_doubt
+            || (!which.is_by_number() && self.rows.iter().any(|(key, row)| which.names(key) && is_in_doubt(key, row)));
         let Day(ended_on) = *self.doubt_ended_by(which);
         let is_repeated =
             !which.is_by_number() && ended_on > 0 && ended_on.abs_diff(facts.now.day.0) <= REPEATING_DAYS;
         let is_only_in_doubt = ends_a_doubt || is_repeated;
-        let is_named_note = |(own, credit): &(&Key, &Credit)| {
-            let has_gone = matches!(credit.source, CreditSource::Note { is_in_files: false, .. });
-            has_gone
-                && !is_only_in_doubt
-                && (which.names(own) || which.names(&own.part(credit.number)))
-                && (which.is_by_number() || credit.is_a_guess())
-        };
-        let notes = BTreeSet::from_iter(self.credits.iter().filter(is_named_note).map(|(&own, _)| own));
-        let can_reopen = |it: EInvoice| which.is_by_number() || !it.is_shown_as_paid;
+        let can_reopen = |it: &mut Closed| *it == Closed::Gone || (*it == Closed::Paid && which.is_by_number());
         let is_marked = |row: &Row| {
+            let is_paid = row.paid.is_some() && which.is_by_number();
             !is_only_in_doubt
-                && (row.is_withdrawn
-                    || row.has_come_back()
-                    || row.einvoice.is_some_and(|it| it.is_out() && can_reopen(it)))
+                && (row.is_withdrawn || is_paid || row.has_risen() || row.closed.is_some_and(|mut it| can_reopen(&mut it)))
         };
-        let is_out = |row: &Row| {
-            // Or what lingers would count in the shape again.
-            let is_meant = which.is_by_number() || !self.is_past_its_time(row);
-            is_meant && (row.is_in_doubt() || is_marked(row))
-        };
+        let is_out = |key: &Key, row: &Row| is_in_doubt(key, row) || is_marked(row);
         let keys = match self.named(which, is_out, Rejection::NothingToUndo) {
-            Err(Rejection::NothingToUndo) if is_repeated || !notes.is_empty() => Vec::new(),
+            Err(Rejection::NothingToUndo) if is_repeated => Vec::new(),
             keys => keys?,
         };
         if is_overtaken {
             return Err(Rejection::Overtaken);
         }
-        self.credits.retain(|own, _| !notes.contains(own));
-        keys.iter().filter(|_| which.is_by_number()).for_each(|&key| self.settle_an_overpayment(key, facts));
         if ends_a_doubt {
             self.doubt_ended_on = [facts.now.day; 2];
         }
         self.marks_lost_on.take_if(|_| ends_the_doubt);
         if matches!(which, Which::All) && !is_only_in_doubt {
-            self.lift_all_bars();
+            self.barred = Barred::default();
         }
-        // The firm was never told that it may pay an invoice that only had a question.
-        let may_be_paid = |key: &&Key| self.rows[*key].lacks_marks || is_marked(&self.rows[*key]);
-        let waiting = Vec::from_iter(keys.iter().filter(may_be_paid).copied());
-        self.mark(&keys, facts, |row| {
-            // Its questions were not shown beside that.
+        let (asked, marked): (Vec<Key>, Vec<Key>) = keys.iter().partition(|key| is_asked(key, &self.rows[key]));
+        for key in asked {
+            let lapsed = offered[&key].held_back.is_some_and(|it| it.reason == Reason::AwaitsFiles);
+            let dated = self.rows[&key].dated.filter(|_| !lapsed).unwrap_or(facts.now.day);
+            self.vouch(key, offered[&key].left_cents, Moment { day: dated, ms: given_ms }, facts);
+        }
+        self.mark(&marked, facts, |row| {
+            // Its other doubts were not shown beside that.
             if !std::mem::take(&mut row.lacks_marks) || which.is_by_number() {
-                row.doubts.answer();
+                row.answer(Doubt::ends_by_a_list_as_stated);
             }
             if !is_only_in_doubt {
                 row.is_withdrawn = false;
-                row.lowest_cents = row.lowest_cents.and(row.exported.map(|it| it.cents));
-                row.einvoice.iter_mut().for_each(|it| it.is_reopened |= it.is_closed && can_reopen(*it));
+                row.paid.take_if(|_| which.is_by_number());
+                row.closed.take_if(can_reopen);
+                row.lowest_cents = None;
             }
         });
-        self.wait_for_newer_files(&waiting, given_ms);
+        self.wait_for_newer_files(&marked, given_ms);
         let is_one_number = matches!(which, Which::With { number: Some(_), .. });
-        Ok(if is_one_number { keys.len().min(1) } else { keys.len() } + notes.len())
+        Ok(if is_one_number { keys.len().min(1) } else { keys.len() })
     }
 
-    /// Of an e-invoice whose file has gone, a person says that what was paid beyond its remainder has come back.
-    fn settle_an_overpayment(&mut self, key: Key, facts: &Facts) {
-        if let Some(Row { invoice: None, einvoice: Some(einvoice), payments, .. }) = self.rows.get_mut(&key)
-            && !payments.is_empty()
-        {
-            einvoice.cents = einvoice.cents.max(einvoice.all_set_off_cents(&key, facts));
+    pub(super) fn confirm(&mut self, confirmation: &Confirmation, given_ms: u64, facts: &Facts) -> Outcome {
+        let Confirmation { open_cents, after, revision, is_for_all } = confirmation;
+        let is_listed = |(key, _): &(Key, u64)| self.rows.get(key).is_some_and(|row| row.invoice.is_some());
+        if *revision != self.revision || *after > facts.published || !open_cents.iter().all(is_listed) {
+            return Err(Rejection::Outdated);
         }
+        let left = |&(key, cents): &(Key, u64)| (key, cents.saturating_sub(facts.cents_after(*after, &key)));
+        let open_cents = Vec::from_iter(open_cents.iter().map(left));
+        if open_cents.iter().any(|(key, cents)| *cents > self.rows[key].most_open_cents(key, facts)) {
+            return Err(Rejection::MoreThanStated);
+        }
+        let days_ago = (facts.now.ms - given_ms) / DAY_MS;
+        let day = Day(facts.now.day.0.saturating_sub(days_ago.try_into().unwrap_or(u16::MAX)));
+        for &(key, cents) in &open_cents {
+            self.vouch(key, cents, Moment { day, ms: given_ms }, facts);
+            // A withdrawal marks both sides.
+            if let Some(other) = self.rows.get_mut(&key.on_the_other_side()).filter(|it| it.dated.is_none()) {
+                other.is_withdrawn &= other.is_in_files();
+            }
+        }
+        self.marks_lost_on.take_if(|_| *is_for_all);
+        self.doubt_ended_on = [facts.now.day; 2];
+        Ok(open_cents.len())
+    }
+
+    /// A person says that so much is open on a listed row, after all published setoffs.
+    fn vouch(&mut self, key: Key, cents: u64, given: Moment, facts: &Facts) {
+        let Some(row) = self.rows.get_mut(&key) else { return };
+        if row.doubts.iter().any(|it| it.needs_open()) {
+            self.stops.entry((key.scope(), true)).and_modify(|stop| stop.is_answered = true);
+        }
+        let is_as_listed = row.line(&key, facts) == Some(cents.into());
+        if let Some(exported) = row.exported.as_mut().filter(|_| !is_as_listed) {
+            if cents != exported.cents {
+                self.guessed.insert(key.account());
+            }
+            exported.cents = cents;
+            exported.basis = facts.published;
+            self.amended_ms = self.amended_ms.max(given.ms);
+        }
+        if let Some(einvoice) = row.einvoice.as_mut().filter(|_| !is_as_listed) {
+            einvoice.cents = cents.saturating_add(einvoice.all_set_off_cents(&key, facts));
+        }
+        row.answer(|_| true);
+        row.is_withdrawn = false;
+        row.paid = None;
+        row.closed = None;
+        row.lacks_marks = false;
+        row.lowest_cents = None;
+        row.agreed_through = facts.published;
+        row.is_confirmed = true;
+        row.dated = Some(given.day);
     }
 
     /// An invoice whose last day has passed may have been paid, so no change of that day brings it back.

@@ -7,60 +7,68 @@
 //! book  = offer(sheet, facts)
 //! ```
 //!
-//! | Invariant | |
-//! |---|---|
-//! | One copy | The firm's whole state, its [`Sheet`], is in its newest book. |
-//! | Time runs forward | An offer counts from its file's date. No older file is taken, and what has fallen rises only by a person's word. |
-//! | The account bounds the offer | For each partner and side, offers and runs in progress never exceed the balance less unbooked setoffs. |
-//! | Marks outlast files | Only a person lifts a withdrawal. Any other mark ends [`OFFER_DAYS`] after the last file that had its invoice, unless it still lowers its account, and an e-invoice that returns then counts as paid. |
-//! | Ignorance offers nothing | What cannot be known is left out and explained. A [doubt](Doubts) lasts until it is answered. |
+//! **A firm offers only what it has said is open, and a guess may only stop an offer.**
 //!
-//! `journal/a-book-without-a-list.md` has the reasons.
+//! | | The rule | Where |
+//! |---|---|---|
+//! | 1 | An invoice takes part only on its firm's *word*, for [`OFFER_DAYS`]: a list of open items, its place in a folder of unpaid e-invoices, or a [`Confirmation`]. | `choices`, `marks` |
+//! | 2 | Each side has one newest list. An export supersedes by all its rows, and an empty one for both sides. Equal contents renew nothing. | `exports`, `copies` |
+//! | 3 | A person's sending renews a bill's e-invoice only before it is due. A program's never does. | `einvoices` |
+//! | 4 | A list must add up: no number rises or returns, one with a new setoff stands at just its remainder, and no credit vanishes. Otherwise its account waits. | `lists`, `doubts`, `booked` |
+//! | 5 | [`Evidence`] takes out the bills that it names, once. No amount of it is kept. | `evidence` |
+//! | 6 | It must fit. Otherwise its account or its side waits, until a later list or a confirmation. | `evidence` |
+//! | 7 | Credits, unbooked setoffs and closed runs bound each account. | `offer` |
+//! | 8 | [`Change::Pay`] takes bills out for good. | `paying` |
+//! | 9 | A refund is a list's own balance below zero, where no row was read by a guess. | `offer` |
+//! | 10 | What is not understood and may lower a debt is evidence that does not fit. | `evidence` |
+//!
+//! The firm's whole state, its [`Sheet`], is in its newest book. The other modules keep that within the book's room, and
+//! through a new key. `journal/a-guess-may-only-stop-an-offer.md` and `journal/a-book-without-a-list.md` have the reasons.
 
 mod afresh;
 mod apply;
 mod barred;
 mod booked;
 mod change;
-mod comebacks;
 mod copies;
 mod crowding;
-mod deficits;
 mod doubts;
-mod early_payments;
 mod einvoices;
+mod evidence;
 mod exports;
 mod facts;
 mod forgetting;
+mod lists;
 mod marks;
-mod notes;
 mod offer;
+mod paying;
 mod refused;
 mod renaming;
 mod room;
 mod sheet;
-mod since_3;
 mod twins;
 
 pub use self::{
     afresh::start_afresh,
     apply::apply,
-    barred::Barred,
+    barred::{Barred, Trace},
     change::{
-        Bank, Change, Choosing, Export, Extent, Files, Note, NoteKind, Outcome, Queued, Rejection, Sender,
-        Which,
+        Change, Choosing, Confirmation, Evidence, EvidenceKind, Export, Extent, Files, Outcome, Queued, Rejection,
+        Sender, Which,
     },
-    comebacks::Trace,
-    doubts::Doubts,
-    early_payments::{Mention, Unmatched},
+    doubts::Doubt,
+    evidence::{Seen, Stop},
     facts::{Facts, Missing, Moment, Setoff},
-    offer::{Offer, Offered, Reason, Refund, offer},
-    sheet::{Credit, CreditSource, EInvoice, ExportFile, Exported, Key, Payments, Peak, Row, Sheet},
+    offer::{Hold, Offer, Offered, Reason, Refund, offer},
+    paying::{Bill, Paid, Paying},
+    sheet::{Closed, EInvoice, ExportFile, Exported, Key, Peak, Row, Scope, Sheet},
 };
 pub(crate) use self::{room::Room, sheet::parse_day};
 
-/// For so many days from its date a file counts.
+/// For so many days from its date a word counts.
 pub const OFFER_DAYS: u16 = 30;
+/// Evidence that does not fit stops the e-invoices that are issued up to so many days after it.
+pub const DOUBT_DAYS: u16 = 90;
 /// For so many runs after a setoff an invoice offers no more than that left. Servers keep statements for as long.
 pub const REMAINDER_RUNS: u64 = 35;
 /// For so many days a book's shape has room for all that it once held.

@@ -2,13 +2,12 @@
 //!
 //! 1. A number's *line* is its amount, less its credits and the setoffs that the amount does not show. A number that
 //!    has left the ledger has amount 0.
-//! 2. Its *spare* is its line, less the most that runs in progress can set off on it. That of an e-invoice that
-//!    may have been paid is at most minus its credits.
-//! 3. It offers its line, but no more than its last setoff left, while that is unbooked or recent.
-//! 4. An exported row whose setoff may or may not be booked sits out if its line is below that remainder, or if
-//!    only the amounts say that it is.
-//! 5. Negative spares add up to the *shortfall*. Whole invoices are left out until their spares cover it.
-//! 6. If the lines add up to less than zero, that is a refund, unless it rests on a run that may well be booked.
+//! 2. It offers its line if it has a word that counts, is not out, and does not wait. But it offers no more than its last
+//!    setoff left, while that is unbooked or recent.
+//! 3. Its *spare* is its line, less the most that runs in progress can set off on it. Negative spares add up to the
+//!    *shortfall*. Whole invoices are left out until their spares cover it.
+//! 4. If a list's own lines add up to less than zero, that is a refund, unless it rests on a guess or on a run that may
+//!    well be booked.
 
 use std::{
     cmp::Reverse,
@@ -19,15 +18,15 @@ use gridlock_book::{Day, FirmTag, MAX_AMOUNT_CENTS, Side};
 use gridlock_protocol::RunId;
 use serde::{Deserialize, Serialize};
 
-use super::{CreditSource, Facts, Key, REMAINDER_RUNS, Row, Sheet, booked};
+use super::{Closed, Doubt, Facts, Key, Row, Sheet};
 
 /// What a sheet brings to a book.
 #[derive(Clone, Debug, Default)]
 pub struct Offer {
     /// One for each row that has an invoice.
     pub invoices: BTreeMap<Key, Offered>,
-    /// What is owed on each number, whether or not it is offered. That of an unallocated credit is negative.
-    pub owed_cents: Vec<(Key, i128)>,
+    /// By how much credits, and setoffs beyond their numbers' amounts, lower each [account](Key::account).
+    pub credit_cents: BTreeMap<Key, u64>,
     /// The accounts that are below zero. Those that a missing statement may concern are left out.
     pub refunds: Vec<Refund>,
     /// The last run that [may be booked](Sheet::may_be_booked), and takes an account below zero if it is not.
@@ -39,26 +38,56 @@ pub struct Offer {
 pub struct Offered {
     /// The amount in its slot.
     pub cents: u64,
+    /// What is open on it by the firm's files and all setoffs, whether or not that is offered.
+    pub left_cents: u64,
     /// It is in no run with a later date.
     pub last_day: Day,
-    /// Why it offers less than is open, and the run that this concerns, or 0.
-    pub held_back: Option<(Reason, RunId)>,
+    /// Why it offers less than its files show.
+    pub held_back: Option<Hold>,
 }
 
 /// Why an invoice is held back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hold {
+    /// In a word.
+    pub reason: Reason,
+    /// The run that it concerns, or 0.
+    pub run: RunId,
+    /// The weightiest of its doubts, whatever the reason is.
+    pub doubt: Option<Doubt>,
+}
+
+impl Hold {
+    /// Whether only a confirmation with an amount lifts it.
+    pub fn needs_open(self) -> bool {
+        self.reason == Reason::Credited || self.doubt.is_some_and(Doubt::needs_open)
+    }
+}
+
+/// The kinds of hold.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Reason {
     /// A person has withdrawn it, or may have.
     Withdrawn,
-    /// It is an e-invoice that counts as paid.
+    /// It has gone through `pay`.
+    Paid,
+    /// It counts as paid, since a payment names it or its e-invoice was away.
     Closed,
-    /// A credit note names it. That may be in another currency, or the ledger may show it already.
+    /// A credit note or a correction names it.
     Credited,
-    /// It may have been paid since its file was written.
+    /// No word that it is open counts any more.
     AwaitsFiles,
-    /// Its amount has fallen, by a payment or by a setoff that is not known to be booked.
+    /// Its files do not agree with what is known. Its [`Doubt`] has the facts.
+    DoesNotAddUp,
+    /// Its amount has fallen, by a payment or by a setoff that is not said to be booked.
     MayBeBooked,
+    /// It may bill an earlier invoice of the same amount again.
+    BilledAnew,
+    /// A paid row has its number, under another firm's id.
+    PaidUnderAnotherId,
+    /// It is from before a fresh start, and a book is lost that may have withdrawn or credited it.
+    MissingMarks,
     /// Its amount is above what its last setoff left. It offers that remainder.
     Raised,
     /// Credits, or setoffs on other numbers, leave too little in its account.
@@ -67,44 +96,18 @@ pub enum Reason {
     MissingStatement,
     /// A run is in progress with a book that is not here.
     MissingBook,
-    /// It had left the ledger or fallen, or a credit has gone that may have paid it. So its export may be an old one.
-    CameBack,
-    /// It is from before a fresh start, and a book is lost that may have withdrawn or credited it.
-    MissingMarks,
-    /// A bank statement among the files may show it as paid, and has a question.
-    UnclearPayment,
-    /// The same, but that statement has gone unanswered.
-    UnansweredPayment,
-    /// It may bill an earlier invoice of the same amount again.
-    BilledAnew,
-    /// A paid row has its number, under another firm's id.
-    PaidUnderAnotherId,
-    /// A correction names another invoice with that firm, and may mean this one.
-    MayBeCorrected,
-    /// Its export may be a copy, or may have been left beside a newer one of the same ledger.
-    OldExport,
-    /// It is below what its last setoff left. That is said to be booked, but no amount bears it out.
-    BelowRemainder,
-    /// It is an e-invoice whose pay day or due date has passed, and no file would show its payment.
-    PastPayDay,
 }
 
 impl Reason {
     /// Whether the firm's own word or files have taken it out, so that it is not listed as open.
     pub fn is_final(self) -> bool {
-        matches!(self, Self::Withdrawn | Self::Closed | Self::Credited)
+        matches!(self, Self::Withdrawn | Self::Paid | Self::Closed | Self::Credited)
     }
 
-    /// Whether a person's undo lifts it.
-    pub fn can_be_undone(self) -> bool {
-        use Reason::*;
-
-        match self {
-            Withdrawn | Closed | CameBack | MissingMarks | UnansweredPayment | BilledAnew
-            | PaidUnderAnotherId | MayBeCorrected | OldExport | BelowRemainder | PastPayDay => true,
-            Credited | AwaitsFiles | MayBeBooked | Raised | Shortfall | MissingStatement | MissingBook
-            | UnclearPayment => false,
-        }
+    /// Whether it waits for a confirmation. The others are out, or bounded by their accounts and the runs.
+    pub fn is_confirmable(self) -> bool {
+        !self.is_final()
+            && !matches!(self, Self::Raised | Self::Shortfall | Self::MissingStatement | Self::MissingBook)
     }
 }
 
@@ -126,11 +129,6 @@ struct Line<'a> {
     key: Key,
     row: Option<&'a Row>,
     cents: i128,
-    /// The same without the credit notes that may not be meant, or that the ledger may show already, and without
-    /// the payments that are only presumed.
-    sure_cents: i128,
-    /// By how much that is higher if the runs that may be booked are.
-    doubt_cents: i128,
     spare_cents: i128,
     /// The ledger's basis, if it speaks for this number.
     basis: Option<RunId>,
@@ -144,30 +142,28 @@ struct Reckoning<'a> {
     facts: &'a Facts,
     has_a_ledger: bool,
     bases: [RunId; 2],
-    credits: BTreeMap<Key, u64>,
-    sure_credits: BTreeMap<Key, u64>,
-    credited: BTreeMap<Key, u64>,
-    denied_runs: BTreeSet<RunId>,
 }
 
 /// Decides what is offered.
 pub fn offer(sheet: &Sheet, facts: &Facts) -> Offer {
-    let reckoning = Reckoning::of(sheet, facts);
-    let mut keys = Vec::from_iter(sheet.rows.keys().chain(reckoning.credits.keys()).copied());
+    let bases = Side::BOTH.map(|side| sheet.basis_of(side));
+    let reckoning = Reckoning { sheet, facts, has_a_ledger: sheet.has_a_ledger(), bases };
+    let mut keys = Vec::from_iter(sheet.rows.keys().chain(sheet.credits.keys()).copied());
     if reckoning.has_a_ledger {
         keys.extend(facts.setoffs.keys().chain(facts.at_stake.iter().flat_map(|it| it.keys())));
     }
     keys.sort();
     keys.dedup();
     let mut offer = Offer::default();
-    for account in keys.chunk_by(|a, b| a.account() == b.account()) {
-        let is_exported = |key| sheet.rows.get(key).is_some_and(|row| row.exported.is_some());
-        let is_in_the_ledger = account.iter().any(is_exported);
-        let lines = Vec::from_iter(account.iter().map(|&key| reckoning.line(key, is_in_the_ledger)));
+    for keys in keys.chunk_by(|a, b| a.account() == b.account()) {
+        let account = keys[0].account();
+        let is_in_the_ledger = sheet.rows.range(account.numbers()).any(|(_, row)| row.exported.is_some());
+        let lines = Vec::from_iter(keys.iter().map(|&key| reckoning.line(key, is_in_the_ledger)));
         offer.invoices.extend(reckoning.offer_account(&lines));
-        offer.owed_cents.extend(lines.iter().map(|line| (line.key, line.sure_cents)));
-        let balance: i128 = lines.iter().map(|line| line.sure_cents).sum();
-        if balance < 0 && lines.iter().all(|line| line.missing.is_none()) {
+        if let Ok(cents @ 1..) = u64::try_from(-lines.iter().map(|line| line.cents.min(0)).sum::<i128>()) {
+            offer.credit_cents.insert(account, cents);
+        }
+        if lines.iter().map(|line| line.cents).sum::<i128>() < 0 && reckoning.is_a_lists_balance(&lines) {
             offer.refunds.extend(reckoning.refund(&lines));
             let in_doubt = reckoning.unbooked_runs(&lines).filter(|&run| run <= sheet.may_be_booked);
             offer.run_in_doubt = offer.run_in_doubt.max(in_doubt.max());
@@ -177,186 +173,103 @@ pub fn offer(sheet: &Sheet, facts: &Facts) -> Offer {
 }
 
 impl<'a> Reckoning<'a> {
-    fn of(sheet: &'a Sheet, facts: &'a Facts) -> Self {
-        let has_a_ledger = sheet.has_a_ledger();
-        // Where the ledger speaks for a number, it does so for credit notes whose files have gone too.
-        let is_the_ledgers = |key: &Key| {
-            let is_an_einvoice = |row: &Row| row.counted_einvoice().is_some() && row.exported.is_none();
-            has_a_ledger && !sheet.rows.get(key).is_some_and(is_an_einvoice)
-        };
-        let has_einvoices = |key: &Key| {
-            let mut account = sheet.rows.range(key.numbers());
-            account.any(|(_, row)| row.invoice.is_some() && row.exported.is_none())
-        };
-        let mut credits = sheet.credits_by_number(|key, source| match source {
-            CreditSource::Ledger(_) => true,
-            CreditSource::Note { is_in_files, .. } => is_in_files || !is_the_ledgers(key),
-        });
-        // But it may not know of e-invoices. So those cover what neither a row nor an e-invoice has taken up.
-        let gone = sheet.credits_by_number(|key, source| {
-            matches!(source, CreditSource::Note { is_in_files: false, .. })
-                && is_the_ledgers(key)
-                && has_einvoices(key)
-        });
-        for (key, cents) in gone {
-            let taken_up = sheet.rows.get(&key).map_or(0, |row| match (row.exported, row.einvoice) {
-                (Some(_), _) => cents,
-                (None, einvoice) => einvoice.map_or(0, |it| it.cents),
-            });
-            let sum = credits.entry(key).or_default();
-            *sum = sum.saturating_add(cents.saturating_sub(taken_up));
-        }
-        let sure_credits = sheet.credits_by_number(|key, source| match source {
-            CreditSource::Ledger(_) => true,
-            CreditSource::Note { is_a_guess, .. } => !is_a_guess && !is_the_ledgers(key),
-        });
-        Self {
-            sheet,
-            facts,
-            has_a_ledger,
-            bases: Side::BOTH.map(|side| sheet.basis_of(side)),
-            credits,
-            sure_credits,
-            credited: sheet.credited(),
-            denied_runs: booked::denied_runs(sheet, facts),
-        }
-    }
-
     /// `is_in_the_ledger` says whether the ledger has a row in its account.
     fn line(&self, key: Key, is_in_the_ledger: bool) -> Line<'a> {
         let Self { sheet, facts, .. } = self;
         let row = sheet.rows.get(&key);
-        let less_setoffs = |cents: u64, basis| i128::from(cents) - i128::from(facts.cents_after(basis, &key));
-        let exported = row.and_then(|row| row.exported);
-        let is_a_blind_mark = |row: &Row| row.invoice.is_none() && row.unknown_run(facts).is_some();
-        let einvoice =
-            row.filter(|row| !(self.has_a_ledger && is_a_blind_mark(row))).and_then(Row::counted_einvoice);
-        // Such a row may be a closed e-invoice under another number.
-        let is_absent = self.has_a_ledger && einvoice.is_none_or(|it| it.is_out() && is_in_the_ledger);
-        let absent = is_absent.then_some((0, self.bases[key.side as usize]));
-        let in_ledger = exported.map(|it| (it.cents, it.basis)).or(absent);
-        let unknown_run = row.filter(|_| einvoice.is_some()).and_then(|row| row.unknown_run(facts));
-
-        let by_ledger = in_ledger.map(|(cents, basis)| less_setoffs(cents, basis));
-        let by_einvoice = einvoice.map(|it| less_setoffs(it.cents, it.basis) - i128::from(it.set_off_cents));
-        let by_einvoice = match unknown_run {
-            Some(_) if by_ledger.is_some() => None,
-            // It may have been set off in full and have left the ledger, which then speaks for later setoffs.
-            Some(_) if self.has_a_ledger => Some(less_setoffs(0, self.bases[key.side as usize])),
-            Some(_) => by_einvoice.map(|cents| cents.min(0)),
-            None => by_einvoice,
+        let side_basis = self.bases[key.side as usize];
+        // A ledger's row may be an e-invoice that is out, under another number.
+        let is_absent = |row: &Row| {
+            let is_listed = is_in_the_ledger || sheet.exported_sides[key.side as usize];
+            row.exported.is_none() && (row.einvoice.is_none() || (row.closed.is_some() && is_listed))
         };
-        let gross = by_ledger.into_iter().chain(by_einvoice).min().unwrap_or(0);
-        let credit = |credits: &BTreeMap<Key, u64>| i128::from(credits.get(&key).copied().unwrap_or(0));
-        // A row whose export is away may be as open as it was.
-        let away = row.and_then(|row| row.lowest_cents).filter(|_| exported.is_none()).unwrap_or(0);
-        let sure_if_booked = |run: RunId| {
-            let by_ledger = in_ledger.map(|(cents, basis)| less_setoffs(cents.max(away), basis.max(run)));
-            let cents =
-                by_ledger.into_iter().chain(by_einvoice).min().unwrap_or(0) - credit(&self.sure_credits);
-            let unsure =
-                row.filter(|_| cents < 0 && exported.is_none()).map_or(0, |row| self.unsure_cents(&key, row));
-            cents + i128::from(unsure).min(cents.abs())
+        let is_absent = self.has_a_ledger && row.is_none_or(is_absent);
+        let basis = row.and_then(|row| row.exported).map(|it| it.basis).or(is_absent.then_some(side_basis));
+        let unknown_run = row.filter(|_| basis.is_none()).and_then(|row| row.unknown_run(facts));
+        let gross = match row.and_then(|row| row.line(&key, facts)) {
+            _ if is_absent => -i128::from(facts.cents_after(side_basis, &key)),
+            // One that counts as paid has nothing left, for a run in progress either.
+            Some(cents) if unknown_run.is_some() || row.is_some_and(|it| it.closed.is_some() && basis.is_none()) => {
+                cents.min(0)
+            }
+            cents => cents.unwrap_or(0),
         };
-        let sure_cents = sure_if_booked(RunId(0));
-        let at_stake = facts.at_stake.as_ref().and_then(|it| it.get(&key)).copied().unwrap_or(0);
-        // An e-invoice that may have been paid takes up no credit.
-        let may_be_paid = exported.is_none() && row.is_some_and(Row::may_be_paid);
-        let unpaid = if may_be_paid && credit(&self.credits) > 0 { gross.min(0) } else { gross };
-        let basis = in_ledger.map(|(_, basis)| basis);
-        let missing = match basis {
-            Some(basis) => facts.missing_after(basis.min(self.bases[key.side as usize])),
-            // The ledger's account may be short by the setoffs on numbers that have left it.
-            None => unknown_run
-                .or(facts.missing_after(self.bases[key.side as usize]).filter(|_| self.has_a_ledger)),
-        };
-        Line {
-            key,
-            row,
-            cents: gross - credit(&self.credits),
-            sure_cents,
-            doubt_cents: sure_if_booked(sheet.may_be_booked) - sure_cents,
-            spare_cents: unpaid - credit(&self.credits) - i128::from(at_stake),
-            basis,
-            missing: missing.map(|it| it.run),
-        }
+        let cents = gross - i128::from(sheet.credits.get(&key).copied().unwrap_or(0));
+        let is_closed = row.is_some_and(|it| it.closed.is_some());
+        let spare_cents = if is_closed { cents.min(0) } else { cents } - i128::from(facts.at_stake_on(&key));
+        // The ledger's account may be short by the setoffs on numbers that have left it.
+        let of_ledger = facts.missing_after(basis.map_or(side_basis, |it| it.min(side_basis)));
+        let missing = unknown_run.or(of_ledger.filter(|_| self.has_a_ledger));
+        Line { key, row, cents, spare_cents, basis, missing: missing.map(|it| it.run) }
     }
 
-    /// What may have been taken off an e-invoice twice: a credit for what its payments left, which counts as paid, and
-    /// the setoffs without which it has been written anew.
-    fn unsure_cents(&self, key: &Key, row: &Row) -> u64 {
-        let Some(((cents, _), einvoice)) = row.billed().zip(row.counted_einvoice()) else { return 0 };
-        let unexplained = row
-            .payments
-            .iter()
-            .fold(cents.saturating_sub(einvoice.cents), |rest, it| rest.saturating_sub(it.cents));
-        let credit = self.sure_credits.get(key).filter(|_| !row.payments.is_empty());
-        let shown = self.facts.setoffs_after(RunId(0), key).iter().find(|it| it.left_cents == cents);
-        let set_off = shown.map_or(0, |it| {
-            einvoice.all_set_off_cents(key, self.facts).saturating_sub(self.facts.cents_after(it.run, key))
-        });
-        credit.map_or(0, |&it| it.min(unexplained)).saturating_add(set_off)
+    /// What a number would offer if nothing bounded its account. `is_beside_a_misfit` if another does not add up.
+    fn offer_line(&self, line: &Line, row: &Row, is_beside_a_misfit: bool) -> Offered {
+        let Self { sheet, facts, .. } = self;
+        let key = &line.key;
+        let last = facts.last_setoff(row.exported.map(|it| it.basis), key);
+        let own = row.line(key, facts).unwrap_or(0) - i128::from(sheet.credits.get(key).copied().unwrap_or(0));
+        let cents = own.clamp(0, MAX_AMOUNT_CENTS.into()) as u64;
+        let misfit = row.fails_to_add_up(key, facts);
+        let may_be_booked = self.may_be_booked(row, misfit);
+        // A list at just the remainder has most likely booked it.
+        let stated = row.exported.map(|it| it.cents).filter(|&it| may_be_booked && Some(it) == last.map(|it| it.left_cents));
+        let left_cents = stated.unwrap_or(cents).min(last.map_or(u64::MAX, |it| it.left_cents));
+        let beside = (is_beside_a_misfit && !row.is_confirmed).then_some(Doubt::Beside);
+        let doubts = row.doubts.iter().copied().chain(beside).filter(|_| cents > 0);
+        let doubt = doubts.chain(misfit).min();
+
+        let last_day = sheet.choices.last_day(row);
+        let (reason, run) = match (row.closed, doubt) {
+            _ if row.paid.is_some() => (Reason::Paid, RunId(0)),
+            _ if row.is_withdrawn => (Reason::Withdrawn, RunId(0)),
+            (Some(Closed::Credited { .. }), _) => (Reason::Credited, RunId(0)),
+            (Some(_), _) => (Reason::Closed, RunId(0)),
+            _ if line.missing.is_some() => (Reason::MissingStatement, line.missing.unwrap_or_default()),
+            _ if row.lacks_marks => (Reason::MissingMarks, RunId(0)),
+            _ if facts.at_stake.is_none() => (Reason::MissingBook, facts.published.next()),
+            (_, Some(Doubt::NotItsRemainder { run, .. })) if may_be_booked => (Reason::MayBeBooked, run),
+            (_, Some(Doubt::NotItsRemainder { run, .. } | Doubt::LateSetoff(run) | Doubt::PaidLikeItsSetoff(run))) => {
+                (Reason::DoesNotAddUp, run)
+            }
+            (_, Some(Doubt::BilledAnew)) => (Reason::BilledAnew, RunId(0)),
+            (_, Some(Doubt::AnotherId)) => (Reason::PaidUnderAnotherId, RunId(0)),
+            (_, Some(_)) => (Reason::DoesNotAddUp, RunId(0)),
+            _ if last_day.is_none() || (cents > 0 && self.needs_a_new_word(row)) => (Reason::AwaitsFiles, RunId(0)),
+            _ => {
+                let raised = last.filter(|_| cents > left_cents);
+                let held_back = raised.map(|it| Hold { reason: Reason::Raised, run: it.run, doubt: None });
+                return Offered { cents: left_cents, left_cents, last_day: last_day.unwrap_or_default(), held_back };
+            }
+        };
+        Offered { cents: 0, left_cents, last_day: Day(0), held_back: Some(Hold { reason, run, doubt }) }
     }
 
-    /// What a number would offer if it were alone in its account.
-    fn offer_line(&self, line: &Line, row: &Row) -> Offered {
-        let facts = self.facts;
-        let last_day = self.sheet.choices.last_day(row);
-        let held_back = |reason, run| Offered { cents: 0, last_day: Day(0), held_back: Some((reason, run)) };
-        let recent = RunId(facts.published.0.saturating_sub(REMAINDER_RUNS));
-        let last =
-            facts.setoffs_after(line.basis.map_or(recent, |basis| basis.min(recent)), &line.key).last();
-        let cents = line.cents.clamp(0, MAX_AMOUNT_CENTS.into()) as u64;
-        let is_in_doubt =
-            |run| line.basis.is_some_and(|basis| run > basis || self.denied_runs.contains(&run));
-
-        if row.is_withdrawn {
-            return held_back(Reason::Withdrawn, RunId(0));
-        }
-        if !row.is_open() {
-            return held_back(Reason::Closed, RunId(0));
-        }
-        // One that lacks its marks takes up no credit, so the firm must be asked about it.
-        if self.credited.contains_key(&line.key) && !row.lacks_marks {
-            return held_back(Reason::Credited, RunId(0));
-        }
-        if let Some(run) = line.missing {
-            return held_back(Reason::MissingStatement, run);
-        }
-        if row.lacks_marks {
-            return held_back(Reason::MissingMarks, RunId(0));
-        }
-        if row.has_come_back() {
-            return held_back(Reason::CameBack, RunId(0));
-        }
-        if facts.at_stake.is_none() {
-            return held_back(Reason::MissingBook, facts.published.next());
-        }
-        if let Some(reason) = row.doubts.first().filter(|_| cents > 0) {
-            return held_back(
-                reason,
-                last.filter(|_| matches!(reason, Reason::BelowRemainder | Reason::MayBeBooked))
-                    .map_or(RunId(0), |it| it.run),
-            );
-        }
-        let Some(last_day) = last_day else {
-            return held_back(Reason::AwaitsFiles, RunId(0));
+    /// Whether it fails to add up only for want of the firm's word that its last setoff is booked.
+    fn may_be_booked(&self, row: &Row, misfit: Option<Doubt>) -> bool {
+        let Some((Doubt::NotItsRemainder { run, left_cents }, exported)) = misfit.zip(row.exported) else {
+            return false;
         };
-        match last {
-            Some(last) if cents < last.left_cents && is_in_doubt(last.run) => {
-                held_back(Reason::MayBeBooked, last.run)
-            }
-            Some(last) if cents > last.left_cents => {
-                Offered { cents: last.left_cents, last_day, held_back: Some((Reason::Raised, last.run)) }
-            }
-            _ => Offered { cents, last_day, held_back: None },
-        }
+        run > exported.basis.min(self.sheet.said_booked()) && exported.cents <= left_cents
+    }
+
+    /// Whether it has dropped out, and would take part if its e-invoice were new, or its list no copy.
+    fn needs_a_new_word(&self, row: &Row) -> bool {
+        let Self { sheet, facts, .. } = self;
+        let today = facts.now.day;
+        let of_its_file = |id| sheet.exports.iter().find(|file| Some(file.id) == id).map(|file| file.date.day);
+        let day = row.exported.map_or(Some(today), |it| of_its_file(it.file));
+        sheet.choices.last_day(row) < Some(today) && day.and_then(|day| sheet.choices.last_day_from(row, day)) >= Some(today)
     }
 
     fn offer_account(&self, lines: &[Line]) -> Vec<(Key, Offered)> {
-        let listed =
-            lines.iter().filter_map(|line| Some((line, line.row.filter(|row| row.invoice.is_some())?)));
-        let mut offers = Vec::from_iter(listed.map(|(line, row)| (line, row, self.offer_line(line, row))));
+        let listed = || lines.iter().filter_map(|line| Some((line, line.row.filter(|row| row.invoice.is_some())?)));
+        let is_a_misfit = |(line, row): (&Line, &Row)| {
+            let misfit = row.fails_to_add_up(&line.key, self.facts).filter(|_| row.is_open());
+            misfit.is_some() && !self.may_be_booked(row, misfit)
+        };
+        let has_a_misfit = listed().any(is_a_misfit);
+        let mut offers = Vec::from_iter(listed().map(|(line, row)| (line, row, self.offer_line(line, row, has_a_misfit))));
         let short = || lines.iter().filter(|line| line.spare_cents < 0);
         let mut shortfall: i128 = short().map(|line| -line.spare_cents).sum();
         if shortfall > 0 {
@@ -376,8 +289,8 @@ impl<'a> Reckoning<'a> {
             smallest.inspect(|&it| offers.swap(0, it));
             for (line, _, offered) in &mut offers {
                 if shortfall > 0 && offered.cents > 0 {
-                    *offered =
-                        Offered { cents: 0, last_day: Day(0), held_back: Some((Reason::Shortfall, run)) };
+                    let held_back = Some(Hold { reason: Reason::Shortfall, run, doubt: None });
+                    *offered = Offered { cents: 0, last_day: Day(0), held_back, ..*offered };
                     shortfall -= line.spare_cents.max(0);
                 }
             }
@@ -387,11 +300,24 @@ impl<'a> Reckoning<'a> {
 
     /// The run that leaves a line short, or 0 if only credits do.
     fn cause(&self, line: &Line) -> RunId {
-        if self.facts.at_stake.as_ref().and_then(|it| it.get(&line.key)).is_some_and(|&cents| cents > 0) {
+        if self.facts.at_stake_on(&line.key) > 0 {
             return self.facts.published.next();
         }
         let unbooked = self.facts.setoffs_after(line.basis.unwrap_or_default(), &line.key);
         unbooked.last().map(|setoff| setoff.run).unwrap_or_default()
+    }
+
+    /// Whether a list speaks plainly for all of an account. It may not know of e-invoices, and a row whose export is away
+    /// may be as open as it was.
+    fn is_a_lists_balance(&self, lines: &[Line]) -> bool {
+        let account = lines[0].key.account();
+        let is_the_lists = |line: &Line| {
+            let is_elsewhere =
+                |row: &Row| row.lowest_cents.is_some() || row.einvoice.is_some_and(|it| !it.was_exported && it.is_in_files);
+            line.basis.is_some() && line.missing.is_none() && !line.row.is_some_and(|row| row.exported.is_none() && is_elsewhere(row))
+        };
+        let may_have_side = self.sheet.exported_sides[account.side as usize] || self.sheet.exported_sides == [false; 2];
+        may_have_side && !self.sheet.guessed.contains(&account) && lines.iter().all(is_the_lists)
     }
 
     fn unbooked_runs(&self, lines: &[Line]) -> impl Iterator<Item = RunId> {
@@ -400,12 +326,17 @@ impl<'a> Reckoning<'a> {
     }
 
     fn refund(&self, lines: &[Line]) -> Option<Refund> {
-        let balance: i128 = lines.iter().map(|line| line.sure_cents + line.doubt_cents).sum();
+        let may_be_booked = self.sheet.may_be_booked;
+        let if_booked = |line: &Line| {
+            let unbooked = self.facts.setoffs_after(line.basis.unwrap_or_default(), &line.key).iter();
+            line.cents + unbooked.filter(|it| it.run <= may_be_booked).map(|it| i128::from(it.cents)).sum::<i128>()
+        };
+        let balance: i128 = lines.iter().map(if_booked).sum();
         (balance < 0).then(|| Refund {
             side: lines[0].key.side,
             partner: lines[0].key.partner,
             cents: u64::try_from(-balance).unwrap_or(u64::MAX),
-            unbooked_runs: self.unbooked_runs(lines).filter(|&run| run > self.sheet.may_be_booked).collect(),
+            unbooked_runs: self.unbooked_runs(lines).filter(|&run| run > may_be_booked).collect(),
         })
     }
 }

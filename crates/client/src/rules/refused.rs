@@ -5,9 +5,9 @@ use std::collections::{HashMap, HashSet};
 
 use gridlock_book::Side;
 
-use super::{Credit, CreditSource, Export, Files, Key, Row, Sheet, sheet::take_the_earlier_due_date};
+use super::{Doubt, Export, Files, Key, Row, Sheet, sheet::take_the_earlier_due_date};
 
-/// It leaves in `files` only the notes, and what is closed.
+/// It leaves in `files` only the evidence, and what is closed.
 pub(super) fn read(sheet: &mut Sheet, files: &mut Files) {
     let closed = HashSet::<_>::from_iter(&files.closed);
     for invoice in files.einvoices.extract_if(.., |invoice| !closed.contains(&Key::of(invoice))) {
@@ -25,8 +25,8 @@ pub(super) fn read(sheet: &mut Sheet, files: &mut Files) {
 fn read_exports(sheet: &mut Sheet, mut exports: Vec<Export>, closed: &HashSet<&Key>) {
     let listed = HashSet::<_>::from_iter(exports.iter().flat_map(|it| &it.invoices).map(Key::of));
     let is_partial =
-        Side::BOTH.map(|side| exports.iter().any(|it| it.id == Export::PARTIAL && has_side(it, side)));
-    let is_listed = Side::BOTH.map(|side| exports.iter().any(|it| has_side(it, side)));
+        Side::BOTH.map(|side| exports.iter().any(|it| it.id == Export::PARTIAL && it.has_invoices_on(side)));
+    let is_listed = Side::BOTH.map(|side| exports.iter().any(|it| it.has_invoices_on(side)));
     exports.retain(|export| export.written.ms > sheet.newest_ms);
 
     let mut shown = HashMap::<Key, u64>::new();
@@ -37,6 +37,10 @@ fn read_exports(sheet: &mut Sheet, mut exports: Vec<Export>, closed: &HashSet<&K
         }
     }
     let mut is_amended = false;
+    let unclear = HashSet::<_>::from_iter(exports.iter().flat_map(|it| &it.unclear));
+    for (_, row) in sheet.rows.iter_mut().filter(|it| it.0.scopes().iter().any(|it| unclear.contains(it))) {
+        row.doubt(Doubt::UnclearRow);
+    }
     for invoice in exports.iter().flat_map(|export| &export.invoices) {
         let key = Key::of(invoice);
         if let Some(own) = sheet.rows.get_mut(&key).and_then(|row| row.invoice.as_mut()) {
@@ -62,16 +66,12 @@ fn read_exports(sheet: &mut Sheet, mut exports: Vec<Export>, closed: &HashSet<&K
     read_credits(sheet, exports, closed);
 }
 
-fn has_side(export: &Export, side: Side) -> bool {
-    export.invoices.iter().any(|it| it.side == side)
-}
-
 /// Whether it would list the open invoices on this side. It may have none there, since the last was paid.
 fn speaks_for(sheet: &Sheet, export: &Export, side: Side) -> bool {
     let had_side = |id| sheet.exports.iter().any(|file| file.id == id && file.sides[side as usize]);
     let mut replaced = export.invoices.iter().filter_map(|it| sheet.rows.get(&Key::of(it))?.exported?.file);
     export.id != Export::PARTIAL
-        && (export.invoices.is_empty() || has_side(export, side) || replaced.any(had_side))
+        && (export.speaks_for(side) || replaced.any(had_side))
 }
 
 fn read_credits(sheet: &mut Sheet, exports: Vec<Export>, closed: &HashSet<&Key>) {
@@ -79,9 +79,9 @@ fn read_credits(sheet: &mut Sheet, exports: Vec<Export>, closed: &HashSet<&Key>)
         for (key, cents) in export.credits {
             let is_its_payment = closed.contains(&key) && sheet.rows.contains_key(&key);
             if !is_its_payment && sheet.rows.range(key.numbers()).next().is_some() {
-                let source = CreditSource::Ledger(Some(export.id));
-                let credit = sheet.credits.entry(key).or_insert(Credit { number: key.number, cents, source });
-                credit.cents = credit.cents.max(cents);
+                let credit = sheet.credits.entry(key).or_default();
+                *credit = cents.max(*credit);
+                sheet.guessed.insert(key.account());
             }
         }
     }

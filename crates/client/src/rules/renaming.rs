@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 
 use gridlock_book::Invoice;
 
-use super::{EInvoice, Extent, Facts, Files, Key, Row, Sheet};
+use super::{EInvoice, Extent, Facts, Files, Key, Row, Sheet, Trace};
 
 impl Sheet {
     /// Call it before the files are read.
@@ -19,30 +19,39 @@ impl Sheet {
         }
     }
 
-    /// The other new invoices with the number of a marked one that these files lack. Only the firm can tell whether they
-    /// are the same.
+    /// A firm may have several ids. These are the invoices with the number of a paid row that was never open, and the
+    /// other new ones with that of a marked one that these files lack. Only the firm can tell whether they are the same.
     pub(super) fn may_be_renamed(&self, files: &Files) -> Vec<Key> {
         let was_listed =
             |key: Key| self.rows.get(&key).is_some_and(|row| row.invoice.is_some() || row.dated.is_some());
         // A number is marked on both sides.
         let is_meant = |(key, row): &(&Key, &Row)| {
-            (row.is_withdrawn || row.pay_day.is_some())
+            (row.is_withdrawn || row.paid.is_some() || row.pay_day.is_some())
                 && (was_listed(**key) || !was_listed(key.on_the_other_side()))
         };
         let marked = Vec::from_iter(self.rows.iter().filter(is_meant).map(|(&key, _)| key));
-        let given = HashSet::<_>::from_iter(files.invoices().take_while(|_| !marked.is_empty()).map(Key::of));
-        let lacking = marked.iter().filter(|key| !given.contains(key));
-        let lacking = HashSet::<_>::from_iter(lacking.map(|key| (key.side, key.number)));
-        given
-            .into_iter()
-            .filter(|key| lacking.contains(&(key.side, key.number)) && !self.rows.contains_key(key))
-            .collect()
+        if marked.is_empty() && files.closed.is_empty() {
+            return Vec::new();
+        }
+        let given = HashSet::<_>::from_iter(files.invoices().map(Key::of));
+        let traced = HashSet::<_>::from_iter(&self.traces);
+        let lacking = |keys: &mut dyn Iterator<Item = &Key>| {
+            HashSet::<_>::from_iter(keys.filter(|key| !given.contains(key)).map(|key| (key.side, key.number)))
+        };
+        let was_never_open = |key: &&Key| !self.rows.contains_key(key) && !traced.contains(&Trace::of(key));
+        let paid = lacking(&mut files.closed.iter().filter(was_never_open));
+        let marked = lacking(&mut marked.iter());
+        let may_be_one = |key: &&Key| match self.rows.get(key) {
+            Some(row) => paid.contains(&(key.side, key.number)) && !row.is_no_namesake,
+            None => [&paid, &marked].iter().any(|all| all.contains(&(key.side, key.number))),
+        };
+        given.iter().chain(self.rows.keys()).filter(may_be_one).copied().collect()
     }
 
     /// The marked invoices that go just as one comes with their number, and with their amount or their partner's name.
     fn with_another_partner(&self, files: &Files) -> Vec<(Key, Key)> {
         let mut marked = HashMap::<_, Vec<(Key, &Invoice)>>::new();
-        for (&key, row) in self.rows.iter().filter(|(_, row)| row.may_be_paid() || !row.is_open()) {
+        for (&key, row) in self.rows.iter().filter(|(_, row)| row.may_be_paid()) {
             marked.entry((key.side, key.number)).or_default().extend(row.invoice.iter().map(|it| (key, it)));
         }
         if marked.is_empty() || files.extent == Extent::Addition {
@@ -84,6 +93,8 @@ impl Sheet {
             einvoice: old.einvoice.map(count),
             seen: old.seen.max(row.seen),
             is_withdrawn: old.is_withdrawn || row.is_withdrawn,
+            paid: old.paid.or(row.paid),
+            closed: old.closed.or(row.closed),
             pay_day: row.pay_day.or(old.pay_day),
             lowest_cents: row.lowest_cents.or(old.lowest_cents),
             ..old

@@ -89,11 +89,8 @@ impl Room<'_> {
         let count = self.most_that_fits(sheet, listed.len(), keep, facts);
         keep(sheet, count);
         if !self.holds(sheet, facts) {
-            let credited = sheet.credited().into_keys();
-            let out = std::mem::take(&mut sheet.rows)
-                .into_iter()
-                .filter(|(_, row)| !row.is_open() || row.pay_day.is_some());
-            out.map(|(key, _)| key).chain(credited).for_each(|key| sheet.barred.add(key));
+            let out = std::mem::take(&mut sheet.rows).into_iter().filter(|(_, row)| row.may_be_paid());
+            out.for_each(|(key, _)| sheet.barred.add(key));
             sheet.credits.clear();
             sheet.awaits_files = true;
             sheet.marks_lost_on = sheet.marks_lost_on.max(Some(facts.now.day));

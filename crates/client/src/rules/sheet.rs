@@ -9,13 +9,13 @@ use gridlock_book::{Day, Entry, FirmTag, Invoice, Padding, ReferenceTag, Side};
 use gridlock_protocol::{RunId, day_of};
 use serde::{Deserialize, Serialize};
 
-use super::{Barred, Doubts, Extent, Facts, Missing, Moment, REMAINDER_RUNS, Trace, Unmatched, since_3};
+use super::{Barred, Doubt, Extent, Facts, Missing, Moment, Paid, REMAINDER_RUNS, Seen, Stop, Trace};
 use crate::Choices;
 
 /// So many rows without their invoices take the room of one slot in a backup.
 const ROWS_A_SLOT: usize = 4;
 
-/// A credit has a third tag.
+/// A credit counts for so many of those.
 const ROWS_A_CREDIT: usize = 2;
 
 /// What makes two invoices the same one. The amount is no part of it, since it may be corrected.
@@ -57,16 +57,23 @@ impl Key {
         }
     }
 
-    /// Of a credit note: the key of what it takes from this number, where its own is in use. Tags are hashes already, and
-    /// the same call gives its own key back.
-    pub(super) fn part(self, number: u64) -> Self {
-        Self { number: self.number ^ number.rotate_left(17), ..self }
+    /// Its account as a scope.
+    pub fn scope(self) -> Scope {
+        (self.side, Some(self.partner))
+    }
+
+    /// The two scopes that it is in.
+    pub(super) fn scopes(self) -> [Scope; 2] {
+        [self.scope(), (self.side, None)]
     }
 
     pub(super) fn on_the_other_side(self) -> Self {
         Self { side: if self.side == Side::Payable { Side::Receivable } else { Side::Payable }, ..self }
     }
 }
+
+/// One account, or without a partner a whole side.
+pub type Scope = (Side, Option<FirmTag>);
 
 impl From<&Entry> for Key {
     fn from(entry: &Entry) -> Self {
@@ -83,6 +90,8 @@ pub struct Sheet {
     pub padding: Padding,
     /// The ledger is known to show the setoffs up to this run.
     pub booked: RunId,
+    /// Of the runs after this one, only the amounts say that they are booked, and not the firm.
+    pub inferred_after: Option<RunId>,
     /// It may show them up to this one, of which nobody has said anything and no amount tells.
     pub may_be_booked: RunId,
     /// No export from before this time is taken.
@@ -114,37 +123,28 @@ pub struct Sheet {
     pub traces: Vec<Trace>,
     /// See [`Barred`].
     pub barred: Barred,
-    /// Unallocated credits and credit notes, by their own numbers.
-    pub credits: BTreeMap<Key, Credit>,
+    /// The lists' unallocated credits, by their own numbers.
+    pub credits: BTreeMap<Key, u64>,
+    /// The [accounts](Key::account) whose balance is not a list's plain word. They show no refund.
+    pub guessed: BTreeSet<Key>,
     /// The invoices and the marks.
     #[serde(with = "without_keys")]
     pub rows: BTreeMap<Key, Row>,
+    /// Where evidence did not fit, and whether that [needs amounts](Doubt::needs_open).
+    pub stops: BTreeMap<(Scope, bool), Stop>,
+    /// See [`Seen`].
+    pub seen: Seen,
+    /// Counts the files and the marks that it has taken, so that no [confirmation](super::Confirmation) lifts one unseen.
+    pub revision: u32,
     /// When a doubt may last have ended, or day 0: for an undo for one firm, and for one for all.
-    #[serde(with = "since_3")]
     pub doubt_ended_on: [Day; 2],
-    /// Of the runs after this one, only the amounts say that they are [booked](Self::booked), and not the firm.
-    #[serde(with = "since_3")]
-    pub inferred_after: Option<RunId>,
     /// The [contents](super::Export::contents) of the last exports, oldest first, each with the day when they were new.
-    #[serde(with = "since_3")]
     pub contents: Vec<(u32, Day)>,
-    /// The [bank statements](super::Bank::statements) that had a question when they were last read.
-    #[serde(with = "since_3")]
-    pub unclear_statements: BTreeSet<u32>,
-    /// When one that was only added last had a question.
-    #[serde(with = "since_3")]
-    pub unclear_ms: u64,
     /// Files of this extent were refused although they had news, and none have been taken in their place.
-    #[serde(with = "since_3")]
     pub refused: Option<Extent>,
     /// Whether any export has had payables, and receivables.
-    #[serde(with = "since_3")]
     pub exported_sides: [bool; 2],
-    /// For recent bank statements, the numbers in their payments that no invoice had.
-    #[serde(with = "since_3")]
-    pub unmatched: BTreeMap<u32, Unmatched>,
     /// Of the amounts that are known to recur in an account, oldest first.
-    #[serde(with = "since_3")]
     pub recurring: Vec<Trace>,
 }
 
@@ -157,48 +157,50 @@ pub struct Row {
     pub exported: Option<Exported>,
     /// What its e-invoice says.
     pub einvoice: Option<EInvoice>,
-    /// The day from which its offer counts. Without one it waits for newer files.
+    /// The day of the last word that it is open. Without one it waits for another.
     pub dated: Option<Day>,
     /// When a file last had it, or a person last marked it.
     pub seen: Day,
-    /// Only a person's [`Change::Undo`](super::Change::Undo) lifts this.
-    pub is_withdrawn: bool,
     /// When it will be paid, if the firm has said so.
     pub pay_day: Option<Day>,
-    /// The least that the ledger has shown, if its amount has ever fallen or its export has been away.
-    pub lowest_cents: Option<u64>,
-    /// It may have had a mark that is lost. Only a person's undo lifts this too.
+    /// Only a person lifts this.
+    pub is_withdrawn: bool,
+    /// It has gone through `pay`.
+    pub paid: Option<Paid>,
+    /// Files have taken it out.
+    pub closed: Option<Closed>,
+    /// The latest published run when it was taken out in any of those three ways.
+    pub out_after: RunId,
+    /// It may have had a mark that is lost. Only a person lifts this too.
     pub lacks_marks: bool,
-    /// See [`Doubts`].
-    #[serde(with = "since_3")]
-    pub doubts: Doubts,
-    /// What all bank statements so far have paid of its e-invoice. No payment is in two of these.
-    #[serde(with = "since_3")]
-    pub payments: Vec<Payments>,
+    /// At most one of each kind.
+    pub doubts: BTreeSet<Doubt>,
+    /// The least that a list has shown, if the last shows more or is away.
+    pub lowest_cents: Option<u64>,
+    /// Its amount in the list is known to agree with the setoffs up to this run.
+    pub agreed_through: RunId,
+    /// A person has confirmed it since its last list.
+    pub is_confirmed: bool,
+    /// A person has said that a paid row with its number is another firm's.
+    pub is_no_namesake: bool,
+    /// Its amount is known to recur in its account.
+    pub recurs: bool,
     /// The amount and the date of issue of its e-invoice, once that file has gone.
-    #[serde(with = "since_3")]
     pub last_billed: Option<(u64, Option<Day>)>,
 }
 
-/// Some payments for one invoice.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Payments {
-    /// Their sum.
-    pub cents: u64,
-    /// The days of the first and the last.
-    pub days: [Day; 2],
-}
-
-impl Payments {
-    /// A payment may be pending in one statement, and be booked so much later in the next.
-    const BOOKING_DAYS: u16 = 4;
-
-    /// Whether none of them can be among the others.
-    pub(super) fn are_apart_from(self, other: Self) -> bool {
-        let slack = if self.cents == other.cents { Self::BOOKING_DAYS } else { 0 };
-        let is_before = |a: Self, b: Self| a.days[1].0.saturating_add(slack) < b.days[0].0;
-        is_before(self, other) || is_before(other, self)
-    }
+/// How files have taken an invoice out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Closed {
+    /// Its e-invoice has left the files, or its number the list.
+    Gone,
+    /// A payment names it, or a row shows it as paid.
+    Paid,
+    /// A note names it.
+    Credited {
+        /// That fitted, and was for all of it.
+        is_whole: bool,
+    },
 }
 
 /// A row of an export.
@@ -215,79 +217,22 @@ pub struct Exported {
 /// An e-invoice shows no setoff and no payment, so the sheet takes those off.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EInvoice {
-    /// As issued, less what counts as paid. It only falls.
+    /// As issued. Only a confirmation raises it again.
     pub cents: u64,
     /// All its setoffs up to `basis`.
     pub set_off_cents: u64,
     /// The last run that has been counted.
     pub basis: RunId,
-    /// Its file has gone, or a row or a correction has closed it.
-    pub is_closed: bool,
-    /// A person has undone that, so their next sending reads it anew.
-    pub is_reopened: bool,
-    /// The ledger has had its number. Once it is closed, the ledger alone speaks for that.
+    /// The last whole files had it, or later ones.
+    pub is_in_files: bool,
+    /// A list has had its number.
     pub was_exported: bool,
-    /// No file has had it, but a note has named its number, which may be mistyped.
-    pub is_only_named: bool,
-    /// A bank statement or a row has shown it as paid, so only an undo by its number reopens it.
-    #[serde(with = "since_3")]
-    pub is_shown_as_paid: bool,
 }
 
 impl EInvoice {
-    /// One that is closed before its amount is known.
-    pub(crate) fn closed() -> Self {
-        Self { cents: u64::MAX, is_closed: true, ..Self::default() }
-    }
-
     pub(super) fn all_set_off_cents(self, key: &Key, facts: &Facts) -> u64 {
         self.set_off_cents.saturating_add(facts.cents_after(self.basis, key))
     }
-
-    pub(super) fn is_out(self) -> bool {
-        self.is_closed && !self.is_reopened
-    }
-}
-
-/// It lowers its account.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Credit {
-    /// The number that it is taken from, which may be its own.
-    pub number: u64,
-    /// By how much.
-    pub cents: u64,
-    /// Who says so.
-    pub source: CreditSource,
-}
-
-impl Credit {
-    /// Whether it is a guess since its note names the other side.
-    pub(super) fn is_swapped(&self) -> bool {
-        matches!(self.source, CreditSource::Note { is_a_guess: true, came_ms: 1.., .. })
-    }
-
-    pub(super) fn is_a_guess(&self) -> bool {
-        matches!(self.source, CreditSource::Note { is_a_guess: true, .. })
-    }
-}
-
-/// Where a credit comes from.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub enum CreditSource {
-    /// A row of this [export](ExportFile::id), or one that was only added.
-    Ledger(Option<u64>),
-    /// A credit note, which outlasts its file.
-    Note {
-        /// When a file last had it.
-        seen: Day,
-        /// When it was first read, or 0 if only a sheet that is not believed has it.
-        came_ms: u64,
-        /// Whether the latest files have it, or an export on its side is from before it came.
-        is_in_files: bool,
-        /// It comes from a sheet that is not believed, or the note names the other side. A buyer who writes one may
-        /// well appear in it as the seller.
-        is_a_guess: bool,
-    },
 }
 
 /// An export that has been read.
@@ -308,6 +253,11 @@ pub struct ExportFile {
 impl ExportFile {
     /// The id of one that the latest files lack.
     pub(crate) const AWAY: u64 = 0;
+
+    /// An empty one does for both.
+    pub(super) fn speaks_for(&self, side: Side) -> bool {
+        self.sides[side as usize] || self.sides == [false; 2]
+    }
 
     pub(super) fn is_away(&self) -> bool {
         self.id == Self::AWAY
@@ -360,45 +310,61 @@ impl Row {
         self.invoice.as_ref().map(|it| (it.amount_cents, self.issued())).or(self.last_billed)
     }
 
-    /// Whether it is neither withdrawn nor counts as paid.
+    /// Whether it is neither withdrawn, paid nor closed.
     pub fn is_open(&self) -> bool {
-        !self.is_withdrawn && (self.exported.is_some() || !self.einvoice.is_some_and(EInvoice::is_out))
+        !self.is_withdrawn && self.paid.is_none() && self.closed.is_none()
     }
 
-    /// Whether the files have it as open, listed or not.
+    /// Whether the files have it, listed or not.
     pub(super) fn is_in_files(&self) -> bool {
         self.invoice.is_some()
             || self.exported.is_some_and(|it| it.cents > 0)
-            || self.einvoice.is_some_and(|it| !it.is_closed)
+            || self.einvoice.is_some_and(|it| it.is_in_files)
     }
 
     /// It may have got none for want of room, or beside a bad file.
     pub(super) fn waits_for_a_slot(&self) -> bool {
-        self.invoice.is_none() && self.is_in_files() && !self.is_withdrawn
+        self.invoice.is_none() && self.is_in_files() && self.is_open()
     }
 
-    /// Whether it waits for a person to say that it is open.
-    pub(super) fn is_in_doubt(&self) -> bool {
-        self.lacks_marks || self.has_a_question()
-    }
-
-    pub(super) fn has_a_question(&self) -> bool {
-        self.invoice.is_some() && self.is_open() && self.doubts.await_an_answer()
-    }
-
-    /// Whether the ledger shows more than it had fallen to.
-    pub(super) fn has_come_back(&self) -> bool {
+    /// Whether the ledger shows more than it once did.
+    pub(super) fn has_risen(&self) -> bool {
         self.exported.zip(self.lowest_cents).is_some_and(|(exported, lowest)| exported.cents > lowest)
     }
 
     /// Whether the firm has been free to pay it, or may have been.
     pub(super) fn may_be_paid(&self) -> bool {
-        self.is_withdrawn || self.pay_day.is_some() || self.lacks_marks
+        !self.is_open() || self.pay_day.is_some() || self.lacks_marks
     }
 
-    /// Its e-invoice, unless the ledger has taken the place of that.
-    pub(super) fn counted_einvoice(&self) -> Option<EInvoice> {
-        self.einvoice.filter(|it| !(it.is_closed && it.was_exported))
+    /// Its e-invoice, unless a list speaks for it.
+    pub(crate) fn lone_einvoice(&self) -> Option<EInvoice> {
+        self.einvoice.filter(|_| self.exported.is_none())
+    }
+
+    /// Its amount less the setoffs that this does not show, if a file has given one. It may be below zero.
+    pub(super) fn line(&self, key: &Key, facts: &Facts) -> Option<i128> {
+        let less = |cents: u64, set_off: u64| i128::from(cents) - i128::from(set_off);
+        let by_list = self.exported.map(|it| less(it.cents, facts.cents_after(it.basis, key)));
+        let einvoice = self.einvoice.filter(|_| by_list.is_none() || self.unknown_run(facts).is_none());
+        by_list.into_iter().chain(einvoice.map(|it| less(it.cents, it.all_set_off_cents(key, facts)))).min()
+    }
+
+    /// Call it before any of the three marks is set.
+    pub(super) fn note_going_out(&mut self, facts: &Facts) {
+        if self.is_open() {
+            self.out_after = facts.published;
+        }
+        self.seen = self.seen.max(facts.now.day);
+    }
+
+    /// A file that goes tells less than evidence has.
+    pub(super) fn close(&mut self, how: Closed, facts: &Facts) {
+        self.note_going_out(facts);
+        self.closed = match (self.closed, how) {
+            (Some(earlier), Closed::Gone) => Some(earlier),
+            _ => Some(how),
+        };
     }
 
     /// The run that keeps the setoffs of its e-invoice from being known.
@@ -446,28 +412,9 @@ impl Sheet {
         files.map(|file| file.basis).min().unwrap_or(self.booked)
     }
 
-    /// For each number that has any, the credits of its ledger rows, or else those of its credit notes.
-    pub(super) fn credits_by_number(
-        &self,
-        is_counted: impl Fn(&Key, CreditSource) -> bool,
-    ) -> BTreeMap<Key, u64> {
-        let mut sums = BTreeMap::<Key, u64>::new();
-        for (own, credit) in &self.credits {
-            let key = Key { number: credit.number, ..*own };
-            if is_counted(&key, credit.source) {
-                let sum = sums.entry(key).or_default();
-                *sum = sum.saturating_add(credit.cents);
-            }
-        }
-        sums
-    }
-
-    /// The numbers that a credit note names, unless its file has gone and the ledger speaks for them.
-    pub(crate) fn credited(&self) -> BTreeMap<Key, u64> {
-        let is_exported = |key: &Key| self.rows.get(key).is_some_and(|row| row.exported.is_some());
-        self.credits_by_number(|key, source| {
-            matches!(source, CreditSource::Note { is_in_files, .. } if is_in_files || !is_exported(key))
-        })
+    /// Whether a list or an e-invoice has a row in this account.
+    pub(super) fn has_invoices_in(&self, account: Key) -> bool {
+        self.rows.range(account.numbers()).any(|(_, row)| row.is_in_files())
     }
 
     /// The row of this number, which is made if it is new.
@@ -482,17 +429,14 @@ impl Sheet {
     }
 
     /// The room that it needs now. That depends only on how many invoices, rows and partners its files have: never on
-    /// setoffs, marks or credit notes.
+    /// setoffs, marks or evidence.
     pub(crate) fn need(&self, day: Day) -> Peak {
         let mut need = Peak { day, ..Peak::default() };
         for side in Side::BOTH {
             let rows = || self.rows.iter().filter(move |(key, _)| key.side == side);
             let mut partners =
                 Vec::from_iter(rows().filter(|it| it.1.invoice.is_some()).map(|it| it.0.partner));
-            let credits = self
-                .credits
-                .iter()
-                .filter(|(own, it)| own.side == side && matches!(it.source, CreditSource::Ledger(_)));
+            let credits = self.credits.keys().filter(|own| own.side == side);
             let without_slots =
                 rows().filter(|(_, row)| row.waits_for_a_slot()).count() + ROWS_A_CREDIT * credits.count();
             need.slots[side as usize] = (partners.len() + without_slots.div_ceil(ROWS_A_SLOT)) as u32;

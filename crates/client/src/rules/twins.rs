@@ -1,5 +1,5 @@
 //! A debt may be billed again under a new number, with no word of the old one. So a new invoice is in
-//! [doubt](super::Doubts) if it has a *twin*: another with its partner, side and amount, whose cancellation nothing would
+//! [doubt](super::Doubt) if it has a *twin*: another with its partner, side and amount, whose cancellation nothing would
 //! show. One that comes a month after its twin raises no doubt, and nor does an amount that is known to recur.
 
 use std::{
@@ -9,7 +9,7 @@ use std::{
 
 use gridlock_book::{Day, normalise_number};
 
-use super::{Facts, Files, Key, Reason, Row, Sheet, Trace, parse_day};
+use super::{Closed, Doubt, Facts, Files, Key, Row, Sheet, Trace, parse_day};
 
 /// The days from one monthly bill to the next.
 const A_MONTH: RangeInclusive<u16> = 27..=35;
@@ -29,11 +29,8 @@ pub(super) struct Twins(HashMap<(Key, u64), Alike>);
 impl Twins {
     /// Call it before the files are read.
     pub fn of(sheet: &Sheet, files: &Files, facts: &Facts) -> Self {
-        let is_known = |row: &Row| {
-            row.exported.is_some()
-                || row.lowest_cents.is_some()
-                || row.einvoice.is_some_and(|it| !it.is_only_named)
-        };
+        let is_known =
+            |row: &Row| row.exported.is_some() || row.lowest_cents.is_some() || row.einvoice.is_some();
         let mut all = HashMap::<_, Alike>::new();
         for invoice in files.invoices() {
             let key = Key::of(invoice);
@@ -61,11 +58,10 @@ impl Twins {
 
     /// Call it afterwards.
     pub fn raise_doubts(self, sheet: &mut Sheet, facts: &Facts) {
-        let credited = sheet.credited();
         let recurring = HashSet::<_>::from_iter(sheet.recurring.iter().copied());
         for ((account, cents), Alike { new, earlier }) in self.0 {
             let mut twins = Vec::from_iter(earlier.iter().chain(&new).map(|(&key, &issued)| (key, issued)));
-            twins.retain(|(key, _)| credited.get(key) < Some(&cents) && is_a_twin(sheet, key, facts));
+            twins.retain(|(key, _)| is_a_twin(sheet, key, facts));
             if twins.iter().all(|(key, _)| new.contains_key(key)) {
                 continue;
             }
@@ -80,20 +76,22 @@ impl Twins {
             };
             let pairs = Vec::from_iter(twins.windows(2).filter(|pair| !is_monthly(pair)));
             let was_asked = |(key, _): &(Key, _)| {
-                sheet.rows.get(key).is_some_and(|row| row.doubts.has_had(Reason::BilledAnew))
+                sheet.rows.get(key).is_some_and(|row| row.recurs)
             };
             if pairs.len() > 1
                 || recurring.contains(&amount_in(account, cents))
                 || twins.iter().any(was_asked)
             {
                 for key in new.keys() {
-                    sheet.rows.entry(*key).and_modify(|row| row.doubts.note_answered(Reason::BilledAnew));
+                    sheet.rows.entry(*key).and_modify(|row| row.recurs = true);
                 }
                 continue;
             }
             let can_wait = |key: &Key| new.contains_key(key) && sheet.rows.get(key).is_some_and(Row::is_open);
             if let Some(key) = pairs.concat().into_iter().map(|(key, _)| key).rfind(can_wait) {
-                sheet.row(key).doubts.raise(Reason::BilledAnew);
+                let row = sheet.row(key);
+                row.recurs = true;
+                row.doubt(Doubt::BilledAnew);
             }
         }
     }
@@ -102,7 +100,7 @@ impl Twins {
 impl Sheet {
     /// Call it before files are read, which may take the rows with these answers out.
     pub(super) fn remember_what_recurs(&mut self) {
-        let answered = self.rows.iter().filter(|(_, row)| row.doubts.is_answered(Reason::BilledAnew));
+        let answered = self.rows.iter().filter(|(_, row)| row.recurs && !row.doubts.contains(&Doubt::BilledAnew));
         let amounts =
             BTreeSet::from_iter(answered.filter_map(|(key, row)| Some(amount_in(*key, row.billed()?.0))));
         self.recurring.retain(|it| !amounts.contains(it));
@@ -118,7 +116,11 @@ fn amount_in(account: Key, cents: u64) -> Trace {
 
 /// A number that has left the ledger is none, since its setoffs bound its account until the firm says that they are booked.
 fn is_a_twin(sheet: &Sheet, key: &Key, facts: &Facts) -> bool {
-    let stands = |row: &Row| row.exported.is_some_and(|it| it.cents > 0) || row.counted_einvoice().is_some();
+    let stands = |row: &Row| {
+        let has_an_einvoice = row.einvoice.is_some_and(|it| !it.was_exported || row.closed.is_none());
+        (row.exported.is_some_and(|it| it.cents > 0) || has_an_einvoice)
+            && row.closed != Some(Closed::Credited { is_whole: true })
+    };
     let unconfirmed = facts.setoffs_after(sheet.said_booked(), key);
     sheet.rows.get(key).is_some_and(stands) || unconfirmed.first().is_some_and(|it| it.run <= sheet.booked)
 }

@@ -1,0 +1,308 @@
+//! Credit notes, corrections, bank entries and added payments. Each takes out the bills that it names, once, and no amount
+//! of it is kept. One that does not [fit](Evidence) *stops* its account, or its side.
+//!
+//! A later list ends that for its own rows. E-invoices each need a confirmation, also those that are yet to come.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+
+use gridlock_book::{Day, normalise_firm_id};
+use serde::{Deserialize, Serialize};
+
+use super::{
+    Closed, DOUBT_DAYS, Doubt, Evidence, EvidenceKind, Extent, Facts, Files, Key, Moment, Row, Scope, Sheet,
+    lists::Listed,
+};
+
+/// Of the numbers in a piece of evidence that no file has had, so many get a mark. Or one document could fill the book.
+const MOST_UNKNOWN_NAMES: usize = 8;
+/// So many hashes are remembered, unless the files have more.
+const MOST_SEEN: usize = 4096;
+
+/// Hashes of the evidence that has been taken and of its files, oldest first. Each has the number of its parties that were
+/// known, since an entry is news again once its party is. What is forgotten is news too, and then does not fit.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seen(Vec<(u32, u32)>);
+
+impl Seen {
+    /// Says of each whether it is news, and remembers them all.
+    fn note(&mut self, all: &[Evidence]) -> Vec<bool> {
+        let mut known = HashMap::<u32, u32>::from_iter(self.0.iter().copied());
+        // One entry may be given for both sides.
+        let id_of = |it: &Evidence| it.id as u32 ^ it.side as u32;
+        let file_of = |it: &Evidence| !(it.file as u32);
+        let mut files = BTreeMap::<u32, u32>::new();
+        all.iter().for_each(|it| *files.entry(file_of(it)).or_default() += u32::from(it.partner.is_some()));
+        let mut latest = Vec::new();
+        let is_news = Vec::from_iter(all.iter().map(|it| {
+            let parties = u32::from(it.partner.is_some());
+            let is_news = known.get(&file_of(it)) < files.get(&file_of(it)) && known.get(&id_of(it)) < Some(&parties);
+            if is_news {
+                known.insert(id_of(it), parties);
+                latest.push((id_of(it), parties));
+            }
+            is_news
+        }));
+        // The files come last, since each stands for all its entries.
+        latest.extend(files.iter().map(|(&id, &parties)| (id, known.get(&id).map_or(parties, |&it| it.max(parties)))));
+        let moved = HashSet::<_>::from_iter(latest.iter().map(|it| it.0));
+        self.0.retain(|it| !moved.contains(&it.0));
+        self.0.extend(latest);
+        self.0.drain(..self.0.len().saturating_sub(MOST_SEEN.max(files.len())));
+        is_news
+    }
+
+    /// Says whether there was any.
+    pub(super) fn forget_the_older_half(&mut self) -> bool {
+        self.0.drain(..self.0.len().div_ceil(2)).count() > 0
+    }
+}
+
+/// What is kept of evidence that did not fit.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stop {
+    /// What its invoices are told.
+    pub doubt: Doubt,
+    /// The date of the latest such evidence.
+    pub day: Day,
+    /// When it came. An earlier list may not know of it.
+    pub came_ms: u64,
+    /// A person or a list has said what is open with that firm since. Until then one that
+    /// [needs that](Doubt::needs_open) does not end, since nothing else carries what it has left over.
+    pub is_answered: bool,
+}
+
+impl Stop {
+    pub(crate) fn new(doubt: Doubt, day: Day, came_ms: u64) -> Self {
+        Self { doubt, day, came_ms, is_answered: !doubt.needs_open() }
+    }
+
+    /// For one that is not believed.
+    pub(super) fn as_of(self, today: Day) -> Self {
+        Self { day: self.day.min(today), came_ms: 0, ..self }
+    }
+
+    fn merged(self, other: Self) -> Self {
+        Self {
+            came_ms: self.came_ms.max(other.came_ms),
+            is_answered: self.is_answered && other.is_answered,
+            ..if other.day >= self.day { other } else { self }
+        }
+    }
+
+    /// An e-invoice may be paid ahead of its issue. A date that lies ahead does not show that it is later.
+    fn reaches(&self, row: &Row, today: Day) -> bool {
+        let is_later = |issued: Day| self.day.0.saturating_add(DOUBT_DAYS) < issued.0 && issued <= today;
+        !self.is_answered || !row.issued().is_some_and(is_later)
+    }
+}
+
+impl Files {
+    /// An added credit is part of no list's balance.
+    pub(super) fn make_evidence_of_added_credits(&mut self) {
+        let is_added = self.extent == Extent::Addition && !self.can_only_close();
+        for export in self.exports.iter_mut().filter(|_| is_added) {
+            let credits = std::mem::take(&mut export.credits).into_iter().zip(0..);
+            self.evidence.extend(credits.map(|((key, cents), place)| Evidence {
+                id: export.id ^ (key.partner.0 ^ key.number ^ cents.rotate_left(8)).wrapping_add(place << 1),
+                file: export.id ^ key.number ^ cents,
+                kind: EvidenceKind::Payment,
+                side: key.side,
+                partner: Some(key.partner),
+                partner_name: String::new(),
+                numbers: Vec::new(),
+                words: vec![key.number],
+                cents: Some(cents),
+                day: None,
+            }));
+        }
+    }
+}
+
+/// Call it once the lists and the e-invoices have been read. Those that have `arrived` were not listed before.
+pub(super) fn read(sheet: &mut Sheet, files: &Files, listed: &Listed, arrived: &[Key], facts: &Facts) {
+    let given = files.given;
+    meet_the_stops(sheet, files, listed, arrived);
+    let new = HashSet::<_>::from_iter(arrived.iter().chain(&listed.new));
+    let mut misfits = BTreeMap::<(Scope, bool), Stop>::new();
+    for (evidence, is_news) in files.evidence.iter().zip(sheet.seen.note(&files.evidence)) {
+        if !is_news {
+            // A payment may come before the second of its bills.
+            let named = Vec::from_iter(named(sheet, evidence).filter(|key| new.contains(key)));
+            named.into_iter().for_each(|key| take_out(sheet, key, evidence, false, files, facts));
+            continue;
+        }
+        let day = evidence.day.map_or(given.day, |day| day.min(given.day));
+        let doubt = match evidence.kind {
+            EvidenceKind::Note => Doubt::Note { day, cents: evidence.cents },
+            EvidenceKind::Payment => Doubt::Payment { day, cents: evidence.cents },
+            EvidenceKind::Unread => Doubt::Unread(day),
+        };
+        for scope in take(sheet, evidence, files, facts) {
+            // Only an account has amounts that a person could be asked for.
+            let doubt = if scope.1.is_none() && doubt.needs_open() { Doubt::Unread(day) } else { doubt };
+            let stop = Stop::new(doubt, day, given.ms);
+            misfits.entry((scope, doubt.needs_open())).and_modify(|it| *it = it.merged(stop)).or_insert(stop);
+        }
+    }
+    for ((scope, _), stop) in misfits {
+        sheet.stop_with(scope, stop, given.day);
+    }
+    let keys = listed.restated.iter().chain(arrived).filter(|key| listed.fresh.contains(key) || new.contains(key));
+    let unclear = |key: &Key| key.scopes().iter().any(|it| listed.unclear.contains(it));
+    let has_news = !listed.fresh.is_empty();
+    let keys = HashSet::<_>::from_iter(keys);
+    for (key, row) in sheet.rows.iter_mut().filter(|(key, _)| unclear(key)) {
+        if !row.is_confirmed || keys.contains(key) || (has_news && row.exported.is_none()) {
+            row.doubt(Doubt::UnclearRow);
+        }
+    }
+}
+
+/// The rows of a list with new contents are judged anew, and so is whatever has just come.
+fn meet_the_stops(sheet: &mut Sheet, files: &Files, listed: &Listed, arrived: &[Key]) {
+    let today = files.given.day;
+    let mut latest_beside = [None; 2];
+    for it in &files.evidence {
+        latest_beside[it.side as usize] = latest_beside[it.side as usize].max(it.day.or(Some(today)));
+    }
+    for key in listed.fresh.iter().chain(&listed.new).chain(arrived) {
+        let list = sheet.date_of_list(key);
+        let Some(row) = sheet.rows.get_mut(key) else { continue };
+        if listed.fresh.contains(key) {
+            row.doubts.retain(|it| !it.is_of_evidence());
+        }
+        for place in key.scopes().into_iter().flat_map(|scope| [(scope, false), (scope, true)]) {
+            let Some(stop) = sheet.stops.get_mut(&place) else { continue };
+            let holds = match list {
+                None => stop.reaches(row, today),
+                Some(list) => {
+                    let is_beside = stop.day >= list.day && latest_beside[key.side as usize] >= Some(list.day);
+                    let is_earlier = list.ms < stop.came_ms && !knows_of(list.day, stop.doubt);
+                    stop.is_answered |= !is_beside && !is_earlier;
+                    is_beside || is_earlier
+                }
+            };
+            if holds {
+                row.doubt(stop.doubt);
+            }
+        }
+    }
+}
+
+/// Whether a list of this day has that evidence in its amounts. A note may lie unentered for long.
+fn knows_of(list_day: Day, doubt: Doubt) -> bool {
+    matches!(doubt, Doubt::Payment { day, .. } if day < list_day)
+}
+
+/// The rows that it names on its own side.
+fn named<'a>(sheet: &'a Sheet, evidence: &'a Evidence) -> impl Iterator<Item = Key> {
+    let numbers = evidence.numbers.iter().chain(&evidence.words);
+    let keys = numbers.filter_map(|&number| Some(Key { side: evidence.side, partner: evidence.partner?, number }));
+    keys.filter(|key| sheet.rows.contains_key(key))
+}
+
+/// Takes out what it names, and gives the scopes that it stops.
+fn take(sheet: &mut Sheet, evidence: &Evidence, files: &Files, facts: &Facts) -> Vec<Scope> {
+    let Some(partner) = evidence.partner else { return vec![(evidence.side, None)] };
+    let key = |&number: &u64| Key { side: evidence.side, partner, number };
+    let is_a_note = evidence.kind == EvidenceKind::Note;
+    let own = BTreeSet::from_iter(named(sheet, evidence));
+    let room = own.iter().fold(0, |sum: u64, key| sum.saturating_add(room_on(sheet, key, is_a_note, facts)));
+    let fits = evidence.cents.is_some_and(|cents| cents <= room);
+    let was_billed = |key: &Key| sheet.rows.get(key).is_some_and(|row| row.billed().is_some());
+    let billed = own.iter().filter_map(|key| sheet.rows[key].billed()).fold(0, |sum, it| it.0.saturating_add(sum));
+
+    // A buyer who writes a note may appear in it as the seller, and a payment may be net of an invoice to its payee.
+    let may_be_swapped = is_a_note && !own.iter().any(was_billed);
+    let swapped = evidence.numbers.iter().chain(&evidence.words).map(|it| key(it).on_the_other_side());
+    let swapped = Vec::from_iter(swapped.filter(|key| (may_be_swapped || !is_a_note) && was_billed(key)));
+    let unknown = evidence.numbers.iter().map(key).filter(|key| !own.contains(key)).take(MOST_UNKNOWN_NAMES);
+    let mut scopes = vec![key(&0).scope()];
+    scopes.extend(may_be_swapped.then(|| key(&0).on_the_other_side().scope()));
+    scopes.extend(other_ids(sheet, evidence, key(&0)));
+    for key in own.iter().copied().chain(unknown).chain(swapped) {
+        take_out(sheet, key, evidence, fits && evidence.cents >= Some(billed), files, facts);
+    }
+    if fits { Vec::new() } else { scopes }
+}
+
+/// A bill that is not on offer may have been paid already. Its number may be quoted in error, or its debt be billed anew.
+fn room_on(sheet: &Sheet, key: &Key, is_a_note: bool, facts: &Facts) -> u64 {
+    let row = &sheet.rows[key];
+    let last_day = sheet.choices.last_day(row).filter(|&day| !is_a_note || day >= facts.now.day);
+    let is_sound = row.doubts.is_empty() && !row.lacks_marks && !row.has_risen();
+    let is_on_offer = row.is_open() && is_sound && last_day.is_some();
+    let is_expected = !is_a_note && row.paid.is_some_and(|it| it.awaits_entry);
+    let is_known = facts.at_stake.is_some() && row.unknown_run(facts).is_none();
+    let line = row.line(key, facts).filter(|_| is_known && (is_on_offer || is_expected));
+    line.and_then(|it| u64::try_from(it).ok()).unwrap_or(0).saturating_sub(facts.at_stake_on(key))
+}
+
+fn take_out(sheet: &mut Sheet, key: Key, evidence: &Evidence, is_whole: bool, files: &Files, facts: &Facts) {
+    let is_a_note = evidence.kind == EvidenceKind::Note;
+    let list = sheet.date_of_list(&key);
+    if evidence.kind == EvidenceKind::Payment && evidence.day.zip(list).is_some_and(|(day, list)| day < list.day) {
+        return;
+    }
+    // Only a later list brings it back.
+    sheet.amended_ms = sheet.amended_ms.max(files.given.ms);
+    let row = sheet.row(key);
+    row.close(if is_a_note { Closed::Credited { is_whole } } else { Closed::Paid }, facts);
+    row.paid.iter_mut().for_each(|it| it.awaits_entry = false);
+}
+
+/// A firm may have several ids. So evidence under one that has no invoice also stops each firm with its name, or with a
+/// number that it states.
+fn other_ids(sheet: &Sheet, evidence: &Evidence, own: Key) -> BTreeSet<Scope> {
+    if sheet.has_invoices_in(own) || sheet.has_invoices_in(own.on_the_other_side()) {
+        return BTreeSet::new();
+    }
+    let name = normalise_firm_id(&evidence.partner_name);
+    let has_its_name = |row: &Row| row.invoice.as_ref().is_some_and(|it| normalise_firm_id(&it.name) == name);
+    let may_be_meant = |(key, row): &(&Key, &Row)| {
+        key.side == own.side && (evidence.numbers.contains(&key.number) || (!name.is_empty() && has_its_name(row)))
+    };
+    let is_named = !name.is_empty() || !evidence.numbers.is_empty();
+    sheet.rows.iter().take_while(|_| is_named).filter(may_be_meant).map(|(key, _)| key.scope()).collect()
+}
+
+impl Sheet {
+    /// When the list that has a row was written, or an earlier day if that is a copy.
+    fn date_of_list(&self, key: &Key) -> Option<Moment> {
+        let row = self.rows.get(key)?;
+        let id = row.exported?.file;
+        let dated = row.dated.unwrap_or_default();
+        let file = self.exports.iter().find(|file| Some(file.id) == id);
+        Some(file.map_or(Moment { ms: self.amended_ms, day: dated }, |it| Moment { day: dated.min(it.date.day), ..it.date }))
+    }
+
+    /// For evidence of today that does not fit.
+    pub(super) fn stop(&mut self, scope: Scope, doubt: Doubt, now: Moment) {
+        self.stop_with(scope, Stop::new(doubt, now.day, now.ms), now.day);
+    }
+
+    fn stop_with(&mut self, scope: Scope, stop: Stop, today: Day) {
+        let (side, partner) = scope;
+        let rows = match partner {
+            Some(partner) => self.rows.range(Key { side, partner, number: 0 }.numbers()),
+            None => self.rows.range(..),
+        };
+        let is_reached = |(key, row): &(&Key, &Row)| match self.date_of_list(key) {
+            _ if key.side != side => false,
+            // A list knows of no run that came after it, but its account is bounded by that.
+            Some(list) => !knows_of(list.day, stop.doubt) && !matches!(stop.doubt, Doubt::LateSetoff(_)),
+            None => stop.reaches(row, today),
+        };
+        for key in Vec::from_iter(rows.filter(is_reached).map(|(&key, _)| key)) {
+            let row = self.row(key);
+            row.doubt(stop.doubt);
+            row.paid.iter_mut().for_each(|it| it.awaits_entry = false);
+        }
+        self.add_stop(scope, stop);
+    }
+
+    /// It holds only for the invoices to come.
+    pub(crate) fn add_stop(&mut self, scope: Scope, stop: Stop) {
+        self.stops.entry((scope, stop.doubt.needs_open())).and_modify(|it| *it = it.merged(stop)).or_insert(stop);
+    }
+}

@@ -1,0 +1,142 @@
+//! What a list must agree with: the lists before it.
+//!
+//! A file's time can be false, since a copy gets a new one. So amounts keep time too: no number rises or returns, and no
+//! credit vanishes, but by a person's word. A payment that bounces gives the very same files as a copy, so it waits too.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+
+use gridlock_book::Side;
+
+use super::{Closed, Doubt, Export, Extent, Facts, Files, Key, Scope, Sheet, Trace, copies::Ages, exports};
+
+/// What the lists among some files have done.
+#[derive(Default)]
+pub(super) struct Listed {
+    /// The rows that they have stated, unless their files are untouched.
+    pub restated: Vec<Key>,
+    /// The rows that no list had just before.
+    pub new: Vec<Key>,
+    /// The rows of those with new contents, or that a person calls up to date.
+    pub fresh: HashSet<Key>,
+    /// The numbers that they no longer have, each with its last amount.
+    pub gone: HashMap<Key, u64>,
+    /// See [`Export::unclear`].
+    pub unclear: HashSet<Scope>,
+}
+
+/// What the lists said before the ones that are being read.
+struct Before {
+    amounts: BTreeMap<Key, u64>,
+    credits: BTreeMap<Key, u64>,
+    files: usize,
+}
+
+/// `unread` are exports that were superseded before anybody sent them.
+pub(super) fn read(sheet: &mut Sheet, files: &mut Files, unread: &[Export], facts: &Facts) -> Listed {
+    let amounts = sheet.rows.iter().filter_map(|(&key, row)| Some((key, row.exported?.cents)));
+    let mut before = Before { amounts: amounts.collect(), credits: sheet.credits.clone(), files: sheet.exports.len() };
+    let was_listed = before.amounts.clone();
+    for export in unread {
+        for invoice in &export.invoices {
+            before.amounts.entry(Key::of(invoice)).or_insert(invoice.amount_cents);
+        }
+        for &(key, cents) in &export.credits {
+            before.credits.entry(key).or_insert(cents);
+        }
+    }
+    let unclear = files.exports.iter().flat_map(|it| &it.unclear).copied().collect();
+    let may_be_older = exports::may_be_older(sheet, files);
+    let mut ages = Ages::of(sheet, files);
+    let restated = exports::read(sheet, files, facts);
+    if files.is_as_stated {
+        ages.fresh.extend(&restated);
+    }
+    compare(sheet, &before, &restated, &ages.fresh, files, facts);
+    ages.raise_doubts(sheet);
+    if files.extent != Extent::Addition {
+        note_lost_credits(sheet, &before);
+        note_those_gone(sheet, &before);
+    }
+    let is_higher = |key: &&Key| sheet.rows[*key].exported.map(|it| it.cents) > before.amounts.get(*key).copied();
+    let higher = Vec::from_iter(restated.iter().filter(|_| may_be_older).filter(is_higher).copied());
+    sheet.wait_for_newer_files(&higher, facts.now.ms);
+
+    let new = restated.iter().filter(|key| !was_listed.contains_key(key)).copied().collect();
+    let has_gone = |(key, _): &(Key, u64)| sheet.rows.get(key).is_none_or(|row| row.exported.is_none());
+    let gone = was_listed.into_iter().filter(has_gone).collect();
+    Listed { restated, new, fresh: ages.fresh, gone, unclear }
+}
+
+/// Notes what has risen or returned. A list with new contents also speaks for what evidence has taken out.
+fn compare(sheet: &mut Sheet, before: &Before, restated: &[Key], fresh: &HashSet<Key>, files: &Files, facts: &Facts) {
+    let mut traced = HashSet::<_>::from_iter(sheet.traces.iter().copied());
+    for key in restated {
+        let Some(row) = sheet.rows.get_mut(key) else { continue };
+        let Some(exported) = row.exported else { continue };
+        let earlier = before.amounts.get(key).copied();
+        let returned = (earlier.is_none() && traced.remove(&Trace::of(key))).then_some(0);
+        let lowest = row.lowest_cents.into_iter().chain(earlier).chain(returned).min();
+        row.lowest_cents = lowest.filter(|&it| it < exported.cents && !files.is_as_stated);
+        row.einvoice.iter_mut().for_each(|it| it.was_exported = true);
+        if !fresh.contains(key) {
+            continue;
+        }
+        row.is_confirmed = false;
+        row.doubts.remove(&Doubt::OldList);
+        // A booking lowers it too.
+        let booked = facts.cents_after(row.out_after, key) - facts.cents_after(exported.basis.max(row.out_after), key);
+        let as_issued = row.einvoice.map(|it| it.cents.saturating_sub(it.set_off_cents.saturating_sub(booked)));
+        let has_fallen = Some(exported.cents.saturating_add(booked)) < earlier.or(as_issued);
+        let is_later = sheet.exports.iter().any(|it| Some(it.id) == exported.file && it.date.ms >= sheet.amended_ms);
+        if (is_later || files.extent == Extent::Addition) && row.closed.take_if(|it| *it != Closed::Gone).is_some() {
+            row.doubt(Doubt::StillListed);
+        }
+        if has_fallen {
+            row.doubts.remove(&Doubt::StillListed);
+        }
+    }
+    sheet.traces.retain(|trace| traced.contains(trace));
+}
+
+/// A credit that has gone may have been the payment of any earlier invoice, unless those have fallen by as much.
+fn note_lost_credits(sheet: &mut Sheet, before: &Before) {
+    let mut lost = BTreeMap::<Key, i128>::new();
+    for (key, &cents) in &before.credits {
+        *lost.entry(key.account()).or_default() += i128::from(cents);
+    }
+    for (key, &cents) in &sheet.credits {
+        lost.entry(key.account()).and_modify(|lost| *lost -= i128::from(cents));
+    }
+    for (account, lost) in lost {
+        let fall = |(key, cents): (&Key, &u64)| {
+            let now = sheet.rows.get(key).and_then(|row| row.exported).map_or(0, |it| it.cents);
+            i128::from(cents.saturating_sub(now))
+        };
+        if lost > before.amounts.range(account.numbers()).map(fall).sum() {
+            let rows = sheet.rows.range_mut(account.numbers());
+            let earlier = rows.filter(|(key, row)| before.amounts.contains_key(key) || row.einvoice.is_some());
+            earlier.for_each(|(_, row)| row.doubt(Doubt::CreditGone));
+        }
+    }
+}
+
+/// A number that has left the ledger leaves a trace. But a side whose file is missing has lost no invoice, for all that
+/// is known, so its numbers keep their amounts until it is back.
+fn note_those_gone(sheet: &mut Sheet, before: &Before) {
+    let present = || sheet.exports.iter().filter(|file| !file.is_away());
+    let lacks_a_file = present().count() < before.files;
+    let lacks_side = Side::BOTH.map(|side| !present().any(|file| file.sides[side as usize]));
+    let is_the_first = before.files == 0 && present().next().is_some();
+    let mut left = Vec::new();
+    for (key, row) in sheet.rows.iter_mut().filter(|(_, row)| row.exported.is_none()) {
+        let last = before.amounts.get(key).copied();
+        let lowest = row.lowest_cents.take().into_iter().chain(last).min();
+        if lacks_side[key.side as usize] && (lacks_a_file || (last.is_none() && !is_the_first)) {
+            row.lowest_cents = lowest;
+        } else if lowest.is_some() {
+            left.push(Trace::of(key));
+        }
+    }
+    left.extend(before.amounts.keys().filter(|key| !sheet.rows.contains_key(key)).map(Trace::of));
+    sheet.add_traces(left);
+}
