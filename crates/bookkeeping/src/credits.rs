@@ -1,6 +1,6 @@
 //! The rows of a ledger that are no invoices, and yet say something of an account or of what is booked.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use gridlock_book::{Side, normalise_firm_id, normalise_number};
 
@@ -63,8 +63,12 @@ pub(crate) fn is_credit(record: &Record) -> bool {
 }
 
 /// What is left of the credits beyond the invoices with their own numbers, which are left out. A credit that
-/// several files have is given for each.
-pub(crate) fn beyond(mut credits: Vec<Credit>, left_out: &[Item]) -> Vec<Credit> {
+/// several files have is given for each. An invoice that they do not cover makes its account's balance `guessed`.
+pub(crate) fn beyond(
+    mut credits: Vec<Credit>,
+    left_out: &[Item],
+    guessed: &mut BTreeSet<(usize, Side, String)>,
+) -> Vec<Credit> {
     let mut by_file = HashMap::<_, HashMap<usize, u64>>::new();
     for Credit { side, counterparty, number, cents, file } in credits.drain(..) {
         let sum = by_file.entry((side, counterparty, number)).or_default().entry(file).or_default();
@@ -75,6 +79,12 @@ pub(crate) fn beyond(mut credits: Vec<Credit>, left_out: &[Item]) -> Vec<Credit>
     };
     let invoices: HashMap<_, _> =
         left_out.iter().map(|item| (identity(item), item.invoice.amount_cents)).collect();
+    for item in left_out.iter().filter(|it| !it.is_as_issued) {
+        let (identity, file) = (identity(item), item.files[0]);
+        if by_file.get(&identity).and_then(|it| it.get(&file)) < Some(&item.invoice.amount_cents) {
+            guessed.insert((file, identity.0, identity.1));
+        }
+    }
     for (identity, files) in by_file {
         let invoice_cents = invoices.get(&identity).copied().unwrap_or(0);
         let (side, counterparty, number) = identity;

@@ -30,7 +30,7 @@ impl fmt::Display for Place {
 pub enum Severity {
     /// Something that may belong in the book could not be used. Send only if the user says so.
     Error,
-    /// It stops no sending, but needs a look: something will probably not match, or a payment is unclear.
+    /// It stops no sending, but needs a look: something will probably not match, or a payment's party is not known.
     Warning,
     /// Something is open, but is not a debt that the cooperative can clear.
     LeftOut,
@@ -182,9 +182,7 @@ pub enum Problem {
         "{number} is a credit of {amount}. Allocate it to an invoice in your accounts, then export again"
     )]
     Credit { number: String, amount: Money },
-    #[error(
-        "invoice {number} is changed by {by}, so its amount is in doubt. Take it from your accounts instead"
-    )]
+    #[error("invoice {number} is changed by {by}, so it takes part only once you confirm what is open of it")]
     Amended { number: String, by: Place },
     #[error(
         "{by} shows invoice {number} as paid, cancelled or reduced. If something is open on it, list it once with that amount"
@@ -195,10 +193,6 @@ pub enum Problem {
          that firm's id or say that it is not a member, and send again"
     )]
     MayBePaid { number: String, by: Place },
-    #[error("the payment at {by} may be for invoice {number}, so that counts as paid")]
-    Paid { number: String, by: Place },
-    #[error("invoice {number} is held back, since the bank statement at {by} leaves open whether it is paid")]
-    InDoubt { number: String, by: Place },
     #[error(
         "invoice {0} corrects or follows an earlier one, which may have been set off already. Book your statements, \
          and take what is still open from your accounts instead"
@@ -232,16 +226,20 @@ pub enum Problem {
     )]
     UnreadDates(String),
     #[error(
-        "this entry does not list the payments that it stands for. Add your bank's file with their details (camt.054), or {}",
-        way_out(.0)
+        "this entry does not list the payments that it stands for, so it may pay any invoice. Give your bank's file \
+         with their details (camt.054) together with the statement"
     )]
-    Batch(Question),
-    #[error("{} is missing. Add the file that has it, or {}", .0.value, way_out(.0))]
-    MissingPage(Question),
-    #[error("it is not clear which invoices this payment is for. Please {}", way_out(.0))]
-    UnclearPayment(Question),
+    Batch,
+    #[error("{0} is missing, and may have any payment. Give all pages together")]
+    MissingPage(String),
+    #[error("this entry names nobody, so it may pay any invoice")]
+    NoParty,
     #[error(
-        "a payment with \"{0}\" matches no invoice, and may be a member's. Say once who that is, on the page or with \
+        "{0} of its payments are passed over: they came back, are with non-members, or are coded as wages, taxes or charges"
+    )]
+    PassedOver(usize),
+    #[error(
+        "a payment with \"{0}\" may be a member's, and pay any invoice. Say once who that is, on the page or with \
          `gridlock firm contact \"{0}\" ID` (or `--not-a-member`)"
     )]
     UnknownParty(String),
@@ -255,14 +253,6 @@ pub enum Problem {
         "an e-invoice does not show later payments. Keep only unpaid ones in the folder, or add your bank statements"
     )]
     PaymentsUnknown,
-}
-
-/// What a firm can do about a payment that is unclear.
-fn way_out(Question { among, column, value }: &Question) -> String {
-    format!(
-        "withdraw the {among} that it paid, and then say that the others are open, on the page or with \
-         `gridlock firm meaning {among} {column} \"{value}\" debt` (`no-debt` if it paid all that are held back)"
-    )
 }
 
 impl From<TooBig> for Problem {
@@ -289,24 +279,14 @@ impl Problem {
             | Self::UnknownUnit(question)
             | Self::UnknownRepeat(question)
             | Self::SumOrPart(question)
-            | Self::UnknownDates(question)
-            | Self::Batch(question)
-            | Self::MissingPage(question)
-            | Self::UnclearPayment(question) => Some(question),
+            | Self::UnknownDates(question) => Some(question),
             _ => None,
         }
     }
 
-    /// Whether it is something that the bank statements cannot tell, or an invoice that waits for that.
+    /// Whether it is an entry or a page of a bank statement that may pay any invoice.
     pub fn is_doubt_of_a_payment(&self) -> bool {
-        matches!(
-            self,
-            Self::Batch(_)
-                | Self::MissingPage(_)
-                | Self::UnclearPayment(_)
-                | Self::UnknownParty(_)
-                | Self::InDoubt { .. }
-        )
+        matches!(self, Self::Batch | Self::MissingPage(_) | Self::NoParty | Self::UnknownParty(_))
     }
 
     fn class(&self) -> (&'static str, Severity) {
@@ -319,11 +299,10 @@ impl Problem {
             | Self::Damaged
             | Self::NotText
             | Self::NotAnEInvoice => ("unsupported_file", Error),
-            Self::Batch(_) => ("batch", Warning),
+            Self::Batch => ("batch", Warning),
             Self::MissingPage(_) => ("missing_page", Warning),
-            Self::UnclearPayment(_) => ("unclear_payment", Warning),
-            Self::UnknownParty(_) => ("unknown_party", Warning),
-            Self::InDoubt { .. } => ("in_doubt", LeftOut),
+            Self::NoParty | Self::UnknownParty(_) => ("unknown_party", Warning),
+            Self::PassedOver(_) => ("passed_over", Note),
             Self::TooBig => ("too_big", Error),
             Self::MixedSides(_) => ("mixed_sides", Error),
             Self::UnknownDateOrder(_) => ("unknown_date_order", Error),
@@ -353,9 +332,7 @@ impl Problem {
             Self::Conflict { .. } | Self::CountedTwice(_) => ("conflict", Error),
             Self::Credit { .. } => ("credit_note", LeftOut),
             Self::Amended { .. } => ("amended", LeftOut),
-            Self::Contradicted { .. } | Self::MayBePaid { .. } | Self::Paid { .. } => {
-                ("contradicted", LeftOut)
-            }
+            Self::Contradicted { .. } | Self::MayBePaid { .. } => ("contradicted", LeftOut),
             Self::Correction(_) => ("correction", LeftOut),
             Self::OtherCurrency { .. } | Self::OtherUnit(_) | Self::Converted(_) => {
                 ("other_currency", LeftOut)

@@ -1,19 +1,18 @@
 //! From a firm's files to the invoices for its book, and a report on everything else.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
 
-use gridlock_book::{Entry, Invoice, Side};
+use gridlock_book::{Invoice, Side};
 use jiff::civil::Date;
 use serde::Serialize;
 
-use crate::bank::{Paid, Payments, Unexplained, camt};
-use crate::circumstances::{Circumstances, PaidSum};
+use crate::bank::{BankFile, camt};
 use crate::record::{Parties, Reading, identity};
 use crate::review::Review;
 use crate::settings::key;
 use crate::strangers::Strangers;
-use crate::{Finding, Place, Preview, Problem, Question, Settings, Severity, Source};
+use crate::{Evidence, Finding, Place, Preview, Problem, Question, Settings, Severity, Source};
 
 /// Whose invoices are being read.
 #[derive(Clone, Copy)]
@@ -26,6 +25,21 @@ pub struct Firm<'a> {
     pub is_outsider: &'a dyn Fn(&str) -> bool,
 }
 
+/// What the firm knows beyond its files and its answers.
+#[derive(Clone, Copy)]
+pub struct Circumstances<'a> {
+    /// No invoice was issued later.
+    pub today: Option<Date>,
+    /// The invoices of its book, by which a firm may be known. It is called only for a bank statement or a credit note.
+    pub listed: &'a dyn Fn() -> Vec<Invoice>,
+}
+
+impl Default for Circumstances<'_> {
+    fn default() -> Self {
+        Self { today: None, listed: &Vec::new }
+    }
+}
+
 /// What a set of files holds.
 pub struct Import {
     /// The invoices for the book, oldest first. No two have the same side, firm and number.
@@ -36,29 +50,18 @@ pub struct Import {
     pub files: Vec<FileSummary>,
     /// The names that need a firm id, and how many documents wait for each.
     pub unknown_contacts: BTreeMap<String, usize>,
-    /// The credit notes and corrections among the e-invoices. None of them is an item.
-    pub amendments: Vec<Amendment>,
-    /// The other firm's id in each of those, with the name that it gives. Both are normalised like ids.
-    pub names_in_amendments: BTreeSet<(String, String)>,
-    /// The invoices in these files that they name. None of them is an item.
-    pub amended: Vec<Invoice>,
-    /// The side, firm and number of each invoice that a row shows as paid, cancelled or reduced, or a bank statement as
-    /// paid. None of them is an item.
+    /// The credit notes, corrections and bank entries, and the rows that may lower a debt and are not understood.
+    pub evidence: Vec<Evidence>,
+    /// The invoices in these files that a credit note or a correction names. None of them is among the items.
+    pub amended: Vec<Item>,
+    /// The side, firm and number of each invoice that a row shows as paid, cancelled or reduced. None of them is an item.
     pub closed: Vec<(Side, String, String)>,
-    /// Those of them whose payment a bank statement plainly shows, each with what that left of its amount.
-    pub unpaid_cents: Vec<(Invoice, u64)>,
-    /// For each of those, its booked payments.
-    pub paid: HashMap<Entry, PaidSum>,
-    /// The bank payments that no invoice accounts for.
-    pub unexplained_payments: Vec<Unexplained>,
-    /// Each row that has an invoice as open although it is [closed](Self::closed), and each of a ledger that an
-    /// amendment names.
+    /// Each row that has an invoice as open although it is [closed](Self::closed).
     pub contradicted: Vec<Item>,
-    /// The invoices of which the bank statements cannot tell whether they are paid. They are neither items nor closed.
-    /// One that was only [listed](Self::check_against) has no files.
-    pub in_doubt: Vec<Item>,
-    /// The side, firm and number of each item of which its own ledger cannot tell that.
-    pub may_be_paid: Vec<(Side, String, String)>,
+    /// For each file's place, the side, the firm's id or name, and the number of each of its rows that is no item.
+    pub other_rows: BTreeSet<(usize, Side, String, String)>,
+    /// For each file's place, the accounts of which a row was read by a guess, or not at all. Their balance is no fact.
+    pub guessed: BTreeSet<(usize, Side, String)>,
     /// The e-invoices whose numbers a ledger has too. There the ledger's row is the item.
     pub also_exported: Vec<Invoice>,
     /// Each number that [`plain_number`](crate::plain_number) has changed, and how it was written. Both are normalised.
@@ -67,46 +70,7 @@ pub struct Import {
     pub credits: Vec<crate::Credit>,
     /// The last run that a row numbered `Gridlock run N` says is booked. Such a row is no item.
     pub booked_through: Option<u64>,
-    /// From this place on, it is a bank statement that [contradicts](Self::contradicted) them.
-    pub(crate) first_paid: usize,
     pub(crate) strangers: Strangers,
-    pub(crate) payments: Payments,
-}
-
-/// An e-invoice that takes back all or part of earlier ones, whose debt may return under another number.
-/// Its id and numbers are normalised.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Amendment {
-    /// That of the earlier invoices.
-    pub side: Side,
-    /// The other firm's id.
-    pub counterparty: String,
-    /// Its own number.
-    pub number: String,
-    /// Its own amount, which tells it from another with that number.
-    pub amount_cents: i64,
-    /// The numbers of the earlier invoices, if it gives any.
-    pub amends: Vec<String>,
-    /// It is itself the invoice that takes their place. After a credit note, any invoice may be.
-    pub is_correction: bool,
-    /// It lowers what is owed by its amount.
-    pub is_credit: bool,
-    /// Its date of issue.
-    pub issued: Option<Date>,
-}
-
-impl Amendment {
-    /// The same on the other side. A buyer who writes a credit note may well appear in it as the seller.
-    pub fn swapped(&self) -> Self {
-        Self { side: other_side(self.side), ..self.clone() }
-    }
-}
-
-pub(crate) fn other_side(side: Side) -> Side {
-    match side {
-        Side::Payable => Side::Receivable,
-        Side::Receivable => Side::Payable,
-    }
 }
 
 /// An invoice for the book.
@@ -182,31 +146,11 @@ pub struct Total {
 
 impl Import {
     /// For files that only add to these invoices. One that the files lack counts as [closed](Self::closed) if a row of
-    /// an unknown contact may show it as paid. That is an error too, unless their names agree. One that a bank statement
-    /// may show as paid is closed too, or in doubt.
+    /// an unknown contact may show it as paid. That is an error too, unless their names agree.
     pub fn check_against<'a>(&mut self, listed: impl IntoIterator<Item = &'a Invoice>) {
-        // The listed invoices may explain what the files alone did not.
-        self.items.extend(self.in_doubt.drain(..).filter(|it| !it.files.is_empty()));
-        for finding in self.findings.extract_if(.., |it| it.problem.is_doubt_of_a_payment()) {
-            if let Problem::UnknownParty(name) = finding.problem {
-                self.unknown_contacts.remove(&name);
-            }
-        }
-        let listed = Vec::from_iter(listed);
-        let given = self.items.iter().chain(&self.contradicted).map(|item| &item.invoice);
-        let paid = self.payments.paid(&Vec::from_iter(given.chain(listed.iter().copied())));
-        self.reopen_all_but(&paid);
         let mut decided: HashSet<_> = self.items.iter().map(|it| identity(&it.invoice)).collect();
         decided.extend(self.closed.iter().cloned());
-        let listed = Vec::from_iter(listed.into_iter().filter(|it| !decided.contains(&identity(it))));
-        for &invoice in &listed {
-            if let Some(by) = paid.by(invoice) {
-                self.closed.push(identity(invoice));
-                self.unpaid_cents.extend(paid.with_unpaid_cents(invoice));
-                let problem = Problem::Paid { number: invoice.number.clone(), by: by.clone() };
-                self.findings.push(Finding { place: by.clone(), problem });
-                continue;
-            }
+        for invoice in listed.into_iter().filter(|it| !decided.contains(&identity(it))) {
             let Some(row) = self.strangers.closing(invoice, |_| false) else { continue };
             self.closed.push(identity(invoice));
             let problem = if row.is_named_on(invoice) {
@@ -219,77 +163,11 @@ impl Import {
             };
             self.findings.push(Finding { place: row.closing.place.clone(), problem });
         }
-        self.paid = paid.booked;
-        self.hold_back_those_in_doubt(&listed);
+        self.sort_findings();
     }
 
-    /// Of those that the files alone showed as paid. One that is there twice stays out, since its copies were not compared.
-    /// So does one with a payment's amount, since the listed invoice may have been paid before.
-    fn reopen_all_but(&mut self, paid: &Paid) {
-        let mut counts = BTreeMap::<_, usize>::new();
-        self.contradicted.iter().for_each(|it| *counts.entry(identity(&it.invoice)).or_default() += 1);
-        let is_open = |it: &mut Item| {
-            paid.by(&it.invoice).is_none()
-                && !self.payments.has_one_for(&it.invoice)
-                && counts[&identity(&it.invoice)] == 1
-        };
-        let open = Vec::from_iter(self.contradicted.extract_if(self.first_paid.., is_open));
-        let identities = HashSet::<_>::from_iter(open.iter().map(|it| identity(&it.invoice)));
-        let places =
-            open.iter().filter_map(|it| Some((self.payments.place_of(&it.invoice)?, &it.invoice.number)));
-        let places = BTreeSet::from_iter(places);
-        self.closed.retain(|it| !identities.contains(it));
-        self.findings.retain(|it| !matches!(&it.problem, Problem::Paid { number, .. } if places.contains(&(&it.place, number))));
-        self.items.extend(open);
-    }
-
-    /// A ledger knows of its own payments, so of the files' invoices only e-invoices wait. As the last step, it also counts
-    /// each file's invoices and sorts the findings.
-    fn hold_back_those_in_doubt(&mut self, listed: &[&Invoice]) {
-        let closed = HashSet::<_>::from_iter(&self.closed);
-        let (listed, mut others): (Vec<_>, Vec<_>) =
-            listed.iter().partition(|it| !closed.contains(&identity(it)));
-        let mut open = listed.clone();
-        for item in &self.items {
-            if item.is_as_issued { &mut open } else { &mut others }.push(&item.invoice);
-        }
-        others.extend(
-            self.contradicted.iter().map(|it| &it.invoice).chain(&self.amended).chain(&self.also_exported),
-        );
-        let doubts = self.payments.doubts(&open, &others);
-        self.unexplained_payments = doubts.unexplained;
-
-        for (finding, waiting) in doubts.questions {
-            if let Problem::UnknownParty(name) = &finding.problem {
-                *self.unknown_contacts.entry(name.clone()).or_default() += waiting;
-            }
-            self.findings.push(finding);
-        }
-        let is_held =
-            |invoice: &Invoice| !doubts.held.is_empty() && doubts.held.contains_key(&identity(invoice));
-        self.in_doubt.extend(self.items.extract_if(.., |it| is_held(&it.invoice)));
-        self.in_doubt.extend(
-            listed.into_iter().filter(|it| is_held(it)).map(|it| Item::new(it.clone(), false, Vec::new())),
-        );
-        for Item { invoice, .. } in &self.in_doubt {
-            let by = &doubts.held[&identity(invoice)];
-            let place = self.payments.place_of(invoice).unwrap_or(by).clone();
-            let problem = Problem::InDoubt { number: invoice.number.clone(), by: by.clone() };
-            self.findings.push(Finding { place, problem });
-        }
-        self.files.iter_mut().for_each(|file| file.invoices = 0);
-        self.items.iter().for_each(|item| self.files[item.files[0]].invoices += 1);
+    fn sort_findings(&mut self) {
         self.findings.sort_by(|a, b| (a.problem.severity(), &a.place).cmp(&(b.problem.severity(), &b.place)));
-    }
-
-    /// What is written about each bank payment, with its file's name and the side of what it may pay.
-    pub fn payment_texts(&self) -> impl Iterator<Item = (&str, Side, &str)> {
-        self.payments.texts()
-    }
-
-    /// The side and the cents of each bank payment.
-    pub fn payment_amounts(&self) -> impl Iterator<Item = (Side, u64)> {
-        self.payments.amounts()
     }
 
     /// Sums the invoices on one side.
@@ -332,26 +210,27 @@ pub fn import_under(
     let mut review = Review::new(firm, settings);
     let mut files = Vec::new();
     let mut first_einvoice = None;
-    let mut payments = Payments::default();
+    let mut bank_files = Vec::new();
     for (file, source) in sources.iter().enumerate() {
         let mut summary: Option<FileSummary> = None;
         let mut printed = None;
-        for (name, mut reading) in source.read(firm.currency, circumstances.today, settings) {
+        for (name, reading) in source.read(firm.currency, circumstances.today, settings) {
             printed = printed.into_iter().chain(reading.printed).min();
             let name: Arc<str> = name.into();
             let at = |line| Place { file: name.clone(), line };
             let needs_columns =
                 reading.problems.iter().any(|(_, problem)| *problem == Problem::UnknownColumns);
             for (line, problem) in reading.problems {
+                review.note_unread(&problem, source.side, file);
                 review.report(at(line), problem);
             }
-            payments.add(&name, reading.message);
+            bank_files.extend(reading.message.map(|message| BankFile { file, name: name.clone(), message }));
             review.reserve(reading.records.len());
             for record in reading.records {
                 let place = at(record.line);
                 if matches!(record.parties, Parties::Document { .. }) {
                     first_einvoice.get_or_insert_with(|| place.clone());
-                    payments.learn(&record, &place, std::mem::take(&mut reading.clues));
+                    review.learn(&record, &reading.clues);
                 }
                 review.consider(record, file, &place);
             }
@@ -374,8 +253,8 @@ pub fn import_under(
         review.report(place, Problem::PaymentsUnknown);
     }
 
-    payments.consult(settings, circumstances);
-    let mut import = review.finish(files, payments);
-    import.hold_back_those_in_doubt(&[]);
+    let mut import = review.finish(files, &bank_files, circumstances.listed);
+    import.items.iter().for_each(|item| import.files[item.files[0]].invoices += 1);
+    import.sort_findings();
     import
 }

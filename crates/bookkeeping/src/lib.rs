@@ -1,6 +1,6 @@
 //! Between a firm's accounts and its book: reads the invoices that the firm already has, and writes
 //! the statements that it books. It reads CSV and XLSX exports, and e-invoices in the two syntaxes of EN 16931
-//! (UBL and CII), also inside a PDF (Factur-X and ZUGFeRD). Bank statements in camt.053 tell which of those are paid.
+//! (UBL and CII), also inside a PDF (Factur-X and ZUGFeRD). Credit notes and bank statements in camt.053 become [`Evidence`].
 //! It writes CSV, JSON, HTML, camt.053 and OFX. It uses no cryptography and no network.
 //!
 //! Reading has two stages. A reader for each format turns a file into *records*, which say no more
@@ -22,18 +22,19 @@
 
 mod bank;
 mod bounds;
-mod circumstances;
 mod credits;
 mod date;
 mod difference;
 mod einvoice;
 mod encoding;
+mod evidence;
 mod finding;
 mod import;
 mod meaning;
 mod money;
 mod namesakes;
 mod number;
+mod partners;
 mod pdf;
 mod record;
 mod review;
@@ -48,14 +49,13 @@ mod words;
 mod workbook;
 mod xml;
 
-pub use bank::Unexplained;
 pub use bounds::{MAX_FILE_BYTES, one_line, value as kept_value};
-pub use circumstances::{Circumstances, PaidSum};
 pub use credits::Credit;
 pub use date::DateOrder;
 pub use difference::Differences;
+pub use evidence::{Evidence, EvidenceKind};
 pub use finding::{Finding, Place, Problem, Severity};
-pub use import::{Amendment, FileSummary, Firm, Import, Item, Total, import, import_under};
+pub use import::{Circumstances, FileSummary, Firm, Import, Item, Total, import, import_under};
 pub use meaning::{Question, Scope};
 pub use money::{DecimalMark, Money};
 pub use number::plain_number;

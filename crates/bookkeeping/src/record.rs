@@ -3,7 +3,7 @@
 use gridlock_book::{Invoice, Side, normalise_firm_id, normalise_number};
 use jiff::civil::Date;
 
-use crate::bank::{Clues, Message};
+use crate::bank::camt::Message;
 use crate::{Preview, Problem};
 
 /// What makes two records the same invoice: side, counterparty and number, all normalised.
@@ -41,11 +41,22 @@ impl Reading {
     }
 }
 
+/// What an e-invoice says of one of its parties and of its payment, beyond the invoice that goes into the book.
+#[derive(Default)]
+pub(crate) struct Clues {
+    /// The legal name and the trading name.
+    pub names: Vec<String>,
+    pub accounts: Vec<String>,
+    pub references: Vec<String>,
+}
+
 /// One document: usually an invoice.
 #[derive(Clone)]
 pub(crate) struct Record {
-    /// Its ledger has it as open, and has a payment that may be for it.
+    /// Its ledger cannot tell what is open in its account, or this row may lower that by any amount.
     pub may_be_paid: bool,
+    /// What it does to its account was guessed, so the balance shows no refund.
+    pub is_guessed: bool,
     pub line: usize,
     pub kind: Kind,
     pub parties: Parties,

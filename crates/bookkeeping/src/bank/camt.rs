@@ -1,12 +1,12 @@
 //! ISO 20022's camt.053, and camt.052 and camt.054, which have the same entries. It reads versions 2 and later.
 
+use std::collections::HashMap;
+
 use gridlock_book::Side;
 use jiff::civil::Date;
 use roxmltree::Node;
 
-use super::gaps::{Page, Sum};
-use super::purpose::{Purpose, is_only_a_batch, speaks_of_a_batch};
-use super::{Message, Payment};
+use super::purpose::{NO_INVOICE_CODES, is_only_a_batch, speaks_of_a_batch};
 use crate::Problem;
 use crate::record::Reading;
 use crate::settings::key;
@@ -30,6 +30,75 @@ const IDS_OF_ENTRY: [&str; 5] = [
     "NtryDtls/Btch/PmtInfId",
     "NtryDtls/TxDtls/Refs/PmtInfId",
 ];
+
+/// What one file from a bank holds.
+#[derive(Default)]
+pub(crate) struct Message {
+    pub(super) payments: Vec<Payment>,
+    /// Each entry that lists all its payments, by its side, each of its ids, and its cents.
+    listed: Vec<(Side, String, u64)>,
+    pub(super) pages: Vec<Page>,
+    /// How many payments the bank marks as come back.
+    pub(super) returns: usize,
+}
+
+/// Money that has left the account, or come into it.
+pub(super) struct Payment {
+    pub line: usize,
+    /// That of the invoices which it may pay.
+    pub side: Side,
+    /// Unless it is in another currency than the cooperative's.
+    pub cents: Option<u64>,
+    /// Of its entry, in the account's currency.
+    pub booked_cents: u64,
+    /// A pending one may have none.
+    pub date: Option<Date>,
+    /// Of the other party, and of any for which that acts.
+    pub names: Vec<String>,
+    /// The other party's, or nothing.
+    pub account: String,
+    /// What the payer or the bank wrote about it, uncut.
+    pub texts: Vec<String>,
+    /// The payer's own id for it, which may be an invoice's number.
+    pub id: String,
+    /// By the bank's code, such as that for wages.
+    pub pays_no_invoice: bool,
+    /// It stands for payments that its entry does not list.
+    pub is_batch: bool,
+    /// If another file may list it, as a camt.054 often does for a camt.053: the ids that it has there.
+    pub batch_ids: Vec<String>,
+}
+
+/// One of the pages into which a bank has split a message or a statement.
+pub(super) struct Page {
+    pub line: usize,
+    pub number: u32,
+    pub is_last: bool,
+    /// The other pages share one of these. Banks differ in which.
+    pub ids: Vec<String>,
+    /// What to call the whole.
+    pub name: String,
+    pub created: Option<Date>,
+}
+
+impl Message {
+    /// What the listed entries with one id come to, each alone and together.
+    pub(super) fn listed_sums(&self) -> impl Iterator<Item = (Side, &String, u64)> {
+        let mut totals = HashMap::<_, u64>::new();
+        for (side, id, cents) in &self.listed {
+            let total = totals.entry((*side, id)).or_default();
+            *total = total.saturating_add(*cents);
+        }
+        let each = self.listed.iter().map(|(side, id, cents)| (*side, id, *cents));
+        each.chain(totals.into_iter().map(|((side, id), cents)| (side, id, cents)))
+    }
+}
+
+impl Payment {
+    pub fn has_a_party(&self) -> bool {
+        !self.names.is_empty() || !self.account.is_empty()
+    }
+}
 
 /// Unless the document is something else.
 pub(crate) fn read(root: Node, currency: &str) -> Option<Reading> {
@@ -91,9 +160,6 @@ fn read_entry(
     let date = dates.collect::<Result<Vec<_>, _>>()?.into_iter().flatten().max();
     let booked = select(entry, "Amt").pop();
     let booked_cents = booked.and_then(|it| cents(it).ok()).map_or(0, i64::unsigned_abs);
-    let is_of_a_statement = entry.parent().is_some_and(|it| it.has_tag_name("Stmt"));
-    let booking = Some(text_at(entry, "AcctSvcrRef")).filter(|it| is_of_a_statement && !is_filler(it));
-    let is_pending = ["PDNG", "INFO", "FUTR"].contains(&text_at(entry, "Sts").trim());
     let entry_codes = codes(entry);
     // `is_all` if it stands for the whole entry.
     let payment = |node, is_all: bool, is_batch: bool| {
@@ -111,23 +177,21 @@ fn read_entry(
             cents,
             booked_cents,
             date,
-            is_pending,
             names: names(node, side),
             account: account(node, side),
             id: text_at(node, "Refs/EndToEndId"),
-            booking: booking.clone(),
-            purpose: Purpose::of(&[codes(node), entry_codes.clone()].concat(), &texts, is_batch),
+            pays_no_invoice: codes(node)
+                .iter()
+                .chain(&entry_codes)
+                .any(|it| NO_INVOICE_CODES.has_exactly(it)),
             texts,
             is_batch,
-            sum: None,
+            batch_ids: Vec::new(),
         })
     };
     let is_single = transactions.len() <= 1;
     let nodes = if transactions.is_empty() { &[entry][..] } else { &transactions };
-    for &node in nodes.iter().filter(|&&it| is_returned || is_a_return(it)) {
-        let names = Side::BOTH.map(|side| names(node, side)).concat();
-        message.returns.extend(payment(node, is_single, false).map(|it| Payment { names, ..it }));
-    }
+    message.returns += nodes.iter().filter(|&&it| is_returned || is_a_return(it)).count();
     // The payment that it takes back may be made again, so its invoice stays out.
     if is_returned {
         return Ok(());
@@ -143,17 +207,16 @@ fn read_entry(
     ids.retain(|it| !is_filler(it));
     ids.sort();
     ids.dedup();
-    let sum = Sum { side, cents: booked_cents, date, ids };
     if is_batch {
         // One transaction without a party only describes the batch.
         let is_of_batch = is_single && !payments.iter().any(Payment::has_a_party);
         payments.retain(|_| !is_of_batch);
         let whole = payment(if is_of_batch { nodes[0] } else { entry }, true, true)?;
-        payments.push(Payment { cents: amount(entry, currency)?, sum: Some(sum), ..whole });
+        payments.push(Payment { cents: amount(entry, currency)?, batch_ids: ids, ..whole });
     } else if has_details {
-        message.listed.push(sum);
+        message.listed.extend(ids.into_iter().map(|id| (side, id, booked_cents)));
     } else if let [only] = &mut payments[..] {
-        only.sum = Some(sum);
+        only.batch_ids = ids;
     }
     message.payments.extend(payments);
     Ok(())

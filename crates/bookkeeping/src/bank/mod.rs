@@ -1,83 +1,231 @@
-//! Bank statements, which tell what an e-invoice cannot: that it has been paid.
+//! Bank statements as [evidence](Evidence). `camt` reads one file, and `purpose` an entry's text.
 //!
-//! `camt` reads one file, and `gaps` finds what all files together leave out. For each payment, `evidence` collects what
-//! points to a firm or an invoice, and `weighing` gives the verdict: paid, or cannot tell. `matching` applies that,
-//! and `shares` adds up, less the `returns`.
+//! Nothing here decides which invoice is paid. A guess, such as an equal amount, only makes evidence unclear.
 
 pub(crate) mod camt;
-mod evidence;
-mod gaps;
-mod matching;
-mod names;
 mod purpose;
-mod returns;
-mod shares;
-mod weighing;
 
-use gridlock_book::Side;
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::sync::Arc;
+
+use gridlock_book::{Side, normalise_firm_id};
 use jiff::civil::Date;
 
-use self::gaps::{Page, Sum};
-pub use self::matching::Unexplained;
-pub(crate) use self::matching::{Paid, Payments};
-use self::purpose::Purpose;
+use self::camt::{Message, Payment};
+use self::purpose::Mentions;
+use crate::bounds::value;
+use crate::evidence::{Evidence, EvidenceKind, other_side};
+use crate::meaning::Meaning;
+use crate::partners::Partners;
+use crate::record::Identity;
+use crate::settings::key;
+use crate::table::wording;
+use crate::{Finding, Money, Place, Problem, Question, Settings, check_vat_id};
 
-/// What one file from a bank holds.
-#[derive(Default)]
-pub(crate) struct Message {
-    payments: Vec<Payment>,
-    /// Of each entry that lists all its payments.
-    listed: Vec<Sum>,
-    pages: Vec<Page>,
-    /// What the bank marks as come back. Each has the names of both parties, since banks differ in which is which.
-    returns: Vec<Payment>,
+/// One file from a bank.
+pub(crate) struct BankFile {
+    /// Its place among the sources.
+    pub file: usize,
+    pub name: Arc<str>,
+    pub message: Message,
 }
 
-/// Money that has left the account, or come into it.
-struct Payment {
-    line: usize,
-    /// That of the invoices which it may pay.
-    side: Side,
-    /// Unless it is in another currency than the cooperative's.
-    cents: Option<u64>,
-    /// Of its entry, in the account's currency.
-    booked_cents: u64,
-    /// A pending one may have none.
-    date: Option<Date>,
-    is_pending: bool,
-    /// Of the other party, and of any for which that acts.
-    names: Vec<String>,
-    /// The other party's, or nothing.
-    account: String,
-    /// What the payer or the bank wrote about it, uncut.
-    texts: Vec<String>,
-    /// The payer's own id for it, which may be an invoice's number.
-    id: String,
-    /// The bank's reference for its entry in a camt.053. Other messages may give the same payment another.
-    booking: Option<String>,
-    purpose: Purpose,
-    /// It stands for payments that its entry does not list.
-    is_batch: bool,
-    /// If another file may say more of it: how that would know it.
-    sum: Option<Sum>,
+/// Turns statements into evidence.
+pub(crate) struct Teller<'a> {
+    partners: &'a Partners,
+    settings: &'a Settings,
+    contacts: &'a HashMap<String, Option<&'a str>>,
+    pub evidence: Vec<Evidence>,
+    pub findings: Vec<Finding>,
+    /// The names that need an answer, each with its number of payments.
+    pub unknown_parties: BTreeMap<String, usize>,
+}
+
+impl<'a> Teller<'a> {
+    /// The contacts are by [`key`].
+    pub fn read(
+        files: &[BankFile],
+        partners: &'a Partners,
+        settings: &'a Settings,
+        contacts: &'a HashMap<String, Option<&'a str>>,
+    ) -> Self {
+        let (evidence, findings, unknown_parties) = Default::default();
+        let mut teller = Self { partners, settings, contacts, evidence, findings, unknown_parties };
+        let listed = HashSet::<_>::from_iter(files.iter().flat_map(|it| it.message.listed_sums()));
+        for BankFile { file, name, message } in files {
+            let mut counts = HashMap::<_, usize>::new();
+            let mut passed_over = message.returns;
+            for payment in &message.payments {
+                let is_listed = |id: &String| listed.contains(&(payment.side, id, payment.booked_cents));
+                if payment.batch_ids.iter().any(is_listed) {
+                    continue;
+                }
+                // Two equal payments in one file are two. In two files they are one.
+                let identity = payment.identity();
+                let count = counts.entry(identity.clone()).or_default();
+                *count += 1;
+                let unclear = Evidence::unclear(format!("{identity} {count}"), payment.side, None, *file);
+                let before = teller.evidence.len();
+                let place = Place { file: name.clone(), line: payment.line };
+                teller.take(payment, Evidence { cents: payment.cents, date: payment.date, ..unclear }, place);
+                passed_over += usize::from(teller.evidence.len() == before);
+            }
+            if passed_over > 0 {
+                teller.report(Place { file: name.clone(), line: 1 }, Problem::PassedOver(passed_over));
+            }
+        }
+        teller.note_missing_pages(files);
+        teller
+    }
+
+    /// `unclear` is its evidence if its party is not known.
+    fn take(&mut self, payment: &Payment, unclear: Evidence, place: Place) {
+        let mentions = Mentions::in_texts(payment.texts.iter().chain([&payment.id]), self.partners);
+        let party = payment.party();
+        let contact = |name: &String| self.contacts.get(&key(name)).copied();
+        let names = || payment.names.iter().chain([&payment.account, &party]);
+        let mut ids = BTreeSet::from_iter(names().filter_map(|it| contact(it)?.map(normalise_firm_id)));
+        ids.extend(payment.names.iter().flat_map(|it| self.partners.named(it)).cloned());
+        let is_named = !ids.is_empty();
+        ids.extend(self.partners.with_account(&payment.account).cloned());
+        let is_answered = self.was_answered(payment.side, &payment.description());
+
+        let is_for_nobody = is_answered || payment.pays_no_invoice || contact(&party) == Some(None);
+        if ids.is_empty() && !is_for_nobody {
+            self.evidence.push(unclear.clone());
+            self.ask_about(payment, party, place);
+        }
+        // A payment service may pay a member, and may share its account with several.
+        let suspects =
+            if is_named || is_answered { BTreeSet::new() } else { self.suspects(payment, &mentions) };
+        let is_exact = ids.len() == 1 && suspects.is_subset(&ids);
+        for id in ids.union(&suspects) {
+            let quoted = mentions.invoices.union(&mentions.perhaps).copied().filter(|it| it.1 == *id);
+            let quoted = Vec::from_iter(quoted);
+            let on_its_side = quoted.iter().filter(|it| it.0 == payment.side);
+            let named_cents = on_its_side.map(|it| self.partners.amount(it)).fold(0, u64::saturating_add);
+            // Its text may have a quantity for a number, or a slip of the pen.
+            let may_be_for_another = payment.cents != Some(named_cents)
+                && (quoted.iter().any(|it| !mentions.invoices.contains(it))
+                    || self.with_its_amount(payment).any(|it| it.1 == *id && !quoted.contains(&it)));
+            let is_clear = is_answered || (is_exact && !may_be_for_another);
+            let quotes = quoted.iter().map(|it| &it.2).chain(&mentions.words).cloned();
+            self.evidence.push(Evidence {
+                kind: if is_clear { EvidenceKind::Payment } else { EvidenceKind::Unclear },
+                counterparty: Some(id.clone()),
+                quotes: Vec::from_iter(BTreeSet::from_iter(quotes)),
+                cents: if is_answered { Some(0) } else { payment.cents },
+                ..unclear.clone()
+            });
+            if !is_answered && self.may_be_net(payment, id, named_cents) {
+                let (identity, side) = (format!("{} net", unclear.identity), other_side(payment.side));
+                self.evidence.push(Evidence {
+                    identity,
+                    side,
+                    counterparty: Some(id.clone()),
+                    ..unclear.clone()
+                });
+            }
+        }
+    }
+
+    /// The firms that it may be for, whoever its party is.
+    fn suspects(&self, payment: &Payment, mentions: &Mentions) -> BTreeSet<String> {
+        let quoted = mentions.invoices.iter().copied().filter(|it| it.0 == payment.side);
+        let invoices = quoted.chain(self.with_its_amount(payment));
+        invoices.map(|it| &it.1).chain(mentions.firms.iter().copied()).cloned().collect()
+    }
+
+    fn with_its_amount(&self, payment: &Payment) -> impl Iterator<Item = &'a Identity> + use<'a> {
+        self.partners.with_amount(payment.side, payment.cents.unwrap_or(0))
+    }
+
+    /// Whether it falls short of what it names, or of its account, by just what is owed the other way.
+    fn may_be_net(&self, payment: &Payment, id: &str, named_cents: u64) -> bool {
+        let opposite = other_side(payment.side);
+        let gross = if named_cents > 0 { named_cents } else { self.partners.total(payment.side, id) };
+        let short = gross.saturating_sub(payment.cents.unwrap_or(gross));
+        short > 0
+            && (short == self.partners.total(opposite, id)
+                || self.partners.with_amount(opposite, short).any(|it| it.1 == id))
+    }
+
+    fn ask_about(&mut self, payment: &Payment, party: String, place: Place) {
+        if payment.is_batch {
+            self.report(place, Problem::Batch);
+        } else if key(&party).is_empty() {
+            self.report(place, Problem::NoParty);
+        } else {
+            let count = self.unknown_parties.entry(party.clone()).or_default();
+            *count += 1;
+            if *count == 1 {
+                self.report(place, Problem::UnknownParty(party));
+            }
+        }
+    }
+
+    /// A page that no file has may have any payment.
+    fn note_missing_pages(&mut self, files: &[BankFile]) {
+        let pages = || files.iter().flat_map(|file| file.message.pages.iter().map(move |page| (file, page)));
+        let present = pages().flat_map(|(_, page)| page.ids.iter().map(|id| (id, page.number)));
+        let present = HashSet::<_>::from_iter(present);
+        for (file, page) in pages() {
+            let before = page.number.checked_sub(1).filter(|&it| it > 0);
+            let beside = before.into_iter().chain(page.number.checked_add(1).filter(|_| !page.is_last));
+            for number in beside.filter(|&it| !page.ids.iter().any(|id| present.contains(&(id, it)))) {
+                let name = format!("page {number} of {}", page.name);
+                let sides =
+                    Vec::from_iter(Side::BOTH.into_iter().filter(|&it| !self.was_answered(it, &name)));
+                for &side in &sides {
+                    let unclear = Evidence::unclear(format!("{side:?} {name}"), side, None, file.file);
+                    self.evidence.push(Evidence { date: page.created, ..unclear });
+                }
+                if !sides.is_empty() {
+                    self.report(
+                        Place { file: file.name.clone(), line: page.line },
+                        Problem::MissingPage(name),
+                    );
+                }
+            }
+        }
+    }
+
+    /// Whether the firm has told release 3c86571f that this entry or page pays nothing beyond what it names.
+    fn was_answered(&self, side: Side, description: &str) -> bool {
+        self.settings.meaning(&Question::new(side, Question::PAYMENT, description)) == Some(Meaning::Debt)
+    }
+
+    fn report(&mut self, place: Place, problem: Problem) {
+        self.findings.push(Finding { place, problem });
+    }
 }
 
 impl Payment {
-    fn has_a_party(&self) -> bool {
-        !self.names.is_empty() || !self.account.is_empty()
+    /// What the other party is called among the contacts. Where the bank names none, it goes by the words of the text.
+    /// A payer chooses those, and they end up in a command, so nothing is kept that a shell would read.
+    fn party(&self) -> String {
+        let of_text = || self.texts.iter().map(|it| wording(it)).max_by_key(String::len).unwrap_or_default();
+        let name = self.names.last().or(Some(&self.account).filter(|it| !it.is_empty()));
+        let name = name.cloned().unwrap_or_else(of_text);
+        let name = name.replace(['"', '`', '$', '\\', '!', '%', '“', '”', '„'], "");
+        match name.trim_start_matches(['-', ' ']) {
+            _ if self.is_batch => String::new(),
+            // The answer to "who is DE811111111?" would redirect that id.
+            name if check_vat_id(name) == Some(true) => format!("Account {name}"),
+            // The `RF` of a reference is nobody's name.
+            name if !self.has_a_party() && name.len() <= 3 => String::new(),
+            name => value(name).into_owned(),
+        }
     }
 
-    /// It may be with anybody, or be a batch that is not marked as one.
-    fn is_blank(&self) -> bool {
-        !self.has_a_party() && self.texts.is_empty()
+    fn description(&self) -> String {
+        let amount = Money::cents(self.cents.unwrap_or(self.booked_cents));
+        self.date.map_or_else(|| format!("{amount:#}"), |date: Date| format!("{amount:#} on {date}"))
     }
-}
 
-/// What an e-invoice says of one of its parties and of its payment, beyond the invoice that goes into the book.
-#[derive(Default)]
-pub(crate) struct Clues {
-    /// The legal name and the trading name.
-    pub names: Vec<String>,
-    pub accounts: Vec<String>,
-    pub references: Vec<String>,
+    /// A bank's own reference is left out, since its messages give one payment several.
+    fn identity(&self) -> String {
+        let [names, texts] = [&self.names, &self.texts].map(|it| key(&it.concat()));
+        format!("{:?} {} {names} {texts} {}", self.side, self.description(), self.id)
+    }
 }

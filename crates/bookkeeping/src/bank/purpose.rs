@@ -1,22 +1,18 @@
-//! Whether a payment is of a kind that pays no invoice, such as wages.
+//! What the codes and the text of a bank's entry say that it is for.
 
-use crate::date::is_date_word;
-use crate::number::INVOICE_WORDS;
+use std::collections::BTreeSet;
+
+use gridlock_book::normalise_number;
+
+use crate::partners::Partners;
+use crate::record::Identity;
 use crate::settings::key;
 use crate::words::{WordList, words};
 
 /// Of ISO 20022's codes for bank transactions and for purposes: wages, pensions, taxes, interest, the bank's charges,
 /// and transfers between the firm's own accounts.
-static NO_INVOICE_CODES: WordList =
+pub(super) static NO_INVOICE_CODES: WordList =
     WordList::new("SALA PAYR BONU PENS SSBE TAXS TAXE VATX WHLD INTR CHRG ACCB CAPL SWEP TOPG ZABA");
-/// Cards, cash, rent, insurance, loans, fees and commissions.
-static OVERHEAD_CODES: WordList =
-    WordList::new("CCRD MCRD POSD POSP CWDL CDPT RENT INSU LOAN LOAR FEES COMM");
-static OVERHEAD_WORDS: WordList = WordList::new(
-    "WAGE WAGES SALARY SALARIES PAYROLL LOHN LOHNE LOEHNE GEHALT GEHALTER GEHAELTER SALAIRE SALAIRES SALARIS \
-     STIPENDIO STIPENDI NOMINA NOMINAS PLACA PALKKA MZDA MZDY WYNAGRODZENIE RENT MIETE PACHT LOYER HUUR AFFITTO \
-     ALQUILER NAJEMNINA TAX STEUER LOHNSTEUER UMSATZSTEUER INTEREST ZINSEN",
-);
 /// Parts of the words by which a bank calls a batch.
 static BATCH_WORDS: WordList =
     WordList::new("BATCH BULK COLLECTIVE PAYMENTRUN SAMMEL SAMMLER ZAHLLAUF GROUPE VERZAMEL REMESA DISTINTA");
@@ -24,42 +20,72 @@ static FILLERS: WordList = WordList::new(
     "SEPA AND UND FOR FUR PAYMENT PAYMENTS TRANSFER VIREMENT ORDER BOOKING CREDIT FILE RUN BACS POSTEN UEBERWEISUNG \
      VIREMENTS DE TRANSFERENCIAS BONIFICI STAFF UBERWEISUNG",
 );
+/// Of words and groups of digits in one number, reference, account or name.
+const MAX_PARTS: usize = 10;
+/// A shorter number or name may be in a text by chance.
+const TELLING_LENGTH: usize = 4;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Purpose {
-    /// The bank's code says that it pays no invoice.
-    NoInvoice,
-    /// It looks like wages, rent or shopping. But a member may let a room, or take a card.
-    Overheads,
-    Unknown,
+/// What a payment's texts have of the known firms and invoices.
+#[derive(Default)]
+pub(super) struct Mentions<'a> {
+    /// Those that are named beyond doubt.
+    pub invoices: BTreeSet<&'a Identity>,
+    /// Those whose number is there, but may be a quantity or a year.
+    pub perhaps: BTreeSet<&'a Identity>,
+    /// The firms whose name or account is there.
+    pub firms: BTreeSet<&'a String>,
+    /// Each word that would name an invoice which is not known here, normalised.
+    pub words: BTreeSet<String>,
 }
 
-impl Purpose {
-    /// One word tells what a single payment is for. A batch may be of wages and of more.
-    pub fn of(codes: &[String], texts: &[String], is_batch: bool) -> Self {
-        let has_code = |list: &WordList| codes.iter().any(|code| list.has_exactly(code));
-        let words = Vec::from_iter(texts.iter().flat_map(|text| words(text)));
-        let says_no_more = |it: &String| {
-            OVERHEAD_WORDS.has(it) || FILLERS.has(it) || BATCH_WORDS.is_within(it) || is_date_word(it)
-        };
-        let is_said =
-            words.iter().any(|it| OVERHEAD_WORDS.has(it)) && (!is_batch || words.iter().all(says_no_more));
-        if has_code(&NO_INVOICE_CODES) {
-            Self::NoInvoice
-        } else if has_code(&OVERHEAD_CODES) || (is_said && !words.iter().any(|it| INVOICE_WORDS.has(it))) {
-            Self::Overheads
-        } else {
-            Self::Unknown
+impl<'a> Mentions<'a> {
+    pub fn in_texts<'t>(texts: impl Iterator<Item = &'t String>, partners: &'a Partners) -> Self {
+        let mut found = Self::default();
+        for text in texts {
+            for_each_stretch(text, |stretch| {
+                let is_plain = is_telling(stretch) || stretch.contains(char::is_alphabetic);
+                let invoices = if is_plain { &mut found.invoices } else { &mut found.perhaps };
+                invoices.extend(partners.numbered(stretch));
+                if stretch.len() >= TELLING_LENGTH {
+                    found.firms.extend(partners.named(stretch).chain(partners.with_account(stretch)));
+                }
+            });
+            let words = text.split([' ', ',', ';', '\n']).filter(|it| it.contains(char::is_numeric));
+            found.words.extend(words.filter(|it| is_telling(it)).map(normalise_number));
         }
+        found
     }
 }
 
-pub(super) fn speaks_of_a_part(texts: &[String]) -> bool {
-    static PARTS: WordList = WordList::new(
-        "REST REMAINDER PART PARTIAL INSTALMENT INSTALLMENT DEPOSIT RESTBETRAG RESTZAHLUNG TEILZAHLUNG TEILBETRAG RATE \
-         ANZAHLUNG ACOMPTE ACCONTO",
-    );
-    texts.iter().flat_map(|it| words(it)).any(|it| PARTS.has(&it))
+fn is_telling(stretch: &str) -> bool {
+    let is_year = |it: &str| it.len() == 4 && it.parse().is_ok_and(|year: u16| (2000..2100).contains(&year));
+    let is_month = |it: &str| it.len() <= 2 && it.parse().is_ok_and(|month: u8| (1..=12).contains(&month));
+    let may_be_a_month = match stretch.split_once(['-', '/', '.', ' ']) {
+        Some((first, second)) => (is_year(first) && is_month(second)) || (is_month(first) && is_year(second)),
+        None => is_year(stretch),
+    };
+    key(stretch).len() >= TELLING_LENGTH && !may_be_a_month
+}
+
+/// Gives each run of the text's words and groups of digits. None ends within a number, as `11` in `9.11.26` would.
+fn for_each_stretch(text: &str, mut found: impl FnMut(&str)) {
+    let chars = Vec::from_iter(text.char_indices());
+    let class = |&(_, c): &(usize, char)| (c.is_alphanumeric(), c.is_numeric());
+    let runs = chars.chunk_by(|a, b| class(a) == class(b)).filter(|run| run[0].1.is_alphanumeric());
+    let end = |&(at, c): &(usize, char)| at + c.len_utf8();
+    let parts = Vec::from_iter(runs.map(|run| run[0].0..end(&run[run.len() - 1])));
+    let is_joined_to_next = |at: usize| {
+        parts.get(at + 1).is_some_and(|next| {
+            text[..parts[at].end].ends_with(char::is_numeric)
+                && ["-", ".", "/"].contains(&&text[parts[at].end..next.start])
+                && text[next.start..].starts_with(char::is_numeric)
+        })
+    };
+    for first in (0..parts.len()).filter(|it| !it.checked_sub(1).is_some_and(is_joined_to_next)) {
+        for last in (first..parts.len()).take(MAX_PARTS).filter(|&it| !is_joined_to_next(it)) {
+            found(&text[parts[first].start..parts[last].end]);
+        }
+    }
 }
 
 /// Unlike `Bulk Foods`, it is no firm's name.

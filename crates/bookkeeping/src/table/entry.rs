@@ -101,6 +101,7 @@ impl Table<'_> {
             follows: Vec::new(),
             prepaid_cents: 0,
             may_be_paid: key(cell(Field::Status)) == MAY_BE_PAID,
+            is_guessed: on_other_side.is_some(),
         };
         Ok(Entry { at, record, damage })
     }
