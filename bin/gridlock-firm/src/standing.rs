@@ -30,8 +30,6 @@ pub struct Standing {
     pub held_back: Vec<HeldBack>,
     /// A sentence for each of the last exports that was left out for a newer one.
     pub left_out: Vec<String>,
-    /// The first that the last files' bank statements have.
-    bank_question: Option<String>,
     pub refunds: Vec<Refund>,
     pub run_in_doubt: Option<RunId>,
     pub unreadable_runs: Vec<RunId>,
@@ -114,7 +112,6 @@ impl Standing {
             to_book: pending.unbooked.into_iter().map(to_book).collect(),
             held_back: saved.map(|book| firm.held_back(book)).transpose()?.unwrap_or_default(),
             left_out: taken.left_out,
-            bank_question: taken.bank_question,
             refunds: pending.refunds,
             run_in_doubt: pending.run_in_doubt,
             unreadable_runs: firm.unreadable_runs()?,
@@ -162,7 +159,6 @@ impl Standing {
             );
         }
         self.left_out.iter().take(1).for_each(|sentence| note("left_out", sentence));
-        self.bank_question.iter().for_each(|sentence| note("bank_question", sentence));
         if let Some(warning) = report::describe_unreadable(&self.unreadable_runs) {
             note("unreadable_book", &format!("Take care: {warning}."));
         }

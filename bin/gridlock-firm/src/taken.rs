@@ -33,9 +33,6 @@ pub struct Taken {
     /// When that was.
     #[serde(default)]
     pub by_hand_ms: Option<u64>,
-    /// The first question about the bank statements among the last whole ones.
-    #[serde(default)]
-    pub bank_question: Option<String>,
     /// The extent and the time of a person's later files, of which nothing was taken. In a note, those that it makes good.
     #[serde(default)]
     pub refused: Option<(Extent, u64)>,
@@ -62,10 +59,8 @@ impl Session {
                 ..Taken::default()
             },
         };
-        let question = import.findings.iter().find(|it| it.problem.is_doubt_of_a_payment());
         let taken = Taken {
             refused: self.stored().refused,
-            bank_question: question.map(|it| format!("{it}.")),
             by_hand_ms: (files.sender == Sender::Person).then_some(files.given.ms),
             ..taken
         };
@@ -101,6 +96,30 @@ impl Session {
         self.notes().into_iter().map(|note| note.taken).fold(self.stored(), Taken::followed_by)
     }
 
+    /// Whether the watched files differ from those that were last taken whole.
+    pub fn has_unsent_files(&self) -> bool {
+        // `watch` sends nothing while its file is damaged.
+        let Ok(done) = Done::of(&self.firm) else { return true };
+        let taken = self.taken();
+        let is_replaced = taken.by_hand.is_some() && self.inbox(&done).is_empty();
+        let is_whole = !done.is_sent_in_part && !taken.has_rejected(&done);
+        let paths = self.watched(&done);
+        match paths.read() {
+            _ if taken.refused.is_some() => true,
+            Ok(Some(given)) if taken.was_before(&given) => true,
+            _ if is_replaced => false,
+            Ok(None) => false,
+            Ok(Some(given)) if given.sources.is_empty() && taken.by_hand.is_some() => false,
+            Ok(Some(_))
+                if done.has_another_stamp_than(&paths) && self.firm.is_from_elsewhere().unwrap_or(true) =>
+            {
+                true
+            }
+            Ok(Some(given)) => !given.has_fingerprint(taken.by_hand.or(done.sent.filter(|_| is_whole))),
+            Err(_) => true,
+        }
+    }
+
     /// A [statement](Self::statement) with the ledger's ids.
     pub fn statement_to_book(&self, run: RunId) -> Result<Statement> {
         let unstored = self.notes().into_iter().map(|note| note.ids);
@@ -125,6 +144,11 @@ impl Session {
 }
 
 impl Taken {
+    /// Whether any sending has rejected the files that `watch` last put in the queue.
+    pub fn has_rejected(&self, done: &Done) -> bool {
+        done.given_ms.is_some() && done.given_ms != self.watched_ms
+    }
+
     /// Whether the watched files have changed since a person's sending, if only back to what `watch` has sent.
     pub fn was_before(&self, watched: &Given) -> bool {
         self.watched_then.is_some() && !watched.has_fingerprint(self.watched_then)

@@ -1,4 +1,4 @@
-//! What `watch` has sent and told, and whether its files have changed since.
+//! What `watch` has sent and told, and where it looks.
 
 use anyhow::Result;
 use gridlock_client::Firm;
@@ -8,7 +8,6 @@ use serde_json::Value;
 
 use crate::paths::{Paths, entries};
 use crate::session::Session;
-use crate::taken::Taken;
 
 const DONE: &str = "watch.json";
 /// The folder in a firm's own that `clients --send` watches.
@@ -26,7 +25,7 @@ pub struct Done {
     pub sent: Option<Digest>,
     /// When those were put in the queue, if anything of them was.
     pub given_ms: Option<u64>,
-    /// See [`Taken::by_hand_ms`], as of then.
+    /// When a person had last sent any, as of then.
     pub by_hand_ms: Option<u64>,
     /// The [stamp](Paths::stamp) of their folders then. Another computer may send a file that comes and goes.
     pub stamp: Option<Digest>,
@@ -61,11 +60,6 @@ impl Done {
     pub fn has_another_stamp_than(&self, paths: &Paths) -> bool {
         self.stamp.is_some_and(|it| it != paths.stamp())
     }
-
-    /// Whether any sending has rejected the files that were last put in the queue.
-    pub fn was_rejected(&self, taken: &Taken) -> bool {
-        self.given_ms.is_some() && self.given_ms != taken.watched_ms
-    }
 }
 
 /// A file of `watch`. Release f74d5809 wrote the contents without a version around them.
@@ -93,29 +87,5 @@ impl Session {
         Some(self.inbox(done))
             .filter(|it| !it.is_empty())
             .unwrap_or_else(|| done.paths.found_from(self.firm.path()))
-    }
-
-    /// Whether those differ from the files that were last taken whole.
-    pub fn has_unsent_files(&self) -> bool {
-        // `watch` sends nothing while its file is damaged.
-        let Ok(done) = Done::of(&self.firm) else { return true };
-        let taken = self.taken();
-        let is_replaced = taken.by_hand.is_some() && self.inbox(&done).is_empty();
-        let is_whole = !done.is_sent_in_part && !done.was_rejected(&taken);
-        let paths = self.watched(&done);
-        match paths.read() {
-            _ if taken.refused.is_some() => true,
-            Ok(Some(given)) if taken.was_before(&given) => true,
-            _ if is_replaced => false,
-            Ok(None) => false,
-            Ok(Some(given)) if given.sources.is_empty() && taken.by_hand.is_some() => false,
-            Ok(Some(_))
-                if done.has_another_stamp_than(&paths) && self.firm.is_from_elsewhere().unwrap_or(true) =>
-            {
-                true
-            }
-            Ok(Some(given)) => !given.has_fingerprint(taken.by_hand.or(done.sent.filter(|_| is_whole))),
-            Err(_) => true,
-        }
     }
 }

@@ -6,7 +6,7 @@ use jiff::civil::Date;
 /// A payment, a credit note, a correction, or something that is not understood and may lower a debt.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Evidence {
-    /// What tells it from other evidence. It is the same in every file that has it, whoever its party turns out to be.
+    /// What tells it from other evidence. It is the same in every file that has it, until the firm's answers read it anew.
     pub identity: String,
     /// What it is.
     pub kind: EvidenceKind,
@@ -14,11 +14,13 @@ pub struct Evidence {
     pub side: Side,
     /// The other firm's normalised id, if that is known exactly.
     pub counterparty: Option<String>,
+    /// What it calls that firm. It may be empty.
+    pub name: String,
     /// The normalised numbers that it gives as those of invoices.
     pub numbers: Vec<String>,
     /// Those that count only if there is such an invoice, such as the words of a payment's text.
     pub quotes: Vec<String>,
-    /// Unless it is in another currency, or not known.
+    /// Unless it is in another currency, or may be for other invoices than it names.
     pub cents: Option<u64>,
     /// Its day of booking or issue.
     pub date: Option<Date>,
@@ -31,19 +33,17 @@ pub struct Evidence {
 pub enum EvidenceKind {
     /// An entry of a bank statement.
     Payment,
-    /// An e-invoice that lowers what is owed.
-    CreditNote,
-    /// An e-invoice that takes the place of earlier ones, or follows them.
-    Correction,
-    /// It may be for any invoice of its account, whatever it names.
-    Unclear,
+    /// An e-invoice that credits, corrects or follows earlier ones.
+    Note,
+    /// A row of a list that is not understood.
+    Unread,
 }
 
 impl Evidence {
-    /// Of which nothing is known but its account, or its side.
-    pub(crate) fn unclear(identity: String, side: Side, counterparty: Option<String>, file: usize) -> Self {
-        let (kind, numbers, quotes) = (EvidenceKind::Unclear, Vec::new(), Vec::new());
-        Self { identity, kind, side, counterparty, numbers, quotes, cents: None, date: None, file }
+    /// Of which nothing is known but its side.
+    pub(crate) fn new(kind: EvidenceKind, identity: String, side: Side, file: usize) -> Self {
+        let (counterparty, name, numbers, quotes, cents, date) = Default::default();
+        Self { identity, kind, side, counterparty, name, numbers, quotes, cents, date, file }
     }
 }
 

@@ -184,8 +184,8 @@ impl Question {
     pub const REPEATED: &str = "repeated";
     /// The column that stands for unchosen dates. The value is their header. They are debts if they are due dates.
     pub const DUE: &str = "due";
-    /// The column that stands for what a bank statement leaves unclear. The value says which entry or page. The invoices
-    /// that wait for it are debts if it has paid none of them, and otherwise count as paid.
+    /// The column under which release 3c86571f stored answers about a bank's entry or page, which the value names. The
+    /// answer "debt" says that it has paid nothing beyond what it names.
     pub const PAYMENT: &str = "bank-entry";
 
     pub(crate) fn new(among: impl Into<Scope>, column: &str, value: &str) -> Self {

@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use gridlock_bookkeeping::{FileSummary, Finding, Import, Severity, Source, one_line};
+use gridlock_bookkeeping::{FileSummary, Finding, Import, Severity, Source};
 use gridlock_client::rules::{Change, Export, Extent, Files, Sender};
 use gridlock_client::{Error, Firm, Sent};
 use gridlock_protocol::{Account, Digest, SERVERS};
@@ -98,7 +98,7 @@ impl Round<'_> {
             None => self.done.has_another_stamp_than(self.paths),
         };
         if given.has_fingerprint(self.done.sent) && !has_changed_back {
-            let was_rejected = self.done.was_rejected(&taken) && !given.has_fingerprint(taken.by_hand);
+            let was_rejected = taken.has_rejected(self.done) && !given.has_fingerprint(taken.by_hand);
             let is_all_sent = !self.done.is_sent_in_part && !was_rejected;
             // The firm may have answered a question since.
             let settings = Some(self.settings()?);
@@ -226,9 +226,7 @@ fn change(firm: &Firm, given: &Given, import: &Import, done: &Done) -> Option<Fi
     // A supplier's bad file must not keep a paid invoice in the book.
     let extent = if done.is_sent_in_part { Extent::Damaged } else { Extent::Whole };
     let files = Files { sender: Sender::Watch, extent, ..reading::files(firm, given, import, None) };
-    // A finding in a workbook has its sheet after the file's name.
-    let is_whole =
-        |export: &Export| errors(import).all(|it| !one_line(&it.place.file).starts_with(&export.name));
+    let is_whole = |export: &Export| !reading::has_errors(export, import);
     if done.is_refused { files.only_what_they_close_or_lack(is_whole) } else { Some(files) }
 }
 

@@ -1,14 +1,13 @@
 //! From files to a saved book.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::HashSet;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
 use gridlock_book::Side;
-use gridlock_bookkeeping::{Differences, FileSummary, Import, Problem, Severity};
+use gridlock_bookkeeping::{Differences, FileSummary, Import, Severity};
 use gridlock_client::rules::{self, Change, Extent, Key, Rejection};
 use gridlock_client::{Error, Preview};
-use gridlock_protocol::RunId;
 use serde_json::{Value, json};
 
 use super::review::{describe, summary};
@@ -49,12 +48,10 @@ impl Files {
 /// It goes as far as [`send`] does before that seals a book, and leaves the queue alone.
 pub async fn check(session: &Session, mut args: Send, out: &Output) -> Result<()> {
     let given = args.files.paths().read()?.context("name the files to check")?;
-    args.read_after = reading::last_run(&session.firm);
-    let mut import = session.import(&given.sources)?;
     let fetched = session.firm.clone().with_timeout(BRIEFLY).fetch_statements().await;
+    let mut import = args.import(session, &given)?;
     session.check_members(&mut import).await?;
     let account = fetched.ok().and_then(|it| it.account);
-    args.match_payments(session, &mut import)?;
     let (changes, _) = args.changes(session, &import)?;
     let mut report = summary(&import, changes.as_ref());
     report["has_newer_book"] = json!(false);
@@ -107,7 +104,8 @@ pub struct Send {
     #[command(flatten)]
     files: Files,
     /// Add to the last list instead. An invoice with the same firm and number is corrected, and one that a
-    /// correction names, or that a row shows as paid or cancelled, is closed. A credit lowers its account.
+    /// correction names, or that a row shows as paid or cancelled, is closed. A credit or a payment takes out the
+    /// invoices that it names, and otherwise holds back its account.
     #[arg(long)]
     add: bool,
     /// The last run whose setoffs are booked in these files, or 0 for none. Later ones are
@@ -128,15 +126,9 @@ pub struct Send {
     /// Send what could be read, even if some rows or files could not.
     #[arg(long)]
     despite_errors: bool,
-    /// The last run that was known when the files were read.
-    #[arg(skip)]
-    read_after: RunId,
-    /// See [`rules::Bank::compared_with`].
-    #[arg(skip)]
-    compared_with: Option<BTreeSet<Key>>,
 }
 
-pub async fn send(session: &Session, mut args: Send, out: &Output) -> Result<()> {
+pub async fn send(session: &Session, args: Send, out: &Output) -> Result<()> {
     let Some(given) = args.files.paths().read()? else {
         let has_options = args.add || args.booked_through.is_some() || args.as_stated || args.despite_errors;
         ensure!(
@@ -145,13 +137,12 @@ pub async fn send(session: &Session, mut args: Send, out: &Output) -> Result<()>
         );
         return send_again(session, out).await;
     };
-    args.read_after = reading::last_run(&session.firm);
     let mut import = std::thread::scope(|scope| {
         scope.spawn(|| session.firm.read_ahead());
-        session.import(&given.sources)
+        args.import(session, &given)
     })?;
     // The fetch may hang until it is interrupted, and the old book must not then pass for the firm's last word.
-    let superseded = args.enqueue(session, &given, &mut import)?;
+    let superseded = args.enqueue(session, &given, &import)?;
     let is_queued = superseded.is_some();
     let superseded = superseded.unwrap_or_default();
     // This takes the longer the more has changed, so it comes before servers can time it.
@@ -163,7 +154,8 @@ pub async fn send(session: &Session, mut args: Send, out: &Output) -> Result<()>
         if is_queued {
             session.firm.dequeue()?;
         }
-        args.enqueue(session, &given, &mut import)?;
+        import = args.import(session, &given)?;
+        args.enqueue(session, &given, &import)?;
     }
     session.check_members(&mut import).await?;
 
@@ -187,13 +179,7 @@ pub async fn send(session: &Session, mut args: Send, out: &Output) -> Result<()>
 
 impl Send {
     /// Gives a sentence for each export that is superseded, unless the files are refused.
-    fn enqueue(
-        &mut self,
-        session: &Session,
-        given: &Given,
-        import: &mut Import,
-    ) -> Result<Option<Vec<String>>> {
-        self.match_payments(session, import)?;
+    fn enqueue(&self, session: &Session, given: &Given, import: &Import) -> Result<Option<Vec<String>>> {
         if self.refusal(import).is_some() {
             let newest_ms = session.firm.sheet().map_or(0, |sheet| sheet.newest_ms);
             if given.written.iter().any(|&time| session.firm.moment(time).ms > newest_ms) {
@@ -207,16 +193,13 @@ impl Send {
         Ok(Some(sentences))
     }
 
-    /// A payment that is added may be for any invoice in the book, even one that is withdrawn or paid already.
-    fn match_payments(&mut self, session: &Session, import: &mut Import) -> Result<()> {
+    /// A row that is added may close any invoice in the book, even one that is withdrawn or paid already.
+    fn import(&self, session: &Session, given: &Given) -> Result<Import> {
+        let mut import = session.import(&given.sources)?;
         if self.add {
-            let sheet = session.firm.sheet()?;
-            let (keys, invoices): (_, Vec<_>) =
-                sheet.listed().into_iter().map(|(key, invoice, _)| (key, invoice)).unzip();
-            import.check_against(invoices);
-            self.compared_with = Some(keys);
+            import.check_against(session.firm.sheet()?.listed().into_iter().map(|(_, invoice, _)| invoice));
         }
-        Ok(())
+        Ok(import)
     }
 
     fn extent(&self) -> Extent {
@@ -224,14 +207,11 @@ impl Send {
     }
 
     fn files(&self, session: &Session, given: &Given, import: &Import) -> rules::Files {
-        let mut files = rules::Files {
+        rules::Files {
             extent: self.extent(),
             is_as_stated: self.as_stated,
             ..reading::files(&session.firm, given, import, self.booked_through)
-        };
-        files.bank.weighed_after = self.read_after;
-        files.bank.compared_with = self.compared_with.clone().filter(|_| !files.bank.statements.is_empty());
-        files
+        }
     }
 
     /// The option is refused if a row of the files says less.
@@ -262,15 +242,10 @@ impl Send {
         }
         let is_all_booked =
             self.booked_through > Some(0) && !self.add && import.files.iter().any(is_an_export);
-        let may_close_some = !import.amendments.is_empty()
+        let may_close_some = !import.evidence.is_empty()
             || !import.closed.is_empty()
             || import.files.iter().any(FileSummary::is_bank_statement);
-        let are_paid = import
-            .findings
-            .iter()
-            .any(|it| matches!(it.problem, Problem::Paid { .. } | Problem::InDoubt { .. }));
         let is_meant = (self.add && may_close_some)
-            || are_paid
             || !import.amended.is_empty()
             || !import.contradicted.is_empty()
             || is_all_booked

@@ -12,6 +12,7 @@ use serde_json::json;
 use super::Output;
 use super::count;
 use crate::Modes;
+use crate::failure::Failure;
 use crate::session::{BRIEFLY, Folder, Session, contacts_in};
 
 #[derive(clap::Args)]
@@ -226,7 +227,6 @@ pub struct Meaning {
     #[arg(requires = "answer", value_parser = |text: &str| serde_json::from_value::<Scope>(text.into()))]
     among: Option<Scope>,
     /// The column's header. For an e-invoice's type code, `type`. For a title or a footnote, `note`. For dates, `due`.
-    /// For what a bank statement leaves unclear, `bank-entry`.
     column: Option<String>,
     /// What the column holds. For the sign of an amount, `negative`.
     #[arg(allow_hyphen_values = true)]
@@ -240,6 +240,14 @@ pub fn meaning(session: &Session, args: Meaning, out: &Output) -> Result<()> {
     if let Meaning { among: Some(among), column: Some(column), value: Some(value), answer: Some(answer) } =
         args
     {
+        let successor = format!(
+            "a bank's entries are no longer asked about. Withdraw what this one paid, and then say that the rest is open: \
+             `{} confirm --all`",
+            crate::program()
+        );
+        let is_obsolete =
+            normalise_firm_id(&column) == normalise_firm_id(Question::PAYMENT) && answer != "forget";
+        ensure!(!is_obsolete, Failure::new("usage", successor));
         session.change_settings(|settings| {
             settings.set_meaning(
                 Question { among, column, value },

@@ -1,6 +1,6 @@
 //! Bank statements as [evidence](Evidence). `camt` reads one file, and `purpose` an entry's text.
 //!
-//! Nothing here decides which invoice is paid. A guess, such as an equal amount, only makes evidence unclear.
+//! Nothing here decides which invoice is paid. A guess, such as an equal amount, only keeps evidence from fitting.
 
 pub(crate) mod camt;
 mod purpose;
@@ -64,10 +64,10 @@ impl<'a> Teller<'a> {
                 let identity = payment.identity();
                 let count = counts.entry(identity.clone()).or_default();
                 *count += 1;
-                let unclear = Evidence::unclear(format!("{identity} {count}"), payment.side, None, *file);
+                let entry =
+                    Evidence::new(EvidenceKind::Payment, format!("{identity} {count}"), payment.side, *file);
                 let before = teller.evidence.len();
-                let place = Place { file: name.clone(), line: payment.line };
-                teller.take(payment, Evidence { cents: payment.cents, date: payment.date, ..unclear }, place);
+                teller.take(payment, entry, Place { file: name.clone(), line: payment.line });
                 passed_over += usize::from(teller.evidence.len() == before);
             }
             if passed_over > 0 {
@@ -78,54 +78,54 @@ impl<'a> Teller<'a> {
         teller
     }
 
-    /// `unclear` is its evidence if its party is not known.
-    fn take(&mut self, payment: &Payment, unclear: Evidence, place: Place) {
-        let mentions = Mentions::in_texts(payment.texts.iter().chain([&payment.id]), self.partners);
+    fn take(&mut self, payment: &Payment, entry: Evidence, place: Place) {
         let party = payment.party();
         let contact = |name: &String| self.contacts.get(&key(name)).copied();
-        let names = || payment.names.iter().chain([&payment.account, &party]);
-        let mut ids = BTreeSet::from_iter(names().filter_map(|it| contact(it)?.map(normalise_firm_id)));
+        let names = payment.names.iter().chain([&payment.account, &party]);
+        let mut ids = BTreeSet::from_iter(names.filter_map(|it| contact(it)?.map(normalise_firm_id)));
+        // An answer makes it news again. E-invoices that come and go do not.
+        let identity = format!("{} {ids:?}", entry.identity);
+        let entry = Evidence { identity, name: party.clone(), date: payment.date, ..entry };
         ids.extend(payment.names.iter().flat_map(|it| self.partners.named(it)).cloned());
         let is_named = !ids.is_empty();
         ids.extend(self.partners.with_account(&payment.account).cloned());
         let is_answered = self.was_answered(payment.side, &payment.description());
-
-        let is_for_nobody = is_answered || payment.pays_no_invoice || contact(&party) == Some(None);
-        if ids.is_empty() && !is_for_nobody {
-            self.evidence.push(unclear.clone());
-            self.ask_about(payment, party, place);
+        if ids.is_empty() && !(is_answered || payment.pays_no_invoice || contact(&party) == Some(None)) {
+            self.evidence.push(Evidence { cents: payment.cents, ..entry });
+            return self.ask_about(payment, party, place);
         }
+
+        let mentions = Mentions::in_texts(payment.texts.iter().chain([&payment.id]), self.partners);
         // A payment service may pay a member, and may share its account with several.
         let suspects =
             if is_named || is_answered { BTreeSet::new() } else { self.suspects(payment, &mentions) };
-        let is_exact = ids.len() == 1 && suspects.is_subset(&ids);
         for id in ids.union(&suspects) {
-            let quoted = mentions.invoices.union(&mentions.perhaps).copied().filter(|it| it.1 == *id);
-            let quoted = Vec::from_iter(quoted);
+            let quoted =
+                Vec::from_iter(mentions.invoices.union(&mentions.perhaps).copied().filter(|it| it.1 == *id));
             let on_its_side = quoted.iter().filter(|it| it.0 == payment.side);
             let named_cents = on_its_side.map(|it| self.partners.amount(it)).fold(0, u64::saturating_add);
             // Its text may have a quantity for a number, or a slip of the pen.
             let may_be_for_another = payment.cents != Some(named_cents)
                 && (quoted.iter().any(|it| !mentions.invoices.contains(it))
                     || self.with_its_amount(payment).any(|it| it.1 == *id && !quoted.contains(&it)));
-            let is_clear = is_answered || (is_exact && !may_be_for_another);
-            let quotes = quoted.iter().map(|it| &it.2).chain(&mentions.words).cloned();
-            self.evidence.push(Evidence {
-                kind: if is_clear { EvidenceKind::Payment } else { EvidenceKind::Unclear },
-                counterparty: Some(id.clone()),
-                quotes: Vec::from_iter(BTreeSet::from_iter(quotes)),
-                cents: if is_answered { Some(0) } else { payment.cents },
-                ..unclear.clone()
-            });
-            if !is_answered && self.may_be_net(payment, id, named_cents) {
-                let (identity, side) = (format!("{} net", unclear.identity), other_side(payment.side));
-                self.evidence.push(Evidence {
-                    identity,
-                    side,
-                    counterparty: Some(id.clone()),
-                    ..unclear.clone()
-                });
+            let is_its_party = ids.len() == 1 && ids.contains(id);
+            let cents = payment.cents.filter(|_| is_its_party && !may_be_for_another);
+            let quotes = BTreeSet::from_iter(quoted.iter().map(|it| &it.2).chain(&mentions.words));
+            let entry = Evidence { counterparty: Some(id.clone()), ..entry.clone() };
+            if !is_answered && self.may_be_net(payment, id, named_cents, &quoted) {
+                let (identity, side) = (format!("{} net {id}", entry.identity), other_side(payment.side));
+                self.evidence.push(Evidence { identity, side, ..entry.clone() });
             }
+            self.evidence.push(Evidence {
+                identity: if is_its_party {
+                    entry.identity.clone()
+                } else {
+                    format!("{} {id}", entry.identity)
+                },
+                quotes: quotes.into_iter().cloned().collect(),
+                cents: if is_answered { Some(0) } else { cents },
+                ..entry
+            });
         }
     }
 
@@ -140,14 +140,16 @@ impl<'a> Teller<'a> {
         self.partners.with_amount(payment.side, payment.cents.unwrap_or(0))
     }
 
-    /// Whether it falls short of what it names, or of its account, by just what is owed the other way.
-    fn may_be_net(&self, payment: &Payment, id: &str, named_cents: u64) -> bool {
+    /// Whether it names something that is owed the other way, or falls short of what it pays by just that.
+    fn may_be_net(&self, payment: &Payment, id: &str, named_cents: u64, quoted: &[&Identity]) -> bool {
         let opposite = other_side(payment.side);
         let gross = if named_cents > 0 { named_cents } else { self.partners.total(payment.side, id) };
         let short = gross.saturating_sub(payment.cents.unwrap_or(gross));
-        short > 0
-            && (short == self.partners.total(opposite, id)
-                || self.partners.with_amount(opposite, short).any(|it| it.1 == id))
+        // Two firms may give their invoices the same number.
+        let is_named = |it: &&Identity| !quoted.iter().any(|own| own.0 == payment.side && own.2 == it.2);
+        quoted.iter().any(is_named)
+            || (short > 0 && short == self.partners.total(opposite, id))
+            || self.partners.with_amount(opposite, short).any(|it| it.1 == id)
     }
 
     fn ask_about(&mut self, payment: &Payment, party: String, place: Place) {
@@ -177,7 +179,8 @@ impl<'a> Teller<'a> {
                 let sides =
                     Vec::from_iter(Side::BOTH.into_iter().filter(|&it| !self.was_answered(it, &name)));
                 for &side in &sides {
-                    let unclear = Evidence::unclear(format!("{side:?} {name}"), side, None, file.file);
+                    let unclear =
+                        Evidence::new(EvidenceKind::Payment, format!("{side:?} {name}"), side, file.file);
                     self.evidence.push(Evidence { date: page.created, ..unclear });
                 }
                 if !sides.is_empty() {

@@ -358,10 +358,14 @@ pub enum Rejection {
     )]
     WhichSide,
     /// A confirmation was made from a view that is out of date.
-    #[error("your invoices have changed since you were shown them. Look at them again, and confirm what is open")]
+    #[error(
+        "your invoices have changed since you were shown them. Look at them again, and confirm what is open"
+    )]
     Outdated,
     /// A confirmation is for more than the files and the setoffs leave.
-    #[error("more is confirmed than your files and the setoffs leave of that invoice. Send it with its true amount")]
+    #[error(
+        "more is confirmed than your files and the setoffs leave of that invoice. Send it with its true amount"
+    )]
     MoreThanStated,
     /// See [`Queued::is_overtaken`].
     #[error("another computer has saved a book since this change was made. Repeat it, if you still mean it")]
