@@ -1,7 +1,7 @@
 //! From the files that a firm gives to a change of its sheet. It only translates: the client's rules decide.
 
 use std::cell::OnceCell;
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use anyhow::Result;
 use gridlock_book::{FirmTag, ReferenceTag, Side};
@@ -128,12 +128,20 @@ pub fn files(firm: &Firm, given: &Given, import: &Import, booked_through: Option
         let keys = export.invoices.iter().map(Key::of).chain(export.credits.iter().map(|it| it.0));
         export.guessed.extend(keys.chain(export.other_rows.iter().copied()).map(|key| key.account()));
     }
-    let tables = Vec::from_iter(exports.iter().map(|it| it.as_ref().map(|it| (it.name.clone(), it.id))));
-    let mut files = Files {
+    for (file, side, id) in &import.unclear {
+        let scope = (*side, id.as_deref().map(FirmTag::of));
+        exports[*file].iter_mut().for_each(|export| export.unclear.extend([scope]));
+    }
+    let mut hashes = HashMap::new();
+    let mut hash =
+        |file: usize| *hashes.entry(file).or_insert_with(|| Digest::of_bytes(&given.sources[file].bytes));
+    Files {
         given: firm.now(),
         booked: booked_through.into_iter().chain(import.booked_through).min().map(RunId),
         exports: exports.into_iter().flatten().collect(),
         einvoices,
+        evidence: import.evidence.iter().map(|it| evidence(it, hash(it.file))).collect(),
+        has_a_booking_row: import.booked_through.is_some(),
         closed: import.closed.iter().map(|(side, id, number)| key(*side, id, number)).collect(),
         respelled: import
             .respelled
@@ -141,16 +149,7 @@ pub fn files(firm: &Firm, given: &Given, import: &Import, booked_through: Option
             .map(|(plain, written)| [plain, written].map(|it| ReferenceTag::of(it).0).into())
             .collect(),
         ..Files::default()
-    };
-    let superseded = Vec::from_iter(files.superseded().into_iter().map(str::to_owned));
-    let mut by_file = vec![Vec::new(); given.sources.len()];
-    import.evidence.iter().for_each(|it| by_file[it.file].push(it));
-    for (all, table) in by_file.into_iter().zip(tables) {
-        if !table.as_ref().is_some_and(|(name, _)| superseded.contains(name)) {
-            files.evidence.extend(evidence(&all, table.map(|(_, id)| id)));
-        }
     }
-    files
 }
 
 /// Whether something in it could not be read. A finding in a workbook has its sheet after the file's name.
@@ -159,16 +158,12 @@ pub fn has_errors(export: &Export, import: &Import) -> bool {
     errors.any(|it| one_line(&it.place.file).starts_with(&export.name))
 }
 
-/// All that one file has. That of an export is news with each new one.
-fn evidence(all: &[&gridlock_bookkeeping::Evidence], export: Option<u64>) -> Vec<Evidence> {
-    let ids = Vec::from_iter(
-        all.iter().map(|it| short(Digest::of("gridlock v4 evidence", &(&it.identity, export)))),
-    );
-    let file = short(Digest::of("gridlock v4 file of evidence", &ids));
+/// `file` is the digest of its file's contents.
+fn evidence(it: &gridlock_bookkeeping::Evidence, file: Digest) -> Evidence {
     let tags = |numbers: &[String]| numbers.iter().map(|it| ReferenceTag::of(it).0).collect();
-    let translate = |(it, id): (&&gridlock_bookkeeping::Evidence, u64)| Evidence {
-        id,
-        file,
+    Evidence {
+        id: short(Digest::of("gridlock v4 evidence", &it.identity)),
+        file: short(file),
         kind: match it.kind {
             EvidenceKind::Payment => rules::EvidenceKind::Payment,
             EvidenceKind::Note => rules::EvidenceKind::Note,
@@ -181,8 +176,7 @@ fn evidence(all: &[&gridlock_bookkeeping::Evidence], export: Option<u64>) -> Vec
         words: tags(&it.quotes),
         cents: it.cents,
         day: it.date.map(day_of),
-    };
-    all.iter().zip(ids).map(translate).collect()
+    }
 }
 
 fn short(digest: Digest) -> u64 {

@@ -3,10 +3,10 @@
 use gridlock_book::Side;
 use jiff::civil::Date;
 
-/// A payment, a credit note, a correction, or something that is not understood and may lower a debt.
+/// Something that may have lowered a debt.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Evidence {
-    /// What tells it from other evidence. It is the same in every file that has it, until the firm's answers read it anew.
+    /// What tells it from other evidence. It is the same in every file that has it, whoever its party turns out to be.
     pub identity: String,
     /// What it is.
     pub kind: EvidenceKind,
@@ -35,7 +35,7 @@ pub enum EvidenceKind {
     Payment,
     /// An e-invoice that credits, corrects or follows earlier ones.
     Note,
-    /// A row of a list that is not understood.
+    /// An entry that cannot be read, or a page that is missing.
     Unread,
 }
 

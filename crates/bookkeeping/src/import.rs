@@ -50,7 +50,7 @@ pub struct Import {
     pub files: Vec<FileSummary>,
     /// The names that need a firm id, and how many documents wait for each.
     pub unknown_contacts: BTreeMap<String, usize>,
-    /// The credit notes, corrections and bank entries, and the rows that may lower a debt and are not understood.
+    /// The credit notes, corrections and bank entries.
     pub evidence: Vec<Evidence>,
     /// The invoices in these files that a credit note or a correction names. None of them is among the items.
     pub amended: Vec<Item>,
@@ -62,6 +62,8 @@ pub struct Import {
     pub other_rows: BTreeSet<(usize, Side, String, String)>,
     /// For each file's place, the accounts of which a row was read by a guess, or not at all. Their balance is no fact.
     pub guessed: BTreeSet<(usize, Side, String)>,
+    /// Likewise those with a row that is not understood and may lower a debt. Without an id, it is the whole side.
+    pub unclear: BTreeSet<(usize, Side, Option<String>)>,
     /// The e-invoices whose numbers a ledger has too. There the ledger's row is the item.
     pub also_exported: Vec<Invoice>,
     /// Each number that [`plain_number`](crate::plain_number) has changed, and how it was written. Both are normalised.

@@ -40,6 +40,8 @@ pub(crate) struct Message {
     pub(super) pages: Vec<Page>,
     /// How many payments the bank marks as come back.
     pub(super) returns: usize,
+    /// The text of each entry that cannot be read.
+    pub(super) unread: Vec<String>,
 }
 
 /// Money that has left the account, or come into it.
@@ -125,6 +127,7 @@ pub(crate) fn read(root: Node, currency: &str) -> Option<Reading> {
             let line = lines.of_next(entry);
             if let Err(problem) = read_entry(entry, line, currency, &id, &mut message) {
                 reading.problems.push((line, problem));
+                message.unread.push(entry.descendants().filter(Node::is_text).map(text).collect());
             }
         }
     }

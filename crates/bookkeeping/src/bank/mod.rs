@@ -70,6 +70,14 @@ impl<'a> Teller<'a> {
                 teller.take(payment, entry, Place { file: name.clone(), line: payment.line });
                 passed_over += usize::from(teller.evidence.len() == before);
             }
+            for (entry, side) in message.unread.iter().flat_map(|it| Side::BOTH.map(|side| (it, side))) {
+                teller.evidence.push(Evidence::new(
+                    EvidenceKind::Unread,
+                    format!("{side:?} {entry}"),
+                    side,
+                    *file,
+                ));
+            }
             if passed_over > 0 {
                 teller.report(Place { file: name.clone(), line: 1 }, Problem::PassedOver(passed_over));
             }
@@ -83,19 +91,28 @@ impl<'a> Teller<'a> {
         let contact = |name: &String| self.contacts.get(&key(name)).copied();
         let names = payment.names.iter().chain([&payment.account, &party]);
         let mut ids = BTreeSet::from_iter(names.filter_map(|it| contact(it)?.map(normalise_firm_id)));
-        // An answer makes it news again. E-invoices that come and go do not.
-        let identity = format!("{} {ids:?}", entry.identity);
-        let entry = Evidence { identity, name: party.clone(), date: payment.date, ..entry };
+        let entry = Evidence { name: party.clone(), date: payment.date, ..entry };
         ids.extend(payment.names.iter().flat_map(|it| self.partners.named(it)).cloned());
         let is_named = !ids.is_empty();
         ids.extend(self.partners.with_account(&payment.account).cloned());
         let is_answered = self.was_answered(payment.side, &payment.description());
+        let mentions = Mentions::in_texts(payment.texts.iter().chain([&payment.id]), self.partners);
         if ids.is_empty() && !(is_answered || payment.pays_no_invoice || contact(&party) == Some(None)) {
+            // It stops its side, and what it names stays out when the firm confirms the rest.
+            for (_, id, number) in mentions.invoices.iter().filter(|it| it.0 == payment.side) {
+                let (identity, quotes) = (format!("{} for {number}", entry.identity), vec![number.clone()]);
+                let counterparty = Some(id.clone());
+                self.evidence.push(Evidence {
+                    identity,
+                    counterparty,
+                    quotes,
+                    cents: Some(0),
+                    ..entry.clone()
+                });
+            }
             self.evidence.push(Evidence { cents: payment.cents, ..entry });
             return self.ask_about(payment, party, place);
         }
-
-        let mentions = Mentions::in_texts(payment.texts.iter().chain([&payment.id]), self.partners);
         // A payment service may pay a member, and may share its account with several.
         let suspects =
             if is_named || is_answered { BTreeSet::new() } else { self.suspects(payment, &mentions) };
@@ -113,15 +130,10 @@ impl<'a> Teller<'a> {
             let quotes = BTreeSet::from_iter(quoted.iter().map(|it| &it.2).chain(&mentions.words));
             let entry = Evidence { counterparty: Some(id.clone()), ..entry.clone() };
             if !is_answered && self.may_be_net(payment, id, named_cents, &quoted) {
-                let (identity, side) = (format!("{} net {id}", entry.identity), other_side(payment.side));
+                let (identity, side) = (format!("{} net", entry.identity), other_side(payment.side));
                 self.evidence.push(Evidence { identity, side, ..entry.clone() });
             }
             self.evidence.push(Evidence {
-                identity: if is_its_party {
-                    entry.identity.clone()
-                } else {
-                    format!("{} {id}", entry.identity)
-                },
                 quotes: quotes.into_iter().cloned().collect(),
                 cents: if is_answered { Some(0) } else { cents },
                 ..entry
@@ -180,7 +192,7 @@ impl<'a> Teller<'a> {
                     Vec::from_iter(Side::BOTH.into_iter().filter(|&it| !self.was_answered(it, &name)));
                 for &side in &sides {
                     let unclear =
-                        Evidence::new(EvidenceKind::Payment, format!("{side:?} {name}"), side, file.file);
+                        Evidence::new(EvidenceKind::Unread, format!("{side:?} {name}"), side, file.file);
                     self.evidence.push(Evidence { date: page.created, ..unclear });
                 }
                 if !sides.is_empty() {
