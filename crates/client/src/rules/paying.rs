@@ -1,10 +1,18 @@
-//! Bills that are about to be paid.
+//! Bills that are about to be paid: they are taken out for good, and what is left of each is written down once.
+//!
+//! A *figure* is an amount less the setoffs that it does not show. Nothing is guessed: where that is not known to the
+//! cent, there is no figure. `journal/paying.md` has the reasons.
 
-use gridlock_book::Day;
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, HashMap},
+};
+
+use gridlock_book::{Day, Side};
 use gridlock_protocol::RunId;
 use serde::{Deserialize, Serialize};
 
-use super::{Doubt, Facts, Key, Outcome, Sheet};
+use super::{Doubt, Facts, Key, Outcome, Row, Sheet};
 
 /// See [`Change::Pay`](super::Change::Pay).
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -20,7 +28,7 @@ pub struct Paying {
 pub struct Bill {
     /// Which.
     pub key: Key,
-    /// What the firm was about to pay, if it says.
+    /// What is open on it in the firm's accounts. Without this, its last files count.
     pub cents: Option<u64>,
 }
 
@@ -29,27 +37,269 @@ pub struct Bill {
 pub struct Paid {
     /// When it first did.
     pub on: Day,
-    /// The sheet could speak for it until then.
-    pub was_clear: bool,
     /// It explains one bank entry, unless evidence has failed to fit in its account since.
     pub awaits_entry: bool,
+    /// The last that it was given.
+    pub figure: Option<Figure>,
+}
+
+/// What is left to pay of a bill, with what the firm had said.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Figure {
+    /// What is left.
+    pub cents: u64,
+    /// See [`Bill::cents`].
+    pub open_cents: Option<u64>,
+    /// See [`Paying::booked`].
+    pub booked: Option<RunId>,
+}
+
+impl Figure {
+    /// Only another amount, or another word on what the same amount shows, is another question.
+    fn answers(self, bill: Bill, booked: Option<RunId>) -> bool {
+        match bill.cents == self.open_cents {
+            true => booked.is_none() || booked == self.booked,
+            false => bill.cents.is_none(),
+        }
+    }
+}
+
+/// Why it cannot be said what is left to pay of a bill.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum NoFigure {
+    /// No book with five receipts has it.
+    #[error("no saved book has its figure yet")]
+    NotSaved,
+    /// A closed run may set it off.
+    #[error("run {0} has closed, and may still set it off")]
+    WaitsForRun(RunId),
+    /// No amount was given, and the files have none.
+    #[error("it is not in the files that you last sent, so check the firm and the number")]
+    NotListed,
+    /// No amount was given, and that of the files is in doubt.
+    #[error("its amount in your last files may be out of date, since it may be paid, credited or booked")]
+    NeedsAmount,
+    /// It depends on whether this run is booked.
+    #[error("it depends on whether you have booked run {0}")]
+    SayWhatIsBooked(RunId),
+    /// What is said to be booked lies ahead.
+    #[error("no amount can show the setoffs of run {0}, which has not been published")]
+    NotPublished(RunId),
+    /// A statement that is not booked is erased or unreadable.
+    #[error("it may have been set off in runs up to {0}, whose statements are erased or unreadable")]
+    MissingStatement(RunId),
+    /// The debt may have been renumbered, billed anew or mistyped.
+    #[error("run {0} is not booked, and set off another number or id that may be the same debt")]
+    SetOffElsewhere(RunId),
+    /// Its amount is above what a run left, and not just by its setoffs.
+    #[error("its amount is more than the {}.{:02} that run {run} left of it", left_cents / 100, left_cents % 100)]
+    AboveRemainder {
+        /// That run.
+        run: RunId,
+        /// What it left.
+        left_cents: u64,
+    },
+}
+
+impl NoFigure {
+    /// A name for programs, which stays the same when the message is reworded.
+    pub fn code(self) -> &'static str {
+        match self {
+            Self::NotSaved => "not_saved",
+            Self::WaitsForRun(_) => "waits_for_run",
+            Self::NotListed => "no_such_invoice",
+            Self::NeedsAmount => "needs_amount",
+            Self::SayWhatIsBooked(_) => "say_what_is_booked",
+            Self::NotPublished(_) => "not_published",
+            Self::MissingStatement(_) => "missing_statement",
+            Self::SetOffElsewhere(_) => "set_off_elsewhere",
+            Self::AboveRemainder { .. } => "above_remainder",
+        }
+    }
 }
 
 impl Sheet {
     /// An unknown number may be mistyped, or bill another anew. So it stops its account.
     pub(super) fn pay(&mut self, paying: &Paying, facts: &Facts) -> Outcome {
+        let mut unknown = BTreeMap::new();
         for &Bill { key, cents } in &paying.bills {
             let row = self.row(key);
             if !row.is_in_files() && row.is_open() {
-                self.stop(key.scope(), Doubt::Payment { day: facts.now.day, cents }, facts.now);
+                unknown.insert(key.scope(), Doubt::Payment { day: facts.now.day, cents });
             }
         }
-        for bill in &paying.bills {
+        unknown.into_iter().for_each(|(scope, doubt)| self.stop(scope, doubt, facts.now));
+        let figures = self.figures(paying, facts);
+        for (&bill, cents) in paying.bills.iter().zip(figures) {
             let row = self.row(bill.key);
-            let was_clear = row.is_in_files() && row.is_open() && row.doubts.is_empty();
             row.note_going_out(facts);
-            row.paid.get_or_insert(Paid { on: facts.now.day, was_clear, awaits_entry: true });
+            let paid = row.paid.get_or_insert(Paid { on: facts.now.day, awaits_entry: true, figure: None });
+            if let Ok(cents) = cents
+                && !paid.figure.is_some_and(|it| it.answers(bill, paying.booked))
+            {
+                paid.figure = Some(Figure { cents, open_cents: bill.cents, booked: paying.booked });
+            }
         }
         Ok(paying.bills.len())
+    }
+
+    /// Of a saved sheet: the figure that it has for each bill, or why it has none.
+    pub fn left_to_pay(&self, paying: &Paying, facts: &Facts) -> Vec<Result<u64, NoFigure>> {
+        let left = |(&bill, anew): (&Bill, Result<u64, NoFigure>)| {
+            let Some(row) = self.rows.get(&bill.key) else {
+                // A full backup has kept only its bar.
+                return anew.and_then(|cents| self.barred.has(bill.key).then_some(cents).ok_or(NoFigure::NotSaved));
+            };
+            match row.paid.ok_or(NoFigure::NotSaved)?.figure {
+                Some(it) if it.answers(bill, paying.booked) || (bill.cents.is_none() && anew.is_err()) => Ok(it.cents),
+                _ => anew.and(Err(NoFigure::NotSaved)),
+            }
+        };
+        paying.bills.iter().zip(self.figures(paying, facts)).map(left).collect()
+    }
+
+    /// The facts must reach back to [`Paying::booked`], or else to the first run.
+    fn figures(&self, paying: &Paying, facts: &Facts) -> Vec<Result<u64, NoFigure>> {
+        let reckoning = Reckoning::new(self, facts, paying.booked);
+        paying.bills.iter().map(|&bill| reckoning.figure(bill)).collect()
+    }
+}
+
+/// Some numbers, each with the last run that has or may set it off. The latest is first.
+type LastRuns = Vec<(Reverse<RunId>, Key)>;
+
+struct Reckoning<'a> {
+    sheet: &'a Sheet,
+    facts: &'a Facts,
+    booked: Option<RunId>,
+    has_a_ledger: bool,
+    by_account: HashMap<Key, LastRuns>,
+    /// Of those, the ones whose setoffs no plain row of their own bears.
+    strays_by_account: HashMap<Key, LastRuns>,
+    by_number: HashMap<u64, LastRuns>,
+}
+
+impl Row {
+    /// Whether the files have it as open, and nothing speaks against them.
+    fn is_plain(&self) -> bool {
+        self.is_in_files() && self.closed.is_none() && self.doubts.is_empty() && !self.lacks_marks && !self.has_risen()
+    }
+}
+
+impl<'a> Reckoning<'a> {
+    fn new(sheet: &'a Sheet, facts: &'a Facts, booked: Option<RunId>) -> Self {
+        let set_off = facts.setoffs.iter().filter_map(|(&key, setoffs)| Some((Reverse(setoffs.last()?.run), key)));
+        let at_stake = facts.at_stake.iter().flatten().filter(|(_, cents)| **cents > 0);
+        let mut all = Vec::from_iter(set_off.chain(at_stake.map(|(&key, _)| (Reverse(facts.published.next()), key))));
+        all.retain(|(_, key)| key.side == Side::Payable);
+        all.sort();
+        let mut this = Self {
+            sheet,
+            facts,
+            booked,
+            has_a_ledger: sheet.has_a_ledger(),
+            by_account: HashMap::new(),
+            strays_by_account: HashMap::new(),
+            by_number: HashMap::new(),
+        };
+        for last @ (_, key) in all {
+            let bears_them = |row: &Row| {
+                let is_at_its_remainder = row.exported.map(|it| it.cents) == facts.last_setoff(None, &key).map(|it| it.left_cents);
+                row.is_plain() && (is_at_its_remainder || (row.fails_to_add_up(&key, facts).is_none() && row.line(&key, facts) >= Some(facts.at_stake_on(&key).into())))
+            };
+            this.by_account.entry(key.account()).or_default().push(last);
+            this.by_number.entry(key.number).or_default().push(last);
+            if !sheet.rows.get(&key).is_some_and(bears_them) {
+                this.strays_by_account.entry(key.account()).or_default().push(last);
+            }
+        }
+        this
+    }
+
+    fn figure(&self, Bill { key, cents }: Bill) -> Result<u64, NoFigure> {
+        let Self { sheet, facts, booked, .. } = *self;
+        if let Some(run) = booked.filter(|&run| run > facts.published) {
+            return Err(NoFigure::NotPublished(run));
+        }
+        if facts.at_stake.is_none() || facts.at_stake_on(&key) > 0 {
+            return Err(NoFigure::WaitsForRun(facts.published.next()));
+        }
+        let row = sheet.rows.get(&key).filter(|row| row.is_in_files());
+        let Some(cents) = cents else {
+            return self.by_the_files(key, row.ok_or(NoFigure::NotListed)?);
+        };
+        let basis = booked.unwrap_or_default();
+        let own = facts.setoffs_after(basis, &key).last().map(|it| it.run);
+        let missing = facts.missing_after(basis).map(|it| it.run);
+        let elsewhere = self.set_off_elsewhere(key, row, basis)?;
+        match (booked, own.max(missing).max(elsewhere), missing, elsewhere) {
+            (None, Some(run), ..) => Err(NoFigure::SayWhatIsBooked(run)),
+            (_, _, Some(run), _) => Err(NoFigure::MissingStatement(run)),
+            (.., Some(run)) => Err(NoFigure::SetOffElsewhere(run)),
+            _ => self.within_its_remainder(key, cents.saturating_sub(facts.cents_after(basis, &key)), basis),
+        }
+    }
+
+    fn by_the_files(&self, key: Key, row: &Row) -> Result<u64, NoFigure> {
+        let Self { sheet, facts, booked, .. } = *self;
+        let line = row.line(&key, facts).filter(|_| row.is_plain()).ok_or(NoFigure::NeedsAmount)?;
+        let basis = row.exported.map_or(sheet.basis_of(key.side), |it| it.basis);
+        let missing = if row.exported.is_some() { facts.missing_after(basis) } else { row.unknown_run(facts) };
+        if let Some(missing) = missing {
+            return Err(NoFigure::MissingStatement(missing.run));
+        }
+        // The word on what is booked is taken for a list that has none of its own, as far as that can show those runs.
+        let file = sheet.exports.iter().find(|file| row.exported.is_some_and(|it| it.file == Some(file.id)));
+        let said = basis.min(sheet.said_booked());
+        let for_a_silent_list = booked.zip(file).filter(|_| sheet.inferred_after.is_some());
+        let said = for_a_silent_list.map_or(said, |(run, file)| said.max(run.min(file.latest_basis)));
+        if let Some(run) = self.set_off_elsewhere(key, Some(row), said)? {
+            return Err(NoFigure::SetOffElsewhere(run));
+        }
+        // A list that has fallen shows a payment or a booking. Only the firm knows which.
+        let (line, basis) = match (row.fails_to_add_up(&key, facts), row.exported) {
+            (Some(Doubt::NotItsRemainder { run, left_cents }), Some(listed)) if listed.cents <= left_cents => {
+                let booked = booked.ok_or(NoFigure::SayWhatIsBooked(run))?;
+                if booked >= run && basis.min(sheet.said_booked()) < run && listed.cents < left_cents {
+                    return Err(NoFigure::NeedsAmount);
+                }
+                (i128::from(listed.cents) - i128::from(facts.cents_after(booked, &key)), booked)
+            }
+            _ => (line, row.exported.map_or(RunId(0), |it| it.basis)),
+        };
+        let credit = sheet.credits.get(&key).copied().unwrap_or(0);
+        self.within_its_remainder(key, u64::try_from(line - i128::from(credit)).unwrap_or(0), basis)
+    }
+
+    /// The last run after `basis` with a setoff that may belong to this bill, and lies on another number or id.
+    ///
+    /// Of a bill that is plainly listed, that is one on a number which has gone or does not add up. An e-invoice that
+    /// may bill an earlier one anew is never plain.
+    fn set_off_elsewhere(&self, key: Key, row: Option<&Row>, basis: RunId) -> Result<Option<RunId>, NoFigure> {
+        let suspects = match row {
+            Some(row) if row.is_plain() => [self.strays_by_account.get(&key.account()).filter(|_| self.has_a_ledger), None],
+            _ => [self.by_account.get(&key.account()), self.by_number.get(&key.number)],
+        };
+        let last_of = |all: &LastRuns| all.iter().find(|(_, other)| *other != key).map(|&(Reverse(run), _)| run);
+        match suspects.into_iter().flatten().filter_map(last_of).max() {
+            Some(run) if run > self.facts.published => Err(NoFigure::WaitsForRun(run)),
+            run => Ok(run.filter(|&run| run > basis)),
+        }
+    }
+
+    /// More than the last setoff left is open only if the amount lacks setoffs that it was said to show, or was raised.
+    /// The first shows to the cent.
+    fn within_its_remainder(&self, key: Key, cents: u64, basis: RunId) -> Result<u64, NoFigure> {
+        let Some(last) = self.facts.last_setoff(Some(basis), &key).filter(|it| cents > it.left_cents) else {
+            return Ok(cents);
+        };
+        let mut excess = i128::from(cents - last.left_cents);
+        for setoff in self.facts.setoffs_after(RunId(0), &key).iter().rev().filter(|it| it.run <= basis) {
+            excess -= i128::from(setoff.cents);
+            if excess == 0 {
+                return Ok(last.left_cents);
+            }
+        }
+        Err(NoFigure::AboveRemainder { run: last.run, left_cents: last.left_cents })
     }
 }

@@ -1,0 +1,128 @@
+//! Paying bills: it takes them out for good, waits for every closed run, and says what is left of each.
+//!
+//! What servers see of it follows from which runs have closed, and never from the bills. `journal/paying.md` has the argument.
+
+use std::time::Duration;
+
+use gridlock_book::{Day, FirmTag, ReferenceTag, Side, normalise_firm_id, normalise_number};
+use gridlock_protocol::{Account, Receipt, RunId};
+
+use super::{Firm, pending::closed, send::Sent};
+use crate::Error;
+use crate::rules::{Bill, Change, Key, NoFigure, Paying, Sheet};
+
+/// The pauses between questions about a closed run double from the first to the last.
+const PAUSES: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(30)];
+
+/// A bill that the firm is about to pay.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct BillToPay {
+    /// The supplier's id.
+    pub counterparty: String,
+    /// The supplier's number.
+    pub number: String,
+    /// What the firm's accounts have as open on it. Without this, its last files count.
+    pub amount_cents: Option<u64>,
+}
+
+/// What [`Firm::pay`] is at.
+pub enum PayProgress<'a> {
+    /// A server has signed for the book without these bills.
+    Receipt(&'a Receipt),
+    /// That book is saved, but this run had closed before, and is not published yet.
+    Waiting(RunId),
+}
+
+/// The outcome of [`Firm::pay`].
+pub struct PaymentAdvice {
+    /// Its last sending.
+    pub sent: Sent,
+    /// One for each bill, in their order.
+    pub bills: Vec<LeftToPay>,
+}
+
+/// What is left of one bill.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LeftToPay {
+    /// No run can lower it any more.
+    pub pay_cents: Result<u64, NoFigure>,
+    /// When it was first taken out to be paid. What has been paid since is not taken off.
+    pub since: Option<Day>,
+}
+
+impl BillToPay {
+    /// That of its invoice.
+    pub fn key(&self) -> Key {
+        let partner = FirmTag::of(&normalise_firm_id(&self.counterparty));
+        Key { side: Side::Payable, partner, number: ReferenceTag::of(&normalise_number(&self.number)).0 }
+    }
+
+    /// The change that takes these out. `booked_through` is the last run whose setoffs their amounts show.
+    pub fn paying(bills: &[Self], booked_through: Option<RunId>) -> Paying {
+        let bills = bills.iter().map(|it| Bill { key: it.key(), cents: it.amount_cents }).collect();
+        Paying { bills, booked: booked_through }
+    }
+}
+
+impl Firm {
+    /// Takes bills out for good, and says what is left to pay of each. `booked_through` is the last run whose setoffs
+    /// their amounts show.
+    ///
+    /// It returns once five servers have signed for a book without them, and every run that had closed by then is
+    /// published or abandoned. That may take a night. If it fails or is dropped, pay nothing, and call it again.
+    ///
+    /// The figures are saved with the book, so every computer of the firm's gets the same from then on.
+    pub async fn pay(
+        &self,
+        bills: &[BillToPay],
+        booked_through: Option<RunId>,
+        mut watch: impl FnMut(PayProgress),
+    ) -> Result<PaymentAdvice, Error> {
+        let firm = self.at_pace();
+        let paying = BillToPay::paying(bills, booked_through);
+        firm.enqueue(Change::Pay(paying.clone()))?;
+        let mut sent = firm.send_and_report(|receipt| watch(PayProgress::Receipt(receipt))).await?;
+        if let Some(last) = closed(&sent.account).last() {
+            watch(PayProgress::Waiting(last));
+            firm.wait_through(last).await?;
+            firm.enqueue(Change::Pay(paying.clone()))?;
+            sent = firm.send_and_report(|receipt| watch(PayProgress::Receipt(receipt))).await?;
+        }
+        let bills = firm.left_to_pay(&paying, Some(&sent.account))?;
+        Ok(PaymentAdvice { sent, bills })
+    }
+
+    /// The figures that the newest saved book has for these bills. It needs no network, and stores nothing. The account
+    /// is that of the last fetch or sending, if five servers agreed.
+    pub fn left_to_pay(&self, paying: &Paying, account: Option<&Account>) -> Result<Vec<LeftToPay>, Error> {
+        let sheet = self.sheet_of(self.newest()?)?;
+        let published = self.gapless_through()?.unwrap_or_default();
+        let reach = sheet.needs_runs_after(published).min(paying.booked.unwrap_or_default());
+        let (mut facts, last_day, _) = self.facts_after(reach)?;
+        facts.at_stake = match account.filter(|it| it.published.unwrap_or_default() <= facts.published) {
+            Some(account) => self.at_stake(account, &facts, last_day)?,
+            None => None,
+        };
+        // A confirmation that waits in the queue will put its bill back.
+        let queued = self.has_unsaved_changes()?.then(|| self.sheet()).transpose()?;
+        let left = |(bill, pay_cents): (&Bill, Result<u64, NoFigure>)| {
+            let since = |sheet: &Sheet| Some(sheet.rows.get(&bill.key)?.paid?.on);
+            let is_put_back = since(&sheet).is_some() && queued.as_ref().is_some_and(|it| since(it).is_none());
+            let is_unknown = account.is_none() && matches!(pay_cents, Err(NoFigure::WaitsForRun(_)));
+            let pay_cents = if is_put_back || is_unknown { Err(NoFigure::NotSaved) } else { pay_cents };
+            LeftToPay { pay_cents, since: since(&sheet) }
+        };
+        Ok(paying.bills.iter().zip(sheet.left_to_pay(paying, &facts)).map(left).collect())
+    }
+
+    async fn wait_through(&self, last: RunId) -> Result<(), Error> {
+        let [mut pause, longest] = PAUSES;
+        loop {
+            self.client.wait(pause).await;
+            if closed(&self.account().await?).all(|run| run > last) {
+                return Ok(());
+            }
+            pause = longest.min(2 * pause);
+        }
+    }
+}
