@@ -1,9 +1,9 @@
 //! What a firm is told of a sending, in words and as JSON.
 
-use gridlock_book::Side;
+use gridlock_book::{Invoice, Side};
 use gridlock_bookkeeping::Money;
-use gridlock_client::rules::{Files, Reason};
-use gridlock_client::{Error, HeldBack, Refund, UnbookedSetoff};
+use gridlock_client::rules::Files;
+use gridlock_client::{Error, HeldBack, Refund, UnbookedSetoff, View};
 use gridlock_protocol::{RunId, Saved};
 use serde_json::{Value, json};
 
@@ -68,13 +68,48 @@ pub fn describe_superseded(files: &Files) -> Vec<String> {
 
 /// As the command line says it.
 pub fn describe_held_back(held_back: &HeldBack) -> String {
-    let how = match held_back.reason {
-        Reason::MissingMarks => " (withdraw --undo --all)",
-        Reason::CameBack => " (--as-stated)",
-        reason if reason.can_be_undone() => " (withdraw --undo)",
-        _ => "",
+    match confirm_command(held_back) {
+        Some(command) => format!("{held_back}{HOW_TO_CONFIRM}{command}`"),
+        None => held_back.to_string(),
+    }
+}
+
+/// What comes between the facts and the command. A page has a button in its place.
+pub const HOW_TO_CONFIRM: &str = ". If it is open, run `";
+
+/// The command that answers for one invoice, if any does.
+pub fn confirm_command(held_back: &HeldBack) -> Option<String> {
+    let HeldBack { invoice: Invoice { side, counterparty, number, .. }, reason, .. } = held_back;
+    let side = if *side == Side::Payable { "payable" } else { "receivable" };
+    let open = if held_back.needs_open() { " --open AMOUNT" } else { "" };
+    let named = [("counterparty", counterparty), ("number", number)].map(|(flag, text)| option(flag, text));
+    let command = format!("confirm {}--side {side}{open}", named.concat());
+    (reason.is_final() || reason.is_confirmable()).then_some(command)
+}
+
+/// Suppliers choose their numbers, and no quoting suits every shell. So any but a plain one is left for a person to type.
+fn option(flag: &str, text: &str) -> String {
+    let is_bare = |it: char| it.is_alphanumeric() || "-_./".contains(it);
+    match text {
+        _ if !text.starts_with(char::is_alphanumeric)
+            || !text.chars().all(|it| is_bare(it) || " #:".contains(it)) =>
+        {
+            format!("--{flag} {} ", flag.to_uppercase())
+        }
+        _ if text.chars().all(is_bare) => format!("--{flag} {text} "),
+        _ => format!("--{flag} \"{text}\" "),
+    }
+}
+
+/// For when a confirmation is due.
+pub fn describe_waiting(view: &View) -> Option<String> {
+    let first = view.waiting().next()?.held_back.as_ref()?;
+    let with_all = match view.waiting().filter(|line| line.is_confirmed_with_all()).count() {
+        0 | 1 => String::new(),
+        plain => format!(" `confirm --all` says that {plain} of them are."),
     };
-    format!("{held_back}{how}")
+    let waiting = count(view.waiting().count(), "invoice");
+    Some(format!("Waiting for your word: {waiting}. The first: {}.{with_all}", describe_held_back(first)))
 }
 
 pub fn held_back(all: &[HeldBack]) -> Value {

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use gridlock_bookkeeping::Money;
-use gridlock_client::{HeldBack, News, Refund};
+use gridlock_client::{HeldBack, News, Refund, View};
 use gridlock_protocol::{Account, RunId, date_of};
 use jiff::civil::Date;
 use serde::Serialize;
@@ -26,6 +26,8 @@ pub struct Standing {
     /// The runs that have closed with a book of the firm's, and are not published. No change reaches them.
     pub closed_runs: Vec<RunId>,
     pub to_book: Vec<ToBook>,
+    /// With the changes in the queue.
+    pub view: View,
     /// Of the saved book, with what the firm itself has taken out.
     pub held_back: Vec<HeldBack>,
     /// A sentence for each of the last exports that was left out for a newer one.
@@ -110,6 +112,7 @@ impl Standing {
             participation,
             closed_runs: pending.closed_runs,
             to_book: pending.unbooked.into_iter().map(to_book).collect(),
+            view: firm.view(account)?,
             held_back: saved.map(|book| firm.held_back(book)).transpose()?.unwrap_or_default(),
             left_out: taken.left_out,
             refunds: pending.refunds,
@@ -152,12 +155,13 @@ impl Standing {
             .into_iter()
             .for_each(|run| note("say_what_is_booked", &report::describe_doubt(run)));
         let held_back = self.held_back_unasked();
-        if let Some(first) = held_back.first().map(report::describe_held_back) {
-            note(
-                "held_back",
-                &format!("Held back: {}. The first: {first}.", count(held_back.len(), "invoice")),
-            );
+        if !held_back.is_empty() {
+            // The next matter tells of those that wait.
+            let first = held_back.iter().find(|it| !it.reason.is_confirmable());
+            let first = first.map_or(String::new(), |it| format!(" One of them: {it}."));
+            note("held_back", &format!("Held back: {}.{first}", count(held_back.len(), "invoice")));
         }
+        report::describe_waiting(&self.view).iter().for_each(|sentence| note("confirm", sentence));
         self.left_out.iter().take(1).for_each(|sentence| note("left_out", sentence));
         if let Some(warning) = report::describe_unreadable(&self.unreadable_runs) {
             note("unreadable_book", &format!("Take care: {warning}."));

@@ -42,20 +42,19 @@ impl Choices {
 
     /// The last date of a run in which a row can be set off, unless it waits for newer files.
     pub fn last_day(&self, row: &Row) -> Option<Day> {
+        self.last_day_from(row, row.dated?)
+    }
+
+    /// The same after a word on this day.
+    pub(crate) fn last_day_from(&self, row: &Row, dated: Day) -> Option<Day> {
         row.invoice.as_ref()?;
-        let dated = row.dated?;
         let stands = dated.0.saturating_add(self.stands_days.unwrap_or(OFFER_DAYS).min(OFFER_DAYS));
         let paid = self.next_pay_day(row, dated);
         Some(Day(paid.map_or(stands, |paid| stands.min(paid.0.saturating_sub(self.margin())))))
     }
 
-    /// Whether a row that was open on the first day counts as overdue if it is dated with the second.
-    pub(crate) fn passes_a_pay_day(&self, row: &Row, from: Day, to: Day) -> bool {
-        from < to && self.next_pay_day(row, from) != self.next_pay_day(row, to)
-    }
-
     /// When a row is paid that was open on this day.
-    fn next_pay_day(&self, row: &Row, Day(dated): Day) -> Option<Day> {
+    pub(crate) fn next_pay_day(&self, row: &Row, Day(dated): Day) -> Option<Day> {
         let invoice = row.invoice.as_ref()?;
         let is_paid_when_due = invoice.side == Side::Payable && self.days_before_paying.is_some();
         let due = parse_day(&invoice.due).filter(|_| is_paid_when_due);

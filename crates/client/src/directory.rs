@@ -47,6 +47,9 @@ use crate::{Error, SealedBook, files};
 /// Release f74d5809 wrote 1.
 pub const VERSION: u8 = 2;
 
+/// Of a change in the queue. Up to release 3c86571f that had the folder's.
+pub const CHANGE_VERSION: u8 = 3;
+
 const CHARTER: &str = "charter.toml";
 const CONFIRMED: &str = "confirmed.json";
 const KEY: &str = "firm.key";
@@ -129,13 +132,13 @@ fn damaged(problem: impl std::error::Error + Send + Sync + 'static) -> io::Error
     io::Error::new(io::ErrorKind::InvalidData, problem)
 }
 
-fn known(version: u8) -> io::Result<u8> {
+fn known(version: u8, latest: u8) -> io::Result<u8> {
     let later = format!("a later release has written this, in version {version}. Upgrade this program");
-    if version <= VERSION { Ok(version) } else { Err(io::Error::new(io::ErrorKind::Unsupported, later)) }
+    if version <= latest { Ok(version) } else { Err(io::Error::new(io::ErrorKind::Unsupported, later)) }
 }
 
 fn version_of_json(bytes: &[u8]) -> io::Result<u8> {
-    known(serde_json::from_slice::<Versioned<IgnoredAny>>(bytes)?.version)
+    known(serde_json::from_slice::<Versioned<IgnoredAny>>(bytes)?.version, VERSION)
 }
 
 impl Directory {
@@ -415,13 +418,23 @@ impl Directory {
 
     /// Reads what [`Self::write_checked`] wrote.
     pub fn read_checked<T: DeserializeOwned>(&self, name: &str) -> Result<T, Error> {
+        self.read_versioned(name, VERSION, |_, contents| decode(contents))
+    }
+
+    /// The same for a file whose version may be up to `latest`, and tells how it is decoded.
+    pub fn read_versioned<T, E: std::error::Error + Send + Sync + 'static>(
+        &self,
+        name: &str,
+        latest: u8,
+        decode: impl FnOnce(u8, &[u8]) -> Result<T, E>,
+    ) -> Result<T, Error> {
         let path = self.0.join(name);
         let parse = |bytes: Vec<u8>| {
             let (&version, rest) = bytes.split_first().ok_or_else(|| damaged(Invalid::Mismatch))?;
-            known(version)?;
+            known(version, latest)?;
             match rest.split_first_chunk() {
                 Some((&digest, contents)) if Digest(digest) == Digest::of_bytes(contents) => {
-                    decode(contents).map_err(damaged)
+                    decode(version, contents).map_err(damaged)
                 }
                 _ => Err(io::Error::new(io::ErrorKind::InvalidData, "this file is damaged")),
             }
@@ -431,8 +444,12 @@ impl Directory {
 
     /// Writes the version, a digest and the contents, for a file in which one wrong bit would change an amount.
     pub fn write_checked(&self, name: &str, contents: &impl Serialize) -> Result<(), Error> {
+        self.write_versioned(name, VERSION, contents)
+    }
+
+    pub fn write_versioned(&self, name: &str, version: u8, contents: &impl Serialize) -> Result<(), Error> {
         let contents = encode(contents);
-        self.write(name, &[&[VERSION][..], &Digest::of_bytes(&contents).0, &contents].concat())
+        self.write(name, &[&[version][..], &Digest::of_bytes(&contents).0, &contents].concat())
     }
 
     /// Another program may have been first.

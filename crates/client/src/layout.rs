@@ -47,7 +47,7 @@ pub fn lay_out(
     let listed = sheet.rows.iter().filter(|(_, row)| row.invoice.is_some());
     let remarks = listed.map(|(key, row)| remark(key, row, offer, facts)).collect();
     let mut contents = Contents { sheet, remarks };
-    let backup = backup::pack(book.shape, &mut contents, today)?;
+    let backup = backup::pack(book.shape, &mut contents, facts.now)?;
     Ok(Layout { book, contents, backup })
 }
 
@@ -108,7 +108,10 @@ fn remark(key: &Key, row: &Row, offer: &Offer, facts: &Facts) -> Remark {
 
 impl Sheet {
     fn make_marks_of_the_withdrawn(&mut self) {
-        self.rows.values_mut().filter(|row| row.is_withdrawn).for_each(|row| row.invoice = None);
+        self.rows
+            .values_mut()
+            .filter(|row| row.is_withdrawn || row.paid.is_some())
+            .for_each(|row| row.invoice = None);
     }
 }
 
@@ -118,7 +121,7 @@ mod tests {
     use gridlock_protocol::RunId;
 
     use super::*;
-    use crate::rules::{Credit, CreditSource, EInvoice, Moment, apply};
+    use crate::rules::{Closed, Doubt, EInvoice, Moment, Stop, apply};
 
     #[test]
     fn withdrawals_that_outgrow_their_room_still_keep_their_invoices_out() {
@@ -149,27 +152,22 @@ mod tests {
     }
 
     #[test]
-    fn a_backup_full_of_marks_credits_or_barred_numbers_has_the_usual_shape_and_length() {
+    fn a_backup_full_of_marks_stops_or_barred_numbers_has_the_usual_shape_and_length() {
         let mut rng = fastrand::Rng::with_seed(1);
-        let [mut marks, mut credits, mut barred] = <[Sheet; 3]>::default();
+        let [mut marks, mut stops, mut barred] = <[Sheet; 3]>::default();
         for side in Side::BOTH.repeat(2048) {
             let key = Key { side, partner: FirmTag(rng.u64(..)), number: rng.u64(..) >> 1 };
             let seen = Day(rng.u16(20_000..20_030));
             let cents = rng.u64(..MAX_AMOUNT_CENTS >> 10);
-            let einvoice = EInvoice { cents, set_off_cents: cents, basis: RunId(500), ..EInvoice::closed() };
-            marks
-                .rows
-                .insert(key, Row { einvoice: Some(einvoice), seen, pay_day: Some(seen), ..Row::default() });
-            let source = CreditSource::Note {
-                seen,
-                came_ms: rng.u64(..1 << 41),
-                is_in_files: false,
-                is_a_guess: false,
-            };
-            credits.credits.insert(key, Credit { number: rng.u64(..) >> 1, cents, source });
+            let einvoice =
+                Some(EInvoice { cents, set_off_cents: cents, basis: RunId(500), ..EInvoice::default() });
+            let closed = Some(Closed::Gone);
+            marks.rows.insert(key, Row { einvoice, closed, seen, pay_day: Some(seen), ..Row::default() });
+            let doubt = Doubt::Note { day: seen, cents: Some(cents) };
+            stops.add_stop(key.scope(), Stop::new(doubt, seen, rng.u64(..1 << 41)));
             (0..5).for_each(|_| barred.barred.add(Key { number: rng.u64(..), ..key }));
         }
-        for sheet in [marks, credits, barred] {
+        for sheet in [marks, stops, barred] {
             let facts = Facts::at(Moment::default());
             let (sheet, _) = apply(sheet, Vec::new(), &facts);
             let layout = lay_out(sheet, &Offer::default(), &facts, &Limits::default(), u32::MAX).unwrap();

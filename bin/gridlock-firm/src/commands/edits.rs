@@ -31,7 +31,7 @@ pub struct Withdraw {
     #[arg(long, group = "which")]
     all: bool,
     /// Lift the withdrawal instead, or reopen an e-invoice that counts as paid. The invoice takes part again once you
-    /// send an export that is newer than this, or its e-invoice.
+    /// send an export that is newer than this, or its e-invoice before that is due. `confirm` puts one back at once.
     #[arg(long)]
     undo: bool,
 }
@@ -77,7 +77,7 @@ pub async fn pay_day(session: &Session, args: PayDay, out: &Output) -> Result<()
 }
 
 /// The id under which files are read, unless such an invoice was listed before a contact redirected the one that is given.
-fn partner(session: &Session, id: String, number: Option<&str>) -> String {
+pub(super) fn partner(session: &Session, id: String, number: Option<&str>) -> String {
     let mut contacts = session.settings().map(|it| it.contacts).unwrap_or_default().into_iter();
     let contact = contacts.find(|(name, _)| normalise_firm_id(name) == normalise_firm_id(&id));
     let given = Which::with(&id, number.map(plain_number).as_deref(), None);
@@ -86,7 +86,7 @@ fn partner(session: &Session, id: String, number: Option<&str>) -> String {
     contact.and_then(|(_, other)| other).filter(is_unlisted).unwrap_or(id)
 }
 
-fn side(text: &str) -> Result<Side, &'static str> {
+pub(super) fn side(text: &str) -> Result<Side, &'static str> {
     match text {
         "payable" => Ok(Side::Payable),
         "receivable" => Ok(Side::Receivable),

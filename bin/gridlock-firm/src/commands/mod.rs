@@ -2,6 +2,7 @@
 
 mod choices;
 mod clients;
+mod confirm;
 mod edits;
 mod invite;
 mod notices;
@@ -62,6 +63,8 @@ enum Command {
     PayDay(edits::PayDay),
     /// Keep invoices out of the book until you undo that, and send it again.
     Withdraw(edits::Withdraw),
+    /// Say that invoices which wait are open, and send the book again.
+    Confirm(confirm::Confirm),
     /// Write your open invoices with one partner to a file, for that partner to compare.
     ListFor(partner::List),
     /// Show how a partner's list differs from your invoices.
@@ -146,6 +149,7 @@ async fn run_in(session: &Session, command: Command, out: &Output) -> Result<()>
         Command::Notice(args) => notices::write(session, args, out).await,
         Command::Send(args) => sending::send(session, args, out).await,
         Command::Withdraw(args) => edits::withdraw(session, args, out).await,
+        Command::Confirm(args) => confirm::confirm(session, args, out).await,
         Command::ListFor(args) => partner::list(session, args, out).await,
         Command::Compare(args) => partner::compare(session, args, out).await,
         Command::Encoding(args) => setup::encoding(session, args, out),

@@ -116,7 +116,7 @@ impl Told {
         self.standing
             .matters()
             .into_iter()
-            .filter(|it| !["held_back", "left_out", "run_out"].contains(&it.code))
+            .filter(|it| !["held_back", "confirm", "left_out", "run_out"].contains(&it.code))
     }
 
     /// A command may `fail` although its book is saved, and then tells no less.

@@ -76,7 +76,7 @@ pub async fn check(session: &Session, mut args: Send, out: &Output) -> Result<()
         args.booked_through = Some(run.0);
         previewed = preview(&args);
     }
-    let Preview { held_back, refunds, over_quota } = match previewed {
+    let Preview { held_back, refunds, over_quota, .. } = match previewed {
         Ok(previewed) => previewed,
         Err(error) => {
             bail!(Failure::new(error.code(), format!("this would not be saved: {error}")).with_report(report))

@@ -105,10 +105,7 @@ impl Book {
     }
 
     fn liftable(&self) -> impl Iterator<Item = (Key, Reason)> {
-        self.held_back
-            .iter()
-            .filter(|it| it.reason.can_be_undone())
-            .map(|it| (Key::of(&it.invoice), it.reason))
+        self.held_back.iter().filter(|it| may_undo(it)).map(|it| (Key::of(&it.invoice), it.reason))
     }
 
     fn listing(&self) -> String {
@@ -198,7 +195,7 @@ impl App {
                 let row = |it: &HeldBack| {
                     let mut row = book.row(&it.invoice);
                     row["why"] = json!(it.to_string());
-                    row["may_undo"] = json!(it.reason.can_be_undone());
+                    row["may_undo"] = json!(may_undo(it));
                     row["may_withdraw"] = json!(may_withdraw(it) || !row["unsaved"].is_null());
                     row
                 };
@@ -230,4 +227,8 @@ impl Query {
         let rows = Vec::from_iter(found.iter().skip(self.skip).take(self.take).map(|it| row(it)));
         json!({"found": found.len(), "rows": rows})
     }
+}
+
+fn may_undo(it: &HeldBack) -> bool {
+    !it.needs_open() && (it.reason.is_final() || it.reason.is_confirmable())
 }

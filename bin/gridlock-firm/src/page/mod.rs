@@ -214,8 +214,9 @@ impl App {
 /// A matter with advice that can be followed on a page, where there are no options.
 pub(crate) fn reworded(Matter { code, message }: &Matter) -> String {
     let Some((before, _)) = message.split_once("`--booked-through").filter(|_| *code != "findings") else {
-        let options = [" (--as-stated)", " (withdraw --undo)", " (withdraw --undo --all)"];
-        return options.iter().fold(message.clone(), |text, option| text.replace(option, ""));
+        return message
+            .split_once(crate::report::HOW_TO_CONFIRM)
+            .map_or(message.clone(), |it| format!("{}.", it.0));
     };
     let facts = before.rsplit_once(". ").map_or(before, |(facts, _)| facts);
     format!(

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use gridlock_book::{Invoice, Padding, Side};
 use gridlock_bookkeeping::plain_number;
-use gridlock_client::rules::{Change, Choosing, Files, Key, Reason, Rejection, Which};
+use gridlock_client::rules::{Change, Choosing, Doubt, Files, Key, Rejection, Which};
 use gridlock_client::{Choices, Error, News, Preview, Sent};
 use gridlock_protocol::{Receipt, Refusal, RunId};
 use jiff::civil::Date;
@@ -323,7 +323,7 @@ impl App {
         self.progress.send_modify(|progress| {
             progress.held_back = held_back.iter().take(SHOWN).map(ToString::to_string).collect();
             progress.remarks.extend(sent.is_a_fresh_start.then(|| report::FRESH_START.into()));
-            progress.may_confirm |= held_back.iter().any(|it| it.reason == Reason::CameBack);
+            progress.may_confirm |= held_back.iter().any(|it| matches!(it.doubt, Some(Doubt::Risen { .. })));
         });
         Ok(())
     }

@@ -81,9 +81,13 @@ impl Firm {
                     if !is_own && files.sender == Sender::Person {
                         files.booked.get_or_insert(sheet.said_booked());
                     }
-                    let has_einvoices = !files.einvoices.is_empty() || !files.notes.is_empty();
+                    let has_einvoices = !files.einvoices.is_empty() || !files.evidence.is_empty();
                     let basis = if has_einvoices { RunId(0) } else { files.booked.unwrap_or(sheet.booked) };
                     needs_runs_after = needs_runs_after.min(basis);
+                }
+                Change::Confirm(confirmation) => needs_runs_after = needs_runs_after.min(confirmation.after),
+                Change::Pay(paying) => {
+                    needs_runs_after = needs_runs_after.min(paying.booked.unwrap_or_default())
                 }
                 Change::Migrate(old) => {
                     needs_runs_after = needs_runs_after.min(old.needs_runs_after(published));

@@ -5,6 +5,7 @@ mod books;
 mod charter;
 mod clock;
 mod fetch;
+mod held_back;
 mod members;
 mod news;
 mod notices;
@@ -22,7 +23,7 @@ use std::{
     time::Duration,
 };
 
-use gridlock_book::{Day, Invoice, Line, Side, Told};
+use gridlock_book::{Day, Invoice, Side, Told};
 use gridlock_protocol::{
     Account, BookId, Charter, FirmId, Invalid, PublicKey, Publication, RunId, Saved, SecretKey, day_of,
 };
@@ -32,12 +33,13 @@ use serde::{Serialize, de::DeserializeOwned};
 use self::books::Admitted;
 pub use self::{
     fetch::Fetched,
+    held_back::HeldBack,
     members::Members,
     news::News,
     pending::{Pending, UnbookedSetoff},
     queue::Basis,
     send::Sent,
-    view::{HeldBack, Listed, Owed, Preview, Refund},
+    view::{Line, Listed, Owed, Preview, Refund, View},
 };
 use crate::{
     Client, Error, Host, Owner, System,
@@ -80,7 +82,7 @@ pub struct Statement {
     /// Whether the result was proved optimal, where the run's mode says.
     pub certified: Option<bool>,
     /// Each invoice as it was listed, with what was open and what was set off.
-    pub lines: Vec<(Invoice, Line)>,
+    pub lines: Vec<(Invoice, gridlock_book::Line)>,
 }
 
 /// What [`Firm::verify`] found in order.
@@ -322,8 +324,11 @@ impl Firm {
         let is_incomplete =
             Some(first_run) <= self.incomplete_through()? || total(Side::Payable) != total(Side::Receivable);
         let line = |(invoice, (_, setoff)): (Invoice, (_, crate::rules::Setoff))| {
-            let line =
-                Line { open_cents: invoice.amount_cents, setoff_cents: setoff.cents, told: Told::Nothing };
+            let line = gridlock_book::Line {
+                open_cents: invoice.amount_cents,
+                setoff_cents: setoff.cents,
+                told: Told::Nothing,
+            };
             (invoice, line)
         };
         Ok(Statement {

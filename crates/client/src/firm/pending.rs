@@ -1,13 +1,15 @@
 //! What runs have done to a firm's invoices, or may yet do, that its accounts do not show.
 
-use std::collections::HashSet;
-
 use gridlock_book::{Day, Invoice, Side};
 use gridlock_protocol::{Account, RunId};
 
-use super::{Firm, Refund, applied::Applied};
+use super::{
+    Firm,
+    applied::Applied,
+    view::{ClosedRuns, Line, Refund, known_booked},
+};
 use crate::Error;
-use crate::rules::{Key, REMAINDER_RUNS, Sheet, offer};
+use crate::rules::{Key, REMAINDER_RUNS, offer};
 
 /// See [`Firm::pending`].
 pub struct Pending {
@@ -45,12 +47,8 @@ impl Firm {
                 unbooked.push((run, setoffs.day, of_bills.map(|(_, setoff)| setoff.cents).sum()));
             }
         }
-        let mut closed_runs = Vec::new();
-        if let Some(account) = account
-            && self.in_closed_runs(account)?.is_none_or(|keys| !keys.is_empty())
-        {
-            closed_runs.extend(closed(account));
-        }
+        let ClosedRuns { runs: mut closed_runs, keys } = self.closed_runs(account)?;
+        closed_runs.retain(|_| keys.as_ref().is_none_or(|keys| !keys.is_empty()));
         let refunds = Refund::all_of(&offer, &sheet, &partners);
         Ok(Pending {
             closed_runs,
@@ -67,38 +65,27 @@ impl Firm {
         account: impl Into<Option<&'a Account>>,
         is_named: impl Fn(&Key) -> bool,
     ) -> Result<Vec<UnbookedSetoff>, Error> {
-        let Applied { sheet, facts, .. } = self.applied()?;
-        let account = account.into();
-        let in_closed_runs = account.map(|it| self.in_closed_runs(it)).transpose()?.flatten();
-        let missing =
-            facts.missing.map(|it| it.run).filter(|&run| run > known_booked(&sheet, facts.published));
-        let mut all = Vec::new();
-        for (key, row) in sheet.rows.iter().filter(|(key, _)| is_named(key)) {
-            let Some(invoice) = &row.invoice else { continue };
-            // An e-invoice shows no setoff.
-            let shown = row.exported.map_or(RunId(0), |it| it.basis);
-            let setoffs = facts.setoffs.get(key).into_iter().flatten().map(|it| (it.run, Some(it.cents)));
-            let closed = account
-                .into_iter()
-                .flat_map(closed)
-                .filter(|_| in_closed_runs.as_ref().is_none_or(|it| it.contains(key)));
-            let runs = setoffs.chain(missing.into_iter().chain(closed).map(|run| (run, None)));
-            let unbooked =
-                |(run, setoff_cents)| UnbookedSetoff { invoice: invoice.clone(), run, setoff_cents };
-            all.extend(runs.filter(|&(run, _)| run > shown).map(unbooked));
-        }
-        Ok(all)
+        let lines = self.view(account.into())?.lines.into_iter().filter(|line| is_named(&line.key));
+        let unbooked = |Line { invoice, setoffs, .. }| {
+            setoffs.into_iter().map(move |(run, setoff_cents)| UnbookedSetoff {
+                invoice: invoice.clone(),
+                run,
+                setoff_cents,
+            })
+        };
+        Ok(lines.flat_map(unbooked).collect())
     }
 
-    /// The numbers that closed runs can set off, unless one of their books is not here.
-    fn in_closed_runs(&self, account: &Account) -> Result<Option<HashSet<Key>>, Error> {
-        if closed(account).next().is_none() {
-            return Ok(Some(HashSet::new()));
-        }
+    /// The runs that have closed with a book of the firm's, by what the servers have said.
+    pub(super) fn closed_runs(&self, account: Option<&Account>) -> Result<ClosedRuns, Error> {
+        let runs = Vec::from_iter(account.into_iter().flat_map(closed));
+        let Some(account) = account.filter(|_| !runs.is_empty()) else { return Ok(ClosedRuns::default()) };
         let recent = account.published.unwrap_or_default().0.saturating_sub(REMAINDER_RUNS);
         let (facts, last_day, _) = self.facts_after(RunId(recent))?;
         let at_stake = self.at_stake(account, &facts, last_day)?;
-        Ok(at_stake.map(|all| all.into_iter().filter(|&(_, cents)| cents > 0).map(|(key, _)| key).collect()))
+        let keys =
+            at_stake.map(|all| all.into_iter().filter(|&(_, cents)| cents > 0).map(|(key, _)| key).collect());
+        Ok(ClosedRuns { runs, keys })
     }
 }
 
@@ -106,10 +93,4 @@ impl Firm {
 fn closed(account: &Account) -> impl Iterator<Item = RunId> {
     let unpublished = (RunId::after(account.published).0..account.open_run.0).map(RunId);
     unpublished.filter(|run| !account.abandoned.contains(run) && Some(*run) <= account.last_run)
-}
-
-/// A firm without a ledger has no way to say what it has booked.
-fn known_booked(sheet: &Sheet, published: RunId) -> RunId {
-    let recent = if sheet.has_a_ledger() { 0 } else { published.0.saturating_sub(REMAINDER_RUNS) };
-    sheet.booked.max(RunId(recent))
 }

@@ -6,11 +6,12 @@ use std::{
 };
 
 use gridlock_book::{Day, Invoice, Padding};
-use gridlock_protocol::RunId;
+use gridlock_protocol::{RunId, decode};
 use serde::{Deserialize, Serialize};
 
 use super::Firm;
-use crate::directory::QUEUE;
+use crate::directory::{CHANGE_VERSION, QUEUE};
+use crate::migrate::EarlierChange;
 use crate::rules::{Change, Export, Extent, Files, Key, Which};
 use crate::{Choices, Error};
 
@@ -105,7 +106,7 @@ impl Firm {
         let own = getrandom::u64().unwrap_or_else(|_| self.now().ms);
         let extension = if is_pressing { PRESSING } else { WAITING };
         let name = format!("{place}-{own:016x}-{}.{extension}", self.now().ms);
-        self.directory.write_checked(&path_of(&name), &(base, &change))?;
+        self.directory.write_versioned(&path_of(&name), CHANGE_VERSION, &(base, &change))?;
         Ok(Entry { name, base, change })
     }
 
@@ -135,7 +136,11 @@ impl Firm {
         for name in self.directory.names(QUEUE)? {
             let is_an_entry = name.ends_with(PRESSING) || name.ends_with(WAITING);
             if is_an_entry && own.iter().all(|entry| entry.name != name) {
-                match self.directory.read_checked(&path_of(&name)) {
+                let read = |version, bytes: &[u8]| match version {
+                    CHANGE_VERSION => decode(bytes),
+                    _ => decode(bytes).map(|(base, change): (u64, EarlierChange)| (base, change.into())),
+                };
+                match self.directory.read_versioned(&path_of(&name), CHANGE_VERSION, read) {
                     Ok((base, change)) => entries.push(Entry { name, base, change }),
                     Err(error) if self.directory.has(&path_of(&name)) => return Err(error),
                     Err(_) => {}

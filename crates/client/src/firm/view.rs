@@ -1,17 +1,16 @@
-//! What a firm is shown of its sheet. None of it needs the network.
+//! The one view of a firm's state. Commands and pages show it, and work out none of it. None of it needs the network.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    fmt,
-};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use gridlock_book::{Day, FirmTag, Invoice, Padding, Side};
 use gridlock_protocol::{Account, BookId, Refusal, RunId};
 use serde::Serialize;
 
-use super::{Basis, Firm, applied::Applied, queue::Entry};
+use super::{Basis, Firm, HeldBack, applied::Applied, queue::Entry};
 use crate::layout::{counted_slots, lay_out};
-use crate::rules::{Change, Key, Offer, REMAINDER_RUNS, Reason, Row, Sheet, offer};
+use crate::rules::{
+    Change, Confirmation, Facts, Key, Offer, REMAINDER_RUNS, Rejection, Row, Sheet, Which, offer,
+};
 use crate::{Choices, Error};
 
 /// An invoice in a firm's sheet.
@@ -27,15 +26,168 @@ pub struct Listed {
     pub last_day: Option<Day>,
 }
 
-/// An invoice that offers less than it shows, and why. Its display says what to do.
+/// A firm's invoices, after all its changes and all the statements that it has fetched.
+pub struct View {
+    /// One for each invoice in its files, oldest first.
+    pub lines: Vec<Line>,
+    /// By how much credits, or setoffs on other numbers, lower each [account](Key::account) beyond its lines.
+    pub credit_cents: BTreeMap<Key, u64>,
+    /// The accounts that are below zero.
+    pub refunds: Vec<Refund>,
+    /// A run that would take an account below zero if it is not booked, where neither a person nor the amounts tell.
+    pub run_in_doubt: Option<RunId>,
+    published: RunId,
+    revision: u32,
+}
+
+/// One invoice in a [`View`].
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct HeldBack {
-    /// As it is listed.
+pub struct Line {
+    /// What names it.
+    pub key: Key,
+    /// As the firm gave it.
     pub invoice: Invoice,
-    /// The run that it concerns, or 0.
-    pub run: RunId,
-    /// Why.
-    pub reason: Reason,
+    /// What its amount shows.
+    pub basis: Basis,
+    /// What is left to pay after all published setoffs, whether or not it takes part.
+    pub left_cents: u64,
+    /// What the next book offers of it, until its last day.
+    pub offered_cents: u64,
+    /// The runs that its amount does not show, each with its setoff. That is not known of a run that has only closed,
+    /// or whose statement is missing.
+    pub setoffs: Vec<(RunId, Option<u64>)>,
+    /// Those of them that were not published when it was taken out.
+    pub late_runs: Vec<RunId>,
+    /// Why it is out, waits, or offers less.
+    pub held_back: Option<HeldBack>,
+    /// When it will be paid, if the firm has said so.
+    pub pay_day: Option<Day>,
+    /// The last date of a run that can set it off, unless it has no word.
+    pub last_day: Option<Day>,
+}
+
+/// The runs that have closed and are not published.
+#[derive(Default)]
+pub(super) struct ClosedRuns {
+    pub runs: Vec<RunId>,
+    /// The numbers that they can set off, unless one of their books is not here.
+    pub keys: Option<HashSet<Key>>,
+}
+
+impl Line {
+    /// Whether it is withdrawn, paid or credited.
+    pub fn is_out(&self) -> bool {
+        self.held_back.as_ref().is_some_and(|it| it.reason.is_final())
+    }
+
+    /// Whether a confirmation is due.
+    pub fn is_waiting(&self) -> bool {
+        self.left_cents > 0 && self.held_back.as_ref().is_some_and(|it| it.reason.is_confirmable())
+    }
+
+    /// Whether one for many invoices answers that.
+    pub fn is_confirmed_with_all(&self) -> bool {
+        self.is_waiting() && !self.held_back.as_ref().is_some_and(HeldBack::needs_open)
+    }
+}
+
+impl View {
+    pub(super) fn of(
+        sheet: &Sheet,
+        facts: &Facts,
+        partners: &BTreeMap<FirmTag, String>,
+        closed: &ClosedRuns,
+    ) -> Self {
+        let offer = offer(sheet, facts);
+        let missing =
+            facts.missing.map(|it| it.run).filter(|&run| run > known_booked(sheet, facts.published));
+        let line = |(key, invoice, row): (Key, &Invoice, &Row)| {
+            let offered = offer.invoices.get(&key)?;
+            // An e-invoice shows no setoff.
+            let shown = row.exported.map_or(RunId(0), |it| it.basis);
+            let published = facts.setoffs_after(shown, &key).iter().map(|it| (it.run, Some(it.cents)));
+            let closed =
+                closed.runs.iter().filter(|_| closed.keys.as_ref().is_none_or(|it| it.contains(&key)));
+            let unknown = missing.into_iter().chain(closed.copied()).filter(|&run| run > shown);
+            let setoffs = Vec::from_iter(published.chain(unknown.map(|run| (run, None))));
+            Some(Line {
+                key,
+                invoice: invoice.clone(),
+                basis: Some(shown).into(),
+                left_cents: offered.left_cents,
+                offered_cents: offered.cents,
+                late_runs: setoffs
+                    .iter()
+                    .map(|it| it.0)
+                    .filter(|&run| !row.is_open() && run > row.out_after)
+                    .collect(),
+                setoffs,
+                held_back: offered.held_back.map(|hold| HeldBack::new(invoice, hold)),
+                pay_day: row.pay_day,
+                last_day: sheet.choices.last_day(row),
+            })
+        };
+        Self {
+            lines: sheet.listed().into_iter().filter_map(line).collect(),
+            refunds: Refund::all_of(&offer, sheet, partners),
+            run_in_doubt: offer.run_in_doubt,
+            credit_cents: offer.credit_cents,
+            published: facts.published,
+            revision: sheet.revision,
+        }
+    }
+
+    /// How many invoices on a side are not out and have something left, and what that is less each account's credits.
+    pub fn total(&self, side: Side) -> (usize, u64) {
+        let open = || self.lines.iter().filter(|it| it.key.side == side && !it.is_out() && it.left_cents > 0);
+        let mut accounts = BTreeMap::<Key, u64>::new();
+        for line in open() {
+            let sum = accounts.entry(line.key.account()).or_default();
+            *sum = sum.saturating_add(line.left_cents);
+        }
+        let net = |(key, cents): (Key, u64)| {
+            cents.saturating_sub(self.credit_cents.get(&key).copied().unwrap_or(0))
+        };
+        (open().count(), accounts.into_iter().map(net).fold(0, u64::saturating_add))
+    }
+
+    /// Each invoice that offers less than it shows.
+    pub fn held_back(&self) -> Vec<HeldBack> {
+        self.lines.iter().filter_map(|line| line.held_back.clone()).collect()
+    }
+
+    /// The lines for which a confirmation is due.
+    pub fn waiting(&self) -> impl Iterator<Item = &Line> {
+        self.lines.iter().filter(|line| line.is_waiting())
+    }
+
+    /// The change that says that these invoices are open, and their lines. By number it lifts whatever keeps one out.
+    /// Each is open for what is left of it, or else for `open_cents`.
+    pub fn confirm(&self, which: &Which, open_cents: Option<u64>) -> Result<(Change, Vec<&Line>), Error> {
+        let mut lines = Vec::from_iter(self.lines.iter().filter(|line| which.names(&line.key)));
+        let needs_open = |line: &&Line| line.held_back.as_ref().is_some_and(HeldBack::needs_open);
+        match which {
+            Which::With { .. } | Which::These(_) if lines.is_empty() => Err(Rejection::NoSuchInvoice),
+            Which::With { number: Some(_), .. } if lines.len() > 1 => Err(Rejection::WhichSide),
+            _ if !which.is_by_number() => Ok(lines.retain(|line| line.is_confirmed_with_all())),
+            _ if open_cents.is_none() && lines.iter().any(needs_open) => Err(Rejection::SayWhatIsOpen),
+            _ => Ok(()),
+        }?;
+        let open_cents = open_cents.filter(|_| which.is_by_number());
+        let confirmation = Confirmation {
+            open_cents: lines.iter().map(|line| (line.key, open_cents.unwrap_or(line.left_cents))).collect(),
+            after: self.published,
+            revision: self.revision,
+            is_for_all: matches!(which, Which::All),
+        };
+        Ok((Change::Confirm(confirmation), lines))
+    }
+}
+
+/// A firm without a ledger has no way to say what it has booked.
+pub(super) fn known_booked(sheet: &Sheet, published: RunId) -> RunId {
+    let recent = if sheet.has_a_ledger() { 0 } else { published.0.saturating_sub(REMAINDER_RUNS) };
+    sheet.booked.max(RunId(recent))
 }
 
 /// What a firm owes and is owed, whether or not it takes part.
@@ -49,6 +201,8 @@ pub struct Owed {
 
 /// See [`Firm::preview`].
 pub struct Preview {
+    /// The view that would result.
+    pub view: View,
     /// See [`Firm::held_back`].
     pub held_back: Vec<HeldBack>,
     /// See [`Firm::refunds`].
@@ -87,108 +241,6 @@ impl Refund {
     }
 }
 
-impl fmt::Display for HeldBack {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { invoice: Invoice { number, counterparty, .. }, run, reason } = self;
-        write!(f, "invoice {number} with {counterparty} ")?;
-        match reason {
-            Reason::Withdrawn => {
-                write!(f, "was withdrawn, and is still in your files. If it is open, undo that")
-            }
-            Reason::Closed => write!(
-                f,
-                "counts as paid, since its e-invoice was corrected, shown as paid or away from your files, or is as old \
-                 as paid ones that have long left them. If it is open, undo that by its number"
-            ),
-            Reason::Credited => {
-                write!(f, "has a credit note. If something is open on it, take that from your accounts")
-            }
-            Reason::AwaitsFiles => write!(
-                f,
-                "may have been paid since its file was written. If it is open, export it again or send its e-invoice yourself"
-            ),
-            Reason::MayBeBooked => write!(
-                f,
-                "has fallen since run {run}, which set some of it off and is not known to be booked. Book that run, and \
-                 say so when you send"
-            ),
-            Reason::Raised => write!(
-                f,
-                "shows more than run {run} left of it, so it offers only that remainder for {REMAINDER_RUNS} runs. Check \
-                 that you have booked that run"
-            ),
-            Reason::Shortfall if run.0 == 0 => write!(
-                f,
-                "is kept out to cover a credit with that firm. Allocate the credit in your accounts, and export again. \
-                 Once they have it, take its credit note out of your files"
-            ),
-            Reason::Shortfall => write!(
-                f,
-                "is kept out to cover what run {run} has or may set off on an invoice that has gone, shrunk or been \
-                 credited. Book that run once it is published, send what is open from your accounts without that \
-                 invoice's files, and say that it is booked"
-            ),
-            Reason::MissingStatement => write!(
-                f,
-                "may have been set off in runs up to {run}, whose statements are erased or unreadable. Agree the open \
-                 amounts with your partners, and send them from your accounts as booked through run {run} or later"
-            ),
-            Reason::CameBack => write!(
-                f,
-                "looked paid, in whole or in part, in an earlier export, so this one may be an old copy. If it is \
-                 open, say that your files are up to date"
-            ),
-            Reason::MissingMarks => write!(
-                f,
-                "may have been withdrawn, given a pay day or credited in a book that is lost or had no room for that. \
-                 Repeat those that you gave, and then put the rest back"
-            ),
-            Reason::UnclearPayment => write!(
-                f,
-                "may be paid, but a bank statement does not tell. Answer any warning about that statement, and send all your files \
-                 again with it"
-            ),
-            Reason::UnansweredPayment => write!(
-                f,
-                "may be paid, by a bank statement that could not tell and has left your files. If it is open, put it back"
-            ),
-            Reason::BilledAnew => write!(
-                f,
-                "has the amount of an earlier invoice with that firm, and may bill the same debt again. If it is a debt \
-                 of its own, put it back"
-            ),
-            Reason::PaidUnderAnotherId => write!(
-                f,
-                "has the number of a paid or withdrawn invoice with another id, which may be the same firm's. If it is \
-                 open, put it back"
-            ),
-            Reason::MayBeCorrected => write!(
-                f,
-                "may be what a correction means that names another invoice with that firm. If it is open in full, put \
-                 it back"
-            ),
-            Reason::OldExport => write!(
-                f,
-                "is from an export that may be out of date: it is just like an old one, ends before the last, or a newer \
-                 one for its side lies beside it. Export again. If it is open all the same, put it back"
-            ),
-            Reason::BelowRemainder => write!(
-                f,
-                "may have fallen by a payment, and not by booking run {run}. Check that its amount is without that \
-                 setoff. If so, put it back"
-            ),
-            Reason::PastPayDay => write!(
-                f,
-                "is past its pay day or due date, and its e-invoice would not show a payment. If it is unpaid, put it back"
-            ),
-            Reason::MissingBook => write!(
-                f,
-                "may be set off in run {run} by a book from another computer. Send again when that run is published"
-            ),
-        }
-    }
-}
-
 impl Listed {
     fn new(invoice: Invoice, row: &Row, choices: Choices) -> Self {
         let basis = row.exported.map(|it| it.basis).into();
@@ -196,15 +248,9 @@ impl Listed {
     }
 }
 
-fn open_rows(sheet: &Sheet) -> impl Fn(&Key, &Row) -> bool {
-    let credited = sheet.credited();
-    move |key, row| row.is_open() && !credited.contains_key(key)
-}
-
 fn listed(sheet: &Sheet) -> Vec<Listed> {
     let listed = |(_, invoice, row): (_, &Invoice, &Row)| Listed::new(invoice.clone(), row, sheet.choices);
-    let is_open = open_rows(sheet);
-    sheet.listed().into_iter().filter(|(key, _, row)| is_open(key, row)).map(listed).collect()
+    sheet.listed().into_iter().filter(|(.., row)| row.is_open()).map(listed).collect()
 }
 
 impl Firm {
@@ -216,6 +262,12 @@ impl Firm {
     /// The newest book's sheet as of the last fetch or sending, with the queue applied.
     pub fn sheet(&self) -> Result<Sheet, Error> {
         Ok(self.applied()?.sheet)
+    }
+
+    /// By that sheet and all statements fetched so far. Only an account tells of closed runs.
+    pub fn view(&self, account: Option<&Account>) -> Result<View, Error> {
+        let Applied { sheet, facts, partners, .. } = self.applied()?;
+        Ok(View::of(&sheet, &facts, &partners, &self.closed_runs(account)?))
     }
 
     /// How much of its size the firm hides.
@@ -236,13 +288,11 @@ impl Firm {
 
     /// The same, with what each would offer after all statements fetched so far. It is without those held back whole.
     pub fn offered(&self) -> Result<Vec<Listed>, Error> {
-        let Applied { sheet, facts, .. } = self.applied()?;
-        let offered = offer(&sheet, &facts).invoices;
-        let open = |(key, invoice, row): (_, &Invoice, _)| {
-            let offered = offered.get(&key).filter(|it| it.cents > 0 || it.held_back.is_none())?;
-            Some(Listed::new(Invoice { amount_cents: offered.cents, ..invoice.clone() }, row, sheet.choices))
+        let offered = |Line { invoice, basis, offered_cents, held_back, pay_day, last_day, .. }| {
+            let invoice = Invoice { amount_cents: offered_cents, ..invoice };
+            (offered_cents > 0 || held_back.is_none()).then_some(Listed { invoice, basis, pay_day, last_day })
         };
-        Ok(sheet.listed().into_iter().filter_map(open).collect())
+        Ok(self.view(None)?.lines.into_iter().filter_map(offered).collect())
     }
 
     /// The invoices of those alone.
@@ -253,20 +303,10 @@ impl Firm {
     /// By that sheet and all statements fetched so far. It has those that are held back, but none that is withdrawn:
     /// that may be paid or disputed.
     pub fn owed(&self) -> Result<Owed, Error> {
-        let Applied { sheet, facts, .. } = self.applied()?;
-        let lines = BTreeMap::from_iter(offer(&sheet, &facts).owed_cents);
-        let mut owed = Owed::default();
-        for (key, invoice, row) in sheet.listed() {
-            let cents = lines.get(&key).and_then(|&cents| u64::try_from(cents).ok()).unwrap_or(0);
-            if cents > 0 && row.is_open() {
-                owed.invoices.push(Invoice { amount_cents: cents, ..invoice.clone() });
-            }
-        }
-        for (key, cents) in lines.into_iter().filter(|&(_, cents)| cents < 0) {
-            let credit = owed.credit_cents.entry(key.account()).or_default();
-            *credit = credit.saturating_add(u64::try_from(-cents).unwrap_or(u64::MAX));
-        }
-        Ok(owed)
+        let View { lines, credit_cents, .. } = self.view(None)?;
+        let open = lines.into_iter().filter(|line| line.left_cents > 0 && !line.is_out());
+        let invoices = open.map(|line| Invoice { amount_cents: line.left_cents, ..line.invoice }).collect();
+        Ok(Owed { invoices, credit_cents })
     }
 
     /// What a sending of this change would do, or why it would fail. It stores nothing.
@@ -276,20 +316,15 @@ impl Firm {
         let last = Entry { name: format!("{}-preview", u64::MAX), base, change };
         let Applied { sheet, facts, mut outcomes, partners, .. } = self.apply_queue(&[last], account)?;
         outcomes.pop().map(|(_, outcome)| outcome).transpose()?;
-        let offer = offer(&sheet, &facts);
-        let held_back = |(key, invoice, _): (_, &Invoice, _)| {
-            let (reason, run) = offer.invoices.get(&key)?.held_back?;
-            Some(HeldBack { invoice: invoice.clone(), run, reason })
-        };
-        let held_back = sheet.listed().into_iter().filter_map(held_back).collect();
-        let refunds = Refund::all_of(&offer, &sheet, &partners);
+        let view = View::of(&sheet, &facts, &partners, &self.closed_runs(account)?);
         let mut over_quota = None;
         if let Some(&Account { max_slots, .. }) = account {
+            let offer = offer(&sheet, &facts);
             let slots =
                 counted_slots(lay_out(sheet, &offer, &facts, self.charter().limits(), max_slots)?.book.shape);
             over_quota = (slots > max_slots.into()).then_some(Refusal::OverQuota { slots, max_slots });
         }
-        Ok(Preview { held_back, refunds, over_quota })
+        Ok(Preview { held_back: view.held_back(), refunds: view.refunds.clone(), view, over_quota })
     }
 
     /// The accounts that are below zero, by that sheet and all statements fetched so far.
@@ -323,8 +358,7 @@ impl Firm {
         mut visit: impl FnMut(Key, &Invoice, Option<Day>),
     ) -> Result<(), Error> {
         let sheet = &self.open_book(book)?.sheet;
-        let is_open = open_rows(sheet);
-        for (&key, row) in sheet.rows.iter().filter(|(key, row)| is_open(key, row)) {
+        for (&key, row) in sheet.rows.iter().filter(|(_, row)| row.is_open()) {
             row.invoice.iter().for_each(|invoice| visit(key, invoice, sheet.choices.last_day(row)));
         }
         Ok(())
@@ -362,10 +396,7 @@ impl Firm {
         if book.remarks.values().all(|remark| remark.held_back.is_none()) {
             return Ok(Vec::new());
         }
-        let held_back = |(key, invoice, _): (_, &Invoice, _)| {
-            let (reason, run) = book.remarks.get(&key)?.held_back?;
-            Some(HeldBack { invoice: invoice.clone(), run, reason })
-        };
+        let held_back = |(key, invoice, _)| Some(HeldBack::new(invoice, book.remarks.get(&key)?.held_back?));
         Ok(book.sheet.listed().into_iter().filter_map(held_back).collect())
     }
 

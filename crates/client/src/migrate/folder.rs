@@ -6,7 +6,7 @@ use gridlock_book::Padding;
 use gridlock_protocol::{BookId, RunId};
 use serde::Deserialize;
 
-use super::{Listed, Remembered, Row, Scope, Sent, State, read_backup};
+use super::first::{Listed, Remembered, Row, Scope, Sent, State, read_backup};
 use crate::directory::{Directory, PROFILE};
 use crate::rules::{Key, Moment, Sheet};
 use crate::{Choices, Error};

@@ -49,7 +49,8 @@ impl Sheet {
             });
             if closed.is_some() && (is_recent(theirs.seen) || theirs.pay_day.is_some_and(is_recent)) {
                 let row = self.row(key);
-                row.out_after = if row.closed.is_some() { row.out_after.min(theirs.out_after) } else { theirs.out_after };
+                row.out_after =
+                    if row.closed.is_some() { row.out_after.min(theirs.out_after) } else { theirs.out_after };
                 row.closed = row.closed.or(closed);
                 row.seen = today;
                 // Its setoffs are counted anew, from the statements.

@@ -97,12 +97,6 @@ fn is_a_sum_of(setoffs: &[Setoff], cents: u64) -> bool {
     setoffs.iter().rev().scan(0, add).any(|sum| sum == cents)
 }
 
-/// The runs that are said to be booked, although an invoice plainly contradicts that.
-pub(super) fn denied_runs(sheet: &Sheet, facts: &Facts) -> BTreeSet<RunId> {
-    let denied = signs(sheet, facts).into_iter().filter(|(_, it)| it.is_denied.contains(&true));
-    denied.map(|(run, _)| run).collect()
-}
-
 /// For when nobody has said what is booked: takes each run for booked that the amounts bear out. An export that is
 /// older than all that show it may be from before the booking.
 pub(super) fn raise_to_what_is_borne_out(sheet: &mut Sheet, facts: &Facts) {
@@ -152,13 +146,16 @@ pub(super) fn note_who_says_so(sheet: &mut Sheet, files: &Files, before: RunId, 
         let mut booked = news.iter().filter(|it| it.run <= through);
         if let Some(last) = booked.clone().next_back() {
             let is_shown = files.has_a_booking_row || Some(last.run) <= last_shown;
-            let is_plain = exported.cents == last.left_cents || (exported.cents < last.left_cents && is_shown);
+            let is_plain =
+                exported.cents == last.left_cents || (exported.cents < last.left_cents && is_shown);
             if !is_plain && !files.is_as_stated {
                 continue;
             }
         }
         row.agreed_through = row.agreed_through.max(through);
-        if let Some(it) = booked.find(|it| !files.has_a_booking_row && payments.contains(&(key.side, it.cents))) {
+        if let Some(it) =
+            booked.find(|it| !files.has_a_booking_row && payments.contains(&(key.side, it.cents)))
+        {
             row.doubt(Doubt::PaidLikeItsSetoff(it.run));
         }
     }

@@ -126,7 +126,8 @@ impl Which {
         }
     }
 
-    pub(super) fn is_by_number(&self) -> bool {
+    /// Whether it names each of them by its number.
+    pub fn is_by_number(&self) -> bool {
         matches!(self, Self::These(_) | Self::With { number: Some(_), .. })
     }
 }
@@ -382,6 +383,9 @@ pub enum Rejection {
         "your invoices have changed since you were shown them. Look at them again, and confirm what is open"
     )]
     Outdated,
+    /// A confirmation lacks an amount that it [needs](super::Hold::needs_open).
+    #[error("a credit note or a correction may concern that invoice, so say what is open on it (--open)")]
+    SayWhatIsOpen,
     /// A confirmation is for more than the files and the setoffs leave.
     #[error(
         "more is confirmed than your files and the setoffs leave of that invoice. Send it with its true amount"
@@ -423,6 +427,7 @@ impl Rejection {
             Self::NoSuchInvoice | Self::NothingToUndo => "no_such_invoice",
             Self::WhichSide => "which_side",
             Self::Outdated => "outdated",
+            Self::SayWhatIsOpen => "say_what_is_open",
             Self::MoreThanStated => "more_than_stated",
             Self::Overtaken => "overtaken",
             Self::NoRoom { code, .. } => code,

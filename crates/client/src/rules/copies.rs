@@ -60,8 +60,7 @@ impl Ages {
 fn left_beside(sheet: &Sheet, files: &Files) -> HashSet<Key> {
     let mut keys = HashSet::new();
     for side in Side::BOTH.into_iter().filter(|_| files.extent != Extent::Addition) {
-        let on_side =
-            Vec::from_iter(files.exports.iter().filter(|it| it.speaks_for(side)));
+        let on_side = Vec::from_iter(files.exports.iter().filter(|it| it.speaks_for(side)));
         if on_side.len() <= sheet.exports.iter().filter(|file| file.speaks_for(side)).count() {
             continue;
         }

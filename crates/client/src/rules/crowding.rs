@@ -28,9 +28,14 @@ impl Sheet {
     fn give_up_what_was_only_named(&mut self, now: Moment) -> bool {
         let was_only_named = |key: &Key, row: &mut Row| {
             let is_unknown = row.einvoice.is_none() && row.dated.is_none() && row.pay_day.is_none();
-            is_a_mark(key, row) && is_unknown && row.closed.is_some() && !row.is_withdrawn && row.paid.is_none()
+            is_a_mark(key, row)
+                && is_unknown
+                && row.closed.is_some()
+                && !row.is_withdrawn
+                && row.paid.is_none()
         };
-        let mut accounts = Vec::from_iter(self.rows.extract_if(.., was_only_named).map(|(key, _)| key.scope()));
+        let mut accounts =
+            Vec::from_iter(self.rows.extract_if(.., was_only_named).map(|(key, _)| key.scope()));
         accounts.dedup();
         for &account in &accounts {
             self.add_stop(account, Stop::new(Doubt::Note { day: now.day, cents: None }, now.day, now.ms));
@@ -42,7 +47,8 @@ impl Sheet {
     fn bar_marks(&mut self) -> bool {
         let before = self.rows.len();
         for (key, row) in self.rows.extract_if(.., |key, row| is_a_mark(key, row)) {
-            let is_a_persons = row.is_withdrawn || row.paid.is_some() || row.pay_day.is_some() || row.lacks_marks;
+            let is_a_persons =
+                row.is_withdrawn || row.paid.is_some() || row.pay_day.is_some() || row.lacks_marks;
             if is_a_persons { self.barred.add(key) } else { self.barred.add_as_the_oldest(key) }
         }
         self.rows.len() < before
@@ -51,7 +57,8 @@ impl Sheet {
     /// Those of accounts become their side's, unless the bars take more room.
     fn merge_stops(&mut self) -> bool {
         let has_most = 2 * BARRED_A_MARK * self.stops.len() > self.barred.len();
-        let of_accounts = Vec::from_iter(self.stops.extract_if(.., |((_, partner), _), _| has_most && partner.is_some()));
+        let of_accounts =
+            Vec::from_iter(self.stops.extract_if(.., |((_, partner), _), _| has_most && partner.is_some()));
         for &(((side, _), _), stop) in &of_accounts {
             self.add_stop((side, None), stop);
         }

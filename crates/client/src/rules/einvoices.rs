@@ -63,7 +63,9 @@ pub(super) fn read(sheet: &mut Sheet, files: &Files, listed: &Listed, facts: &Fa
     }
 
     for key in &files.closed {
-        if let Some(row) = sheet.rows.get_mut(key).filter(|row| row.lone_einvoice().is_some() || row.invoice.is_some()) {
+        if let Some(row) =
+            sheet.rows.get_mut(key).filter(|row| row.lone_einvoice().is_some() || row.invoice.is_some())
+        {
             if row.exported.is_none_or(|it| it.cents == 0) {
                 row.close(Closed::Paid, facts);
             }
@@ -136,7 +138,9 @@ pub(super) fn count_setoffs(sheet: &mut Sheet, facts: &Facts) {
     for (key, row) in sheet.rows.iter_mut().filter(|(_, row)| row.unknown_run(facts).is_none()) {
         let Some(einvoice) = &mut row.einvoice else { continue };
         if row.closed.is_some() && row.exported.is_none() {
-            late.extend(facts.setoffs_after(einvoice.basis.max(row.out_after), key).last().map(|it| (*key, it.run)));
+            late.extend(
+                facts.setoffs_after(einvoice.basis.max(row.out_after), key).last().map(|it| (*key, it.run)),
+            );
         }
         einvoice.set_off_cents = einvoice.all_set_off_cents(key, facts);
         einvoice.basis = einvoice.basis.max(facts.published);

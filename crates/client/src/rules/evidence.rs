@@ -26,24 +26,30 @@ pub struct Seen(Vec<(u32, u32)>);
 impl Seen {
     /// Says of each whether it is news, and remembers them all.
     fn note(&mut self, all: &[Evidence]) -> Vec<bool> {
-        let mut known = HashMap::<u32, u32>::from_iter(self.0.iter().copied());
+        let mut known = HashMap::<u32, u32>::new();
+        self.0.iter().for_each(|&(id, parties)| {
+            _ = known.entry(id).and_modify(|it| *it = parties.max(*it)).or_insert(parties)
+        });
         // One entry may be given for both sides.
         let id_of = |it: &Evidence| it.id as u32 ^ it.side as u32;
         let file_of = |it: &Evidence| !(it.file as u32);
         let mut files = BTreeMap::<u32, u32>::new();
         all.iter().for_each(|it| *files.entry(file_of(it)).or_default() += u32::from(it.partner.is_some()));
         let mut latest = Vec::new();
+        // One entry may stop several firms, and two files may have it.
+        let mut taken = HashSet::new();
         let is_news = Vec::from_iter(all.iter().map(|it| {
             let parties = u32::from(it.partner.is_some());
-            let is_news = known.get(&file_of(it)) < files.get(&file_of(it)) && known.get(&id_of(it)) < Some(&parties);
-            if is_news {
-                known.insert(id_of(it), parties);
-                latest.push((id_of(it), parties));
-            }
-            is_news
+            let is_news =
+                known.get(&file_of(it)) < files.get(&file_of(it)) && known.get(&id_of(it)) < Some(&parties);
+            latest.extend(is_news.then_some((id_of(it), parties)));
+            is_news && taken.insert((it.id, it.side, it.partner))
         }));
+        latest.dedup();
         // The files come last, since each stands for all its entries.
-        latest.extend(files.iter().map(|(&id, &parties)| (id, known.get(&id).map_or(parties, |&it| it.max(parties)))));
+        latest.extend(
+            files.iter().map(|(&id, &parties)| (id, known.get(&id).map_or(parties, |&it| it.max(parties)))),
+        );
         let moved = HashSet::<_>::from_iter(latest.iter().map(|it| it.0));
         self.0.retain(|it| !moved.contains(&it.0));
         self.0.extend(latest);
@@ -147,7 +153,8 @@ pub(super) fn read(sheet: &mut Sheet, files: &Files, listed: &Listed, arrived: &
     for ((scope, _), stop) in misfits {
         sheet.stop_with(scope, stop, given.day);
     }
-    let keys = listed.restated.iter().chain(arrived).filter(|key| listed.fresh.contains(key) || new.contains(key));
+    let keys =
+        listed.restated.iter().chain(arrived).filter(|key| listed.fresh.contains(key) || new.contains(key));
     let unclear = |key: &Key| key.scopes().iter().any(|it| listed.unclear.contains(it));
     let has_news = !listed.fresh.is_empty();
     let keys = HashSet::<_>::from_iter(keys);
@@ -176,7 +183,8 @@ fn meet_the_stops(sheet: &mut Sheet, files: &Files, listed: &Listed, arrived: &[
             let holds = match list {
                 None => stop.reaches(row, today),
                 Some(list) => {
-                    let is_beside = stop.day >= list.day && latest_beside[key.side as usize] >= Some(list.day);
+                    let is_beside =
+                        stop.day >= list.day && latest_beside[key.side as usize] >= Some(list.day);
                     let is_earlier = list.ms < stop.came_ms && !knows_of(list.day, stop.doubt);
                     stop.is_answered |= !is_beside && !is_earlier;
                     is_beside || is_earlier
@@ -197,20 +205,24 @@ fn knows_of(list_day: Day, doubt: Doubt) -> bool {
 /// The rows that it names on its own side.
 fn named<'a>(sheet: &'a Sheet, evidence: &'a Evidence) -> impl Iterator<Item = Key> {
     let numbers = evidence.numbers.iter().chain(&evidence.words);
-    let keys = numbers.filter_map(|&number| Some(Key { side: evidence.side, partner: evidence.partner?, number }));
+    let keys =
+        numbers.filter_map(|&number| Some(Key { side: evidence.side, partner: evidence.partner?, number }));
     keys.filter(|key| sheet.rows.contains_key(key))
 }
 
 /// Takes out what it names, and gives the scopes that it stops.
 fn take(sheet: &mut Sheet, evidence: &Evidence, files: &Files, facts: &Facts) -> Vec<Scope> {
-    let Some(partner) = evidence.partner else { return vec![(evidence.side, None)] };
+    let Some(partner) = evidence.partner else {
+        return Vec::from_iter((evidence.cents != Some(0)).then_some((evidence.side, None)));
+    };
     let key = |&number: &u64| Key { side: evidence.side, partner, number };
     let is_a_note = evidence.kind == EvidenceKind::Note;
     let own = BTreeSet::from_iter(named(sheet, evidence));
     let room = own.iter().fold(0, |sum: u64, key| sum.saturating_add(room_on(sheet, key, is_a_note, facts)));
     let fits = evidence.cents.is_some_and(|cents| cents <= room);
     let was_billed = |key: &Key| sheet.rows.get(key).is_some_and(|row| row.billed().is_some());
-    let billed = own.iter().filter_map(|key| sheet.rows[key].billed()).fold(0, |sum, it| it.0.saturating_add(sum));
+    let billed =
+        own.iter().filter_map(|key| sheet.rows[key].billed()).fold(0, |sum, it| it.0.saturating_add(sum));
 
     // A buyer who writes a note may appear in it as the seller, and a payment may be net of an invoice to its payee.
     let may_be_swapped = is_a_note && !own.iter().any(was_billed);
@@ -241,7 +253,9 @@ fn room_on(sheet: &Sheet, key: &Key, is_a_note: bool, facts: &Facts) -> u64 {
 fn take_out(sheet: &mut Sheet, key: Key, evidence: &Evidence, is_whole: bool, files: &Files, facts: &Facts) {
     let is_a_note = evidence.kind == EvidenceKind::Note;
     let list = sheet.date_of_list(&key);
-    if evidence.kind == EvidenceKind::Payment && evidence.day.zip(list).is_some_and(|(day, list)| day < list.day) {
+    if evidence.kind == EvidenceKind::Payment
+        && evidence.day.zip(list).is_some_and(|(day, list)| day < list.day)
+    {
         return;
     }
     // Only a later list brings it back.
@@ -260,7 +274,8 @@ fn other_ids(sheet: &Sheet, evidence: &Evidence, own: Key) -> BTreeSet<Scope> {
     let name = normalise_firm_id(&evidence.partner_name);
     let has_its_name = |row: &Row| row.invoice.as_ref().is_some_and(|it| normalise_firm_id(&it.name) == name);
     let may_be_meant = |(key, row): &(&Key, &Row)| {
-        key.side == own.side && (evidence.numbers.contains(&key.number) || (!name.is_empty() && has_its_name(row)))
+        key.side == own.side
+            && (evidence.numbers.contains(&key.number) || (!name.is_empty() && has_its_name(row)))
     };
     let is_named = !name.is_empty() || !evidence.numbers.is_empty();
     sheet.rows.iter().take_while(|_| is_named).filter(may_be_meant).map(|(key, _)| key.scope()).collect()
@@ -273,7 +288,10 @@ impl Sheet {
         let id = row.exported?.file;
         let dated = row.dated.unwrap_or_default();
         let file = self.exports.iter().find(|file| Some(file.id) == id);
-        Some(file.map_or(Moment { ms: self.amended_ms, day: dated }, |it| Moment { day: dated.min(it.date.day), ..it.date }))
+        Some(file.map_or(Moment { ms: self.amended_ms, day: dated }, |it| Moment {
+            day: dated.min(it.date.day),
+            ..it.date
+        }))
     }
 
     /// For evidence of today that does not fit.
@@ -303,6 +321,9 @@ impl Sheet {
 
     /// It holds only for the invoices to come.
     pub(crate) fn add_stop(&mut self, scope: Scope, stop: Stop) {
-        self.stops.entry((scope, stop.doubt.needs_open())).and_modify(|it| *it = it.merged(stop)).or_insert(stop);
+        self.stops
+            .entry((scope, stop.doubt.needs_open()))
+            .and_modify(|it| *it = it.merged(stop))
+            .or_insert(stop);
     }
 }

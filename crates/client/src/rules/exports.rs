@@ -6,7 +6,7 @@ use gridlock_book::{Invoice, Side};
 use gridlock_protocol::RunId;
 
 use super::{
-    Doubt, Export, ExportFile, Exported, Extent, Facts, Files, Key, Moment, OFFER_DAYS, Rejection, Row, Sender,
+    Doubt, Export, ExportFile, Exported, Extent, Facts, Files, Key, Moment, OFFER_DAYS, Rejection, Sender,
     Sheet, booked, sheet::take_the_earlier_due_date,
 };
 
@@ -309,7 +309,8 @@ fn take_credits(sheet: &mut Sheet, exports: &[Export], files: &Files, facts: &Fa
         let room = invoice.amount_cents.saturating_sub(facts.cents_after(RunId(0), &key));
         credits.extract_if(key..=key, |_, cents| *cents <= room).for_each(drop);
     }
-    let may_be_short = HashSet::<_>::from_iter(credits.keys().chain(facts.setoffs.keys()).map(|it| it.account()));
+    let may_be_short =
+        HashSet::<_>::from_iter(credits.keys().chain(facts.setoffs.keys()).map(|it| it.account()));
     let unclear = HashSet::<_>::from_iter(exports.iter().flat_map(|it| &it.unclear));
     let is_unclear = |key: &Key| key.scopes().iter().any(|it| unclear.contains(it));
     let is_guessed = |key: &Key| is_unclear(key) || exports.iter().any(|it| it.guessed.contains(key));

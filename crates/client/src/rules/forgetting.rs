@@ -18,14 +18,21 @@ impl Sheet {
     pub(super) fn forget_what_is_spent(&mut self, today: Day) {
         let mut traces = Vec::new();
         self.rows.retain(|key, row| {
-            let leaves_a_trace =
-                row.einvoice.is_some() || row.lowest_cents.is_some() || row.paid.is_some() || row.closed.is_some();
+            let leaves_a_trace = row.einvoice.is_some()
+                || row.lowest_cents.is_some()
+                || row.paid.is_some()
+                || row.closed.is_some();
             let last_needed = row.seen.max(row.pay_day.unwrap_or_default());
             let is_recent = today.0 <= last_needed.0.saturating_add(OFFER_DAYS);
-            if row.is_in_files() || row.exported.is_some() || (is_recent && (leaves_a_trace || row.may_be_paid())) {
+            if row.is_in_files()
+                || row.exported.is_some()
+                || (is_recent && (leaves_a_trace || row.may_be_paid()))
+            {
                 return true;
             }
-            if (row.is_withdrawn || matches!(row.closed, Some(Closed::Credited { .. }))) && *key != key.account() {
+            if (row.is_withdrawn || matches!(row.closed, Some(Closed::Credited { .. })))
+                && *key != key.account()
+            {
                 self.barred.add(*key);
             } else if leaves_a_trace {
                 traces.push(Trace::of(key));

@@ -34,7 +34,8 @@ struct Before {
 /// `unread` are exports that were superseded before anybody sent them.
 pub(super) fn read(sheet: &mut Sheet, files: &mut Files, unread: &[Export], facts: &Facts) -> Listed {
     let amounts = sheet.rows.iter().filter_map(|(&key, row)| Some((key, row.exported?.cents)));
-    let mut before = Before { amounts: amounts.collect(), credits: sheet.credits.clone(), files: sheet.exports.len() };
+    let mut before =
+        Before { amounts: amounts.collect(), credits: sheet.credits.clone(), files: sheet.exports.len() };
     let was_listed = before.amounts.clone();
     for export in unread {
         for invoice in &export.invoices {
@@ -57,7 +58,8 @@ pub(super) fn read(sheet: &mut Sheet, files: &mut Files, unread: &[Export], fact
         note_lost_credits(sheet, &before);
         note_those_gone(sheet, &before);
     }
-    let is_higher = |key: &&Key| sheet.rows[*key].exported.map(|it| it.cents) > before.amounts.get(*key).copied();
+    let is_higher =
+        |key: &&Key| sheet.rows[*key].exported.map(|it| it.cents) > before.amounts.get(*key).copied();
     let higher = Vec::from_iter(restated.iter().filter(|_| may_be_older).filter(is_higher).copied());
     sheet.wait_for_newer_files(&higher, facts.now.ms);
 
@@ -68,7 +70,14 @@ pub(super) fn read(sheet: &mut Sheet, files: &mut Files, unread: &[Export], fact
 }
 
 /// Notes what has risen or returned. A list with new contents also speaks for what evidence has taken out.
-fn compare(sheet: &mut Sheet, before: &Before, restated: &[Key], fresh: &HashSet<Key>, files: &Files, facts: &Facts) {
+fn compare(
+    sheet: &mut Sheet,
+    before: &Before,
+    restated: &[Key],
+    fresh: &HashSet<Key>,
+    files: &Files,
+    facts: &Facts,
+) {
     let mut traced = HashSet::<_>::from_iter(sheet.traces.iter().copied());
     for key in restated {
         let Some(row) = sheet.rows.get_mut(key) else { continue };
@@ -84,11 +93,16 @@ fn compare(sheet: &mut Sheet, before: &Before, restated: &[Key], fresh: &HashSet
         row.is_confirmed = false;
         row.doubts.remove(&Doubt::OldList);
         // A booking lowers it too.
-        let booked = facts.cents_after(row.out_after, key) - facts.cents_after(exported.basis.max(row.out_after), key);
-        let as_issued = row.einvoice.map(|it| it.cents.saturating_sub(it.set_off_cents.saturating_sub(booked)));
+        let booked =
+            facts.cents_after(row.out_after, key) - facts.cents_after(exported.basis.max(row.out_after), key);
+        let as_issued =
+            row.einvoice.map(|it| it.cents.saturating_sub(it.set_off_cents.saturating_sub(booked)));
         let has_fallen = Some(exported.cents.saturating_add(booked)) < earlier.or(as_issued);
-        let is_later = sheet.exports.iter().any(|it| Some(it.id) == exported.file && it.date.ms >= sheet.amended_ms);
-        if (is_later || files.extent == Extent::Addition) && row.closed.take_if(|it| *it != Closed::Gone).is_some() {
+        let is_later =
+            sheet.exports.iter().any(|it| Some(it.id) == exported.file && it.date.ms >= sheet.amended_ms);
+        if (is_later || files.extent == Extent::Addition)
+            && row.closed.take_if(|it| *it != Closed::Gone).is_some()
+        {
             row.doubt(Doubt::StillListed);
         }
         if has_fallen {
@@ -114,7 +128,8 @@ fn note_lost_credits(sheet: &mut Sheet, before: &Before) {
         };
         if lost > before.amounts.range(account.numbers()).map(fall).sum() {
             let rows = sheet.rows.range_mut(account.numbers());
-            let earlier = rows.filter(|(key, row)| before.amounts.contains_key(key) || row.einvoice.is_some());
+            let earlier =
+                rows.filter(|(key, row)| before.amounts.contains_key(key) || row.einvoice.is_some());
             earlier.for_each(|(_, row)| row.doubt(Doubt::CreditGone));
         }
     }

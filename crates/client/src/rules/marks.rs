@@ -3,8 +3,8 @@
 use gridlock_book::{Day, Side};
 
 use super::{
-    Barred, Closed, Confirmation, Doubt, Facts, Key, Moment, Outcome, Reason, Rejection, Row, Sheet, Which, offer,
-    parse_day,
+    Barred, Closed, Confirmation, Doubt, Facts, Key, Moment, Outcome, Reason, Rejection, Row, Sheet, Which,
+    offer, parse_day,
 };
 
 /// For so many days after a doubt was open, an undo for many invoices means no more than to answer that.
@@ -122,22 +122,29 @@ impl Sheet {
         let is_asked = |key: &Key, row: &Row| {
             let is_plain = |it: Reason| it.is_confirmable() && it != Reason::MayBeBooked;
             let hold = offered.get(key).and_then(|it| it.held_back).filter(|it| is_plain(it.reason));
-            hold.is_some_and(|it| !it.needs_open() && !row.has_risen() && !row.lacks_marks && row.dated.is_some())
+            hold.is_some_and(|it| {
+                !it.needs_open() && !row.has_risen() && !row.lacks_marks && row.dated.is_some()
+            })
         };
         // Whoever undoes many means those that are only in doubt, and not the marks that are known.
         let ends_the_doubt = self.marks_lost_on.is_some() && matches!(which, Which::All);
         let is_in_doubt = |key: &Key, row: &Row| row.lacks_marks || is_asked(key, row);
         let ends_a_doubt = ends_the_doubt
-            || (!which.is_by_number() && self.rows.iter().any(|(key, row)| which.names(key) && is_in_doubt(key, row)));
+            || (!which.is_by_number()
+                && self.rows.iter().any(|(key, row)| which.names(key) && is_in_doubt(key, row)));
         let Day(ended_on) = *self.doubt_ended_by(which);
         let is_repeated =
             !which.is_by_number() && ended_on > 0 && ended_on.abs_diff(facts.now.day.0) <= REPEATING_DAYS;
         let is_only_in_doubt = ends_a_doubt || is_repeated;
-        let can_reopen = |it: &mut Closed| *it == Closed::Gone || (*it == Closed::Paid && which.is_by_number());
+        let can_reopen =
+            |it: &mut Closed| *it == Closed::Gone || (*it == Closed::Paid && which.is_by_number());
         let is_marked = |row: &Row| {
             let is_paid = row.paid.is_some() && which.is_by_number();
             !is_only_in_doubt
-                && (row.is_withdrawn || is_paid || row.has_risen() || row.closed.is_some_and(|mut it| can_reopen(&mut it)))
+                && (row.is_withdrawn
+                    || is_paid
+                    || row.has_risen()
+                    || row.closed.is_some_and(|mut it| can_reopen(&mut it)))
         };
         let is_out = |key: &Key, row: &Row| is_in_doubt(key, row) || is_marked(row);
         let keys = match self.named(which, is_out, Rejection::NothingToUndo) {
@@ -154,7 +161,8 @@ impl Sheet {
         if matches!(which, Which::All) && !is_only_in_doubt {
             self.barred = Barred::default();
         }
-        let (asked, marked): (Vec<Key>, Vec<Key>) = keys.iter().partition(|key| is_asked(key, &self.rows[key]));
+        let (asked, marked): (Vec<Key>, Vec<Key>) =
+            keys.iter().partition(|key| is_asked(key, &self.rows[key]));
         for key in asked {
             let lapsed = offered[&key].held_back.is_some_and(|it| it.reason == Reason::AwaitsFiles);
             let dated = self.rows[&key].dated.filter(|_| !lapsed).unwrap_or(facts.now.day);

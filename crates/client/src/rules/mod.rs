@@ -53,8 +53,8 @@ pub use self::{
     apply::apply,
     barred::{Barred, Trace},
     change::{
-        Change, Choosing, Confirmation, Evidence, EvidenceKind, Export, Extent, Files, Outcome, Queued, Rejection,
-        Sender, Which,
+        Change, Choosing, Confirmation, Evidence, EvidenceKind, Export, Extent, Files, Outcome, Queued,
+        Rejection, Sender, Which,
     },
     doubts::Doubt,
     evidence::{Seen, Stop},

@@ -189,7 +189,9 @@ impl<'a> Reckoning<'a> {
         let gross = match row.and_then(|row| row.line(&key, facts)) {
             _ if is_absent => -i128::from(facts.cents_after(side_basis, &key)),
             // One that counts as paid has nothing left, for a run in progress either.
-            Some(cents) if unknown_run.is_some() || row.is_some_and(|it| it.closed.is_some() && basis.is_none()) => {
+            Some(cents)
+                if unknown_run.is_some() || row.is_some_and(|it| it.closed.is_some() && basis.is_none()) =>
+            {
                 cents.min(0)
             }
             cents => cents.unwrap_or(0),
@@ -208,12 +210,16 @@ impl<'a> Reckoning<'a> {
         let Self { sheet, facts, .. } = self;
         let key = &line.key;
         let last = facts.last_setoff(row.exported.map(|it| it.basis), key);
-        let own = row.line(key, facts).unwrap_or(0) - i128::from(sheet.credits.get(key).copied().unwrap_or(0));
+        let own =
+            row.line(key, facts).unwrap_or(0) - i128::from(sheet.credits.get(key).copied().unwrap_or(0));
         let cents = own.clamp(0, MAX_AMOUNT_CENTS.into()) as u64;
         let misfit = row.fails_to_add_up(key, facts);
         let may_be_booked = self.may_be_booked(row, misfit);
         // A list at just the remainder has most likely booked it.
-        let stated = row.exported.map(|it| it.cents).filter(|&it| may_be_booked && Some(it) == last.map(|it| it.left_cents));
+        let stated = row
+            .exported
+            .map(|it| it.cents)
+            .filter(|&it| may_be_booked && Some(it) == last.map(|it| it.left_cents));
         let left_cents = stated.unwrap_or(cents).min(last.map_or(u64::MAX, |it| it.left_cents));
         let beside = (is_beside_a_misfit && !row.is_confirmed).then_some(Doubt::Beside);
         let doubts = row.doubts.iter().copied().chain(beside).filter(|_| cents > 0);
@@ -229,17 +235,29 @@ impl<'a> Reckoning<'a> {
             _ if row.lacks_marks => (Reason::MissingMarks, RunId(0)),
             _ if facts.at_stake.is_none() => (Reason::MissingBook, facts.published.next()),
             (_, Some(Doubt::NotItsRemainder { run, .. })) if may_be_booked => (Reason::MayBeBooked, run),
-            (_, Some(Doubt::NotItsRemainder { run, .. } | Doubt::LateSetoff(run) | Doubt::PaidLikeItsSetoff(run))) => {
-                (Reason::DoesNotAddUp, run)
-            }
+            (
+                _,
+                Some(
+                    Doubt::NotItsRemainder { run, .. }
+                    | Doubt::LateSetoff(run)
+                    | Doubt::PaidLikeItsSetoff(run),
+                ),
+            ) => (Reason::DoesNotAddUp, run),
             (_, Some(Doubt::BilledAnew)) => (Reason::BilledAnew, RunId(0)),
             (_, Some(Doubt::AnotherId)) => (Reason::PaidUnderAnotherId, RunId(0)),
             (_, Some(_)) => (Reason::DoesNotAddUp, RunId(0)),
-            _ if last_day.is_none() || (cents > 0 && self.needs_a_new_word(row)) => (Reason::AwaitsFiles, RunId(0)),
+            _ if last_day.is_none() || (cents > 0 && self.needs_a_new_word(row)) => {
+                (Reason::AwaitsFiles, RunId(0))
+            }
             _ => {
                 let raised = last.filter(|_| cents > left_cents);
                 let held_back = raised.map(|it| Hold { reason: Reason::Raised, run: it.run, doubt: None });
-                return Offered { cents: left_cents, left_cents, last_day: last_day.unwrap_or_default(), held_back };
+                return Offered {
+                    cents: left_cents,
+                    left_cents,
+                    last_day: last_day.unwrap_or_default(),
+                    held_back,
+                };
             }
         };
         Offered { cents: 0, left_cents, last_day: Day(0), held_back: Some(Hold { reason, run, doubt }) }
@@ -257,19 +275,23 @@ impl<'a> Reckoning<'a> {
     fn needs_a_new_word(&self, row: &Row) -> bool {
         let Self { sheet, facts, .. } = self;
         let today = facts.now.day;
-        let of_its_file = |id| sheet.exports.iter().find(|file| Some(file.id) == id).map(|file| file.date.day);
+        let of_its_file =
+            |id| sheet.exports.iter().find(|file| Some(file.id) == id).map(|file| file.date.day);
         let day = row.exported.map_or(Some(today), |it| of_its_file(it.file));
-        sheet.choices.last_day(row) < Some(today) && day.and_then(|day| sheet.choices.last_day_from(row, day)) >= Some(today)
+        sheet.choices.last_day(row) < Some(today)
+            && day.and_then(|day| sheet.choices.last_day_from(row, day)) >= Some(today)
     }
 
     fn offer_account(&self, lines: &[Line]) -> Vec<(Key, Offered)> {
-        let listed = || lines.iter().filter_map(|line| Some((line, line.row.filter(|row| row.invoice.is_some())?)));
+        let listed =
+            || lines.iter().filter_map(|line| Some((line, line.row.filter(|row| row.invoice.is_some())?)));
         let is_a_misfit = |(line, row): (&Line, &Row)| {
             let misfit = row.fails_to_add_up(&line.key, self.facts).filter(|_| row.is_open());
             misfit.is_some() && !self.may_be_booked(row, misfit)
         };
         let has_a_misfit = listed().any(is_a_misfit);
-        let mut offers = Vec::from_iter(listed().map(|(line, row)| (line, row, self.offer_line(line, row, has_a_misfit))));
+        let mut offers =
+            Vec::from_iter(listed().map(|(line, row)| (line, row, self.offer_line(line, row, has_a_misfit))));
         let short = || lines.iter().filter(|line| line.spare_cents < 0);
         let mut shortfall: i128 = short().map(|line| -line.spare_cents).sum();
         if shortfall > 0 {
@@ -312,11 +334,16 @@ impl<'a> Reckoning<'a> {
     fn is_a_lists_balance(&self, lines: &[Line]) -> bool {
         let account = lines[0].key.account();
         let is_the_lists = |line: &Line| {
-            let is_elsewhere =
-                |row: &Row| row.lowest_cents.is_some() || row.einvoice.is_some_and(|it| !it.was_exported && it.is_in_files);
-            line.basis.is_some() && line.missing.is_none() && !line.row.is_some_and(|row| row.exported.is_none() && is_elsewhere(row))
+            let is_elsewhere = |row: &Row| {
+                row.lowest_cents.is_some()
+                    || row.einvoice.is_some_and(|it| !it.was_exported && it.is_in_files)
+            };
+            line.basis.is_some()
+                && line.missing.is_none()
+                && !line.row.is_some_and(|row| row.exported.is_none() && is_elsewhere(row))
         };
-        let may_have_side = self.sheet.exported_sides[account.side as usize] || self.sheet.exported_sides == [false; 2];
+        let may_have_side =
+            self.sheet.exported_sides[account.side as usize] || self.sheet.exported_sides == [false; 2];
         may_have_side && !self.sheet.guessed.contains(&account) && lines.iter().all(is_the_lists)
     }
 
@@ -329,7 +356,8 @@ impl<'a> Reckoning<'a> {
         let may_be_booked = self.sheet.may_be_booked;
         let if_booked = |line: &Line| {
             let unbooked = self.facts.setoffs_after(line.basis.unwrap_or_default(), &line.key).iter();
-            line.cents + unbooked.filter(|it| it.run <= may_be_booked).map(|it| i128::from(it.cents)).sum::<i128>()
+            line.cents
+                + unbooked.filter(|it| it.run <= may_be_booked).map(|it| i128::from(it.cents)).sum::<i128>()
         };
         let balance: i128 = lines.iter().map(if_booked).sum();
         (balance < 0).then(|| Refund {

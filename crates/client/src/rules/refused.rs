@@ -70,8 +70,7 @@ fn read_exports(sheet: &mut Sheet, mut exports: Vec<Export>, closed: &HashSet<&K
 fn speaks_for(sheet: &Sheet, export: &Export, side: Side) -> bool {
     let had_side = |id| sheet.exports.iter().any(|file| file.id == id && file.sides[side as usize]);
     let mut replaced = export.invoices.iter().filter_map(|it| sheet.rows.get(&Key::of(it))?.exported?.file);
-    export.id != Export::PARTIAL
-        && (export.speaks_for(side) || replaced.any(had_side))
+    export.id != Export::PARTIAL && (export.speaks_for(side) || replaced.any(had_side))
 }
 
 fn read_credits(sheet: &mut Sheet, exports: Vec<Export>, closed: &HashSet<&Key>) {

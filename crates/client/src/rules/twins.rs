@@ -75,9 +75,7 @@ impl Twins {
                 pair[0].1.zip(pair[1].1).is_some_and(|(first, next)| A_MONTH.contains(&(next.0 - first.0)))
             };
             let pairs = Vec::from_iter(twins.windows(2).filter(|pair| !is_monthly(pair)));
-            let was_asked = |(key, _): &(Key, _)| {
-                sheet.rows.get(key).is_some_and(|row| row.recurs)
-            };
+            let was_asked = |(key, _): &(Key, _)| sheet.rows.get(key).is_some_and(|row| row.recurs);
             if pairs.len() > 1
                 || recurring.contains(&amount_in(account, cents))
                 || twins.iter().any(was_asked)
@@ -100,7 +98,8 @@ impl Twins {
 impl Sheet {
     /// Call it before files are read, which may take the rows with these answers out.
     pub(super) fn remember_what_recurs(&mut self) {
-        let answered = self.rows.iter().filter(|(_, row)| row.recurs && !row.doubts.contains(&Doubt::BilledAnew));
+        let answered =
+            self.rows.iter().filter(|(_, row)| row.recurs && !row.doubts.contains(&Doubt::BilledAnew));
         let amounts =
             BTreeSet::from_iter(answered.filter_map(|(key, row)| Some(amount_in(*key, row.billed()?.0))));
         self.recurring.retain(|it| !amounts.contains(it));
