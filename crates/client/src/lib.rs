@@ -70,7 +70,7 @@ pub use self::{
     client::{BuildRequest, Client, Host, Observer, Options, System, Transport},
     error::{Error, Trouble, Troubles},
     firm::{
-        Basis, Fetched, Firm, HeldBack, Line, Listed, Members, News, Owed, Pending, Preview, Refund, Sent,
+        Basis, BillToPay, LeftToPay, PayProgress, PaymentAdvice, Fetched, Firm, HeldBack, Line, Listed, Members, News, Owed, Pending, Preview, Refund, Sent,
         Statement, UnbookedSetoff, Verified, View,
     },
     sealed::{Draft, Owner, SealedBook},

@@ -34,7 +34,7 @@ pub struct Confirm {
     open: Option<u64>,
 }
 
-fn cents(text: &str) -> Result<u64, &'static str> {
+pub fn cents(text: &str) -> Result<u64, &'static str> {
     let (whole, fraction) = text.split_once(['.', ',']).unwrap_or((text, ""));
     let digits = format!("{whole}{fraction:0<2}");
     let is_plain = !whole.is_empty() && fraction.len() <= 2 && digits.bytes().all(|it| it.is_ascii_digit());

@@ -9,6 +9,7 @@ mod notices;
 mod notifier;
 mod output;
 mod partner;
+mod pay;
 mod process_tree;
 mod records;
 mod review;
@@ -59,6 +60,8 @@ enum Command {
     Watch(watch::Args),
     /// Choose for how long invoices take part and whether partners are told of them, or show what is chosen.
     Choose(choices::Choose),
+    /// Take bills out for good, and say what is left to pay of each.
+    Pay(pay::Args),
     /// Say when invoices will be paid, so that they drop out before, and send the book again.
     PayDay(edits::PayDay),
     /// Keep invoices out of the book until you undo that, and send it again.
@@ -145,6 +148,7 @@ async fn run_in(session: &Session, command: Command, out: &Output) -> Result<()>
     match command {
         Command::Check(args) => sending::check(session, args, out).await,
         Command::Choose(args) => choices::choose(session, args, out).await,
+        Command::Pay(args) => pay::run(session, args, out).await,
         Command::PayDay(args) => edits::pay_day(session, args, out).await,
         Command::Notice(args) => notices::write(session, args, out).await,
         Command::Send(args) => sending::send(session, args, out).await,

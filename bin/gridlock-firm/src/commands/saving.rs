@@ -21,11 +21,7 @@ const PATIENCE: Duration = Duration::from_secs(30);
 
 /// Sends the queue, and shows each receipt to a person.
 pub async fn save(session: &Session, out: &Output) -> Result<Sent> {
-    let show = |receipt: &Receipt| {
-        if !out.json {
-            out.warn(format!("  receipt from {}", session.firm.charter().operator(receipt.server).name));
-        }
-    };
+    let show = |receipt: &Receipt| show(session, receipt, out);
     let slow = "Not saved yet: waiting for five servers. If you stop this, `send` saves it later.";
     let sent = saying_if_slow(slow, out, save_showing(session, show)).await;
     // This is also most of the work that follows a success, so servers do not see a rejection in an early hang-up.
@@ -35,6 +31,12 @@ pub async fn save(session: &Session, out: &Output) -> Result<Sent> {
         standing.news.iter().for_each(|news| out.warn(Matter::of(news).message));
     }
     sent
+}
+
+pub fn show(session: &Session, receipt: &Receipt, out: &Output) {
+    if !out.json {
+        out.warn(format!("  receipt from {}", session.firm.charter().operator(receipt.server).name));
+    }
 }
 
 /// What five servers say of the firm, for a person who is waiting.
@@ -56,9 +58,13 @@ async fn saying_if_slow<T>(words: &str, out: &Output, work: impl Future<Output =
 
 pub async fn save_showing(session: &Session, show: impl FnMut(&Receipt)) -> Result<Sent> {
     let sent = session.save(show).await;
-    // A book is saved after a rejection too, and servers must not tell the two apart.
-    session.firm.client().linger(LINGER).await;
+    linger(session).await;
     sent.map_err(explain)
+}
+
+/// Call it whatever came of a sending. A book is saved after a rejection too, and servers must not tell the two apart.
+pub async fn linger(session: &Session) {
+    session.firm.client().linger(LINGER).await;
 }
 
 pub fn explain(error: Error) -> anyhow::Error {

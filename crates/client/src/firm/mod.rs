@@ -9,6 +9,7 @@ mod held_back;
 mod members;
 mod news;
 mod notices;
+mod pay;
 mod pending;
 mod queue;
 mod send;
@@ -36,6 +37,7 @@ pub use self::{
     held_back::HeldBack,
     members::Members,
     news::News,
+    pay::{BillToPay, LeftToPay, PayProgress, PaymentAdvice},
     pending::{Pending, UnbookedSetoff},
     queue::Basis,
     send::Sent,

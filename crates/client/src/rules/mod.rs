@@ -60,7 +60,7 @@ pub use self::{
     evidence::{Seen, Stop},
     facts::{Facts, Missing, Moment, Setoff},
     offer::{Hold, Offer, Offered, Reason, Refund, offer},
-    paying::{Bill, Paid, Paying},
+    paying::{Bill, Figure, NoFigure, Paid, Paying},
     sheet::{Closed, EInvoice, ExportFile, Exported, Key, Peak, Row, Scope, Sheet},
 };
 pub(crate) use self::{room::Room, sheet::parse_day};
