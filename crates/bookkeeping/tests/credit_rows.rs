@@ -92,3 +92,22 @@ fn a_credit_under_a_bills_number_takes_it_out_whatever_its_mark() {
     let file = "Firm,Ref,Amount,Type,Status\nMill,1,9.00,Bill,Open\nMill,1,-9.00,Credit note,Reversed";
     assert!(answered(file, &[]).items.is_empty());
 }
+
+#[test]
+fn a_row_that_is_not_understood_and_may_lower_a_debt_makes_its_account_or_side_unclear() {
+    let firm = Firm { id: "DE800000000", currency: "EUR", is_outsider: &|_| false };
+    for (row, unclear) in [
+        (",New oven,P-1,-10.00,,", &[None][..]),
+        (",Unassigned,P-1,-10.00,,may be paid", &[None]),
+        ("DE1,,P-1,-10.0x,,", &[None]),
+        ("DE1,,P-1,10.00,XY,", &[Some("DE1")]),
+        ("DE1,,2,10.00,Bill,may be paid", &[Some("DE1")]),
+        ("DE1,,P-1,-10.00,Bill,", &[]),
+        (",Kiosk,2,10.00,Bill,", &[]),
+    ] {
+        let file = format!("counterparty,name,number,amount,type,status\nDE1,,1,10.00,Bill,\n{row}");
+        let source = Source { side: Some(Side::Payable), ..Source::new("file", file.into()) };
+        let found = import(&[source], firm, &Settings::default()).unclear;
+        assert_eq!(Vec::from_iter(found.iter().map(|it| it.2.as_deref())), unclear, "{row}");
+    }
+}

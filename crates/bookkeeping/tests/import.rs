@@ -531,6 +531,6 @@ fn an_einvoice_that_a_later_one_names_is_left_out() {
     for sources in [&sources[..], &sources[..1]] {
         let import = import(sources, FIRM, &settings());
         assert!(import.items.is_empty());
-        assert_eq!(Vec::from_iter(import.closed.iter().map(|it| &*it.2)), ["P2026-118"]);
+        assert_eq!(import.evidence[0].quotes[0], "P2026-118");
     }
 }

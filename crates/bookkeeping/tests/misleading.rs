@@ -626,7 +626,7 @@ fn a_credit_note_with_an_unknown_party_is_an_error_and_still_cancels_what_it_nam
             let import = import(&files, Firm { id: own, ..FIRM }, &Settings::default());
             assert!(import.items.is_empty(), "{own} sends it without {unnamed:?}");
             assert!(import.findings.iter().any(|it| it.problem.severity() == Severity::Error));
-            assert_eq!(Vec::from_iter(import.amendments.iter().map(|it| it.side)), [side]);
+            assert_eq!(Vec::from_iter(import.evidence.iter().map(|it| it.side)), [side]);
         }
     }
 }
@@ -657,7 +657,7 @@ fn a_credit_note_that_gives_only_a_name_counts_for_each_firm_of_that_name() {
     let files =
         [("a", UBL.to_owned()), ("b", namesake), ("c", note)].map(|(name, it)| Source::new(name, it.into()));
     let import = import(&files, Firm { id: "DE800000000", ..FIRM }, &Settings::default());
-    assert_eq!((import.items.len(), import.amendments.len()), (0, 2));
+    assert_eq!((import.items.len(), import.evidence.len()), (0, 2));
 }
 
 #[test]

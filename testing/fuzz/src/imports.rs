@@ -86,7 +86,7 @@ pub const EINVOICE: Target = Target {
     memory: (4, 200),
 };
 
-/// A bank's statement beside an e-invoice. It can only take that out.
+/// A bank's statement beside an e-invoice. It adds no invoice, and is evidence only of itself.
 pub const BANK_STATEMENT: Target = Target {
     name: "bank-statement",
     seeds: || {
@@ -104,7 +104,8 @@ pub const BANK_STATEMENT: Target = Target {
         let firm = Firm { id: "DE800000000", currency: "EUR", is_outsider: &|_| false };
         let found = import(&files, firm, &Settings::default());
         let einvoices = found.files.iter().filter(|file| file.is_einvoice()).count();
-        assert!(found.items.len() + found.contradicted.len() + found.in_doubt.len() <= einvoices);
+        assert!(found.items.len() + found.contradicted.len() + found.amended.len() <= einvoices);
+        assert!(found.evidence.iter().all(|it| it.file < files.len() && !found.files[it.file].is_unread()));
         let id = |it: &Item| {
             (
                 it.invoice.side,
@@ -113,7 +114,7 @@ pub const BANK_STATEMENT: Target = Target {
             )
         };
         for offered in found.items.iter().map(id) {
-            assert!(!found.closed.contains(&offered) && found.in_doubt.iter().all(|it| id(it) != offered));
+            assert!(!found.closed.contains(&offered) && found.amended.iter().all(|it| id(it) != offered));
         }
     },
     memory: (4, 200),
