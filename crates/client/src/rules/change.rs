@@ -126,7 +126,8 @@ impl Which {
         }
     }
 
-    pub(super) fn is_by_number(&self) -> bool {
+    /// Whether it names each of them by its number.
+    pub fn is_by_number(&self) -> bool {
         matches!(self, Self::These(_) | Self::With { number: Some(_), .. })
     }
 }
@@ -315,6 +316,22 @@ pub struct Export {
 impl Export {
     /// The id of one whose absent rows say nothing.
     pub(super) const PARTIAL: u64 = 0;
+
+    pub(super) fn has_invoices_on(&self, side: Side) -> bool {
+        self.invoices.iter().any(|it| it.side == side)
+    }
+
+    /// Of its invoices and its other rows.
+    pub(super) fn keys(&self) -> impl Iterator<Item = Key> {
+        self.invoices.iter().map(Key::of).chain(self.other_rows.iter().copied())
+    }
+
+    /// Whether it is a list of this side. An empty one is of both.
+    pub(super) fn speaks_for(&self, side: Side) -> bool {
+        let has = |side| self.has_invoices_on(side) || self.other_rows.iter().any(|it| it.side == side);
+        let is_empty = self.invoices.is_empty() && self.other_rows.is_empty() && self.credits.is_empty();
+        has(side) || (is_empty && self.side.is_none_or(|own| own == side))
+    }
 }
 
 /// Why a change was left out.
@@ -366,6 +383,9 @@ pub enum Rejection {
         "your invoices have changed since you were shown them. Look at them again, and confirm what is open"
     )]
     Outdated,
+    /// A confirmation lacks an amount that it [needs](super::Hold::needs_open).
+    #[error("a credit note or a correction may concern that invoice, so say what is open on it (--open)")]
+    SayWhatIsOpen,
     /// A confirmation is for more than the files and the setoffs leave.
     #[error(
         "more is confirmed than your files and the setoffs leave of that invoice. Send it with its true amount"
@@ -407,6 +427,7 @@ impl Rejection {
             Self::NoSuchInvoice | Self::NothingToUndo => "no_such_invoice",
             Self::WhichSide => "which_side",
             Self::Outdated => "outdated",
+            Self::SayWhatIsOpen => "say_what_is_open",
             Self::MoreThanStated => "more_than_stated",
             Self::Overtaken => "overtaken",
             Self::NoRoom { code, .. } => code,
