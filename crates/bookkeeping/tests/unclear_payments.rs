@@ -177,13 +177,9 @@ fn an_invoice_may_be_paid_before_it_is_issued() {
 #[test]
 fn a_payment_that_comes_back_pays_nothing() {
     let paid = payment("Eifel Mill", "1000.00", "Flour");
-    all_give(
-        "",
-        &[
-            paid.replace("</TxDtls>", "<RtrInf><Rsn><Cd>MD06</Cd></Rsn></RtrInf></TxDtls>"),
-            paid.replace("<NtryDtls>", &(code("UPDD") + "<NtryDtls>")),
-        ],
-    );
+    all_give("", &[paid.replace("</TxDtls>", "<RtrInf><Rsn><Cd>MD06</Cd></Rsn></RtrInf></TxDtls>")]);
+    let codes = ["UPDD", "RPCR", "RCDD", "PRDD", "UPCQ", "AREV"];
+    all_give("", &codes.map(|it| paid.replace("<NtryDtls>", &(code(it) + "<NtryDtls>"))));
 }
 
 #[test]

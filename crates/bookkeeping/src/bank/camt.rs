@@ -21,8 +21,8 @@ const AMOUNTS: [&str; 3] = ["AmtDtls/InstdAmt/Amt", "AmtDtls/TxAmt/Amt", "Amt"];
 const TEXTS: [&str; 4] =
     ["RmtInf/Strd/RfrdDocInf/Nb", "RmtInf/Strd/CdtrRefInf/Ref", "RmtInf/Strd/AddtlRmtInf", "AddtlTxInf"];
 const CODES: [&str; 4] = ["BkTxCd/Domn/Fmly/Cd", "BkTxCd/Domn/Fmly/SubFmlyCd", "BkTxCd/Prtry/Cd", "Purp/Cd"];
-/// Of a transfer or a direct debit that has come back.
-const RETURN_CODES: [&str; 3] = ["RRTN", "UPDD", "ARET"];
+/// Of a transfer, a direct debit or a cheque that has come back, or has been reversed.
+const RETURN_CODES: [&str; 8] = ["RRTN", "UPDD", "ARET", "RPCR", "RCDD", "PRDD", "UPCQ", "AREV"];
 const IDS_OF_ENTRY: [&str; 5] = [
     "AcctSvcrRef",
     "AddtlInfInd/MsgId",
