@@ -96,8 +96,10 @@ pub enum Problem {
     SplitAmount(String),
     #[error("the XML cannot be read: {0}")]
     BadXml(String),
-    #[error("this XML is not an invoice in UBL or CII, nor a bank statement in camt of version 2 or later")]
-    NotAnEInvoice,
+    #[error(
+        "this XML is {0}, and no invoice in UBL or CII, nor a bank statement in camt of version 2 or later"
+    )]
+    NotAnEInvoice(String),
     #[error("a quotation mark is never closed, so the rows after it cannot be read")]
     OpenQuote,
     #[error("the row has {found} cells and the header {expected}. Is there a comma outside quotation marks?")]
@@ -128,10 +130,7 @@ pub enum Problem {
     WrongTotal { stated: Money, summed: Money },
     #[error("no firm id is known for \"{0}\". Give its id, or say that it is not a member")]
     UnknownContact(String),
-    #[error(
-        "it is not known whether {} with {} \"{}\" are debts, so this is left out. Say so once, on the page or with \
-         `gridlock firm meaning`", .0.among, .0.column, .0.value
-    )]
+    #[error("{}", .0.asked())]
     UnknownMeaning(Question),
     #[error(
         "the file says \"{value}\". If that names no other currency, and no scale such as thousands, say so once, on the \
@@ -214,6 +213,13 @@ pub enum Problem {
     Converted(String),
     #[error("invoice {number} is to be paid to {payee}, not to the seller")]
     Assigned { number: String, payee: String },
+    #[error(
+        "the invoice says \"{value}\", so it may be paid already, or on a day that is not known. Take it from your \
+         accounts instead. If such invoices are open and payable at once, say so once, on the page or with \
+         `gridlock firm meaning e-invoices text \"{value}\" debt`",
+        value = .0.value
+    )]
+    UnclearText(Question),
     #[error("this is a \"{0}\", not an invoice")]
     NotAnInvoice(String),
     #[error("invoice {number} is \"{status}\"")]
@@ -290,6 +296,7 @@ impl Problem {
             | Self::UnknownRepeat(question)
             | Self::SumOrPart(question)
             | Self::UnknownDates(question)
+            | Self::UnclearText(question)
             | Self::Batch(question)
             | Self::MissingPage(question)
             | Self::UnclearPayment(question) => Some(question),
@@ -318,7 +325,7 @@ impl Problem {
             | Self::TwoInvoices
             | Self::Damaged
             | Self::NotText
-            | Self::NotAnEInvoice => ("unsupported_file", Error),
+            | Self::NotAnEInvoice(_) => ("unsupported_file", Error),
             Self::Batch(_) => ("batch", Warning),
             Self::MissingPage(_) => ("missing_page", Warning),
             Self::UnclearPayment(_) => ("unclear_payment", Warning),
@@ -361,6 +368,7 @@ impl Problem {
                 ("other_currency", LeftOut)
             }
             Self::Assigned { .. } => ("assigned", LeftOut),
+            Self::UnclearText(_) => ("unclear_text", LeftOut),
             Self::NotAnInvoice(_) => ("not_an_invoice", LeftOut),
             Self::NotApproved { .. } => ("not_approved", LeftOut),
             Self::Settled(_) => ("settled", Note),

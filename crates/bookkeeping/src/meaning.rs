@@ -6,76 +6,38 @@ use gridlock_book::Side;
 use serde::{Deserialize, Serialize};
 
 use crate::settings::key;
+use crate::words::{WordList, words};
 
-/// Types of an invoice, by [`key`]. Only the whole text counts: a "Sales order" is no sales invoice.
-const INVOICE_TYPES: [&str; 22] = [
-    "INVOICE",
-    "TAXINVOICE",
-    "SALESINVOICE",
-    "CUSTOMERINVOICE",
-    "OUTINVOICE",
-    "ACCREC",
-    "BILL",
-    "VENDORBILL",
-    "SUPPLIERBILL",
-    "PURCHASEINVOICE",
-    "VENDORINVOICE",
-    "SUPPLIERINVOICE",
-    "ININVOICE",
-    "ACCPAY",
-    "RECHNUNG",
-    "EINGANGSRECHNUNG",
-    "AUSGANGSRECHNUNG",
-    "RACUN",
-    "FAKTURA",
-    "FACTURE",
-    "FACTURA",
-    "FATTURA",
-];
+/// Types of an invoice. Only the whole text counts: a "Sales order" is no sales invoice.
+static INVOICE_TYPES: WordList = WordList::new(
+    "INVOICE TAXINVOICE SALESINVOICE CUSTOMERINVOICE OUTINVOICE ACCREC BILL VENDORBILL SUPPLIERBILL PURCHASEINVOICE \
+     VENDORINVOICE SUPPLIERINVOICE CREDITORINVOICE ININVOICE ACCPAY RECHNUNG EINGANGSRECHNUNG AUSGANGSRECHNUNG RACUN \
+     FAKTURA FACTURE FACTUREFOURNISSEUR FACTURECLIENT FACTURA FATTURA FACTUUR",
+);
 /// Words in the type of a credit.
-const CREDIT_WORDS: [&str; 4] = ["CREDIT", "REFUND", "DOBROPIS", "AVOIR"];
+static CREDIT_TYPES: WordList = WordList::new("CREDIT REFUND DOBROPIS AVOIR");
 /// Words in a type, which mean that money has moved or that there is no invoice behind the entry.
-const OTHER_WORDS: [&str; 7] = ["PAYMENT", "PMT", "JOURNAL", "DEPOSIT", "CHECK", "CHEQUE", "EXPENSE"];
+static OTHER_TYPES: WordList = WordList::new("PAYMENT PMT JOURNAL DEPOSIT CHECK CHEQUE EXPENSE");
 /// The status of a row that counts in its account, and is held back.
 pub(crate) const MAY_BE_PAID: &str = "MAYBEPAID";
-/// Statuses of an invoice that is owed. An empty one takes nothing back.
-const OWED_STATUSES: [&str; 23] = [
-    "",
-    MAY_BE_PAID,
-    "OPEN",
-    "UNPAID",
-    "NOTPAID",
-    "OUTSTANDING",
-    "DUE",
-    "OVERDUE",
-    "AUTHORISED",
-    "AUTHORIZED",
-    "APPROVED",
-    "POSTED",
-    "SENT",
-    "AWAITINGPAYMENT",
-    "PARTIALLYPAID",
-    "PARTLYPAID",
-    "PARTIAL",
-    "OFFEN",
-    "UNBEZAHLT",
-    "NICHTBEZAHLT",
-    "TEILBEZAHLT",
-    "FÄLLIG",
-    "ÜBERFÄLLIG",
-];
-const UNOWED_STATUSES: [&str; 10] = [
-    "DRAFT",
-    "SUBMITTED",
-    "AWAITINGAPPROVAL",
-    "VOID",
-    "VOIDED",
-    "DELETED",
-    "CANCELLED",
-    "CANCELED",
-    "REVERSED",
-    "PAID",
-];
+/// Statuses of an invoice that is owed.
+static OWED: WordList = WordList::new(
+    "MAYBEPAID OPEN UNPAID OUTSTANDING DUE OVERDUE AUTHORISED AUTHORIZED APPROVED POSTED SENT AWAITINGPAYMENT PARTIAL \
+     OFFEN UNBEZAHLT TEILBEZAHLT FALLIG UBERFALLIG GEBUCHT COMPTABILISE COMPTABILISEE OUVERT OUVERTE IMPAYE IMPAYEE \
+     APAYER ENRETARD ECHUE APERTA DAPAGARE SCADUTA CONFERMATA ABIERTA PENDIENTE VENCIDA PUBLICADO CONTABILIZADA \
+     OPENSTAAND GEBOEKT TEBETALEN OBETALD UBETALT NEUHRAZENO NEUHRADENE NIEZAPŁACONA NIEROZLICZONY NEPLACANO NEPLACENO",
+);
+static UNOWED: WordList =
+    WordList::new("DRAFT SUBMITTED AWAITINGAPPROVAL VOID VOIDED DELETED CANCELLED CANCELED REVERSED PAID");
+/// Whole words that speak of a payment wherever they stand. A delivery too may be closed or cancelled.
+static PAID: WordList = WordList::new(
+    "PAID BEZAHLT GEZAHLT BEGLICHEN AUSGEGLICHEN REGLEE SOLDEE ACQUITTEE PAGADO PAGADA PAGATO PAGATA SALDATA BETAALD \
+     VOLDAAN BETALD BETALT MAKSETTU ZAPŁACONO ZAPŁACONA ZAPLACENO UHRAZENO PLACANO PLACENO FIZETVE ACHITAT",
+);
+static NOT: WordList = WordList::new("NOT NO NON PAS NICHT NIET EJ IKKE EI NIE");
+static PARTLY: WordList = WordList::new(
+    "PARTLY PARTIALLY TEILWEISE PARTIELLEMENT PARZIALMENTE PARCIALMENTE GEDEELTELIJK DEELS DELVIS",
+);
 /// Of code list UNTDID 1001: invoices and debit notes that are owed to the seller.
 const INVOICE_CODES: [&str; 16] = [
     "80", "82", "84", "218", "219", "326", "380", "383", "386", "388", "389", "575", "780", "875", "876",
@@ -96,22 +58,26 @@ pub(crate) enum Meaning {
 
 impl Meaning {
     pub fn of_type(text: &str) -> Option<Self> {
-        let text = key(text);
-        let has = |words: &[&str]| words.iter().any(|word| text.contains(word));
-        if INVOICE_TYPES.contains(&text.as_str()) {
+        if INVOICE_TYPES.has(text) {
             Some(Self::Debt)
-        } else if has(&CREDIT_WORDS) {
+        } else if CREDIT_TYPES.is_in(text) {
             Some(Self::Credit)
         } else {
-            has(&OTHER_WORDS).then_some(Self::NoDebt)
+            OTHER_TYPES.is_in(text).then_some(Self::NoDebt)
         }
     }
 
+    /// An empty one takes nothing back.
     pub fn of_status(text: &str) -> Option<Self> {
-        if OWED_STATUSES.contains(&spelling(text).as_str()) {
+        let is_qualified = |a: &str, b: &str| {
+            ((NOT.has(a) || PARTLY.has(a)) && says_paid(b)) || (says_paid(a) && PARTLY.has(b))
+        };
+        if text.is_empty() || OWED.has(text) || ["NOTPAID", "PARTIALLYPAID"].contains(&&*key(text)) {
             Some(Self::Debt)
+        } else if UNOWED.has(text) {
+            Some(Self::NoDebt)
         } else {
-            UNOWED_STATUSES.contains(&key(text).as_str()).then_some(Self::NoDebt)
+            matches!(&words(text)[..], [a, b] if is_qualified(a, b)).then_some(Self::Debt)
         }
     }
 
@@ -122,6 +88,47 @@ impl Meaning {
             CREDIT_CODES.contains(&code).then_some(Self::Credit)
         }
     }
+}
+
+/// Without their accents, the French words are a payee and a balance.
+pub(crate) fn says_paid(word: &str) -> bool {
+    static ACCENTED: WordList = WordList::new("PAYE PAYEE PAYES PAYEES SOLDE REGLE");
+    PAID.has(word) || (!word.is_ascii() && ACCENTED.has(word))
+}
+
+/// The words of a text such as `Cancelled` or `paid on 3 January`, up to the one that says so.
+pub(crate) fn says_ended(text: &str) -> Option<String> {
+    /// Further on, it is part of a description, unless it speaks of a payment.
+    const FIRST_WORDS: usize = 2;
+    static ENDED: WordList = WordList::new(
+        "SETTLED CLEARED CLOSED CANCELLED CANCELED VOID VOIDED REVERSED DELETED CREDITED REFUNDED WRITTENOFF \
+         CREDITNOTE CREDITNOTES CREDITMEMO GUTSCHRIFTEN BEZAHLTE ERLEDIGT STORNO STORNIERT GUTSCHRIFT PAYE REGLE \
+         ANNULE ANNULEE AVOIR ANULADA ANNULLATA CREDITNOTA DOBROPIS",
+    );
+    static HOW_OR_WHEN: WordList = WordList::new("ON BY IN VIA WITH AM PER MIT LE PAR EN IL EL CON OP MET");
+    /// What follows these is not so, or not yet, or is of something else.
+    static CONDITIONS: WordList = WordList::new(
+        "BE IF WHEN UNLESS UNTIL WENN FALLS BIS SI T NEVER WIRD SERA ETRE MOET CARRIAGE FREIGHT DUTY PORT",
+    );
+    if UNOWED.has(text) || text.eq_ignore_ascii_case("cancel") {
+        return Some(text.to_owned());
+    }
+    let is_negation = |word: &str| NOT.has(word) || PARTLY.has(word) || CONDITIONS.has(word);
+    let mut said = Vec::new();
+    for clause in text.split([',', ';']).map(words) {
+        for (at, word) in clause.iter().enumerate().take_while(|(_, it)| !is_negation(it)) {
+            said.push(word.clone());
+            let is_last = || clause.get(at + 1).is_none_or(|it| HOW_OR_WHEN.has(it));
+            let is_said = match said.len() {
+                ..=FIRST_WORDS => says_paid(word) || ENDED.has(word) || ENDED.has(&said.concat()),
+                _ => says_paid(word) && is_last(),
+            };
+            if is_said {
+                return Some(said.join(" "));
+            }
+        }
+    }
+    None
 }
 
 /// Where an answer holds. The sides are apart because a debit is a debt on one, and a credit on the other.
@@ -188,6 +195,29 @@ impl Question {
     /// that wait for it are debts if it has paid none of them, and otherwise count as paid.
     pub const PAYMENT: &str = "bank-entry";
 
+    /// The column that stands for several at once. The value lists their marks, as in `Type: PI, PC / Origin: Mail`. They
+    /// are debts if each is one that has no answer of its own. Otherwise each is asked about alone.
+    pub const MARKS: &str = "marks";
+    /// The column that stands for an e-invoice's words. It is a debt if it is open all the same, and payable at once.
+    pub const TEXT: &str = "text";
+
+    /// The question about a type, a status or a sign, with how to answer it.
+    pub(crate) fn asked(&self) -> String {
+        let Self { among, column, value } = self;
+        if column != Self::MARKS {
+            return format!(
+                "it is not known whether {among} with {column} \"{value}\" are debts, so this is left out. Say so once, \
+                 on the page or with `gridlock firm meaning`"
+            );
+        }
+        format!(
+            "it is not known which of these mark {among} that are paid, void or credits: {value}. Say so once, on the \
+             page, or with `gridlock firm meaning {among} COLUMN VALUE no-debt` for each that does, and then `gridlock \
+             firm meaning {among} marks \"{value}\" debt` for the rest. A column of words in which none does is not \
+             asked about again. Until then this is left out"
+        )
+    }
+
     pub(crate) fn new(among: impl Into<Scope>, column: &str, value: &str) -> Self {
         Self { among: among.into(), column: column.to_owned(), value: value.to_owned() }
     }
@@ -200,6 +230,6 @@ impl Question {
 }
 
 /// Unlike a [`key`], it keeps `+`, `-` and an empty cell apart.
-fn spelling(value: &str) -> String {
+pub(crate) fn spelling(value: &str) -> String {
     value.split_whitespace().flat_map(|word| word.split('_')).collect::<String>().to_uppercase()
 }

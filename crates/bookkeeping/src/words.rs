@@ -31,6 +31,22 @@ impl WordList {
         self.iter().any(|word| text.contains(word))
     }
 
+    /// Whether a word of this text begins or ends with one of them, or several words spell one. That is a guess.
+    pub fn is_in(&self, text: &str) -> bool {
+        let letters = Vec::from_iter(text.chars());
+        let is_one_word = |a: &char, b: &char| {
+            a.is_alphabetic() && (b.is_lowercase() || a.is_uppercase() && b.is_alphabetic())
+        };
+        let words = Vec::from_iter(letters.chunk_by(is_one_word).map(|it| key(&String::from_iter(it))));
+        let whole = words.concat();
+        let mut rest = &*whole;
+        words.iter().any(|word| {
+            let is_found = self.iter().any(|it| rest.starts_with(it) || (it.len() > 4 && word.ends_with(it)));
+            rest = &rest[word.len()..];
+            is_found
+        })
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = &'static str> + use<> {
         self.list.split(' ')
     }

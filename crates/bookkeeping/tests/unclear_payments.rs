@@ -696,13 +696,12 @@ fn a_bill_without_a_due_date_is_due_by_its_terms() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: terms without a figure mean at once")]
 fn also_if_those_have_no_figure() {
     let mut folder = Folder::with(&[]);
     let terms = "<PaymentTerms><Note>End of next month</Note></PaymentTerms></Invoice>";
     folder.files = vec![folder.files[0].replace("</Invoice>", terms)];
     let is_right = folder.import().items.iter().all(|it| it.invoice.due == "2027-01-31");
-    assert!(is_right, "known bug: terms without a figure mean at once");
+    assert!(is_right);
 }
 
 #[test]

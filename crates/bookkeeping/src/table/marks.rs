@@ -12,7 +12,7 @@ use super::cells::{NO, has_digits, is_nothing};
 use super::contents::{Contents, is_label, says_debt};
 use super::layout::{ENDED, Style, is_date};
 use super::{Row, Table};
-use crate::meaning::Meaning;
+use crate::meaning::{Meaning, says_ended, says_paid};
 use crate::money::CODES;
 use crate::record::Kind;
 use crate::settings::key;
@@ -55,15 +55,6 @@ static CREDIT_CODES: WordList = WordList::new("CN CRN CM GS NC KG DG");
 static CREDIT_WORDS: WordList =
     WordList::new("CREDITNOTE CREDITNOTES CREDITMEMO GUTSCHRIFT GUTSCHRIFTEN AVOIR CREDITNOTA DOBROPIS");
 static DONE: WordList = WordList::new("YES Y TRUE X JA OUI DONE COMPLETE COMPLETED RECEIVED MADE ERFOLGT");
-/// Whole words that speak of a payment wherever they stand. A delivery too may be closed or cancelled.
-static PAID: WordList = WordList::new(
-    "PAID BEZAHLT GEZAHLT BEGLICHEN AUSGEGLICHEN REGLEE SOLDEE ACQUITTEE PAGADO PAGADA PAGATO PAGATA BETAALD",
-);
-/// What follows these is not so, or not yet, or is of something else.
-static NEGATIONS: WordList = WordList::new(
-    "NOT NO NON PAS NICHT NIET BE PARTLY PARTIALLY TEILWEISE IF WHEN UNLESS UNTIL WENN FALLS BIS SI T NEVER \
-     WIRD SERA MOET CARRIAGE FREIGHT DUTY PORT",
-);
 const BLANK: &str = "blank";
 const ZERO: &str = "zero";
 const STRUCK: &str = "struck through";
@@ -397,43 +388,6 @@ impl Column {
             Self::Open | Self::Balance | Self::Part | Self::Payments | Self::Other => says_ended(cell),
         }
     }
-}
-
-/// Without their accents, the French words are a payee and a balance.
-fn says_paid(word: &str) -> bool {
-    PAID.has(word)
-        || (["PAYE", "PAYEE", "PAYEES", "SOLDE", "REGLE"].contains(&key(word).as_str()) && !word.is_ascii())
-}
-
-/// The words of a cell such as `Cancelled` or `paid on 3 January`, up to the one that says so.
-fn says_ended(cell: &str) -> Option<String> {
-    /// Further on, it is part of a description, unless it speaks of a payment.
-    const FIRST_WORDS: usize = 2;
-    static WHOLE: WordList = WordList::new(
-        "PAID SETTLED CLEARED CLOSED CANCELLED CANCELED VOID VOIDED REVERSED DELETED CREDITED REFUNDED WRITTENOFF \
-         CREDITNOTE CREDITNOTES CREDITMEMO GUTSCHRIFTEN BEZAHLTE \
-         BEZAHLT GEZAHLT BEGLICHEN AUSGEGLICHEN ERLEDIGT STORNO STORNIERT GUTSCHRIFT PAYE REGLE REGLEE \
-         ANNULE ANNULEE AVOIR PAGADO PAGADA ANULADA PAGATO PAGATA ANNULLATA BETAALD CREDITNOTA DOBROPIS",
-    );
-    static HOW_OR_WHEN: WordList = WordList::new("ON BY IN VIA AM PER LE PAR IL EL OP");
-    if Meaning::of_status(cell) == Some(Meaning::NoDebt) || cell.eq_ignore_ascii_case("cancel") {
-        return Some(cell.to_owned());
-    }
-    let mut said = Vec::new();
-    for clause in cell.split([',', ';']).map(words) {
-        for (at, word) in clause.iter().enumerate().take_while(|(_, it)| !NEGATIONS.has(it)) {
-            said.push(word.clone());
-            let is_last = || clause.get(at + 1).is_none_or(|it| HOW_OR_WHEN.has(it));
-            let is_said = match said.len() {
-                ..=FIRST_WORDS => says_paid(word) || WHOLE.has(word) || WHOLE.has(&said.concat()),
-                _ => says_paid(word) && is_last(),
-            };
-            if is_said {
-                return Some(said.join(" "));
-            }
-        }
-    }
-    None
 }
 
 /// Whether all of a header names something that an unpaid invoice has too: how or when to pay it, or its tax.
