@@ -99,8 +99,25 @@ fn an_empty_inbox_empties_the_book_only_if_it_has_been_in_use() {
     overview(&a, "--send");
     assert_eq!(a.offer(), "41=1000");
     a.remove("office/inbox/41.xml");
-    overview(&a, "--send");
+    assert_eq!(overview(&a, "")[0][3], json!(["empty_inbox", "not_saved"]));
+    assert_eq!(overview(&a, "--send")[0][3], json!(["empty_inbox"]));
     assert_eq!(a.offer(), "");
+    a.send("2=2");
+    assert_eq!(overview(&a, "--send")[0][3], json!([]));
+}
+
+#[test]
+fn two_folders_of_one_client_are_named_and_neither_is_sent() {
+    let a = Desk::new();
+    add_client(&a, "D", "1=1");
+    a.another("copy");
+    fs::create_dir(a.folder().join("inbox")).unwrap();
+    a.export("office/inbox/open.csv", "1=100");
+    let twin = |name| json!([name, false, [], ["duplicate_client"]]);
+    assert_eq!(overview(&a, "--send"), json!([["D", true, [], []], twin("copy"), twin("office")]));
+    assert_eq!(a.offer(), "");
+    fs::remove_dir_all(a.path("copy")).unwrap();
+    assert_eq!(overview(&a, "--send D/../office")[1], json!(["office", true, [], []]));
 }
 
 #[test]

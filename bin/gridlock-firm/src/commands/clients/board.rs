@@ -1,18 +1,17 @@
 //! The work on all clients at once. Each has a thread and connections of its own, so none waits for another's fault.
 
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::anyhow;
+use anyhow::{Context, Result};
 use serde::Serialize;
 use tokio::sync::{oneshot, watch};
 use tokio::time::{sleep, timeout};
 
-use super::report::Report;
+use super::report::{Identity, Report, identity_of};
 use crate::commands::ui::Served;
 use crate::failure::Failure;
-use crate::session::Folder;
+use crate::session::{BRIEFLY, Folder};
 use crate::standing::Matter;
 
 /// So many clients are begun at once, since servers limit the connections from one address.
@@ -48,6 +47,9 @@ pub struct Row {
     /// The task that was last begun, and how many were.
     #[serde(skip)]
     begun: (Task, u64),
+    /// Whose folder it is, once the task has tried to read that.
+    #[serde(skip)]
+    identity: Option<Option<Identity>>,
     /// Why the last sending failed. A look cannot tell, so this stays until the client is saved.
     #[serde(skip)]
     failure: Option<Matter>,
@@ -56,11 +58,15 @@ pub struct Row {
 impl Row {
     fn end(&mut self, task: Task, mut report: Report) {
         if task == Task::Send {
-            self.failure = report.attention.first().filter(|_| report.has_failed).cloned();
+            let at = report.at.as_ref().map(|at| format!(", at {at},")).unwrap_or_default();
+            let as_past =
+                |it: &Matter| Matter::new(it.code, format!("The last sending{at} said: “{}”", it.message));
+            self.failure = report.attention.first().filter(|_| report.has_failed).map(as_past);
         } else if report.is_saved {
             self.failure = None;
         }
-        let failure = self.failure.clone().filter(|it| !report.attention.contains(it));
+        let failure =
+            self.failure.clone().filter(|past| report.attention.iter().all(|it| it.code != past.code));
         report.attention.splice(..0, failure);
         self.report = report;
         self.is_busy = false;
@@ -82,6 +88,7 @@ impl Board {
             is_busy: false,
             report: Report::default(),
             begun: (Task::Look, 0),
+            identity: None,
             failure: None,
         };
         self.rows.send_modify(|rows| {
@@ -104,6 +111,7 @@ impl Board {
             for (place, row) in rows.iter_mut().enumerate().filter(|(_, it)| !it.is_busy || it.begun.0 < task)
             {
                 row.is_busy = true;
+                row.identity = None;
                 row.begun = (task, row.begun.1 + 1);
                 tokio::spawn(self.clone().work(place, row.begun));
             }
@@ -121,26 +129,75 @@ impl Board {
     }
 
     async fn work(self: Arc<Self>, place: usize, begun @ (task, _): (Task, u64)) {
-        sleep(TURN * (place / AT_ONCE) as u32).await;
+        let turn = sleep(TURN * (place / AT_ONCE) as u32);
         let folder = self.rows.borrow()[place].client.folder.clone();
-        let (sender, receiver) = oneshot::channel();
-        // A runtime would wait for its own blocking threads before it lets the program end.
-        std::thread::spawn(move || {
-            let report = catch_unwind(AssertUnwindSafe(|| Report::of(&folder, task)));
-            sender
-                .send(
-                    report.unwrap_or_else(|_| Report::failed(&anyhow!("the program failed on this folder"))),
-                )
-                .ok();
-        });
-        let ended = timeout(task.deadline(), receiver).await;
-        let too_long =
-            || Report::failed(&Failure::new("file", "the work on this folder does not end").into());
-        let report = ended.ok().and_then(Result::ok).unwrap_or_else(too_long);
+        let twin = self.twin_of(place, folder.clone()).await;
+        turn.await;
+        let report = match twin {
+            // Neither can be told for the original, and each would undo what the other has sent.
+            Some(twin) => Err(Failure::new(
+                "duplicate_client",
+                format!(
+                    "the folder {twin} is of the same firm, so nothing is done for either. Move the copy away"
+                ),
+            )
+            .into()),
+            None => on_a_thread(task.deadline(), move || Report::of(&folder, task)).await,
+        };
+        let report = report.unwrap_or_else(|error| Report::failed(&error));
         self.rows.send_modify(|rows| {
             if rows[place].begun == begun {
                 rows[place].end(task, report);
             }
         });
+    }
+
+    /// Another folder of the same firm in the same cooperative.
+    async fn twin_of(&self, place: usize, folder: Folder) -> Option<String> {
+        let own = on_a_thread(BRIEFLY, move || identity_of(&folder)).await.ok().flatten();
+        self.rows.send_modify(|rows| rows[place].identity = Some(own.clone()));
+        let own = Some(Some(own?));
+        let mut rows = self.rows.subscribe();
+        let rows =
+            rows.wait_for(|rows| rows.iter().all(|it| !it.is_busy || it.identity.is_some())).await.ok()?;
+        let (_, twin) = rows.iter().enumerate().find(|&(other, it)| other != place && it.identity == own)?;
+        Some(twin.folder.clone())
+    }
+}
+
+/// A runtime would wait for its own blocking threads before it lets the program end.
+async fn on_a_thread<T: Send + 'static>(
+    deadline: Duration,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> Result<T> {
+    let (sender, receiver) = oneshot::channel();
+    std::thread::spawn(move || sender.send(work()).ok());
+    let ended = timeout(deadline, receiver).await;
+    ended
+        .map_err(|_| Failure::new("file", "the work on this folder does not end"))?
+        .ok()
+        .context("the program failed on this folder")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_look_shows_a_failed_sending_as_past_until_the_client_is_saved() {
+        let board = Board::default();
+        board.add(vec![Folder { host: Arc::new(gridlock_client::System), path: "bakery".into() }]);
+        let mut row = board.rows().remove(0);
+        let mut after = |task, report| {
+            row.end(task, report);
+            Vec::from_iter(row.report.attention.iter().map(|it| it.message.clone()))
+        };
+        let outage = Report::failed(&Failure::new("servers_unreachable", "try again later").into());
+        let outage = Report { at: Some("2027-01-04 14:02".into()), ..outage };
+        assert_eq!(after(Task::Send, outage.clone()), ["Try again later."]);
+        assert_eq!(after(Task::Look, outage), ["Try again later."]);
+        let past = "The last sending, at 2027-01-04 14:02, said: “Try again later.”";
+        assert_eq!(after(Task::Look, Report::default()), [past]);
+        assert!(after(Task::Look, Report { is_saved: true, ..Report::default() }).is_empty());
     }
 }

@@ -4,7 +4,7 @@ mod board;
 mod page;
 mod report;
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::fmt::Write as _;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -37,11 +37,13 @@ pub struct Args {
 
 pub async fn run(host: Arc<dyn Host>, args: Args, out: &Output) -> Result<()> {
     let find = move || {
-        let mut paths = BTreeSet::new();
+        let mut paths = BTreeMap::new();
         for folder in &args.folders {
-            paths.extend(firms_in(folder)?);
+            paths.extend(
+                firms_in(folder)?.into_iter().map(|it| (it.canonicalize().unwrap_or(it.clone()), it)),
+            );
         }
-        Ok(Vec::from_iter(paths.into_iter().map(|path| Folder { host: host.clone(), path })))
+        Ok(Vec::from_iter(paths.into_values().map(|path| Folder { host: host.clone(), path })))
     };
     let board = Arc::<Board>::default();
     board.add(find()?);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use gridlock_client::News;
-use gridlock_protocol::{Account, RunId};
+use gridlock_protocol::{Account, CharterId, FirmId, RunId};
 use serde::Serialize;
 
 use super::board::Task;
@@ -19,10 +19,20 @@ const TO_BOOK: &str = "to-book";
 /// Nobody says when the next round comes. With this, each in the hour before a cutoff counts as the last.
 const EVERY: Duration = Duration::from_secs(30 * 60);
 
+/// A firm in its cooperative.
+pub type Identity = (CharterId, FirmId);
+
+pub fn identity_of(folder: &Folder) -> Option<Identity> {
+    let firm = folder.open().ok()?.firm;
+    Some((firm.charter().id(), firm.id().clone()))
+}
+
 #[derive(Clone, Default, Serialize)]
 pub struct Report {
     /// Unless its folder cannot be opened.
     pub id: Option<String>,
+    /// Likewise, when this was made, in the cooperative's time zone.
+    pub at: Option<String>,
     /// Five servers say that its book is in the open run, and no change is waiting.
     pub is_saved: bool,
     /// The same in words.
@@ -61,6 +71,8 @@ impl Report {
     fn fill_in(&mut self, folder: &Folder, task: Task) -> Result<()> {
         let session = Session { firm: folder.open()?.firm.at_pace() };
         self.id = Some(session.firm.id().to_string());
+        let now = session.firm.client().now().to_zoned(session.time_zone());
+        self.at = Some(now.strftime("%Y-%m-%d %H:%M").to_string());
         let mut account = None;
         let outcome = match task {
             Task::Look => look(&session).map(|agreed| account = Some(agreed)),
@@ -77,6 +89,7 @@ impl Report {
             Book::TakesNoPart => "Takes no part".into(),
             Book::NotKnown => "Not known".into(),
         };
+        self.attention.extend(empty_inbox(&session, &standing));
         self.attention.extend(standing.matters());
         self.sentences_on_runs = standing.sentences_on_runs();
         self.closed_runs = standing.closed_runs;
@@ -89,6 +102,21 @@ impl Report {
         self.has_failed = true;
         self.attention.push(Matter::new(code_of(error), sentence(error)));
     }
+}
+
+/// Its last invoice may have been paid, or its export only moved. No file tells which, so a person is told.
+fn empty_inbox(session: &Session, standing: &Standing) -> Option<Matter> {
+    let files = session.inbox(&Done::of(&session.firm).ok()?).read().ok()??;
+    let outcome = match standing.outlook.as_ref()?.invoices {
+        _ if !files.sources.is_empty() => return None,
+        0 => "its book is empty too",
+        _ if standing.has_unsent_files => "sending will empty its book",
+        _ => return None,
+    };
+    let message = format!(
+        "Its inbox is empty, so {outcome}. If invoices are open, put a new export or their files there."
+    );
+    Some(Matter::new("empty_inbox", message))
 }
 
 fn look(Session { firm }: &Session) -> Result<Account> {
