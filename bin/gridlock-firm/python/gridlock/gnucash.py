@@ -10,6 +10,7 @@ import os
 import re
 import shutil
 import tempfile
+import time
 import warnings
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
@@ -26,7 +27,6 @@ from gnucash import gnucash_core_c as core
 from . import Error
 from .items import SIGN_OF_DEBT, Item, Setoff, Side, check_booking, plain, to_send
 from .ledger import label, last_run, main
-from .unassigned import Entry, may_be_paid
 
 ACCOUNT = "Gridlock"
 _SIDES: dict[int, Side] = {gnucash.ACCT_TYPE_PAYABLE: "payable", gnucash.ACCT_TYPE_RECEIVABLE: "receivable"}
@@ -59,7 +59,11 @@ class GnuCash:
             lots = [it for it in _lots(session.book) if it.item.amount_cents]
             invoices = [it.item for it in lots if it.invoice]
             others = [it.item for it in lots if not it.invoice]
-            return _last_run(session.book), to_send(_with_doubts(session.book, invoices), others)
+            stopped = _stopped_sides(session.book)
+            invoices = [replace(it, may_be_paid=it.side in stopped and it.amount_cents > 0) for it in invoices]
+            for side in sorted({it.side for it in invoices if it.may_be_paid}):
+                warnings.warn(f"all {side}s are held back: {stopped[side]}", stacklevel=1)
+            return _last_run(session.book), to_send(invoices, others)
 
     def book(self, run: int, date: datetime.date, setoffs: list[Setoff]) -> None:
         with self._lock() as (folder, scratch):
@@ -69,15 +73,27 @@ class GnuCash:
                     return
                 _book(session.book, label(run), datetime.datetime.combine(date, datetime.time(12)), setoffs)
                 session.save()
-            original = self._file.stat()
-            with suppress(PermissionError):
-                os.chown(copy, -1, original.st_gid)
-                os.chown(copy, original.st_uid, -1)
-            shutil.copymode(self._file, copy)
-            with copy.open("rb") as saved:
-                os.fsync(saved.fileno())
-            os.replace(copy, self._file)
-            os.fsync(folder)
+            shutil.copyfile(self._file, scratch / "backup")
+            self._put(scratch / "backup", self._name_of_a_backup(), folder)
+            self._put(copy, self._file, folder)
+
+    def _name_of_a_backup(self) -> Path:
+        """As GnuCash names its own, so that it clears ours away with them. It cannot save in a second whose name is taken."""
+        while (name := Path(f"{self._file}.{time.strftime('%Y%m%d%H%M%S', time.localtime(time.time() - 1))}.gnucash")).exists():
+            time.sleep(1)
+        return name
+
+    def _put(self, new: Path, target: Path, folder: int) -> None:
+        """Moves it there for good, with the owner and the mode of the accounts."""
+        original = self._file.stat()
+        with suppress(PermissionError):
+            os.chown(new, -1, original.st_gid)
+            os.chown(new, original.st_uid, -1)
+        shutil.copymode(self._file, new)
+        with new.open("rb") as saved:
+            os.fsync(saved.fileno())
+        os.replace(new, target)
+        os.fsync(folder)
 
     @contextmanager
     def _open_copy(self, copy: Path) -> Iterator[Any]:
@@ -140,17 +156,13 @@ def _last_run(book: Any) -> int:
 
 def _partners(book: Any, side: Side) -> list[Any]:
     """Those with a VAT id."""
-    return list(filter(_firm_id, _all_partners(book, side)))
-
-
-def _all_partners(book: Any, side: Side) -> list[Any]:
     kind, wrapper = _PARTNERS[side]
     query = gnucash.Query()
     query.search_for(kind)
     query.set_book(book)
     found = [wrapper(instance=it) for it in query.run()]
     query.destroy()
-    return found
+    return list(filter(_firm_id, found))
 
 
 def _firm_id(partner: Any) -> str:
@@ -193,33 +205,27 @@ def _lots(book: Any) -> Iterator[_Lot]:
                 yield _Lot(Item(side, _firm_id(partner), "", cents, currency), partner, account, None)
 
 
-def _with_doubts(book: Any, invoices: list[Item]) -> list[Item]:
-    """A payment that was entered in a register has no partner. So each invoice that it may be for is held back."""
-    doubted: set[Item] = set()
+def _stopped_sides(book: Any) -> dict[Side, str]:
+    """Each with its cause. A payment that was entered in a register has no partner, so it may be for any invoice."""
+    stopped = {}
     for account in _accounts(book, *_SIDES):
         side = _SIDES[account.GetType()]
-        entries = [_entry(split, side) for split in account.GetSplitList() if not split.GetLot() and not _is_a_setoff(split)]
-        names = [it.GetName() for it in _all_partners(book, side)]
-        lots = (gnucash.GncLot(instance=it) for it in core.xaccAccountGetLotList(account.instance))
-        amounts = {SIGN_OF_DEBT[side] * _cents(it.get_balance()) for it in lots}
-        doubted |= may_be_paid(entries, [it for it in invoices if it.side == side and it.amount_cents > 0], names, amounts)
-    for invoice in doubted:
-        cause = "a payment in its account may be for it. Use Assign as payment on that"
-        warnings.warn(f"{invoice.number} with {invoice.counterparty} is held back: {cause}", stacklevel=1)
-    return [replace(it, may_be_paid=it in doubted) for it in invoices]
+        entries = [it for it in account.GetSplitList() if not _has_a_partner(it) and not _is_a_setoff(it)]
+        payments = [it for it in entries if SIGN_OF_DEBT[side] * _cents(it.GetAmount()) < 0]
+        if payments and sum(_cents(it.GetAmount()) for it in entries):
+            last = f"{abs(_cents(payments[-1].GetAmount())) / 100:,.2f} on {payments[-1].GetParent().GetDate().date()}"
+            cause = f"the account {account.GetName()} has payments on no invoice ({len(payments)}, the last of {last})"
+            stopped[side] = f"{cause}. Use Assign as payment on each. Move any that are for no invoice, with their debts, to an account of another type"
+    return stopped
+
+
+def _has_a_partner(split: Any) -> bool:
+    lot = split.GetLot() and gnucash.GncLot(instance=split.GetLot())
+    return bool(lot and (lot.GetInvoiceFromLot() or _owner_of(lot)))
 
 
 def _is_a_setoff(split: Any) -> bool:
     return any(it.GetAccount().GetName() == ACCOUNT for it in split.GetParent().GetSplitList())
-
-
-def _entry(split: Any, side: Side) -> Entry:
-    return Entry(-SIGN_OF_DEBT[side] * _cents(split.GetAmount()), split.GetParent().GetDate().date(), _text(split.GetParent()))
-
-
-def _text(transaction: Any) -> str:
-    of_splits = [text for it in transaction.GetSplitList() for text in (it.GetMemo(), it.GetAction())]
-    return "\n".join(filter(None, [transaction.GetNum(), transaction.GetDescription(), transaction.GetNotes(), *of_splits]))
 
 
 def _item(invoice: Any, partner: Any, side: Side, cents: int, currency: str) -> Item:
@@ -236,13 +242,13 @@ def _item(invoice: Any, partner: Any, side: Side, cents: int, currency: str) -> 
     )
 
 
-def _book(book: Any, memo: str, time: datetime.datetime, setoffs: list[Setoff]) -> None:
+def _book(book: Any, memo: str, noon: datetime.datetime, setoffs: list[Setoff]) -> None:
     currencies = {it.currency for it in setoffs if it.currency}
     usable = [it for it in _clearing_accounts(book) if not it.GetPlaceholder() and currencies <= {_currency(it)}]
     if len(usable) != 1:
         raise Error("ledger", f"GnuCash needs just one account of the type Bank with the name {ACCOUNT}, in the cooperative's currency")
     clearing = usable[0]
-    if setoffs and _is_imported(clearing, memo, time.date(), setoffs):
+    if setoffs and _is_imported(clearing, memo, noon.date(), setoffs):
         setoffs = []
     before = list(_lots(book))
     lots = [it for it in before if it.item.currency == _currency(clearing)]
@@ -252,13 +258,13 @@ def _book(book: Any, memo: str, time: datetime.datetime, setoffs: list[Setoff]) 
         account = (setoff.side, setoff.counterparty)
         lot = by_id.get(setoff.ledger_id or setoff.former_id or "")
         if lot and (lot.item.side, lot.item.counterparty) == account:
-            _pay(setoff, lot.partner, lot.account, lot.invoice if lot.item.amount_cents > 0 else None, clearing, time, memo)
+            _pay(setoff, lot.partner, lot.account, lot.invoice if lot.item.amount_cents > 0 else None, clearing, noon, memo)
         elif lot := by_partner.get(account):
-            _pay(setoff, lot.partner, lot.account, None, clearing, time, memo)
+            _pay(setoff, lot.partner, lot.account, None, clearing, noon, memo)
         else:
-            _pay(setoff, *_first_dealing(book, setoff, _currency(clearing)), None, clearing, time, memo)
+            _pay(setoff, *_first_dealing(book, setoff, _currency(clearing)), None, clearing, noon, memo)
     if not setoffs:
-        _record(book, clearing, time, memo)
+        _record(book, clearing, noon, memo)
     check_booking((it.item for it in before), (it.item for it in _lots(book)), setoffs, _currency(clearing))
 
 
@@ -293,26 +299,26 @@ def _first_dealing(book: Any, setoff: Setoff, currency: str) -> tuple[Any, Any]:
     return max(partners, key=lambda it: it.GetCurrency().get_mnemonic() == currency), accounts[0]
 
 
-def _pay(setoff: Setoff, partner: Any, account: Any, invoice: Any, clearing: Any, time: datetime.datetime, memo: str) -> None:
+def _pay(setoff: Setoff, partner: Any, account: Any, invoice: Any, clearing: Any, noon: datetime.datetime, memo: str) -> None:
     amount = gnucash.GncNumeric(SIGN_OF_DEBT[setoff.side] * setoff.cents, 100)
     rate = gnucash.GncNumeric(1)
     # GnuCash pays in the partner's currency, which need not be that of its older invoices.
     usual = partner.GetCurrency()
     partner.SetCurrency(account.GetCommodity())
     if invoice:
-        invoice.ApplyPayment(None, clearing, amount, rate, time, memo, setoff.number)
+        invoice.ApplyPayment(None, clearing, amount, rate, noon, memo, setoff.number)
     else:
         objects = (it.instance for it in (account, clearing, amount, rate))
-        core.gncOwnerCreatePaymentLotSecs(partner.instance, None, *objects, time, memo, setoff.number)
+        core.gncOwnerCreatePaymentLotSecs(partner.instance, None, *objects, noon, memo, setoff.number)
     partner.SetCurrency(usual)
 
 
-def _record(book: Any, clearing: Any, time: datetime.datetime, memo: str) -> None:
+def _record(book: Any, clearing: Any, noon: datetime.datetime, memo: str) -> None:
     """A transaction without an amount, for a run that was booked by other means."""
     transaction = gnucash.Transaction(book)
     transaction.BeginEdit()
     transaction.SetCurrency(clearing.GetCommodity())
-    transaction.SetDate(time.day, time.month, time.year)
+    transaction.SetDate(noon.day, noon.month, noon.year)
     transaction.SetDescription("Booked by hand")
     split = gnucash.Split(book)
     split.SetParent(transaction)

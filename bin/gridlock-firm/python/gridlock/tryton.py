@@ -5,6 +5,7 @@ from __future__ import annotations
 import argparse
 import datetime
 import re
+import time
 from collections.abc import Callable
 from contextlib import suppress
 from decimal import Decimal
@@ -16,6 +17,8 @@ from .items import SIGN_OF_DEBT, Item, Setoff, Side, check_booking, plain, to_se
 from .ledger import label, last_run, main
 
 JOURNAL = "GRIDLOCK"
+# For so many seconds other postings are waited for.
+_PATIENCE = 60
 _T = TypeVar("_T")
 _SIDES: dict[str, Side] = {"in": "payable", "out": "receivable"}
 
@@ -124,6 +127,7 @@ class Tryton:
         from trytond.transaction import Transaction, TransactionError
         from trytond.worker import run_task
 
+        deadline = time.monotonic() + _PATIENCE
         while True:
             try:
                 with Transaction().start(self._database, 0, context={"company": self._company}, **options) as transaction:
@@ -137,7 +141,10 @@ class Tryton:
             except TrytonException as error:
                 raise Error("ledger", f"Tryton says: {error}") from error
             except DatabaseOperationalError as error:
-                raise Error("in_use", f"Tryton's database says: {error}. Try again") from error
+                # On PostgreSQL, Tryton does not wait for a lock. Its own server and scheduler begin again, too.
+                if time.monotonic() > deadline:
+                    raise Error("in_use", f"Tryton's database says: {error}. Try again") from error
+                time.sleep(0.1)
 
     def _read(self) -> tuple[int, list[Item]]:
         last = Booked(self._pool, self._company).through()

@@ -44,17 +44,17 @@ class Baker:
 
     id = BAKER
 
-    def __init__(self, folder):
+    def __init__(self, folder, uri="sqlite://"):
         self.config = folder / "trytond.conf"
         self.file = folder / "baker.sqlite"
         self.connector = ["gridlock.tryton", "-c", self.config, "-d", "baker"]
-        self.config.write_text(f"[database]\nuri = sqlite://\npath = {folder}\n")
+        self.config.write_text(f"[database]\nuri = {uri}\npath = {folder}\n")
         self.file.touch()
         (folder / "password").write_text("only-for-tests")
         modules = ["account_invoice", "account_statement_sepa", "account_statement_ofx", "account_statement_rule", "gridlock"]
         admin = [Path(sys.executable).with_name("trytond-admin"), "-c", self.config, "-d", "baker", "--email", ""]
         subprocess.run([*admin, "--activate-dependencies", "-u", *modules], check=True, env={**os.environ, "TRYTONPASSFILE": folder / "password"})
-        self.connection = config.set_trytond("sqlite:///baker", config_file=str(self.config))
+        self.connection = config.set_trytond(f"{uri}/baker", config_file=str(self.config))
 
         from trytond.modules.account.tests import tools
         from trytond.modules.account_invoice.tests.tools import set_fiscalyear_invoice_sequences
@@ -169,8 +169,7 @@ class Mill:
     @contextmanager
     def open(self, mode=gnucash.SessionOpenMode.SESSION_NORMAL_OPEN):
         # GnuCash names a backup by the second, and two saves may fall in one.
-        for backup in self.file.parent.glob(f"{self.file.name}.*.gnucash"):
-            backup.unlink()
+        self.remove_backups()
         session = gnucash.Session(f"xml://{self.file}", mode)
         self.account = session.book.get_root_account().lookup_by_name
         try:
@@ -178,6 +177,13 @@ class Mill:
             session.save()
         finally:
             session.end()
+
+    def backups(self):
+        return sorted(self.file.parent.glob(f"{self.file.name}.*.gnucash"))
+
+    def remove_backups(self):
+        for backup in self.backups():
+            backup.unlink()
 
     def enter(self, debtor, number, cents):
         with self.open() as book:

@@ -64,6 +64,25 @@ class BookingOnce(TwoFirms):
         hotel.reload()
         self.assertEqual((hotel.receivable, self.baker.debts()), (8, {BAKER: 200, MILL: -300}))
 
+    def test_each_booking_leaves_a_backup_that_gnucash_takes_for_its_own(self):
+        ledger = GnuCash(self.mill.file)
+        self.mill.remove_backups()
+        versions = []
+        for run in 1, 2, 3:
+            versions.append(self.mill.file.read_bytes())
+            ledger.book(run, ISSUED, [replace(it, cents=10) for it in self.setoffs(ledger)])
+        self.assertEqual([it.read_bytes() for it in self.mill.backups()], versions)
+        for backup in self.mill.backups():
+            self.assertRegex(backup.name, r"^mill\.gnucash\.\d{14}\.gnucash$")
+            self.assertEqual(backup.stat().st_mode, self.mill.file.stat().st_mode)
+
+    def test_a_file_whose_backup_fails_is_left_alone(self):
+        ledger = GnuCash(self.mill.file)
+        before = self.mill.file.read_bytes()
+        with patch.object(ledger, "_name_of_a_backup", lambda: self.folder / "missing/backup"), self.assertRaises(OSError):
+            ledger.book(1, ISSUED, self.setoffs(ledger))
+        self.assertEqual(self.mill.file.read_bytes(), before)
+
     def test_a_partners_currency_does_not_matter(self):
         with self.mill.open() as book:
             book.CustomerLookupByID("000001").SetCurrency(book.get_table().lookup("CURRENCY", "CHF"))

@@ -11,7 +11,7 @@ from pathlib import Path
 from unittest.mock import patch
 
 import killed
-from accounts import BAKER, ISSUED, MILL
+from accounts import BAKER, ISSUED, MILL, confirmed, new
 from gridlock.gnucash import GnuCash
 from gridlock.ledger import Setoff
 from gridlock.tryton import Tryton
@@ -147,6 +147,23 @@ class Ledgers(TwoFirms):
         with patch("gridlock.tryton_module.run_of", lambda _: None), self.assertRaises(AssertionError):
             self.test_so_are_two_copies_that_are_imported_before_either_is_validated()
         self.assertEqual(self.baker.debts()[BAKER], 4400, "known bug: stock Tryton books two drafts of one statement")
+
+    def test_each_branch_of_a_partner_gets_its_own_imported_setoffs(self):
+        self.found()
+        south = new("party.party", name="Mill, south")
+        confirmed(lambda: new("party.identifier", party=south, type="eu_vat", code=MILL))
+        formats = [("xml", "camt_053_001"), ("ofx", "ofx")]
+        for run, (branch, (extension, file_format)) in enumerate([(party, it) for it in formats for party in (self.baker.mill, south)], start=1):
+            numbers = {BAKER: self.baker.enter(1000, f"M-{run}", party=branch), MILL: self.baker.enter(1000, party=branch)}
+            self.open |= dict.fromkeys(numbers.items(), 1000)
+            for firm, other in (BAKER, MILL), (MILL, BAKER):
+                sides = {firm: "payable", other: "receivable"}
+                self.firm(firm).send((dict(side=sides[it], counterparty=other, number=numbers[it], amount_cents=1000) for it in sides), run - 1)
+            self.assertEqual(self.night(), 1000)
+            self.firm(BAKER).run("statement", out=self.folder / f"{run}.{extension}")
+            self.assertEqual(self.baker.import_statement(self.folder / f"{run}.{extension}", file_format), [f"GL{run}-1", f"GL{run}-2"])
+            branch.reload()
+            self.assertEqual((self.baker.remainders(), branch.payable, branch.receivable), ({}, 0, 0))
 
     def test_what_needs_a_person_is_told_and_nothing_is_booked_twice(self):
         self.found()

@@ -5,7 +5,8 @@ import json
 import warnings
 from decimal import Decimal
 
-from accounts import BAKER, DUE, ISSUED, MILL, Model, business, new
+import gnucash
+from accounts import BAKER, DUE, ISSUED, MILL, Model, new
 from gridlock.gnucash import GnuCash
 from gridlock.items import Item, to_send
 from gridlock.ledger import plain
@@ -34,29 +35,36 @@ class Offers(TwoFirms):
         self.found()
         self.trade(500, "7")
         self.trade(300)
-        for days, codes in (30, []), (1, ["warning"]):
+        for days in 30, 1:
             self.mill.transfer("BANK", "PAYABLE", 300, ISSUED - datetime.timedelta(days), "To Baker")
-            self.assertEqual(self.connect(self.both), codes)
+            self.assertEqual(self.connect(self.both), ["warning"])
         self.assertEqual(self.night(), 0)
 
-    def test_so_does_one_that_may_be_for_it_however_it_is_worded(self):
-        with self.mill.open() as book:
-            book.VendorLookupByID("000001").SetName("Bäckerei Sonne GmbH")
-            business.Vendor(book, "2", book.get_table().lookup("CURRENCY", "EUR"), "Stadtwerke GmbH")
+    def test_any_such_payment_stops_its_side_unless_those_entries_sum_to_zero(self):
         self.mill.enter(MILL, "N-2", 30_000)
-        for days_before, cents, text, is_offered in [
-            (1, 30_000, "Invoice #N-2", False),
-            (40, 10_000, "(n 002).", False),
-            (5, 10_000, "BAECKEREI, deposit", False),
-            (5, 29_400, "", False),
-            (0, 10_000, "Transfer", False),
-            (5, 10_000, "Transfer", True),
-            (0, 10_000, "Stadtwerke GmbH", True),
-            (40, 30_000, "Sonne N-21", True),
+        self.mill.enter(BAKER, "7", 500)
+        for story, entries, is_stopped in [
+            ("Invoice #N-2", [(1, 30_000)], True),
+            ("A deposit before the posting", [(5, 10_000)], True),
+            ("Stadtwerke GmbH, last month", [(40, 700)], True),
+            ("Beside a larger opening balance", [(200, -250_000), (0, 18_000)], True),
+            ("An opening balance alone", [(200, -250_000)], False),
+            ("An opening balance that is paid", [(200, -700), (5, 700)], False),
         ]:
-            with self.subTest(text), undone(self.mill), warnings.catch_warnings(record=True):
-                self.mill.transfer("BANK", "PAYABLE", cents, ISSUED - datetime.timedelta(days_before), text)
-                self.assertEqual(GnuCash(self.mill.file).read()[1][0].may_be_paid, not is_offered)
+            with self.subTest(story), undone(self.mill), warnings.catch_warnings(record=True):
+                for days_before, cents in entries:
+                    self.mill.transfer("BANK", "PAYABLE", cents, ISSUED - datetime.timedelta(days_before), story)
+                stopped = {it.side: it.may_be_paid for it in GnuCash(self.mill.file).read()[1]}
+                self.assertEqual(stopped, {"payable": is_stopped, "receivable": False})
+
+    def test_so_does_one_in_a_lot_that_has_no_partner(self):
+        self.mill.enter(MILL, "N-2", 30_000)
+        self.mill.transfer("BANK", "PAYABLE", 30_000, ISSUED)
+        with self.mill.open() as book:
+            (payment,) = (it for it in self.mill.account("PAYABLE").GetSplitList() if not it.GetLot())
+            gnucash.GncLot(book).add_split(payment)
+        with self.assertWarnsRegex(UserWarning, "all payables are held back.*300.00 on 2027-01-04"):
+            self.assertTrue(GnuCash(self.mill.file).read()[1][0].may_be_paid)
 
     def test_such_a_bill_shows_no_refund_and_returns_with_the_doubts_end(self):
         self.found()
