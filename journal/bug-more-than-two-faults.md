@@ -16,6 +16,6 @@
 **The servers go on.** At first no server that lacked such a book ever answered again, so with five of them it could not even be replaced. A model found that when it listed the known bugs.
 A server now stops waiting for a book once it has the contents, and every peer that should hold a missing seed has answered without it. It is then like one that has missed a new book: it gives nothing of it but the header, joins no run that needs it, does not say `serving`, and keeps looking.
 So a wrong verdict loses nothing. `servers_go_on_without_a_book_that_three_disks_have_taken_with_them` follows [the guide](../docs/replace-a-dead-disk.md#three-disks-at-once).
-A refresh still needs every kept book. Writing one off would take a new entry of the log, which is not built: `a_refresh_can_do_without_a_lost_book_that_was_replaced` is expected to fail.
+[A refresh does without it](bug-a-lost-book-stopped-every-refresh.md) once it is replaced.
 
 **The test** is `a_saved_book_is_never_lost` in `bin/gridlock/tests/cooperative/no_fix.rs`, which is expected to fail. It shows the first case, and the others have no such test.

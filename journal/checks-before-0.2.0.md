@@ -87,4 +87,4 @@ Leads:
 - Two servers could restart together after a refresh on stale answers. With three servers down, a sending of 20 MB takes 24 minutes to fail, by calculation.
 - The ignored `forgers_pass_off_last_nights_result` had 21 aborts on crowded cores, where 20 are allowed. Of the other 22 ignored tests of liars, 14 passed and 8 did not end.
 
-Two sets of fixes are kept as patches, since their tests have not all run: `servers-fixes-not-landed.patch` and `two-together.patch`.
+Two sets of fixes were kept as patches, since their tests had not all run. That of the servers has been applied since. The other is `two-together.patch`.

@@ -9,7 +9,7 @@ use std::cell::Cell;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 /// The newest version that this release reads. It reads all earlier ones too.
-pub const VERSION: u8 = 3;
+pub const VERSION: u8 = 4;
 /// Names the circuits of this release. Servers compute together, and resume each other's checkpoints, only if theirs is
 /// the same. A release that can still compute as the last one did keeps it: see `docs/upgrade.md`.
 pub const CIRCUIT: u32 = 3;

@@ -41,7 +41,8 @@ impl<'a> CheckpointWriter<'a> {
     pub fn run(mut self, queue: Receiver<Work<'_>>) -> Result<(), Complaint> {
         for work in queue {
             let (began, mut pin) = (clock::now(), self.context.cx.store.pin());
-            let vote = self.write(work, &mut pin).map_err(|error| {
+            let report = &self.context.cx.report;
+            let vote = report.while_writing(|| self.write(work, &mut pin)).map_err(|error| {
                 tracing::error!(%error, "cannot store what the committee has sealed");
                 self.context.local_fault()
             })?;

@@ -1,6 +1,7 @@
 //! What operators see of a run. All of it is public: the log's view, and this server's counters.
 
 use std::io;
+use std::time::{Duration, Instant};
 
 use gridlock_platform::clock;
 use gridlock_platform::sync::Mutex;
@@ -10,8 +11,15 @@ use jiff::Timestamp;
 
 use crate::circuit::Circuit;
 
+/// A write that takes longer is reported.
+const LONG_WRITE: Duration = Duration::from_secs(15);
+
 #[derive(Default)]
-pub(crate) struct Report(Mutex<Option<Local>>);
+pub(crate) struct Report {
+    local: Mutex<Option<Local>>,
+    /// When it began to store a checkpoint or a result. A stuck disk outlasts the run.
+    writing_since: Mutex<Option<Instant>>,
+}
 
 /// What only this server knows about the latest run that it saw in progress.
 #[derive(Clone)]
@@ -35,6 +43,15 @@ struct StepReport {
     layers: u64,
 }
 
+/// Ends a write, also by a panic.
+struct Writing<'a>(&'a Report);
+
+impl Drop for Writing<'_> {
+    fn drop(&mut self) {
+        *self.0.writing_since.lock() = None;
+    }
+}
+
 fn now() -> Timestamp {
     clock::date().try_into().unwrap_or_default()
 }
@@ -42,7 +59,7 @@ fn now() -> Timestamp {
 impl Report {
     /// Notes when a run begins and ends.
     pub fn follow(&self, state: &RunState, bytes_sent: u64) {
-        let mut local = self.0.lock();
+        let mut local = self.local.lock();
         let Some(ActiveRun { run, .. }) = state.active() else {
             if let Some(local) = local.as_mut().filter(|local| local.published_at.is_none())
                 && let Some(published) = state.published().get(&local.run)
@@ -70,7 +87,7 @@ impl Report {
 
     pub fn set_step(&self, attempt_number: u32, run: &dyn Circuit) {
         let (and_gates, layers) = (run.cost().and_gates(), run.cost().layers());
-        if let Some(local) = &mut *self.0.lock() {
+        if let Some(local) = &mut *self.local.lock() {
             local.step = Some(StepReport {
                 attempt_number,
                 phase: run.phase(),
@@ -83,7 +100,7 @@ impl Report {
 
     pub fn set_obstacle(&self, error: Option<&io::Error>) {
         let obstacle = error.map(io::Error::to_string);
-        if let Some(local) = self.0.lock().as_mut().filter(|local| local.obstacle != obstacle) {
+        if let Some(local) = self.local.lock().as_mut().filter(|local| local.obstacle != obstacle) {
             if let Some(reason) = &obstacle {
                 tracing::info!(run = %local.run, reason, "not ready yet");
             }
@@ -91,14 +108,25 @@ impl Report {
         }
     }
 
+    /// The others cannot tell a stuck disk from a liar, so its own server names it.
+    pub fn while_writing<T>(&self, write: impl FnOnce() -> T) -> T {
+        *self.writing_since.lock() = Some(clock::now());
+        let _writing = Writing(self);
+        write()
+    }
+
     /// The run in progress, or else the last one.
     pub fn status(&self, state: &RunState, bytes_sent: u64) -> Option<RunStatus> {
         self.follow(state, bytes_sent);
         let latest = state.published().last_key_value();
         let run = state.active().map(|active| active.run).or(latest.map(|(&run, _)| run))?;
-        let local = self.0.lock().clone().filter(|local| local.run == run);
+        let mut local = self.local.lock().clone().filter(|local| local.run == run);
         let mut status = RunStatus::new(run);
         if let Some(active) = state.active() {
+            let long_write = self.writing_since.lock().map(clock::since).filter(|&it| it > LONG_WRITE);
+            if let Some((local, time)) = local.as_mut().zip(long_write) {
+                local.obstacle = Some(format!("its disk has been at one write for {} s", time.as_secs()));
+            }
             describe(active, local.as_ref(), &mut status);
         } else if let Some((_, published)) = latest {
             (status.phase, status.progress) = ("published".into(), 1.0);

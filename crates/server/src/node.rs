@@ -24,6 +24,8 @@ use gridlock_consensus::peers::{Peers, Query};
 use gridlock_platform::Platform;
 use gridlock_rules::state::Command;
 
+/// A server that has got no vote out for this long is paused.
+pub(crate) const SILENCE: Duration = Duration::from_secs(10);
 const PEER_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Named tasks that are meant to run for ever.
@@ -272,7 +274,7 @@ impl Node {
             Some(Query::Circuit) => self.circuits.answer(),
             Some(Query::Piece { key, number }) => encode(&self.books.piece_for(from, key, number)),
             Some(Query::Nights) => encode(&*self.seconds_of_nights.lock()),
-            Some(Query::IsReady) => encode(&self.books.is_ready()),
+            Some(Query::IsReady) => encode(&(self.books.is_ready() && self.core.log.silent_for() <= SILENCE)),
             None => Vec::new(),
         }
     }

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use futures::future::{join, join_all, select_all};
 use gridlock_fixtures as fixtures;
-use gridlock_protocol::{Amendment, Charter, Endorsed, Health, Request, Response, SecretKey, ServerId};
+use gridlock_protocol::{
+    Amendment, Charter, Endorsed, Health, Refusal, Request, Response, RunId, SecretKey, ServerId, Session,
+};
 
 use super::faults::{Faults, heal};
 use super::scenarios::{play, run_campaign, serving, start_with_books};
@@ -141,6 +143,25 @@ fn an_operator_is_replaced_while_two_others_are_down() {
         serving(world, &ServerId::ALL).await;
         until(world, "all to know", || status().is_some_and(|it| it.unaware_of_replacement.is_empty())).await;
         settle(world).await;
+    });
+}
+
+#[test]
+fn a_newcomers_signature_counts_before_the_servers_have_restarted() {
+    simulate(3, 0, async |world| {
+        start_with_books(world).await;
+        let not_restarted = world.api(ServerId::ALL[0]).unwrap();
+        let key = SecretKey::from_bytes(&[100; 32]);
+        let wish =
+            fixtures::amendment(&world.charter, |terms| terms.operators[SEAT.index()].key = key.public());
+        let amended = within_limit(world, "the replacement", amend(world, &world.charter, wish)).await;
+        until(world, "its enactment", || not_restarted.node.core.has_a_former_peer()).await;
+
+        let too_early = fixtures::early_close(&amended, RunId(99)).message;
+        let mut request = fixtures::endorsed(&amended, too_early, &ServerId::ALL[..4]);
+        request.endorse(&amended, &key).unwrap();
+        let answer = not_restarted.handle(Session([0; 32]), Request::Close(request)).await;
+        assert!(matches!(answer, Response::Refused(Refusal::NotPublished)));
     });
 }
 

@@ -161,7 +161,7 @@ def upgrade_under_faults(c):
             c.require("P72", c.serves(), f"after the upgrade of server {server}: {c.summary()}")
 
     def raise_the_version():
-        amended = c.amend(lambda charter: charter.replace("version = 3\n", "version = 4\n", 1))
+        amended = c.amend(lambda charter: charter.replace("version = 4\n", "version = 5\n", 1))
         c.require("P62 P72", amended, f"the version cannot be raised: {amended.text[-200:]}")
 
     def lose_two_disks():

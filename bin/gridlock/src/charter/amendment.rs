@@ -136,8 +136,10 @@ async fn follow_through_a_restart(client: &Client) -> usize {
     }
 }
 
-/// It may be a server's own copy, without which that does not start. So it keeps its owner and its mode.
+/// It may be a server's own copy, without which that does not start. So it keeps its owner, its mode and
+/// any symbolic link to it.
 fn write(path: &Path, charter: &Charter) -> anyhow::Result<()> {
+    let path = &fs::canonicalize(path).unwrap_or_else(|_| path.into());
     let partial = path.with_extension("partial");
     let folder = path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."));
     let write = || {
@@ -265,6 +267,15 @@ mod tests {
         let before = access();
         write(&path, &charter).unwrap();
         assert_eq!(access(), before);
+    }
+
+    #[test]
+    fn a_copy_is_brought_up_to_date_through_a_link() {
+        let (folder, charter) = (tempfile::tempdir().unwrap(), founded());
+        let [copy, link] = ["copy.toml", "link.toml"].map(|name| folder.path().join(name));
+        fs::write(&copy, "").and_then(|()| std::os::unix::fs::symlink(&copy, &link)).unwrap();
+        write(&link, &charter).unwrap();
+        assert!(link.is_symlink() && fs::read_to_string(copy).unwrap() == charter.to_toml());
     }
 
     #[test]

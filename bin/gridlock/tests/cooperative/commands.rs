@@ -74,3 +74,12 @@ fn a_rehearsal_is_not_called_settled_without_a_bound_or_a_proof() {
     assert_eq!(report["certified"], false, "this economy shows nothing");
     assert!(report["fell_back"].is_null() && report["upper_bound_cents"].is_null(), "{report}");
 }
+
+#[test]
+fn a_server_that_cannot_write_its_last_words_still_exits_with_1() {
+    let (dir, full) = (TempDir::new().unwrap(), fs::File::options().write(true).open("/dev/full").unwrap());
+    assert_eq!(
+        crate::command(dir.path(), "server run --dir .").stderr(full).status().unwrap().code(),
+        Some(1)
+    );
+}

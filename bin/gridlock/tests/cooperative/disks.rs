@@ -361,5 +361,7 @@ fn servers_go_on_without_a_book_that_three_disks_have_taken_with_them() {
     workdir.as_operators("close --run 1");
     workdir.as_operators("abandon --run 1");
     workdir.send_a_circle();
+    workdir.as_operators("refresh");
     assert_eq!(workdir.clear("A", 2)["setoff_cents"], 3000);
+    workdir.until(7, |status| status["health"] == "Serving" && status["refreshed"] == 2);
 }

@@ -78,6 +78,11 @@ impl State {
         };
         self.refreshes.is_under_way =
             next < self.open && (is_wanted || self.is_scheduled(charter, next)) && !needs_an_earlier_run();
+        if self.refreshes.is_under_way && charter.terms().version >= 4 {
+            // A refresh needs every kept book, and one that is lost must not stop it once it is replaced.
+            self.firms.values_mut().for_each(|firm| firm.erase_unused(next, &self.abandoned));
+            self.divide_room(charter.terms());
+        }
     }
 
     /// Under version 1 such a refresh had no second. A second has no third, or books would never let them end.

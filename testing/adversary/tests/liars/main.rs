@@ -119,6 +119,22 @@ async fn usurpers_keep_no_book_and_no_close_out_of_the_log() {
     trial.save_and_close().await;
 }
 
+/// The lies of the long campaign that bear on a sending, without the night that makes it long.
+#[tokio::test(flavor = "multi_thread")]
+async fn censors_hogs_stallers_and_replayers_keep_no_book_and_no_close_out_of_the_log() {
+    let plots = [(1, "censor,replayer,dripper"), (4, "hog,staller,false-receipts")];
+    Trial::with_honest_firms(plots).await.save_and_close().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn books_are_saved_beside_a_flood_of_false_certificates_and_a_dead_server() {
+    let mut trial = Trial::with_honest_firms([(1, "flooder"), (4, "snoop")]).await;
+    let log = trial.cluster.server_dir(trial.honest[0]).join("log");
+    trial.until(trial.honest[0], |_| fs::read_to_string(&log).unwrap().contains("broke the rules")).await;
+    trial.cluster.kill(&trial.liars[1..]);
+    trial.save_and_close().await;
+}
+
 /// One test for each lie on its own, with what operators must then be told.
 macro_rules! alone {
     ($($name:ident: $lies:literal $(=> $reason:literal)?,)*) => {$(

@@ -409,6 +409,15 @@ fn a_book_within_its_quota_is_taken_however_many_closed_runs_wait() {
     assert_eq!(coop.send(0, 100), Ok(Some(3)));
 }
 
+#[test]
+#[should_panic(expected = "known bug: under version 2 a withdrawal can be refused")]
+fn so_it_is_under_version_2() {
+    let mut coop = Cooperative::with_quotas(cap(100), &[100]).under_version(2);
+    coop.send(0, 100).unwrap();
+    (0..2).for_each(|_| coop.close());
+    assert_eq!(coop.send(0, 100), Ok(Some(3)), "known bug: under version 2 a withdrawal can be refused");
+}
+
 /// The least quota that holds 32 slots a side. Without its padding, the book would be taken behind nineteen.
 #[test]
 fn the_usual_shape_needs_no_spare_room_behind_four_closed_runs() {
