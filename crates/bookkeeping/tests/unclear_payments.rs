@@ -231,13 +231,9 @@ fn an_advance_holds_back_its_account_whatever_its_amount() {
 #[test]
 fn a_payment_that_comes_back_pays_nothing() {
     let paid = payment("Eifel Mill", "1000.00", "Flour");
-    all_give(
-        "",
-        &[
-            paid.replace("</TxDtls>", "<RtrInf><Rsn><Cd>MD06</Cd></Rsn></RtrInf></TxDtls>"),
-            paid.replace("<NtryDtls>", &(code("UPDD") + "<NtryDtls>")),
-        ],
-    );
+    all_give("", &[paid.replace("</TxDtls>", "<RtrInf><Rsn><Cd>MD06</Cd></Rsn></RtrInf></TxDtls>")]);
+    let codes = ["UPDD", "RPCR", "RCDD", "PRDD", "UPCQ", "AREV"];
+    all_give("", &codes.map(|it| paid.replace("<NtryDtls>", &(code(it) + "<NtryDtls>"))));
 }
 
 #[test]
@@ -462,11 +458,10 @@ fn a_bill_without_a_due_date_is_due_by_its_terms() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: terms without a figure mean at once")]
 fn also_if_those_have_no_figure() {
     let mut folder = Folder::with(&[]);
     let terms = "<PaymentTerms><Note>End of next month</Note></PaymentTerms></Invoice>";
     folder.files = vec![folder.files[0].replace("</Invoice>", terms)];
     let is_right = folder.import().items.iter().all(|it| it.invoice.due == "2027-01-31");
-    assert!(is_right, "known bug: terms without a figure mean at once");
+    assert!(is_right);
 }
