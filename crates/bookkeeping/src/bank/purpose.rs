@@ -90,7 +90,10 @@ fn for_each_stretch(text: &str, mut found: impl FnMut(&str)) {
 
 /// Unlike `Bulk Foods`, it is no firm's name.
 pub(super) fn is_only_a_batch(name: &str) -> bool {
-    speaks_of_a_batch(name) && words(name).iter().all(|it| BATCH_WORDS.is_within(it) || FILLERS.has(it))
+    speaks_of_a_batch(name)
+        && words(name)
+            .iter()
+            .all(|it| BATCH_WORDS.iter().any(|part| key(it).contains(part)) || FILLERS.has(it))
 }
 
 pub(super) fn speaks_of_a_batch(text: &str) -> bool {
