@@ -25,7 +25,9 @@ fn a_paid_einvoice_leaves_the_book_and_stays_out_once_the_statement_has_gone() {
     for command in ["watch --once inbox", "send inbox", "send --add inbox/bank.xml"] {
         let a = with_two_einvoices();
         a.write("inbox/bank.xml", PAYS_THE_FIRST);
-        a.run(command);
+        a.attempt(command);
+        assert_eq!(a.offer(), "", "the entry names nobody");
+        a.run("confirm --all");
         assert_eq!(a.offer(), "20002=100");
         a.remove("inbox/bank.xml");
         assert!(a.run("send inbox")["refunds"].as_array().unwrap().is_empty());
@@ -41,6 +43,7 @@ fn a_bank_statement_can_be_added_on_a_computer_that_has_not_seen_the_book() {
     a.run("send inbox");
     laptop.write("bank.xml", PAYS_THE_FIRST);
     laptop.run("send --add bank.xml");
+    laptop.run("confirm --all");
     assert_eq!(a.offer(), "20002=100");
 }
 
@@ -84,16 +87,17 @@ fn statements_have_the_ledgers_ids_after_the_invoices_have_left_it() {
 }
 
 #[test]
-fn an_einvoice_that_is_paid_in_full_after_a_setoff_is_shown_as_a_refund() {
+fn an_einvoice_that_is_paid_in_full_after_a_setoff_is_out_and_stops_its_account() {
     for command in ["watch --once inbox", "send inbox", "send --add inbox/bank.xml"] {
         let a = Desk::new().with_a_sale();
-        a.issue("20001=100");
+        a.issue("20001=100 20002=5 C/7=5");
         a.watch("inbox");
         a.night("20001=30");
-        a.write("inbox/bank.xml", &PAYS_THE_FIRST.replace(">70<", ">100<"));
-        a.run(command);
+        write_payment(&a, "inbox/bank.xml", 100, "Invoice 20001");
+        a.attempt(command);
         a.remove("inbox/bank.xml");
-        assert_eq!(a.run("send inbox")["refunds"][0]["amount_cents"], 3000, "{command}");
+        let told = a.text("send inbox");
+        assert!(told.contains("over 100.00") && a.offer() == "C/7=5", "{command}: {told}");
     }
 }
 
@@ -102,6 +106,7 @@ fn a_settled_einvoice_stays_settled_however_long_it_was_away() {
     let a = with_two_einvoices();
     a.write("inbox/bank.xml", PAYS_THE_FIRST);
     a.run("send inbox");
+    a.run("confirm --all");
     a.remove("inbox/bank.xml");
     a.discard("20001");
     a.run("send inbox");
@@ -158,7 +163,9 @@ fn bills_wait_for_the_payments_of_a_batch_and_the_unpaid_return_with_them() {
             "inbox/details.xml",
             &batch("<TxDtls><RltdPties><Cdtr><Nm>B</Nm></Cdtr></RltdPties><RmtInf><Ustrd>20001</Ustrd></RmtInf></TxDtls>"),
         );
-        assert!(a.run(command)["refunds"].as_array().unwrap().is_empty());
+        a.run("contact B B");
+        a.attempt(command);
+        assert!(a.run("confirm --all")["refunds"].as_array().unwrap().is_empty());
         assert_eq!(a.offer(), "20002=100", "{command}");
     }
 }
@@ -173,18 +180,21 @@ fn bills_that_wait_for_a_batch_return_once_the_firm_says_that_they_are_open() {
         a.attempt(first);
         assert_eq!(a.offer(), "", "{first}");
         a.withdraw("20002");
-        a.run("meaning payables bank-entry 70.00 debt");
+        let refused = a.text("meaning payables bank-entry 70.00 debt");
+        assert!(refused.starts_with("error") && refused.contains("confirm --all"), "{refused}");
+        a.run("confirm --all");
         a.attempt(then);
         assert_eq!(a.offer(), "20001=70", "{first}");
     }
 }
 
 #[test]
-fn a_payment_of_just_the_remainder_takes_its_bill_out_under_any_name() {
+fn a_payment_of_just_the_remainder_holds_its_bill_back_under_any_name() {
     let a = with_two_einvoices();
     a.run("statement");
     a.write("inbox/bank.xml", &PAYS_THE_FIRST.replace("The rest of 20001", "Anna Berger"));
     a.run("send inbox");
+    a.confirm_open("20002", 100);
     assert_eq!(a.offer(), "20002=100");
 }
 
@@ -208,6 +218,7 @@ fn a_payment_of_the_remainder_counts_although_this_folder_had_not_heard_of_the_s
             crate::queue::fails(&a, "send inbox");
         }
         a.attempt(command);
+        a.confirm_open("20002", 100);
         assert_eq!(a.offer(), "20002=100", "{command}");
         assert_eq!(held_back(&a.run("status")), ["20001"]);
     }
@@ -226,16 +237,21 @@ fn a_queued_bank_statement_may_pay_a_bill_that_the_other_computer_has_added() {
     assert_eq!(a.offer(), "");
 }
 
-/// A statement in `inbox` that pays B, in place of the last.
+/// Sends `inbox` with a statement that pays B, in place of the last.
 fn pay(a: &Desk, euros: u64, text: &str) {
+    write_payment(a, "inbox/bank.xml", euros, text);
+    a.run("send inbox");
+}
+
+/// A statement of today that pays B.
+pub fn write_payment(a: &Desk, file: &str, euros: u64, text: &str) {
     a.run("contact Bravo B");
     let party =
         "<NtryDtls><TxDtls><RltdPties><Cdtr><Nm>Bravo</Nm></Cdtr></RltdPties></TxDtls></NtryDtls></Ntry>";
     let statement = PAYS_THE_FIRST
         .replace(">70<", &format!(">{euros}<"))
         .replace("</Ntry>", &format!("<BookgDt><Dt>{}</Dt></BookgDt>{party}", a.date(0)));
-    a.write("inbox/bank.xml", &statement.replace("The rest of 20001", text));
-    a.run("send inbox");
+    a.write(file, &statement.replace("The rest of 20001", text));
 }
 
 #[test]
@@ -246,24 +262,20 @@ fn a_bill_waits_if_a_statement_that_has_gone_named_it_before_its_file_came() {
     a.remove("inbox/bank.xml");
     a.issue("20002=64 20003=5");
     assert!(held_back(&a.recovered("laptop").run("send inbox")).contains(&"20002"));
+    a.confirm_open("20003", 5);
     assert_eq!(a.offer(), "20003=5");
     a.put_back("20002");
     assert_eq!(a.offer(), "20002=64 20003=5");
 }
 
 #[test]
-fn instalments_that_pay_what_was_set_off_are_shown_as_a_refund() {
+fn a_second_instalment_stops_its_account_and_shows_no_refund() {
     let a = with_two_einvoices();
-    a.discard("20002");
-    // It was pending at first.
-    for _ in 0..2 {
-        pay(&a, 60, "Invoice 20001");
-        a.quiet_nights(1);
-    }
-    assert!(a.run("status")["refunds"][0].is_null());
+    pay(&a, 60, "Invoice 20001");
+    assert_eq!(a.offer(), "20002=100");
+    a.quiet_nights(1);
     pay(&a, 40, "Invoice 20001");
-    let refund = &a.run("status")["refunds"][0]["amount_cents"];
-    assert_eq!(refund, 3000);
+    assert!(a.run("status")["refunds"][0].is_null() && a.offer().is_empty());
 }
 
 #[test]
@@ -324,14 +336,16 @@ fn a_bill_waits_if_a_statement_that_has_gone_may_have_paid_it_before_its_file_ca
 }
 
 #[test]
-fn a_payment_that_has_gone_holds_back_no_later_bill_and_none_of_another_firm() {
+fn a_payment_that_has_gone_holds_back_later_bills_and_none_of_another_firm() {
     let a = Desk::new();
     a.issue("C/7=5");
     pay(&a, 64, "Invoice 42");
     a.remove("inbox/bank.xml");
     a.quiet_nights(2);
     a.issue(&format!("42=64@{0} C/8=6@{0} 43=9", a.date(-2)));
-    assert_eq!(held_back(&a.run("send inbox")), ["42"]);
+    assert_eq!(held_back(&a.run("send inbox")), ["42", "43"]);
+    a.confirm_open("43", 9);
+    assert_eq!(a.offer(), "43=9 C/7=5 C/8=6");
 }
 
 #[test]
@@ -346,7 +360,7 @@ fn a_payment_of_another_bill_does_not_hold_back_a_remainder_that_is_near_it() {
 }
 
 #[test]
-fn a_refund_ends_when_the_firm_says_that_it_has_been_paid() {
+fn a_bill_after_an_overpayment_waits_for_the_firms_word() {
     let a = Desk::new().with_a_sale();
     a.issue("20001=100");
     a.run("send inbox");
@@ -354,8 +368,8 @@ fn a_refund_ends_when_the_firm_says_that_it_has_been_paid() {
     pay(&a, 100, "Invoice 20001");
     a.discard("20001 bank");
     a.issue("20002=20");
-    assert_eq!(a.run("send inbox")["refunds"][0]["amount_cents"], 1000);
-    a.put_back("20001");
+    assert_eq!(held_back(&a.run("send inbox")), ["20002"]);
+    a.run("confirm --all");
     assert!(a.run("send inbox")["refunds"][0].is_null());
     assert_eq!(a.offer(), "20002=20");
 }

@@ -62,6 +62,7 @@ fn a_corrected_einvoice_is_not_set_off_again_under_any_number_or_date() {
     a.send("41-K=900");
     assert_eq!(a.offer(), "");
     a.send_booked(1, "70=900");
+    a.run("confirm --all");
     assert_eq!(a.offer(), "70=900");
 }
 
@@ -349,6 +350,7 @@ fn a_correction_with_a_mistyped_number_holds_back_the_invoice_that_it_may_correc
         a.quiet_nights(1);
         a.issue("60=5");
         a.run("send inbox");
+        a.confirm_open("60", 5);
         assert_eq!(a.bills(), "60=5");
     }
 }
@@ -359,12 +361,12 @@ fn a_chain_of_corrections_whose_links_were_all_seen_closes_nothing_else() {
     a.issue("41=1000 30=50");
     a.correct("30-K1=40", Some("30"));
     a.run("send inbox");
-    a.put_back("41");
+    a.confirm_open("41", 1000);
     assert_eq!(a.offer(), "41=1000");
     a.discard("30 30-K1");
     a.correct("30-K2=30", Some("30-K1"));
     a.run("send inbox");
-    a.put_back("41");
+    a.confirm_open("41", 1000);
     assert_eq!(a.offer(), "41=1000");
 }
 
@@ -412,8 +414,8 @@ fn a_debt_that_is_billed_anew_without_a_credit_note_keeps_its_setoff() {
 }
 
 #[test]
-fn a_note_beside_a_forgotten_einvoice_shows_a_refund_only_if_that_was_paid_first() {
-    for (first, had_its_note, refunds) in [("old", true, 0), ("other", false, 0), ("old", false, 1)] {
+fn a_note_beside_a_forgotten_einvoice_shows_no_refund() {
+    for (first, had_its_note) in [("old", true), ("other", false), ("old", false)] {
         let a = Desk::new().with_a_sale();
         let date = a.date(0);
         a.issue(&format!("{first}=100 kept=1"));
@@ -428,7 +430,7 @@ fn a_note_beside_a_forgotten_einvoice_shows_a_refund_only_if_that_was_paid_first
         }
         a.issue(&format!("old=100@{date}"));
         a.credit("note=30", Some("old"));
-        assert_eq!(a.run("send inbox")["refunds"].as_array().unwrap().len(), refunds, "{first}");
+        assert_eq!(a.run("send inbox")["refunds"].as_array().unwrap().len(), 0, "{first}");
         assert_eq!(a.offered("old"), 0);
     }
 }
@@ -450,7 +452,7 @@ fn a_correction_that_has_a_new_number_and_names_none_asks_about_the_earlier_einv
     a.run("send inbox");
     a.correct("42=600", None);
     a.run("send inbox");
-    assert_eq!((&*a.offer(), &*crate::doubts::questions(&a)), ("C/7=5", "41:may_be_corrected"));
+    assert_eq!((&*a.offer(), &*crate::doubts::questions(&a)), ("C/7=5", "41:does_not_add_up"));
 }
 
 #[test]
@@ -459,8 +461,8 @@ fn a_correction_that_names_the_right_invoice_costs_another_only_one_answer() {
     a.issue("14=5 41=1000");
     a.correct("41-K=900", Some("41"));
     a.run("send inbox");
-    assert_eq!((&*a.offer(), &*crate::doubts::questions(&a)), ("", "14:may_be_corrected"));
-    a.run("withdraw --undo --all");
+    assert_eq!((&*a.offer(), &*crate::doubts::questions(&a)), ("", "14:does_not_add_up"));
+    a.confirm_open("14", 5);
     a.run("send inbox");
     assert_eq!(a.offer(), "14=5");
 }

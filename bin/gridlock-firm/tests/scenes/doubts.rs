@@ -26,38 +26,42 @@ const DOUBTS: [(&str, Raise); 6] = [
         a.export("paid.csv", "C/9=0");
         "open.csv paid.csv"
     }),
-    ("may_be_corrected", |a| {
+    ("does_not_add_up", |a| {
         a.issue("9=60 14=52");
         a.correct("9-K=50", Some("14"));
         "open.csv inbox"
     }),
-    ("old_export", |a| {
+    ("does_not_add_up", |a| {
         a.export("monday.csv", "9=60");
         a.issue("2=5");
         a.run("send monday.csv");
         a.export("tuesday.csv", "4=6");
         "monday.csv tuesday.csv"
     }),
-    ("below_remainder", |a| {
+    ("does_not_add_up", |a| {
         a.send("2=5 3=7 9=100");
         a.night("9=30");
         a.export("open.csv", "2=5 3=7 9=60");
         "open.csv --booked-through 1"
     }),
-    ("unanswered_payment", |a| {
+    ("does_not_add_up", |a| {
         a.issue("9=60");
         a.write("inbox/bank.xml", &crate::banks::batch(""));
         a.run("send open.csv inbox");
-        assert_eq!(questions(a), "9:unclear_payment");
+        assert!(questions(a).starts_with("9:does_not_add_up"));
         a.remove("inbox/bank.xml");
         "open.csv inbox"
     }),
 ];
 
 #[test]
-fn each_doubt_holds_back_one_invoice_on_every_computer_until_it_is_answered_once() {
-    for (code, raise) in DOUBTS {
-        for which in ["--counterparty B --number 9", "--all"] {
+fn each_doubt_holds_back_its_invoice_on_every_computer_until_it_is_answered_once() {
+    for (at, (code, raise)) in DOUBTS.into_iter().enumerate() {
+        // After a correction, a person must say what is open.
+        let is_plain = at != 2;
+        for answer in
+            ["confirm --counterparty B --number 9 --open 60", "confirm --all", "withdraw --undo --all"]
+        {
             let a = Desk::new().with_a_sale();
             a.send("2=5 3=7");
             a.withdraw("3");
@@ -66,13 +70,17 @@ fn each_doubt_holds_back_one_invoice_on_every_computer_until_it_is_answered_once
             let laptop = a.recovered("laptop");
             for line in ["send", &send] {
                 laptop.run(line);
-                assert_eq!((questions(&laptop), a.offered("9")), (format!("9:{code}"), 0));
+                assert!(questions(&laptop).contains(&format!("9:{code}")) && a.offered("9") == 0, "{at}");
             }
-            a.run(&format!("withdraw --undo {which}"));
-            assert_eq!(a.offered("9"), 60, "{code}");
-            a.attempt(&format!("withdraw --undo {which}"));
+            if !is_plain && answer.starts_with("withdraw") {
+                continue;
+            }
+            a.run(answer);
+            let euros = if is_plain || answer.contains("--open") { 60 } else { 0 };
+            assert_eq!(a.offered("9"), euros, "{at}: {answer}");
+            a.attempt(answer);
             laptop.run(&send);
-            assert_eq!((&*questions(&laptop), a.offered("9"), a.offered("3")), ("", 60, 0), "{code}");
+            assert_eq!((a.offered("9"), a.offered("3")), (euros, 0), "{at}: {answer}");
         }
     }
 }
@@ -111,7 +119,7 @@ fn a_ledger_that_never_changes_is_asked_about_once_a_month() {
     let a = Desk::new();
     a.watch_export("41=1000");
     for _ in 0..2 {
-        for asked in ["", "41:old_export"] {
+        for asked in ["", "41:awaits_files"] {
             a.quiet_nights(20);
             a.watch_export("41=1000");
             assert_eq!(questions(&a), asked);
@@ -127,7 +135,7 @@ fn a_ledger_that_never_changes_is_asked_about_once_a_month() {
 
 #[test]
 fn two_ledgers_are_asked_about_once_and_not_if_they_are_exported_together() {
-    for (hours, asked) in [(0, ""), (2, "1:old_export")] {
+    for (hours, asked) in [(0, ""), (2, "1:does_not_add_up")] {
         let a = Desk::new();
         let send = |first, second| {
             a.export("first.csv", first);
@@ -181,7 +189,7 @@ fn an_addition_that_says_what_is_booked_answers_no_question() {
     a.export("added.csv", "2=5");
     a.run("send --add added.csv --booked-through 1");
     a.send_booked(1, "1=30 2=5");
-    assert_eq!(questions(&a), "1:below_remainder");
+    assert_eq!(questions(&a), "1:does_not_add_up 2:does_not_add_up");
 }
 
 #[test]
@@ -226,7 +234,7 @@ fn an_einvoice_does_not_return_after_its_pay_day_until_it_is_said_to_be_unpaid()
         a.quiet_nights(17);
         a.watch("inbox");
         a.run("send inbox");
-        assert_eq!((&*a.offer(), &*questions(&a)), ("40=5", "41:past_pay_day"));
+        assert_eq!((&*a.offer(), &*questions(&a)), ("40=5", "41:awaits_files"));
         a.put_back("41");
         a.quiet_nights(1);
         a.run("send inbox");
@@ -245,7 +253,7 @@ fn putting_the_rest_back_after_a_new_key_answers_no_question_that_was_not_shown(
     let heir = a.with_a_new_key("heir");
     heir.end_the_doubt(&heir.run("send inbox"));
     heir.run("send inbox");
-    assert_eq!((&*a.offer(), &*questions(&heir)), (">8=5", "9:unanswered_payment"));
+    assert_eq!((&*a.offer(), &*questions(&heir)), (">8=5", "9:does_not_add_up"));
 }
 
 #[test]

@@ -5,7 +5,6 @@ use serde_json::json;
 use crate::{desk::Desk, doubts::questions};
 
 #[test]
-#[should_panic(expected = "known bug: e-invoices that follow exports count as paid")]
 fn a_firm_that_goes_from_exports_to_einvoices_keeps_its_open_bills_and_is_shown_no_refund() {
     for (booked, rows) in [(0, "41=100 42=50 43=10"), (1, "41=70 42=50 43=10")] {
         let a = Desk::new().with_a_sale();
@@ -13,14 +12,9 @@ fn a_firm_that_goes_from_exports_to_einvoices_keeps_its_open_bills_and_is_shown_
         a.night("41=30");
         a.send_booked(booked, rows);
         a.issue("41=100 42=50 43=20 44=9");
-        for _ in 0..2 {
-            let shown = (a.run("send inbox")["refunds"].take(), a.offer());
-            assert_eq!(
-                shown,
-                (json!([]), "41=70 42=50".into()),
-                "known bug: e-invoices that follow exports count as paid"
-            );
-        }
+        assert_eq!((a.run("send inbox")["refunds"].take(), a.offer()), (json!([]), String::new()));
+        a.run("confirm --all");
+        assert_eq!((a.run("send inbox")["refunds"].take(), a.offer()), (json!([]), "41=70 42=50".into()));
     }
 }
 
@@ -48,30 +42,33 @@ fn with_a_credit_note(named: Option<&str>, rows: &str) -> Desk {
 }
 
 #[test]
-#[should_panic(expected = "known bug: a credit note beside an export counts twice")]
 fn a_credit_note_that_the_export_has_too_counts_once() {
     for rows in ["41=100 G1=-60", "41=100"] {
         let a = with_a_credit_note(Some("41"), rows);
-        assert_eq!(a.offer(), "42=150 43=70 >5=80", "known bug: a credit note beside an export counts twice");
+        assert_eq!(a.offer(), "42=150 43=70 >5=80");
         a.run("send open.csv");
         assert!(["41", "42", "43"].map(|it| a.offered(it)).iter().sum::<u64>() <= 260);
     }
 }
 
 #[test]
-fn so_does_one_that_names_no_invoice() {
-    assert_eq!(with_a_credit_note(None, "41=100 G1=-60").offer(), "41=100 42=150 >5=80");
+fn one_that_names_no_invoice_holds_back_its_account_until_a_later_list() {
+    let a = with_a_credit_note(None, "41=100 G1=-60");
+    assert_eq!(a.offer(), ">5=80");
+    a.quiet_nights(1);
+    a.export("open.csv", "41=100 G1=-60 42=150 43=70 >5=70");
+    a.run("send open.csv inbox");
+    assert_eq!(a.offer(), "41=100 42=150 >5=70");
 }
 
 /// The export may show a payment, or another credit.
 #[test]
-#[should_panic(expected = "known bug: a partly credited bill does not return")]
-fn a_credit_note_that_the_export_may_lack_counts_until_its_file_has_gone() {
+fn a_bill_that_is_credited_in_part_returns_with_a_later_list() {
     for rows in ["41=40", "41=100 77=-60"] {
         let a = with_a_credit_note(Some("41"), rows);
-        assert_eq!(questions(&a), "43:shortfall");
+        assert_eq!((a.offered("41"), a.offered("43")), (0, 0), "{rows}");
         a.send("41=40 42=150 43=70");
-        assert_eq!(a.offer(), "41=40 42=150 43=70", "known bug: a partly credited bill does not return");
+        assert_eq!(a.offer(), "41=40 42=150 43=70");
     }
 }
 
@@ -86,8 +83,8 @@ fn a_new_key_asks_about_a_credited_einvoice_that_holds_back_a_new_bill() {
     heir.quiet_nights(2);
     heir.issue("42=50");
     heir.run("send inbox");
-    assert_eq!(questions(&heir), "41:missing_marks 42:shortfall");
-    heir.run("withdraw --undo --all");
+    assert_eq!(questions(&heir), "42:does_not_add_up");
+    heir.confirm_open("42", 50);
     assert_eq!(a.offer(), "42=50");
 }
 

@@ -1,4 +1,4 @@
-//! Payments add up over bank statements of which each takes the place of the last.
+//! Bank statements of which each takes the place of the last. No amount of a payment is kept, so none shows a refund.
 
 use crate::desk::Desk;
 
@@ -21,7 +21,9 @@ fn shows_with_text(a: &Desk, kind: &str, euros: u64, text: &str) -> u64 {
     a.run("contact Bravo B");
     a.write("inbox/bank.xml", &statement);
     a.run("send inbox");
-    a.run("send inbox")["refunds"][0]["amount_cents"].as_u64().unwrap_or(0)
+    let refund = a.run("send inbox")["refunds"][0]["amount_cents"].as_u64().unwrap_or(0);
+    assert_eq!(a.offered("20001"), 0);
+    refund
 }
 
 fn with_30_of_100_set_off() -> Desk {
@@ -46,7 +48,7 @@ fn a_payment_with_last_months_text_holds_back_this_months_bill() {
 }
 
 #[test]
-fn a_payment_that_was_long_pending_counts_once() {
+fn a_payment_that_was_long_pending_shows_no_refund() {
     let a = with_30_of_100_set_off();
     shows(&a, PENDING, 40);
     a.quiet_nights(8);
@@ -54,14 +56,14 @@ fn a_payment_that_was_long_pending_counts_once() {
     a.quiet_nights(1);
     assert_eq!(shows(&a, BOOKED, 40), 0);
     a.quiet_nights(5);
-    assert_eq!(shows(&a, BOOKED, 40), 1000);
+    assert_eq!(shows(&a, BOOKED, 40), 0);
 }
 
 #[test]
-fn so_does_one_that_came_back_with_a_fee() {
+fn nor_does_one_that_came_back_with_a_fee() {
     let a = with_30_of_100_set_off();
-    for (kind, euros, refund) in [(BOOKED, 40, 0), (RETURNED, 37, 0), (BOOKED, 40, 0), (BOOKED, 62, 3000)] {
-        assert_eq!(shows(&a, kind, euros), refund, "{kind} {euros}");
+    for (kind, euros) in [(BOOKED, 40), (RETURNED, 37), (BOOKED, 40), (BOOKED, 62)] {
+        assert_eq!(shows(&a, kind, euros), 0, "{kind} {euros}");
         a.quiet_nights(3);
     }
 }
@@ -78,12 +80,11 @@ fn a_bill_that_is_reopened_forgets_its_payments() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: a return that names no invoice is forgotten")]
 fn a_return_needs_no_text() {
     let a = with_30_of_100_set_off();
     for (kind, text) in [(BOOKED, "Invoice 20001"), (RETURNED, "Account closed")] {
         shows_with_text(&a, kind, 40, text);
         a.quiet_nights(3);
     }
-    assert_eq!(shows(&a, BOOKED, 40), 0, "known bug: a return that names no invoice is forgotten");
+    assert_eq!(shows(&a, BOOKED, 40), 0);
 }

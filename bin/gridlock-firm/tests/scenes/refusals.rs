@@ -43,7 +43,7 @@ fn a_copy_of_the_earlier_export_does_not_undo_a_refused_one() {
     let a = Desk::new();
     a.watch_export("41=1000 42=5");
     a.watch_export("41=100 42=5 43=abc");
-    assert_eq!(a.send("41=1000 42=5")["held_back"][0]["code"], "came_back");
+    assert_eq!(a.send("41=1000 42=5")["held_back"][0]["code"], "does_not_add_up");
     a.watch_export("41=100 42=5 43=1");
     assert_eq!(a.offer(), "41=100 42=5 43=1");
 }

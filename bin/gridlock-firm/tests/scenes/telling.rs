@@ -97,7 +97,7 @@ fn a_warning_is_told_although_watch_is_killed_as_its_book_is_saved() {
 fn events_stay_in_the_outbox_in_their_order() {
     let a = Desk::new();
     std::fs::create_dir(a.path("outbox")).unwrap();
-    let printed = ["1=1", "1=2"].map(|rows| {
+    let printed = ["1=2", "1=1"].map(|rows| {
         a.export("open.csv", rows);
         a.run("watch --once open.csv --outbox outbox")
     });

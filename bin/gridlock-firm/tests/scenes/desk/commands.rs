@@ -146,6 +146,12 @@ impl Desk {
         self.run(&format!("withdraw --undo --counterparty B --number {number}"))
     }
 
+    /// Says that so many euros are open on a bill of B's.
+    #[track_caller]
+    pub fn confirm_open(&self, number: &str, euros: u64) -> Value {
+        self.run(&format!("confirm --counterparty B --number {number} --open {euros}"))
+    }
+
     /// Says that a bill of B's will be paid in so many days.
     #[track_caller]
     pub fn pay_in(&self, days: i32, number: &str) -> Value {
