@@ -5,7 +5,7 @@ use std::{fs, path::PathBuf, sync::LazyLock};
 use futures::FutureExt;
 use gridlock_book::{Book, Day, Invoice, Padding, Side};
 use gridlock_bookkeeping::{Differences, Money};
-use gridlock_client::rules::{self, Change, Export, Facts, Files, Key, Moment, Note, NoteKind, Sheet, Which};
+use gridlock_client::rules::{self, Change, Bill, Confirmation, Evidence, EvidenceKind, Export, Facts, Files, Hold, Key, Moment, Paying, Sheet, Which};
 use gridlock_client::{Basis, Choices, Draft, Firm, SealedBook};
 use gridlock_firm::page::{Call, Program};
 use gridlock_fixtures as fixtures;
@@ -21,8 +21,8 @@ const BACKUP: usize = 0;
 const SLOTS: usize = 1;
 const LINES: usize = 2;
 const FIRST_FILE: usize = 3;
-/// A backup that holds a sheet begins with this, before what is packed. Any other is of release f74d5809.
-const SHEET: [u8; 2] = [0xff, 2];
+/// A backup that holds a sheet begins with this and its version, before what is packed. Any other is of release f74d5809.
+const SHEET: u8 = 0xff;
 
 fn invoices() -> Vec<Invoice> {
     let invoice = |side| Invoice {
@@ -75,8 +75,8 @@ fn backup_with_a_sheet() -> Vec<u8> {
     let exports = vec![Export { invoices: invoices(), ..Export::default() }];
     let change = Change::Files(Files { exports, einvoices: invoices(), ..Files::default() });
     let (sheet, _) = rules::apply(Sheet::default(), vec![change.into()], &Facts::at(Moment::default()));
-    let remark = (Some((rules::Reason::Raised, RunId(1))), Some((RunId(0), RunId(1), 5u64)));
-    [&SHEET[..], &encode(&(sheet, vec![remark; 2]))].concat()
+    let remark = (Some(Hold { reason: rules::Reason::Raised, run: RunId(1), doubt: None }), Some((RunId(0), RunId(1), 5u64)));
+    [&[SHEET, 4][..], &encode(&(sheet, vec![remark; 2]))].concat()
 }
 
 /// As release f74d5809 kept it.
@@ -90,8 +90,8 @@ fn files(contents: &[Vec<u8>]) -> Vec<(String, Vec<u8>)> {
     let (shape, (member, owner)) = (layout().shape, fixtures::firm(0, 0));
     let mut slots = contents[SLOTS].clone();
     slots.resize(shape.book_bytes(), 0);
-    let (head, plain) =
-        contents[BACKUP].strip_prefix(&SHEET).map_or((&[][..], &contents[BACKUP][..]), |rest| (&SHEET, rest));
+    let has_a_sheet = matches!(contents[BACKUP][..], [SHEET, _, ..]);
+    let (head, plain) = contents[BACKUP].split_at(if has_a_sheet { 2 } else { 0 });
     let backup = [head, &miniz_oxide::deflate::compress_to_vec(plain, 1), &[0; 1024]].concat();
     let draft = Draft { sequence: 1, accounts_for: Some(RunId(1)), shape, slots, backup };
     let book = SealedBook::seal(&COOPERATIVE, &owner, draft);
@@ -159,13 +159,26 @@ pub const DIRECTORY: Target = Target {
 fn changes() -> Vec<Change> {
     let key = Key::of(&invoices()[0]);
     let export = Export { id: 1, invoices: invoices(), credits: vec![(key, 5)], ..Export::default() };
-    let note = |kind| Note { key, partner_name: "MILLER".into(), names: vec![key.number], kind };
-    let notes = [NoteKind::Credit(5), NoteKind::Correction(None), NoteKind::Replacement].map(note).into();
+    let evidence = |kind| Evidence {
+        id: kind as u64,
+        file: 1,
+        kind,
+        side: key.side,
+        partner: Some(key.partner),
+        partner_name: "Miller".into(),
+        numbers: vec![key.number],
+        words: vec![1],
+        cents: Some(5),
+        day: Some(Day(20_000)),
+    };
+    let evidence = [EvidenceKind::Note, EvidenceKind::Payment, EvidenceKind::Unread].map(evidence).into();
     let files = Files { booked: Some(RunId(1)), is_as_stated: true, ..Files::default() };
     vec![
         Change::Files(Files { exports: vec![export], closed: vec![key], ..files.clone() }),
-        Change::Files(Files { einvoices: invoices(), notes, respelled: [(key.number, 1)].into(), ..files }),
+        Change::Files(Files { einvoices: invoices(), evidence, respelled: [(key.number, 1)].into(), ..files }),
         Change::Withdraw(Which::only(key)),
+        Change::Pay(Paying { bills: vec![Bill { key, cents: Some(5) }], booked: None }),
+        Change::Confirm(Confirmation { open_cents: vec![(key, 5)], revision: 1, ..Confirmation::default() }),
         Change::Undo(Which::All),
         Change::PayDay(Which::with("F1", Some("17"), Some(Side::Payable)), Some(Day(20_000))),
         Change::Choose(Choices::default().changes_to(Choices { stands_days: Some(7), ..Choices::default() })),
@@ -187,7 +200,7 @@ static QUEUED: LazyLock<(TempDir, PathBuf, Vec<u8>)> = LazyLock::new(|| {
 });
 /// The version and the digest.
 const CHECKED: usize = 33;
-/// The kind of record that is a file of setoffs. Any other is an entry of the queue.
+/// The kind of record that is a file of setoffs. Any other is an entry of the queue, of version 2 if it is even.
 const SETOFFS: u8 = 0;
 
 /// The files that have a digest, with a right one, and the rules that are given what they hold.
@@ -206,7 +219,8 @@ pub const QUEUE: Target = Target {
         for (place, (kind, bytes)) in records::split(input).take(8).enumerate() {
             let path =
                 if kind == SETOFFS { setoffs.clone() } else { queue.join(format!("{place}-0.change")) };
-            fs::write(path, [&original[..1], &Digest::of_bytes(bytes).0, bytes].concat()).unwrap();
+            let version = 2 + kind % 2;
+            fs::write(path, [&[version][..], &Digest::of_bytes(bytes).0, bytes].concat()).unwrap();
         }
         let firm = Firm::open(dir.path()).unwrap();
         _ = (firm.refunds(), firm.open_invoices());

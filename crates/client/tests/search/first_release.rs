@@ -3,7 +3,7 @@
 use gridlock_book::{Day, FirmTag, Side};
 use gridlock_client::{
     Basis, Draft,
-    rules::{Key, Row, Sheet},
+    rules::{Closed, Key, Row, Sheet},
 };
 use gridlock_protocol::{RunId, encode};
 use miniz_oxide::deflate::compress_to_vec;
@@ -34,6 +34,8 @@ impl World {
             && newest.made_for == self.today
             && self.pending() == 0
             && newest.sheet.credits.is_empty()
+            && newest.sheet.stops.is_empty()
+            && newest.sheet.rows.values().all(|row| !matches!(row.closed, Some(Closed::Credited { .. })))
     }
 
     pub fn upgrade(&mut self) {
@@ -77,7 +79,7 @@ impl World {
             unlisted.filter_map(|(key, row)| Some((scope(key), (String::new(), row.pay_day?)))),
         );
         let taken_back = Vec::from_iter(
-            marks(|row| row.einvoice.is_some_and(|it| it.is_closed)).map(|(key, _)| scope(key)),
+            marks(|row| row.closed.is_some()).map(|(key, _)| scope(key)),
         );
         let withdrawn = Vec::from_iter(marks(|row| row.is_withdrawn).map(|(key, _)| scope(key)));
         let remembered = (pay_days, taken_back, withdrawn, None::<Day>, &NOTHING[..]);

@@ -1,10 +1,26 @@
 //! What holds for any sheet, whatever is truly owed.
 
 use gridlock_client::rules::{
-    Change, Extent, Facts, Files, Key, Note, NoteKind, Queued, Sheet, Which, apply, offer,
+    Change, Evidence, EvidenceKind, Extent, Facts, Files, Key, Queued, Sheet, Which, apply, offer,
 };
 
 use crate::oracles::{Fault, ensure};
+
+/// In a file of its own. It is in the account of that key.
+pub fn evidence(kind: EvidenceKind, id: u64, account: Key, names: &[Key], cents: Option<u64>) -> Evidence {
+    Evidence {
+        id: 2 * id,
+        file: id,
+        kind,
+        side: account.side,
+        partner: Some(account.partner),
+        partner_name: String::new(),
+        numbers: names.iter().map(|key| key.number).collect(),
+        words: Vec::new(),
+        cents,
+        day: None,
+    }
+}
 
 /// `sheet` has just taken this change. Taking it again changes no slot and no refund.
 pub fn check_repeating(sheet: &Sheet, change: Queued, facts: &Facts) -> Result<(), Fault> {
@@ -19,15 +35,10 @@ pub fn check_repeating(sheet: &Sheet, change: Queued, facts: &Facts) -> Result<(
 /// One more withdrawal, credit note or payment leaves nothing of its invoice on offer.
 pub fn check_restricting(sheet: &Sheet, key: Key, facts: &Facts) -> Result<(), Fault> {
     let added = Files { given: facts.now, extent: Extent::Addition, ..Files::default() };
-    let note = Note {
-        key: Key { number: 1, ..key },
-        partner_name: String::new(),
-        names: vec![key.number],
-        kind: NoteKind::Credit(1),
-    };
+    let note = evidence(EvidenceKind::Note, 1 << 30, key, &[key], Some(1));
     let changes = [
         Change::Withdraw(Which::only(key)),
-        Change::Files(Files { notes: vec![note], ..added.clone() }),
+        Change::Files(Files { evidence: vec![note], ..added.clone() }),
         Change::Files(Files { closed: vec![key], ..added }),
     ];
     changes.into_iter().try_for_each(|change| {

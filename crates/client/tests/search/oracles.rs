@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use gridlock_book::Day;
-use gridlock_client::rules::Reason;
+use gridlock_client::rules::{Doubt, Hold, Reason};
 
 use crate::{
     accounts::{Accounts, Amounts, Entry, LINES, NUMBERS, Snapshot, sum},
@@ -272,7 +272,7 @@ impl World {
     }
 
     /// If that is a question, whether the firm's files have given the cause that the manual names for it.
-    fn cause_of_question(&self, who: usize, number: usize, reason: Reason) -> Option<bool> {
+    fn cause_of_question(&self, who: usize, number: usize, hold: Hold) -> Option<bool> {
         let given = &self.truth.given[who];
         let setoffs = |number: usize| self.statements.iter().filter(move |it| it.setoffs[number] > 0);
         let amounts = |number: usize| {
@@ -284,17 +284,17 @@ impl World {
                 .filter(|&it| it > 0)
         };
         let contents = |it: &Accounts| (it.amounts, it.credits, it.booked);
-        Some(match reason {
-            Reason::CameBack => true,
-            Reason::BilledAnew => {
+        Some(match (hold.reason, hold.doubt) {
+            (Reason::DoesNotAddUp, Some(Doubt::Risen { .. } | Doubt::CreditGone | Doubt::Beside)) => true,
+            (Reason::BilledAnew, _) => {
                 let mut of_others = (0..NUMBERS).filter(|&it| it != number).flat_map(amounts);
                 of_others.any(|other| amounts(number).any(|own| own == other))
             }
-            Reason::OldExport => {
+            (Reason::AwaitsFiles, _) | (_, Some(Doubt::OldList)) => {
                 given.iter().filter(|it| Some(contents(it)) == given.last().map(contents)).count() > 1
             }
-            Reason::BelowRemainder => {
-                setoffs(number).any(|it| amounts(number).any(|own| own < it.remainders[number]))
+            (Reason::DoesNotAddUp, Some(Doubt::NotItsRemainder { .. })) => {
+                setoffs(number).any(|it| amounts(number).any(|own| own != it.remainders[number]))
             }
             _ => return None,
         })
@@ -302,7 +302,7 @@ impl World {
 
     /// Gives a person's word where a book asks for it.
     fn do_as_told(&mut self, who: usize, mut made: Made) -> Result<Made, Fault> {
-        if made.reasons.contains(&Some(Reason::MissingMarks)) {
+        if made.reasons.iter().flatten().any(|it| it.reason == Reason::MissingMarks) {
             self.take(Step::Do(who, Command::SendFresh))?;
             self.take(Step::Do(who, Command::EndTheDoubt))?;
             made = self.make(who, Command::SendFresh)?;

@@ -10,8 +10,8 @@ use std::{
 
 use gridlock_book::{Day, Invoice, Side};
 use gridlock_client::rules::{
-    Change, Choosing, EInvoice, Export, Exported, Extent, Facts, Files, Key, Missing, Moment, Note, NoteKind,
-    OFFER_DAYS, Queued, Reason, Row, Sender, Setoff, Sheet, Which, apply, offer, start_afresh,
+    Change, Choosing, EInvoice, EvidenceKind, Export, Exported, Extent, Facts, Files, Hold, Key, Missing, Moment,
+    OFFER_DAYS, Queued, Row, Sender, Setoff, Sheet, Which, apply, offer, start_afresh,
 };
 use gridlock_protocol::{RunId, date_of};
 
@@ -37,7 +37,7 @@ pub struct Made {
     /// By how much the account is below zero. None if statements are missing, which the firm is told.
     pub refund: Option<i8>,
     /// Why each number is held back.
-    pub reasons: [Option<Reason>; NUMBERS],
+    pub reasons: [Option<Hold>; NUMBERS],
 }
 
 pub fn real_day(day: i8) -> Day {
@@ -84,6 +84,7 @@ pub fn thiefs_sheet(world: &World, amounts: Amounts) -> Sheet {
             einvoice: world.scene.einvoices.then_some(EInvoice {
                 cents,
                 basis: booked,
+                is_in_files: true,
                 ..EInvoice::default()
             }),
             dated: Some(real_day(world.today)),
@@ -229,23 +230,17 @@ impl World {
         let credits = (0..LINES).filter(|&it| accounts.credits[it] > 0 && !self.is_blind_to(Blind::Credits));
         if self.scene.einvoices {
             files.einvoices = invoices(accounts.amounts, true, &|_| true);
-            let names = |number| Vec::from_iter((number < NUMBERS).then(|| key(number).number));
-            let credit = |it| Note {
-                key: key(CREDIT_NOTES + it),
-                names: names(it),
-                kind: NoteKind::Credit(accounts.credits[it] as u64),
-                partner_name: String::new(),
+            let note = |id: usize, names: &[Key], cents| laws::evidence(EvidenceKind::Note, id as u64, key(0), names, cents);
+            // Each credit note is one of its own, so the sum on a number stands for the last.
+            let credit = |it: usize| {
+                let cents = accounts.credits[it] as usize;
+                note(CREDIT_NOTES + it + 100 * cents, Vec::from_iter((it < NUMBERS).then(|| key(it))).as_slice(), Some(cents as u64))
             };
             let correction = |it: usize| {
-                let names = vec![key(accounts.corrections[it].filter(|_| accounts.amounts[it] > 0)?).number];
-                Some(Note {
-                    key: key(CORRECTIONS + it),
-                    names,
-                    kind: NoteKind::Correction(Some(real_day(self.issued[it]))),
-                    partner_name: String::new(),
-                })
+                let named = accounts.corrections[it].filter(|_| accounts.amounts[it] > 0)?;
+                Some(note(CORRECTIONS + it, &[key(named), key(CORRECTIONS + it)], None))
             };
-            files.notes = credits.map(credit).chain((0..NUMBERS).filter_map(correction)).collect();
+            files.evidence = credits.map(credit).chain((0..NUMBERS).filter_map(correction)).collect();
             return files;
         }
 
@@ -404,7 +399,7 @@ impl World {
         let refund = offer.refunds.iter().find(|it| it.side == Side::Payable).map_or(0, |it| it.cents as i8);
         let is_known = facts.missing.is_none_or(|it| it.run <= sheet.booked);
         let book = Book { sheet: sheet.into(), slots, made_for: self.today, promises, ..Book::default() };
-        let reasons = from_fn(|it| Some(offered(it)?.held_back?.0));
+        let reasons = from_fn(|it| offered(it)?.held_back);
         Ok(Made { book, refund: is_known.then_some(refund), reasons })
     }
 }

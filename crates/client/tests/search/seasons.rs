@@ -4,7 +4,7 @@
 
 use gridlock_book::{Day, Invoice, Side};
 use gridlock_client::rules::{
-    Change, Doubts, EInvoice, Export, Extent, Facts, Files, Key, Moment, Note, NoteKind, Row, Sender, Setoff,
+    Change, EvidenceKind, Export, Extent, Facts, Files, Key, Moment, Seen, Sender, Setoff,
     Sheet, Which, apply, offer, start_afresh,
 };
 use gridlock_protocol::date_of;
@@ -39,8 +39,8 @@ enum Step {
     Night(usize, bool),
     Wait(u16),
     NewKey,
-    /// The sheet is cut down to what release aeb6ae80 stored of one.
-    Upgrade,
+    /// The sheet forgets which evidence it has seen, as after an upgrade or for want of room.
+    Forget,
 }
 
 /// How the files are sent after a step.
@@ -86,29 +86,6 @@ fn key(place: usize) -> Key {
     Key::of(&invoice(place, &Bill::default()))
 }
 
-fn as_of_version_2(new: Sheet) -> Sheet {
-    let row = |(key, row): (Key, Row)| {
-        let einvoice = row.einvoice.map(|it| EInvoice { is_shown_as_paid: false, ..it });
-        (key, Row { einvoice, doubts: Doubts::default(), payments: Vec::new(), last_billed: None, ..row })
-    };
-    Sheet {
-        choices: new.choices,
-        booked: new.booked,
-        newest_ms: new.newest_ms,
-        amended_ms: new.amended_ms,
-        given_ms: new.given_ms,
-        fresh_start: new.fresh_start,
-        awaits_files: new.awaits_files,
-        einvoices_forgotten_through: new.einvoices_forgotten_through,
-        peaks: new.peaks,
-        traces: new.traces,
-        barred: new.barred,
-        credits: new.credits,
-        rows: new.rows.into_iter().map(row).collect(),
-        ..Sheet::default()
-    }
-}
-
 impl Bill {
     fn line(&self) -> i64 {
         let billed = if self.is_credited { 0 } else { self.cents };
@@ -142,7 +119,7 @@ impl Folder {
 
         self.facts.now.ms += 1000;
         let place = match step {
-            Bill(_) | Wait(_) | NewKey | Upgrade => 0,
+            Bill(_) | Wait(_) | NewKey | Forget => 0,
             Credit(it)
             | Reissue(it)
             | Pay(it, _)
@@ -171,7 +148,7 @@ impl Folder {
                 let paid = bill.line().min(balance).max(0) as u64;
                 bill.paid = Some(paid);
                 bill.has_its_file = is_shown;
-                statement.extend(is_shown.then_some((key(place), bill.cents - paid)));
+                statement.extend(is_shown.then_some((place, paid)));
             }
             Tidy(_) if !bill.is_open() => {
                 bill.has_its_file = false;
@@ -200,7 +177,7 @@ impl Folder {
                 self.sheet = start_afresh([old.clone()], false, self.facts.now);
                 self.sheet.remember_amounts_of(&old, self.facts.now.day);
             }
-            Upgrade => self.sheet = as_of_version_2(std::mem::take(&mut self.sheet)),
+            Forget => self.sheet.seen = Seen::default(),
             _ => {}
         }
         self.send(way, statement)
@@ -225,14 +202,11 @@ impl Folder {
     }
 
     /// After a sending that fails in part, the firm mends the folder. The bank statement has gone by then.
-    fn send(&mut self, way: Way, statement: Vec<(Key, u64)>) -> Result<(), Fault> {
+    fn send(&mut self, way: Way, statement: Vec<(usize, u64)>) -> Result<(), Fault> {
         let bills = || self.bills.iter().enumerate();
-        let note = |(place, bill): (usize, &Bill)| Note {
-            key: key(NOTES + place),
-            partner_name: String::new(),
-            names: vec![key(place).number],
-            kind: NoteKind::Credit(bill.cents),
-        };
+        let evidence = |kind, id: usize, place, cents| laws::evidence(kind, id as u64, key(place), &[key(place)], Some(cents));
+        let note = |(place, bill): (usize, &Bill)| evidence(EvidenceKind::Note, NOTES + place, place, bill.cents);
+        let payments = statement.into_iter().map(|(place, cents)| evidence(EvidenceKind::Payment, place, place, cents));
         let files = Files {
             sender: Sender::Watch,
             given: self.facts.now,
@@ -240,9 +214,7 @@ impl Folder {
                 .filter(|(_, it)| it.has_its_file)
                 .map(|(place, it)| invoice(place, it))
                 .collect(),
-            notes: bills().filter(|(_, it)| it.has_its_note).map(note).collect(),
-            closed: statement.iter().map(|&(key, _)| key).collect(),
-            unpaid_cents: statement,
+            evidence: payments.chain(bills().filter(|(_, it)| it.has_its_note).map(note)).collect(),
             ..Files::default()
         };
         self.change(Change::Files(match way {
@@ -340,10 +312,10 @@ fn half_a_year_of_einvoices() {
 }
 
 #[test]
-fn half_a_year_of_einvoices_with_an_upgrade() {
+fn half_a_year_of_einvoices_whose_evidence_is_once_forgotten() {
     for seed in 0..crate::histories() / 20 {
         let mut path = history(seed);
-        path.insert(fastrand::Rng::with_seed(seed).usize(..path.len()), (Step::Upgrade, Way::Watched));
+        path.insert(fastrand::Rng::with_seed(seed).usize(..path.len()), (Step::Forget, Way::Watched));
         if let Err(fault) = play(&path) {
             panic!("seed {seed}: {fault:?} after {:?}", shorten(path, fault));
         }
