@@ -1,7 +1,9 @@
 //! What `watch` has sent and told, and where it looks.
 
+use std::collections::BTreeSet;
+
 use anyhow::Result;
-use gridlock_client::Firm;
+use gridlock_client::{Firm, rules::Key};
 use gridlock_protocol::{Digest, RunId};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_json::Value;
@@ -39,6 +41,8 @@ pub struct Done {
     pub is_untold: bool,
     /// What has been told of the firm's standing, and still holds.
     pub standing: Vec<String>,
+    /// The invoices that wait for a confirmation, as far as that has been told.
+    pub waiting: BTreeSet<Key>,
     /// More of that, as release aeb6ae80 kept it.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub refunds: Vec<String>,

@@ -4,6 +4,8 @@ It drives the program `gridlock-firm`, which comes in the same wheel, so the two
 Results are that program's JSON, as dicts. Amounts are whole cents.
 """
 
+from __future__ import annotations
+
 import csv
 import inspect
 import json
@@ -11,9 +13,10 @@ import os
 import subprocess
 import tempfile
 import warnings
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from importlib import metadata
 from pathlib import Path
+from typing import Any
 
 __all__ = ["Error", "Firm", "verify_notice"]
 
@@ -108,13 +111,36 @@ class Firm:
         They replace all earlier ones, from whichever folder, and count for 30 days. A negative amount is a credit.
         The result names those that are `held_back`, and any `refunds`.
         """
+        return self._run_on_rows("send", invoices, booked_through=booked_through, **options)
+
+    def pay(self, bills: Iterable[Mapping[str, Any]], booked_through: int | None = None) -> dict[str, Any]:
+        """Takes bills out for good, and says what is left to pay. It waits for five receipts and for every closed run.
+
+        Each bill is a dict with `counterparty`, `number` and the `amount_cents` that your accounts have as open.
+        `booked_through` is the last run whose setoffs those amounts show, or 0 for none.
+        The result has `bills`, each with its `counterparty`, `number` and `pay_cents`, and their sum as `pay_cents`.
+        It raises `no_figure` if any has none. The error's `report` then has the `bills`, of which those have a `code`.
+        """
+        return self._run_on_rows("pay", ({"side": "payable", **bill} for bill in bills), booked_through=booked_through)
+
+    def confirm(
+        self, counterparty: str | None = None, number: str | None = None, open_cents: int | None = None, side: str | None = None
+    ) -> dict[str, Any]:
+        """Says that the invoices which wait are open: all of them, one firm's, or one. The result lists those `confirmed`.
+
+        Only a person who has looked should say so. With its `number`, an invoice comes back even after `pay`.
+        """
+        amount = None if open_cents is None else _amount(open_cents)
+        return self.run("confirm", all=counterparty is None, counterparty=counterparty, number=number, open=amount, side=side)
+
+    def _run_on_rows(self, command: str, invoices: Iterable[Mapping[str, Any]], **options: Any) -> dict[str, Any]:
         with tempfile.TemporaryDirectory(dir=self.folder if self.folder.is_dir() else None) as scratch:
             path = Path(scratch, "invoices.csv")
             with path.open("w", newline="", encoding="utf-8") as file:
                 rows = csv.DictWriter(file, _COLUMNS)
                 rows.writeheader()
                 rows.writerows(map(_row, invoices))
-            return self.run("send", path, booked_through=booked_through, **options)
+            return self.run(command, path, **options)
 
     def status(self):
         """The next cutoff, whether all `is_saved`, what needs `attention`, the `closed_runs`, those `to_book`, and the runs that have a statement."""
@@ -217,4 +243,8 @@ def _unless_handled(setoff: dict, note: Path) -> Iterator[dict]:
 def _row(invoice):
     row = dict(invoice)
     cents = row.pop("amount_cents")
-    return {**row, "amount": f"{'-' if cents < 0 else ''}{abs(cents) // 100:d}.{abs(cents) % 100:02d}"}
+    return {**row, "amount": _amount(cents)}
+
+
+def _amount(cents: int) -> str:
+    return f"{'-' if cents < 0 else ''}{abs(cents) // 100:d}.{abs(cents) % 100:02d}"

@@ -26,6 +26,7 @@ mod old_files;
 mod options;
 mod outages;
 mod page;
+mod paying;
 mod payments;
 mod queue;
 mod refusals;

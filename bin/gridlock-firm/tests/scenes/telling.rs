@@ -125,3 +125,31 @@ fn a_firm_receives_nothing_but_its_own_setoffs() {
     let findings = |rows| a.send(rows)["findings"].as_array().unwrap().len();
     assert_eq!(findings("1=1"), findings("D/1=1"));
 }
+
+#[test]
+fn watch_says_once_of_each_invoice_that_it_waits_for_a_confirmation() {
+    let a = Desk::new();
+    let round = || {
+        let command = format!("cat >>'{}'", a.path("told").display());
+        let printed = a.type_in(&["watch", "--once", "inbox", "--notify", &command], true);
+        let told = std::fs::read_to_string(a.path("told")).unwrap_or_default();
+        [printed.out.matches(r#""event":"problem""#).count(), told.matches("run `confirm --counterparty").count()]
+    };
+    let days = |days: i64| a.cooperative.pass(jiff::SignedDuration::from_hours(24 * days));
+    a.issue("41=10 42=20");
+    assert_eq!(round(), [0, 0]);
+    days(20);
+    a.issue("43=30");
+    assert_eq!(round(), [0, 0]);
+    days(11);
+    assert_eq!(round(), [1, 1], "two have run out, although no file has changed");
+    assert_eq!(round(), [0, 1]);
+    a.discard("41");
+    assert_eq!(round(), [0, 1], "one fewer is no news, and nor is a new book");
+    days(20);
+    assert_eq!(round(), [1, 2]);
+    a.run("confirm --all");
+    assert_eq!((round(), &*a.offer()), ([0, 2], "42=20 43=30"));
+    days(31);
+    assert_eq!(round(), [1, 3]);
+}
