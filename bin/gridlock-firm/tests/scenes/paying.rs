@@ -70,7 +70,9 @@ fn a_bill_is_out_for_good_and_its_figure_is_less_its_setoffs() {
 #[test]
 fn a_figure_is_to_the_cent() {
     let a = Desk::new().with_a_sale();
-    a.send("1=1000.37");
+    a.learn("1");
+    a.write("open.csv", "side,counterparty,number,amount\npayable,B,1,1000.37\n");
+    a.run("send open.csv");
     a.night("1=400");
     assert_eq!(a.run("pay --counterparty B --number 1")["pay_cents"], 60_037);
     assert!(a.text("pay --counterparty B --number 1").contains("Pay EUR 600.37 on bill 1 from B."));
