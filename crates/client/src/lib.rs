@@ -70,8 +70,8 @@ pub use self::{
     client::{BuildRequest, Client, Host, Observer, Options, System, Transport},
     error::{Error, Trouble, Troubles},
     firm::{
-        Basis, BillToPay, LeftToPay, PayProgress, PaymentAdvice, Fetched, Firm, HeldBack, Line, Listed, Members, News, Owed, Pending, Preview, Refund, Sent,
-        Statement, UnbookedSetoff, Verified, View,
+        Basis, BillToPay, Fetched, Firm, HeldBack, LeftToPay, Line, Listed, Members, News, Owed, PayProgress,
+        PaymentAdvice, Pending, Preview, Refund, Sent, Statement, UnbookedSetoff, Verified, View,
     },
     sealed::{Draft, Owner, SealedBook},
 };

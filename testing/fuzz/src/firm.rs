@@ -5,7 +5,10 @@ use std::{fs, path::PathBuf, sync::LazyLock};
 use futures::FutureExt;
 use gridlock_book::{Book, Day, Invoice, Padding, Side};
 use gridlock_bookkeeping::{Differences, Money};
-use gridlock_client::rules::{self, Change, Bill, Confirmation, Evidence, EvidenceKind, Export, Facts, Files, Hold, Key, Moment, Paying, Sheet, Which};
+use gridlock_client::rules::{
+    self, Bill, Change, Confirmation, Evidence, EvidenceKind, Export, Facts, Files, Hold, Key, Moment,
+    Paying, Sheet, Which,
+};
 use gridlock_client::{Basis, Choices, Draft, Firm, SealedBook};
 use gridlock_firm::page::{Call, Program};
 use gridlock_fixtures as fixtures;
@@ -75,7 +78,10 @@ fn backup_with_a_sheet() -> Vec<u8> {
     let exports = vec![Export { invoices: invoices(), ..Export::default() }];
     let change = Change::Files(Files { exports, einvoices: invoices(), ..Files::default() });
     let (sheet, _) = rules::apply(Sheet::default(), vec![change.into()], &Facts::at(Moment::default()));
-    let remark = (Some(Hold { reason: rules::Reason::Raised, run: RunId(1), doubt: None }), Some((RunId(0), RunId(1), 5u64)));
+    let remark = (
+        Some(Hold { reason: rules::Reason::Raised, run: RunId(1), doubt: None }),
+        Some((RunId(0), RunId(1), 5u64)),
+    );
     [&[SHEET, 4][..], &encode(&(sheet, vec![remark; 2]))].concat()
 }
 
@@ -175,7 +181,12 @@ fn changes() -> Vec<Change> {
     let files = Files { booked: Some(RunId(1)), is_as_stated: true, ..Files::default() };
     vec![
         Change::Files(Files { exports: vec![export], closed: vec![key], ..files.clone() }),
-        Change::Files(Files { einvoices: invoices(), evidence, respelled: [(key.number, 1)].into(), ..files }),
+        Change::Files(Files {
+            einvoices: invoices(),
+            evidence,
+            respelled: [(key.number, 1)].into(),
+            ..files
+        }),
         Change::Withdraw(Which::only(key)),
         Change::Pay(Paying { bills: vec![Bill { key, cents: Some(5) }], booked: None }),
         Change::Confirm(Confirmation { open_cents: vec![(key, 5)], revision: 1, ..Confirmation::default() }),

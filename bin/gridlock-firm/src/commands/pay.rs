@@ -85,10 +85,16 @@ pub async fn run(session: &Session, args: Args, out: &Output) -> Result<()> {
     }
     let failure = bills.iter().zip(&left).find_map(|(bill, left)| {
         let first = why_not(bill, left.pay_cents.err()?);
-        Some(Failure::new("no_figure", format!("{} taken out, but must not be paid yet. {first}", match lacking {
-            1 => "1 bill was".into(),
-            _ => format!("{lacking} bills were"),
-        })))
+        Some(Failure::new(
+            "no_figure",
+            format!(
+                "{} taken out, but must not be paid yet. {first}",
+                match lacking {
+                    1 => "1 bill was".into(),
+                    _ => format!("{lacking} bills were"),
+                }
+            ),
+        ))
     });
     told.print(session, failure, out)
 }
@@ -113,7 +119,8 @@ fn read(session: &Session, files: Vec<PathBuf>, booked_through: Option<u64>, out
         if !out.json {
             out.warn(review::describe(&import, None, session.currency())?);
         }
-        let message = format!("nothing was taken out, so pay nothing: {} to put right", count(errors, "thing"));
+        let message =
+            format!("nothing was taken out, so pay nothing: {} to put right", count(errors, "thing"));
         bail!(Failure::new("findings", message).with_report(report));
     }
     // An e-invoice shows no setoff, whatever is booked.
@@ -131,9 +138,14 @@ fn read(session: &Session, files: Vec<PathBuf>, booked_through: Option<u64>, out
             out.warn(format!("Credits, payments and your own invoices are in no figure: {passed_over}."));
         }
     }
-    ensure!(!bills.is_empty(), Failure::new("no_invoices", "those files have no bill to pay").with_report(report));
+    ensure!(
+        !bills.is_empty(),
+        Failure::new("no_invoices", "those files have no bill to pay").with_report(report)
+    );
     if let Some((row, said)) = import.booked_through.zip(booked_through).filter(|(row, said)| row != said) {
-        let message = format!("nothing was taken out: a row says that run {row} is the last booked, and you say {said}");
+        let message = format!(
+            "nothing was taken out: a row says that run {row} is the last booked, and you say {said}"
+        );
         bail!(Failure::new("say_what_is_booked", message));
     }
     Ok(Asked { bills, booked_through: booked_through.or(import.booked_through), report })
@@ -158,7 +170,9 @@ fn describe(session: &Session, bills: &[BillToPay], left: &[LeftToPay]) -> Resul
     let mut text = "Taken out for good, with five receipts.".to_owned();
     for (bill, left) in bills.iter().zip(left) {
         match left.pay_cents {
-            Ok(cents) => write!(text, "\nPay {} {} on {}.", session.currency(), Money::cents(cents), name(bill))?,
+            Ok(cents) => {
+                write!(text, "\nPay {} {} on {}.", session.currency(), Money::cents(cents), name(bill))?
+            }
             Err(why) => write!(text, "\n{}", why_not(bill, why))?,
         }
         if let Some(day) = left.since.filter(|&day| day < today && left.pay_cents.is_ok()) {

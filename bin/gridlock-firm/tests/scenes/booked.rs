@@ -18,9 +18,9 @@ fn an_export_is_offered_less_its_unbooked_setoffs_and_never_above_their_remainde
         (1, "1=70 >2=120", "1=70 >2=120"),
         (1, "1=60 >2=120", "1=60 >2=120"),
         (1, "1=60 >2=10", ""),
-        (1, "1=75 >2=120", "1=70 >2=120"),
-        (1, "1=75 >2=100", "1=70"),
-        (1, "1=500 >2=120", "1=70 >2=120"),
+        (1, "1=75 >2=120", ">2=120"),
+        (1, "1=75 >2=100", ""),
+        (1, "1=500 >2=120", ">2=120"),
         (0, "1=100 >2=150", "1=70 >2=120"),
         (0, "1=90 >2=150", ">2=120"),
         (0, "1=75 >2=125", ""),
@@ -30,6 +30,8 @@ fn an_export_is_offered_less_its_unbooked_setoffs_and_never_above_their_remainde
         let a = after_a_setoff(30);
         a.send_booked(booked, rows);
         assert_eq!(a.offer(), offer, "{rows}, booked through {booked}");
+        a.run("confirm --all");
+        assert!((1..=70).contains(&a.offered("1")), "{rows}, booked through {booked}");
     }
 }
 
@@ -268,7 +270,7 @@ fn a_firm_that_books_and_pays_between_runs_has_nothing_held_back() {
 /// Of 100, 30 is set off and 30 is paid. The firm books no setoff and says that it has, but its bank knows better.
 #[test]
 fn a_payment_of_just_the_setoff_in_a_bank_statement_questions_what_is_said_to_be_booked() {
-    for (paid, asked) in [(">30<", "1:below_remainder"), (">31<", "")] {
+    for (paid, asked) in [(">30<", "1:does_not_add_up"), (">31<", "")] {
         let a = after_a_setoff(30);
         let statement = crate::banks::batch("<TxDtls><RmtInf><Ustrd>On account</Ustrd></RmtInf></TxDtls>");
         a.write("bank.xml", &statement.replace(">70<", paid));

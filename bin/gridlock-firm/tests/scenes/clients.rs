@@ -43,7 +43,7 @@ fn a_client_is_sent_told_of_its_setoffs_and_done_once_it_has_booked_them() {
     }
     assert!(a.read("office/to-book/statement-1.csv").contains("30.00"));
     a.export("office/inbox/open.csv", "1=70 >2=120");
-    assert_eq!(overview(&a, "--send"), json!([["office", true, [], ["held_back"]]]));
+    assert_eq!(overview(&a, "--send"), json!([["office", true, [], ["held_back", "confirm"]]]));
     a.run("send office/inbox --booked-through 1");
     assert_eq!(overview(&a, "--send"), json!([["office", true, [], []]]));
     assert_eq!(a.offer(), "1=70 >2=120");

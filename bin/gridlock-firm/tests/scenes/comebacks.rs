@@ -36,6 +36,9 @@ fn a_withdrawn_einvoice_stays_out_when_it_is_credited_and_issued_anew() {
     assert_eq!(a.bills(), "");
     a.run("withdraw --undo --counterparty B --number 41");
     a.run("send inbox");
+    a.run("confirm --all");
+    assert_eq!(a.bills(), "");
+    a.run("confirm --counterparty B --number 42 --open 1000");
     assert_eq!(a.bills(), "42=1000");
 }
 
@@ -139,7 +142,7 @@ fn a_copy_of_an_old_export_undoes_no_payment() {
         a.watch_export("41=1000");
         a.watch_export(paid);
         for _ in 0..2 {
-            assert_eq!(a.watch_export("41=1000 C/7=5")[0]["held_back"][0]["code"], "came_back");
+            assert_eq!(a.watch_export("41=1000 C/7=5")[0]["held_back"][0]["code"], "does_not_add_up");
             assert_eq!(a.offer(), "C/7=5", "{paid}");
         }
         // The payment has bounced.
@@ -150,7 +153,7 @@ fn a_copy_of_an_old_export_undoes_no_payment() {
 }
 
 #[test]
-fn an_amount_that_never_fell_can_be_corrected_upwards_and_a_side_that_was_away_returns() {
+fn an_amount_rises_by_a_persons_word_and_a_side_that_was_away_returns() {
     let a = Desk::new();
     a.export("inbox/bills.csv", "41=100");
     a.export("inbox/sales.csv", ">7=5");
@@ -160,6 +163,8 @@ fn an_amount_that_never_fell_can_be_corrected_upwards_and_a_side_that_was_away_r
     a.export("inbox/bills.csv", "41=1000");
     a.export("inbox/sales.csv", ">7=5");
     a.watch("inbox");
+    assert_eq!(a.offer(), ">7=5");
+    a.run("confirm --all");
     assert_eq!(a.offer(), "41=1000 >7=5");
 }
 
@@ -255,11 +260,13 @@ fn a_bill_that_has_left_the_ledger_does_not_return_as_an_einvoice() {
 }
 
 #[test]
-fn an_advance_that_goes_to_a_bill_from_after_the_last_export_holds_back_no_older_one() {
+fn an_advance_that_goes_to_a_new_bill_costs_the_older_ones_one_confirmation() {
     let a = Desk::new();
     a.send("1=100 A1=-40");
     a.quiet_nights(3);
     a.send(&format!("1=100 2=60@{}", a.date(-1)));
+    assert_eq!(a.offer(), "2=60");
+    a.run("confirm --all");
     assert_eq!(a.offer(), "1=100 2=60");
 }
 
@@ -270,7 +277,7 @@ fn a_copy_of_an_export_that_was_never_sent_is_asked_about_if_it_ends_before_the_
     let [first, second, third] = [-9, -6, -3].map(|days| a.date(days));
     a.watch_export(&format!("1=10@{first} 3=30@{third}"));
     a.watch_export(&format!("1=10@{first} 2=20@{second}"));
-    assert_eq!((&*a.offer(), &*crate::doubts::questions(&a)), ("1=10", "2:old_export"));
+    assert_eq!((&*a.offer(), &*crate::doubts::questions(&a)), ("1=10", "2:does_not_add_up"));
     a.watch_export(&format!("1=10@{first} 2=20@{second} 4=40@{}", a.date(0)));
     assert_eq!(a.offer(), "1=10 2=20 4=40");
 }

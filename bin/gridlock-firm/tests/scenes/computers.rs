@@ -70,6 +70,8 @@ fn a_copy_of_a_stale_export_brings_back_no_bill_that_was_paid() {
     laptop.send("2=70");
     office.write("copy.csv", &stale);
     office.attempt("send copy.csv");
+    assert_eq!(office.offer(), "");
+    office.run("confirm --counterparty B --number 2");
     assert_eq!(office.offer(), "2=70");
 }
 

@@ -12,6 +12,7 @@ mod clients;
 mod clocks;
 mod comebacks;
 mod computers;
+mod confirming;
 mod credit_notes;
 mod desk;
 mod doubts;

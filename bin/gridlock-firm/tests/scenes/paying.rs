@@ -16,7 +16,10 @@ fn figures(report: &Value) -> Value {
     let total: Option<u64> = bills.iter().map(|it| it["pay_cents"].as_u64()).sum();
     assert_eq!(report["pay_cents"].as_u64(), total);
     assert_eq!(report["error"]["code"], json!(total.is_none().then_some("no_figure")));
-    bills.iter().map(|it| it["pay_cents"].as_u64().map_or(it["code"].clone(), |cents| json!(cents / 100))).collect()
+    bills
+        .iter()
+        .map(|it| it["pay_cents"].as_u64().map_or(it["code"].clone(), |cents| json!(cents / 100)))
+        .collect()
 }
 
 /// Of a bill of B's. The words begin with its number.
@@ -83,7 +86,8 @@ fn it_waits_for_a_closed_run_and_takes_off_what_that_sets_off() {
     for (setoffs, left) in [(Some("1=250"), 350), (Some("1=600"), 0), (Some(""), 600), (None, 600)] {
         let a = after_a_setoff();
         a.close();
-        let figure = pay_while(&a, "1", || setoffs.map_or_else(|| a.cooperative.abandon(), |it| a.publish(it)));
+        let figure =
+            pay_while(&a, "1", || setoffs.map_or_else(|| a.cooperative.abandon(), |it| a.publish(it)));
         assert_eq!((figure, &*a.offer()), (json!(left), "2=50"), "{setoffs:?}");
     }
 }
@@ -136,7 +140,9 @@ fn without_receipts_there_is_no_figure_and_the_next_sending_takes_the_bill_out()
     during_an_outage(&a, || {
         for number in 1..=2 {
             let report = a.attempt(&format!("pay --counterparty B --number {number}")).pop().unwrap();
-            assert!(report["error"].is_object() && report["pay_cents"].is_null() && report["bills"].is_null());
+            assert!(
+                report["error"].is_object() && report["pay_cents"].is_null() && report["bills"].is_null()
+            );
         }
     });
     a.run("send");
@@ -208,7 +214,10 @@ fn a_table_with_an_error_takes_nothing_out() {
     assert_eq!(a.error_of("pay to-pay.csv --booked-through 0"), "findings");
     a.export("to-pay.csv", ">9=1");
     assert_eq!(a.error_of("pay to-pay.csv --booked-through 0"), "no_invoices");
-    a.write("run.xml", r#"<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pain.001.001.09"><CstmrCdtTrfInitn/></Document>"#);
+    a.write(
+        "run.xml",
+        r#"<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pain.001.001.09"><CstmrCdtTrfInitn/></Document>"#,
+    );
     assert!(a.attempt("pay run.xml")[0]["pay_cents"].is_null());
     assert_eq!(a.offer(), "1=600 2=50");
 }

@@ -66,7 +66,7 @@ fn a_setoff_on_a_credited_bill_is_owed_until_a_person_says_that_it_was_refunded(
     a.issue("42=1000");
     a.run("send inbox");
     assert_eq!(a.bills(), "");
-    a.run("withdraw --undo --counterparty B --number 41");
+    a.run("confirm --counterparty B --number 42 --open 1000");
     assert_eq!(a.bills(), "42=1000");
 }
 
@@ -84,14 +84,17 @@ fn the_reissue_of_a_paid_bill_stays_out_for_as_long_as_it_is_there() {
 }
 
 #[test]
-fn a_reissue_that_is_paid_leaves_no_refund_and_holds_back_no_later_trade() {
+fn a_reissue_that_is_paid_leaves_no_refund_and_costs_later_trade_one_confirmation() {
     let a = reissued();
     a.discard("41 G1 42");
     assert_eq!(a.run("send inbox")["refunds"], json!([]));
     months_later(&a);
     a.issue("50=70");
     a.run("send inbox");
-    assert_eq!(a.bills(), "50=70");
+    a.run("confirm --counterparty B --number 50 --open 70");
+    a.issue("51=5");
+    a.run("send inbox");
+    assert_eq!(a.bills(), "50=70 51=5");
 }
 
 #[test]
@@ -165,13 +168,14 @@ fn what_the_accounts_show_of_a_credited_einvoice_is_not_credited_again() {
 }
 
 #[test]
-fn what_the_accounts_show_of_a_correction_is_offered_at_once() {
+fn what_the_accounts_show_of_a_correction_is_offered_once_it_is_confirmed() {
     let a = Desk::new();
     a.issue("41=1000");
     a.run("send inbox");
     a.correct("42=600", Some("41"));
     a.export("rest.csv", "42=600");
     a.run("send inbox rest.csv");
+    a.run("confirm --counterparty B --number 42 --open 600");
     assert_eq!(a.offer(), "42=600");
 }
 
@@ -188,12 +192,12 @@ fn a_ledgers_row_for_a_credit_note_frees_no_einvoice() {
 }
 
 #[test]
-fn a_stray_correction_closes_each_einvoice_only_once() {
+fn a_stray_correction_stops_each_einvoice_only_once() {
     let a = Desk::new();
     a.issue("41=1000");
     a.correct("12-K=90", Some("12"));
     assert_eq!(held_back(&a.run("send inbox")), ["41"]);
-    a.run("withdraw --undo --counterparty B --number 41");
+    a.run("confirm --counterparty B --number 41 --open 1000");
     a.issue("40=5");
     a.run("send inbox");
     assert_eq!(a.offer(), "41=1000");
@@ -372,7 +376,7 @@ fn a_correction_that_is_credited_at_once_keeps_the_setoff_of_what_it_corrects() 
         let a = set_off_in_part();
         chain.windows(2).for_each(|it| a.correct(&format!("{}=1000", it[1]), Some(it[0])));
         a.credit("G1=1000", chain.last().copied());
-        assert_eq!(a.run(SEND_ALL)["refunds"][0]["amount_cents"], 30_000);
+        assert_eq!(a.run(SEND_ALL)["refunds"], json!([]), "no list speaks for that account");
         a.issue("42=900");
         a.run(SEND_ALL);
         assert_eq!(a.bills(), "");

@@ -149,6 +149,7 @@ fn a_sending_without_the_bills_forgets_no_payment() {
             a.export("sales.csv", ">7=5");
             a.run(if bills.is_empty() { "send sales.csv" } else { "send bills.csv sales.csv" });
         }
+        a.run("confirm --counterparty B --number 42");
         assert_eq!(a.bills(), "42=5", "{sendings:?}");
     }
 }

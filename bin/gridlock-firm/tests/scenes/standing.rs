@@ -265,15 +265,15 @@ fn a_firm_is_not_saved_after_files_with_an_error_until_others_have_been_taken() 
 }
 
 #[test]
-fn a_question_about_a_bank_statement_needs_attention_until_it_is_answered() {
+fn a_payment_that_does_not_fit_needs_attention_until_its_bills_are_confirmed() {
     let a = client(">1=1");
     a.issue("41=1000");
     a.rename("inbox/41.xml", "office/inbox/41.xml");
     let payment = "<TxDtls><RltdPties><Cdtr><Nm>Huber</Nm></Cdtr></RltdPties></TxDtls>";
     a.write("office/inbox/bank.xml", &crate::banks::batch(payment));
-    assert_eq!(codes(&a.run("clients office --send")["clients"][0]), json!(["bank_question"]));
-    attention(&a, &["bank_question"]);
-    a.run("contact Huber --not-a-member");
+    assert_eq!(codes(&a.run("clients office --send")["clients"][0]), json!(["held_back", "confirm"]));
+    attention(&a, &["held_back", "confirm"]);
+    a.run("confirm --all");
     a.run("clients office --send");
     attention(&a, &[]);
 }

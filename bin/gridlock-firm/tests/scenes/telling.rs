@@ -133,7 +133,10 @@ fn watch_says_once_of_each_invoice_that_it_waits_for_a_confirmation() {
         let command = format!("cat >>'{}'", a.path("told").display());
         let printed = a.type_in(&["watch", "--once", "inbox", "--notify", &command], true);
         let told = std::fs::read_to_string(a.path("told")).unwrap_or_default();
-        [printed.out.matches(r#""event":"problem""#).count(), told.matches("run `confirm --counterparty").count()]
+        [
+            printed.out.matches(r#""event":"problem""#).count(),
+            told.matches("run `confirm --counterparty").count(),
+        ]
     };
     let days = |days: i64| a.cooperative.pass(jiff::SignedDuration::from_hours(24 * days));
     a.issue("41=10 42=20");

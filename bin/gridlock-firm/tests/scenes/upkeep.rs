@@ -106,8 +106,8 @@ fn watch_leaves_room_for_a_withdrawal() {
 
 fn watch_a_hundred_exports(a: &Desk, sent_hourly: usize) {
     let watch = |cents: u64| {
-        a.watch_export(&format!("1={cents} 2=2"));
-        a.offered("1") == cents
+        a.watch_export(&format!("1={} 2=2", 200 - cents));
+        a.offered("1") == 200 - cents
     };
     assert_eq!((1..=30).filter(|&cents| watch(cents)).count(), 25);
     let hourly = |&cents: &u64| {

@@ -12,7 +12,8 @@ fn a_figure_needs_five_receipts_and_the_closed_run_and_is_the_same_on_another_co
     let cluster = workdir.found(Limits::default(), &["A", "B"]);
     workdir.send("A", "payable,b,1,1000.00\nreceivable,b,2,400.01", "").unwrap();
     workdir.send("B", "receivable,a,1,1000.00\npayable,a,2,400.01", "").unwrap();
-    let pay = |folder: &str| format!("firm pay --dir {folder} --counterparty B --number 1 --booked-through 0");
+    let pay =
+        |folder: &str| format!("firm pay --dir {folder} --counterparty B --number 1 --booked-through 0");
     workdir.run(&format!("firm init --dir laptop --id A --key A/firm.key {CHARTER}")).unwrap();
 
     // The laptop's change stays in its queue, so the bill is in run 1.
@@ -20,7 +21,10 @@ fn a_figure_needs_five_receipts_and_the_closed_run_and_is_the_same_on_another_co
     cluster.kill(three);
     let failed = crate::command(dir.path(), &format!("--json {}", pay("laptop"))).output().unwrap();
     let failed = crate::json(&String::from_utf8(failed.stdout).unwrap());
-    assert_eq!((&failed["error"]["code"], &failed["pay_cents"]), (&json!("servers_unreachable"), &json!(null)));
+    assert_eq!(
+        (&failed["error"]["code"], &failed["pay_cents"]),
+        (&json!("servers_unreachable"), &json!(null))
+    );
     three.iter().for_each(|&server| cluster.start(server).unwrap());
     workdir.until(7, |status| status["firms"] == 2);
 

@@ -104,6 +104,9 @@ fn describe(doubt: Doubt, f: &mut fmt::Formatter<'_>) -> fmt::Result {
             f,
             "may be open for less: run {run} set off another invoice with that firm, which had been paid or credited"
         ),
+        Doubt::LowerSince => {
+            write!(f, "is missing or lower in later files, which were not taken. Send those again")
+        }
         Doubt::Payment { day, cents } => {
             write!(f, "may be paid: a payment of {}{} fits no open invoice", date_of(day), over(cents))
         }

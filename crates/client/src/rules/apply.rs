@@ -5,7 +5,7 @@ use std::collections::{HashMap, HashSet};
 use gridlock_book::{Day, Invoice};
 
 use super::{
-    Change, Doubt, Export, Extent, Facts, Files, Key, Outcome, Queued, Rejection, SHAPE_DAYS, Sheet,
+    Change, Doubt, Export, Extent, Facts, Files, Key, Outcome, Queued, Rejection, Row, SHAPE_DAYS, Sheet,
     afresh::hiding_more, booked, einvoices, evidence, exports, lists, refused, twins::Twins,
 };
 
@@ -120,7 +120,13 @@ impl Sheet {
         }
         let count = files.invoices().count();
         // These files may end a question that a person is about to answer.
-        if self.rows.values().any(|row| row.invoice.is_some() && !row.doubts.is_empty()) {
+        let may_be_asked = |(key, row): (&Key, &Row)| {
+            let has_dropped_out = self.choices.last_day(row).is_some_and(|day| day < facts.now.day);
+            let is_in_doubt =
+                !row.doubts.is_empty() || (!row.has_risen() && row.fails_to_add_up(key, facts).is_some());
+            row.invoice.is_some() && row.is_open() && (is_in_doubt || has_dropped_out)
+        };
+        if self.rows.iter().any(may_be_asked) {
             self.doubt_ended_on = [facts.now.day; 2];
         }
         self.refused.take_if(|refused| {
@@ -177,6 +183,7 @@ impl Sheet {
         for (key, row) in &mut self.rows {
             if row.invoice.as_ref().map(|it| it.amount_cents) > open.get(key).copied() {
                 row.dated = None;
+                row.doubt(Doubt::LowerSince);
             }
         }
     }

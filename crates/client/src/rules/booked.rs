@@ -4,11 +4,14 @@
 //! are booked whole and in order, so all lines of a statement together can speak for a run or against it.
 //! `journal/what-is-booked.md` has the figures.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    cmp::Ordering,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use gridlock_protocol::RunId;
 
-use super::{Doubt, EvidenceKind, ExportFile, Extent, Facts, Files, Key, Setoff, Sheet};
+use super::{Doubt, EvidenceKind, ExportFile, Extent, Facts, Files, Key, REMAINDER_RUNS, Setoff, Sheet};
 
 /// With three, one instalment and one payment between two firms pass for a booking.
 const LEAST_COINCIDENCES: usize = 4;
@@ -143,20 +146,20 @@ pub(super) fn note_who_says_so(sheet: &mut Sheet, files: &Files, before: RunId, 
         let Some(exported) = row.exported else { continue };
         let through = exported.basis.min(said);
         let news = facts.setoffs_after(row.agreed_through, key);
-        let mut booked = news.iter().filter(|it| it.run <= through);
-        if let Some(last) = booked.clone().next_back() {
-            let is_shown = files.has_a_booking_row || Some(last.run) <= last_shown;
-            let is_plain =
-                exported.cents == last.left_cents || (exported.cents < last.left_cents && is_shown);
-            if !is_plain && !files.is_as_stated {
-                continue;
-            }
-        }
-        row.agreed_through = row.agreed_through.max(through);
-        if let Some(it) =
-            booked.find(|it| !files.has_a_booking_row && payments.contains(&(key.side, it.cents)))
-        {
-            row.doubt(Doubt::PaidLikeItsSetoff(it.run));
+        let (booked, unsaid) = news.split_at(news.partition_point(|it| it.run <= through));
+        let is_plain = |last: &Setoff| match exported.cents.cmp(&last.left_cents) {
+            Ordering::Equal => true,
+            Ordering::Less => files.has_a_booking_row || Some(last.run) <= last_shown,
+            // Its number may be in use again.
+            Ordering::Greater => last.run.0.saturating_add(REMAINDER_RUNS) <= facts.published.0,
+        };
+        if files.is_as_stated || booked.last().is_none_or(is_plain) {
+            let before_the_next =
+                unsaid.first().map_or(exported.basis, |it| RunId(it.run.0.saturating_sub(1)));
+            row.agreed_through = row.agreed_through.max(exported.basis.min(before_the_next));
+            let was_paid =
+                |it: &&Setoff| !files.has_a_booking_row && payments.contains(&(key.side, it.cents));
+            booked.iter().filter(was_paid).for_each(|it| row.doubt(Doubt::PaidLikeItsSetoff(it.run)));
         }
     }
 }

@@ -384,7 +384,7 @@ pub enum Rejection {
     )]
     Outdated,
     /// A confirmation lacks an amount that it [needs](super::Hold::needs_open).
-    #[error("a credit note or a correction may concern that invoice, so say what is open on it (--open)")]
+    #[error("the amount of that invoice is in doubt, so say what is open on it (--open)")]
     SayWhatIsOpen,
     /// A confirmation is for more than the files and the setoffs leave.
     #[error(

@@ -20,6 +20,8 @@ pub enum Doubt {
     },
     /// This run set off an e-invoice with that firm which had been paid or credited by then.
     LateSetoff(RunId),
+    /// Later files, which were not taken, lack it or show less.
+    LowerSince,
     /// A payment did not fit.
     Payment {
         /// Its date.
@@ -64,12 +66,13 @@ pub enum Doubt {
 }
 
 impl Doubt {
-    /// Whether the debt may have been billed anew without its setoffs, so that a person must say what is open.
+    /// Whether the amount itself is in doubt, as of a debt that is billed anew without its setoffs. Then
+    /// a person must say what is open.
     pub fn needs_open(self) -> bool {
-        matches!(self, Self::Note { .. } | Self::LateSetoff(_))
+        matches!(self, Self::Note { .. } | Self::LateSetoff(_) | Self::LowerSince)
     }
 
-    /// Whether it comes from a [stop](super::Stop).
+    /// Whether it comes from outside its list, so that a later list ends it.
     pub(super) fn is_of_evidence(self) -> bool {
         self.needs_open() || matches!(self, Self::Payment { .. } | Self::Unread(_))
     }
@@ -99,7 +102,7 @@ impl Row {
         if let Some(from_cents) = self.lowest_cents.filter(|_| self.has_risen()) {
             return Some(Doubt::Risen { from_cents });
         }
-        let last = facts.last_setoff(Some(exported.basis), key).filter(|it| it.run > self.agreed_through)?;
+        let last = facts.setoffs_after(self.agreed_through, key).last()?;
         let unbooked = facts.cents_after(exported.basis, key);
         let adds_up = unbooked > 0 && exported.cents == last.left_cents.saturating_add(unbooked);
         (!adds_up).then_some(Doubt::NotItsRemainder { run: last.run, left_cents: last.left_cents })

@@ -233,7 +233,7 @@ fn take(sheet: &mut Sheet, evidence: &Evidence, files: &Files, facts: &Facts) ->
     scopes.extend(may_be_swapped.then(|| key(&0).on_the_other_side().scope()));
     scopes.extend(other_ids(sheet, evidence, key(&0)));
     for key in own.iter().copied().chain(unknown).chain(swapped) {
-        take_out(sheet, key, evidence, fits && evidence.cents >= Some(billed), files, facts);
+        take_out(sheet, key, evidence, evidence.cents >= Some(billed), files, facts);
     }
     if fits { Vec::new() } else { scopes }
 }

@@ -28,9 +28,12 @@ impl Files {
             return vec![false];
         }
         let keys = Vec::from_iter(self.exports.iter().map(|it| Vec::from_iter(it.keys())));
+        // A list of what was paid may lie beside that of what is open.
+        let paid = HashSet::<_>::from_iter(&self.closed);
         let mut newest_with = HashMap::<Key, u64>::new();
         for (export, keys) in self.exports.iter().zip(&keys) {
-            for &key in keys {
+            let others = export.other_rows.iter().filter(|key| !paid.contains(key));
+            for &key in keys[..export.invoices.len()].iter().chain(others) {
                 let newest = newest_with.entry(key).or_default();
                 *newest = export.written.ms.max(*newest);
             }
@@ -43,7 +46,8 @@ impl Files {
             let is_meant = !export.is_from_a_folder || self.is_as_stated || self.extent == Extent::Addition;
             let is_outdated = |side: Side| ms.saturating_add(SITTING_MS) < newest_on[side as usize];
             let sides = keys.iter().chain(export.credits.iter().map(|it| &it.0)).map(|key| key.side);
-            keys.iter().any(|key| ms < newest_with[key]) || (!is_meant && sides.into_iter().any(is_outdated))
+            keys.iter().any(|key| Some(&ms) < newest_with.get(key))
+                || (!is_meant && sides.into_iter().any(is_outdated))
         };
         self.exports.iter().zip(&keys).map(is_superseded).collect()
     }

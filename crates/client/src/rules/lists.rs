@@ -83,7 +83,8 @@ fn compare(
         let Some(row) = sheet.rows.get_mut(key) else { continue };
         let Some(exported) = row.exported else { continue };
         let earlier = before.amounts.get(key).copied();
-        let returned = (earlier.is_none() && traced.remove(&Trace::of(key))).then_some(0);
+        let had_gone = row.closed.take_if(|it| *it == Closed::Gone).is_some();
+        let returned = (earlier.is_none() && (traced.remove(&Trace::of(key)) || had_gone)).then_some(0);
         let lowest = row.lowest_cents.into_iter().chain(earlier).chain(returned).min();
         row.lowest_cents = lowest.filter(|&it| it < exported.cents && !files.is_as_stated);
         row.einvoice.iter_mut().for_each(|it| it.was_exported = true);
@@ -91,7 +92,7 @@ fn compare(
             continue;
         }
         row.is_confirmed = false;
-        row.doubts.remove(&Doubt::OldList);
+        row.doubts.retain(|it| !matches!(it, Doubt::OldList | Doubt::LeftTheList));
         // A booking lowers it too.
         let booked =
             facts.cents_after(row.out_after, key) - facts.cents_after(exported.basis.max(row.out_after), key);
@@ -100,9 +101,7 @@ fn compare(
         let has_fallen = Some(exported.cents.saturating_add(booked)) < earlier.or(as_issued);
         let is_later =
             sheet.exports.iter().any(|it| Some(it.id) == exported.file && it.date.ms >= sheet.amended_ms);
-        if (is_later || files.extent == Extent::Addition)
-            && row.closed.take_if(|it| *it != Closed::Gone).is_some()
-        {
+        if (is_later || files.extent == Extent::Addition) && row.closed.take().is_some() {
             row.doubt(Doubt::StillListed);
         }
         if has_fallen {

@@ -213,7 +213,7 @@ impl Sheet {
     /// A person says that so much is open on a listed row, after all published setoffs.
     fn vouch(&mut self, key: Key, cents: u64, given: Moment, facts: &Facts) {
         let Some(row) = self.rows.get_mut(&key) else { return };
-        if row.doubts.iter().any(|it| it.needs_open()) {
+        if row.doubts.iter().any(|it| it.needs_open() && *it != Doubt::LowerSince) {
             self.stops.entry((key.scope(), true)).and_modify(|stop| stop.is_answered = true);
         }
         let is_as_listed = row.line(&key, facts) == Some(cents.into());

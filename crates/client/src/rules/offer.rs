@@ -286,7 +286,8 @@ impl<'a> Reckoning<'a> {
         let listed =
             || lines.iter().filter_map(|line| Some((line, line.row.filter(|row| row.invoice.is_some())?)));
         let is_a_misfit = |(line, row): (&Line, &Row)| {
-            let misfit = row.fails_to_add_up(&line.key, self.facts).filter(|_| row.is_open());
+            let misfit =
+                row.fails_to_add_up(&line.key, self.facts).filter(|_| row.is_open() && row.dated.is_some());
             misfit.is_some() && !self.may_be_booked(row, misfit)
         };
         let has_a_misfit = listed().any(is_a_misfit);
@@ -334,16 +335,16 @@ impl<'a> Reckoning<'a> {
     fn is_a_lists_balance(&self, lines: &[Line]) -> bool {
         let account = lines[0].key.account();
         let is_the_lists = |line: &Line| {
-            let is_elsewhere = |row: &Row| {
-                row.lowest_cents.is_some()
-                    || row.einvoice.is_some_and(|it| !it.was_exported && it.is_in_files)
-            };
+            let is_elsewhere =
+                |row: &Row| row.lowest_cents.is_some() || row.einvoice.is_some_and(|it| !it.was_exported);
             line.basis.is_some()
                 && line.missing.is_none()
                 && !line.row.is_some_and(|row| row.exported.is_none() && is_elsewhere(row))
         };
-        let may_have_side =
-            self.sheet.exported_sides[account.side as usize] || self.sheet.exported_sides == [false; 2];
+        let Sheet { exported_sides, exports, einvoices_forgotten_through, .. } = self.sheet;
+        let may_have_side = exported_sides[account.side as usize]
+            || (einvoices_forgotten_through.is_none()
+                && exports.iter().any(|it| it.speaks_for(account.side)));
         may_have_side && !self.sheet.guessed.contains(&account) && lines.iter().all(is_the_lists)
     }
 

@@ -148,10 +148,13 @@ impl Sheet {
         let left = |(&bill, anew): (&Bill, Result<u64, NoFigure>)| {
             let Some(row) = self.rows.get(&bill.key) else {
                 // A full backup has kept only its bar.
-                return anew.and_then(|cents| self.barred.has(bill.key).then_some(cents).ok_or(NoFigure::NotSaved));
+                return anew
+                    .and_then(|cents| self.barred.has(bill.key).then_some(cents).ok_or(NoFigure::NotSaved));
             };
             match row.paid.ok_or(NoFigure::NotSaved)?.figure {
-                Some(it) if it.answers(bill, paying.booked) || (bill.cents.is_none() && anew.is_err()) => Ok(it.cents),
+                Some(it) if it.answers(bill, paying.booked) || (bill.cents.is_none() && anew.is_err()) => {
+                    Ok(it.cents)
+                }
                 _ => anew.and(Err(NoFigure::NotSaved)),
             }
         };
@@ -182,15 +185,21 @@ struct Reckoning<'a> {
 impl Row {
     /// Whether the files have it as open, and nothing speaks against them.
     fn is_plain(&self) -> bool {
-        self.is_in_files() && self.closed.is_none() && self.doubts.is_empty() && !self.lacks_marks && !self.has_risen()
+        self.is_in_files()
+            && self.closed.is_none()
+            && self.doubts.is_empty()
+            && !self.lacks_marks
+            && !self.has_risen()
     }
 }
 
 impl<'a> Reckoning<'a> {
     fn new(sheet: &'a Sheet, facts: &'a Facts, booked: Option<RunId>) -> Self {
-        let set_off = facts.setoffs.iter().filter_map(|(&key, setoffs)| Some((Reverse(setoffs.last()?.run), key)));
+        let set_off =
+            facts.setoffs.iter().filter_map(|(&key, setoffs)| Some((Reverse(setoffs.last()?.run), key)));
         let at_stake = facts.at_stake.iter().flatten().filter(|(_, cents)| **cents > 0);
-        let mut all = Vec::from_iter(set_off.chain(at_stake.map(|(&key, _)| (Reverse(facts.published.next()), key))));
+        let mut all =
+            Vec::from_iter(set_off.chain(at_stake.map(|(&key, _)| (Reverse(facts.published.next()), key))));
         all.retain(|(_, key)| key.side == Side::Payable);
         all.sort();
         let mut this = Self {
@@ -204,8 +213,12 @@ impl<'a> Reckoning<'a> {
         };
         for last @ (_, key) in all {
             let bears_them = |row: &Row| {
-                let is_at_its_remainder = row.exported.map(|it| it.cents) == facts.last_setoff(None, &key).map(|it| it.left_cents);
-                row.is_plain() && (is_at_its_remainder || (row.fails_to_add_up(&key, facts).is_none() && row.line(&key, facts) >= Some(facts.at_stake_on(&key).into())))
+                let is_at_its_remainder =
+                    row.exported.map(|it| it.cents) == facts.last_setoff(None, &key).map(|it| it.left_cents);
+                row.is_plain()
+                    && (is_at_its_remainder
+                        || (row.fails_to_add_up(&key, facts).is_none()
+                            && row.line(&key, facts) >= Some(facts.at_stake_on(&key).into())))
             };
             this.by_account.entry(key.account()).or_default().push(last);
             this.by_number.entry(key.number).or_default().push(last);
@@ -244,7 +257,8 @@ impl<'a> Reckoning<'a> {
         let Self { sheet, facts, booked, .. } = *self;
         let line = row.line(&key, facts).filter(|_| row.is_plain()).ok_or(NoFigure::NeedsAmount)?;
         let basis = row.exported.map_or(sheet.basis_of(key.side), |it| it.basis);
-        let missing = if row.exported.is_some() { facts.missing_after(basis) } else { row.unknown_run(facts) };
+        let missing =
+            if row.exported.is_some() { facts.missing_after(basis) } else { row.unknown_run(facts) };
         if let Some(missing) = missing {
             return Err(NoFigure::MissingStatement(missing.run));
         }
@@ -258,7 +272,9 @@ impl<'a> Reckoning<'a> {
         }
         // A list that has fallen shows a payment or a booking. Only the firm knows which.
         let (line, basis) = match (row.fails_to_add_up(&key, facts), row.exported) {
-            (Some(Doubt::NotItsRemainder { run, left_cents }), Some(listed)) if listed.cents <= left_cents => {
+            (Some(Doubt::NotItsRemainder { run, left_cents }), Some(listed))
+                if listed.cents <= left_cents =>
+            {
                 let booked = booked.ok_or(NoFigure::SayWhatIsBooked(run))?;
                 if booked >= run && basis.min(sheet.said_booked()) < run && listed.cents < left_cents {
                     return Err(NoFigure::NeedsAmount);
@@ -275,12 +291,20 @@ impl<'a> Reckoning<'a> {
     ///
     /// Of a bill that is plainly listed, that is one on a number which has gone or does not add up. An e-invoice that
     /// may bill an earlier one anew is never plain.
-    fn set_off_elsewhere(&self, key: Key, row: Option<&Row>, basis: RunId) -> Result<Option<RunId>, NoFigure> {
+    fn set_off_elsewhere(
+        &self,
+        key: Key,
+        row: Option<&Row>,
+        basis: RunId,
+    ) -> Result<Option<RunId>, NoFigure> {
         let suspects = match row {
-            Some(row) if row.is_plain() => [self.strays_by_account.get(&key.account()).filter(|_| self.has_a_ledger), None],
+            Some(row) if row.is_plain() => {
+                [self.strays_by_account.get(&key.account()).filter(|_| self.has_a_ledger), None]
+            }
             _ => [self.by_account.get(&key.account()), self.by_number.get(&key.number)],
         };
-        let last_of = |all: &LastRuns| all.iter().find(|(_, other)| *other != key).map(|&(Reverse(run), _)| run);
+        let last_of =
+            |all: &LastRuns| all.iter().find(|(_, other)| *other != key).map(|&(Reverse(run), _)| run);
         match suspects.into_iter().flatten().filter_map(last_of).max() {
             Some(run) if run > self.facts.published => Err(NoFigure::WaitsForRun(run)),
             run => Ok(run.filter(|&run| run > basis)),

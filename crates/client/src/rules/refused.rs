@@ -53,6 +53,7 @@ fn read_exports(sheet: &mut Sheet, mut exports: Vec<Export>, closed: &HashSet<&K
         let row = sheet.row(key);
         if row.invoice.as_ref().is_some_and(|it| it.amount_cents > cents) {
             row.dated = None;
+            row.doubt(Doubt::LowerSince);
             is_amended = true;
             // The export of a side that has no invoices may be one that could not be read.
             if row.exported.is_some() && is_listed[key.side as usize] {

@@ -198,7 +198,7 @@ pub enum Closed {
     Paid,
     /// A note names it.
     Credited {
-        /// That fitted, and was for all of it.
+        /// That was for all of it.
         is_whole: bool,
     },
 }
@@ -387,10 +387,9 @@ impl Sheet {
 
     /// The rules look at no setoff up to this run, unless an e-invoice is about to be read.
     pub fn needs_runs_after(&self, published: RunId) -> RunId {
-        let of_rows = self
-            .rows
-            .values()
-            .flat_map(|row| [row.exported.map(|it| it.basis), row.einvoice.map(|it| it.basis)]);
+        let of_rows = self.rows.values().flat_map(|row| {
+            [row.exported.map(|it| it.basis.min(row.agreed_through)), row.einvoice.map(|it| it.basis)]
+        });
         let of_exports = self.exports.iter().map(|file| file.basis);
         let recent = RunId(published.0.saturating_sub(REMAINDER_RUNS));
         of_rows.flatten().chain(of_exports).fold(recent, RunId::min)

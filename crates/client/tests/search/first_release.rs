@@ -78,9 +78,7 @@ impl World {
         let pay_days = Vec::from_iter(
             unlisted.filter_map(|(key, row)| Some((scope(key), (String::new(), row.pay_day?)))),
         );
-        let taken_back = Vec::from_iter(
-            marks(|row| row.closed.is_some()).map(|(key, _)| scope(key)),
-        );
+        let taken_back = Vec::from_iter(marks(|row| row.closed.is_some()).map(|(key, _)| scope(key)));
         let withdrawn = Vec::from_iter(marks(|row| row.is_withdrawn).map(|(key, _)| scope(key)));
         let remembered = (pay_days, taken_back, withdrawn, None::<Day>, &NOTHING[..]);
 

@@ -10,8 +10,8 @@ use std::{
 
 use gridlock_book::{Day, Invoice, Side};
 use gridlock_client::rules::{
-    Change, Choosing, EInvoice, EvidenceKind, Export, Exported, Extent, Facts, Files, Hold, Key, Missing, Moment,
-    OFFER_DAYS, Queued, Row, Sender, Setoff, Sheet, Which, apply, offer, start_afresh,
+    Change, Choosing, EInvoice, EvidenceKind, Export, Exported, Extent, Facts, Files, Hold, Key, Missing,
+    Moment, OFFER_DAYS, Queued, Row, Sender, Setoff, Sheet, Which, apply, offer, start_afresh,
 };
 use gridlock_protocol::{RunId, date_of};
 
@@ -230,11 +230,17 @@ impl World {
         let credits = (0..LINES).filter(|&it| accounts.credits[it] > 0 && !self.is_blind_to(Blind::Credits));
         if self.scene.einvoices {
             files.einvoices = invoices(accounts.amounts, true, &|_| true);
-            let note = |id: usize, names: &[Key], cents| laws::evidence(EvidenceKind::Note, id as u64, key(0), names, cents);
+            let note = |id: usize, names: &[Key], cents| {
+                laws::evidence(EvidenceKind::Note, id as u64, key(0), names, cents)
+            };
             // Each credit note is one of its own, so the sum on a number stands for the last.
             let credit = |it: usize| {
                 let cents = accounts.credits[it] as usize;
-                note(CREDIT_NOTES + it + 100 * cents, Vec::from_iter((it < NUMBERS).then(|| key(it))).as_slice(), Some(cents as u64))
+                note(
+                    CREDIT_NOTES + it + 100 * cents,
+                    Vec::from_iter((it < NUMBERS).then(|| key(it))).as_slice(),
+                    Some(cents as u64),
+                )
             };
             let correction = |it: usize| {
                 let named = accounts.corrections[it].filter(|_| accounts.amounts[it] > 0)?;

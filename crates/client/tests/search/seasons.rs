@@ -4,8 +4,8 @@
 
 use gridlock_book::{Day, Invoice, Side};
 use gridlock_client::rules::{
-    Change, EvidenceKind, Export, Extent, Facts, Files, Key, Moment, Seen, Sender, Setoff,
-    Sheet, Which, apply, offer, start_afresh,
+    Change, EvidenceKind, Export, Extent, Facts, Files, Key, Moment, Seen, Sender, Setoff, Sheet, Which,
+    apply, offer, start_afresh,
 };
 use gridlock_protocol::date_of;
 
@@ -204,9 +204,13 @@ impl Folder {
     /// After a sending that fails in part, the firm mends the folder. The bank statement has gone by then.
     fn send(&mut self, way: Way, statement: Vec<(usize, u64)>) -> Result<(), Fault> {
         let bills = || self.bills.iter().enumerate();
-        let evidence = |kind, id: usize, place, cents| laws::evidence(kind, id as u64, key(place), &[key(place)], Some(cents));
-        let note = |(place, bill): (usize, &Bill)| evidence(EvidenceKind::Note, NOTES + place, place, bill.cents);
-        let payments = statement.into_iter().map(|(place, cents)| evidence(EvidenceKind::Payment, place, place, cents));
+        let evidence = |kind, id: usize, place, cents| {
+            laws::evidence(kind, id as u64, key(place), &[key(place)], Some(cents))
+        };
+        let note =
+            |(place, bill): (usize, &Bill)| evidence(EvidenceKind::Note, NOTES + place, place, bill.cents);
+        let payments =
+            statement.into_iter().map(|(place, cents)| evidence(EvidenceKind::Payment, place, place, cents));
         let files = Files {
             sender: Sender::Watch,
             given: self.facts.now,

@@ -1,0 +1,169 @@
+//! A person's word that invoices are open, and what it does not reach.
+
+use gridlock_book::Side;
+use gridlock_client::{Firm, rules::Which};
+use serde_json::Value;
+
+use crate::{
+    desk::{Desk, held_back},
+    rows::many,
+};
+
+fn confirmed(report: &Value) -> String {
+    let all = report["confirmed"].as_array().unwrap().iter();
+    Vec::from_iter(
+        all.map(|it| format!("{}={}", it["invoice"]["number"].as_str().unwrap(), it["open_cents"])),
+    )
+    .join(" ")
+}
+
+fn firm(a: &Desk) -> Firm {
+    Firm::open_on(a.cooperative.host(), &a.folder()).unwrap()
+}
+
+#[test]
+fn a_wait_gives_its_facts_and_the_command_that_ends_it() {
+    let a = Desk::new();
+    a.send("41=400");
+    let sent = a.send("41=1000");
+    let message = sent["held_back"][0]["message"].as_str().unwrap();
+    assert!(message.contains("stood at 400.00"), "{message}");
+    assert_eq!(a.offer(), "");
+    assert_eq!(confirmed(&a.run(message.split('`').nth(1).unwrap())), "41=100000");
+    a.watch_export("41=1000 42=5");
+    assert_eq!(a.offer(), "41=1000 42=5");
+}
+
+#[test]
+fn a_number_that_a_shell_would_act_on_is_left_out_of_the_command() {
+    let a = Desk::new();
+    for euros in [4, 9] {
+        a.write("open.csv", &format!("side,counterparty,number,amount\npayable,B,1$(x),{euros}.00\n"));
+        a.run("send open.csv");
+    }
+    assert!(a.text("status").contains("--number NUMBER --side payable`"));
+}
+
+#[test]
+fn what_is_out_needs_its_number_and_what_is_credited_its_amount() {
+    let a = Desk::new().with_a_sale();
+    a.issue("1=100 2=200 3=300");
+    a.run("send inbox");
+    a.night("2=50");
+    a.withdraw("1");
+    a.credit("G1=20", Some("2"));
+    a.run("send inbox");
+    for line in ["confirm --all", "confirm --counterparty B"] {
+        assert_eq!((&*confirmed(&a.run(line)), &*a.offer()), ("", "3=300"));
+    }
+    a.run("confirm --counterparty B --number 1");
+    assert_eq!(a.error_of("confirm --counterparty B --number 2"), "say_what_is_open");
+    assert_eq!(a.error_of("confirm --counterparty B --number 2 --open 180"), "more_than_stated");
+    assert_eq!(a.error_of("confirm --counterparty B --number 9"), "no_such_invoice");
+    a.run("confirm --counterparty B --number 2 --open 130.00");
+    a.night("2=30");
+    a.recovered("laptop").run("send inbox");
+    assert_eq!(a.offer(), "1=100 2=100 3=300");
+}
+
+#[test]
+fn an_einvoice_that_watch_has_offered_for_a_month_waits_and_is_renewed() {
+    let a = Desk::new();
+    a.issue("41=1000");
+    a.watch("inbox");
+    a.quiet_nights(20);
+    a.run("send");
+    a.quiet_nights(11);
+    assert!(a.text("status").contains("Waiting for your word: 1 invoice"));
+    assert_eq!(confirmed(&a.run("confirm --all")), "41=100000");
+    assert_eq!(a.days_left("41"), Some(30));
+}
+
+#[test]
+fn a_remainder_that_is_confirmed_counts_as_booked_in_later_lists_that_say_nothing() {
+    let a = Desk::new().with_a_sale();
+    a.watch_export("41=1000");
+    a.night("41=300");
+    assert_eq!(held_back(&a.watch_export("41=700")[0]), ["41"]);
+    assert_eq!(confirmed(&a.run("confirm --all")), "41=70000");
+    a.watch_export("41=700 C/7=5");
+    assert_eq!(a.offer(), "41=700 C/7=5");
+}
+
+#[test]
+fn an_amount_that_is_confirmed_is_not_raised_by_its_list() {
+    let a = Desk::new();
+    a.send("41=1000");
+    a.run("confirm --counterparty B --number 41 --open 600");
+    a.run("send open.csv");
+    assert_eq!(a.offer(), "41=600");
+    a.send("41=1000 C/7=5");
+    assert_eq!(a.offer(), "C/7=5");
+}
+
+#[test]
+fn a_bill_that_refused_files_show_as_paid_is_not_confirmed_with_the_rest() {
+    let a = Desk::new();
+    a.cooperative.set_quota("A", 60);
+    a.send("C/41=1000 C/42=5");
+    a.try_to_send(&format!("C/42=5 {}", many(300)), "");
+    a.run("confirm --all");
+    assert_eq!(a.offer(), "C/42=5");
+}
+
+#[test]
+fn a_confirmation_lifts_nothing_that_came_after_its_view() {
+    let a = Desk::new();
+    a.send("41=400");
+    a.send("41=1000");
+    let office = firm(&a);
+    let (change, _) = office.view(None).unwrap().confirm(&Which::All, None).unwrap();
+    a.recovered("laptop").withdraw("41");
+    office.enqueue(change).unwrap();
+    let sent = tokio::runtime::Runtime::new().unwrap().block_on(office.send(|_| {}));
+    assert_eq!((sent.err().map(|error| error.code()), &*a.offer()), (Some("outdated"), ""));
+}
+
+#[test]
+fn the_view_takes_setoffs_credits_and_what_is_out_off_its_total() {
+    let a = Desk::new().with_a_sale();
+    a.send("1=1000 2=200 3=50 C/4=70 C/G1=-20");
+    a.night("1=300");
+    a.close();
+    a.withdraw("2");
+    a.publish("2=80");
+    a.run("status");
+    let view = firm(&a).view(None).unwrap();
+    assert_eq!(view.total(Side::Payable), (3, 70_000 + 5_000 + 5_000));
+    let withdrawn = view.lines.iter().find(|line| line.is_out()).unwrap();
+    assert_eq!((withdrawn.left_cents, withdrawn.late_runs.len()), (12_000, 1));
+}
+
+#[test]
+fn a_setoff_on_an_einvoice_that_had_been_paid_stops_its_account() {
+    let a = Desk::new().with_a_sale();
+    a.issue("41=1000 42=500 C/7=5");
+    a.run("send inbox");
+    a.close();
+    a.discard("41");
+    a.run("send inbox");
+    a.publish("41=300");
+    a.run("confirm --all");
+    assert_eq!(a.offer(), "C/7=5");
+}
+
+#[test]
+fn a_credited_bill_returns_with_a_list_that_shows_it_lower_or_else_by_a_persons_word() {
+    for (rows, offer) in [("41=800 C/7=5", "41=800 C/7=5"), ("41=1000 C/7=5", "C/7=5")] {
+        let a = Desk::new();
+        a.export("inbox/open.csv", "41=1000");
+        a.credit("G1=200", Some("41"));
+        a.watch("inbox");
+        assert_eq!(a.offer(), "");
+        a.export("inbox/open.csv", rows);
+        a.watch("inbox");
+        assert_eq!(a.offer(), offer);
+        a.run("confirm --all");
+        assert_eq!(a.offer(), rows);
+    }
+}
