@@ -47,8 +47,9 @@ fn with_an_added_batch() -> Desk {
 fn an_added_batch_holds_back_an_exported_bill_until_a_later_export_has_it() {
     for command in ["send", "watch --once"] {
         let a = with_an_added_batch();
-        a.run(&format!("{command} open.csv bank.xml"));
+        a.attempt(&format!("{command} open.csv bank.xml"));
         assert_eq!(a.offer(), "", "{command}");
+        a.quiet_nights(1);
         a.export("open.csv", "41=100 42=5");
         a.run(&format!("{command} open.csv bank.xml"));
         assert_eq!(a.offer(), "41=100 42=5");

@@ -82,8 +82,7 @@ fn a_row_that_shows_an_invoice_as_paid_takes_it_out() {
     let a = Desk::new();
     a.learn("1 2 3 4");
     let write = |name, rows| a.write(name, &format!("side,counterparty,number,amount,status\n{rows}"));
-    // A newer export with rows of the older one takes its place.
-    for (second, offer) in [("--add new.csv", "C/4=4"), ("old.csv new.csv", "")] {
+    for second in ["--add new.csv", "old.csv new.csv"] {
         write(
             "old.csv",
             "payable,B,1,1.00,Open\npayable,B,2,2.00,Open\npayable,B,3,3.00,Open\npayable,C,4,4.00,Open",
@@ -92,10 +91,8 @@ fn a_row_that_shows_an_invoice_as_paid_takes_it_out() {
         write("new.csv", "payable,B,1,0.00,Open\npayable,B,2,2.00,Voided\npayable,B,3,-1.00,Open");
         a.learn("C/4");
         a.run(&format!("send {second}"));
-        assert_eq!(a.offer(), offer, "{second}");
+        assert_eq!(a.offer(), "C/4=4", "{second}");
     }
-    write("old.csv", "payable,C,4,4.00,Open");
-    a.run("send old.csv --as-stated");
     // One export may show an invoice as voided, and the one that was entered in its place.
     write("new.csv", "payable,C,4,4.00,Voided\npayable,C,4,5.00,Open");
     a.run("send --add new.csv");

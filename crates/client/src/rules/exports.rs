@@ -86,7 +86,14 @@ impl Files {
     /// Leaves all that out, and gives the exports that go whole.
     pub fn take_the_superseded(&mut self) -> Vec<Export> {
         let mut verdicts = self.which_are_superseded().into_iter();
+        let newest_on =
+            |side| self.exports.iter().filter(|it| it.speaks_for(side)).map(|it| it.written.ms).max();
+        let newest_on = Side::BOTH.map(newest_on);
         for (disputed, export) in self.disputed().into_iter().zip(&mut self.exports) {
+            // An export of a later sitting may have allocated its credits.
+            let ms = Some(export.written.ms.saturating_add(SITTING_MS));
+            let old_credits = export.credits.iter().filter(|(key, _)| ms < newest_on[key.side as usize]);
+            export.guessed.extend(old_credits.map(|(key, _)| key.account()));
             export.invoices.retain(|invoice| disputed.is_empty() || !disputed.contains(&Key::of(invoice)));
         }
         self.exports.extract_if(.., |_| verdicts.next() == Some(true)).collect()
