@@ -30,6 +30,11 @@ pub fn describe(import: &Import, changes: Option<&Differences>, currency: &str) 
     let mut text = String::new();
     let (einvoices, others): (Vec<_>, Vec<_>) = import.files.iter().partition(|file| file.is_einvoice());
     for file in others {
+        if file.is_bank_statement() {
+            let name = one_line(&file.name);
+            writeln!(text, "{name}: {}. A list of open items speaks for the payments before its own day", file.format)?;
+            continue;
+        }
         write!(
             text,
             "{}: {}, {} to send",

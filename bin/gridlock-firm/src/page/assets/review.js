@@ -186,7 +186,6 @@ function showContactQuestions(unknown) {
 function worded({ among, column, value }) {
   if (column === "note") return [`Among ${among}, the file says “${value}”`, `Amounts are in plain ${firm.currency}`, "They are not"];
   if (column === "due") return [`Among ${among}, the dates under “${value}”`, "Due dates", "Something else"];
-  if (column === "bank-entry") return [`The bank statement’s ${value} may have paid ${among}. Withdraw those that it paid. The others`, "Are open", "Are all paid"];
   if (column === "repeated") return [`Among ${among}, rows with one number and one amount differ in “${value}”`, "They add up", "Each is the whole invoice"];
   return [`Among ${among}, ${column} “${value}”`, "A debt", "No debt"];
 }
