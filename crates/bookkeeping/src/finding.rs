@@ -181,7 +181,9 @@ pub enum Problem {
         "{number} is a credit of {amount}. Allocate it to an invoice in your accounts, then export again"
     )]
     Credit { number: String, amount: Money },
-    #[error("invoice {number} is changed by {by}, so it takes part only once you confirm what is open, or a later list shows less")]
+    #[error(
+        "invoice {number} is changed by {by}, so it takes part only once you confirm what is open, or a later list shows less"
+    )]
     Amended { number: String, by: Place },
     #[error(
         "{by} shows invoice {number} as paid, cancelled or reduced. If something is open on it, list it once with that amount"

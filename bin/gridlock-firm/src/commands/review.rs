@@ -32,7 +32,11 @@ pub fn describe(import: &Import, changes: Option<&Differences>, currency: &str) 
     for file in others {
         if file.is_bank_statement() {
             let name = one_line(&file.name);
-            writeln!(text, "{name}: {}. A list of open items speaks for the payments before its own day", file.format)?;
+            writeln!(
+                text,
+                "{name}: {}. A list of open items speaks for the payments before its own day",
+                file.format
+            )?;
             continue;
         }
         write!(

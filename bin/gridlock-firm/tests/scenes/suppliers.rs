@@ -91,6 +91,7 @@ fn a_row_that_shows_an_invoice_as_paid_takes_it_out() {
         write("new.csv", "payable,B,1,0.00,Open\npayable,B,2,2.00,Voided\npayable,B,3,-1.00,Open");
         a.learn("C/4");
         a.run(&format!("send {second}"));
+        a.run("confirm --all");
         assert_eq!(a.offer(), "C/4=4", "{second}");
     }
     // One export may show an invoice as voided, and the one that was entered in its place.
