@@ -2,6 +2,8 @@
 
 mod first;
 mod folder;
+#[cfg(test)]
+mod tests;
 mod third;
 
 pub use self::{

@@ -69,7 +69,7 @@ impl Reading<'_> {
         self.may_be_booked(invoice)
             || self.covers_a_shortfall(invoice)
             || self.lacks_a_statement()
-            || self.came_back(invoice)
+            || self.book.rows.keys().any(|&it| it.firms() == invoice.firms() && self.does_not_add_up(it))
     }
 
     /// The amounts by which its offer may be below what is outstanding.
@@ -114,12 +114,19 @@ impl Reading<'_> {
         spares.iter().sum::<i64>() - spares.iter().max().unwrap_or(&0) < shortfall
     }
 
-    /// Whether it shows more than it had fallen to in an earlier export.
-    fn came_back(&self, invoice: Invoice) -> bool {
+    /// Whether it shows more than an earlier export did since its first, or other than its last setoff left.
+    fn does_not_add_up(&self, invoice: Invoice) -> bool {
         let books = self.checker.books[&self.firm].iter().filter(|it| it.written < self.book.written);
-        let earlier = Vec::from_iter(books.map(|it| amount(&it.rows, invoice)));
+        let mut earlier = books.clone().map(|it| amount(&it.rows, invoice)).skip_while(|&cents| cents == 0);
         let cents = amount(&self.book.rows, invoice);
-        !self.book.as_stated && earlier.windows(2).any(|pair| pair[1] < pair[0].min(cents))
+        let is_off = |(run, last): (u32, Line)| {
+            let agreed = |it: &Book| {
+                it.said_booked_through >= run && amount(&it.rows, invoice) == last.remainder_cents
+            };
+            cents > 0 && self.open_cents(invoice) != last.remainder_cents && !books.clone().any(agreed)
+        };
+        (!self.book.as_stated && earlier.any(|it| it < cents))
+            || self.setoffs(invoice).last().is_some_and(is_off)
     }
 
     /// Whether an invoice stands at just what it was before its setoff in that run.

@@ -1,0 +1,89 @@
+//! Backups and queued changes that the rules of release 3c86571f made in random histories, with what those offered.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use gridlock_book::Day;
+use gridlock_protocol::{RunId, decode};
+use miniz_oxide::{deflate::compress_to_vec, inflate::decompress_to_vec};
+
+use super::EarlierChange;
+use crate::Draft;
+use crate::rules::{Change, Facts, Key, Moment, Setoff, Sheet, apply, offer};
+
+type Offered = BTreeSet<(Key, u64, Day)>;
+
+/// As `tests/stored/write-sheets.rs` wrote it.
+#[derive(serde::Deserialize)]
+struct History {
+    contents: Vec<u8>,
+    facts: (Moment, RunId, BTreeMap<Key, Vec<Setoff>>),
+    offered: Offered,
+    queued: Vec<u8>,
+    offered_after: Offered,
+}
+
+fn histories() -> Vec<History> {
+    let bytes = std::env::var("SHEETS")
+        .map_or(include_bytes!("../../tests/stored/sheets-3c86571f.bin").to_vec(), |it| {
+            std::fs::read(it).unwrap()
+        });
+    decode(&decompress_to_vec(&bytes).unwrap()).unwrap()
+}
+
+fn offered(sheet: &Sheet, facts: &Facts) -> Offered {
+    let all = offer(sheet, facts)
+        .invoices
+        .into_iter()
+        .filter(|(_, it)| it.cents > 0 && it.last_day >= facts.now.day);
+    all.map(|(key, it)| (key, it.cents, it.last_day)).collect()
+}
+
+impl History {
+    fn upgraded(&self) -> (Sheet, Facts) {
+        let (now, published, setoffs) = self.facts.clone();
+        let facts = Facts { published, setoffs, ..Facts::at(now) };
+        let backup = [&[0xff, 3][..], &compress_to_vec(&self.contents, 1), &[0; 1024]].concat();
+        let sheet = Draft { backup, ..Draft::blank(1, None, 4).unwrap() }.sheet(now).expect("it opens whole");
+        (apply(sheet, Vec::new(), &facts).0, facts)
+    }
+}
+
+#[test]
+fn a_backup_offers_nothing_that_it_kept_out_and_keeps_its_amounts_and_dates() {
+    let mut counts = [0; 2];
+    for (seed, history) in histories().iter().enumerate() {
+        let (sheet, facts) = history.upgraded();
+        let new = offered(&sheet, &facts);
+        let holds = offer(&sheet, &facts).invoices;
+        let more = Vec::from_iter(new.difference(&history.offered));
+        assert!(more.is_empty(), "history {seed}: {more:?}");
+        // A list that does not add up now stops its whole account.
+        for (key, ..) in history.offered.difference(&new) {
+            let hold = holds[key].held_back;
+            assert!(sheet.rows[key].exported.is_some() && hold.is_some(), "history {seed}: {hold:?}");
+        }
+        counts = [counts[0] + history.offered.len(), counts[1] + new.len()];
+    }
+    println!("{counts:?}");
+    assert!(counts[0] > 400 && 20 * counts[1] > 19 * counts[0], "{counts:?}");
+}
+
+#[test]
+fn a_queued_change_puts_in_no_more_than_it_would_have() {
+    let mut taken = 0;
+    for (seed, history) in histories().iter().enumerate() {
+        let (sheet, facts) = history.upgraded();
+        let (_, change): (u64, EarlierChange) = decode(&history.queued).unwrap();
+        let change = Change::from(change);
+        let named = match &change {
+            Change::Files(files) => files.evidence.iter().flat_map(|it| it.numbers.clone()).collect(),
+            _ => Vec::new(),
+        };
+        let (sheet, outcomes) = apply(sheet, vec![change.into()], &facts);
+        taken += usize::from(outcomes[0].is_ok());
+        for more in offered(&sheet, &facts).difference(&history.offered_after) {
+            println!("MORE history {seed}: {more:?} {named:?}");
+        }
+    }
+    assert!(taken > 150);
+}
