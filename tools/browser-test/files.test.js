@@ -21,7 +21,7 @@ scene("after a refused sending the next file removes no other", async () => {
   await page.add(dated(csv("old.csv", "payable,MILL,,1,1.00"), -40 * 24 * 60), csv("owed.csv", "receivable,MILL,,2,2.00"));
   await page.press("Send 2 invoices");
   await page.see("is over 30 days old");
-  await page.$eval("#files li:first-child > button:last-child", (remove) => remove.click());
+  await page.hit("#files li:first-child > button:last-child");
   await page.see("Send 1 invoice");
   await page.add(csv("new.csv", "payable,MILL,,3,3.00"));
   await page.seeIn("#files", "new.csv");

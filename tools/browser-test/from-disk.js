@@ -190,6 +190,13 @@ try {
   });
 
   await step("a change that four servers could not save is not forgotten with the tab", async () => {
+    // Whether this profile has yet seen the first one's book is a matter of time, so it saves a newer one.
+    await page.reload();
+    await page.unlock();
+    await page.see("Your newest book was sent from another computer");
+    await page.press("Keep these choices");
+    await page.see("Kept.");
+    await page.see("Saved for run 2 with");
     const fifth = Number(fs.readFileSync(`${dir}/coop/server-5/pid`));
     await page.choose("#picker", book("open.csv", `payable,${MILL},,5,8.00`));
     await page.see("Send 1 invoice");

@@ -6,6 +6,7 @@ import { once } from "node:events";
 import fs from "node:fs";
 import os from "node:os";
 import path from "node:path";
+import { setTimeout as pause } from "node:timers/promises";
 import axe from "axe-core";
 import puppeteer from "puppeteer-core";
 
@@ -33,6 +34,14 @@ export async function step(name, action) {
 const browsers = [];
 const errors = [];
 
+/** In the page: a point of the window at which nothing covers `target`. It scrolls if need be. */
+function spotOn(target) {
+  const spot = () => [...target.getClientRects()].map(({ x, y, width, height }) => [x + width / 2, y + height / 2])
+    .find((it) => target.contains(document.elementFromPoint(...it)));
+  if (target && !spot()) target.scrollIntoView({ block: "center" });
+  return target && spot();
+}
+
 /** Without a proxy it calls the servers itself. */
 export async function freshProfile(proxy, address = `file://${PAGE}`, userDataDir = undefined) {
   const port = proxy?.address().port;
@@ -48,7 +57,7 @@ export async function freshProfile(proxy, address = `file://${PAGE}`, userDataDi
   });
   browsers.push(browser);
   const page = await browser.newPage();
-  page.setDefaultTimeout(Number(process.env.PATIENCE_MS ?? 120_000));
+  page.setDefaultTimeout(Number(process.env.PATIENCE_MS ?? 60_000));
   // Firefox reports a dead server as an error of the page.
   page.on("pageerror", (error) => /wss?:\/\//.test(error.message) || errors.push(error));
   await page.setViewport({ width: 1180, height: 760 });
@@ -57,14 +66,30 @@ export async function freshProfile(proxy, address = `file://${PAGE}`, userDataDi
     see: (text, options) => page.waitForFunction((it) => document.body.innerText.includes(it), { polling: 200, ...options }, text),
     text: (selector) => page.$eval(selector, (element) => element.innerText),
     press: (text) => page.hit("button", text),
-    /** Clicks once it is enabled and in the window, with nothing over it. That is one go, since the page may move at any time. */
-    hit: (selector, text = "") => page.waitForFunction((selector, text) => {
-      const target = [...document.querySelectorAll(selector)].find((it) => it.textContent.includes(text) && it.checkVisibility() && !it.disabled);
-      if (!target) return false;
-      const isReached = () => [...target.getClientRects()].some(({ x, y, width, height }) => target.contains(document.elementFromPoint(x + width / 2, y + height / 2)));
-      if (!isReached()) target.scrollIntoView({ block: "center" });
-      return isReached() && (target.focus(), target.click(), true);
-    }, { polling: 100 }, selector, text).catch((error) => assert.fail(`${error.message}: ${selector} ${text}`)),
+    hit: (selector, text = "") => page.point((selector, text) => [...document.querySelectorAll(selector)]
+      .find((it) => it.textContent.includes(text) && it.checkVisibility() && !it.disabled), selector, text),
+    /** Moves the real pointer onto what `find` gives in the page, as a person does who follows it with their eyes. */
+    async aim(find, ...given) {
+      const target = `(${find})(...${JSON.stringify(given)})`;
+      for (const end = Date.now() + page.getDefaultTimeout(); Date.now() < end; await pause(100)) {
+        const spot = await page.evaluate(`(${spotOn})(${target})`);
+        if (!spot) continue;
+        await page.mouse.move(...spot);
+        if (await page.evaluate(`(globalThis.aimedAt = ${target})?.contains(document.elementFromPoint(${spot}))`)) return;
+      }
+      assert.fail(`nothing to point at: ${given}`);
+    },
+    /** Clicks there once. It is the page's fault if that misses, since nothing may move from under the pointer. */
+    async point(find, ...given) {
+      await page.aim(find, ...given);
+      await page.evaluate(() => {
+        const { aimedAt } = globalThis;
+        addEventListener("click", ({ target }) => aimedAt.contains(target) || reportError(new Error(`a click missed ${aimedAt.outerHTML}`)), { capture: true, once: true });
+      });
+      await page.mouse.down();
+      await page.mouse.up();
+      assert.deepEqual(errors, []);
+    },
     choose: async (selector, ...names) => (await page.$(selector)).uploadFile(...names),
     /** A real drop of files and folders, as only Chromium can be told to make. */
     async drop(...files) {

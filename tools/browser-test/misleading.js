@@ -20,13 +20,10 @@ const seeListed = (...names) => page.waitForFunction(
   (names) => `${[...document.querySelectorAll("#files li > div")].map((row) => row.firstChild.textContent).sort()}` === names, {}, `${names.sort()}`);
 const seeIn = (selector, text) => page.waitForFunction((it, text) => document.querySelector(it)?.textContent.includes(text), {}, selector, text);
 const unfold = () => page.$$eval("details", (all) => all.forEach((it) => it.open || it.querySelector("summary").click()));
-/** In one go, since the page may draw its lists anew at any time. */
-const pressIn = (selector, words, label) => page.waitForFunction((selector, words, label) => {
+const pressIn = (selector, words, label) => page.point((selector, words, label) => {
   const row = [...document.querySelectorAll(selector)].find((it) => it.textContent.includes(words));
-  const button = [...(row?.querySelectorAll("button") ?? [])].find((it) => it.textContent === label);
-  button?.click();
-  return button !== undefined;
-}, {}, selector, words, label);
+  return [...(row?.querySelectorAll("button") ?? [])].find((it) => it.textContent === label);
+}, selector, words, label);
 
 async function removeAll() {
   const names = await listed();
@@ -55,7 +52,7 @@ async function setPayDay(keys) {
   await unfold();
   await page.focus('[aria-label="Pay day of 3"]');
   await (keys === null ? page.keyboard.press("Backspace") : page.keyboard.type(keys));
-  await page.$eval('[aria-label="Pay day of 3"]', (field) => field.parentElement.querySelector("button").click());
+  await page.hit('[aria-label="Pay day of 3"] ~ button');
 }
 
 try {
@@ -127,6 +124,7 @@ try {
     assert.ok(await page.$eval("#encodings", (question) => question.hidden));
     await page.drop(book("names.csv", `payable,${MILL},Kati\xe8,7,1.00`));
     await page.press("Katiè");
+    await page.hit("#remembered summary");
     await pressIn("#remembered tr", "windows-1252", "Forget");
     await page.see("Which of these reads correctly?");
     await removeAll();

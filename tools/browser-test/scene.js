@@ -101,6 +101,12 @@ export async function withoutThreeServers(action) {
 
 export const pageOf = async (firm) => open(await serve("ui", "--dir", firm.folder));
 
+/** In the page: that button in an invoice's row of the book. */
+export function buttonIn(number, label) {
+  const rows = [...document.querySelectorAll("#saved tr")].filter((it) => it.cells[2].textContent === number);
+  return rows.flatMap((it) => [...it.querySelectorAll("button")]).find((it) => it.textContent === label && !it.hidden);
+}
+
 /** Without an address it is the page from disk. */
 export async function open(address, profile, proxy) {
   const page = await freshProfile(proxy, address, profile);
@@ -123,15 +129,9 @@ export async function open(address, profile, proxy) {
       row?.scrollIntoView({ block: "center" });
       return row?.checkVisibility() && row;
     }, `${number}`, text),
-    /** In one go, since the row may be drawn anew at any time. */
     async pressIn(number, label) {
       await page.row(number, label);
-      await wait((number, label) => {
-        const rows = [...document.querySelectorAll("#saved tr")].filter((it) => it.cells[2].textContent === number);
-        const button = rows.flatMap((it) => [...it.querySelectorAll("button")]).find((it) => it.textContent === label && !it.hidden);
-        button?.click();
-        return button;
-      }, `${number}`, label);
+      await page.point(buttonIn, `${number}`, label);
     },
     async typePayDay(number, days) {
       const [year, month, day] = inDays(days).split("-");
