@@ -63,6 +63,12 @@ scene("its top says that two servers are down", async () => {
   assert.match(top, /\b[25] (of 7 )?servers|two servers/i);
 });
 
+scene("with three servers down it says how many answer", async () => {
+  signal([5], "SIGKILL");
+  await until(() => gridlock(...REPORT).trouble.some((it) => it.includes("no book is saved")));
+  await (await openReport()).seeInWindow("Only 4 of 7 servers answer, and 5 are needed");
+});
+
 scene("servers that are still copying raise no alarm, and a missing audit does", async () => {
   // Without any copy of the results, the copying never ends.
   gridlock("local", "--dir", "coop", "--stop");
@@ -72,5 +78,5 @@ scene("servers that are still copying raise no alarm, and a missing audit does",
   await until(() => status().match(/"Copying"/g)?.length === 7).finally(() => start.kill("SIGKILL"));
   const page = await report("--auditor-key", "coop/auditor.key");
   await page.seeInWindow("The servers gave no audit of these runs");
-  assert.doesNotMatch(await page.text("body"), /of 7 servers are serving/);
+  assert.doesNotMatch(await page.text("body"), /of 7 servers (are serving|answer)/);
 });

@@ -39,9 +39,13 @@ pub fn since_last_night(statuses: &[&Status], now: Timestamp) -> Vec<String> {
         sentences.push(format!("{runs} abandoned by the operators, and set nothing off."));
     }
     if saving < QUORUM {
+        // Those that answer pause while they are too few.
+        let facts = match statuses.len() {
+            answering @ ..QUORUM => format!("Only {answering} of 7 servers answer"),
+            answering => format!("{answering} of 7 servers answer, but only {saving} are serving"),
+        };
         sentences.push(format!(
-            "Only {saving} of 7 servers are serving, and it takes {QUORUM}. Until more are back, no book is saved and no \
-             run is closed or published."
+            "{facts}, and {QUORUM} are needed. Until more are back, no book is saved and no run is closed or published."
         ));
     } else if serving < QUORUM {
         sentences.push(AWAITS_UPGRADE.into());
