@@ -18,16 +18,6 @@ const search = (text) => page.$eval("#open-invoices input[type=search]", (field,
   field.dispatchEvent(new Event("input"));
 }, text);
 
-/** The text of the file that `action` hands to the user. */
-async function downloaded(action) {
-  await page.evaluate(() => {
-    window.download = null;
-    URL.createObjectURL = (blob) => (blob.text().then((text) => (window.download = text)), "#");
-  });
-  await action();
-  return (await page.waitForFunction(() => window.download)).jsonValue();
-}
-
 try {
   gridlock("local", "--dir", "coop");
   const charter = file("charter.toml", currentCharter());
@@ -62,7 +52,7 @@ try {
       await page.reload();
       await page.unlock();
       await page.see("ask them to replace your key");
-      file("join.csv", await downloaded(() => page.press("Save your request to join")));
+      file("join.csv", await page.downloaded(() => page.press("Save your request to join")));
     } finally {
       signal([1, 2, 3, 4, 5, 6, 7], "SIGCONT");
     }
@@ -74,7 +64,7 @@ try {
     await page.press("Rank my partners");
     await seeIn("#invitations tr:nth-child(2)", "Dairy300.00200.00200.00400.00");
     await seeIn("#invitations tr:nth-child(3)", "<b>Hotel</b>900.00");
-    assert.match(await downloaded(() => page.press("Save an invitation")), /^Dear Dairy,[^]*EUR 200.00 would be cancelled/);
+    assert.match(await page.downloaded(() => page.press("Save an invitation")), /^Dear Dairy,[^]*EUR 200.00 would be cancelled/);
     await page.inspect("8-invitations");
     operators("enrol", "--firms", "join.csv");
     await page.waitForSelector("#enrolment", { hidden: true });
@@ -125,7 +115,7 @@ try {
     signal([5, 6, 7], "SIGSTOP");
     try {
       const began = Date.now();
-      assert.equal(JSON.parse(await downloaded(() => page.press("List for this firm"))).invoices.length, 619);
+      assert.equal(JSON.parse(await page.downloaded(() => page.press("List for this firm"))).invoices.length, 619);
       assert.ok(Date.now() - began < 20_000);
     } finally {
       signal([5, 6, 7], "SIGCONT");

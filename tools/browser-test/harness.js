@@ -110,6 +110,15 @@ export async function freshProfile(proxy, address = `file://${PAGE}`, userDataDi
       await action();
       return asked;
     },
+    /** The text of the file that `action` hands to the user. */
+    async downloaded(action) {
+      await page.evaluate(() => {
+        window.download = null;
+        URL.createObjectURL = (blob) => (blob.text().then((text) => (window.download = text)), "#");
+      });
+      await action();
+      return (await page.waitForFunction(() => window.download)).jsonValue();
+    },
     /** Takes a picture, and checks accessibility. */
     async inspect(name) {
       if (process.env.SCREENSHOTS) await page.screenshot({ path: path.join(process.env.SCREENSHOTS, `${kind}-${name}.png`), fullPage: true });

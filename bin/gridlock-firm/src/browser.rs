@@ -4,11 +4,11 @@ use std::cell::OnceCell;
 use std::path::Path;
 use std::rc::Rc;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use gridlock_book::normalise_firm_id;
 use gridlock_bookkeeping::{Settings, Source, check_vat_id, import};
-use gridlock_client::{Error, Firm, files};
-use gridlock_protocol::{FirmId, Refusal, SecretKey};
+use gridlock_client::{Firm, files};
+use gridlock_protocol::{FirmId, SecretKey};
 use serde_json::json;
 use wasm_bindgen::prelude::*;
 
@@ -99,14 +99,7 @@ pub async fn set_up(charter: String, id: String, recovery_code: Option<String>) 
         files::clear();
         let firm = Firm::create(Path::new(FOLDER), &charter, FirmId::new(id)?, &key)?;
         if recovery_code.is_some() {
-            match firm.recover().await {
-                Err(Error::Refused(Refusal::UnknownFirm | Refusal::Unauthorised)) => bail!(
-                    "the cooperative knows no firm {} with this recovery code. Give the id with which you joined, \
-                     with its country, and your newest code",
-                    firm.id()
-                ),
-                recovered => recovered?,
-            }
+            crate::session::Session { firm }.recover().await?;
         }
         Ok(())
     };

@@ -99,8 +99,9 @@ impl SecretKey {
         bytes.chunks(2).map(hex::encode_upper).collect::<Vec<_>>().join(" ")
     }
 
-    /// Reads one, whatever its case and spacing, unless it has a typing mistake.
+    /// Reads one, whatever its case and spacing, unless it has a typing mistake. A title in brackets may follow it.
     pub fn from_recovery_code(code: &str) -> Option<Self> {
+        let code = code.split_once('(').map_or(code, |(code, _)| code);
         let digits =
             |code: &str| Zeroizing::new(code.replace(|it: char| !it.is_alphanumeric(), "").to_uppercase());
         let key = Self::from_bytes(Zeroizing::new(hex::decode(&*digits(code)).ok()?).first_chunk()?);

@@ -209,7 +209,7 @@ pub fn verify(session: &Session, out: &Output) -> Result<()> {
 }
 
 pub async fn recover(session: &Session, out: &Output) -> Result<()> {
-    session.firm.recover().await?;
+    session.recover().await?;
     let book = session.firm.saved_book()?;
     let invoices = book.map(|book| session.firm.sent_as(book)).transpose()?.unwrap_or_default().0;
     let runs = session.firm.runs()?;

@@ -196,9 +196,10 @@ async function join() {
 async function showRecoveryCode({ salt }) {
   const code = await run("recovery_code");
   fill($("code"), code);
-  fill($("code-owner"), (await ask("GET", "firm", "")).id);
+  const { id } = await ask("GET", "firm", "");
+  fill($("code-owner"), id);
   $("print-code").onclick = () => print();
-  $("save-code").onclick = () => save("gridlock-recovery-code.txt", "text/plain", `${code}\n`);
+  $("save-code").onclick = () => save(`gridlock-recovery-code-${id}.txt`, "text/plain", `${code}\n(Gridlock's recovery code of the firm ${id}. To recover, give both.)\n`);
   await complete($("recovery"), () => write([{ name: HEADER, salt }], []));
   fill($("code"));
 }
