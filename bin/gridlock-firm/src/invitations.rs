@@ -174,6 +174,11 @@ impl Inviter {
 }
 
 impl Ranking {
+    /// Whether each partner is known to be no member.
+    pub fn has_only_outsiders(&self) -> bool {
+        self.partners.iter().all(|partner| self.knows_the_members && partner.id.is_some())
+    }
+
     /// What a reader must know beside the figures.
     pub fn notes(&self) -> Vec<String> {
         let mut notes = Vec::new();
@@ -183,13 +188,15 @@ impl Ranking {
             );
         } else if self.partners.is_empty() {
             notes.push("No invoice is open with a firm that is not a member.".into());
-        } else if !self.knows_the_members {
-            notes.push(
-                "No list of members is here, so all partners with whom you have had no setoff are ranked."
-                    .into(),
-            );
-        } else if self.partners.iter().any(|partner| partner.id.is_none()) {
-            notes.push("A partner whose id you have not given may be a member already.".into());
+        }
+        if !self.has_only_outsiders() {
+            notes.push(if self.knows_the_members {
+                "A partner whose id you have not given may be a member already.".into()
+            } else {
+                "No list of members is here, so all partners with whom you have had no setoff are ranked. Some may be \
+                 members already."
+                    .into()
+            });
         }
         if let Some(first) = self.errors.first() {
             notes.push(format!(

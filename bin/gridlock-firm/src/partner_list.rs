@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::failure::Failure;
 use crate::invitations::account_of;
+use crate::report::partner_of;
 use crate::session::{BRIEFLY, Session};
 
 /// One firm's open invoices with another, as that other would list them.
@@ -34,6 +35,9 @@ pub struct PartnerList {
 #[derive(Serialize)]
 pub struct Comparison {
     counterparty: String,
+    /// With its name, if the firm's invoices have one.
+    #[serde(skip)]
+    partner: String,
     is_current: bool,
     agreed: usize,
     amount_differs: Vec<(Invoice, Invoice)>,
@@ -151,9 +155,11 @@ impl PartnerList {
         ours.retain(|it| normalise_firm_id(&it.counterparty) == self.from);
         let not_offered_by_them =
             self.not_offered.iter().filter_map(|&place| self.invoices.get(place).cloned()).collect();
+        let partner = ours.iter().find(|it| !it.name.is_empty()).map_or(self.from.clone(), partner_of);
         let mut found = Differences::between(ours, self.invoices);
         Ok(Comparison {
             counterparty: self.from,
+            partner,
             is_current: self.after_run == session.firm.gapless_through()?,
             number_differs: found.take_renumbered(),
             agreed: found.agreed,
@@ -171,8 +177,7 @@ impl Comparison {
     /// A summary, and then a sentence for each difference.
     pub fn sentences(&self) -> Vec<String> {
         let money = |invoice: &Invoice| Money::cents(invoice.amount_cents);
-        let mut lines =
-            vec![format!("Invoices on which you and {} agree: {}.", self.counterparty, self.agreed)];
+        let mut lines = vec![format!("Invoices on which you and {} agree: {}.", self.partner, self.agreed)];
         for (ours, theirs) in &self.amount_differs {
             lines.push(format!("{}: you have {}, and they have {}.", name(ours), money(ours), money(theirs)));
         }

@@ -1,7 +1,7 @@
 //! What a firm is told of a sending, in words and as JSON.
 
-use gridlock_book::Side;
-use gridlock_bookkeeping::Money;
+use gridlock_book::{Invoice, Side};
+use gridlock_bookkeeping::{Money, one_line};
 use gridlock_client::rules::{Files, Reason};
 use gridlock_client::{Error, HeldBack, Refund, UnbookedSetoff};
 use gridlock_protocol::{RunId, Saved};
@@ -103,7 +103,7 @@ pub fn describe_refund(refund: &Refund, currency: &str) -> String {
 
 pub fn describe_setoff(setoff: &UnbookedSetoff, currency: &str) -> String {
     let UnbookedSetoff { invoice, run, setoff_cents } = setoff;
-    let named = format!("invoice {} with {}", invoice.number, invoice.counterparty);
+    let named = format!("invoice {} with {}", invoice.number, partner_of(invoice));
     match setoff_cents.map(Money::cents) {
         Some(amount) => format!(
             "Take care: run {run} has set off {currency} {amount} of {named}. Book that, and settle only the rest."
@@ -142,4 +142,15 @@ pub fn describe_dropped(rejection: &impl std::fmt::Display) -> String {
 
 pub fn warning_of_held_back(held_back: &HeldBack) -> String {
     format!("Held back: {}.", describe_held_back(held_back))
+}
+
+pub fn describe_closed(run: RunId) -> String {
+    format!(
+        "Run {run} has closed, and may still set off what your book had then. Wait for it before you pay."
+    )
+}
+
+/// Its other firm's name and id. Commands want the id, and anybody may give itself any name.
+pub fn partner_of(Invoice { name, counterparty, .. }: &Invoice) -> String {
+    if name.is_empty() { counterparty.clone() } else { format!("{} ({counterparty})", one_line(name)) }
 }

@@ -171,9 +171,7 @@ impl Standing {
 
     /// What a firm must know of the runs before it pays.
     pub fn sentences_on_runs(&self) -> Vec<String> {
-        let closed = self.closed_runs.iter().map(|run| {
-            format!("Run {run} has closed, and may still set off what your book had then. Wait for it before you pay.")
-        });
+        let closed = self.closed_runs.iter().copied().map(report::describe_closed);
         closed.chain(self.to_book.iter().map(|it| format!("To book: {}", it.message))).collect()
     }
 

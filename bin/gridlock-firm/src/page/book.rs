@@ -12,6 +12,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::App;
+use super::names::{Names, place_in_a_list};
 use super::review::shown;
 use crate::participation::Participation;
 use crate::session::Session;
@@ -39,7 +40,7 @@ enum Unsaved {
 
 impl Book {
     fn read(
-        Session { firm }: &Session,
+        session @ Session { firm }: &Session,
         account: Option<&Account>,
         unconfirmed_run: Option<RunId>,
     ) -> Result<Self> {
@@ -74,6 +75,14 @@ impl Book {
             book.held_back
                 .extend(next.held_back.into_iter().filter(|it| placed.insert(Key::of(&it.invoice))));
         }
+
+        let invoices =
+            book.open.iter().map(|it| &it.invoice).chain(book.held_back.iter().map(|it| &it.invoice));
+        let names = Names::of(session, invoices)?;
+        book.open.iter_mut().for_each(|it| names.fill_in(&mut it.invoice));
+        book.held_back.iter_mut().for_each(|it| names.fill_in(&mut it.invoice));
+        book.open.sort_by_cached_key(|it| place_in_a_list(&it.invoice));
+        book.held_back.sort_by_cached_key(|it| place_in_a_list(&it.invoice));
 
         if let Some(account) = account {
             book.why_no_part = Participation::of(firm, account)?.why_no_part();

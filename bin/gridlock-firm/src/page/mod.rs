@@ -4,6 +4,7 @@
 mod book;
 mod charter;
 mod draft;
+mod names;
 mod overview;
 mod review;
 mod sending;
@@ -204,6 +205,7 @@ impl App {
             "currency": terms.currency,
             "operators": terms.operators.iter().map(|operator| &operator.name).collect::<Vec<_>>(),
             "modes": crate::Modes::of(charter).to_string(),
+            "hides_members": charter.hides_members(),
             "gives_reasons": terms.gives_reasons,
             "choices": sheet.choices,
             "hides_partners": sheet.padding.hide_partners,

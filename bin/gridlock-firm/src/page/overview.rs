@@ -12,6 +12,7 @@ use gridlock_client::runtime::Instant;
 use gridlock_protocol::{BookId, Refusal, RunId};
 use serde_json::{Value, json};
 
+use super::names::natural_order;
 use super::{App, SHOWN, TIMEOUT, sentence};
 use crate::cooperative_status::CooperativeStatus;
 use crate::notice::VerifiedNotice;
@@ -111,7 +112,9 @@ impl App {
                     Money::cents(row.sums.open_cents).to_string()
                 ])
             };
-            Vec::from_iter(with_reason(&statement, reason).take(SHOWN).map(line))
+            let mut rows = Vec::from_iter(with_reason(&statement, reason));
+            rows.sort_by_cached_key(|&(side, row)| (side, row.firm(), natural_order(&row.number)));
+            Vec::from_iter(rows.into_iter().take(SHOWN).map(line))
         });
         Ok(json!({"partners": partners, "unmatched": unmatched, "unknown": unknown}))
     }

@@ -11,6 +11,7 @@ use gridlock_protocol::RunId;
 use serde_json::{Value, json};
 
 use super::draft::Draft;
+use super::names::place_in_a_list;
 use super::{App, SHOWN};
 use crate::{reading, report};
 
@@ -73,6 +74,7 @@ impl App {
         kept_out.retain(|it| it.reason.is_final());
         let keys = HashSet::<_>::from_iter(kept_out.iter().map(|it| Key::of(&it.invoice)));
         to_send.retain(|item| keys.is_empty() || !keys.contains(&Key::of(&item.invoice)));
+        to_send.sort_by_cached_key(|item| place_in_a_list(&item.invoice));
         Ok(Foreseen { to_send, kept_out, superseded })
     }
 

@@ -41,9 +41,6 @@ pub struct Progress {
     pub turn: u64,
     /// The changes that the page has made since the queue was last empty, in words.
     changes: Vec<String>,
-    /// The invoices that those keep out.
-    #[serde(skip)]
-    pub marked: Vec<Which>,
     /// That of the files among them.
     revision: Option<u64>,
     /// What must be said of those, and of a fresh start.
@@ -211,9 +208,6 @@ impl App {
     async fn edit(self: &Arc<Self>, change: Change, words: String) -> Result<Value> {
         self.start(|session, progress| {
             progress.changes.push(words);
-            if let Change::Withdraw(which) | Change::PayDay(which, Some(_)) = &change {
-                progress.marked.push(which.clone());
-            }
             Ok(session.firm.enqueue(change)?)
         })
         .await
@@ -241,7 +235,6 @@ impl App {
                 progress.refused.clear();
             }
             progress.changes.extend(new.changes);
-            progress.marked.extend(new.marked);
             progress.revision = new.revision.or(progress.revision);
             progress.remarks.extend(new.remarks);
             progress.turn += 1;

@@ -3,7 +3,6 @@
 use anyhow::Result;
 use gridlock_book::Day;
 use gridlock_client::News;
-use gridlock_client::rules::Which;
 use gridlock_protocol::{Account, BookId, RunId, Saved};
 use serde_json::{Value, json};
 
@@ -79,7 +78,7 @@ impl App {
         };
         let mut shown = match last.take() {
             Some((before, shown)) if before == signs => shown,
-            _ => self.describe_standing(&signs, if progress.is_sending { &[] } else { &progress.marked })?,
+            _ => self.describe_standing(&signs)?,
         };
         *last = Some((signs, shown.clone()));
         let news = firm.news()?.into_iter().filter(|it| !progress.refusals.contains(it));
@@ -93,7 +92,7 @@ impl App {
         Ok(Value::Null)
     }
 
-    fn describe_standing(&self, signs: &Signs, marked: &[Which]) -> Result<Value> {
+    fn describe_standing(&self, signs: &Signs) -> Result<Value> {
         let firm = &self.session.firm;
         let standing = Standing::of(&self.session, signs.account.as_ref())?;
         let takes_no_part = standing.participation.why_no_part();
@@ -127,11 +126,9 @@ impl App {
             format!("Run {run} may have closed with your book in it, and too few servers answer to tell. Wait for it before you pay.")
         }));
         let currency = self.session.currency();
-        let mut setoffs = Vec::new();
-        if !marked.is_empty() {
-            let all = firm.unbooked_setoffs(&signs.account, |key| marked.iter().any(|it| it.names(key)))?;
-            setoffs.extend(all.iter().take(SHOWN).map(|it| report::describe_setoff(it, currency)));
-        }
+        let setoffs = self.session.setoffs_of_marked(signs.account.as_ref())?;
+        let setoffs =
+            Vec::from_iter(setoffs.iter().take(SHOWN).map(|it| report::describe_setoff(it, currency)));
         let Signs { is_unsaved, today, fetched_through, turn, .. } = signs;
         Ok(json!({
             "trouble": trouble.into_iter().reduce(|a, b| format!("{a} {b}")),
@@ -139,7 +136,6 @@ impl App {
             "is_from_elsewhere": book.is_none() && signs.book.or(held).is_some(),
             "is_unsaved": is_unsaved,
             "closed_runs": closed_runs,
-            // On the invoices that the last sending has kept out.
             "setoffs": setoffs,
             "refunds": report::refunds(&standing.refunds, currency),
             "book": book,

@@ -10,7 +10,9 @@ use axum::{Json, Router};
 use super::board::{Board, Row, Task};
 use crate::commands::{Output, ui};
 use crate::page::reworded;
+use crate::report::describe_closed;
 use crate::session::Folder;
+use crate::standing::Matter;
 
 const OWN_ASSETS: [ui::Asset; 2] = [
     ("", "text/html", include_str!("../../page/assets/clients.html")),
@@ -52,5 +54,9 @@ pub async fn serve(
 fn rows(board: &Board) -> Json<Vec<Row>> {
     let mut rows = board.rows();
     rows.iter_mut().flat_map(|row| &mut row.report.attention).for_each(|it| it.message = reworded(it));
+    for Row { report, .. } in &mut rows {
+        let closed = report.closed_runs.iter().map(|&run| Matter::new("closed_run", describe_closed(run)));
+        report.attention.splice(..0, closed);
+    }
     Json(rows)
 }

@@ -28,6 +28,11 @@ import { $, bad, call, el, fill, firm, guarded, link } from "./common.js";
  * @type {number | undefined}
  */
 let closedTurn;
+/**
+ * The warnings of setoffs that the user has closed. They return with the next start, until their run is booked.
+ * @type {string[]}
+ */
+let closedSetoffs = [];
 let shown = "";
 
 /** @type {(className: string, text: string) => HTMLElement} */
@@ -67,21 +72,26 @@ export function showBar(standing, unsent) {
   const warnings = [...setoffs, ...refunds.map((it) => it.message)];
   if (is_unsaved || (shown === "" && warnings.length + progress.remarks.length === 0)) closeSuccess(progress);
   // Redrawing what has not changed would take the focus from a link.
-  const state = JSON.stringify([progress, is_unsaved, warnings, closed_runs, news, unsent, closedTurn]);
+  const state = JSON.stringify([progress, is_unsaved, warnings, closed_runs, news, unsent, closedTurn, closedSetoffs]);
   if (shown === state) return;
   shown = state;
 
   const isOver = progress.turn === closedTurn || (progress.is_stuck && !is_unsaved);
   const isShown = progress.is_sending || (progress.outcome !== null && !isOver);
-  const close = hasSucceeded(progress) && link("Close", () => (closeSuccess(progress), showBar(standing, unsent)));
-  fill($("progress"), isShown && [
-    el("div", {}, el("p", {}, verdictOn(progress), " ", close),
+  const close = link("Close", () => {
+    closeSuccess(progress);
+    closedSetoffs = setoffs;
+    showBar(standing, unsent);
+  });
+  const isWarning = setoffs.some((it) => !closedSetoffs.includes(it));
+  fill($("progress"), isShown ? [
+    el("div", {}, el("p", {}, verdictOn(progress), " ", hasSucceeded(progress) && close),
       [...unsent, ...warnings, ...closed_runs, ...progress.remarks].map(bad),
       progress.held_back.map((why) => el("p", {}, strong("bad", "Held back: "), `${why}.`))),
     receiptsOf(progress),
-  ]).hidden = !isShown;
+  ] : isWarning && el("div", {}, setoffs.map(bad), close)).hidden = !isShown && !isWarning;
   $("unsaved")?.toggleAttribute("hidden", !is_unsaved || progress.is_sending);
   fill($("news"), news.map((it) => el("p", { className: "banner error" },
     it.message, " ", link("I have read this", guarded(() => call("POST", "read", it.news))))));
-  $("bar")?.toggleAttribute("hidden", !isShown && !is_unsaved && news.length === 0);
+  $("bar")?.toggleAttribute("hidden", !isShown && !isWarning && !is_unsaved && news.length === 0);
 }

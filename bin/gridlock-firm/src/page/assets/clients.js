@@ -4,18 +4,21 @@ import { $, bad, call, el, fill, guarded, plural, quiet } from "./common.js";
 import { start } from "./program.js";
 
 /** @typedef {{message: string}} Told */
-/** @typedef {{name: string, id: string | null, book: string, is_busy: boolean, is_saved: boolean, to_book: Told[], attention: Told[]}} Client */
+/** @typedef {{name: string, id: string | null, book: string, is_busy: boolean, is_saved: boolean, closed_runs: number[], to_book: Told[], attention: Told[]}} Client */
 
 const WHILE_BUSY_EVERY_MS = 200;
 const LOOK_EVERY_MS = 300_000;
+/** @type {Intl.DateTimeFormatOptions} */
+const TIME = { weekday: "short", hour: "2-digit", minute: "2-digit" };
 
 let shown = "";
 
 /** @param {Client & {place: number}} client */
-function row({ name, id, place, book, is_busy, is_saved, to_book, attention }) {
+function row({ name, id, place, book, is_busy, is_saved, closed_runs, to_book, attention }) {
+  const tone = is_busy ? "quiet" : !is_saved ? "bad" : closed_runs.length > 0 ? "" : "good";
   return el("tr", {},
     el("td", {}, el("a", { href: `${place}/`, target: "_blank" }, name), quiet(id)),
-    el("td", { className: is_busy ? "quiet" : is_saved ? "good" : "bad" }, is_busy ? "Working…" : book),
+    el("td", { className: tone }, is_busy ? "Working…" : book),
     el("td", {}, to_book.map(({ message }) => el("p", {}, message))),
     el("td", {}, attention.map(({ message }) => bad(message))));
 }
@@ -43,7 +46,7 @@ function show(clients) {
 async function follow(asked) {
   const clients = await asked;
   show(clients);
-  if (!clients.some((it) => it.is_busy)) return;
+  if (!clients.some((it) => it.is_busy)) return void fill($("looked"), `Last look: ${new Date().toLocaleString("en-GB", TIME)}.`);
   await new Promise((resume) => setTimeout(resume, WHILE_BUSY_EVERY_MS));
   await follow(call("GET", "clients", undefined));
 }

@@ -14,9 +14,10 @@ function cells({ name, amounts, invitation }) {
 }
 
 export async function showInvitations() {
-  /** @type {{count: number, first: Partner[], notes: string[]}} */
-  const { count, first, notes } = await busy("Ranking your partners…", call("GET", "invitations", undefined));
-  fill($("invitations"), list("invoices partners", "Not members yet", count, HEADER, first.map(cells), true),
+  /** @type {{count: number, first: Partner[], notes: string[], are_outsiders: boolean}} */
+  const { count, first, notes, are_outsiders } = await busy("Ranking your partners…", call("GET", "invitations", undefined));
+  const title = are_outsiders ? "Not members yet" : "Partners that may not be members yet";
+  fill($("invitations"), list("invoices partners", title, count, HEADER, first.map(cells), true),
     count > 0 && quiet("“Between you” is set off each way as soon as that firm joins. “Via circles” is the most of both debts that could be."),
     notes.map((note) => quiet(note))).scrollIntoView({ block: "nearest" });
 }

@@ -227,6 +227,9 @@ async function showFirm() {
   if (isAClient) document.title = `${firm.folder} · Gridlock`;
   fill($("identity"), el("strong", {}, isAClient && `${firm.folder} · `, firm.id), el("span", { className: "quiet" }, ` · ${firm.cooperative}`));
   fill($("modes"), firm.modes.split("\n").map((line) => quiet(line)));
+  fill($("of-members"), firm.hides_members
+    ? "This cooperative does not say who its members are. An invoice with a firm that is none is just never set off."
+    : "You are then told who is not a member.");
   $("tell-question").hidden = !firm.gives_reasons && !firm.choices.tells_partners;
   showChoices();
 }

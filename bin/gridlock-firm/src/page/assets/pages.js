@@ -1,7 +1,7 @@
 // A list of any length, with a search and pages. The program does the searching, so only one page is ever here.
 
 import { call, el, fill, guarded } from "./common.js";
-import { steadily } from "./pointer.js";
+import { steadily, takeOut } from "./pointer.js";
 
 const ROWS_A_PAGE = 100;
 /** A shorter list needs no search. */
@@ -22,6 +22,7 @@ export function pagedList({ list, className, title, header, open = false }, cell
   let skip = 0;
   let isAsking = false;
   let isStale = false;
+  let isEmpty = true;
   /** @param {() => number} to */
   const turn = (to) => guarded(() => {
     skip = to();
@@ -33,14 +34,19 @@ export function pagedList({ list, className, title, header, open = false }, cell
   const place = el("span", { className: "quiet", role: "status" });
   const controls = el("p", { className: "action paging" }, search, previous, next, place);
   const total = el("span", { className: "count" });
-  /** @type {(tag: string, cells: unknown[]) => HTMLElement} */
-  const row = (tag, cells) => el("tr", {}, cells.map((cell) => el(tag, {}, cell)));
-  const table = el("table", {}, row("th", header));
+  const table = el("table", { className: "stacked" }, el("tr", {}, header.map((name) => el("th", {}, name))));
   const element = el("details", { className, open, hidden: true }, el("summary", {}, title, total), controls,
     el("div", { className: "scroll", tabIndex: 0, role: "group", ariaLabel: title }, table));
 
   /** @type {Map<string, {line: HTMLElement, text: string}>} */
   let drawn = new Map();
+
+  /** @type {(content: unknown, column: number) => HTMLElement} */
+  function cell(content, column) {
+    const made = el("td", {}, content);
+    made.dataset.label = header[column];
+    return made;
+  }
 
   /**
    * A row that has not changed is left alone, since a click or a date may be under way in it.
@@ -50,11 +56,20 @@ export function pagedList({ list, className, title, header, open = false }, cell
     const before = drawn;
     drawn = new Map(rows.map((it) => {
       const { line, text } = before.get(idOf(it)) ?? { line: el("tr"), text: "" };
-      if (text !== JSON.stringify(it)) fill(line, cellsOf(it).map((cell) => el("td", {}, cell)));
+      if (text !== JSON.stringify(it)) fill(line, cellsOf(it).map(cell));
       return [idOf(it), { line, text: JSON.stringify(it) }];
     }));
-    for (const [id, { line }] of before) if (!drawn.has(id)) line.remove();
-    for (const [place, { line }] of [...drawn.values()].entries()) if (table.children[place + 1] !== line) table.children[place].after(line);
+    for (const [id, { line }] of before) if (!drawn.has(id)) takeOut(line, hideIfEmpty);
+    let above = table.firstElementChild;
+    for (const { line } of drawn.values()) {
+      while (above?.nextElementSibling?.matches(".gap")) above = above.nextElementSibling;
+      if (above?.nextElementSibling !== line) above?.after(line);
+      above = line;
+    }
+  }
+
+  function hideIfEmpty() {
+    element.hidden = isEmpty && table.children.length === 1;
   }
 
   async function ask() {
@@ -65,7 +80,7 @@ export function pagedList({ list, className, title, header, open = false }, cell
       isStale = true;
     }
     if (isStale) return;
-    steadily(() => draw(rows));
+    steadily(() => (draw(rows), hideIfEmpty()));
     const [first, last, all] = [skip + 1, skip + rows.length, found].map((it) => it.toLocaleString("en"));
     fill(place, found === 0 ? "None was found." : `${first} to ${last} of ${all}`);
     Object.assign(previous, { hidden: found <= ROWS_A_PAGE, disabled: skip === 0 });
@@ -86,7 +101,8 @@ export function pagedList({ list, className, title, header, open = false }, cell
   async function show(count) {
     steadily(() => {
       controls.hidden = count < SEARCHED_FROM;
-      element.hidden = count === 0;
+      isEmpty = count === 0;
+      hideIfEmpty();
     });
     if (controls.hidden) search.value = "";
     fill(total, count.toLocaleString("en"));

@@ -26,3 +26,16 @@ export function steadily(change) {
   }
   return outcome;
 }
+
+/**
+ * Removes a row. One that is under the pointer leaves a gap until that leaves the list, so that a second click hits nothing.
+ * @param {HTMLElement} row
+ * @param {() => void} onClosed Is called when such a gap has closed.
+ */
+export function takeOut(row, onClosed) {
+  if (!row.matches("#saved :hover")) return row.remove();
+  row.style.height = `${row.getBoundingClientRect().height}px`;
+  row.className = "gap";
+  for (const cell of row.children) cell.replaceChildren();
+  row.parentElement?.addEventListener("pointerleave", () => steadily(() => (row.remove(), onClosed())), { once: true });
+}
