@@ -75,20 +75,21 @@ export async function freshProfile(proxy, address = `file://${PAGE}`, userDataDi
         const spot = await page.evaluate(`(${spotOn})(${target})`);
         if (!spot) continue;
         await page.mouse.move(...spot);
-        if (await page.evaluate(`(globalThis.aimedAt = ${target})?.contains(document.elementFromPoint(${spot}))`)) return;
+        if (await page.evaluate(`${target}?.contains(document.elementFromPoint(${spot}))`)) return;
       }
       assert.fail(`nothing to point at: ${given}`);
     },
     /** Clicks there once. It is the page's fault if that misses, since nothing may move from under the pointer. */
     async point(find, ...given) {
       await page.aim(find, ...given);
-      await page.evaluate(() => {
-        const { aimedAt } = globalThis;
-        addEventListener("click", ({ target }) => aimedAt.contains(target) || reportError(new Error(`a click missed ${aimedAt.outerHTML}`)), { capture: true, once: true });
-      });
+      await page.evaluate(`addEventListener("pointerdown", ({ target }) => {
+        const isHit = (${find})(...${JSON.stringify(given)})?.contains(target);
+        addEventListener("click", (click) => (globalThis.hasClicked = isHit && click.target === target), { capture: true, once: true });
+      }, { capture: true, once: true }), globalThis.hasClicked = false`);
       await page.mouse.down();
       await page.mouse.up();
-      assert.deepEqual(errors, []);
+      // A click may load another page.
+      assert.notEqual(await page.evaluate("globalThis.hasClicked").catch(() => true), false, `the click missed: ${given}`);
     },
     choose: async (selector, ...names) => (await page.$(selector)).uploadFile(...names),
     /** A real drop of files and folders, as only Chromium can be told to make. */

@@ -1,6 +1,7 @@
 // The lists of invoices can be read and clicked on, also on a phone.
 
 import assert from "node:assert/strict";
+import { setTimeout as pause } from "node:timers/promises";
 import { amend, dir, stopPages } from "./harness.js";
 import { buttonIn, csv, member, pageOf, savedNumbers, scene } from "./scene.js";
 
@@ -20,6 +21,23 @@ scene("a second click on the same spot withdraws no second bill", async () => {
   assert.equal(savedNumbers(a, b).length, 28);
   await page.mouse.move(1, 1);
   await page.waitForSelector("#saved .gap", { hidden: true });
+});
+
+scene("a click is not lost if the book changes while the button is down", async () => {
+  const [a, b] = [member(), member()];
+  a("send", csv("three.csv", [1, 2, 3].map((it) => `payable,${b.id},,${it},10.00`)));
+  const page = await pageOf(a);
+  await page.loaded();
+  await page.aim(() => document.querySelector("#all-open button"));
+  await page.mouse.down();
+  a("withdraw", "--counterparty", b.id, "--number", "1");
+  // The page looks every second.
+  await pause(4000);
+  let question;
+  page.once("dialog", (dialog) => ((question = dialog.message()), dialog.dismiss()));
+  await page.mouse.up();
+  await page.seeIn("#held-back", "was withdrawn");
+  assert.match(question ?? "", /^Withdraw all/);
 });
 
 scene("on a phone a row shows its partner's name, its amount and its buttons, and numbers are in order", async () => {

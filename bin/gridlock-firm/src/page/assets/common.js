@@ -1,6 +1,7 @@
 // What the parts of the page share. Text from files reaches the page only as text nodes, never as HTML.
 
 import { dropped } from "./drops.js";
+import { untilReleased } from "./pointer.js";
 import { ask } from "./program.js";
 
 export const $ = (id) => document.getElementById(id);
@@ -27,7 +28,7 @@ export const plural = (count, noun) => `${count.toLocaleString("en")} ${noun}${c
 
 /** Calls the program behind the page. A `body` is a file, or else is sent as JSON. */
 export function call(method, path, body, name = "") {
-  return ask(method, path, name, body === undefined || body instanceof Blob ? body : JSON.stringify(body));
+  return ask(method, path, name, body === undefined || body instanceof Blob ? body : JSON.stringify(body)).finally(untilReleased);
 }
 
 const underWay = [];

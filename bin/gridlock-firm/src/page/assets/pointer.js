@@ -6,6 +6,20 @@
  */
 let pushed = null;
 
+/** @type {Promise<unknown>} */
+let released = Promise.resolve();
+
+addEventListener("pointerdown", ({ target, button }) => {
+  if (button !== 0 || !(target instanceof Element && target.closest("button, a, summary, .check"))) return;
+  released = new Promise((resolve) => {
+    // The click comes after the first of these.
+    for (const type of ["pointerup", "pointercancel", "blur"]) addEventListener(type, () => setTimeout(resolve), { once: true });
+  });
+}, { capture: true });
+
+/** Waits while a control is held down. If that were moved or drawn anew meanwhile, its click would be lost. */
+export const untilReleased = () => released;
+
 /**
  * Runs `change`, and then puts that row back.
  * @template T
