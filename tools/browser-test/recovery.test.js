@@ -1,10 +1,10 @@
 // A recovery that fails says why, and soon.
 
 import assert from "node:assert/strict";
-import { BAKERY, dir, file, gridlock, operators, signal } from "./harness.js";
+import { BAKERY, currentCharter, file, gridlock, operators, signal } from "./harness.js";
 import { open, scene } from "./scene.js";
 
-const CHARTER = `${dir}/coop/charter.toml`;
+const CHARTER = file("charter.toml", currentCharter());
 
 scene("the saved code names its firm, and a recovery tells of a missing enrolment and of an outage", async () => {
   const first = await open();
