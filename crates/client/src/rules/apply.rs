@@ -143,6 +143,7 @@ impl Sheet {
         let may_be_renamed = self.may_be_renamed(&files);
         let listed = lists::read(self, &mut files, &unread, facts);
         let arrived = einvoices::read(self, &files, &listed, facts);
+        evidence::read(self, &files, &listed, &arrived, facts);
         twins.raise_doubts(self, facts);
         for key in may_be_renamed {
             self.rows.entry(key).and_modify(|row| row.doubt(Doubt::AnotherId));
@@ -150,7 +151,6 @@ impl Sheet {
         for key in listed.restated.iter().filter(|_| files.is_as_stated) {
             self.rows.entry(*key).and_modify(|row| row.answer(Doubt::ends_by_a_list_as_stated));
         }
-        evidence::read(self, &files, &listed, &arrived, facts);
         for (_, row) in self.rows.iter_mut().filter(|(key, row)| row.lacks_marks && !in_doubt.contains(key)) {
             // A date that lies ahead does not show that an invoice is new.
             row.lacks_marks = row.issued() <= self.marks_lost_on || row.issued() > Some(files.given.day);
