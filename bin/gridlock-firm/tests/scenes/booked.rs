@@ -273,6 +273,8 @@ fn a_payment_of_just_the_setoff_in_a_bank_statement_questions_what_is_said_to_be
     for (paid, asked) in [(">30<", "1:does_not_add_up"), (">31<", "")] {
         let a = after_a_setoff(30);
         let statement = crate::banks::batch("<TxDtls><RmtInf><Ustrd>On account</Ustrd></RmtInf></TxDtls>");
+        let statement =
+            statement.replace("<NtryDtls>", &format!("<BookgDt><Dt>{}</Dt></BookgDt><NtryDtls>", a.date(-1)));
         a.write("bank.xml", &statement.replace(">70<", paid));
         a.export("open.csv", "1=70 >3=500");
         a.run("send open.csv bank.xml --booked-through 1");

@@ -302,13 +302,13 @@ fn read_untouched(sheet: &mut Sheet, export: Export, file: ExportFile) -> Vec<Ke
 
 /// Those of whole files take the place of the last, and so does what they say of their guesses and unclear rows.
 fn take_credits(sheet: &mut Sheet, exports: &[Export], files: &Files, facts: &Facts) {
-    let is_news = |export: &Export| files.date_of(export).ms >= sheet.amended_ms;
-    // What came after these exports is not in them.
+    // Files that were refused may have had credits that these are too old to know of.
+    let is_stale =
+        |side| exports.iter().any(|it| it.speaks_for(side) && files.date_of(it).ms < sheet.amended_ms);
+    let is_stale = Side::BOTH.map(is_stale);
+    sheet.guessed.retain(|account| is_stale[account.side as usize]);
     let mut credits = std::mem::take(&mut sheet.credits);
-    if exports.iter().all(is_news) {
-        credits.clear();
-        sheet.guessed.clear();
-    }
+    credits.retain(|key, _| sheet.guessed.contains(&key.account()));
     for &(key, cents) in exports.iter().flat_map(|it| &it.credits) {
         let credit = credits.entry(key).or_default();
         *credit = cents.max(*credit);
@@ -320,12 +320,12 @@ fn take_credits(sheet: &mut Sheet, exports: &[Export], files: &Files, facts: &Fa
         let room = invoice.amount_cents.saturating_sub(facts.cents_after(RunId(0), &key));
         credits.extract_if(key..=key, |_, cents| *cents <= room).for_each(drop);
     }
-    let may_be_short =
-        HashSet::<_>::from_iter(credits.keys().chain(facts.setoffs.keys()).map(|it| it.account()));
+    let at_stake = facts.at_stake.iter().flat_map(|it| it.keys());
+    let may_be_short = credits.keys().chain(facts.setoffs.keys()).chain(at_stake).map(|it| it.account());
     let unclear = HashSet::<_>::from_iter(exports.iter().flat_map(|it| &it.unclear));
     let is_unclear = |key: &Key| key.scopes().iter().any(|it| unclear.contains(it));
     let is_guessed = |key: &Key| is_unclear(key) || exports.iter().any(|it| it.guessed.contains(key));
-    sheet.guessed.extend(may_be_short.into_iter().filter(is_guessed));
+    sheet.guessed.extend(may_be_short.filter(is_guessed));
     sheet.credits = credits;
     for (_, row) in sheet.rows.iter_mut().filter(|(key, _)| !exports.is_empty() && !is_unclear(key)) {
         row.doubts.remove(&Doubt::UnclearRow);

@@ -358,11 +358,11 @@ impl Row {
         self.seen = self.seen.max(facts.now.day);
     }
 
-    /// A file that goes tells less than evidence has.
+    /// A file that goes tells less than a payment, and that less than a note.
     pub(super) fn close(&mut self, how: Closed, facts: &Facts) {
         self.note_going_out(facts);
         self.closed = match (self.closed, how) {
-            (Some(earlier), Closed::Gone) => Some(earlier),
+            (Some(_), Closed::Gone) | (Some(Closed::Credited { .. }), Closed::Paid) => self.closed,
             _ => Some(how),
         };
     }

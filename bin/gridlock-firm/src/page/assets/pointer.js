@@ -6,6 +6,20 @@
  */
 let pushed = null;
 
+/** @type {Promise<unknown>} */
+let released = Promise.resolve();
+
+addEventListener("pointerdown", ({ target, button }) => {
+  if (button !== 0 || !(target instanceof Element && target.closest("button, a, summary, .check"))) return;
+  released = new Promise((resolve) => {
+    // The click comes after the first of these.
+    for (const type of ["pointerup", "pointercancel", "blur"]) addEventListener(type, () => setTimeout(resolve), { once: true });
+  });
+}, { capture: true });
+
+/** Waits while a control is held down. If that were moved or drawn anew meanwhile, its click would be lost. */
+export const untilReleased = () => released;
+
 /**
  * Runs `change`, and then puts that row back.
  * @template T
@@ -25,4 +39,17 @@ export function steadily(change) {
     pushed?.style.setProperty("padding-top", `${-shift()}px`);
   }
   return outcome;
+}
+
+/**
+ * Removes a row. One that is under the pointer leaves a gap until that leaves the list, so that a second click hits nothing.
+ * @param {HTMLElement} row
+ * @param {() => void} onClosed Is called when such a gap has closed.
+ */
+export function takeOut(row, onClosed) {
+  if (!row.matches("#saved :hover")) return row.remove();
+  row.style.height = `${row.getBoundingClientRect().height}px`;
+  row.className = "gap";
+  for (const cell of row.children) cell.replaceChildren();
+  row.parentElement?.addEventListener("pointerleave", () => steadily(() => (row.remove(), onClosed())), { once: true });
 }
