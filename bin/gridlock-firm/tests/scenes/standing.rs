@@ -40,6 +40,9 @@ fn a_client_is_not_saved_once_a_file_has_gone_or_changed_anywhere_in_its_inbox()
     for change in changes {
         let a = client("1=1 2=2");
         a.export("earlier.csv", ">3=3");
+        // An empty inbox is told of besides.
+        a.issue("C/41=1");
+        a.rename("inbox/41.xml", "office/inbox/41.xml");
         a.export("office/inbox/exports/open.csv", "1=1 2=2");
         a.run("clients office --send");
         attention(&a, &[]);
