@@ -154,3 +154,10 @@ pub fn describe_closed(run: RunId) -> String {
 pub fn partner_of(Invoice { name, counterparty, .. }: &Invoice) -> String {
     if name.is_empty() { counterparty.clone() } else { format!("{} ({counterparty})", one_line(name)) }
 }
+
+pub fn describe_second_result(run: RunId) -> String {
+    format!(
+        "Run {run} was computed again after the servers were put back from old copies. `watch` and connectors do not \
+         book a run that they have passed, so compare its statement with your accounts, and book the difference yourself."
+    )
+}

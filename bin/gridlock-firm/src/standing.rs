@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use gridlock_bookkeeping::Money;
-use gridlock_client::{HeldBack, News, Refund};
+use gridlock_client::{Error, HeldBack, News, Refund};
 use gridlock_protocol::{Account, RunId, date_of};
 use jiff::civil::Date;
 use serde::Serialize;
@@ -72,6 +72,11 @@ impl Matter {
         match news {
             News::Dropped { reason, .. } => Self::new("dropped", report::describe_dropped(reason)),
             News::FromElsewhere => Self::new("from_elsewhere", report::WAS_FROM_ELSEWHERE),
+            News::Restored(restore) => {
+                let error = Error::Restored(restore.clone());
+                Self::new(error.code(), format!("Take care: {error}."))
+            }
+            News::SecondResult { run } => Self::new("second_result", report::describe_second_result(*run)),
         }
     }
 
@@ -84,6 +89,8 @@ impl Standing {
     /// It needs no network. The account is that of the last fetch or sending, if five servers agreed.
     pub fn of(session: &Session, account: Option<&Account>) -> Result<Self> {
         let firm = &session.firm;
+        let is_restored = firm.restored()?.is_some();
+        let account = account.filter(|_| !is_restored);
         let has_unsaved_changes = firm.has_unsaved_changes()?;
         let pending = firm.pending(account)?;
         let has_unsent_files = pending.has_refused_files || session.has_unsent_files();
@@ -198,6 +205,8 @@ impl Standing {
                     dropped.push(json!({"code": code, "message": report::describe_dropped(reason)}));
                 }
                 News::FromElsewhere => report["was_from_elsewhere"] = json!(true),
+                News::Restored(restore) => report["restore"] = json!(restore),
+                News::SecondResult { .. } => report["has_a_second_result"] = json!(true),
             }
         }
         if !dropped.is_empty() {

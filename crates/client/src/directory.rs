@@ -9,6 +9,8 @@
 //! sealed.json                the ids of the last books that were made here
 //! coverage.json              up to which run no statement is missing
 //! unreadable.json            the books that cannot be opened, and their runs
+//! restore.json               what the servers have lost, if they were ever put back from old copies
+//! before-restore-<time>/     the records that were here then, as a firm's folder of their own
 //! queue/<n>.<kind>           each change that is in no saved book yet
 //! notes/<n>.<entry>          what the application keeps about such a change, unless that is rejected
 //! news/<digest>.json         what the firm must be told, until it has been shown
@@ -352,6 +354,44 @@ impl Directory {
 
     pub fn damaged_book(&self, id: BookId, problem: Invalid) -> Error {
         Error::File { path: self.0.join(book_file(id)), problem: damaged(problem) }
+    }
+
+    /// Copies what proves the firm's setoffs, and one file more, to a folder within this one.
+    pub fn copy_records_to(&self, folder: &str, file: &str) -> Result<(), Error> {
+        let copy = Self(self.0.join(folder));
+        copy.create_folders()?;
+        let mut names = Vec::from([file, CHARTER, KEY, COVERAGE, UNREADABLE, PROFILE].map(String::from));
+        for folder in [BOOKS, RECEIPTS, STATEMENTS, ATTESTATIONS, SETOFFS] {
+            names.extend(self.names(folder)?.iter().map(|name| format!("{folder}/{name}")));
+        }
+        for name in names.iter().filter(|name| !copy.has(name)) {
+            self.read_if_there(name)?.map_or(Ok(()), |bytes| copy.write(name, &Zeroizing::new(bytes)))?;
+        }
+        Ok(())
+    }
+
+    /// Removes all that is known of later runs.
+    pub fn forget_runs_after(&self, last: Option<RunId>) -> Result<(), Error> {
+        for folder in [SETOFFS, ATTESTATIONS, STATEMENTS] {
+            self.remove_numbered(folder, |run| Some(RunId(run)) > last)?;
+        }
+        self.change_unreadable(|unreadable| unreadable.runs.retain(|&run, _| Some(run) <= last))?;
+        let Coverage { agreed_through, incomplete_through } = self.coverage()?;
+        self.write_coverage(Coverage {
+            agreed_through: agreed_through.min(last),
+            incomplete_through: incomplete_through.min(last),
+        })
+    }
+
+    /// Removes every word of the servers on which books they have. The books stay.
+    pub fn forget_admissions(&self) -> Result<(), Error> {
+        [ADMITTED, RECEIPTS].into_iter().try_for_each(|folder| self.remove_numbered(folder, |_| true))
+    }
+
+    fn remove_numbered(&self, folder: &str, is_unwanted: impl Fn(u64) -> bool) -> Result<(), Error> {
+        let number = |name: &str| name.split_once('.')?.0.parse().ok();
+        let mut names = self.names(folder)?.into_iter().filter(|name| number(name).is_some_and(&is_unwanted));
+        names.try_for_each(|name| self.remove(&format!("{folder}/{name}")))
     }
 
     /// In order of enrolment.

@@ -5,6 +5,7 @@ use std::{fmt, io, path::PathBuf};
 use gridlock_book::BookError;
 use gridlock_net::NetError;
 use gridlock_protocol::{CharterError, Invalid, Refusal, RunId, ServerId};
+use serde::{Deserialize, Serialize};
 
 use crate::rules::Rejection;
 
@@ -26,6 +27,12 @@ pub enum Error {
     /// A certified statement breaks the rules of a setoff. That takes more than two faulty servers.
     #[error("the statement of run {0} does not add up: do not book it, and tell the operators")]
     Unbalanced(RunId),
+    /// See [`Firm::restored`](crate::Firm::restored).
+    #[error(
+        "{0}. Nothing is sent or fetched until a person has read this: choose \"I have read this\" on the page, or run \
+         the command `accept-restore`"
+    )]
+    Restored(Restore),
     /// The servers could not tell two invoices apart.
     #[error("invoice {number} with {counterparty} is listed twice")]
     Duplicate {
@@ -115,6 +122,7 @@ impl Error {
             Self::Refused(_) => "refused",
             Self::NoQuorum(_) => "servers_unreachable",
             Self::Invalid(_) | Self::Unbalanced(_) => "verification_failed",
+            Self::Restored(_) => "servers_restored",
             Self::Book(_) | Self::Duplicate { .. } | Self::Backup => "bad_book",
             Self::Rejected(rejection) => rejection.code(),
             Self::NoStatement(_) => "no_statement",
@@ -127,6 +135,36 @@ impl Error {
             Self::CharterTooOld => "charter_too_old",
             Self::InUse(_) => "in_use",
         }
+    }
+}
+
+/// The servers lack something for which five of them have signed, or have something else in its place.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Restore {
+    /// The newest book that was known here is not theirs.
+    pub has_lost_books: bool,
+    /// The runs whose statements here are not theirs, oldest first.
+    pub lost_runs: Vec<RunId>,
+    /// The folder, within the firm's, to which [`Firm::accept_restore`](crate::Firm::accept_restore) copies all that was here.
+    pub copy: String,
+}
+
+impl fmt::Display for Restore {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "the servers have been put back from old copies")?;
+        if self.has_lost_books {
+            write!(f, ". Your last book is NOT saved, and an earlier one may be set off")?;
+        }
+        let runs = match self.lost_runs.as_slice() {
+            [] => return Ok(()),
+            [run] => format!("run {run}"),
+            [first, .., last] => format!("runs {first} to {last}"),
+        };
+        write!(
+            f,
+            ". They no longer have what you were shown of {runs}, so your partners may be shown other setoffs. Ask the \
+             operators which count, and agree the open amounts with your partners before you pay or book"
+        )
     }
 }
 

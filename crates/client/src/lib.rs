@@ -68,7 +68,7 @@ pub use self::{
     backup::usual_backup_bytes,
     choices::Choices,
     client::{BuildRequest, Client, Host, Observer, Options, System, Transport},
-    error::{Error, Trouble, Troubles},
+    error::{Error, Restore, Trouble, Troubles},
     firm::{
         Basis, Fetched, Firm, HeldBack, Listed, Members, News, Owed, Pending, Preview, Refund, Sent,
         Statement, UnbookedSetoff, Verified,

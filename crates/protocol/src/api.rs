@@ -6,7 +6,7 @@ use gridlock_sharing::ServerId;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Admission, Amendment, AuditShare, BookHeader, BookId, Charter, CharterId, DecodeError, Deposit,
+    Admission, Amendment, AuditShare, BookHeader, BookId, Charter, CharterId, DecodeError, Deposit, Digest,
     Enactment, Endorsed, Enrolment, Escrow, Invalid, Member, MemberPrefix, MembersDigest, Night, PublicKey,
     Receipt, Refresh, Rescheduling, RunId, ScheduleMode, SecretKey, Signable, Signature, Since,
     StatementBundle, Status, VERSION, VariantSince, decode,
@@ -125,6 +125,8 @@ pub enum Response {
     MembersDigest(Vec<MembersDigest>),
     /// Milliseconds since 1970, by the server's clock.
     Time(crate::VariantSince<3, u64>),
+    /// See [`Question::Publication`].
+    Publication(VariantSince<4, Digest>),
 }
 
 impl Response {
@@ -205,6 +207,9 @@ pub enum Question {
     MembersDigest(FirmTag, u32),
     /// As [`Self::Escrow`], but for all 21 seeds, which open a book even if its header's escrow is false.
     OwnSeeds(VariantSince<3, (FirmTag, BookId)>),
+    /// The [digest](Signable::digest) of a run's [publication](crate::Publication), while it is retained. It shows whether a statement that
+    /// the firm has is of that result.
+    Publication(VariantSince<4, (FirmTag, RunId)>),
 }
 
 impl Question {
@@ -215,6 +220,7 @@ impl Question {
             | Self::Book(firm, _)
             | Self::Escrow(firm, _)
             | Self::OwnSeeds(VariantSince((firm, _)))
+            | Self::Publication(VariantSince((firm, _)))
             | Self::Statement(firm, _)
             | Self::Members(firm, _)
             | Self::MembersDigest(firm, _)

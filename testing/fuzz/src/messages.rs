@@ -42,6 +42,7 @@ pub fn requests() -> Vec<Request> {
         Question::Statement(owner.tag, run),
         Question::Escrow(owner.tag, book.id()),
         Question::OwnSeeds(gridlock_protocol::VariantSince((owner.tag, book.id()))),
+        Question::Publication(gridlock_protocol::VariantSince((owner.tag, run))),
         Question::Audit(run),
         Question::Members(owner.tag, 0),
         Question::MembersDigest(owner.tag, 0),

@@ -6,7 +6,8 @@ use gridlock_book::FirmTag;
 use gridlock_fixtures::operator_key;
 use gridlock_protocol::{
     Account, Admission, Attestation, Dateline, Deposit, Health, MemberPrefix, MembersDigest, Question,
-    Receipt, Refusal, Request, Response, RunId, ServerId, SignedQuestion, StatementBundle, Status,
+    Receipt, Refusal, Request, Response, RunId, ServerId, Signable, SignedQuestion, StatementBundle, Status,
+    VariantSince,
 };
 use gridlock_rules::state::Summary;
 use tokio::time::sleep;
@@ -34,9 +35,7 @@ impl Cooperative {
             Request::Status => Ok(Response::Status(self.servers().status().into())),
             Request::Time(_) => {
                 let ahead = self.faults().firms_clock_is_ahead_by;
-                Ok(Response::Time(gridlock_protocol::VariantSince(
-                    (self.servers().now - ahead).as_millisecond() as u64,
-                )))
+                Ok(Response::Time(VariantSince((self.servers().now - ahead).as_millisecond() as u64)))
             }
             _ => Err(Refusal::Malformed),
         };
@@ -100,6 +99,11 @@ impl Servers {
                 Response::Book(self.books[&id].deposit_at(me).into())
             }
             Question::Statement(_, run) => Response::Statement(self.statement(tag, run)?.clone().into()),
+            Question::Publication(VariantSince((_, run))) => {
+                self.check_published(run)?;
+                let (_, bundle) = self.statements.iter().find(|it| it.0.1 == run).ok_or(Refusal::NotKept)?;
+                Response::Publication(VariantSince(bundle.certificate.message.digest(charter.id())))
+            }
             Question::Members(..) if charter.hides_members() => Response::Members(Vec::new()),
             Question::MembersDigest(..) if charter.hides_members() => Response::MembersDigest(Vec::new()),
             Question::Members(_, known) => {

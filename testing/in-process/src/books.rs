@@ -3,6 +3,7 @@
 use gridlock_protocol::{BookHeader, Deposit, Digest, Publication, ServerId, ShareTree, StatementBundle};
 use gridlock_sharing::{HeldSeeds, Seeds};
 
+#[derive(Clone)]
 pub struct Stored {
     deposit: Deposit,
     seeds: Vec<HeldSeeds>,

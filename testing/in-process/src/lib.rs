@@ -45,6 +45,7 @@ struct Shared {
 }
 
 /// What all seven know between them.
+#[derive(Clone)]
 struct Servers {
     now: Timestamp,
     log: Log,
@@ -52,6 +53,9 @@ struct Servers {
     statements: HashMap<(FirmTag, RunId), StatementBundle>,
     setoffs: Vec<(RunId, Setoffs)>,
 }
+
+/// A copy of all seven disks.
+pub struct Backup(Servers);
 
 impl Cooperative {
     /// One whose runs close on request.
@@ -134,6 +138,17 @@ impl Cooperative {
     /// that run, although their receipts name the next.
     pub fn reschedule(&self) {
         self.servers().log.undo_close();
+    }
+
+    /// Copies all that the servers have.
+    pub fn back_up(&self) -> Backup {
+        Backup(self.servers().clone())
+    }
+
+    /// Puts all seven back from a copy. The clock goes on.
+    pub fn restore(&self, Backup(copy): &Backup) {
+        let servers = &mut *self.servers();
+        *servers = Servers { now: servers.now, ..copy.clone() };
     }
 
     /// Gives up the run in progress.

@@ -9,6 +9,7 @@ use gridlock_rules::{
 };
 use jiff::Timestamp;
 
+#[derive(Clone)]
 pub struct Log {
     pub charter: Charter,
     pub state: State,

@@ -22,6 +22,8 @@ _WARNINGS = {
     "refunds": "more was settled with some firms than was owed",
     "is_from_elsewhere": "the newest book was sent from another computer, or by a thief of the key",
     "was_from_elsewhere": "the book before was sent from another computer, or by a thief of the key",
+    "restore": "the servers were put back from old copies, and no longer have all that they signed for",
+    "has_a_second_result": "a run was computed again after a restore, so book the difference yourself",
     "is_a_fresh_start": "the last book was under an earlier key or unreadable, so only its restrictions were kept",
     "dropped_unsaved_changes": "changes that were not saved were dropped, and must be repeated",
     "has_unsaved_changes": "some changes are not saved yet",
@@ -167,7 +169,7 @@ class Firm:
                 yield event
                 continue
             for matter in event.get("attention", []):
-                if matter["code"] in ("dropped", "from_elsewhere"):
+                if matter["code"] in ("dropped", "from_elsewhere", "second_result"):
                     yield dict(event="problem", error=matter)
             event.setdefault("left_out", []).extend(it["message"] for it in event.get("findings", []) if it["code"] in ("amended", "contradicted", "correction"))
             if lacking := {name: event[name] for name in ("held_back", "left_out") if event.get(name)}:

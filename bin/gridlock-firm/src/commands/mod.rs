@@ -85,6 +85,8 @@ enum Command {
     Verify,
     /// Fetch the book and the statements again, after `init` in a new folder.
     Recover,
+    /// Go on after the servers were put back from old copies. Read what `status` says first.
+    AcceptRestore,
     /// Take a fresh copy of the charter from the operators, after most of a year without contact.
     RenewCharter {
         /// The copy.
@@ -155,6 +157,7 @@ async fn run_in(session: &Session, command: Command, out: &Output) -> Result<()>
         Command::Receipts => records::receipts(session, out),
         Command::Verify => records::verify(session, out),
         Command::Recover => records::recover(session, out).await,
+        Command::AcceptRestore => records::accept_restore(session, out).await,
         Command::Contact(args) => setup::contact(session, args, out),
         Command::Columns(args) => setup::columns(session, args, out),
         Command::Meaning(args) => setup::meaning(session, args, out),

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, bail};
 use gridlock_book::Side;
 use gridlock_bookkeeping::{Heading, Money, Statement, Sums};
+use gridlock_client::Error;
 use gridlock_protocol::{RunId, Saved};
 use serde_json::json;
 
@@ -63,7 +64,9 @@ pub async fn statement(session: &Session, args: Show, out: &Output) -> Result<()
             out.warn(format!("Runs {first} to {last} are new. Book each of them: see --run."));
         }
     }
-    session.unreadable()?.iter().for_each(|warning| out.warn(format!("Take care: {warning}.")));
+    let restore = session.firm.restored()?;
+    let warnings = session.unreadable()?.into_iter().chain(restore.as_ref().map(ToString::to_string));
+    warnings.for_each(|warning| out.warn(format!("Take care: {warning}.")));
     let run = match wanted {
         Some(run) => run,
         None => session.firm.runs()?.pop().ok_or_else(|| {
@@ -76,6 +79,9 @@ pub async fn statement(session: &Session, args: Show, out: &Output) -> Result<()
     let statement = session.statement_to_book(run)?;
     let Some(path) = args.out else {
         let mut report = json!(statement);
+        if let Some(restore) = restore {
+            report["restore"] = json!(restore);
+        }
         if may_lack_some && wanted.is_none() {
             // `status` lists them too, but needs five servers.
             report["statements"] = json!(session.firm.runs()?);
@@ -126,21 +132,25 @@ fn as_text(statement: &Statement) -> Result<String> {
 
 pub async fn status(session: &Session, out: &Output) -> Result<()> {
     // This brings the charter up to date, with which the open run is then compared.
-    let account = match saving::account(session, out).await {
+    let fetch = async {
+        let account = saving::account(session, out).await?;
+        // Only the statements themselves tell whether erased ones had setoffs.
+        Ok::<_, Error>(session.fetch().await?.account.unwrap_or(account))
+    };
+    let account = match fetch.await {
         Ok(account) => account,
         Err(error) => {
             // The folder knows some things without the servers.
             let mut report = json!({});
             if let Ok(standing) = Standing::of(session, None) {
-                standing.matters().iter().for_each(|matter| out.warn(&matter.message));
+                let others = standing.matters().into_iter().filter(|matter| matter.code != error.code());
+                others.for_each(|matter| out.warn(matter.message));
                 standing.add_to(&mut report);
             }
             bail!(Failure::new(error.code(), error.to_string()).with_report(report));
         }
     };
     let mut cooperative = CooperativeStatus::of(&session.firm).await;
-    // Only the statements themselves tell whether erased ones had setoffs.
-    let account = session.fetch().await?.account.unwrap_or(account);
     let statements = session.firm.runs()?;
     // Three servers may be behind the five, or ahead of them.
     let is_known = cooperative.open_run == Some(account.open_run);
@@ -206,6 +216,25 @@ pub fn verify(session: &Session, out: &Output) -> Result<()> {
     let (books, statements) =
         (count(verified.saved_books, "book"), count(verified.statements.len(), "statement"));
     out.print(&verified, format!("The receipts of {books}, and {statements}, check against the charter."))
+}
+
+/// It sends at once, since the servers' book may offer what has been paid or withdrawn since.
+pub async fn accept_restore(session: &Session, out: &Output) -> Result<()> {
+    let Some(restore) = session.firm.restored()? else {
+        return out.print(json!({"accepted": null}), "No restore of the servers is waiting to be read.");
+    };
+    session.firm.accept_restore()?;
+    let copy = session.firm.path().join(&restore.copy);
+    out.warn(format!(
+        "Take care: {restore}. Your earlier receipts and statements are in {}.",
+        copy.display()
+    ));
+    let report = json!({"accepted": restore});
+    if !session.firm.has_unsaved_changes()? {
+        return out.print(report, "This folder follows the servers again.");
+    }
+    let sent = saving::save(session, out).await?;
+    saving::Told::of(session, &sent, report, false)?.print(session, None, out)
 }
 
 pub async fn recover(session: &Session, out: &Output) -> Result<()> {

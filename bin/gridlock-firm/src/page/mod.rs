@@ -62,22 +62,25 @@ impl Program {
 
     async fn present(&self) -> Result<Arc<App>> {
         let mut app = self.app.lock().await;
-        if key_file(&app.session)? != app.key_file {
+        if footing(&app.session)? != app.footing {
             *app = app.reopen()?.into();
         }
         Ok(app.clone())
     }
 }
 
-fn key_file(session: &Session) -> Result<Option<Digest>> {
-    Ok(session.firm.read_file("firm.key")?.map(|bytes| Digest::of_bytes(&bytes)))
+/// A page begins anew when one of these changes: the key, or what is known of a restore of the servers.
+fn footing(session: &Session) -> Result<Footing> {
+    Ok((session.firm.read_file("firm.key")?.map(|bytes| Digest::of_bytes(&bytes)), session.firm.restored()?))
 }
+
+type Footing = (Option<Digest>, Option<gridlock_client::Restore>);
 
 /// One firm, and what its page is in the middle of.
 struct App {
     folder: Folder,
     session: Session,
-    key_file: Option<Digest>,
+    footing: Footing,
     draft: Arc<Mutex<draft::Draft>>,
     progress: watch::Sender<sending::Progress>,
     /// Held while a change is queued, and while a sending decides to end. So none is left behind.
@@ -107,7 +110,7 @@ impl App {
     fn open(folder: Folder) -> Result<Self> {
         let session = folder.open()?;
         Ok(Self {
-            key_file: key_file(&session)?,
+            footing: footing(&session)?,
             session,
             folder,
             draft: Arc::default(),

@@ -15,8 +15,17 @@ const NOT_BELIEVED: &str = "The book that the servers hold was sent with an earl
     be read. It is set off until you save another: send your open invoices, or withdraw all.";
 
 /// The page has other places for these.
-const SHOWN_ELSEWHERE: [&str; 7] =
-    ["not_saved", "no_book", "held_back", "dropped", "from_elsewhere", "left_out", "refund"];
+const SHOWN_ELSEWHERE: [&str; 9] = [
+    "not_saved",
+    "no_book",
+    "held_back",
+    "dropped",
+    "from_elsewhere",
+    "left_out",
+    "refund",
+    "servers_restored",
+    "second_result",
+];
 const UNSENT_FILES: &str = "Your inbox or watched files have changes that were NOT saved.";
 
 /// A standing takes long for a large book, so it is worked out anew only when one of these has changed.
@@ -88,7 +97,10 @@ impl App {
     }
 
     pub fn forget_news(&self, read: News) -> Result<Value> {
-        self.session.firm.forget_news(&[read])?;
+        match read {
+            News::Restored(_) => self.session.firm.accept_restore()?,
+            read => self.session.firm.forget_news(&[read])?,
+        }
         Ok(Value::Null)
     }
 
@@ -96,7 +108,8 @@ impl App {
         let firm = &self.session.firm;
         let standing = Standing::of(&self.session, signs.account.as_ref())?;
         let takes_no_part = standing.participation.why_no_part();
-        let receipts = firm.first_and_last_receipts()?.map(|[_, last]| last);
+        let is_restored = firm.restored()?.is_some();
+        let receipts = firm.first_and_last_receipts()?.map(|[_, last]| last).filter(|_| !is_restored);
         let own = receipts.filter(|saved| Some(saved.admission.book) == signs.book);
         let book = own.map(|Saved { admission, receipts }| {
             json!({
@@ -135,6 +148,7 @@ impl App {
             "is_not_believed": is_not_believed,
             "is_from_elsewhere": book.is_none() && signs.book.or(held).is_some(),
             "is_unsaved": is_unsaved,
+            "is_restored": is_restored,
             "closed_runs": closed_runs,
             "setoffs": setoffs,
             "refunds": report::refunds(&standing.refunds, currency),

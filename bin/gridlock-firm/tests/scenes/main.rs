@@ -32,6 +32,7 @@ mod refusals;
 mod reissues;
 mod remembering;
 mod renumbered;
+mod restores;
 mod rounds;
 mod rows;
 mod runs_in_progress;

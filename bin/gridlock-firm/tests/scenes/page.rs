@@ -323,3 +323,25 @@ fn a_pay_day_on_the_page_leaves_that_of_the_other_side_alone() {
     a.send("1=1 >1=1");
     assert_eq!(a.run("status")["outlook"]["dropped_out"], 1);
 }
+
+#[test]
+fn the_bar_tells_of_a_restore_until_that_is_read() {
+    let a = Desk::new();
+    a.send("1=10 >2=10");
+    let backup = a.cooperative.back_up();
+    a.send("1=4 >2=4");
+    a.night("1=4 >2=4");
+    let page = Page::of(&a);
+    assert_eq!(page.get("overview")["statements"][0]["setoff"], "4.00");
+    a.cooperative.restore(&backup);
+    page.get("overview");
+    let mut shown = page.get("overview");
+    assert_eq!((&shown["book"], &shown["is_restored"]), (&Value::Null, &json!(true)));
+    assert!(shown["news"][0]["message"].as_str().unwrap().contains("old copies"));
+
+    page.call("POST", "read", "", shown["news"][0]["news"].take());
+    a.night("1=10 >2=10");
+    let shown = page.get("overview");
+    assert_eq!((&shown["statements"][0]["setoff"], &shown["is_unsaved"]), (&json!("10.00"), &json!(true)));
+    assert!(shown["news"][0]["message"].as_str().unwrap().contains("computed again"));
+}

@@ -1,4 +1,4 @@
-//! What a firm may fetch besides its statements: the time, the list of members, and attestations.
+//! What a firm may fetch besides its statements: the time, digests of results, the list of members, and attestations.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -6,8 +6,8 @@ use futures::stream::{self, StreamExt, TryStreamExt};
 use gridlock_net::runtime::timeout;
 use gridlock_net::runtime::{Instant, timeout_at};
 use gridlock_protocol::{
-    Attestation, Attested, Dateline, Invalid, MemberPrefix, MembersDigest, QUORUM, Question, Request,
-    Response, SERVERS, ServerId, Signature, StatementBundle, VariantSince, WITNESSES,
+    Attestation, Attested, Dateline, Digest, Invalid, MemberPrefix, MembersDigest, QUORUM, Question, Refusal,
+    Request, Response, RunId, SERVERS, ServerId, Signature, StatementBundle, VariantSince, WITNESSES,
 };
 
 use super::{
@@ -60,6 +60,28 @@ impl Client {
         self.pace.iter().for_each(|pace| pace.restart());
         times.sort_unstable();
         Ok(Some(times[WITNESSES - 1]).filter(|&ms| ms < bound_ms))
+    }
+
+    /// The digest of a run's publication by the word of three servers, and so of an
+    /// honest one, unless they have none.
+    pub(crate) async fn publication(&self, owner: &Owner, run: RunId) -> Result<Option<Digest>, Error> {
+        let unobserved = Self { observer: None, ..self.clone() };
+        let question = Question::Publication(VariantSince((owner.tag, run)));
+        let mut fanout = unobserved.ask(Recipients::All, &owner.key, question);
+        let mut heard = Vec::new();
+        loop {
+            match fanout.next().await {
+                Ok((_, Response::Publication(VariantSince(digest)))) => {
+                    heard.push(digest);
+                    if heard.iter().filter(|&&other| other == digest).count() == WITNESSES {
+                        return Ok(Some(digest));
+                    }
+                }
+                Ok((server, _)) => fanout.reject(server, Invalid::Mismatch.into()),
+                Err(Error::Refused(Refusal::NotKept | Refusal::Abandoned)) => return Ok(None),
+                Err(error) => return Err(error),
+            }
+        }
     }
 
     /// The next members after the first `known`, as three servers, and so an honest one, have them. Only one sends

@@ -183,6 +183,12 @@ impl Firm {
 
     /// The sheet from which the next book is made.
     pub(super) fn sheet_of(&self, newest: Option<Admitted>) -> Result<Sheet, Error> {
+        if let Some(noticed) = self.books_lost_at()? {
+            let at_hand = self.books_at_hand()?;
+            let mut sheet = start_afresh(at_hand.iter().map(|book| book.sheet.clone()), false, noticed);
+            at_hand.last().iter().for_each(|book| sheet.remember_amounts_of(&book.sheet, noticed.day));
+            return Ok(sheet);
+        }
         let Some(newest) = newest else { return Ok(Sheet::default()) };
         let book = match newest.id {
             Some(id) if !self.directory.unreadable()?.books.contains(&id) => Some(self.open_book(id)?),

@@ -38,6 +38,7 @@ impl Firm {
 
     async fn fetch_statements_at_pace(&self) -> Result<Fetched, Error> {
         self.check_trusting_period()?;
+        self.check_not_restored()?;
         let before = self.gapless_through()?;
         let replies = loop {
             let replies = self.client.account_replies(&self.owner).await?;
@@ -131,6 +132,7 @@ impl Firm {
     /// Fetches whatever an agreed account mentions and the directory lacks.
     pub(super) async fn catch_up(&self, account: &Account) -> Result<(), Error> {
         self.note_charter_in_force().await?;
+        self.check_history(account).await?;
         let newest = account.book.as_ref();
         let client = newest.map_or_else(|| self.client.clone(), |newest| self.client.expecting(newest));
         let (firm, here) = (Self { client, ..self.clone() }, self.directory.runs()?);
@@ -174,6 +176,7 @@ impl Firm {
     async fn keep_statement(&self, bundle: &StatementBundle) -> Result<(), Error> {
         let is_readable = self.fetch_book(bundle.slice.book).await?;
         self.store_charter()?;
+        self.note_second_result(&bundle.certificate.message)?;
         if is_readable {
             return self.directory.write_statement(bundle);
         }

@@ -10,6 +10,7 @@ mod news;
 mod notices;
 mod pending;
 mod queue;
+mod restore;
 mod send;
 mod setoffs;
 mod unattended;

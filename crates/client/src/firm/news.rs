@@ -1,11 +1,11 @@
 //! What outlasts the command that came upon it: news for the firm, and the application's notes on its changes.
 
-use gridlock_protocol::Digest;
+use gridlock_protocol::{Digest, RunId};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::Firm;
-use crate::Error;
 use crate::directory::{NEWS, NOTES};
+use crate::error::{Error, Restore};
 use crate::rules::Rejection;
 
 /// Something that a firm must be told, and that no later look at its book would show.
@@ -21,6 +21,13 @@ pub enum News {
     },
     /// A book was made to follow one that [came from elsewhere](Firm::is_from_elsewhere).
     FromElsewhere,
+    /// See [`Firm::restored`]. It is not [forgotten](Firm::forget_news) by being shown.
+    Restored(Restore),
+    /// A run that a restore has taken, or one before that, has a new statement.
+    SecondResult {
+        /// Which.
+        run: RunId,
+    },
 }
 
 impl News {
@@ -40,6 +47,7 @@ impl Firm {
         let names = self.directory.names(NEWS)?;
         let read = |name| self.directory.read_json_if_there(&format!("{NEWS}/{name}")).transpose();
         let mut news = names.iter().filter_map(read).collect::<Result<Vec<_>, _>>()?;
+        news.extend(self.restored()?.map(News::Restored));
         news.sort();
         Ok(news)
     }

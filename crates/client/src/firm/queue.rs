@@ -148,7 +148,9 @@ impl Firm {
 
     /// Whether the queue holds a change that should be sent. The servers use the earlier book until [`Self::send`] succeeds.
     pub fn has_unsaved_changes(&self) -> Result<bool, Error> {
-        if self.directory.names(QUEUE)?.iter().any(|name| Entry::is_pressing(name)) {
+        if self.directory.names(QUEUE)?.iter().any(|name| Entry::is_pressing(name))
+            || self.books_lost_at()?.is_some()
+        {
             return Ok(true);
         }
         // A choice can wait only as long as no book is known.

@@ -150,6 +150,7 @@ impl Recorder {
                 Question::Escrow(..) | Question::OwnSeeds(_) => {
                     unreachable!("no recorded firm loses its key")
                 }
+                Question::Publication(_) => unreachable!("no observer is shown a result's digest"),
                 Question::Members(tag, _) | Question::MembersDigest(tag, _) => {
                     Asked::Members { firm: self.firms[&tag] }
                 }

@@ -89,8 +89,9 @@ impl Report {
             Book::TakesNoPart => "Takes no part".into(),
             Book::NotKnown => "Not known".into(),
         };
+        let failure = self.attention.first().map(|it| it.code);
         self.attention.extend(empty_inbox(&session, &standing));
-        self.attention.extend(standing.matters());
+        self.attention.extend(standing.matters().into_iter().filter(|it| Some(it.code) != failure));
         self.sentences_on_runs = standing.sentences_on_runs();
         self.closed_runs = standing.closed_runs;
         self.to_book = standing.to_book;

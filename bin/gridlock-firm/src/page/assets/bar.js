@@ -17,6 +17,7 @@ import { $, bad, call, el, fill, firm, guarded, link } from "./common.js";
  * @typedef {object} Standing
  * @property {Progress} progress
  * @property {boolean} is_unsaved
+ * @property {boolean} is_restored
  * @property {string[]} closed_runs
  * @property {string[]} setoffs
  * @property {{message: string}[]} refunds
@@ -70,7 +71,7 @@ function receiptsOf({ receipts }) {
 export function showBar(standing, unsent) {
   const { progress, is_unsaved, closed_runs, setoffs, refunds, news } = standing;
   const warnings = [...setoffs, ...refunds.map((it) => it.message)];
-  if (is_unsaved || (shown === "" && warnings.length + progress.remarks.length === 0)) closeSuccess(progress);
+  if (is_unsaved || standing.is_restored || (shown === "" && warnings.length + progress.remarks.length === 0)) closeSuccess(progress);
   // Redrawing what has not changed would take the focus from a link.
   const state = JSON.stringify([progress, is_unsaved, warnings, closed_runs, news, unsent, closedTurn, closedSetoffs]);
   if (shown === state) return;

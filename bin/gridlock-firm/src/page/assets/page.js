@@ -129,7 +129,7 @@ const showStanding = inTurn(async () => {
   // "Saved" must not stand beside the earlier book's rows.
   if (!hasSucceeded(progress)) showUnsent();
   if (hasSucceeded(progress) && $("chosen").className === "bad") fill($("chosen"));
-  await ifChanged("book", [book, is_unsaved, is_from_elsewhere, closed_runs], () => fill($("book"), bookView(standing), closed_runs.map(bad)));
+  await ifChanged("book", [book, is_unsaved, is_from_elsewhere, standing.is_restored, closed_runs], () => fill($("book"), bookView(standing), closed_runs.map(bad)));
   await ifChanged("enrolment", [trouble, refunds, overview?.failure, overview?.is_enrolled, overview?.was_enrolled], () => {
     const mustJoin = overview && !(overview.is_enrolled && overview.was_enrolled);
     const said = [overview?.failure, trouble, is_not_believed && link("Withdraw all", guarded(() => withdrawAll())), ...refunds.map(refundView), mustJoin && joiningView(overview)].filter(Boolean);
@@ -182,7 +182,8 @@ function cutoffView({ servers_up, open_run, next_cutoff, earlier_mode, running }
   ];
 }
 
-function bookView({ book, is_unsaved: isUnsaved, is_from_elsewhere }) {
+function bookView({ book, is_unsaved: isUnsaved, is_from_elsewhere, is_restored }) {
+  if (is_restored) return bad("The servers were put back from old copies. See the bar.");
   if (is_from_elsewhere) {
     return quiet("Your newest book was sent from another computer, or before you set this one up. If that was none of yours, ask the operators to replace your key.");
   }
