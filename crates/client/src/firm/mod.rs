@@ -12,6 +12,7 @@ mod notices;
 mod pay;
 mod pending;
 mod queue;
+mod restore;
 mod send;
 mod setoffs;
 mod unattended;
