@@ -254,6 +254,36 @@ fn a_withdrawal_that_was_left_in_a_queue_is_saved(release: Release) {
     assert_eq!(old.setoffs("hotel", 3), json!([]));
 }
 
+/// Its e-invoices are long past their dates, so they all wait. Its later export is in its queue.
+#[test]
+fn what_3c86571f_kept_out_stays_out_until_it_is_confirmed() {
+    let old = Old::start(Release::R3c86571f, Moment::BetweenRuns);
+    old.firm("grocer", "renew-charter coop/charter.toml");
+    let lines = || {
+        let view =
+            gridlock_client::Firm::open(&old.dir.path().join("firms/grocer")).unwrap().view(None).unwrap();
+        let line = |it: gridlock_client::Line| {
+            (it.invoice.number, json!([it.left_cents, it.offered_cents, it.held_back.map(|it| it.reason)]))
+        };
+        BTreeMap::from_iter(view.lines.into_iter().map(line))
+    };
+    let before = lines();
+    assert_eq!(before["P-7001"], json!([10_000, 0, "closed"]));
+    for held_back in old.said("grocer-status")["held_back"].as_array().unwrap() {
+        let number = held_back["invoice"]["number"].as_str().unwrap();
+        assert!(before.get(number).is_none_or(|line| line[1] == 0), "{number}: {before:?}");
+    }
+
+    let export = "side,counterparty,number,amount\nreceivable,DE811111111,G-2,800.00\n";
+    fs::write(old.dir.path().join("files/grocer.csv"), export).unwrap();
+    let sent = old.firm("grocer", "send files/grocer.csv files/grocer");
+    assert_eq!(sent["refunds"], json!([]));
+    assert!(lines().iter().all(|(number, line)| number == "G-2" || line[1] == 0), "{:?}", lines());
+    old.firm("grocer", "confirm --all");
+    let after = lines();
+    assert_eq!(["P-7001", "P-7002", "G-2"].map(|it| after[it][1].as_u64().unwrap()), [0, 20_000, 80_000]);
+}
+
 #[test]
 fn data_of_a_later_release_stops_the_server_and_is_left_as_it_is() {
     let old = Old::unpack(Release::F74d5809, Moment::BetweenRuns);

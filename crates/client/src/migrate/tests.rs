@@ -75,14 +75,28 @@ fn a_queued_change_puts_in_no_more_than_it_would_have() {
         let (sheet, facts) = history.upgraded();
         let (_, change): (u64, EarlierChange) = decode(&history.queued).unwrap();
         let change = Change::from(change);
-        let named = match &change {
-            Change::Files(files) => files.evidence.iter().flat_map(|it| it.numbers.clone()).collect(),
-            _ => Vec::new(),
+        let kind = match &change {
+            Change::Files(f) => format!(
+                "files {:?} ex {} ev {:?} closed {}",
+                f.sender,
+                f.exports.len(),
+                Vec::from_iter(f.evidence.iter().map(|it| (it.kind, it.cents))),
+                f.closed.len()
+            ),
+            Change::Undo(_) => "undo".into(),
+            _ => "other".into(),
         };
+        let was = offer(&sheet, &facts).invoices;
         let (sheet, outcomes) = apply(sheet, vec![change.into()], &facts);
         taken += usize::from(outcomes[0].is_ok());
         for more in offered(&sheet, &facts).difference(&history.offered_after) {
-            println!("MORE history {seed}: {more:?} {named:?}");
+            println!(
+                "MORE {seed}: {kind} was {:?} samekey {}",
+                was.get(&more.0).map(|it| it
+                    .held_back
+                    .map(|it| (it.reason, it.doubt.map(|it| format!("{it:?}")[..4].to_owned())))),
+                history.offered_after.iter().any(|it| it.0 == more.0)
+            );
         }
     }
     assert!(taken > 150);

@@ -318,7 +318,8 @@ fn take_credits(sheet: &mut Sheet, exports: &[Export], files: &Files, facts: &Fa
     for invoice in files.einvoices.iter().filter(|it| closed.contains(&Key::of(it))) {
         let key = Key::of(invoice);
         let room = invoice.amount_cents.saturating_sub(facts.cents_after(RunId(0), &key));
-        credits.extract_if(key..=key, |_, cents| *cents <= room).for_each(drop);
+        // It keeps its place, since the room goes by the setoffs and the shape must not.
+        credits.get_mut(&key).filter(|cents| **cents <= room).into_iter().for_each(|cents| *cents = 0);
     }
     let at_stake = facts.at_stake.iter().flat_map(|it| it.keys());
     let may_be_short = credits.keys().chain(facts.setoffs.keys()).chain(at_stake).map(|it| it.account());
