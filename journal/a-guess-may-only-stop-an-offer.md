@@ -27,8 +27,8 @@ What remains is a debt that both firms state falsely, or pay behind the program'
 
 ## The model
 
-[`firms-model`](firms-model) has the rule in 205 lines of Python, and plays it against true ledgers. In 5,000 random lives, with 637,570 matches, no refund was false. More than the true debt matched only where each firm had given a false word, or had not yet shown its program a change.
-Leaving out any of 12 checks gave a wrong answer. Six others are precautions. [All figures](firms-model/results.txt).
+[The model](firms-model.patch), which `patch -p1` unpacks, has the rule in 205 lines of Python, and plays it against true ledgers. In 5,000 random lives, with 637,570 matches, no refund was false. More than the true debt matched only where each firm had given a false word, or had not yet shown its program a change.
+Leaving out any of 12 checks gave a wrong answer. Six others are precautions. Its `results.txt` has all figures.
 
 | Cleared of the ideal, in three economies | Weekly, by hand | Unattended | If nothing waited |
 |---|---|---|---|

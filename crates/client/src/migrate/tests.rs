@@ -8,7 +8,7 @@ use miniz_oxide::{deflate::compress_to_vec, inflate::decompress_to_vec};
 
 use super::EarlierChange;
 use crate::Draft;
-use crate::rules::{Change, Facts, Key, Moment, Setoff, Sheet, apply, offer};
+use crate::rules::{Change, Doubt, Facts, Key, Moment, Sender, Setoff, Sheet, apply, offer};
 
 type Offered = BTreeSet<(Key, u64, Day)>;
 
@@ -57,45 +57,42 @@ fn a_backup_offers_nothing_that_it_kept_out_and_keeps_its_amounts_and_dates() {
         let holds = offer(&sheet, &facts).invoices;
         let more = Vec::from_iter(new.difference(&history.offered));
         assert!(more.is_empty(), "history {seed}: {more:?}");
-        // A list that does not add up now stops its whole account.
+        // A whole account now waits where a single invoice did.
         for (key, ..) in history.offered.difference(&new) {
-            let hold = holds[key].held_back;
-            assert!(sheet.rows[key].exported.is_some() && hold.is_some(), "history {seed}: {hold:?}");
+            let mut account = holds.range(key.numbers()).filter(|(other, _)| *other != key);
+            let is_beside_one = account.any(|(_, it)| it.held_back.is_some());
+            let hold = holds[key].held_back.expect("it has not just dropped out");
+            assert!(
+                is_beside_one || matches!(hold.doubt, Some(Doubt::NotItsRemainder { .. })),
+                "history {seed}"
+            );
         }
         counts = [counts[0] + history.offered.len(), counts[1] + new.len()];
     }
-    println!("{counts:?}");
-    assert!(counts[0] > 400 && 20 * counts[1] > 19 * counts[0], "{counts:?}");
+    assert!(counts[0] > 400 && 10 * counts[1] > 9 * counts[0], "{counts:?}");
 }
 
 #[test]
-fn a_queued_change_puts_in_no_more_than_it_would_have() {
+fn a_queued_change_puts_in_nothing_that_it_would_have_kept_out_but_by_a_persons_word() {
     let mut taken = 0;
     for (seed, history) in histories().iter().enumerate() {
         let (sheet, facts) = history.upgraded();
         let (_, change): (u64, EarlierChange) = decode(&history.queued).unwrap();
         let change = Change::from(change);
-        let kind = match &change {
-            Change::Files(f) => format!(
-                "files {:?} ex {} ev {:?} closed {}",
-                f.sender,
-                f.exports.len(),
-                Vec::from_iter(f.evidence.iter().map(|it| (it.kind, it.cents))),
-                f.closed.len()
+        let (is_a_word, named) = match &change {
+            Change::Files(files) => (
+                files.sender == Sender::Person,
+                Vec::from_iter(files.evidence.iter().flat_map(|it| it.numbers.clone())),
             ),
-            Change::Undo(_) => "undo".into(),
-            _ => "other".into(),
+            other => (matches!(other, Change::Undo(_)), Vec::new()),
         };
-        let was = offer(&sheet, &facts).invoices;
+        let before = offered(&sheet, &facts);
         let (sheet, outcomes) = apply(sheet, vec![change.into()], &facts);
         taken += usize::from(outcomes[0].is_ok());
         for more in offered(&sheet, &facts).difference(&history.offered_after) {
-            println!(
-                "MORE {seed}: {kind} was {:?} samekey {}",
-                was.get(&more.0).map(|it| it
-                    .held_back
-                    .map(|it| (it.reason, it.doubt.map(|it| format!("{it:?}")[..4].to_owned())))),
-                history.offered_after.iter().any(|it| it.0 == more.0)
+            assert!(
+                !named.contains(&more.0.number) && (is_a_word || before.contains(more)),
+                "history {seed}"
             );
         }
     }

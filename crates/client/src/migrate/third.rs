@@ -231,13 +231,14 @@ impl Sheet {
             sheet.rows.insert(key, row.convert(sheet.said_booked()));
         }
         self.credits.into_iter().for_each(|(own, credit)| credit.add_to(&mut sheet, own));
-        for key in covering {
-            let doubt = sheet.stops.get(&(key.scope(), true)).map(|stop| stop.doubt);
-            let row = sheet.row(key);
-            doubt
-                .or(row.lone_einvoice().and(Some(Doubt::Inherited)))
-                .into_iter()
-                .for_each(|it| row.doubt(it));
+        // Which invoice covered a note or a deficit could change. So all of that account wait.
+        for account in BTreeSet::from_iter(covering.into_iter().map(Key::account)) {
+            let stop = sheet.stops.get(&(account.scope(), true)).map(|stop| stop.doubt);
+            for (_, row) in sheet.rows.range_mut(account.numbers()) {
+                stop.or(row.lone_einvoice().and(Some(Doubt::Inherited)))
+                    .into_iter()
+                    .for_each(|it| row.doubt(it));
+            }
         }
         for (day, mentions) in self.unmatched.0.unwrap_or_default().into_values() {
             for (_, side) in mentions {

@@ -3,7 +3,7 @@
 
 use std::collections::HashSet;
 
-use gridlock_book::{Day, Invoice};
+use gridlock_book::{Day, Invoice, Side};
 use gridlock_protocol::RunId;
 
 use super::{
@@ -72,9 +72,17 @@ pub(super) fn read(sheet: &mut Sheet, files: &Files, listed: &Listed, facts: &Fa
         }
     }
     let is_whole = files.extent != Extent::Addition;
+    // The ledger speaks for what goes if it has that account, or is all that is given.
+    let exported = sheet.rows.iter().filter(|(_, row)| row.exported.is_some());
+    let in_the_ledger = HashSet::<_>::from_iter(exported.map(|(key, _)| key.account()));
+    let has_only_lists = Side::BOTH.map(|side| {
+        let may_have_it = sheet.exported_sides[side as usize] || sheet.exported_sides == [false; 2];
+        present.is_empty() && may_have_it && sheet.exports.iter().any(|it| it.speaks_for(side))
+    });
     for (key, row) in sheet.rows.iter_mut().filter(|(key, _)| is_whole && !present.contains(key)) {
         let Some(einvoice) = row.einvoice.as_mut() else { continue };
         let was_there = std::mem::take(&mut einvoice.is_in_files) || listed.gone.contains_key(key);
+        einvoice.was_exported |= has_only_lists[key.side as usize] || in_the_ledger.contains(&key.account());
         if row.exported.is_some() {
             row.einvoice = None;
         } else if was_there {

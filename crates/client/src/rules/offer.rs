@@ -336,7 +336,7 @@ impl<'a> Reckoning<'a> {
         let account = lines[0].key.account();
         let is_the_lists = |line: &Line| {
             let is_elsewhere =
-                |row: &Row| row.lowest_cents.is_some() || row.einvoice.is_some_and(|it| !it.was_exported);
+                |row: &Row| row.lowest_cents > Some(0) || row.einvoice.is_some_and(|it| !it.was_exported);
             line.basis.is_some()
                 && line.missing.is_none()
                 && !line.row.is_some_and(|row| row.exported.is_none() && is_elsewhere(row))

@@ -207,7 +207,7 @@ fn an_invoice_is_said_to_be_held_back_and_takes_part() {
 #[test]
 fn a_raised_invoice_offers_another_amount_than_its_remainder_or_its_firm_is_not_told() {
     for (told, cents, is_true) in
-        [(&[LARGE][..], 400, true), (&[LARGE], 401, false), (&[LARGE], 0, false), (&[], 400, false)]
+        [(&[LARGE][..], 400, true), (&[LARGE], 401, false), (&[LARGE], 0, true), (&[], 400, false)]
     {
         let mut events = holding_back(1, told, &[(LARGE, cents, cents), (LATER, 1000, cents)]);
         trade(&mut events, LARGE, Change::Raised, 50);
