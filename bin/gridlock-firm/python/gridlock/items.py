@@ -9,7 +9,7 @@ import datetime
 import re
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Mapping
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from typing import Any, Literal
 
 from . import Error
@@ -27,7 +27,7 @@ class Item:
     """What is open on an invoice. A negative amount is a credit or a payment that is not allocated.
 
     Give each of those by itself, and never less a debt. `instalments` are the due dates of an invoice that has several.
-    One that `may_be_paid` counts in its account, and is held back.
+    One that `may_be_paid` holds back its whole account.
     """
 
     side: Side
@@ -73,10 +73,7 @@ def to_send(invoices: Iterable[Item], other_lines: Iterable[Item], refunds: Iter
     credits: Counter[tuple[Side, str, str]] = Counter()
     for item in [*(it for it in other_lines if it.amount_cents < 0), *refunds]:
         credits[item.side, item.counterparty, item.currency] += item.amount_cents
-    items = [*invoices, *(Item(side, partner, "", cents, currency) for (side, partner, currency), cents in credits.items() if cents < 0)]
-    # One that may be paid covers no credit, so the others wait with it.
-    waiting = {(it.side, it.counterparty) for it in items if it.may_be_paid} & {(it.side, it.counterparty) for it in items if it.amount_cents < 0}
-    return [replace(it, may_be_paid=True) if it.amount_cents > 0 and (it.side, it.counterparty) in waiting else it for it in items]
+    return [*invoices, *(Item(side, partner, "", cents, currency) for (side, partner, currency), cents in credits.items() if cents < 0)]
 
 
 def due_date(item: Item, today: datetime.date, drop_out_days: int) -> datetime.date | None:

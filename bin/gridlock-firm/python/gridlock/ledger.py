@@ -168,8 +168,9 @@ def _send(firm: Firm, items: list[Item], booked_through: int, as_stated: bool, r
     sent = firm.send(rows, booked_through, despite_errors=True, as_stated=as_stated)
     report["saved"] = sent.get("saved")
     # The ledger has said why.
-    told = "unclear_payment" if any(it.may_be_paid for it in items) else None
-    report["problems"] += [{"code": it["code"], "message": it["message"]} for it in sent.get("held_back", []) if it["code"] != told]
+    told = {("does_not_add_up", it.side, plain(it.counterparty)) for it in items if it.may_be_paid}
+    untold = [it for it in sent.get("held_back", []) if (it["code"], it["invoice"]["side"], it["invoice"]["counterparty"]) not in told]
+    report["problems"] += [{"code": it["code"], "message": it["message"]} for it in untold]
     report["problems"] += [{"code": "refund", "message": it["message"]} for it in sent.get("refunds", [])]
     item_in_line = dict(enumerate(items, start=2))
     for finding in sent.get("findings", []):

@@ -3,13 +3,15 @@
 import datetime
 import json
 import warnings
+from dataclasses import replace
 from decimal import Decimal
+from unittest.mock import patch
 
 import gnucash
 from accounts import BAKER, DUE, ISSUED, MILL, Model, new
 from gridlock.gnucash import GnuCash
-from gridlock.items import Item, to_send
-from gridlock.ledger import plain
+from gridlock.items import Item
+from gridlock.ledger import plain, sync
 from two_firms import TwoFirms, undone
 
 
@@ -80,9 +82,16 @@ class Offers(TwoFirms):
         self.assertEqual(self.night(), 200)
 
     def test_nor_does_it_cover_a_credit(self):
-        bills = [Item("payable", MILL, number, 500, "EUR", may_be_paid=number == "7") for number in "78"]
-        for cents in 0, -500:
-            self.assertEqual(to_send(bills, [Item("payable", MILL, "", cents, "EUR")])[1].may_be_paid, bool(cents))
+        self.found()
+        self.trade(500, "7")
+        self.trade(500, "8")
+        self.trade(300)
+        ledger = GnuCash(self.mill.file)
+        items = [replace(it, may_be_paid=it.number == "7") for it in ledger.read()[1]] + [Item("receivable", BAKER, "", -500, "EUR")]
+        with patch.object(ledger, "read", lambda: (0, items)), warnings.catch_warnings(record=True):
+            self.assertTrue(sync(self.firm(MILL), ledger)["saved"])
+        self.assertEqual(self.connect([self.baker]), [])
+        self.assertEqual(self.night(), 0)
 
     def test_a_credit_note_with_another_payee_lowers_what_is_offered(self):
         self.found()

@@ -50,6 +50,19 @@ fn a_client_is_sent_told_of_its_setoffs_and_done_once_it_has_booked_them() {
 }
 
 #[test]
+fn a_run_stays_to_book_until_it_is_said_to_be_booked() {
+    let a = Desk::new();
+    fs::create_dir(a.folder().join("inbox")).unwrap();
+    a.export("office/inbox/open.csv", "1=100 >2=150");
+    overview(&a, "--send");
+    a.night("1=30 >2=30");
+    a.export("office/inbox/open.csv", "1=70 >2=120");
+    assert_eq!(overview(&a, "--send"), json!([["office", true, [3000], ["held_back", "confirm"]]]));
+    let text = a.text(&format!("clients {}", a.folder().display()));
+    assert!(text.contains("run `confirm --counterparty B") && text.contains("--dir"), "{text}");
+}
+
+#[test]
 fn one_clients_fault_is_shown_and_stops_no_other() {
     let a = Desk::new();
     a.send("1=1");

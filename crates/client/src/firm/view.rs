@@ -187,7 +187,7 @@ impl View {
 /// A firm without a ledger has no way to say what it has booked.
 pub(super) fn known_booked(sheet: &Sheet, published: RunId) -> RunId {
     let recent = if sheet.has_a_ledger() { 0 } else { published.0.saturating_sub(REMAINDER_RUNS) };
-    sheet.booked.max(RunId(recent))
+    sheet.said_booked().max(RunId(recent))
 }
 
 /// What a firm owes and is owed, whether or not it takes part.

@@ -91,6 +91,9 @@ impl Report {
         };
         self.attention.extend(empty_inbox(&session, &standing));
         self.attention.extend(standing.matters());
+        for matter in self.attention.iter_mut().filter(|it| it.code == "confirm") {
+            matter.message += " Give this client's folder as --dir.";
+        }
         self.sentences_on_runs = standing.sentences_on_runs();
         self.closed_runs = standing.closed_runs;
         self.to_book = standing.to_book;

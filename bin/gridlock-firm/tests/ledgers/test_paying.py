@@ -1,0 +1,30 @@
+"""A firm with a connector pays and confirms from Python."""
+
+import warnings
+
+import gridlock
+from accounts import BAKER, MILL
+from two_firms import TwoFirms
+
+
+class Paying(TwoFirms):
+    def test_a_bill_that_went_through_pay_stays_out_until_it_is_confirmed(self):
+        self.enterContext(warnings.catch_warnings(record=True))
+        self.found()
+        self.trade(50_001, "7")
+        self.trade(30_000)
+        self.assertEqual(self.connect(self.both), [])
+        self.assertEqual(self.night(), 30_000)
+        baker = self.firm(BAKER)
+        bill = dict(counterparty=MILL, number="7", amount_cents=50_001)
+        with self.assertRaises(gridlock.Error) as refused:
+            baker.pay([bill])
+        self.assertEqual((refused.exception.code, refused.exception.report["bills"][0]["code"]), ("no_figure", "say_what_is_booked"))
+        self.assertEqual(baker.pay([bill], booked_through=0)["pay_cents"], 20_001)
+
+        self.trade(20_000)
+        self.assertEqual(self.connect(self.both), [])
+        self.assertEqual(baker.confirm()["confirmed"], [])
+        self.assertEqual(self.night(), 0)
+        self.assertEqual([it["open_cents"] for it in baker.confirm(MILL, "7", open_cents=20_001)["confirmed"]], [20_001])
+        self.assertEqual(self.night(), 20_000)
