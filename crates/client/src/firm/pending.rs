@@ -43,7 +43,8 @@ impl Firm {
         let mut unbooked = Vec::new();
         // Amounts may look booked, while an invoice still waits for the firm to say so.
         let holds = offer.invoices.values().filter_map(|it| it.held_back);
-        let before_those = holds.filter(|it| it.reason == Reason::MayBeBooked).map(|it| RunId(it.run.0.saturating_sub(1)));
+        let before_those =
+            holds.filter(|it| it.reason == Reason::MayBeBooked).map(|it| RunId(it.run.0.saturating_sub(1)));
         let booked = before_those.fold(known_booked(&sheet, facts.published), RunId::min);
         for (run, setoffs) in self.setoffs_after(booked)? {
             let of_bills = setoffs.lines.iter().filter(|(key, _)| key.side == Side::Payable);
