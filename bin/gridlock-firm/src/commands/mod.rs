@@ -2,12 +2,14 @@
 
 mod choices;
 mod clients;
+mod confirm;
 mod edits;
 mod invite;
 mod notices;
 mod notifier;
 mod output;
 mod partner;
+mod pay;
 mod process_tree;
 mod records;
 mod review;
@@ -58,10 +60,14 @@ enum Command {
     Watch(watch::Args),
     /// Choose for how long invoices take part and whether partners are told of them, or show what is chosen.
     Choose(choices::Choose),
+    /// Take bills out for good, and say what is left to pay of each.
+    Pay(pay::Args),
     /// Say when invoices will be paid, so that they drop out before, and send the book again.
     PayDay(edits::PayDay),
     /// Keep invoices out of the book until you undo that, and send it again.
     Withdraw(edits::Withdraw),
+    /// Say that invoices which wait are open, and send the book again.
+    Confirm(confirm::Confirm),
     /// Write your open invoices with one partner to a file, for that partner to compare.
     ListFor(partner::List),
     /// Show how a partner's list differs from your invoices.
@@ -142,10 +148,12 @@ async fn run_in(session: &Session, command: Command, out: &Output) -> Result<()>
     match command {
         Command::Check(args) => sending::check(session, args, out).await,
         Command::Choose(args) => choices::choose(session, args, out).await,
+        Command::Pay(args) => pay::run(session, args, out).await,
         Command::PayDay(args) => edits::pay_day(session, args, out).await,
         Command::Notice(args) => notices::write(session, args, out).await,
         Command::Send(args) => sending::send(session, args, out).await,
         Command::Withdraw(args) => edits::withdraw(session, args, out).await,
+        Command::Confirm(args) => confirm::confirm(session, args, out).await,
         Command::ListFor(args) => partner::list(session, args, out).await,
         Command::Compare(args) => partner::compare(session, args, out).await,
         Command::Encoding(args) => setup::encoding(session, args, out),

@@ -1,0 +1,55 @@
+//! What a file says beside its open items. It can only stop an offer, and the firm's rule decides which.
+
+use gridlock_book::Side;
+use jiff::civil::Date;
+
+/// Something that may have lowered a debt.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Evidence {
+    /// What tells it from other evidence. It is the same in every file that has it, whoever its party turns out to be.
+    pub identity: String,
+    /// What it is.
+    pub kind: EvidenceKind,
+    /// That of the invoices which it may lower.
+    pub side: Side,
+    /// The other firm's normalised id, if that is known exactly.
+    pub counterparty: Option<String>,
+    /// What it calls that firm. It may be empty.
+    pub name: String,
+    /// The normalised numbers that it gives as those of invoices.
+    pub numbers: Vec<String>,
+    /// Those that count only if there is such an invoice, such as the words of a payment's text.
+    pub quotes: Vec<String>,
+    /// Unless it is in another currency, or may be for other invoices than it names.
+    pub cents: Option<u64>,
+    /// Its day of booking or issue.
+    pub date: Option<Date>,
+    /// The place of its file among the sources.
+    pub file: usize,
+}
+
+/// What [`Evidence`] is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum EvidenceKind {
+    /// An entry of a bank statement.
+    Payment,
+    /// An e-invoice that credits, corrects or follows earlier ones.
+    Note,
+    /// An entry that cannot be read, or a page that is missing.
+    Unread,
+}
+
+impl Evidence {
+    /// Of which nothing is known but its side.
+    pub(crate) fn new(kind: EvidenceKind, identity: String, side: Side, file: usize) -> Self {
+        let (counterparty, name, numbers, quotes, cents, date) = Default::default();
+        Self { identity, kind, side, counterparty, name, numbers, quotes, cents, date, file }
+    }
+}
+
+pub(crate) fn other_side(side: Side) -> Side {
+    match side {
+        Side::Payable => Side::Receivable,
+        Side::Receivable => Side::Payable,
+    }
+}
