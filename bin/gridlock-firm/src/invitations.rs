@@ -7,11 +7,15 @@ use std::collections::{BTreeMap, HashMap};
 
 use anyhow::Result;
 use gridlock_book::{FirmTag, Invoice, Side, normalise_firm_id};
-use gridlock_bookkeeping::{Credit, Finding, Import, Money, Settings, Severity, Source, one_line};
-use gridlock_client::rules::Key;
-use gridlock_client::{Members, Owed};
+use gridlock_bookkeeping::{Finding, Import, Money, Settings, Severity, Source, one_line};
+use gridlock_client::rules::{Key, Moment};
+use gridlock_client::{Firm, Line, Members, View};
+use jiff::tz::TimeZone;
 use serde::Serialize;
 
+use crate::foreseen::Foreseen;
+use crate::reading::{self, Given};
+use crate::report;
 use crate::session::Session;
 
 /// The firm that asks. One that has not joined may know only its currency.
@@ -23,6 +27,7 @@ pub struct Inviter {
     pub members: Option<Members>,
     /// These are left out even without that list.
     pub members_by_setoffs: Members,
+    pub now: Moment,
 }
 
 /// The partners that are not known to be members, best first.
@@ -37,6 +42,9 @@ pub struct Ranking {
     /// It is of the book, which lacks the invoices with contacts that have no id.
     #[serde(skip)]
     lacks_outsiders: bool,
+    /// Sentences on how the files were taken.
+    #[serde(skip)]
+    caveats: Vec<String>,
 }
 
 #[derive(Default, Serialize)]
@@ -62,14 +70,21 @@ impl Session {
             settings: self.settings()?,
             members: self.firm.members()?,
             members_by_setoffs: self.firm.members_by_setoffs()?,
+            now: self.firm.now(),
         })
     }
 }
 
 impl Inviter {
-    /// A book has no invoice with a contact that lacks an id. Here those matter most, so each gets a stand-in.
-    pub fn rank_files(&self, sources: &[Source]) -> Result<Ranking> {
-        let mut import = self.import(sources, &self.settings);
+    /// By what the firm would owe and be owed once it has sent these files. A book has no invoice with a contact that
+    /// lacks an id. Here those matter most, so each gets a stand-in.
+    pub fn rank_files(
+        &self,
+        firm: Option<&Firm>,
+        given: &Given,
+        booked_through: Option<u64>,
+    ) -> Result<Ranking> {
+        let mut import = self.import(&given.sources, &self.settings);
         let outsiders = self.settings.contacts.iter().filter(|(_, id)| id.is_none()).map(|(name, _)| name);
         let names = outsiders.chain(import.unknown_contacts.keys()).cloned();
         let stand_ins: HashMap<String, String> =
@@ -77,20 +92,22 @@ impl Inviter {
         if !stand_ins.is_empty() {
             let mut settings = self.settings.clone();
             settings.set_contacts(stand_ins.iter().map(|(id, name)| (&**name, Some(&**id))))?;
-            import = self.import(sources, &settings);
+            import = self.import(&given.sources, &settings);
         }
-        let ranking = self.rank(
-            import.items.iter().map(|item| &item.invoice),
-            &by_account(&import.credits),
-            &stand_ins,
-        );
+        let files = match firm {
+            Some(firm) => reading::files(firm, given, &import, booked_through),
+            None => reading::files_at(self.now, &TimeZone::UTC, given, &import, None),
+        };
+        let Foreseen { view, superseded, taken_as_booked, .. } = Foreseen::of(firm, files)?;
         import.findings.retain(|finding| finding.problem.severity() == Severity::Error);
-        Ok(Ranking { errors: import.findings, ..ranking })
+        let caveats =
+            superseded.into_iter().chain(taken_as_booked.map(report::describe_taken_as_booked)).collect();
+        Ok(Ranking { errors: import.findings, caveats, ..self.rank(&view, &stand_ins) })
     }
 
-    pub fn rank_book(&self, owed: &Owed) -> Ranking {
+    pub fn rank_book(&self, view: &View) -> Ranking {
         let lacks_outsiders = self.settings.contacts.values().any(Option::is_none);
-        Ranking { lacks_outsiders, ..self.rank(owed.invoices.iter(), &owed.credit_cents, &HashMap::new()) }
+        Ranking { lacks_outsiders, ..self.rank(view, &HashMap::new()) }
     }
 
     fn import(&self, sources: &[Source], settings: &Settings) -> Import {
@@ -99,13 +116,8 @@ impl Inviter {
         gridlock_bookkeeping::import(sources, firm, settings)
     }
 
-    fn rank<'a>(
-        &self,
-        invoices: impl Iterator<Item = &'a Invoice>,
-        credits: &BTreeMap<Key, u64>,
-        stand_ins: &HashMap<String, String>,
-    ) -> Ranking {
-        let accounts = accounts(invoices, credits);
+    fn rank(&self, view: &View, stand_ins: &HashMap<String, String>) -> Ranking {
+        let accounts = accounts(view);
         let total = |side| accounts.values().fold(0, |sum, it| it.cents[side as usize].saturating_add(sum));
         let [payables, receivables] = Side::BOTH.map(total);
         let mut partners = Vec::new();
@@ -135,6 +147,7 @@ impl Inviter {
             partners,
             errors: Vec::new(),
             lacks_outsiders: false,
+            caveats: Vec::new(),
         }
     }
 
@@ -181,7 +194,7 @@ impl Ranking {
 
     /// What a reader must know beside the figures.
     pub fn notes(&self) -> Vec<String> {
-        let mut notes = Vec::new();
+        let mut notes = self.caveats.clone();
         if self.lacks_outsiders {
             notes.push(
                 "Your book lacks the partners that you have marked as not a member. Give your files to rank them too.".into(),
@@ -216,39 +229,31 @@ struct Account {
 }
 
 /// By the partners' normalised ids.
-fn accounts<'a>(
-    invoices: impl Iterator<Item = &'a Invoice>,
-    credits: &BTreeMap<Key, u64>,
-) -> BTreeMap<String, Account> {
+fn accounts(view: &View) -> BTreeMap<String, Account> {
     let mut accounts = BTreeMap::<String, Account>::new();
-    for Invoice { side, counterparty, amount_cents, name, .. } in invoices {
+    for line @ Line { invoice: Invoice { side, counterparty, name, .. }, .. } in &view.lines {
         let account = accounts.entry(normalise_firm_id(counterparty)).or_default();
-        account.cents[*side as usize] = account.cents[*side as usize].saturating_add(*amount_cents);
+        if line.is_owed() {
+            account.cents[*side as usize] = account.cents[*side as usize].saturating_add(line.left_cents);
+        }
         if account.name.is_none() && !name.is_empty() {
             account.name = Some(name.clone());
         }
     }
     for (id, account) in &mut accounts {
-        for side in Side::BOTH {
-            let credit = credits.get(&account_of(side, id)).copied().unwrap_or(0);
-            account.cents[side as usize] = account.cents[side as usize].saturating_sub(credit);
-        }
+        let [payable, receivable] = account.cents;
+        let [own_credit, their_credit] = credits_with(view, id);
+        // A credit beyond its side's invoices is a debt the other way.
+        account.cents = [
+            payable.saturating_sub(own_credit).saturating_add(their_credit.saturating_sub(receivable)),
+            receivable.saturating_sub(their_credit).saturating_add(own_credit.saturating_sub(payable)),
+        ];
     }
     accounts
 }
 
-fn by_account(credits: &[Credit]) -> BTreeMap<Key, u64> {
-    // Several files may have one credit.
-    let credits = credits.iter().map(|it| ((account_of(it.side, &it.counterparty), &it.number), it.cents));
-    let mut sums = BTreeMap::<Key, u64>::new();
-    for ((account, _), cents) in BTreeMap::from_iter(credits) {
-        let sum = sums.entry(account).or_default();
-        *sum = sum.saturating_add(cents);
-    }
-    sums
-}
-
-/// The id is normalised.
-pub fn account_of(side: Side, id: &str) -> Key {
-    Key { side, partner: FirmTag::of(id), number: 0 }.account()
+/// Among payables and among receivables. The id is normalised.
+pub fn credits_with(view: &View, id: &str) -> [u64; 2] {
+    let account = |side| Key { side, partner: FirmTag::of(id), number: 0 }.account();
+    Side::BOTH.map(|side| view.credit_cents.get(&account(side)).copied().unwrap_or(0))
 }

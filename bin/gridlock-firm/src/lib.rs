@@ -15,6 +15,7 @@ mod browser;
 mod commands;
 mod cooperative_status;
 mod failure;
+mod foreseen;
 mod invitations;
 mod ledger_ids;
 mod modes;
@@ -30,6 +31,7 @@ mod session;
 mod standing;
 mod taken;
 mod taking_part;
+mod typed;
 mod watched;
 
 #[cfg(not(target_family = "wasm"))]

@@ -1,18 +1,17 @@
 //! Two firms compare their open invoices with each other. No server takes part.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::BTreeSet;
 
 use anyhow::{Result, ensure};
 use encoding_rs::UTF_8;
-use gridlock_book::{Invoice, Side, normalise_firm_id};
+use gridlock_book::{Day, FirmTag, Invoice, Side, normalise_firm_id};
 use gridlock_bookkeeping::{Differences, MAX_FILE_BYTES, Money, kept_value};
-use gridlock_client::rules::Key;
-use gridlock_client::{Error, Owed};
+use gridlock_client::{Error, Line, View};
 use gridlock_protocol::RunId;
 use serde::{Deserialize, Serialize};
 
 use crate::failure::Failure;
-use crate::invitations::account_of;
+use crate::invitations::credits_with;
 use crate::report::partner_of;
 use crate::session::{BRIEFLY, Session};
 
@@ -66,37 +65,34 @@ async fn fetch(session: &Session) -> Result<()> {
     }
 }
 
-/// With every setoff taken off.
-fn open_with(session: &Session, partner: &str) -> Result<(Vec<Invoice>, [u64; 2], Option<RunId>)> {
-    let published = session.firm.gapless_through()?;
-    let Owed { mut invoices, credit_cents } = session.firm.owed()?;
-    invoices.retain(|it| normalise_firm_id(&it.counterparty) == partner);
-    let credits = Side::BOTH.map(|side| credit_cents.get(&account_of(side, partner)).copied().unwrap_or(0));
-    Ok((invoices, credits, published))
+/// The id is normalised.
+fn owed_with<'a>(view: &'a View, partner: &str) -> Vec<&'a Line> {
+    view.owed().filter(|line| line.key.partner == FirmTag::of(partner)).collect()
 }
 
-/// Tells of an open invoice whether no run from today on can set it off.
-fn takes_no_part(Session { firm }: &Session) -> Result<impl Fn(&Invoice) -> bool> {
-    let offered = firm.offered()?.into_iter().filter(|it| it.last_day >= Some(firm.today()));
-    let offered = HashSet::<_>::from_iter(offered.map(|it| Key::of(&it.invoice)));
-    Ok(move |invoice: &Invoice| !offered.contains(&Key::of(invoice)))
+/// Whether no run from that day on can set it off.
+fn takes_no_part(line: &Line, today: Day) -> bool {
+    line.offered_cents == 0 || line.last_day < Some(today)
 }
 
 impl PartnerList {
     pub async fn for_partner(session: &Session, id: &str) -> Result<Self> {
         let (from, to) = (session.firm.id().to_string(), normalise_firm_id(id));
         fetch(session).await?;
-        let (open, [payable, receivable], after_run) = open_with(session, &to)?;
+        let after_run = session.firm.gapless_through()?;
+        let view = session.firm.view(None)?;
+        let open = owed_with(&view, &to);
+        let [payable, receivable] = credits_with(&view, &to);
         let mirrored = |invoice: Invoice| Invoice {
             side: if invoice.side == Side::Payable { Side::Receivable } else { Side::Payable },
             counterparty: from.clone(),
             name: String::new(),
             ..invoice
         };
-        let takes_no_part = takes_no_part(session)?;
+        let today = session.firm.today();
         Ok(Self {
-            not_offered: (0..open.len()).filter(|&place| takes_no_part(&open[place])).collect(),
-            invoices: open.into_iter().map(mirrored).collect(),
+            not_offered: (0..open.len()).filter(|&place| takes_no_part(open[place], today)).collect(),
+            invoices: open.into_iter().map(Line::left).map(mirrored).collect(),
             from,
             to,
             after_run,
@@ -127,20 +123,7 @@ impl PartnerList {
     pub async fn compare(self, session: &Session) -> Result<Comparison> {
         self.check_id(session)?;
         fetch(session).await?;
-        self.compare_as_fetched(session)
-    }
-
-    /// The same without the network.
-    pub fn compare_as_fetched(self, session: &Session) -> Result<Comparison> {
-        let (ours, credits, _) = open_with(session, &self.from)?;
-        let theirs = self.credit_cents.unwrap_or(credits);
-        let of_side =
-            |side| Credits { side, your_cents: credits[side as usize], their_cents: theirs[side as usize] };
-        let credits_differ =
-            Side::BOTH.into_iter().map(of_side).filter(|it| it.your_cents != it.their_cents).collect();
-        let mut not_offered_by_you = ours.clone();
-        not_offered_by_you.retain(takes_no_part(session)?);
-        Ok(Comparison { credits_differ, not_offered_by_you, ..self.compare_with(session, ours)? })
+        self.compare_with(session, &session.firm.view(None)?)
     }
 
     fn check_id(&self, session: &Session) -> Result<()> {
@@ -149,10 +132,20 @@ impl PartnerList {
         Ok(())
     }
 
-    /// With those of these invoices that are the partner's.
-    pub fn compare_with(self, session: &Session, mut ours: Vec<Invoice>) -> Result<Comparison> {
+    /// With any view of the firm's. It needs no network.
+    pub fn compare_with(self, session: &Session, view: &View) -> Result<Comparison> {
         self.check_id(session)?;
-        ours.retain(|it| normalise_firm_id(&it.counterparty) == self.from);
+        let lines = owed_with(view, &self.from);
+        let today = session.firm.today();
+        let not_offered_by_you =
+            lines.iter().filter(|it| takes_no_part(it, today)).map(|it| it.left()).collect();
+        let ours = Vec::from_iter(lines.into_iter().map(Line::left));
+        let credits = credits_with(view, &self.from);
+        let theirs = self.credit_cents.unwrap_or(credits);
+        let of_side =
+            |side| Credits { side, your_cents: credits[side as usize], their_cents: theirs[side as usize] };
+        let credits_differ =
+            Side::BOTH.into_iter().map(of_side).filter(|it| it.your_cents != it.their_cents).collect();
         let not_offered_by_them =
             self.not_offered.iter().filter_map(|&place| self.invoices.get(place).cloned()).collect();
         let partner = ours.iter().find(|it| !it.name.is_empty()).map_or(self.from.clone(), partner_of);
@@ -166,8 +159,8 @@ impl PartnerList {
             amount_differs: found.changed,
             only_yours: found.dropped,
             only_theirs: found.added,
-            credits_differ: Vec::new(),
-            not_offered_by_you: Vec::new(),
+            credits_differ,
+            not_offered_by_you,
             not_offered_by_them,
         })
     }

@@ -9,7 +9,7 @@ use gridlock_bookkeeping::{Circumstances, EvidenceKind, Import, Problem, Severit
 use gridlock_client::Firm;
 use gridlock_client::rules::{self, Evidence, Export, Files, Key, Moment};
 use gridlock_protocol::{Digest, RunId, date_of, day_of};
-use jiff::Timestamp;
+use jiff::{Timestamp, tz::TimeZone};
 
 use crate::session::{BRIEFLY, Session, is_an_export};
 
@@ -99,7 +99,19 @@ impl Session {
 
 /// Whole files from a person, given now. `import` is of these files.
 pub fn files(firm: &Firm, given: &Given, import: &Import, booked_through: Option<u64>) -> Files {
-    let mut exports = Vec::from_iter((0..given.sources.len()).map(|file| export(firm, given, import, file)));
+    let zone = firm.charter().terms().schedule.zone().unwrap_or(TimeZone::UTC);
+    files_at(firm.now(), &zone, given, import, booked_through)
+}
+
+/// The same for a firm that may have no folder.
+pub fn files_at(
+    now: Moment,
+    zone: &TimeZone,
+    given: &Given,
+    import: &Import,
+    booked_through: Option<u64>,
+) -> Files {
+    let mut exports = Vec::from_iter((0..given.sources.len()).map(|file| export(zone, given, import, file)));
     let mut einvoices = import.also_exported.clone();
     for item in import.items.iter().chain(&import.amended) {
         let tables =
@@ -136,7 +148,7 @@ pub fn files(firm: &Firm, given: &Given, import: &Import, booked_through: Option
     let mut hash =
         |file: usize| *hashes.entry(file).or_insert_with(|| Digest::of_bytes(&given.sources[file].bytes));
     Files {
-        given: firm.now(),
+        given: now,
         booked: booked_through.into_iter().chain(import.booked_through).min().map(RunId),
         exports: exports.into_iter().flatten().collect(),
         einvoices,
@@ -185,7 +197,7 @@ fn short(digest: Digest) -> u64 {
 }
 
 /// An empty one for a file that is a table.
-fn export(firm: &Firm, given: &Given, import: &Import, file: usize) -> Option<Export> {
+fn export(zone: &TimeZone, given: &Given, import: &Import, file: usize) -> Option<Export> {
     let source = &given.sources[file];
     let summary = &import.files[file];
     if !is_an_export(summary) {
@@ -193,13 +205,13 @@ fn export(firm: &Firm, given: &Given, import: &Import, file: usize) -> Option<Ex
     }
     let contents = Digest::of_bytes(&source.bytes);
     let id = Digest::of("gridlock v1 export", &(contents, source.side, given.written[file]));
-    let zone = firm.charter().terms().schedule.zone().unwrap_or(jiff::tz::TimeZone::UTC);
-    let end_of = |date: jiff::civil::Date| Some(date.to_zoned(zone).ok()?.end_of_day().ok()?.timestamp());
-    let printed = summary.printed.and_then(end_of).map(|time| firm.moment(time));
+    let end_of =
+        |date: jiff::civil::Date| Some(date.to_zoned(zone.clone()).ok()?.end_of_day().ok()?.timestamp());
+    let printed = summary.printed.and_then(end_of).map(|time| Moment::in_zone(time, zone));
     Some(Export {
         name: one_line(&source.name).to_string(),
         id: short(id),
-        written: printed.into_iter().fold(firm.moment(given.written[file]), Moment::min),
+        written: printed.into_iter().fold(Moment::in_zone(given.written[file], zone), Moment::min),
         is_from_a_folder: given.found.contains(&source.name),
         side: source.side,
         contents: Some(short(contents) as u32),

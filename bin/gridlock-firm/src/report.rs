@@ -189,3 +189,23 @@ pub fn describe_closed(run: RunId) -> String {
 pub fn partner_of(Invoice { name, counterparty, .. }: &Invoice) -> String {
     if name.is_empty() { counterparty.clone() } else { format!("{} ({counterparty})", one_line(name)) }
 }
+
+pub fn describe_taken_as_booked(run: RunId) -> String {
+    format!("These amounts take all setoffs up to run {run} for booked, since you have not said otherwise.")
+}
+
+/// What is left after all setoffs and credits, without what is withdrawn or paid.
+pub fn describe_owed(view: &View, currency: &str) -> String {
+    let sentence = |side, words| {
+        let (invoices, cents) = view.total(side);
+        format!("{words} {currency} {} on {}.", Money::cents(cents), count(invoices, "invoice"))
+    };
+    [sentence(Side::Payable, "You owe"), sentence(Side::Receivable, "You are owed")].join("\n")
+}
+
+pub fn owed(view: &View) -> Value {
+    let [payables, receivables] = Side::BOTH
+        .map(|side| view.total(side))
+        .map(|(count, cents)| json!({"count": count, "amount_cents": cents}));
+    json!({"payables": payables, "receivables": receivables})
+}

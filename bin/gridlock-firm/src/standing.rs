@@ -2,7 +2,8 @@
 
 use anyhow::Result;
 use gridlock_bookkeeping::Money;
-use gridlock_client::{HeldBack, News, Refund, View};
+use gridlock_client::rules::{Extent, Reason};
+use gridlock_client::{HeldBack, Line, News, Refund, UnbookedSetoff, View};
 use gridlock_protocol::{Account, RunId, date_of};
 use jiff::civil::Date;
 use serde::Serialize;
@@ -19,6 +20,8 @@ pub struct Standing {
     pub has_unsaved_changes: bool,
     /// The inbox, or what `watch` was last given, has news that no book has taken whole. Or refused files have.
     pub has_unsent_files: bool,
+    /// The last of those were an addition, which only other files make good.
+    has_a_refused_addition: bool,
     pub is_from_elsewhere: bool,
     /// It stays until [`Self::note_shown`].
     pub news: Vec<News>,
@@ -107,6 +110,7 @@ impl Standing {
             book,
             has_unsaved_changes,
             has_unsent_files,
+            has_a_refused_addition: matches!(taken.refused, Some((Extent::Addition, _))),
             is_from_elsewhere: firm.is_from_elsewhere()?,
             news: firm.news()?,
             participation,
@@ -175,6 +179,23 @@ impl Standing {
         closed.chain(self.to_book.iter().map(|it| format!("To book: {}", it.message))).collect()
     }
 
+    /// What runs have or may have set off, and is not booked, of invoices that are withdrawn or have a pay day. Their firm
+    /// may be about to settle them in full.
+    pub fn sentences_on_marked(&self) -> Vec<String> {
+        let is_withdrawn =
+            |line: &Line| line.held_back.as_ref().is_some_and(|it| it.reason == Reason::Withdrawn);
+        let mut sentences = Vec::new();
+        for line in
+            self.view.lines.iter().filter(|it| is_withdrawn(it) || (it.pay_day.is_some() && !it.is_out()))
+        {
+            for &(run, setoff_cents) in &line.setoffs {
+                let setoff = UnbookedSetoff { invoice: line.invoice.clone(), run, setoff_cents };
+                sentences.push(report::describe_setoff(&setoff, &self.currency));
+            }
+        }
+        sentences
+    }
+
     /// Adds all this to a command's JSON.
     pub fn add_to(&self, report: &mut Value) {
         report["is_saved"] = json!(matches!(self.book, Book::Saved(_)));
@@ -184,6 +205,7 @@ impl Standing {
         report["is_suspended"] = json!(self.participation.is_suspended);
         report["standing"] = json!(self.participation);
         report["closed_runs"] = json!(self.closed_runs);
+        report["owed"] = report::owed(&self.view);
         report["to_book"] = json!(self.to_book);
         report["held_back"] = report::held_back(&self.held_back_unasked());
         report["refunds"] = report::refunds(&self.refunds, &self.currency);
@@ -207,6 +229,11 @@ impl Standing {
     }
 
     fn describe_unsaved(&self) -> String {
+        if self.has_a_refused_addition && !self.has_unsaved_changes {
+            return "The files that you last added were NOT saved, since they have errors. Put those right and add \
+                them again, or send all your files."
+                .into();
+        }
         let what = if self.has_unsaved_changes {
             "Your last changes were NOT saved"
         } else {

@@ -1,13 +1,13 @@
 //! Until when each invoice takes part, and why one did not.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 
 use anyhow::{Result, ensure};
 use gridlock_book::{Day, Invoice, Line, Told};
 use gridlock_bookkeeping::Reason;
 use gridlock_client::rules::Key;
-use gridlock_client::{Firm, Statement, UnbookedSetoff};
-use gridlock_protocol::{Account, BookId, date_of, day_of};
+use gridlock_client::{Firm, Statement};
+use gridlock_protocol::{BookId, date_of, day_of};
 use jiff::civil::Date;
 use serde::Serialize;
 
@@ -15,19 +15,6 @@ use crate::failure::Failure;
 use crate::session::Session;
 
 impl Session {
-    /// What runs have or may have set off, and is not booked, of invoices that are withdrawn or have a pay day. Their firm
-    /// may be about to settle them in full.
-    pub fn setoffs_of_marked(&self, account: Option<&Account>) -> Result<Vec<UnbookedSetoff>> {
-        let rows = self.firm.sheet()?.rows;
-        let marked = rows.into_iter().filter(|(_, row)| row.is_withdrawn || row.pay_day.is_some());
-        let marked = HashSet::<_>::from_iter(marked.map(|(key, _)| key));
-        Ok(if marked.is_empty() {
-            Vec::new()
-        } else {
-            self.firm.unbooked_setoffs(account, |key| marked.contains(key))?
-        })
-    }
-
     /// Refuses a day that cannot be stored, and one so long ago that it would keep nothing out.
     pub fn pay_day(&self, date: Date) -> Result<Day> {
         let day = day_of(date);

@@ -70,8 +70,9 @@ pub use self::{
     client::{BuildRequest, Client, Host, Observer, Options, System, Transport},
     error::{Error, Trouble, Troubles},
     firm::{
-        Basis, BillToPay, Fetched, Firm, HeldBack, LeftToPay, Line, Listed, Members, News, Owed, PayProgress,
+        Basis, BillToPay, Fetched, Firm, HeldBack, LeftToPay, Line, Listed, Members, News, PayProgress,
         PaymentAdvice, Pending, Preview, Refund, Sent, Statement, UnbookedSetoff, Verified, View,
+        closed_runs,
     },
     sealed::{Draft, Owner, SealedBook},
 };

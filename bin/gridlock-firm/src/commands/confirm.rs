@@ -12,6 +12,7 @@ use super::saving::{Told, explain, save};
 use super::{Output, count};
 use crate::failure::Failure;
 use crate::session::Session;
+use crate::typed::cents;
 
 /// It prints what it confirms, with the amount that is left after all setoffs. Your word counts for 30 days.
 #[derive(clap::Args)]
@@ -32,13 +33,6 @@ pub struct Confirm {
     /// What is open on it after all payments, credits and published setoffs, such as 700.00.
     #[arg(long, value_name = "AMOUNT", value_parser = cents, requires = "number", conflicts_with = "all")]
     open: Option<u64>,
-}
-
-pub fn cents(text: &str) -> Result<u64, &'static str> {
-    let (whole, fraction) = text.split_once(['.', ',']).unwrap_or((text, ""));
-    let digits = format!("{whole}{fraction:0<2}");
-    let is_plain = !whole.is_empty() && fraction.len() <= 2 && digits.bytes().all(|it| it.is_ascii_digit());
-    digits.parse().ok().filter(|_| is_plain).ok_or("write it like 1700.00, with no separator of thousands")
 }
 
 pub async fn confirm(session: &Session, args: Confirm, out: &Output) -> Result<()> {

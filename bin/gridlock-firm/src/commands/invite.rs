@@ -6,7 +6,8 @@ use std::path::PathBuf;
 use anyhow::{Result, bail, ensure};
 use gridlock_book::normalise_firm_id;
 use gridlock_bookkeeping::{Money, Settings};
-use gridlock_client::Firm;
+use gridlock_client::{Firm, rules::Moment};
+use jiff::tz::TimeZone;
 use serde_json::json;
 
 use super::{Output, output::write_file, printable, sending::Files};
@@ -22,6 +23,9 @@ const LISTED_ERRORS: usize = 100;
 pub struct Args {
     #[command(flatten)]
     files: Files,
+    /// The last run whose setoffs are booked in these files, or 0 for none. All, if not given.
+    #[arg(long, value_name = "RUN")]
+    booked_through: Option<u64>,
     /// How many partners to list.
     #[arg(long, value_name = "N", default_value_t = 20)]
     top: usize,
@@ -52,6 +56,7 @@ pub fn run(folder: &Folder, args: Args, out: &Output) -> Result<()> {
             settings: Settings::default(),
             members: None,
             members_by_setoffs: Default::default(),
+            now: Moment::in_zone(folder.host.now(), &TimeZone::UTC),
         },
     };
     for (given, own) in [(id, &inviter.id), (currency, &inviter.currency)] {
@@ -60,9 +65,11 @@ pub fn run(folder: &Folder, args: Args, out: &Output) -> Result<()> {
         ensure!(given.is_none_or(|it| it == *own), Failure::new("bad_setting", message));
     }
     let mut ranking = match (args.files.paths().read()?, &session) {
-        (Some(given), _) => inviter.rank_files(&given.sources)?,
+        (Some(given), _) => {
+            inviter.rank_files(session.as_ref().map(|it| &it.firm), &given, args.booked_through)?
+        }
         (None, Some(session)) if session.firm.saved_book()?.is_some() => {
-            inviter.rank_book(&session.firm.owed()?)
+            inviter.rank_book(&session.firm.view(None)?)
         }
         (None, _) => bail!(Failure::new("no_invoices", "name the files with your open invoices")),
     };

@@ -12,7 +12,7 @@ use gridlock_protocol::{RunId, date_of};
 use serde_json::{Value, json};
 
 use super::saving::{self, Told};
-use super::{Output, confirm, count, edits, review};
+use super::{Output, count, edits, review};
 use crate::failure::Failure;
 use crate::paths::Paths;
 use crate::session::Session;
@@ -32,7 +32,7 @@ pub struct Args {
     #[arg(long, requires = "counterparty", conflicts_with = "files")]
     number: Option<String>,
     /// What is open on it in your accounts, such as 700.00. Without this, the files that you last sent count.
-    #[arg(long, value_name = "AMOUNT", value_parser = confirm::cents, requires = "number", conflicts_with = "files")]
+    #[arg(long, value_name = "AMOUNT", value_parser = crate::typed::cents, requires = "number", conflicts_with = "files")]
     open: Option<u64>,
     /// The last run whose setoffs are booked in these amounts, or 0 for none. Later ones are subtracted for you.
     #[arg(long, value_name = "RUN")]
@@ -117,7 +117,7 @@ fn read(session: &Session, files: Vec<PathBuf>, booked_through: Option<u64>, out
     let mut report = review::summary(&import, None);
     if let errors @ 1.. = import.count(Severity::Error) {
         if !out.json {
-            out.warn(review::describe(&import, None, session.currency())?);
+            out.warn(review::describe(&import, None)?);
         }
         let message =
             format!("nothing was taken out, so pay nothing: {} to put right", count(errors, "thing"));

@@ -172,6 +172,7 @@ pub async fn status(session: &Session, out: &Output) -> Result<()> {
     lines.extend(standing.matters().into_iter().map(|matter| matter.message));
     lines.extend(standing.outlook.iter().flat_map(|it| it.sentences()));
     lines.extend(standing.sentences_on_runs());
+    lines.extend(standing.sentences_on_marked());
     lines.iter().try_for_each(|line| writeln!(text, "{line}"))?;
     let runs: Vec<String> = statements.iter().map(RunId::to_string).collect();
     text += &if runs.is_empty() {

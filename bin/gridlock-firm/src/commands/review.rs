@@ -26,17 +26,11 @@ pub fn summary(import: &Import, changes: Option<&Differences>) -> Value {
     })
 }
 
-pub fn describe(import: &Import, changes: Option<&Differences>, currency: &str) -> Result<String> {
+pub fn describe(import: &Import, changes: Option<&Differences>) -> Result<String> {
     let mut text = String::new();
     let (einvoices, others): (Vec<_>, Vec<_>) = import.files.iter().partition(|file| file.is_einvoice());
     for file in others {
-        write!(
-            text,
-            "{}: {}, {} to send",
-            one_line(&file.name),
-            file.format,
-            count(file.invoices, "invoice")
-        )?;
+        write!(text, "{}: {}, {} read", one_line(&file.name), file.format, count(file.invoices, "invoice"))?;
         match file.other_lines.len() {
             0 | 1 => writeln!(text)?,
             lines => writeln!(text, ", {lines} lines of headings, totals or further items")?,
@@ -44,7 +38,7 @@ pub fn describe(import: &Import, changes: Option<&Differences>, currency: &str) 
     }
     if !einvoices.is_empty() {
         let used: usize = einvoices.iter().map(|file| file.invoices).sum();
-        writeln!(text, "{}, {used} to send", count(einvoices.len(), "e-invoice"))?;
+        writeln!(text, "{}, {used} read as debts", count(einvoices.len(), "e-invoice"))?;
     }
     for findings in import.findings.chunk_by(|a, b| a.problem.severity() == b.problem.severity()) {
         text += match findings[0].problem.severity() {
@@ -85,16 +79,7 @@ pub fn describe(import: &Import, changes: Option<&Differences>, currency: &str) 
     if let Some(changes) = changes {
         text += &describe_changes(changes)?;
     }
-    for (side, words) in [(Side::Payable, "You owe"), (Side::Receivable, "You are owed")] {
-        let total = import.total(side);
-        write!(
-            text,
-            "\n{words} {currency} {} on {}.",
-            Money::cents(total.amount_cents),
-            count(total.count, "invoice")
-        )?;
-    }
-    Ok(text)
+    Ok(text.trim_end().to_owned())
 }
 
 fn describe_changes(changes: &Differences) -> Result<String> {

@@ -166,7 +166,10 @@ impl Round<'_> {
         let mut report = json!({});
         if let Some(import) = &mut self.import {
             session.check_members(import).await?;
-            report = review::summary(import, session.changes(&import.items)?.as_ref());
+            report = review::summary(
+                import,
+                session.changes(import.items.iter().map(|item| &item.invoice))?.as_ref(),
+            );
             if let Some(first) = errors(import).next() {
                 let words = if self.done.is_refused { NOT_SENT } else { SENT_IN_PART };
                 let failure = Failure::new("findings", format!("{words}. {first}"));

@@ -117,6 +117,14 @@ impl Told {
         Ok(Self { standing, report, text: lines.join("\n"), warnings })
     }
 
+    /// For a person who has sent the files, or changes that an earlier command could not save.
+    pub fn with_what_is_left(mut self, session: &Session) -> Self {
+        self.text =
+            format!("{}\n{}", report::describe_owed(&self.standing.view, session.currency()), self.text);
+        self.warnings.extend(self.standing.sentences_on_marked());
+        self
+    }
+
     /// Those for which neither the warnings nor the text speak.
     pub fn other_matters(&self) -> impl Iterator<Item = Matter> {
         self.standing

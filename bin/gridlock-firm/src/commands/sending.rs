@@ -57,7 +57,7 @@ pub async fn check(session: &Session, mut args: Send, out: &Output) -> Result<()
     report["has_newer_book"] = json!(false);
     report["invoices"] = json!(import.items.iter().map(|item| &item.invoice).collect::<Vec<_>>());
     if !out.json {
-        out.print((), describe(&import, changes.as_ref(), session.currency())?)?;
+        out.print((), describe(&import, changes.as_ref())?)?;
     }
     if let Some(refusal) = args.refusal(&import) {
         bail!(refusal.with_report(report));
@@ -76,12 +76,14 @@ pub async fn check(session: &Session, mut args: Send, out: &Output) -> Result<()
         args.booked_through = Some(run.0);
         previewed = preview(&args);
     }
-    let Preview { held_back, refunds, over_quota, .. } = match previewed {
+    let Preview { held_back, refunds, over_quota, view } = match previewed {
         Ok(previewed) => previewed,
         Err(error) => {
             bail!(Failure::new(error.code(), format!("this would not be saved: {error}")).with_report(report))
         }
     };
+    report["owed"] = report::owed(&view);
+    lines.push(report::describe_owed(&view, session.currency()));
     report["held_back"] = report::held_back(&held_back);
     report["refunds"] = report::refunds(&refunds, session.currency());
     lines.extend(held_back.iter().map(report::warning_of_held_back));
@@ -94,7 +96,7 @@ pub async fn check(session: &Session, mut args: Send, out: &Output) -> Result<()
     if let Some(failure) = overruled {
         bail!(failure.with_report(report));
     }
-    if out.json || !lines.is_empty() { out.print(report, lines.join("\n")) } else { Ok(()) }
+    out.print(report, lines.join("\n"))
 }
 
 /// The files are all that is open: an invoice that is no longer in them counts as paid. They count for 30 days from
@@ -166,7 +168,7 @@ pub async fn send(session: &Session, args: Send, out: &Output) -> Result<()> {
     let mut report = summary(&import, None);
     report["changes"] = changes_as_json;
     if !out.json {
-        out.print((), describe(&import, changes.as_ref(), session.currency())?)?;
+        out.print((), describe(&import, changes.as_ref())?)?;
     }
     if let Some(refusal) = args.refusal(&import) {
         bail!(refusal.with_report(report));
@@ -174,7 +176,11 @@ pub async fn send(session: &Session, args: Send, out: &Output) -> Result<()> {
     fetched.context("not saved")?;
     superseded.iter().for_each(|sentence| out.warn(sentence));
     let sent = save(session, out).await?;
-    Told::of(session, &sent, report, true)?.print(session, args.overruled(&import), out)
+    Told::of(session, &sent, report, true)?.with_what_is_left(session).print(
+        session,
+        args.overruled(&import),
+        out,
+    )
 }
 
 impl Send {
@@ -182,7 +188,8 @@ impl Send {
     fn enqueue(&self, session: &Session, given: &Given, import: &Import) -> Result<Option<Vec<String>>> {
         if self.refusal(import).is_some() {
             let newest_ms = session.firm.sheet().map_or(0, |sheet| sheet.newest_ms);
-            if given.written.iter().any(|&time| session.firm.moment(time).ms > newest_ms) {
+            let adds_nothing = self.add && import.count(Severity::Error) == 0;
+            if !adds_nothing && given.written.iter().any(|&time| session.firm.moment(time).ms > newest_ms) {
                 session.note_refused(self.extent())?;
             }
             return Ok(None);
@@ -221,7 +228,7 @@ impl Send {
     }
 
     fn changes(&self, session: &Session, import: &Import) -> Result<(Option<Differences>, Value)> {
-        let mut changes = session.changes(&import.items)?;
+        let mut changes = session.changes(import.items.iter().map(|item| &item.invoice))?;
         if let Some(changes) = changes.as_mut().filter(|_| self.add) {
             let open: HashSet<_> =
                 session.firm.invoices()?.iter().map(|listed| Key::of(&listed.invoice)).collect();
@@ -265,5 +272,5 @@ async fn send_again(session: &Session, out: &Output) -> Result<()> {
     }
     let has_changes = firm.has_unsaved_changes()?;
     let sent = save(session, out).await?;
-    Told::of(session, &sent, json!({}), has_changes)?.print(session, None, out)
+    Told::of(session, &sent, json!({}), has_changes)?.with_what_is_left(session).print(session, None, out)
 }

@@ -1,33 +1,29 @@
 //! The lists of invoices, a page at a time. The book is read once, so that a search takes no longer than a look at each row.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap};
 
-use anyhow::{Result, ensure};
-use gridlock_book::{Day, Invoice, Side};
+use anyhow::Result;
+use gridlock_book::{Invoice, Side};
 use gridlock_bookkeeping::Money;
-use gridlock_client::rules::{Change, Choosing, Key, Reason, Which};
-use gridlock_client::{HeldBack, Listed};
+use gridlock_client::rules::{Files, Key, Reason};
+use gridlock_client::{Firm, Line, View};
 use gridlock_protocol::{Account, Digest, RunId, date_of};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::App;
-use super::names::{Names, place_in_a_list};
 use super::review::shown;
+use super::{App, names, paying};
 use crate::participation::Participation;
 use crate::session::Session;
 
 /// As it was last read.
-#[derive(Default)]
 pub struct Book {
-    /// What the next book would offer, and what the saved one still does.
-    open: Vec<Listed>,
-    held_back: Vec<HeldBack>,
-    pay_days: HashMap<Key, Day>,
+    /// The firm's view, in which a row keeps its list until its change is saved.
+    view: View,
     /// What the queue does to an invoice.
     unsaved: HashMap<Key, Unsaved>,
-    /// The runs that have or may have set some of it off, and are not booked.
-    setoffs: HashMap<Key, Vec<(RunId, Option<String>)>>,
+    /// Of each bill that was taken out to be paid, its figure or why it has none.
+    payments: HashMap<Key, String>,
     why_no_part: Option<&'static str>,
 }
 
@@ -38,118 +34,122 @@ enum Unsaved {
     Change,
 }
 
+impl Default for Book {
+    fn default() -> Self {
+        let view = View::of_files(Files::default());
+        Self { view, unsaved: HashMap::new(), payments: HashMap::new(), why_no_part: None }
+    }
+}
+
 impl Book {
     fn read(
         session @ Session { firm }: &Session,
         account: Option<&Account>,
         unconfirmed_run: Option<RunId>,
     ) -> Result<Self> {
-        let mut book = Self::default();
-        let is_unsaved = firm.has_unsaved_changes()?;
-        let mut saved = Vec::new();
-        if let Some(id) = firm.saved_book()? {
-            saved = keyed(firm.sent_as(id)?.0);
-            book.held_back = firm.held_back(id)?;
-        }
-        let queued = if is_unsaved { Some(keyed(firm.invoices()?)) } else { None };
-        let pay_days =
-            queued.as_ref().unwrap_or(&saved).iter().filter_map(|(key, it)| Some((*key, it.pay_day?)));
-        book.pay_days = pay_days.collect();
-        book.unsaved = queued.map(|queued| differences(&saved, &queued)).unwrap_or_default();
-
-        // A row keeps its list and its place until its change is saved.
-        let held_whole = book.held_back.iter().filter(|it| it.reason != Reason::Raised);
-        let mut placed = HashSet::<_>::from_iter(held_whole.map(|it| Key::of(&it.invoice)));
-        let offered = keyed(firm.offered()?);
-        let offers = HashMap::<_, _>::from_iter(offered.iter().map(|(key, it)| (*key, it)));
-        let remainders = firm.remainders()?;
-        for (key, mut listed) in saved.into_iter().filter(|(key, _)| placed.insert(*key)) {
-            let cents = &mut listed.invoice.amount_cents;
-            *cents = remainders.get(&key).map_or(*cents, |&left| left.min(*cents));
-            book.open.push(offers.get(&key).map_or(listed, |&it| it.clone()));
-        }
-        book.open.extend(offered.into_iter().filter(|(key, _)| placed.insert(*key)).map(|(_, it)| it));
-        book.open.retain(|it| it.invoice.amount_cents > 0);
-        if is_unsaved {
-            let next = firm.preview(Change::Choose(Choosing::default()), None)?;
-            book.held_back
-                .extend(next.held_back.into_iter().filter(|it| placed.insert(Key::of(&it.invoice))));
-        }
-
-        let invoices =
-            book.open.iter().map(|it| &it.invoice).chain(book.held_back.iter().map(|it| &it.invoice));
-        let names = Names::of(session, invoices)?;
-        book.open.iter_mut().for_each(|it| names.fill_in(&mut it.invoice));
-        book.held_back.iter_mut().for_each(|it| names.fill_in(&mut it.invoice));
-        book.open.sort_by_cached_key(|it| place_in_a_list(&it.invoice));
-        book.held_back.sort_by_cached_key(|it| place_in_a_list(&it.invoice));
-
+        let mut book = Self { view: firm.view(account)?, ..Self::default() };
+        book.show_what_is_saved(firm, account)?;
+        names::make_legible(session, &mut book.view.lines)?;
         if let Some(account) = account {
             book.why_no_part = Participation::of(firm, account)?.why_no_part();
         }
-        for it in firm.unbooked_setoffs(account, |_| true)? {
-            let amount = it.setoff_cents.map(|cents| Money::cents(cents).to_string());
-            book.setoffs.entry(Key::of(&it.invoice)).or_default().push((it.run, amount));
+        for (line, run) in book.view.lines.iter_mut().zip(unconfirmed_run.iter().copied().cycle()) {
+            line.setoffs.extend(line.setoffs.iter().all(|it| it.0 != run).then_some((run, None)));
         }
-        if let Some(run) = unconfirmed_run {
-            for key in book.listed() {
-                let runs = book.setoffs.entry(key).or_default();
-                runs.extend(runs.iter().all(|it| it.0 != run).then_some((run, None)));
-            }
-        }
+        book.payments = paying::figures_of_the_paid(session, &book.view, account)?;
         Ok(book)
     }
 
-    /// What "Undo all" means on a page that shows this listing.
-    pub fn undoable(&self, listing: &str) -> Result<Which> {
-        ensure!(listing == self.listing(), "the list has just changed. Look at it again");
-        // Only so does the doubt end for invoices that come later. It then lifts no withdrawal.
-        let is_in_doubt = self.held_back.iter().any(|it| it.reason == Reason::MissingMarks);
-        Ok(if is_in_doubt { Which::All } else { Which::These(self.liftable().map(|(key, _)| key).collect()) })
+    /// The view is that of the next book. The servers clear the saved one.
+    fn show_what_is_saved(&mut self, firm: &Firm, account: Option<&Account>) -> Result<()> {
+        let is_unsaved = firm.has_unsaved_changes()?;
+        let mut saved = HashMap::new();
+        if let Some(id) = firm.saved_book()? {
+            if is_unsaved || !firm.is_under_present_key(id)? {
+                saved.extend(firm.view_of(id, account)?.lines.into_iter().map(|line| (line.key, line)));
+            } else {
+                let mut holds = HashMap::<_, _>::from_iter(
+                    firm.held_back(id)?.into_iter().map(|it| (Key::of(&it.invoice), it)),
+                );
+                for line in self.view.lines.iter_mut().filter(|it| !it.is_waiting()) {
+                    line.held_back = holds.remove(&line.key).map(|it| line.held_back.take().unwrap_or(it));
+                }
+                return Ok(());
+            }
+        }
+        let terms =
+            |it: &Line| (it.left_cents, it.pay_day, it.last_day, it.held_back.as_ref().map(|it| it.reason));
+        for line in &mut self.view.lines {
+            match saved.remove(&line.key) {
+                Some(old) if terms(&old) == terms(line) => {}
+                Some(old) if List::of(&old) != List::of(line) || old.is_out() != line.is_out() => {
+                    self.unsaved
+                        .insert(line.key, if line.is_out() { Unsaved::Removal } else { Unsaved::Change });
+                    *line = Line { pay_day: line.pay_day, ..old };
+                }
+                _ => _ = self.unsaved.insert(line.key, Unsaved::Change),
+            }
+        }
+        self.unsaved.extend(saved.values().filter(|it| !it.is_out()).map(|it| (it.key, Unsaved::Removal)));
+        self.unsaved.retain(|_, _| is_unsaved);
+        self.view.lines.extend(saved.into_values());
+        Ok(())
     }
 
     pub fn listed(&self) -> BTreeSet<Key> {
-        let open = self.open.iter().map(|it| &it.invoice);
-        open.chain(self.held_back.iter().map(|it| &it.invoice)).map(Key::of).collect()
+        self.view.lines.iter().map(|line| line.key).collect()
     }
 
-    fn liftable(&self) -> impl Iterator<Item = (Key, Reason)> {
-        self.held_back.iter().filter(|it| may_undo(it)).map(|it| (Key::of(&it.invoice), it.reason))
-    }
-
-    fn listing(&self) -> String {
-        Digest::of("gridlock v1 listing", &Vec::from_iter(self.liftable())).to_string()
-    }
-
-    fn row(&self, invoice: &Invoice) -> Value {
-        let key = Key::of(invoice);
-        let mut row = shown(invoice);
-        row["pay_day"] = json!(self.pay_days.get(&key).copied().map(date_of));
-        row["unsaved"] = json!(self.unsaved.get(&key));
-        row["setoffs"] = json!(self.setoffs.get(&key).map_or(&[][..], Vec::as_slice));
+    fn row(&self, line: &Line) -> Value {
+        let money = |cents| Money::cents(cents).to_string();
+        let reason = line.held_back.as_ref().map(|it| it.reason);
+        let unsaved = self.unsaved.get(&line.key);
+        let is_leaving = matches!(unsaved, Some(Unsaved::Removal));
+        let mut row = shown(&line.left());
+        row["given"] = json!(money(line.invoice.amount_cents));
+        row["setoffs"] = line.setoffs.iter().map(|&(run, cents)| json!((run, cents.map(money)))).collect();
+        row["pay_day"] = json!(line.pay_day.map(date_of));
+        row["last_day"] = json!(line.last_day.map(date_of));
+        row["why_no_part"] = json!(self.why_no_part);
+        row["why"] = json!(line.held_back.as_ref().map(ToString::to_string));
+        row["unsaved"] = json!(unsaved);
+        row["payment"] = json!(self.payments.get(&line.key));
+        row["may_pay"] = json!(line.key.side == Side::Payable && !is_leaving);
+        // Whatever else holds an invoice back may end by itself.
+        row["may_withdraw"] = json!(
+            !is_leaving && (unsaved.is_some() || !matches!(reason, Some(Reason::Withdrawn | Reason::Paid)))
+        );
+        row["may_confirm"] = json!(unsaved.is_none() && (line.is_out() || line.is_waiting()));
+        row["asks_amount"] =
+            json!(line.is_out() || line.held_back.as_ref().is_some_and(|it| it.needs_open()));
         row
     }
 }
 
-fn keyed(all: Vec<Listed>) -> Vec<(Key, Listed)> {
-    all.into_iter().map(|it| (Key::of(&it.invoice), it)).collect()
+/// What "Confirm all" means in a view. A page confirms only what it has shown.
+pub fn listing(view: &View) -> String {
+    let waiting = view.lines.iter().filter(|it| it.is_confirmed_with_all()).map(|it| (it.key, it.left_cents));
+    Digest::of("gridlock v2 listing", &BTreeSet::from_iter(waiting)).to_string()
 }
 
-fn differences(saved: &[(Key, Listed)], queued: &[(Key, Listed)]) -> HashMap<Key, Unsaved> {
-    let terms = |(key, it): &(Key, Listed)| (*key, (it.invoice.amount_cents, it.pay_day, it.last_day));
-    let mut saved = HashMap::<_, _>::from_iter(saved.iter().map(terms));
-    let changed = queued.iter().map(terms).filter(|(key, terms)| saved.remove(key) != Some(*terms));
-    let mut all = HashMap::from_iter(changed.map(|(key, _)| (key, Unsaved::Change)));
-    all.extend(saved.into_keys().map(|key| (key, Unsaved::Removal)));
-    all
-}
-
-#[derive(Deserialize)]
+#[derive(Clone, Copy, PartialEq, Deserialize)]
 #[serde(rename_all = "snake_case")]
 enum List {
     Open,
     HeldBack,
+    SetOff,
     ToSend,
+}
+
+impl List {
+    /// One that only offers less than it shows is open.
+    fn of(line: &Line) -> Self {
+        match &line.held_back {
+            _ if !line.is_out() && line.left_cents == 0 => Self::SetOff,
+            Some(held_back) if held_back.reason != Reason::Raised => Self::HeldBack,
+            _ => Self::Open,
+        }
+    }
 }
 
 #[derive(Deserialize)]
@@ -162,82 +162,56 @@ pub struct Query {
 }
 
 impl App {
-    /// Reads the firm's invoices, less their setoffs so far, and those that its saved book holds back. Gives their totals.
+    /// Reads the firm's invoices, and gives their counts and totals.
     pub async fn read_book(&self) -> Result<Value> {
         let mut book = self.book.lock().await;
         let account = self.account.borrow().clone();
         *book = Book::read(&self.session, account.as_ref(), *self.unconfirmed_run.borrow())?;
-        let Book { open, held_back, .. } = &*book;
-        let total = |side| {
-            let on_its_side = open.iter().map(|it| &it.invoice).filter(|it| it.side == side);
-            Money::total(on_its_side.map(|it| u128::from(it.amount_cents)).sum()).to_string()
-        };
-        let reasons = BTreeSet::from_iter(held_back.iter().map(|it| it.reason));
+        let view = &book.view;
+        let total = |side| Money::cents(view.total(side).1).to_string();
+        let count = |list| view.lines.iter().filter(|line| List::of(line) == list).count();
+        let reasons =
+            BTreeSet::from_iter(view.lines.iter().filter_map(|it| Some(it.held_back.as_ref()?.reason)));
         Ok(json!({
-            "count": open.len(),
+            "count": count(List::Open),
+            "held_back": count(List::HeldBack),
+            "set_off": count(List::SetOff),
             "payables": total(Side::Payable),
             "receivables": total(Side::Receivable),
-            "held_back": held_back.len(),
             "reasons": reasons,
-            "withdrawable": open.len() + held_back.iter().filter(|it| may_withdraw(it)).count(),
-            "undoable": book.liftable().count(),
-            "listing": book.listing(),
+            "withdrawable": view.lines.iter().filter(|line| !line.is_out()).count(),
+            "confirmable": view.lines.iter().filter(|line| line.is_confirmed_with_all()).count(),
+            "listing": listing(view),
         }))
     }
 
     pub async fn rows(&self, query: Query) -> Result<Value> {
+        if query.list == List::ToSend {
+            let draft = self.draft.lock().await;
+            return Ok(query.page(draft.view.iter().flat_map(View::owed), |line| shown(&line.left())));
+        }
         let today = self.session.firm.today();
-        Ok(match query.list {
-            List::Open => {
-                let book = self.book.lock().await;
-                let row = |it: &Listed| {
-                    let mut row = book.row(&it.invoice);
-                    row["last_day"] = json!(it.last_day.map(date_of));
-                    row["has_dropped_out"] = json!(it.last_day.is_some_and(|day| day < today));
-                    row["why_no_part"] = json!(book.why_no_part);
-                    row
-                };
-                query.page(&book.open, |it| &it.invoice, row)
-            }
-            List::HeldBack => {
-                let book = self.book.lock().await;
-                let row = |it: &HeldBack| {
-                    let mut row = book.row(&it.invoice);
-                    row["why"] = json!(it.to_string());
-                    row["may_undo"] = json!(may_undo(it));
-                    row["may_withdraw"] = json!(may_withdraw(it) || !row["unsaved"].is_null());
-                    row
-                };
-                query.page(&book.held_back, |it| &it.invoice, row)
-            }
-            List::ToSend => {
-                query.page(&self.draft.lock().await.to_send, |it| &it.invoice, |it| shown(&it.invoice))
-            }
-        })
+        let book = self.book.lock().await;
+        Ok(query.page(book.view.lines.iter().filter(|line| List::of(line) == query.list), |line| {
+            let mut row = book.row(line);
+            row["has_dropped_out"] = json!(line.last_day.is_some_and(|day| day < today));
+            row
+        }))
     }
-}
-
-/// Whatever else holds an invoice back may end by itself. One that is held back in part is among the open ones too.
-fn may_withdraw(held_back: &HeldBack) -> bool {
-    !matches!(held_back.reason, Reason::Withdrawn | Reason::Raised)
 }
 
 impl Query {
-    fn page<T>(&self, all: &[T], invoice: fn(&T) -> &Invoice, row: impl Fn(&T) -> Value) -> Value {
+    fn page<'a>(&self, all: impl Iterator<Item = &'a Line>, row: impl Fn(&Line) -> Value) -> Value {
         let search = self.search.to_lowercase().replace(',', "");
-        let is_found = |it: &&T| {
-            let Invoice { name, counterparty, number, amount_cents, .. } = invoice(it);
+        let is_found = |line: &Line| {
+            let Invoice { name, counterparty, number, amount_cents, .. } = &line.invoice;
+            let [given, left] = [*amount_cents, line.left_cents].map(Money::cents);
             let text =
-                format!("{name} {counterparty} {number} {}.{:02}", amount_cents / 100, amount_cents % 100);
-            let text = text.to_lowercase().replace(',', "");
+                format!("{name} {counterparty} {number} {given} {left}").to_lowercase().replace(',', "");
             search.split_whitespace().all(|word| text.contains(word))
         };
-        let found = Vec::from_iter(all.iter().filter(|it| search.is_empty() || is_found(it)));
+        let found = Vec::from_iter(all.filter(|it| search.is_empty() || is_found(it)));
         let rows = Vec::from_iter(found.iter().skip(self.skip).take(self.take).map(|it| row(it)));
         json!({"found": found.len(), "rows": rows})
     }
-}
-
-fn may_undo(it: &HeldBack) -> bool {
-    !it.needs_open() && (it.reason.is_final() || it.reason.is_confirmable())
 }

@@ -6,6 +6,7 @@ mod charter;
 mod draft;
 mod names;
 mod overview;
+mod paying;
 mod review;
 mod sending;
 mod standing;
@@ -80,6 +81,7 @@ struct App {
     key_file: Option<Digest>,
     draft: Arc<Mutex<draft::Draft>>,
     progress: watch::Sender<sending::Progress>,
+    payments: watch::Sender<paying::Payments>,
     /// Held while a change is queued, and while a sending decides to end. So none is left behind.
     gate: Arc<Mutex<()>>,
     /// Of the last fetch or sending on which five servers agreed.
@@ -112,6 +114,7 @@ impl App {
             folder,
             draft: Arc::default(),
             progress: watch::Sender::default(),
+            payments: watch::Sender::default(),
             gate: Arc::default(),
             account: watch::Sender::default(),
             unconfirmed_run: watch::Sender::default(),
@@ -126,6 +129,7 @@ impl App {
         Ok(Self {
             draft: self.draft.clone(),
             progress: self.progress.clone(),
+            payments: self.payments.clone(),
             gate: self.gate.clone(),
             ..Self::open(self.folder.clone())?
         })
@@ -157,13 +161,16 @@ impl App {
             ("POST", "send-again") => return self.send_again().await,
             ("POST", "send-unasked") => return self.send_unasked().await,
             ("POST", "withdraw") => return self.withdraw(from_slice(&body)?).await,
-            ("POST", "undo") => return self.undo(from_slice(&body)?).await,
-            ("POST", "refunded") => return self.note_refund(from_slice(&body)?).await,
-            ("POST", "undo-listed") => return self.undo_listed(&from_slice::<String>(&body)?).await,
+            ("POST", "pay") => return self.pay(from_slice(&body)?).await,
+            ("POST", "finish-paying") => return self.finish_paying().await,
+            ("DELETE", "payments") => return Ok(self.close_payments()),
+            ("POST", "confirm") => return self.confirm(from_slice(&body)?).await,
+            ("POST", "confirm-listed") => return self.confirm_listed(&from_slice::<String>(&body)?).await,
             ("POST", "written") => return self.date_file(&name, from_slice(&body)?).await,
             ("GET", "review") => {}
             ("DELETE", "file") => self.remove_file(&name).await,
             ("POST", "stated") => self.state_files(from_slice(&body)?).await,
+            ("POST", "booked") => self.say_booked(from_slice(&body)?).await,
             ("POST", "side") => self.choose_side(from_slice(&body)?).await,
             ("POST" | "DELETE", _) => {
                 self.change_settings(|settings| {
@@ -216,9 +223,9 @@ impl App {
 /// A matter with advice that can be followed on a page, where there are no options.
 pub(crate) fn reworded(Matter { code, message }: &Matter) -> String {
     let Some((before, _)) = message.split_once("`--booked-through").filter(|_| *code != "findings") else {
-        return message
-            .split_once(crate::report::HOW_TO_CONFIRM)
-            .map_or(message.clone(), |it| format!("{}.", it.0));
+        return message.split_once(crate::report::HOW_TO_CONFIRM).map_or(message.clone(), |it| {
+            format!("{}. If it is open, confirm that under “Held back” on the firm's page.", it.0)
+        });
     };
     let facts = before.rsplit_once(". ").map_or(before, |(facts, _)| facts);
     format!(

@@ -3,38 +3,30 @@
 use std::collections::HashMap;
 
 use anyhow::Result;
-use gridlock_book::{Invoice, normalise_firm_id};
+use gridlock_book::{FirmTag, Invoice, normalise_firm_id};
+use gridlock_client::Line;
 
 use crate::session::Session;
 
-/// By normalised id.
-pub struct Names(HashMap<String, String>);
-
-impl Names {
-    /// From the firm's contacts, and these invoices.
-    pub fn of<'a>(session: &Session, invoices: impl IntoIterator<Item = &'a Invoice>) -> Result<Self> {
-        let contacts = session.settings()?.contacts.into_iter();
-        let mut names = HashMap::from_iter(contacts.filter_map(|(name, id)| Some((id?, name))));
-        for invoice in invoices.into_iter().filter(|it| !it.name.is_empty()) {
-            names.entry(normalise_firm_id(&invoice.counterparty)).or_insert_with(|| invoice.name.clone());
-        }
-        Ok(Self(names))
+/// Gives each line that has only its partner's id the name from a contact or another line. It sorts them oldest first,
+/// then by side and firm, and then by number.
+pub fn make_legible(session: &Session, lines: &mut [Line]) -> Result<()> {
+    let contacts = session.settings()?.contacts.into_iter();
+    let mut names = HashMap::<_, _>::from_iter(
+        contacts.filter_map(|(name, id)| Some((FirmTag::of(&normalise_firm_id(&id?)), name))),
+    );
+    for line in lines.iter().filter(|it| !it.invoice.name.is_empty()) {
+        names.entry(line.key.partner).or_insert_with(|| line.invoice.name.clone());
     }
-
-    /// Gives an invoice that has only its partner's id that partner's name, if it is known.
-    pub fn fill_in(&self, invoice: &mut Invoice) {
-        if invoice.name.is_empty()
-            && let Some(name) = self.0.get(&normalise_firm_id(&invoice.counterparty))
-        {
-            invoice.name.clone_from(name);
-        }
+    for line in lines.iter_mut().filter(|it| it.invoice.name.is_empty()) {
+        line.invoice.name = names.get(&line.key.partner).cloned().unwrap_or_default();
+        line.held_back.iter_mut().for_each(|it| it.invoice.name.clone_from(&line.invoice.name));
     }
-}
-
-/// Oldest first, then by side and firm, and then by number.
-pub fn place_in_a_list(invoice: &Invoice) -> impl Ord + use<> {
-    let Invoice { issued, side, counterparty, number, .. } = invoice;
-    (issued.is_empty(), issued.clone(), *side, counterparty.clone(), natural_order(number))
+    lines.sort_by_cached_key(|line| {
+        let Invoice { issued, side, counterparty, number, .. } = &line.invoice;
+        (issued.is_empty(), issued.clone(), *side, counterparty.clone(), natural_order(number))
+    });
+    Ok(())
 }
 
 /// It puts 2 before 10, also inside a text.

@@ -1,29 +1,19 @@
 //! The review of the files on the page: what they hold, and what of that a sending would take.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 
 use anyhow::Result;
 use gridlock_book::{Invoice, Side};
-use gridlock_bookkeeping::{FileSummary, Import, Item, Money, Problem, Severity, Source};
-use gridlock_client::rules::{Change, Files, Key};
-use gridlock_client::{Error, HeldBack};
-use gridlock_protocol::RunId;
+use gridlock_bookkeeping::{FileSummary, Import, Money, Problem, Severity, Source};
+use gridlock_client::Line;
+use gridlock_client::rules::{Files, Key};
 use serde_json::{Value, json};
 
 use super::draft::Draft;
-use super::names::place_in_a_list;
-use super::{App, SHOWN};
+use super::{App, SHOWN, names};
+use crate::foreseen::Foreseen;
+use crate::report::partner_of;
 use crate::{reading, report};
-
-/// What the rules would make of the files.
-#[derive(Default)]
-struct Foreseen {
-    to_send: Vec<Item>,
-    /// What stays out by the firm's own word.
-    kept_out: Vec<HeldBack>,
-    /// A sentence for each export that is left out for a newer one.
-    superseded: Vec<String>,
-}
 
 impl App {
     pub async fn review(&self) -> Result<Value> {
@@ -41,41 +31,16 @@ impl App {
                 import
             }
         };
-        let foreseen =
-            if draft.sources.is_empty() { Foreseen::default() } else { self.foresee(draft, &import)? };
+        let firm = &self.session.firm;
+        let files = reading::files(firm, &draft.given(), &import, draft.booked_through);
+        let has_files = !draft.sources.is_empty();
+        let mut foreseen =
+            Foreseen::of(has_files.then_some(firm), Files { is_as_stated: draft.is_as_stated, ..files })?;
+        names::make_legible(&self.session, &mut foreseen.view.lines)?;
         let review = describe(self, draft, is_sent, &import, &foreseen)?;
         draft.import = Some(import);
-        draft.to_send = foreseen.to_send;
+        draft.view = has_files.then_some(foreseen.view);
         Ok(review)
-    }
-
-    fn foresee(&self, draft: &Draft, import: &Import) -> Result<Foreseen> {
-        let firm = &self.session.firm;
-        let files = reading::files(firm, &draft.given(), import, None);
-        let mut files = Files { is_as_stated: draft.is_as_stated, ..files };
-        let superseded = report::describe_superseded(&files);
-        let mut to_send = import.items.clone();
-        if !superseded.is_empty() {
-            files.take_the_superseded();
-            let mut left =
-                Vec::from_iter(files.exports.iter().flat_map(|it| &it.invoices).chain(&files.einvoices));
-            left.sort_by_key(|it| std::cmp::Reverse(it.amount_cents));
-            let lowest = HashMap::<_, _>::from_iter(left.into_iter().map(|it| (Key::of(it), it)));
-            to_send.retain_mut(|item| {
-                lowest.get(&Key::of(&item.invoice)).map(|it| item.invoice.clone_from(it)).is_some()
-            });
-        }
-        // Their dates and what is booked are questions for the sending.
-        let files = Files { is_as_stated: true, booked: Some(RunId(0)), ..files };
-        let mut kept_out = match firm.preview(Change::Files(files), None) {
-            Err(Error::Rejected(_) | Error::File { .. }) => Vec::new(),
-            preview => preview?.held_back,
-        };
-        kept_out.retain(|it| it.reason.is_final());
-        let keys = HashSet::<_>::from_iter(kept_out.iter().map(|it| Key::of(&it.invoice)));
-        to_send.retain(|item| keys.is_empty() || !keys.contains(&Key::of(&item.invoice)));
-        to_send.sort_by_cached_key(|item| place_in_a_list(&item.invoice));
-        Ok(Foreseen { to_send, kept_out, superseded })
     }
 
     /// Gives each file that lacks a side the one on which the book has its invoices. Says whether there was any such.
@@ -117,12 +82,15 @@ pub fn shown(invoice: &Invoice) -> Value {
 
 fn describe(app: &App, draft: &Draft, is_sent: bool, import: &Import, foreseen: &Foreseen) -> Result<Value> {
     let Draft { sources, revision, is_as_stated, .. } = draft;
-    let Foreseen { to_send, kept_out, superseded } = foreseen;
+    let Foreseen { view, superseded, taken_as_booked, .. } = foreseen;
     let total = |side| {
-        let amounts = || {
-            to_send.iter().filter(|it| it.invoice.side == side).map(|it| u128::from(it.invoice.amount_cents))
-        };
-        json!({"count": amounts().count(), "amount": Money::total(amounts().sum()).to_string()})
+        let (count, cents) = view.total(side);
+        json!({"count": count, "amount": Money::cents(cents).to_string()})
+    };
+    let kept_out = Vec::from_iter(view.lines.iter().filter(|line| !line.is_owed()));
+    let why_out = |line: &&Line| match &line.held_back {
+        Some(held_back) if line.is_out() => held_back.to_string(),
+        _ => format!("invoice {} with {} is set off in full", line.invoice.number, partner_of(&line.invoice)),
     };
     let findings = |severity| {
         let all = import.findings.iter().filter(|finding| finding.problem.severity() == severity);
@@ -138,8 +106,9 @@ fn describe(app: &App, draft: &Draft, is_sent: bool, import: &Import, foreseen: 
     };
     let (without_side, without_columns) =
         (files_with(Problem::UnknownSide), files_with(Problem::UnknownColumns));
-    let file = |(summary, source): (&FileSummary, &Source)| {
+    let file = |((summary, source), to_send): ((&FileSummary, &Source), usize)| {
         let mut file = json!(summary);
+        file["to_send"] = json!(to_send);
         file["preview"] = json!(summary.preview);
         file["side"] = json!(source.side);
         file["needs_side"] = json!(without_side.contains(&&*source.name));
@@ -147,7 +116,8 @@ fn describe(app: &App, draft: &Draft, is_sent: bool, import: &Import, foreseen: 
         file
     };
     let some = |invoices: &[Invoice]| json!({"count": invoices.len(), "first": invoices.iter().take(SHOWN).map(shown).collect::<Vec<_>>()});
-    let changes = if is_sent || sources.is_empty() { None } else { app.session.changes(to_send)? };
+    let listed = view.lines.iter().filter(|line| !line.is_out()).map(|line| &line.invoice);
+    let changes = if is_sent || sources.is_empty() { None } else { app.session.changes(listed)? };
     let changes = changes.map(|changes| {
         let (before, changed): (Vec<_>, Vec<_>) = changes.changed.into_iter().unzip();
         json!({"added": some(&changes.added), "before": some(&before), "changed": some(&changed), "dropped": some(&changes.dropped)})
@@ -163,13 +133,14 @@ fn describe(app: &App, draft: &Draft, is_sent: bool, import: &Import, foreseen: 
         "is_sent": is_sent,
         "is_as_stated": is_as_stated,
         "superseded": superseded,
-        "kept_out": {"count": kept_out.len(), "first": Vec::from_iter(kept_out.iter().take(SHOWN).map(ToString::to_string))},
+        "taken_as_booked": taken_as_booked.map(report::describe_taken_as_booked),
+        "kept_out": {"count": kept_out.len(), "first": Vec::from_iter(kept_out.iter().take(SHOWN).map(why_out))},
         "changes": changes,
         "encodings": letters,
         "encoding": app.session.settings()?.encoding,
         "needs_date_order": import.findings.iter().any(|it| matches!(it.problem, Problem::UnknownDateOrder(_))),
         "date_order": app.session.settings()?.date_order,
-        "files": import.files.iter().zip(sources).map(file).collect::<Vec<_>>(),
+        "files": import.files.iter().zip(sources).zip(foreseen.counts_by_file(import)).map(file).collect::<Vec<_>>(),
         "payables": total(Side::Payable),
         "receivables": total(Side::Receivable),
         "findings": {"error": findings(Severity::Error), "warning": findings(Severity::Warning), "left_out": findings(Severity::LeftOut), "note": findings(Severity::Note)},

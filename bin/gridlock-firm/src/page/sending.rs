@@ -6,21 +6,23 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use gridlock_book::{Invoice, Padding, Side};
-use gridlock_bookkeeping::plain_number;
-use gridlock_client::rules::{Change, Choosing, Doubt, Files, Key, Rejection, Which};
-use gridlock_client::{Choices, Error, News, Preview, Sent};
+use gridlock_client::rules::{Change, Doubt, Files, Key, Rejection, Which};
+use gridlock_client::{Choices, Error, News, Sent, View};
 use gridlock_protocol::{Receipt, Refusal, RunId};
 use jiff::civil::Date;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
+use super::book::listing;
 use super::{App, SHOWN, TIMEOUT, sentence};
 use crate::reading;
 use crate::report::{self, count};
 use crate::session::Session;
+use crate::typed::cents;
 
 /// The longest that an open page waits from one try to the next.
 const LAST_RETRY: Duration = Duration::from_secs(120);
+const HAS_CHANGED: &str = "nothing was confirmed, since the list has just changed. Look at it again";
 
 #[derive(Deserialize)]
 pub struct Order {
@@ -62,6 +64,13 @@ pub struct Progress {
     pub is_stuck: bool,
 }
 
+impl Progress {
+    /// Names one more change.
+    pub fn add(&mut self, words: String) {
+        self.changes.push(words);
+    }
+}
+
 #[derive(Clone, Serialize)]
 #[serde(rename_all = "snake_case")]
 enum Outcome {
@@ -93,6 +102,7 @@ impl App {
         })
         .await?;
         draft.note_queued(&given);
+        draft.booked_through = order.booked_through;
         Ok(Value::Null)
     }
 
@@ -144,39 +154,32 @@ impl App {
         Which::These(both.filter(|key| *key == own || is_free(key)).collect())
     }
 
-    /// The same undo by command can also put an invoice back, which nobody means here.
-    pub async fn note_refund(
-        self: &Arc<Self>,
-        (side, partner, number): (Side, String, String),
-    ) -> Result<Value> {
-        let firm = &self.session.firm;
-        let which = Which::with(&partner, Some(&plain_number(&number)), Some(side));
-        let is_withdrawn = firm.sheet()?.rows.iter().any(|(key, row)| which.names(key) && row.is_withdrawn);
-        let cents = |it: &Preview| it.refunds.iter().map(|it| u128::from(it.amount_cents)).sum::<u128>();
-        let before = firm.preview(Change::Choose(Choosing::default()), None)?;
-        let after = match firm.preview(Change::Undo(which.clone()), None) {
-            Err(Error::Rejected(_)) => None,
-            preview => Some(preview?),
-        };
-        ensure!(
-            !is_withdrawn
-                && after.is_some_and(
-                    |it| cents(&it) < cents(&before) && it.held_back.len() == before.held_back.len()
-                ),
-            "that is no credit note of this refund, or it or an invoice that it covers is still in your files. Send them \
-             without those first. If you send exports, book the refund, and export again"
-        );
-        self.edit(Change::Undo(which), format!("the refund for {number}")).await
+    /// A person says that a row is open, for the amount that it shows or for one that they have typed.
+    pub async fn confirm(self: &Arc<Self>, (shown, open): (Invoice, Option<String>)) -> Result<Value> {
+        let open_cents = open.as_deref().map(cents).transpose().map_err(anyhow::Error::msg)?;
+        let key = Key::of(&shown);
+        let view = self.agreed_view().await?;
+        let (change, lines) = view.confirm(&Which::only(key), open_cents)?;
+        ensure!(lines.iter().all(|line| line.left_cents == shown.amount_cents), HAS_CHANGED);
+        self.payments.send_modify(|payments| payments.forget(key));
+        self.edit(change, format!("your word that {} is open", shown.number)).await
     }
 
-    pub async fn undo(self: &Arc<Self>, invoice: Invoice) -> Result<Value> {
-        self.edit(Change::Undo(Which::only(Key::of(&invoice))), format!("the undo for {}", invoice.number))
-            .await
+    pub async fn confirm_listed(self: &Arc<Self>, shown: &str) -> Result<Value> {
+        let view = self.agreed_view().await?;
+        ensure!(shown == listing(&view), HAS_CHANGED);
+        let (change, lines) = view.confirm(&Which::All, None)?;
+        self.edit(change, format!("your word on {}", count(lines.len(), "invoice"))).await
     }
 
-    pub async fn undo_listed(self: &Arc<Self>, listing: &str) -> Result<Value> {
-        let which = self.book.lock().await.undoable(listing)?;
-        self.edit(Change::Undo(which), "the undo for those held back".into()).await
+    /// A word on what is open must know of all setoffs, and of the other computers' files.
+    async fn agreed_view(&self) -> Result<View> {
+        let session = Session { firm: self.session.firm.clone().with_timeout(TIMEOUT) };
+        let account = session.fetch().await?.account;
+        let account =
+            account.context("nothing was confirmed, since fewer than five servers agree. Try again")?;
+        self.note_account(&account);
+        Ok(session.firm.view(Some(&account))?)
     }
 
     pub async fn set_pay_day(self: &Arc<Self>, (invoice, date): (Invoice, Option<Date>)) -> Result<Value> {
@@ -214,7 +217,7 @@ impl App {
     }
 
     /// The changes are in the queue before anything is sent, since the tab may be closed while that hangs.
-    async fn start(
+    pub(super) async fn start(
         self: &Arc<Self>,
         enqueue: impl FnOnce(&Session, &mut Progress) -> Result<()>,
     ) -> Result<Value> {
@@ -310,6 +313,9 @@ impl App {
     fn note_sent(&self, sent: &Sent) -> Result<()> {
         let firm = &self.session.firm;
         self.note_account(&sent.account);
+        if !firm.has_unsaved_changes()? {
+            self.payments.send_modify(|payments| payments.note_saved(&sent.account));
+        }
         let revision = self.progress.borrow().revision;
         let mut held_back = firm.held_back(sent.saved.admission.book)?;
         held_back.retain(|it| revision.is_some() || !it.reason.is_final());

@@ -6,6 +6,7 @@ use gridlock_client::News;
 use gridlock_protocol::{Account, BookId, RunId, Saved};
 use serde_json::{Value, json};
 
+use super::paying::Payments;
 use super::{App, SHOWN, reworded};
 use crate::cooperative_status::CooperativeStatus;
 use crate::report;
@@ -29,6 +30,7 @@ pub struct Signs {
     account: Option<Account>,
     unconfirmed_run: Option<RunId>,
     turn: u64,
+    payments: Payments,
     /// For what only another program knows to have changed.
     minute: u64,
 }
@@ -74,6 +76,7 @@ impl App {
             account: self.account.borrow().clone(),
             unconfirmed_run: *self.unconfirmed_run.borrow(),
             turn: progress.turn,
+            payments: self.payments.borrow().clone(),
             minute: firm.now().ms / 60_000,
         };
         let mut shown = match last.take() {
@@ -103,6 +106,7 @@ impl App {
                 "run": admission.run,
                 "sequence": admission.sequence,
                 "receipts": receipts.len(),
+                "is_empty": standing.outlook.as_ref().is_some_and(|it| it.invoices == 0),
                 "has_expired": standing.participation.has_expired,
                 "was_ended": standing.participation.was_ended,
                 "outlook": standing.outlook.as_ref().map(|it| it.sentences()).unwrap_or_default(),
@@ -126,9 +130,7 @@ impl App {
             format!("Run {run} may have closed with your book in it, and too few servers answer to tell. Wait for it before you pay.")
         }));
         let currency = self.session.currency();
-        let setoffs = self.session.setoffs_of_marked(signs.account.as_ref())?;
-        let setoffs =
-            Vec::from_iter(setoffs.iter().take(SHOWN).map(|it| report::describe_setoff(it, currency)));
+        let setoffs = Vec::from_iter(standing.sentences_on_marked().into_iter().take(SHOWN));
         let Signs { is_unsaved, today, fetched_through, turn, .. } = signs;
         Ok(json!({
             "trouble": trouble.into_iter().reduce(|a, b| format!("{a} {b}")),
@@ -136,7 +138,9 @@ impl App {
             "is_from_elsewhere": book.is_none() && signs.book.or(held).is_some(),
             "is_unsaved": is_unsaved,
             "closed_runs": closed_runs,
+            "has_unsent_files": standing.has_unsent_files,
             "setoffs": setoffs,
+            "payments": signs.payments.describe(&self.session, signs.account.as_ref())?,
             "refunds": report::refunds(&standing.refunds, currency),
             "book": book,
             // The invoices are shown anew when this changes.

@@ -38,10 +38,10 @@ pub use self::{
     members::Members,
     news::News,
     pay::{BillToPay, LeftToPay, PayProgress, PaymentAdvice},
-    pending::{Pending, UnbookedSetoff},
+    pending::{Pending, UnbookedSetoff, closed as closed_runs},
     queue::Basis,
     send::Sent,
-    view::{Line, Listed, Owed, Preview, Refund, View},
+    view::{Line, Listed, Preview, Refund, View},
 };
 use crate::{
     Client, Error, Host, Owner, System,

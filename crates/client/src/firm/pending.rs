@@ -90,7 +90,7 @@ impl Firm {
 }
 
 /// The runs that have closed while the firm had a book, and are neither published nor abandoned.
-pub(super) fn closed(account: &Account) -> impl Iterator<Item = RunId> {
+pub fn closed(account: &Account) -> impl Iterator<Item = RunId> {
     let unpublished = (RunId::after(account.published).0..account.open_run.0).map(RunId);
     unpublished.filter(|run| !account.abandoned.contains(run) && Some(*run) <= account.last_run)
 }

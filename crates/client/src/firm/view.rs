@@ -9,7 +9,8 @@ use serde::Serialize;
 use super::{Basis, Firm, HeldBack, applied::Applied, queue::Entry};
 use crate::layout::{counted_slots, lay_out};
 use crate::rules::{
-    Change, Confirmation, Facts, Key, Offer, REMAINDER_RUNS, Rejection, Row, Sheet, Which, offer,
+    Change, Confirmation, Facts, Files, Key, Offer, REMAINDER_RUNS, Rejection, Row, Sheet, Which, apply,
+    offer,
 };
 use crate::{Choices, Error};
 
@@ -80,6 +81,16 @@ impl Line {
         self.held_back.as_ref().is_some_and(|it| it.reason.is_final())
     }
 
+    /// Whether it is not out and has something left, even if it is held back.
+    pub fn is_owed(&self) -> bool {
+        !self.is_out() && self.left_cents > 0
+    }
+
+    /// Its invoice, with what is left as the amount.
+    pub fn left(&self) -> Invoice {
+        Invoice { amount_cents: self.left_cents, ..self.invoice.clone() }
+    }
+
     /// Whether a confirmation is due.
     pub fn is_waiting(&self) -> bool {
         self.left_cents > 0 && self.held_back.as_ref().is_some_and(|it| it.reason.is_confirmable())
@@ -137,9 +148,23 @@ impl View {
         }
     }
 
+    /// That of a firm which has nothing but these files, and says that they are up to date.
+    pub fn of_files(mut files: Files) -> Self {
+        files.take_the_superseded();
+        let facts = Facts::at(files.given);
+        let change = Change::Files(Files { is_as_stated: true, booked: None, ..files });
+        let (sheet, _) = apply(Sheet::default(), vec![change.into()], &facts);
+        Self::of(&sheet, &facts, &BTreeMap::new(), &ClosedRuns::default())
+    }
+
+    /// The lines that are [owed](Line::is_owed).
+    pub fn owed(&self) -> impl Iterator<Item = &Line> {
+        self.lines.iter().filter(|line| line.is_owed())
+    }
+
     /// How many invoices on a side are not out and have something left, and what that is less each account's credits.
     pub fn total(&self, side: Side) -> (usize, u64) {
-        let open = || self.lines.iter().filter(|it| it.key.side == side && !it.is_out() && it.left_cents > 0);
+        let open = || self.owed().filter(|it| it.key.side == side);
         let mut accounts = BTreeMap::<Key, u64>::new();
         for line in open() {
             let sum = accounts.entry(line.key.account()).or_default();
@@ -188,15 +213,6 @@ impl View {
 pub(super) fn known_booked(sheet: &Sheet, published: RunId) -> RunId {
     let recent = if sheet.has_a_ledger() { 0 } else { published.0.saturating_sub(REMAINDER_RUNS) };
     sheet.booked.max(RunId(recent))
-}
-
-/// What a firm owes and is owed, whether or not it takes part.
-#[derive(Default)]
-pub struct Owed {
-    /// Each with what is open on it, oldest first.
-    pub invoices: Vec<Invoice>,
-    /// By how much credits, or setoffs on other numbers, lower each [account](Key::account) beyond that.
-    pub credit_cents: BTreeMap<Key, u64>,
 }
 
 /// See [`Firm::preview`].
@@ -270,6 +286,14 @@ impl Firm {
         Ok(View::of(&sheet, &facts, &partners, &self.closed_runs(account)?))
     }
 
+    /// The same of a book that is here, without the queue. Unlike the next book, it may be one under an earlier key.
+    pub fn view_of(&self, book: BookId, account: Option<&Account>) -> Result<View, Error> {
+        let sheet = &self.open_book(book)?.sheet;
+        let published = self.gapless_through()?.unwrap_or_default();
+        let (facts, _, partners) = self.facts_after(sheet.needs_runs_after(published))?;
+        Ok(View::of(sheet, &facts, &partners, &self.closed_runs(account)?))
+    }
+
     /// How much of its size the firm hides.
     pub fn padding(&self) -> Result<Padding, Error> {
         Ok(self.sheet()?.padding)
@@ -298,15 +322,6 @@ impl Firm {
     /// The invoices of those alone.
     pub fn open_invoices(&self) -> Result<Vec<Invoice>, Error> {
         Ok(self.offered()?.into_iter().map(|listed| listed.invoice).collect())
-    }
-
-    /// By that sheet and all statements fetched so far. It has those that are held back, but none that is withdrawn:
-    /// that may be paid or disputed.
-    pub fn owed(&self) -> Result<Owed, Error> {
-        let View { lines, credit_cents, .. } = self.view(None)?;
-        let open = lines.into_iter().filter(|line| line.left_cents > 0 && !line.is_out());
-        let invoices = open.map(|line| Invoice { amount_cents: line.left_cents, ..line.invoice }).collect();
-        Ok(Owed { invoices, credit_cents })
     }
 
     /// What a sending of this change would do, or why it would fail. It stores nothing.

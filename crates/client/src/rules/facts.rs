@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, HashMap};
 
 use gridlock_book::Day;
-use gridlock_protocol::RunId;
+use gridlock_protocol::{RunId, day_of};
+use jiff::{Timestamp, tz::TimeZone};
 use serde::{Deserialize, Serialize};
 
 use super::{Key, REMAINDER_RUNS};
@@ -15,6 +16,13 @@ pub struct Moment {
     pub ms: u64,
     /// Its date in the charter's time zone.
     pub day: Day,
+}
+
+impl Moment {
+    /// A time, with its date in that zone.
+    pub fn in_zone(time: Timestamp, zone: &TimeZone) -> Self {
+        Self { ms: time.as_millisecond().try_into().unwrap_or(0), day: day_of(zone.to_datetime(time).date()) }
+    }
 }
 
 /// All that the rules know beside the sheet. Run 0 stands for none.

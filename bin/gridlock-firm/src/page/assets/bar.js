@@ -19,6 +19,7 @@ import { $, bad, call, el, fill, firm, guarded, link } from "./common.js";
  * @property {boolean} is_unsaved
  * @property {string[]} closed_runs
  * @property {string[]} setoffs
+ * @property {{bills: unknown[]}} payments
  * @property {{message: string}[]} refunds
  * @property {{message: string, news: unknown}[]} news
  */
@@ -68,11 +69,11 @@ function receiptsOf({ receipts }) {
  * @param {string[]} unsent Sentences on what is only on this page so far.
  */
 export function showBar(standing, unsent) {
-  const { progress, is_unsaved, closed_runs, setoffs, refunds, news } = standing;
+  const { progress, is_unsaved, closed_runs, setoffs, refunds, news, payments } = standing;
   const warnings = [...setoffs, ...refunds.map((it) => it.message)];
   if (is_unsaved || (shown === "" && warnings.length + progress.remarks.length === 0)) closeSuccess(progress);
   // Redrawing what has not changed would take the focus from a link.
-  const state = JSON.stringify([progress, is_unsaved, warnings, closed_runs, news, unsent, closedTurn, closedSetoffs]);
+  const state = JSON.stringify([progress, is_unsaved, warnings, closed_runs, news, unsent, closedTurn, closedSetoffs, payments.bills.length]);
   if (shown === state) return;
   shown = state;
 
@@ -93,5 +94,5 @@ export function showBar(standing, unsent) {
   $("unsaved")?.toggleAttribute("hidden", !is_unsaved || progress.is_sending);
   fill($("news"), news.map((it) => el("p", { className: "banner error" },
     it.message, " ", link("I have read this", guarded(() => call("POST", "read", it.news))))));
-  $("bar")?.toggleAttribute("hidden", !isShown && !isWarning && !is_unsaved && news.length === 0);
+  $("bar")?.toggleAttribute("hidden", !isShown && !isWarning && !is_unsaved && news.length + payments.bills.length === 0);
 }

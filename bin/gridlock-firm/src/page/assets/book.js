@@ -1,6 +1,7 @@
-// The invoices in the book. Each row says what is not saved of it, and can be withdrawn or given a pay day.
+// The invoices in the book. Each row says what is left of it and what is not saved, and has what can be done with it.
 
-import { $, bad, busy, call, el, fill, firm, guarded, link, save } from "./common.js";
+import { askAmount } from "./amount.js";
+import { $, bad, busy, call, el, fill, firm, guarded, link, plural, quiet, save } from "./common.js";
 import { idOf, pagedList } from "./pages.js";
 import { steadily } from "./pointer.js";
 
@@ -10,13 +11,21 @@ import { steadily } from "./pointer.js";
  * @property {string} counterparty
  * @property {string} name
  * @property {string} number
- * @property {string} amount
+ * @property {string} amount What is left of it.
+ * @property {string} given
  * @property {string | null} pay_day
+ * @property {string | null} last_day
+ * @property {boolean} has_dropped_out
+ * @property {string | null} why_no_part
+ * @property {string | null} why
+ * @property {string | null} payment
  * @property {"removal" | "change" | null} unsaved
  * @property {[run: number, amount: string | null][]} setoffs
+ * @property {boolean} may_pay
+ * @property {boolean} may_withdraw
+ * @property {boolean} may_confirm
+ * @property {boolean} asks_amount
  */
-/** @typedef {Row & {last_day: string | null, has_dropped_out: boolean, why_no_part: string | null}} OpenRow */
-/** @typedef {Row & {why: string, may_undo: boolean, may_withdraw: boolean}} HeldRow */
 /** @typedef {{queue: (how: string, what: unknown) => Promise<unknown>, withdrawAll: (count: number) => Promise<void>}} Actions */
 
 const own = /** @type {{id: string, currency: string}} */ (firm);
@@ -31,18 +40,18 @@ const typedDays = new Map();
 export const unsetPayDays = () => [...typedDays.values()].map(({ number }) => `The pay day that you typed for ${number} is not set.`);
 
 /** @param {Row} row */
-function named({ side, name, counterparty, number, unsaved, setoffs }) {
+function named({ side, name, counterparty, number, given, unsaved, setoffs, payment }) {
   const runs = setoffs.map(([run, amount]) => (amount === null
     ? bad(`Run ${run} may have set it off. See its statement first.`)
-    : el("p", { className: "quiet" }, `Run ${run} has set off ${amount}.`)));
-  return [side, [name || counterparty, unsaved && bad(UNSAVED[unsaved]), runs], number];
+    : quiet(`Run ${run} has set off ${amount} of ${given}.`)));
+  return [side, [name || counterparty, unsaved && bad(UNSAVED[unsaved]), runs, payment && el("p", {}, payment)], number];
 }
 
-/** @param {OpenRow} row */
-function takesPart({ last_day, has_dropped_out, why_no_part }) {
+/** @param {Row} row */
+function takesPart({ last_day, has_dropped_out, why_no_part, why }) {
   if (why_no_part) return `No: ${why_no_part}`;
   if (last_day === null) return "No: it waits for newer files";
-  return has_dropped_out ? "No longer" : ["Until ", el("time", {}, last_day)];
+  return has_dropped_out ? "No longer" : ["Until ", el("time", {}, last_day), why && quiet(`But ${why}.`)];
 }
 
 /** @param {string} id */
@@ -83,29 +92,51 @@ function payDay(row, queue) {
  * @param {Actions} actions
  */
 export function bookLists({ queue, withdrawAll }) {
-  /** @type {(label: string, how: string, row: Row) => HTMLElement} */
-  const edit = (label, how, row) => link(label, guarded(() => queue(how, row).then(() => typedDays.delete(idOf(row)))));
-  /** @type {(row: Row) => unknown[]} */
-  const marks = (row) => (row.unsaved === "removal" ? ["", ""] : [payDay(row, queue), edit("Withdraw", "withdraw", row)]);
+  /** @type {(label: string, row: Row, action: () => Promise<unknown>) => HTMLElement} */
+  const button = (label, row, action) => link(label, guarded(() => action().then(() => typedDays.delete(idOf(row)))));
+  /** @param {Row} row */
+  const takeOut = (row) => [
+    row.may_pay && button("Pay", row, () => queue("pay", { invoice: row })),
+    row.may_withdraw && [" ", button("Withdraw", row, () => queue("withdraw", row))],
+  ];
+  /** @param {Row} row */
+  const confirmRow = (row) => (row.asks_amount
+    ? askAmount({
+      title: `What is open on ${row.number} with ${row.name || row.counterparty}?`,
+      hint: `Setoffs have left ${row.amount} of it. Take off all that was paid or credited. What you give can then be set off.`,
+      action: "Confirm as open",
+    }, (open) => queue("confirm", [row, open]))
+    : queue("confirm", [row, null]));
+  /** @param {Row} row */
+  const day = (row) => row.may_withdraw && payDay(row, queue);
+  /** @param {Row} row */
+  const compare = (row) => link("List for this firm", listFor(row.counterparty));
+  const NAMED = ["Side", "Firm", "Number"];
   const stillOpen = pagedList(
-    { list: "open", className: "invoices", title: "Still open", header: ["Side", "Firm", "Number", "Will be paid on", "Takes part", "If it was paid", "To compare", "Open"] },
-    (/** @type {OpenRow} */ it) => [...named(it), ...marks(it).toSpliced(1, 0, takesPart(it)), link("List for this firm", listFor(it.counterparty)), it.amount]);
+    { list: "open", className: "invoices", title: "Still open", header: [...NAMED, "Will be paid on", "Takes part", "Take it out", "To compare", "Left"] },
+    (/** @type {Row} */ it) => [...named(it), day(it), takesPart(it), takeOut(it), compare(it), it.amount]);
   const heldBack = pagedList(
-    { list: "held_back", className: "invoices held-back", title: "Held back", header: ["Side", "Firm", "Number", "Why", "Will be paid on", "If it was paid", "If it is open", "Amount"], open: true },
-    (/** @type {HeldRow} */ it) => [...named(it), `${it.why}.`, ...(it.may_withdraw ? marks(it) : ["", ""]), it.may_undo && edit("Undo", "undo", it), it.amount]);
+    { list: "held_back", className: "invoices held-back", title: "Held back", header: [...NAMED, "Why", "Will be paid on", "Take it out", "If it is open", "Left"], open: true },
+    (/** @type {Row} */ it) => [...named(it), [`${it.why}. `, compare(it)], day(it), takeOut(it), it.may_confirm && button("Confirm", it, () => confirmRow(it)), it.amount]);
+  const setOff = pagedList(
+    { list: "set_off", className: "invoices", title: "Set off in full, with nothing to pay", header: [...NAMED, "To compare", "Left"] },
+    (/** @type {Row} */ it) => [...named(it), compare(it), it.amount]);
   fill($("open-invoices"), stillOpen.element);
   fill($("held-back"), heldBack.element);
+  fill($("set-off"), setOff.element);
 
   return async () => {
-    const { count, held_back, reasons, withdrawable, undoable, listing, payables, receivables } = await busy("Reading your book…", call("GET", "book", undefined));
-    await Promise.all([stillOpen.show(count), heldBack.show(held_back)]);
-    fill($("book-totals"), `You owe ${own.currency} ${payables}, and are owed ${own.currency} ${receivables}${held_back > 0 ? ", without what is held back" : ""}.`);
-    steadily(() => fill($("all-open"), count > 0 && "Give a firm its list, and it can drop that on its own page to see each difference. ",
-      withdrawable > 0 && link("Withdraw all", guarded(() => withdrawAll(withdrawable)))));
-    const [undo, question] = reasons.includes("missing_marks")
-      ? ["Put the rest back", "Have you repeated every withdrawal and pay day, and added every credit note?"]
-      : ["Undo all", "Are all of them still open?"];
-    fill($("all-held-back"), undoable > 1 && link(undo, guarded(() => confirm(question) && queue("undo-listed", listing))));
-    $("saved")?.toggleAttribute("hidden", count + held_back === 0);
+    const { count, held_back, set_off, reasons, withdrawable, confirmable, listing, payables, receivables } = await busy("Reading your book…", call("GET", "book", undefined));
+    await Promise.all([stillOpen.show(count), heldBack.show(held_back), setOff.show(set_off)]);
+    const question = `Are all ${plural(confirmable, "invoice")} that wait for your word still open, for what is shown as left? They can then be set off.`;
+    const lostMarks = reasons.includes("missing_marks") ? "First repeat every withdrawal and pay day, and add every credit note. " : "";
+    steadily(() => {
+      fill($("book-totals"), `You owe ${own.currency} ${payables}, and are owed ${own.currency} ${receivables}. `,
+        el("span", { className: "quiet" }, "That is after setoffs and credits, and without what is withdrawn, paid or credited."));
+      fill($("all-open"), count > 0 && "Give a firm its list, and it can drop that on its own page to see each difference. ",
+        withdrawable > 0 && link("Withdraw all", guarded(() => withdrawAll(withdrawable))));
+      fill($("all-held-back"), (confirmable > 1 || lostMarks !== "") && link("Confirm all that wait", guarded(() => confirm(lostMarks + question) && queue("confirm-listed", listing))));
+    });
+    $("saved")?.toggleAttribute("hidden", count + held_back + set_off === 0);
   };
 }

@@ -3,7 +3,7 @@
 import { $, bad, call, el, fill, guarded, plural, quiet } from "./common.js";
 import { start } from "./program.js";
 
-/** @typedef {{message: string}} Told */
+/** @typedef {{code?: string, message: string}} Told */
 /** @typedef {{name: string, id: string | null, book: string, is_busy: boolean, is_saved: boolean, closed_runs: number[], to_book: Told[], attention: Told[]}} Client */
 
 const WHILE_BUSY_EVERY_MS = 200;
@@ -12,6 +12,8 @@ const LOOK_EVERY_MS = 300_000;
 const TIME = { weekday: "short", hour: "2-digit", minute: "2-digit" };
 
 let shown = "";
+/** @type {Client[]} */
+let latest = [];
 
 /** @param {Client & {place: number}} client */
 function row({ name, id, place, book, is_busy, is_saved, closed_runs, to_book, attention }) {
@@ -44,7 +46,7 @@ function show(clients) {
 
 /** @param {Promise<Client[]>} asked */
 async function follow(asked) {
-  const clients = await asked;
+  const clients = (latest = await asked);
   show(clients);
   if (!clients.some((it) => it.is_busy)) return void fill($("looked"), `Last look: ${new Date().toLocaleString("en-GB", TIME)}.`);
   await new Promise((resume) => setTimeout(resume, WHILE_BUSY_EVERY_MS));
@@ -54,8 +56,14 @@ async function follow(asked) {
 /** @param {string} task */
 const begin = (task) => guarded(() => follow(call("POST", task, undefined)));
 
+function mayEmptyBooks() {
+  const names = latest.filter((it) => !it.is_saved && it.attention.some(({ code }) => code === "empty_inbox")).map((it) => it.name);
+  return names.length === 0 || confirm(`The inbox of ${names.join(", ")} is empty. Sending empties the book too, and its invoices will count as paid. Is nothing open?`);
+}
+
 await start();
-for (const task of ["send", "look"]) $(task)?.addEventListener("click", begin(task));
+$("look")?.addEventListener("click", begin("look"));
+$("send")?.addEventListener("click", (event) => mayEmptyBooks() && begin("send")(event));
 setInterval(begin("look"), LOOK_EVERY_MS);
 // A client's own page opens in another tab.
 document.addEventListener("visibilitychange", () => document.hidden || begin("look")(null));

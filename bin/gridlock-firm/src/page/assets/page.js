@@ -4,6 +4,7 @@ import { closeSuccess, hasSucceeded, showBar } from "./bar.js";
 import { bookLists, unsetPayDays } from "./book.js";
 import { $, bad, busy, call, el, fill, firm, guarded, isCharter, link, onDrop, option, plural, quiet, save, takeChosen } from "./common.js";
 import { showInvitations } from "./invitations.js";
+import { showPayments } from "./payments.js";
 import { steadily } from "./pointer.js";
 import { start } from "./program.js";
 import { add, change, compareLists, reviews } from "./review.js";
@@ -75,6 +76,8 @@ function showBookedQuestion(runs) {
   $("booked").value = answer;
 }
 
+const bookedAnswer = () => ($("booked").value === "" ? null : Number($("booked").value));
+
 async function send() {
   const { revision, payables, receivables, changes } = review;
   // The book may be another computer's, and not here yet.
@@ -85,7 +88,7 @@ async function send() {
     revision,
     despite_errors: $("despite").checked,
     as_stated: $("stated").checked,
-    booked_through: $("booked").value === "" ? null : Number($("booked").value),
+    booked_through: bookedAnswer(),
   };
   await showFirm();
   await queue("send", { ...order, hide_partners: $("hide").checked });
@@ -126,13 +129,14 @@ const showStanding = inTurn(async () => {
   standing = await call("GET", "standing");
   const { book, is_unsaved, is_from_elsewhere, closed_runs, trouble, refunds, is_not_believed, sheet, progress } = standing;
   if (!is_unsaved || progress.is_sending) showWaiting(false);
+  await ifChanged("payments", standing.payments, () => showPayments(standing.payments, queue));
   // "Saved" must not stand beside the earlier book's rows.
   if (!hasSucceeded(progress)) showUnsent();
   if (hasSucceeded(progress) && $("chosen").className === "bad") fill($("chosen"));
-  await ifChanged("book", [book, is_unsaved, is_from_elsewhere, closed_runs], () => fill($("book"), bookView(standing), closed_runs.map(bad)));
+  await ifChanged("book", [book, is_unsaved, standing.has_unsent_files, is_from_elsewhere, closed_runs], () => fill($("book"), bookView(standing), closed_runs.map(bad)));
   await ifChanged("enrolment", [trouble, refunds, overview?.failure, overview?.is_enrolled, overview?.was_enrolled], () => {
     const mustJoin = overview && !(overview.is_enrolled && overview.was_enrolled);
-    const said = [overview?.failure, trouble, is_not_believed && link("Withdraw all", guarded(() => withdrawAll())), ...refunds.map(refundView), mustJoin && joiningView(overview)].filter(Boolean);
+    const said = [overview?.failure, trouble, is_not_believed && link("Withdraw all", guarded(() => withdrawAll())), ...refunds.map((it) => it.message), mustJoin && joiningView(overview)].filter(Boolean);
     fill($("enrolment"), said.map((it) => [it, " "])).hidden = said.length === 0;
   });
   await ifChanged("sheet", sheet, async () => {
@@ -142,6 +146,7 @@ const showStanding = inTurn(async () => {
 });
 
 async function sendWhatIsQueued() {
+  if (standing.payments.are_due) await queue("finish-paying");
   if (!standing.is_unsaved || !(overview?.servers_up >= 5 && overview.is_enrolled)) return (retry = undefined);
   retry ??= { pauseMs: FIRST_RETRY_MS };
   retry.at ??= Date.now() + retry.pauseMs;
@@ -153,14 +158,6 @@ async function sendWhatIsQueued() {
 function showWaiting(isWaiting) {
   $("retrying").hidden = isWaiting;
   $("waiting").hidden = !isWaiting;
-}
-
-function refundView({ side, counterparty, message }) {
-  const notePaid = guarded(async () => {
-    const number = prompt("What is the number of the credit note that has been refunded or taken off a payment, so that nothing is left of it?")?.trim();
-    if (number) await queue("refunded", [side, counterparty, number]);
-  });
-  return [message, " ", link("It has been refunded", notePaid)];
 }
 
 function timeLeft(until) {
@@ -182,17 +179,17 @@ function cutoffView({ servers_up, open_run, next_cutoff, earlier_mode, running }
   ];
 }
 
-function bookView({ book, is_unsaved: isUnsaved, is_from_elsewhere }) {
+function bookView({ book, is_unsaved: isUnsaved, has_unsent_files, is_from_elsewhere }) {
   if (is_from_elsewhere) {
     return quiet("Your newest book was sent from another computer, or before you set this one up. If that was none of yours, ask the operators to replace your key.");
   }
   if (book === null) return quiet("None has been sent from this computer.");
   if (book.has_expired) return quiet(`The book for run ${book.run} has expired. Send a new one.`);
   if (book.was_ended) return quiet(`The book for run ${book.run} was ended by a cut in your quota.`);
-  if (isUnsaved) return quiet(`Your earlier book was saved for run ${book.run}.`);
+  if (isUnsaved || has_unsent_files) return quiet(`Your earlier book was saved for run ${book.run}.`, book.is_empty && " It offers no invoice.");
   return [
     el("p", {}, el("strong", { className: "good" }, `Saved for run ${book.run}`), ` with ${plural(book.receipts, "receipt")}`),
-    quiet("What remains of it is cleared again in later runs. So send again when an invoice is paid."),
+    quiet(book.is_empty ? "It offers no invoice." : "What remains of it is cleared again in later runs. So press “Pay” before you pay a bill."),
     book.outlook.map((sentence) => el("p", {}, sentence)),
   ];
 }
@@ -254,7 +251,7 @@ function newPageView(hash) {
 
 async function withdrawAll(count) {
   const all = count === undefined ? "invoices" : plural(count, "invoice");
-  if (!confirm(`Withdraw all ${all}? They stay out of every run, also if later files have them, until you undo that.`)) return;
+  if (!confirm(`Withdraw all ${all}? They stay out of every run, also if later files have them, until you confirm each as open.`)) return;
   await queue("withdraw", null);
 }
 
@@ -318,6 +315,7 @@ await showFirm();
 $("work").hidden = false;
 $("despite").onchange = showSendForm;
 $("stated").onchange = guarded(() => change("POST", "stated", $("stated").checked));
+$("booked").onchange = guarded(() => change("POST", "booked", bookedAnswer()));
 $("send").onsubmit = guarded(send);
 $("send-again").onclick = guarded(() => queue("send-again"));
 $("choices").onsubmit = guarded(choose);

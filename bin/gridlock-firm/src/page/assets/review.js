@@ -123,7 +123,7 @@ function fileRow(file) {
   const sides = { "": "Payables or receivables?", Payable: "Payables", Receivable: "Receivables" };
   const title = file.other_lines.length > 0 ? `Lines read as headings, totals or further items: ${file.other_lines.slice(0, 99).join(", ")}` : "";
   return el("li", {},
-    el("div", { title }, file.name, quiet(`${file.format} · ${plural(file.invoices, "invoice")} to send`)),
+    el("div", { title }, file.name, quiet(`${file.format} · ${plural(file.to_send, "invoice")} to send`)),
     (file.needs_side || file.side !== null) && el("select", { ariaLabel: `Side of ${file.name}`, onchange: chooseSide },
       Object.entries(sides).map(([value, text]) => option(value, text, value === file.side))),
     file.preview && (file.needs_columns
@@ -235,7 +235,7 @@ function showLists(review) {
   const meanings = review.meanings.map(([question, isDebt]) => [worded(question)[0], worded(question)[isDebt ? 1 : 2], link("Forget", answer(question, null))]);
   if (review.date_order) meanings.push(["03/04", DATE_ORDERS[review.date_order], link("Forget", answerDates(null))]);
   if (review.encoding) meanings.push(["Letters", review.encoding, link("Forget", guarded(() => change("DELETE", "encoding")))]);
-  fill($("lists"), review.superseded.map((sentence) => el("p", { className: "banner" }, sentence)), findings,
+  fill($("lists"), review.taken_as_booked && quiet(review.taken_as_booked), review.superseded.map((sentence) => el("p", { className: "banner" }, sentence)), findings,
     list("kept-out", "Kept out", review.kept_out.count, null, review.kept_out.first.map((why) => [`${why}.`]), true),
     review.changes && changeLists(review.changes));
   fill($("remembered"),
