@@ -1,9 +1,8 @@
 // What the page shows of the book is true, and each of its rows can be kept out.
 
 import assert from "node:assert/strict";
-import fs from "node:fs";
-import { SLOW, amend, file, gridlock, operators, root } from "./harness.js";
-import { csv, inDays, member, pageOf, partnerOf, rowsWith, savedNumbers, scene, trading } from "./scene.js";
+import { SLOW, amend, gridlock, operators } from "./harness.js";
+import { csv, einvoice, inDays, member, pageOf, partnerOf, rowsWith, savedNumbers, scene, trading } from "./scene.js";
 
 scene("Enter sets a pay day, and one that is only typed is said not to be set", async () => {
   const { page } = await trading(41, 42);
@@ -27,21 +26,27 @@ scene("a bill that is held back can be withdrawn", async () => {
   const { a, b, page } = await trading(41);
   a("send", csv("credit.csv", rowsWith(b, 41), `payable,${b.id},,CN1,-10.00`));
   await page.row(41, "to cover a credit");
-  await page.seeIn("#book-totals", "without what is held back");
+  await page.seeIn("#book-totals", "You owe EUR 990.00");
   await page.pressIn(41, "Withdraw");
   await page.row(41, "was withdrawn");
 });
 
-scene("undoing all lifts no withdrawal that is not listed", async () => {
-  const { a, b, page } = await trading(41, 42);
-  const withdraw = (number) => a("withdraw", "--counterparty", b.id, "--number", number);
-  assert.throws(() => withdraw("43"));
-  ["41", "42"].forEach(withdraw);
+scene("confirming all lifts no withdrawal", async () => {
+  const { a, b, page } = await trading(41, 42, 43);
+  a("withdraw", "--counterparty", b.id, "--number", "41");
+  a("send", csv("fewer.csv", rowsWith(b, 41)));
+  a("send", csv("back.csv", rowsWith(b, 41, 42, 43)));
   await page.reload();
-  await page.answer(true, () => page.press("Undo all"));
-  await page.see("Five receipts are enough");
-  const { held_back } = a("send", csv("all.csv", rowsWith(b, 41, 42, 43)));
-  assert.deepEqual(held_back.map((it) => [it.invoice.number, it.code]), [["43", "withdrawn"]]);
+  await page.seeInWindow("Waiting for your word: 2 invoices");
+  assert.doesNotMatch(await page.text("body"), /--number|--all/);
+  await page.row(42, "had left your export and is back");
+  await page.inspect("waiting");
+  assert.match(await page.answer(true, () => page.press("Confirm all that wait")), /Are all 2 invoices/);
+  await page.seeInWindow("That is your word on 2 invoices. Five receipts");
+  await page.row(42, "Until");
+  await page.row(41, "was withdrawn");
+  await page.gone("Waiting for your word");
+  assert.deepEqual(savedNumbers(a, b), ["42", "43", "7"]);
 });
 
 /** The page of a new folder, after a thief has undone the withdrawal of 41. */
@@ -72,8 +77,8 @@ scene("after a new key a withdrawal can be repeated before the rest is put back"
   await page.see("Five receipts are enough");
   await page.pressIn(41, "Withdraw");
   await page.seeInWindow("That is the withdrawal of 41. Five receipts");
-  await page.answer(true, () => page.press("Put the rest back"));
-  await page.row(42, "may have been paid since");
+  await page.answer(true, () => page.press("Confirm all that wait"));
+  await page.row(42, "Until");
   await page.row(41, "was withdrawn");
 });
 
@@ -99,25 +104,32 @@ scene("marks follow their bills when a contact's id is corrected", async () => {
   await page.row(43, "Until");
 });
 
-scene("a refund can be said to be paid", async () => {
+scene("after a credit note that fits no bill, a confirmation needs the amount", async () => {
   const [a, b] = [member(), member()];
-  const bill = (number) => fs.readFileSync(`${root}/crates/bookkeeping/tests/fixtures/einvoices/ubl.xml`, "utf8")
-    .replaceAll("DE800000000", a.id).replaceAll("DE 855 555 555", b.id).replaceAll("P-2026-118", number).replace(/\d{4}-\d\d-\d\d/g, inDays(0));
-  const note = (number, amount) => file(`${number}.xml`, bill(number).replace(">380<", ">381<").replace("647.9", amount));
-  a("send", file("41.xml", bill("41")), note("G1", "100.0"), note("G2", "647.9"));
+  a("send", einvoice("41", b, a, "1000.00"), einvoice("G1", b, a, "300.00", 381));
   const page = await pageOf(a);
-  const sayPaid = async (number) => {
-    page.once("dialog", (dialog) => dialog.accept(number));
-    await page.press("It has been refunded");
-  };
-  await page.seeInWindow("owes you a refund of EUR 100.00");
-  await sayPaid("G1");
-  await page.seeInWindow("is still in your files");
-  a("send", "41.xml");
-  await sayPaid("G1");
-  await page.seeInWindow("That is the refund for G1. Five receipts");
-  await page.gone("owes you a refund");
-  await page.row(41, "to cover a credit");
+  await page.row(41, "fits no open invoice");
+  assert.doesNotMatch(await page.text("body"), /refund/i);
+  await page.pressIn(41, "Confirm");
+  await page.giveAmount("7.000,00");
+  await page.seeIn("#amount-alert", "no separator of thousands");
+  await page.inspect("amount");
+  await page.giveAmount("700,00");
+  await page.seeInWindow("That is your word that 41 is open. Five receipts");
+  await page.row(41, "Until");
+  await page.see("You owe EUR 700.00");
+});
+
+scene("a confirmation lifts both marks of a withdrawal", async () => {
+  const [a, b] = [member(), member()];
+  a("send", csv("bill.csv", `payable,${b.id},,41,10.00`));
+  const page = await pageOf(a);
+  await page.pressIn(41, "Withdraw");
+  await page.pressIn(41, "Confirm");
+  await page.giveAmount("10");
+  await page.row(41, "Until");
+  await page.saved();
+  assert.deepEqual(a("send", csv("both.csv", `payable,${b.id},,41,10.00`, `receivable,${b.id},,41,20.00`)).held_back, []);
 });
 
 scene("a withdrawal after a scheduled cutoff says that the closed run may set the bill off", async () => {

@@ -234,19 +234,16 @@ try {
     await page.see(`${MILL} owes you a refund of EUR 30.00`);
   });
 
-  await step("withdrawing all is asked about, leaves no old totals, and can be undone", async () => {
-    const send = async (button = "Send 2 invoices") => {
-      await dropAndReview(book("again.csv", `payable,${MILL},,1,400.00`, `payable,${MILL},,3,70.00`));
-      await page.see(button);
-      await page.select("#booked", "1");
-      await page.press(button);
-      await page.see("Five receipts are enough");
-    };
-    await send();
-    // The credit has gone without being allocated, so this may be an old export.
-    await seeIn(".held-back", "may be an old copy");
-    await page.hit("#stated");
+  await step("withdrawing all is asked about, leaves no old totals, and a confirmation takes it back", async () => {
+    await dropAndReview(book("again.csv", `payable,${MILL},,1,400.00`, `payable,${MILL},,3,70.00`));
+    await page.see("Send 2 invoices");
+    await page.select("#booked", "1");
     await page.press("Send 2 invoices");
+    await page.see("Five receipts are enough");
+    // The credit has gone without being allocated, so this may be an old export.
+    await seeIn(".held-back", "a credit that has left your export");
+    await page.answer(true, () => page.press("Confirm all that wait"));
+    await page.see("Still open2");
     await page.see("You owe EUR 470.00");
     assert.match(await page.answer(false, () => pressIn("#saved", "", "Withdraw all")), /Withdraw all 2 invoices/);
     await seeListed("again.csv");
@@ -254,9 +251,9 @@ try {
     await page.see("You owe EUR 0.00");
     await seeIn("#totals", "You oweEUR 0.00");
     assert.doesNotMatch(await page.text("body"), /470\.00/);
-    await pressIn(".held-back tr", "invoice 3 with", "Undo");
-    await seeIn(".held-back", "may have been paid since its file was written");
-    await send("Send 1 invoice");
+    await pressIn(".held-back tr", "invoice 3 with", "Confirm");
+    await page.locator("#amount-open").fill("70.00");
+    await page.press("Confirm as open");
     await page.see("You owe EUR 70.00");
   });
 

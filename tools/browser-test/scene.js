@@ -4,12 +4,21 @@ import assert from "node:assert/strict";
 import fs from "node:fs";
 import { after, test } from "node:test";
 import { setTimeout as pause } from "node:timers/promises";
-import { SLOW, dir, file, freshProfile, gridlock, operators, serve, signal, step, stopAll, stopPages } from "./harness.js";
+import { SLOW, dir, file, freshProfile, gridlock, operators, root, serve, signal, step, stopAll, stopPages } from "./harness.js";
 
 export const HEADER = "side,counterparty,name,number,amount";
 export const inDays = (days) => new Date(Date.now() + days * 86_400_000).toISOString().slice(0, 10);
 export const csv = (name, ...rows) => file(name, [HEADER, ...rows.flat()].join("\n"));
 export const dated = (path, minutes) => (fs.utimesSync(path, new Date(), new Date(Date.now() + minutes * 60_000)), path);
+
+/** The file of an e-invoice of today that is due in 25 days. Type 381 is a credit note. */
+export function einvoice(number, seller, buyer, amount, type = 380) {
+  const text = fs.readFileSync(`${root}/crates/bookkeeping/tests/fixtures/einvoices/ubl.xml`, "utf8")
+    .replaceAll("DE800000000", buyer.id).replaceAll("DE 855 555 555", seller.id).replaceAll("P-2026-118", number)
+    .replace(/\d{4}-\d\d-\d\d/g, inDays(0)).replace("<cbc:InvoiceTypeCode>380", `<cbc:DueDate>${inDays(25)}</cbc:DueDate><cbc:InvoiceTypeCode>${type}`)
+    .replace(/<cbc:PrepaidAmount.*/, "").replace(/[67]47\.9/g, amount);
+  return file(`${number}.xml`, text);
+}
 
 gridlock("local", "--dir", "coop", "--audit");
 let hasFailed = false;
@@ -132,6 +141,11 @@ export async function open(address, profile, proxy) {
     async pressIn(number, label) {
       await page.row(number, label);
       await page.point(buttonIn, `${number}`, label);
+    },
+    async giveAmount(amount, booked) {
+      await page.locator("#amount-open").fill(amount);
+      if (booked !== undefined) await page.select("#amount-booked", `${booked}`);
+      await page.hit("#amount-action");
     },
     async typePayDay(number, days) {
       const [year, month, day] = inDays(days).split("-");

@@ -116,7 +116,7 @@ fn the_page_does_not_send_an_expired_list_again_after_an_edit() {
 }
 
 #[test]
-fn the_page_refuses_an_old_export_and_keeps_a_withdrawal_until_it_is_undone() {
+fn the_page_refuses_an_old_export_and_keeps_a_withdrawal_until_it_is_confirmed() {
     let a = Desk::new();
     a.export("old.csv", "1=1 2=2 3=3");
     a.send("1=1 2=2");
@@ -132,9 +132,27 @@ fn the_page_refuses_an_old_export_and_keeps_a_withdrawal_until_it_is_undone() {
     };
     page.post("withdraw", Value::Null);
     assert_eq!(send_afresh(), "");
-    page.post("undo-listed", page.get("book")["listing"].take());
+    page.post("confirm-listed", page.get("book")["listing"].take());
+    assert_eq!(send_afresh(), "");
+    page.post("confirm", json!([shown("1"), null]));
+    assert_eq!(a.offer(), "1=1");
+    assert_eq!(send_afresh(), "1=1");
+}
+
+#[test]
+fn the_page_confirms_no_amount_that_it_has_not_shown() {
+    let a = Desk::new();
+    a.send("1=1 2=2");
+    a.run("withdraw --all");
+    let page = Page::of(&a);
+    let call = Call {
+        method: "POST",
+        path: "confirm",
+        name: String::new(),
+        body: json!([shown("2"), null]).to_string().into(),
+    };
+    assert!(page.runtime.block_on(page.program.answer(call)).unwrap_err().contains("has just changed"));
     assert_eq!(a.offer(), "");
-    assert_eq!(send_afresh(), "1=1 2=2");
 }
 
 /// The bill of B's that the page shows under this number.
@@ -245,39 +263,6 @@ fn a_refused_export_is_not_called_saved_once_a_later_change_is() {
     let outcome = page.post("send-unasked", Value::Null)["outcome"].take();
     assert!(outcome["failed"].as_str().is_some_and(|it| it.starts_with("old.csv is older")), "{outcome}");
     assert_eq!(a.offer(), "2=2");
-}
-
-#[test]
-fn saying_that_a_refund_is_paid_puts_no_credited_bill_back() {
-    let a = Desk::new().with_a_sale();
-    a.issue("41=1000");
-    a.run("send inbox");
-    a.night("41=300");
-    a.credit("G1=1000", Some("41"));
-    a.run("send inbox");
-    a.discard("G1");
-    a.run("send inbox");
-    let (page, paid) = (Page::of(&a), json!(["Payable", "B", "G1"]));
-    let call = Call { method: "POST", path: "refunded", name: String::new(), body: paid.to_string().into() };
-    assert!(page.runtime.block_on(page.program.answer(call)).is_err());
-
-    a.discard("41");
-    assert_eq!(a.run("send inbox")["refunds"][0]["amount_cents"], 30_000);
-    page.post("refunded", paid);
-    assert_eq!((&a.run("status")["refunds"], &*a.bills()), (&json!([]), ""));
-}
-
-#[test]
-fn the_refund_of_a_notes_excess_frees_no_bill_that_the_rest_covers() {
-    let a = Desk::new();
-    a.issue("41=900");
-    a.credit("G1=1000", None);
-    a.run("send inbox");
-    a.discard("G1");
-    assert_eq!(a.run("send inbox")["refunds"][0]["amount_cents"], 10_000);
-    let (page, paid) = (Page::of(&a), json!(["Payable", "B", "G1"]));
-    let call = Call { method: "POST", path: "refunded", name: String::new(), body: paid.to_string().into() };
-    assert!(page.runtime.block_on(page.program.answer(call)).is_err());
 }
 
 #[test]

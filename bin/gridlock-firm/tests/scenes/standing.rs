@@ -288,3 +288,29 @@ fn refused_files_outlast_an_earlier_sending_and_end_with_a_withdrawal_of_all() {
     attention(&a, &["not_saved"]);
     assert_eq!(a.run("withdraw --all")["is_saved"], true);
 }
+
+#[test]
+fn a_failed_addition_says_what_makes_it_good_and_an_empty_one_leaves_nothing_unsaved() {
+    let a = Desk::new();
+    a.send("1=1");
+    a.try_to_send("", "--add");
+    attention(&a, &[]);
+    a.try_to_send("5=abc", "--add");
+    let advice = a.run("send")["attention"][0]["message"].take();
+    assert!(advice.as_str().unwrap().contains("add them again"), "{advice}");
+}
+
+#[test]
+fn the_totals_of_einvoices_are_less_their_setoffs() {
+    let a = Desk::new().with_a_sale();
+    a.issue("41=1000");
+    a.run("send inbox");
+    a.night("41=300");
+    for command in ["check inbox", "send inbox", "status"] {
+        assert_eq!(
+            a.run(command)["owed"]["payables"],
+            json!({"count": 1, "amount_cents": 70_000}),
+            "{command}"
+        );
+    }
+}
