@@ -153,13 +153,10 @@ pub(super) fn read(sheet: &mut Sheet, files: &Files, listed: &Listed, arrived: &
     for ((scope, _), stop) in misfits {
         sheet.stop_with(scope, stop, given.day);
     }
-    let keys =
-        listed.restated.iter().chain(arrived).filter(|key| listed.fresh.contains(key) || new.contains(key));
+    // A confirmation answers until a list has new contents.
     let unclear = |key: &Key| key.scopes().iter().any(|it| listed.unclear.contains(it));
-    let has_news = !listed.fresh.is_empty();
-    let keys = HashSet::<_>::from_iter(keys);
-    for (key, row) in sheet.rows.iter_mut().filter(|(key, _)| unclear(key)) {
-        if !row.is_confirmed || keys.contains(key) || (has_news && row.exported.is_none()) {
+    for (_, row) in sheet.rows.iter_mut().filter(|(key, _)| unclear(key)) {
+        if !row.is_confirmed || (!listed.fresh.is_empty() && row.exported.is_none()) {
             row.doubt(Doubt::UnclearRow);
         }
     }
@@ -231,7 +228,9 @@ fn take(sheet: &mut Sheet, evidence: &Evidence, files: &Files, facts: &Facts) ->
     let unknown = evidence.numbers.iter().map(key).filter(|key| !own.contains(key)).take(MOST_UNKNOWN_NAMES);
     let mut scopes = vec![key(&0).scope()];
     scopes.extend(may_be_swapped.then(|| key(&0).on_the_other_side().scope()));
-    scopes.extend(other_ids(sheet, evidence, key(&0)));
+    if is_a_note {
+        scopes.extend(other_ids(sheet, evidence, key(&0)));
+    }
     for key in own.iter().copied().chain(unknown).chain(swapped) {
         take_out(sheet, key, evidence, evidence.cents >= Some(billed), files, facts);
     }
@@ -265,7 +264,7 @@ fn take_out(sheet: &mut Sheet, key: Key, evidence: &Evidence, is_whole: bool, fi
     row.paid.iter_mut().for_each(|it| it.awaits_entry = false);
 }
 
-/// A firm may have several ids. So evidence under one that has no invoice also stops each firm with its name, or with a
+/// A firm may have several ids. So a note under one that has no invoice also stops each firm with its name, or with a
 /// number that it states.
 fn other_ids(sheet: &Sheet, evidence: &Evidence, own: Key) -> BTreeSet<Scope> {
     if sheet.has_invoices_in(own) || sheet.has_invoices_in(own.on_the_other_side()) {
@@ -277,8 +276,7 @@ fn other_ids(sheet: &Sheet, evidence: &Evidence, own: Key) -> BTreeSet<Scope> {
         key.side == own.side
             && (evidence.numbers.contains(&key.number) || (!name.is_empty() && has_its_name(row)))
     };
-    let is_named = !name.is_empty() || !evidence.numbers.is_empty();
-    sheet.rows.iter().take_while(|_| is_named).filter(may_be_meant).map(|(key, _)| key.scope()).collect()
+    sheet.rows.iter().filter(may_be_meant).map(|(key, _)| key.scope()).collect()
 }
 
 impl Sheet {
