@@ -169,8 +169,10 @@ def _send(firm: Firm, items: list[Item], booked_through: int, as_stated: bool, r
     report["saved"] = sent.get("saved")
     # The ledger has said why.
     told = {("does_not_add_up", it.side, plain(it.counterparty)) for it in items if it.may_be_paid}
-    untold = [it for it in sent.get("held_back", []) if (it["code"], it["invoice"]["side"], it["invoice"]["counterparty"]) not in told]
-    report["problems"] += [{"code": it["code"], "message": it["message"]} for it in untold]
+    for held in sent.get("held_back", []):
+        if (held["code"], held["invoice"]["side"].lower(), held["invoice"]["counterparty"]) not in told:
+            # A bill is in the ledger until its payment is entered.
+            report["notes" if held["code"] == "paid" else "problems"].append({"code": held["code"], "message": held["message"]})
     report["problems"] += [{"code": "refund", "message": it["message"]} for it in sent.get("refunds", [])]
     item_in_line = dict(enumerate(items, start=2))
     for finding in sent.get("findings", []):

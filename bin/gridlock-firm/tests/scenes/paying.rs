@@ -2,6 +2,7 @@
 
 use std::{thread, time::Duration};
 
+use gridlock_client::{BillToPay, Firm, rules::NoFigure};
 use serde_json::{Value, json};
 
 use crate::{
@@ -370,4 +371,21 @@ fn a_table_of_100_000_bills() {
         eprintln!("TIME pay {words}: {:?}", start.elapsed());
         assert_eq!(figures(&report), json!(vec![0; count]));
     }
+}
+
+#[test]
+fn servers_that_were_put_back_give_no_figure_until_the_bill_is_out_again() {
+    let a = after_a_setoff();
+    let backup = a.cooperative.back_up();
+    assert_eq!(pay(&a, "1"), 600);
+    a.cooperative.restore(&backup);
+    assert_eq!(a.error_of("pay --counterparty B --number 1"), "servers_restored");
+    let firm = Firm::open_on(a.cooperative.host(), &a.folder()).unwrap();
+    let bill = BillToPay { counterparty: "B".into(), number: "1".into(), amount_cents: None };
+    let left = firm.left_to_pay(&BillToPay::paying(&[bill], None), None).unwrap();
+    assert_eq!(left[0].pay_cents, Err(NoFigure::NotSaved));
+
+    a.night("1=100");
+    a.run("accept-restore");
+    assert_eq!((pay(&a, "1 --open 1000 --booked-through 0"), a.offered("1")), (json!(500), 0));
 }

@@ -105,12 +105,15 @@ impl Firm {
         };
         // A confirmation that waits in the queue will put its bill back.
         let queued = self.has_unsaved_changes()?.then(|| self.sheet()).transpose()?;
+        // Servers that were put back may hold a book with these bills again.
+        let is_restored = self.restored()?.is_some();
         let left = |(bill, pay_cents): (&Bill, Result<u64, NoFigure>)| {
             let since = |sheet: &Sheet| Some(sheet.rows.get(&bill.key)?.paid?.on);
             let is_put_back =
                 since(&sheet).is_some() && queued.as_ref().is_some_and(|it| since(it).is_none());
             let is_unknown = account.is_none() && matches!(pay_cents, Err(NoFigure::WaitsForRun(_)));
-            let pay_cents = if is_put_back || is_unknown { Err(NoFigure::NotSaved) } else { pay_cents };
+            let pay_cents =
+                if is_restored || is_put_back || is_unknown { Err(NoFigure::NotSaved) } else { pay_cents };
             LeftToPay { pay_cents, since: since(&sheet) }
         };
         Ok(paying.bills.iter().zip(sheet.left_to_pay(paying, &facts)).map(left).collect())
