@@ -194,10 +194,12 @@ impl View {
         match which {
             Which::With { .. } | Which::These(_) if lines.is_empty() => Err(Rejection::NoSuchInvoice),
             Which::With { number: Some(_), .. } if lines.len() > 1 => Err(Rejection::WhichSide),
-            _ if !which.is_by_number() => Ok(lines.retain(|line| line.is_confirmed_with_all())),
-            _ if open_cents.is_none() && lines.iter().any(needs_open) => Err(Rejection::SayWhatIsOpen),
+            _ if which.is_by_number() && open_cents.is_none() && lines.iter().any(needs_open) => {
+                Err(Rejection::SayWhatIsOpen)
+            }
             _ => Ok(()),
         }?;
+        lines.retain(|line| which.is_by_number() || line.is_confirmed_with_all());
         let open_cents = open_cents.filter(|_| which.is_by_number());
         let confirmation = Confirmation {
             open_cents: lines.iter().map(|line| (line.key, open_cents.unwrap_or(line.left_cents))).collect(),

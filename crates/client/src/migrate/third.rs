@@ -333,7 +333,7 @@ impl Credit {
 /// One in a queue.
 #[derive(Deserialize)]
 pub enum Change {
-    Files(Files),
+    Files(Box<Files>),
     Withdraw(Which),
     Undo(Which),
     PayDay(Which, Option<Day>),
@@ -404,7 +404,7 @@ enum NoteKind {
 impl From<Change> for rules::Change {
     fn from(change: Change) -> Self {
         match change {
-            Change::Files(files) => Self::Files(files.into()),
+            Change::Files(files) => Self::Files((*files).into()),
             Change::Withdraw(which) => Self::Withdraw(which),
             Change::Undo(which) => Self::Undo(which),
             Change::PayDay(which, day) => Self::PayDay(which, day),

@@ -7,7 +7,7 @@ use gridlock_book::{Day, Invoice, Side};
 use gridlock_protocol::RunId;
 
 use super::{
-    Closed, Doubt, EInvoice, Extent, Facts, Files, Key, OFFER_DAYS, Sender, Sheet, Trace,
+    Closed, Doubt, EInvoice, Extent, Facts, Files, Key, OFFER_DAYS, Row, Sender, Sheet, Trace,
     lists::Listed,
     sheet::{parse_day, take_the_earlier_due_date},
 };
@@ -63,13 +63,15 @@ pub(super) fn read(sheet: &mut Sheet, files: &Files, listed: &Listed, facts: &Fa
     }
 
     for key in &files.closed {
-        if let Some(row) =
-            sheet.rows.get_mut(key).filter(|row| row.lone_einvoice().is_some() || row.invoice.is_some())
-        {
-            if row.exported.is_none_or(|it| it.cents == 0) {
-                row.close(Closed::Paid, facts);
-            }
-        }
+        let is_closed_by_it = |row: &&mut Row| {
+            row.exported.map_or(row.einvoice.is_some(), |it| it.cents == 0 && row.invoice.is_some())
+        };
+        sheet
+            .rows
+            .get_mut(key)
+            .filter(is_closed_by_it)
+            .into_iter()
+            .for_each(|row| row.close(Closed::Paid, facts));
     }
     let is_whole = files.extent != Extent::Addition;
     // The ledger speaks for what goes if it has that account, or is all that is given.
