@@ -48,6 +48,7 @@ They compare amounts as issued, so after a setoff some of them miss. That costs 
 ## Wrong guesses
 
 - A credit note's own names were first learnt like an invoice's. A note under an unknown tax number then vouched for itself, and nobody was asked. An existing test caught it.
+- `send --add` first read its files again after the fetch, to know the newest book's names. Servers could have timed that. The rule now matches the words of an unknown party too, so one reading is enough.
 - We expected the rule to end the false refund from an old export of only credits. It did for a folder, where the old file is superseded. Named beside the new one, it still showed 700. Credits from an earlier sitting now show no refund.
 
 ## What it costs

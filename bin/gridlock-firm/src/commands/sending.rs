@@ -48,9 +48,10 @@ impl Files {
 /// It goes as far as [`send`] does before that seals a book, and leaves the queue alone.
 pub async fn check(session: &Session, mut args: Send, out: &Output) -> Result<()> {
     let given = args.files.paths().read()?.context("name the files to check")?;
+    let mut import = session.import(&given.sources)?;
     let fetched = session.firm.clone().with_timeout(BRIEFLY).fetch_statements().await;
-    let mut import = args.import(session, &given)?;
     session.check_members(&mut import).await?;
+    args.check_against_the_book(session, &mut import)?;
     let account = fetched.ok().and_then(|it| it.account);
     let (changes, _) = args.changes(session, &import)?;
     let mut report = summary(&import, changes.as_ref());
@@ -139,10 +140,10 @@ pub async fn send(session: &Session, args: Send, out: &Output) -> Result<()> {
     };
     let mut import = std::thread::scope(|scope| {
         scope.spawn(|| session.firm.read_ahead());
-        args.import(session, &given)
+        session.import(&given.sources)
     })?;
     // The fetch may hang until it is interrupted, and the old book must not then pass for the firm's last word.
-    let superseded = args.enqueue(session, &given, &import)?;
+    let superseded = args.enqueue(session, &given, &mut import)?;
     let is_queued = superseded.is_some();
     let superseded = superseded.unwrap_or_default();
     // This takes the longer the more has changed, so it comes before servers can time it.
@@ -154,8 +155,7 @@ pub async fn send(session: &Session, args: Send, out: &Output) -> Result<()> {
         if is_queued {
             session.firm.dequeue()?;
         }
-        import = args.import(session, &given)?;
-        args.enqueue(session, &given, &import)?;
+        args.enqueue(session, &given, &mut import)?;
     }
     session.check_members(&mut import).await?;
 
@@ -179,7 +179,8 @@ pub async fn send(session: &Session, args: Send, out: &Output) -> Result<()> {
 
 impl Send {
     /// Gives a sentence for each export that is superseded, unless the files are refused.
-    fn enqueue(&self, session: &Session, given: &Given, import: &Import) -> Result<Option<Vec<String>>> {
+    fn enqueue(&self, session: &Session, given: &Given, import: &mut Import) -> Result<Option<Vec<String>>> {
+        self.check_against_the_book(session, import)?;
         if self.refusal(import).is_some() {
             let newest_ms = session.firm.sheet().map_or(0, |sheet| sheet.newest_ms);
             if given.written.iter().any(|&time| session.firm.moment(time).ms > newest_ms) {
@@ -194,12 +195,11 @@ impl Send {
     }
 
     /// A row that is added may close any invoice in the book, even one that is withdrawn or paid already.
-    fn import(&self, session: &Session, given: &Given) -> Result<Import> {
-        let mut import = session.import(&given.sources)?;
+    fn check_against_the_book(&self, session: &Session, import: &mut Import) -> Result<()> {
         if self.add {
             import.check_against(session.firm.sheet()?.listed().into_iter().map(|(_, invoice, _)| invoice));
         }
-        Ok(import)
+        Ok(())
     }
 
     fn extent(&self) -> Extent {
@@ -244,6 +244,7 @@ impl Send {
             self.booked_through > Some(0) && !self.add && import.files.iter().any(is_an_export);
         let may_close_some = !import.evidence.is_empty()
             || !import.closed.is_empty()
+            || !import.unclear.is_empty()
             || import.files.iter().any(FileSummary::is_bank_statement);
         let is_meant = (self.add && may_close_some)
             || !import.amended.is_empty()

@@ -98,19 +98,9 @@ impl<'a> Teller<'a> {
         let is_answered = self.was_answered(payment.side, &payment.description());
         let mentions = Mentions::in_texts(payment.texts.iter().chain([&payment.id]), self.partners);
         if ids.is_empty() && !(is_answered || payment.pays_no_invoice || contact(&party) == Some(None)) {
-            // It stops its side, and what it names stays out when the firm confirms the rest.
-            for (_, id, number) in mentions.invoices.iter().filter(|it| it.0 == payment.side) {
-                let (identity, quotes) = (format!("{} for {number}", entry.identity), vec![number.clone()]);
-                let counterparty = Some(id.clone());
-                self.evidence.push(Evidence {
-                    identity,
-                    counterparty,
-                    quotes,
-                    cents: Some(0),
-                    ..entry.clone()
-                });
-            }
-            self.evidence.push(Evidence { cents: payment.cents, ..entry });
+            let named = mentions.invoices.iter().filter(|it| it.0 == payment.side).map(|it| &it.2);
+            let quotes = BTreeSet::from_iter(named.chain(&mentions.words)).into_iter().cloned().collect();
+            self.evidence.push(Evidence { quotes, cents: payment.cents, ..entry });
             return self.ask_about(payment, party, place);
         }
         // A payment service may pay a member, and may share its account with several.

@@ -16,7 +16,7 @@ pub fn stopped(bills: &[&Invoice], evidence: &[Evidence]) -> [BTreeSet<usize>; 2
         let account = Vec::from_iter((0..bills.len()).filter(|&at| is_with(bills[at])));
         let is_named = |at: &&usize| {
             let number = normalise_number(&bills[**at].number);
-            it.counterparty.is_some() && (it.numbers.contains(&number) || it.quotes.contains(&number))
+            it.numbers.contains(&number) || it.quotes.contains(&number)
         };
         let room: u64 = account
             .iter()
@@ -24,7 +24,7 @@ pub fn stopped(bills: &[&Invoice], evidence: &[Evidence]) -> [BTreeSet<usize>; 2
             .filter(|&&at| out.insert(at))
             .map(|&at| bills[at].amount_cents)
             .sum();
-        if it.cents.is_none_or(|cents| cents > room) {
+        if it.counterparty.is_none() || it.cents.is_none_or(|cents| cents > room) {
             waiting.extend(account);
         }
     }

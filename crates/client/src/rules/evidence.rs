@@ -210,6 +210,12 @@ fn named<'a>(sheet: &'a Sheet, evidence: &'a Evidence) -> impl Iterator<Item = K
 /// Takes out what it names, and gives the scopes that it stops.
 fn take(sheet: &mut Sheet, evidence: &Evidence, files: &Files, facts: &Facts) -> Vec<Scope> {
     let Some(partner) = evidence.partner else {
+        // What it may name stays out when a person confirms the rest.
+        let is_named = |key: &&Key| key.side == evidence.side && evidence.words.contains(&key.number);
+        let rows = sheet.rows.keys().take_while(|_| !evidence.words.is_empty());
+        for key in Vec::from_iter(rows.filter(is_named).copied()) {
+            take_out(sheet, key, evidence, false, files, facts);
+        }
         return Vec::from_iter((evidence.cents != Some(0)).then_some((evidence.side, None)));
     };
     let key = |&number: &u64| Key { side: evidence.side, partner, number };
