@@ -22,7 +22,7 @@ static OTHER_TYPES: WordList = WordList::new("PAYMENT PMT JOURNAL DEPOSIT CHECK 
 pub(crate) const MAY_BE_PAID: &str = "MAYBEPAID";
 /// Statuses of an invoice that is owed.
 static OWED: WordList = WordList::new(
-    "MAYBEPAID OPEN UNPAID OUTSTANDING DUE OVERDUE AUTHORISED AUTHORIZED APPROVED POSTED SENT AWAITINGPAYMENT PARTIAL \
+    "MAYBEPAID NOTPAID PARTIALLYPAID OPEN UNPAID OUTSTANDING DUE OVERDUE AUTHORISED AUTHORIZED APPROVED POSTED SENT AWAITINGPAYMENT PARTIAL \
      OFFEN UNBEZAHLT TEILBEZAHLT FALLIG UBERFALLIG GEBUCHT COMPTABILISE COMPTABILISEE OUVERT OUVERTE IMPAYE IMPAYEE \
      APAYER ENRETARD ECHUE APERTA DAPAGARE SCADUTA CONFERMATA ABIERTA PENDIENTE VENCIDA PUBLICADO CONTABILIZADA \
      OPENSTAAND GEBOEKT TEBETALEN OBETALD UBETALT NEUHRAZENO NEUHRADENE NIEZAPŁACONA NIEROZLICZONY NEPLACANO NEPLACENO",
@@ -34,6 +34,8 @@ static PAID: WordList = WordList::new(
     "PAID BEZAHLT GEZAHLT BEGLICHEN AUSGEGLICHEN REGLEE SOLDEE ACQUITTEE PAGADO PAGADA PAGATO PAGATA SALDATA BETAALD \
      VOLDAAN BETALD BETALT MAKSETTU ZAPŁACONO ZAPŁACONA ZAPLACENO UHRAZENO PLACANO PLACENO FIZETVE ACHITAT",
 );
+/// As in `Overdue by 3 days`.
+static WHEN: WordList = WordList::new("IN BY ON DAY DAYS TODAY TOMORROW SEIT AM TAG TAGE TAGEN HEUTE");
 static NOT: WordList = WordList::new("NOT NO NON PAS NICHT NIET EJ IKKE EI NIE");
 static PARTLY: WordList = WordList::new(
     "PARTLY PARTIALLY TEILWEISE PARTIELLEMENT PARZIALMENTE PARCIALMENTE GEDEELTELIJK DEELS DELVIS",
@@ -72,13 +74,25 @@ impl Meaning {
         let is_qualified = |a: &str, b: &str| {
             ((NOT.has(a) || PARTLY.has(a)) && says_paid(b)) || (says_paid(a) && PARTLY.has(b))
         };
-        if text.is_empty() || OWED.has(text) || ["NOTPAID", "PARTIALLYPAID"].contains(&&*key(text)) {
+        if text.is_empty() || OWED.has(text) {
             Some(Self::Debt)
         } else if UNOWED.has(text) {
             Some(Self::NoDebt)
         } else {
-            matches!(&words(text)[..], [a, b] if is_qualified(a, b)).then_some(Self::Debt)
+            let is_owed = match &words(text)[..] {
+                [a, b] if is_qualified(a, b) => true,
+                [first, rest @ ..] => {
+                    OWED.has(first) && !rest.is_empty() && rest.iter().all(|it| WHEN.has(it))
+                }
+                [] => false,
+            };
+            is_owed.then_some(Self::Debt)
         }
+    }
+
+    /// Such as `Partially paid`. That is a debt only where the amount is what is open.
+    pub fn is_paid_in_part(status: &str) -> bool {
+        PARTLY.is_in(status) || ["PARTIAL", "TEILBEZAHLT"].contains(&&*key(status))
     }
 
     pub fn of_type_code(code: &str) -> Option<Self> {
@@ -179,6 +193,8 @@ impl Question {
     pub const NEGATIVE: &str = "negative";
     /// The value that stands for any date, amount or number other than zero.
     pub const FILLED: &str = "filled";
+    /// The value that stands for an empty cell.
+    pub const BLANK: &str = "blank";
     /// The value that stands for any amount below the row's own.
     pub const LESS: &str = "less";
     /// The column that stands for an e-invoice's type code.
@@ -230,6 +246,6 @@ impl Question {
 }
 
 /// Unlike a [`key`], it keeps `+`, `-` and an empty cell apart.
-pub(crate) fn spelling(value: &str) -> String {
+fn spelling(value: &str) -> String {
     value.split_whitespace().flat_map(|word| word.split('_')).collect::<String>().to_uppercase()
 }

@@ -116,6 +116,22 @@ pub(crate) fn parse_amount(text: &str, mark: Option<DecimalMark>) -> Result<Amou
     Ok(Amount { cents: if is_negative { -cents } else { cents }, currency })
 }
 
+/// An amount such as `1,890.40 Cr` or `S 12,00` without the side of its account, and that side or nothing.
+pub(crate) fn without_side(text: &str) -> (&str, &str) {
+    static SIDES: WordList = WordList::new("CR DR S H C D");
+    let is_of_a_word = |c: char| c.is_ascii_alphabetic();
+    let dotless = text.strip_suffix('.').unwrap_or(text);
+    let (before, last) = dotless.split_at(dotless.trim_end_matches(is_of_a_word).len());
+    let after_first = text
+        .split_once(' ')
+        .filter(|(first, _)| first.chars().all(is_of_a_word))
+        .map(|(first, rest)| (rest, first));
+    let mut splits = [(before, last)].into_iter().chain(after_first);
+    splits
+        .find(|(rest, side)| !side.is_empty() && SIDES.has(side) && rest.contains(char::is_numeric))
+        .unwrap_or((text, ""))
+}
+
 /// Whether a sign or code, as written in a file, can mean the currency with this ISO 4217 code.
 pub(crate) fn denotes(written: &str, code: &str) -> bool {
     if written.len() > 8 || written == code {

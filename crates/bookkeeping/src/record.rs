@@ -46,6 +46,8 @@ impl Reading {
 pub(crate) struct Record {
     /// Its ledger has it as open, and has a payment that may be for it.
     pub may_be_paid: bool,
+    /// What it does to its account is a guess, so that account's balance shows no refund.
+    pub is_guessed: bool,
     pub line: usize,
     pub kind: Kind,
     pub parties: Parties,

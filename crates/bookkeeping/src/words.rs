@@ -31,7 +31,8 @@ impl WordList {
         self.iter().any(|word| text.contains(word))
     }
 
-    /// Whether a word of this text begins or ends with one of them, or several words spell one. That is a guess.
+    /// Whether a word of this text begins or ends with one of them, has a long one, or begins to spell one with the next.
+    /// That is a guess.
     pub fn is_in(&self, text: &str) -> bool {
         let letters = Vec::from_iter(text.chars());
         let is_one_word = |a: &char, b: &char| {
@@ -41,7 +42,11 @@ impl WordList {
         let whole = words.concat();
         let mut rest = &*whole;
         words.iter().any(|word| {
-            let is_found = self.iter().any(|it| rest.starts_with(it) || (it.len() > 4 && word.ends_with(it)));
+            let is_found = self.iter().any(|it| {
+                rest.starts_with(it)
+                    || (it.len() > 3 && word.ends_with(it))
+                    || (it.len() > 5 && word.contains(it))
+            });
             rest = &rest[word.len()..];
             is_found
         })

@@ -41,8 +41,12 @@ fn file([header, first, second, third]: [&str; 4]) -> String {
 /// Only `paid` is said to be no debt.
 fn answered(file: &str, paid: &str) -> Settings {
     let mut settings = settings();
-    for (question, _) in imported(&settings, file).questions() {
-        settings.set_meaning(question.clone(), Some(question.value != paid));
+    // Unless all marks are debts, each is then asked about alone.
+    for _ in 0..2 {
+        for (question, _) in imported(&settings, file).questions() {
+            settings
+                .set_meaning(question.clone(), Some(question.value != paid && question.column != "marks"));
+        }
     }
     settings
 }

@@ -15,8 +15,11 @@ fn answered(file: &str, debts: &[&str]) -> Import {
         let source = Source { side: Some(Side::Payable), ..Source::new("file", file.into()) };
         import(&[source], Firm { id: "DE800000000", currency: "EUR", is_outsider: &|_| false }, settings)
     };
-    for (question, _) in read(&settings).questions() {
-        settings.set_meaning(question.clone(), Some(debts.contains(&&*question.value)));
+    // Unless all marks are debts, each is then asked about alone.
+    for _ in 0..2 {
+        for (question, _) in read(&settings).questions() {
+            settings.set_meaning(question.clone(), Some(debts.contains(&&*question.value)));
+        }
     }
     read(&settings)
 }

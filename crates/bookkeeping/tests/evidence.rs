@@ -346,7 +346,7 @@ fn all_questions_about_a_file_are_asked_at_once() {
     let asked = imported(&settings, file);
     assert_eq!(
         Vec::from_iter(asked.questions().iter().map(|it| &*it.0.value)),
-        ["negative", "frei", "KR", "CAD", "Saldenliste"]
+        ["negative", "Status: frei / Type: KR", "CAD", "Saldenliste"]
     );
     assert_eq!(Vec::from_iter(asked.unknown_contacts.keys()), ["Kiosk"]);
     assert!(shown(&asked).contains("unknown_date_order"));

@@ -325,7 +325,7 @@ fn an_unknown_type_or_status_is_left_out_until_the_firm_says_what_it_means() {
     let unasked = read_own(file, "Open", Side::Payable, &[]);
     assert_eq!(invoices(&unasked), ["Payable DE1 8 1000"]);
     let asked: Vec<_> = unasked.questions().iter().map(|(question, _)| &*question.value).collect();
-    assert_eq!(asked, ["storniert", "", "H", "S", "Sales order"]);
+    assert_eq!(asked, ["Status: storniert / Type: blank, H, S, Sales order"]);
 
     let answers = [("type", "h", true), ("Type", "S", false), ("Status", "storniert", false)];
     let answered = read_own(file, "Open", Side::Payable, &answers);

@@ -336,7 +336,7 @@ fn a_column_that_nobody_chose_does_not_leave_good_invoices_out() {
 fn what_a_cells_format_adds_to_its_number_is_not_passed_over() {
     let read = |row: &str| read(workbook(&["Firm|Ref|Open", &format!("Mill|{row}")]));
     let amounts = [r#"1|=5:0.00" Dr""#, "1|=5:0.00 [$lei-418]", "1|=5:[$₺-41F]0.00", "1|=5:\\-0.00"];
-    assert_eq!(amounts.map(read), ["bad_amount"; 4]);
+    assert_eq!(amounts.map(read), ["unknown_meaning", "bad_amount", "bad_amount", "bad_amount"]);
     let numbers = [r#"=42:"RE"0000|=5"#, r"=20260905:0000\/0000|=5", r#"=42:"2026"0000|=5"#];
     assert_eq!(numbers.map(read), ["damaged_number"; 3]);
     let plain = [

@@ -37,8 +37,12 @@ fn two_rows([header, first, second]: [&str; 3]) -> String {
 
 fn answered(file: &str, is_debt: impl Fn(&str) -> bool) -> Settings {
     let mut settings = settings();
-    for (question, _) in imported(&settings, &[file]).questions() {
-        settings.set_meaning(question.clone(), Some(is_debt(&question.value)));
+    // Unless all marks are debts, each is then asked about alone.
+    for _ in 0..2 {
+        for (question, _) in imported(&settings, &[file]).questions() {
+            settings
+                .set_meaning(question.clone(), Some(is_debt(&question.value) && question.column != "marks"));
+        }
     }
     settings
 }

@@ -226,6 +226,7 @@ pub struct Meaning {
     #[arg(requires = "answer", value_parser = |text: &str| serde_json::from_value::<Scope>(text.into()))]
     among: Option<Scope>,
     /// The column's header. For an e-invoice's type code, `type`. For a title or a footnote, `note`. For dates, `due`.
+    /// For all the marks that one question lists, `marks`. For an e-invoice's words, `text`.
     /// For what a bank statement leaves unclear, `bank-entry`.
     column: Option<String>,
     /// What the column holds. For the sign of an amount, `negative`.
@@ -253,6 +254,8 @@ pub fn meaning(session: &Session, args: Meaning, out: &Output) -> Result<()> {
         if column == Question::PAYMENT {
             let which = if *is_debt { "none" } else { "all" };
             return format!("The bank's \"{value}\" paid {which} of the {among} that it held back.");
+        } else if column == Question::MARKS && *is_debt {
+            return format!("Among {among}, these are debts unless they have their own answer: {value}.");
         } else if column == Question::DUE {
             return format!(
                 "Among {among}, \"{value}\" holds {}due dates.",

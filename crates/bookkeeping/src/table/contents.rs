@@ -1,42 +1,26 @@
 //! Unread columns whose headers say nothing of payments, and whose cells set some rows apart: by their amount, by a day
 //! that has passed, or by one of a few words.
-//!
-//! The lists here only excuse a column. So a word that they lack costs a question, and never a paid bill.
 
 use std::collections::{HashMap, HashSet};
 
 use gridlock_book::Side;
 
 use super::cells::{has_cents, has_digits, is_nothing};
-use super::dues::{DAY_WORDS, OTHER_DAYS, column_of_issue};
+use super::dues::{DAY_WORDS, column_of_issue};
+use super::headers::{EVENTS, MATTERS, PARTICULARS, TYPES, is_of_due_dates, is_of_particulars, is_only};
 use super::layout::Style;
 use super::{Row, Table};
 use crate::date::{dates_in, is_date_word, parse_date, parse_day_number};
 use crate::meaning::Meaning;
 use crate::money::CODES;
-use crate::settings::key;
 use crate::words::{WordList, words};
 use crate::{DateOrder, Field};
 
-/// Parts of the headers of an amount's age.
-static AGES: WordList = WordList::new("DUE CURRENT OLDER OUTSTANDING FALLIG FAELLIG ECHU VENCID SCADUT");
-/// Parts of the headers of other amounts that an open invoice has.
-static OTHER_AMOUNTS: WordList = WordList::new(
-    "BALANCE SALDO TAX STEUER MWST EXEMPT SUBTOTAL FOREIGN FREMD CURRENCY WAHRUNG PLANNED EXPECTED APPROVED",
-);
-/// Parts of the headers of what else happens to an open invoice.
-static OTHER_EVENTS: WordList = WordList::new(
-    "DUE FALLIG FAELLIG PLANNED EXPECTED PROMISED SENT VIEWED RECEIVED APPROV FREIGABE FREIGEGEBEN GEPRUFT SERVICE \
-     LEISTUNG PERIOD ZEITRAUM ORDER BESTELL CONTACT FOLLOW RELANCE LIVRAISON",
-);
-static PAYING: WordList = WordList::new("PAYMENT FUNDS MONEY CHEQUE TRANSFER REMITTANCE");
-/// Parts of the headers of what was bought, for whom, and by whom.
-static DESCRIPTIONS: WordList = WordList::new(
-    "DESCRI MEMO NOTE NOTIZ COMMENT KOMMENTAR REMARK BEMERKUNG TEXT DETAIL SUBJECT BETREFF BESCHREIBUNG BEZEICHNUNG \
-     ZWECK LIBELLE OBJET CONCEPTO OMSCHRIJVING ITEM PRODU ARTIKEL ARTICLE CATEGOR KATEGOR CLASS GROUP GRUPPE TRACKING \
-     REFEREN OWNER BUYER APPROVER MANAGER RESPONSIBLE CREATEDBY ENTEREDBY WAREHOUSE LAGER SITE STORE FILIALE DIVISION \
-     JOURNAL SOURCE CHANNEL KOSTEN VERKAUF STANDORT JOB MONTH MONAT",
-);
+static AGES: WordList = WordList::new("DUE CURRENT OLDER OUTSTANDING FALLIG FAELLIG ECHU VENCIDO SCADUTO");
+static OF_AGES: WordList = WordList::new("NOT YET NOW OVER PAST NOCH NICHT NON");
+/// Other amounts that an open invoice has.
+static OTHER_AMOUNTS: WordList =
+    WordList::new("BALANCE SALDO EXEMPT SUBTOTAL FOREIGN FREMD CURRENCY WAHRUNG APPROVED");
 /// Tax, freight and discounts are no more of an amount, in per cent.
 const MAX_EXTRAS: i128 = 25;
 /// A column of kinds or statuses has no more values, and none of more words.
@@ -70,12 +54,12 @@ impl Table<'_> {
             return HashMap::new();
         }
         let rows = &Vec::from_iter(self.entries().filter_map(|row| self.open(row)));
-        let amounts = if self.is_amount_net() { HashSet::new() } else { self.columns_of_amounts(rows) };
+        let amounts = if self.is_amount_net { HashSet::new() } else { self.columns_of_amounts(rows) };
         let issued = column_of_issue(self.layout, self.header);
         let contents = |at: usize| {
             if amounts.contains(&at) {
                 Some(Contents::Amounts)
-            } else if !self.is_amount_net() && self.has_days(rows, at, issued) {
+            } else if !self.is_amount_net && self.has_days(rows, at, issued) {
                 Some(Contents::Days)
             } else {
                 self.has_labels(rows, at).then_some(Contents::Labels)
@@ -119,7 +103,9 @@ impl Table<'_> {
                 || words(header(at)).iter().any(|it| is_date_word(it))
         };
         let has_ages = self.unread_columns().filter(is_numbered).count() > 1;
-        let is_an_age = |at: &usize| AGES.is_within(header(*at)) || (has_ages && is_numbered(at));
+        let is_an_age = |at: &usize| {
+            is_only(header(*at), &AGES, &[&OF_AGES, &OTHER_AMOUNTS]) || (has_ages && is_numbered(at))
+        };
         let holders = Vec::from_iter(
             rows.iter().map(|it| Vec::from_iter(found.iter().copied().filter(|&at| has_much(it, at)))),
         );
@@ -130,7 +116,11 @@ impl Table<'_> {
             }
         }
         let is_taken_off = |at| rows.iter().all(|it| is_nothing(it.cell(at)) || self.adds_up(it.row, at));
-        found.retain(|at| !is_an_age(at) && !OTHER_AMOUNTS.is_within(header(*at)) && !is_taken_off(*at));
+        found.retain(|at| {
+            !is_an_age(at)
+                && !is_only(header(*at), &OTHER_AMOUNTS, &[&PARTICULARS, &MATTERS])
+                && !is_taken_off(*at)
+        });
         found
     }
 
@@ -147,7 +137,7 @@ impl Table<'_> {
         let header = &self.header.cells[at];
         let may_be_paid = |it: &Open| {
             let orders = [DateOrder::DayFirst, DateOrder::MonthFirst];
-            let counted = parse_day_number(it.cell(at)).filter(|_| DAY_WORDS.is_within(header));
+            let counted = parse_day_number(it.cell(at)).filter(|_| DAY_WORDS.is_in(header));
             let whole = orders.map(|order| parse_date(it.cell(at), order).or(counted));
             let mut days = dates_in(it.cell(at)).chain([whole]).flat_map(|it| it.into_iter().zip(orders));
             days.any(|(day, order)| {
@@ -155,14 +145,12 @@ impl Table<'_> {
                     && day >= issued.and_then(|issued| parse_date(it.cell(issued), order))
             })
         };
-        let is_of_another_event = OTHER_EVENTS.is_within(header)
-            && !(PAYING.is_within(header) && ["SENT", "RECEIVED"].iter().any(|it| key(header).contains(it)));
-        !(is_of_another_event || OTHER_DAYS.is_within(header) || DESCRIPTIONS.is_within(header))
+        !(is_only(header, &EVENTS, &[&PARTICULARS]) || is_of_particulars(header) || is_of_due_dates(header))
             && Some(at) != issued
             && are_apart(rows, |it| !has_digits(it.cell(at)) || is_nothing(it.cell(at)), may_be_paid)
     }
 
-    /// Whether it has a few words, which say something of a row and not of its firm, as a town would.
+    /// Whether it has a few words, which differ and repeat.
     fn has_labels(&self, rows: &[Open], at: usize) -> bool {
         let mut labels = HashSet::new();
         for cell in rows.iter().map(|it| it.cell(at)) {
@@ -170,20 +158,16 @@ impl Table<'_> {
                 return false;
             }
         }
-        let mut of_firms = HashMap::new();
-        let differs_within_a_firm = rows.iter().any(|it| {
-            let firm = [Field::Name, Field::Counterparty].map(|field| self.layout.cell(it.row, field));
-            *of_firms.entry((firm, it.kind)).or_insert(it.cell(at)) != it.cell(at)
-        });
         // Two rows cannot both differ and repeat.
-        let repeats = labels.len() < rows.len() || rows.len() == 2;
-        let has_a_known_one = labels.len() > 1
-            && labels.iter().any(|it| says_debt(it))
-            && !["DESCRI", "TEXT", "AGING", "AGEING"]
-                .iter()
-                .any(|it| key(&self.header.cells[at]).contains(it));
-        repeats
-            && (has_a_known_one || (differs_within_a_firm && !DESCRIPTIONS.is_within(&self.header.cells[at])))
+        let firm = |it: &Open<'_>| {
+            [Field::Name, Field::Counterparty].map(|field| self.layout.cell(it.row, field).to_owned())
+        };
+        let has_a_debt = labels.iter().any(|it| says_debt(it));
+        let repeats = labels.len() < rows.len() || matches!(rows, [a, b] if has_a_debt || firm(a) == firm(b));
+        let header = &self.header.cells[at];
+        let is_harmless =
+            is_of_particulars(header) || (self.answers.says_nothing(header) && !TYPES.is_in(header));
+        labels.len() > 1 && repeats && (has_a_debt || !is_harmless)
     }
 }
 

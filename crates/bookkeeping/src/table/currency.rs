@@ -17,7 +17,7 @@ use super::wording::{
 };
 use super::{Row, Table};
 use crate::meaning::Meaning;
-use crate::money::{Amount, CODES, currency_named_in, denotes, is_sign, parse_amount};
+use crate::money::{Amount, CODES, currency_named_in, denotes, is_sign, parse_amount, without_side};
 use crate::settings::key;
 use crate::words::{WordList, may_be_in_a_name, words};
 use crate::{Field, Problem, Question};
@@ -78,8 +78,6 @@ const HOME: [&str; 12] = [
 ];
 static RATE_HEADERS: WordList =
     WordList::new("EXCHANGE EXCHRATE FXRATE CURRENCYRATE CONVERSIONRATE KURS DECHANGE CAMBIO TECAJ KOERS");
-/// They say on which side of an account a sum stands.
-static SIDE_MARKS: WordList = WordList::new("CR DR S H C D");
 /// Each row that waits has a copy of each question.
 const MAX_QUESTIONS: usize = 2;
 const MAX_TWINS: usize = 16;
@@ -389,7 +387,7 @@ impl Table<'_> {
             );
             let text = self.layout.cell(row, Field::Amount);
             if text.contains(char::is_numeric) && self.amount_in(row, amount_column).is_err() {
-                let is_said = words(text).iter().any(|it| !SIDE_MARKS.has(it) && is_other(it));
+                let is_said = words(without_side(text).0).iter().any(|it| is_other(it));
                 signs.extend(
                     (is_said || text.contains(is_sign)).then(|| wording(&text.replace(char::is_numeric, ""))),
                 );
@@ -436,7 +434,7 @@ impl Table<'_> {
         let has_currencies = self.layout.columns.contains_key(&Field::Currency);
         let is_rate = |column: &usize| {
             let header = &self.header.cells[*column];
-            RATE_HEADERS.is_within(header) || (has_currencies && key(header) == "RATE")
+            RATE_HEADERS.is_in(header) || (has_currencies && key(header) == "RATE")
         };
         let rate = self.unread_columns().find(is_rate);
         found.rate = rate;

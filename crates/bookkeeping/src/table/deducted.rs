@@ -18,8 +18,8 @@ impl Table<'_> {
             self.cents_in(row, self.layout.columns[&Field::Amount]) == Some(0)
                 && self.cents_in(row, at).is_some_and(|it| it > 0)
         };
-        !NO_AMOUNTS.is_within(&self.header.cells[at])
-            && (self.is_amount_net() || (self.is_amount_open() && self.entries().any(is_paid_off)))
+        !NO_AMOUNTS.is_in(&self.header.cells[at])
+            && (self.is_amount_net || (self.is_amount_open && self.entries().any(is_paid_off)))
     }
 
     /// Whether this cell, in such a column, is an amount and not the row's own.

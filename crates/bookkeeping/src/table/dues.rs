@@ -6,17 +6,13 @@ use gridlock_book::Side;
 use jiff::civil::Date;
 
 use super::Row;
-use super::layout::{ENDED, ISSUED_HEADERS, Layout, cells, is_date, names_due_dates};
+use super::headers::{DUE, ENDED, EVENTS, MATTERS, PARTICULARS, PAYING, is_only, may_be_of_due_dates};
+use super::layout::{ISSUED_HEADERS, Layout, cells, is_date};
 use crate::date::{parse_date, parse_day_number};
 use crate::meaning::Meaning;
 use crate::words::WordList;
 use crate::{DateOrder, Field, Question, Settings};
 
-/// Parts of the headers of other days: of the invoice, its booking, the delivery or a discount.
-pub(super) static OTHER_DAYS: WordList = WordList::new(
-    "ISSUE EMISSION EMISION EMISSAO IZDAJ IZDAVANJ WYSTAWIEN VYSTAVEN POSTING POSTED BOOKING BUCHUNG CREATED \
-     MODIFIED UPDATED PRINTED ORDERDATE BESTELLDAT DELIVER LIEFERDAT DISCOUNT SKONTO ESCOMPTE",
-);
 /// As in `Settlement date` and `To be paid by`, which may lie ahead.
 static SETTLING: WordList = WordList::new("SETTLEMENT SETTLEBY BEPAID REGLEMENT");
 /// Whole headers that say only "date" or "invoice date".
@@ -31,59 +27,59 @@ pub(super) static DAY_WORDS: WordList =
 /// The columns that may hold due dates, where none are read yet.
 #[derive(Default)]
 pub(super) struct Dues {
-    /// Each with the firm's answer.
-    columns: Vec<(usize, Option<Meaning>)>,
+    columns: Vec<usize>,
+    /// The one of which the firm has said that it holds them.
+    pub confirmed: Option<usize>,
+    /// About the likeliest that has no answer. After one "no", a bill waits only for a column that looks the part.
+    pub question: Option<Question>,
 }
 
 impl Dues {
     pub fn of(layout: &Layout, header: &Row, body: &[Row], today: Option<Date>, settings: &Settings) -> Self {
-        // A layout that is built in has its own header for them.
-        if layout.is_sign_known || layout.columns.contains_key(&Field::Due) {
+        if layout.columns.contains_key(&Field::Due) {
             return Self::default();
         }
         let issued = column_of_issue(layout, header);
-        let may_be_due = |&(column, name): &(usize, &str)| {
-            if layout.is_read(column) || OTHER_DAYS.is_within(name) {
+        let answer = |column: usize| settings.meaning(&question(&header.cells[column]));
+        // The issuer's day may begin sooner than the firm's.
+        let tomorrow = today.and_then(|it| it.tomorrow().ok());
+        let lies_ahead = |column| {
+            tomorrow.is_some_and(|day| cells(body, column).any(|it| is_after(it, day)))
+                || issued.is_some_and(|issued| has_terms(body, column, issued))
+        };
+        let may_be_due = |&column: &usize| {
+            let name = &header.cells[column];
+            // A layout that is built in has its own header for them.
+            if layout.is_read(column)
+                || (layout.is_sign_known && !(may_be_of_due_dates(name) && mostly(body, column, is_date)))
+            {
                 false
-            } else if settings.meaning(&question(name)) == Some(Meaning::Debt) {
+            } else if answer(column) == Some(Meaning::Debt) {
                 true
-            } else if ENDED.is_within(name) && !SETTLING.is_within(name) {
+            } else if is_only(name, &EVENTS, &[&PAYING, &MATTERS, &PARTICULARS]) {
                 false
-            } else if is_of_issue(name) {
-                // The issuer's day may begin sooner than the firm's.
-                today
-                    .and_then(|it| it.tomorrow().ok())
-                    .is_some_and(|day| cells(body, column).any(|it| is_after(it, day)))
-                    || issued.is_some_and(|issued| has_terms(body, column, issued))
+            } else if is_of_issue(name) || (ENDED.is_in(name) && !SETTLING.is_in(name) && !DUE.is_in(name)) {
+                lies_ahead(column) && is_of_issue(name)
             } else if mostly(body, column, is_date) {
                 issued.is_none_or(|issued| body.iter().any(|row| may_be_later(row, column, issued)))
             } else {
                 // Under any other header, these are postcodes or accounts.
-                (names_due_dates(name) || DAY_WORDS.is_within(name))
+                (may_be_of_due_dates(name) || DAY_WORDS.is_in(name))
                     && holds_day_numbers(layout, body, column)
             }
         };
-        let answered = |(column, name)| (column, settings.meaning(&question(name)));
-        Self { columns: header.cells.iter().enumerate().filter(may_be_due).map(answered).collect() }
-    }
-
-    /// The one of which the firm has said that it holds them.
-    pub fn confirmed(&self) -> Option<usize> {
-        self.columns.iter().find(|(_, answer)| *answer == Some(Meaning::Debt)).map(|&(column, _)| column)
+        let columns = Vec::from_iter((0..header.cells.len()).filter(may_be_due));
+        let confirmed = columns.iter().copied().find(|&it| answer(it) == Some(Meaning::Debt));
+        let likelihood = |column: usize| (may_be_of_due_dates(&header.cells[column]), lies_ahead(column));
+        let open = columns.iter().rev().copied().filter(|&it| confirmed.is_none() && answer(it).is_none());
+        let is_first = columns.iter().all(|&it| answer(it).is_none());
+        let likeliest =
+            open.max_by_key(|&it| likelihood(it)).filter(|&it| is_first || likelihood(it) != (false, false));
+        Self { question: likeliest.map(|it| question(&header.cells[it])), columns, confirmed }
     }
 
     pub fn has(&self, column: usize) -> bool {
-        self.columns.iter().any(|&(it, _)| it == column)
-    }
-
-    /// Every bill waits for each of these, so only a few are asked at a time.
-    pub fn questions(&self, header: &Row) -> Vec<Question> {
-        const MOST: usize = 4;
-        if self.confirmed().is_some() {
-            return Vec::new();
-        }
-        let open = self.columns.iter().filter(|(_, answer)| answer.is_none());
-        open.take(MOST).map(|&(column, _)| question(&header.cells[column])).collect()
+        self.columns.contains(&column)
     }
 }
 

@@ -8,7 +8,7 @@ use super::marks::Marks;
 use super::{Entry, Row, Table};
 use crate::date::{is_ambiguous, parse_date, parse_day_number};
 use crate::meaning::{MAY_BE_PAID, Meaning};
-use crate::money::{Amount, AmountError, parse_amount};
+use crate::money::{Amount, AmountError, parse_amount, without_side};
 use crate::number::{as_whole_number, is_damaged, run_named};
 use crate::record::{Kind, Parties, Party, Record};
 use crate::settings::key;
@@ -84,7 +84,7 @@ impl Table<'_> {
         let [issued, due] =
             if is_debt || is_undecided { [date(Field::Issued), date(Field::Due)] } else { [None; 2] };
         if (is_debt || is_undecided) && side == Side::Payable {
-            priced.doubts.extend(self.dues.questions(self.header).into_iter().map(Problem::UnknownDates));
+            priced.doubts.extend(self.dues.question.clone().map(Problem::UnknownDates));
         }
         let record = Record {
             line: row.line,
@@ -101,6 +101,7 @@ impl Table<'_> {
             follows: Vec::new(),
             prepaid_cents: 0,
             may_be_paid: key(cell(Field::Status)) == MAY_BE_PAID,
+            is_guessed: false,
         };
         Ok(Entry { at, record, damage })
     }
@@ -109,7 +110,8 @@ impl Table<'_> {
     pub(super) fn amount_in(&self, row: &Row, column: usize) -> Result<Amount, Problem> {
         let text = row.cells.get(column).unwrap_or_default();
         let number_in = row.number_in(column);
-        match parse_amount(text, number_in.map(|_| DecimalMark::Point).or(self.decimal_mark)) {
+        let figure = if column == self.layout.columns[&Field::Amount] { without_side(text).0 } else { text };
+        match parse_amount(figure, number_in.map(|_| DecimalMark::Point).or(self.decimal_mark)) {
             // The row that says what is booked needs none.
             _ if text.is_empty() && run_named(self.layout.cell(row, Field::Number)).is_some() => {
                 Ok(Amount { cents: 0, currency: String::new() })
@@ -158,7 +160,7 @@ impl Table<'_> {
             return Ok(None);
         }
         if field == Field::Due
-            && self.dues.confirmed().is_some()
+            && self.dues.confirmed.is_some()
             && let Some(date) = parse_day_number(text)
         {
             return Ok(Some(date));
@@ -217,7 +219,7 @@ impl Table<'_> {
 
     fn kind_by_type_and_status(&self, row: &Row, side: Side, doubts: &mut Vec<Problem>) -> Kind {
         let cell = |field| self.layout.cell(row, field).to_owned();
-        let meaning = |field, known: fn(&str) -> Option<Meaning>| {
+        let meaning = |field, known: &dyn Fn(&str) -> Option<Meaning>| {
             if !self.layout.columns.contains_key(&field) {
                 return Ok(Meaning::Debt);
             }
@@ -226,9 +228,9 @@ impl Table<'_> {
             // Among payables, a credit in such a column is a debt.
             let is_side_of_account = ["DEBITCREDIT", "DRCR", "DC"].contains(&key(&question.column).as_str());
             let known = known(&question.value).filter(|_| !is_side_of_account);
-            self.reader.settings.meaning(&question).or(known).ok_or(question)
+            self.answers.ask(question, known)
         };
-        match (meaning(Field::Type, Meaning::of_type), meaning(Field::Status, Meaning::of_status)) {
+        match (meaning(Field::Type, &Meaning::of_type), meaning(Field::Status, &|it| self.known_status(it))) {
             (Ok(Meaning::Debt), Ok(Meaning::Debt)) => Kind::Invoice,
             (Ok(Meaning::Credit), _) => Kind::Credit,
             (Ok(Meaning::NoDebt), _) => Kind::Excluded(Problem::NotAnInvoice(cell(Field::Type))),
@@ -245,10 +247,10 @@ impl Table<'_> {
     }
 
     /// Makes one side's debts positive. Some ledgers write what the firm owes as negative, and a refund as
-    /// positive. So in an unknown format one negative invoice puts all of them in doubt.
-    pub(super) fn read_signs(&self, side: Side, entries: &mut [Entry]) {
+    /// positive. So in an unknown format one negative invoice puts all of them in doubt. Says whether the signs were turned.
+    pub(super) fn read_signs(&self, side: Side, entries: &mut [Entry]) -> bool {
         if self.layout.is_sign_known {
-            return;
+            return false;
         }
         let amount = self.layout.cell(self.header, Field::Amount);
         let mut question = Question::new(side, amount, Question::NEGATIVE);
@@ -259,28 +261,30 @@ impl Table<'_> {
             let others = Vec::from_iter(others.map(|&field| self.layout.cell(self.header, field)));
             question.column = format!("{amount} beside {}", others.join(", "));
         }
-        let may_be_invoice = |record: &&mut Record| {
-            matches!(record.kind, Kind::Invoice | Kind::Excluded(Problem::UnknownMeaning(_)))
-                && record.amount_cents != 0
-                && matches!(record.parties, Parties::Ledger { side: own, .. } if own == side)
+        let is_on_side = |it: &&mut Record| {
+            it.amount_cents != 0 && matches!(it.parties, Parties::Ledger { side: own, .. } if own == side)
         };
-        let records = Vec::from_iter(entries.iter_mut().map(|it| &mut it.record).filter(may_be_invoice));
+        let records = Vec::from_iter(entries.iter_mut().map(|it| &mut it.record).filter(is_on_side));
         // Payables that are all refunds show no negative amount, but Odoo's header gives them away.
         let is_signed = side == Side::Payable && key(amount).contains("SIGNED");
         let has_negative = records.iter().any(|it| it.kind == Kind::Invoice && it.amount_cents < 0);
-        let is_in_doubt = is_signed || self.are_debts_negative(side) || has_negative;
+        let are_negative = self.are_debts_negative(side);
+        let is_in_doubt = is_signed || are_negative || has_negative;
         let answer = self.reader.settings.meaning(&question);
+        let is_turned = answer.map_or(are_negative, |it| it == Meaning::Debt);
         for record in records {
             let doubt = || Problem::UnknownMeaning(question.clone());
-            match (answer, &record.kind) {
-                (Some(Meaning::Debt), Kind::Invoice) => record.amount_cents = -record.amount_cents,
-                (None, Kind::Invoice) if is_in_doubt => record.kind = Kind::Excluded(doubt()),
+            match &record.kind {
+                _ if answer.is_some() => {}
+                Kind::Invoice if is_in_doubt => record.kind = Kind::Excluded(doubt()),
                 // It will be asked if the row turns out to be an invoice, so it is asked now.
-                (None, Kind::Excluded(_)) if is_in_doubt || record.amount_cents < 0 => {
+                Kind::Excluded(Problem::UnknownMeaning(_)) if is_in_doubt || record.amount_cents < 0 => {
                     record.doubts.push(doubt())
                 }
                 _ => {}
             }
+            record.amount_cents *= if is_turned { -1 } else { 1 };
         }
+        is_turned
     }
 }

@@ -5,6 +5,9 @@ use std::collections::BTreeMap;
 use gridlock_book::Side;
 
 use super::dues::holds_day_numbers;
+use super::headers::{
+    TYPES, is_of_another_matter, is_of_due_dates, is_of_how_to_pay, may_be_of_due_dates, may_be_of_statuses,
+};
 use super::rows::Row;
 use super::sides::side_named;
 use crate::Field::{self, Amount, Counterparty, Currency, Due, Issued, Name, Number, Status, Type};
@@ -101,67 +104,18 @@ const PRESETS: [Preset; 4] = [
 
 /// Columns that may show a row to be no debt, or not the one that it seems. They are read in any layout, chosen or not,
 /// as the ledger's id is.
-const ALWAYS_READ: [(Field, &[&str]); 5] = [
-    (Field::LedgerId, &["Ledger id"]),
-    (
-        Type,
-        &[
-            "Transaction Type",
-            "Document Type",
-            "Type",
-            "Belegart",
-            "Debit/Credit",
-            "Dr/Cr",
-            "D/C",
-            "Soll/Haben",
-            "S/H",
-        ],
-    ),
-    (Status, &["Status", "State"]),
-    (Field::Side, &["Side"]),
+const ALWAYS_READ: [(Field, &str); 5] = [
+    (Field::LedgerId, "LedgerId"),
+    (Type, "TransactionType DocumentType Type Belegart"),
+    (Status, "Status State"),
+    (Field::Side, "Side"),
     (
         Currency,
-        &[
-            "Currency",
-            "Currency Code",
-            "Document Currency",
-            "Invoice Currency",
-            "Transaction Currency",
-            "Curr",
-            "Cur",
-            "Ccy",
-            "Währung",
-            "Waehrung",
-            "WKZ",
-            "Valuta",
-            "Devise",
-            "Divisa",
-            "Moneda",
-            "Moeda",
-            "Waluta",
-            "Měna",
-            "Pénznem",
-            "Deviza",
-        ],
+        "Currency CurrencyCode DocumentCurrency InvoiceCurrency TransactionCurrency Curr Cur Ccy Währung Waehrung \
+         WKZ Valuta Devise Divisa Moneda Moeda Waluta Měna Pénznem Deviza",
     ),
 ];
 
-/// Parts of the header of due dates. Without those, a bill cannot drop out before it is paid.
-static DUE_WORDS: WordList = WordList::new(
-    "DUE PAYBY PAYABLEBY MATURITY DEADLINE FALLIG FAELLIG ZAHLBAR ZAHLUNGSZIEL ECHEANCE VENCIM SCADENZ VERVAL \
-     FORFALL FORFALD ZAPAD DOSPIJ SPLATN TERMINPL TERMINPŁ PAYUNTIL ZAHLENBIS DATELIMITE SCADENT ROKPLAC \
-     ERAPAIVA TAHTAEG HATARIDO ESEDEK ПАДЕЖ",
-);
-/// Parts of other headers that have one of those.
-static OTHER_DUE_WORDS: WordList =
-    WordList::new("DISC SKONTO ESCOMPTE OVERDUE PASTDUE DAYS AMOUNT BALANCE UBERFALLIG");
-/// Parts of a header which says that an invoice has been paid or has gone.
-pub(super) static ENDED: WordList = WordList::new(
-    "PAID SETTLE CLEARED CLEARING CLRNG CLOSED CANCEL VOID REVERSED REVERSAL DELETED WRITTENOFF WRITEOFF CREDITED \
-     REFUND RECONCILED CREDITNOTE CREDITMEMO ISCREDIT DRAFT BEZAHLT GEZAHLT BEGLICHEN AUSGLEICH AUSGEGLICHEN ERLEDIGT \
-     STORN GUTSCHRIFT AUGDT AUGBL ANNUL ANULAD LETTRAGE REGLE PAGAD PAGAT COBRAD SALDAT BETAALD VOLDAAN BETALD BETALT \
-     MAKSETTU PLACAN PLACEN ZAPLAC ZAPŁAC UHRAZEN FIZETVE",
-);
 pub(super) static ISSUED_HEADERS: WordList = WordList::new(
     "ISSUE ISSUEDATE ISSUEDON ISSUEDDATE DATEOFISSUE DATEISSUED INVOICEDATE BILLDATE DOCUMENTDATE TRANSACTIONDATE \
      DATE DATUM RECHNUNGSDATUM BELEGDATUM",
@@ -210,12 +164,12 @@ impl Layout {
 
     /// Those that would be dangerous to pass over, by their header or else by what they hold.
     pub fn add_columns(&mut self, header: &Row, below: &[Row]) {
-        let header = &Vec::from_iter(header.cells.iter().map(key));
+        let keys = &Vec::from_iter(header.cells.iter().map(key));
         self.is_currency_chosen = self.columns.contains_key(&Currency);
         for (field, names) in ALWAYS_READ {
             // In German books, `Valuta` is a date. `Curr` may be what is not yet due.
             let fits = |&found: &usize| field != Currency || !cells(below, found).any(is_date_or_amount);
-            let mut found = names.iter().filter_map(|name| column(header, name));
+            let mut found = names.split(' ').filter_map(|name| column(keys, name));
             if let Some(found) = found.find(|it| !self.is_read(*it) && fits(it)) {
                 self.columns.entry(field).or_insert(found);
             }
@@ -225,19 +179,21 @@ impl Layout {
             cells(below, column).any(|cell| meaning(cell).is_some_and(|it| it != Meaning::Debt))
         };
         let is_side = |cell: &str| ["PAYABLE", "RECEIVABLE"].contains(&key(cell).trim_end_matches('S'));
-        for (column, name) in header.iter().enumerate() {
-            let is_dated = || !OTHER_DUE_WORDS.is_within(name) && holds_dates(below, column);
+        for (column, name) in header.cells.iter().enumerate() {
+            let is_dated = || holds_dates(below, column);
             let field = if self.is_read(column) || cells(below, column).next().is_none() {
                 continue;
-            } else if DUE_WORDS.is_within(name) && is_dated() {
+            } else if is_of_due_dates(name) && is_dated() {
                 Due
-            } else if is_preset && ISSUED_HEADERS.has_exactly(name) && is_dated() {
+            } else if is_preset && ISSUED_HEADERS.has(name) && is_dated() {
                 Issued
             } else if cells(below, column).all(is_side) {
                 Field::Side
-            } else if name.contains("STAT") && holds(column, Meaning::of_status) {
+            } else if is_of_another_matter(name) || is_of_how_to_pay(name) {
+                continue;
+            } else if may_be_of_statuses(name) && holds(column, Meaning::of_status) {
                 Status
-            } else if name.contains("TYP") && !name.contains("PAY") && holds(column, Meaning::of_type) {
+            } else if TYPES.is_in(name) && holds(column, Meaning::of_type) {
                 Type
             } else {
                 continue;
@@ -261,7 +217,8 @@ impl Layout {
                 cells(body, column).any(|it| is_no_amount(it) || key(name).contains("DAT"))
                     || holds_day_numbers(self, body, column)
             };
-            (self.style == Style::List && holds_dates(body, column)) || (names_due_dates(name) && has_days())
+            (self.style == Style::List && holds_dates(body, column))
+                || (may_be_of_due_dates(name) && has_days())
         };
         (0..header.cells.len())
             .filter(|&it| !self.columns.contains_key(&Due) && !self.is_read(it))
@@ -378,8 +335,4 @@ fn holds_dates(rows: &[Row], column: usize) -> bool {
 
 pub(super) fn is_date(cell: &str) -> bool {
     [DateOrder::DayFirst, DateOrder::MonthFirst].iter().any(|&it| parse_date(cell, it).is_some())
-}
-
-pub(super) fn names_due_dates(header: &str) -> bool {
-    DUE_WORDS.is_within(header) && !OTHER_DUE_WORDS.is_within(header)
 }

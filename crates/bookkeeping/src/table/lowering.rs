@@ -4,13 +4,14 @@ use std::collections::{HashMap, HashSet};
 
 use gridlock_book::{Side, normalise_number};
 
+use super::headers::TYPES;
 use super::{Entry, Row, Table};
 use crate::credits::is_credit;
 use crate::meaning::Meaning;
 use crate::record::{Kind, Parties, Record};
 use crate::settings::key;
 use crate::words::WordList;
-use crate::{Field, Problem};
+use crate::{Field, Problem, Question};
 
 /// Parts of the types of documents that are not booked.
 static UNBOOKED: WordList = WordList::new(
@@ -20,16 +21,20 @@ static UNBOOKED: WordList = WordList::new(
 static VOID: WordList = WordList::new(
     "DRAFT REFUNDED REJECTED VOID DELETED CANCEL REVERSED ENTWURF STORNIERT BROUILLON ANNUL ANULAD",
 );
-/// Parts of the header of kinds of document.
-static KINDS: WordList = WordList::new("TYP TIPO KIND BELEGART BUCHUNGSART SIGN");
-/// Parts of the headers of an account's two sides.
-const SIDES: [[&str; 2]; 6] = [
+/// An account's two sides.
+pub(super) const SIDES: [[&str; 2]; 12] = [
     ["DEBIT", "CREDIT"],
     ["SOLL", "HABEN"],
     ["DEBE", "HABER"],
     ["DARE", "AVERE"],
     ["DEBET", "KREDIT"],
     ["DEBET", "CREDIT"],
+    ["DR", "CR"],
+    ["WN", "MA"],
+    ["D", "C"],
+    ["S", "H"],
+    ["D", "H"],
+    ["D", "K"],
 ];
 
 impl Table<'_> {
@@ -55,7 +60,7 @@ impl Table<'_> {
         };
         self.unread_columns()
             .find(is_named)
-            .or_else(|| self.unread_columns().find(mirrors).filter(|_| !self.is_amount_net()))
+            .or_else(|| self.unread_columns().find(mirrors).filter(|_| !self.is_amount_net))
     }
 
     /// What a row has only in that column.
@@ -67,23 +72,25 @@ impl Table<'_> {
     }
 
     /// Makes credits of just those rows of a side that lower their account. Those that are marked as settled do
-    /// not if they come to just the bills with the same mark.
-    pub(super) fn read_credits(&self, side: Side, entries: &mut [Entry]) {
+    /// not if they come to just the bills with the same mark. Debts are positive by now.
+    pub(super) fn read_credits(&self, side: Side, were_negative: bool, entries: &mut [Entry]) {
         let account = |record: &Record| match &record.parties {
             Parties::Ledger { side: own, other } if *own == side => {
                 Some([&other.id, &other.name].map(|it| key(it)))
             }
             _ => None,
         };
-        let are_debts_negative = self.are_debts_negative(side);
-        let has_signs = entries.iter().any(|it| it.record.amount_cents < 0) || are_debts_negative;
+        let has_signs = entries.iter().any(|it| it.record.amount_cents < 0) || were_negative;
         let mut settled = HashMap::<_, i64>::new();
         let (mut marked, mut open) = (Vec::new(), HashSet::new());
         for Entry { at, record, .. } in entries {
-            let is_opposite = (record.amount_cents < 0) != are_debts_negative;
+            let is_opposite = record.amount_cents < 0;
+            if matches!(record.parties, Parties::Ledger { side: own, .. } if own == side) {
+                record.is_guessed = !self.is_plain(*at, record, side, has_signs);
+            }
             let lowers = match &record.kind {
                 Kind::Excluded(Problem::NotAnInvoice(kind)) => {
-                    is_opposite || is_credit(record) || (!has_signs && self.may_be_a_credit(*at, kind))
+                    is_opposite || is_credit(record) || (!were_negative && self.may_be_a_credit(*at, kind))
                 }
                 Kind::Excluded(Problem::NotApproved { .. }) => is_opposite,
                 _ if is_credit(record) => true,
@@ -111,7 +118,7 @@ impl Table<'_> {
             let status = key.1.clone();
             // Under an open bill's number it takes that out, whatever its mark.
             let is_on_a_bill = open.contains(&normalise_number(&record.number));
-            if !is_on_a_bill && (settled[&key] == 0 || VOID.is_within(&status)) {
+            if !is_on_a_bill && (settled[&key] == 0 || VOID.is_in(&status)) {
                 record.kind = Kind::Excluded(Problem::NotApproved { number: record.number.clone(), status });
             } else {
                 record.amount_cents = -record.amount_cents.abs();
@@ -119,6 +126,27 @@ impl Table<'_> {
                     record.kind = Kind::Credit;
                 }
             }
+        }
+    }
+
+    /// Whether its sign alone says what it does to its account, or else its type or its column.
+    fn is_plain(&self, at: usize, record: &Record, side: Side, has_signs: bool) -> bool {
+        let row = &self.body[at];
+        let is_open = || {
+            let [header, status] = [self.header, row].map(|it| self.layout.cell(it, Field::Status));
+            let meaning =
+                self.answers.meaning(&Question::new(side, header, status), Meaning::of_status(status));
+            meaning == Some(Meaning::Debt) && self.ending(at, side).is_none()
+        };
+        let is_opposite = record.amount_cents < 0;
+        match &record.kind {
+            Kind::Invoice => record.doubts.is_empty() && (!is_opposite || is_open()),
+            // Below zero in the other column, it takes a payment back.
+            Kind::Credit => {
+                self.on_other_side(row).map_or(is_opposite || !has_signs, |it| it > 0) && is_open()
+            }
+            Kind::Excluded(Problem::NotAnInvoice(_)) => is_opposite && is_open(),
+            Kind::Correction | Kind::Excluded(_) => false,
         }
     }
 
@@ -130,7 +158,10 @@ impl Table<'_> {
                 .cells
                 .iter()
                 .zip(self.header.cells.iter())
-                .any(|(cell, header)| cell == kind && KINDS.is_within(header));
-        is_a_kind && Meaning::of_type(kind).is_none() && !UNBOOKED.is_within(kind)
+                .any(|(cell, header)| cell == kind && TYPES.is_in(header));
+        is_a_kind
+            && Meaning::of_type(kind).is_none()
+            && !UNBOOKED.is_in(kind)
+            && !["PO", "SO"].contains(&kind)
     }
 }

@@ -1,61 +1,41 @@
 //! Columns that the firm has not chosen, and that may say that a row is not open: flags, further statuses, days of
 //! payment, paid amounts and codes.
 //!
-//! Only a status that is understood is obeyed. About anything else the firm is asked, once for each header and value.
+//! Only a status that is understood is obeyed. About anything else the firm is asked, and an answer
+//! that a value marks no debt is obeyed under any header.
 
 use std::cell::LazyCell;
 use std::collections::{HashMap, HashSet};
 
 use gridlock_book::Side;
 
-use super::cells::{NO, has_digits, is_nothing};
+use super::cells::{NO, has_cents, has_digits, is_nothing};
 use super::contents::{Contents, is_label, says_debt};
-use super::layout::{ENDED, Style, is_date};
+use super::headers::{
+    ENDED, EVENTS, OPEN, TO_PAY, TYPES, is_of_another_matter, is_of_how_to_pay, is_of_particulars, is_only,
+    may_be_of_statuses,
+};
+use super::layout::{Style, is_date};
+use super::lowering::SIDES;
 use super::{Row, Table};
 use crate::meaning::{Meaning, says_ended, says_paid};
-use crate::money::CODES;
+use crate::money::{CODES, without_side};
 use crate::record::Kind;
 use crate::settings::key;
-use crate::words::{WordList, words};
+use crate::words::{WordList, is_same_name, words};
 use crate::{Field, Problem, Question};
 
 /// Parts of a header under which a figure may be a payment.
 static PAYMENTS: WordList = WordList::new(
     "PAYMENT RECEIVED APPLIED ALLOCATED CREDIT ZAHLUNG ZAHLDATUM PAIEMENT PAYE PAGAMENT PAGO BETALING",
 );
-/// Parts of a header under which "no" says that a row is not open, and of that of an amount from which payments are gone.
-static OPEN: WordList = WordList::new(
-    "OPEN UNPAID OUTSTANDING DUE BALANCE REMAIN RESIDU OWING OWED OFFEN UNBEZAHLT REST SALDO SOLDE PENDIENTE",
-);
-/// Parts of further headers of a balance. Over the chosen amount they may stand for the whole invoice.
-static LEFT: WordList = WordList::new("TOPAY ZUZAHLEN APAYER");
 static VALID: WordList = WordList::new("ACTIVE AKTIV VALID APPROVED POSTED GEBUCHT FREIGEGEBEN");
-static STATUSES: WordList = WordList::new("STATUS STATUT STATO ESTADO PAYMENTSTATE");
-/// Parts of headers that are about something else, even as a status or beside one of those words.
-static OTHER_MATTERS: WordList = WordList::new(
-    "TERMS PAYMENTTERM ZAHLUNGSTERMIN SYNC \
-     METHOD CONDITION BEDINGUNG ZAHLUNGSART ZAHLUNGSZIEL ZAHLART PAYMENTREF PAYMENTID PAYMENTTYPE PAYEE PAYER \
-     DISCOUNT SKONTO LIMIT DELIVER LIEFERSTATUS SHIP VERSAND MAIL PRINT DRUCK EXPORT DUNNING MAHN REMIND OVERDUE PASTDUE \
-     UBERFALLIG INTEREST TAXSTATUS VATSTATUS CLEARINGACCOUNT SETTLEMENTACCOUNT",
-);
-/// Parts of headers under which a short code or a word says nothing of whether a row is owed.
-static HARMLESS: WordList = WordList::new(
-    "CREDITOR LIEFER SENT VIEWED ATTACH TAX VAT STEUER MWST COUNTRY LAND PAYS REGION CITY TOWN CANTON KANTON PROVINC \
-     ADDRESS STREET NAME CONTACT CUSTOMER SUPPLIER VENDOR USER CLERK BEARBEITER SALES DEPARTMENT DEPT ABTEILUNG CENTRE \
-     CENTER KOSTENSTELLE PROJE BRANCH LOCATION COMPANY LANGUAGE PRIORIT UNIT EINHEIT CURR ACCOUNT KONTO DUE FALLIG \
-     PLANNED EXPECTED PAYMENTRUN PAYMENTDAYS CONTROL",
-);
-/// Whole headers of that kind.
-static SHORT_HARMLESS: WordList = WordList::new("TERM REP BY INITIALS ORT KST UST IVA TVA BTW UOM");
-/// Parts of a header that names a kind of document, or nothing at all. Under any other, digits count something.
-static KINDS: WordList = WordList::new(
-    "TYP TIPO BELEGART BUCHUNGSART KIND CODE KZ KENNZ FLAG INDICATOR SIGN KEY SCHLUSSEL FIELD FELD COLUMN SPALTE",
-);
+/// Words in a header under which digits may be a code, as they may under a type's. Elsewhere they count something.
+static FLAGS: WordList = WordList::new("CODE KZ KENNZ FLAG INDICATOR KEY SCHLUSSEL FIELD FELD COLUMN SPALTE");
+static NO_BALANCES: WordList = WordList::new("DAY TAGE DAT NOT FOREIGN");
 static CREDIT_CODES: WordList = WordList::new("CN CRN CM GS NC KG DG");
-static CREDIT_WORDS: WordList =
-    WordList::new("CREDITNOTE CREDITNOTES CREDITMEMO GUTSCHRIFT GUTSCHRIFTEN AVOIR CREDITNOTA DOBROPIS");
-static DONE: WordList = WordList::new("YES Y TRUE X JA OUI DONE COMPLETE COMPLETED RECEIVED MADE ERFOLGT");
-const BLANK: &str = "blank";
+static DONE: WordList =
+    WordList::new("YES Y TRUE X JA OUI SI WAHR VRAI DONE COMPLETE COMPLETED RECEIVED MADE ERFOLGT");
 const ZERO: &str = "zero";
 const STRUCK: &str = "struck through";
 /// A column of codes has no more values, and none longer.
@@ -76,6 +56,8 @@ pub(super) enum Column {
     Balance,
     /// Such as `Open` or `Active`.
     Open,
+    /// Of an account, as `S` and `H` are. They may also stand beside the amount.
+    Sides,
     Codes,
     /// Such as `Due now`: a balance of which a blank cell says nothing.
     Part,
@@ -87,6 +69,8 @@ pub(super) enum Column {
     Labels,
     /// Only a cell that says so itself counts.
     Other,
+    /// Likewise, whatever else it holds: `Payment method`.
+    Terms,
     /// Such as `Delivery status`. Only a cell that speaks of a payment counts.
     OtherMatter,
 }
@@ -112,86 +96,89 @@ impl Table<'_> {
     pub(super) fn find_marks(&self) -> Vec<MarkColumn> {
         let cells = |at| HashSet::from_iter(self.entries().map(|row| row.cells.get(at).unwrap_or_default()));
         let unread = self.unread_columns().filter(|&at| !self.currencies.has_units_in(at));
-        let columns = Vec::from_iter(unread.map(|at| (at, self.column(at, &cells(at)))));
+        let mut columns = Vec::from_iter(unread.map(|at| (at, self.column(at, &cells(at)))));
+        columns.extend(self.sides.filter(|&at| self.layout.is_read(at)).map(|at| (at, Column::Sides)));
         let is_unknown = |column| matches!(column, Column::Other | Column::Codes | Column::Payments);
         let contents =
             self.contents(&Vec::from_iter(columns.iter().filter(|it| is_unknown(it.1)).map(|it| it.0)));
         let marks = columns.into_iter().map(|(at, column)| {
-            let header = &self.header.cells[at];
-            let column = match (column, contents.get(&at).copied().or_else(|| self.answered_contents(at))) {
+            let answered = self.answers.marks_under(&self.asked_as(at));
+            let column = match (column, contents.get(&at).copied().or_else(|| contents_by(&answered))) {
                 (Column::Other | Column::Codes, Some(Contents::Amounts)) => Column::Amounts,
-                (Column::Other, Some(Contents::Days)) if !is_of_the_terms(header) => Column::Days,
-                _ if HARMLESS.is_within(header) || SHORT_HARMLESS.has(header) || is_of_the_terms(header) => {
-                    column
-                }
+                (Column::Other, Some(Contents::Days)) => Column::Days,
                 (Column::Other, Some(Contents::Labels)) => Column::Labels,
                 (Column::Payments, Some(Contents::Labels)) if !cells(at).into_iter().any(has_digits) => {
                     Column::Labels
                 }
                 _ => column,
             };
-            let asked = cells(at)
-                .into_iter()
-                .filter_map(|cell| column.asks_about(cell).map(|it| (cell.to_owned(), it)));
+            let is_answered = |cell: &str| answered.iter().any(|it| it.eq_ignore_ascii_case(cell));
+            let asked = cells(at).into_iter().filter_map(|cell| {
+                let value = if is_answered(cell) { Some(cell.to_owned()) } else { column.asks_about(cell) };
+                Some((cell.to_owned(), value?))
+            });
             let asked = HashMap::from_iter(asked);
             MarkColumn { at, column, is_taken_off: !asked.is_empty() && self.is_taken_off(at), asked }
         });
         marks.filter(|it| !it.asked.is_empty()).collect()
     }
 
-    /// Once the firm has said that a column marks rows, it does so too on a day when all its cells are alike.
-    fn answered_contents(&self, at: usize) -> Option<Contents> {
-        let header = key(&self.asked_as(at));
-        let answers =
-            Vec::from_iter(self.reader.settings.meanings.iter().filter(|it| key(&it.0.column) == header));
-        let has = |values: &[&str]| answers.iter().any(|it| values.contains(&&*it.0.value));
-        if answers.iter().all(|(_, is_debt)| *is_debt) {
-            None
-        } else if has(&[BLANK, ZERO, Question::LESS]) {
-            Some(Contents::Amounts)
-        } else if has(&[Question::FILLED]) {
-            Some(Contents::Days)
-        } else {
-            let is_unlisted =
-                |(question, is_debt): &&(Question, bool)| !is_debt && says_ended(&question.value).is_none();
-            answers.iter().any(is_unlisted).then_some(Contents::Labels)
-        }
+    /// The amount's column if it says on which side of an account a row stands, or else one that says only that.
+    pub(super) fn find_sides(&self) -> Option<usize> {
+        let has_sides = |&at: &usize| {
+            let cells = || self.entries().filter_map(|row| row.cells.get(at)).filter(|it| !it.is_empty());
+            let header = &self.header.cells[at];
+            let is_named = |side: &str| words(&header.replace('/', " , ")).iter().any(|it| key(it) == side);
+            // One letter in all rows may mean anything.
+            let is_shown =
+                |side: &&str| side.len() > 1 || is_named(side) || cells().any(|it| key(it) == *side);
+            let fits =
+                |pair: &[&str; 2]| cells().all(|it| pair.contains(&&*key(it))) && pair.iter().all(is_shown);
+            cells().next().is_some()
+                && SIDES.iter().any(fits)
+                && !is_of_another_matter(header)
+                && !is_of_how_to_pay(header)
+        };
+        let is_marked =
+            self.entries().any(|row| !without_side(self.layout.cell(row, Field::Amount)).1.is_empty());
+        is_marked
+            .then_some(self.layout.columns[&Field::Amount])
+            .or_else(|| self.unread_columns().find(has_sides))
     }
 
     fn column(&self, at: usize, cells: &HashSet<&str>) -> Column {
         let header = &self.header.cells[at];
         let is_code = |cell: &&str| {
             let is_flag = NO.has(cell) || ["TRUE", "WAHR", "VRAI"].contains(&key(cell).as_str());
-            let may_be_digits = || KINDS.is_within(header) || ["", "ART"].contains(&key(header).as_str());
+            let may_be_digits = || TYPES.is_in(header) || FLAGS.is_in(header) || key(header).is_empty();
             is_flag || (cell.chars().count() <= MAX_CODE_CHARS && (!has_digits(cell) || may_be_digits()))
         };
         // A table tool may number the rows.
         let counts_rows = || key(header).is_empty() && cells.len() == self.entries().count();
-        let has_answers =
-            || self.reader.settings.meanings.iter().any(|(it, _)| key(&it.column) == key(&self.asked_as(at)));
         let are_codes = || {
             (!self.layout.is_sign_known || self.layout.style == Style::List)
-                && !(HARMLESS.is_within(header) || SHORT_HARMLESS.has(header))
+                && !is_of_particulars(header)
                 && cells.iter().all(|it| is_code(it) && !CODES.has_exactly(it))
                 && (((2..=MAX_CODES).contains(&cells.len()) && !counts_rows())
                     || cells.iter().any(|it| CREDIT_CODES.has_exactly(it))
-                    || has_answers())
+                    || !self.answers.marks_under(&self.asked_as(at)).is_empty())
         };
-        let are_flags = || cells.iter().all(|it| !has_digits(it) || ["0", "1"].contains(it));
+        let is_yes = |cell: &str| DONE.has(cell) || ["1", "-1", "✓"].contains(&cell);
         let are_amounts = || {
-            !["DAY", "TAGE", "DAT", "NOT", "FOREIGN"].iter().any(|it| key(header).contains(it))
+            !NO_BALANCES.is_in(header)
                 && key(header) != "DUE"
+                && !cells.contains("+")
                 && self.entries().any(|row| self.amount_in(row, at).is_ok())
         };
         let first_word = words(header).into_iter().next().unwrap_or_default();
         // `Balance 31-60` is one of several, and `Balance at 08.01.2027` is the whole.
         let is_an_age = key(&first_word) == "DUE" && !key(header).contains("AMOUNT");
         let is_dated = || !is_an_age && header.split_whitespace().any(is_date);
-        let names_a_balance =
-            || words(header).iter().any(|it| OPEN.has(it) && key(it) != "DUE") || LEFT.is_within(header);
+        let is_of_a_rest = OPEN.is_in(header) || TO_PAY.is_in(header);
+        let names_a_balance = || OPEN.is_in(header) || !key(header).contains("DUE");
         let may_be_lower = || {
             (!has_digits(header) || is_dated())
-                && (!self.is_amount_open() || (!self.is_amount_net() && names_a_balance()))
+                && (!self.is_amount_open || (!self.is_amount_net && names_a_balance()))
         };
         // Unlike a running balance, or one of fees.
         let repeats_the_amounts = || {
@@ -200,40 +187,38 @@ impl Table<'_> {
             };
             self.entries().filter_map(compared).max().is_some_and(|it| it.is_eq())
         };
-        let has_names = || cells.iter().any(|it| !words(it).is_empty() && !NO.has(it) && !DONE.has(it));
-        let has_marks = || cells.iter().any(|it| DONE.has(it) || is_date(it));
-        let is_past = is_of_the_last(header) && self.is_amount_open();
-        // `Shipping paid` is of another matter, and `Amount paid less discount` is not.
-        let speaks_of_paying = words(header).iter().any(|it| says_paid(it))
-            && (says_paid(&first_word)
-                || !(OTHER_MATTERS.is_within(&first_word) || OPEN.is_within(&first_word)));
-        if key(header) == "PAIDTO" && has_names() && !has_marks() {
+        // Such as `Paid to`.
+        let is_the_firms = |row: &Row| {
+            let (cell, name) = (row.cells.get(at).unwrap_or_default(), self.layout.cell(row, Field::Name));
+            cell.is_empty() || is_same_name(cell, name)
+        };
+        // Such as `Last paid on`.
+        let is_past = ["LAST", "LETZTE"].contains(&&*key(&first_word)) && self.is_amount_open;
+        let has_ended = (ENDED.is_in(header) && !is_only(header, &OPEN, &[]))
+            || words(header).iter().any(|it| says_paid(it));
+        if self.sides == Some(at) {
+            Column::Sides
+        } else if is_of_another_matter(header) {
             Column::OtherMatter
-        } else if speaks_of_paying && !is_past && !STATUSES.is_within(header)
-            || key(header) == "PAYEE" && !has_names() && has_marks()
+        } else if is_of_how_to_pay(header)
+            || (cells.iter().any(|it| !it.is_empty()) && self.entries().all(is_the_firms))
         {
-            Column::Ended
-        } else if OTHER_MATTERS.is_within(header) && !LEFT.is_within(header) {
-            Column::OtherMatter
-        } else if STATUSES.is_within(header) {
+            Column::Terms
+        } else if may_be_of_statuses(header) {
             Column::Status
-        } else if is_of_the_terms(header) {
-            Column::Other
-        } else if ENDED.is_within(header) && !OPEN.is_within(header) && !is_past {
+        } else if has_ended && !is_past {
             Column::Ended
-        } else if (OPEN.is_within(header) || LEFT.is_within(header)) && may_be_lower() && are_amounts() {
+        } else if is_of_a_rest && may_be_lower() && are_amounts() {
             if is_an_age || !repeats_the_amounts() { Column::Part } else { Column::Balance }
-        } else if (OPEN.is_within(header) && !key(header).contains("DUE") || VALID.is_within(header))
-            && are_flags()
+        } else if (OPEN.is_in(header) || VALID.is_in(header))
+            && cells.iter().all(|it| is_nothing(it) || is_yes(it))
         {
             Column::Open
         } else if are_codes() {
             Column::Codes
-        } else if PAYMENTS.is_within(header) && !self.is_amount_net() && !is_past {
-            let is_day_of_receipt = key(header).contains("RECEIVED")
-                && !key(header).contains("PAY")
-                && cells.iter().any(|it| is_date(it));
-            if is_day_of_receipt || HARMLESS.is_within(header) { Column::Other } else { Column::Payments }
+        } else if PAYMENTS.is_in(header) && !self.is_amount_net && !is_past {
+            let is_day_of_receipt = is_only(header, &EVENTS, &[]) && cells.iter().any(|it| is_date(it));
+            if is_day_of_receipt || is_of_particulars(header) { Column::Other } else { Column::Payments }
         } else {
             Column::Other
         }
@@ -244,21 +229,22 @@ impl Table<'_> {
         let row = &self.body[at];
         let mut questions = Vec::new();
         for (column, cell, question) in self.marks_over(at, side).chain(self.marks_in(row, side)) {
-            let known = Meaning::of_status(cell).filter(|_| column == Column::Status);
-            let kind = match self.reader.settings.meaning(&question).or(known) {
-                Some(Meaning::Debt) => continue,
-                Some(_) if CREDIT_CODES.has(cell) || CREDIT_WORDS.has(cell) => Kind::Credit,
-                Some(_)
+            let known = self.known_status(cell).filter(|_| column == Column::Status);
+            let status = format!("{}: {cell}", question.column);
+            let kind = match self.answers.ask(question, known) {
+                Ok(Meaning::Debt) => continue,
+                Ok(_) if column == Column::Sides || names_a_credit(cell) => Kind::Credit,
+                Ok(_)
                     if column == Column::Codes
                         || (column == Column::Labels && says_ended(cell).is_none()) =>
                 {
                     Kind::Excluded(Problem::NotAnInvoice(cell.to_owned()))
                 }
-                Some(_) => Kind::Excluded(Problem::NotApproved {
+                Ok(_) => Kind::Excluded(Problem::NotApproved {
                     number: self.layout.cell(row, Field::Number).to_owned(),
-                    status: format!("{}: {cell}", question.column),
+                    status,
                 }),
-                None => {
+                Err(question) => {
                     questions.extend((questions.len() < MAX_QUESTIONS).then_some(question));
                     continue;
                 }
@@ -277,10 +263,8 @@ impl Table<'_> {
         let (_, _, mark) =
             self.marks_over(at, side).chain(self.marks_in(row, side)).find(|(column, cell, question)| {
                 let known = Meaning::of_status(cell).filter(|_| *column == Column::Status);
-                !(matches!(column, Column::Codes | Column::Labels)
-                    || CREDIT_CODES.has(cell)
-                    || CREDIT_WORDS.has(cell))
-                    && self.reader.settings.meaning(question).or(known).is_some_and(|it| it != Meaning::Debt)
+                !(matches!(column, Column::Sides | Column::Codes | Column::Labels) || names_a_credit(cell))
+                    && self.answers.meaning(question, known).is_some_and(|it| it != Meaning::Debt)
             })?;
         Some(format!("{}: {}", mark.column, mark.value))
     }
@@ -288,8 +272,15 @@ impl Table<'_> {
     /// By the status that is read.
     pub(super) fn has_ended(&self, row: &Row, side: Side) -> bool {
         let [header, status] = [self.header, row].map(|it| self.layout.cell(it, Field::Status));
-        let meaning = self.reader.settings.meaning(&Question::new(side, header, status));
-        meaning.or(Meaning::of_status(status)).is_some_and(|it| it != Meaning::Debt)
+        let meaning =
+            || self.answers.meaning(&Question::new(side, header, status), Meaning::of_status(status));
+        !header.is_empty() && meaning().is_some_and(|it| it != Meaning::Debt)
+    }
+
+    /// `Partially paid` leaves open how much is owed, unless the amount says so.
+    pub(super) fn known_status(&self, status: &str) -> Option<Meaning> {
+        let is_net = self.is_amount_open || self.layout.is_sign_known;
+        Meaning::of_status(status).filter(|_| is_net || !Meaning::is_paid_in_part(status))
     }
 
     /// A sheet's name or a heading such as `Paid` is like a cell in each of its rows, and so is a line through one.
@@ -336,22 +327,14 @@ impl Table<'_> {
         let header = &self.header.cells[at];
         match key(header) {
             name if name.is_empty() => format!("column {}", at + 1),
-            name if [Question::NOTE, Question::DUE, Question::REPEATED].map(key).contains(&name) => {
+            name if [Question::NOTE, Question::DUE, Question::REPEATED, Question::MARKS]
+                .map(key)
+                .contains(&name) =>
+            {
                 format!("column {header}")
             }
             _ => header.to_owned(),
         }
-    }
-
-    /// Whether payments have surely been taken off. `Amount due` may be what was due at first.
-    pub(super) fn is_amount_net(&self) -> bool {
-        let header = key(self.layout.cell(self.header, Field::Amount));
-        self.layout.is_known_report || OPEN.is_within(&header.replace("DUE", ""))
-    }
-
-    /// Whether the amount's header speaks of what is open.
-    pub(super) fn is_amount_open(&self) -> bool {
-        self.layout.is_known_report || OPEN.is_within(self.layout.cell(self.header, Field::Amount))
     }
 
     /// Without its sign.
@@ -365,12 +348,18 @@ impl Column {
     fn asks_about(self, cell: &str) -> Option<String> {
         let says_open = || Meaning::of_status(cell) == Some(Meaning::Debt);
         match self {
-            Self::Status => (!says_open() && !OPEN.has(cell) && !VALID.has(cell)).then(|| cell.to_owned()),
+            Self::Status if has_digits(cell) && has_cents(cell) && words(cell).is_empty() => {
+                Some(Question::FILLED.to_owned())
+            }
+            Self::Status => (!cell.is_empty() && !VALID.has(cell)).then(|| cell.to_owned()),
+            Self::Sides => Some(side_in(cell).to_owned()).filter(|it| !it.is_empty()),
             Self::Ended | Self::Payments if is_nothing(cell) || says_open() => None,
             Self::Ended | Self::Payments if has_digits(cell) && !["1", "-1"].contains(&cell) => {
                 Some(Question::FILLED.to_owned())
             }
-            Self::Amounts if is_nothing(cell) => Some(if cell.is_empty() { BLANK } else { ZERO }.to_owned()),
+            Self::Amounts if is_nothing(cell) => {
+                Some(if cell.is_empty() { Question::BLANK } else { ZERO }.to_owned())
+            }
             Self::Amounts | Self::Days if has_digits(cell) && !is_nothing(cell) => {
                 Some(Question::FILLED.to_owned())
             }
@@ -378,41 +367,39 @@ impl Column {
             Self::Amounts | Self::Days | Self::Labels => says_ended(cell),
             Self::Payments if DONE.has(cell) => Some(cell.to_owned()),
             Self::Ended | Self::Codes => (!cell.is_empty()).then(|| cell.to_owned()),
-            Self::Balance if cell.is_empty() => Some(BLANK.to_owned()),
+            Self::Balance if cell.is_empty() => Some(Question::BLANK.to_owned()),
             Self::Part if !has_digits(cell) && cell != "-" => says_ended(cell),
             Self::Balance | Self::Part if has_digits(cell) || is_nothing(cell) => {
                 Some(Question::LESS.to_owned())
             }
             Self::Open if NO.has(cell) || cell == "0" => Some(cell.to_owned()),
             Self::OtherMatter => says_ended(cell).filter(|it| words(it).iter().any(|word| says_paid(word))),
-            Self::Open | Self::Balance | Self::Part | Self::Payments | Self::Other => says_ended(cell),
+            Self::Open | Self::Balance | Self::Part | Self::Payments | Self::Other | Self::Terms => {
+                says_ended(cell)
+            }
         }
     }
 }
 
-/// Whether all of a header names something that an unpaid invoice has too: how or when to pay it, or its tax.
-fn is_of_the_terms(header: &str) -> bool {
-    static PAYING: WordList =
-        WordList::new("PAYMENT ZAHLUNG PAIEMENT REGLEMENT PAGAMENTO PAGO BETALING PLACANJA");
-    static TERMS: WordList = WordList::new(
-        "MODE MODALITE MODALITA MOYEN FORMA METODO WEISE WIJZE NACIN FRIST DELAI PLAZO TERMINI TERMIJN \
-         REFERENZ REFERENCE KENMERK IBAN",
+fn names_a_credit(cell: &str) -> bool {
+    static NAMES: WordList = WordList::new(
+        "CREDITNOTE CREDITNOTES CREDITMEMO GUTSCHRIFT GUTSCHRIFTEN AVOIR CREDITNOTA NOTADICREDITO NOTADECREDITO DOBROPIS",
     );
-    static CREDIT: WordList = WordList::new("CREDIT");
-    static SPANS: WordList = WordList::new("DAYS PERIOD");
-    static TAXES: WordList = WordList::new("VAT TAX TVA");
-    static LINKS: WordList = WordList::new("S DE DI OF SDE");
-    let header = key(header);
-    let without = |text: &str, list: &WordList| {
-        Vec::from_iter(list.iter().filter(|it| text.contains(it)).map(|it| text.replacen(it, "", 1)))
-    };
-    [(&PAYING, &TERMS), (&CREDIT, &SPANS), (&OPEN, &TAXES)].into_iter().any(|(one, other)| {
-        let mut rests = without(&header, one).into_iter().flat_map(|rest| without(&rest, other));
-        rests.any(|rest| rest.is_empty() || LINKS.has_exactly(&rest))
-    })
+    CREDIT_CODES.has(cell) || NAMES.has(cell)
 }
 
-/// Such as `Last paid on`.
-fn is_of_the_last(header: &str) -> bool {
-    ["LAST", "LETZTE"].iter().any(|it| key(header).starts_with(it))
+/// Of a cell in a column of [sides](Table::find_sides).
+pub(super) fn side_in(cell: &str) -> &str {
+    if has_digits(cell) { without_side(cell).1 } else { cell }
+}
+
+/// Once the firm has said that these values mark rows, their column does so too on a day when all its cells are alike.
+fn contents_by(marks: &[&str]) -> Option<Contents> {
+    if marks.iter().any(|it| [Question::BLANK, ZERO, Question::LESS].contains(it)) {
+        Some(Contents::Amounts)
+    } else if marks.contains(&Question::FILLED) {
+        Some(Contents::Days)
+    } else {
+        marks.iter().any(|it| says_ended(it).is_none()).then_some(Contents::Labels)
+    }
 }

@@ -6,6 +6,7 @@ mod currency;
 mod deducted;
 mod dues;
 mod entry;
+mod headers;
 mod headings;
 mod instalments;
 mod layout;
@@ -15,6 +16,7 @@ mod marks;
 mod outline;
 mod parts;
 mod printed;
+mod questions;
 mod rows;
 mod sides;
 mod sums;
@@ -29,11 +31,13 @@ use serde::Serialize;
 
 use self::currency::Currencies;
 use self::dues::Dues;
+use self::headers::{MATTERS, OPEN, PARTICULARS, TO_PAY, is_only};
 use self::headings::Headings;
 use self::layout::{Layout, Style};
 pub use self::list::{List, read_contacts, whole_number};
-use self::marks::MarkColumn;
+use self::marks::{MarkColumn, side_in};
 use self::outline::{Outline, Role};
+use self::questions::Answers;
 use self::rows::DELIMITERS;
 pub(crate) use self::rows::{Formatting, Row};
 use self::sides::side_of_label;
@@ -41,6 +45,7 @@ use self::sums::Sum;
 pub(crate) use self::wording::{has_a_scale, wording};
 use crate::date::may_have_year_first;
 use crate::meaning::Meaning;
+use crate::money::without_side;
 use crate::record::{Reading, Record};
 use crate::settings::key;
 use crate::{DateOrder, DecimalMark, Field, Problem, Settings, credits};
@@ -128,7 +133,7 @@ impl Reader<'_> {
         let body = unmerged.as_deref().unwrap_or(body);
         layout.add_columns(header, body);
         let dues = Dues::of(&layout, header, body, self.today, self.settings);
-        layout.columns.extend(dues.confirmed().map(|column| (Field::Due, column)));
+        layout.columns.extend(dues.confirmed.map(|column| (Field::Due, column)));
         let layout = &layout;
         if let Some(name) = layout.doubled(header) {
             return Reading::failed(header.line, Problem::TwoColumns(name.to_owned()));
@@ -142,8 +147,15 @@ impl Reader<'_> {
         let written = body.iter().filter(|row| row.number_in(amount_column).is_none());
         let debts = || column(Field::Type).filter(|it| Meaning::of_type(it) == Some(Meaning::Debt));
         let mut widths = body.iter().filter(|row| row.filled().count() > 2).map(|row| row.cells.len());
+        let is_amount =
+            |words| is_only(&header.cells[amount_column], words, &[&TO_PAY, &MATTERS, &PARTICULARS]);
+        let is_amount_net = layout.is_known_report || is_amount(&OPEN);
         let mut table = Table {
             reader: self,
+            answers: Answers::new(self.settings),
+            is_amount_net,
+            is_amount_open: is_amount_net || is_amount(&TO_PAY),
+            sides: None,
             sheet,
             layout,
             header,
@@ -151,8 +163,9 @@ impl Reader<'_> {
             outline,
             headings: Headings::new(outline, self.settings, layout.is_known_report),
             has_both_sides: debts().any(|it| key(it) == "BILL") && debts().any(|it| key(it) == "INVOICE"),
-            decimal_mark: (layout.decimal_mark)
-                .or_else(|| DecimalMark::infer(written.map(|row| layout.cell(row, Field::Amount)))),
+            decimal_mark: (layout.decimal_mark).or_else(|| {
+                DecimalMark::infer(written.map(|row| without_side(layout.cell(row, Field::Amount)).0))
+            }),
             date_orders: DateOrder::proven_by(dates()),
             may_have_years_first: dates()
                 .filter(|text| text.contains(char::is_numeric))
@@ -164,9 +177,8 @@ impl Reader<'_> {
             marks: Vec::new(),
             other_side: None,
         };
-        let amounts =
-            Vec::from_iter(body.iter().map(|row| Some(table.amount_in(row, amount_column).ok()?.cents)));
-        let sums = sums::sums(outline, &amounts);
+        table.sides = table.find_sides();
+        let sums = table.sums();
         table.currencies = table.find_currencies(sheet, titles, &sums);
         table.other_side = table.find_other_side();
         table.marks = table.find_marks();
@@ -202,6 +214,13 @@ fn unknown_columns<'a>(tops: impl DoubleEndedIterator<Item = &'a [Row]>) -> Read
 /// A file, and what can be learnt only from the whole of it.
 struct Table<'a> {
     reader: Reader<'a>,
+    answers: Answers<'a>,
+    /// By its header, payments have surely been taken off the amount.
+    is_amount_net: bool,
+    /// That, or it is an `Amount due`, which may be what was due at first.
+    is_amount_open: bool,
+    /// See [`Self::find_sides`].
+    sides: Option<usize>,
     /// Its name in a workbook, or nothing.
     sheet: &'a str,
     layout: &'a Layout,
@@ -249,6 +268,23 @@ impl Table<'_> {
         (0..self.header.cells.len()).filter(|&column| !self.layout.is_read(column))
     }
 
+    /// Where rows say on which side of an account they stand, a total may be their balance.
+    fn sums(&self) -> Vec<Sum> {
+        let side = |row: &Row| {
+            self.sides.and_then(|it| row.cells.get(it)).map(|it| key(side_in(it))).unwrap_or_default()
+        };
+        let sums = |negative: Option<String>| {
+            let cents = |row| {
+                let cents = self.amount_in(row, self.layout.columns[&Field::Amount]).ok()?.cents;
+                Some(if negative == Some(side(row)) { -cents } else { cents })
+            };
+            sums::sums(self.outline, &Vec::from_iter(self.body.iter().map(cents)))
+        };
+        let plain = sums(None);
+        let is_wrong = self.sides.is_some() && plain.iter().any(|it| it.problem.is_some());
+        if is_wrong { sums(self.entries().next().map(side)) } else { plain }
+    }
+
     fn read_body(&self, sums: Vec<Sum>, reading: &mut Reading) {
         let mut entries = Vec::with_capacity(self.entries().count());
         // The last heading that names a side.
@@ -270,8 +306,9 @@ impl Table<'_> {
             }
         }
         for side in Side::BOTH {
-            self.read_signs(side, &mut entries);
-            self.read_credits(side, &mut entries);
+            let were_negative = self.read_signs(side, &mut entries);
+            self.read_credits(side, were_negative, &mut entries);
+            self.answers.join_questions(side, &mut entries);
         }
         // A book may be sent despite errors, and a credit must count then too.
         entries.retain_mut(|Entry { record, damage, .. }| {

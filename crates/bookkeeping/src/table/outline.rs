@@ -1,13 +1,17 @@
 //! What each row of a report is for, and which headings stand over it.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
-use super::layout::{Layout, Style};
+use super::cells::has_digits;
+use super::headers::PAYING;
+use super::layout::{Layout, Style, is_date};
 use super::{Row, instalments};
 use crate::Field;
+use crate::meaning::{Meaning, says_ended};
+use crate::money::parse_amount;
 use crate::number::run_named;
 use crate::settings::key;
-use crate::words::WordList;
+use crate::words::{WordList, words};
 
 /// The first word of a row that sums all rows above it, if nothing follows that word.
 static TOTAL_WORDS: WordList = WordList::new(
@@ -18,6 +22,8 @@ static TOTAL_WORDS: WordList = WordList::new(
 static SUBTOTAL_WORDS: WordList = WordList::new("SUBTOTAL SOUSTOTAL ZWISCHENSUMME PERCENTAGEOFTOTAL");
 /// The last word of a sum in a pivot table.
 static LAST_WORDS: WordList = WordList::new("TOTAL SUBTOTAL ERGEBNIS SUMME");
+/// They are a sum's only if it adds up, since an opening balance is none.
+static BALANCES: WordList = WordList::new("BALANCE SALDO ENDSALDO SOLDE ZUSTATEK");
 /// Deeper headings count as neighbours, so that no row has a long chain of them.
 pub(super) const MAX_DEPTH: usize = 4;
 
@@ -64,6 +70,7 @@ impl<'a> Outline<'a> {
         for at in instalments::among(&bare, &roles, body, layout) {
             roles[at] = Role::Entry;
         }
+        find_sums_by_amount(&mut roles, body, layout);
         // The only sum of a file without groups is its total, whatever follows the word.
         let first_other = roles.iter().position(|role| *role != Role::Entry).unwrap_or(roles.len());
         if let [sum @ Role::Subtotal, rest @ ..] = &mut roles[first_other..]
@@ -215,6 +222,11 @@ fn is_a_bare_amount(row: &Row, layout: &Layout) -> bool {
 fn sum<'r>(row: &'r Row, layout: &Layout) -> Option<Role<'r>> {
     let cell = |field| layout.cell(row, field);
     let label = row.label();
+    // No invoice has such a number, whatever stands beside it.
+    let number = cell(Field::Number);
+    if !std::ptr::eq(number, label) && !has_digits(number) && words(number).iter().any(|it| is_of_sums(it)) {
+        return Some(Role::Subtotal);
+    }
     // A supplier may be called Total, but its row then has a number or a date as well.
     // The label itself may stand in one of those columns, hence the test for the very cell.
     let is_bare = [Field::Number, Field::Issued, Field::Due]
@@ -240,8 +252,60 @@ fn sum<'r>(row: &'r Row, layout: &Layout) -> Option<Role<'r>> {
     is_sum.then(|| if TOTAL_WORDS.has_exactly(&whole) { Role::Total } else { Role::Subtotal })
 }
 
+/// Under any label and in any column: a row without a number of its own and without a day, whose amount is that of all
+/// since a heading, a sum or another firm's row.
+fn find_sums_by_amount(roles: &mut [Role], body: &[Row], layout: &Layout) {
+    let is_dated = |row| [Field::Issued, Field::Due].iter().any(|&it| is_date(layout.cell(row, it)));
+    let firm = |row| [Field::Name, Field::Counterparty].map(|it| layout.cell(row, it));
+    let (mut cents, mut starts, mut last) = (0, HashSet::from([0]), None);
+    for (role, row) in roles.iter_mut().zip(body) {
+        let number = layout.cell(row, Field::Number);
+        let amount = parse_amount(layout.cell(row, Field::Amount), layout.decimal_mark)
+            .map_or(0, |it| i128::from(it.cents));
+        let is_a_sum = |last| {
+            let labels = Vec::from_iter(row.filled().filter(|it| !firm(row).contains(it)).flat_map(words));
+            let is_said = labels.iter().any(|it| is_of_sums(it) || BALANCES.has(it));
+            let is_a_label =
+                has_digits(layout.cell(last, Field::Number)) && number.contains(|c: char| !c.is_uppercase());
+            // A payment or a credit may come to as much.
+            let lowers = |it: &String| {
+                PAYING.has(it)
+                    || says_ended(it).is_some()
+                    || Meaning::of_type(it).is_some_and(|it| it != Meaning::Debt)
+            };
+            let is_marked = [Field::Type, Field::Status].iter().any(|&it| !layout.cell(row, it).is_empty());
+            !is_dated(row)
+                && (is_said || !(is_marked || labels.iter().any(lowers)))
+                && match has_digits(number) {
+                    true => {
+                        is_dated(last)
+                            && words(number).first().is_some_and(|it| is_of_sums(it) || BALANCES.has(it))
+                    }
+                    false => is_said || is_a_label || (is_dated(last) && !labels.is_empty()),
+                }
+        };
+        if *role == Role::Entry
+            && amount != 0
+            && starts.contains(&(cents - amount))
+            && last.is_some_and(is_a_sum)
+        {
+            *role = Role::Subtotal;
+        }
+        if *role != Role::Entry || last.is_some_and(|last| firm(last) != firm(row)) {
+            starts.insert(cents);
+        }
+        if *role == Role::Entry {
+            cents += amount;
+            last = Some(row);
+        }
+    }
+}
+
+fn is_of_sums(word: &str) -> bool {
+    TOTAL_WORDS.has(word) || SUBTOTAL_WORDS.has(word) || key(word) == "GRAND"
+}
+
 /// Without the word that makes it a sum's.
 pub(super) fn rest_of_label(label: &str) -> String {
-    let is_of_sums = |word: &&str| TOTAL_WORDS.has(word) || SUBTOTAL_WORDS.has(word) || key(word) == "GRAND";
     Vec::from_iter(label.split(' ').filter(|word| !is_of_sums(word))).join(" ")
 }

@@ -41,7 +41,9 @@ pub(super) fn sums(outline: &Outline, amounts: &[Option<i64>]) -> Vec<Sum> {
         } else {
             [heading.unwrap_or(last_sum), last_sum, 0]
         };
-        let start = starts.into_iter().find(|&start| stated.is_some() && since(start) == stated);
+        let start = starts
+            .into_iter()
+            .find(|&start| stated.is_some() && since(start).map(i128::abs) == stated.map(i128::abs));
         let mut problem = None;
         if *role == Role::Total {
             if let (None, Some(stated), Some(summed), Some(_)) = (start, stated, since(last_total), since(0))

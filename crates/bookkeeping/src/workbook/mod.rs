@@ -91,9 +91,9 @@ pub(crate) fn sheets(bytes: &[u8]) -> Result<Vec<(String, Vec<Row>)>, Problem> {
             });
             let content = result.as_ref().unwrap_or(cell.get_value());
             let (mut whole, format) = (text_of(content), formats.get(style));
-            // That is then no amount and no invoice's number.
+            // That is then no invoice's number, and an amount only with `Cr` or `Dr`.
             if let (DataRef::Int(_) | DataRef::Float(_), Some(Format::Adding(code))) = (content, format) {
-                whole = format!("{whole} shown as {code}").into();
+                whole = format!("{whole} {code}").into();
             }
             text_room.take(whole.len())?;
             let has_struck_text = whole.contains(STRUCK);
@@ -368,7 +368,8 @@ impl Format {
         match added.to_uppercase().as_str() {
             "" | "GENERAL" => Self::Plain(""),
             "EURO" => Self::Plain("EUR"),
-            _ => Self::Adding(value(code).into_owned()),
+            "CR" | "DR" if !code.contains(';') => Self::Adding(added),
+            _ => Self::Adding(format!("shown as {}", value(code))),
         }
     }
 }

@@ -187,13 +187,31 @@ function worded({ among, column, value }) {
   if (column === "note") return [`Among ${among}, the file says “${value}”`, `Amounts are in plain ${firm.currency}`, "They are not"];
   if (column === "due") return [`Among ${among}, the dates under “${value}”`, "Due dates", "Something else"];
   if (column === "bank-entry") return [`The bank statement’s ${value} may have paid ${among}. Withdraw those that it paid. The others`, "Are open", "Are all paid"];
+  if (column === "text") return [`E-invoices that say “${value}”`, "Are open, and payable at once", "Stay out"];
+  if (column === "marks") return [`Among ${among}, the marks “${value}”`, "Debts, but for those with their own answer", "Asked one by one"];
   if (column === "repeated") return [`Among ${among}, rows with one number and one amount differ in “${value}”`, "They add up", "Each is the whole invoice"];
   return [`Among ${among}, ${column} “${value}”`, "A debt", "No debt"];
 }
 const answer = (question, isDebt) => guarded(() => change("POST", "meaning", [question, isDebt]));
 
+/** One question about many marks, which its value lists as in `Type: PI, PC / Origin: Mail`. */
+function marksQuestion(question, count) {
+  const marks = question.value.split(" / ").flatMap((part) => {
+    const [column, values] = part.split(": ");
+    return values.split(", ").map((value) => ({ among: question.among, column, value, box: el("input", { type: "checkbox" }) }));
+  });
+  const onclick = guarded(async () => {
+    for (const { box, ...mark } of marks) if (box.checked) await call("POST", "meaning", [mark, false]);
+    await change("POST", "meaning", [question, true]);
+  });
+  return el("div", {},
+    el("p", {}, `Among ${question.among}, tick what marks a row as paid, void or a credit. `, el("span", { className: "quiet" }, `${plural(count, "row")} waiting`)),
+    marks.map(({ column, value, box }) => el("label", { className: "check" }, box, `${column} “${value}”`)),
+    el("p", { className: "action" }, el("button", { onclick }, "The rest are debts")));
+}
+
 function showMeaningQuestions(questions) {
-  fill($("meaning-rows"), questions.map(([question, count]) => el("p", { className: "action" },
+  fill($("meaning-rows"), questions.map(([question, count]) => question.column === "marks" ? marksQuestion(question, count) : el("p", { className: "action" },
     el("span", {}, worded(question)[0], " ", el("span", { className: "quiet" }, `${plural(count, "row")} waiting`)),
     el("button", { onclick: answer(question, true) }, worded(question)[1]),
     el("button", { onclick: answer(question, false) }, worded(question)[2]))));
