@@ -28,7 +28,7 @@ As a question now costs little, a label that all rows of one firm have is asked 
 
 | Option | Why not |
 |---|---|
-| Ask nothing about unchosen columns, and delete the lists | About 900 lines fewer. But a row with `Paid: Yes` is then sent in silence unless somebody maps that column, and stored mappings have not. |
+| Ask nothing about unchosen columns, and delete the lists | About 800 lines fewer. But a row with `Paid: Yes` is then sent in silence unless somebody maps that column, and stored mappings have not. |
 | Ask about every unchosen column once, and delete the lists that excuse | Never silent, but every stored layout would stop once under `watch`, and an export with only a town and a memo would get a question. |
 | Ask nothing where the amount is the open one | That rules out paid rows, but not credits without a sign. `príkazom`, `inkasom` and `Lasku`, `Hyvitys` have the same form. |
 | One answer for a column, whatever it comes to hold | A ledger's first credit note would go out as a debt. So this holds only for a column of words whose header names no type or status, where the firm has seen two values and called all debts. |

@@ -185,6 +185,8 @@ fn no_word_within_a_header_hides_a_mark() {
         ("Customer flag", "N", "C"),
         ("Sales voucher kind", "Lasku", "Hyvitys"),
         ("Paid by mail order", "No", "Yes"),
+        ("Balance D/C", "1", "2"),
+        ("Open balance?", "in part", "No"),
     ] {
         let file = format!("Firm;Ref;Open;{header}\nMill;1;9.00;{debt}\nMill;2;4.00;{other}");
         let mut settings = settings("Firm;Ref;Open");
@@ -192,8 +194,13 @@ fn no_word_within_a_header_hides_a_mark() {
         answer(&mut settings, &file, &format!("{header}={other}"));
         assert_eq!(imported(&settings, &file).items.len(), 1, "{header}");
     }
-    let only_credits = "Firm;Ref;Open;S/H Saldo\nMill;1;9.00;S";
-    assert!(imported(&settings("Firm;Ref;Open"), only_credits).items.is_empty());
+    let many_types = "Voucher type\nMill;1;9.00;KR\nMill;2;1.00;KA\nMill;3;2.00;AB\nDairy;4;3.00;RE\nDairy;5;4.00;KN\nDairy;6;5.00;SA";
+    for rest in ["S/H Saldo\nMill;1;9.00;S", "Debit/Credit\nMill;1;9.00;D", many_types] {
+        assert!(
+            imported(&settings("Firm;Ref;Open"), &format!("Firm;Ref;Open;{rest}")).items.is_empty(),
+            "{rest}"
+        );
+    }
 }
 
 #[test]

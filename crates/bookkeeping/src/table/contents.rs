@@ -26,6 +26,8 @@ const MAX_EXTRAS: i128 = 25;
 /// A column of kinds or statuses has no more values, and none of more words.
 const MAX_LABELS: usize = 5;
 const MAX_LABEL_WORDS: usize = 3;
+/// Under a header that speaks of types, it may have more.
+const MAX_TYPES: usize = 32;
 /// So many columns that share out the amounts are ages or kinds of cost. Two may be what is paid and what is not.
 const MIN_SHARES: usize = 3;
 
@@ -152,9 +154,12 @@ impl Table<'_> {
 
     /// Whether it has a few words, which differ and repeat.
     fn has_labels(&self, rows: &[Open], at: usize) -> bool {
+        let header = &self.header.cells[at];
+        let is_of_types = TYPES.is_in(header) && !is_of_particulars(header);
+        let most = if is_of_types { MAX_TYPES } else { MAX_LABELS };
         let mut labels = HashSet::new();
         for cell in rows.iter().map(|it| it.cell(at)) {
-            if labels.insert(cell) && (labels.len() > MAX_LABELS || !(is_label(cell) || is_nothing(cell))) {
+            if labels.insert(cell) && (labels.len() > most || !(is_label(cell) || is_nothing(cell))) {
                 return false;
             }
         }
@@ -164,10 +169,8 @@ impl Table<'_> {
         };
         let has_a_debt = labels.iter().any(|it| says_debt(it));
         let repeats = labels.len() < rows.len() || matches!(rows, [a, b] if has_a_debt || firm(a) == firm(b));
-        let header = &self.header.cells[at];
-        let is_harmless =
-            is_of_particulars(header) || (self.answers.says_nothing(header) && !TYPES.is_in(header));
-        labels.len() > 1 && repeats && (has_a_debt || !is_harmless)
+        let is_harmless = is_of_particulars(header) || (self.answers.says_nothing(header) && !is_of_types);
+        labels.len() > 1 && (repeats || is_of_types) && (has_a_debt || !is_harmless)
     }
 }
 

@@ -387,7 +387,7 @@ impl Table<'_> {
             );
             let text = self.layout.cell(row, Field::Amount);
             if text.contains(char::is_numeric) && self.amount_in(row, amount_column).is_err() {
-                let is_said = words(without_side(text).0).iter().any(|it| is_other(it));
+                let is_said = words(without_side(text).0).iter().any(is_other);
                 signs.extend(
                     (is_said || text.contains(is_sign)).then(|| wording(&text.replace(char::is_numeric, ""))),
                 );

@@ -104,8 +104,11 @@ impl Table<'_> {
         let marks = columns.into_iter().map(|(at, column)| {
             let answered = self.answers.marks_under(&self.asked_as(at));
             let column = match (column, contents.get(&at).copied().or_else(|| contents_by(&answered))) {
-                (Column::Other | Column::Codes, Some(Contents::Amounts)) => Column::Amounts,
-                (Column::Other, Some(Contents::Days)) => Column::Days,
+                (
+                    Column::Other | Column::Terms | Column::OtherMatter | Column::Codes,
+                    Some(Contents::Amounts),
+                ) => Column::Amounts,
+                (Column::Other | Column::Terms | Column::OtherMatter, Some(Contents::Days)) => Column::Days,
                 (Column::Other, Some(Contents::Labels)) => Column::Labels,
                 (Column::Payments, Some(Contents::Labels)) if !cells(at).into_iter().any(has_digits) => {
                     Column::Labels
@@ -128,14 +131,12 @@ impl Table<'_> {
         let has_sides = |&at: &usize| {
             let cells = || self.entries().filter_map(|row| row.cells.get(at)).filter(|it| !it.is_empty());
             let header = &self.header.cells[at];
-            let is_named = |side: &str| words(&header.replace('/', " , ")).iter().any(|it| key(it) == side);
             // One letter in all rows may mean anything.
-            let is_shown =
-                |side: &&str| side.len() > 1 || is_named(side) || cells().any(|it| key(it) == *side);
+            let is_shown = |side: &&str| side.len() > 1 || cells().any(|it| key(it) == *side);
             let fits =
                 |pair: &[&str; 2]| cells().all(|it| pair.contains(&&*key(it))) && pair.iter().all(is_shown);
             cells().next().is_some()
-                && SIDES.iter().any(fits)
+                && (SIDES.iter().any(fits) || (names_both_sides(header) && !cells().any(has_digits)))
                 && !is_of_another_matter(header)
                 && !is_of_how_to_pay(header)
         };
@@ -150,7 +151,12 @@ impl Table<'_> {
         let header = &self.header.cells[at];
         let is_code = |cell: &&str| {
             let is_flag = NO.has(cell) || ["TRUE", "WAHR", "VRAI"].contains(&key(cell).as_str());
-            let may_be_digits = || TYPES.is_in(header) || FLAGS.is_in(header) || key(header).is_empty();
+            let may_be_digits = || {
+                TYPES.is_in(header)
+                    || FLAGS.is_in(header)
+                    || names_both_sides(header)
+                    || key(header).is_empty()
+            };
             is_flag || (cell.chars().count() <= MAX_CODE_CHARS && (!has_digits(cell) || may_be_digits()))
         };
         // A table tool may number the rows.
@@ -163,7 +169,10 @@ impl Table<'_> {
                     || cells.iter().any(|it| CREDIT_CODES.has_exactly(it))
                     || !self.answers.marks_under(&self.asked_as(at)).is_empty())
         };
-        let is_yes = |cell: &str| DONE.has(cell) || ["1", "-1", "✓"].contains(&cell);
+        let are_flags = || {
+            let is_flag = |cell: &&str| NO.has(cell) || *cell == "0" || is_yes(cell);
+            cells.iter().any(is_flag) && cells.iter().all(|it| is_flag(it) || !has_digits(it))
+        };
         let are_amounts = || {
             !NO_BALANCES.is_in(header)
                 && key(header) != "DUE"
@@ -210,9 +219,7 @@ impl Table<'_> {
             Column::Ended
         } else if is_of_a_rest && may_be_lower() && are_amounts() {
             if is_an_age || !repeats_the_amounts() { Column::Part } else { Column::Balance }
-        } else if (OPEN.is_in(header) || VALID.is_in(header))
-            && cells.iter().all(|it| is_nothing(it) || is_yes(it))
-        {
+        } else if (OPEN.is_in(header) || VALID.is_in(header)) && are_flags() {
             Column::Open
         } else if are_codes() {
             Column::Codes
@@ -372,13 +379,23 @@ impl Column {
             Self::Balance | Self::Part if has_digits(cell) || is_nothing(cell) => {
                 Some(Question::LESS.to_owned())
             }
-            Self::Open if NO.has(cell) || cell == "0" => Some(cell.to_owned()),
+            Self::Open if !is_yes(cell) && !says_open() => Some(cell.to_owned()),
             Self::OtherMatter => says_ended(cell).filter(|it| words(it).iter().any(|word| says_paid(word))),
             Self::Open | Self::Balance | Self::Part | Self::Payments | Self::Other | Self::Terms => {
                 says_ended(cell)
             }
         }
     }
+}
+
+fn is_yes(cell: &str) -> bool {
+    DONE.has(cell) || ["1", "-1", "✓"].contains(&cell)
+}
+
+/// As `S/H Saldo` does.
+fn names_both_sides(header: &str) -> bool {
+    let words = Vec::from_iter(header.split(|c: char| !c.is_alphabetic()).map(key));
+    SIDES.iter().any(|pair| pair.iter().all(|side| words.iter().any(|it| it == side)))
 }
 
 fn names_a_credit(cell: &str) -> bool {
