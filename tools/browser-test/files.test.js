@@ -164,3 +164,12 @@ scene("a notice or a list in any form gets a verdict in the window, and is not t
     assert.deepEqual(await page.files(), []);
   }
 });
+
+scene("all unknown marks of an export are one question", async () => {
+  const page = await pageOf(member());
+  await page.add(file("marks.csv", `${HEADER},Type,Operator\npayable,MILL,,1,9.00,PI,Anna\npayable,MILL,,2,8.00,PI,Piotr\npayable,MILL,,3,1.00,PC,Anna`));
+  await page.hit("#meaning-rows label", "Type “PC”");
+  await page.press("The rest are debts");
+  await page.see("Send 2 invoices");
+  await page.seeIn("#totals", "17.00");
+});
