@@ -8,6 +8,7 @@ use super::headers::TYPES;
 use super::{Entry, Row, Table};
 use crate::credits::is_credit;
 use crate::meaning::Meaning;
+use crate::money::denotes;
 use crate::record::{Kind, Parties, Record};
 use crate::settings::key;
 use crate::words::WordList;
@@ -142,9 +143,12 @@ impl Table<'_> {
         match &record.kind {
             Kind::Invoice => record.doubts.is_empty() && (!is_opposite || is_open()),
             // Below zero in the other column, it takes a payment back.
-            Kind::Credit => {
-                self.on_other_side(row).map_or(is_opposite || !has_signs, |it| it > 0) && is_open()
+            Kind::Credit if self.on_other_side(row).is_some() => {
+                let amount = self.other_side.and_then(|it| self.amount_in(row, it).ok());
+                let is_own = |sign: &str| sign.is_empty() || denotes(sign, self.reader.currency);
+                amount.is_some_and(|it| it.cents > 0 && is_own(&it.currency)) && is_open()
             }
+            Kind::Credit => (is_opposite || !has_signs) && is_open(),
             Kind::Excluded(Problem::NotAnInvoice(_)) => is_opposite && is_open(),
             Kind::Correction | Kind::Excluded(_) => false,
         }
