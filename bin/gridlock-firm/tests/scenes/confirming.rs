@@ -167,3 +167,16 @@ fn a_credited_bill_returns_with_a_list_that_shows_it_lower_or_else_by_a_persons_
         assert_eq!(a.offer(), rows);
     }
 }
+
+#[test]
+fn booking_a_setoff_does_not_pass_for_entering_a_credit_note() {
+    let a = Desk::new().with_a_sale();
+    a.send("41=1000");
+    a.night("41=300");
+    a.credit("G1=200", Some("41"));
+    a.run("send --add inbox");
+    a.send_booked(1, "41=700");
+    assert_eq!(a.offer(), "");
+    a.send_booked(1, "41=500");
+    assert_eq!(a.offer(), "41=500");
+}
