@@ -142,7 +142,7 @@ fn note_lost_credits(sheet: &mut Sheet, before: &Before) {
 fn note_those_gone(sheet: &mut Sheet, before: &Before) {
     let present = || sheet.exports.iter().filter(|file| !file.is_away());
     let lacks_a_file = present().count() < before.files;
-    let lacks_side = Side::BOTH.map(|side| !present().any(|file| file.sides[side as usize]));
+    let lacks_side = Side::BOTH.map(|side| !present().any(|file| file.speaks_for(side)));
     let is_the_first = before.files == 0 && present().next().is_some();
     let mut left = Vec::new();
     for (key, row) in sheet.rows.iter_mut().filter(|(_, row)| row.exported.is_none()) {

@@ -181,7 +181,8 @@ impl<'a> Reckoning<'a> {
         // A ledger's row may be an e-invoice that is out, under another number.
         let is_absent = |row: &Row| {
             let is_listed = is_in_the_ledger || sheet.exported_sides[key.side as usize];
-            row.exported.is_none() && (row.einvoice.is_none() || (row.closed.is_some() && is_listed))
+            row.exported.is_none()
+                && row.einvoice.is_none_or(|it| row.closed.is_some() && (is_listed || it.was_exported))
         };
         let is_absent = self.has_a_ledger && row.is_none_or(is_absent);
         let basis = row.and_then(|row| row.exported).map(|it| it.basis).or(is_absent.then_some(side_basis));
@@ -342,9 +343,9 @@ impl<'a> Reckoning<'a> {
                 && !line.row.is_some_and(|row| row.exported.is_none() && is_elsewhere(row))
         };
         let Sheet { exported_sides, exports, einvoices_forgotten_through, .. } = self.sheet;
+        let may_be_of_einvoices = einvoices_forgotten_through.is_some() && *exported_sides != [false; 2];
         let may_have_side = exported_sides[account.side as usize]
-            || (einvoices_forgotten_through.is_none()
-                && exports.iter().any(|it| it.speaks_for(account.side)));
+            || (!may_be_of_einvoices && exports.iter().any(|it| it.speaks_for(account.side)));
         may_have_side && !self.sheet.guessed.contains(&account) && lines.iter().all(is_the_lists)
     }
 
