@@ -194,9 +194,10 @@ fn meet_the_stops(sheet: &mut Sheet, files: &Files, listed: &Listed, arrived: &[
     }
 }
 
-/// Whether a list of this day has that evidence in its amounts. A note may lie unentered for long.
+/// Whether a list of this day has that evidence in its amounts. A note may lie unentered for long. A setoff bounds
+/// a list's account by itself.
 fn knows_of(list_day: Day, doubt: Doubt) -> bool {
-    matches!(doubt, Doubt::Payment { day, .. } if day < list_day)
+    matches!(doubt, Doubt::Payment { day, .. } if day < list_day) || matches!(doubt, Doubt::LateSetoff(_))
 }
 
 /// The rows that it names on its own side.
@@ -311,8 +312,7 @@ impl Sheet {
         };
         let is_reached = |(key, row): &(&Key, &Row)| match self.date_of_list(key) {
             _ if key.side != side => false,
-            // A list knows of no run that came after it, but its account is bounded by that.
-            Some(list) => !knows_of(list.day, stop.doubt) && !matches!(stop.doubt, Doubt::LateSetoff(_)),
+            Some(list) => !knows_of(list.day, stop.doubt),
             None => stop.reaches(row, today),
         };
         for key in Vec::from_iter(rows.filter(is_reached).map(|(&key, _)| key)) {

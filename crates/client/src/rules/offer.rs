@@ -178,11 +178,12 @@ impl<'a> Reckoning<'a> {
         let Self { sheet, facts, .. } = self;
         let row = sheet.rows.get(&key);
         let side_basis = self.bases[key.side as usize];
-        // A ledger's row may be an e-invoice that is out, under another number.
+        let has_ended = row.is_some_and(|it| it.closed.is_some() || !it.is_in_files());
+        // A ledger's row may be such an e-invoice under another number.
+        let is_listed = is_in_the_ledger || sheet.exported_sides[key.side as usize];
         let is_absent = |row: &Row| {
-            let is_listed = is_in_the_ledger || sheet.exported_sides[key.side as usize];
             row.exported.is_none()
-                && row.einvoice.is_none_or(|it| row.closed.is_some() && (is_listed || it.was_exported))
+                && row.einvoice.is_none_or(|it| has_ended && (is_listed || it.was_exported))
         };
         let is_absent = self.has_a_ledger && row.is_none_or(is_absent);
         let basis = row.and_then(|row| row.exported).map(|it| it.basis).or(is_absent.then_some(side_basis));
@@ -190,16 +191,11 @@ impl<'a> Reckoning<'a> {
         let gross = match row.and_then(|row| row.line(&key, facts)) {
             _ if is_absent => -i128::from(facts.cents_after(side_basis, &key)),
             // One that counts as paid has nothing left, for a run in progress either.
-            Some(cents)
-                if unknown_run.is_some() || row.is_some_and(|it| it.closed.is_some() && basis.is_none()) =>
-            {
-                cents.min(0)
-            }
+            Some(cents) if unknown_run.is_some() || (has_ended && basis.is_none()) => cents.min(0),
             cents => cents.unwrap_or(0),
         };
         let cents = gross - i128::from(sheet.credits.get(&key).copied().unwrap_or(0));
-        let is_closed = row.is_some_and(|it| it.closed.is_some());
-        let spare_cents = if is_closed { cents.min(0) } else { cents } - i128::from(facts.at_stake_on(&key));
+        let spare_cents = if has_ended { cents.min(0) } else { cents } - i128::from(facts.at_stake_on(&key));
         // The ledger's account may be short by the setoffs on numbers that have left it.
         let of_ledger = facts.missing_after(basis.map_or(side_basis, |it| it.min(side_basis)));
         let missing = unknown_run.or(of_ledger.filter(|_| self.has_a_ledger));
