@@ -175,6 +175,7 @@ fn meet_the_stops(sheet: &mut Sheet, files: &Files, listed: &Listed, arrived: &[
         if listed.fresh.contains(key) {
             row.doubts.retain(|it| !it.is_of_evidence());
         }
+        row.doubts.retain(|&it| list.is_none_or(|list| !knows_of(list.day, it)));
         for place in key.scopes().into_iter().flat_map(|scope| [(scope, false), (scope, true)]) {
             let Some(stop) = sheet.stops.get_mut(&place) else { continue };
             let holds = match list {
