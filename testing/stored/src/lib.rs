@@ -12,6 +12,8 @@ pub enum Release {
     F74d5809,
     /// The second. It has `firms/laptop` too.
     Aeb6ae80,
+    /// The third, 3c86571f. It has `firms/laptop` and `firms/grocer` too.
+    R3c86571f,
 }
 
 impl Release {
@@ -20,6 +22,7 @@ impl Release {
         match self {
             Self::F74d5809 => 1,
             Self::Aeb6ae80 => 2,
+            Self::R3c86571f => 3,
         }
     }
 
@@ -27,6 +30,7 @@ impl Release {
         match self {
             Self::F74d5809 => include_bytes!("../releases/f74d5809.tar.zst"),
             Self::Aeb6ae80 => include_bytes!("../releases/aeb6ae80.tar.zst"),
+            Self::R3c86571f => include_bytes!("../releases/3c86571f.tar.zst"),
         }
     }
 }

@@ -18,6 +18,7 @@ const MILL: &str = "DE811111111";
 
 /// The old release's folders, with free ports for the servers.
 struct Old {
+    release: Release,
     servers: Logs,
     dir: TempDir,
 }
@@ -28,7 +29,8 @@ impl Old {
         let coop = dir.path().join("coop");
         gridlock_stored::unpack(release, moment, dir.path()).unwrap();
         gridlock_stored::move_servers(&coop, Hosts::loopback().unwrap().first_port).unwrap();
-        Self { servers: Logs(Cluster::open(BINARY.as_ref(), &coop, Lifetime::WithUs).unwrap()), dir }
+        let servers = Logs(Cluster::open(BINARY.as_ref(), &coop, Lifetime::WithUs).unwrap());
+        Self { release, servers, dir }
     }
 
     fn start(release: Release, moment: Moment) -> Self {
@@ -77,11 +79,14 @@ impl Old {
         assert_eq!(self.setoffs("dairy", 3), json!([]));
     }
 
-    /// Sends what the firm sent last, as a new export. Invoices that aeb6ae80 sent count for 30 days, and so in no run
-    /// that closes today.
+    /// Sends what the firm sent last, as a new export. Invoices count for 30 days unless f74d5809 sent them, and so in no
+    /// run that closes today.
     fn export_afresh(&self, firm: &str) -> Value {
         let file = format!("files/{firm}.csv");
-        fs::write(self.dir.path().join(&file), read(self.dir.path(), &file)).unwrap();
+        // Since 3c86571f a book remembers its exports' contents, and equal ones renew nothing.
+        let new_row =
+            if self.release == Release::R3c86571f { "receivable,DE877777777,X-1,1.00\n" } else { "" };
+        fs::write(self.dir.path().join(&file), read(self.dir.path(), &file) + new_row).unwrap();
         self.firm(firm, &format!("send {file} --booked-through 0"))
     }
 
@@ -106,7 +111,11 @@ fn says_all_of(new: &Value, old: &Value) -> bool {
 fn old_statements_receipts_and_notices_are_read_offline(release: Release) {
     let old = Old::unpack(release, Moment::BetweenRuns);
     let check = |firm, line: &str, name: String| {
-        let (now, then) = (old.firm(firm, line), old.said(&name));
+        let (now, mut then) = (old.firm(firm, line), old.said(&name));
+        // It was the notice's giver who checked it then, and only the other firm can confirm its numbers.
+        if let Some(are_confirmed) = then.get_mut("numbers_confirmed") {
+            *are_confirmed = true.into();
+        }
         assert!(says_all_of(&now, &then), "{name} was {then:#}, and is {now:#}");
     };
     for firm in ["bakery", "mill", "hotel"] {
@@ -139,7 +148,8 @@ fn old_servers_hand_out_old_statements_and_clear_further_nights(release: Release
     assert_eq!((&late["run"], &late["invoices"][0][field]), (&json!(run), &json!(2000)));
     let audit = workdir.run(&format!("charter audit {CHARTER} --key coop/auditor.key --run 1")).unwrap();
     assert_eq!(audit["total_cents"], 3 * 60_000 + 2 * 4000 + 2 * 2000);
-    assert_eq!(audit["sent_cents"].is_null(), release == Release::F74d5809);
+    // Only the charters of aeb6ae80 show that to the auditor unasked.
+    assert_eq!(audit["sent_cents"].is_null(), release != Release::Aeb6ae80);
 
     if release != Release::F74d5809 {
         for firm in ["bakery", "mill", "hotel"] {
@@ -203,6 +213,11 @@ macro_rules! for_each_release {
             fn aeb6ae80() {
                 super::$test(super::Release::Aeb6ae80);
             }
+
+            #[test]
+            fn r3c86571f() {
+                super::$test(super::Release::R3c86571f);
+            }
         }
     )*};
 }
@@ -215,8 +230,17 @@ for_each_release!(
 );
 
 #[test]
-fn a_withdrawal_that_was_left_in_a_queue_is_saved() {
-    let old = Old::start(Release::Aeb6ae80, Moment::BetweenRuns);
+fn a_withdrawal_that_aeb6ae80_left_in_a_queue_is_saved() {
+    a_withdrawal_that_was_left_in_a_queue_is_saved(Release::Aeb6ae80);
+}
+
+#[test]
+fn a_withdrawal_that_3c86571f_left_in_a_queue_is_saved() {
+    a_withdrawal_that_was_left_in_a_queue_is_saved(Release::R3c86571f);
+}
+
+fn a_withdrawal_that_was_left_in_a_queue_is_saved(release: Release) {
+    let old = Old::start(release, Moment::BetweenRuns);
     old.firm("laptop", "renew-charter coop/charter.toml");
     old.firm("laptop", "send");
     let [sent, ..] = ["bakery", "mill", "hotel"].map(|firm| old.export_afresh(firm));
