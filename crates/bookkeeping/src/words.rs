@@ -25,12 +25,6 @@ impl WordList {
         self.set.get_or_init(|| self.iter().collect()).contains(word)
     }
 
-    /// Whether one of them is part of this text, as `DUE` is of `Net due date`.
-    pub fn is_within(&self, text: &str) -> bool {
-        let text = key(text);
-        self.iter().any(|word| text.contains(word))
-    }
-
     /// Whether a word of this text begins or ends with one of them, has a long one, or begins to spell one with the next.
     /// That is a guess.
     pub fn is_in(&self, text: &str) -> bool {

@@ -140,7 +140,7 @@ fn a_watched_export_is_set_off_longest_overdue_first_and_not_just_before_it_is_p
         let [saved, problems @ .., setoff] = &watch(firm)[..] else { panic!("two events") };
         assert_eq!(
             Vec::from_iter(problems.iter().map(|it| &it["error"]["code"])),
-            vec!["say_what_is_booked"; questions]
+            ["say_what_is_booked", "confirm"].repeat(questions)
         );
         assert_eq!(
             (&setoff["event"], &setoff["payables"]["setoff_cents"]),
