@@ -21,7 +21,7 @@ pub struct Pending {
     pub refunds: Vec<Refund>,
     /// See [`Firm::run_in_doubt`].
     pub run_in_doubt: Option<RunId>,
-    /// See [`Sheet::refused`].
+    /// See [`Sheet::refused`](crate::rules::Sheet::refused).
     pub has_refused_files: bool,
 }
 
