@@ -97,6 +97,7 @@ fn a_row_that_shows_an_invoice_as_paid_takes_it_out() {
     // One export may show an invoice as voided, and the one that was entered in its place.
     write("new.csv", "payable,C,4,4.00,Voided\npayable,C,4,5.00,Open");
     a.run("send --add new.csv");
+    a.run("confirm --all");
     assert_eq!(a.offer(), "C/4=5");
 }
 
