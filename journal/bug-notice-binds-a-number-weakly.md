@@ -12,7 +12,7 @@ graphics card, divided by the number of invoices of which any would do. Numbers 
 **Fixed for the firm that gets the notice.** `verify-notice` and the page compare its numbers with that firm's own statement, and call the notice not genuine if one differs. Everybody else is told that the issuer's numbers are its own word (`numbers_confirmed`).
 Nothing is sent, and the words and proof of a notice stay as they were. It costs one reading of a statement. Another model reviewed it.
 
-**Still open for a stranger.** With the charter alone, such a notice verifies. We worked through these:
+**No number can be proved to a stranger.** With the charter alone, such a notice verified, number and all. We worked through these:
 
 | Option | |
 |---|---|
@@ -22,4 +22,14 @@ Nothing is sent, and the words and proof of a notice stay as they were. It costs
 | A slow or salted hash | No book of an earlier release would match any more. |
 | A fourth word in each slot | It is the only full fix. It must pass through the join, and changes books, statements, backups and the keys of a firm's folder. Earlier programs send none, so a creditor would pose as one until those are shut out. It is not built. |
 
-**Tests.** `the_giver_of_a_notice_cannot_change_a_numbers_letters` and `the_other_firm_refuses_a_notice_with_a_second_number_that_the_creditor_has_prepared`. Expected to fail: `the_giver_of_a_notice_cannot_change_a_number_that_it_chose_for_that`.
+**So a check states only what is proved** (10 January 2027). `Notice::verify` gives each line's reference, which is its tag, and no number. Whoever checks a notice is shown the line under that, with the number as its giver's word, and in JSON `number` is null until
+the reader's own statement has it. That holds on both sides: we had spared the giver's bills, but a debtor chooses the number under self-billing. Nothing more is opened, since the reference was always in the proof.
+
+| Also considered | |
+|---|---|
+| New words in the file | The file's words are compared with those that the proof gives, so 3c86571f would call every new notice forged. And stored notices must verify, so a forger would keep the old words. Only the check's own output can be relied on. |
+| Words that follow the charter's version | Firms upgrade when they please, so earlier programs would write notices that later ones refuse. |
+| Notices without numbers | The stranger then hashes the number on the paper invoice that the giver shows, which may be the prepared one. |
+| Tags that spell out short numbers | They would bind 12 letters and digits fully at no cost to the join, but no book of an earlier release would match. |
+
+**Tests.** `the_giver_of_a_notice_cannot_change_a_numbers_letters`, `a_number_that_its_giver_has_prepared_changes_nothing_that_a_notice_proves` and `the_other_firm_refuses_a_notice_with_a_second_number_that_the_creditor_has_prepared`.

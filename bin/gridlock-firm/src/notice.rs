@@ -1,6 +1,7 @@
 //! A notice of setoff as a text file: what a person reads, and below it the proof.
 //!
-//! The words are made from the proof, both when it is written and when it is checked. So they cannot be edited.
+//! The words are made from the proof, both when it is written and when it is checked. So they cannot be edited. But the
+//! proof has only the tags of the numbers, so whoever checks a notice is told no number as proved.
 
 use std::collections::HashMap;
 use std::fmt::Write;
@@ -18,8 +19,9 @@ use crate::failure::Failure;
 
 const TITLE: &str = "NOTICE OF SETOFF";
 const PROOF: &str = "----- Proof -----";
-const UNCONFIRMED: &str = "\n\nThe numbers of the invoices that its giver has issued are that firm's word. The other firm can \
-                           confirm them, by checking this notice once it has its own statement of the run.";
+const UNCONFIRMED: &str = "\n\nThe servers know an invoice only by its reference, a short hash of its number. Whoever \
+                           chose a number may have prepared a second with that reference. The other firm can confirm the \
+                           numbers, by checking this notice once it has its own statement of the run.";
 const PROOF_BYTES_A_LINE: usize = 48;
 
 /// What a notice has been verified to say.
@@ -31,7 +33,7 @@ pub struct VerifiedNotice {
     to: FirmId,
     pub run: RunId,
     date: Date,
-    invoices: Vec<ProvedLine>,
+    invoices: Vec<Line>,
     former_signers: Vec<ServerId>,
     /// Whether the other firm's own statement has the same numbers. The proof has only their tags.
     numbers_confirmed: bool,
@@ -39,11 +41,27 @@ pub struct VerifiedNotice {
     proof: Vec<u8>,
 }
 
+#[derive(Serialize)]
+struct Line {
+    #[serde(flatten)]
+    proved: ProvedLine,
+    /// What the notice calls it.
+    given_number: String,
+    /// The same, if the reader's own statement has it.
+    number: Option<String>,
+}
+
 impl VerifiedNotice {
+    /// For its giver, whose own numbers it has.
     pub fn new(charter: &Charter, notice: &Notice) -> Result<Self> {
         let terms = charter.terms_of(notice.run);
+        let line = |(proved, (number, _)): (_, &(String, _))| Line {
+            proved,
+            given_number: number.clone(),
+            number: Some(number.clone()),
+        };
         Ok(Self {
-            invoices: notice.verify(charter)?,
+            invoices: notice.verify(charter)?.into_iter().zip(&notice.lines).map(line).collect(),
             former_signers: notice.former_signers(charter),
             cooperative: notice.dateline.cooperative.clone(),
             currency: terms.currency.clone(),
@@ -84,7 +102,7 @@ impl VerifiedNotice {
             let notice = proof.and_then(|proof| decode(&proof).ok()).context(
                 "its proof is damaged, or there is text below it. Remove any such text, and check it again",
             )?;
-            let verified =
+            let mut verified =
                 Self::new(charter, &notice).context(match notice.former_signers(charter).len() {
                     0 => "its proof does not hold under this charter",
                     _ if notice.attested.epoch > charter.epoch() => {
@@ -96,6 +114,7 @@ impl VerifiedNotice {
                 verified.words().split_whitespace().eq(words.split_whitespace()),
                 "its words are not what it proves"
             );
+            verified.invoices.iter_mut().for_each(|line| line.number = None);
             Ok(verified)
         };
         read().map_err(not_genuine)
@@ -112,20 +131,24 @@ impl VerifiedNotice {
             statement.lines.iter().map(|(invoice, _)| (invoice.entry(), normalise_number(&invoice.number)));
         let own = own.filter(|(entry, _)| entry.counterparty == partner);
         let own: HashMap<_, _> = own.map(|(entry, number)| ((entry.side, entry.reference), number)).collect();
-        self.numbers_confirmed = true;
-        for line in &self.invoices {
-            let named = normalise_number(&line.number);
-            let side = if line.side == Side::Payable { Side::Receivable } else { Side::Payable };
+        for line in &mut self.invoices {
+            let named = normalise_number(&line.given_number);
+            let side = if line.proved.side == Side::Payable { Side::Receivable } else { Side::Payable };
             match own.get(&(side, ReferenceTag::of(&named))) {
                 Some(own) if *own != named => {
                     return Err(not_genuine(anyhow!(
                         "it names the invoice {named}, but that setoff was on {own}"
                     )));
                 }
-                found => self.numbers_confirmed &= found.is_some(),
+                found => line.number = found.map(|_| line.given_number.clone()),
             }
         }
+        self.numbers_confirmed = self.has_all_numbers();
         Ok(())
+    }
+
+    pub fn has_all_numbers(&self) -> bool {
+        self.invoices.iter().all(|line| line.number.is_some())
     }
 
     pub fn to_file(&self) -> String {
@@ -141,11 +164,10 @@ impl VerifiedNotice {
                 format!("\n\nOf its signers, {count} no longer served when it was checked. Five others did.")
             }
         };
-        let has_the_givers_numbers = self.invoices.iter().any(|line| line.side == Side::Receivable);
-        let doubt = if has_the_givers_numbers && !self.numbers_confirmed { UNCONFIRMED } else { "" };
-        self.words() + &note + doubt
+        self.words() + &note + if self.has_all_numbers() { "" } else { UNCONFIRMED }
     }
 
+    /// With all numbers, these are the words of its file, which every release must make alike.
     fn words(&self) -> String {
         let Self { currency, run, date, .. } = self;
         let [cooperative, from, to] = [&*self.cooperative, self.from.as_str(), self.to.as_str()].map(plain);
@@ -155,7 +177,7 @@ impl VerifiedNotice {
              Both firms had confirmed each invoice when it was set off. Amounts are in {currency}.\n"
         );
         for (side, debtor, creditor) in [(Side::Payable, &from, &to), (Side::Receivable, &to, &from)] {
-            let mut lines = self.invoices.iter().filter(|line| line.side == side).peekable();
+            let mut lines = self.invoices.iter().filter(|line| line.proved.side == side).peekable();
             if lines.peek().is_some() {
                 _ = write!(
                     text,
@@ -163,8 +185,10 @@ impl VerifiedNotice {
                     "Invoice", "Open", "Set off", "Remainder"
                 );
             }
-            for &ProvedLine { ref number, earlier_cents, open_cents, setoff_cents, .. } in lines {
-                let number = format!("\"{}\"", plain(number).replace([' ', '"'], "_"));
+            for line in lines {
+                let ProvedLine { ref reference, earlier_cents, open_cents, setoff_cents, .. } = line.proved;
+                let given = format!("\"{}\"", plain(&line.given_number).replace([' ', '"'], "_"));
+                let number = if line.number.is_some() { given.clone() } else { format!("Ref. {reference}") };
                 _ = match open_cents {
                     Some(open_cents) => {
                         let [open, setoff, remainder] =
@@ -174,6 +198,9 @@ impl VerifiedNotice {
                     }
                     None => writeln!(text, "  {number:<24} nothing in this run"),
                 };
+                if line.number.is_none() {
+                    _ = writeln!(text, "    its giver calls it {given}, which is not proved");
+                }
                 if earlier_cents > 0 {
                     _ = writeln!(
                         text,

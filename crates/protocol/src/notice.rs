@@ -24,7 +24,7 @@ const AMOUNT_BYTES: usize = AMOUNT_BITS / 8;
 /// slot's options and what the firm was told.
 const LINE_BYTES: usize = 16 + 3 * AMOUNT_BYTES;
 
-/// No longer number is imported. A tag has only 63 bits, so whoever chooses a number can prepare a second text for it.
+/// No longer number is imported.
 const MAX_NUMBER_BYTES: usize = 64;
 
 /// A share of a line, in three bit-planes.
@@ -190,8 +190,9 @@ pub struct Notice {
 pub struct ProvedLine {
     /// As the notice's giver has it.
     pub side: Side,
-    /// As the giver spells it.
-    pub number: String,
+    /// The [`ReferenceTag`] under which both firms have it, in hexadecimal. The number that the notice gives has that tag,
+    /// but is not proved: whoever chooses a number can prepare a second.
+    pub reference: String,
     /// What earlier runs had set off since the giver sent its book.
     pub earlier_cents: u64,
     /// What was open when the run began, if the run set something off. Otherwise that figure is the giver's word
@@ -202,7 +203,7 @@ pub struct ProvedLine {
 }
 
 impl Notice {
-    /// Checks all of it, offline, and gives its lines. Each has had a setoff, and the giver may have left
+    /// Checks all of it, offline, and gives its lines in their order. Each has had a setoff, and the giver may have left
     /// some out. Five of the signers must still serve, by this copy of the charter: see [`Self::former_signers`].
     pub fn verify(&self, charter: &Charter) -> Result<Vec<ProvedLine>, Invalid> {
         let Attested { epoch, ref signatures } = self.attested;
@@ -259,8 +260,9 @@ impl Notice {
             counterparty == self.to.tag().0 && reference == ReferenceTag::of(&normalise_number(number)).0;
         let earlier_cents = sent_cents.checked_sub(open_cents)?;
         let open_cents = (setoff_cents > 0).then_some(open_cents);
+        let reference = format!("{reference:016x}");
         (is_named && number.len() <= MAX_NUMBER_BYTES && earlier_cents + setoff_cents > 0)
-            .then(|| ProvedLine { side, number: number.into(), earlier_cents, open_cents, setoff_cents })
+            .then_some(ProvedLine { side, reference, earlier_cents, open_cents, setoff_cents })
     }
 }
 

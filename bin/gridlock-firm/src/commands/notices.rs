@@ -71,7 +71,8 @@ pub fn verify(folder: &Folder, args: Verify, out: &Output) -> Result<()> {
     if let Some(Session { firm }) = folder.open().ok().filter(|it| it.firm.charter().id() == charter.id()) {
         notice.confirm_numbers(&firm)?;
     }
+    let what = if notice.has_all_numbers() { "it" } else { "its firms, date, references and amounts" };
     let verdict =
-        format!("This notice is genuine: five servers of the charter {} vouch for it.", charter.digest());
+        format!("This notice is genuine: five servers of the charter {} vouch for {what}.", charter.digest());
     out.print(&notice, format!("{}\n\n{verdict}", notice.describe()))
 }

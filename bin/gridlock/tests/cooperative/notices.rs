@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use gridlock_book::{ReferenceTag, normalise_number};
 use gridlock_client::Firm;
 use gridlock_cluster::Hosts;
 use gridlock_protocol::{Limits, RunId, ServerId};
@@ -35,7 +36,10 @@ fn a_notice_verifies_from_the_charter_alone_and_shows_no_other_line() {
     cluster.kill(&ServerId::ALL[1..3]);
     workdir.clear("A", 1);
 
-    let line = |side, number, earlier, open: Option<u64>, setoff| json!([{"side": side, "number": number, "earlier_cents": earlier, "open_cents": open, "setoff_cents": setoff}]);
+    let line = |side, number, earlier, open: Option<u64>, setoff| {
+        let reference = format!("{:016x}", ReferenceTag::of(&normalise_number(number)).0);
+        json!([{"side": side, "reference": reference, "given_number": number, "number": null, "earlier_cents": earlier, "open_cents": open, "setoff_cents": setoff}])
+    };
     let of_b = workdir.notice("B", "a", 1);
     let of_a = workdir.notice("A", "b", 1);
     assert_eq!(of_a["invoices"], line("Payable", "INV-001", 0, Some(10_000), 3000));
@@ -43,7 +47,11 @@ fn a_notice_verifies_from_the_charter_alone_and_shows_no_other_line() {
     let date = &workdir.run("firm statement --dir A --run 1").unwrap()["date"];
     assert!(of_a["date"] == *date && of_b["date"] == *date);
 
-    assert_eq!(workdir.run("firm verify-notice --dir B notice.txt").unwrap()["numbers_confirmed"], true);
+    let confirmed = workdir.run("firm verify-notice --dir B notice.txt").unwrap();
+    assert_eq!(
+        (&confirmed["numbers_confirmed"], &confirmed["invoices"][0]["number"]),
+        (&json!(true), &json!("INV-001"))
+    );
     let text = read(dir.path(), "notice.txt");
     assert!(!text.contains("CAFE") && !text.contains("SECRET"));
     for (from, to) in [("30.00", "90.00"), ("To:   B", "To:   CAFE"), ("Proof -----\n0", "Proof -----\n1")] {
@@ -70,7 +78,10 @@ fn the_other_firm_refuses_a_notice_with_a_second_number_that_the_creditor_has_pr
     workdir.send("A", "receivable,b,AKUUYQSKTLTWLTWYK1,100.00\npayable,b,2,30.00", "").unwrap();
     workdir.send("B", "payable,a,AMJNXQOXWRTMTSOLN1,100.00\nreceivable,a,INV-02,30.00", "").unwrap();
     assert_eq!(workdir.clear("B", 1)["setoff_cents"], 3000);
-    assert_eq!(workdir.notice("A", "b", 1)["numbers_confirmed"], false);
+    let to_a_stranger = workdir.notice("A", "b", 1);
+    assert_eq!(to_a_stranger["numbers_confirmed"], false);
+    let numbers = to_a_stranger["invoices"].as_array().unwrap().iter().map(|line| &line["number"]);
+    assert_eq!(Vec::from_iter(numbers), [&Value::Null; 2]);
     for flags in ["", &format!(" {CHARTER}")] {
         assert_eq!(workdir.error_of(&format!("firm verify-notice --dir B notice.txt{flags}")), "bad_notice");
     }

@@ -74,14 +74,18 @@ pub(super) async fn give_notice(clients: &Clients, firm: Firm, run: Run) -> Resu
     let notice =
         Notice { from: id(firm), to: id(to), run: RunId(run), dateline, attested, lines: lines.collect() };
 
-    let read = |ProvedLine { side, number, earlier_cents, open_cents, setoff_cents }| {
+    let read = |(ProvedLine { side, earlier_cents, open_cents, setoff_cents, .. }, (number, _)): (
+        _,
+        &(String, _),
+    )| {
         let (debtor, creditor) = if side == Side::Payable { (firm, to) } else { (to, firm) };
         let invoice = Invoice { debtor, creditor, number: number.parse().unwrap_or(0) };
         (invoice, [earlier_cents, open_cents.unwrap_or(0), setoff_cents])
     };
     let day = day_of(notice.dateline.date);
     let proved = notice.verify(client.charter()).map_err(|why| why.to_string());
-    let proved = proved.map(|lines| Proved { day, lines: lines.into_iter().map(read).collect() });
+    let proved =
+        proved.map(|lines| Proved { day, lines: lines.into_iter().zip(&notice.lines).map(read).collect() });
     clients.recorder.note_since(from_ms, What::Noticed { firm, run, to, proved });
     Ok(())
 }
