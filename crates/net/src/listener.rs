@@ -13,7 +13,7 @@ use std::{
 };
 
 use futures::future::Either;
-use gridlock_protocol::{Charter, Refusal, Request, Response, SecretKey, ServerId, Session, encode};
+use gridlock_protocol::{Charter, Limits, Refusal, Request, Response, SecretKey, ServerId, Session, encode};
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite},
     net::{TcpListener, TcpStream},
@@ -78,7 +78,7 @@ pub struct ListenerLimits {
 impl Default for ListenerLimits {
     fn default() -> Self {
         Self {
-            request_bytes: 384 << 20,
+            request_bytes: Limits::MOST_BOOK_BYTES,
             memory_bytes: 2 << 30,
             memory_bytes_an_address: 640 << 20,
             connections: 16_384,

@@ -158,6 +158,8 @@ impl Limits {
     pub const KEPT_BYTES_A_SLOT: u64 = 152;
     /// And besides.
     pub const KEPT_BYTES_A_BOOK: u64 = 3584;
+    /// The longest request that a server reads.
+    pub const MOST_BOOK_BYTES: u32 = 384 << 20;
     /// The circuit numbers the words of its input in 32 bits, and a counted slot brings ten at most.
     const MOST_RUN_SLOTS: u32 = 400_000_000;
 
@@ -177,6 +179,12 @@ impl Limits {
             max_kept_megabytes: scale(usual.max_kept_megabytes),
             ..usual
         }
+    }
+
+    /// [`Self::max_book_slots`], or as many as are sure to fit in a request if those are fewer.
+    pub fn sendable_slots(&self) -> u32 {
+        let fitting = (u64::from(Self::MOST_BOOK_BYTES) - Self::KEPT_BYTES_A_BOOK) / Self::KEPT_BYTES_A_SLOT;
+        self.max_book_slots.min(fitting as u32)
     }
 
     /// The most slots on a side of the usual shape of a firm with this quota. Each has an account of its own, and

@@ -316,7 +316,7 @@ pub struct Hide {
 }
 
 pub async fn padding(session: &Session, args: Hide, out: &Output) -> Result<()> {
-    let most = session.firm.charter().limits().max_book_slots / 2;
+    let most = session.firm.charter().limits().sendable_slots() / 2;
     ensure!(args.at_least <= Some(most), "the charter allows {most} at most");
     let mut padding =
         Padding { min_slots_a_side: args.at_least.unwrap_or(0), hide_partners: args.hide_partners };

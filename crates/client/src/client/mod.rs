@@ -522,7 +522,9 @@ async fn hear_account(
                     return Ok(None);
                 }
                 *shared.confirmed_at() = Some(fanout.started);
-                return Ok(Some(*account));
+                // Operators can grant more than can be sent.
+                let max_slots = account.max_slots.min(shared.charter.limits().sendable_slots());
+                return Ok(Some(Account { max_slots, ..*account }));
             }
             (server, _) => fanout.reject(server, Invalid::Mismatch.into()),
         }

@@ -1,8 +1,8 @@
 //! What servers see of a firm's books.
 
-use gridlock_book::{Invoice, Padding, Shape, Side};
-use gridlock_client::{Basis, Firm, Owner, usual_backup_bytes};
-use gridlock_protocol::{Digest, Limits, SecretKey};
+use gridlock_book::{Book, Invoice, Padding, Shape, Side};
+use gridlock_client::{Basis, Draft, Firm, Owner, SealedBook, usual_backup_bytes};
+use gridlock_protocol::{Digest, Limits, Request, SecretKey, ServerId, encode};
 use jiff::SignedDuration;
 
 use crate::{cooperative::Cooperative, invoice, mutual, nights::open_amounts, send, two_firms};
@@ -234,4 +234,29 @@ async fn a_program_that_sends_unattended_leaves_room_for_a_withdrawal() {
     firm.withdraw_invoices(|_| true).unwrap();
     firm.send(|_| {}).await.unwrap();
     assert!(cooperative.offer("A").is_empty());
+}
+
+/// A sending fits its book to the quota, and gives up padding for that.
+#[tokio::test]
+async fn no_book_within_a_firms_quota_is_too_long_to_send() {
+    let cooperative = Cooperative::new(Limits::default());
+    let firm = cooperative.enrol("A", &SecretKey::generate());
+    cooperative.set_quota("A", 4_000_000);
+    let quota = firm.account().await.unwrap().max_slots as usize;
+
+    let request_bytes = |slots_a_side| {
+        let padding = Padding { min_slots_a_side: slots_a_side, hide_partners: false };
+        let Book { shape, bytes, .. } = Book::lay_out(&[], padding).unwrap();
+        let backup = vec![0; usual_backup_bytes(shape)];
+        let draft = Draft { sequence: 1, accounts_for: None, shape, slots: bytes, backup };
+        let owner = Owner { tag: firm.id().tag(), key: SecretKey::generate() };
+        let book = SealedBook::seal(cooperative.charter(), &owner, draft);
+        let deposit = book.deposit(ServerId::ALL[0]);
+        encode(&Request::Save(deposit.into())).len()
+    };
+    let [shorter, longer] = [1024, 2048].map(request_bytes);
+    let longest = shorter + (quota - 2048) * ((longer - shorter) / 2048);
+    assert!(
+        (Limits::MOST_BOOK_BYTES as usize * 99 / 100..Limits::MOST_BOOK_BYTES as usize).contains(&longest)
+    );
 }
