@@ -28,11 +28,11 @@ type Answer = (ServerId, Result<Status, Trouble>);
 
 pub fn run(Args { charter }: Args, json: bool) -> anyhow::Result<()> {
     let client = Client::new(gridlock_firm::load_charter(&charter)?);
-    let (answers, workers) = crate::runtime::until_interrupted(async {
+    let (answers, workers, room) = crate::runtime::until_interrupted(async {
         crate::charter::follow_amendments(&client, &charter).await;
         let workers =
             ServerId::ALL.map(async |server| client.workers(server, TIMEOUT).await.unwrap_or_default());
-        Ok(futures::join!(client.statuses(TIMEOUT), futures::future::join_all(workers)))
+        Ok(futures::join!(client.statuses(TIMEOUT), futures::future::join_all(workers), client.room(TIMEOUT)))
     })?;
     let charter = client.charter();
     let statuses = || answers.iter().filter_map(|(_, answer)| answer.as_ref().ok());
@@ -45,6 +45,12 @@ pub fn run(Args { charter }: Args, json: bool) -> anyhow::Result<()> {
     summary.extend(forecast.iter().flat_map(|&forecast| describe_forecast(forecast, &forecasts)));
     summary.extend(describe_obstacles(&answers));
     summary.extend(describe_workers(&workers));
+    summary.extend(room.filter(|&slots| slots < charter.limits().sendable_slots()).map(|slots| {
+        format!(
+            "Room is limited: a firm without a quota can begin with {slots} slots at most. A larger one needs a quota \
+             (`gridlock charter replace-key --max-slots`)."
+        )
+    }));
 
     if json {
         let server = |(server, answer): &Answer| {
@@ -59,7 +65,7 @@ pub fn run(Args { charter }: Args, json: bool) -> anyhow::Result<()> {
         let forecast = forecast.map(|it| json!({ "seconds": it.seconds, "memory_bytes": it.memory_bytes }));
         println!(
             "{:#}",
-            json!({ "serving": serving, "summary": summary, "forecast": forecast, "servers": servers })
+            json!({ "serving": serving, "summary": summary, "forecast": forecast, "room_slots": room, "servers": servers })
         );
     } else {
         println!("{}\n", one_line(&charter.terms().name));

@@ -44,6 +44,8 @@ pub enum Request {
     Workers,
     /// Anyone. Answered by [`Response::Time`].
     Time(crate::VariantSince<3, ()>),
+    /// Anyone. Answered by [`Response::Room`].
+    Room(VariantSince<4, ()>),
 }
 
 impl Request {
@@ -127,6 +129,8 @@ pub enum Response {
     Time(crate::VariantSince<3, u64>),
     /// See [`Question::Publication`].
     Publication(VariantSince<4, Digest>),
+    /// The most slots that a firm gets now if it has neither a quota nor a book.
+    Room(VariantSince<4, u32>),
 }
 
 impl Response {

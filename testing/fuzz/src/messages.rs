@@ -57,6 +57,7 @@ pub fn requests() -> Vec<Request> {
         Request::Save(book.deposit(me).into()),
         Request::Status,
         Request::Nights,
+        Request::Room(gridlock_protocol::VariantSince(())),
         Request::Enactments(0),
         Request::Close(fixtures::early_close(charter, run)),
         Request::Abandon(fixtures::abandonment(charter, run)),

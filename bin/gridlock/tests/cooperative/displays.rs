@@ -200,6 +200,12 @@ fn a_book_for_which_no_room_is_spare_counts_for_the_alert() {
     refuse("B", &|| has_counted("quota"));
     assert!(!has_counted("run_full"));
     refuse("A", &|| has_counted("run_full"));
+    let status = workdir.run(&format!("status {CHARTER}")).unwrap();
+    assert!(
+        status["summary"].to_string().contains("can begin with 275 slots at most"),
+        "{}",
+        status["summary"]
+    );
 }
 
 /// Everybody else would keep the wrong address.

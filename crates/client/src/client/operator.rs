@@ -6,7 +6,8 @@ use std::time::Duration;
 use gridlock_book::FirmTag;
 use gridlock_protocol::{
     Abandonment, AuditShare, EarlyClose, Endorsed, Enrolment, Invalid, Lookup, Member, Night, QUORUM,
-    Question, Refresh, Request, Rescheduling, Response, RunId, SecretKey, ServerId, Status,
+    Question, Refresh, Request, Rescheduling, Response, RunId, SecretKey, ServerId, Status, VariantSince,
+    WITNESSES,
 };
 
 use super::{
@@ -157,6 +158,23 @@ impl Client {
             Response::Refused(refusal) => Err(Trouble::Refused(refusal)),
             _ => Err(Invalid::Mismatch.into()),
         }
+    }
+
+    /// The most slots that a firm gets now if it has neither a quota nor a book. It is the third lowest answer, so two
+    /// servers cannot lower it. None answers under a charter before version 4.
+    pub async fn room(&self, timeout: Duration) -> Option<u32> {
+        let ask = async |server| match self
+            .link(server)
+            .request(timeout, &|_| Request::Room(VariantSince(())))
+            .await
+        {
+            Ok(Response::Room(VariantSince(slots))) => Some(slots),
+            _ => None,
+        };
+        let mut answers =
+            Vec::from_iter(futures::future::join_all(ServerId::ALL.map(ask)).await.into_iter().flatten());
+        answers.sort_unstable();
+        answers.get(WITNESSES - 1).copied()
     }
 
     /// Asks all seven at once. The answers are in the servers' order.

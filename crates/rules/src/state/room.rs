@@ -8,7 +8,7 @@
 use std::ops::{Add, Sub};
 
 use gridlock_book::FirmTag;
-use gridlock_protocol::{Limits, Member, Terms};
+use gridlock_protocol::{Limits, Member, RunId, Terms};
 use serde::{Deserialize, Serialize};
 
 use super::census::{Census, Counted};
@@ -16,8 +16,8 @@ use super::{Firm, State};
 
 /// Books over their shares leave one part in so many of the room spare, as a reserve for middling ones.
 const PARTS_FOR_THE_RESERVE: u64 = 16;
-/// A book may take one part in so many of what is left of that (Choudhury and Hahne's dynamic threshold), so that a
-/// hundred firms leave two thirds of it.
+/// For each run, a firm may take one part in so many of what is left of that (Choudhury and Hahne's dynamic threshold), so
+/// that a hundred firms leave two thirds of it.
 const PARTS_OF_THE_RESERVE: u64 = 256;
 
 /// How the room is divided. All is in [counted slots](super::Summary::counted_slots).
@@ -99,12 +99,31 @@ impl State {
         if slots <= self.quota(&terms.limits, firm).into() {
             return true;
         }
-        let (firms, own, all) = (self.firms.len(), self.claim(terms, firm), self.room.claimed);
-        let room = terms.limits.run_slots(firms);
-        let (spare, more) = (room.saturating_sub(all.reserved), slots.saturating_sub(own.reserved));
+        let own = self.claim(terms, firm);
+        let share = firm.member.quota(&terms.limits, self.room.share).into();
+        let in_last_run = firm.book_in(RunId(self.open.0 - 1)).map_or(0, |book| book.summary.counted_slots());
+        // Before, each book of a day could take its part of the reserve anew.
+        let had = if terms.version >= 4 { in_last_run.max(share).min(own.reserved) } else { own.reserved };
         slots <= firm.member.quota(&terms.limits, u32::MAX).into()
-            && more <= spare.saturating_sub(room / PARTS_FOR_THE_RESERVE).max(spare / PARTS_OF_THE_RESERVE)
-            && all.kept + slots.saturating_sub(own.kept) <= terms.limits.kept_slots(firms)
+            && slots <= self.most_slots(terms, own, had)
+    }
+
+    /// The most slots that a firm gets now if it has neither a quota nor a book.
+    pub fn room_for_a_newcomer(&self, terms: &Terms) -> u32 {
+        let share = self.room.share.min(terms.limits.max_book_slots);
+        let most = self.most_slots(terms, Claim::new(|_| share, share, 0), share.into());
+        most.max(share.into()).min(terms.limits.sendable_slots().into()) as u32
+    }
+
+    /// The most that the spare room allows a firm with this claim, which `had` a part of that when the run opened.
+    fn most_slots(&self, terms: &Terms, own: Claim, had: u64) -> u64 {
+        let (firms, all) = (self.firms.len(), self.room.claimed);
+        let room = terms.limits.run_slots(firms);
+        let spare = room.saturating_sub(all.reserved - (own.reserved - had));
+        let more = spare.saturating_sub(room / PARTS_FOR_THE_RESERVE).max(spare / PARTS_OF_THE_RESERVE);
+        let on_disk = terms.limits.kept_slots(firms).checked_sub(all.kept).map_or(0, |left| own.kept + left);
+        let sendable = if terms.version >= 4 { terms.limits.sendable_slots().into() } else { u64::MAX };
+        (had + more).min(on_disk).min(sendable)
     }
 
     /// Whether `firm` may bring so many slots into a run. Beyond its quota, it gets only what nobody has reserved.

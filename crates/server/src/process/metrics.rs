@@ -133,7 +133,9 @@ fn gauges_of(workers: &[WorkerStatus]) -> [Gauge; 3] {
 /// The label under which a request's latency is counted.
 pub fn kind_of(request: &Request) -> &'static str {
     match request {
-        Request::Status | Request::Nights | Request::Workers | Request::Time(_) => "status",
+        Request::Status | Request::Nights | Request::Workers | Request::Time(_) | Request::Room(_) => {
+            "status"
+        }
         Request::Save(_) => "save",
         Request::Ask(asked) if matches!(asked.question, Question::Statement(..)) => "statement",
         Request::Ask(_) => "question",

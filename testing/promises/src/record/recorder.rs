@@ -131,7 +131,9 @@ impl Recorder {
             Request::Status => Asked::Status,
             Request::Enrol(_) => Asked::Enrol,
             Request::Close(wish) => Asked::Close { run: wish.message.run.0 },
-            Request::Nights | Request::Workers => unreachable!("no recorded client is a manager"),
+            Request::Nights | Request::Workers | Request::Room(_) => {
+                unreachable!("no recorded client is a manager")
+            }
             Request::Time(_) => unreachable!("no observer is shown the time"),
             Request::Member(_) => unreachable!("no recorded client replaces a key"),
             Request::Abandon(_) | Request::Reschedule(_) => unreachable!("no recorded client abandons a run"),

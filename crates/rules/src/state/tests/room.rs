@@ -663,3 +663,52 @@ fn the_guides_quota_is_enough() {
         }
     }
 }
+
+impl Cooperative {
+    /// 400,000 firms without quotas, of which so many have each taken all that they could by twenty books.
+    fn with_greedy_firms(version: u8, greedy: u8) -> Self {
+        let mut coop = Self::with_quotas(Limits::default(), &[SHARE; 200]).under_version(version);
+        let idle = coop.firm(0).clone();
+        coop.state.firms.extend((200..400_000).map(|tag| (gridlock_book::FirmTag(tag), idle.clone())));
+        coop.state.divide_room(coop.charter.terms());
+        for firm in (1..=greedy).flat_map(|firm| [firm; 20]) {
+            coop.send(firm, coop.most_slots(firm)).unwrap();
+        }
+        coop
+    }
+
+    fn most_slots(&self, firm: u8) -> u32 {
+        let is_allowed =
+            |slots: u32| self.state.allows_book(self.charter.terms(), self.firm(firm), slots.into());
+        (0..24).rev().fold(0, |most, bit| if is_allowed(most | 1 << bit) { most | 1 << bit } else { most })
+    }
+}
+
+#[test]
+fn it_takes_so_many_hostile_firms_to_shut_out_a_new_large_book() {
+    for (greedy, slots) in [(16, 1_000_000), (150, 10_000)] {
+        let mut coop = Cooperative::with_greedy_firms(4, greedy);
+        assert_eq!(coop.state.room_for_a_newcomer(coop.charter.terms()), coop.most_slots(0));
+        assert_eq!(coop.send(0, slots), Ok(Some(1)), "{greedy}");
+    }
+}
+
+/// Logs of that version are applied again at each start.
+#[test]
+fn under_version_3_a_few_are_enough() {
+    for (greedy, slots) in [(6, 1_000_000), (13, 10_000)] {
+        assert!(Cooperative::with_greedy_firms(3, greedy).send(0, slots).is_err(), "{greedy}");
+    }
+}
+
+#[test]
+fn hostile_firms_stop_neither_a_saved_books_growth_nor_the_largest_quota() {
+    let mut coop = Cooperative::with_greedy_firms(4, 16);
+    coop.send(0, 100_000).unwrap();
+    (17..=100).for_each(|firm| _ = coop.send(firm, coop.most_slots(firm)).unwrap());
+    coop.night();
+    assert_eq!(coop.send(0, 110_000), Ok(Some(2)));
+    let largest = coop.charter.limits().sendable_slots();
+    assert!(coop.send(199, largest).is_err() && coop.set_quota(199, largest));
+    assert_eq!(coop.send(199, largest), Ok(Some(2)));
+}
