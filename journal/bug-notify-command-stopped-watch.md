@@ -26,7 +26,21 @@ A request's timeout begins after its pause, and servers bear 30 s of silence. An
 
 It costs each request 26 ms with the usual shape after a year, and 0.4 s with 1,000 slots.
 
-**Still open.** Work that overruns the step still doubles it. That takes about two million setoffs in the folder, over 100,000 slots, a book that has shrunk much, or a computer that is several times slower. No fixed length holds on every computer.
-`a_pause_does_not_depend_on_the_work` shows it, and is expected to fail.
+**A book that has shrunk** (10 January 2027). The history was allowed for as if every statement had the newest book's slots. A firm that went from 5,000 slots to 64 after a year so got 76 ms for up to 1.6 s of work. The step now counts each statement's own slots, by the length
+of its file. The servers made those statements, and a statement's length follows from its book's shape and from public numbers, so the step still shows nothing new.
 
-**Tests.** `watching::a_notifying_command_that_hangs_or_fails_stops_no_round_and_loses_no_text` in `bin/gridlock/tests/cooperative`. In `bin/gridlock-firm`, `a_command_that_hangs_is_ended_after_a_minute_with_all_that_it_started` and the two beside it. In `crates/client`, `a_paced_client_is_silent_for_a_whole_step_however_little_it_has_to_do`, `a_pause_is_a_power_of_two_of_steps` and `a_pause_does_not_depend_on_the_setoffs`.
+**Still open.** Work that overruns the step still doubles it. That takes about two million setoffs in the folder, over 100,000 slots, or a computer that is several times slower. No fixed length holds on every computer.
+`a_pause_does_not_depend_on_the_work` shows it, and is expected to fail. In a generated market of 400,000 firms and 12 million invoices, 104 books have enough slots for that many setoffs in a year, if every run set off every slot.
+
+We worked through these, and built none. The gains are estimates.
+
+| Option | |
+|---|---|
+| A running total for each invoice, updated after hanging up | An invoice is set off a few times at most, so there are nearly as many totals as setoffs. They help only if the rules look them up, and the rules walk them: the check for [a debt that is billed anew](bug-debt-billed-anew.md) goes through all by account and amount, and a ledger's balance through all that are not booked. A total for the named invoices alone would weaken those guards against settling twice. |
+| One sorted file, filtered by number and by amount | It is perhaps twelve times as quick to read, which moves the limit and does not end it. It does nothing for a firm that never says what is booked. |
+| No bound on the allowance | It hides any history. But after a year each request of a book of 66,560 slots would wait 27 s, and of a million six minutes, so a withdrawal could miss its cutoff. |
+| A long step only for the pauses that read the history | Whether one does can depend on the files, as when `watch` tries rejected ones again, and that would then show by many seconds. |
+| Read the history before the first request | `watch` begins at fixed times, so its first request would show the same. |
+| Make the book between two rounds, and send it in the next | This is the fix that has no limit, since no server then waits on the work. It delays each unattended sending by a round, a person's sending after a new statement still shows the work, and it changes how every book is made. |
+
+**Tests.** `watching::a_notifying_command_that_hangs_or_fails_stops_no_round_and_loses_no_text` in `bin/gridlock/tests/cooperative`. In `bin/gridlock-firm`, `a_command_that_hangs_is_ended_after_a_minute_with_all_that_it_started` and the two beside it. In `crates/client`, `a_paced_client_is_silent_for_a_whole_step_however_little_it_has_to_do`, `a_pause_is_a_power_of_two_of_steps`, `a_pause_does_not_depend_on_the_setoffs` and `the_pace_allows_for_the_statements_of_a_book_that_has_since_shrunk`.

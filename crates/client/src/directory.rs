@@ -32,7 +32,7 @@ use std::{
     sync::Arc,
 };
 
-use gridlock_book::{Day, FirmTag};
+use gridlock_book::{Day, FirmTag, STATEMENT_SLOT_WORDS};
 use gridlock_protocol::{
     Attested, BookId, Charter, CharterId, Digest, FirmId, Invalid, MemberPrefix, RunId, Saved, SecretKey,
     StatementBundle, decode, encode,
@@ -321,6 +321,15 @@ impl Directory {
     /// Oldest first.
     pub fn runs(&self) -> Result<Vec<RunId>, Error> {
         Ok(self.list(STATEMENTS)?.into_iter().map(RunId).collect())
+    }
+
+    /// A little more than they have in all, by the lengths of their files. Servers know those.
+    pub fn slots_of_statements(&self) -> usize {
+        /// No statement's certificate and release seeds are shorter.
+        const LEAST_PROOF_BYTES: usize = 1400;
+        let length = |run| files::length(&self.0.join(statement_file(run))).unwrap_or(0);
+        let slots = |run| length(run).saturating_sub(LEAST_PROOF_BYTES) / (8 * STATEMENT_SLOT_WORDS);
+        self.runs().unwrap_or_default().into_iter().map(slots).sum()
     }
 
     /// The statement, verified.

@@ -14,9 +14,9 @@ const TIME_A_SLOT_OF_A_STATEMENT: Duration = Duration::from_micros(1);
 const LONGEST_ALLOWANCE: Duration = Duration::from_secs(2);
 
 /// Time for the work between two requests, even if every run has set off every slot. Servers know both numbers.
-pub fn allowance(slots: usize, statements: usize) -> Duration {
-    let a_slot = TIME_A_SLOT + TIME_A_SLOT_OF_A_STATEMENT.mul_f64(statements as f64);
-    a_slot.mul_f64(slots as f64).min(LONGEST_ALLOWANCE)
+pub fn allowance(slots: usize, slots_of_statements: usize) -> Duration {
+    let history = TIME_A_SLOT_OF_A_STATEMENT.mul_f64(slots_of_statements as f64);
+    (TIME_A_SLOT.mul_f64(slots as f64) + history).min(LONGEST_ALLOWANCE)
 }
 
 /// Every pause is made up to a step, or to the least power of two of steps that holds it. It counts from the last
@@ -61,7 +61,8 @@ mod tests {
 
     /// Without any setoff and with all, where the work takes as long as we measured.
     fn pauses(slots: u32, statements: u32) -> [Duration; 2] {
-        let pace = Pace::new(Duration::from_millis(50) + allowance(slots as usize, statements as usize));
+        let pace =
+            Pace::new(Duration::from_millis(50) + allowance(slots as usize, (slots * statements) as usize));
         let work = [0, slots * statements].map(|setoffs| {
             Duration::from_millis(6) + Duration::from_micros(12) * slots + Duration::from_nanos(850) * setoffs
         });

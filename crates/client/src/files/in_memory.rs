@@ -30,6 +30,11 @@ pub fn exists(path: &Path) -> bool {
     files().contents.contains_key(path)
 }
 
+/// A file's length in bytes.
+pub fn length(path: &Path) -> Option<usize> {
+    files().contents.get(path).map(Vec::len)
+}
+
 /// A folder needs no making.
 pub fn create_dir_all(_: PathBuf) -> io::Result<()> {
     Ok(())

@@ -23,6 +23,11 @@ pub fn exists(path: &Path) -> bool {
     path.exists()
 }
 
+/// A file's length in bytes.
+pub fn length(path: &Path) -> Option<usize> {
+    path.metadata().ok()?.len().try_into().ok()
+}
+
 /// Makes a folder and those above it. On Unix only their owner can enter those that are new.
 pub fn create_dir_all(folder: impl AsRef<Path>) -> io::Result<()> {
     let mut builder = fs::DirBuilder::new();

@@ -182,12 +182,11 @@ impl Firm {
     }
 
     /// See [`Client::paced`]. Each fetch and each sending is paced anyway. This also paces the work between them, so it
-    /// is for one command, and not for a value that is kept. The step grows with the book's shape and the number of statements.
+    /// is for one command, and not for a value that is kept. The step grows with the shapes of the book and the statements.
     pub fn paced(self, step: Duration) -> Self {
         let book = self.newest().ok().flatten().and_then(|newest| self.directory.book(newest.id?).ok());
         let slots = book.map_or(0, |book| book.header().shape.slots());
-        let step =
-            step + crate::client::pace::allowance(slots, self.directory.runs().map_or(0, |runs| runs.len()));
+        let step = step + crate::client::pace::allowance(slots, self.directory.slots_of_statements());
         Self { client: self.client.paced(step), is_paced: true, ..self }
     }
 

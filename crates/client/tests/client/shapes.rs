@@ -1,8 +1,14 @@
 //! What servers see of a firm's books.
 
+use std::{
+    net::IpAddr,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
 use gridlock_book::{Book, Invoice, Padding, Shape, Side};
-use gridlock_client::{Basis, Draft, Firm, Owner, SealedBook, usual_backup_bytes};
-use gridlock_protocol::{Digest, Limits, Request, SecretKey, ServerId, encode};
+use gridlock_client::{Basis, Draft, Firm, Host, Owner, SealedBook, Transport, usual_backup_bytes};
+use gridlock_protocol::{Charter, Digest, Limits, Request, SecretKey, ServerId, encode};
 use jiff::SignedDuration;
 
 use crate::{cooperative::Cooperative, invoice, mutual, nights::open_amounts, send, two_firms};
@@ -259,4 +265,43 @@ async fn no_book_within_a_firms_quota_is_too_long_to_send() {
     assert!(
         (Limits::MOST_BOOK_BYTES as usize * 99 / 100..Limits::MOST_BOOK_BYTES as usize).contains(&longest)
     );
+}
+
+/// Notes the last pause that a client has planned.
+struct Stopwatch(Arc<dyn Host>, Mutex<Duration>);
+
+impl Host for Stopwatch {
+    fn now(&self) -> jiff::Timestamp {
+        self.0.now()
+    }
+
+    fn pause(&self, length: Duration) -> Duration {
+        *self.1.lock().unwrap() = length;
+        self.0.pause(length)
+    }
+
+    fn link(&self, charter: &Charter, server: ServerId, source: Option<IpAddr>) -> Arc<dyn Transport> {
+        self.0.link(charter, server, source)
+    }
+}
+
+/// Every slot of those ten statements might have been set off, and reading a setoff takes nearly a microsecond.
+#[tokio::test]
+async fn the_pace_allows_for_the_statements_of_a_book_that_has_since_shrunk() {
+    let step_after = async |at_most_cents| {
+        let cooperative = Cooperative::new(without_a_usual_shape());
+        let ([a, _], _) = two_firms(&cooperative).await;
+        for (min_slots_a_side, nights) in [(1024, 10), (0, 0)] {
+            a.set_padding(Padding { min_slots_a_side, hide_partners: false }).unwrap();
+            a.send(|_| {}).await.unwrap();
+            (0..nights).for_each(|_| _ = cooperative.night(at_most_cents));
+        }
+        assert_eq!(cooperative.newest_book("A").unwrap().shape.slots(), 8);
+        let stopwatch = Arc::new(Stopwatch(cooperative.host(), Mutex::default()));
+        Firm::open_on(stopwatch.clone(), a.path()).unwrap().paced(Duration::ZERO);
+        *stopwatch.1.lock().unwrap()
+    };
+    let [without_setoffs, with] = [step_after(0).await, step_after(5).await];
+    assert_eq!(without_setoffs, with);
+    assert!(with >= Duration::from_micros(10 * 2048), "{with:?}");
 }
