@@ -62,14 +62,19 @@ pub fn in_messages(coalition: &[ServerId], worlds: [&World; 3], sorted_rows: &[u
             // The outcomes of comparing all pairs of n rows are far from independent. By the variance of
             // Kendall's tau, their count strays √(n/3) times as far at most. Each shard opens its part of them.
             let words = planes[0][0].len();
-            let is_sort_of = |&&rows: &&usize| {
+            let as_sort_of = |&rows: &usize| {
                 let parts = Span::even(worlds[0].shards, rows * (rows - 1) / 2).ranges();
-                topic == Topic::OpenShares && parts.iter().any(|part| words == part.len().div_ceil(64))
+                let part = parts.iter().find(|part| words == part.len().div_ceil(64))?;
+                (topic == Topic::OpenShares).then(|| (part.len(), (rows as f64 / 3.0).sqrt()))
             };
-            let spread = sorted_rows.iter().find(is_sort_of).map_or(1.0, |&rows| (rows as f64 / 3.0).sqrt());
+            let sort = sorted_rows.iter().find_map(as_sort_of);
+            let spread = sort.map_or(1.0, |(_, spread)| spread);
             if topic == Topic::OpenShares {
-                let score = best_score(moves.map(|one| vec![opened(one)]), 1)[0] / spread;
-                best[0] = best[0].stronger(Clue { score, topic: Some(topic) });
+                let opened = moves.map(opened);
+                let of_order = sort.map_or(0.0, |(comparisons, _)| likeness_of_order(&opened, comparisons));
+                for score in [of_order, best_score(opened.map(|bits| vec![bits]), 1)[0]] {
+                    best[0] = best[0].stronger(Clue { score: score / spread, topic: Some(topic) });
+                }
             }
             for (best, score) in best.iter_mut().zip(best_score(planes, foreign)) {
                 *best = best.stronger(Clue { score: score / spread, topic: Some(topic) });
@@ -77,6 +82,17 @@ pub fn in_messages(coalition: &[ServerId], worlds: [&World; 3], sorted_rows: &[u
         }
     }
     best
+}
+
+/// How far the third run's outcomes of so many comparisons agree with those of the nearer reference, as if each were a coin.
+///
+/// The references of a short table may differ in too few outcomes for a proof. But a shuffled table's order has nothing to
+/// do with either of theirs, so all outcomes count here.
+fn likeness_of_order([first, second, third]: &[Vec<u64>; 3], comparisons: usize) -> f64 {
+    let distance = |from: &[u64]| from.iter().zip(third).map(|(a, b)| (a ^ b).count_ones()).sum::<u32>();
+    let [to_first, to_second] = [distance(first), distance(second)];
+    let lead = comparisons as f64 - 2.0 * f64::from(to_first.min(to_second));
+    f64::from(to_second.cmp(&to_first) as i8) * lead.max(0.0) / (comparisons as f64).sqrt()
 }
 
 /// The planes of a move, with their senders. Those of the coalition come first. Of five Shamir shares, three say it all.

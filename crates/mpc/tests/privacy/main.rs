@@ -11,6 +11,7 @@ mod distinguisher;
 mod nights;
 mod rank;
 mod timing;
+mod unshuffled;
 mod world;
 
 use std::sync::LazyLock;
@@ -19,7 +20,7 @@ use std::thread;
 use distinguisher::{Clue, in_blobs, in_messages};
 use gridlock_mpc::{Committee, Tag, Topic};
 use gridlock_sharing::{Pair, Prg, ServerId};
-use nights::{ARCS, ARCS_OF_MANY, SLOTS, night, squares, tree_and_splitting};
+use nights::{ARCS, ARCS_OF_MANY, SLOTS, Solving, night, squares, tree_and_splitting};
 use world::{Keyring, Kind, World};
 
 /// The allocator of the program itself. Building circuits is mostly small allocations.
@@ -113,7 +114,9 @@ fn without(numbers: [u8; 2]) -> Committee {
 
 /// Every pair has a member in two of these at least.
 static NIGHT: LazyLock<Game> = LazyLock::new(|| {
-    Game::new(|is_busy, keyring| night(is_busy, keyring, [[1, 2], [3, 4], [5, 6]].map(without), false, 1))
+    Game::new(|is_busy, keyring| {
+        night(is_busy, keyring, [[1, 2], [3, 4], [5, 6]].map(without), Solving::InTheClear, 1)
+    })
 });
 
 #[test]
@@ -125,7 +128,7 @@ fn no_two_servers_can_tell_two_economies_apart() {
 #[test]
 fn nor_can_they_if_each_is_two_shards() {
     let game = Game::new(|is_busy, keyring| {
-        night(is_busy, keyring, [[1, 2], [3, 4], [5, 6]].map(without), false, 2)
+        night(is_busy, keyring, [[1, 2], [3, 4], [5, 6]].map(without), Solving::InTheClear, 2)
     });
     for (draw, pair) in [(2, [1, 3]), (19, [5, 6]), (11, [2, 7])] {
         let clue = game.play(&servers(pair), None, draw).best();
@@ -195,11 +198,22 @@ fn no_pair_can_tell_in_any_committee() {
     assert_is_chance((1..).zip(Committee::all()).map(in_committee).sum(), 21 * 21);
 }
 
+fn whole_nights(solving: Solving) -> Game {
+    let committees = [[6, 7], [1, 5], [2, 3]].map(without);
+    let game = Game::new(move |is_busy, keyring| night(is_busy, keyring, committees, solving, 1));
+    Game { sorted_rows: &[SLOTS, ARCS], ..game }
+}
+
 #[test]
 #[ignore = "23 whole nights on shares take 4 GB and ten minutes of a core"]
 fn no_pair_can_tell_in_a_whole_night() {
-    let whole =
-        Game::new(|is_busy, keyring| night(is_busy, keyring, [[6, 7], [1, 5], [2, 3]].map(without), true, 1));
-    let whole = Game { sorted_rows: &[SLOTS, ARCS], ..whole };
-    assert_is_chance(whole.every_pair_guesses(22), 21);
+    assert_is_chance(whole_nights(Solving::OnShares).every_pair_guesses(22), 21);
+}
+
+/// That game allows for how far the outcomes of a sort stray by chance. A leak must not hide in the allowance.
+#[test]
+fn a_leak_in_the_sort_of_the_splitting_is_found_in_a_whole_night() {
+    let clue = whole_nights(Solving::WithUnshuffledArcs).play(&servers([5, 7]), None, 1).best();
+    println!("{clue:.1?}");
+    assert!(clue.is_proof() && clue.score > 0.0 && clue.topic == Some(Topic::OpenShares), "{clue:.1?}");
 }

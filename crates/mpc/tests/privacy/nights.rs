@@ -9,6 +9,7 @@ use gridlock_mpc::Committee;
 use gridlock_mpc_harness::{And, Harness, whole_part};
 use gridlock_sharing::Prg;
 
+use crate::unshuffled::Unshuffled;
 use crate::world::{Keyring, PartyIndex, Sealed, World};
 
 const FIRMS: u64 = 4;
@@ -90,14 +91,24 @@ impl Checkpoint {
     }
 }
 
+/// What becomes of most of a night's solver.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Solving {
+    /// It is worked out in the clear, and handed to the third committee as a checkpoint.
+    InTheClear,
+    /// The third committee computes it.
+    OnShares,
+    /// The same, with a planted leak: the splitting sorts its arcs without shuffling them.
+    WithUnshuffledArcs,
+}
+
 /// A night of three committees. The first reads and shuffles, the second goes from the sort to the
-/// descent's first window, and the third distributes, checks and seals the result. Unless the night is
-/// `whole`, the rest of the solver is worked out in the clear and handed to the third as a checkpoint.
+/// descent's first window, and the third distributes, checks and seals the result.
 pub fn night(
     is_busy: bool,
     keyring: Keyring,
     committees: [Committee; 3],
-    whole: bool,
+    solving: Solving,
     shards: usize,
 ) -> World {
     let ((job, input), mut world) = (economy(is_busy, SLOTS_A_SIDE), World::new(keyring));
@@ -124,11 +135,13 @@ pub fn night(
         }
         Checkpoint::seal(party_index, &run, "second")
     });
-    let last = if whole { begun } else { after_the_solver(&mut world, &job, &input) };
+    let last =
+        if solving == Solving::InTheClear { after_the_solver(&mut world, &job, &input) } else { begun };
     let statements = world.attempt(&third, |party_index| {
         let mut run = last.resume(party_index, &job);
+        let rows = (solving == Solving::WithUnshuffledArcs).then_some(ARCS);
         while !run.is_done() {
-            run.step(party_index.member).unwrap();
+            run.step(&mut Unshuffled { member: party_index.member, rows }).unwrap();
         }
         let output = run.finish();
         party_index.seal("audit", &output.audit)?;
