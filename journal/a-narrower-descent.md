@@ -22,7 +22,7 @@ Accounts of under 256 cents now keep the low floor. The gap ends at 250, and six
 What is left is whole cents that lie far apart. Once all other accounts are at their bounds, half of the tree's links cannot carry them, and they wander. None of these halved that:
 a least weight for empty accounts, a longer reach, a slower or faster push, longer limits, more rounds, more steps, or two more fraction bits.
 
-**With [finer gains](bug-near-ties-forced-the-floor.md#the-fix) we found the cause, and a fix that is not yet in the circuit.** Equal debts have many optima, and the descent ends between them. In a cube of 46,656 firms, 16,000 accounts were near half a cent after 20 steps, and 1,000 at the end.
+**With [finer gains](bug-near-ties-forced-the-floor.md#the-fix) we found the cause, and a fix that [we built later](perturbed-gains.md).** Equal debts have many optima, and the descent ends between them. In a cube of 46,656 firms, 16,000 accounts were near half a cent after 20 steps, and 1,000 at the end.
 A small random change to each account's gain makes the optimum unique, and so whole. These are the model's results on that cube, on which we chose, with the same floor for all accounts:
 
 | The change is within | Runs that are exact and balanced |
@@ -34,7 +34,7 @@ A small random change to each account's gain makes the optimum unique, and so wh
 | ±2⁻⁵, beside a book of 8 million slots | 8 of 8 |
 | ±2⁻³ | 0 of 4. They lose up to 4e-4. |
 
-So it may replace both the push and the tiny accounts' own floor. It adds up along a circle, so larger accounts should not get it. `a_lattice_of_cents_comes_within_a_hundred_thousandth` is expected to fail.
+So it may replace both the push and the tiny accounts' own floor. It adds up along a circle, so larger accounts should not get it.
 
 ## Fewer gates
 

@@ -366,10 +366,9 @@ fn so_is_a_large_lattice() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: a lattice of cents")]
 fn a_lattice_of_cents_comes_within_a_hundred_thousandth() {
     for seed in 1..=8 {
         let share = share_of_a_lattice(24, seed);
-        assert!(share >= 0.99999, "known bug: a lattice of cents clears {share} in draw {seed}");
+        assert!(share >= 0.99999, "a lattice of cents clears {share} in draw {seed}");
     }
 }

@@ -56,7 +56,7 @@ impl Lengths {
         let own = graph.accounts(Payable).spread(&largest).max(&graph.of_creditors(machine, &largest)?);
         let own = graph.copy_to_reverse_arcs(machine, &own)?;
 
-        let gain = gains(machine, graph, price)?;
+        let gain = gains(machine, graph, price, &Int::constant(&graph.firms, 1 << GAIN_FRACTION))?;
         let quarters = (&gain.magnitude() >> (GAIN_FRACTION - 2)).saturate(TOLL_BITS + 1);
         let toll = (&quarters.plus(1) >> 1).saturate(TOLL_BITS);
         let toll = Int::unsigned(&[&[gain.is_negative()], toll.bits()].concat());

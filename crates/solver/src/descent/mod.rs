@@ -38,6 +38,7 @@ use crate::tree::{MEND_WEIGHTS, Tree};
 
 const FLOW: Key<Vector> = Key::new("descent: flows");
 const PRICES: Key<Vector> = Key::new("descent: prices");
+const WORTHS: Key<Vector> = Key::new("descent: worths");
 const VELOCITIES: Key<Vector> = Key::new("descent: last moves of prices");
 const WEIGHTS: Key<Vector> = Key::new("descent: weights");
 /// At the end of the last Newton step, the gains and the places of their highest bits.
@@ -124,9 +125,12 @@ impl Descent<'_, '_, '_> {
         // The first tree follows the accounts that will be heavy once the flows have grown.
         parts.push((MEND_WEIGHTS, weights::nearest(&(&bound >> 2), &exists)));
         parts.extend(Sums::capacities_of_pairs(self.graph));
+        let worths = prices::worths(self.graph, &bound, self.coins);
+        let gain = self.graph.accounts(Payable).spread(&worths);
         parts.extend([
             (PRICES, Int::constant(&self.graph.firms, 0)),
-            (GAINS, Int::constant(bound.span(), 1 << GAIN_FRACTION)),
+            (WORTHS, worths),
+            (GAINS, gain),
             (GAIN_PLACES, Int::constant(bound.span(), GAIN_FRACTION as i128)),
         ]);
         Ok(parts)
@@ -196,7 +200,7 @@ impl Descent<'_, '_, '_> {
         let last_move = self.state.take(VELOCITIES, &graph.firms);
         let velocity = prices::velocity(&last_move, rule.momentum(done), &own, &from_above);
         let prices = wrapped(&(prices(self.state, graph) + &velocity), PRICE_BITS);
-        let gain = gains(self.machine, graph, &prices)?;
+        let gain = gains(self.machine, graph, &prices, &self.state.get(WORTHS, &graph.firms))?;
         let window = Window::load(self.state, graph);
         let trial = window.trial(rule, &gain);
         if done + 1 < rule.iterations {
@@ -216,7 +220,7 @@ impl Descent<'_, '_, '_> {
         Capacities::remove(self.state);
         Sums::remove_capacities_of_pairs(self.state);
         Subtrees::remove(self.state, &self.graph.firms);
-        [GAINS, GAIN_PLACES].into_iter().for_each(|key| self.state.remove(key));
+        [WORTHS, GAINS, GAIN_PLACES].into_iter().for_each(|key| self.state.remove(key));
         vec![(FLOW, Point::take(self.state, self.graph).flow(self.graph))]
     }
 

@@ -1,18 +1,39 @@
 //! The firms' prices, which follow their [steps](super::steps) with momentum (Polyak, 1964).
 
 use gridlock_book::Side::Payable;
-use gridlock_circuit::{Abort, Int, Machine};
+use gridlock_circuit::{Abort, Coins, Int, Machine};
 use gridlock_graph::Graph;
 
-use super::schedule::{GAIN_BITS, GAIN_FRACTION, PRICE_BITS, PRICE_FRACTION};
+use super::schedule::{
+    GAIN_BITS, GAIN_FRACTION, PERTURBATION_BITS, PERTURBATION_SHIFT, PRICE_BITS, PRICE_FRACTION, TINY_SIZE,
+};
 use super::steps::Step;
-use crate::numbers::{complemented_when, wrapped};
+use crate::numbers::{complemented_when, largest, wrapped};
 
-/// Each payable's gain: 1, plus its creditor's price, less its debtor's. That is its reduced cost, negated.
-pub fn gains(machine: &mut Machine, graph: &Graph, prices: &Int) -> Result<Int, Abort> {
+/// For each firm, the *worth* of a cent of its debts. That is 1, with a small random change if the logarithm of each of its
+/// payables' `bound` is tiny.
+///
+/// Equal debts have many optima. The barrier leads between them, to fractions of cents that do not round to a balance. So
+/// we perturb the costs (Charnes, 1952), which leaves few optima. We do it by debtor and not by account, which would take
+/// a second adder in every gain. The changes add up along a circle, so larger debts get none. See
+/// `journal/perturbed-gains.md`.
+pub fn worths(graph: &Graph, bound: &Int, coins: Coins) -> Int {
+    let is_tiny = largest(graph, Payable, bound).is_below(&Int::constant(&graph.firms, TINY_SIZE.into()));
+    (&perturbations(graph, coins).when(&is_tiny) << PERTURBATION_SHIFT).plus(1 << GAIN_FRACTION)
+}
+
+/// A public number for each firm, as likely to be negative as not.
+pub fn perturbations(graph: &Graph, coins: Coins) -> Int {
+    coins
+        .draw("descent: perturbations", 0, &graph.firms, PERTURBATION_BITS)
+        .plus(-(1 << (PERTURBATION_BITS - 1)))
+}
+
+/// Each payable's gain: its debtor's worth, plus its creditor's price, less its debtor's. That is its reduced cost, negated.
+pub fn gains(machine: &mut Machine, graph: &Graph, prices: &Int, worths: &Int) -> Result<Int, Abort> {
     let prices = prices >> (PRICE_FRACTION - GAIN_FRACTION);
-    let less_one = wrapped(&prices.plus(-(1 << GAIN_FRACTION)), GAIN_BITS);
-    let gain = graph.of_creditors(machine, &prices)? - graph.accounts(Payable).spread(&less_one);
+    let less_worth = wrapped(&(&prices - worths), GAIN_BITS);
+    let gain = graph.of_creditors(machine, &prices)? - graph.accounts(Payable).spread(&less_worth);
     Ok(wrapped(&gain, GAIN_BITS))
 }
 

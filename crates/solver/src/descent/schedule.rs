@@ -33,8 +33,11 @@ pub const DIGIT_BITS: usize = 4;
 pub const STEP_BITS: usize = PRICE_FRACTION + 14;
 /// In a firm's total weight, its accounts have one of so many weights, down from its heaviest. Lighter ones count too much.
 pub const SUMMED_WEIGHTS: usize = 16;
-/// An account is *tiny* if the logarithm of its capacity, in quarters, is below this. That is 256 cents.
+/// An amount is *tiny* if its logarithm, in quarters, is below this. That is 256 cents.
 pub const TINY_SIZE: i32 = 4 * (8 + FLOW_FRACTION as i32);
+/// A [perturbation](super::prices::worths) has so many bits, its sign included, and is shifted to lie within ±2⁻⁶.
+pub const PERTURBATION_BITS: usize = 8;
+pub const PERTURBATION_SHIFT: usize = GAIN_FRACTION - 6 - (PERTURBATION_BITS - 1);
 
 /// In an iteration, a firm costs as many gates as this many accounts.
 const ACCOUNTS_A_FIRM: usize = 5;
@@ -90,9 +93,6 @@ pub struct Rule {
     /// A slack is at least this, and falls by at most that.
     pub least_slack: i32,
     pub slack_fall: i32,
-    /// The same floor for a [tiny](TINY_SIZE) account. The push towards whole cents acts as a cost in proportion to the
-    /// slack. Under the last steps' high floor it would outweigh the gains there, and leave prices that mean nothing.
-    pub least_tiny_slack: i32,
     /// A gain that leads away from the nearer bound counts for this much less slack.
     pub inward: i32,
     /// A weight is this much more than room over slack.
@@ -219,7 +219,6 @@ impl DescentSchedule {
                 over_slack: quarters(at(&tuning.pull_over_slack)),
             }),
             least_slack: quarters(at(&tuning.least_slack)),
-            least_tiny_slack: quarters(at(&tuning.least_tiny_slack)),
             slack_fall: quarters(at(&tuning.slack_fall)),
             inward: quarters(at(&tuning.inward)),
             boost: quarters(at(&tuning.boost)),
@@ -280,8 +279,7 @@ impl Rule {
     /// No account's gain is shifted right by less than this to give its move.
     pub fn least_shift(&self) -> i32 {
         let most_room_bits = (self.trial_bits - self.growth) as i32;
-        let least_slack = self.least_slack.min(self.least_tiny_slack);
-        GAIN_FRACTION as i32 - most_room_bits - (self.boost - least_slack + 3).div_euclid(4)
+        GAIN_FRACTION as i32 - most_room_bits - (self.boost - self.least_slack + 3).div_euclid(4)
     }
 
     /// Whether a subtree's step may double in an iteration.

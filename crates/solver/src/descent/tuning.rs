@@ -28,7 +28,6 @@ pub struct Tuning {
     /// slope along a long band. If its flows fill up before that, draining them takes more steps than there are.
     pub opening_barrier: [i32; OPENING_STEPS],
     pub opening_pull: [i32; OPENING_STEPS],
-    pub least_tiny_slack: FineCurve,
     pub snap_gain: i32,
     pub snap_room: [i32; SNAPPING_STEPS],
     /// The first tree serves so many steps, in which the flows grow.
@@ -75,7 +74,6 @@ pub const LARGE: Tuning = Tuning {
     first_slack: -328,
     opening_barrier: [480, 300, 200, 100],
     opening_pull: [150, 150, 100, 0],
-    least_tiny_slack: [-338, -295, -330, -900, -1200, -500, -240],
     snap_gain: -242,
     snap_room: [985, 882, 1031],
     steps_on_first_tree: 3,
@@ -116,7 +114,6 @@ pub const SMALL: Tuning = Tuning {
     first_slack: -273,
     opening_barrier: [0; OPENING_STEPS],
     opening_pull: [0; OPENING_STEPS],
-    least_tiny_slack: [-1011, -571, -332, -700, -700, -700, -307],
     snap_gain: -249,
     snap_room: [739, 1786, 1285],
     steps_on_first_tree: 2,

@@ -8,8 +8,8 @@ use gridlock_book::Side::{Payable, Receivable};
 use gridlock_circuit::{Abort, Bits, Int, Machine};
 use gridlock_graph::{Graph, Sides};
 
-use super::schedule::{GAIN_FRACTION, HEAVIEST, Pull, Rule, SUMMED_WEIGHTS, TINY_SIZE};
-use crate::numbers::{clamped, largest, log, low, plus};
+use super::schedule::{GAIN_FRACTION, HEAVIEST, Pull, Rule, SUMMED_WEIGHTS};
+use crate::numbers::{at_least, clamped, largest, log, low, plus};
 
 /// Each payable's scale, from the logarithms of the rooms in whole bits.
 pub fn scale(
@@ -37,10 +37,7 @@ pub fn follow_gain(rule: &Rule, slack: &Int, log_of_gain: &Int, leads_outward: &
 
 /// The slack is at least the step's floor, and twice what the barrier is at the far bound.
 pub fn floor_slack(rule: &Rule, slack: &Int, scale: &Int, size: &Int) -> Int {
-    let [usual, of_tiny] =
-        [rule.least_slack, rule.least_tiny_slack].map(|floor| Int::constant(size.span(), floor.into()));
-    let is_tiny = size.is_below(&Int::constant(size.span(), TINY_SIZE.into()));
-    let slack = slack.max(&Int::choose(&is_tiny, &of_tiny, &usual));
+    let slack = at_least(slack, rule.least_slack);
     let Some(pull) = &rule.pull else { return slack };
     let below_size = scale - size;
     let below_size = below_size.assume_range(*below_size.range().start()..=0);

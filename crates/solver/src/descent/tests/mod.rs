@@ -67,6 +67,10 @@ impl CircuitTrees<'_, '_> {
 }
 
 impl Trees for CircuitTrees<'_, '_> {
+    fn perturbations(&mut self) -> Vec<i64> {
+        read(self.opener, &super::prices::perturbations(self.graph, COINS))
+    }
+
     fn mend(&mut self, mend: Mend, weights: &[i32]) -> PlainTree {
         let weights = self.payables(weights);
         let machine = &mut Oblivious::with_vault(self.opener, self.graph, &mut self.vault);

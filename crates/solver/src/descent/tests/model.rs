@@ -20,8 +20,10 @@ pub struct PlainTree {
     pub link: Vec<Option<(u32, u32)>>,
 }
 
-/// Where the model gets its trees from.
+/// Where the model gets its trees and coins from.
 pub trait Trees {
+    /// One for each firm.
+    fn perturbations(&mut self) -> Vec<i64>;
     /// The tree for a step, made from the last one.
     fn mend(&mut self, mend: Mend, weights: &[i32]) -> PlainTree;
     /// The divisors of that tree's subtrees.
@@ -63,10 +65,10 @@ impl Network {
         largest
     }
 
-    fn gains<'a>(&'a self, prices: &'a [i64]) -> impl Iterator<Item = i64> + 'a {
+    fn gains<'a>(&'a self, prices: &'a [i64], worths: &'a [i64]) -> impl Iterator<Item = i64> + 'a {
         self.ends().map(|(from, to)| {
             let dropped = PRICE_FRACTION - GAIN_FRACTION;
-            let gain = (prices[to] >> dropped) - (prices[from] >> dropped) + (1 << GAIN_FRACTION);
+            let gain = (prices[to] >> dropped) - (prices[from] >> dropped) + worths[from];
             wrap_price(gain << dropped) >> dropped
         })
     }
@@ -131,7 +133,7 @@ struct Window {
 
 impl Point {
     fn floored_slack(&self, rule: &Rule) -> i32 {
-        let floor = if log(self.capacity) < TINY_SIZE { rule.least_tiny_slack } else { rule.least_slack };
+        let floor = rule.least_slack;
         let at_far_bound = rule.pull.as_ref().map(|pull| self.scale - log(self.capacity) + pull.barrier + 4);
         self.slack.max(floor).max(at_far_bound.unwrap_or(floor))
     }
@@ -246,8 +248,12 @@ impl Stepper {
     }
 }
 
-/// Also returns the weights for the first tree.
-fn start(network: &Network, schedule: &DescentSchedule) -> (Vec<Point>, Vec<i32>) {
+/// Also returns the weights for the first tree, and the worths.
+fn start(
+    network: &Network,
+    schedule: &DescentSchedule,
+    perturbations: Vec<i64>,
+) -> (Vec<Point>, Vec<i32>, Vec<i64>) {
     let start = schedule.start();
     let capacity = |cents: &i64| i128::from(*cents) << FLOW_FRACTION;
     let capacities = Vec::from_iter(network.capacity.iter().map(capacity));
@@ -264,7 +270,13 @@ fn start(network: &Network, schedule: &DescentSchedule) -> (Vec<Point>, Vec<i32>
         Point { capacity, room, is_full: false, scale, slack: start.slack, gain_bits: GAIN_FRACTION as i32 }
     };
     let weight = |(capacity, bound): (i128, i32)| (bound >> 2).clamp(1, HEAVIEST) * i32::from(capacity > 0);
-    capacities.into_iter().zip(bounds).map(|account| (point(account), weight(account))).unzip()
+    let worth = |([payable, _], change): ([i32; 2], i64)| {
+        (1 << GAIN_FRACTION) + (change << PERTURBATION_SHIFT) * i64::from(payable < TINY_SIZE)
+    };
+    let worths = network.largest(&bounds).into_iter().zip(perturbations).map(worth).collect();
+    let (points, weights) =
+        capacities.into_iter().zip(bounds).map(|account| (point(account), weight(account))).unzip();
+    (points, weights, worths)
 }
 
 fn firm_steppers(network: &Network, rule: &Rule, weights: &[i32]) -> Vec<Stepper> {
@@ -314,7 +326,7 @@ pub fn descend(
     trees: &mut impl Trees,
 ) -> Outcome {
     let wrap = |sum: i128| sum << (128 - sum_bits(flow_bits)) >> (128 - sum_bits(flow_bits));
-    let (mut points, mut mend_weights) = start(network, schedule);
+    let (mut points, mut mend_weights, worths) = start(network, schedule, trees.perturbations());
     let mut prices = vec![0; network.firms];
     let mut tree = PlainTree::default();
     let mut learned = vec![None; network.firms];
@@ -341,7 +353,7 @@ pub fn descend(
 
         for iteration in 0..rule.iterations {
             let changes =
-                windows.iter().zip(network.gains(&prices)).map(|(window, gain)| window.change(gain));
+                windows.iter().zip(network.gains(&prices, &worths)).map(|(window, gain)| window.change(gain));
             let mut own = network.imbalance(changes);
             own.iter_mut().zip(&base).for_each(|(sum, base)| *sum = wrap(*sum + base));
             let below = tree.up(own.clone(), |sum, child| wrap(sum + child));
@@ -356,7 +368,7 @@ pub fn descend(
                 prices[firm] = wrap_price(prices[firm] + *velocity);
             }
         }
-        let all = points.iter().zip(&windows).zip(network.gains(&prices));
+        let all = points.iter().zip(&windows).zip(network.gains(&prices, &worths));
         points = all.map(|((point, window), gain)| point.moved(rule, window, gain)).collect();
         for (firm, stepper) in subtrees.iter().enumerate() {
             let link = tree.link[firm].filter(|_| stepper.limit > 0);

@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use super::super::schedule::{DescentSchedule, FLOW_FRACTION, HEAVIEST};
+use super::super::schedule::{DescentSchedule, FLOW_FRACTION, HEAVIEST, PERTURBATION_BITS};
 use super::model::{Network, PlainTree, Trees, descend, log, settle, top};
 use crate::tree::{Mend, Probe};
 
@@ -90,6 +90,13 @@ impl<'a> PlainTrees<'a> {
 }
 
 impl Trees for PlainTrees<'_> {
+    /// They take nothing from the trees' coins.
+    fn perturbations(&mut self) -> Vec<i64> {
+        let mut random = self.random.clone().fork();
+        let most = 1 << (PERTURBATION_BITS - 1);
+        (0..self.network.firms).map(|_| random.i64(-most..most)).collect()
+    }
+
     fn mend(&mut self, mend: Mend, weights: &[i32]) -> PlainTree {
         let network = self.network;
         let sizes = self.tree.up(vec![1; network.firms], |sum, child| sum + child);
