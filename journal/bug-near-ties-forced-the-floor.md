@@ -59,6 +59,8 @@ These rehearsals have 400,000 firms and the fresh seed 5303. The two commits ran
 
 ## What remains
 
+Both have changed since, with [perturbed gains](perturbed-gains.md) and [a cap on accounts](a-cap-on-accounts.md). This is how they stood.
+
 - **Accounts of under 256 cents** keep a floor of 2⁻¹², since lattices of cents ended twice as far from balance with the lowest. A ring of over some thousands of them can lose a third of a debt, which is under a euro.
 - **The greatest weight** acts as a floor for giants. A ring of 1,001 debts of 2⁴⁰ cents loses 5e-12, but one of 2⁴⁶ cents still ends below its pairs. Those pairs are then netted for certain, with all others of over 42,000 euros in their component. Firms with only such pairs kept 95.6%, and `so_they_do_if_honest_firms_owe_each_other_large_sums` is expected to fail.
 

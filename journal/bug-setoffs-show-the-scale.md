@@ -38,7 +38,7 @@ What is left to try is to split the *difference* from the floor into circles, an
 
 We tried the table's first way, and made the descent [all but exact on near ties](bug-near-ties-forced-the-floor.md#the-fix). A ring of 1,001 colluders now reads nothing with 1 or 16 of the largest invoices a debt, and neither does one of 4,001 with 4.
 But 1,001 with 64 read the bit, as do 4,001 with 16 and 201 with 512. Those debts are beyond the greatest weight. So this probe takes some tens of thousands of invoices where it took 1,500, and the bit stays.
-A seventh bit for weights should close that probe, but not one that leaves giant debts out of balance. `nor_if_their_debts_are_also_beyond_the_greatest_weight` is expected to fail.
+A seventh bit for weights should close that probe, but not one that leaves giant debts out of balance. [A cap on accounts](a-cap-on-accounts.md) has closed it since, and the bit now takes thousands of colluders.
 
 ## Choices by component
 

@@ -23,5 +23,5 @@ The game counted only outcomes in which the two references differ. Two unrelated
 | Count equal digits of the orders' Lehmer codes | About 20 | The game would have to know the order of the comparisons, and join the shards' parts. |
 | **Count all outcomes, against the nearer reference** | **10.0** | A shuffled order has nothing to do with either reference, so the same bound on chance holds. |
 
-Only the last is measured. It is a further clue beside the old one, so the game finds all that it found. It needs nine in ten comparisons to agree, so a shuffle that is only biased would pass here. The tests of the shuffles themselves look for that.
+The scores are calculated, and we built only the last. It is a further clue beside the old one, so the game finds all that it found. It needs nine in ten comparisons to agree, so a shuffle that is only biased would pass here. The tests of the shuffles themselves look for that.
 `a_leak_in_the_sort_of_the_splitting_is_found_in_a_whole_night` plants the leak, and runs with the other tests.

@@ -14,6 +14,8 @@ import numpy as np
 import pandas as pd
 from ortools.graph.python.min_cost_flow import SimpleMinCostFlow
 
+CAP_CENTS = 2**40 - 1  # The most that all of one firm's debts to another can set off in a night.
+
 
 def read_economy(path):
     """The rows with firms as numbers, and with the cents that may be set off on each.
@@ -67,6 +69,7 @@ def cheapest_setoffs(pairs: pd.DataFrame, costs: np.ndarray) -> np.ndarray:
 
 def optimum(invoices):
     pairs = invoices[invoices.cents > 0].groupby(["debtor", "creditor"], as_index=False).cents.sum()
+    pairs["cents"] = pairs.cents.clip(upper=CAP_CENTS)
     return 0 if pairs.empty else sum(cheapest_setoffs(pairs, np.ones(len(pairs), np.int64)).tolist())
 
 
@@ -77,6 +80,7 @@ def left_to_honest_firms(invoices: pd.DataFrame, is_honest: np.ndarray) -> int:
     """
     marked = invoices.assign(honest=is_honest)[invoices.cents > 0]
     pairs = marked.groupby(["debtor", "creditor", "honest"], as_index=False).cents.sum()
+    pairs["cents"] = pairs.cents.clip(upper=CAP_CENTS)
     honest = pairs.honest.to_numpy(bool)
     firms = 1 + max(pairs.debtor.max(), pairs.creditor.max())
     return sum(cheapest_setoffs(pairs, firms + 1 - honest.astype(np.int64))[honest].tolist())

@@ -8,7 +8,7 @@ use gridlock_graph::{Sides, permutation_span};
 use gridlock_solver::SolverStage;
 
 use crate::layout::Layout;
-use crate::stages::joining::{CAPACITY, REVERSE_ARCS};
+use crate::stages::joining::{CAPACITY, DEBTS, REVERSE_ARCS};
 use crate::stages::{Stage, Verdicts};
 use crate::{Cost, Error, Job, Run};
 
@@ -59,6 +59,7 @@ fn joined(machine: &mut Machine, job: &Job) -> Result<SecretState, Error> {
         Int::positions(&permutation_span(machine.lanes(), Sides::from_fn(|side| accounts[side].inner())));
     let mut state = SecretState::default();
     let capacity = Int::public(accounts[Payable].inner(), 0..=(1 << 48) - 1, |_| 1);
-    state.put(machine, &[CAPACITY.with(&capacity), REVERSE_ARCS.with(&reverse_arcs)])?;
+    state
+        .put(machine, &[DEBTS.with(&capacity), CAPACITY.with(&capacity), REVERSE_ARCS.with(&reverse_arcs)])?;
     Ok(state)
 }

@@ -11,6 +11,7 @@
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 
+use gridlock_book::MAX_AMOUNT_CENTS;
 use rayon::prelude::*;
 
 use crate::{Economy, Row};
@@ -22,7 +23,8 @@ pub fn total_cents(economy: &Economy) -> u128 {
     setoffs(&rows).into_iter().map(u128::from).sum()
 }
 
-/// A setoff for each row, with the largest possible sum. Between two firms, earlier rows go first.
+/// A setoff for each row, with the largest possible sum. Between two firms, earlier rows go first, and
+/// all together set off no more than a night's cap.
 pub fn setoffs(rows: &[Row]) -> Vec<u64> {
     let mut order: Vec<(u32, u32, usize)> = (rows.iter().enumerate())
         .filter(|(_, row)| row.capacity_cents() > 0)
@@ -34,7 +36,11 @@ pub fn setoffs(rows: &[Row]) -> Vec<u64> {
         debtor: group[0].0 as usize,
         creditor: group[0].1 as usize,
         left: 0,
-        setoff: group.iter().map(|&(.., place)| u128::from(rows[place].capacity_cents())).sum(),
+        setoff: group
+            .iter()
+            .map(|&(.., place)| u128::from(rows[place].capacity_cents()))
+            .sum::<u128>()
+            .min(MAX_AMOUNT_CENTS.into()),
     };
     let mut pairs: Vec<Pair> = groups().map(pair).collect();
     solve(&mut pairs);

@@ -206,14 +206,15 @@ fn a_night_that_balanced_far_below_its_optimum_is_not_settled_and_uses_its_block
 
 /// A small night, on the schedule of one with twelve million pairs of firms.
 #[test]
-fn a_tangle_of_accounts_beyond_44_bits_is_cleared_in_the_heaviest_nights() {
+fn a_tangle_of_accounts_beyond_44_bits_is_cleared_up_to_the_cap_in_the_heaviest_nights() {
     let links = (2..6).flat_map(|between| [(1, between), (between, 0)]).chain([(0, 1); 4]);
     let invoices = Vec::from_iter(links.flat_map(|(from, to)| [(from, to, 1 << 39); 96]));
     let (job, input) = first_night(6, &invoices, Mode::Fixed);
     let mut run = Run::start(&job, Column::from_bytes(&input)).unwrap();
     run.schedule = Schedule::fixed(Census { firms: 400_000, accounts: 12_000_000 });
     let (audit, _) = finished(run, &mut Clear::new(1));
-    let share = audit.total_cents as f64 / (invoices.len() << 39) as f64;
+    // All circles have three debts, and share the one from firm 0 to firm 1.
+    let share = audit.total_cents as f64 / (3 * gridlock_book::MAX_AMOUNT_CENTS) as f64;
     assert!(share >= 0.9999 && !audit.fell_back, "{share}");
 }
 

@@ -5,7 +5,7 @@ use gridlock_circuit::{Abort, Int, Key, Leak, Reduction, Scalar, Span, Vector};
 use gridlock_graph::{Graph, Sides};
 use gridlock_solver::{BoundStage, is_near};
 
-use super::joining::{CONFIRMED, IS_TOLD, MATCHED_RANK};
+use super::joining::{CONFIRMED, DEBTS, IS_TOLD, MATCHED_RANK};
 use super::{AUDIT, Ending, STATEMENTS, Stage, StepContext};
 use crate::accounts::{self, LastInvoice};
 use crate::result::{self, Checked};
@@ -15,6 +15,7 @@ use crate::slices::Slice;
 const SETOFFS: Sides<Key<Vector>> =
     Sides([Key::new("setoffs of payables"), Key::new("setoffs of receivables")]);
 const SUMS: Sides<Key<Vector>> = Sides([Key::new("sums of payables"), Key::new("sums of receivables")]);
+const DEBTS_OF_RECEIVABLES: Key<Vector> = Key::new("debts of receivables");
 const FLOW_OF_RECEIVABLES: Key<Vector> = Key::new("flows of receivables");
 /// For each account, the rank of the last invoice that its flow reaches, and that one's setoff. At first each slice
 /// has those of its receivables.
@@ -38,14 +39,17 @@ impl StepContext<'_, '_> {
         if number == 0 {
             let best = self.with_solver(graph, |solver| solver.flow());
             let flow = graph.copy_to_reverse_arcs(self.machine, &best)?;
-            self.state.put(self.machine, &[FLOW_OF_RECEIVABLES.with(&flow[Receivable])])?;
+            let debts = graph.copy_to_reverse_arcs(self.machine, &self.state.take(DEBTS, best.span()))?;
+            let parts =
+                [FLOW_OF_RECEIVABLES.with(&flow[Receivable]), DEBTS_OF_RECEIVABLES.with(&debts[Receivable])];
+            self.state.put(self.machine, &parts)?;
         }
         let slices = self.slices();
         let slice = &slices.get(number);
         let (setoffs, last) = self.grouping(slice, Receivable).distribute(
             &self.confirmed(slice, Receivable),
             &accounts::rank(self.layout, slice),
-            &graph.capacity(Receivable).compress(&slices.accounts(number, Receivable)),
+            &self.of_accounts(slice, DEBTS_OF_RECEIVABLES, Receivable),
             &self.of_accounts(slice, FLOW_OF_RECEIVABLES, Receivable),
         );
         let parts =
@@ -57,6 +61,7 @@ impl StepContext<'_, '_> {
     /// Only the creditor's book has the order of the due dates, so it tells the debtor's where the flow ended.
     fn tell_debtors(&mut self, graph: &Graph) -> Result<(), Abort> {
         self.state.remove(FLOW_OF_RECEIVABLES);
+        self.state.remove(DEBTS_OF_RECEIVABLES);
         let [rank, setoff] =
             [LAST_RANK[Receivable], LAST_SETOFF].map(|key| self.take_accounts(key, Receivable));
         let told_rank = graph.of_reverse_arcs(self.machine, &rank)?;

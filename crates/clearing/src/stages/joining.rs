@@ -3,7 +3,7 @@
 use gridlock_book::Side::{self, Payable, Receivable};
 use gridlock_circuit::{Abort, Bits, Int, Key, Leak, Rows, SecretState, Table, Vector};
 use gridlock_graph::{Graph, Sides, complete_permutation, permutation_span};
-use gridlock_solver::SolverStage;
+use gridlock_solver::{SolverStage, capped};
 
 use super::{INPUT, Stage, StepContext, Verdicts};
 use crate::accounts::{self, Grouping};
@@ -29,7 +29,9 @@ const MATCHED_ACCOUNT: Key<Vector> = Key::new("twins' accounts");
 /// By slice, the accounts that have a confirmed invoice, and for such a payable the number of its reverse arc.
 const IS_LINKED: Sides<Key<Vector>> = Sides([Key::new("linked payables"), Key::new("linked receivables")]);
 const LINKS: Key<Vector> = Key::new("links");
-/// Of the payables. At first each slice has its own.
+/// The sum of each payable's confirmed invoices. At first each slice has its own.
+pub const DEBTS: Key<Vector> = Key::new("debts");
+/// The part of that which this run may set off.
 pub const CAPACITY: Key<Vector> = Key::new("capacities");
 /// The same at the reverse arcs, so that a resumed run need not send them again.
 const CAPACITY_OF_RECEIVABLES: Key<Vector> = Key::new("capacities of receivables");
@@ -178,7 +180,7 @@ impl<'a> StepContext<'a, '_> {
         let slices = self.slices();
         let slice = &slices.get(number);
         let grouping = Sides::from_fn(|side| self.grouping(slice, side));
-        let capacity = grouping[Payable].sum(&self.confirmed(slice, Payable));
+        let debts = grouping[Payable].sum(&self.confirmed(slice, Payable));
         let Sides([(first, payables), (_, receivables)]) =
             Sides::from_fn(|side| grouping[side].first(&self.is_confirmed(slice, side)));
         let links = grouping[Payable].xor(&self.of_payables(slice, MATCHED_ACCOUNT).when(&first));
@@ -187,7 +189,7 @@ impl<'a> StepContext<'a, '_> {
         let parts = [
             (IS_LINKED[Payable], Int::from(&payables)),
             (IS_LINKED[Receivable], Int::from(&receivables)),
-            (CAPACITY, capacity),
+            (DEBTS, debts),
             (LINKS, links),
         ];
         parts.iter().for_each(|(_, part)| self.machine.schedule_early(part.bits()));
@@ -201,9 +203,13 @@ impl<'a> StepContext<'a, '_> {
         self.state.remove(HAS_DROPPED_OUT);
         let is_linked = Sides::from_fn(|side| self.take_accounts(IS_LINKED[side], side).bit(0));
         let links = self.take_accounts(LINKS, Payable);
-        let capacity = self.take_accounts(CAPACITY, Payable);
+        let debts = self.take_accounts(DEBTS, Payable);
+        let capacity = capped(&debts);
         let reverse_arcs = complete_permutation(self.machine, &is_linked, &links)?;
-        self.state.put(self.machine, &[CAPACITY.with(&capacity), REVERSE_ARCS.with(&reverse_arcs)])?;
+        self.state.put(
+            self.machine,
+            &[DEBTS.with(&debts), CAPACITY.with(&capacity), REVERSE_ARCS.with(&reverse_arcs)],
+        )?;
         Ok(Stage::Solve(SolverStage::FIRST, Verdicts::default()))
     }
 

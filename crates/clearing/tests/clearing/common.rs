@@ -2,7 +2,9 @@
 
 use std::collections::HashMap;
 
-use gridlock_book::{Book, Entry, FirmTag, Line, Padding, ReferenceTag, Side, read_book, read_statement};
+use gridlock_book::{
+    Book, Entry, FirmTag, Line, MAX_AMOUNT_CENTS, Padding, ReferenceTag, Side, read_book, read_statement,
+};
 use gridlock_clearing::{Audit, Coins, Job, Mode, Participant, rehearse};
 use gridlock_economies::{Books, Economy, Row, check, optimum};
 
@@ -101,22 +103,24 @@ pub fn check_statements(books: &[Book], lines: &[Vec<Line>]) -> (u128, u128) {
     (total, best_total(&confirmed))
 }
 
-/// No two firms still owe each other, and netting the pairs alone would not have cleared more.
+/// No account is set off beyond the cap. Within that, no two firms still owe each other, and netting the pairs alone would
+/// not have cleared more.
 fn check_floor(rows: &[Row], setoffs: &[u64]) {
-    let mutual = |cents: &dyn Fn(&Row, u64) -> u64| -> u128 {
-        let mut debts: HashMap<_, u128> = HashMap::new();
-        for (row, &setoff) in rows.iter().zip(setoffs) {
-            *debts.entry((row.debtor, row.creditor)).or_default() += u128::from(cents(row, setoff));
-        }
-        debts
-            .iter()
-            .map(|(&(debtor, creditor), debt)| {
-                debts.get(&(creditor, debtor)).map_or(0, |back| *debt.min(back))
-            })
-            .sum()
+    let mut accounts: HashMap<_, [u64; 2]> = HashMap::new();
+    for (row, setoff) in rows.iter().zip(setoffs) {
+        let [capacity, flow] = accounts.entry((row.debtor, row.creditor)).or_default();
+        *capacity = MAX_AMOUNT_CENTS.min(*capacity + row.amount_cents);
+        *flow += setoff;
+    }
+    assert!(accounts.values().all(|[capacity, flow]| flow <= capacity), "an account is beyond the cap");
+    let mutual = |cents: fn([u64; 2]) -> u64| -> u128 {
+        let lesser = |(&(debtor, creditor), &account)| {
+            accounts.get(&(creditor, debtor)).map_or(0, |&back| cents(account).min(cents(back)))
+        };
+        accounts.iter().map(lesser).map(u128::from).sum()
     };
-    assert_eq!(mutual(&|row, setoff| row.amount_cents - setoff), 0, "two firms still owe each other");
-    assert!(mutual(&|row, _| row.amount_cents) <= setoffs.iter().copied().map(u128::from).sum());
+    assert_eq!(mutual(|[capacity, flow]| capacity - flow), 0, "two firms still owe each other");
+    assert!(mutual(|[capacity, _]| capacity) <= setoffs.iter().copied().map(u128::from).sum());
 }
 
 pub fn best_total(rows: &[Row]) -> u128 {

@@ -41,18 +41,49 @@ fn so_they_do_if_all_debts_are_small() {
     assert!(share >= 0.99, "near ties of small pairs leave {share}");
 }
 
-/// The ring's debts are beyond the greatest weight. That puts the floor in doubt, so all large pairs are netted first.
-#[test]
-#[should_panic(expected = "known bug: giant near ties")]
-fn so_they_do_if_honest_firms_owe_each_other_large_sums() {
+/// The same ring, twenty firms wide, with uneven debts just within the cap. The sweeps do not balance it at once.
+pub fn wide_ring(first: u32) -> Vec<Row> {
+    const WIDTH: u32 = 20;
+    let (mut random, mut rows) = (fastrand::Rng::with_seed(1), Vec::new());
+    let mut cents = || random.u64(MAX_AMOUNT_CENTS / 2..MAX_AMOUNT_CENTS);
+    let firm = |place: u32, lane: u32| first + place % RING * WIDTH + lane % WIDTH;
+    for (place, lane) in (0..RING).flat_map(|place| (0..WIDTH).map(move |lane| (place, lane))) {
+        let ahead = Row::new(firm(place, lane), firm(place + 1, lane), cents());
+        let other = match place % 2 {
+            0 => Row::new(ahead.creditor, ahead.debtor, ahead.amount_cents),
+            _ => Row::new(ahead.debtor, firm(place + 1, lane + 1), cents()),
+        };
+        rows.extend([ahead, other]);
+    }
+    rows
+}
+
+/// What 100 firms that owe each other large sums keep beside these `colluders`, the first of whom owes them a cent.
+/// If the floor is in doubt, all their pairs are netted first.
+fn share_of_large_pairs(colluders: impl IntoIterator<Item = Row>) -> f64 {
     let mut random = fastrand::Rng::with_seed(1);
     let links = (0..100).flat_map(|firm| [1, 2, 98, 99].map(|step| (firm, (firm + step) % 100)));
     let honest =
         Vec::from_iter(links.map(|(from, to)| Row::new(from, to, random.u64(5_000_000..15_000_000))));
     let mut rows = honest.clone();
-    rows.extend((0..128).flat_map(|_| ring_that_nearly_ties_with_its_pairs(100, MAX_AMOUNT_CENTS)));
+    rows.extend(colluders);
     rows.push(Row::new(100, 0, 1));
     let cleared: u64 = clear(&Economy::numbered(rows), Mode::Fixed).setoffs[..honest.len()].iter().sum();
-    let share = cleared as f64 / best_total(&honest) as f64;
-    assert!(share >= 0.99, "known bug: giant near ties leave honest firms with large pairs {share}");
+    cleared as f64 / best_total(&honest) as f64
+}
+
+/// Without the cap, the ring's debts would be beyond the greatest weight.
+#[test]
+fn so_they_do_if_honest_firms_owe_each_other_large_sums() {
+    let share = share_of_large_pairs(
+        (0..128).flat_map(|_| ring_that_nearly_ties_with_its_pairs(100, MAX_AMOUNT_CENTS)),
+    );
+    assert!(share >= 0.99, "giant near ties leave honest firms with large pairs {share}");
+}
+
+#[test]
+#[should_panic(expected = "known bug: a wide ring")]
+fn so_does_a_wide_ring_of_20_000_colluders() {
+    let share = share_of_large_pairs(wide_ring(100));
+    assert!(share >= 0.99, "known bug: a wide ring leaves honest firms with large pairs {share}");
 }

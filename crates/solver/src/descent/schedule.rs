@@ -4,6 +4,7 @@
 
 use super::tuning::{LARGE, SMALL, Tuning};
 use crate::Census;
+use crate::cap::CAP_BITS;
 use crate::tree::{Mend, Probe};
 
 /// Fraction bits of a flow. The unit is public, so that no book can change another firm's.
@@ -207,10 +208,12 @@ impl DescentSchedule {
         let opening = |extras: &[i32]| extras.get(step).copied().unwrap_or(0);
         let grown = (0..=step).map(|step| self.growth(step) as i32).sum::<i32>();
         let steps_left = self.steps - 1 - step;
+        let least_slack = quarters(at(&tuning.least_slack));
         Rule {
             iterations: self.iterations_of(step),
-            // The heaviest weight moves a quarter of the largest flow.
-            weight_fraction: WEIGHT_FRACTION.min(HEAVIEST + 2 - flow_bits as i32),
+            // The heaviest weight serves the greatest capacity at the least slack. A lighter one would act as a higher floor.
+            weight_fraction: WEIGHT_FRACTION
+                .min(HEAVIEST - (CAP_BITS + FLOW_FRACTION) as i32 + (least_slack >> 2)),
             trial_bits: tuning.trial_bits,
             pull: (100 * step < tuning.pulled_steps * self.steps).then(|| Pull {
                 barrier: quarters(at(&tuning.barrier) + opening(&tuning.opening_barrier)),
@@ -218,7 +221,7 @@ impl DescentSchedule {
                 most: quarters(at(&tuning.most_pull) + opening(&tuning.opening_pull)),
                 over_slack: quarters(at(&tuning.pull_over_slack)),
             }),
-            least_slack: quarters(at(&tuning.least_slack)),
+            least_slack,
             slack_fall: quarters(at(&tuning.slack_fall)),
             inward: quarters(at(&tuning.inward)),
             boost: quarters(at(&tuning.boost)),

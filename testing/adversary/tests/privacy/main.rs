@@ -105,7 +105,7 @@ fn the_taps_miss_nothing_that_a_server_should_have(worlds: &Worlds) {
         assert!(!world.memberships[0].last().unwrap().opened.is_empty());
         assert!(world.released.iter().all(|&mark| world.holders(mark) == Servers::ALL));
     }
-    assert!(worlds[0].cleared_cents[0] > 1 << 44 && worlds[1].cleared_cents == [0, 0]);
+    assert!(worlds[0].cleared_cents[0] > 1 << 43 && worlds[1].cleared_cents == [0, 0]);
 }
 
 fn no_server_ever_has_a_seed_that_it_must_lack_or_a_figure_in_the_clear(worlds: &Worlds) {

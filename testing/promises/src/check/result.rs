@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use gridlock_book::MAX_AMOUNT_CENTS;
 use gridlock_economies::{Row, optimum};
 
 use super::{Promise, Verdict};
@@ -66,6 +67,7 @@ struct Accounts(BTreeMap<(usize, usize), Account>);
 
 #[derive(Clone, Copy, Default)]
 struct Account {
+    /// As far as one night may set it off.
     owed_cents: u128,
     setoff_cents: u128,
 }
@@ -73,7 +75,7 @@ struct Account {
 impl Accounts {
     fn add(&mut self, debtor: usize, creditor: usize, owed_cents: u64, setoff_cents: u64) {
         let account = self.0.entry((debtor, creditor)).or_default();
-        account.owed_cents += u128::from(owed_cents);
+        account.owed_cents = (account.owed_cents + u128::from(owed_cents)).min(MAX_AMOUNT_CENTS.into());
         account.setoff_cents += u128::from(setoff_cents);
     }
 

@@ -144,7 +144,9 @@ fn a_circle_of_100_000_firms_comes_to_rest() {
 /// Every second debt of a ring is owed back, and those pairs clear one debt more than the ring.
 #[test]
 fn a_gain_of_one_debt_is_found_on_a_circle_of_any_length() {
-    for (firms, cents) in [(125, 1 << 22), (1001, 255), (5001, 1 << 32), (50_001, 1 << 22)] {
+    for (firms, cents) in
+        [(125, 1 << 22), (1001, 255), (5001, 1 << 32), (50_001, 1 << 22), (100_001, (1 << 40) - 1)]
+    {
         let ring = (0..firms).map(|firm| (firm, (firm + 1) % firms, cents));
         let debts =
             Vec::from_iter(ring.clone().step_by(2).map(|(from, to, _)| (to, from, cents)).chain(ring));
