@@ -12,7 +12,7 @@ It does not begin unless the disk has room for a copy of what is kept.
 **Options.** Going by ranges of keys would need less room. But fjall takes no strategy from outside, and its own merges a table of removals with all that it overlaps. Counting removals would miss those from before a restart.
 fjall keeps the tables that its last compaction replaced until the next change, so the store makes an empty one. The test therefore counts files, and no longer fjall's own figure.
 
-**What it costs.** No other compaction of that store runs meanwhile, so writes wait if over 1.5 GB come in that time, by calculation.
+**What it costs.** At first no other compaction ran meanwhile, so that writes could wait. [That is mended](three-mismatches-with-our-libraries.md#giving-back-the-disk-could-stall-saves).
 
 **Test.** `removed_large_books_give_their_disk_back`.
 

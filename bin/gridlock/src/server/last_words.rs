@@ -17,6 +17,10 @@ pub fn log_fatal_signals(last_act: impl Fn() + Send + 'static) -> io::Result<()>
         for signal in &mut signals {
             tracing::info!(signal = signal_name(signal), "stopping on a signal");
             last_act();
+            if process::id() == 1 {
+                // The first process of a container is deaf to its own signals, and would crash instead.
+                signal_hook::low_level::exit(128 + signal);
+            }
             emulate_default_handler(signal).ok();
         }
     })?;

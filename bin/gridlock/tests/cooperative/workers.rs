@@ -226,6 +226,33 @@ fn a_worker_names_the_signal_that_ends_it_and_outlives_a_hang_up_under_nohup() {
     assert!(read(dir.path(), "log").contains(r#"stopping on a signal signal="SIGTERM""#));
 }
 
+#[test]
+fn a_container_is_stopped_by_a_signal_that_its_first_process_notes_and_ends_on() {
+    assert!(include_str!("../../../../packaging/Containerfile").contains("\nSTOPSIGNAL SIGTERM\n"));
+    let in_a_container = |program| {
+        let mut unshare = Command::new("unshare");
+        unshare.args(["--map-current-user", "--pid", "--fork", program]);
+        unshare
+    };
+    if !in_a_container("true").status().is_ok_and(|it| it.success()) {
+        return eprintln!("skipped: this user may make no namespace");
+    }
+    let dir = TempDir::new().unwrap();
+    Cluster::found(dir.path(), &Founding::default()).unwrap();
+    let mut container = in_a_container(BINARY)
+        .args(["server", "work", "--dir", "server-1", "--listen", "127.0.0.1:0", "--exit-with-stdin"])
+        .current_dir(dir.path())
+        .stdin(Stdio::piped())
+        .stderr(fs::File::create(dir.path().join("log")).unwrap())
+        .spawn()
+        .unwrap();
+    let _stdin = container.stdin.take();
+    wait_for("its start", || read(dir.path(), "log").contains("waiting for the server"));
+    let first = fs::read_to_string(format!("/proc/{0}/task/{0}/children", container.id())).unwrap();
+    kill_process(Pid::from_raw(first.trim().parse().unwrap()).unwrap(), Signal::TERM).unwrap();
+    assert_eq!(container.wait().unwrap().code(), Some(128 + Signal::TERM.as_raw()));
+}
+
 fn refusal(dir: &Path, words: &str) -> String {
     let output = command(dir, words).output().unwrap();
     assert!(!output.status.success(), "{words}");

@@ -4,13 +4,14 @@
 //! behind however slowly it is written to. At 30 new tables fjall halts all writes until a step has taken them, and so
 //! there is no further flush, and no such step.
 
-use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use fjall::compaction::Leveled;
 use fjall::{AbstractTree, Database, Keyspace, KeyspaceCreateOptions, PersistMode};
+use lsm_tree::compaction::{CompactionStrategy, MoveDown, PullDown};
 
 use super::on_fjall::{Joined, classify};
 use super::{Failure, StoreError, failed};
@@ -24,6 +25,7 @@ const LONGEST_REST: Duration = Duration::from_secs(3600);
 /// go on for ever if the disk fails meanwhile.
 const MAX_NEW_TABLES: usize = 24;
 const MAX_SEALED: usize = 2;
+const LAST_LEVEL: u8 = 6;
 /// fjall looks for files that no reader needs at each flush, and whenever so many snapshots have been closed.
 const SNAPSHOTS_A_SWEEP: usize = 10_000;
 
@@ -88,10 +90,10 @@ impl Tables {
     /// Compacts once in each keyspace that needs it. True if any has changed.
     fn step(&self, strategy: &Arc<Leveled>) -> Result<bool, StoreError> {
         let mut has_changed = false;
-        for tree in self.keyspaces.iter().map(|keyspace| &keyspace.tree) {
-            let before = tree.current_version().id();
-            tree.compact(strategy.clone(), self.unread_before()).map_err(|error| classify(error.into()))?;
-            has_changed |= tree.current_version().id() != before;
+        for keyspace in &self.keyspaces {
+            let before = keyspace.tree.current_version().id();
+            self.compact(keyspace, strategy.clone())?;
+            has_changed |= keyspace.tree.current_version().id() != before;
         }
         if has_changed {
             self.sweep();
@@ -99,8 +101,50 @@ impl Tables {
         Ok(has_changed)
     }
 
+    /// Merges all tables of `keyspace`, which can take many minutes. Only the compactor's chore may call it.
+    ///
+    /// fjall's own way locks out all other compaction, so that writes soon wait. Here another thread merges the levels
+    /// from 2 on, while this one goes on merging new tables into level 1.
+    pub fn merge_all(&self, keyspace: &Keyspace) -> Result<(), StoreError> {
+        let lower =
+            |mut levels: std::ops::Range<u8>| levels.try_for_each(|level| self.lower(keyspace, level));
+        let mut others = self.clone();
+        others.keyspaces.retain(|other| other.name() != keyspace.name());
+        lower(0..2)?;
+        std::thread::scope(|scope| {
+            let merging = scope.spawn(|| lower(2..LAST_LEVEL));
+            while !merging.is_finished() {
+                if keyspace.l0_table_count() >= MAX_NEW_TABLES / 2 {
+                    lower(0..1)?;
+                    self.sweep();
+                } else if !others.step(&Arc::default())? {
+                    std::thread::sleep(POLL);
+                }
+            }
+            merging.join().unwrap_or_else(|panic| resume_unwind(panic))
+        })?;
+        // Leveled compaction expects no empty level between full ones.
+        lower(1..LAST_LEVEL - 1)
+    }
+
+    /// Empties a level into the next. Only a merge into the last drops removals, and only one of level 0 sorts its tables.
+    fn lower(&self, keyspace: &Keyspace, level: u8) -> Result<(), StoreError> {
+        let is_empty = |level: u8| keyspace.tree.level_table_count(level.into()) == Some(0);
+        let next = level + 1;
+        match next {
+            LAST_LEVEL => self.compact(keyspace, Arc::new(PullDown(level, next))),
+            _ if is_empty(level) => Ok(()),
+            2.. if is_empty(next) => self.compact(keyspace, Arc::new(MoveDown(level, next))),
+            _ => self.compact(keyspace, Arc::new(PullDown(level, next))),
+        }
+    }
+
+    fn compact(&self, keyspace: &Keyspace, strategy: Arc<dyn CompactionStrategy>) -> Result<(), StoreError> {
+        keyspace.tree.compact(strategy, self.unread_before()).map_err(|error| classify(error.into()))
+    }
+
     /// No reader needs what was replaced before this sequence number.
-    pub fn unread_before(&self) -> u64 {
+    fn unread_before(&self) -> u64 {
         self.database.supervisor.snapshot_tracker.get_seqno_safe_to_gc()
     }
 
@@ -146,7 +190,11 @@ impl Tables {
 mod tests {
     use std::fs;
     use std::path::{Path, PathBuf};
+    use std::sync::Mutex;
 
+    use fjall::compaction::filter::{
+        CompactionFilter, CompactionFilterResult, Context, Factory, ItemAccessor, Verdict,
+    };
     use fjall::config::CompressionPolicy;
 
     use super::*;
@@ -160,7 +208,10 @@ mod tests {
     }
 
     fn tables_in(dir: &Path) -> Tables {
-        let database = Database::builder(dir).worker_threads(2).open().unwrap();
+        tables_of(Database::builder(dir).worker_threads(2).open().unwrap())
+    }
+
+    fn tables_of(database: Database) -> Tables {
         let options = left_to_us(KeyspaceCreateOptions::default());
         let uncompressed = || options.data_block_compression_policy(CompressionPolicy::disabled());
         let keyspaces = vec![database.keyspace("pieces", uncompressed).unwrap()];
@@ -218,5 +269,58 @@ mod tests {
         files_in(dir.path()).iter().for_each(|table| fs::write(table, b"gone").unwrap());
         let _compactor = tables.start_compacting(small_levels(), |_| Ok(())).unwrap();
         assert!(matches!(tables.await_room(), Err(StoreError::Damaged(_))));
+    }
+
+    /// Holds a merge into the last level up, while its lock is held.
+    #[derive(Clone, Default)]
+    struct Gate(Arc<Mutex<()>>);
+
+    impl Factory for Gate {
+        fn name(&self) -> &str {
+            "gate"
+        }
+
+        fn make_filter(&self, _: &Context) -> Box<dyn CompactionFilter> {
+            Box::new(self.clone())
+        }
+    }
+
+    impl CompactionFilter for Gate {
+        fn filter_item(&mut self, _: ItemAccessor<'_>, context: &Context) -> CompactionFilterResult {
+            drop(context.is_last_level.then(|| self.0.lock()));
+            Ok(Verdict::Keep)
+        }
+    }
+
+    /// With fjall's major compaction, it hangs.
+    #[test]
+    fn writes_go_on_however_long_a_merge_of_all_tables_takes_and_the_newest_of_each_key_stays() {
+        let (dir, gate) = (tempfile::tempdir().unwrap(), Gate::default());
+        let factory: Arc<dyn Factory> = Arc::new(gate.clone());
+        let builder = Database::builder(dir.path()).worker_threads(2);
+        let gated = builder.with_compaction_filter_factories(Arc::new(move |_| Some(factory.clone())));
+        let (tables, strategy) = (tables_of(gated.open().unwrap()), Arc::new(small_levels()));
+        let pieces = &tables.keyspaces[0];
+        ["replaced", "removed", "kept"].into_iter().for_each(|key| pieces.insert(key, "old").unwrap());
+        for _ in 0..3 {
+            fill_the_first_level(&tables);
+            while tables.step(&strategy).unwrap() {}
+        }
+
+        let closed = gate.0.lock();
+        std::thread::scope(|scope| {
+            let merging = scope.spawn(|| tables.merge_all(pieces));
+            pieces.insert("replaced", "new").and_then(|()| pieces.remove("removed")).unwrap();
+            (0..3 * MAX_NEW_TABLES).for_each(|_| flush_a_table(&tables).unwrap());
+            assert!(!merging.is_finished());
+            drop(closed);
+            merging.join().unwrap().unwrap();
+        });
+        assert!(
+            (1..usize::from(LAST_LEVEL) - 1).all(|level| pieces.tree.level_table_count(level) == Some(0))
+        );
+        while tables.step(&strategy).unwrap() {}
+        let values = ["replaced", "removed", "kept"].map(|key| pieces.get(key).unwrap());
+        assert_eq!(values, [Some("new".into()), None, Some("old".into())]);
     }
 }

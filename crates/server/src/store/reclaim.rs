@@ -3,16 +3,12 @@
 //! Leveled compaction goes by the sizes of levels, and the removal of a piece of 256 KiB takes 20 bytes. So it frees
 //! nothing until as much again has been written.
 
-use fjall::AbstractTree;
-
 use super::StoreError;
 use super::compaction::Tables;
-use super::on_fjall::classify;
 use super::values::Values;
 
 /// The tables may take so much, and twice what the values do.
 const SLACK_BYTES: u64 = 256 << 20;
-const TABLE_BYTES: u64 = 64 << 20;
 
 /// Compacts all pieces if over half of them are removed, so it rewrites fewer bytes than it frees. It does not begin
 /// unless the disk has room for the copy.
@@ -31,6 +27,6 @@ pub fn reclaim(tables: &Tables, values: &Values) -> Result<(), StoreError> {
     }
     tracing::info!(on_disk, live, path = %pieces.path().display(), "giving back the disk of removed values");
     tables.flush(pieces)?;
-    pieces.tree.major_compact(TABLE_BYTES, tables.unread_before()).map_err(|error| classify(error.into()))?;
+    tables.merge_all(pieces)?;
     tables.remove_replaced_files(pieces)
 }

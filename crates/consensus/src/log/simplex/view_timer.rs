@@ -4,7 +4,7 @@
 //! late a deadline ends when the pacemaker says.
 
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -16,8 +16,10 @@ use crate::runtime::Timer;
 pub(super) const PACED: Duration = Duration::from_secs(10 * 365 * 86_400);
 /// A request with this timeout gets as long as a view does. It and its answer each wait for a lap, as votes do, and
 /// views fail and grow longer while the log needs that answer.
-pub(super) const PACED_FETCH: Duration = Duration::from_secs(86_400);
-const LEAST_FETCH: Duration = Duration::from_secs(1);
+///
+/// The library charges a peer this time for each answer that it misses, and then asks it less often. So it must be
+/// short, and its deadline is known by its odd nanosecond: this clock shows only whole microseconds.
+pub(super) const PACED_FETCH: Duration = Duration::new(1, 1);
 /// A longer wait is no view's. The library's resolver sleeps until the end of time when it has nobody to ask. If that
 /// ended, it would sleep again at once, and never yield its thread.
 const ENDLESS: Duration = PACED.saturating_mul(4);
@@ -32,14 +34,15 @@ pub(super) struct ViewTimer<F> {
 
 impl<F> ViewTimer<F> {
     fn fetch_timed_out(&self, asked_at: SystemTime) -> BoxFuture<'static, ()> {
-        let left = (self.timeout)().max(LEAST_FETCH).saturating_sub(self.platform.since(asked_at));
+        let left = (self.timeout)().max(PACED_FETCH).saturating_sub(self.platform.since(asked_at));
         self.platform.sleep(left).boxed()
     }
 }
 
 impl<F: Fn() -> BoxFuture<'static, ()> + Send + Sync> Timer for ViewTimer<F> {
     fn now(&self) -> SystemTime {
-        self.platform.now()
+        let now = self.platform.now();
+        now - beyond_the_microsecond(now)
     }
 
     fn sleep_until(&self, deadline: SystemTime) -> BoxFuture<'static, ()> {
@@ -48,12 +51,16 @@ impl<F: Fn() -> BoxFuture<'static, ()> + Send + Sync> Timer for ViewTimer<F> {
             std::future::pending().boxed()
         } else if left > PACED / 2 {
             (self.timed_out)()
-        } else if left > PACED_FETCH / 2 {
+        } else if beyond_the_microsecond(deadline) == Duration::from_nanos(1) {
             self.fetch_timed_out(deadline - PACED_FETCH)
         } else {
             self.platform.sleep(left).boxed()
         }
     }
+}
+
+fn beyond_the_microsecond(time: SystemTime) -> Duration {
+    Duration::from_nanos((time.duration_since(UNIX_EPOCH).unwrap_or_default().subsec_nanos() % 1000).into())
 }
 
 #[cfg(test)]
@@ -73,6 +80,22 @@ mod tests {
             assert!((1..=3).all(|times| is_over(timer.now() + times * PACED)));
             assert!(!is_over(timer.now() + Duration::from_secs(1)));
             assert!(!is_over(SystemTime::limit()));
+        });
+    }
+
+    #[test]
+    fn a_request_waits_as_long_as_a_view_and_its_peer_is_charged_no_more_than_that() {
+        deterministic::Runner::default().start(async |runtime| {
+            let (platform, view) = (crate::runtime::platform_on(runtime), Duration::from_secs(100));
+            let timer =
+                ViewTimer { platform, timed_out: || async {}.boxed(), timeout: Arc::new(move || view) };
+            let waited = async |timeout| {
+                let began = timer.now();
+                timer.sleep_until(began + timeout).await;
+                timer.platform.since(began).as_secs()
+            };
+            assert_eq!([waited(PACED_FETCH).await, waited(Duration::from_secs(1)).await], [100, 1]);
+            assert!(PACED_FETCH <= view);
         });
     }
 }
