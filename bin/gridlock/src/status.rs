@@ -10,6 +10,7 @@ use gridlock_protocol::{
     Charter, Forecast, Health, QUORUM, RunId, RunStatus, ServerId, Status, WITNESSES, WorkerHealth,
     WorkerStatus,
 };
+use gridlock_server::api::AWAITS_READMISSION;
 use serde_json::json;
 
 const TIMEOUT: Duration = Duration::from_secs(3);
@@ -145,11 +146,14 @@ fn summarise(serving: usize, mut statuses: Vec<&Status>) -> Vec<String> {
     let mut lines = Vec::new();
     if serving < QUORUM && statuses.iter().filter(|it| saves_books(it)).count() >= QUORUM {
         lines.push(AWAITS_UPGRADE.into());
+    } else if let Some(advice) = advice_without_readmission(&statuses) {
+        lines.push(advice);
     } else if serving < QUORUM {
         lines.push(format!(
-            "Paused: {serving} of 7 servers are serving ({} answer), and it takes {QUORUM}. Nothing is saved \
+            "Paused: {serving} of 7 servers are serving ({} answer), and it takes {QUORUM}. {} is saved \
              or published until more are back. It then resumes by itself.",
-            statuses.len()
+            statuses.len(),
+            if may_be_cut_off(&statuses) { format!("{UNLESS_CUT_OFF}, nothing") } else { "Nothing".into() }
         ));
     }
     let run_of = |status: &Status| status.run.as_ref().map(|run| (run.run, (run.progress * 1e6) as u64));
@@ -201,6 +205,33 @@ fn summarise(serving: usize, mut statuses: Vec<&Status>) -> Vec<String> {
         lines.push(format!("Run {open} is open, has {books} books, and closes {closes}."));
     }
     lines
+}
+
+/// It takes three such servers to leave fewer than five voters, so two liars cannot call for these steps.
+fn advice_without_readmission(statuses: &[&Status]) -> Option<String> {
+    let waits = |status: &&&Status| matches!(&status.health, Health::Paused(it) if it == AWAITS_READMISSION);
+    let waiting = statuses.iter().filter(waits).count();
+    let advice = match waiting {
+        ..WITNESSES => return None,
+        WITNESSES => {
+            "One of the three must run `gridlock server recover --vote-at-once`, once the operators have agreed"
+        }
+        _ => {
+            "Erase nothing. Only copies that were made while all seven were stopped together can start again. Without \
+              those, found a new cooperative"
+        }
+    };
+    Some(format!(
+        "Stopped: {waiting} of 7 servers have an empty or old disk, and too few are left to readmit them. It will not \
+         go on without the operators. {advice}. First read docs/replace-a-dead-disk.md."
+    ))
+}
+
+pub const UNLESS_CUT_OFF: &str = "Unless it is only this computer that cannot reach the others";
+
+/// Whether five may be saving books, if those that gave no answer are well. A real pause soon shows in every answer.
+pub fn may_be_cut_off(answers: &[&Status]) -> bool {
+    answers.iter().filter(|status| !saves_books(status)).count() < WITNESSES
 }
 
 pub const AWAITS_UPGRADE: &str = "Paused: runs wait for more servers to be upgraded. Books are still saved.";
@@ -406,5 +437,17 @@ mod tests {
             statuses[first_rebuilt..][..2].fill(&end);
             assert_eq!(summarise(7, statuses), ["Run 1 is published. It took 2000.0 s."]);
         }
+    }
+
+    #[test]
+    fn operators_are_told_when_no_readmission_can_come_and_two_liars_cannot_say_so() {
+        let told = |waiting| {
+            let waits = Status { health: Health::Paused(AWAITS_READMISSION.into()), ..Status::default() };
+            let other = Status::default();
+            summarise(0, [vec![&waits; waiting], vec![&other; 7 - waiting]].concat()).remove(0)
+        };
+        assert!(told(2).ends_with("resumes by itself."));
+        assert!(told(3).contains("--vote-at-once") && !told(3).contains("by itself"));
+        assert!(told(6).contains("Erase nothing") && !told(6).contains("--vote-at-once"));
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::Write;
-use std::os::unix::fs::{MetadataExt, fchown};
+use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -140,11 +140,12 @@ async fn follow_through_a_restart(client: &Client) -> usize {
 /// any symbolic link to it.
 fn write(path: &Path, charter: &Charter) -> anyhow::Result<()> {
     let path = &fs::canonicalize(path).unwrap_or_else(|_| path.into());
-    let partial = path.with_extension("partial");
     let folder = path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."));
     let write = || {
-        let _ = fs::remove_file(&partial);
-        let mut file = File::create_new(&partial)?;
+        // Two commands may write at once, so each has a file of its own.
+        let usual = fs::Permissions::from_mode(0o666);
+        let (mut file, partial) =
+            tempfile::Builder::new().suffix(".partial").permissions(usual).tempfile_in(folder)?.into_parts();
         file.write_all(charter.to_toml().as_bytes())?;
         if let Ok(old) = fs::metadata(path) {
             // Only root can give a file away, but a member of its group can keep that.
@@ -154,7 +155,7 @@ fn write(path: &Path, charter: &Charter) -> anyhow::Result<()> {
             file.set_modified(old.modified()?.max(file.metadata()?.modified()?))?;
         }
         file.sync_all()?;
-        fs::rename(&partial, path)?;
+        partial.persist(path)?;
         File::open(folder)?.sync_all()
     };
     write().with_context(|| format!("cannot write {}", path.display()))
@@ -267,6 +268,20 @@ mod tests {
         let before = access();
         write(&path, &charter).unwrap();
         assert_eq!(access(), before);
+    }
+
+    #[test]
+    fn commands_that_write_one_copy_at_once_all_succeed_and_never_leave_a_part_of_it() {
+        let (folder, charter) = (tempfile::tempdir().unwrap(), founded());
+        let copy = folder.path().join("charter.toml");
+        let command = || {
+            for _ in 0..20 {
+                write(&copy, &charter).unwrap();
+                assert_eq!(fs::read_to_string(&copy).unwrap(), charter.to_toml());
+            }
+        };
+        std::thread::scope(|scope| (0..4).for_each(|_| drop(scope.spawn(command))));
+        assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 1);
     }
 
     #[test]

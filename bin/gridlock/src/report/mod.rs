@@ -14,6 +14,7 @@ use futures::future::join_all;
 use gridlock_clearing::Audit;
 use gridlock_client::{Client, Trouble};
 use gridlock_protocol::{Night, RunId, SecretKey, ServerId, Status, WITNESSES};
+use gridlock_server::agreed_seconds;
 use serde_json::json;
 
 const TIMEOUT: Duration = Duration::from_secs(5);
@@ -70,7 +71,7 @@ async fn gather(client: &Client, auditor: Option<&SecretKey>) -> anyhow::Result<
     let records = join_all(ServerId::ALL.map(|server| client.nights(server, TIMEOUT)));
     let (records, statuses) = futures::join!(records, client.statuses(TIMEOUT));
     let records: Vec<_> = records.into_iter().flatten().collect();
-    let nights = medians(&records);
+    let nights = agreed_nights(&records);
     let answers = Vec::from_iter(statuses.iter().flat_map(|(_, status)| status));
     let mut trouble = trouble::since_last_night(&answers, client.now());
     let mut audits = auditor.map(|_| BTreeMap::new());
@@ -101,39 +102,19 @@ async fn gather(client: &Client, auditor: Option<&SecretKey>) -> anyhow::Result<
     Ok(Figures { nights, audits, statuses, is_witnessed: records.len() >= WITNESSES, trouble })
 }
 
-/// The median of each figure, for the nights that three servers have seen. If five have, two liars cannot
-/// move it outside what honest servers say.
-fn medians(records: &[Vec<Night>]) -> Vec<Night> {
+/// The nights that three servers tell alike. All but the time is from the log, so honest servers do.
+fn agreed_nights(records: &[Vec<Night>]) -> Vec<Night> {
     let mut seen: BTreeMap<RunId, BTreeMap<usize, Night>> = BTreeMap::new();
     for (server, record) in records.iter().enumerate() {
         record.iter().for_each(|night| _ = seen.entry(night.run).or_default().insert(server, *night));
     }
-    let median_night = |(run, seen): (RunId, BTreeMap<usize, Night>)| Night {
-        run,
-        cutoff: median(&seen, |night| night.cutoff),
-        seconds: median_seconds(&seen),
-        firms: median(&seen, |night| night.firms),
-        sent: median(&seen, |night| night.sent),
-        standing: median(&seen, |night| night.standing),
-        stale: median(&seen, |night| night.stale),
-        failed_committees: std::array::from_fn(|server| {
-            median(&seen, |night| night.failed_committees[server])
-        }),
+    let agreed = |seen: BTreeMap<usize, Night>| {
+        let untimed = Vec::from_iter(seen.values().map(|&night| Night { seconds: None, ..night }));
+        let night =
+            untimed.iter().find(|&night| untimed.iter().filter(|&it| it == night).count() >= WITNESSES)?;
+        Some(Night { seconds: agreed_seconds(seen.values().filter_map(|night| night.seconds)), ..*night })
     };
-    seen.into_iter().filter(|(_, seen)| seen.len() >= WITNESSES).map(median_night).collect()
-}
-
-/// Only servers that saw the publication have timed it.
-fn median_seconds(seen: &BTreeMap<usize, Night>) -> Option<u32> {
-    let mut timed = seen.clone();
-    timed.retain(|_, night| night.seconds.is_some());
-    (timed.len() >= WITNESSES).then(|| median(&timed, |night| night.seconds))?
-}
-
-fn median<T: Ord>(seen: &BTreeMap<usize, Night>, figure: impl Fn(&Night) -> T) -> T {
-    let mut figures: Vec<_> = seen.values().map(figure).collect();
-    figures.sort();
-    figures.swap_remove(figures.len() / 2)
+    seen.into_values().filter_map(agreed).collect()
 }
 
 #[cfg(test)]
@@ -153,6 +134,9 @@ mod tests {
             failed_committees: [figure as u16; 7],
         };
         let (truth, lies) = (vec![night(1, 5)], vec![night(1, 99), night(1, 99), night(2, 1), night(2, 1)]);
-        assert_eq!(medians(&[&lies, &truth, &lies, &truth, &truth].map(Vec::clone)), truth);
+        assert_eq!(agreed_nights(&[&lies, &truth, &lies, &truth, &truth].map(Vec::clone)), truth);
+        assert_eq!(agreed_nights(&[&lies, &truth, &lies, &truth].map(Vec::clone)), []);
+        let timed = |seconds| vec![Night { seconds, ..night(1, 5) }];
+        assert_eq!(agreed_nights(&[Some(5), Some(999), Some(999), None, None].map(timed)), timed(None));
     }
 }

@@ -3,7 +3,7 @@
 use gridlock_protocol::{QUORUM, RunId, SERVERS, Status, WITNESSES};
 use jiff::{SignedDuration, Timestamp};
 
-use crate::status::{AWAITS_UPGRADE, saves_books};
+use crate::status::{AWAITS_UPGRADE, UNLESS_CUT_OFF, may_be_cut_off, saves_books};
 
 /// A close may take so long, or the manager's clock be so far ahead.
 const GRACE: SignedDuration = SignedDuration::from_mins(10);
@@ -38,7 +38,12 @@ pub fn since_last_night(statuses: &[&Status], now: Timestamp) -> Vec<String> {
         let runs = runs(first_without_results, first_undecided, ["was", "were"]);
         sentences.push(format!("{runs} abandoned by the operators, and set nothing off."));
     }
-    if saving < QUORUM {
+    if saving < QUORUM && may_be_cut_off(statuses) {
+        sentences.push(format!(
+            "Only {} of 7 servers answer, and {QUORUM} are needed. {UNLESS_CUT_OFF}, saving and clearing wait until more are back.",
+            statuses.len()
+        ));
+    } else if saving < QUORUM {
         // Those that answer pause while they are too few.
         let facts = match statuses.len() {
             answering @ ..QUORUM => format!("Only {answering} of 7 servers answer"),
@@ -93,5 +98,17 @@ mod tests {
     fn a_missed_cutoff_is_told() {
         assert_eq!(told(Health::Serving, 1), "");
         assert_eq!(told(Health::Serving, 60), "Run 1 has not closed, although its cutoff has passed.");
+    }
+
+    #[test]
+    fn a_manager_who_reaches_only_four_servers_is_not_told_that_nothing_is_saved_while_those_serve() {
+        let told = |health| {
+            let status = Status { health, open_run: Some(RunId(2)), ..Status::default() };
+            since_last_night(&[&status; 4], Timestamp::UNIX_EPOCH).concat()
+        };
+        let [cut_off, paused] = [Health::Serving, Health::Paused("only 4 can be reached".into())].map(told);
+        assert!(cut_off.contains("only this computer"), "{cut_off}");
+        assert!(!cut_off.contains("no book is saved"));
+        assert!(paused.contains("is paused") && paused.contains("no book is saved"), "{paused}");
     }
 }

@@ -152,6 +152,19 @@ async fn after_three_disks_are_lost_at_once_the_guide_brings_all_back() {
     fetch.await.unwrap();
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn servers_that_nobody_can_readmit_say_so_and_what_to_do() {
+    let cooperative = Cooperative::start(&Founding::default()).await;
+    let (cluster, lost) = (&cooperative.cluster, &ServerId::ALL[..3]);
+    cooperative.until_all_seven_serve().await;
+    cluster.kill(lost);
+    lost.iter().for_each(|&server| cluster.wipe(server).unwrap());
+    cluster.start_all().unwrap();
+    let status = || crate::gridlock(&cluster.server_dir(lost[0]), "status --charter charter.toml");
+    crate::demo::wait_for("the advice", || status().contains("One of the three must run"));
+    assert!(!status().contains("resumes by itself"));
+}
+
 /// A limit on the size of files makes writes fail as they do on a full disk.
 #[cfg(target_os = "linux")]
 #[tokio::test(flavor = "multi_thread")]

@@ -35,6 +35,7 @@ pub use self::links::TELL;
 use self::metrics::Metrics;
 pub use self::middleware::{Handler, Middleware};
 use self::nights::Nights;
+pub use self::nights::agreed_seconds;
 pub use self::settings::Settings;
 pub use self::worker::work;
 use crate::api::Api;

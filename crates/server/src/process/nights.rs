@@ -10,11 +10,13 @@ use std::time::Duration;
 use futures::future::join_all;
 use gridlock_consensus::peers::Query;
 use gridlock_platform::sync::Mutex;
-use gridlock_protocol::{DecodeError, Night, QUORUM, RunId, SERVERS, WITNESSES, decode, encode};
+use gridlock_protocol::{DecodeError, Night, RunId, WITNESSES, decode, encode};
 
 use crate::node::Node;
 
 const PEER_TIMEOUT: Duration = Duration::from_secs(5);
+/// Honest servers' figures differ by their clocks, and by when they saw the publication.
+const CLOSE_SECONDS: u32 = 30;
 
 pub struct Nights {
     path: PathBuf,
@@ -93,12 +95,18 @@ impl Nights {
     }
 }
 
-/// That of five lies between two honest figures. Three will do, as on the manager's page, only if no more can be had.
 fn median_of_peers(answers: &[BTreeMap<RunId, u32>], run: RunId) -> Option<u32> {
-    let mut figures = Vec::from_iter(answers.iter().filter_map(|nights| nights.get(&run).copied()));
+    agreed_seconds(answers.iter().filter_map(|nights| nights.get(&run).copied()))
+}
+
+/// The median of the servers' figures for a night, unless two liars can have chosen it. That of five lies between two
+/// honest figures. Of fewer, the third lowest and the third highest have an honest one between them, so they must be close.
+pub fn agreed_seconds(figures: impl Iterator<Item = u32>) -> Option<u32> {
+    let mut figures = Vec::from_iter(figures);
     figures.sort_unstable();
-    let needed = if answers.len() == SERVERS - 1 { WITNESSES } else { QUORUM };
-    (figures.len() >= needed).then(|| figures[figures.len() / 2])
+    let third_lowest = *figures.get(WITNESSES - 1)?;
+    let third_highest = figures[figures.len() - WITNESSES];
+    (third_lowest.saturating_sub(third_highest) <= CLOSE_SECONDS).then(|| figures[figures.len() / 2])
 }
 
 #[cfg(test)]
@@ -114,5 +122,6 @@ mod tests {
         assert_eq!(median(&[999, 999, 60, 61]), None);
         assert_eq!(median(&[999, 999, 60, 61, 62]), Some(62));
         assert_eq!(median(&[0, 0, 0, 60, 61, 62]), Some(61));
+        assert_eq!(median(&[0, 0, 0, 60, 999, 999]), None);
     }
 }
