@@ -7,6 +7,8 @@
 **Fix.** It notes in `data/runs/tries` at which checkpoint it takes a run up. After three deaths there it stays out for a minute, and four times as long after each further one, up to four hours. If the forecast is beyond its limit, each death counts twice.
 A run that adds under 64 MiB, within the limit, never counts. Meanwhile the server saves books and votes. A restart ends the pause, so an operator who has added memory need not wait. `gridlock status` now prints why each server is not ready, which only `--json` had shown.
 
+Since [shards are sized by what members hold](shards-that-fit.md), deaths count for the whole run.
+
 | Option | Verdict |
 |---|---|
 | Refuse a run whose forecast is beyond the limit | The forecast is an upper bound, so nights that fit would be lost. Nor does a server know what other processes take. |

@@ -1,7 +1,8 @@
 //! Keeps a run that does not fit in memory from killing this server again and again.
 //!
 //! The kernel gives no warning, and the forecast is too generous to refuse a run on its word. So a server notes on its disk
-//! where it takes a run up. If it keeps starting at that same checkpoint, it stays out for a growing time, and says why.
+//! where it takes a run up. If it keeps starting in that same run, it stays out for a time, and says why. That time grows
+//! while the run does not get on.
 
 use std::{
     fs, io,
@@ -43,6 +44,8 @@ struct Note {
     tries: u32,
     /// Whoever restarts a server in its pause wants it to try at once.
     is_pausing: bool,
+    /// Whether one of them had several shards on a machine.
+    was_crowded: bool,
 }
 
 /// Says that the server whose runner has this `dir` is ending for a known reason, and so has not died of a run.
@@ -59,37 +62,53 @@ impl Deaths {
 
     /// Notes that this server takes a run up at `point`, or says why it will not yet.
     pub fn admit(&mut self, point: Point, need: MemoryNeed) -> io::Result<()> {
-        if !need.may_not_fit() {
-            return Ok(());
-        }
-        let earlier = self.earlier.filter(|note| note.point == point);
+        let earlier = self.earlier.filter(|note| note.point.0 == point.0);
         let deaths = earlier.map_or(0, |note| note.tries);
-        let pause = pause_after(deaths.saturating_mul(if need.is_beyond_the_limit() {
-            WEIGHT_WHEN_SHORT
-        } else {
-            1
-        }));
+        let weight = if need.is_beyond_the_limit() { WEIGHT_WHEN_SHORT } else { 1 };
+        let longest_pause = match earlier {
+            _ if !need.may_not_fit() => Duration::ZERO,
+            Some(note) if note.point != point => FIRST_PAUSE,
+            _ => LONGEST_PAUSE,
+        };
+        let pause = pause_after(deaths.saturating_mul(weight)).min(longest_pause);
         let is_pausing =
             clock::since(self.started_at) < pause && earlier.is_some_and(|note| !note.is_pausing);
-        let note = Note { point, tries: deaths.saturating_add((!is_pausing).into()), is_pausing };
-        if self.written.replace(note) != Some(note) {
-            fs::write(&self.path, encode(&note)).ok();
-        }
+        let was_crowded = self.written.or(earlier).is_some_and(|it| it.point.0 == point.0 && it.was_crowded);
+        let tries = deaths.saturating_add((!is_pausing).into());
+        self.write(Note { point, tries, is_pausing, was_crowded });
         if !is_pausing {
             return Ok(());
         }
         let how_likely = if need.is_beyond_the_limit() { "probably" } else { "perhaps" };
         Err(io::Error::other(format!(
-            "it has died {deaths} times at this point of the run, {how_likely} for lack of memory. {need}. \
+            "it has died {deaths} times in this run, {how_likely} for lack of memory. {need}. \
              It stays out for {} min, or until it is restarted",
             pause.as_secs() / 60
         )))
+    }
+
+    /// Notes that this server is about to run several shards on a machine.
+    pub fn note_crowding(&mut self) {
+        if let Some(note) = self.written {
+            self.write(Note { was_crowded: true, ..note });
+        }
+    }
+
+    /// The run in which an earlier process has died after that. A limit that the server cannot see shows only so.
+    pub fn died_crowded_in(&self) -> Option<RunId> {
+        self.earlier.filter(|note| note.was_crowded).map(|note| note.point.0)
+    }
+
+    fn write(&mut self, note: Note) {
+        if self.written.replace(note) != Some(note) {
+            fs::write(&self.path, encode(&note)).ok();
+        }
     }
 }
 
 fn pause_after(deaths: u32) -> Duration {
     let Some(further) = deaths.checked_sub(FREE_DEATHS + 1) else { return Duration::ZERO };
-    FIRST_PAUSE.saturating_mul(PAUSE_GROWTH.saturating_pow(further)).min(LONGEST_PAUSE)
+    FIRST_PAUSE.saturating_mul(PAUSE_GROWTH.saturating_pow(further))
 }
 
 #[cfg(test)]
@@ -106,7 +125,7 @@ mod tests {
     use gridlock_sharing::ServerId;
 
     use super::*;
-    use crate::{Config, HeldBook, Host, Middleware, Runner, host::POLL, testing};
+    use crate::{Config, HeldBook, Host, Middleware, Runner, host::POLL, memory::memory_bytes, testing};
 
     /// A server with too little memory, whose log waits for a committee.
     #[derive(Default)]
@@ -201,8 +220,20 @@ mod tests {
     }
 
     #[test]
-    fn deaths_count_neither_in_a_small_run_nor_in_one_that_gets_on() {
-        assert_eq!(admitted(MemoryNeed::of(1000, 1, Some(16 << 30)), [1; 9]), [true; 9]);
-        assert_eq!(admitted(LARGE, [1, 1, 1, 2, 2, 2, 3]), [true; 7]);
+    fn deaths_do_not_count_in_a_small_run() {
+        assert_eq!(admitted(MemoryNeed { bytes: memory_bytes(1000, 1, 1), ..LARGE }, [1; 9]), [true; 9]);
+    }
+
+    #[test]
+    fn a_checkpoint_between_deaths_leaves_their_count_and_only_keeps_the_pause_from_growing() {
+        assert_eq!(admitted(LARGE, [1, 2, 3, 4, 5, 6]), [true, true, true, false, true, false]);
+        let dir = tempfile::tempdir().unwrap();
+        let mut deaths = Deaths::read(dir.path());
+        deaths.earlier =
+            Some(Note { point: (RunId::FIRST, 1), tries: 5, is_pausing: false, was_crowded: false });
+        let mut reason = |point| deaths.admit(point, LARGE).map_err(|error| error.to_string());
+        assert!(reason((RunId::FIRST, 1)).unwrap_err().contains("for 16 min"));
+        assert!(reason((RunId::FIRST, 2)).unwrap_err().contains("for 1 min"));
+        assert_eq!(reason((RunId(2), 1)), Ok(()));
     }
 }

@@ -5,7 +5,7 @@ use std::{sync::LazyLock, thread};
 use gridlock_protocol::Forecast;
 use gridlock_rules::run::LinkSpeed;
 
-use crate::{context::Context, memory::memory_bytes};
+use crate::{context::Context, shards::capacities};
 
 /// Reading the books, selecting a committee and publishing, which no interval counts.
 const SECONDS_BESIDES: f64 = 2.0;
@@ -29,12 +29,13 @@ pub(crate) fn of_the_open_run(cx: &Context) -> Option<Forecast> {
     } else {
         links
     };
-    let machines = cx.workers.machines();
+    let sizing = capacities::sizing(cx, counted_slots, None);
+    let machines = sizing.pace_machines().into();
     let computing = cx.host.state()?.forecast(outline.estimate(mode).into(), links, *CORES, machines);
     let besides = SECONDS_BESIDES + SECONDS_BESIDES_A_SLOT * outline.slots as f64;
     Some(Forecast {
         seconds: (computing.as_secs_f64() + besides).ceil() as u64,
-        memory_bytes: memory_bytes(counted_slots, machines),
+        memory_bytes: sizing.need().bytes,
         memory_limit_bytes: cx.middleware.memory_limit_bytes(),
     })
 }

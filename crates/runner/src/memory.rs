@@ -11,6 +11,9 @@ const LANE_BYTES_A_SLOT: u64 = 1300;
 const MOST_LANE_BYTES: u64 = 2700 << 20;
 /// So much of a slot's bytes stays with the server, however many workers it has: it deals the input out.
 const UNDIVIDED_BYTES_A_SLOT: u64 = 120;
+/// Each shard has threads, buffers and all public data of its own. See `journal/shards-that-fit.md`.
+const BYTES_OF_A_FURTHER_SHARD: u64 = 170 << 20;
+const PUBLIC_BYTES_A_SLOT: u64 = 40;
 /// A run that adds less is not what a server dies of, unless its limit is known to be too low.
 const BYTES_OF_A_TRIFLE: u64 = 64 << 20;
 
@@ -25,10 +28,6 @@ pub(crate) struct MemoryNeed {
 }
 
 impl MemoryNeed {
-    pub fn of(slots: u64, machines: u64, limit_bytes: Option<u64>) -> Self {
-        Self { bytes: memory_bytes(slots, machines), limit_bytes }
-    }
-
     pub fn is_beyond_the_limit(self) -> bool {
         self.limit_bytes.is_some_and(|limit| self.bytes > limit)
     }
@@ -46,16 +45,19 @@ impl fmt::Display for MemoryNeed {
     }
 }
 
-/// That of the server, which needs more than any of its workers. With those it has half the lanes at most.
-pub(crate) fn memory_bytes(slots: u64, machines: u64) -> u64 {
-    let a_slot = UNDIVIDED_BYTES_A_SLOT + (BYTES_A_SLOT - UNDIVIDED_BYTES_A_SLOT) / machines;
-    let of_lanes = (MOST_LANE_BYTES / machines.min(2)).min(LANE_BYTES_A_SLOT * slots / machines);
-    BYTES_OF_AN_IDLE_SERVER + a_slot * slots + of_lanes
+/// That of an operator's fullest machine, if the committee has so many `shards`.
+pub(crate) fn memory_bytes(slots: u64, shards: u64, machines: u64) -> u64 {
+    let here = shards.div_ceil(machines);
+    let a_slot = UNDIVIDED_BYTES_A_SLOT + (BYTES_A_SLOT - UNDIVIDED_BYTES_A_SLOT) * here / shards;
+    // One shard of several has half the lanes at most.
+    let of_lanes = (MOST_LANE_BYTES * here / shards.min(2)).min(LANE_BYTES_A_SLOT * slots * here / shards);
+    let of_further_shards = (here - 1) * (BYTES_OF_A_FURTHER_SHARD + PUBLIC_BYTES_A_SLOT * slots);
+    BYTES_OF_AN_IDLE_SERVER + a_slot * slots + of_lanes + of_further_shards
 }
 
 /// What a stand-by keeps mapped: most of what the solver needs. A gigabyte is touched soon enough.
 pub(crate) fn bytes_of_a_stand_by(slots: u64, machines: u64) -> u64 {
-    let of_a_member = memory_bytes(slots, machines).min(MEMORY_LIMIT_BYTES.unwrap_or(0));
+    let of_a_member = memory_bytes(slots, machines, machines).min(MEMORY_LIMIT_BYTES.unwrap_or(0));
     (of_a_member / 3 * 2).saturating_sub(1 << 30)
 }
 

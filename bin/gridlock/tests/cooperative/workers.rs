@@ -274,3 +274,26 @@ fn mistakes_in_setting_up_a_worker_are_named() {
     fs::create_dir(dir.join("w")).unwrap();
     assert!(refusal(dir, "server work --dir w").contains("copy identity.key and charter.toml"));
 }
+
+/// It has one machine, and the other four have two. Its memory has no limit that it can see.
+#[test]
+fn a_server_forecasts_the_shards_that_it_will_run_and_gets_only_one_after_it_has_died_with_two() {
+    let night = Night::with(2);
+    let small = ServerId::ALL[0];
+    let forecast = || {
+        json(&night.status("--json"))["servers"][0]["status"]["forecast"]["memory_bytes"]
+            .as_u64()
+            .unwrap_or(0)
+    };
+    night.cluster.kill(&ServerId::ALL[5..]);
+    night.cluster.signal_worker(small, 1, Signal::KILL);
+    wait_for("a forecast for two shards", || forecast() > 600 << 20);
+    night.simulate("--steps close");
+
+    night.wait_for_a_checkpoint_of_attempt(0);
+    assert!(night.log(small).contains("shards=2 workers=[]"));
+    night.cluster.kill(&[small]);
+    night.cluster.start(small).unwrap();
+    night.assert_equals_the_rehearsal();
+    assert_eq!(night.log(small).matches("placed the shards").count(), 1);
+}

@@ -63,7 +63,7 @@ pub enum Vote {
         /// Of the work since the checkpoint before.
         timing: Timing,
     },
-    /// My machine was short of processors when I last sat. Of equal committees, prefer one without me.
+    /// My machine was short of processors when I last sat, or is short of memory. Of equal committees, prefer one without me.
     Starved,
 }
 

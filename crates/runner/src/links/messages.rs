@@ -11,6 +11,8 @@ use gridlock_protocol::Digest;
 use gridlock_rules::run::BlobRef;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
+use crate::shards::sizing::Capacity;
+
 /// The longest request or answer, other than a blob.
 pub(super) const MAX_MESSAGE_BYTES: usize = 16 << 10;
 
@@ -35,6 +37,8 @@ pub enum Hello {
     Roots,
     /// Call my worker at this address, and tell me how that went.
     Reach(String),
+    /// This is what my machines can hold. Tell me the same. A release that does not know this hangs up.
+    Capacity(Capacity),
 }
 
 /// What a server can ask of another.

@@ -6,7 +6,9 @@ use gridlock_circuit::Fabric;
 use gridlock_platform::{clock, thread};
 use gridlock_rules::run::{Complaint, LONGEST_GRACE};
 
-use super::{assignment::Assignment, findings::Reach, follower, placement::Placement, reach, site::Site};
+use super::{
+    assignment::Assignment, capacities, findings::Reach, follower, placement::Placement, reach, site::Site,
+};
 use crate::{
     links::{Meter, TlsChannel},
     member::{MemberContext, computing},
@@ -27,6 +29,9 @@ pub(crate) fn with_shards(
         return first(control, Fabric::default());
     }
     tracing::info!(shards = placement.shards(), workers = ?placement.workers, "placed the shards");
+    if placement.shards() > placement.machines() {
+        cx.deaths.lock().note_crowding();
+    }
     let assignment = Assignment {
         attempt: attempt.id,
         members: attempt.members(),
@@ -59,8 +64,14 @@ pub(crate) fn with_shards(
 
 /// Leaves out the workers that the other members cannot call, before they cost an attempt.
 fn place(context: &MemberContext<'_>, control: &mut TlsChannel) -> Result<Placement, Complaint> {
-    let MemberContext { cx, active, machines, .. } = context;
-    let workers = cx.workers.offer(active.run, *machines);
+    let MemberContext { cx, active, attempt, machines, books, .. } = context;
+    let mut workers = cx.workers.offer(active.run, *machines);
+    let sizing = capacities::sizing(cx, books.roster.job.slots() as u64, Some(active));
+    let most = usize::from(sizing.most_machines(attempt.members()));
+    if workers.len() >= most {
+        tracing::warn!(most, "leaving workers idle, since another member cannot hold more shards");
+        workers.truncate(most - 1);
+    }
     let with_all = Placement::agree(control, workers.clone())?;
     if with_all.shards() == 1 {
         return Ok(with_all);

@@ -1,6 +1,7 @@
 //! An operator that is several machines: its server, and some workers. `docs/shards.md` has the design.
 //!
 //! The server keeps a [`roll`] of its workers, and has each other server [`witness`] whether they can be called.
+//! Servers tell each other their [`capacities`], from which [`sizing`] works out how many machines to offer.
 //! At the start of an attempt the members see which they [`reach`], after a failure also test the [`worker_links`], and
 //! agree on a number of shards. Each chooses a [`placement`] for its own. Every machine then runs a [`site`], with a
 //! [`line`] to each other one.
@@ -8,6 +9,7 @@
 
 mod assignment;
 mod calls;
+pub(crate) mod capacities;
 mod findings;
 mod first;
 mod follower;
@@ -17,6 +19,7 @@ mod placement;
 mod reach;
 pub(crate) mod roll;
 mod site;
+pub(crate) mod sizing;
 mod witness;
 mod worker;
 mod worker_links;

@@ -50,7 +50,7 @@ pub(super) fn is_an_address(text: &str) -> bool {
 
 /// There are as many shards as the middle member has machines, which two liars cannot move beyond what an honest
 /// member has.
-fn shards_for(mut machines: Vec<u8>) -> usize {
+pub(super) fn shards_for(mut machines: Vec<u8>) -> usize {
     machines.sort_unstable();
     let most = (MOST_SHARDS_A_MACHINE * usize::from(machines[0].max(1))).min(MOST_SHARDS);
     usize::from(machines[machines.len() / 2]).clamp(1, most)
