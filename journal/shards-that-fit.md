@@ -66,7 +66,18 @@ The small member may die in those in which it sits, if it truly does not fit. It
 
 A further shard on a machine adds 170 MiB and 40 bytes a slot, and its own lanes. The first is the worst of the figures above. For the second, a full-size night took 11.6 GiB on one machine and 4.3 on each of four, so about 1.9 GiB is in every shard. The formula gives 2.1. Four shards on one machine were never run at that size.
 
-MEASURED
+## What it does
+
+These are single tries with 7,000 invoices, in the development build, on crowded cores. No run was played to its end.
+
+| Scene | Outcome |
+|---|---|
+| A server without workers, beside three operators with four machines | It forecast 1,028 MiB, and used 1,004. |
+| Four such operators and three without workers, killed at 600 MiB | Each of the three died once, and the run went on. |
+| The same, with one of each kind on 0.2.0 | Four deaths, and then the run went on without shards. |
+| The same, all upgraded, killed at 520 MiB | After the three deaths the others died too, on one shard. This build needs more than the 514 MiB that were forecast for it, where the release build had used 448. |
+
+We did not repeat the scene with 150,000 invoices.
 
 ## What is left
 

@@ -28,7 +28,7 @@ Our clock now shows the library whole microseconds, so a deadline with an odd na
 | **Merge level by level on a thread, and meanwhile merge new tables into level 1** | Chosen. |
 
 Each step empties one level into the next, and the two threads share no level. So newer values stay above older ones, and a crash leaves an ordinary tree. The steps are two of the library's hidden strategies, so its version is pinned like fjall's.
-Level 1 is written anew for each 768 MB that come meanwhile. `writes_go_on_however_long_a_merge_of_all_tables_takes_…` holds the last merge up and writes 72 tables. No store of real size was tried.
+Level 1 is written anew for each 768 MB that come meanwhile. `writes_go_on_however_long_a_merge_of_all_tables_takes_…` holds the last merge up and writes 72 tables. A copy of its folder that was made at that point, as after a kill, opened with every key right. No store of real size was tried.
 
 ## A container's stop counted as a death
 

@@ -180,7 +180,7 @@ impl Nights {
     /// How many files each server keeps for runs: checkpoints, results, their keys and their roots.
     fn run_files(&self) -> [usize; ServerId::COUNT] {
         fn count(path: &Path) -> usize {
-            // Only a server with little memory notes its tries.
+            // The note of its tries belongs to no kept run.
             std::fs::read_dir(path).map_or(usize::from(!path.ends_with("tries")), |entries| {
                 entries.flatten().map(|entry| count(&entry.path())).sum()
             })
