@@ -54,7 +54,7 @@ scene("an error that is over reads as that of the last sending", async () => {
   csv("outage/bakery/inbox/open.csv", "payable,MILL,,1,9.00");
   signal([5, 6, 7], "SIGKILL");
   await page.press("Send new files");
-  await page.see("Too few servers answered", SLOW);
+  await page.see("try again later", SLOW);
   gridlock("local", "--dir", "coop");
   await page.press("Look again");
   await page.see("The last sending, at ");

@@ -95,6 +95,9 @@ scene("the overview has one answer on whether a run is booked", async () => {
   await page.see("To book: 1");
   csv("clients/bakery/inbox/open.csv", `payable,${client.b.id},Mill,41,469.30`);
   await page.press("Send new files");
+  await page.see("Waiting for your word");
+  await page.see("To book: 1");
+  assert.match(await page.answer(true, () => page.press("It is booked")), /show all setoffs up to run 1/);
   await page.see("Saved: 1 · To book: 0 · Need attention: 0");
   assert.equal(client.a("status").held_back.length, 0);
 });

@@ -95,8 +95,9 @@ async function bookkeeping(page, link, bakery) {
     await page.getByLabel("Total Energy Services is not a member").check();
     await screenshot(page, "3-contacts");
     await press("Remember");
-    await see("EUR 7,128.85");
-    await see("EUR 7,667.00");
+    // Less the mill's credit of 120.00, and the café's of 64.20.
+    await see("EUR 7,008.85");
+    await see("EUR 7,602.80");
     await page.locator("#lists summary", { hasText: "Left out" }).click();
     await see("xero-invoices.csv, line 7");
   });

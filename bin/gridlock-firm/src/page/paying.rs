@@ -14,7 +14,7 @@ use gridlock_protocol::{Account, RunId, date_of};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::App;
+use super::{App, sending::Progress};
 use crate::report::partner_of;
 use crate::session::Session;
 use crate::typed::cents;
@@ -52,22 +52,9 @@ impl Order {
 }
 
 impl Payments {
-    /// Call it when the queue has been saved.
-    pub fn note_saved(&mut self, account: &Account) {
-        if self.stage == Stage::Queued {
-            self.stage = closed_runs(account).last().map_or(Stage::Over, Stage::Waiting);
-        }
-    }
-
     /// For a bill that is put back.
     pub fn forget(&mut self, key: Key) {
         self.orders.retain(|it| Key::of(&it.invoice) != key);
-    }
-
-    /// Whether the runs that they have waited for are over.
-    fn are_due(&self, account: Option<&Account>) -> bool {
-        let is_over = |last| account.is_some_and(|it| closed_runs(it).all(|run| run > last));
-        matches!(self.stage, Stage::Waiting(last) if is_over(last))
     }
 
     pub fn describe(&self, session: &Session, account: Option<&Account>) -> Result<Value> {
@@ -78,6 +65,9 @@ impl Payments {
             let message = match left.pay_cents {
                 Ok(0) => format!("Nothing is left to pay on {bill}."),
                 Ok(cents) => format!("Pay {} on {bill}.{}", money(session, cents), since(session, &left)),
+                Err(why @ (NoFigure::NotSaved | NoFigure::WaitsForRun(_))) if self.stage == Stage::Over => {
+                    format!("Do not pay {bill} yet: {why}. “Pay” asks again.")
+                }
                 Err(why) => format!("Do not pay {bill} yet: {why}."),
             };
             let may_help =
@@ -86,7 +76,7 @@ impl Payments {
         }
         let runs = if bills.is_empty() { Default::default() } else { session.firm.runs_with_setoffs()? };
         let is_waiting = matches!(self.stage, Stage::Waiting(_));
-        Ok(json!({"bills": bills, "runs": runs, "is_waiting": is_waiting, "are_due": self.are_due(account)}))
+        Ok(json!({"bills": bills, "runs": runs, "is_waiting": is_waiting}))
     }
 }
 
@@ -138,22 +128,37 @@ impl App {
         .await
     }
 
-    /// Saves the figures that have waited for a run. Answers whether a book is being sent for that.
-    pub async fn finish_paying(self: &Arc<Self>) -> Result<Value> {
-        let account = self.account.borrow().clone();
-        let mut orders = None;
-        self.payments.send_modify(|payments| {
-            if payments.are_due(account.as_ref()) {
-                payments.stage = Stage::Over;
-                orders = Some(payments.orders.clone());
+    /// Call it when the queue has been saved.
+    pub fn note_payments_saved(self: &Arc<Self>, account: &Account) {
+        let last_closed = closed_runs(account).last();
+        if self.advance_payments(Stage::Queued, last_closed.map_or(Stage::Over, Stage::Waiting))
+            && let Some(last) = last_closed
+        {
+            gridlock_client::runtime::spawn(self.clone().save_figures_after(last));
+        }
+    }
+
+    fn advance_payments(&self, from: Stage, to: Stage) -> bool {
+        self.payments.send_if_modified(|payments| {
+            let is_at_it = payments.stage == from;
+            if is_at_it {
+                payments.stage = to;
             }
-        });
-        let Some(orders) = orders else { return Ok(false.into()) };
-        self.start(|session, progress| {
-            progress.add("what is left to pay".into());
-            orders.iter().try_for_each(|it| Ok(session.firm.enqueue(Change::Pay(it.paying()?))?))
+            is_at_it
         })
-        .await
+    }
+
+    /// If this fails, the bar says that there is no figure yet, and the firm presses "Pay" again.
+    async fn save_figures_after(self: Arc<Self>, last: RunId) {
+        let waited = self.session.firm.wait_through(last).await;
+        if self.advance_payments(Stage::Waiting(last), Stage::Over) && waited.is_ok() {
+            let repeat = |session: &Session, progress: &mut Progress| {
+                progress.add("the record of those figures".into());
+                let orders = self.payments.borrow().orders.clone();
+                orders.iter().try_for_each(|it| Ok(session.firm.enqueue(Change::Pay(it.paying()?))?))
+            };
+            self.start(repeat).await.ok();
+        }
     }
 
     pub fn close_payments(&self) -> Value {

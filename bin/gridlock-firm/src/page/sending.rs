@@ -4,8 +4,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use gridlock_book::{Invoice, Padding, Side};
+use gridlock_bookkeeping::Severity;
 use gridlock_client::rules::{Change, Doubt, Files, Key, Rejection, Which};
 use gridlock_client::{Choices, Error, News, Sent, View};
 use gridlock_protocol::{Receipt, Refusal, RunId};
@@ -17,8 +18,9 @@ use super::book::listing;
 use super::{App, SHOWN, TIMEOUT, sentence};
 use crate::reading;
 use crate::report::{self, count};
-use crate::session::Session;
+use crate::session::{Session, is_an_export};
 use crate::typed::cents;
+use crate::watched::Done;
 
 /// The longest that an open page waits from one try to the next.
 const LAST_RETRY: Duration = Duration::from_secs(120);
@@ -103,6 +105,23 @@ impl App {
         .await?;
         draft.note_queued(&given);
         draft.booked_through = order.booked_through;
+        Ok(Value::Null)
+    }
+
+    /// What `send --booked-through` does with the files that `watch` or `clients` sends. Answers once that is saved.
+    pub async fn send_watched(&self, booked_through: u64) -> Result<Value> {
+        let session = self.folder.open()?;
+        let given =
+            session.watched(&Done::of(&session.firm)?).read()?.context("there is no export in the inbox")?;
+        let import = session.import(&given.sources)?;
+        ensure!(import.files.iter().any(is_an_export), "there is no export in the inbox");
+        ensure!(import.count(Severity::Error) == 0, "the files in the inbox have things to put right first");
+        if let Some(words) = report::describe_overruled(import.booked_through, Some(booked_through)) {
+            bail!(words);
+        }
+        let files = reading::files(&session.firm, &given, &import, Some(booked_through));
+        session.enqueue_files(files, &given, &import)?;
+        session.save(|_| {}).await?;
         Ok(Value::Null)
     }
 
@@ -279,7 +298,7 @@ impl App {
     }
 
     /// Saves one book, and adds a sentence for each change that is refused. Gives its run, unless one of its own is.
-    async fn send(&self, session: &Session) -> Result<Option<RunId>> {
+    async fn send(self: &Arc<Self>, session: &Session) -> Result<Option<RunId>> {
         self.progress.send_modify(|progress| progress.receipts.clear());
         let show = |receipt: &Receipt| {
             self.progress.send_modify(|progress| {
@@ -310,11 +329,11 @@ impl App {
         Ok(run)
     }
 
-    fn note_sent(&self, sent: &Sent) -> Result<()> {
+    fn note_sent(self: &Arc<Self>, sent: &Sent) -> Result<()> {
         let firm = &self.session.firm;
         self.note_account(&sent.account);
         if !firm.has_unsaved_changes()? {
-            self.payments.send_modify(|payments| payments.note_saved(&sent.account));
+            self.note_payments_saved(&sent.account);
         }
         let revision = self.progress.borrow().revision;
         let mut held_back = firm.held_back(sent.saved.admission.book)?;

@@ -116,7 +116,8 @@ impl Firm {
         Ok(paying.bills.iter().zip(sheet.left_to_pay(paying, &facts)).map(left).collect())
     }
 
-    async fn wait_through(&self, last: RunId) -> Result<(), Error> {
+    /// Asks at fixed pauses, until every closed run up to this one is published or abandoned.
+    pub async fn wait_through(&self, last: RunId) -> Result<(), Error> {
         let [mut pause, longest] = PAUSES;
         loop {
             self.client.wait(pause).await;

@@ -1,10 +1,10 @@
 // An accountant's page: all clients, and first those that need something.
 
-import { $, bad, call, el, fill, guarded, plural, quiet } from "./common.js";
-import { start } from "./program.js";
+import { $, bad, call, el, fill, guarded, link, plural, quiet } from "./common.js";
+import { ask, start } from "./program.js";
 
 /** @typedef {{code?: string, message: string}} Told */
-/** @typedef {{name: string, id: string | null, book: string, is_busy: boolean, is_saved: boolean, closed_runs: number[], to_book: Told[], attention: Told[]}} Client */
+/** @typedef {{name: string, id: string | null, book: string, is_busy: boolean, is_saved: boolean, closed_runs: number[], to_book: (Told & {run: number})[], attention: Told[]}} Client */
 
 const WHILE_BUSY_EVERY_MS = 200;
 const LOOK_EVERY_MS = 300_000;
@@ -15,13 +15,20 @@ let shown = "";
 /** @type {Client[]} */
 let latest = [];
 
+/** @type {(name: string, place: number, run: number) => (event: Event) => Promise<void>} */
+const sayBooked = (name, place, run) => guarded(async () => {
+  if (!confirm(`Does the export in the inbox of ${name} show all setoffs up to run ${run}? It is then sent as such.`)) return;
+  await ask("POST", "send-watched", "", JSON.stringify(run), `${place}/`);
+  await follow(call("POST", "look", undefined));
+});
+
 /** @param {Client & {place: number}} client */
 function row({ name, id, place, book, is_busy, is_saved, closed_runs, to_book, attention }) {
   const tone = is_busy ? "quiet" : !is_saved ? "bad" : closed_runs.length > 0 ? "" : "good";
   return el("tr", {},
     el("td", {}, el("a", { href: `${place}/`, target: "_blank" }, name), quiet(id)),
     el("td", { className: tone }, is_busy ? "Working…" : book),
-    el("td", {}, to_book.map(({ message }) => el("p", {}, message))),
+    el("td", {}, to_book.map(({ message, run }) => el("p", {}, message, " ", link("It is booked", sayBooked(name, place, run))))),
     el("td", {}, attention.map(({ message }) => bad(message))));
 }
 

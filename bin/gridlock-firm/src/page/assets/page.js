@@ -146,7 +146,6 @@ const showStanding = inTurn(async () => {
 });
 
 async function sendWhatIsQueued() {
-  if (standing.payments.are_due) await queue("finish-paying");
   if (!standing.is_unsaved || !(overview?.servers_up >= 5 && overview.is_enrolled)) return (retry = undefined);
   retry ??= { pauseMs: FIRST_RETRY_MS };
   retry.at ??= Date.now() + retry.pauseMs;
