@@ -11,3 +11,5 @@
 **Test.** In `tools/browser-test`, `book.test.js`: "a refund can be said to be paid". Also `saying_that_a_refund_is_paid_puts_no_credited_bill_back` and `the_refund_of_a_notes_excess_frees_no_bill_that_the_rest_covers`.
 
 **Cost.** None.
+
+**Since.** The button and its tests have gone. A refund now comes only from a list, and [a confirmation](the-pages-show-one-view.md) ends every wait.
