@@ -109,6 +109,7 @@ scene("after a credit note that fits no bill, a confirmation needs the amount", 
   a("send", einvoice("41", b, a, "1000.00"), einvoice("G1", b, a, "300.00", 381));
   const page = await pageOf(a);
   await page.row(41, "fits no open invoice");
+  await page.row(41, "at most1,000.00");
   assert.doesNotMatch(await page.text("body"), /refund/i);
   await page.pressIn(41, "Confirm");
   await page.giveAmount("7.000,00");

@@ -71,7 +71,9 @@ impl Book {
                 let mut holds = HashMap::<_, _>::from_iter(
                     firm.held_back(id)?.into_iter().map(|it| (Key::of(&it.invoice), it)),
                 );
-                for line in self.view.lines.iter_mut().filter(|it| !it.is_waiting()) {
+                // What a confirmation would answer is the view's to say.
+                holds.retain(|_, it| !it.reason.is_confirmable() && !it.reason.is_final());
+                for line in self.view.lines.iter_mut().filter(|it| !it.is_waiting() && !it.is_out()) {
                     line.held_back = holds.remove(&line.key).map(|it| line.held_back.take().unwrap_or(it));
                 }
                 return Ok(());
@@ -120,8 +122,12 @@ impl Book {
             !is_leaving && (unsaved.is_some() || !matches!(reason, Some(Reason::Withdrawn | Reason::Paid)))
         );
         row["may_confirm"] = json!(unsaved.is_none() && (line.is_out() || line.is_waiting()));
-        row["asks_amount"] =
-            json!(line.is_out() || line.held_back.as_ref().is_some_and(|it| it.needs_open()));
+        let needs_open = line.held_back.as_ref().is_some_and(|it| it.needs_open());
+        row["asks_amount"] = json!(line.is_out() || needs_open);
+        let may_be_set_off = line.setoffs.iter().any(|it| it.1.is_none());
+        let may_be_less =
+            needs_open || may_be_set_off || matches!(reason, Some(Reason::Closed | Reason::Credited));
+        row["may_be_less"] = json!(may_be_less && line.left_cents > 0);
         row
     }
 }

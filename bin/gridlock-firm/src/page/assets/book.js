@@ -12,6 +12,7 @@ import { steadily } from "./pointer.js";
  * @property {string} name
  * @property {string} number
  * @property {string} amount What is left of it.
+ * @property {boolean} may_be_less
  * @property {string} given
  * @property {string | null} pay_day
  * @property {string | null} last_day
@@ -46,6 +47,9 @@ function named({ side, name, counterparty, number, given, unsaved, setoffs, paym
     : quiet(`Run ${run} has set off ${amount} of ${given}.`)));
   return [side, [name || counterparty, unsaved && bad(UNSAVED[unsaved]), runs, payment && el("p", {}, payment)], number];
 }
+
+/** @param {Row} row */
+const left = ({ amount, may_be_less }) => [may_be_less && quiet("at most"), amount];
 
 /** @param {Row} row */
 function takesPart({ last_day, has_dropped_out, why_no_part, why }) {
@@ -114,13 +118,13 @@ export function bookLists({ queue, withdrawAll }) {
   const NAMED = ["Side", "Firm", "Number"];
   const stillOpen = pagedList(
     { list: "open", className: "invoices", title: "Still open", header: [...NAMED, "Will be paid on", "Takes part", "Take it out", "To compare", "Left"] },
-    (/** @type {Row} */ it) => [...named(it), day(it), takesPart(it), takeOut(it), compare(it), it.amount]);
+    (/** @type {Row} */ it) => [...named(it), day(it), takesPart(it), takeOut(it), compare(it), left(it)]);
   const heldBack = pagedList(
     { list: "held_back", className: "invoices held-back", title: "Held back", header: [...NAMED, "Why", "Will be paid on", "Take it out", "If it is open", "Left"], open: true },
-    (/** @type {Row} */ it) => [...named(it), [`${it.why}. `, compare(it)], day(it), takeOut(it), it.may_confirm && button("Confirm", it, () => confirmRow(it)), it.amount]);
+    (/** @type {Row} */ it) => [...named(it), [`${it.why}. `, compare(it)], day(it), takeOut(it), it.may_confirm && button("Confirm", it, () => confirmRow(it)), left(it)]);
   const setOff = pagedList(
     { list: "set_off", className: "invoices", title: "Set off in full, with nothing to pay", header: [...NAMED, "To compare", "Left"] },
-    (/** @type {Row} */ it) => [...named(it), compare(it), it.amount]);
+    (/** @type {Row} */ it) => [...named(it), compare(it), left(it)]);
   fill($("open-invoices"), stillOpen.element);
   fill($("held-back"), heldBack.element);
   fill($("set-off"), setOff.element);
