@@ -9,7 +9,7 @@ use super::{
     view::{ClosedRuns, Line, Refund, known_booked},
 };
 use crate::Error;
-use crate::rules::{Key, REMAINDER_RUNS, offer};
+use crate::rules::{Key, REMAINDER_RUNS, Reason, offer};
 
 /// See [`Firm::pending`].
 pub struct Pending {
@@ -41,7 +41,12 @@ impl Firm {
         let Applied { sheet, facts, partners, .. } = self.applied()?;
         let offer = offer(&sheet, &facts);
         let mut unbooked = Vec::new();
-        for (run, setoffs) in self.setoffs_after(known_booked(&sheet, facts.published))? {
+        // Amounts may look booked, while an invoice still waits for the firm to say so.
+        let holds = offer.invoices.values().filter_map(|it| it.held_back);
+        let before_those =
+            holds.filter(|it| it.reason == Reason::MayBeBooked).map(|it| RunId(it.run.0.saturating_sub(1)));
+        let booked = before_those.fold(known_booked(&sheet, facts.published), RunId::min);
+        for (run, setoffs) in self.setoffs_after(booked)? {
             let of_bills = setoffs.lines.iter().filter(|(key, _)| key.side == Side::Payable);
             if !setoffs.lines.is_empty() {
                 unbooked.push((run, setoffs.day, of_bills.map(|(_, setoff)| setoff.cents).sum()));

@@ -89,8 +89,12 @@ impl Report {
             Book::TakesNoPart => "Takes no part".into(),
             Book::NotKnown => "Not known".into(),
         };
+        let failure = self.attention.first().map(|it| it.code);
         self.attention.extend(empty_inbox(&session, &standing));
-        self.attention.extend(standing.matters());
+        self.attention.extend(standing.matters().into_iter().filter(|it| Some(it.code) != failure));
+        for matter in self.attention.iter_mut().filter(|it| it.code == "confirm") {
+            matter.message += " Give this client's folder as --dir.";
+        }
         self.sentences_on_runs = standing.sentences_on_runs();
         self.closed_runs = standing.closed_runs;
         self.to_book = standing.to_book;
