@@ -55,7 +55,7 @@ pub(crate) struct Clues {
 pub(crate) struct Record {
     /// Its ledger cannot tell what is open in its account, or this row may lower that by any amount.
     pub may_be_paid: bool,
-    /// What it does to its account was guessed, so the balance shows no refund.
+    /// What it does to its account is a guess, so that account's balance shows no refund.
     pub is_guessed: bool,
     pub line: usize,
     pub kind: Kind,

@@ -227,6 +227,7 @@ pub struct Meaning {
     #[arg(requires = "answer", value_parser = |text: &str| serde_json::from_value::<Scope>(text.into()))]
     among: Option<Scope>,
     /// The column's header. For an e-invoice's type code, `type`. For a title or a footnote, `note`. For dates, `due`.
+    /// For all the marks that one question lists, `marks`. For an e-invoice's words, `text`.
     column: Option<String>,
     /// What the column holds. For the sign of an amount, `negative`.
     #[arg(allow_hyphen_values = true)]
@@ -261,6 +262,8 @@ pub fn meaning(session: &Session, args: Meaning, out: &Output) -> Result<()> {
         if column == Question::PAYMENT {
             let which = if *is_debt { "none" } else { "all" };
             return format!("The bank's \"{value}\" paid {which} of the {among} that it held back.");
+        } else if column == Question::MARKS && *is_debt {
+            return format!("Among {among}, these are debts unless they have their own answer: {value}.");
         } else if column == Question::DUE {
             return format!(
                 "Among {among}, \"{value}\" holds {}due dates.",
@@ -321,7 +324,7 @@ pub struct Hide {
 }
 
 pub async fn padding(session: &Session, args: Hide, out: &Output) -> Result<()> {
-    let most = session.firm.charter().limits().max_book_slots / 2;
+    let most = session.firm.charter().limits().sendable_slots() / 2;
     ensure!(args.at_least <= Some(most), "the charter allows {most} at most");
     let mut padding =
         Padding { min_slots_a_side: args.at_least.unwrap_or(0), hide_partners: args.hide_partners };

@@ -10,7 +10,6 @@ use gridlock_book::Side;
 use super::{Closed, Doubt, Export, Extent, Facts, Files, Key, Scope, Sheet, Trace, copies::Ages, exports};
 
 /// What the lists among some files have done.
-#[derive(Default)]
 pub(super) struct Listed {
     /// The rows that they have stated, unless their files are untouched.
     pub restated: Vec<Key>,
@@ -27,6 +26,8 @@ pub(super) struct Listed {
 /// What the lists said before the ones that are being read.
 struct Before {
     amounts: BTreeMap<Key, u64>,
+    /// Of the rows that evidence has named, after all setoffs.
+    lines: HashMap<Key, i128>,
     credits: BTreeMap<Key, u64>,
     files: usize,
 }
@@ -34,8 +35,15 @@ struct Before {
 /// `unread` are exports that were superseded before anybody sent them.
 pub(super) fn read(sheet: &mut Sheet, files: &mut Files, unread: &[Export], facts: &Facts) -> Listed {
     let amounts = sheet.rows.iter().filter_map(|(&key, row)| Some((key, row.exported?.cents)));
-    let mut before =
-        Before { amounts: amounts.collect(), credits: sheet.credits.clone(), files: sheet.exports.len() };
+    let named =
+        sheet.rows.iter().filter(|(_, row)| row.closed.is_some() || row.doubts.contains(&Doubt::StillListed));
+    let lines = named.filter_map(|(key, row)| Some((*key, row.line(key, facts)?))).collect();
+    let mut before = Before {
+        amounts: amounts.collect(),
+        lines,
+        credits: sheet.credits.clone(),
+        files: sheet.exports.len(),
+    };
     let was_listed = before.amounts.clone();
     for export in unread {
         for invoice in &export.invoices {
@@ -93,12 +101,7 @@ fn compare(
         }
         row.is_confirmed = false;
         row.doubts.retain(|it| !matches!(it, Doubt::OldList | Doubt::LeftTheList));
-        // A booking lowers it too.
-        let booked =
-            facts.cents_after(row.out_after, key) - facts.cents_after(exported.basis.max(row.out_after), key);
-        let as_issued =
-            row.einvoice.map(|it| it.cents.saturating_sub(it.set_off_cents.saturating_sub(booked)));
-        let has_fallen = Some(exported.cents.saturating_add(booked)) < earlier.or(as_issued);
+        let has_fallen = before.lines.get(key).is_some_and(|&line| row.line(key, facts) < Some(line));
         let is_later =
             sheet.exports.iter().any(|it| Some(it.id) == exported.file && it.date.ms >= sheet.amended_ms);
         if (is_later || files.extent == Extent::Addition) && row.closed.take().is_some() {
@@ -139,7 +142,7 @@ fn note_lost_credits(sheet: &mut Sheet, before: &Before) {
 fn note_those_gone(sheet: &mut Sheet, before: &Before) {
     let present = || sheet.exports.iter().filter(|file| !file.is_away());
     let lacks_a_file = present().count() < before.files;
-    let lacks_side = Side::BOTH.map(|side| !present().any(|file| file.sides[side as usize]));
+    let lacks_side = Side::BOTH.map(|side| !present().any(|file| file.speaks_for(side)));
     let is_the_first = before.files == 0 && present().next().is_some();
     let mut left = Vec::new();
     for (key, row) in sheet.rows.iter_mut().filter(|(_, row)| row.exported.is_none()) {

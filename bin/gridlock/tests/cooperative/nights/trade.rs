@@ -120,6 +120,7 @@ impl Trade {
         let mut account = self.debts.iter().filter(|it| it.invoice.firms() == debt.invoice.firms());
         match reason {
             Reason::MayBeBooked => debt.paid_cents > 0 && debt.set_off_in(..) > 0,
+            Reason::DoesNotAddUp => account.any(|it| it.paid_cents > 0 && it.set_off_in(..) > 0),
             Reason::Shortfall => account.any(|it| it.is_withdrawn && it.set_off_in(..) > 0),
             _ => false,
         }
