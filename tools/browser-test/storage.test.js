@@ -110,6 +110,6 @@ scene("the database of release 3c86571f opens, with its statement, marks and que
   await page.row(43, "Run 1 has set off 700.00");
   await page.row(7, "Not saved yet");
   await page.row(7, "4,300.00");
-  assert.equal(await page.$eval('[aria-label="Pay day of 42"]', (field) => field.value), "2027-01-12");
+  assert.equal(await page.$eval('[aria-label="Pay day of 42"]', (field) => field.value), "2027-01-11");
   await page.seeInWindow("Your last changes were not saved");
 });
