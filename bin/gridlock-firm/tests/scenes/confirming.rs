@@ -2,7 +2,7 @@
 
 use gridlock_book::Side;
 use gridlock_client::{Firm, rules::Which};
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::{
     desk::{Desk, held_back},
@@ -179,4 +179,76 @@ fn booking_a_setoff_does_not_pass_for_entering_a_credit_note() {
     assert_eq!(a.offer(), "");
     a.send_booked(1, "41=500");
     assert_eq!(a.offer(), "41=500");
+}
+
+/// Writes `bank.xml`, with a payment of today to B.
+fn pay_by_bank(a: &Desk, euros: u64, text: &str) {
+    a.run("contact Mill B");
+    let details = format!(
+        "<TxDtls><RltdPties><Cdtr><Nm>Mill</Nm></Cdtr></RltdPties><RmtInf><Ustrd>{text}</Ustrd></RmtInf></TxDtls>"
+    );
+    let booked = format!("<Sts>BOOK</Sts><BookgDt><Dt>{}</Dt></BookgDt><NtryDtls>", a.date(0));
+    a.write(
+        "bank.xml",
+        &crate::banks::batch(&details).replace(">70<", &format!(">{euros}<")).replace("<NtryDtls>", &booked),
+    );
+}
+
+#[test]
+fn an_added_statement_shows_no_refund_and_a_true_remainder_returns_with_the_next_list() {
+    for (euros, rows) in [(700, "20042=5"), (400, "20041=300 20042=5")] {
+        let a = Desk::new().with_a_sale();
+        a.send("20041=1000 20042=5");
+        a.night("20041=300");
+        a.send_booked(1, "20041=700 20042=5");
+        pay_by_bank(&a, euros, "Invoice 20041");
+        assert_eq!((&a.run("send --add bank.xml")["refunds"], &*a.offer()), (&json!([]), "20042=5"));
+        assert_eq!((&a.send_booked(1, rows)["refunds"], &*a.offer()), (&json!([]), rows));
+    }
+}
+
+#[test]
+fn an_added_payment_that_a_later_list_allocates_shows_no_refund() {
+    let a = Desk::new();
+    a.export("sales.csv", ">7=5");
+    a.export("bills.csv", "41=1000");
+    a.watch("bills.csv sales.csv");
+    a.add("P1=-600");
+    assert_eq!(a.offer(), ">7=5");
+    a.export("bills.csv", "41=400");
+    a.watch("bills.csv sales.csv");
+    assert_eq!((&a.run("status")["refunds"], &*a.offer()), (&json!([]), "41=400 >7=5"));
+}
+
+#[test]
+fn an_old_export_of_only_credits_shows_no_refund() {
+    for files in ["inbox", "inbox/old.csv inbox/new.csv"] {
+        let a = Desk::new();
+        a.export("inbox/old.csv", "P1=-600");
+        a.run("send inbox");
+        a.quiet_nights(1);
+        a.export("inbox/new.csv", "41=400");
+        assert_eq!(a.run(&format!("send {files}"))["refunds"], json!([]), "{files}");
+    }
+}
+
+#[test]
+fn watch_offers_no_paid_remainder_when_it_tries_refused_files_again() {
+    for text in ["Invoice 20041", "Thank you"] {
+        let a = Desk::new().with_a_sale();
+        a.cooperative.set_quota("A", 60);
+        a.issue("20041=1000");
+        a.watch("inbox");
+        a.night("20041=300");
+        pay_by_bank(&a, 700, text);
+        a.rename("bank.xml", "inbox/bank.xml");
+        a.export("inbox/sales.csv", &many(300).replace(' ', " C/"));
+        for quota in [60, 60, 2000] {
+            a.cooperative.set_quota("A", quota);
+            a.watch("inbox");
+            assert_eq!(a.offered("20041"), 0, "{text}, {quota}");
+            a.quiet_nights(1);
+        }
+        assert!(a.offer().contains("C/"), "the files are taken in the end");
+    }
 }
