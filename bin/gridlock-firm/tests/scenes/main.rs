@@ -17,6 +17,7 @@ mod credit_notes;
 mod desk;
 mod doubts;
 mod erased;
+mod guesses;
 mod histories;
 mod interruptions;
 mod invitations;
