@@ -83,3 +83,11 @@ The design was to let queued files only take out. Their lists and e-invoices mea
 - **That the setoffs of the last 35 runs suffice to judge a list.** A silent firm's remainder came back on offer after 40 days. Each row now keeps the run up to which it agrees.
 - **That a row which refused files show as paid is just another wait.** `confirm --all` would have confirmed it at its old amount. It needs `--open`.
 - **That every shared row tells two exports of one ledger.** A file of paid rows then superseded the list that it lay beside.
+
+A model that had not written the rule then tried to break it, and found these:
+
+- **That `--open` says what the ledger has booked.** Later lists that truly had not booked it offered the setoff again. It now lowers only the amount.
+- **That a list at just its remainder has most likely booked it.** With 500.00 of 1,000.00 set off and the rest paid, `confirm --all` offered 500.00. That was a guess that explains. It needs `--open`.
+- **That a trace suffices for a paid bill,** as the design had it. `confirm --all` lifts a number that returns, so it is barred.
+- **That any later row answers a note.** An added one does not carry the old number's setoff.
+- **That a side which was once exported is still listed.** Sending only the other side's file showed a refund.

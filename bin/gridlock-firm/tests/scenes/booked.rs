@@ -31,7 +31,7 @@ fn an_export_is_offered_less_its_unbooked_setoffs_and_never_above_their_remainde
         a.send_booked(booked, rows);
         assert_eq!(a.offer(), offer, "{rows}, booked through {booked}");
         a.run("confirm --all");
-        assert!((1..=70).contains(&a.offered("1")), "{rows}, booked through {booked}");
+        assert!((booked..=70).contains(&a.offered("1")), "{rows}, booked through {booked}");
     }
 }
 

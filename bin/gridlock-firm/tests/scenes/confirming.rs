@@ -85,7 +85,8 @@ fn a_remainder_that_is_confirmed_counts_as_booked_in_later_lists_that_say_nothin
     a.watch_export("41=1000");
     a.night("41=300");
     assert_eq!(held_back(&a.watch_export("41=700")[0]), ["41"]);
-    assert_eq!(confirmed(&a.run("confirm --all")), "41=70000");
+    assert_eq!(confirmed(&a.run("confirm --all")), "");
+    a.run("confirm --counterparty B --number 41 --open 700");
     a.watch_export("41=700 C/7=5");
     assert_eq!(a.offer(), "41=700 C/7=5");
 }
@@ -251,4 +252,112 @@ fn watch_offers_no_paid_remainder_when_it_tries_refused_files_again() {
         }
         assert!(a.offer().contains("C/"), "the files are taken in the end");
     }
+}
+
+fn set_off(euros: u64) -> Desk {
+    let a = Desk::new().with_a_sale();
+    a.send("41=1000");
+    a.night(&format!("41={euros}"));
+    a
+}
+
+#[test]
+fn an_amount_that_is_confirmed_says_nothing_of_what_is_booked() {
+    let a = set_off(300);
+    a.run("confirm --counterparty B --number 41 --open 600");
+    a.watch_export("41=500");
+    a.run("confirm --all");
+    assert_eq!(a.offer(), "41=200");
+}
+
+#[test]
+fn confirming_all_takes_no_paid_remainder_for_a_booking() {
+    let a = set_off(500);
+    a.send("41=500");
+    a.run("confirm --all");
+    assert_eq!(a.offer(), "");
+}
+
+#[test]
+fn an_added_row_does_not_answer_a_credit_note() {
+    let a = set_off(300);
+    a.credit("G1=1000", Some("41"));
+    a.run("send --add inbox");
+    a.add("42=900");
+    a.run("confirm --all");
+    assert_eq!(a.offer(), "");
+}
+
+#[test]
+fn a_side_for_which_no_whole_list_speaks_shows_no_refund() {
+    let a = set_off(300);
+    for rows in [">7=5", ">7=5 >8=6", ">9=7"] {
+        assert_eq!(a.send(rows)["refunds"], json!([]), "{rows}");
+        a.quiet_nights(20);
+    }
+
+    let a = Desk::new().with_a_sale();
+    a.issue("41=1000 C/6=5");
+    a.run("send inbox");
+    a.night("41=300");
+    a.discard("41");
+    for _ in 0..3 {
+        a.run("send inbox");
+        a.quiet_nights(16);
+    }
+    assert_eq!(a.add("C/7=50")["refunds"], json!([]));
+}
+
+#[test]
+fn a_list_with_only_a_former_einvoices_balance_shows_its_refund() {
+    let a = Desk::new().with_a_sale();
+    a.issue("41=100");
+    a.run("send inbox");
+    a.night("41=30");
+    a.discard("41");
+    assert_eq!(a.send_booked(1, "41=-30")["refunds"][0]["amount_cents"], 3000);
+}
+
+#[test]
+fn a_new_key_raises_no_amount_that_was_confirmed() {
+    let a = Desk::new();
+    a.issue("41=1000");
+    a.run("send inbox");
+    a.run("confirm --counterparty B --number 41 --open 800");
+    a.replace_key();
+    a.run("send inbox");
+    a.run("confirm --all");
+    assert_eq!(a.offer(), "41=800");
+}
+
+#[test]
+fn a_bill_that_went_through_pay_is_never_confirmed_with_the_rest() {
+    for has_a_new_key in [true, false] {
+        let a = Desk::new();
+        a.send("41=1000 C/7=5");
+        a.run("pay --counterparty B --number 41");
+        if has_a_new_key {
+            a.replace_key();
+            a.run("recover");
+        } else {
+            for rows in ["C/7=5", "C/7=4", "C/7=3"] {
+                a.send(rows);
+                a.quiet_nights(16);
+            }
+        }
+        a.send_as_stated("41=1000 C/7=2");
+        a.run("confirm --all");
+        assert_eq!(a.offer(), "C/7=2", "{has_a_new_key}");
+    }
+}
+
+#[test]
+fn confirming_a_bill_lifts_no_withdrawal_of_an_invoice_with_its_number() {
+    let a = Desk::new();
+    a.send("1=400");
+    a.send("1=1000");
+    a.attempt("withdraw --counterparty B --number 1 --side receivable");
+    a.run("confirm --all");
+    a.send("1=1000 >1=50");
+    assert_eq!(a.offer(), "1=1000");
 }

@@ -12,7 +12,7 @@ use crate::{Basis, Choices, Draft};
 
 /// Stands for the files that the rows came from.
 const EXPORT_ID: u64 = ExportFile::AWAY;
-const DAY_MS: u64 = 86_400_000;
+pub(super) const DAY_MS: u64 = 86_400_000;
 
 /// One invoice, or all of a side with one firm.
 pub(super) type Scope = (Side, FirmTag, Option<u64>);

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use gridlock_book::Day;
-use gridlock_protocol::{RunId, decode};
+use gridlock_protocol::{RunId, decode, encode};
 use miniz_oxide::{deflate::compress_to_vec, inflate::decompress_to_vec};
 
 use super::EarlierChange;
@@ -97,4 +97,26 @@ fn a_queued_change_puts_in_nothing_that_it_would_have_kept_out_but_by_a_persons_
         }
     }
     assert!(taken > 150);
+}
+
+#[test]
+fn a_payment_that_was_only_added_stops_the_einvoices_to_come() {
+    let mut added = 0;
+    for history in histories() {
+        let (sheet, _) = history.upgraded();
+        let Some((own, _)) = sheet.credits.first_key_value() else { continue };
+        // The same credit, as `send --add` left it: of no export.
+        let plain = encode(&(own, own.number, sheet.credits[own], 0u8, Some(sheet.exports[0].id)));
+        let Some(at) = history.contents.windows(plain.len() - 1).position(|it| it == &plain[1..]) else {
+            continue;
+        };
+        let mut contents = history.contents.clone();
+        contents.splice(
+            at..at + plain.len() - 1,
+            encode(&(own, own.number, sheet.credits[own], 0u8, None::<u64>)).split_off(1),
+        );
+        assert!(History { contents, ..history }.upgraded().0.stops.contains_key(&(own.scope(), false)));
+        added += 1;
+    }
+    assert!(added > 0);
 }

@@ -9,6 +9,7 @@ use gridlock_book::{Day, Invoice, MAX_AMOUNT_CENTS, Padding, Side};
 use gridlock_protocol::{Digest, RunId, Since};
 use serde::Deserialize;
 
+use super::first::DAY_MS;
 use crate::Choices;
 use crate::backup::{self, Total};
 use crate::rules::{
@@ -219,6 +220,8 @@ impl Sheet {
             recurring: self.recurring.0.unwrap_or_default(),
             ..rules::Sheet::default()
         };
+        let present = || sheet.exports.iter().filter(|file| file.id != ExportFile::AWAY);
+        sheet.listed_sides = [0, 1].map(|side| present().any(|file| file.sides[side]));
         let mut short = short.iter();
         let mut covering = Vec::new();
         for (key, row) in self.rows {
@@ -313,6 +316,11 @@ impl Credit {
                 sheet.credits.insert(own, self.cents);
                 if sheet.exports.iter().all(|it| Some(it.id) != file) {
                     sheet.guessed.insert(own.account());
+                    // It may be ahead of its e-invoice.
+                    let day =
+                        Day((sheet.amended_ms.max(sheet.newest_ms) / DAY_MS).try_into().unwrap_or(u16::MAX));
+                    let doubt = Doubt::Payment { day, cents: Some(self.cents) };
+                    sheet.add_stop(own.scope(), Stop::new(doubt, day, sheet.amended_ms));
                 }
             }
             CreditSource::Note { seen, came_ms, is_in_files, .. } => {

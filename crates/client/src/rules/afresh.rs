@@ -27,8 +27,8 @@ pub fn start_afresh(at_hand: impl IntoIterator<Item = Sheet>, lacks_marks: bool,
 }
 
 impl Sheet {
-    /// Takes from a sheet that is not believed all that can only keep an invoice out. A pay day becomes a
-    /// withdrawal, and a person can undo it all.
+    /// Takes from a sheet that is not believed all that can only keep an invoice out. A pay day or a payment
+    /// becomes a withdrawal, and a person can undo it all.
     pub(crate) fn restrict_by(&mut self, other: &Self, today: Day) {
         self.choices = self.choices.at_least_as_strict_as(other.choices);
         self.padding = hiding_more(self.padding, other.padding);
@@ -37,13 +37,12 @@ impl Sheet {
             let ours = self.rows.get(&key).and_then(|row| row.pay_day);
             let has_a_pay_day =
                 theirs.pay_day.is_some_and(|day| is_recent(day) && ours.is_none_or(|ours| ours > day));
-            if has_a_pay_day || theirs.is_withdrawn {
+            if has_a_pay_day || theirs.is_withdrawn || theirs.paid.is_some() {
                 let row = self.row(key);
                 row.is_withdrawn = true;
                 row.seen = today;
             }
-            let paid = theirs.paid.and(Some(Closed::Paid));
-            let closed = theirs.closed.or(paid).map(|it| match it {
+            let closed = theirs.closed.map(|it| match it {
                 Closed::Credited { .. } => Closed::Credited { is_whole: false },
                 other => other,
             });
@@ -97,9 +96,13 @@ impl Sheet {
             row.lowest_cents = row.lowest_cents.into_iter().chain(lowest).min();
             theirs.doubts.iter().for_each(|&doubt| row.doubt(doubt));
             if is_open {
-                // Its amount is not believed.
-                let unknown = EInvoice { cents: MAX_AMOUNT_CENTS, is_in_files: true, ..EInvoice::default() };
-                row.einvoice.get_or_insert(unknown);
+                // Its amount is not believed, unless that is below its file's.
+                let is_lowered =
+                    |cents: &u64| theirs.invoice.as_ref().is_some_and(|it| *cents < it.amount_cents);
+                let cents = theirs.einvoice.map(|it| it.cents).filter(is_lowered).unwrap_or(MAX_AMOUNT_CENTS);
+                let ours =
+                    row.einvoice.get_or_insert(EInvoice { cents, is_in_files: true, ..EInvoice::default() });
+                ours.cents = ours.cents.min(cents);
             }
             row.seen = today;
         }

@@ -1,5 +1,5 @@
 //! A withdrawal lasts until a person lifts it, but most withdrawn invoices are paid and never seen again. So once no
-//! file has had a withdrawn or credited number for a month, only its [`Trace`] is kept. If it returns, it is withdrawn.
+//! file has had a withdrawn, paid or credited number for a month, only its [`Trace`] is kept. If it returns, it is withdrawn.
 
 use std::collections::BTreeMap;
 

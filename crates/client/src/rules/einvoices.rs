@@ -76,7 +76,9 @@ pub(super) fn read(sheet: &mut Sheet, files: &Files, listed: &Listed, facts: &Fa
     let is_whole = files.extent != Extent::Addition;
     // The ledger speaks for what goes if it has that account, or is all that is given.
     let exported = sheet.rows.iter().filter(|(_, row)| row.exported.is_some());
-    let in_the_ledger = HashSet::<_>::from_iter(exported.map(|(key, _)| key.account()));
+    let in_the_ledger = HashSet::<_>::from_iter(
+        exported.map(|(key, _)| key).chain(sheet.credits.keys()).map(|key| key.account()),
+    );
     let has_only_lists = Side::BOTH.map(|side| {
         let may_have_it = sheet.exported_sides[side as usize] || sheet.exported_sides == [false; 2];
         present.is_empty() && may_have_it && sheet.exports.iter().any(|it| it.speaks_for(side))

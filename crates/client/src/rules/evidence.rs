@@ -165,6 +165,8 @@ pub(super) fn read(sheet: &mut Sheet, files: &Files, listed: &Listed, arrived: &
 /// The rows of a list with new contents are judged anew, and so is whatever has just come.
 fn meet_the_stops(sheet: &mut Sheet, files: &Files, listed: &Listed, arrived: &[Key]) {
     let today = files.given.day;
+    // Only a whole list carries the setoffs of a debt that is billed anew.
+    let is_beyond = |doubt| files.extent == Extent::Addition && matches!(doubt, Doubt::Note { .. });
     let mut latest_beside = [None; 2];
     for it in &files.evidence {
         latest_beside[it.side as usize] = latest_beside[it.side as usize].max(it.day.or(Some(today)));
@@ -173,13 +175,14 @@ fn meet_the_stops(sheet: &mut Sheet, files: &Files, listed: &Listed, arrived: &[
         let list = sheet.date_of_list(key);
         let Some(row) = sheet.rows.get_mut(key) else { continue };
         if listed.fresh.contains(key) {
-            row.doubts.retain(|it| !it.is_of_evidence());
+            row.doubts.retain(|&it| !it.is_of_evidence() || is_beyond(it));
         }
         row.doubts.retain(|&it| list.is_none_or(|list| !knows_of(list.day, it)));
         for place in key.scopes().into_iter().flat_map(|scope| [(scope, false), (scope, true)]) {
             let Some(stop) = sheet.stops.get_mut(&place) else { continue };
             let holds = match list {
                 None => stop.reaches(row, today),
+                Some(_) if is_beyond(stop.doubt) => !stop.is_answered,
                 Some(list) => {
                     let is_beside =
                         stop.day >= list.day && latest_beside[key.side as usize] >= Some(list.day);

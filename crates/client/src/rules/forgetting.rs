@@ -1,7 +1,7 @@
 //! When marks and stops end. Forgetting never raises an offer.
 //!
-//! A mark is *spent* when files still lack its invoice after any that had it has ceased to count. A withdrawn or credited
-//! number is [barred](super::Barred) from then on, and any other leaves a trace, and an e-invoice its date.
+//! A mark is *spent* when files still lack its invoice after any that had it has ceased to count. A withdrawn, paid or
+//! credited number is [barred](super::Barred) from then on, and any other leaves a trace, and an e-invoice its date.
 
 use std::collections::HashSet;
 
@@ -30,7 +30,7 @@ impl Sheet {
             {
                 return true;
             }
-            if (row.is_withdrawn || matches!(row.closed, Some(Closed::Credited { .. })))
+            if (row.is_withdrawn || row.paid.is_some() || matches!(row.closed, Some(Closed::Credited { .. })))
                 && *key != key.account()
             {
                 self.barred.add(*key);

@@ -7,7 +7,9 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 
 use gridlock_book::Side;
 
-use super::{Closed, Doubt, Export, Extent, Facts, Files, Key, Scope, Sheet, Trace, copies::Ages, exports};
+use super::{
+    Closed, Doubt, Export, ExportFile, Extent, Facts, Files, Key, Scope, Sheet, Trace, copies::Ages, exports,
+};
 
 /// What the lists among some files have done.
 pub(super) struct Listed {
@@ -29,7 +31,7 @@ struct Before {
     /// Of the rows that evidence has named, after all setoffs.
     lines: HashMap<Key, i128>,
     credits: BTreeMap<Key, u64>,
-    files: usize,
+    files: Vec<ExportFile>,
 }
 
 /// `unread` are exports that were superseded before anybody sent them.
@@ -42,7 +44,7 @@ pub(super) fn read(sheet: &mut Sheet, files: &mut Files, unread: &[Export], fact
         amounts: amounts.collect(),
         lines,
         credits: sheet.credits.clone(),
-        files: sheet.exports.len(),
+        files: sheet.exports.clone(),
     };
     let was_listed = before.amounts.clone();
     for export in unread {
@@ -141,14 +143,23 @@ fn note_lost_credits(sheet: &mut Sheet, before: &Before) {
 /// is known, so its numbers keep their amounts until it is back.
 fn note_those_gone(sheet: &mut Sheet, before: &Before) {
     let present = || sheet.exports.iter().filter(|file| !file.is_away());
-    let lacks_a_file = present().count() < before.files;
+    // A file of only that side cannot have become one of only the other.
+    let lacks_a_file = Side::BOTH.map(|side| {
+        let had_its_own = before.files.iter().any(|file| file.sides == Side::BOTH.map(|it| it == side));
+        present().count() < before.files.len() || had_its_own
+    });
     let lacks_side = Side::BOTH.map(|side| !present().any(|file| file.speaks_for(side)));
-    let is_the_first = before.files == 0 && present().next().is_some();
+    let is_the_first = before.files.is_empty() && present().next().is_some();
+    let has_any = present().next().is_some();
+    sheet.listed_sides =
+        [0, 1].map(|side| !lacks_side[side] || (sheet.listed_sides[side] && has_any && !lacks_a_file[side]));
     let mut left = Vec::new();
     for (key, row) in sheet.rows.iter_mut().filter(|(_, row)| row.exported.is_none()) {
         let last = before.amounts.get(key).copied();
         let lowest = row.lowest_cents.take().into_iter().chain(last).min();
-        if lacks_side[key.side as usize] && (lacks_a_file || (last.is_none() && !is_the_first)) {
+        if lacks_side[key.side as usize]
+            && (lacks_a_file[key.side as usize] || (last.is_none() && !is_the_first))
+        {
             row.lowest_cents = lowest;
         } else if lowest.is_some() {
             left.push(Trace::of(key));

@@ -120,8 +120,7 @@ impl Sheet {
         self.mark(&barred, facts, |row| row.withdraw(facts));
         let offered = offer(self, facts).invoices;
         let is_asked = |key: &Key, row: &Row| {
-            let is_plain = |it: Reason| it.is_confirmable() && it != Reason::MayBeBooked;
-            let hold = offered.get(key).and_then(|it| it.held_back).filter(|it| is_plain(it.reason));
+            let hold = offered.get(key).and_then(|it| it.held_back).filter(|it| it.reason.is_confirmable());
             hold.is_some_and(|it| {
                 !it.needs_open() && !row.has_risen() && !row.lacks_marks && row.dated.is_some()
             })
@@ -199,9 +198,12 @@ impl Sheet {
         let days_ago = (facts.now.ms - given_ms) / DAY_MS;
         let day = Day(facts.now.day.0.saturating_sub(days_ago.try_into().unwrap_or(u16::MAX)));
         for &(key, cents) in &open_cents {
+            let was_withdrawn = self.rows[&key].is_withdrawn;
             self.vouch(key, cents, Moment { day, ms: given_ms }, facts);
             // A withdrawal marks both sides.
-            if let Some(other) = self.rows.get_mut(&key.on_the_other_side()).filter(|it| it.dated.is_none()) {
+            if let Some(other) =
+                self.rows.get_mut(&key.on_the_other_side()).filter(|it| was_withdrawn && it.dated.is_none())
+            {
                 other.is_withdrawn &= other.is_in_files();
             }
         }
@@ -218,11 +220,13 @@ impl Sheet {
         }
         let is_as_listed = row.line(&key, facts) == Some(cents.into());
         if let Some(exported) = row.exported.as_mut().filter(|_| !is_as_listed) {
-            if cents != exported.cents {
+            // Only the list's very amount shows that the ledger has booked its setoffs.
+            if cents == exported.cents {
+                exported.basis = facts.published;
+            } else {
+                exported.cents = cents.saturating_add(facts.cents_after(exported.basis, &key));
                 self.guessed.insert(key.account());
             }
-            exported.cents = cents;
-            exported.basis = facts.published;
             self.amended_ms = self.amended_ms.max(given.ms);
         }
         if let Some(einvoice) = row.einvoice.as_mut().filter(|_| !is_as_listed) {

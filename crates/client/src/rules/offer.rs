@@ -60,7 +60,8 @@ pub struct Hold {
 impl Hold {
     /// Whether only a confirmation with an amount lifts it.
     pub fn needs_open(self) -> bool {
-        self.reason == Reason::Credited || self.doubt.is_some_and(Doubt::needs_open)
+        matches!(self.reason, Reason::Credited | Reason::MayBeBooked)
+            || self.doubt.is_some_and(Doubt::needs_open)
     }
 }
 
@@ -212,12 +213,7 @@ impl<'a> Reckoning<'a> {
         let cents = own.clamp(0, MAX_AMOUNT_CENTS.into()) as u64;
         let misfit = row.fails_to_add_up(key, facts);
         let may_be_booked = self.may_be_booked(row, misfit);
-        // A list at just the remainder has most likely booked it.
-        let stated = row
-            .exported
-            .map(|it| it.cents)
-            .filter(|&it| may_be_booked && Some(it) == last.map(|it| it.left_cents));
-        let left_cents = stated.unwrap_or(cents).min(last.map_or(u64::MAX, |it| it.left_cents));
+        let left_cents = cents.min(last.map_or(u64::MAX, |it| it.left_cents));
         let beside = (is_beside_a_misfit && !row.is_confirmed).then_some(Doubt::Beside);
         let doubts = row.doubts.iter().copied().chain(beside).filter(|_| cents > 0);
         let doubt = doubts.chain(misfit).min();
@@ -338,10 +334,11 @@ impl<'a> Reckoning<'a> {
                 && line.missing.is_none()
                 && !line.row.is_some_and(|row| row.exported.is_none() && is_elsewhere(row))
         };
-        let Sheet { exported_sides, exports, einvoices_forgotten_through, .. } = self.sheet;
+        let Sheet { exported_sides, listed_sides, einvoices_forgotten_through, .. } = self.sheet;
+        // An empty list speaks for both sides, but may never have had this one's e-invoices.
         let may_be_of_einvoices = einvoices_forgotten_through.is_some() && *exported_sides != [false; 2];
-        let may_have_side = exported_sides[account.side as usize]
-            || (!may_be_of_einvoices && exports.iter().any(|it| it.speaks_for(account.side)));
+        let side = account.side as usize;
+        let may_have_side = listed_sides[side] && (exported_sides[side] || !may_be_of_einvoices);
         may_have_side && !self.sheet.guessed.contains(&account) && lines.iter().all(is_the_lists)
     }
 

@@ -144,6 +144,8 @@ pub struct Sheet {
     pub refused: Option<Extent>,
     /// Whether any export has had payables, and receivables.
     pub exported_sides: [bool; 2],
+    /// Whether the last whole files had a list for each of those, if only by having no row left there.
+    pub listed_sides: [bool; 2],
     /// Of the amounts that are known to recur in an account, oldest first.
     pub recurring: Vec<Trace>,
 }
