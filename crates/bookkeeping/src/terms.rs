@@ -42,6 +42,10 @@ static AT_ONCE: WordList = WordList::new(
     "IMMEDIATE IMMEDIATELY RECEIPT SOFORT UMGEHEND ERHALT RECHNUNGSERHALT RECEPTION COMPTANT IMMEDIAT IMMEDIATO \
      IMMEDIATA VISTA CONTADO INMEDIATO DIRECT OMGAAND OMGAENDE HETI TAKOJ ODMAH IHNED NATYCHMIAST",
 );
+/// Parts of the words for paying and for falling due.
+static PAYING: WordList = WordList::new(
+    "PAY DUE ZAHL FALLIG UBERWEIS PAIE REGLE ECHEANCE PAG VENC SCADENZA BONIFICO BETAL MAKS PLAT PLAC SPLAT FIZET",
+);
 /// From the clause with one of these on, the terms are about paying late.
 static LATE: WordList = WordList::new(
     "INTEREST OVERDUE THEREAFTER DANACH VERZUG ZINSEN MAHNUNG MAHNGEBUHR RETARD PENALIT INTERET MORA RENTE \
@@ -58,6 +62,12 @@ pub(crate) fn due_by(terms: &str, issued: Date) -> Option<Date> {
     match clauses.iter().position(|it| it.iter().any(is_late)) {
         Some(0) => clauses = vec![clauses[0].iter().take_while(|it| !is_late(it)).cloned().collect()],
         late => clauses.truncate(late.unwrap_or(usize::MAX)),
+    }
+    // A later clause may count the days of a warranty, a return or a delivery.
+    let has_a_unit = |word: &String| [&DAYS, &WEEKS, &MONTHS].iter().any(|it| it.has_exactly(word));
+    let is_of_paying = |word: &String| NET.has_exactly(word) || PAYING.is_in(word);
+    if clauses.iter().skip(1).any(|it| it.iter().any(has_a_unit) && !it.iter().any(is_of_paying)) {
+        return None;
     }
     let all = clauses.concat();
     let named = dates_in(terms).filter_map(|it| it.into_iter().flatten().filter(|it| *it >= issued).min());

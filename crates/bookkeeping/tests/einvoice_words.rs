@@ -51,6 +51,8 @@ fn a_figure_counts_only_with_its_unit() {
         ("14 pv netto, viivästyskorko 8 %", "2027-01-19"),
         ("Bonifico 60gg", "2027-03-06"),
         ("Due on receipt", "2027-01-05"),
+        ("Vielen Dank. Zahlbar in 10 Tagen", "2027-01-15"),
+        ("10 Tage 2% Skonto, 30 Tage netto", "2027-02-04"),
     ];
     wrong.retain(|(text, due)| read(&terms(text)) != *due);
     assert!(wrong.is_empty(), "{wrong:?}");
@@ -65,6 +67,10 @@ fn terms_that_are_not_understood_keep_the_invoice_out_until_the_firm_answers() {
         "Zahlbar bis zum 15. des Folgemonats",
         "RiBa 30/60/90 gg, poi 120 gg",
         "By the 20th",
+        "Due on receipt. 12 months warranty",
+        "Zahlbar in 3 Tagen netto. Reklamationen innerhalb 30 Tagen",
+        "Vorkasse. Lieferzeit 4 Wochen",
+        "Prepayment, delivery within 30 days",
         "Within ninety days of receipt",
         "Πληρωμή σε 60 ημέρες",
     ] {
