@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, bail, ensure};
 use gridlock_book::Side;
 use gridlock_bookkeeping::{Item, Money, Problem, Severity, one_line, plain_number};
-use gridlock_client::rules::NoFigure;
+use gridlock_client::rules::{Change, Files, NoFigure};
 use gridlock_client::{BillToPay, LeftToPay, PayProgress, PaymentAdvice};
 use gridlock_protocol::{RunId, date_of};
 use serde_json::{Value, json};
@@ -15,6 +15,7 @@ use super::saving::{self, Told};
 use super::{Output, count, edits, review};
 use crate::failure::Failure;
 use crate::paths::Paths;
+use crate::reading;
 use crate::session::Session;
 
 /// It waits for five receipts, and for every run that has closed. Pay only what it then says. Repeating it, on any
@@ -108,7 +109,8 @@ fn one_bill(session: &Session, id: String, number: String, amount_cents: Option<
     if as_given.key() != plain.key() && is_listed(&as_given) && !is_listed(&plain) { as_given } else { plain }
 }
 
-/// A row that cannot be read may be any bill, so nothing is taken out beside one.
+/// A row that cannot be read may be any bill, so nothing is taken out beside one. What else the files say to lower a
+/// debt goes into the queue, ahead of the bills.
 fn read(session: &Session, files: Vec<PathBuf>, booked_through: Option<u64>, out: &Output) -> Result<Asked> {
     let paths = Paths(files.into_iter().map(|path| (path, Some(Side::Payable))).collect());
     let given = paths.read()?.context("name the bills to pay")?;
@@ -147,6 +149,16 @@ fn read(session: &Session, files: Vec<PathBuf>, booked_through: Option<u64>, out
             "nothing was taken out: a row says that run {row} is the last booked, and you say {said}"
         );
         bail!(Failure::new("say_what_is_booked", message));
+    }
+    let files = reading::files(&session.firm, &given, &import, None);
+    if let Some(name) = files.superseded().first() {
+        let message =
+            format!("nothing was taken out: a newer table has taken the place of {name}. Leave that out");
+        bail!(Failure::new("old_files", message));
+    }
+    // A table of bills to pay is no list of all that is open.
+    if let Some(files) = (Files { exports: Vec::new(), ..files }).only_what_they_close_or_lack(|_| false) {
+        session.firm.enqueue(Change::Files(files))?;
     }
     Ok(Asked { bills, booked_through: booked_through.or(import.booked_through), report })
 }

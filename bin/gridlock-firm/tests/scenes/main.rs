@@ -44,5 +44,6 @@ mod standing;
 mod suppliers;
 mod telling;
 mod thieves;
+mod true_words;
 mod upgrades;
 mod upkeep;

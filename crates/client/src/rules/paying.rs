@@ -180,6 +180,7 @@ struct Reckoning<'a> {
     /// Of those, the ones whose setoffs no plain row of their own bears.
     strays_by_account: HashMap<Key, LastRuns>,
     by_number: HashMap<u64, LastRuns>,
+    strays_by_number: HashMap<u64, LastRuns>,
 }
 
 impl Row {
@@ -210,6 +211,7 @@ impl<'a> Reckoning<'a> {
             by_account: HashMap::new(),
             strays_by_account: HashMap::new(),
             by_number: HashMap::new(),
+            strays_by_number: HashMap::new(),
         };
         for last @ (_, key) in all {
             let bears_them = |row: &Row| {
@@ -224,6 +226,7 @@ impl<'a> Reckoning<'a> {
             this.by_number.entry(key.number).or_default().push(last);
             if !sheet.rows.get(&key).is_some_and(bears_them) {
                 this.strays_by_account.entry(key.account()).or_default().push(last);
+                this.strays_by_number.entry(key.number).or_default().push(last);
             }
         }
         this
@@ -299,7 +302,8 @@ impl<'a> Reckoning<'a> {
     ) -> Result<Option<RunId>, NoFigure> {
         let suspects = match row {
             Some(row) if row.is_plain() => {
-                [self.strays_by_account.get(&key.account()).filter(|_| self.has_a_ledger), None]
+                [self.strays_by_account.get(&key.account()), self.strays_by_number.get(&key.number)]
+                    .map(|it| it.filter(|_| self.has_a_ledger))
             }
             _ => [self.by_account.get(&key.account()), self.by_number.get(&key.number)],
         };
