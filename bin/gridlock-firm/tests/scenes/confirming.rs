@@ -276,6 +276,7 @@ fn confirming_all_takes_no_paid_remainder_for_a_booking() {
     a.send("41=500");
     a.run("confirm --all");
     assert_eq!(a.offer(), "");
+    assert!(a.text("status").contains("Waiting for your word"));
 }
 
 #[test]

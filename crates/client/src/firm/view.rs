@@ -9,8 +9,8 @@ use serde::Serialize;
 use super::{Basis, Firm, HeldBack, applied::Applied, queue::Entry};
 use crate::layout::{counted_slots, lay_out};
 use crate::rules::{
-    Change, Confirmation, Facts, Files, Key, Offer, REMAINDER_RUNS, Rejection, Row, Sheet, Which, apply,
-    offer,
+    Change, Confirmation, Facts, Files, Key, Offer, REMAINDER_RUNS, Reason, Rejection, Row, Sheet, Which,
+    apply, offer,
 };
 use crate::{Choices, Error};
 
@@ -93,7 +93,9 @@ impl Line {
 
     /// Whether a confirmation is due.
     pub fn is_waiting(&self) -> bool {
-        self.left_cents > 0 && self.held_back.as_ref().is_some_and(|it| it.reason.is_confirmable())
+        // If its setoff is booked, something is left of it after all.
+        let is_due = |it: Reason| it == Reason::MayBeBooked || (it.is_confirmable() && self.left_cents > 0);
+        self.held_back.as_ref().is_some_and(|it| is_due(it.reason))
     }
 
     /// Whether one for many invoices answers that.
