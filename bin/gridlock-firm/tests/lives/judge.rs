@@ -1,5 +1,7 @@
 //! The property. All that is right comes from the true ledger.
 
+use serde_json::Value;
+
 use crate::{
     files::{SIDES, id, money},
     ledger::{CREDITOR, DEBTOR, Debt, Kind, Number},
@@ -58,11 +60,7 @@ impl World {
 
     /// After a true list: where a firm's accounts are up to date it is shown the true refund. If the list does not say
     /// what is booked, it is shown no more than that.
-    pub fn judge_refunds(&mut self, firm: usize, computer: usize, says_booked: bool) {
-        if !self.judges_refunds {
-            return;
-        }
-        let status = self.firms[firm].office.run(computer, "status");
+    pub fn judge_refunds(&mut self, firm: usize, shown: &[Value], says_booked: bool) {
         for partner in (0..self.firms.len()).filter(|&it| it != firm) {
             for (role, firms) in [[firm, partner], [partner, firm]].into_iter().enumerate() {
                 let debts = || self.debts.iter().filter(|it| it.firms == firms);
@@ -72,8 +70,8 @@ impl World {
                 let due =
                     (-debts().map(|it| it.true_cents() + it.set_off_after(self.published)).sum::<i64>())
                         .max(0);
-                let mut refunds = status.list("refunds").iter();
-                let shown = refunds.find(|it| it["side"] == SIDES[role] && it["counterparty"] == id(partner));
+                let shown =
+                    shown.iter().find(|it| it["side"] == SIDES[role] && it["counterparty"] == id(partner));
                 let cents = shown.map_or(0, |it| it["amount_cents"].as_i64().unwrap());
                 if cents > due || (cents < due && says_booked) {
                     let kind = if cents > due { "a false refund" } else { "a missing refund" };

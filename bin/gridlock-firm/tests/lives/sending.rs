@@ -88,8 +88,14 @@ impl World {
             (false, false) => format!("send ./open.csv --booked-through {said}"),
         };
         let report = self.command(firm, computer, &line, word);
-        if report.error().is_none() && age == 0 && !lacks_credits && said == export.booked {
-            self.judge_refunds(firm, computer, says);
+        // `watch` reports nothing of a list that it has sent before.
+        if self.judges_refunds
+            && report.0["is_saved"] == true
+            && age == 0
+            && !lacks_credits
+            && said == export.booked
+        {
+            self.judge_refunds(firm, report.list("refunds"), says);
         }
     }
 

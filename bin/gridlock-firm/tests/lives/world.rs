@@ -146,7 +146,7 @@ pub struct World {
     /// Each with the firms of its account.
     pub faults: Vec<([usize; 2], String)>,
     pub tally: BTreeMap<String, i64>,
-    /// That takes a command after each true list.
+    /// That needs all debts in all lists, and so no archive.
     pub judges_refunds: bool,
 }
 
