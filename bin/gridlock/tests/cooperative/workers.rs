@@ -226,6 +226,33 @@ fn a_worker_names_the_signal_that_ends_it_and_outlives_a_hang_up_under_nohup() {
     assert!(read(dir.path(), "log").contains(r#"stopping on a signal signal="SIGTERM""#));
 }
 
+#[test]
+fn a_container_is_stopped_by_a_signal_that_its_first_process_notes_and_ends_on() {
+    assert!(include_str!("../../../../packaging/Containerfile").contains("\nSTOPSIGNAL SIGTERM\n"));
+    let in_a_container = |program| {
+        let mut unshare = Command::new("unshare");
+        unshare.args(["--map-current-user", "--pid", "--fork", program]);
+        unshare
+    };
+    if !in_a_container("true").status().is_ok_and(|it| it.success()) {
+        return eprintln!("skipped: this user may make no namespace");
+    }
+    let dir = TempDir::new().unwrap();
+    Cluster::found(dir.path(), &Founding::default()).unwrap();
+    let mut container = in_a_container(BINARY)
+        .args(["server", "work", "--dir", "server-1", "--listen", "127.0.0.1:0", "--exit-with-stdin"])
+        .current_dir(dir.path())
+        .stdin(Stdio::piped())
+        .stderr(fs::File::create(dir.path().join("log")).unwrap())
+        .spawn()
+        .unwrap();
+    let _stdin = container.stdin.take();
+    wait_for("its start", || read(dir.path(), "log").contains("waiting for the server"));
+    let first = fs::read_to_string(format!("/proc/{0}/task/{0}/children", container.id())).unwrap();
+    kill_process(Pid::from_raw(first.trim().parse().unwrap()).unwrap(), Signal::TERM).unwrap();
+    assert_eq!(container.wait().unwrap().code(), Some(128 + Signal::TERM.as_raw()));
+}
+
 fn refusal(dir: &Path, words: &str) -> String {
     let output = command(dir, words).output().unwrap();
     assert!(!output.status.success(), "{words}");
@@ -246,4 +273,27 @@ fn mistakes_in_setting_up_a_worker_are_named() {
     assert!(refusal(dir, "server run --dir d/server-1").contains("HOST:PORT"));
     fs::create_dir(dir.join("w")).unwrap();
     assert!(refusal(dir, "server work --dir w").contains("copy identity.key and charter.toml"));
+}
+
+/// It has one machine, and the other four have two. Its memory has no limit that it can see.
+#[test]
+fn a_server_forecasts_the_shards_that_it_will_run_and_gets_only_one_after_it_has_died_with_two() {
+    let night = Night::with(2);
+    let small = ServerId::ALL[0];
+    let forecast = || {
+        json(&night.status("--json"))["servers"][0]["status"]["forecast"]["memory_bytes"]
+            .as_u64()
+            .unwrap_or(0)
+    };
+    night.cluster.kill(&ServerId::ALL[5..]);
+    night.cluster.signal_worker(small, 1, Signal::KILL);
+    wait_for("a forecast for two shards", || forecast() > 600 << 20);
+    night.simulate("--steps close");
+
+    night.wait_for_a_checkpoint_of_attempt(0);
+    assert!(night.log(small).contains("shards=2 workers=[]"));
+    night.cluster.kill(&[small]);
+    night.cluster.start(small).unwrap();
+    night.assert_equals_the_rehearsal();
+    assert_eq!(night.log(small).matches("placed the shards").count(), 1);
 }
