@@ -1,9 +1,10 @@
 //! The property. All that is right comes from the true ledger.
 
-use serde_json::Value;
+use gridlock_book::Side;
+use serde_json::{Value, json};
 
 use crate::{
-    files::{SIDES, id, money},
+    files::{id, money},
     ledger::{CREDITOR, DEBTOR, Debt, Kind, Number},
     world::World,
 };
@@ -70,8 +71,9 @@ impl World {
                 let due =
                     (-debts().map(|it| it.true_cents() + it.set_off_after(self.published)).sum::<i64>())
                         .max(0);
-                let shown =
-                    shown.iter().find(|it| it["side"] == SIDES[role] && it["counterparty"] == id(partner));
+                let shown = shown
+                    .iter()
+                    .find(|it| it["side"] == json!(Side::BOTH[role]) && it["counterparty"] == id(partner));
                 let cents = shown.map_or(0, |it| it["amount_cents"].as_i64().unwrap());
                 if cents > due || (cents < due && says_booked) {
                     let kind = if cents > due { "a false refund" } else { "a missing refund" };

@@ -122,7 +122,7 @@ fn count_what_stays_out(world: &mut World, offers: &Offers) {
     }
 }
 
-/// Each economy has a thread, and takes about ten seconds of it for each firm.
+/// Each economy has a thread, and takes about seven seconds of it for each firm.
 fn measure(habit: Habit) {
     let firms = std::env::var("FIRMS").map_or(100, |it| it.parse().unwrap());
     let measure = move |seed| {
