@@ -51,6 +51,18 @@ They compare amounts as issued, so after a setoff some of them miss. That costs 
 - `send --add` first read its files again after the fetch, to know the newest book's names. Servers could have timed that. The rule now matches the words of an unknown party too, so one reading is enough.
 - We expected the rule to end the false refund from an old export of only credits. It did for a folder, where the old file is superseded. Named beside the new one, it still showed 700. Credits from an earlier sitting now show no refund.
 
+## Files that cannot be read
+
+At first only an unreadable *entry* was evidence. An unreadable *file* kept new invoices out and left the old ones on offer, so a credit note that was cut off left its bill of 1,000 there. Four tests even asserted that. Now each such file is evidence on both sides, known by its contents.
+
+| Option | Verdict |
+|---|---|
+| Only files that look like a note or a statement | A guess that explains. MT940 looks like a table with unknown columns, and a cut-off ZUGFeRD note like any PDF. |
+| Wait only while the file is there, as for a list's unclear row | The error says "take it out", which would bring the credited bill back. And a confirmed row would not wait for a second file. |
+| Evidence that does not fit | Chosen: it needs no change to the rule. A stray PDF costs a `confirm`, and so do the e-invoices of the next 90 days. We have not measured how often that happens. |
+
+A copy of an e-invoice that says "Paid in full" is a payment of nothing that quotes its number. So it always fits, and leaves no mark where no other copy is known. As a closed row it would also have taken out the ledger's row, from which its message tells the firm to take it.
+
 ## What it costs
 
 An e-invoice that is overpaid shows no refund. Its account waits, and the message names the payment. `MUELLER MUEHLE` is no longer `Müller Mühle`, until the firm says so once. A second instalment stops its account.

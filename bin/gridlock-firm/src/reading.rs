@@ -144,6 +144,7 @@ pub fn files_at(
         let scope = (*side, id.as_deref().map(FirmTag::of));
         exports[*file].iter_mut().for_each(|export| export.unclear.extend([scope]));
     }
+    let unread = unread(given, import);
     let mut hashes = HashMap::new();
     let mut hash =
         |file: usize| *hashes.entry(file).or_insert_with(|| Digest::of_bytes(&given.sources[file].bytes));
@@ -152,7 +153,7 @@ pub fn files_at(
         booked: booked_through.into_iter().chain(import.booked_through).min().map(RunId),
         exports: exports.into_iter().flatten().collect(),
         einvoices,
-        evidence: import.evidence.iter().map(|it| evidence(it, hash(it.file))).collect(),
+        evidence: import.evidence.iter().chain(&unread).map(|it| evidence(it, hash(it.file))).collect(),
         has_a_booking_row: import.booked_through.is_some(),
         closed: import.closed.iter().map(|(side, id, number)| key(*side, id, number)).collect(),
         respelled: import
@@ -168,6 +169,23 @@ pub fn files_at(
 pub fn has_errors(export: &Export, import: &Import) -> bool {
     let mut errors = import.findings.iter().take_while(|it| it.problem.severity() == Severity::Error);
     errors.any(|it| one_line(&it.place.file).starts_with(&export.name))
+}
+
+/// A file that has contents and cannot be read may be a credit note or a bank statement. It is news once.
+fn unread(given: &Given, import: &Import) -> Vec<gridlock_bookkeeping::Evidence> {
+    let mut all = Vec::new();
+    for (file, source) in given.sources.iter().enumerate() {
+        if import.files[file].is_unread() && !source.bytes.is_empty() {
+            let identity = format!("file {:?}", Digest::of_bytes(&source.bytes).0);
+            let on = |side| {
+                gridlock_bookkeeping::Evidence::new(EvidenceKind::Unread, identity.clone(), side, file)
+            };
+            all.extend(
+                Side::BOTH.into_iter().filter(|&it| source.side.is_none_or(|side| side == it)).map(on),
+            );
+        }
+    }
+    all
 }
 
 /// `file` is the digest of its file's contents.

@@ -31,17 +31,17 @@ pub struct Evidence {
 /// What [`Evidence`] is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum EvidenceKind {
-    /// An entry of a bank statement.
+    /// An entry of a bank statement, or an e-invoice that may say that it is paid.
     Payment,
     /// An e-invoice that credits, corrects or follows earlier ones.
     Note,
-    /// An entry that cannot be read, or a page that is missing.
+    /// An entry or a file that cannot be read, or a page that is missing.
     Unread,
 }
 
 impl Evidence {
     /// Of which nothing is known but its side.
-    pub(crate) fn new(kind: EvidenceKind, identity: String, side: Side, file: usize) -> Self {
+    pub fn new(kind: EvidenceKind, identity: String, side: Side, file: usize) -> Self {
         let (counterparty, name, numbers, quotes, cents, date) = Default::default();
         Self { identity, kind, side, counterparty, name, numbers, quotes, cents, date, file }
     }

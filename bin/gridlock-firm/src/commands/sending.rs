@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
 use gridlock_book::Side;
-use gridlock_bookkeeping::{Differences, FileSummary, Import, Severity};
+use gridlock_bookkeeping::{Differences, Import, Severity};
 use gridlock_client::rules::{self, Change, Extent, Key, Rejection};
 use gridlock_client::{Error, Preview};
 use serde_json::{Value, json};
@@ -252,7 +252,7 @@ impl Send {
         let may_close_some = !import.evidence.is_empty()
             || !import.closed.is_empty()
             || !import.unclear.is_empty()
-            || import.files.iter().any(FileSummary::is_bank_statement);
+            || import.files.iter().any(|it| it.is_bank_statement() || it.is_unread());
         let is_meant = (self.add && may_close_some)
             || !import.amended.is_empty()
             || !import.contradicted.is_empty()

@@ -132,3 +132,20 @@ fn a_run_in_doubt_needs_attention_until_a_person_says_what_is_booked() {
     a.send_booked(1, "C/3=1");
     assert_eq!(overview(&a, "")[0][3], json!([]));
 }
+
+#[test]
+fn a_first_export_with_an_unknown_contact_saves_no_book_and_asks_who_that_is() {
+    let a = Desk::new();
+    add_client(&a, "D", "1=1");
+    a.write("D/inbox/open.csv", "side,name,counterparty,number,amount\npayable,Dairy,,1,10.00\n");
+    for _ in 0..2 {
+        let told = a.text("clients D --send");
+        assert!(told.contains("no firm id is known for \"Dairy\""), "{told}");
+        assert!(a.cooperative.newest_book("D").is_none());
+    }
+    // Nothing is left in the queue for its page to send.
+    assert_eq!(a.in_folder("D").error_of("send"), "no_invoices");
+    a.in_folder("D").run("contact Dairy B");
+    assert_eq!(overview(&a, "--send")[0], json!(["D", true, [], []]));
+    assert_eq!(a.cooperative.offer("D").len(), 1);
+}

@@ -45,5 +45,6 @@ mod suppliers;
 mod telling;
 mod thieves;
 mod true_words;
+mod unread;
 mod upgrades;
 mod upkeep;

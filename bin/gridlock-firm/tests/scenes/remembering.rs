@@ -35,6 +35,7 @@ fn a_bill_that_comes_and_is_paid_beside_a_bad_file_stays_out() {
         }
         a.discard("broken");
         a.watch("inbox");
+        a.run("confirm --all");
         assert_eq!(a.offer(), "C/7=5");
     }
 }
@@ -48,6 +49,7 @@ fn an_exports_new_rows_are_added_once_a_bad_file_has_gone() {
     assert_eq!(a.offer(), "");
     a.discard("broken");
     a.watch("inbox");
+    a.run("confirm --all");
     assert_eq!(a.offer(), "41=1000");
 }
 

@@ -19,10 +19,11 @@ fn a_suppliers_bad_file_does_not_keep_a_paid_invoice_in_a_watched_book() {
     a.write("inbox/4.pdf", "%PDF");
     for _ in 0..2 {
         assert!(a.text("watch --once inbox").contains("4.pdf"));
-        assert_eq!((&*a.offer(), books(&a)), ("2=100", 2));
+        assert_eq!((&*a.offer(), books(&a)), ("", 2));
     }
     a.remove("inbox/4.pdf");
     a.watch("inbox");
+    a.run("confirm --all");
     assert_eq!(a.offer(), "2=100 3=100");
 }
 
@@ -43,6 +44,7 @@ fn watch_does_not_undo_a_persons_book_for_as_long_as_a_file_is_bad() {
         } else {
             a.send("1=10 2=5")
         };
+        a.run("confirm --all");
         assert!(a.text("watch --once export.csv bad.pdf").contains("bad.pdf"));
         assert_eq!(a.offer(), "1=10 2=5");
     }
