@@ -73,14 +73,14 @@ impl Session {
             currency: self.currency(),
             is_outsider,
         };
-        let sheet = OnceCell::new();
+        let view = OnceCell::new();
         let listed = &|| {
-            let listed = sheet.get_or_init(|| self.firm.sheet()).iter().flat_map(|sheet| sheet.listed());
-            listed.map(|(_, invoice, _)| invoice.clone()).collect()
+            let lines = view.get_or_init(|| self.firm.view(None)).iter().flat_map(|view| &view.lines);
+            lines.map(|it| (it.invoice.clone(), it.left_cents)).collect()
         };
         let circumstances = Circumstances { today: Some(date_of(self.firm.now().day)), listed };
         let import = gridlock_bookkeeping::import_under(circumstances, sources, firm, &self.settings()?);
-        sheet.into_inner().transpose()?;
+        view.into_inner().transpose()?;
         Ok(import)
     }
 

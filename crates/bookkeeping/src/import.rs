@@ -30,8 +30,9 @@ pub struct Firm<'a> {
 pub struct Circumstances<'a> {
     /// No invoice was issued later.
     pub today: Option<Date>,
-    /// The invoices of its book, by which a firm may be known. It is called only for a bank statement or a credit note.
-    pub listed: &'a dyn Fn() -> Vec<Invoice>,
+    /// The invoices of its book, by which a firm may be known, each with the cents that setoffs have left of it.
+    /// It is called only for a bank statement or a credit note.
+    pub listed: &'a dyn Fn() -> Vec<(Invoice, u64)>,
 }
 
 impl Default for Circumstances<'_> {

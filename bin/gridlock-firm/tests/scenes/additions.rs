@@ -47,7 +47,7 @@ fn with_an_added_batch() -> Desk {
 fn an_added_batch_holds_back_an_exported_bill_until_a_later_export_has_it() {
     for command in ["send", "watch --once"] {
         let a = with_an_added_batch();
-        a.attempt(&format!("{command} open.csv bank.xml"));
+        a.run_or_ask(&format!("{command} open.csv bank.xml"));
         assert_eq!(a.offer(), "", "{command}");
         a.quiet_nights(1);
         a.export("open.csv", "41=100 42=5");
@@ -61,8 +61,9 @@ fn a_statement_that_is_added_again_is_no_news_once_its_bills_are_confirmed() {
     let a = with_an_added_batch();
     a.run("send open.csv bank.xml");
     a.add("42=5");
+    assert_eq!(a.offer(), "42=5");
     a.run("send --add bank.xml");
-    assert_eq!(a.offered("41"), 0);
+    assert_eq!(a.offer(), "42=5", "it counts once");
     a.run("confirm --all");
     a.run("send --add bank.xml");
     assert_eq!(a.offer(), "41=100 42=5");

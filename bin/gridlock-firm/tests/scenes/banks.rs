@@ -25,7 +25,7 @@ fn a_paid_einvoice_leaves_the_book_and_stays_out_once_the_statement_has_gone() {
     for command in ["watch --once inbox", "send inbox", "send --add inbox/bank.xml"] {
         let a = with_two_einvoices();
         a.write("inbox/bank.xml", PAYS_THE_FIRST);
-        a.attempt(command);
+        a.run_or_ask(command);
         assert_eq!(a.offer(), "", "the entry names nobody");
         a.run("confirm --all");
         assert_eq!(a.offer(), "20002=100");
@@ -94,7 +94,7 @@ fn an_einvoice_that_is_paid_in_full_after_a_setoff_is_out_and_stops_its_account(
         a.watch("inbox");
         a.night("20001=30");
         write_payment(&a, "inbox/bank.xml", 100, "Invoice 20001");
-        a.attempt(command);
+        a.run_or_ask(command);
         a.remove("inbox/bank.xml");
         let told = a.text("send inbox");
         assert!(told.contains("over 100.00") && a.offer() == "C/7=5", "{command}: {told}");
@@ -164,7 +164,7 @@ fn bills_wait_for_the_payments_of_a_batch_and_the_unpaid_return_with_them() {
             &batch("<TxDtls><RltdPties><Cdtr><Nm>B</Nm></Cdtr></RltdPties><RmtInf><Ustrd>20001</Ustrd></RmtInf></TxDtls>"),
         );
         a.run("contact B B");
-        a.attempt(command);
+        a.run_or_ask(command);
         assert!(a.run("confirm --all")["refunds"].as_array().unwrap().is_empty());
         assert_eq!(a.offer(), "20002=100", "{command}");
     }

@@ -72,15 +72,15 @@ fn each_doubt_holds_back_its_invoice_on_every_computer_until_it_is_answered_once
                 laptop.run(line);
                 assert!(questions(&laptop).contains(&format!("9:{code}")) && a.offered("9") == 0, "{at}");
             }
-            if !is_plain && answer.starts_with("withdraw") {
-                continue;
-            }
             a.run(answer);
             let euros = if is_plain || answer.contains("--open") { 60 } else { 0 };
             assert_eq!(a.offered("9"), euros, "{at}: {answer}");
             a.attempt(answer);
             laptop.run(&send);
             assert_eq!((a.offered("9"), a.offered("3")), (euros, 0), "{at}: {answer}");
+            if euros > 0 && answer.contains("--all") {
+                assert_eq!(questions(&laptop), "", "{at}: {answer}");
+            }
         }
     }
 }

@@ -140,6 +140,22 @@ fn the_page_refuses_an_old_export_and_keeps_a_withdrawal_until_it_is_confirmed()
 }
 
 #[test]
+fn the_page_sends_an_export_that_has_risen_if_it_is_said_to_be_up_to_date() {
+    for (as_stated, offer) in [(false, ""), (true, "1=5")] {
+        let a = Desk::new();
+        a.send("1=1");
+        a.export("open.csv", "1=5");
+        let page = Page::of(&a);
+        page.drop_in(&a, "open.csv");
+        page.call("POST", "stated", "", as_stated);
+        let revision = page.get("review")["revision"].take();
+        let order = json!({"revision": revision, "despite_errors": false, "hide_partners": false, "as_stated": as_stated});
+        assert!(page.post("send", order)["outcome"]["failed"].is_null());
+        assert_eq!(a.offer(), offer);
+    }
+}
+
+#[test]
 fn the_page_confirms_no_amount_that_it_has_not_shown() {
     let a = Desk::new();
     a.send("1=1 2=2");

@@ -63,6 +63,8 @@ pub(super) struct Payment {
     pub texts: Vec<String>,
     /// The payer's own id for it, which may be an invoice's number.
     pub id: String,
+    /// The bank's reference for its entry in a statement, or nothing. Its other messages may give it another.
+    pub booking: String,
     /// By the bank's code, such as that for wages.
     pub pays_no_invoice: bool,
     /// It stands for payments that its entry does not list.
@@ -163,6 +165,8 @@ fn read_entry(
     let date = dates.collect::<Result<Vec<_>, _>>()?.into_iter().flatten().max();
     let booked = select(entry, "Amt").pop();
     let booked_cents = booked.and_then(|it| cents(it).ok()).map_or(0, i64::unsigned_abs);
+    let is_of_a_statement = entry.parent().is_some_and(|it| it.has_tag_name("Stmt"));
+    let booking = Some(text_at(entry, "AcctSvcrRef")).filter(|it| is_of_a_statement && !is_filler(it));
     let entry_codes = codes(entry);
     // `is_all` if it stands for the whole entry.
     let payment = |node, is_all: bool, is_batch: bool| {
@@ -183,6 +187,7 @@ fn read_entry(
             names: names(node, side),
             account: account(node, side),
             id: text_at(node, "Refs/EndToEndId"),
+            booking: booking.clone().unwrap_or_default(),
             pays_no_invoice: codes(node)
                 .iter()
                 .chain(&entry_codes)

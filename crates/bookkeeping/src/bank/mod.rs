@@ -52,6 +52,10 @@ impl<'a> Teller<'a> {
         let (evidence, findings, unknown_parties) = Default::default();
         let mut teller = Self { partners, settings, contacts, evidence, findings, unknown_parties };
         let listed = HashSet::<_>::from_iter(files.iter().flat_map(|it| it.message.listed_sums()));
+        let mut bookings = HashMap::<_, HashSet<_>>::new();
+        for payment in files.iter().flat_map(|it| &it.message.payments).filter(|it| !it.booking.is_empty()) {
+            bookings.entry(payment.identity()).or_default().insert(&payment.booking);
+        }
         for BankFile { file, name, message } in files {
             let mut counts = HashMap::<_, usize>::new();
             let mut passed_over = message.returns;
@@ -60,8 +64,11 @@ impl<'a> Teller<'a> {
                 if payment.batch_ids.iter().any(is_listed) {
                     continue;
                 }
-                // Two equal payments in one file are two. In two files they are one.
-                let identity = payment.identity();
+                // Two equal payments in one file are two. In two files they are one, unless statements tell them apart.
+                let mut identity = payment.identity();
+                if bookings.get(&identity).is_some_and(|it| it.len() > 1) {
+                    identity += &payment.booking;
+                }
                 let count = counts.entry(identity.clone()).or_default();
                 *count += 1;
                 let entry =
@@ -145,13 +152,18 @@ impl<'a> Teller<'a> {
     /// Whether it names something that is owed the other way, or falls short of what it pays by just that.
     fn may_be_net(&self, payment: &Payment, id: &str, named_cents: u64, quoted: &[&Identity]) -> bool {
         let opposite = other_side(payment.side);
-        let gross = if named_cents > 0 { named_cents } else { self.partners.total(payment.side, id) };
-        let short = gross.saturating_sub(payment.cents.unwrap_or(gross));
+        let totals = |side| [self.partners.total(side, id), self.partners.total_remainder(side, id)];
+        let named = quoted.iter().filter(|it| it.0 == payment.side);
+        let left_cents = named.map(|it| self.partners.remainder(it)).fold(0, u64::saturating_add);
+        let gross = if named_cents > 0 { [named_cents, left_cents] } else { totals(payment.side) };
+        let is_owed_back = |gross: u64| {
+            let short = gross.saturating_sub(payment.cents.unwrap_or(gross));
+            (short > 0 && totals(opposite).contains(&short))
+                || self.partners.with_amount(opposite, short).any(|it| it.1 == id)
+        };
         // Two firms may give their invoices the same number.
         let is_named = |it: &&Identity| !quoted.iter().any(|own| own.0 == payment.side && own.2 == it.2);
-        quoted.iter().any(is_named)
-            || (short > 0 && short == self.partners.total(opposite, id))
-            || self.partners.with_amount(opposite, short).any(|it| it.1 == id)
+        quoted.iter().any(is_named) || gross.into_iter().any(is_owed_back)
     }
 
     fn ask_about(&mut self, payment: &Payment, party: String, place: Place) {

@@ -74,6 +74,14 @@ impl Desk {
         report
     }
 
+    /// Likewise, but `watch` may tell that an invoice waits for `confirm`.
+    #[track_caller]
+    pub fn run_or_ask(&self, line: &str) {
+        let printed = self.attempt(line);
+        let is_fine = |it: &Value| it["error"].is_null() || it["error"]["code"] == "confirm";
+        assert!(!printed.is_empty() && printed.iter().all(is_fine), "{line}: {printed:?}");
+    }
+
     /// The code of the error with which a command must fail.
     #[track_caller]
     pub fn error_of(&self, line: &str) -> String {
