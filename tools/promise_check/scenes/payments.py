@@ -189,7 +189,7 @@ def watch_after_one_small_setoff(c: Cooperative) -> None:
     left = [("A", "B", 1, 7000)]
     for firm in firms:
         codes = [it["error"]["code"] for it in firm.watch(firm.export(left)).events("problem")]
-        c.expect("P135", codes == ["say_what_is_booked"], f"`watch` tells {firm.id} of {codes}")
+        c.expect("P135", codes == ["say_what_is_booked", "confirm"], f"`watch` tells {firm.id} of {codes}")
     for firm, booked in (booker, 1), (payer, 0):
         refunds = c.need(firm.send(left, "--booked-through", booked)).value["refunds"]
         c.expect("P115 P135", bool(refunds) != bool(booked), f"with run {booked} booked, the refunds are {refunds}")
