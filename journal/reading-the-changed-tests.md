@@ -21,7 +21,7 @@ The changes to the search, the promises' oracles, the fuzz targets, and the test
 |---|---|---|
 | No test compared a payment with remainders | **Wrong** | Mended, and tested in `scenes/entries.rs` |
 | Two payments that only the bank's references tell apart were dropped | **Wrong** | Likewise |
-| Eight scenes lost their refund, and none showed that a list then has it | **Wrong in one case** | `scenes/refunds.rs` has the other cases |
+| Eight scenes lost their refund, and none showed that a list then has it | **Wrong in one case** | Mended. `scenes/refunds.rs` has the other cases. |
 | The reader's tests judge by a 25-line copy of the rule | Right on the kinds tried | `scenes/entries.rs` plays them against the rule |
 | Two scenes that kept a credited bill out went with their button | Right | Back, by the commands |
 | A statement that is added again no longer holds back a bill added in between, and that was not asserted | Right: evidence counts once | Asserted |
@@ -36,7 +36,7 @@ Two bills that were held back are now offered, and that is agreed. Each comes af
 
 - **A paid remainder stayed on offer.** Of a bill of 1,000, 300 was set off. Then 700 went to a payment service, or under the number of a larger bill. The guess "another bill has just that amount" knew only amounts as issued, and so did the one for net payments. The old reader knew remainders. Now the book's remainders count too. They are read before the fetch, so that servers cannot time the reading. So a mistyped number is still missed by a computer that has not fetched that setoff.
 - **Two payments were taken for one.** They had one day, amount and text, in two statements. To call them the same is a guess that explains. They are now two if statements that are given together have different references for them. To put the reference in every id lost: a camt.054 and its statement would then stop the account for each payment.
-- **A list's credit alone showed no refund after e-invoices.** A list spoke for an account's former e-invoices only if it had an invoice there, or no e-invoice was sent beside it. No bill was offered wrongly, and the refund showed with that firm's next bill. The mend belongs to [the rule](a-guess-may-only-stop-an-offer.md).
+- **A list's credit alone showed no refund after e-invoices.** A list spoke for an account's former e-invoices only if it had an invoice there, or no e-invoice was sent beside it. No bill was offered wrongly, and the refund showed with that firm's next bill. Now its credits count too.
 
 ## The tools
 
