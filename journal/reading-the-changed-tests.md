@@ -15,7 +15,7 @@ The changes to the search, the promises' oracles, the fuzz targets, and the test
 
 ## The verdict
 
-32 scenes gained a `confirm`, and all are agreed. Each follows a rise, a vanished credit, a change to e-invoices, or evidence that does not fit. No fault test's limits, timing, workload or seed changed. Ten changes were weaker:
+32 scenes gained a `confirm`, and all are agreed. Each follows a rise, a vanished credit, a change to e-invoices, or evidence that does not fit. No fault test's limits, timing, workload or seed changed. Ten changes were weaker, and the reading ended before the rule's last mends:
 
 | What was weaker | The product | Now |
 |---|---|---|
