@@ -49,6 +49,26 @@ fn a_row_that_is_no_debt_lowers_its_account_unless_it_is_known_not_to() {
 }
 
 #[test]
+fn a_credit_that_only_a_sign_or_a_text_marks_lowers_its_account_by_a_guess() {
+    for (header, debt, mark) in [
+        ("Vorzeichen", "+", "-"),
+        ("Buchungstext", "Mehl", "Gutschrift zu 1"),
+        ("Description", "Flour", "Credit note for 1"),
+    ] {
+        let import =
+            answered(&format!("Firm,Ref,Amount,{header}\nMill,1,9.00,{debt}\nMill,2,4.00,{mark}"), &[debt]);
+        let credits = Vec::from_iter(import.credits.iter().map(|it| it.cents));
+        assert_eq!((credits, import.items.len(), import.guessed.len()), (vec![400], 1, 1), "{mark}");
+    }
+}
+
+#[test]
+fn a_row_that_odoo_has_matched_with_its_payment_is_asked_about() {
+    let import = answered("Firm,Ref,Amount,Matching #\nMill,1,9.00,A12\nMill,2,4.00,\nMill,3,5.00,A13", &[]);
+    assert_eq!(Vec::from_iter(import.items.iter().map(|it| &*it.invoice.number)), ["2"]);
+}
+
+#[test]
 fn a_credit_that_is_void_or_used_up_lowers_nothing() {
     for (rows, cents) in [
         ("Status\nMill,1,9.00,Bill,Open\nMill,2,4.00,Credit note,Draft\nMill,3,4.00,Credit note,Voided", 0),

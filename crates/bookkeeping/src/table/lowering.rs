@@ -5,6 +5,7 @@ use std::collections::{HashMap, HashSet};
 use gridlock_book::{Side, normalise_number};
 
 use super::headers::TYPES;
+use super::marks::names_a_credit;
 use super::{Entry, Row, Table};
 use crate::credits::is_credit;
 use crate::meaning::Meaning;
@@ -154,7 +155,7 @@ impl Table<'_> {
         }
     }
 
-    /// Of a kind of document of which the firm has said only that it is no debt.
+    /// Of a kind of document, a sign or a text of which the firm has said only that it is no debt.
     fn may_be_a_credit(&self, at: usize, kind: &str) -> bool {
         let row = &self.body[at];
         let is_a_kind = self.layout.cell(row, Field::Type) == kind
@@ -163,9 +164,8 @@ impl Table<'_> {
                 .iter()
                 .zip(self.header.cells.iter())
                 .any(|(cell, header)| cell == kind && TYPES.is_in(header));
-        is_a_kind
-            && Meaning::of_type(kind).is_none()
-            && !UNBOOKED.is_in(kind)
-            && !["PO", "SO"].contains(&kind)
+        let is_unknown =
+            Meaning::of_type(kind).is_none() && !UNBOOKED.is_in(kind) && !["PO", "SO"].contains(&kind);
+        (is_a_kind && is_unknown) || kind == "-" || names_a_credit(kind)
     }
 }

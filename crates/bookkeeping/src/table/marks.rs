@@ -238,6 +238,7 @@ impl Table<'_> {
         for (column, cell, question) in self.marks_over(at, side).chain(self.marks_in(row, side)) {
             let known = self.known_status(cell).filter(|_| column == Column::Status);
             let status = format!("{}: {cell}", question.column);
+            let credit = Some(question.value.clone()).filter(|it| names_a_credit(it));
             let kind = match self.answers.ask(question, known) {
                 Ok(Meaning::Debt) => continue,
                 Ok(_) if column == Column::Sides || names_a_credit(cell) => Kind::Credit,
@@ -247,10 +248,14 @@ impl Table<'_> {
                 {
                     Kind::Excluded(Problem::NotAnInvoice(cell.to_owned()))
                 }
-                Ok(_) => Kind::Excluded(Problem::NotApproved {
-                    number: self.layout.cell(row, Field::Number).to_owned(),
-                    status,
-                }),
+                // A text that only speaks of a credit note may be a bill's, so that is a guess.
+                Ok(_) => Kind::Excluded(credit.map_or_else(
+                    || Problem::NotApproved {
+                        number: self.layout.cell(row, Field::Number).to_owned(),
+                        status,
+                    },
+                    Problem::NotAnInvoice,
+                )),
                 Err(question) => {
                     questions.extend((questions.len() < MAX_QUESTIONS).then_some(question));
                     continue;
@@ -398,7 +403,7 @@ fn names_both_sides(header: &str) -> bool {
     SIDES.iter().any(|pair| pair.iter().all(|side| words.iter().any(|it| it == side)))
 }
 
-fn names_a_credit(cell: &str) -> bool {
+pub(super) fn names_a_credit(cell: &str) -> bool {
     static NAMES: WordList = WordList::new(
         "CREDITNOTE CREDITNOTES CREDITMEMO GUTSCHRIFT GUTSCHRIFTEN AVOIR CREDITNOTA NOTADICREDITO NOTADECREDITO DOBROPIS",
     );
