@@ -216,8 +216,8 @@ fn an_amount_that_is_confirmed_during_a_closed_run_falls_by_its_setoff() {
     a.close();
     a.confirm_open("41", 600);
     a.publish("41=300");
-    a.run("confirm --all");
-    assert_eq!(a.offer(), "41=300");
+    assert_eq!(a.error_of("confirm --counterparty B --number 41"), "say_what_is_open");
+    assert_eq!(a.offer(), "");
     assert_eq!(figure(&a, "--counterparty B --number 41 --booked-through 0"), Some(300));
 }
 

@@ -219,6 +219,7 @@ impl Sheet {
             self.stops.entry((key.scope(), true)).and_modify(|stop| stop.is_answered = true);
         }
         let is_as_listed = row.line(&key, facts) == Some(cents.into());
+        self.revision = self.revision.wrapping_add((!is_as_listed).into());
         if let Some(exported) = row.exported.as_mut().filter(|_| !is_as_listed) {
             // Only the list's very amount shows that the ledger has booked its setoffs.
             if cents == exported.cents {

@@ -134,7 +134,7 @@ pub struct Sheet {
     pub stops: BTreeMap<(Scope, bool), Stop>,
     /// See [`Seen`].
     pub seen: Seen,
-    /// Counts the files and the marks that it has taken, so that no [confirmation](super::Confirmation) lifts one unseen.
+    /// Counts the files, marks and amounts that it has taken, so that no [confirmation](super::Confirmation) lifts one unseen.
     pub revision: u32,
     /// When a doubt may last have ended, or day 0: for an undo for one firm, and for one for all.
     pub doubt_ended_on: [Day; 2],
