@@ -294,7 +294,8 @@ impl World {
                 given.iter().filter(|it| Some(contents(it)) == given.last().map(contents)).count() > 1
             }
             (Reason::DoesNotAddUp, Some(Doubt::NotItsRemainder { .. })) => {
-                setoffs(number).any(|it| amounts(number).any(|own| own != it.remainders[number]))
+                let last = given.last().map(|it| it.amounts[number]);
+                setoffs(number).next_back().is_some_and(|it| last != Some(it.remainders[number]))
             }
             _ => return None,
         })
