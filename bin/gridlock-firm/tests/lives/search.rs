@@ -117,7 +117,7 @@ fn search(seeds: impl IntoIterator<Item = u64>) -> BTreeMap<String, i64> {
 
 #[test]
 fn a_few_lives_have_no_wrong_answer() {
-    let tally = search([0, 1, 2, 8]);
+    let tally = search([0, 1, 8, 3003]);
     for what in ["matches", "cents cleared", "figures", "refunds", "confirm", "changes saved from a queue"] {
         assert!(tally.get(what) > Some(&0), "these lives have no {what}");
     }

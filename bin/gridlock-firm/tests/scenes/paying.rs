@@ -323,6 +323,21 @@ fn one_that_is_credited_or_billed_anew_needs_its_amount() {
 }
 
 #[test]
+fn a_credit_note_ends_a_figure_that_an_outage_had_put_off() {
+    for names in [Some("41"), None] {
+        let a = Desk::new();
+        a.issue("41=200");
+        a.run("send inbox");
+        during_an_outage(&a, || drop(a.error_of("pay --counterparty B --number 41")));
+        a.run("send");
+        a.credit("G1=60", names);
+        a.run("send inbox");
+        assert_eq!(pay(&a, "41"), "needs_amount");
+        assert_eq!(pay(&a, "41 --open 140 --booked-through 0"), 140);
+    }
+}
+
+#[test]
 fn a_bill_that_is_confirmed_again_gets_a_new_figure() {
     let a = after_a_setoff();
     assert_eq!(pay(&a, "1"), 600);

@@ -322,7 +322,10 @@ impl Sheet {
         for key in Vec::from_iter(rows.filter(is_reached).map(|(&key, _)| key)) {
             let row = self.row(key);
             row.doubt(stop.doubt);
-            row.paid.iter_mut().for_each(|it| it.awaits_entry = false);
+            let Some(paid) = &mut row.paid else { continue };
+            paid.awaits_entry = false;
+            // What puts the amount of the files in doubt does so for a figure that was made from it.
+            paid.figure.take_if(|it| it.open_cents.is_none() && stop.doubt.needs_open());
         }
         self.add_stop(scope, stop);
     }
