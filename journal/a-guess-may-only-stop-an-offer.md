@@ -38,7 +38,7 @@ Leaving out any of 12 checks gave a wrong answer. Six others are precautions. It
 | E-invoices | 81–85% | 35–63% | 86–90% |
 | With bank statements | 82–91% | 0–26% | |
 
-A weekly `confirm` beside `watch` brings the last two to 90–93% and 72–82%. These are the model's figures. It has no readers, queue, second computer or full backup.
+A weekly `confirm` beside `watch` brings the last two to 90–93% and 72–82%. These are the model's figures. It has no readers, queue, second computer or full backup. [The real code](lives-of-firms.md) was measured apart.
 
 ## The options
 

@@ -32,7 +32,11 @@ A life takes about ten seconds of one core, so this plays hundreds where the mod
 
 ## What it found
 
-No wrong answer, but in few lives, since the machine was busy. That is weak evidence: the model needed up to 886 lives to miss one of its checks.
+Only about 30 lives were played with this judge, since the machine was busy. That is weak evidence: the model needed up to 886 lives to miss one of its checks. In none did too much match without an excuse, and no refund was wrong.
+
+Seed 3003 had a wrong figure. `pay` of an e-invoice over 200.00 failed in an outage, and the next sending saved it with its figure. A credit note over 60.64 came. Repeated as its error had asked, `pay` said 200.00.
+Now whatever makes `confirm` need `--open` also ends a figure that was made from the files, so `pay` asks for the amount. We did not give a lower figure, since a guess may not explain.
+A list that falls after such a `pay` leaves its figure as it was. That fall may be the payment itself, and repeating must give the same answer. The search always gives a list's amount, so it does not judge that.
 
 ## Planted mistakes
 
@@ -43,6 +47,9 @@ Each was put into the rule by itself, and seeds were played from 0 until one fai
 | A bill that went through `pay` stays on offer | Seed 0 | 75.00 matches of a paid bill |
 | An amount may rise or return | Seed 0 | 631.37 matches of a paid bill |
 | Credits and stray setoffs are not covered | Seed 5 | 400.00 matches of 200.00 |
+| All evidence fits | Seed 6 | 731.37 matches of 664.71 |
+
+Three were not found in the nine or so lives that each got: a figure that does not wait for a closed run, one that ignores a setoff on another number, and a stranger's payment that stops nothing. No mistake in refunds was tried with today's judge.
 
 ## Are honest firms starved?
 
@@ -54,9 +61,11 @@ The model's economies have 100 firms. These have 30, since one of 100 takes over
 | Cleared of the ideal | Seed 0 | Seed 1 | Seed 2 | Our aim | The model |
 |---|--:|--:|--:|--:|--:|
 | Exports with a row that says what is booked, unattended | 95.4% | **94.6%** | 97.8% | 85% | 87–94% |
-| E-invoices, `watch`, and only `confirm --all` each week | 69.9% | **54.2%** | 69.7% | 80% | |
+| E-invoices, `watch`, and one sitting a week that answers each wait | 95.8% | **93.2%** | 95.2% | 80% | 90–93% |
+| The same, with only one `confirm --all` a week | 69.9% | **54.2%** | 69.7% | 80% | |
 
-All 2,255 figures of `pay` that were judged in these were true to the cent. At most 0.07% was set off twice.
+A sitting is the model's weekly `confirm`. It took 1.8 to 2.6 commands on average, some with an amount. The model's column is not of the same size or draws, so it does not show that the code clears more. These runs are from before the mend above, and the first and last rows from before the rule's later mends of that day.
+All 3,432 figures of `pay` that were judged in these were true to the cent. At most 0.07% was set off twice.
 
 **One `confirm --all` a week is not enough.** Between 18% and 32% of all open debt then waits as `does_not_add_up`, and 2% to 4% as `credited`. A credit note that does not fit stops its account, and that account's e-invoices of the next 90 days. Each of those needs `--open`, so `--all` passes over it. `pay` then also asks for the amount of about three bills in ten.
 With exports the largest loss is no wait: 15% to 18% of open debt has dropped out before its due date, and at most 6% is held back.
