@@ -38,7 +38,7 @@ The queue with two computers, closed runs beside `confirm` and `pay`, erased sta
 
 ## What is left
 
-- A repeated `pay` keeps its first figure, also after a credit note or a lower list. That is the price of the same answer everywhere. `--open` gets a new one.
+- A repeated `pay` keeps its first figure, also after a lower list. That is the price of the same answer everywhere. `--open` gets a new one.
 - After 3,000 unsent bills through `pay` in a small book, the backup is full, and `confirm --all` lifts the older ones as `missing_marks`. After 600, a repeat for a bill that had left the files needed `--open`.
 - A list that is itself false is believed: one that has entered only the first of two credit notes, renumbers a paid bill, or has lost a credit while its side was away.
 - A payment that fits its bill, and also quotes an e-invoice that comes after the statement has gone, does not stop that one.
