@@ -52,6 +52,8 @@ Each has the problem, the options with their numbers, and what we got wrong.
 - [Mirrored lines, and a table that colluders cannot steer](mirrored-lines.md)
 - [A longer descent, with wider prices](a-longer-descent.md)
 - [Longer steps for prices, and a lower floor under the slacks](longer-steps-and-a-lower-floor.md)
+- [Perturbed gains for debts of a few cents](perturbed-gains.md)
+- [A cap on what one account sets off in a night](a-cap-on-accounts.md)
 
 **Former solvers**
 
@@ -89,6 +91,7 @@ Each has the problem, the options with their numbers, and what we got wrong.
 - [Dealing a pass's columns to the shards](dealing-columns.md)
 - [Keeping links and cores busy together](keeping-the-links-busy.md)
 - [What a member does between its layers](between-the-layers.md)
+- [Shards that every member can hold](shards-that-fit.md)
 
 **Runs**
 
@@ -121,6 +124,9 @@ Each has the problem, the options with their numbers, and what we got wrong.
 - [One listener](one-listener.md)
 - [Deadlines and evictions in the log, the store and the listener](deadlines.md)
 - [Two changes to the selection, from version 3](selections-from-version-3.md)
+- [A restore of all servers gave a run two results, and no firm was warned](a-restore-of-all-servers.md)
+- [Three things that our libraries and the container do otherwise than we assumed](three-mismatches-with-our-libraries.md)
+- [Four things that operators and managers were told wrongly](what-operators-were-told-wrongly.md)
 
 **Releases**
 
@@ -141,6 +147,9 @@ Each has the problem, the options with their numbers, and what we got wrong.
 - [Telling a firm why an invoice did not take part](reasons.md)
 - [A notice of one line](a-notice-of-one-line.md)
 - [What lingers](what-lingers.md)
+- [A guess may only stop an offer](a-guess-may-only-stop-an-offer.md)
+- [A bank entry is evidence, and explains nothing](evidence-only-stops.md)
+- [Paying through one step](paying.md)
 
 **A firm's programs**
 
@@ -158,6 +167,9 @@ Each has the problem, the options with their numbers, and what we got wrong.
 - [When a reader cannot tell whether a bill is paid](cannot-tell.md)
 - [Asking once](asking-once.md)
 - [Marks outside the shape](marks-outside-the-shape.md)
+- [A column counts by its whole header, and all marks are one question](whole-headers-and-one-question.md)
+- [A term needs its unit](terms-need-their-unit.md)
+- [The connectors guess nothing, and lose nothing](connectors-guess-nothing.md)
 
 **Test tools**
 

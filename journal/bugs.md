@@ -25,6 +25,7 @@ One page for each bug found since `07b5525`: how it showed, its cause, its fix a
 - [Seeds that a server was erasing were called damaged](bug-erased-seeds-were-called-damaged.md)
 - [One file that could not be erased kept a server from erasing the others](bug-one-file-stopped-all-erasure.md)
 - [After a restore from a backup, a book's seeds could outlive every refresh](bug-restored-seeds-outlived-a-refresh.md)
+- [A lost book stopped every refresh, even after it was replaced](bug-a-lost-book-stopped-every-refresh.md)
 
 ### The log
 
@@ -70,6 +71,8 @@ One page for each bug found since `07b5525`: how it showed, its cause, its fix a
 - [A large store of books halted its writes for good](bug-a-large-store-halts-for-good.md)
 - [A torn write made a server drop all its books](bug-torn-write-drops-the-store.md)
 - [A power cut after a flush lost every book](bug-power-cut-after-a-flush.md)
+- [Two stuck disks held up a run, and the status named neither](bug-stuck-disks-were-named-by-nobody.md)
+- [A server exited with 101 when its log file had failed too](bug-a-failed-log-file-changed-the-exit-code.md)
 
 ### Charters and operators
 
@@ -90,6 +93,8 @@ One page for each bug found since `07b5525`: how it showed, its cause, its fix a
 - [An amendment undoes an address that was corrected only in a copy](bug-an-amendment-undoes-a-corrected-address.md)
 - [Two of the operators' commands said something false on too few servers' word](bug-operators-were-told-on-too-few-words.md)
 - [A power cut could empty a charter that had just been updated](bug-an-updated-charter-was-not-synced.md)
+- [A new operator's signature was called false](bug-a-newcomers-signature-was-called-false.md)
+- [`charter update` replaced a symbolic link](bug-charter-update-replaced-a-link.md)
 
 ### Quotas and padding
 
