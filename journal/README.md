@@ -170,6 +170,7 @@ Each has the problem, the options with their numbers, and what we got wrong.
 - [A column counts by its whole header, and all marks are one question](whole-headers-and-one-question.md)
 - [A term needs its unit](terms-need-their-unit.md)
 - [The connectors guess nothing, and lose nothing](connectors-guess-nothing.md)
+- [The pages show one view](the-pages-show-one-view.md)
 
 **Test tools**
 
@@ -229,6 +230,9 @@ Each has the problem, the options with their numbers, and what we got wrong.
 - [The check of the promises with carriers](check-of-the-promises-with-carriers.md)
 - [The check of the promises at c9880de4](the-last-check-of-the-promises.md)
 - [Fresh tests of aeb6ae80, and checks of the first fixes](checks-before-0.2.0.md)
+- [A check of the firm's rule](check-of-the-rule.md)
+- [Lives of firms](lives-of-firms.md)
+- [Reading the tests that the new rule changed](reading-the-changed-tests.md)
 - [What the fixes since aeb6ae80 cost](what-the-fixes-cost.md)
 - [The privacy games on the longer circuit](the-privacy-games-on-the-longer-circuit.md)
 
