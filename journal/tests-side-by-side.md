@@ -72,3 +72,36 @@ We kept two changes, which we have not timed: the examples run beside the tests 
 
 **What we did not change.** A night's profile is flat. The kernel has 44%, of which about half is waking threads, and no function of ours has over 3%. The crates that are compiled at `opt-level = 1` have about a tenth together.
 One try each of `SCHED_BATCH`, of pinning a cooperative to two cores, and of folders in memory saved 8 to 15% of a test's processor time, which is within the noise of that machine. The last would also take real disks out of the tests.
+
+## Five jobs, and cores of their own
+
+10 January 2027. `.ci/run` took 25 to 31 minutes on 32 cores, and the aim is 12. It ran the tests, the upgrade and the browser one after another, and no test began before the lints and the page were done.
+
+| Change | Why |
+|---|---|
+| Tests, browser, ledgers, upgrade and lints are five jobs | Each waits only for what it needs. Below 16 cores they take turns at their tests. |
+| The next release starts from a copy of the built libraries | It compiled them all again |
+| `tools/own-cores` gives each test on real servers two or four cores, and each browser file three | The jobs draw on one pool, so that they do not crowd each other. |
+| The three `promises` come first, with half of the machine idle | A run there may take 300 s, and took longer beside other work |
+| The firm's scenes have their folders in memory | On a saturated disk, 18 of them kept 1.7 cores busy, and 60 threads waited for it. Real servers keep real disks. |
+
+**We could time none of these cleanly.** The host was shared, and took 10% to 50% of the virtual cores' time. A core that never slept lost under 5%, and one that servers kept waking lost 40%.
+
+| A night of a few firms, one try each | Seconds | CPU-seconds |
+|---|--:|--:|
+| Release build, on two cores; on one | 50; 101 | |
+| The same on two cores, an hour later | 126 to 137 | 127 to 144 |
+| With its folders in memory, at the same time | 124 | 111 |
+| Development build, on two cores | 175 | 204 |
+| Development build, ten browser files and other tests loose on 20 cores | Over 300 | Over 330, by its rate |
+| Development build, on four cores of a half idle machine | 61 to 75 | |
+
+**Wrong guesses.** We first put the whole gap down to wake-ups that cross cores, and wrote that those cost three times the processor. But two of `promises` then missed their limit on four cores of their own, beside other work, as one had done loose. So most of it is the host, and the gain of own cores by itself is not known.
+Filling the idle cores with work of the lowest priority did not lower what the host took. And at `nice`, the page's build took 20 minutes, so it no longer has that.
+
+**What is left** is the night itself. Some 170 tests each play one or more of 33,000 layers, so only a shorter schedule for small nights can reach the aim.
+
+## The long campaign of liars
+
+Of its 23 tests, one had failed on crowded cores, and eight had not ended. We found no hang. A night beside liars took 41 to 85 s on three quiet cores, and up to 550 s on crowded ones, and some tests play two or four.
+On 3c86571f we ran 18, and all passed. The longest was `random_mixes`, with 740 s. `tools/campaigns` gives each test its own cores and an hour. It has not been run as a whole.
