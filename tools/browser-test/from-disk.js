@@ -111,7 +111,7 @@ try {
     await page.press("Save the notice");
     const text = await (await page.waitForFunction(() => window.noticeText)).jsonValue();
     const { invoices } = gridlock("firm", "verify-notice", "--charter", charter, file("notice.txt", text));
-    assert.deepEqual(invoices.map(({ number, setoff_cents }) => [number, setoff_cents]).sort(), [["1", 60000], ["2", 60000]]);
+    assert.deepEqual(invoices.map((it) => [it.given_number, it.number, it.setoff_cents]).sort(), [["1", null, 60000], ["2", null, 60000]]);
     await page.inspect("4a-reasons");
 
     const stranger = await freshProfile(proxy);
