@@ -171,5 +171,6 @@ scene("all unknown marks of an export are one question", async () => {
   await page.hit("#meaning-rows label", "Type “PC”");
   await page.press("The rest are debts");
   await page.see("Send 2 invoices");
-  await page.seeIn("#totals", "17.00");
+  // The third row is a credit.
+  await page.seeIn("#totals", "16.00");
 });

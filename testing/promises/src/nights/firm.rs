@@ -203,7 +203,8 @@ impl Firm {
         )?;
         // A notice takes a current charter, and the firm's is one.
         let printed = insist(cooperative, &self.folder(), &format!("verify-notice {file}"))?;
-        let line = |row: &Value| Some((row["number"].as_str()?.parse().ok()?, row["setoff_cents"].as_i64()?));
+        let line =
+            |row: &Value| Some((row["given_number"].as_str()?.parse().ok()?, row["setoff_cents"].as_i64()?));
         let setoffs =
             rows(&printed["invoices"]).map(line).collect::<Option<_>>().context("a garbled notice")?;
         let date = from_value(printed["date"].clone())?;
