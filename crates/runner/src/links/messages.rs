@@ -11,7 +11,7 @@ use gridlock_protocol::Digest;
 use gridlock_rules::run::BlobRef;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::shards::sizing::Capacity;
+use crate::shards::capacity::Capacity;
 
 /// The longest request or answer, other than a blob.
 pub(super) const MAX_MESSAGE_BYTES: usize = 16 << 10;

@@ -1,18 +1,16 @@
 //! Servers tell each other their [`Capacity`]. Where no operator has workers, nobody calls.
 
 use std::{
-    collections::BTreeMap,
     io::{self, ErrorKind},
     time::Duration,
 };
 
 use gridlock_platform::network::Connection;
-use gridlock_platform::sync::Mutex;
 use gridlock_platform::{clock, thread};
 use gridlock_rules::run::{ActiveRun, Servers};
 use gridlock_sharing::ServerId;
 
-use super::sizing::{Capacity, Sizing};
+use super::{capacity::Capacity, sizing::Sizing};
 use crate::{
     context::Context,
     links::{CallTime, Hello, LONGEST_CALL, Messages},
@@ -22,10 +20,6 @@ const LOOK_EVERY: Duration = Duration::from_millis(250);
 /// A change is told at once. This is how soon a peer's absence shows.
 const TELL_AGAIN_AFTER: Duration = Duration::from_secs(5);
 const TIME_TO_ANSWER: Duration = Duration::from_secs(2);
-
-/// What each peer has last said, unless a call to it has failed since.
-#[derive(Default)]
-pub(crate) struct Capacities(Mutex<BTreeMap<ServerId, Capacity>>);
 
 /// For a run of so many `slots`, which is the `active` one or has not begun.
 pub(crate) fn sizing(cx: &Context, slots: u64, active: Option<&ActiveRun>) -> Sizing {

@@ -10,6 +10,7 @@
 mod assignment;
 mod calls;
 pub(crate) mod capacities;
+pub(crate) mod capacity;
 mod findings;
 mod first;
 mod follower;

@@ -7,20 +7,9 @@ use gridlock_circuit::MOST_SHARDS;
 use gridlock_protocol::{RunId, WITNESSES};
 use gridlock_rules::run::{ActiveRun, MEMBERS, Servers};
 use gridlock_sharing::ServerId;
-use serde::{Deserialize, Serialize};
 
-use super::placement::shards_for;
+use super::{capacity::Capacity, placement::shards_for};
 use crate::memory::{MemoryNeed, memory_bytes};
-
-/// What a server says of its operator's machines. Its workers are taken to have its own memory.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Capacity {
-    /// Those that are ready.
-    pub(crate) workers: u8,
-    pub(crate) memory_limit_bytes: Option<u64>,
-    /// The run in which it has died with several shards on one machine.
-    pub(crate) died_crowded_in: Option<RunId>,
-}
 
 /// One server's view of one run.
 pub(crate) struct Sizing {
