@@ -55,8 +55,12 @@ fn each_command_does_its_work_over_two_nights_and_both_firms_are_shown_a_refund(
     on("new", &format!("init --id A --key A/firm.key {CHARTER}"));
     assert_eq!(on("new", "recover")["invoices"], 2);
     on("new", "withdraw --undo --counterparty B --number 3");
-    for (folder, side, other) in [("new", "payable", "b"), ("B", "receivable", "a")] {
-        let rows = format!("side,counterparty,number,amount\n{side},{other},1,100.00\n{side},{other},3,5.00");
+    // Only a list that has a side can show a refund there, so each has an invoice with a third firm.
+    let lists = [("new", "payable", "b", "receivable"), ("B", "receivable", "a", "payable")];
+    for (folder, side, other, other_side) in lists {
+        let rows = format!(
+            "side,counterparty,number,amount\n{side},{other},1,100.00\n{side},{other},3,5.00\n{other_side},c,9,1.00"
+        );
         fs::write(dir.path().join("open.csv"), rows).unwrap();
         let events = workdir.watch(folder, "open.csv");
         assert_eq!(events[0]["refunds"][0]["amount_cents"], 3000);
