@@ -81,8 +81,8 @@ One try each of `SCHED_BATCH`, of pinning a cooperative to two cores, and of fol
 |---|---|
 | Tests, browser, ledgers, upgrade and lints are five jobs | Each waits only for what it needs. Below 16 cores they take turns at their tests. |
 | The next release starts from a copy of the built libraries | It compiled them all again |
-| `tools/own-cores` gives each test on real servers two or four cores, and each browser file three | The jobs draw on one pool, so that they do not crowd each other. |
-| The three `promises` come first, with half of the machine idle | A run there may take 300 s, and took longer beside other work |
+| `tools/own-cores` gives each test on real servers three or four cores, and each browser file three | The jobs draw on one pool, so that they do not crowd each other. With two cores, a test that waits for five nights at once failed after nine minutes. |
+| `promises` and `backlog` come first, with cores to spare | A run there may take 300 s, and took longer beside other work |
 | The firm's scenes have their folders in memory | On a saturated disk, 18 of them kept 1.7 cores busy, and 60 threads waited for it. Real servers keep real disks. |
 
 **We could time none of these cleanly.** The host was shared, and took 10% to 50% of the virtual cores' time. A core that never slept lost under 5%, and one that servers kept waking lost 40%.
@@ -104,4 +104,4 @@ Filling the idle cores with work of the lowest priority did not lower what the h
 ## The long campaign of liars
 
 Of its 23 tests, one had failed on crowded cores, and eight had not ended. We found no hang. A night beside liars took 41 to 85 s on three quiet cores, and up to 550 s on crowded ones, and some tests play two or four.
-On 3c86571f we ran 18, and all passed. The longest was `random_mixes`, with 740 s. `tools/campaigns` gives each test its own cores and an hour. It has not been run as a whole.
+On 3c86571f we ran 18, and all passed. The one that had failed passed once on the new circuit, on four cores, so its 21st abort is not explained. `framers` and three with flooders were not run. The longest was `random_mixes`, with 740 s. `tools/campaigns` gives each test its own cores and an hour. It has not been run as a whole.
