@@ -82,3 +82,8 @@ Neither has other programs' layouts of files.
 ## Wrong guesses
 
 - **That a life without a fault had judged refunds.** The first judge looked for `payable` where the report has `Payable`, and so saw none. A planted mistake led to a "missing refund" that was the judge's. The test in CI now asks that it has seen refunds, figures and changes from a queue.
+
+## A longer search
+
+10 January 2027. On the rule with all its mends, 339 lives from seed 5000 on were played, and five failed. Seeds 5021 and 5067 show a false refund, with a message that first asks whether some runs are booked.
+Seeds 5091, 5132 and 5137 miss a true one. We have not looked for the causes, so some may be the judge's. `SEEDS=5021..5022 tools/campaigns --test lives` plays the first.
