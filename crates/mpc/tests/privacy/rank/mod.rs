@@ -19,13 +19,14 @@ use crate::world::Kind;
 /// The samples span the image but for a chance of 2⁻⁴⁰, once there are this many more of them than its dimension.
 const SPARE_SAMPLES: usize = 40;
 
-const OPERATIONS: [Operation; 10] = [
+const OPERATIONS: [Operation; 11] = [
     Operation::Gates(Width::Narrow),
     Operation::Gates(Width::Wide),
     Operation::CheckOfGates,
     Operation::Opening(Width::Narrow),
     Operation::Opening(Width::Wide),
     Operation::Opening(Width::InPieces),
+    Operation::RandomBits,
     Operation::Seal(Width::Narrow),
     Operation::Seal(Width::Wide),
     Operation::Exchange { is_inverse: false },
@@ -127,6 +128,7 @@ fn the_rank_shows_every_missing_mask() {
         (Operation::CheckOfGates, Kind::ZeroSharing),
         (Operation::Opening(Width::Narrow), Kind::Blinding),
         (Operation::Opening(Width::Wide), Kind::ZeroSharing),
+        (Operation::RandomBits, Kind::Mask),
         (Operation::Seal(Width::Narrow), Kind::Seeds),
         (Operation::Seal(Width::Narrow), Kind::Blinding),
         (Operation::Seal(Width::Wide), Kind::Seeds),

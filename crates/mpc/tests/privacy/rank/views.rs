@@ -45,6 +45,8 @@ pub enum Operation {
     CheckOfGates,
     /// Gates, and the opening of `xy + z`, where the secret `z` is `xy`.
     Opening(Width),
+    /// Gates between draws of random bits, and the opening of each draw added to a secret of its own.
+    RandomBits,
     /// Gates, and the sealing of `xy`.
     Seal(Width),
     /// A pass along a route or its inverse.
@@ -55,7 +57,7 @@ pub enum Operation {
 
 impl Operation {
     pub fn opens(self) -> bool {
-        matches!(self, Self::Opening(_) | Self::Seal(_))
+        matches!(self, Self::Opening(_) | Self::RandomBits | Self::Seal(_))
     }
 
     /// Its messages hold a row or two, and zeros in place of the others.
@@ -86,7 +88,7 @@ impl Experiment {
             Operation::CheckOfGates => {
                 last_words(&messages, &[Topic::BatchGram, Topic::MergeCrossTerm, Topic::ShrinkGram])
             }
-            Operation::Opening(_) | Operation::Seal(_) => {
+            Operation::Opening(_) | Operation::RandomBits | Operation::Seal(_) => {
                 by_position(&messages, &[Topic::And, Topic::OpenShares, Topic::OpenWide])
             }
             Operation::Exchange { .. } | Operation::ExchangeToLanes { .. } => by_pass(&messages),
@@ -134,7 +136,7 @@ impl Experiment {
                 Width::InPieces => Tuning { batch_words: WORDS - 1, ..wide },
             },
             Operation::CheckOfGates => Tuning { batch_words: 1, ..narrow },
-            Operation::Exchange { .. } => narrow,
+            Operation::RandomBits | Operation::Exchange { .. } => narrow,
             Operation::ExchangeToLanes { .. } => Tuning { workers: 1, ..Tuning::for_lanes(KEPT_ROWS.len()) },
         }
     }
@@ -171,6 +173,18 @@ impl Experiment {
                 let mut sum = products(member, &x, &y)?;
                 xor(sum.words_mut(), share("z", &z).words());
                 member.open(&sum).map(|opened| assert_eq!(opened, [0; WORDS]))
+            }
+            Operation::RandomBits => {
+                let mut draws = Vec::new();
+                for lane in member.lanes() {
+                    for _ in 0..LAYERS {
+                        draws.push(lane.random(64 * WORDS));
+                        lane.and(&[(&x, &y)])?;
+                    }
+                }
+                let mut sum = Column::concat(PLANES, draws.iter());
+                xor(sum.words_mut(), share("z", &secret("z", draws.len() * WORDS)).words());
+                member.open(&sum).map(drop)
             }
             Operation::Seal(_) => {
                 let product = products(member, &x, &y)?;
