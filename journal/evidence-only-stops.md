@@ -34,7 +34,7 @@ A few guesses remain, since the old tests had inputs that the plain design lets 
 | A payment service that is no member pays "at Albers" | Passed over | Its text has a member's name or number, or it has a bill's amount |
 | 600 for a bill of 1,000, net of a sale of 400 | The sale stays on offer | It falls short by just what is owed the other way |
 
-They compare amounts as issued, and [what the fetched setoffs have left](reading-the-changed-tests.md#what-was-wrong).
+The reader compares amounts as issued, and the rule [what setoffs have left](telling-payments-apart.md#remainders).
 
 ## Options that lost
 

@@ -34,8 +34,8 @@ Two bills that were held back are now offered, and that is agreed. Each comes af
 
 ## What was wrong
 
-- **A paid remainder stayed on offer.** Of a bill of 1,000, 300 was set off. Then 700 went to a payment service, or under the number of a larger bill. The guess "another bill has just that amount" knew only amounts as issued, and so did the one for net payments. The old reader knew remainders. Now the book's remainders count too. They are read before the fetch, so that servers cannot time the reading. So a mistyped number is still missed by a computer that has not fetched that setoff.
-- **Two payments were taken for one.** They had one day, amount and text, in two statements. To call them the same is a guess that explains. They are now two if statements that are given together have different references for them. To put the reference in every id lost: a camt.054 and its statement would then stop the account for each payment.
+- **A paid remainder stayed on offer.** Of a bill of 1,000, 300 was set off. Then 700 went to a payment service, or under the number of a larger bill. The guess "another bill has just that amount" knew only amounts as issued, and so did the one for net payments. The old reader knew remainders. Now the book's remainders count too. They are read before the fetch, so that servers cannot time the reading. So a mistyped number was still missed by a computer that had not fetched that setoff, [until the rule took that over](telling-payments-apart.md#remainders).
+- **Two payments were taken for one.** They had one day, amount and text, in two statements. To call them the same is a guess that explains. They are now two if statements that are given together have different references for them. To put the reference in every id lost: a camt.054 and its statement would then stop the account for each payment. [Later the sheet kept the references](telling-payments-apart.md#equal-payments), so statements need not come together.
 - **A list's credit alone showed no refund after e-invoices.** A list spoke for an account's former e-invoices only if it had an invoice there, or no e-invoice was sent beside it. No bill was offered wrongly, and the refund showed with that firm's next bill. Now its credits count too.
 
 ## The tools

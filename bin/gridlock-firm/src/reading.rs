@@ -7,7 +7,7 @@ use anyhow::Result;
 use gridlock_book::{FirmTag, ReferenceTag, Side};
 use gridlock_bookkeeping::{Circumstances, EvidenceKind, Import, Problem, Severity, Source, one_line};
 use gridlock_client::Firm;
-use gridlock_client::rules::{self, Evidence, Export, Files, Key, Moment};
+use gridlock_client::rules::{self, Evidence, Export, Files, Key, Moment, Sighting};
 use gridlock_protocol::{Digest, RunId, date_of, day_of};
 use jiff::{Timestamp, tz::TimeZone};
 
@@ -76,7 +76,7 @@ impl Session {
         let view = OnceCell::new();
         let listed = &|| {
             let lines = view.get_or_init(|| self.firm.view(None)).iter().flat_map(|view| &view.lines);
-            lines.map(|it| (it.invoice.clone(), it.left_cents)).collect()
+            lines.map(|it| it.invoice.clone()).collect()
         };
         let circumstances = Circumstances { today: Some(date_of(self.firm.now().day)), listed };
         let import = gridlock_bookkeeping::import_under(circumstances, sources, firm, &self.settings()?);
@@ -148,12 +148,15 @@ pub fn files_at(
     let mut hashes = HashMap::new();
     let mut hash =
         |file: usize| *hashes.entry(file).or_insert_with(|| Digest::of_bytes(&given.sources[file].bytes));
+    let mut all = Vec::from_iter(import.evidence.iter().chain(&unread).map(|it| evidence(it, hash(it.file))));
+    let kind = rules::EvidenceKind::PassedOver;
+    all.extend(import.passed_over.iter().map(|it| Evidence { kind, ..evidence(it, hash(it.file)) }));
     Files {
         given: now,
         booked: booked_through.into_iter().chain(import.booked_through).min().map(RunId),
         exports: exports.into_iter().flatten().collect(),
         einvoices,
-        evidence: import.evidence.iter().chain(&unread).map(|it| evidence(it, hash(it.file))).collect(),
+        evidence: all,
         has_a_booking_row: import.booked_through.is_some(),
         closed: import.closed.iter().map(|(side, id, number)| key(*side, id, number)).collect(),
         respelled: import
@@ -191,8 +194,13 @@ fn unread(given: &Given, import: &Import) -> Vec<gridlock_bookkeeping::Evidence>
 /// `file` is the digest of its file's contents.
 fn evidence(it: &gridlock_bookkeeping::Evidence, file: Digest) -> Evidence {
     let tags = |numbers: &[String]| numbers.iter().map(|it| ReferenceTag::of(it).0).collect();
+    let hash = |text: &String| short(Digest::of("gridlock v4 evidence", text));
     Evidence {
-        id: short(Digest::of("gridlock v4 evidence", &it.identity)),
+        id: hash(&it.identity),
+        sighting: Sighting {
+            source: hash(&it.sighting.source) as u16,
+            reference: hash(&it.sighting.reference) as u32,
+        },
         file: short(file),
         kind: match it.kind {
             EvidenceKind::Payment => rules::EvidenceKind::Payment,
@@ -205,6 +213,8 @@ fn evidence(it: &gridlock_bookkeeping::Evidence, file: Digest) -> Evidence {
         numbers: tags(&it.numbers),
         words: tags(&it.quotes),
         cents: it.cents,
+        entry_cents: it.entry_cents,
+        text: it.text.clone(),
         day: it.date.map(day_of),
     }
 }

@@ -6,8 +6,10 @@ use jiff::civil::Date;
 /// Something that may have lowered a debt.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Evidence {
-    /// What tells it from other evidence. It is the same in every file that has it, whoever its party turns out to be.
+    /// It is the same in every file that has it, whoever its party turns out to be.
     pub identity: String,
+    /// What tells it from others with that identity.
+    pub sighting: Sighting,
     /// What it is.
     pub kind: EvidenceKind,
     /// That of the invoices which it may lower.
@@ -22,10 +24,23 @@ pub struct Evidence {
     pub quotes: Vec<String>,
     /// Unless it is in another currency, or may be for other invoices than it names.
     pub cents: Option<u64>,
+    /// The amount of a bank entry, even then.
+    pub entry_cents: Option<u64>,
+    /// All that a bank entry says of what it is for.
+    pub text: String,
     /// Its day of booking or issue.
     pub date: Option<Date>,
     /// The place of its file among the sources.
     pub file: usize,
+}
+
+/// How one source tells of a piece of [`Evidence`]. Two references of one source stand for two pieces.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Sighting {
+    /// The kind of message or document.
+    pub source: String,
+    /// The bank's reference for an entry, or else its statement's. For a note, its whole text.
+    pub reference: String,
 }
 
 /// What [`Evidence`] is.
@@ -42,8 +57,23 @@ pub enum EvidenceKind {
 impl Evidence {
     /// Of which nothing is known but its side.
     pub fn new(kind: EvidenceKind, identity: String, side: Side, file: usize) -> Self {
-        let (counterparty, name, numbers, quotes, cents, date) = Default::default();
-        Self { identity, kind, side, counterparty, name, numbers, quotes, cents, date, file }
+        let (sighting, counterparty, name, numbers, quotes, cents, entry_cents, text, date) =
+            Default::default();
+        Self {
+            identity,
+            sighting,
+            kind,
+            side,
+            counterparty,
+            name,
+            numbers,
+            quotes,
+            cents,
+            entry_cents,
+            text,
+            date,
+            file,
+        }
     }
 }
 

@@ -30,9 +30,8 @@ pub struct Firm<'a> {
 pub struct Circumstances<'a> {
     /// No invoice was issued later.
     pub today: Option<Date>,
-    /// The invoices of its book, by which a firm may be known, each with the cents that setoffs have left of it.
-    /// It is called only for a bank statement or a credit note.
-    pub listed: &'a dyn Fn() -> Vec<(Invoice, u64)>,
+    /// The invoices of its book, by which a firm may be known. It is called only for a bank statement or a credit note.
+    pub listed: &'a dyn Fn() -> Vec<Invoice>,
 }
 
 impl Default for Circumstances<'_> {
@@ -53,6 +52,9 @@ pub struct Import {
     pub unknown_contacts: BTreeMap<String, usize>,
     /// The credit notes, corrections and bank entries.
     pub evidence: Vec<Evidence>,
+    /// The bank entries whose party need not be their payee, such as a payment service. Each may pay any firm of whose
+    /// invoice setoffs have left just its amount.
+    pub passed_over: Vec<Evidence>,
     /// The invoices in these files that a credit note or a correction names. None of them is among the items.
     pub amended: Vec<Item>,
     /// The side, firm and number of each invoice that a row shows as paid, cancelled or reduced. None of them is an item.
@@ -169,6 +171,11 @@ impl Import {
         self.sort_findings();
     }
 
+    /// Whether anything beside the lists' own rows may lower a debt.
+    pub fn has_evidence(&self) -> bool {
+        !(self.evidence.is_empty() && self.passed_over.is_empty())
+    }
+
     fn sort_findings(&mut self) {
         self.findings.sort_by(|a, b| (a.problem.severity(), &a.place).cmp(&(b.problem.severity(), &b.place)));
     }
@@ -214,6 +221,7 @@ pub fn import_under(
     let mut files = Vec::new();
     let mut first_einvoice = None;
     let mut bank_files = Vec::new();
+    let mut sightings = BTreeMap::new();
     for (file, source) in sources.iter().enumerate() {
         let mut summary: Option<FileSummary> = None;
         let mut printed = None;
@@ -228,6 +236,7 @@ pub fn import_under(
                 review.report(at(line), problem);
             }
             bank_files.extend(reading.message.map(|message| BankFile { file, name: name.clone(), message }));
+            sightings.extend(reading.sighting.map(|it| (file, it)));
             review.reserve(reading.records.len());
             for record in reading.records {
                 let place = at(record.line);
@@ -257,6 +266,9 @@ pub fn import_under(
     }
 
     let mut import = review.finish(files, &bank_files, circumstances.listed);
+    for it in &mut import.evidence {
+        sightings.get(&it.file).into_iter().for_each(|sighting| it.sighting.clone_from(sighting));
+    }
     import.items.iter().for_each(|item| import.files[item.files[0]].invoices += 1);
     import.sort_findings();
     import

@@ -53,7 +53,7 @@ pub use bounds::{MAX_FILE_BYTES, one_line, value as kept_value};
 pub use credits::Credit;
 pub use date::DateOrder;
 pub use difference::Differences;
-pub use evidence::{Evidence, EvidenceKind};
+pub use evidence::{Evidence, EvidenceKind, Sighting};
 pub use finding::{Finding, Place, Problem, Severity};
 pub use import::{Circumstances, FileSummary, Firm, Import, Item, Total, import, import_under};
 pub use meaning::{Question, Scope};

@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, HashMap};
 
 use gridlock_book::{Invoice, Side, normalise_firm_id, normalise_number};
 
-use crate::record::{Clues, Identity, identity};
+use crate::record::{Clues, Identity};
 use crate::settings::key;
 use crate::words::LEGAL_FORMS;
 
@@ -21,9 +21,6 @@ pub(crate) struct Partners {
     by_amount: HashMap<(Side, u64), BTreeSet<Identity>>,
     amounts: HashMap<Identity, u64>,
     totals: HashMap<(Side, String), u64>,
-    /// What setoffs have taken off those amounts, and off those totals.
-    setoffs: HashMap<Identity, u64>,
-    total_setoffs: HashMap<(Side, String), u64>,
 }
 
 impl Partners {
@@ -38,19 +35,6 @@ impl Partners {
             let total = self.totals.entry((side, id)).or_default();
             *total = total.saturating_add(invoice.amount_cents);
         }
-    }
-
-    /// One of the firm's book. It is known by its remainder too.
-    pub fn add_listed(&mut self, invoice: &Invoice, left_cents: u64) {
-        self.add(invoice);
-        let identity = identity(invoice);
-        let cents = invoice.amount_cents.saturating_sub(left_cents);
-        let total = self.total_setoffs.entry((identity.0, identity.1.clone())).or_default();
-        *total = total.saturating_add(cents);
-        if left_cents > 0 {
-            self.by_amount.entry((invoice.side, left_cents)).or_default().insert(identity.clone());
-        }
-        self.setoffs.insert(identity, cents);
     }
 
     /// What the e-invoice with this identity says of the other firm.
@@ -95,15 +79,6 @@ impl Partners {
 
     pub fn amount(&self, invoice: &Identity) -> u64 {
         self.amounts.get(invoice).copied().unwrap_or(0)
-    }
-
-    pub fn remainder(&self, invoice: &Identity) -> u64 {
-        self.amount(invoice).saturating_sub(self.setoffs.get(invoice).copied().unwrap_or(0))
-    }
-
-    pub fn total_remainder(&self, side: Side, id: &str) -> u64 {
-        let set_off = self.total_setoffs.get(&(side, id.to_owned())).copied().unwrap_or(0);
-        self.total(side, id).saturating_sub(set_off)
     }
 
     pub fn total(&self, side: Side, id: &str) -> u64 {

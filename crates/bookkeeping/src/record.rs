@@ -4,6 +4,7 @@ use gridlock_book::{Invoice, Side, normalise_firm_id, normalise_number};
 use jiff::civil::Date;
 
 use crate::bank::camt::Message;
+use crate::evidence::Sighting;
 use crate::{Preview, Problem};
 
 /// What makes two records the same invoice: side, counterparty and number, all normalised.
@@ -11,6 +12,12 @@ pub(crate) type Identity = (Side, String, String);
 
 pub(crate) fn identity(invoice: &Invoice) -> Identity {
     (invoice.side, normalise_firm_id(&invoice.counterparty), normalise_number(&invoice.number))
+}
+
+/// Whether it is an e-invoice that credits or corrects others.
+pub(crate) fn is_amendment(record: &Record) -> bool {
+    matches!(record.parties, Parties::Document { .. })
+        && (matches!(record.kind, Kind::Correction | Kind::Credit) || !record.amends.is_empty())
 }
 
 /// One file, read.
@@ -23,6 +30,8 @@ pub(crate) struct Reading {
     pub message: Option<Message>,
     /// Of an e-invoice's seller and buyer.
     pub clues: [Clues; 2],
+    /// Of an e-invoice that may lower earlier ones.
+    pub sighting: Option<Sighting>,
     /// Each with its line.
     pub problems: Vec<(usize, Problem)>,
     /// Titles, headings, totals and the further items of an invoice.

@@ -58,7 +58,7 @@ fn payment(name: &str, amount: &str, text: &str) -> String {
 fn stopped_by(statement: &str) -> [Vec<usize>; 2] {
     let found = read(bills().chain([statement.to_owned()]));
     assert_eq!((found.count(Severity::Error), found.items.len()), (0, BILLS.len()));
-    let listed = &|| found.items.iter().map(|it| (it.invoice.clone(), it.invoice.amount_cents)).collect();
+    let listed = &|| found.items.iter().map(|it| it.invoice.clone()).collect();
     let mut added = read_under(Circumstances { listed, today: None }, [statement.to_owned()]);
     added.evidence.iter_mut().for_each(|it| it.file = BILLS.len());
     assert_eq!(added.evidence, found.evidence, "adding the statement to a book does the same");

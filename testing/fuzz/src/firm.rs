@@ -7,7 +7,7 @@ use gridlock_book::{Book, Day, Invoice, Padding, Side};
 use gridlock_bookkeeping::{Differences, Money};
 use gridlock_client::rules::{
     self, Bill, Change, Confirmation, Evidence, EvidenceKind, Export, Facts, Files, Hold, Key, Moment,
-    Paying, Sheet, Which,
+    Paying, Sheet, Sighting, Which,
 };
 use gridlock_client::{Basis, Choices, Draft, Firm, SealedBook};
 use gridlock_firm::page::{Call, Program};
@@ -167,6 +167,7 @@ fn changes() -> Vec<Change> {
     let export = Export { id: 1, invoices: invoices(), credits: vec![(key, 5)], ..Export::default() };
     let evidence = |kind| Evidence {
         id: kind as u64,
+        sighting: Sighting { source: 1, reference: 1 },
         file: 1,
         kind,
         side: key.side,
@@ -175,9 +176,14 @@ fn changes() -> Vec<Change> {
         numbers: vec![key.number],
         words: vec![1],
         cents: Some(5),
+        entry_cents: Some(5),
+        text: "Invoices 1 and 2027/8".into(),
         day: Some(Day(20_000)),
     };
-    let evidence = [EvidenceKind::Note, EvidenceKind::Payment, EvidenceKind::Unread].map(evidence).into();
+    let evidence =
+        [EvidenceKind::Note, EvidenceKind::Payment, EvidenceKind::Unread, EvidenceKind::PassedOver]
+            .map(evidence)
+            .into();
     let files = Files { booked: Some(RunId(1)), is_as_stated: true, ..Files::default() };
     vec![
         Change::Files(Files { exports: vec![export], closed: vec![key], ..files.clone() }),

@@ -249,7 +249,7 @@ impl Send {
         }
         let is_all_booked =
             self.booked_through > Some(0) && !self.add && import.files.iter().any(is_an_export);
-        let may_close_some = !import.evidence.is_empty()
+        let may_close_some = import.has_evidence()
             || !import.closed.is_empty()
             || !import.unclear.is_empty()
             || import.files.iter().any(|it| it.is_bank_statement() || it.is_unread());

@@ -8,6 +8,7 @@ use roxmltree::Node;
 
 use super::purpose::{NO_INVOICE_CODES, is_only_a_batch, speaks_of_a_batch};
 use crate::Problem;
+use crate::evidence::Sighting;
 use crate::record::Reading;
 use crate::settings::key;
 use crate::statement::ACCOUNT;
@@ -63,8 +64,9 @@ pub(super) struct Payment {
     pub texts: Vec<String>,
     /// The payer's own id for it, which may be an invoice's number.
     pub id: String,
-    /// The bank's reference for its entry in a statement, or nothing. Its other messages may give it another.
-    pub booking: String,
+    /// The firm's own account.
+    pub own_account: String,
+    pub sighting: Sighting,
     /// By the bank's code, such as that for wages.
     pub pays_no_invoice: bool,
     /// It stands for payments that its entry does not list.
@@ -83,6 +85,15 @@ pub(super) struct Page {
     /// What to call the whole.
     pub name: String,
     pub created: Option<Date>,
+}
+
+/// The statement, report or notification that has an entry.
+struct Origin<'a> {
+    message_id: &'a str,
+    kind: &'a str,
+    account: String,
+    /// Its ids and its page.
+    name: String,
 }
 
 impl Message {
@@ -125,9 +136,16 @@ pub(crate) fn read(root: Node, currency: &str) -> Option<Reading> {
             let (line, ids) = (lines.of_next(statement), ids_of_statement(statement));
             message.pages.extend(page(pagination, line, ids, &text_at(statement, "Id"), created));
         }
+        let page = message.pages.last().map(|it| it.number);
+        let origin = Origin {
+            message_id: &id,
+            kind: statement.tag_name().name(),
+            account: key(&text_at(statement, "Acct/Id")),
+            name: format!("{:?} {page:?}", ids_of_statement(statement)),
+        };
         for entry in select(statement, "Ntry") {
             let line = lines.of_next(entry);
-            if let Err(problem) = read_entry(entry, line, currency, &id, &mut message) {
+            if let Err(problem) = read_entry(entry, line, currency, &origin, &mut message) {
                 reading.problems.push((line, problem));
                 message.unread.push(entry.descendants().filter(Node::is_text).map(text).collect());
             }
@@ -152,7 +170,7 @@ fn read_entry(
     entry: Node,
     line: usize,
     currency: &str,
-    message_id: &str,
+    origin: &Origin,
     message: &mut Message,
 ) -> Result<(), Problem> {
     let transactions = select(entry, "NtryDtls/TxDtls");
@@ -165,8 +183,8 @@ fn read_entry(
     let date = dates.collect::<Result<Vec<_>, _>>()?.into_iter().flatten().max();
     let booked = select(entry, "Amt").pop();
     let booked_cents = booked.and_then(|it| cents(it).ok()).map_or(0, i64::unsigned_abs);
-    let is_of_a_statement = entry.parent().is_some_and(|it| it.has_tag_name("Stmt"));
-    let booking = Some(text_at(entry, "AcctSvcrRef")).filter(|it| is_of_a_statement && !is_filler(it));
+    // A bank may give an entry another reference once it is booked.
+    let source = format!("{} {}", origin.kind, text_at(entry, "Sts") == "PDNG");
     let entry_codes = codes(entry);
     // `is_all` if it stands for the whole entry.
     let payment = |node, is_all: bool, is_batch: bool| {
@@ -178,6 +196,8 @@ fn read_entry(
             texts.extend(select(entry, "AddtlNtryInf").into_iter().map(whole_text));
         }
         texts.retain(|it| !is_filler(it));
+        let references = [text_at(entry, "AcctSvcrRef"), text_at(node, "Refs/AcctSvcrRef")];
+        let reference = references.into_iter().find(|it| !it.is_empty() && !is_filler(it));
         Ok::<_, Problem>(Payment {
             line,
             side,
@@ -187,7 +207,11 @@ fn read_entry(
             names: names(node, side),
             account: account(node, side),
             id: text_at(node, "Refs/EndToEndId"),
-            booking: booking.clone().unwrap_or_default(),
+            own_account: origin.account.clone(),
+            sighting: Sighting {
+                source: source.clone(),
+                reference: reference.unwrap_or_else(|| origin.name.clone()),
+            },
             pays_no_invoice: codes(node)
                 .iter()
                 .chain(&entry_codes)
@@ -211,7 +235,7 @@ fn read_entry(
     let is_batch = !lists_all(entry, &transactions, &payments);
     let has_details =
         !is_single || payments.iter().any(Payment::has_a_party) || has(entry, "NtryDtls/TxDtls/RmtInf");
-    ids.extend((has_details && !is_batch).then(|| message_id.to_owned()));
+    ids.extend((has_details && !is_batch).then(|| origin.message_id.to_owned()));
     ids.retain(|it| !is_filler(it));
     ids.sort();
     ids.dedup();

@@ -36,6 +36,7 @@ pub(crate) struct Teller<'a> {
     settings: &'a Settings,
     contacts: &'a HashMap<String, Option<&'a str>>,
     pub evidence: Vec<Evidence>,
+    pub passed_over: Vec<Evidence>,
     pub findings: Vec<Finding>,
     /// The names that need an answer, each with its number of payments.
     pub unknown_parties: BTreeMap<String, usize>,
@@ -49,13 +50,10 @@ impl<'a> Teller<'a> {
         settings: &'a Settings,
         contacts: &'a HashMap<String, Option<&'a str>>,
     ) -> Self {
-        let (evidence, findings, unknown_parties) = Default::default();
-        let mut teller = Self { partners, settings, contacts, evidence, findings, unknown_parties };
+        let (evidence, passed_over, findings, unknown_parties) = Default::default();
+        let mut teller =
+            Self { partners, settings, contacts, evidence, passed_over, findings, unknown_parties };
         let listed = HashSet::<_>::from_iter(files.iter().flat_map(|it| it.message.listed_sums()));
-        let mut bookings = HashMap::<_, HashSet<_>>::new();
-        for payment in files.iter().flat_map(|it| &it.message.payments).filter(|it| !it.booking.is_empty()) {
-            bookings.entry(payment.identity()).or_default().insert(&payment.booking);
-        }
         for BankFile { file, name, message } in files {
             let mut counts = HashMap::<_, usize>::new();
             let mut passed_over = message.returns;
@@ -64,12 +62,9 @@ impl<'a> Teller<'a> {
                 if payment.batch_ids.iter().any(is_listed) {
                     continue;
                 }
-                // Two equal payments in one file are two. In two files they are one, unless statements tell them apart.
-                let mut identity = payment.identity();
-                if bookings.get(&identity).is_some_and(|it| it.len() > 1) {
-                    identity += &payment.booking;
-                }
-                let count = counts.entry(identity.clone()).or_default();
+                // Two equal payments in one file are two, even under one reference.
+                let identity = payment.identity();
+                let count = counts.entry((identity.clone(), &payment.sighting)).or_default();
                 *count += 1;
                 let entry =
                     Evidence::new(EvidenceKind::Payment, format!("{identity} {count}"), payment.side, *file);
@@ -98,7 +93,8 @@ impl<'a> Teller<'a> {
         let contact = |name: &String| self.contacts.get(&key(name)).copied();
         let names = payment.names.iter().chain([&payment.account, &party]);
         let mut ids = BTreeSet::from_iter(names.filter_map(|it| contact(it)?.map(normalise_firm_id)));
-        let entry = Evidence { name: party.clone(), date: payment.date, ..entry };
+        let entry =
+            Evidence { sighting: payment.sighting.clone(), name: party.clone(), date: payment.date, ..entry };
         ids.extend(payment.names.iter().flat_map(|it| self.partners.named(it)).cloned());
         let is_named = !ids.is_empty();
         ids.extend(self.partners.with_account(&payment.account).cloned());
@@ -111,8 +107,13 @@ impl<'a> Teller<'a> {
             return self.ask_about(payment, party, place);
         }
         // A payment service may pay a member, and may share its account with several.
-        let suspects =
-            if is_named || is_answered { BTreeSet::new() } else { self.suspects(payment, &mentions) };
+        let mut suspects = BTreeSet::new();
+        let entry_cents = payment.cents.filter(|_| !is_answered);
+        if !is_named && !is_answered {
+            suspects = self.suspects(payment, &mentions);
+            let quotes = mentions.words.iter().cloned().collect();
+            self.passed_over.push(Evidence { quotes, entry_cents, ..entry.clone() });
+        }
         for id in ids.union(&suspects) {
             let quoted =
                 Vec::from_iter(mentions.invoices.union(&mentions.perhaps).copied().filter(|it| it.1 == *id));
@@ -127,12 +128,13 @@ impl<'a> Teller<'a> {
             let quotes = BTreeSet::from_iter(quoted.iter().map(|it| &it.2).chain(&mentions.words));
             let entry = Evidence { counterparty: Some(id.clone()), ..entry.clone() };
             if !is_answered && self.may_be_net(payment, id, named_cents, &quoted) {
-                let (identity, side) = (format!("{} net", entry.identity), other_side(payment.side));
-                self.evidence.push(Evidence { identity, side, ..entry.clone() });
+                self.evidence.push(Evidence { side: other_side(payment.side), ..entry.clone() });
             }
             self.evidence.push(Evidence {
                 quotes: quotes.into_iter().cloned().collect(),
                 cents: if is_answered { Some(0) } else { cents },
+                entry_cents,
+                text: format!("{} {}", payment.texts.join(" "), payment.id),
                 ..entry
             });
         }
@@ -152,18 +154,13 @@ impl<'a> Teller<'a> {
     /// Whether it names something that is owed the other way, or falls short of what it pays by just that.
     fn may_be_net(&self, payment: &Payment, id: &str, named_cents: u64, quoted: &[&Identity]) -> bool {
         let opposite = other_side(payment.side);
-        let totals = |side| [self.partners.total(side, id), self.partners.total_remainder(side, id)];
-        let named = quoted.iter().filter(|it| it.0 == payment.side);
-        let left_cents = named.map(|it| self.partners.remainder(it)).fold(0, u64::saturating_add);
-        let gross = if named_cents > 0 { [named_cents, left_cents] } else { totals(payment.side) };
-        let is_owed_back = |gross: u64| {
-            let short = gross.saturating_sub(payment.cents.unwrap_or(gross));
-            (short > 0 && totals(opposite).contains(&short))
-                || self.partners.with_amount(opposite, short).any(|it| it.1 == id)
-        };
+        let gross = if named_cents > 0 { named_cents } else { self.partners.total(payment.side, id) };
+        let short = gross.saturating_sub(payment.cents.unwrap_or(gross));
+        let is_owed_back = (short > 0 && self.partners.total(opposite, id) == short)
+            || self.partners.with_amount(opposite, short).any(|it| it.1 == id);
         // Two firms may give their invoices the same number.
         let is_named = |it: &&Identity| !quoted.iter().any(|own| own.0 == payment.side && own.2 == it.2);
-        quoted.iter().any(is_named) || gross.into_iter().any(is_owed_back)
+        quoted.iter().any(is_named) || is_owed_back
     }
 
     fn ask_about(&mut self, payment: &Payment, party: String, place: Place) {
@@ -243,6 +240,6 @@ impl Payment {
     /// A bank's own reference is left out, since its messages give one payment several.
     fn identity(&self) -> String {
         let [names, texts] = [&self.names, &self.texts].map(|it| key(&it.concat()));
-        format!("{:?} {} {names} {texts} {}", self.side, self.description(), self.id)
+        format!("{:?} {} {} {names} {texts} {}", self.side, self.own_account, self.description(), self.id)
     }
 }

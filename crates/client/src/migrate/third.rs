@@ -442,6 +442,7 @@ impl From<Files> for rules::Files {
             let id = u64::from_le_bytes(std::array::from_fn(|it| hash[it]));
             Evidence {
                 id,
+                sighting: rules::Sighting::default(),
                 file: id,
                 kind: EvidenceKind::Payment,
                 side,
@@ -450,6 +451,8 @@ impl From<Files> for rules::Files {
                 numbers: Vec::new(),
                 words: Vec::new(),
                 cents: None,
+                entry_cents: None,
+                text: String::new(),
                 day: None,
             }
         };

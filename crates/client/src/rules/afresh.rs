@@ -65,6 +65,7 @@ impl Sheet {
         for (&key, row) in &mut self.rows {
             row.is_withdrawn |= self.barred.remove(key);
         }
+        self.quoted.add_all(&other.quoted, today);
         for (&(scope, _), stop) in &other.stops {
             self.add_stop(scope, stop.as_of(today));
         }

@@ -207,8 +207,10 @@ pub struct Files {
 /// It *fits* if it names bills that are on offer, or just went through `pay`, and those have room for all of it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Evidence {
-    /// A hash that is the same in any file that has it, and differs for any other. Evidence is news once.
+    /// A hash that is the same in any file that has it. Evidence is news once.
     pub id: u64,
+    /// What tells it from others with that id.
+    pub sighting: Sighting,
     /// A hash of its file's contents.
     pub file: u64,
     /// What it is.
@@ -225,8 +227,24 @@ pub struct Evidence {
     pub words: Vec<u64>,
     /// By how much. If that is not known, it does not fit.
     pub cents: Option<u64>,
+    /// The amount of a bank entry, even if that may be for other invoices than it names.
+    pub entry_cents: Option<u64>,
+    /// That of a bank entry. It may quote invoices that are yet to come.
+    pub text: String,
     /// When it was booked or issued. A list from a later day knows of a payment.
     pub day: Option<Day>,
+}
+
+/// How one source tells of a piece of [`Evidence`]. Both parts are hashes.
+///
+/// Two references of one source stand for two pieces. Those of two sources, such as a bank's notification and its
+/// statement, cannot be compared.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Sighting {
+    /// The kind of message or document.
+    pub source: u16,
+    /// What that calls it.
+    pub reference: u32,
 }
 
 /// What a piece of [`Evidence`] is.
@@ -239,6 +257,9 @@ pub enum EvidenceKind {
     Payment,
     /// A row or a file that is not understood.
     Unread,
+    /// A bank entry whose party need not be its payee, such as a payment service. It counts only as a payment to each firm
+    /// that has an invoice of just its amount.
+    PassedOver,
 }
 
 impl Files {

@@ -17,11 +17,19 @@ impl Sheet {
     pub(crate) fn make_room(&mut self, now: Moment) -> bool {
         !std::mem::take(&mut self.recurring).is_empty()
             || self.seen.forget_the_older_half()
+            || self.give_up_the_older_quotes()
             || self.give_up_what_was_only_named(now)
             || !std::mem::take(&mut self.traces).is_empty()
             || self.bar_marks()
             || self.merge_stops()
             || self.forget_old_bars(now.day)
+    }
+
+    /// Their side is stopped instead.
+    fn give_up_the_older_quotes(&mut self) -> bool {
+        let Some((side, day)) = self.quoted.forget_the_older_half() else { return false };
+        self.add_stop((side, None), Stop::for_those_to_come(day));
+        true
     }
 
     /// Their accounts are stopped instead. So a supplier's documents cost only its own account.

@@ -3,65 +3,18 @@
 //!
 //! A later list ends that for its own rows. E-invoices each need a confirmation, also those that are yet to come.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use gridlock_book::{Day, normalise_firm_id};
 use serde::{Deserialize, Serialize};
 
 use super::{
     Closed, DOUBT_DAYS, Doubt, Evidence, EvidenceKind, Extent, Facts, Files, Key, Moment, Row, Scope, Sheet,
-    lists::Listed,
+    Sighting, lists::Listed, remainders,
 };
 
 /// Of the numbers in a piece of evidence that no file has had, so many get a mark. Or one document could fill the book.
 const MOST_UNKNOWN_NAMES: usize = 8;
-/// So many hashes are remembered, unless the files have more.
-const MOST_SEEN: usize = 4096;
-
-/// Hashes of the evidence that has been taken and of its files, oldest first. Each has the number of its parties that were
-/// known, since an entry is news again once its party is. What is forgotten is news too, and then does not fit.
-#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Seen(Vec<(u32, u32)>);
-
-impl Seen {
-    /// Says of each whether it is news, and remembers them all.
-    fn note(&mut self, all: &[Evidence]) -> Vec<bool> {
-        let mut known = HashMap::<u32, u32>::new();
-        self.0.iter().for_each(|&(id, parties)| {
-            _ = known.entry(id).and_modify(|it| *it = parties.max(*it)).or_insert(parties)
-        });
-        // One entry may be given for both sides.
-        let id_of = |it: &Evidence| it.id as u32 ^ it.side as u32;
-        let file_of = |it: &Evidence| !(it.file as u32);
-        let mut files = BTreeMap::<u32, u32>::new();
-        all.iter().for_each(|it| *files.entry(file_of(it)).or_default() += u32::from(it.partner.is_some()));
-        let mut latest = Vec::new();
-        // One entry may stop several firms, and two files may have it.
-        let mut taken = HashSet::new();
-        let is_news = Vec::from_iter(all.iter().map(|it| {
-            let parties = u32::from(it.partner.is_some());
-            let is_news =
-                known.get(&file_of(it)) < files.get(&file_of(it)) && known.get(&id_of(it)) < Some(&parties);
-            latest.extend(is_news.then_some((id_of(it), parties)));
-            is_news && taken.insert((it.id, it.side, it.partner))
-        }));
-        latest.dedup();
-        // The files come last, since each stands for all its entries.
-        latest.extend(
-            files.iter().map(|(&id, &parties)| (id, known.get(&id).map_or(parties, |&it| it.max(parties)))),
-        );
-        let moved = HashSet::<_>::from_iter(latest.iter().map(|it| it.0));
-        self.0.retain(|it| !moved.contains(&it.0));
-        self.0.extend(latest);
-        self.0.drain(..self.0.len().saturating_sub(MOST_SEEN.max(files.len())));
-        is_news
-    }
-
-    /// Says whether there was any.
-    pub(super) fn forget_the_older_half(&mut self) -> bool {
-        self.0.drain(..self.0.len().div_ceil(2)).count() > 0
-    }
-}
 
 /// What is kept of evidence that did not fit.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,6 +33,11 @@ pub struct Stop {
 impl Stop {
     pub(crate) fn new(doubt: Doubt, day: Day, came_ms: u64) -> Self {
         Self { doubt, day, came_ms, is_answered: !doubt.needs_open() }
+    }
+
+    /// For a payment of that day that has fitted, and may be for other invoices too.
+    pub(super) fn for_those_to_come(day: Day) -> Self {
+        Self::new(Doubt::Payment { day, cents: None }, day, 0)
     }
 
     /// For one that is not believed.
@@ -110,6 +68,7 @@ impl Files {
             let credits = std::mem::take(&mut export.credits).into_iter().zip(0..);
             self.evidence.extend(credits.map(|((key, cents), place)| Evidence {
                 id: export.id ^ (key.partner.0 ^ key.number ^ cents.rotate_left(8)).wrapping_add(place << 1),
+                sighting: Sighting::default(),
                 file: export.id ^ key.number ^ cents,
                 kind: EvidenceKind::Payment,
                 side: key.side,
@@ -118,6 +77,8 @@ impl Files {
                 numbers: Vec::new(),
                 words: vec![key.number],
                 cents: Some(cents),
+                entry_cents: None,
+                text: String::new(),
                 day: None,
             }));
         }
@@ -127,10 +88,15 @@ impl Files {
 /// Call it once the lists and the e-invoices have been read. Those that have `arrived` were not listed before.
 pub(super) fn read(sheet: &mut Sheet, files: &Files, listed: &Listed, arrived: &[Key], facts: &Facts) {
     let given = files.given;
-    meet_the_stops(sheet, files, listed, arrived);
+    let all = remainders::weigh(sheet, &files.evidence, facts);
+    meet_the_stops(sheet, files, &all, listed, arrived);
     let new = HashSet::<_>::from_iter(arrived.iter().chain(&listed.new));
+    new.iter().for_each(|key| meet_the_quotes(sheet, key, given.day));
+    if files.extent != Extent::Addition {
+        sheet.quoted.forget_what_is_spent(given.day);
+    }
     let mut misfits = BTreeMap::<(Scope, bool), Stop>::new();
-    for (evidence, is_news) in files.evidence.iter().zip(sheet.seen.note(&files.evidence)) {
+    for (evidence, is_news) in all.iter().zip(sheet.seen.note(&all)) {
         if !is_news {
             // A payment may come before the second of its bills.
             let named = Vec::from_iter(named(sheet, evidence).filter(|key| new.contains(key)));
@@ -140,10 +106,14 @@ pub(super) fn read(sheet: &mut Sheet, files: &Files, listed: &Listed, arrived: &
         let day = evidence.day.map_or(given.day, |day| day.min(given.day));
         let doubt = match evidence.kind {
             EvidenceKind::Note => Doubt::Note { day, cents: evidence.cents },
-            EvidenceKind::Payment => Doubt::Payment { day, cents: evidence.cents },
+            EvidenceKind::Payment | EvidenceKind::PassedOver => Doubt::Payment { day, cents: evidence.cents },
             EvidenceKind::Unread => Doubt::Unread(day),
         };
-        for scope in take(sheet, evidence, files, facts) {
+        let scopes = take(sheet, evidence, files, facts);
+        if scopes.is_empty() {
+            keep_its_quotes(sheet, evidence, day, facts);
+        }
+        for scope in scopes {
             // Only an account has amounts that a person could be asked for.
             let doubt = if scope.1.is_none() && doubt.needs_open() { Doubt::Unread(day) } else { doubt };
             let stop = Stop::new(doubt, day, given.ms);
@@ -163,12 +133,12 @@ pub(super) fn read(sheet: &mut Sheet, files: &Files, listed: &Listed, arrived: &
 }
 
 /// The rows of a list with new contents are judged anew, and so is whatever has just come.
-fn meet_the_stops(sheet: &mut Sheet, files: &Files, listed: &Listed, arrived: &[Key]) {
+fn meet_the_stops(sheet: &mut Sheet, files: &Files, beside: &[Evidence], listed: &Listed, arrived: &[Key]) {
     let today = files.given.day;
     // Only a whole list carries the setoffs of a debt that is billed anew.
     let is_beyond = |doubt| files.extent == Extent::Addition && matches!(doubt, Doubt::Note { .. });
     let mut latest_beside = [None; 2];
-    for it in &files.evidence {
+    for it in beside {
         latest_beside[it.side as usize] = latest_beside[it.side as usize].max(it.day.or(Some(today)));
     }
     for key in listed.fresh.iter().chain(&listed.new).chain(arrived) {
@@ -195,6 +165,29 @@ fn meet_the_stops(sheet: &mut Sheet, files: &Files, listed: &Listed, arrived: &[
                 row.doubt(stop.doubt);
             }
         }
+    }
+}
+
+/// A row that has just come waits if an earlier payment may have been for it.
+fn meet_the_quotes(sheet: &mut Sheet, key: &Key, today: Day) {
+    let list = sheet.date_of_list(key);
+    let Some(row) = sheet.rows.get_mut(key) else { return };
+    let Some(day) = row.invoice.as_ref().and_then(|it| sheet.quoted.last_day_of(*key, it)) else { return };
+    let stop = Stop::for_those_to_come(day);
+    if list.map_or(stop.reaches(row, today), |list| !knows_of(list.day, stop.doubt)) {
+        row.doubt(stop.doubt);
+    }
+}
+
+/// For evidence that fits.
+fn keep_its_quotes(sheet: &mut Sheet, evidence: &Evidence, day: Day, facts: &Facts) {
+    let Some(partner) = evidence.partner else { return };
+    let account = Key { side: evidence.side, partner, number: 0 };
+    let own = BTreeSet::from_iter(named(sheet, evidence));
+    let odd_cents = evidence.entry_cents.filter(|it| !remainders::sum(sheet, &own, facts).contains(it));
+    let invoices = own.iter().filter_map(|key| sheet.rows[key].invoice.as_ref());
+    if !sheet.quoted.keep(account, &evidence.text, invoices, odd_cents, day) {
+        sheet.add_stop(account.scope(), Stop::for_those_to_come(day));
     }
 }
 

@@ -15,8 +15,8 @@
 //! | 2 | Each side has one newest list. An export supersedes by all its rows, and an empty one for both sides. Equal contents renew nothing. | `exports`, `copies` |
 //! | 3 | A person's sending renews a bill's e-invoice only before it is due. A program's never does. | `einvoices` |
 //! | 4 | A list must add up: no number rises or returns, one with a new setoff stands at just its remainder, and no credit vanishes. Otherwise its account waits. | `lists`, `doubts`, `booked` |
-//! | 5 | [`Evidence`] takes out the bills that it names, once. No amount of it is kept. | `evidence` |
-//! | 6 | It must fit. Otherwise its account or its side waits, until a later list or a confirmation. | `evidence` |
+//! | 5 | [`Evidence`] takes out the bills that it names, once. No amount of it is kept. | `evidence`, `seen`, `quoted` |
+//! | 6 | It must fit. Otherwise its account or its side waits, until a later list or a confirmation. | `evidence`, `remainders` |
 //! | 7 | Credits, unbooked setoffs and closed runs bound each account. | `offer` |
 //! | 8 | [`Change::Pay`] takes bills out for good. | `paying` |
 //! | 9 | A refund is a list's own balance below zero, where no row was read by a guess. | `offer` |
@@ -42,9 +42,12 @@ mod lists;
 mod marks;
 mod offer;
 mod paying;
+mod quoted;
 mod refused;
+mod remainders;
 mod renaming;
 mod room;
+mod seen;
 mod sheet;
 mod twins;
 
@@ -54,13 +57,15 @@ pub use self::{
     barred::{Barred, Trace},
     change::{
         Change, Choosing, Confirmation, Evidence, EvidenceKind, Export, Extent, Files, Outcome, Queued,
-        Rejection, Sender, Which,
+        Rejection, Sender, Sighting, Which,
     },
     doubts::Doubt,
-    evidence::{Seen, Stop},
+    evidence::Stop,
     facts::{Facts, Missing, Moment, Setoff},
     offer::{Hold, Offer, Offered, Reason, Refund, offer},
     paying::{Bill, Figure, NoFigure, Paid, Paying},
+    quoted::Quoted,
+    seen::Seen,
     sheet::{Closed, EInvoice, ExportFile, Exported, Key, Peak, Row, Scope, Sheet},
 };
 pub(crate) use self::{room::Room, sheet::parse_day};

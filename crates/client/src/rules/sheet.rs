@@ -9,7 +9,7 @@ use gridlock_book::{Day, Entry, FirmTag, Invoice, Padding, ReferenceTag, Side};
 use gridlock_protocol::{RunId, day_of};
 use serde::{Deserialize, Serialize};
 
-use super::{Barred, Doubt, Extent, Facts, Missing, Moment, Paid, REMAINDER_RUNS, Seen, Stop, Trace};
+use super::{Barred, Doubt, Extent, Facts, Missing, Moment, Paid, Quoted, REMAINDER_RUNS, Seen, Stop, Trace};
 use crate::Choices;
 
 /// So many rows without their invoices take the room of one slot in a backup.
@@ -134,6 +134,8 @@ pub struct Sheet {
     pub stops: BTreeMap<(Scope, bool), Stop>,
     /// See [`Seen`].
     pub seen: Seen,
+    /// See [`Quoted`].
+    pub quoted: Quoted,
     /// Counts the files, marks and amounts that it has taken, so that no [confirmation](super::Confirmation) lifts one unseen.
     pub revision: u32,
     /// When a doubt may last have ended, or day 0: for an undo for one firm, and for one for all.

@@ -1,7 +1,7 @@
 //! What holds for any sheet, whatever is truly owed.
 
 use gridlock_client::rules::{
-    Change, Evidence, EvidenceKind, Extent, Facts, Files, Key, Queued, Sheet, Which, apply, offer,
+    Change, Evidence, EvidenceKind, Extent, Facts, Files, Key, Queued, Sheet, Sighting, Which, apply, offer,
 };
 
 use crate::oracles::{Fault, ensure};
@@ -10,6 +10,7 @@ use crate::oracles::{Fault, ensure};
 pub fn evidence(kind: EvidenceKind, id: u64, account: Key, names: &[Key], cents: Option<u64>) -> Evidence {
     Evidence {
         id: 2 * id,
+        sighting: Sighting::default(),
         file: id,
         kind,
         side: account.side,
@@ -18,6 +19,8 @@ pub fn evidence(kind: EvidenceKind, id: u64, account: Key, names: &[Key], cents:
         numbers: names.iter().map(|key| key.number).collect(),
         words: Vec::new(),
         cents,
+        entry_cents: None,
+        text: String::new(),
         day: None,
     }
 }
