@@ -83,6 +83,8 @@ pub struct Outcome {
     and_gates: u64,
     and_gates_per_invoice: f64,
     layers: u64,
+    /// Unknown if every member has restarted since it ended the run.
+    trips: Option<u64>,
 }
 
 /// What the circuit says of its own run.
@@ -95,13 +97,14 @@ pub struct Circuit {
     pub blocks: u32,
     pub and_gates: u64,
     pub layers: u64,
+    pub trips: Option<u64>,
 }
 
 impl Outcome {
     /// Fails unless the circuit's audit agrees with the checked setoffs.
     pub fn new(economy: &Economy, totals: Totals, circuit: Circuit) -> anyhow::Result<Self> {
         let Totals { confirmed_invoices, confirmed_cents, cleared_invoices, cleared_cents } = totals;
-        let Circuit { audit, is_bounded, certified, coins, blocks, and_gates, layers } = circuit;
+        let Circuit { audit, is_bounded, certified, coins, blocks, and_gates, layers, trips } = circuit;
         let upper_bound_cents = audit.filter(|_| is_bounded).map(|audit| audit.upper_bound_cents);
         anyhow::ensure!(
             audit.is_none_or(|audit| audit.total_cents == cleared_cents)
@@ -125,6 +128,7 @@ impl Outcome {
             and_gates,
             and_gates_per_invoice: and_gates as f64 / invoices.max(1) as f64,
             layers,
+            trips,
         })
     }
 

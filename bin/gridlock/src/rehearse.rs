@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Instant;
 
 use anyhow::Context;
-use gridlock_clearing::{Coins, rehearse};
+use gridlock_clearing::{Coins, Tally, rehearse};
 use gridlock_economies::{Books, Economy, check};
 use gridlock_rules::state::circuit_mode;
 use serde::Serialize;
@@ -49,6 +49,9 @@ struct Phase {
     /// The same, with every product in a sum of products counted apart.
     products_per_invoice: f64,
     layers: u64,
+    trips: u64,
+    /// Between servers that are far apart, without the checks and the checkpoints.
+    bytes_a_member: u64,
 }
 
 pub fn run(Args { invoices, options, seed, usual_slots }: Args, json: bool) -> anyhow::Result<()> {
@@ -74,6 +77,14 @@ pub fn run(Args { invoices, options, seed, usual_slots }: Args, json: bool) -> a
     let totals = check(&economy, &setoffs).context("the result is wrong. Please report this bug")?;
     let cost = &rehearsal.cost;
     let per_invoice = |and_gates: u64| and_gates as f64 / economy.rows().len().max(1) as f64;
+    let phase = |name: &str, tally: Tally| Phase {
+        name: name.to_owned(),
+        and_gates_per_invoice: per_invoice(tally.and_gates()),
+        products_per_invoice: per_invoice(tally.and_gates() - tally.gates + tally.products),
+        layers: tally.layers,
+        trips: tally.trips,
+        bytes_a_member: tally.bytes_a_member(),
+    };
     let circuit = Circuit {
         audit: Some(rehearsal.audit),
         is_bounded: options.audit || rehearsal.certified == Some(true),
@@ -82,19 +93,13 @@ pub fn run(Args { invoices, options, seed, usual_slots }: Args, json: bool) -> a
         blocks: rehearsal.blocks,
         and_gates: cost.and_gates(),
         layers: cost.layers(),
+        trips: Some(cost.total().trips),
     };
     let report = Report {
         outcome: Outcome::new(&economy, totals, circuit)?,
         slots: job.slots(),
         rehearsal_seconds,
-        phases: (cost.phases.iter())
-            .map(|(name, cost)| Phase {
-                name: name.clone(),
-                and_gates_per_invoice: per_invoice(cost.and_gates()),
-                products_per_invoice: per_invoice(cost.and_gates() - cost.gates + cost.products),
-                layers: cost.layers,
-            })
-            .collect(),
+        phases: cost.phases.iter().map(|(name, tally)| phase(name, *tally)).collect(),
     };
     let text = options.write(&economy, &setoffs, &report)?;
     drop(progress);
@@ -103,23 +108,22 @@ pub fn run(Args { invoices, options, seed, usual_slots }: Args, json: bool) -> a
         print!("{text}");
     } else {
         report.outcome.print();
-        print_costs(&report.phases);
+        print_costs(report.phases.iter().chain([&phase("in all", cost.total())]));
     }
     report.outcome.warn();
     Ok(())
 }
 
-fn print_costs(phases: &[Phase]) {
-    let total = Phase {
-        name: "in all".into(),
-        and_gates_per_invoice: phases.iter().map(|phase| phase.and_gates_per_invoice).sum(),
-        products_per_invoice: phases.iter().map(|phase| phase.products_per_invoice).sum(),
-        layers: phases.iter().map(|phase| phase.layers).sum(),
+fn print_costs<'a>(phases: impl Iterator<Item = &'a Phase>) {
+    let print = |name: &str, [fused, apart, layers, trips, megabytes]: [String; 5]| {
+        println!("{name:<16} {fused:>16} {apart:>10} {layers:>10} {trips:>10} {megabytes:>12}");
     };
-    println!("\n{:<16} {:>16} {:>10} {:>10}", "Phase", "ANDs an invoice", "Unfused", "Layers");
-    for Phase { name, and_gates_per_invoice, products_per_invoice, layers } in phases.iter().chain([&total]) {
+    println!();
+    print("Phase", ["ANDs an invoice", "Unfused", "Layers", "Trips", "MB a member"].map(String::from));
+    for phase in phases {
         let [fused, apart] =
-            [and_gates_per_invoice, products_per_invoice].map(|n| grouped(n.round() as u128));
-        println!("{name:<16} {fused:>16} {apart:>10} {:>10}", grouped((*layers).into()));
+            [phase.and_gates_per_invoice, phase.products_per_invoice].map(|n| n.round() as u64);
+        let figures = [fused, apart, phase.layers, phase.trips, phase.bytes_a_member / 1_000_000];
+        print(&phase.name, figures.map(|figure| grouped(figure.into())));
     }
 }

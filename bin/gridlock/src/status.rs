@@ -13,7 +13,7 @@ use gridlock_protocol::{
 use gridlock_server::api::AWAITS_READMISSION;
 use serde_json::json;
 
-const TIMEOUT: Duration = Duration::from_secs(3);
+pub const TIMEOUT: Duration = Duration::from_secs(3);
 /// What a run may take at most.
 const NIGHT_MINUTES: f64 = 480.0;
 
@@ -29,11 +29,16 @@ type Answer = (ServerId, Result<Status, Trouble>);
 
 pub fn run(Args { charter }: Args, json: bool) -> anyhow::Result<()> {
     let client = Client::new(gridlock_firm::load_charter(&charter)?);
-    let (answers, workers, room) = crate::runtime::until_interrupted(async {
+    let (answers, workers, room, trips) = crate::runtime::until_interrupted(async {
         crate::charter::follow_amendments(&client, &charter).await;
         let workers =
             ServerId::ALL.map(async |server| client.workers(server, TIMEOUT).await.unwrap_or_default());
-        Ok(futures::join!(client.statuses(TIMEOUT), futures::future::join_all(workers), client.room(TIMEOUT)))
+        Ok(futures::join!(
+            client.statuses(TIMEOUT),
+            futures::future::join_all(workers),
+            client.room(TIMEOUT),
+            client.forecast_of_trips(TIMEOUT)
+        ))
     })?;
     let charter = client.charter();
     let statuses = || answers.iter().filter_map(|(_, answer)| answer.as_ref().ok());
@@ -63,7 +68,8 @@ pub fn run(Args { charter }: Args, json: bool) -> anyhow::Result<()> {
             })
         };
         let servers: Vec<_> = answers.iter().map(server).collect();
-        let forecast = forecast.map(|it| json!({ "seconds": it.seconds, "memory_bytes": it.memory_bytes }));
+        let forecast = forecast
+            .map(|it| json!({ "seconds": it.seconds, "memory_bytes": it.memory_bytes, "trips": trips }));
         println!(
             "{:#}",
             json!({ "serving": serving, "summary": summary, "forecast": forecast, "room_slots": room, "servers": servers })

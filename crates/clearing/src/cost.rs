@@ -11,14 +11,21 @@ pub struct Cost {
 }
 
 impl Cost {
+    /// That of all phases.
+    pub fn total(&self) -> Tally {
+        let mut total = Tally::default();
+        self.phases.iter().for_each(|&(_, tally)| total += tally);
+        total
+    }
+
     /// All the work, as [`Tally::and_gates`] counts it.
     pub fn and_gates(&self) -> u64 {
-        self.phases.iter().map(|(_, tally)| tally.and_gates()).sum()
+        self.total().and_gates()
     }
 
     /// Sequential round trips.
     pub fn layers(&self) -> u64 {
-        self.phases.iter().map(|(_, tally)| tally.layers).sum()
+        self.total().layers
     }
 
     pub(crate) fn add(&mut self, phase: &str, work: Tally) {

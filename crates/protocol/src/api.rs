@@ -46,6 +46,8 @@ pub enum Request {
     Time(crate::VariantSince<3, ()>),
     /// Anyone. Answered by [`Response::Room`].
     Room(VariantSince<4, ()>),
+    /// Anyone. Answered by [`Response::Trips`].
+    Trips(VariantSince<4, ()>),
 }
 
 impl Request {
@@ -131,6 +133,8 @@ pub enum Response {
     Publication(VariantSince<4, Digest>),
     /// The most slots that a firm gets now if it has neither a quota nor a book.
     Room(VariantSince<4, u32>),
+    /// See [`Request::Trips`].
+    Trips(VariantSince<4, crate::Trips>),
 }
 
 impl Response {

@@ -45,7 +45,7 @@ pub use self::{
     receipt::{Admission, Receipt, ReceiptRoot, Saved},
     refresh::{Escrow, Refresh},
     schedule::{Cutoff, CutoffRule, Rescheduling, RunId, Schedule, ScheduleMode, date_of, day_of},
-    status::{Forecast, Health, Night, RunStatus, Status, WorkerHealth, WorkerStatus},
+    status::{Forecast, Health, Night, RunStatus, Status, Trips, WorkerHealth, WorkerStatus},
     version::{CIRCUIT, Since, VERSION, VariantSince, version_of},
 };
 

@@ -65,6 +65,15 @@ pub struct Forecast {
     pub memory_limit_bytes: Option<u64>,
 }
 
+/// The one-way trips that a run must wait for, one after another, between servers that are far apart.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Trips {
+    /// Those of the latest run, if this server has computed its last step since it started.
+    pub counted: Option<(RunId, u64)>,
+    /// Those of the open run, if it closed now.
+    pub forecast: Option<u64>,
+}
+
 /// What a server knows of another machine of its operator.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WorkerStatus {

@@ -39,3 +39,9 @@ pub(crate) fn of_the_open_run(cx: &Context) -> Option<Forecast> {
         memory_limit_bytes: cx.middleware.memory_limit_bytes(),
     })
 }
+
+/// There are none before the run has books.
+pub(crate) fn trips(cx: &Context) -> Option<u64> {
+    let (outline, mode, _) = cx.host.outlook();
+    (outline.slots > 0).then(|| outline.estimate(mode).trips())
+}

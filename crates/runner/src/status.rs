@@ -41,6 +41,8 @@ struct StepReport {
     progress: f64,
     and_gates: u64,
     layers: u64,
+    /// Those of the whole run, after its last step.
+    trips: Option<u64>,
 }
 
 /// Ends a write, also by a panic.
@@ -94,8 +96,14 @@ impl Report {
                 progress: run.progress(),
                 and_gates,
                 layers,
+                trips: run.is_done().then(|| run.cost().total().trips),
             });
         }
+    }
+
+    /// See [`Trips::counted`](gridlock_protocol::Trips::counted).
+    pub fn trips(&self) -> Option<(RunId, u64)> {
+        self.local.lock().as_ref().and_then(|local| Some((local.run, local.step?.trips?)))
     }
 
     pub fn set_obstacle(&self, error: Option<&io::Error>) {

@@ -182,6 +182,7 @@ impl Night<'_> {
             blocks: told.first().map_or(0, |told| told.blocks),
             and_gates: costs.and_gates,
             layers: costs.layers,
+            trips: client.trips_of(RUN, crate::status::TIMEOUT).await,
         };
         let setoffs = self.books.reconcile(&told.into_iter().map(|told| told.setoffs).collect::<Vec<_>>())?;
         let totals = check(economy, &setoffs).context("the result is wrong. Please report this bug")?;

@@ -116,6 +116,8 @@ struct Report {
     run_seconds: Option<f64>,
     #[serde(flatten)]
     costs: Option<RunCosts>,
+    /// The one-way trips that the run waited for, as its members counted them.
+    trips: Option<u64>,
     fetch: Option<Summary>,
     /// `rehearse --seed` repeats the run with this.
     seed: Option<Digest>,
@@ -208,6 +210,7 @@ async fn play(
         let costs = follow_run(&client, run, |_| {}).await;
         report.run_seconds = closed_at.map(|closed_at| (costs.published_at - closed_at).as_secs_f64());
         report.costs = Some(costs);
+        report.trips = client.trips_of(run, crate::status::TIMEOUT).await;
         let (summary, seed) = fetch(&client, &simulated, run, args.out.as_deref(), history).await?;
         (report.fetch, report.seed) = (Some(summary), seed);
     }

@@ -64,7 +64,9 @@ fn only_what_both_sides_confirm_is_cleared_and_the_auditor_sees_the_proof() {
         assert_eq!((&report["cleared_cents"], &report["upper_bound_cents"]), (&2100.into(), &2100.into()));
         assert_eq!((&report["certified"], &report["fell_back"]), (&true.into(), &false.into()));
     }
-    for field in ["and_gates_per_invoice", "layers", "run_seconds", "bytes_sent_max", "peak_rss_bytes_max"] {
+    for field in
+        ["and_gates_per_invoice", "layers", "trips", "run_seconds", "bytes_sent_max", "peak_rss_bytes_max"]
+    {
         assert!(shared[field].as_f64().unwrap() > 0.0, "{field}");
     }
     assert_eq!(progress(dir), 1.0);

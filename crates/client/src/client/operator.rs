@@ -6,8 +6,8 @@ use std::time::Duration;
 use gridlock_book::FirmTag;
 use gridlock_protocol::{
     Abandonment, AuditShare, EarlyClose, Endorsed, Enrolment, Invalid, Lookup, Member, Night, QUORUM,
-    Question, Refresh, Request, Rescheduling, Response, RunId, SecretKey, ServerId, Status, VariantSince,
-    WITNESSES,
+    Question, Refresh, Request, Rescheduling, Response, RunId, SecretKey, ServerId, Status, Trips,
+    VariantSince, WITNESSES,
 };
 
 use super::{
@@ -175,6 +175,34 @@ impl Client {
             Vec::from_iter(futures::future::join_all(ServerId::ALL.map(ask)).await.into_iter().flatten());
         answers.sort_unstable();
         answers.get(WITNESSES - 1).copied()
+    }
+
+    /// The [trips](Trips) of a published run, by the word of those who ended it.
+    pub async fn trips_of(&self, run: RunId, timeout: Duration) -> Option<u64> {
+        self.median_of_trips(timeout, |trips| {
+            trips.counted.filter(|&(of, _)| of == run).map(|(_, count)| count)
+        })
+        .await
+    }
+
+    /// The same for the open run, if it closed now.
+    pub async fn forecast_of_trips(&self, timeout: Duration) -> Option<u64> {
+        self.median_of_trips(timeout, |trips| trips.forecast).await
+    }
+
+    async fn median_of_trips(&self, timeout: Duration, figure: impl Fn(Trips) -> Option<u64>) -> Option<u64> {
+        let ask = async |server| match self
+            .link(server)
+            .request(timeout, &|_| Request::Trips(VariantSince(())))
+            .await
+        {
+            Ok(Response::Trips(VariantSince(trips))) => figure(trips),
+            _ => None,
+        };
+        let mut answers =
+            Vec::from_iter(futures::future::join_all(ServerId::ALL.map(ask)).await.into_iter().flatten());
+        answers.sort_unstable();
+        answers.get(answers.len() / 2).copied()
     }
 
     /// Asks all seven at once. The answers are in the servers' order.

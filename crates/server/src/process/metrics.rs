@@ -133,9 +133,12 @@ fn gauges_of(workers: &[WorkerStatus]) -> [Gauge; 3] {
 /// The label under which a request's latency is counted.
 pub fn kind_of(request: &Request) -> &'static str {
     match request {
-        Request::Status | Request::Nights | Request::Workers | Request::Time(_) | Request::Room(_) => {
-            "status"
-        }
+        Request::Status
+        | Request::Nights
+        | Request::Workers
+        | Request::Time(_)
+        | Request::Room(_)
+        | Request::Trips(_) => "status",
         Request::Save(_) => "save",
         Request::Ask(asked) if matches!(asked.question, Question::Statement(..)) => "statement",
         Request::Ask(_) => "question",

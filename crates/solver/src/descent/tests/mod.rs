@@ -151,13 +151,7 @@ fn descended(firms: usize, debts: &Debts, schedule: &DescentSchedule, lanes: usi
 }
 
 fn since(before: Tally, now: Tally) -> Tally {
-    Tally {
-        gates: now.gates - before.gates,
-        products: now.products - before.products,
-        exchanged_bits: now.exchanged_bits - before.exchanged_bits,
-        opened_bits: now.opened_bits - before.opened_bits,
-        layers: now.layers - before.layers,
-    }
+    now - before
 }
 
 fn assert_as_modelled(firms: usize, debts: &Debts, schedule: &DescentSchedule, lanes: usize) {

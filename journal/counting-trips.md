@@ -1,0 +1,25 @@
+# Counting trips
+
+10 January 2027.
+
+## The problem
+
+Reports gave `layers`, and we took a layer for a round trip or for half of one, as it suited. A pilot of 2,000 firms at 30 ms has 102,000
+layers and took 46 minutes, which neither reading explains. A narrow layer is one trip, a wide one two, a pass five, and a
+pass that waits for a worker more. So a change could save layers and lose time.
+
+## Options
+
+| Way | For | Against |
+|---|---|---|
+| The slope of a night's time over the emulated round trip | It is the real thing | An hour a point, and noisy on a busy machine |
+| A logical clock in every message | Exact | It changes the wire, a liar can set it, and a rehearsal has none |
+| **A model of the engine, run on each program's order** | Rehearsals and servers get the same figure, for nothing | It must follow the engine |
+
+We chose the model (`crates/circuit/src/trips.rs`), and check it against a logical clock outside the product
+(`crates/clearing/examples/clocked.rs`). That clock ticks when no thread of five members can run, so the machine's load does not matter.
+
+A real night's figure is not in the log, whose entries stay as they were. The members that end a run tell it when asked.
+
+`crates/clearing/examples/costs.rs` counts a solve without running its gates, in 6 s at 2,000 firms and 4 minutes at 400,000.
+Its backend makes up the openings: a tour in the rows' order, and random outcomes for the sorts.
