@@ -42,6 +42,6 @@ The queue with two computers, closed runs beside `confirm` and `pay`, erased sta
 - After 3,000 unsent bills through `pay` in a small book, the backup is full, and `confirm --all` lifts the older ones as `missing_marks`. After 600, a repeat for a bill that had left the files needed `--open`.
 - A list that is itself false is believed: one that has entered only the first of two credit notes, renumbers a paid bill, or has lost a credit while its side was away.
 - A payment that fitted its bill did not stop an e-invoice that it also quoted, if that came after the statement had gone. And two equal payments or credit notes in two files counted as one. [Both are mended](telling-payments-apart.md).
-- These rows are read as open debts: `Total 70001`, `Opening balance` or `Credit note 7` as a number, and a bill with a cheque's number or "überwiesen" in a note. An unsigned credit with only the status `Unapplied`, and a credit in another currency, lower nothing. "Payable 30 days before arrival" counts as 30 days.
+- A bill with a cheque's number or "überwiesen" in a note is read as open. The other misread rows that this check found [are mended](rows-that-may-be-anything.md).
 
 The pages, Python, the connectors and the two older formats were not tried.

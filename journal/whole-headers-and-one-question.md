@@ -52,7 +52,7 @@ So the lists stayed, merged by what they mean, and this change added lines where
 
 ## What remains
 
-- A sentence in a note is read only by its listed words.
+- A sentence in a note is read only by its listed words, and [so is a row's number](rows-that-may-be-anything.md#what-remains).
 - Titles, the sign, due dates and the order of dates keep their own questions. A list with all of them in doubt gets more than two.
 - A lone column of past days headed "date", and an unlisted unit among headings that are towns, have the same bytes as ordinary files that must be read without a question. The rule does not reach them.
 

@@ -231,8 +231,8 @@ pub fn import_under(
             let at = |line| Place { file: name.clone(), line };
             let needs_columns =
                 reading.problems.iter().any(|(_, problem)| *problem == Problem::UnknownColumns);
+            review.note_unread(reading.unread_sides, file);
             for (line, problem) in reading.problems {
-                review.note_unread(&problem, source.side, file);
                 review.report(at(line), problem);
             }
             bank_files.extend(reading.message.map(|message| BankFile { file, name: name.clone(), message }));

@@ -15,7 +15,7 @@ static INVOICE_TYPES: WordList = WordList::new(
      FAKTURA FACTURE FACTUREFOURNISSEUR FACTURECLIENT FACTURA FATTURA FACTUUR",
 );
 /// Words in the type of a credit.
-static CREDIT_TYPES: WordList = WordList::new("CREDIT REFUND DOBROPIS AVOIR");
+pub(crate) static CREDIT_TYPES: WordList = WordList::new("CREDIT REFUND DOBROPIS AVOIR");
 /// Words in a type, which mean that money has moved or that there is no invoice behind the entry.
 static OTHER_TYPES: WordList = WordList::new("PAYMENT PMT JOURNAL DEPOSIT CHECK CHEQUE EXPENSE");
 /// The status of a row that counts in its account, and is held back.

@@ -1,5 +1,7 @@
 //! What a reader hands to the review: a file's content, understood but not yet judged.
 
+use std::collections::BTreeSet;
+
 use gridlock_book::{Invoice, Side, normalise_firm_id, normalise_number};
 use jiff::civil::Date;
 
@@ -34,6 +36,8 @@ pub(crate) struct Reading {
     pub sighting: Option<Sighting>,
     /// Each with its line.
     pub problems: Vec<(usize, Problem)>,
+    /// Those on which it may have a row that was not read. Such a row may be anything, with any firm.
+    pub unread_sides: BTreeSet<Side>,
     /// Titles, headings, totals and the further items of an invoice.
     pub other_lines: Vec<usize>,
     /// The top of a table, for choosing its columns.
@@ -85,6 +89,14 @@ pub(crate) struct Record {
     pub follows: Vec<String>,
     /// What an e-invoice has taken off its amount as paid or allocated.
     pub prepaid_cents: i64,
+}
+
+impl Record {
+    /// Only the firm's answer can tell whether it is a debt or a credit.
+    pub fn is_undecided(&self) -> bool {
+        matches!(self.kind, Kind::Excluded(Problem::UnknownMeaning(_)))
+            || self.doubts.iter().any(|it| matches!(it, Problem::UnknownMeaning(_)))
+    }
 }
 
 #[derive(Clone, PartialEq)]

@@ -26,6 +26,10 @@ static MONTHS: WordList = WordList::new(
 /// With these, or with a month that nothing counts, days run from or to the end of a month.
 static ENDS: WordList =
     WordList::new("EOM EONM FM DFFM FDM ULTIMO MONATSENDE FOLGEMONAT FOLGEMONATS PROX MAANDEINDE KUUN");
+/// After a unit, they count back from a day that is not known.
+static EARLIER: WordList = WordList::new(
+    "BEFORE PRIOR AHEAD VOR VORHER AVANT ANTES PRIMA VOOR VOORAF FORE INNAN ENNEN PRZED PRED PRIJE",
+);
 const NUMBERS: [(i32, &str); 7] = [
     (1, "ONE EIN EINE EINEM EINER EINES UN UNE UNA"),
     (2, "TWO ZWEI DEUX DOS DUE TWEE"),
@@ -78,7 +82,9 @@ pub(crate) fn due_by(terms: &str, issued: Date) -> Option<Date> {
             .rfind(|it| !BEFORE_UNITS.has_exactly(it))
             .and_then(|it| number(it));
         let is_bare = || !all.get(at + 1).is_some_and(|it| CODES.has_exactly(it));
+        let counts_back = || all.get(at + 1).is_some_and(|it| EARLIER.has_exactly(it));
         let span = match count {
+            Some(_) if has_a_unit(word) && counts_back() => return None,
             Some(count) if DAYS.has_exactly(word) => Span::new().days(count),
             Some(count) if WEEKS.has_exactly(word) => Span::new().weeks(count),
             Some(count) if MONTHS.has_exactly(word) => Span::new().months(count),

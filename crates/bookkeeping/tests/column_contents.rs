@@ -140,3 +140,14 @@ fn a_sentence_in_any_language_may_say_that_a_row_is_paid() {
     let found = read(&settings(), &file(["Notes", "", "hoidettu käteisellä viime viikolla", ""]));
     assert_ne!(found, "123", "known bug: a sentence in unlisted words is passed over");
 }
+
+#[test]
+#[should_panic(expected = "known bug: a note that only says how a bill was paid is passed over")]
+fn a_note_may_say_how_a_row_was_paid() {
+    let found =
+        ["Cheque 100234", "überwiesen am 4.1."].map(|it| read(&settings(), &file(["Notes", "", it, ""])));
+    assert!(
+        found.iter().all(|it| it != "123"),
+        "known bug: a note that only says how a bill was paid is passed over"
+    );
+}

@@ -1,7 +1,7 @@
 //! Which rows of an export lower their account.
 
 use gridlock_book::Side;
-use gridlock_bookkeeping::{Field, Firm, Import, Mapping, Settings, Source, import};
+use gridlock_bookkeeping::{Field, Firm, Import, Mapping, Settings, Severity, Source, import};
 
 /// Each question is answered: only these values are debts.
 fn answered(file: &str, debts: &[&str]) -> Import {
@@ -133,4 +133,124 @@ fn a_row_that_is_not_understood_and_may_lower_a_debt_makes_its_account_or_side_u
         let found = import(&[source], firm, &Settings::default()).unclear;
         assert_eq!(Vec::from_iter(found.iter().map(|it| it.2.as_deref())), unclear, "{row}");
     }
+}
+
+/// The sides and accounts that wait, with no question answered.
+fn unclear(file: &str, side: Option<Side>) -> String {
+    let firm = Firm { id: "DE800000000", currency: "EUR", is_outsider: &|_| false };
+    let import = import(&[Source { side, ..Source::new("file", file.into()) }], firm, &Settings::default());
+    let scopes =
+        import.unclear.iter().map(|(_, side, id)| format!("{side:?}{}", id.as_deref().unwrap_or("")));
+    Vec::from_iter(scopes).join(" ")
+}
+
+#[test]
+fn a_row_that_cannot_be_read_stops_each_side_that_it_may_be_on() {
+    for (row, waiting) in [
+        ("payable,DE1,P,", "Payable"),
+        ("payable,DE1,P,10.0x", "Payable"),
+        ("receivable,8.1E+11,P,-10.00", "Receivable"),
+        ("paid,DE1,P,-10.00", "Payable Receivable"),
+        ("payable,DE1,P,1,x,-10.00", "Payable Receivable"),
+        ("payable,DE1,\"2,5.00\nreceivable,DE1,P,-10.00\n", "Payable Receivable"),
+        ("Total,,,4.00", "Payable Receivable"),
+        ("payable,DE1,2,5.00", ""),
+    ] {
+        let file = format!("side,counterparty,number,amount\npayable,DE1,1,10.00\n{row}");
+        assert_eq!(unclear(&file, None), waiting, "{row}");
+    }
+    assert_eq!(
+        unclear("counterparty,number,amount\nDE1,1,10.00\nDE1,P,1,x,-10.00", Some(Side::Payable)),
+        "Payable"
+    );
+}
+
+#[test]
+fn a_row_that_waits_for_an_answer_stops_what_it_may_lower() {
+    for (header, rows, waiting) in [
+        ("Payment status", "Open\nDE1,,2,4.00,Unapplied", "PayableDE1"),
+        ("S/H", "H\nDE1,,2,4.00,S", "PayableDE1"),
+        ("type", "Bill\nDE1,,2.0261E+11,4.00,XY", "PayableDE1"),
+        ("type", "Bill\n,New oven,2,4.00,XY", "Payable"),
+    ] {
+        let file = format!("counterparty,name,number,amount,{header}\nDE1,,1,10.00,{rows}");
+        assert_eq!(unclear(&file, Some(Side::Payable)), waiting, "{file}");
+    }
+}
+
+#[test]
+fn a_credit_in_another_currency_stops_its_account() {
+    for (row, waiting) in [
+        ("DE1,G7,4.00,USD,Credit note", "PayableDE1"),
+        ("DE1,P7,-4.00,USD,Payment", "PayableDE1"),
+        ("DE1,2,4.00,USD,Bill", ""),
+    ] {
+        let file = format!("counterparty,number,amount,currency,type\nDE1,1,10.00,EUR,Bill\n{row}");
+        assert_eq!(unclear(&file, Some(Side::Payable)), waiting, "{row}");
+        let import = answered(&format!("Firm,Ref,Amount,Currency,Type\n{}", row.replace("DE1", "Mill")), &[]);
+        assert!(import.credits.is_empty(), "{row}");
+    }
+}
+
+#[test]
+fn a_row_that_is_no_debt_by_an_unknown_status_lowers_its_account_by_a_guess() {
+    for (rows, cents) in [
+        ("Status\nMill,1,9.00,Open\nMill,2,4.00,Unapplied", 400),
+        ("Payment status\nMill,1,9.00,Open\nMill,2,4.00,Nicht zugeordnet", 400),
+        ("Status\nMill,1,9.00,Open\nMill,2,4.00,Credit note", 400),
+        ("Status\nMill,1,9.00,Open\nMill,2,4.00,Bezahlt", 0),
+        ("Status\nMill,1,9.00,Open\nMill,2,4.00,Rejected", 0),
+        ("Status\nMill,1,9.00,Open\nMill,2,4.00,Matched\nMill,P,-4.00,Matched", 0),
+        ("Status,Type\nMill,1,9.00,Open,Bill\nMill,2,4.00,Disputed,Bill", 0),
+        ("Status,Payment status\nMill,1,9.00,Open,Open\nMill,2,4.00,Archived,Paid", 0),
+    ] {
+        let import = answered(&format!("Firm,Ref,Amount,{rows}"), &[]);
+        let lowered: u64 = import.credits.iter().map(|it| it.cents).sum();
+        assert_eq!((lowered, import.items.len(), import.guessed.len()), (cents, 1, 1), "{rows}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug: a bill with an unlisted status counts as a credit")]
+fn a_paid_bill_lowers_nothing_whatever_its_status_is_called() {
+    let cents = credits("Firm,Ref,Amount,Status\nMill,1,9.00,Open\nMill,2,4.00,Apmaksāts", &[]);
+    assert_eq!(cents, 0, "known bug: a bill with an unlisted status counts as a credit");
+}
+
+/// How many bills are sent, and by how much their account is lowered, if the second row has this number.
+fn numbered(number: &str) -> (usize, u64) {
+    let import = answered(&format!("Firm,Ref,Amount\nMill,1,9.00\nMill,{number},4.00"), &[]);
+    assert_eq!(
+        (import.count(Severity::Error), import.guessed.len()),
+        (0, 2 - import.items.len()),
+        "{number}"
+    );
+    (import.items.len(), import.credits.iter().map(|it| it.cents).sum())
+}
+
+#[test]
+fn a_row_whose_number_calls_it_something_else_is_no_debt() {
+    for number in ["Total 70001", "Summe Konto 70001", "Opening balance", "Saldovortrag 2026", "41 (paid)"] {
+        assert_eq!(numbered(number), (1, 0), "{number}");
+    }
+    for number in
+        ["Credit note 7", "GUTSCHRIFT-7", "Nota di credito n. 7", "Payment 7", "Refund 7", "Storno 7"]
+    {
+        assert_eq!(numbered(number), (1, 400), "{number}");
+    }
+    for number in
+        ["Invoice 7", "TOTAL-7", "GS-7", "CREDITO7", "Miete 01/2027", "Abschlagszahlung 2", "Deposit 1"]
+    {
+        assert_eq!(numbered(number), (2, 0), "{number}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug: a credit that only its series marks is read as a debt")]
+fn a_credit_is_no_debt_whatever_its_number_calls_it() {
+    assert_eq!(
+        numbered("CN-7"),
+        (1, 400),
+        "known bug: a credit that only its series marks is read as a debt"
+    );
 }

@@ -71,6 +71,9 @@ fn terms_that_are_not_understood_keep_the_invoice_out_until_the_firm_answers() {
         "Zahlbar in 3 Tagen netto. Reklamationen innerhalb 30 Tagen",
         "Vorkasse. Lieferzeit 4 Wochen",
         "Prepayment, delivery within 30 days",
+        "Payable 30 days before arrival",
+        "Zahlbar 4 Wochen vor Anreise",
+        "Solde 30 jours avant la livraison",
         "Within ninety days of receipt",
         "Πληρωμή σε 60 ημέρες",
     ] {

@@ -80,10 +80,9 @@ fn files_that_were_not_sent_need_attention_at_every_look() {
     add_client(&a, "D", "1=1");
     overview(&a, "--send");
     a.export("D/inbox/open.csv", "1=abc");
-    let unsent = json!(["D", false, [], ["not_saved"]]);
-    assert_eq!(overview(&a, "")[0], unsent);
+    assert_eq!(overview(&a, "")[0], json!(["D", false, [], ["not_saved"]]));
     overview(&a, "--send");
-    assert_eq!(overview(&a, "")[0], unsent);
+    assert_eq!(overview(&a, "")[0], json!(["D", false, [], ["not_saved", "held_back", "confirm"]]));
     a.export("D/inbox/open.csv", "2=2");
     a.in_folder("D").run("send D/inbox/open.csv");
     assert_eq!(overview(&a, "")[0], json!(["D", true, [], []]));

@@ -93,7 +93,7 @@ impl History {
         self.export(
             &ledger,
             if way == 1 { 400 } else { 1 },
-            if way == 2 { "receivable,C,X,abc," } else { "" },
+            if way == 2 { "receivable,C,X,99999999999999," } else { "" },
         );
         match way {
             2..=4 => drop(a.watch(FILES)),

@@ -10,7 +10,12 @@ use crate::{desk::Desk, queue::fails, rows::many};
 #[test]
 fn a_sound_export_takes_its_paid_bill_out_beside_one_that_is_refused() {
     for bills in ["", "C/9=5"] {
-        for (hours, sales) in [(1, ">7=1000"), (-1, ">7=1000"), (0, ">7=1000 >3=abc")] {
+        for (hours, sales, offer) in [
+            (1, ">7=1000", ">7=1000"),
+            (-1, ">7=1000", ">7=1000"),
+            (0, ">7=1000 >3=99999999999999", ">7=1000"),
+            (0, ">7=1000 >3=abc", ""),
+        ] {
             let a = Desk::new();
             a.export("bills.csv", &format!("41=1000 {bills}"));
             a.export("sales.csv", ">7=1000");
@@ -20,7 +25,7 @@ fn a_sound_export_takes_its_paid_bill_out_beside_one_that_is_refused() {
             a.export("sales.csv", sales);
             a.cooperative.pass(SignedDuration::from_hours(-hours));
             a.watch("bills.csv sales.csv");
-            assert_eq!(a.offer(), format!(">7=1000 {bills}").trim(), "{hours}");
+            assert_eq!(a.offer(), format!("{offer} {bills}").trim(), "{hours}, {sales}");
         }
     }
 }

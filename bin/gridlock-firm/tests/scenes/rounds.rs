@@ -59,8 +59,13 @@ fn files_over_the_quota_cost_no_further_book_and_are_sent_once_it_is_raised() {
 
 #[test]
 fn a_faulty_export_stops_no_payment_that_a_good_one_shows() {
-    let faults: [fn(&Desk); 2] = [|a| a.export("invoices.csv", ">3=abc"), |a| a.remove("invoices.csv")];
-    for fault in faults {
+    let faults: [fn(&Desk); 3] = [
+        |a| a.export("invoices.csv", ">3=abc"),
+        |a| a.export("invoices.csv", ">3=99999999999999"),
+        |a| a.remove("invoices.csv"),
+    ];
+    // A row that cannot be read stops its own side.
+    for (fault, sale) in faults.into_iter().zip([0, 3, 3]) {
         let a = Desk::new();
         a.export("bills.csv", "1=1 2=20");
         a.export("invoices.csv", ">3=3");
@@ -68,7 +73,9 @@ fn a_faulty_export_stops_no_payment_that_a_good_one_shows() {
         a.export("bills.csv", "2=15 4=4");
         fault(&a);
         a.error_of("watch --once bills.csv invoices.csv");
-        assert!(a.offered("1") == 0 && a.offered("2") <= 15 && a.offered("4") == 0 && a.offered(">3") == 3);
+        assert!(
+            a.offered("1") == 0 && a.offered("2") <= 15 && a.offered("4") == 0 && a.offered(">3") == sale
+        );
         a.export("invoices.csv", ">3=3");
         a.run("watch --once bills.csv invoices.csv");
         assert_eq!(a.offer(), "2=15 4=4 >3=3");
@@ -129,9 +136,11 @@ fn a_bill_that_was_sent_by_hand_and_has_gone_again_between_two_rounds_is_taken_o
 #[test]
 fn watch_reads_an_export_again_when_an_answer_is_corrected() {
     let a = Desk::new();
-    a.learn("41 42");
-    a.write("open.csv", "side,counterparty,number,amount,status\npayable,B,41,300,E\npayable,B,42,5,open");
-    for (meaning, offer) in [("debt", "41=300 42=5"), ("no-debt", "42=5")] {
+    a.learn("41 42 C/43");
+    let rows = "payable,B,41,300,E\npayable,B,42,5,open\npayable,C,43,7,open";
+    a.write("open.csv", &format!("side,counterparty,number,amount,status\n{rows}"));
+    // `E` may mark a credit.
+    for (meaning, offer) in [("debt", "41=300 42=5 C/43=7"), ("no-debt", "C/43=7")] {
         a.run(&format!("meaning payables status E {meaning}"));
         a.watch("open.csv");
         assert_eq!(a.offer(), offer);

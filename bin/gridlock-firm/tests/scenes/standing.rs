@@ -58,7 +58,7 @@ fn a_firm_is_not_saved_while_its_watched_files_are_unsent() {
     a.export("open.csv", "2=2 3=abc");
     attention(&a, &["not_saved"]);
     a.watch("open.csv");
-    attention(&a, &["not_saved"]);
+    attention(&a, &["not_saved", "held_back", "confirm"]);
     a.export("other.csv", "2=2");
     a.run("send other.csv");
     attention(&a, &[]);

@@ -117,11 +117,21 @@ fn an_einvoice_that_may_be_paid_takes_part_by_a_list_or_an_answer() {
 }
 
 #[test]
-#[should_panic(expected = "known bug: an unreadable row without a credit's sign stops nothing")]
-fn a_payment_in_a_row_that_cannot_be_read_stops_its_side() {
-    let a = Desk::new();
-    a.learn("41");
-    a.write("open.csv", "side,counterparty,number,amount\npayable,B,41,1000.00\npayable,B,P,1,x,-1000.00\n");
-    a.run("send open.csv --despite-errors");
-    assert_eq!(a.offer(), "", "known bug: an unreadable row without a credit's sign stops nothing");
+fn a_payment_in_a_row_that_cannot_be_read_stops_its_side_until_it_is_mended() {
+    let list = "side,counterparty,number,amount\npayable,B,41,1000.00\n";
+    for command in ["send open.csv --despite-errors", "watch --once open.csv"] {
+        for row in ["payable,B,P,1,x,-1000.00", "payable,B,P,", "payable,B,P,paid", "paid,B,P,-1000.00"] {
+            let a = Desk::new();
+            a.learn("41 42");
+            a.write("open.csv", list);
+            a.watch("open.csv");
+            assert_eq!(a.offer(), "41=1000");
+            a.write("open.csv", &format!("{list}{row}\n"));
+            a.text(command);
+            assert_eq!(a.offer(), "", "{command}, {row}");
+            a.write("open.csv", &format!("{list}payable,B,42,5.00\n"));
+            a.text(command);
+            assert_eq!(a.offer(), "41=1000 42=5", "{command}, {row}");
+        }
+    }
 }

@@ -4,11 +4,11 @@ use std::collections::{HashMap, HashSet};
 
 use gridlock_book::{Side, normalise_number};
 
-use super::headers::TYPES;
+use super::headers::{TYPES, is_of_another_matter, is_of_how_to_pay};
 use super::marks::names_a_credit;
 use super::{Entry, Row, Table};
 use crate::credits::is_credit;
-use crate::meaning::Meaning;
+use crate::meaning::{Meaning, says_ended};
 use crate::money::denotes;
 use crate::record::{Kind, Parties, Record};
 use crate::settings::key;
@@ -22,6 +22,11 @@ static UNBOOKED: WordList = WordList::new(
 );
 static VOID: WordList = WordList::new(
     "DRAFT REFUNDED REJECTED VOID DELETED CANCEL REVERSED ENTWURF STORNIERT BROUILLON ANNUL ANULAD",
+);
+/// Further statuses of a bill that is being paid, is settled or is held. One that is missing can only cost setoffs.
+static OF_BILLS: WordList = WordList::new(
+    "INPAYMENT INZAHLUNG ENPAIEMENT SCHEDULED ROZLICZONO ROZLICZONA ROZLICZONY SUORITETTU DISPUTED INDISPUTE ONHOLD \
+     BLOCKED GESPERRT STRITTIG LITIGE ENLITIGE",
 );
 /// An account's two sides.
 pub(super) const SIDES: [[&str; 2]; 12] = [
@@ -110,8 +115,12 @@ impl Table<'_> {
                     marked.push((record, (account, mark)));
                 }
                 (false, Some(mark)) => {
-                    let sum = settled.entry((account, mark)).or_default();
+                    let sum = settled.entry((account.clone(), mark.clone())).or_default();
                     *sum = sum.saturating_add(record.amount_cents.abs());
+                    let is_by_status = matches!(record.kind, Kind::Excluded(Problem::NotApproved { .. }));
+                    if is_by_status && !were_negative && self.may_be_a_credit_by_status(*at, side) {
+                        marked.push((record, (account, mark)));
+                    }
                 }
                 (_, None) => {}
             }
@@ -153,6 +162,26 @@ impl Table<'_> {
             Kind::Excluded(Problem::NotAnInvoice(_)) => is_opposite && is_open(),
             Kind::Correction | Kind::Excluded(_) => false,
         }
+    }
+
+    /// Of a row that only statuses such as `Unapplied` call no debt. Neither they nor its type show it to be a bill.
+    fn may_be_a_credit_by_status(&self, at: usize, side: Side) -> bool {
+        let row = &self.body[at];
+        let is_of_a_bill = |status: &&str| {
+            let is_ended = says_ended(status).is_some() || VOID.is_in(status) || UNBOOKED.is_in(status);
+            !names_a_credit(status)
+                && (is_ended || OF_BILLS.has(status) || Meaning::of_status(status).is_some())
+        };
+        let is_a_bills_type = |(at, (header, cell)): (usize, (&str, &str))| {
+            let meaning = || self.answers.meaning(&Question::new(side, header, cell), Meaning::of_type(cell));
+            (self.layout.columns.get(&Field::Type) == Some(&at) || TYPES.is_in(header))
+                && !(is_of_how_to_pay(header) || is_of_another_matter(header) || cell.is_empty())
+                && meaning() == Some(Meaning::Debt)
+        };
+        let statuses = Vec::from_iter(self.ending_statuses(row, side));
+        !statuses.is_empty()
+            && !statuses.iter().any(is_of_a_bill)
+            && !self.header.cells.iter().zip(&row.cells).enumerate().any(is_a_bills_type)
     }
 
     /// Of a kind of document, a sign or a text of which the firm has said only that it is no debt.

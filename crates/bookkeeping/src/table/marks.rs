@@ -33,6 +33,9 @@ static VALID: WordList = WordList::new("ACTIVE AKTIV VALID APPROVED POSTED GEBUC
 /// Words in a header under which digits may be a code, as they may under a type's. Elsewhere they count something.
 static FLAGS: WordList = WordList::new("CODE KZ KENNZ FLAG INDICATOR KEY SCHLUSSEL FIELD FELD COLUMN SPALTE");
 static NO_BALANCES: WordList = WordList::new("DAY TAGE DAT NOT FOREIGN");
+pub(super) static CREDIT_NAMES: WordList = WordList::new(
+    "CREDITNOTE CREDITNOTES CREDITMEMO GUTSCHRIFT GUTSCHRIFTEN AVOIR CREDITNOTA NOTADICREDITO NOTADECREDITO DOBROPIS",
+);
 static CREDIT_CODES: WordList = WordList::new("CN CRN CM GS NC KG DG");
 static DONE: WordList =
     WordList::new("YES Y TRUE X JA OUI SI WAHR VRAI DONE COMPLETE COMPLETED RECEIVED MADE ERFOLGT");
@@ -281,6 +284,15 @@ impl Table<'_> {
         Some(format!("{}: {}", mark.column, mark.value))
     }
 
+    /// Its cells in all columns of statuses by which it is no debt.
+    pub(super) fn ending_statuses<'r>(&self, row: &'r Row, side: Side) -> impl Iterator<Item = &'r str> {
+        let unchosen = self.marks_in(row, side).filter_map(|(column, cell, question)| {
+            let meaning = self.answers.meaning(&question, Meaning::of_status(cell));
+            (column == Column::Status && meaning.is_some_and(|it| it != Meaning::Debt)).then_some(cell)
+        });
+        unchosen.chain(self.has_ended(row, side).then(|| self.layout.cell(row, Field::Status)))
+    }
+
     /// By the status that is read.
     pub(super) fn has_ended(&self, row: &Row, side: Side) -> bool {
         let [header, status] = [self.header, row].map(|it| self.layout.cell(it, Field::Status));
@@ -404,10 +416,7 @@ fn names_both_sides(header: &str) -> bool {
 }
 
 pub(super) fn names_a_credit(cell: &str) -> bool {
-    static NAMES: WordList = WordList::new(
-        "CREDITNOTE CREDITNOTES CREDITMEMO GUTSCHRIFT GUTSCHRIFTEN AVOIR CREDITNOTA NOTADICREDITO NOTADECREDITO DOBROPIS",
-    );
-    CREDIT_CODES.has(cell) || NAMES.has(cell)
+    CREDIT_CODES.has(cell) || CREDIT_NAMES.has(cell)
 }
 
 /// Of a cell in a column of [sides](Table::find_sides).

@@ -13,6 +13,7 @@ mod layout;
 mod list;
 mod lowering;
 mod marks;
+mod numbers;
 mod outline;
 mod parts;
 mod printed;
@@ -40,7 +41,7 @@ use self::outline::{Outline, Role};
 use self::questions::Answers;
 use self::rows::DELIMITERS;
 pub(crate) use self::rows::{Formatting, Row};
-use self::sides::side_of_label;
+use self::sides::{side_of_label, side_or_both};
 use self::sums::Sum;
 pub(crate) use self::wording::{has_a_scale, wording};
 use crate::date::may_have_year_first;
@@ -114,12 +115,17 @@ impl Reader<'_> {
 
     pub fn sheet(self, name: &str, rows: &[Row]) -> Reading {
         let top = &rows[..rows.len().min(TOP_ROWS)];
-        match Layout::find(top, &self.settings.mappings) {
+        let mut reading = match Layout::find(top, &self.settings.mappings) {
             Some(layout) => {
                 self.read(rows, name, Layout { side: layout.side.or(side_of_label(name)), ..layout }, false)
             }
             None => unknown_columns([top].into_iter()),
+        };
+        // The workbook's other sheets may be read all the same.
+        if reading.format == Reading::NOT_READ {
+            reading.unread_sides.extend(side_or_both(self.side));
         }
+        reading
     }
 
     fn read(self, rows: &[Row], sheet: &str, mut layout: Layout, splits_at_commas: bool) -> Reading {
@@ -299,7 +305,11 @@ impl Table<'_> {
                 reading.other_lines.push(row.line);
                 continue;
             }
-            match self.entry(at, part, &mut reading.problems) {
+            let entry = self.entry(at, part, &mut reading.problems);
+            if let Err(problem) = &entry {
+                reading.unread_sides.extend(self.sides_of_unread(row, problem));
+            }
+            match entry {
                 Ok(entry) => entries.push(entry),
                 Err(Problem::UnknownSide) if std::mem::replace(&mut is_side_reported, true) => {}
                 Err(problem) => reading.problems.push((row.line, problem)),
@@ -310,26 +320,29 @@ impl Table<'_> {
             self.read_credits(side, were_negative, &mut entries);
             self.answers.join_questions(side, &mut entries);
         }
-        // A book may be sent despite errors, and a credit must count then too.
+        let counted =
+            sums::spread(self.body.len(), sums.iter().filter_map(|sum| Some((sum.counts.clone()?, ()))));
+        let is_counted = Vec::from_iter(counted.iter().map(Option::is_some));
+        self.read_numbers(&mut entries, &is_counted);
+        // A book may be sent despite errors, and what may be a credit must count then too.
         entries.retain_mut(|Entry { record, damage, .. }| {
             let Some(problem) = damage.take() else { return true };
             if matches!(problem, Problem::DamagedNumber(_)) {
                 record.number.clear();
             }
             reading.problems.push((record.line, problem));
-            credits::is_credit(record)
+            credits::is_credit(record) || record.is_undecided()
         });
         if self.layout.style != Style::Items {
             self.ask_about_a_lone_sum(&mut entries, &sums);
-            let counted =
-                sums::spread(self.body.len(), sums.iter().filter_map(|sum| Some((sum.counts.clone()?, ()))));
-            let is_counted = Vec::from_iter(counted.iter().map(Option::is_some));
             reading.other_lines.extend(self.join_parts(&mut entries, &is_counted));
         }
         reading.records = entries.into_iter().map(|entry| entry.record).collect();
-        reading
-            .problems
-            .extend(sums.into_iter().filter_map(|sum| Some((self.body[sum.at].line, sum.problem?))));
+        // A total that does not add up shows a row that is missing or misread.
+        for (row, problem) in sums.into_iter().filter_map(|sum| Some((&self.body[sum.at], sum.problem?))) {
+            reading.unread_sides.extend(self.sides_of_unread(row, &problem));
+            reading.problems.push((row.line, problem));
+        }
         if let Some(column) =
             self.layout.unread_dates(self.header, self.body).filter(|&it| !self.dues.has(it))
         {

@@ -23,7 +23,7 @@ static SUBTOTAL_WORDS: WordList = WordList::new("SUBTOTAL SOUSTOTAL ZWISCHENSUMM
 /// The last word of a sum in a pivot table.
 static LAST_WORDS: WordList = WordList::new("TOTAL SUBTOTAL ERGEBNIS SUMME");
 /// They are a sum's only if it adds up, since an opening balance is none.
-static BALANCES: WordList = WordList::new("BALANCE SALDO ENDSALDO SOLDE ZUSTATEK");
+pub(super) static BALANCES: WordList = WordList::new("BALANCE SALDO ENDSALDO SOLDE ZUSTATEK");
 /// Deeper headings count as neighbours, so that no row has a long chain of them.
 pub(super) const MAX_DEPTH: usize = 4;
 
@@ -301,7 +301,7 @@ fn find_sums_by_amount(roles: &mut [Role], body: &[Row], layout: &Layout) {
     }
 }
 
-fn is_of_sums(word: &str) -> bool {
+pub(super) fn is_of_sums(word: &str) -> bool {
     TOTAL_WORDS.has(word) || SUBTOTAL_WORDS.has(word) || key(word) == "GRAND"
 }
 

@@ -31,6 +31,18 @@ impl Table<'_> {
         }
     }
 
+    /// Those whose debts a row with this problem may lower.
+    pub(super) fn sides_of_unread(&self, row: &Row, problem: &Problem) -> impl Iterator<Item = Side> + use<> {
+        side_or_both(match problem {
+            Problem::UnknownSide | Problem::MixedSides(_) => None,
+            // Its cells may have moved, or it stands for other rows.
+            Problem::OpenQuote | Problem::WrongWidth { .. } | Problem::WrongTotal { .. } => {
+                self.side_of(&Row::default()).ok()
+            }
+            _ => self.side_of(row).ok(),
+        })
+    }
+
     /// One side for the whole file is wrong if a row's type, the part that it is in, or the title speaks against it.
     pub(super) fn check_side(&self, row: &Row, part: &str, side: Side) -> Result<(), Problem> {
         let kind = self.layout.cell(row, Field::Type);
@@ -46,6 +58,10 @@ impl Table<'_> {
             None => Ok(()),
         }
     }
+}
+
+pub(super) fn side_or_both(known: Option<Side>) -> impl Iterator<Item = Side> {
+    Side::BOTH.into_iter().filter(move |&side| known.is_none_or(|it| it == side))
 }
 
 /// By the header of the contacts' column, or else by the titles. All are [`key`]s.
