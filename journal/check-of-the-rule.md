@@ -38,9 +38,8 @@ The queue with two computers, closed runs beside `confirm` and `pay`, erased sta
 
 ## What is left
 
-- A repeated `pay` keeps its first figure, also after a lower list. That is the price of the same answer everywhere. `--open` gets a new one.
-- After 3,000 unsent bills through `pay` in a small book, the backup is full, and `confirm --all` lifts the older ones as `missing_marks`. After 600, a repeat for a bill that had left the files needed `--open`.
-- A list that is itself false is believed: one that has entered only the first of two credit notes, renumbers a paid bill, or has lost a credit while its side was away.
+- [Mended since](what-later-files-take-back.md): a repeated `pay` kept its first figure after a lower list, `confirm --all` lifted the older of 3,000 unsent bills that had gone through `pay`, and a list that lost a credit while its side was away was believed.
+- A list that is itself false is believed: one that has entered only the first of two credit notes, or renumbers a paid bill.
 - A payment that fitted its bill did not stop an e-invoice that it also quoted, if that came after the statement had gone. And two equal payments or credit notes in two files counted as one. [Both are mended](telling-payments-apart.md).
 - A bill with a cheque's number or "überwiesen" in a note is read as open. The other misread rows that this check found [are mended](rows-that-may-be-anything.md).
 

@@ -21,7 +21,7 @@ The rule writes a figure into the sheet when no closed run has a stake in the bi
 | Freeze the amount and its run in the row, and take later setoffs off at each sending | One book fewer. But whether a setoff lies on another number would be judged anew against later lists, so a figure could turn into a refusal. |
 | **Store the figure, with the amount and the run that the firm gave** | Chosen. It costs a second book if a run had closed, and a few bytes for each paid row. |
 
-The question is stored so that a mistyped amount or run can be corrected. A repeat after the bill has left the files still gives the first figure, with a warning from the next day on. Giving 0 there was considered: it would guess that the bill left because it was paid, where an e-invoice may only have been moved to the bank's folder.
+The question is stored so that a mistyped amount or run can be corrected. At first a repeat gave that figure whatever later files said. Now [they end it](what-later-files-take-back.md).
 
 ## No figure rather than a bound
 

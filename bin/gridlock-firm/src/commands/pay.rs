@@ -19,7 +19,7 @@ use crate::reading;
 use crate::session::Session;
 
 /// It waits for five receipts, and for every run that has closed. Pay only what it then says. Repeating it, on any
-/// computer, gives the same answer.
+/// computer, gives the same answer, unless your files have shown less since.
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("which").required(true))]
 pub struct Args {
@@ -203,6 +203,9 @@ fn why_not(bill: &BillToPay, why: NoFigure) -> String {
         NoFigure::NotSaved | NoFigure::WaitsForRun(_) => "Repeat this command".into(),
         NoFigure::NotListed | NoFigure::NeedsAmount => {
             "Give what your accounts have as open on it as --open, with --booked-through".into()
+        }
+        NoFigure::LowerSince => {
+            "Give what is open on it now as --open, with --booked-through. If that is no less, first run `withdraw --undo` with its number".into()
         }
         NoFigure::SayWhatIsBooked(_) | NoFigure::NotPublished(_) => {
             "Give the last run that you have booked, or 0, as --booked-through".into()

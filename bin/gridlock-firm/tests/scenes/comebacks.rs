@@ -310,3 +310,44 @@ fn a_new_bill_does_not_explain_a_credit_whose_file_is_missing() {
     a.send(&format!("1=100 2=60@{}", a.date(-1)));
     assert_eq!(a.offer(), "2=60");
 }
+
+#[test]
+fn a_list_that_loses_a_credit_while_its_side_is_away_or_with_a_new_key_waits() {
+    for (back, offer) in [
+        ("1=1000 2=300", ""),
+        ("1=1000 2=200", ""),
+        ("1=1000 2=300 P1=-200", "1=1000"),
+        ("1=800 2=300", "1=800 2=300"),
+        ("1=1000", "1=1000"),
+    ] {
+        for has_a_new_key in [false, true] {
+            let a = Desk::new();
+            a.export("bills.csv", "1=1000 2=300 P1=-200");
+            a.export("sales.csv", ">9=5");
+            a.run("send bills.csv sales.csv");
+            if has_a_new_key {
+                a.replace_key();
+                a.run("recover");
+                a.export("sales.csv", ">9=5");
+            } else {
+                a.run("send sales.csv");
+                a.run("send sales.csv");
+            }
+            a.export("bills.csv", back);
+            a.run("send bills.csv sales.csv");
+            assert_eq!(a.offer().replace(">9=5", "").trim(), offer, "{back} {has_a_new_key}");
+        }
+    }
+}
+
+#[test]
+fn a_credit_whose_side_is_away_is_not_explained_by_the_bills_that_went_with_it() {
+    let a = Desk::new();
+    a.issue("5=200");
+    a.export("bills.csv", "1=1000 P1=-200");
+    a.export("sales.csv", ">9=5");
+    a.run("send bills.csv sales.csv inbox");
+    a.run("send sales.csv inbox");
+    a.add("1=1000");
+    assert_eq!(a.offer(), ">9=5");
+}

@@ -161,13 +161,13 @@ fn one_that_is_killed_is_repeated() {
 }
 
 #[test]
-fn every_computer_gets_the_same_answer_even_when_the_statements_and_the_row_are_gone() {
+fn every_computer_gets_the_same_answer_even_when_the_statements_are_gone() {
     let a = Desk::with(short_memory()).with_a_sale();
     a.send("1=1000 2=50");
     a.close();
     assert_eq!(pay_while(&a, "1 --booked-through 0", || a.publish("1=400")), 600);
     assert_eq!(pay(&a.another("laptop"), "1 --booked-through 0"), 600);
-    for rows in ["1=600 2=50", "1=600 2=49", "2=48", "2=47", "2=46"] {
+    for rows in ["1=600 2=50", "1=600 2=49", "1=600 2=48", "1=600 2=47", "1=600 2=46"] {
         a.send_booked(1, rows);
         a.night("");
     }
@@ -177,6 +177,62 @@ fn every_computer_gets_the_same_answer_even_when_the_statements_and_the_row_are_
         }
     }
     assert!(a.text("pay --counterparty B --number 1").contains("see that you have not paid it since"));
+    a.send_booked(1, "2=45");
+    for desk in [a.in_folder("new"), a.in_folder("laptop"), a.clone()] {
+        assert_eq!(pay(&desk, "1"), "lower_since");
+    }
+}
+
+#[test]
+fn a_repeat_after_an_export_that_shows_less_gives_the_lower_figure_or_none() {
+    for (rows, by_the_files) in [
+        ("1=700 2=50", json!(300)),
+        ("1=1000 1=-300 2=50", json!("lower_since")),
+        ("2=50", json!("lower_since")),
+    ] {
+        for first in ["1", "1 --open 1000 --booked-through 0"] {
+            let a = Desk::new().with_a_sale();
+            a.send("1=1000 2=50");
+            a.night("1=400");
+            assert_eq!(pay(&a, first), 600);
+            a.send(rows);
+            for desk in [a.recovered("laptop"), a.clone()] {
+                assert_eq!(pay(&desk, "1 --open 1000 --booked-through 0"), "lower_since", "{rows}");
+                assert_eq!(pay(&desk, "1 --booked-through 0"), by_the_files, "{rows}");
+            }
+            assert_eq!(pay(&a, "1 --open 700 --booked-through 0"), 300);
+            assert_eq!(pay_table(&a, "1=1000 2=50", "--booked-through 0")[0], "lower_since");
+        }
+    }
+}
+
+#[test]
+fn a_repeat_gives_no_figure_after_a_note_or_an_export_that_was_refused() {
+    for first in ["41", "41 --open 1000 --booked-through 0"] {
+        let a = Desk::new();
+        a.issue("41=1000");
+        a.run("send inbox");
+        assert_eq!(pay(&a, first), 1000);
+        a.credit("G1=60", Some("41"));
+        a.run("send inbox");
+        assert!(pay(&a, first).is_string());
+        assert_eq!(pay(&a, "41 --open 940 --booked-through 0"), 940);
+
+        let a = Desk::new();
+        a.send("41=1000");
+        assert_eq!(pay(&a, first), 1000);
+        a.try_to_send("41=700", "--booked-through 9");
+        assert!(pay(&a, first).is_string());
+    }
+}
+
+#[test]
+fn a_repeat_keeps_its_figure_if_the_export_fell_by_a_booking() {
+    let a = after_a_setoff();
+    assert_eq!(pay(&a, "1"), 600);
+    a.watch_export("1=600 2=50");
+    assert_eq!(pay(&a, "1"), "say_what_is_booked");
+    assert_eq!([pay(&a, "1 --open 600 --booked-through 1"), pay(&a, "1")], [600; 2]);
 }
 
 #[test]
@@ -304,9 +360,12 @@ fn an_einvoice_needs_no_word_on_what_is_booked() {
     a.night("41=400 42=50");
     a.withdraw("43");
     assert_eq!(figures(&a.run("pay inbox")), json!([600, 0, 70]));
+    assert_eq!(pay(&a, "41 --booked-through 1"), 600);
     a.discard("41");
     a.run("send inbox");
-    assert_eq!((pay(&a, "41 --booked-through 1"), a.offer()), (json!(600), "".into()));
+    assert_eq!((pay(&a, "41 --booked-through 1"), a.offer()), (json!("lower_since"), "".into()));
+    a.put_back("41");
+    assert_eq!(pay(&a, "41 --open 600 --booked-through 1"), 600);
 }
 
 #[test]
@@ -369,6 +428,39 @@ fn a_table_of_more_unsent_bills_than_the_backup_has_room_for_gets_its_figures() 
     }
     a.send("599=5");
     assert_eq!(a.offer(), "");
+}
+
+#[test]
+fn unsent_bills_stay_out_when_the_backup_has_no_room_for_them() {
+    for count in [600, 3000] {
+        let a = Desk::new();
+        a.send("C/1=1");
+        pay_table(&a, "first=5", "--booked-through 0");
+        pay_table(&a, &rows::many(count), "--booked-through 0");
+        let day = a.date(0);
+        let dated = String::from_iter((1..20).map(|number| format!(" {number}=5@{day}")));
+        let undated = String::from_iter((20..40).map(|number| format!(" {number}=5")));
+        let mut rows = "first=5".to_owned();
+        for more in [dated, undated] {
+            a.quiet_nights(1);
+            rows += &more;
+            a.send(&rows);
+            for answer in ["confirm --all", "confirm --counterparty B", "withdraw --undo --all"] {
+                a.attempt(answer);
+                assert_eq!(a.offer(), "", "{count}: {answer}");
+            }
+            a.send_as_stated(&rows);
+            assert_eq!(a.offer(), "", "{count}");
+            // An undo that comes so soon after a confirmation only repeats that.
+            a.quiet_nights(8);
+            a.attempt("withdraw --undo --all");
+        }
+        a.send(&format!("{rows} new=9@{} >own=3", a.date(0)));
+        a.confirm_open("first", 5);
+        let mut offer = Vec::from_iter(a.offer().split(' ').map(String::from));
+        offer.sort();
+        assert_eq!(offer, [">own=3", "first=5", "new=9"], "{count}");
+    }
 }
 
 #[test]

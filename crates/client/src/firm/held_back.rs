@@ -93,6 +93,11 @@ fn describe(doubt: Doubt, f: &mut fmt::Formatter<'_>) -> fmt::Result {
     let amount = |cents: u64| format!("{}.{:02}", cents / 100, cents % 100);
     let over = |cents: Option<u64>| cents.map_or(String::new(), |it| format!(" over {}", amount(it)));
     match doubt {
+        Doubt::WentThroughPay => write!(
+            f,
+            "may have been paid: your book had no room for all bills that went through `pay` before you sent them, and it \
+             has no later date of issue"
+        ),
         Doubt::Note { day, cents } => write!(
             f,
             "may be credited or billed anew: a credit note or correction of {}{} fits no open invoice with that firm. \
@@ -133,6 +138,13 @@ fn describe(doubt: Doubt, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         }
         Doubt::CreditGone => {
             write!(f, "may have been paid by a credit that has left your export unallocated")
+        }
+        Doubt::CreditAway { cents } => {
+            write!(
+                f,
+                "may have been paid by credits{} in an export that is no longer sent",
+                over(Some(cents))
+            )
         }
         Doubt::OldList => write!(
             f,

@@ -71,7 +71,7 @@ impl Firm {
     /// It returns once five servers have signed for a book without them, and every run that had closed by then is
     /// published or abandoned. That may take a night. If it fails or is dropped, pay nothing, and call it again.
     ///
-    /// The figures are saved with the book, so every computer of the firm's gets the same from then on.
+    /// The figures are saved with the book, so every computer of the firm's gets the same, until files show less.
     pub async fn pay(
         &self,
         bills: &[BillToPay],
@@ -103,17 +103,19 @@ impl Firm {
             Some(account) => self.at_stake(account, &facts, last_day)?,
             None => None,
         };
-        // A confirmation that waits in the queue will put its bill back.
+        // A confirmation that waits in the queue will put its bill back, and files may end its figure.
         let queued = self.has_unsaved_changes()?.then(|| self.sheet()).transpose()?;
         // Servers that were put back may hold a book with these bills again.
         let is_restored = self.restored()?.is_some();
         let left = |(bill, pay_cents): (&Bill, Result<u64, NoFigure>)| {
             let since = |sheet: &Sheet| Some(sheet.rows.get(&bill.key)?.paid?.on);
-            let is_put_back =
-                since(&sheet).is_some() && queued.as_ref().is_some_and(|it| since(it).is_none());
+            let figure = |sheet: &Sheet| Some(sheet.rows.get(&bill.key)?.paid?.figure);
+            let is_overtaken = figure(&sheet).is_some_and(|saved| {
+                queued.as_ref().is_some_and(|it| figure(it).is_none_or(|it| it.is_none() && saved.is_some()))
+            });
             let is_unknown = account.is_none() && matches!(pay_cents, Err(NoFigure::WaitsForRun(_)));
             let pay_cents =
-                if is_restored || is_put_back || is_unknown { Err(NoFigure::NotSaved) } else { pay_cents };
+                if is_restored || is_overtaken || is_unknown { Err(NoFigure::NotSaved) } else { pay_cents };
             LeftToPay { pay_cents, since: since(&sheet) }
         };
         Ok(paying.bills.iter().zip(sheet.left_to_pay(paying, &facts)).map(left).collect())

@@ -3,7 +3,7 @@
 use gridlock_book::{Day, MAX_AMOUNT_CENTS, Padding};
 use gridlock_protocol::RunId;
 
-use super::{Closed, EInvoice, Moment, OFFER_DAYS, Peak, Sheet};
+use super::{Closed, Doubt, EInvoice, Moment, OFFER_DAYS, Peak, Sheet, lists::by_account};
 use crate::Choices;
 
 /// What stands for a sheet that cannot be read, or is under an earlier key and may be a thief's. It takes only
@@ -61,7 +61,9 @@ impl Sheet {
         }
         self.forget_einvoices_like(other, is_recent);
         self.marks_lost_on = self.marks_lost_on.max(other.marks_lost_on.min(Some(today)));
+        self.marks_lost_on = self.marks_lost_on.max(other.paid_lost_on.min(Some(today)));
         self.barred.add_all(&other.barred);
+        self.barred.add_all(&other.barred_as_paid);
         for (&key, row) in &mut self.rows {
             row.is_withdrawn |= self.barred.remove(key);
         }
@@ -87,6 +89,7 @@ impl Sheet {
     /// Takes what the last files of such a sheet showed, so that the next are compared with those. Their invoices are
     /// then like those of a side that is away.
     pub fn remember_amounts_of(&mut self, other: &Self, today: Day) {
+        let credits = by_account(&other.credits);
         for (&key, theirs) in &other.rows {
             let lowest = theirs.lowest_cents.into_iter().chain(theirs.exported.map(|it| it.cents)).min();
             let is_open = theirs.closed.is_none() && theirs.einvoice.is_some_and(|it| it.is_in_files);
@@ -96,6 +99,7 @@ impl Sheet {
             let row = self.row(key);
             row.lowest_cents = row.lowest_cents.into_iter().chain(lowest).min();
             theirs.doubts.iter().for_each(|&doubt| row.doubt(doubt));
+            credits.get(&key.account()).into_iter().for_each(|&cents| row.doubt(Doubt::CreditAway { cents }));
             if is_open {
                 // Its amount is not believed, unless that is below its file's.
                 let is_lowered =

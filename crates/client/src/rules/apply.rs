@@ -23,7 +23,11 @@ pub(super) fn apply_each(
     sheet.note_peak(facts.now.day);
     sheet.end_what_has_no_true_date(facts);
     einvoices::count_setoffs(&mut sheet, facts);
-    let outcomes = queue.into_iter().map(|queued| change(&mut sheet, queued)).collect();
+    let take = |queued: Queued| match queued.change {
+        Change::Files(_) => sheet.outdating_figures(facts, |sheet| change(sheet, queued)),
+        _ => change(&mut sheet, queued),
+    };
+    let outcomes = queue.into_iter().map(take).collect();
     booked::pass_runs_without_setoffs(&mut sheet, facts);
     einvoices::count_setoffs(&mut sheet, facts);
     sheet.note_peak(facts.now.day);
@@ -141,12 +145,16 @@ impl Sheet {
         self.remember_what_recurs();
         let twins = Twins::of(self, &files, facts);
         let may_be_renamed = self.may_be_renamed(&files);
+        let may_be_paid = self.may_have_lost_their_bars(&files);
         let listed = lists::read(self, &mut files, &unread, facts);
         let arrived = einvoices::read(self, &files, &listed, facts);
         evidence::read(self, &files, &listed, &arrived, facts);
         twins.raise_doubts(self, facts);
         for key in may_be_renamed {
             self.rows.entry(key).and_modify(|row| row.doubt(Doubt::AnotherId));
+        }
+        for key in may_be_paid {
+            self.rows.entry(key).and_modify(|row| row.doubt(Doubt::WentThroughPay));
         }
         for key in listed.restated.iter().filter(|_| files.is_as_stated) {
             self.rows.entry(*key).and_modify(|row| row.answer(Doubt::ends_by_a_list_as_stated));

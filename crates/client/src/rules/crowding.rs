@@ -53,18 +53,18 @@ impl Sheet {
 
     /// Their numbers then return as withdrawn.
     fn bar_marks(&mut self) -> bool {
-        let before = self.rows.len();
-        for (key, row) in self.rows.extract_if(.., |key, row| is_a_mark(key, row)) {
+        let marks = Vec::from_iter(self.rows.extract_if(.., |key, row| is_a_mark(key, row)));
+        for (key, row) in &marks {
             let is_a_persons =
                 row.is_withdrawn || row.paid.is_some() || row.pay_day.is_some() || row.lacks_marks;
-            if is_a_persons { self.barred.add(key) } else { self.barred.add_as_the_oldest(key) }
+            if is_a_persons { self.bar(*key, row) } else { self.barred.add_as_the_oldest(*key) }
         }
-        self.rows.len() < before
+        !marks.is_empty()
     }
 
     /// Those of accounts become their side's, unless the bars take more room.
     fn merge_stops(&mut self) -> bool {
-        let has_most = 2 * BARRED_A_MARK * self.stops.len() > self.barred.len();
+        let has_most = 2 * BARRED_A_MARK * self.stops.len() > self.barred.len() + self.barred_as_paid.len();
         let of_accounts =
             Vec::from_iter(self.stops.extract_if(.., |((_, partner), _), _| has_most && partner.is_some()));
         for &(((side, _), _), stop) in &of_accounts {
@@ -73,13 +73,16 @@ impl Sheet {
         !of_accounts.is_empty()
     }
 
-    /// Any invoice that is not dated later may have been among them.
+    /// Any invoice that is not dated later may have been among them. Those of paid bills go last.
     fn forget_old_bars(&mut self, today: Day) -> bool {
         let accounts = self.rows.keys().filter(|key| **key == key.account()).count();
         if BARRED_A_MARK * accounts > self.barred.len() {
             self.rows.retain(|key, _| *key != key.account());
         } else if self.barred.len() > 0 {
             self.barred.forget_the_older_half();
+        } else if self.barred_as_paid.len() > 0 {
+            self.barred_as_paid.forget_the_older_half();
+            self.paid_lost_on = self.paid_lost_on.max(Some(today));
         } else {
             return false;
         }

@@ -11,6 +11,8 @@ use super::{Facts, Key, Row};
 /// The facts behind a wait, the weightiest first. Their amounts are only for display.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Doubt {
+    /// It went through `pay` before any file had it, or may have. Only a word on its own number ends that.
+    WentThroughPay,
     /// A credit note or a correction did not fit.
     Note {
         /// Its date.
@@ -51,6 +53,11 @@ pub enum Doubt {
     StillListed,
     /// A credit of its account has gone without being allocated.
     CreditGone,
+    /// The list of its side has gone, with credits in its account. Its return ends that, or shows that one is lost.
+    CreditAway {
+        /// Their sum, with which that list is compared.
+        cents: u64,
+    },
     /// Its list may be older than its time says.
     OldList,
     /// Its list has gone, and its e-invoice has come instead.
@@ -69,17 +76,18 @@ impl Doubt {
     /// Whether the amount itself is in doubt, as of a debt that is billed anew without its setoffs. Then
     /// a person must say what is open.
     pub fn needs_open(self) -> bool {
-        matches!(self, Self::Note { .. } | Self::LateSetoff(_) | Self::LowerSince)
+        matches!(self, Self::WentThroughPay | Self::Note { .. } | Self::LateSetoff(_) | Self::LowerSince)
     }
 
     /// Whether it comes from outside its list, so that a later list ends it.
     pub(super) fn is_of_evidence(self) -> bool {
-        self.needs_open() || matches!(self, Self::Payment { .. } | Self::Unread(_))
+        (self.needs_open() && self != Self::WentThroughPay)
+            || matches!(self, Self::Payment { .. } | Self::Unread(_))
     }
 
     /// To say that a list is up to date says nothing of what is not understood, or lies beside it.
     pub(super) fn ends_by_a_list_as_stated(self) -> bool {
-        !self.is_of_evidence() && self != Self::UnclearRow
+        !self.is_of_evidence() && !matches!(self, Self::UnclearRow | Self::WentThroughPay)
     }
 }
 

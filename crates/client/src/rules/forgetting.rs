@@ -5,9 +5,9 @@
 
 use std::collections::HashSet;
 
-use gridlock_book::Day;
+use gridlock_book::{Day, Invoice, Side};
 
-use super::{Closed, DOUBT_DAYS, OFFER_DAYS, Sheet, Trace};
+use super::{Closed, DOUBT_DAYS, Doubt, Files, Key, OFFER_DAYS, Row, Sheet, Trace, parse_day};
 
 /// A sheet keeps the latest traces: so many for each slot that it has needed, and [`SPARE_TRACES`] more.
 const TRACES_A_SLOT: usize = 2;
@@ -17,6 +17,7 @@ impl Sheet {
     /// Call it after whole files.
     pub(super) fn forget_what_is_spent(&mut self, today: Day) {
         let mut traces = Vec::new();
+        let mut barred = Vec::new();
         self.rows.retain(|key, row| {
             let leaves_a_trace = row.einvoice.is_some()
                 || row.lowest_cents.is_some()
@@ -33,7 +34,7 @@ impl Sheet {
             if (row.is_withdrawn || row.paid.is_some() || matches!(row.closed, Some(Closed::Credited { .. })))
                 && *key != key.account()
             {
-                self.barred.add(*key);
+                barred.push((*key, row.clone()));
             } else if leaves_a_trace {
                 traces.push(Trace::of(key));
                 self.einvoices_forgotten_through =
@@ -41,9 +42,38 @@ impl Sheet {
             }
             false
         });
+        barred.iter().for_each(|(key, row)| self.bar(*key, row));
         self.add_traces(traces);
         // An e-invoice may come as long after its issue again.
         self.stops.retain(|_, it| !it.is_answered || today.0 <= it.day.0.saturating_add(2 * DOUBT_DAYS));
+    }
+
+    /// For a row that is given up. A paid bill that no file has had, or that has not left them, is yet to come as open.
+    pub(super) fn bar(&mut self, key: Key, row: &Row) {
+        let is_paid = row.paid.is_some() || row.doubts.contains(&Doubt::WentThroughPay);
+        let has_left = row.dated.is_some() && !row.is_in_files() && row.lowest_cents.is_none();
+        if is_paid && !has_left { self.barred_as_paid.add(key) } else { self.barred.add(key) }
+    }
+
+    /// Whether it is barred in either way.
+    pub(super) fn bars(&self, key: Key) -> bool {
+        self.barred.has(key) || self.barred_as_paid.has(key)
+    }
+
+    /// The bills that first come with these files, and whose dates do not show that they are later than
+    /// [`Self::paid_lost_on`].
+    pub(super) fn may_have_lost_their_bars(&self, files: &Files) -> Vec<Key> {
+        let Some(lost_on) = self.paid_lost_on else { return Vec::new() };
+        let is_later =
+            |it: &Invoice| parse_day(&it.issued).is_some_and(|day| lost_on < day && day <= files.given.day);
+        let is_new =
+            |key: &Key| self.rows.get(key).is_none_or(|row| row.dated.is_none() && !row.is_in_files());
+        files
+            .invoices()
+            .filter(|it| it.side == Side::Payable && !is_later(it))
+            .map(Key::of)
+            .filter(is_new)
+            .collect()
     }
 
     /// The oldest make room for them.

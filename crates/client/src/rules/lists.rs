@@ -8,7 +8,8 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use gridlock_book::Side;
 
 use super::{
-    Closed, Doubt, Export, ExportFile, Extent, Facts, Files, Key, Scope, Sheet, Trace, copies::Ages, exports,
+    Closed, Doubt, Export, ExportFile, Extent, Facts, Files, Key, Row, Scope, Sheet, Trace, copies::Ages,
+    exports,
 };
 
 /// What the lists among some files have done.
@@ -28,10 +29,18 @@ pub(super) struct Listed {
 /// What the lists said before the ones that are being read.
 struct Before {
     amounts: BTreeMap<Key, u64>,
+    /// Those of the rows whose side was away.
+    away: BTreeMap<Key, u64>,
     /// Of the rows that evidence has named, after all setoffs.
     lines: HashMap<Key, i128>,
     credits: BTreeMap<Key, u64>,
     files: Vec<ExportFile>,
+}
+
+impl Row {
+    fn cents_while_away(&self) -> Option<u64> {
+        self.lowest_cents.filter(|_| self.exported.is_none())
+    }
 }
 
 /// `unread` are exports that were superseded before anybody sent them.
@@ -42,6 +51,7 @@ pub(super) fn read(sheet: &mut Sheet, files: &mut Files, unread: &[Export], fact
     let lines = named.filter_map(|(key, row)| Some((*key, row.line(key, facts)?))).collect();
     let mut before = Before {
         amounts: amounts.collect(),
+        away: sheet.rows.iter().filter_map(|(&key, row)| Some((key, row.cents_while_away()?))).collect(),
         lines,
         credits: sheet.credits.clone(),
         files: sheet.exports.clone(),
@@ -65,8 +75,8 @@ pub(super) fn read(sheet: &mut Sheet, files: &mut Files, unread: &[Export], fact
     compare(sheet, &before, &restated, &ages.fresh, files, facts);
     ages.raise_doubts(sheet);
     if files.extent != Extent::Addition {
-        note_lost_credits(sheet, &before);
         note_those_gone(sheet, &before);
+        note_lost_credits(sheet, &before);
     }
     let is_higher =
         |key: &&Key| sheet.rows[*key].exported.map(|it| it.cents) > before.amounts.get(*key).copied();
@@ -116,25 +126,46 @@ fn compare(
     sheet.traces.retain(|trace| traced.contains(trace));
 }
 
-/// A credit that has gone may have been the payment of any earlier invoice, unless those have fallen by as much.
+/// The sum of each account's credits, where that is above 0.
+pub(super) fn by_account(credits: &BTreeMap<Key, u64>) -> BTreeMap<Key, u64> {
+    let mut sums = BTreeMap::<Key, u64>::new();
+    for (key, &cents) in credits.iter().filter(|(_, cents)| **cents > 0) {
+        let sum = sums.entry(key.account()).or_default();
+        *sum = sum.saturating_add(cents);
+    }
+    sums
+}
+
+/// A credit that has gone may have been the payment of any earlier invoice, unless those have fallen by as much. Those
+/// of a side that is away have not fallen, so that is judged when it is back. Call it after [`note_those_gone`].
 fn note_lost_credits(sheet: &mut Sheet, before: &Before) {
-    let mut lost = BTreeMap::<Key, i128>::new();
-    for (key, &cents) in &before.credits {
-        *lost.entry(key.account()).or_default() += i128::from(cents);
+    let [last, now] = [&before.credits, &sheet.credits].map(by_account);
+    let mut had = last.clone();
+    for (key, row) in &sheet.rows {
+        for doubt in &row.doubts {
+            let &Doubt::CreditAway { cents } = doubt else { continue };
+            had.entry(key.account()).and_modify(|it| *it = cents.max(*it)).or_insert(cents);
+        }
     }
-    for (key, &cents) in &sheet.credits {
-        lost.entry(key.account()).and_modify(|lost| *lost -= i128::from(cents));
-    }
-    for (account, lost) in lost {
+    let mut earlier = before.away.clone();
+    earlier.extend(&before.amounts);
+    for (account, cents) in had {
         let fall = |(key, cents): (&Key, &u64)| {
             let now = sheet.rows.get(key).and_then(|row| row.exported).map_or(0, |it| it.cents);
-            i128::from(cents.saturating_sub(now))
+            u128::from(cents.saturating_sub(now))
         };
-        if lost > before.amounts.range(account.numbers()).map(fall).sum() {
-            let rows = sheet.rows.range_mut(account.numbers());
-            let earlier =
-                rows.filter(|(key, row)| before.amounts.contains_key(key) || row.einvoice.is_some());
-            earlier.for_each(|(_, row)| row.doubt(Doubt::CreditGone));
+        let lost = cents.saturating_sub(now.get(&account).copied().unwrap_or(0));
+        let is_away = sheet.rows.range(account.numbers()).any(|(_, row)| row.cents_while_away().is_some());
+        let doubt = match is_away {
+            true => (last.get(&account) > now.get(&account)).then_some(Doubt::CreditAway { cents }),
+            false => (u128::from(lost) > earlier.range(account.numbers()).map(fall).sum())
+                .then_some(Doubt::CreditGone),
+        };
+        for (key, row) in sheet.rows.range_mut(account.numbers()) {
+            row.doubts.retain(|it| is_away || !matches!(it, Doubt::CreditAway { .. }));
+            if let Some(doubt) = doubt.filter(|_| earlier.contains_key(key) || row.einvoice.is_some()) {
+                row.doubt(doubt);
+            }
         }
     }
 }

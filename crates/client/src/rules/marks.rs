@@ -115,8 +115,7 @@ impl Sheet {
         given_ms: u64,
         facts: &Facts,
     ) -> Outcome {
-        let barred =
-            Vec::from_iter(which.keys().into_iter().filter(|&key| !is_overtaken && self.barred.has(key)));
+        let barred = Vec::from_iter(which.keys().into_iter().filter(|&key| !is_overtaken && self.bars(key)));
         self.mark(&barred, facts, |row| row.withdraw(facts));
         let offered = offer(self, facts).invoices;
         let is_asked = |key: &Key, row: &Row| {
@@ -138,7 +137,8 @@ impl Sheet {
         let can_reopen =
             |it: &mut Closed| *it == Closed::Gone || (*it == Closed::Paid && which.is_by_number());
         let is_marked = |row: &Row| {
-            let is_paid = row.paid.is_some() && which.is_by_number();
+            let is_paid =
+                (row.paid.is_some() || row.doubts.contains(&Doubt::WentThroughPay)) && which.is_by_number();
             !is_only_in_doubt
                 && (row.is_withdrawn
                     || is_paid
@@ -175,6 +175,7 @@ impl Sheet {
             if !is_only_in_doubt {
                 row.is_withdrawn = false;
                 row.paid.take_if(|_| which.is_by_number());
+                row.doubts.retain(|&it| it != Doubt::WentThroughPay || !which.is_by_number());
                 row.closed.take_if(can_reopen);
                 row.lowest_cents = None;
             }
@@ -215,7 +216,7 @@ impl Sheet {
     /// A person says that so much is open on a listed row, after all published setoffs.
     fn vouch(&mut self, key: Key, cents: u64, given: Moment, facts: &Facts) {
         let Some(row) = self.rows.get_mut(&key) else { return };
-        if row.doubts.iter().any(|it| it.needs_open() && *it != Doubt::LowerSince) {
+        if row.doubts.iter().any(|it| it.needs_open() && it.is_of_evidence() && *it != Doubt::LowerSince) {
             self.stops.entry((key.scope(), true)).and_modify(|stop| stop.is_answered = true);
         }
         let is_as_listed = row.line(&key, facts) == Some(cents.into());

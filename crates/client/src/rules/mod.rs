@@ -18,7 +18,7 @@
 //! | 5 | [`Evidence`] takes out the bills that it names, once. No amount of it is kept. | `evidence`, `seen`, `quoted` |
 //! | 6 | It must fit. Otherwise its account or its side waits, until a later list or a confirmation. | `evidence`, `remainders` |
 //! | 7 | Credits, unbooked setoffs and closed runs bound each account. | `offer` |
-//! | 8 | [`Change::Pay`] takes bills out for good. | `paying` |
+//! | 8 | [`Change::Pay`] takes bills out for good. Later files can only end its figures. | `paying`, `outdating` |
 //! | 9 | A refund is a list's own balance below zero, where no row was read by a guess. | `offer` |
 //! | 10 | What is not understood and may lower a debt is evidence that does not fit. | `evidence` |
 //!
@@ -41,6 +41,7 @@ mod forgetting;
 mod lists;
 mod marks;
 mod offer;
+mod outdating;
 mod paying;
 mod quoted;
 mod refused;

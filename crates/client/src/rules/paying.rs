@@ -39,8 +39,10 @@ pub struct Paid {
     pub on: Day,
     /// It explains one bank entry, unless evidence has failed to fit in its account since.
     pub awaits_entry: bool,
-    /// The last that it was given.
+    /// The last that it was given, unless later files may have lowered it.
     pub figure: Option<Figure>,
+    /// The least of its figures that they have lowered. Only files bear out as much again.
+    pub outdated_cents: Option<u64>,
 }
 
 /// What is left to pay of a bill, with what the firm had said.
@@ -79,6 +81,9 @@ pub enum NoFigure {
     /// No amount was given, and that of the files is in doubt.
     #[error("its amount in your last files may be out of date, since it may be paid, credited or booked")]
     NeedsAmount,
+    /// It has had such a figure, and later files have lowered that.
+    #[error("since its last figure, your files have shown less, or that it is paid, credited or gone")]
+    LowerSince,
     /// It depends on whether this run is booked.
     #[error("it depends on whether you have booked run {0}")]
     SayWhatIsBooked(RunId),
@@ -109,6 +114,7 @@ impl NoFigure {
             Self::WaitsForRun(_) => "waits_for_run",
             Self::NotListed => "no_such_invoice",
             Self::NeedsAmount => "needs_amount",
+            Self::LowerSince => "lower_since",
             Self::SayWhatIsBooked(_) => "say_what_is_booked",
             Self::NotPublished(_) => "not_published",
             Self::MissingStatement(_) => "missing_statement",
@@ -133,7 +139,8 @@ impl Sheet {
         for (&bill, cents) in paying.bills.iter().zip(figures) {
             let row = self.row(bill.key);
             row.note_going_out(facts);
-            let paid = row.paid.get_or_insert(Paid { on: facts.now.day, awaits_entry: true, figure: None });
+            let paid =
+                row.paid.get_or_insert(Paid { on: facts.now.day, awaits_entry: true, ..Paid::default() });
             if let Ok(cents) = cents
                 && !paid.figure.is_some_and(|it| it.answers(bill, paying.booked))
             {
@@ -148,8 +155,7 @@ impl Sheet {
         let left = |(&bill, anew): (&Bill, Result<u64, NoFigure>)| {
             let Some(row) = self.rows.get(&bill.key) else {
                 // A full backup has kept only its bar.
-                return anew
-                    .and_then(|cents| self.barred.has(bill.key).then_some(cents).ok_or(NoFigure::NotSaved));
+                return anew.and_then(|cents| self.bars(bill.key).then_some(cents).ok_or(NoFigure::NotSaved));
             };
             match row.paid.ok_or(NoFigure::NotSaved)?.figure {
                 Some(it) if it.answers(bill, paying.booked) || (bill.cents.is_none() && anew.is_err()) => {
@@ -241,9 +247,19 @@ impl<'a> Reckoning<'a> {
             return Err(NoFigure::WaitsForRun(facts.published.next()));
         }
         let row = sheet.rows.get(&key).filter(|row| row.is_in_files());
-        let Some(cents) = cents else {
-            return self.by_the_files(key, row.ok_or(NoFigure::NotListed)?);
-        };
+        let outdated_cents = sheet.rows.get(&key).and_then(|row| row.paid?.outdated_cents);
+        let unlisted = if outdated_cents.is_some() { NoFigure::LowerSince } else { NoFigure::NotListed };
+        let by_the_files = || self.by_the_files(key, row.ok_or(unlisted)?);
+        let Some(cents) = cents else { return by_the_files() };
+        let cents = self.by_its_amount(key, row, cents)?;
+        // The amount may be from the same old table.
+        let is_current =
+            outdated_cents.is_none_or(|it| cents < it) || by_the_files().is_ok_and(|it| cents <= it);
+        is_current.then_some(cents).ok_or(NoFigure::LowerSince)
+    }
+
+    fn by_its_amount(&self, key: Key, row: Option<&Row>, cents: u64) -> Result<u64, NoFigure> {
+        let Self { facts, booked, .. } = *self;
         let basis = booked.unwrap_or_default();
         let own = facts.setoffs_after(basis, &key).last().map(|it| it.run);
         let missing = facts.missing_after(basis).map(|it| it.run);

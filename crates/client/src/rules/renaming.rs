@@ -81,7 +81,7 @@ impl Sheet {
         if self.rows.get(&key).is_some_and(was_in_files) {
             return;
         }
-        if self.barred.has(old_key) {
+        if self.bars(old_key) {
             self.row(key).is_withdrawn = true;
         }
         let Some(old) = self.rows.get(&old_key).cloned() else { return };

@@ -90,7 +90,7 @@ impl Room<'_> {
         keep(sheet, count);
         if !self.holds(sheet, facts) {
             let out = std::mem::take(&mut sheet.rows).into_iter().filter(|(_, row)| row.may_be_paid());
-            out.for_each(|(key, _)| sheet.barred.add(key));
+            out.for_each(|(key, row)| sheet.bar(key, &row));
             sheet.credits.clear();
             sheet.awaits_files = true;
             sheet.marks_lost_on = sheet.marks_lost_on.max(Some(facts.now.day));

@@ -123,6 +123,10 @@ pub struct Sheet {
     pub traces: Vec<Trace>,
     /// See [`Barred`].
     pub barred: Barred,
+    /// Likewise the bills that went through `pay`, and that the files have not yet shown to be settled.
+    pub barred_as_paid: Barred,
+    /// When some of those last had no room. Nothing ends that.
+    pub paid_lost_on: Option<Day>,
     /// The lists' unallocated credits, by their own numbers.
     pub credits: BTreeMap<Key, u64>,
     /// The [accounts](Key::account) whose balance is not a list's plain word. They show no refund.
@@ -422,11 +426,14 @@ impl Sheet {
 
     /// The row of this number, which is made if it is new.
     pub(crate) fn row(&mut self, key: Key) -> &mut Row {
+        let is_paid = self.barred_as_paid.remove(key);
         let is_withdrawn = self.barred.remove(key)
+            || is_paid
             || self.rows.get(&key.account()).is_some_and(|account| account.is_withdrawn);
         self.rows.entry(key).or_insert_with(|| Row {
             is_withdrawn,
             lacks_marks: self.marks_lost_on.is_some(),
+            doubts: is_paid.then_some(Doubt::WentThroughPay).into_iter().collect(),
             ..Row::default()
         })
     }
