@@ -2,10 +2,13 @@
 
 use super::splitting::rows_by_round;
 use crate::schedule::Census;
+use crate::tree::Mend;
 
 /// A larger mesh can still be out of balance after two cycles, so it gets a third of so many sweeps.
 const MOST_FIRMS_IN_TWO_CYCLES: usize = 1 << 16;
 const THIRD_CYCLE: usize = 4;
+/// Mends draw their coins by number, and the descent has those below this.
+const FIRST_MEND: usize = 1 << 16;
 
 /// The counts for one balancing.
 #[derive(Clone, Debug)]
@@ -64,6 +67,11 @@ impl BalanceSchedule {
     pub fn last_cycle(&self) -> usize {
         let later_cycles = self.sweeps.saturating_sub(self.first_cycle) / self.cycle;
         self.first_cycle + later_cycles.saturating_sub(1) * self.cycle
+    }
+
+    /// The mend before the sweep of this number, if that [begins a cycle](Sweep::mends).
+    pub(crate) fn mend(&self, number: usize) -> Mend {
+        Mend { rounds: 2, weak: 2, is_first: false, number: FIRST_MEND + number }
     }
 
     /// The sweep of this number, which may be beyond the schedule's.

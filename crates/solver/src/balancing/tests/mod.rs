@@ -2,7 +2,7 @@
 
 mod components;
 mod costs;
-mod model;
+pub mod model;
 
 use gridlock_book::Side::{self, Payable};
 use gridlock_circuit::{Clear, Coins, Column, Int, Opener, SecretState};

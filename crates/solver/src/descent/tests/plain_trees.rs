@@ -16,7 +16,7 @@ pub fn settled(network: &Network, schedule: &DescentSchedule, seed: u64) -> Vec<
     outcome.flow
 }
 
-struct PlainTrees<'a> {
+pub struct PlainTrees<'a> {
     network: &'a Network,
     random: fastrand::Rng,
     tree: PlainTree,
@@ -42,7 +42,7 @@ impl Pieces {
 }
 
 impl<'a> PlainTrees<'a> {
-    fn new(network: &'a Network, seed: u64) -> Self {
+    pub fn new(network: &'a Network, seed: u64) -> Self {
         let tree = PlainTree { order: (0..network.firms as u32).collect(), link: vec![None; network.firms] };
         Self { network, random: fastrand::Rng::with_seed(seed), tree }
     }
