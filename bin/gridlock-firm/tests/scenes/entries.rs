@@ -309,3 +309,23 @@ fn what_payments_have_quoted_still_stops_an_einvoice_when_the_backup_has_no_room
     a.run("send inbox");
     assert_eq!(a.offered("700003"), 0);
 }
+
+#[test]
+#[should_panic(expected = "known bug: a later e-invoice is not known by its payment reference")]
+fn a_payment_that_fits_stops_a_later_einvoice_whose_reference_it_has() {
+    let offers = [false, true].map(|has_gone| {
+        let a = with_five_einvoices();
+        write_statement(&a, "inbox/bank.xml", &entry(&a, "Bravo", 1900, "20003 RF18539007547034", ""));
+        a.run("send inbox");
+        if has_gone {
+            a.remove("inbox/bank.xml");
+        }
+        a.issue("20004=64");
+        let asking = "</ID><PaymentMeans><PaymentID>RF18539007547034</PaymentID></PaymentMeans>";
+        a.write("inbox/20004.xml", &a.read("inbox/20004.xml").replacen("</ID>", asking, 1));
+        a.run("send inbox");
+        a.offered("20004")
+    });
+    assert_eq!(offers[0], 0);
+    assert_eq!(offers[1], 0, "known bug: a later e-invoice is not known by its payment reference");
+}
