@@ -86,4 +86,4 @@ Neither has other programs' layouts of files.
 ## A longer search
 
 10 January 2027. On the rule with all its mends, 339 lives from seed 5000 on were played, and five failed. Seeds 5021 and 5067 show a false refund, with a message that first asks whether some runs are booked.
-Seeds 5091, 5132 and 5137 miss a true one. We have not looked for the causes, so some may be the judge's. `SEEDS=5021..5022 tools/campaigns --test lives` plays the first.
+Seeds 5091, 5132 and 5137 miss a true one. All five were [the rule's faults](refunds-rest-on-words.md), and are mended.

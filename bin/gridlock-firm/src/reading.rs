@@ -127,7 +127,10 @@ pub fn files_at(
     einvoices.extend(import.contradicted.iter().filter(|it| it.is_as_issued).map(|it| it.invoice.clone()));
     for credit in &import.credits {
         let key = key(credit.side, &credit.counterparty, &credit.number);
-        exports[credit.file].iter_mut().for_each(|export| export.credits.push((key, credit.cents)));
+        if let Some(export) = &mut exports[credit.file] {
+            export.credits.push((key, credit.cents));
+            export.ids_of_credits.insert(credit.counterparty.clone());
+        }
     }
     for (file, side, firm, number) in &import.other_rows {
         exports[*file].iter_mut().for_each(|export| export.other_rows.push(key(*side, firm, number)));

@@ -131,7 +131,11 @@ fn watch_asks_what_is_booked_before_it_speaks_of_a_refund_that_rests_on_that() {
     assert_eq!(a.run("status")["run_in_doubt"], 1);
     assert_eq!(a.watch_export("1=-100 C/3=1")[0]["refunds"][0]["amount_cents"], 10_000);
     assert_eq!(a.send_booked(0, "C/3=1")["refunds"].as_array().unwrap().len(), 2);
-    assert_eq!(problems(set_off().watch_export(">2=100 C/3=1")), "refund");
+    // An invoice that stands as before is no proof that its run is not booked. The firm's word is.
+    let a = set_off();
+    assert_eq!(problems(a.watch_export(">2=100 C/3=1")), "say_what_is_booked");
+    let refunds = a.send_booked(0, ">2=100 C/3=1")["refunds"].take();
+    assert_eq!((refunds.as_array().unwrap().len(), &refunds[0]["amount_cents"]), (1, &json!(10_000)));
 }
 
 #[test]

@@ -1,8 +1,8 @@
-//! E-invoices show no refund. What was settled twice stays out, and a list of the firm's shows it.
+//! A refund is a list's own balance below zero. E-invoices show none, and no guess at what is booked does.
 
 use serde_json::json;
 
-use crate::{banks::write_payment, desk::Desk};
+use crate::{banks::write_payment, desk::Desk, outages::during_an_outage};
 
 /// Each leaves nothing to pay of bill 20001 over 100.00, although 30.00 of it has been set off.
 const SETTLED_TWICE: [fn(&Desk); 4] = [
@@ -57,5 +57,72 @@ fn a_credited_bill_stays_out_when_its_note_has_gone_and_all_is_confirmed() {
             a.attempt(command);
             assert_eq!(a.bills(), "", "{named:?}: {command}");
         }
+    }
+}
+
+/// Of 400, 100 and then 200 are set off and booked. What is left is also what paying the first remainder would leave.
+#[test]
+fn a_remainder_that_equals_an_earlier_setoff_shows_no_refund() {
+    let a = Desk::new();
+    a.watch_export("1=400 >2=400");
+    a.night("1=100 >2=100");
+    a.night("1=200 >2=200");
+    assert_eq!(a.watch_export("1=100 >2=100")[0]["refunds"], json!([]));
+}
+
+/// The firm has paid a part of bill 1, and enters that only after it has booked run 1. So the bill stands above its
+/// remainder, or just where it stood.
+#[test]
+fn an_amount_that_seems_to_contradict_a_booking_shows_no_refund() {
+    for paid in [50, 100] {
+        for flags in [None, Some("--booked-through 1")] {
+            let a = Desk::new();
+            a.send("1=400 >2=100 >C/3=1");
+            a.confirm_open("1", 400 - paid);
+            a.night("1=100 >2=100");
+            match flags {
+                Some(flags) => a.try_to_send("1=300 >C/3=1", flags),
+                None => _ = a.watch_export("1=300 >C/3=1"),
+            }
+            assert_eq!(a.run("status")["refunds"], json!([]), "{paid}, {flags:?}");
+            assert!(a.offered("1") <= 300 - paid, "{paid}, {flags:?}");
+        }
+    }
+}
+
+/// Run 1 is booked, and nobody has said so.
+#[test]
+fn a_sending_that_does_not_say_what_is_booked_shows_no_refund() {
+    let queued = |a: &Desk| {
+        during_an_outage(a, || a.try_to_send("C/3=1 C/4=1", ""));
+        a.run("send");
+    };
+    let sendings: [fn(&Desk); 3] = [|a| _ = a.add("C/4=1"), |a| _ = a.run("send open.csv"), queued];
+    for (at, send) in sendings.into_iter().enumerate() {
+        let a = Desk::new();
+        a.watch_export("1=100 >2=100 C/3=1");
+        a.night("1=100 >2=100");
+        a.watch_export("C/3=1");
+        send(&a);
+        let status = a.run("status");
+        assert_eq!((&status["refunds"], &status["run_in_doubt"]), (&json!([]), &json!(1)), "{at}");
+    }
+}
+
+#[test]
+fn a_refund_is_shown_for_as_long_as_the_list_has_its_credit() {
+    for setoffs in ["1=100", ""] {
+        let a = Desk::new().with_a_sale();
+        a.send("1=100 C/3=1");
+        a.night(setoffs);
+        a.quiet_nights(20);
+        a.send_booked(21, "1=-30 C/3=1");
+        a.quiet_nights(20);
+        let sent = a.send_booked(41, "1=-30 C/3=2");
+        for report in [sent, a.recovered("other").run("status")] {
+            let refund = &report["refunds"][0];
+            assert_eq!((&refund["counterparty"], &refund["amount_cents"]), (&json!("B"), &json!(3000)));
+        }
+        assert_eq!(a.send_booked(41, "C/3=2")["refunds"], json!([]));
     }
 }

@@ -7,7 +7,7 @@ use gridlock_protocol::{Account, RunId};
 
 use super::{Firm, queue::Entry};
 use crate::Error;
-use crate::rules::{Change, Facts, Outcome, Queued, Rejection, Room, Sender, Sheet, apply};
+use crate::rules::{Change, Facts, Outcome, Queued, Rejection, Room, Sheet, apply};
 
 /// So many changes are remembered in [`Sheet::applied`], or all of a longer queue.
 const REMEMBERED_CHANGES: usize = 16;
@@ -77,10 +77,6 @@ impl Firm {
             match &mut change {
                 Change::Files(files) => {
                     self.correct_times(files);
-                    // Nobody is there to be asked, and too low an answer is safe.
-                    if !is_own && files.sender == Sender::Person {
-                        files.booked.get_or_insert(sheet.said_booked());
-                    }
                     let has_einvoices = !files.einvoices.is_empty() || !files.evidence.is_empty();
                     let basis = if has_einvoices { RunId(0) } else { files.booked.unwrap_or(sheet.booked) };
                     needs_runs_after = needs_runs_after.min(basis);

@@ -35,7 +35,7 @@ pub struct View {
     pub credit_cents: BTreeMap<Key, u64>,
     /// The accounts that are below zero.
     pub refunds: Vec<Refund>,
-    /// A run that would take an account below zero if it is not booked, where neither a person nor the amounts tell.
+    /// A run that would take an account below zero if it is not booked, of which the firm has not said that.
     pub run_in_doubt: Option<RunId>,
     published: RunId,
     revision: u32,
@@ -245,14 +245,16 @@ pub struct Refund {
 }
 
 impl Refund {
-    /// An account with no invoice and no recent setoff has only a credit, which is none of the cooperative's doing.
+    /// An account is below zero by a credit or by a setoff, so its list or a statement gives its firm's id.
     pub(super) fn all_of(offer: &Offer, sheet: &Sheet, partners: &BTreeMap<FirmTag, String>) -> Vec<Self> {
+        let of_credits = BTreeMap::from_iter(sheet.ids_of_credits.iter().map(|id| (FirmTag::of(id), id)));
         let named = |refund: &crate::rules::Refund| {
             let first = Key { side: refund.side, partner: refund.partner, number: 0 };
             let listed = sheet.rows.range(first.numbers()).find_map(|(_, row)| row.invoice.as_ref());
+            let id = listed.map(|it| &it.counterparty).or(partners.get(&refund.partner));
             Some(Self {
                 side: refund.side,
-                counterparty: listed.map(|it| &it.counterparty).or(partners.get(&refund.partner))?.clone(),
+                counterparty: id.or(of_credits.get(&refund.partner).copied())?.clone(),
                 amount_cents: refund.cents,
                 unbooked_runs: refund.unbooked_runs.iter().copied().collect(),
             })
@@ -352,7 +354,7 @@ impl Firm {
         Ok(Refund::all_of(&offer(&sheet, &facts), &sheet, &partners))
     }
 
-    /// A run that would take an account below zero if it is not booked, where neither a person nor the amounts tell.
+    /// A run that would take an account below zero if it is not booked, of which the firm has not said that.
     pub fn run_in_doubt(&self) -> Result<Option<RunId>, Error> {
         let Applied { sheet, facts, .. } = self.applied()?;
         Ok(offer(&sheet, &facts).run_in_doubt)

@@ -51,6 +51,8 @@ impl Sheet {
                 };
                 match checked {
                     Ok(()) => Ok(self.read(files, unread, facts)),
+                    // Nobody is there to be asked, as with `watch`.
+                    Err(Rejection::SayWhatIsBooked(_)) if is_late => Ok(self.read(files, unread, facts)),
                     Err(rejection) => {
                         self.read_what_they_close(files, &rejection, facts);
                         Err(rejection)

@@ -111,12 +111,14 @@ pub(super) fn raise_to_what_is_borne_out(sheet: &mut Sheet, facts: &Facts) {
     });
 }
 
-/// The last run that may be booked, for all that the amounts say.
-pub(super) fn last_uncontradicted(sheet: &Sheet, facts: &Facts) -> RunId {
-    let latest = sheet.exports.iter().map(|file| file.latest_basis).max().unwrap_or_default();
-    let runs = signs(sheet, facts);
-    let contradicted = runs.range(sheet.booked.next()..).find(|(_, it)| it.is_contradicted);
-    contradicted.map_or(latest, |(run, _)| latest.min(RunId(run.0.saturating_sub(1))))
+/// Call it before anything is lowered. It is the firm's word, or without one any run that its exports can show.
+///
+/// The amounts have no say in it. What seems to contradict a run is a guess, which may stop an offer but explains no refund.
+pub(super) fn note_what_may_be_booked(sheet: &mut Sheet, files: &Files) {
+    let most = |file: &ExportFile| if files.booked.is_some() { file.basis } else { file.latest_basis };
+    if files.extent != Extent::Addition {
+        sheet.may_be_booked = sheet.exports.iter().map(most).max().unwrap_or_default();
+    }
 }
 
 /// Lowers what is said to be booked where the amounts plainly contradict it. One invoice may have been raised by just

@@ -321,6 +321,8 @@ pub struct Export {
     pub invoices: Vec<Invoice>,
     /// Its unallocated credits and payments on account, by their own numbers. Those of an addition are evidence.
     pub credits: Vec<(Key, u64)>,
+    /// The normalised ids of their firms. A refund outlasts the invoices and statements that could name its firm.
+    pub ids_of_credits: BTreeSet<String>,
     /// Its other rows, such as those of non-members, with any tag that stands for the firm. They only tell which
     /// exports are of one ledger. One without any row speaks for both sides.
     pub other_rows: Vec<Key>,

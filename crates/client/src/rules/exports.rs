@@ -269,13 +269,12 @@ pub(super) fn read(sheet: &mut Sheet, files: &mut Files, facts: &Facts) -> Vec<K
     }
     if has_exports {
         sheet.booked = if is_addition { stated.max(sheet.booked) } else { stated };
+        booked::note_what_may_be_booked(sheet, files);
         if files.booked.is_none() {
             booked::raise_to_what_is_borne_out(sheet, facts);
         }
         booked::lower_to_what_is_not_denied(sheet, facts);
         booked::note_who_says_so(sheet, files, said_before, facts);
-        let is_unsaid = files.booked.is_none() && files.sender == Sender::Watch;
-        sheet.may_be_booked = if is_unsaid { booked::last_uncontradicted(sheet, facts) } else { RunId(0) };
     }
     restated
 }
@@ -328,6 +327,7 @@ fn take_credits(sheet: &mut Sheet, exports: &[Export], files: &Files, facts: &Fa
     let is_guessed = |key: &Key| is_unclear(key) || exports.iter().any(|it| it.guessed.contains(key));
     sheet.guessed.extend(may_be_short.filter(is_guessed));
     sheet.credits = credits;
+    sheet.ids_of_credits = exports.iter().flat_map(|it| &it.ids_of_credits).cloned().collect();
     for (_, row) in sheet.rows.iter_mut().filter(|(key, _)| !exports.is_empty() && !is_unclear(key)) {
         row.doubts.remove(&Doubt::UnclearRow);
     }

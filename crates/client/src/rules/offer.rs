@@ -6,8 +6,8 @@
 //!    setoff left, while that is unbooked or recent.
 //! 3. Its *spare* is its line, less the most that runs in progress can set off on it. Negative spares add up to the
 //!    *shortfall*. Whole invoices are left out until their spares cover it.
-//! 4. If a list's own lines add up to less than zero, that is a refund, unless it rests on a guess or on a run that may
-//!    well be booked.
+//! 4. If a list's own lines add up to less than zero, that is a refund, unless it rests on a guess or on a run that the
+//!    firm has not called unbooked.
 
 use std::{
     cmp::Reverse,

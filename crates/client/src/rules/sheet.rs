@@ -92,7 +92,7 @@ pub struct Sheet {
     pub booked: RunId,
     /// Of the runs after this one, only the amounts say that they are booked, and not the firm.
     pub inferred_after: Option<RunId>,
-    /// It may show them up to this one, of which nobody has said anything and no amount tells.
+    /// It may show them up to this one, whatever the amounts suggest. No refund rests on those runs being unbooked.
     pub may_be_booked: RunId,
     /// No export from before this time is taken.
     pub newest_ms: u64,
@@ -129,6 +129,8 @@ pub struct Sheet {
     pub paid_lost_on: Option<Day>,
     /// The lists' unallocated credits, by their own numbers.
     pub credits: BTreeMap<Key, u64>,
+    /// See [`Export::ids_of_credits`](super::Export::ids_of_credits). They are only for display.
+    pub ids_of_credits: BTreeSet<String>,
     /// The [accounts](Key::account) whose balance is not a list's plain word. They show no refund.
     pub guessed: BTreeSet<Key>,
     /// The invoices and the marks.
