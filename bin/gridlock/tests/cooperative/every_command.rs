@@ -51,7 +51,7 @@ fn each_command_does_its_work_over_two_nights_and_both_firms_are_shown_a_refund(
     assert_eq!(a("verify")["statements"], json!([1]));
     a("renew-charter coop/charter.toml");
 
-    // A new folder has the withdrawal. B has paid its bill by bank as well, and nobody has booked the setoff.
+    // A new folder has the withdrawal. B has paid its bill by bank as well, and both lists say that no run is booked.
     on("new", &format!("init --id A --key A/firm.key {CHARTER}"));
     assert_eq!(on("new", "recover")["invoices"], 2);
     on("new", "withdraw --undo --counterparty B --number 3");
@@ -59,7 +59,8 @@ fn each_command_does_its_work_over_two_nights_and_both_firms_are_shown_a_refund(
     let lists = [("new", "payable", "b", "receivable"), ("B", "receivable", "a", "payable")];
     for (folder, side, other, other_side) in lists {
         let rows = format!(
-            "side,counterparty,number,amount\n{side},{other},1,100.00\n{side},{other},3,5.00\n{other_side},c,9,1.00"
+            "side,counterparty,number,amount\n{side},{other},1,100.00\n{side},{other},3,5.00\n{other_side},c,9,1.00\n\
+             {side},{other},Gridlock run 0,0.00"
         );
         fs::write(dir.path().join("open.csv"), rows).unwrap();
         let events = workdir.watch(folder, "open.csv");
