@@ -301,6 +301,24 @@ fn a_copy_of_an_export_that_was_never_sent_counts_from_when_that_was_written() {
 }
 
 #[test]
+fn a_copy_beside_an_export_that_was_never_sent_counts_from_when_that_was_written() {
+    for (days, offer) in [(20, "41=1000"), (31, "")] {
+        let a = Desk::new();
+        a.export("inbox/open.csv", "41=1000");
+        a.quiet_nights(days);
+        for copy in ["inbox/copy.csv", "inbox/another.csv"] {
+            a.write(copy, &a.read("inbox/open.csv"));
+            a.watch("inbox");
+            assert_eq!(a.offer(), offer, "{days} {copy}");
+        }
+        a.quiet_nights(11);
+        assert_eq!(a.offer(), "", "{days}");
+        a.run("confirm --all");
+        assert_eq!(a.offer(), "41=1000");
+    }
+}
+
+#[test]
 fn a_new_bill_does_not_explain_a_credit_whose_file_is_missing() {
     let a = Desk::new();
     a.export("open.csv", "1=100");

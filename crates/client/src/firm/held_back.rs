@@ -95,8 +95,7 @@ fn describe(doubt: Doubt, f: &mut fmt::Formatter<'_>) -> fmt::Result {
     match doubt {
         Doubt::WentThroughPay => write!(
             f,
-            "may have been paid: your book had no room for all bills that went through `pay` before you sent them, and it \
-             has no later date of issue"
+            "may have gone through `pay` before you sent it. Your book cannot keep the details of all such bills"
         ),
         Doubt::Note { day, cents } => write!(
             f,

@@ -14,29 +14,31 @@ const REMEMBERED: usize = 32;
 pub(super) struct Ages {
     /// Those of an export with new contents.
     pub fresh: HashSet<Key>,
-    /// Those of one whose contents are known, each with the last day on which it was known to be open.
+    /// Those of one whose contents are known or lie beside it, each with the last day on which it was known to be open.
     copied: HashMap<Key, Day>,
     /// Those of one beside which a further, newer export has come on their side, and the new ones of one that ends early.
     suspect: HashSet<Key>,
 }
 
 impl Ages {
-    /// It also remembers their contents.
-    pub fn of(sheet: &mut Sheet, files: &Files) -> Self {
+    /// It also remembers their contents. `unread` are exports that were superseded before anybody sent them.
+    pub fn of(sheet: &mut Sheet, files: &Files, unread: &[Export]) -> Self {
         let mut ages = Self { suspect: left_beside(sheet, files), ..Self::default() };
         ages.suspect.extend(new_in_an_earlier_one(sheet, files));
         for export in &files.exports {
             let keys = export.invoices.iter().map(Key::of);
             let known = sheet.contents.extract_if(.., |it| Some(it.0) == export.contents).min();
-            let since = known.filter(|_| !files.is_as_stated).map(|(_, day)| day);
-            match since {
-                Some(day) => {
-                    let dated =
-                        |key| sheet.rows.get(&key).and_then(|row| row.dated).map_or(day, |it| it.max(day));
-                    ages.copied.extend(keys.map(|key| (key, dated(key))));
-                }
-                None if sheet.untouched(export, files).is_none() => ages.fresh.extend(keys),
-                None => {}
+            let known = known.filter(|_| !files.is_as_stated).map(|(_, day)| day);
+            if known.is_none() && sheet.untouched(export, files).is_none() {
+                ages.fresh.extend(keys.clone());
+            }
+            let originals =
+                unread.iter().filter(|it| it.contents.is_some() && it.contents == export.contents);
+            let since = known.or(originals.map(|it| files.date_of(it).day).min());
+            if let Some(day) = since.filter(|_| !files.is_as_stated) {
+                let dated =
+                    |key| sheet.rows.get(&key).and_then(|row| row.dated).map_or(day, |it| it.max(day));
+                ages.copied.extend(keys.map(|key| (key, dated(key))));
             }
             sheet.contents.extend(export.contents.zip(since.or(Some(files.date_of(export).day))));
         }

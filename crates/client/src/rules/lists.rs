@@ -67,7 +67,7 @@ pub(super) fn read(sheet: &mut Sheet, files: &mut Files, unread: &[Export], fact
     }
     let unclear = files.exports.iter().flat_map(|it| &it.unclear).copied().collect();
     let may_be_older = exports::may_be_older(sheet, files);
-    let mut ages = Ages::of(sheet, files);
+    let mut ages = Ages::of(sheet, files, unread);
     let restated = exports::read(sheet, files, facts);
     if files.is_as_stated {
         ages.fresh.extend(&restated);
