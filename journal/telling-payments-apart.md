@@ -49,3 +49,14 @@ The reader guessed by the remainders that its computer had fetched. It cannot wa
 We expected one case, the mistyped number. The same fault hid a remainder that went to a payment service, and one that was netted.
 
 The reader still compares amounts as issued, which the rule now does too. Its own tests judge those guesses, so they were left there.
+
+## What it costs
+
+We played [the firms' lives](lives-of-firms.md) before and after, with `FIRMS=30 SEEDS=1..3`. The firms answer each wait weekly. For the first row we changed that measurement's habit to `Files::Bank`.
+
+| Cleared of the ideal, in two economies | Before | After | Confirmations, both times |
+|---|---|---|---|
+| E-invoices and bank statements | 87.6%, 95.1% | 87.6%, 95.1% | 1,149 and 965 |
+| E-invoices alone | 93.2%, 95.2% | 93.2%, 95.2% | 779 and 610 |
+
+Their entries have references, and no digits but an invoice's number. So this shows no harm to plain histories, and says nothing of the false waits that real texts cause.
