@@ -36,6 +36,10 @@ The sheet now keeps the ids of its lists' credits. They take no room in the shap
 | Show the tag | Nobody can tell whom to pay. |
 | **Keep the ids that the list gives** | A lone credit, such as a deposit, now shows as a refund. It already did beside a smaller invoice. |
 
+## Afterwards
+
+Before the mends, one of 92 further lives missed a refund, and passes now. With them, none of 316 fresh lives failed, and none of 116 more once that day's mends of payments, lists and readers were in too. These are from seeds 6500, 7000 and 8000 on, in several strands. At the earlier rate about six would have failed.
+
 ## Wrong guesses
 
 - **That a credit without an invoice or a recent setoff is none of the cooperative's doing.** In 5137 a run had caused it, and it was still unpaid.

@@ -64,10 +64,10 @@ fn a_credited_bill_stays_out_when_its_note_has_gone_and_all_is_confirmed() {
 #[test]
 fn a_remainder_that_equals_an_earlier_setoff_shows_no_refund() {
     let a = Desk::new();
-    a.watch_export("1=400 >2=400");
+    a.watch_export("1=400 >2=100 >3=200");
     a.night("1=100 >2=100");
-    a.night("1=200 >2=200");
-    assert_eq!(a.watch_export("1=100 >2=100")[0]["refunds"], json!([]));
+    a.night("1=200 >3=200");
+    assert_eq!(a.watch_export("1=100")[0]["refunds"], json!([]));
 }
 
 /// The firm has paid a part of bill 1, and enters that only after it has booked run 1. So the bill stands above its
