@@ -150,6 +150,9 @@ Each has the problem, the options with their numbers, and what we got wrong.
 - [A guess may only stop an offer](a-guess-may-only-stop-an-offer.md)
 - [A bank entry is evidence, and explains nothing](evidence-only-stops.md)
 - [Paying through one step](paying.md)
+- [Telling payments apart](telling-payments-apart.md)
+- [Three things that were forgotten too soon, or kept too long](what-later-files-take-back.md)
+- [Refunds rest on words](refunds-rest-on-words.md)
 
 **A firm's programs**
 
@@ -168,6 +171,7 @@ Each has the problem, the options with their numbers, and what we got wrong.
 - [Asking once](asking-once.md)
 - [Marks outside the shape](marks-outside-the-shape.md)
 - [A column counts by its whole header, and all marks are one question](whole-headers-and-one-question.md)
+- [A row that is not understood stops what it might lower](rows-that-may-be-anything.md)
 - [A term needs its unit](terms-need-their-unit.md)
 - [The connectors guess nothing, and lose nothing](connectors-guess-nothing.md)
 - [The pages show one view](the-pages-show-one-view.md)
