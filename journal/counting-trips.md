@@ -23,3 +23,20 @@ A real night's figure is not in the log, whose entries stay as they were. The me
 
 `crates/clearing/examples/costs.rs` counts a solve without running its gates, in 6 s at 2,000 firms and 4 minutes at 400,000.
 Its backend makes up the openings: a tour in the rows' order, and random outcomes for the sorts.
+
+## The model against the clock
+
+The first 150 steps of a `market` of 2,000 firms, padded to 8 slots a side:
+
+| | Layers | Counted | Waited |
+|---|--:|--:|--:|
+| Join | 904 | 1,166 | 1,277 |
+| Pair netting | 139 | 182 | 183 |
+| Descent | 38,720 | 56,280 | 54,105 |
+
+A member sent 1,274 MB, for 1,238 counted without the checks. The whole solve counted 145,941 trips, and at 400,000 firms 263,013.
+
+## The first thing that it showed
+
+A lone lane had four shuffle workers, and a route's set-up has 18 batches, so it took 25 trips for 5. With 32 workers the pilot's solve counts **135,622** trips.
+A worker's thread now starts with its first job. Twenty lanes keep their twelve, since a channel lets a liar fill 18 MiB, and a model of the links gave more workers 2% at most there.

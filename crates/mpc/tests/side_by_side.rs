@@ -46,12 +46,13 @@ fn run(
 ) -> ([Result<Vec<u64>, Fault>; 5], Vec<Message>) {
     let log = Arc::new(Mutex::new(Vec::new()));
     let sink = log.clone();
-    let harness = Harness::new(lanes).tap(move |message| {
+    let mut harness = Harness::new(lanes).tap(move |message| {
         let (mut log, original) = (sink.lock().unwrap(), message.clone());
         let fate = tamper(message, &log);
         log.push(original);
         fate
     });
+    harness.tuning.workers = 4;
     let (index, table) = (Table::index(&permutation(ROWS)), Table::new(WIDTH, values));
     let outcomes = harness.run(|me, member| circuit(member, index.share(me), table.share(me)));
     let sent = std::mem::take(&mut *log.lock().unwrap());
