@@ -34,7 +34,10 @@ fn every_committee_exchanges_alike() {
     for committee in Committee::all() {
         let mut harness = Harness::new(1);
         harness.committee = committee;
-        exchange_matches_the_plain_permutation(&harness, 131, &[1, 11]);
+        for short_rows in [130, 131] {
+            harness.tuning.short_rows = short_rows;
+            exchange_matches_the_plain_permutation(&harness, 131, &[1, 11]);
+        }
     }
 }
 

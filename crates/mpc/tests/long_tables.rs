@@ -14,13 +14,14 @@ const BLOCK_ROWS: usize = 1 << 16;
 fn shuffle_zeros(
     rows: usize,
     width: usize,
+    is_short: bool,
     tap: impl Fn(&mut Message) + Send + Sync + 'static,
 ) -> Vec<Result<Vec<u64>, Fault>> {
     let mut harness = Harness::new(1).tap(move |message| {
         tap(message);
         Fate::Deliver
     });
-    harness.tuning.workers = 1;
+    (harness.tuning.workers, harness.tuning.short_rows) = (1, if is_short { rows } else { 0 });
     let outcomes = harness.run(|_, member| {
         member.shuffle(vec![Column::zeros(PLANES, rows); width])?;
         member.open(&Column::zeros(PLANES, 1))
@@ -45,11 +46,16 @@ fn is_data(message: &Message, rows: usize) -> bool {
 
 #[test]
 fn no_pad_repeats_in_any_block_column_or_pass() {
+    no_pad_repeats(false, 13);
+    no_pad_repeats(true, 15);
+}
+
+fn no_pad_repeats(is_short: bool, bits_sent_a_bit: usize) {
     let words = Arc::new(Mutex::new(Vec::new()));
     let sink = words.clone();
-    let outcomes = shuffle_zeros(2 * BLOCK_ROWS, 10, move |message| {
+    let outcomes = shuffle_zeros(2 * BLOCK_ROWS, 10, is_short, move |message| {
         if matches!(message.tag.topic, Topic::ExchangeHop | Topic::ExchangeReturn) {
-            // A king gives two members the same answer.
+            // A king gives two members the same answer, and a short pass's last leaver three.
             let hearer = message.tag.from_king.then_some(message.to);
             let sample = message.payload.as_chunks::<16>().0.iter().step_by(16);
             sink.lock().unwrap().extend(sample.map(|&pad| (hearer, pad)));
@@ -57,7 +63,7 @@ fn no_pad_repeats_in_any_block_column_or_pass() {
     });
     assert!(outcomes.iter().all(Result::is_ok));
     let words = words.lock().unwrap();
-    assert_eq!(words.len(), 13 * (64 + 64 + 10) * 2 * BLOCK_ROWS / 8 / 256);
+    assert_eq!(words.len(), bits_sent_a_bit * (64 + 64 + 10) * 2 * BLOCK_ROWS / 8 / 256);
     assert_eq!(words.iter().collect::<HashSet<_>>().len(), words.len());
 }
 
@@ -84,25 +90,29 @@ fn planning_ahead_gives_each_route_its_own_hops_whether_or_not_the_guess_is_righ
 #[test]
 fn flipping_every_row_before_a_hop_and_after_it_is_caught() {
     const ROWS: usize = 2 * BLOCK_ROWS;
-    assert!(fails_the_check(&shuffle_zeros(ROWS, 1, |message| {
-        let is_around =
-            [(0, 4), (1, 3)].iter().any(|&party_indices| is_on(message, Topic::ExchangeHop, party_indices));
-        if is_around && is_data(message, ROWS) {
-            message.payload.iter_mut().for_each(|byte| *byte = !*byte);
-        }
-    })));
+    for (is_short, links) in [(false, [(0, 4), (1, 3)]), (true, [(0, 1), (2, 1)])] {
+        assert!(fails_the_check(&shuffle_zeros(ROWS, 1, is_short, move |message| {
+            let is_around =
+                links.iter().any(|&party_indices| is_on(message, Topic::ExchangeHop, party_indices));
+            if is_around && is_data(message, ROWS) {
+                message.payload.iter_mut().for_each(|byte| *byte = !*byte);
+            }
+        })));
+    }
 }
 
 #[test]
 fn errors_in_the_output_do_not_cancel_and_the_last_row_counts() {
     const ROWS: usize = 2 * BLOCK_ROWS + 3;
     for rows in [&[5, 5 + 2048][..], &[5, 5 + BLOCK_ROWS], &[ROWS - 1]] {
-        let outcomes = shuffle_zeros(ROWS, 1, move |message| {
-            if is_on(message, Topic::ExchangeReturn, (2, 0)) && is_data(message, ROWS) {
-                rows.iter().for_each(|row| message.payload[row / 8] ^= 1 << (row % 8));
-            }
-        });
-        assert!(fails_the_check(&outcomes), "rows {rows:?}");
+        for (is_short, king) in [(false, 0), (true, 3)] {
+            let outcomes = shuffle_zeros(ROWS, 1, is_short, move |message| {
+                if is_on(message, Topic::ExchangeReturn, (2, king)) && is_data(message, ROWS) {
+                    rows.iter().for_each(|row| message.payload[row / 8] ^= 1 << (row % 8));
+                }
+            });
+            assert!(fails_the_check(&outcomes), "rows {rows:?}");
+        }
     }
 }
 
@@ -113,7 +123,7 @@ fn the_same_error_in_both_halves_of_the_probe_is_caught() {
     const ROWS: usize = (1 << 23) + 2 * BLOCK_ROWS;
     const MESSAGES_A_PASS: usize = ROWS / (2 * BLOCK_ROWS);
     let sent = Mutex::new(0);
-    assert!(fails_the_check(&shuffle_zeros(ROWS, 1, move |message| {
+    assert!(fails_the_check(&shuffle_zeros(ROWS, 1, false, move |message| {
         // Tags return by other links, so the first eight passes on this one are the probe's.
         if is_on(message, Topic::ExchangeReturn, (3, 0)) {
             let mut sent = sent.lock().unwrap();

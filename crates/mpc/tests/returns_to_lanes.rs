@@ -1,4 +1,4 @@
-//! With five or ten lanes, each lane's rows of an exchange are returned to its own trio.
+//! With five or ten lanes, each lane's rows of a long exchange are returned to its own trio.
 
 mod lies;
 mod tables;
@@ -49,7 +49,7 @@ fn run(
         log.push(original);
         fate
     });
-    harness.tuning.workers = 1;
+    (harness.tuning.workers, harness.tuning.short_rows) = (1, 0);
     let (index, table) = (Table::index(&permutation(rows)), Table::new(WIDTH, &noise(WIDTH, rows)));
     let outcomes = harness.run(|me, member| circuit(member, index.share(me), table.share(me), kept));
     let mut sent = std::mem::take(&mut *log.lock().unwrap());

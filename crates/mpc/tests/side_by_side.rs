@@ -97,7 +97,7 @@ fn a_lie_in_a_column_batch_or_a_gate_beside_it_stops_everyone_before_anything_is
             topic => topic == Topic::And && message.index % 8 == 3 && message.from < message.to,
         }));
         targets.sort_by_key(|message| address(message));
-        assert!(targets.iter().filter(|message| message.tag.topic != Topic::And).count() == 2 * ROUNDS * 13);
+        assert!(targets.iter().filter(|message| message.tag.topic != Topic::And).count() == 2 * ROUNDS * 15);
         let lies = Lie::ALL.into_iter().filter(|&lie| lie != Lie::Repeat).cycle();
         in_parallel(&Vec::from_iter(targets.into_iter().step_by(5).zip(lies)), |&(target, lie)| {
             let at = [address(target)];

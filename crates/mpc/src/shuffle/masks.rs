@@ -33,6 +33,11 @@ impl Masks {
         keystream(self.pairs[peer.index()].as_ref().expect("another member"), hop, chunk)
     }
 
+    /// Adds that of each of the `peers` to the chunk's `words`.
+    pub fn add_pairs(&self, peers: &[PartyIndex], hop: usize, chunk: usize, words: &mut [u64]) {
+        peers.iter().for_each(|&peer| self.pair(peer, hop, chunk).mask(words));
+    }
+
     /// Shamir shares of a table that no two members know. There is only one.
     pub fn random_table(&self, width: usize, rows: usize) -> Vec<Column> {
         let random_column = |column| {
@@ -86,7 +91,7 @@ mod tests {
         assert!((0..HOPS).all(|hop| is_new(pads.pair(peer, hop, 0))));
 
         let keys = PrssKeys::from_fn(me, |_, _| Seed::random());
-        for hops in [0, 1, 5].map(|serial| Hops::derive(&keys, serial, Fabric::default().even(1))) {
+        for hops in [0, 1, 5].map(|serial| Hops::derive(&keys, serial, Fabric::default().even(1), 1)) {
             for hop in (0..HOPS).filter(|&hop| hops.path.trio(hop).contains(me)) {
                 assert!(
                     [Direction::Forward, Direction::Backward]

@@ -1,31 +1,57 @@
-//! Who holds which share at each hop.
+//! Who holds a share at each hop, and who gets it next.
 
 use std::ops::Range;
 
+use crate::Committee;
 use crate::committee::{PartyIndex, Trio};
 
 /// One hop for each trio.
 pub const HOPS: usize = Trio::COUNT;
-/// Each of the three shares has four holders in turn.
-const LEGS: usize = 4;
 
-/// The parties that hold the three XOR shares, hop by hop.
-///
-/// Neighbouring trios differ in one party. Among all such paths this one was picked, by exhaustive
-/// search, for its use of the links: each share changes hands only three times, and nobody sends
+/// The trios in their order, by the parties' indices. Neighbours differ in one party. At either end the first is the king.
+struct Itinerary {
+    holders: [[usize; 3]; HOPS],
+    /// Who gets each leaver's share, going forward and going backward.
+    heirs: [[usize; HOPS - 1]; 2],
+}
+
+/// As an heir: the whole last trio.
+const ALL: usize = Committee::SIZE;
+
+/// Five trips. It was picked, by exhaustive search, for its use of the links: each heir is the joiner, and nobody sends
 /// or receives more than one share at a time, or more than three bit matrices in all.
-const HOLDERS: [[usize; 3]; HOPS] = [
-    [0, 1, 2],
-    [4, 1, 2],
-    [4, 3, 2],
-    [4, 3, 1],
-    [2, 3, 1],
-    [0, 3, 1],
-    [0, 3, 4],
-    [0, 1, 4],
-    [0, 2, 4],
-    [0, 2, 3],
-];
+const LONG: Itinerary = Itinerary {
+    holders: [
+        [0, 1, 2],
+        [4, 1, 2],
+        [4, 3, 2],
+        [4, 3, 1],
+        [2, 3, 1],
+        [0, 3, 1],
+        [0, 3, 4],
+        [0, 1, 4],
+        [0, 2, 4],
+        [0, 2, 3],
+    ],
+    heirs: [[4, 3, 1, 2, 0, 4, 1, 2, 3], [4, 1, 3, 1, 2, 4, 2, 1, 0]],
+};
+
+/// Three trips, which is the fewest. Among all such it loads the links most evenly: see `journal/passes-of-three-trips.md`.
+const SHORT: Itinerary = Itinerary {
+    holders: [
+        [1, 0, 2],
+        [1, 2, 3],
+        [0, 1, 3],
+        [0, 1, 4],
+        [0, 2, 4],
+        [1, 2, 4],
+        [2, 3, 4],
+        [1, 3, 4],
+        [0, 3, 4],
+        [3, 0, 2],
+    ],
+    heirs: [[1, 1, 1, 4, 4, 2, 4, 0, ALL], [4, 4, 2, 2, 0, 1, 3, 3, ALL]],
+};
 
 /// The probe and the data of a route go forward. The tags and the data of its inverse go backward.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,27 +70,44 @@ impl Direction {
 #[derive(Clone, Copy)]
 pub struct Path {
     holders: [[PartyIndex; 3]; HOPS],
+    /// After each hop but the last.
+    pub hand_overs: [HandOver; HOPS - 1],
+    /// Those of the opposite direction.
+    back: [HandOver; HOPS - 1],
 }
 
-/// The hops for which one member holds one share without a break.
+/// A member leaves the trio, and sends its share.
+#[derive(Clone, Copy)]
+pub struct HandOver {
+    pub leaver: PartyIndex,
+    /// `None` for the whole last trio, which keeps that share apart.
+    pub heir: Option<PartyIndex>,
+    /// How many hand-overs lead up to it, one after another.
+    pub round: usize,
+}
+
+/// The hops for which one member holds a share without a break.
 pub struct Leg {
     pub hops: Range<usize>,
-    pub from: Option<PartyIndex>,
-    pub to: Option<PartyIndex>,
+    /// By when it has all that it inherits.
+    pub round: usize,
 }
 
 impl Path {
     /// Paths that are turned by different amounts keep different links busy.
-    pub fn new(turn: usize) -> Self {
-        Self {
-            holders: HOLDERS.map(|party_indices| {
-                party_indices.map(|party_index| PartyIndex::ALL[party_index].after(turn))
-            }),
-        }
+    pub fn new(turn: usize, is_short: bool) -> Self {
+        let Itinerary { holders, heirs } = if is_short { SHORT } else { LONG };
+        let party = |index: usize| PartyIndex::ALL[index].after(turn);
+        let holders = holders.map(|trio| trio.map(party));
+        let [forward, backward] = heirs.map(|heirs| heirs.map(|heir| (heir != ALL).then(|| party(heir))));
+        let mut reversed = holders;
+        reversed.reverse();
+        Self { holders, hand_overs: hand_overs(holders, forward), back: hand_overs(reversed, backward) }
     }
 
     pub fn reverse(&mut self) {
         self.holders.reverse();
+        std::mem::swap(&mut self.hand_overs, &mut self.back);
     }
 
     /// If the path ends there, the first of them is the king of the rows that no lane claims.
@@ -76,86 +119,128 @@ impl Path {
         Trio::new(self.holders[hop])
     }
 
-    /// What `me` does as the first holder of a share, as the second, and so on.
-    pub fn legs(&self, me: PartyIndex) -> [Option<Leg>; LEGS] {
-        let mut legs = [const { None }; LEGS];
-        for share in 0..3 {
-            let party_indices = self.holders.map(|party_indices| party_indices[share]);
-            let mut start = 0;
-            for (leg, stay) in legs.iter_mut().zip(party_indices.chunk_by(|a, b| a == b)) {
-                let hops = start..start + stay.len();
-                if stay[0] == me {
-                    let (from, to) =
-                        (party_indices[..start].last().copied(), party_indices.get(hops.end).copied());
-                    *leg = Some(Leg { hops: hops.clone(), from, to });
-                }
-                start = hops.end;
+    /// The last leaver, if it sends to the whole last trio.
+    pub fn sender_to_all(&self) -> Option<PartyIndex> {
+        let last = self.hand_overs[HOPS - 2];
+        last.heir.is_none().then_some(last.leaver)
+    }
+
+    /// Every leg has run, and every share has left, after so many.
+    pub fn rounds(&self) -> usize {
+        let end = |hand_over: &HandOver| hand_over.round + 1 + usize::from(hand_over.heir.is_some());
+        self.hand_overs.iter().map(end).fold(0, usize::max)
+    }
+
+    pub fn legs(&self, me: PartyIndex) -> Vec<Leg> {
+        let mut legs: Vec<Leg> = Vec::new();
+        for hop in (0..HOPS).filter(|&hop| self.holders[hop].contains(&me)) {
+            let inherited = self.hand_overs[..hop].last().filter(|before| before.heir == Some(me));
+            let round = inherited.map_or(0, |before| before.round + 1);
+            match legs.last_mut().filter(|leg| leg.hops.end == hop) {
+                Some(leg) => *leg = Leg { hops: leg.hops.start..hop + 1, round: leg.round.max(round) },
+                None => legs.push(Leg { hops: hop..hop + 1, round }),
             }
         }
         legs
     }
 
-    /// With whom `me` shares a pad after `hop`. Whoever is about to send has one with each member
-    /// who is not. After the last hop nobody leaves.
+    /// With whom `me` shares a pad after `hop`. The leaver has one with each of the next trio but a lone heir.
+    /// After the last hop nobody leaves.
     pub fn pad_partners(&self, hop: usize, me: PartyIndex) -> Vec<PartyIndex> {
-        let holders = self.holders[hop];
-        let next = self.holders.get(hop + 1).unwrap_or(&holders);
-        holders.into_iter().filter(|party_index| next.contains(party_index) != next.contains(&me)).collect()
+        let Some(&HandOver { leaver, heir, .. }) = self.hand_overs.get(hop) else { return Vec::new() };
+        let others = self.holders[hop + 1].into_iter().filter(|&holder| Some(holder) != heir);
+        if me == leaver {
+            others.collect()
+        } else {
+            others.filter(|&other| other == me).map(|_| leaver).collect()
+        }
     }
+}
+
+fn hand_overs(
+    holders: [[PartyIndex; 3]; HOPS],
+    heirs: [Option<PartyIndex>; HOPS - 1],
+) -> [HandOver; HOPS - 1] {
+    let mut rounds = [0; Committee::SIZE];
+    std::array::from_fn(|hop| {
+        let leaves = |holder: &PartyIndex| !holders[hop + 1].contains(holder);
+        let leaver = holders[hop].into_iter().find(leaves).expect("neighbours differ");
+        let round = std::mem::take(&mut rounds[leaver.index()]);
+        heirs[hop].into_iter().for_each(|heir| rounds[heir.index()] = rounds[heir.index()].max(round + 1));
+        HandOver { leaver, heir: heirs[hop], round }
+    })
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
+    fn both_ways(is_short: bool) -> [Path; 2] {
+        let mut paths = [Path::new(3, is_short); 2];
+        paths[1].reverse();
+        paths
+    }
+
     #[test]
     fn every_trio_has_a_hop_and_every_hop_has_three_holders() {
-        let mut path = Path::new(3);
-        for _both_directions in 0..2 {
+        for path in [false, true].map(both_ways).as_flattened() {
             assert!(Trio::all().all(|trio| (0..HOPS).any(|hop| path.trio(hop) == trio)));
             for me in PartyIndex::ALL {
-                let mut held: Vec<usize> =
-                    path.legs(me).into_iter().flatten().flat_map(|leg| leg.hops).collect();
-                held.sort();
-                assert!(held.into_iter().eq((0..HOPS).filter(|&hop| path.trio(hop).contains(me))));
+                let held = path.legs(me).into_iter().flat_map(|leg| leg.hops);
+                assert!(held.eq((0..HOPS).filter(|&hop| path.trio(hop).contains(me))));
             }
-            path.reverse();
         }
     }
 
-    /// `relay` counts on this: acknowledgements and data would share a stream otherwise.
+    /// `relay` counts on this: acknowledgements and data would share a stream otherwise. Short tables need none.
     #[test]
-    fn no_two_members_swap_shares_in_one_round() {
-        for me in PartyIndex::ALL {
-            for legs in Path::new(0).legs(me).windows(2) {
-                if let [Some(ending), Some(starting)] = legs {
-                    assert_ne!(ending.to, starting.from);
+    fn on_the_long_path_no_two_members_swap_shares_in_one_round() {
+        for Path { hand_overs, .. } in both_ways(false) {
+            let is_swap = |one: HandOver, other: &HandOver| {
+                (one.round, one.heir, Some(one.leaver)) == (other.round, Some(other.leaver), other.heir)
+            };
+            assert!(hand_overs.into_iter().all(|one| !hand_overs.iter().any(|other| is_swap(one, other))));
+        }
+    }
+
+    /// The bound on what is unread counts on this: with the return, no link carries more than two bit matrices.
+    #[test]
+    fn no_link_carries_two_hand_overs_and_a_return() {
+        for path in [false, true].map(both_ways).as_flattened() {
+            let mut links = Vec::from_iter(path.hand_overs.iter().map(|it| (it.leaver, it.heir)));
+            links.sort();
+            assert!(links.windows(2).all(|pair| pair[0] != pair[1]));
+            assert!(path.sender_to_all().is_none_or(|sender| !path.trio(HOPS - 1).contains(sender)));
+        }
+    }
+
+    #[test]
+    fn any_two_who_see_a_hand_over_lack_one_of_its_pads() {
+        for path in [false, true].map(both_ways).as_flattened() {
+            for (hop, &HandOver { leaver, heir, .. }) in path.hand_overs.iter().enumerate() {
+                let (next, partners) = (path.holders(hop + 1), path.pad_partners(hop, leaver));
+                assert_eq!(path.holders(hop).iter().filter(|holder| !next.contains(holder)).count(), 1);
+                assert_eq!(
+                    Trio::new(partners.iter().copied().chain(heir).collect::<Vec<_>>().try_into().unwrap()),
+                    Trio::new(next)
+                );
+                for me in leaver.others() {
+                    assert_eq!(
+                        path.pad_partners(hop, me),
+                        Vec::from_iter(partners.contains(&me).then_some(leaver))
+                    );
                 }
             }
         }
     }
 
-    /// The bound on what is unread counts on this.
+    /// The king's two senders are done after one trip, and the king and the last leaver after two.
     #[test]
-    fn no_link_carries_two_hand_overs() {
-        for me in PartyIndex::ALL {
-            let mut joiners =
-                Vec::from_iter(Path::new(0).legs(me).into_iter().flatten().filter_map(|leg| leg.to));
-            joiners.sort();
-            assert!(joiners.windows(2).all(|pair| pair[0] != pair[1]));
-        }
-    }
-
-    #[test]
-    fn a_sender_has_a_pad_with_everyone_who_stays() {
-        let path = Path::new(0);
-        for hop in 0..HOPS - 1 {
-            let (stayers, leavers): (Vec<PartyIndex>, Vec<PartyIndex>) = path
-                .holders(hop)
-                .into_iter()
-                .partition(|&party_index| path.trio(hop + 1).contains(party_index));
-            assert_eq!((leavers.len(), path.pad_partners(hop, leavers[0])), (1, stayers.clone()));
-            assert!(stayers.into_iter().all(|stayer| path.pad_partners(hop, stayer) == leavers));
+    fn the_short_path_takes_three_trips() {
+        for path in both_ways(true) {
+            let [_, senders @ ..] = path.holders(HOPS - 1);
+            assert_eq!(path.rounds(), 3);
+            assert!(senders.into_iter().flat_map(|sender| path.legs(sender)).all(|leg| leg.round <= 1));
         }
     }
 }

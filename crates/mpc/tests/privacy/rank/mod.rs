@@ -19,7 +19,7 @@ use crate::world::Kind;
 /// The samples span the image but for a chance of 2⁻⁴⁰, once there are this many more of them than its dimension.
 const SPARE_SAMPLES: usize = 40;
 
-const OPERATIONS: [Operation; 11] = [
+const OPERATIONS: [Operation; 13] = [
     Operation::Gates(Width::Narrow),
     Operation::Gates(Width::Wide),
     Operation::CheckOfGates,
@@ -29,8 +29,10 @@ const OPERATIONS: [Operation; 11] = [
     Operation::RandomBits,
     Operation::Seal(Width::Narrow),
     Operation::Seal(Width::Wide),
-    Operation::Exchange { is_inverse: false },
-    Operation::Exchange { is_inverse: true },
+    Operation::Exchange { is_inverse: false, is_short: false },
+    Operation::Exchange { is_inverse: true, is_short: false },
+    Operation::Exchange { is_inverse: false, is_short: true },
+    Operation::Exchange { is_inverse: true, is_short: true },
 ];
 /// These take longer than all the others together.
 const TO_LANES: [Operation; 2] =
@@ -118,7 +120,10 @@ fn returns_to_lanes_hide_the_secrets_in_every_committee_and_need_their_masks() {
 
 #[test]
 fn the_rank_shows_every_missing_mask() {
-    let exchange = |is_inverse| Operation::Exchange { is_inverse };
+    for operation in OPERATIONS.into_iter().filter(|it| matches!(it, Operation::Exchange { .. })) {
+        assert_is_found(operation, Kind::Mask);
+        assert_is_found(operation, Kind::ZeroSharing);
+    }
     for (operation, leak) in [
         (Operation::Gates(Width::Narrow), Kind::Mask),
         (Operation::Gates(Width::Narrow), Kind::ZeroSharing),
@@ -132,10 +137,6 @@ fn the_rank_shows_every_missing_mask() {
         (Operation::Seal(Width::Narrow), Kind::Seeds),
         (Operation::Seal(Width::Narrow), Kind::Blinding),
         (Operation::Seal(Width::Wide), Kind::Seeds),
-        (exchange(false), Kind::Mask),
-        (exchange(false), Kind::ZeroSharing),
-        (exchange(true), Kind::Mask),
-        (exchange(true), Kind::ZeroSharing),
     ] {
         assert_is_found(operation, leak);
     }

@@ -50,7 +50,7 @@ pub enum Operation {
     /// Gates, and the sealing of `xy`.
     Seal(Width),
     /// A pass along a route or its inverse.
-    Exchange { is_inverse: bool },
+    Exchange { is_inverse: bool, is_short: bool },
     /// The same, with each lane's rows returned to that lane's own trio.
     ExchangeToLanes { is_inverse: bool },
 }
@@ -136,8 +136,11 @@ impl Experiment {
                 Width::InPieces => Tuning { batch_words: WORDS - 1, ..wide },
             },
             Operation::CheckOfGates => Tuning { batch_words: 1, ..narrow },
-            Operation::RandomBits | Operation::Exchange { .. } => narrow,
-            Operation::ExchangeToLanes { .. } => Tuning { workers: 1, ..Tuning::for_lanes(KEPT_ROWS.len()) },
+            Operation::RandomBits | Operation::Exchange { is_short: true, .. } => narrow,
+            Operation::Exchange { is_short: false, .. } => Tuning { short_rows: 0, ..narrow },
+            Operation::ExchangeToLanes { .. } => {
+                Tuning { workers: 1, short_rows: 0, ..Tuning::for_lanes(KEPT_ROWS.len()) }
+            }
         }
     }
 
@@ -190,7 +193,7 @@ impl Experiment {
                 let product = products(member, &x, &y)?;
                 Ok(member.seal(&product, mask(keyring, me, "sealed", WORDS)).map(drop)?)
             }
-            Operation::Exchange { is_inverse } => {
+            Operation::Exchange { is_inverse, .. } => {
                 let route = member.route(destinations(), Ways::Both)?;
                 let route = if is_inverse { route.inverse() } else { route };
                 member.exchange(tables().map(|table| ColumnBatch::new(route, table)).collect()).map(drop)
