@@ -477,7 +477,7 @@ fn two_errors_in_a_long_opening_do_not_cancel() {
             }
             Fate::Deliver
         });
-        harness.tuning.batch_words = 512;
+        (harness.tuning.workers, harness.tuning.batch_words) = (4, 512);
         let outcomes = harness.run(|me, member| member.open(&zeros.share(me)));
         assert!(outcomes.contains(&Err(Fault::WrongOpening)) && outcomes.iter().all(Result::is_err));
     }
