@@ -18,7 +18,7 @@ use crate::{Fault, PLANES, Topic, Tuning};
 
 /// Every gate and every pass from one mark to the next. All before the first has been verified.
 pub(crate) struct Unverified {
-    /// One for each lane.
+    /// At least one for each lane.
     pub gates: Vec<PendingClaim>,
     pub exchanges: Option<ExchangeClaims>,
     /// Tells the member that both verdicts were good. Its next check waits for that.

@@ -238,6 +238,10 @@ impl Backend for TappedMember<'_> {
         self.0.forget(route);
     }
 
+    fn begin_check(&mut self) -> Result<(), Abort> {
+        self.0.begin_check()
+    }
+
     fn open(&mut self, column: &Column) -> Result<Vec<u64>, Abort> {
         self.0.open(column).inspect(|words| see(|| Observation::Opened(words.clone())))
     }

@@ -48,6 +48,10 @@ impl Backend for Unshuffled<'_> {
         self.member.forget(route);
     }
 
+    fn begin_check(&mut self) -> Result<(), Abort> {
+        self.member.begin_check()
+    }
+
     fn open(&mut self, column: &Column) -> Result<Vec<u64>, Abort> {
         self.member.open(column)
     }
