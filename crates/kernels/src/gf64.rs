@@ -47,6 +47,8 @@ impl Kernel for AddScaled<'_> {
         let factor = V::splat(self.1);
         let ((target, target_tail), (source, tail)) = (self.0.as_chunks_mut(), self.2.as_chunks::<LANES>());
         for (target, source) in target.iter_mut().zip(source) {
+            V::prefetch_after(target);
+            V::prefetch_after(source);
             *target = mul_lanes(V::load(source), factor).xor(V::load(target)).store();
         }
         for (target, product) in target_tail.iter_mut().zip(mul_lanes(V::load(&padded(tail)), factor).store())

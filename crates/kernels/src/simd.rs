@@ -128,6 +128,10 @@ pub(crate) trait Vector: Copy {
     /// A hint that `block` will be needed soon.
     #[inline(always)]
     fn prefetch(_block: &Block) {}
+
+    /// The same for what lies a page further on, if anything does. The processor's own guesses stop at each page.
+    #[inline(always)]
+    fn prefetch_after(_block: &Block) {}
 }
 
 /// Fewer than [`LANES`] words, followed by zeros.

@@ -51,6 +51,11 @@ impl Vector for Avx512 {
     }
 
     #[inline(always)]
+    fn prefetch_after(block: &Block) {
+        unsafe { _mm_prefetch(block.as_ptr().wrapping_add(512).cast(), _MM_HINT_T1) }
+    }
+
+    #[inline(always)]
     fn store(self) -> Block {
         unsafe { transmute(self.0) }
     }
@@ -166,6 +171,11 @@ impl<const WIDE: bool> Vector for Avx2<WIDE> {
     #[inline(always)]
     fn prefetch(block: &Block) {
         unsafe { _mm_prefetch(block.as_ptr().cast(), _MM_HINT_T1) }
+    }
+
+    #[inline(always)]
+    fn prefetch_after(block: &Block) {
+        unsafe { _mm_prefetch(block.as_ptr().wrapping_add(512).cast(), _MM_HINT_T1) }
     }
 
     #[inline(always)]
