@@ -8,6 +8,7 @@
 
 mod route;
 
+use std::array::from_fn;
 use std::ops::Range;
 
 use self::route::Route;
@@ -56,12 +57,15 @@ impl Default for Window {
 
 /// The settings of all swaps.
 pub struct Network {
-    /// Of the plane. It is a power of two, and at least two vectors.
-    words: usize,
-    /// For each stage, a word for each two words of the plane. The stages with a gap below a vector have the swaps
-    /// of the plane's first half at the lower place of each pair, and those of its second half at the upper.
-    swaps: Vec<u64>,
+    /// For each stage with a gap of a vector or more, a word for each two words of the plane.
+    outer: Vec<u64>,
+    /// The other stages work on one vector from each half of the plane at a time, and these are their swaps.
+    inner: Vec<[Block; INNER_STAGES]>,
 }
+
+/// A vector has 2⁹ bits.
+const INNER_LEVELS: usize = (64 * LANES).ilog2() as usize;
+const INNER_STAGES: usize = 2 * INNER_LEVELS - 1;
 
 impl Network {
     /// Moves bit `i` to `destinations[i]`. They must be a permutation. Later bits stay where they are.
@@ -70,22 +74,13 @@ impl Network {
         assert!(words <= MOST_WORDS);
         let mut to = destinations.to_vec();
         to.extend((to.len()..64 * words).map(|bit| bit as u16));
-        Self { words, swaps: Level::current().run(Route(to)) }
+        Level::current().run(Route(to))
     }
 
     /// Permutes a plane, or undoes that.
     pub fn apply(&self, plane: &mut Window, is_inverse: bool) {
         Level::current().run(Apply { network: self, plane, is_inverse });
     }
-}
-
-fn stages(words: usize) -> usize {
-    2 * (64 * words).ilog2() as usize - 1
-}
-
-/// The lower bit of each pair that lies `gap` apart within a word.
-const fn lower_bits(gap: usize) -> u64 {
-    u64::MAX / ((1 << gap) + 1)
 }
 
 struct Apply<'a> {
@@ -99,67 +94,79 @@ impl Kernel for Apply<'_> {
 
     #[inline(always)]
     fn run<V: Vector>(self) {
-        let Network { words, ref swaps } = *self.network;
-        let (plane, last) = (self.plane.0[..words].as_chunks_mut::<LANES>().0, stages(words) - 1);
-        let pairs = plane.len() / 2;
+        let Network { outer, inner } = self.network;
+        let pairs = inner.len();
+        let plane = self.plane.0[..2 * pairs * LANES].as_chunks_mut::<LANES>().0;
+        let levels = plane.len().ilog2() as usize;
+        let last = 2 * levels - 1;
         let of_step = |step: usize| {
             let stage = if self.is_inverse { last - step.min(last) } else { step.min(last) };
-            &swaps.as_chunks::<LANES>().0[stage * pairs..][..pairs]
+            &outer.as_chunks::<LANES>().0[stage * pairs..][..pairs]
         };
         for step in 0..=last {
+            if step == levels {
+                let (first, second) = plane.split_at_mut(pairs);
+                for ((first, second), swaps) in first.iter_mut().zip(second).zip(inner) {
+                    let pair = [V::load(first), V::load(second)];
+                    let [lower, upper] = match self.is_inverse {
+                        true => inner_stages::<V, true>(pair, swaps),
+                        false => inner_stages::<V, false>(pair, swaps),
+                    };
+                    (*first, *second) = (lower.store(), upper.store());
+                }
+            }
+            let gap = pairs >> step.min(last - step);
             // The settings come from main memory.
-            let swaps = of_step(step).iter().zip(of_step(step + 2)).map(|(now, soon)| {
+            let soon = if step + 1 == levels { &inner.as_flattened()[..pairs] } else { of_step(step + 1) };
+            for (pair, (swaps, soon)) in of_step(step).iter().zip(soon).enumerate() {
                 V::prefetch(soon);
-                V::load(now)
-            });
-            let (first, second) = plane.split_at_mut(pairs);
-            match 1 << step.abs_diff(last / 2) {
-                gap @ ..64 => {
-                    let (lower, gap) = (V::splat(lower_bits(gap)), gap as u32);
-                    for ((first, second), swaps) in first.iter_mut().zip(second).zip(swaps) {
-                        for (block, swaps) in [(first, swaps), (second, swaps.shr(gap))] {
-                            let bits = V::load(block);
-                            let difference = bits.xor(bits.shr(gap)).and(swaps.and(lower));
-                            *block = bits.xor(difference).xor(difference.shl(gap)).store();
-                        }
-                    }
-                }
-                64 => swap_within_vectors::<V, 1>(first, second, swaps),
-                128 => swap_within_vectors::<V, 2>(first, second, swaps),
-                256 => swap_within_vectors::<V, 4>(first, second, swaps),
-                gap => {
-                    let gap = gap / (64 * LANES);
-                    for (pair, swaps) in swaps.enumerate() {
-                        let lower = pair + (pair & !(gap - 1));
-                        let (a, b) = (V::load(&plane[lower]), V::load(&plane[lower + gap]));
-                        let difference = a.xor(b).and(swaps);
-                        (plane[lower], plane[lower + gap]) =
-                            (a.xor(difference).store(), b.xor(difference).store());
-                    }
-                }
+                let lower = pair + (pair & !(gap - 1));
+                let [a, b] = swap([V::load(&plane[lower]), V::load(&plane[lower + gap])], swaps);
+                (plane[lower], plane[lower + gap]) = (a.store(), b.store());
             }
         }
     }
 }
 
 #[inline(always)]
-fn swap_within_vectors<V: Vector, const GAP: usize>(
-    first: &mut [Block],
-    second: &mut [Block],
-    swaps: impl Iterator<Item = V>,
-) {
-    let across = |vector: V| {
-        let words = vector.store();
-        V::load(&std::array::from_fn(|lane| words[lane ^ GAP]))
-    };
-    let lower = V::load(&std::array::from_fn(|lane| if lane & GAP == 0 { u64::MAX } else { 0 }));
-    for ((first, second), swaps) in first.iter_mut().zip(second).zip(swaps) {
-        for (block, swaps) in [(first, swaps.and(lower)), (second, swaps.xor(swaps.and(lower)))] {
-            let words = V::load(block);
-            let difference = words.xor(across(words)).and(swaps);
-            *block = words.xor(difference).xor(across(difference)).store();
-        }
+fn swap<V: Vector>([lower, upper]: [V; 2], swaps: &Block) -> [V; 2] {
+    let swaps = V::load(swaps);
+    [swaps.select(upper, lower), swaps.select(lower, upper)]
+}
+
+/// Before each stage the bits are dealt so that each faces its partner in the other vector. A swap is then one
+/// instruction a vector, where it would be five within a word.
+#[inline(always)]
+fn inner_stages<V: Vector, const IS_INVERSE: bool>(
+    mut pair: [V; 2],
+    swaps: &[Block; INNER_STAGES],
+) -> [V; 2] {
+    for block in swaps {
+        V::prefetch_after(block);
     }
+    let of_step = |step: usize| &swaps[if IS_INVERSE { INNER_STAGES - 1 - step } else { step }];
+    // Written out, so that each gap is a constant.
+    macro_rules! there_and_back {
+        ($($there:literal)*; $($back:literal)*) => {
+            $(pair = swap(deal(pair, $there), of_step($there));)*
+            $(pair = swap(deal(pair, $back), of_step(INNER_STAGES - $back));)*
+        };
+    }
+    there_and_back!(0 1 2 3 4 5 6 7 8; 8 7 6 5 4 3 2 1);
+    deal(pair, 0)
+}
+
+/// Gives the first vector the lower bit of each pair of this inner stage, and the second the upper. It undoes itself.
+#[inline(always)]
+fn deal<V: Vector>([first, second]: [V; 2], stage: usize) -> [V; 2] {
+    let gap = (32 * LANES) >> stage;
+    if gap < 64 {
+        let lower = V::splat(u64::MAX / ((1 << gap) + 1));
+        return [lower.select(first, second.shl(gap as u32)), lower.select(first.shr(gap as u32), second)];
+    }
+    let (gap, words) = (gap / 64, [first.store(), second.store()]);
+    let word = |lane: usize, upper: usize| words[lane / gap % 2][lane & !gap | upper];
+    [V::load(&from_fn(|lane| word(lane, 0))), V::load(&from_fn(|lane| word(lane, gap)))]
 }
 
 /// Runs are short and far apart, so each is fetched this many before it is needed.
@@ -211,7 +218,7 @@ mod tests {
         let (network, before, mut plane) = (Network::new(destinations), noise(1, MOST_WORDS), Window::new());
         plane.words(MOST_WORDS).copy_from_slice(&before);
         level.run(Apply { network: &network, plane: &mut plane, is_inverse: false });
-        for from in 0..64 * network.words {
+        for from in 0..64 * MOST_WORDS {
             let to = destinations.get(from).map_or(from, |&to| to.into());
             assert_eq!(bit(&before, from), bit(&plane.0, to), "{level:?}, {} bits", destinations.len());
         }

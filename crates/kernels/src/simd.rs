@@ -125,6 +125,12 @@ pub(crate) trait Vector: Copy {
         Self::load(&[word; LANES])
     }
 
+    /// The bits of `set` where this has ones, and elsewhere those of `clear`.
+    #[inline(always)]
+    fn select(self, set: Self, clear: Self) -> Self {
+        clear.xor(clear.xor(set).and(self))
+    }
+
     /// A hint that `block` will be needed soon.
     #[inline(always)]
     fn prefetch(_block: &Block) {}

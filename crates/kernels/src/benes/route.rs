@@ -3,8 +3,8 @@
 //! The outer stages of a block send each bit through the subnetwork of its lower or its upper half. Two bits that
 //! enter by one swap must take different halves, and so must two that leave by one. These demands form loops.
 
-use super::{lower_bits, stages};
-use crate::simd::{Kernel, LANES, Vector};
+use super::{INNER_LEVELS, INNER_STAGES, Network, deal};
+use crate::simd::{Block, Kernel, LANES, Vector};
 
 /// The destination of each bit. Their number is a power of two.
 pub(super) struct Route(pub Vec<u16>);
@@ -14,15 +14,18 @@ const UPPER: u8 = 1;
 const UNDECIDED: u8 = 2;
 
 impl Kernel for Route {
-    type Output = Vec<u64>;
+    type Output = Network;
 
     #[inline(always)]
-    fn run<V: Vector>(self) -> Vec<u64> {
+    fn run<V: Vector>(self) -> Network {
         let (len, to) = (self.0.len(), self.0);
-        let mut swaps = vec![0; stages(len / 64) * len / 128];
-        let mut stages = swaps.chunks_exact_mut(len / 128);
+        let (levels, pairs) = (len.ilog2() as usize, len / (128 * LANES));
+        let mut outer = vec![0; (levels - INNER_LEVELS) * len / 64];
+        let mut inner = vec![[[0; LANES]; INNER_STAGES]; pairs];
+        let mut stages = outer.chunks_exact_mut(len / 128);
         let mut blocks = Blocks { to, from: vec![0; len], entering: vec![0; len], leaving: vec![0; len] };
-        for gap in (1..len.ilog2()).rev().map(|level| 1 << level) {
+        for level in (1..levels).rev() {
+            let gap = 1 << level;
             match gap {
                 // Short loops are unrolled if their length is known.
                 2 => blocks.halve(2),
@@ -31,12 +34,17 @@ impl Kernel for Route {
                 16 => blocks.halve(16),
                 _ => blocks.halve(gap),
             }
-            pack(stages.next().expect("a stage for each gap"), &blocks.entering, gap);
-            pack(stages.next_back().expect("and another"), &blocks.leaving, gap);
+            if level < INNER_LEVELS {
+                pack_inner::<V>(&mut inner, INNER_LEVELS - 1 - level, &blocks.entering);
+                pack_inner::<V>(&mut inner, INNER_LEVELS - 1 + level, &blocks.leaving);
+            } else {
+                pack_outer(stages.next().expect("a stage for each gap"), &blocks.entering, gap);
+                pack_outer(stages.next_back().expect("and another"), &blocks.leaving, gap);
+            }
         }
         let is_odd = Vec::from_iter(blocks.to.iter().map(|&to| to as u8 & 1));
-        pack(stages.next().expect("the middle stage"), &is_odd, 1);
-        swaps
+        pack_inner::<V>(&mut inner, INNER_LEVELS - 1, &is_odd);
+        Network { outer, inner }
     }
 }
 
@@ -107,17 +115,31 @@ impl Blocks {
 
 /// Sets a stage to swap the pairs whose lower place has [`UPPER`].
 #[inline(always)]
-fn pack(swaps: &mut [u64], halves: &[u8], gap: usize) {
-    let (halves, half) = (halves.as_chunks::<64>().0, swaps.len());
+fn pack_outer(swaps: &mut [u64], halves: &[u8], gap: usize) {
+    for (index, swaps) in swaps.iter_mut().enumerate() {
+        *swaps = word(halves, index + (index & !(gap / 64 - 1)));
+    }
+}
+
+/// The same for an inner stage. Its settings are dealt as the bits will have been.
+#[inline(always)]
+fn pack_inner<V: Vector>(inner: &mut [[Block; INNER_STAGES]], stage: usize, halves: &[u8]) {
+    let pairs = inner.len();
+    for (index, swaps) in inner.iter_mut().enumerate() {
+        let block = |index: usize| std::array::from_fn(|lane| word(halves, LANES * index + lane));
+        let mut pair = [V::load(&block(index)), V::load(&block(pairs + index))];
+        for earlier in 0..=stage.min(INNER_STAGES - 1 - stage) {
+            pair = deal(pair, earlier);
+        }
+        swaps[stage] = pair[0].store();
+    }
+}
+
+/// The lowest bits of 64 bytes.
+#[inline(always)]
+fn word(halves: &[u8], index: usize) -> u64 {
+    let eights = halves.as_chunks::<64>().0[index].as_chunks().0;
     // The product has the lowest bit of each byte in its highest byte.
     let byte = |eight: [u8; 8]| (u64::from_le_bytes(eight).wrapping_mul(0x0102_0408_1020_4080) >> 56) as u8;
-    let word =
-        |index: usize| u64::from_le_bytes(std::array::from_fn(|i| byte(halves[index].as_chunks().0[i])));
-    for (index, swaps) in swaps.iter_mut().enumerate() {
-        *swaps = match gap / 64 {
-            0 => word(index) & lower_bits(gap) | (word(index + half) & lower_bits(gap)) << gap,
-            words @ ..LANES => word(if index & words == 0 { index } else { index + half - words }),
-            words => word(index + (index & !(words - 1))),
-        };
-    }
+    u64::from_le_bytes(std::array::from_fn(|i| byte(eights[i])))
 }

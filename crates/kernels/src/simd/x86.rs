@@ -71,6 +71,12 @@ impl Vector for Avx512 {
     }
 
     #[inline(always)]
+    fn select(self, set: Self, clear: Self) -> Self {
+        const SELECT: i32 = 0xCA;
+        Self(unsafe { _mm512_ternarylogic_epi64(self.0, set.0, clear.0, SELECT) })
+    }
+
+    #[inline(always)]
     fn shl(self, bits: u32) -> Self {
         Self(unsafe { _mm512_sllv_epi64(self.0, _mm512_set1_epi64(bits.into())) })
     }
