@@ -15,7 +15,8 @@ use super::permutation::next;
 /// of rows for each pair of chunks. Then each chunk collects its runs and *places* their rows.
 pub struct Plan {
     rows: usize,
-    /// For each chunk. The inverse shares them, and uses each backward in the other's place.
+    /// For each chunk. The inverse shares them, and uses each backward in the other's place. A lone chunk needs no
+    /// sorting, and has only one of them.
     sort: Arc<[Network]>,
     place: Arc<[Network]>,
     is_inverse: bool,
@@ -40,6 +41,11 @@ impl Plan {
     /// Plans to move row `i` to row `destinations[i]`. They must be a permutation.
     pub fn new(destinations: &[u32]) -> Self {
         let (rows, chunks) = (destinations.len(), destinations.len().div_ceil(CHUNK_ROWS));
+        if chunks == 1 {
+            let place = [Network::new(&Vec::from_iter(destinations.iter().map(|&row| row as u16)))].into();
+            let runs = runs_by_destination(&[vec![rows as u32]]);
+            return Self { rows, sort: Arc::default(), place, is_inverse: false, runs };
+        }
         let (sort, (counts, bound_for)): (Vec<_>, (Vec<_>, Vec<_>)) = (destinations.par_chunks(CHUNK_ROWS))
             .map(|destinations| {
                 let (mut counts, mut bound_for) = (vec![0; chunks], vec![0; destinations.len()]);
@@ -94,7 +100,7 @@ impl Plan {
         sorted.resize(before, 0);
         for plane in input.planes(chunk) {
             window.words(plane.len()).copy_from_slice(plane);
-            self.sort[chunk].apply(&mut window, self.is_inverse);
+            self.sort.get(chunk).inspect(|network| network.apply(&mut window, self.is_inverse));
             sorted.extend_from_slice(window.words(plane.len()));
         }
         sorted.resize(sorted.len() + after, 0);
@@ -109,7 +115,7 @@ impl Plan {
                 let before = Window::MARGINS[0] + index * rows_of(source, self.rows).len().div_ceil(64);
                 benes::Run { words, bits: run.rows_after(64 * before) }
             }));
-            self.place[chunk].apply(&mut window, self.is_inverse);
+            self.place.get(chunk).inspect(|network| network.apply(&mut window, self.is_inverse));
             plane.copy_from_slice(window.words(plane.len()));
         }
     }
