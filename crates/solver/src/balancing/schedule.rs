@@ -71,7 +71,7 @@ impl BalanceSchedule {
 
     /// The mend before the sweep of this number, if that [begins a cycle](Sweep::mends).
     pub(crate) fn mend(&self, number: usize) -> Mend {
-        Mend { rounds: 2, weak: 2, is_first: false, number: FIRST_MEND + number }
+        Mend { rounds: 2, weak: 2, margin: 3, is_first: false, number: FIRST_MEND + number }
     }
 
     /// The sweep of this number, which may be beyond the schedule's.

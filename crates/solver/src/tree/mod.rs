@@ -17,6 +17,8 @@ use gridlock_graph::{Forest, ForestKey, Oblivious, Sides};
 
 pub use self::mend::{MEND_WEIGHTS, Mend, MendStage};
 pub use self::probe::Probe;
+#[cfg(test)]
+pub use self::rounds::LOT_BITS;
 
 /// A weight is a logarithm to base 2 of so many bits.
 pub const WEIGHT_BITS: usize = 6;

@@ -1,12 +1,12 @@
-//! One round of Borůvka's method. Each *piece*, a tree of the forest so far, chooses an account that leaves it.
+//! One round of Borůvka's method (1926), or of a hesitant form of it. Each *piece*, a tree of the forest so far, chooses an account that leaves it.
 //!
 //! The firm that has that account is the piece's *winner*. It becomes the piece's root, so the links on the *path* from
 //! it to the old root turn round. Ranks rise from a piece to the one that it chose. Where they do not, as for one
 //! of two pieces that chose each other, the forest's guard drops the new link.
 
 use gridlock_book::Side::Payable;
-use gridlock_circuit::{Abort, Bits, Int, Machine, Reduction, Runs};
-use gridlock_graph::{Forest, Sides};
+use gridlock_circuit::{Abort, Bits, Coins, Int, Machine, Runs};
+use gridlock_graph::{Forest, PlannedForest, Ranking, Sides};
 
 use super::WEIGHT_BITS;
 use crate::numbers::{contest, low};
@@ -15,17 +15,19 @@ use crate::numbers::{contest, low};
 pub(super) const NAME_BITS: usize = 12;
 /// So many bits of a name, its *tag*, decide between accounts of equal weight.
 const TAG_BITS: usize = 6;
+/// So many random bits decide between firms whose subtrees have the same size.
+pub const LOT_BITS: usize = 3;
 
 /// Each piece chooses its heaviest account, and of those one to the highest tag. A piece has its root's name.
 ///
 /// If A chooses B, then B's choice is at least as good for it as A. So the weight rises, or the sum of the two tags, or
-/// B has chosen A's tag. Then the piece with the lower tag joins the other. Returns the candidates for links, and such ranks.
-pub(super) fn choose_any(
+/// B has chosen A's tag. Then the piece with the lower tag joins the other.
+pub(super) fn join_any<'a>(
     machine: &mut Machine,
-    pieces: &Forest,
+    pieces: &Forest<'a>,
     weights: &Int,
     names: &Int,
-) -> Result<(Sides<Bits>, Int), Abort> {
+) -> Result<PlannedForest<'a>, Abort> {
     let graph = pieces.graph();
     let name = pieces.ancestor_xors(machine, &names.when(&!pieces.has_parent()))?;
     let tag = low(&name, TAG_BITS);
@@ -37,40 +39,44 @@ pub(super) fn choose_any(
         graph.copy_to_reverse_arcs(machine, &key(&graph.accounts(Payable).spread(&tag)))?;
     let keys = Sides([key(&of_creditors), of_receivables]);
 
-    let runs = runs(machine, pieces)?;
-    let Choice { candidates, key } = choose(machine, pieces, &runs, &keys)?;
+    let Choice { candidates, key } = choose(machine, pieces, &keys, &Int::constant(&graph.firms, 0))?;
     let far = low(&key, TAG_BITS);
     let rank = [&[far.is_below(&tag)], (&far + &tag).bits(), &key.bits()[TAG_BITS..]].concat();
-    Ok((candidates, Int::unsigned(&rank)))
+    Ranking::new(machine, pieces, &Int::unsigned(&rank))?.plan(machine, &candidates)
 }
 
-/// For each firm, the greatest seniority in its piece. A firm's is the number of firms below it in the `old` forest, so
-/// that small pieces have the widest choice.
-pub(super) fn seniority(machine: &mut Machine, pieces: &Forest, old: &Forest) -> Result<Int, Abort> {
-    let firms = &pieces.graph().firms;
-    let [entry, exit] = old.from_walk(machine, &Int::positions(old.walk()))?;
-    let own = (&(exit - entry) >> 1).assume_range(0..=firms.len() as i128 - 1);
-    let walked = pieces.to_walk(machine, &own, &Int::constant(firms, 0))?;
-    let greatest = runs(machine, pieces)?.reduce(machine, &[(Reduction::Max, walked)])?.remove(0);
-    pieces.from_walk(machine, &greatest).map(|[at_entry, _]| at_entry)
-}
-
-/// Each piece chooses its heaviest account to a piece of greater [`seniority`].
-///
-/// Its most senior firm's link in the old forest is such an account, so no old tree stays in pieces.
-pub(super) fn choose_seniors(
+/// The number of firms below each in the `old` forest, and then a lot. So small pieces have the widest choice, and each piece's
+/// root is its most senior firm.
+pub(super) fn seniority(
     machine: &mut Machine,
-    pieces: &Forest,
-    weights: &Int,
+    old: &Forest,
+    coins: Coins,
+    number: usize,
+) -> Result<Int, Abort> {
+    let firms = &old.graph().firms;
+    let [entry, exit] = old.from_walk(machine, &Int::positions(old.walk()))?;
+    let below = (&(exit - entry) >> 1).assume_range(0..=firms.len() as i128 - 1);
+    Ok(Int::unsigned(
+        &[coins.draw("lots of seniority", number, firms, LOT_BITS).bits(), below.bits()].concat(),
+    ))
+}
+
+/// Each piece joins by its heaviest account to a piece whose root has greater [`seniority`]. It waits if that weighs less than
+/// its root's `least`. Its root's link in the old forest is such an account, so if none waits, no old tree stays in pieces.
+///
+/// Waiting is what lets a long path turn round. The pieces below a very weak link first gather again, and then they leave by the
+/// rival together. `journal/a-hesitant-mend.md` compares this with Borůvka's own rounds.
+pub(super) fn join_seniors<'a>(
+    machine: &mut Machine,
+    pieces: &Forest<'a>,
+    weights: &Sides<Int>,
     seniority: &Int,
-) -> Result<Sides<Bits>, Abort> {
-    let graph = pieces.graph();
-    let of_creditors = graph.of_creditors(machine, seniority)?;
-    let (rises, is_level) = graph.accounts(Payable).spread(seniority).compare(&of_creditors);
-    let Sides([_, of_receivables]) =
-        graph.copy_to_reverse_arcs(machine, &weights.when(&!(&rises ^ is_level)))?;
-    let runs = runs(machine, pieces)?;
-    Ok(choose(machine, pieces, &runs, &Sides([weights.when(&rises), of_receivables]))?.candidates)
+    least: &Int,
+) -> Result<PlannedForest<'a>, Abort> {
+    let ranking = Ranking::new(machine, pieces, seniority)?;
+    let keys = Sides::from_fn(|side| weights[side].when(&ranking.leads_up()[side]));
+    let Choice { candidates, .. } = choose(machine, pieces, &keys, least)?;
+    ranking.plan(machine, &candidates)
 }
 
 /// The pieces, as runs of the walk.
@@ -86,16 +92,18 @@ struct Choice {
     key: Int,
 }
 
-/// Each piece chooses an account with its greatest key, unless the weight in the key's top bits is zero.
-fn choose(machine: &mut Machine, pieces: &Forest, runs: &Runs, keys: &Sides<Int>) -> Result<Choice, Abort> {
+/// Each piece chooses an account with its greatest key, unless that is below its root's `least`, or the weight in its top bits
+/// is zero.
+fn choose(machine: &mut Machine, pieces: &Forest, keys: &Sides<Int>, least: &Int) -> Result<Choice, Abort> {
     let graph = pieces.graph();
     // Of a firm's accounts with equal keys the first wins, and of a piece's firms the last to be left.
     let Sides([(of_payables, best_payable), (of_receivables, best_receivable)]) = Sides::from_fn(|side| {
         graph.accounts(side).tournament(&keys[side], |left, right| contest(right, left))
     });
     let (of_firms, is_receivable) = of_receivables.pipelined_contest(&of_payables);
-    let walked = pieces.to_walk(machine, &Int::constant(&graph.firms, 0), &of_firms)?;
-    let (won, wins) = runs.tournament(machine, &walked)?;
+    // If the root's entry wins, no firm does.
+    let walked = pieces.to_walk(machine, &least.when(&!pieces.has_parent()), &of_firms)?;
+    let (won, wins) = runs(machine, pieces)?.tournament(machine, &walked)?;
     let wins = wins & (&won >> (of_firms.bits().len() - WEIGHT_BITS)).is_nonzero();
     let [key, _] = pieces.from_walk(machine, &won)?;
 

@@ -4,7 +4,7 @@
 //! inside it cancel. So the length of what is left is never more than the weight of the heaviest account that leaves
 //! the subtree. It is that weight, unless an even number of accounts have it.
 
-use gridlock_book::Side::Payable;
+use gridlock_book::Side::{Payable, Receivable};
 use gridlock_circuit::{Abort, Bits, Coins, Groups, Int, Machine};
 use gridlock_graph::{Forest, PlannedForest, Ranking, Sides};
 
@@ -16,7 +16,15 @@ pub(super) const WORDS: &str = "words of the cuts";
 /// A word is shifted by the low bits of its weight for each account, and by the others once for each group.
 const FINE_BITS: usize = 3;
 
-/// The same forest without the links of weight 0, and without those whose rival weighs at least `weak` more.
+pub(super) struct Cut<'a> {
+    pub pieces: PlannedForest<'a>,
+    /// For each firm, about the weight of its *rival*: the heaviest account that leaves its subtree.
+    pub rivals: Int,
+    /// Each receivable's weight.
+    pub reverse_weights: Int,
+}
+
+/// Takes out of a forest the links of weight 0, and those whose rival weighs at least `weak` more.
 pub(super) fn cut<'a>(
     machine: &mut Machine,
     forest: &Forest<'a>,
@@ -24,17 +32,18 @@ pub(super) fn cut<'a>(
     weak: u32,
     coins: Coins,
     number: usize,
-) -> Result<PlannedForest<'a>, Abort> {
+) -> Result<Cut<'a>, Abort> {
     let graph = forest.graph();
     let random = coins.draw(WORDS, number, graph.accounts(Payable).inner(), RANDOM_BITS);
     let (weights, random) = graph.copy_to_reverse_arcs_with(machine, weights, random.bits())?;
     let words = graph.lone(|side| words(graph.groups(side), &weights[side], &random[side]));
-    let rival = forest.subtree_xors(machine, &words)?.bit_length();
+    let rivals = forest.subtree_xors(machine, &words)?.bit_length();
 
     let own = forest.at_parent_arc(&weights);
-    let stays = rival.is_below(&own.plus(weak.into())) & own.is_nonzero();
+    let stays = rivals.is_below(&own.plus(weak.into())) & own.is_nonzero();
     let kept = Sides::from_fn(|side| forest.to_parent(side) & graph.accounts(side).spread_bits(&stays));
-    Ranking::level(forest).plan(machine, &kept)
+    let pieces = Ranking::level(forest).plan(machine, &kept)?;
+    Ok(Cut { pieces, rivals, reverse_weights: weights[Receivable].clone() })
 }
 
 /// The XOR of the words of each firm's accounts on one side.

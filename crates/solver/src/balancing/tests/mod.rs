@@ -12,7 +12,7 @@ use self::model::{Arc, Model, Parents};
 use super::flood::Codes;
 use super::{BalanceSchedule, BalanceStage, Balancing};
 use crate::Census;
-use crate::descent::{PRICE_BITS, PRICE_FRACTION};
+use crate::descent::PRICE_FRACTION;
 use crate::test_graphs::{graph, read, secret};
 use crate::tree::{MEND_WEIGHTS, Mend, Tree};
 
@@ -81,12 +81,12 @@ impl Case {
         let [weights, flow] =
             [&weights, &model.flow].map(|it| secret(opener, graph.accounts(Payable).inner(), it));
         let price = &secret(opener, &graph.firms, &self.price) << (PRICE_FRACTION - 12);
-        let price = price.assume_range(-1 << (PRICE_BITS - 1)..=(1 << (PRICE_BITS - 1)) - 1);
+        let price = crate::numbers::wrapped(&price, 24 + PRICE_FRACTION);
 
         let machine = &mut Oblivious::with_vault(opener, graph, vault);
         Tree::plant(machine).unwrap();
         state.put(machine, &[MEND_WEIGHTS.with(&weights.assume_range(0..=63))]).unwrap();
-        let mend = Mend { rounds: 4, weak: 1, is_first: true, number: 0 };
+        let mend = Mend { rounds: 4, weak: 1, margin: 0, is_first: true, number: 0 };
         let mut next = Some(mend.first_stage());
         while let Some(stage) = next {
             next = mend.step(machine, state, COINS, stage).unwrap();

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 
 use super::super::schedule::{DescentSchedule, FLOW_FRACTION, HEAVIEST, PERTURBATION_BITS};
 use super::model::{Network, PlainTree, Trees, descend, log, settle, top};
-use crate::tree::{Mend, Probe};
+use crate::tree::{LOT_BITS, Mend, Probe};
 
 /// The model's flow on such trees, once the last has carried what it can.
 pub fn settled(network: &Network, schedule: &DescentSchedule, seed: u64) -> Vec<i64> {
@@ -47,20 +47,15 @@ impl<'a> PlainTrees<'a> {
         Self { network, random: fastrand::Rng::with_seed(seed), tree }
     }
 
-    /// The links that no much heavier account bypasses.
-    fn strong_links(&mut self, weak: i32, weights: &[i32]) -> Vec<u32> {
+    /// The length of each subtree's sketch.
+    fn rivals(&mut self, weights: &[i32]) -> Vec<i32> {
         let mut words = vec![0_i64; self.network.firms];
         for ((from, to), weight) in self.network.ends().zip(weights) {
             let word = ((32 + self.random.u128(..32)) << weight >> 6) as i64;
             words[from] ^= word;
             words[to] ^= word;
         }
-        let words = self.tree.up(words, |left, right| left ^ right);
-        let strong = |(link, word): (&Option<(u32, u32)>, i64)| {
-            link.map(|(_, account)| account)
-                .filter(|&account| top(word) + 1 < weights[account as usize] + weak)
-        };
-        self.tree.link.iter().zip(words).filter_map(strong).collect()
+        self.tree.up(words, |left, right| left ^ right).into_iter().map(|word| top(word) + 1).collect()
     }
 
     /// Hangs each tree from its most senior firm.
@@ -100,15 +95,22 @@ impl Trees for PlainTrees<'_> {
     fn mend(&mut self, mend: Mend, weights: &[i32]) -> PlainTree {
         let network = self.network;
         let sizes = self.tree.up(vec![1; network.firms], |sum, child| sum + child);
-        self.tree.order.sort_by_key(|&firm| Reverse(sizes[firm as usize]));
-        let seniority = Vec::from_iter(self.tree.order.iter().map(|&firm| sizes[firm as usize]));
+        let mut seniority = |size: &usize| size << LOT_BITS | self.random.usize(..1 << LOT_BITS);
+        let seniority = Vec::from_iter(sizes.iter().map(&mut seniority));
+        let rivals = self.rivals(weights);
+        self.tree.order.sort_by_key(|&firm| Reverse(seniority[firm as usize]));
+        let firm_at = |place: usize| self.tree.order[place] as usize;
         let mut place = vec![0; network.firms];
         self.tree.order.iter().zip(0..).for_each(|(&firm, number)| place[firm as usize] = number);
         let ends = |account: u32| {
             [&network.debtor, &network.creditor].map(|firms| place[firms[account as usize] as usize])
         };
         let mut pieces = Pieces((0..network.firms as u32).collect());
-        let mut links = self.strong_links(mend.weak as i32, weights);
+        let strong = |(link, &rival): (&Option<(u32, u32)>, &i32)| {
+            let (_, account) = (*link)?;
+            (rival < weights[account as usize] + mend.weak as i32).then_some(account)
+        };
+        let mut links = Vec::from_iter(self.tree.link.iter().zip(&rivals).filter_map(strong));
         links.retain(|&account| pieces.join(ends(account)[0], ends(account)[1]));
 
         let live = (0..weights.len() as u32).filter(|&account| weights[account as usize] > 0);
@@ -116,14 +118,16 @@ impl Trees for PlainTrees<'_> {
         for round in 0..mend.rounds {
             between.iter_mut().for_each(|(ends, _)| *ends = ends.map(|end| pieces.name(end)));
             between.retain(|([one, other], _)| one != other);
-            let is_last = round + 1 == mend.rounds && !mend.is_first;
-            let tags =
-                Vec::from_iter((0..network.firms).map(|_| if is_last { 0 } else { self.random.u8(..64) }));
+            let tag = |_| if mend.is_first { self.random.u8(..64) } else { 0 };
+            let tags = Vec::from_iter((0..network.firms).map(tag));
             let mut best = vec![None; network.firms];
             for &([one, other], account) in &between {
                 for [own, far] in [[one, other], [other, one]].map(|ends| ends.map(|end| end as usize)) {
-                    if !is_last || seniority[far] > seniority[own] {
-                        best[own] = best[own].max(Some((weights[account as usize], tags[far], account)));
+                    let (weight, [root, far_root]) = (weights[account as usize], [own, far].map(firm_at));
+                    let waits =
+                        mend.margin_of(round).is_some_and(|margin| weight + (margin as i32) < rivals[root]);
+                    if mend.is_first || (seniority[far_root] > seniority[root] && !waits) {
+                        best[own] = best[own].max(Some((weight, tags[far], account)));
                     }
                 }
             }

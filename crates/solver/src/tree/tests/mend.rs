@@ -32,21 +32,31 @@ fn no_mend_leaves_a_tree_in_pieces_however_few_its_rounds() {
     }
 }
 
-#[test]
-fn mends_reach_nearly_the_greatest_weight_after_all_weights_have_changed() {
+/// The least share of the greatest weight after one mend with this margin, and after three.
+fn shares_after_all_weights_have_changed(margin: u32) -> [f64; 2] {
     let rng = &mut Rng::with_seed(4);
+    let mut least = [1.0_f64; 2];
     for economy in Economy::awkward(rng) {
         let mut night = Night::new(&economy, Clear::new(1));
         night.mend(first(9), &economy.weights(|| rng.i64(1..64)));
         let weights = economy.weights(|| rng.i64(0..64));
         let (links, best) = economy.best_forest(&weights);
-        let mut mended = |number| links_and_weight(&night.mend(later(number, 4), &weights), &weights);
-        let (_, once) = mended(1);
-        assert!(once as f64 >= 0.97 * best as f64, "{once} of {best}");
-        mended(2);
-        let thrice = mended(3);
-        assert!(thrice.0 == links && thrice.1 as f64 >= 0.999 * best as f64, "{thrice:?} of {best}");
+        let mended =
+            |number| links_and_weight(&night.mend(Mend { margin, ..later(number, 4) }, &weights), &weights);
+        let [once, _, thrice] = [1, 2, 3].map(mended);
+        assert_eq!(thrice.0, links);
+        least = [least[0].min(once.1 as f64 / best as f64), least[1].min(thrice.1 as f64 / best as f64)];
     }
+    least
+}
+
+/// These weights are spread over all 63, so a wide margin suits them. The descent's is about 2.
+#[test]
+fn mends_reach_nearly_the_greatest_weight_after_all_weights_have_changed() {
+    let [once, thrice] = shares_after_all_weights_have_changed(6);
+    assert!(once >= 0.97 && thrice >= 0.999, "{once}, {thrice}");
+    let [once, thrice] = shares_after_all_weights_have_changed(2);
+    assert!(once >= 0.95 && thrice == 1.0, "{once}, {thrice}");
 }
 
 #[test]

@@ -44,14 +44,7 @@ impl Tree<'_> {
 }
 
 /// Those of a mend of two rounds that is not the first.
-const STAGES: [MendStage; 6] = [
-    MendStage::Cut,
-    MendStage::Choose(0),
-    MendStage::Join(0),
-    MendStage::Rank,
-    MendStage::Choose(1),
-    MendStage::Join(1),
-];
+const STAGES: [MendStage; 3] = [MendStage::Cut, MendStage::Round(0), MendStage::Round(1)];
 
 /// A graph in the clear. Each firm also gets two accounts of padding.
 #[derive(Clone)]
@@ -238,11 +231,11 @@ impl Night {
 }
 
 fn first(rounds: usize) -> Mend {
-    Mend { rounds, weak: 1, is_first: true, number: 0 }
+    Mend { rounds, weak: 1, margin: 2, is_first: true, number: 0 }
 }
 
 fn later(number: usize, rounds: usize) -> Mend {
-    Mend { rounds, weak: 1, is_first: false, number }
+    Mend { rounds, weak: 1, margin: 2, is_first: false, number }
 }
 
 fn drawn(purpose: &str, number: usize, len: usize, width: usize) -> Vec<i64> {
