@@ -98,7 +98,6 @@ impl<'a> Flood<'a> {
                 let chosen = graph.accounts(side).spread_bits(&is_new) & &fires[side];
                 self.paths.candidates[side] = &self.paths.candidates[side] ^ chosen;
             }
-            machine.schedule_early(&self.paths.candidates.0);
         }
         Ok(self.paths)
     }

@@ -25,6 +25,26 @@ pub struct Flows<'a> {
     pub surplus: Int,
 }
 
+/// For each firm, the account to its parent. A root has zeros.
+pub struct Links {
+    flow: Int,
+    capacity: Int,
+    widths: Int,
+    /// Whether the firm sends excess by lowering the flow.
+    lowers: Bits,
+}
+
+impl Links {
+    /// How much excess each firm can send to its parent, and how much it can take back.
+    pub fn bounds(&self) -> [Int; 2] {
+        let Self { flow, capacity, lowers, .. } = self;
+        let unused = capacity.complement().shallow_add(flow).complement().assume_range(flow.range());
+        let ahead = Int::choose(lowers, flow, &unused);
+        let back = ahead.xor(flow).xor(&unused);
+        [ahead, back]
+    }
+}
+
 impl<'a> Flows<'a> {
     /// From now on these count, and not the graph's.
     pub fn lower_capacities(
@@ -109,28 +129,26 @@ impl<'a> Flows<'a> {
         Int::unsigned(if side == direction.lowering_side() { of_flow } else { of_unused })
     }
 
-    /// How much excess each firm can send to its parent, and how much it can take back. A root can do neither.
-    pub fn bounds(&self, forest: &Forest, direction: Direction) -> [Int; 2] {
-        let flow = forest.at_parent_arc(&self.flow);
-        let capacity = forest.at_parent_arc(&self.capacity);
-        let unused = capacity.complement().shallow_add(&flow).complement().assume_range(flow.range());
-        let ahead = Int::choose(&lowers(forest, direction), &flow, &unused);
-        let back = ahead.xor(&flow).xor(&unused);
-        [ahead, back]
+    /// The accounts that lead to the parents in a `forest`, for sending excess of this `direction`.
+    pub fn links(&self, forest: &Forest, direction: Direction) -> Links {
+        let [flow, capacity, widths] =
+            [&self.flow, &self.capacity, &self.widths].map(|values| forest.at_parent_arc(values));
+        let is_payable = forest.link_is_payable();
+        let lowers = if direction.lowering_side() == Payable { is_payable } else { !is_payable };
+        Links { flow, capacity, widths, lowers }
     }
 
-    /// The flow once each firm has `sent` so much excess to its parent, which must be within its [bounds](Self::bounds).
+    /// The flow once each firm has `sent` so much excess to its parent, which must be within its [bounds](Links::bounds).
     pub fn after_sending(
         &self,
         machine: &mut Machine,
         forest: &Forest,
+        links: Links,
         sent: &Int,
-        direction: Direction,
     ) -> Result<Self, Abort> {
         // Only links change. So their firms do the arithmetic, and tell the accounts which bits to flip.
-        let [flow, capacity, old_widths] =
-            [&self.flow, &self.capacity, &self.widths].map(|it| forest.at_parent_arc(it));
-        let moved = (&flow + sent.negated_when(&lowers(forest, direction))).assume_range(flow.range());
+        let Links { flow, capacity, widths: old_widths, lowers } = links;
+        let moved = (&flow + sent.negated_when(&lowers)).assume_range(flow.range());
         let mut flip = |payables: &Int, flips: Int| {
             let of_debtors = self.graph.accounts(Payable).spread(&flips);
             let of_creditors = self.graph.of_creditors(machine, &flips)?;
@@ -153,10 +171,4 @@ fn capacities(state: &mut SecretState, graph: &Graph) -> Sides<Int> {
 fn widths(flow: &Int, capacity: &Int) -> Int {
     let unused = (capacity - flow).assume_range(flow.range());
     Int::unsigned(&[flow.prompt_bit_length().bits(), unused.prompt_bit_length().bits()].concat())
-}
-
-/// The firms that send excess to their parents by lowering the flows of their links.
-fn lowers(forest: &Forest, direction: Direction) -> Bits {
-    let is_payable = forest.link_is_payable();
-    if direction.lowering_side() == Payable { is_payable } else { !is_payable }
 }

@@ -7,33 +7,33 @@
 use gridlock_circuit::{Abort, Int, Machine};
 use gridlock_graph::Forest;
 
-use super::flows::Flows;
-use crate::labels::Direction;
+use super::flows::Links;
+use crate::numbers::wrapped;
 
-/// Sums over subtrees have so many bits more than a capacity, with their sign. One that outgrew them would wrap
-/// around. That would misguide the links above it, which still keep to their bounds.
-const SPARE_BITS: usize = 3;
+/// Sums over subtrees have so many bits more than a firm's imbalance. One that outgrew them would wrap around. That would
+/// misguide the links above it, which still keep to their bounds.
+const SPARE_BITS: usize = 2;
 
 /// Each link carries its subtree's surplus, as far as it can. What it cannot is left at its two ends, with opposite signs.
 /// So the sweeps need only find a short way round.
-pub fn subtree_surpluses(machine: &mut Machine, tree: &Forest, flows: &Flows) -> Result<Int, Abort> {
-    let [ahead, back] = flows.bounds(tree, Direction::Surplus);
-    let wish = tree.subtree_sums(machine, &wrapped(&flows.surplus, &ahead))?;
+pub fn subtree_surpluses(
+    machine: &mut Machine,
+    tree: &Forest,
+    links: &Links,
+    surplus: &Int,
+) -> Result<Int, Abort> {
+    let [ahead, back] = links.bounds();
+    let wish = tree.subtree_sums(machine, &wrapped(surplus, surplus.bits().len() + SPARE_BITS))?;
     Ok(clamp(&wish, &-&back, &ahead))
 }
 
-/// The excess that goes up each link in a sweep. It is between zero and `most`, however wrong the sums are.
-pub fn amounts(machine: &mut Machine, forest: &Forest, excess: &Int, most: &Int) -> Result<Int, Abort> {
-    let excess = wrapped(excess, most);
+/// The excess that goes up each link in a sweep. It is within the link's bounds, however wrong the sums are.
+pub fn amounts(machine: &mut Machine, forest: &Forest, links: &Links, excess: &Int) -> Result<Int, Abort> {
+    let [most, _] = &links.bounds();
     let zero = Int::constant(excess.span(), 0);
-    let added = clamp(&excess, &zero, most);
-    let wish = forest.descendant_sums(machine, &wrapped(&added, most))? + &excess;
+    let added = wrapped(&clamp(excess, &zero, most), excess.bits().len() + SPARE_BITS);
+    let wish = forest.descendant_sums(machine, &added)? + excess;
     Ok(clamp(&wish, &zero, most))
-}
-
-fn wrapped(value: &Int, capacity: &Int) -> Int {
-    let magnitude = capacity.bits().len() + SPARE_BITS - 1;
-    value.assume_range(-1 << magnitude..=(1 << magnitude) - 1)
 }
 
 /// Both comparisons run side by side. `low` must not exceed `high`.
@@ -45,4 +45,5 @@ fn clamp(value: &Int, low: &Int, high: &Int) -> Int {
         (&is_over, high.clone()),
         (&!(&is_under ^ &is_over), value.clone()),
     ])
+    .assume_range(*low.range().start()..=*high.range().end())
 }

@@ -24,13 +24,8 @@ pub enum BalanceStage {
         /// The place in the mend.
         stage: MendStage,
     },
-    /// Finds what each link of the tree can carry of its subtree's imbalance.
+    /// Has each link of the tree carry its subtree's imbalance, as far as it can.
     Settle {
-        /// The first of this cycle.
-        sweep: usize,
-    },
-    /// Moves that.
-    MoveInTree {
         /// The first of this cycle.
         sweep: usize,
     },
@@ -44,13 +39,8 @@ pub enum BalanceStage {
         /// How many came before.
         sweep: usize,
     },
-    /// Finds what each of its links can carry.
+    /// Moves the imbalance along its links.
     Push {
-        /// How many came before.
-        sweep: usize,
-    },
-    /// Moves that.
-    Move {
         /// How many came before.
         sweep: usize,
     },
@@ -81,9 +71,8 @@ impl BalanceStage {
             Self::Between { sweep }
             | Self::Mend { sweep, .. }
             | Self::Settle { sweep }
-            | Self::MoveInTree { sweep }
             | Self::Flood { sweep } => swept.min(before(sweep) as f64),
-            Self::Tour { sweep } | Self::Push { sweep } | Self::Move { sweep } => {
+            Self::Tour { sweep } | Self::Push { sweep } => {
                 swept.min((before(sweep + 1) - PASSES_A_PUSH) as f64)
             }
             Self::Rank | Self::Fill => swept,
