@@ -1,7 +1,8 @@
-//! The public side of a sample sort: which rows each *level* compares, and what follows from the outcomes.
+//! The public side of a sample sort (Frazer and McKellar, 1970): which rows each *level* compares, and what follows from the
+//! outcomes.
 //!
-//! The join's sort spends the fewest comparisons. This one spends a fixed and small number of levels, since each has an
-//! opening.
+//! Each level has an opening, so their number is fixed beforehand. With few levels a row meets many pivots in each. With
+//! many it meets one, and the sort takes about a tenth more comparisons than any must.
 
 use std::ops::Range;
 
@@ -9,27 +10,54 @@ use gridlock_circuit::{Bits, Rows};
 use rayon::prelude::*;
 
 /// If a level shrank the buckets by a lower factor, that would save few comparisons, for many more levels.
-const LEAST_FACTOR: f64 = 2.0;
+const LEAST_FACTOR: f64 = 1.6;
 /// A sample takes at most one in so many of a level's comparisons…
 const COMPARISONS_A_SAMPLED_ONE: usize = 8;
 /// …and has at most so many rows.
 const LARGEST_SAMPLE: usize = 256;
 const BUCKETS_A_TASK: usize = 256;
 
-/// A sort before one of its levels, or after the last.
+/// A sort before one of its levels, or after the last. All of it is public.
+#[derive(Clone)]
 pub struct Progress {
     /// The rows of the table, in the order found so far.
-    pub order: Vec<u32>,
-    pub levels_left: u32,
+    pub(super) order: Vec<u32>,
+    pub(super) levels_left: u32,
     /// Only so many of the first places need their rows.
     wanted: usize,
     splits: Vec<Split>,
 }
 
 impl Progress {
-    pub fn new(rows: usize, wanted: usize, levels: u32) -> Self {
-        let buckets = Vec::from_iter((rows > 1).then_some(Bucket { places: 0..rows, sorted: 0 }));
-        Self { order: (0..rows as u32).collect(), levels_left: levels, wanted, splits: plan(buckets, levels) }
+    /// All rows are unsorted, and only the first `wanted` places matter.
+    pub(super) fn new(rows: usize, wanted: usize, levels: u32) -> Self {
+        Self::within((0..rows as u32).collect(), [rows], wanted, levels)
+    }
+
+    /// Each row has a public group, and the groups come in ascending order. A level is worth `level_price` comparisons.
+    pub fn by_groups(groups: &[u32], level_price: usize) -> Self {
+        let group = |row: &u32| groups[*row as usize];
+        let mut order = Vec::from_iter(0..groups.len() as u32);
+        order.par_sort_by_key(group);
+        let lengths = Vec::from_iter(order.chunk_by(|one, next| group(one) == group(next)).map(<[u32]>::len));
+        let longest = lengths.iter().copied().max().unwrap_or(0);
+        Self::within(order, lengths, groups.len(), levels(groups.len(), longest, level_price))
+    }
+
+    /// The `order` falls into buckets of these lengths.
+    fn within(order: Vec<u32>, lengths: impl IntoIterator<Item = usize>, wanted: usize, levels: u32) -> Self {
+        let mut end = 0;
+        let bucket = |len| {
+            end += len;
+            Bucket { places: end - len..end, sorted: 0 }
+        };
+        let buckets = lengths.into_iter().map(bucket).filter(|bucket| bucket.places.len() > 1).collect();
+        Self { order, levels_left: levels, wanted, splits: plan(buckets, levels) }
+    }
+
+    /// The rows in ascending order, once that is known. It may be before the last level.
+    pub fn sorted(&self) -> Option<&[u32]> {
+        self.splits.is_empty().then_some(&self.order)
     }
 
     /// Both sides of the next level's comparisons, in the first `width` columns of the `table`.
@@ -63,11 +91,12 @@ impl Progress {
     }
 }
 
-/// The number of levels for a table of `len` rows.
-pub fn levels(len: usize, level_price: usize) -> u32 {
-    let len = len as f64;
-    let cost =
-        |levels: u32| f64::from(levels) * (len * 1.5 * (factor(len, levels) - 1.0) + level_price as f64);
+/// The number of levels for so many `rows`, in buckets of at most `longest`.
+pub fn levels(rows: usize, longest: usize, level_price: usize) -> u32 {
+    let len = longest as f64;
+    let cost = |levels: u32| {
+        f64::from(levels) * (rows as f64 * 1.5 * (factor(len, levels) - 1.0) + level_price as f64)
+    };
     let is_enough =
         |&levels: &u32| factor(len, levels + 1) < LEAST_FACTOR || cost(levels) <= cost(levels + 1);
     (1..).find(is_enough).expect("more levels need fewer pivots")
@@ -89,26 +118,30 @@ fn root(value: f64, degree: u32) -> f64 {
 }
 
 /// A stretch of the order that is still unsorted.
+#[derive(Clone)]
 struct Bucket {
     places: Range<usize>,
     /// So many of its first rows are in order among themselves.
     sorted: usize,
 }
 
-/// Aims at buckets of one length. The last level leaves nothing unsorted.
+/// The last level leaves nothing unsorted.
 fn plan(buckets: Vec<Bucket>, levels_left: u32) -> Vec<Split> {
-    let lengths = || buckets.iter().map(|bucket| bucket.places.len());
-    let average = lengths().map(|len| len.pow(2)).sum::<usize>() as f64 / lengths().sum::<usize>() as f64;
-    let aim = average / factor(average, levels_left);
+    // A root is slow, so there is one for each half bit of the length.
+    let class = |bucket: &Bucket| bucket.places.len().pow(2).ilog2() as usize;
+    let classes = buckets.iter().map(class).max().map_or(0, |last| last + 1);
+    let factors =
+        Vec::from_iter((0..classes).map(|class| factor(((1u64 << class) as f64).sqrt(), levels_left)));
     let split = |bucket: Bucket| match levels_left {
         1 => Split { sample: bucket.places.len(), pivots: 0, bucket },
-        _ => Split::shrinking_by(bucket.places.len() as f64 / aim, bucket),
+        _ => Split::shrinking_by(factors[class(&bucket)], bucket),
     };
     buckets.into_par_iter().with_min_len(BUCKETS_A_TASK).map(split).collect()
 }
 
 /// One level's work on a bucket. Its first rows are a random *sample*, and all meet each other. The others meet the pivots,
 /// which are quantiles of the level before's sample.
+#[derive(Clone)]
 struct Split {
     bucket: Bucket,
     sample: usize,

@@ -39,7 +39,9 @@ const POINT: [Key<Vector>; 5] = [
 
 /// The bits of a book's capacities together, in units of flow.
 pub fn flow_bits(graph: &Graph) -> usize {
-    graph.capacity(Payable).bits().len() + graph.most_accounts().next_power_of_two().ilog2() as usize + FLOW_FRACTION
+    graph.capacity(Payable).bits().len()
+        + graph.most_accounts().next_power_of_two().ilog2() as usize
+        + FLOW_FRACTION
 }
 
 impl Capacities {

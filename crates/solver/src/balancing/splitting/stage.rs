@@ -39,7 +39,7 @@ impl Task {
     pub fn gates(self, rows: usize) -> usize {
         match self {
             Self::Shuffle | Self::Uncut | Self::Unsort => 480 * rows,
-            Self::Compare(_) => (130 * rows).max(520_000 * rows.isqrt().min(700)),
+            Self::Compare(_) => (75 * rows).max(260_000 * rows.isqrt().min(700)),
             Self::Net | Self::Lay => 400 * (rows + rows.min(1 << 19)),
             Self::Merge(_) | Self::Cut | Self::Unnet => 290 * rows,
             Self::Fold => 560 * rows,
