@@ -4,7 +4,6 @@
 use std::{
     collections::BTreeSet,
     sync::{Arc, atomic::Ordering},
-    time::Duration,
 };
 
 use gridlock_circuit::Fabric;
@@ -146,12 +145,12 @@ impl<'a> Evaluator<'a> {
             }
             cx.report.set_step(active.attempt_number, run);
             // Or else a liar could hold back its part in a checkpoint, and later throw away all the work since.
-            if clock::since(interval.began) >= intervals::USUAL_LENGTH {
+            if clock::since(interval.began) >= intervals::LEAST_LENGTH {
                 sealer.wait_until_sealed();
             }
-            let is_in_favour = clock::since(interval.began) >= self.interval()
-                && sealer.is_idle()
-                && self.is_log_up_to_date();
+            let is_in_favour = sealer.is_idle()
+                && self.is_log_up_to_date()
+                && interval.has_lasted(context, sealer.last_bytes());
             if !run.is_done() && agree(&mut self.control, is_in_favour)? {
                 let timing = interval.end(context);
                 context.progress_ppm.store((run.progress() * 1e6) as u32, Ordering::Relaxed);
@@ -167,11 +166,6 @@ impl<'a> Evaluator<'a> {
             return_freed_pages();
         }
         Ok(())
-    }
-
-    /// How long the interval in progress should last.
-    fn interval(&self) -> Duration {
-        self.context.cx.interval.unwrap_or(intervals::USUAL_LENGTH)
     }
 
     /// One step of the circuit. `tools/timeline.py` adds up what this logs.

@@ -29,6 +29,7 @@ pub(crate) struct Sealer<N> {
     parts: BTreeSet<PartId>,
     /// How many checkpoints this attempt has begun.
     sealings: u32,
+    last_bytes: usize,
 }
 
 struct Order<N> {
@@ -61,7 +62,12 @@ impl<N: Send> Sealer<N> {
                 let _ = report.send(());
             }
         });
-        Self { orders, reports, reports_due: 0, parts, sealings: 0 }
+        Self { orders, reports, reports_due: 0, parts, sealings: 0, last_bytes: 0 }
+    }
+
+    /// How many bytes each shard sealed for the last checkpoint.
+    pub fn last_bytes(&self) -> usize {
+        self.last_bytes
     }
 
     /// Whether every checkpoint has been delivered. Until then another would only queue.
@@ -95,8 +101,9 @@ impl<N: Send> Sealer<N> {
             fresh,
         };
         self.parts = parts;
-        let is_large =
-            fresh_bytes(&checkpoint) > MOST_BYTES_IN_THE_BACKGROUND * member.fabric().shards().div_ceil(2);
+        let (bytes, shards) = (fresh_bytes(&checkpoint), member.fabric().shards());
+        self.last_bytes = bytes / shards;
+        let is_large = bytes > MOST_BYTES_IN_THE_BACKGROUND * shards.div_ceil(2);
         let order = Order { mark, checkpoint, phase: run.phase(), note };
         self.orders.send(order).map_err(|_| Fault::CheckAbandoned)?;
         self.reports_due = 2;

@@ -95,6 +95,12 @@ impl Watchdog {
         self.step = Step { began_at: meter.work(), ..Step::default() };
     }
 
+    /// The interval could end here, and goes on to spare a checkpoint. Its time so far then counts as a delay until it is
+    /// saved. So liars who wait for that moment to stand still can throw away no more than after a short interval.
+    pub fn prolong_interval(&mut self) {
+        self.now.allowed = self.after(self.intervals.len()).allowed;
+    }
+
     pub fn end_interval(&mut self) {
         self.intervals.push(self.now);
     }
@@ -195,4 +201,4 @@ fn is_silent(member: &Liveness) -> bool {
 }
 
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;

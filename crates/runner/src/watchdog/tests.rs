@@ -10,6 +10,18 @@ const ME: ServerId = ServerId::ALL[0];
 const PEERS: [ServerId; 4] = [ServerId::ALL[1], ServerId::ALL[2], ServerId::ALL[3], ServerId::ALL[4]];
 const FAR: LinkSpeed = LinkSpeed { kilobytes_a_second: 120_000, round_trip_us: 20_000 };
 
+/// What the first committee of a first night is held to.
+pub(crate) fn first_allowance() -> Allowance {
+    let charter = testing::charter(ServerId::ALL.map(|server| format!("nowhere:{server}")));
+    let mut state = RunState::default();
+    state.begin(RunId::FIRST);
+    let ready = state.active().unwrap().entry(Vote::ready([0; 32]));
+    ServerId::ALL.into_iter().for_each(|server| _ = state.apply(&charter, server, &ready));
+    let active = state.active().unwrap();
+    let RunStage::Computing(attempt) = &active.stage else { panic!("nobody was selected") };
+    active.allowance(attempt)
+}
+
 /// A member in the first interval of a large first night.
 struct Scene {
     watchdog: Watchdog,
@@ -24,14 +36,7 @@ struct Scene {
 impl Scene {
     /// With no reserve left, in a step of so many layers.
     fn new(layers: u64) -> Self {
-        let charter = testing::charter(ServerId::ALL.map(|server| format!("nowhere:{server}")));
-        let mut state = RunState::default();
-        state.begin(RunId::FIRST);
-        let ready = state.active().unwrap().entry(Vote::ready([0; 32]));
-        ServerId::ALL.into_iter().for_each(|server| _ = state.apply(&charter, server, &ready));
-        let active = state.active().unwrap();
-        let RunStage::Computing(attempt) = &active.stage else { panic!("nobody was selected") };
-        let mut allowance = active.allowance(attempt);
+        let mut allowance = first_allowance();
         allowance.in_hand -= LEAST_RESERVE;
         let meter = Meter::default();
         meter.layers.store(layers, Ordering::Relaxed);
@@ -82,6 +87,21 @@ fn a_silence_fails_the_committee_only_after_the_grace() {
     assert_eq!(Scene::pausing(|peer, tick| peer == PEERS[2] && (10..38).contains(&tick)).watch(brisk), None);
     let dead = Scene::pausing(|peer, tick| peer == PEERS[2] && tick >= 10).watch(brisk);
     assert_eq!(dead, Some((40, RunFault::Silent.by(PEERS[2]))));
+}
+
+#[test]
+fn a_prolonged_interval_gives_liars_no_more_to_throw_away() {
+    let lost_s = |prolonged_for: u32| {
+        let mut scene = Scene::new(0);
+        scene.terms.allowance.in_hand += LEAST_RESERVE;
+        scene.seconds_until_overdue(|scene, tick| {
+            if tick < prolonged_for {
+                scene.watchdog.prolong_interval();
+                brisk(scene, tick);
+            }
+        })
+    };
+    assert_eq!(lost_s(150), lost_s(0));
 }
 
 #[test]
