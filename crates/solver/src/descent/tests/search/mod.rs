@@ -30,8 +30,8 @@ const PAIRS_A_ROUND: usize = 96;
 /// A pair of runs takes economies until they have so many debts.
 const DEBTS_A_PAIR: usize = 800;
 /// In the first round and in the last, as multiples of each constant's distance: how far it is perturbed, and how far it moves.
-const PERTURBATION: [f64; 2] = [0.9, 0.45];
-const MOVE: [f64; 2] = [0.2, 0.04];
+const PERTURBATION: [f64; 2] = [1.0, 0.7];
+const MOVE: [f64; 2] = [0.14, 0.03];
 /// How often an economy comes up that has never told two runs apart, against one that always does.
 const LEAST_HARDNESS: f64 = 0.01;
 
@@ -125,7 +125,7 @@ impl Search {
             let length = now(MOVE) * rise(pair) / noise;
             self.place.iter_mut().zip(&pair.direction).for_each(|(place, sign)| *place -= length * sign);
             for &(case, [ahead, behind]) in &pair.scores {
-                self.hardness[case] += ((ahead - behind).abs().min(1.0) - self.hardness[case]) / 6.0;
+                self.hardness[case] += ((ahead - behind).abs() - self.hardness[case]) / 6.0;
             }
         }
         let scores =

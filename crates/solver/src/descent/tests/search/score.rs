@@ -14,6 +14,9 @@ use crate::descent::schedule::{FLOW_FRACTION, PRICE_FRACTION};
 
 /// Beyond this share, each tenfold loss counts about as much again as being inexact at all.
 const TOLERANCE: f64 = 1e-7;
+/// A loss beyond the aim counts so much more.
+const AIM: f64 = 5e-6;
+const BEYOND_THE_AIM: f64 = 5.0;
 /// Honest firms may lose this many times the share that the whole economy may.
 const HONEST_ALLOWANCE: f64 = 1e3;
 /// The splitting gives up about so many cents for each that is out of balance.
@@ -26,7 +29,7 @@ pub fn score(case: &Case, schedule: &Schedule, coins: u64) -> f64 {
     let (Loss { of_all, of_honest }, needs_sweeps) = modelled(case, schedule, coins);
     let loss = of_all.min(1.0).max(of_honest / HONEST_ALLOWANCE);
     let inexactness = if loss > 0.0 { 1.0 + (loss / TOLERANCE).ln_1p() / 2.0 } else { 0.0 };
-    inexactness + NEEDING_SWEEPS * f64::from(needs_sweeps)
+    inexactness + BEYOND_THE_AIM * f64::from(loss > AIM) + NEEDING_SWEEPS * f64::from(needs_sweeps)
 }
 
 /// The loss, and whether the tree alone left any imbalance.
