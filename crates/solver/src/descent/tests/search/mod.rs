@@ -190,9 +190,12 @@ fn what_the_model_loses() {
     let cases = cases(setting("SEED").unwrap_or(HELD_OUT));
     let schedule = &first_schedule(largest(&cases));
     let runs = cases.par_iter().enumerate().map(|(coins, case)| modelled(case, schedule, coins as u64));
-    let (losses, needs_sweeps): (Vec<_>, Vec<_>) = runs.unzip();
+    let runs: Vec<_> = runs.collect();
+    let losses = Vec::from_iter(runs.iter().map(|run| run.loss));
     println!("{}", judge::table(&cases, &losses));
-    println!("Sweeps were needed in {}.", needs_sweeps.iter().filter(|&&needs| needs).count());
+    let swept = runs.iter().filter(|run| run.needs_sweeps).count();
+    let rough = [1e-3, 1e-2, 1e-1].map(|share| runs.iter().filter(|run| run.imbalance > share).count());
+    println!("Sweeps were needed in {swept}. {rough:?} descents left an imbalance over 0.1%, 1% and 10%.");
 }
 
 #[test]

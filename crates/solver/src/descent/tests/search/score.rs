@@ -16,24 +16,36 @@ use crate::descent::schedule::{FLOW_FRACTION, PRICE_FRACTION};
 const TOLERANCE: f64 = 1e-7;
 /// A loss beyond the aim counts so much more.
 const AIM: f64 = 5e-6;
-const BEYOND_THE_AIM: f64 = 5.0;
+const BEYOND_THE_AIM: f64 = 8.0;
 /// Honest firms may lose this many times the share that the whole economy may.
 const HONEST_ALLOWANCE: f64 = 1e3;
 /// The splitting gives up about so many cents for each that is out of balance.
 const DROPPED_FOR_A_CENT: i128 = 10;
-/// What counts against a descent that needed the sweeps. That warns of failures which are too rare to learn from.
+/// Large losses are too rare to learn from. So two warnings of them count too: that the sweeps were needed, and that the
+/// descent ended further out of balance than this share.
 const NEEDING_SWEEPS: f64 = 0.25;
+const USUAL_IMBALANCE: f64 = 3e-3;
 
-/// It is zero for an exact result, and otherwise 1 and more, by the logarithm of the loss.
-pub fn score(case: &Case, schedule: &Schedule, coins: u64) -> f64 {
-    let (Loss { of_all, of_honest }, needs_sweeps) = modelled(case, schedule, coins);
-    let loss = of_all.min(1.0).max(of_honest / HONEST_ALLOWANCE);
-    let inexactness = if loss > 0.0 { 1.0 + (loss / TOLERANCE).ln_1p() / 2.0 } else { 0.0 };
-    inexactness + BEYOND_THE_AIM * f64::from(loss > AIM) + NEEDING_SWEEPS * f64::from(needs_sweeps)
+/// What the model leaves.
+pub struct Modelled {
+    pub loss: Loss,
+    /// Whether the tree alone left any imbalance.
+    pub needs_sweeps: bool,
+    /// The descent's own, as a share of its total.
+    pub imbalance: f64,
 }
 
-/// The loss, and whether the tree alone left any imbalance.
-pub fn modelled(case: &Case, schedule: &Schedule, coins: u64) -> (Loss, bool) {
+/// But for the warnings it is zero for an exact result, and otherwise 1 and more, by the logarithm of the loss.
+pub fn score(case: &Case, schedule: &Schedule, coins: u64) -> f64 {
+    let Modelled { loss, needs_sweeps, imbalance } = modelled(case, schedule, coins);
+    let loss = loss.of_all.min(1.0).max(loss.of_honest / HONEST_ALLOWANCE);
+    let inexactness = if loss > 0.0 { 1.0 + (loss / TOLERANCE).ln_1p() / 2.0 } else { 0.0 };
+    let warnings =
+        NEEDING_SWEEPS * f64::from(needs_sweeps) + (imbalance / USUAL_IMBALANCE).ln().max(0.0) / 2.0;
+    inexactness + BEYOND_THE_AIM * f64::from(loss > AIM) + warnings
+}
+
+pub fn modelled(case: &Case, schedule: &Schedule, coins: u64) -> Modelled {
     let network = &network(case.firms, &case.debts);
     let trees = &mut PlainTrees::new(network, coins);
     let flow_bits = super::WIDEST_DEBT.ilog2() as usize + 1 + FLOW_FRACTION;
@@ -46,7 +58,14 @@ pub fn modelled(case: &Case, schedule: &Schedule, coins: u64) -> (Loss, bool) {
         false => settled.flow,
     };
     let dropped = DROPPED_FOR_A_CENT * imbalance(network, &flow);
-    (case.loss(&of_debts(network, &flow), dropped), needs_sweeps)
+    // Rounding leaves about a cent at each firm.
+    let imbalance = (imbalance(network, &rough.flow) - 2 * case.firms as i128).max(0) as f64;
+    let total = rough.flow.iter().map(|&cents| cents as f64).sum::<f64>();
+    Modelled {
+        loss: case.loss(&of_debts(network, &flow), dropped),
+        needs_sweeps,
+        imbalance: imbalance / (total + 1.0),
+    }
 }
 
 /// Leaves out the padding.
