@@ -45,9 +45,12 @@ pub struct Loss {
 }
 
 impl Case {
-    /// The seeds take the kinds in turn.
-    pub fn made_up(firms: usize, seed: u64) -> Self {
-        let (name, make) = KINDS[seed as usize % KINDS.len()];
+    /// The seeds take these kinds in turn, or all if there are none.
+    pub fn made_up(firms: usize, seed: u64, kinds: &[&str]) -> Self {
+        let (name, make) = match kinds {
+            [] => KINDS[seed as usize % KINDS.len()],
+            _ => *KINDS.iter().find(|kind| kind.0 == kinds[seed as usize % kinds.len()]).expect("a kind"),
+        };
         let random = Rng::with_seed(seed).fork();
         let mut draft = Draft { firms, random, is_honest: true, invoices: Vec::new() };
         make(&mut draft);

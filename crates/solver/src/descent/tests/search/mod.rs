@@ -49,7 +49,9 @@ fn cases(first_seed: u64) -> Vec<Case> {
     }
     let firms = setting("FIRMS").expect("give FIRMS or ECONOMIES");
     let seeds = first_seed..first_seed + setting("COUNT").unwrap_or(8000);
-    seeds.into_par_iter().map(|seed| Case::made_up(firms, seed)).collect()
+    let kinds = setting::<String>("KINDS").unwrap_or_default();
+    let kinds = Vec::from_iter(kinds.split_terminator(','));
+    seeds.into_par_iter().map(|seed| Case::made_up(firms, seed, &kinds)).collect()
 }
 
 /// Today's schedule for the largest economy, with the constants that the file CONSTANTS names.
