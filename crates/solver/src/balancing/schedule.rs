@@ -46,7 +46,7 @@ impl BalanceSchedule {
     /// The schedule for a night of this size.
     pub fn for_census(Census { firms, .. }: Census) -> Self {
         let [first_cycle, cycle, passes, last_passes, wait, spare_rounds] = match firms {
-            0..=16 => [2, 1, 8, 8, 1, 2],
+            0..=16 => [1, 1, 8, 8, 1, 2],
             17..=128 => [3, 2, 14, 14, 1, 2],
             129..=4096 => [5, 6, 20, 20, 2, 3],
             _ => [5, 6, 28, 56, 3, 3],

@@ -31,7 +31,7 @@ const PAIRS_A_ROUND: usize = 96;
 const DEBTS_A_PAIR: usize = 800;
 /// In the first round and in the last, as multiples of each constant's distance: how far it is perturbed, and how far it moves.
 const PERTURBATION: [f64; 2] = [1.0, 0.7];
-const MOVE: [f64; 2] = [0.14, 0.03];
+const MOVE: [f64; 2] = [0.1, 0.03];
 /// How often an economy comes up that has never told two runs apart, against one that always does.
 const LEAST_HARDNESS: f64 = 0.01;
 
@@ -180,7 +180,7 @@ fn better_constants() {
         }
     }
     // The mean of the last places has less noise than any of them (Polyak and Juditsky, 1992).
-    let last = &places[rounds * 3 / 4..];
+    let last = &places[rounds / 2..];
     let mean =
         (0..search.place.len()).map(|i| last.iter().map(|place| place[i]).sum::<f64>() / last.len() as f64);
     println!("{}", constants::printed(&search.around.at(mean)));
