@@ -197,6 +197,13 @@ impl Column {
         }
     }
 
+    /// XORs in the AND of a column, which may be public too, with a public one.
+    pub(crate) fn add_masked(&mut self, other: &Self, public: &Self) {
+        for plane in 0..other.planes {
+            planes::add_product(self.plane_mut(plane), other.plane(plane), &public.words);
+        }
+    }
+
     /// The AND with a public column.
     pub(crate) fn masked(&self, public: &Self) -> Self {
         let mut words = Vec::with_capacity(self.words.len());

@@ -1,8 +1,8 @@
 //! A backend's own account of why it gave up must reach the caller, since that decides who is blamed.
 
 use gridlock_circuit::{
-    Abort, Backend, Clear, Column, Evaluated, Int, Lane, Opener, PermutationQueue, Product, Reduction,
-    RouteId, Runs, Span, Ways,
+    Abort, Backend, Clear, Column, Evaluated, FreshMask, Int, Lane, Opener, PermutationQueue, Product,
+    Reduction, RouteId, Runs, Span, Ways,
 };
 
 #[derive(Debug, thiserror::Error)]
@@ -16,9 +16,9 @@ impl Lane for FailingLane {
     fn random(&mut self, len: usize) -> Column {
         Column::zeros(1, len)
     }
-    fn multiply(&mut self, gates: &[&[Product]]) -> Result<Vec<Column>, Abort> {
+    fn tell(&mut self, gates: &[&[Product]], masks: Vec<FreshMask>) -> Result<Vec<Column>, Abort> {
         self.0 = self.0.checked_sub(1).ok_or(Abort::new(CheckFailed))?;
-        Clear::new(1).lanes()[0].multiply(gates)
+        Clear::new(1).lanes()[0].tell(gates, masks)
     }
 }
 

@@ -29,7 +29,8 @@ fn chain(start: &Bits, other: &Bits, layers: usize) -> Bits {
 
 #[test]
 fn layers_count_the_longest_path_through_gates_and_exchanges() {
-    for (beside, expected) in [(0, 2 + 3 + 1), (5, 2 + 3 + 1), (9, 9 + 1)] {
+    // Two gates of a chain share a layer.
+    for (beside, expected) in [(0, 1 + 3 + 1), (8, 1 + 3 + 1), (17, 9), (18, 10)] {
         let layers = with_rotation(3, |machine, span, route| {
             let x = secret(span, 2, |row| row);
             let [arrived] = machine.exchange([(&route, &[chain(&x.bit(0), &x.bit(1), 2)])])?;

@@ -3,7 +3,8 @@
 use std::sync::{Arc, Mutex};
 
 use gridlock_circuit::{
-    Abort, Backend, Clear, Column, ColumnBatch, Lane, PermutationQueue, Product, Recipient, RouteId, Ways,
+    Abort, Backend, Clear, Column, ColumnBatch, FreshMask, Lane, PermutationQueue, Product, Recipient,
+    RouteId, Ways,
 };
 
 /// The name of a call, and its lengths.
@@ -67,9 +68,12 @@ impl Lane for Tap {
         self.note("random", [len]);
         self.clear.lanes()[0].random(len)
     }
-    fn multiply(&mut self, gates: &[&[Product]]) -> Result<Vec<Column>, Abort> {
-        self.note("and", gates.iter().flat_map(|gate| [gate.len(), gate[0].0.len()]));
-        self.clear.lanes()[0].multiply(gates)
+    fn random_mask(&mut self, len: usize) -> Column {
+        self.clear.lanes()[0].random_mask(len)
+    }
+    fn tell(&mut self, gates: &[&[Product]], masks: Vec<FreshMask>) -> Result<Vec<Column>, Abort> {
+        self.note("and", gates.iter().flat_map(|gate| [gate.len(), gate[0].0.len()]).chain([masks.len()]));
+        self.clear.lanes()[0].tell(gates, masks)
     }
 }
 

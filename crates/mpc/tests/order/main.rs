@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 use std::thread;
 
-use gridlock_circuit::{Abort, Backend, Column, Fabric};
+use gridlock_circuit::{Abort, Backend, Column, Fabric, FreshMask};
 use gridlock_kernels::gram::TILE_WORDS;
 use gridlock_mpc::Topic::{self, *};
 use gridlock_mpc::{KeyUse, Member, PLANES, Transport, Tuning};
@@ -31,11 +31,13 @@ const WIDE_WORDS: usize = 64 * 64 + 1;
 const VERDICTS: [Topic; 2] = [ClaimOpening, ExchangeVerdict];
 const OPENINGS: [Topic; 2] = [OpenWide, OpenError];
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 enum Work {
     Shuffle,
     /// Two layers.
     Gates,
+    /// Two layers of told gates.
+    Told,
     /// A mark is sealed, in place of the opening.
     Seal,
 }
@@ -44,13 +46,13 @@ enum Work {
 #[derive(Clone, Copy, Debug)]
 struct Script {
     work: &'static [Work],
-    /// If so, gates go through each of the trio's kings, each layer is a batch, and an open worker announces.
+    /// If so, gates go through each of their kings, each layer is a batch, and an open worker announces.
     is_wide: bool,
     shards: usize,
 }
 
 /// Later work waits for earlier work, and one check may wait for the other. Either could hide a missing barrier.
-const SCRIPTS: [Script; 7] = [
+const SCRIPTS: [Script; 9] = [
     Script { work: &[Work::Shuffle], is_wide: true, shards: 1 },
     Script { work: &[Work::Shuffle, Work::Gates], is_wide: false, shards: 1 },
     Script { work: &[Work::Shuffle, Work::Gates], is_wide: true, shards: 1 },
@@ -58,6 +60,8 @@ const SCRIPTS: [Script; 7] = [
     Script { work: &[Work::Shuffle, Work::Gates, Work::Seal], is_wide: false, shards: 1 },
     Script { work: &[Work::Shuffle], is_wide: false, shards: 2 },
     Script { work: &[Work::Gates, Work::Seal], is_wide: false, shards: 2 },
+    Script { work: &[Work::Told], is_wide: true, shards: 1 },
+    Script { work: &[Work::Told, Work::Seal], is_wide: false, shards: 2 },
 ];
 
 impl Script {
@@ -65,7 +69,8 @@ impl Script {
         let mut harness = Harness::new(1);
         let tuning = Tuning { workers: 1, direct_words: WIDE_WORDS - 1, ..harness.tuning };
         harness.tuning = if self.is_wide {
-            Tuning { one_trip_words: 0, chunk_words: TILE_WORDS.div_ceil(3), batch_words: 1, ..tuning }
+            let kings = if self.work.contains(&Work::Told) { 5 } else { 3 };
+            Tuning { one_trip_words: 0, chunk_words: TILE_WORDS.div_ceil(kings), batch_words: 1, ..tuning }
         } else {
             Tuning { chunk_words: WIDE_WORDS.div_ceil(5), ..tuning }
         };
@@ -79,6 +84,11 @@ impl Script {
             match work {
                 Work::Shuffle => drop(member.shuffle(vec![zeros(1)])?),
                 Work::Gates => (0..2).try_for_each(|_| member.lanes()[0].and(&[(&tile, &tile)]).map(drop))?,
+                Work::Told => (0..2).try_for_each(|_| {
+                    let lane = member.lanes().remove(0);
+                    let (mask, _) = FreshMask::draw(lane, tile.len());
+                    lane.tell(&[&[(&tile, &tile)]], vec![mask]).map(drop)
+                })?,
                 Work::Seal => {
                     let label = Label::new("a part", &[]);
                     let seeds = Seeds::derive(&Seed::from_bytes([0; 32]), &label).held_by(me);

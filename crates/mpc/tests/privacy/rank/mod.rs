@@ -19,9 +19,12 @@ use crate::world::Kind;
 /// The samples span the image but for a chance of 2⁻⁴⁰, once there are this many more of them than its dimension.
 const SPARE_SAMPLES: usize = 40;
 
-const OPERATIONS: [Operation; 13] = [
+const OPERATIONS: [Operation; 16] = [
     Operation::Gates(Width::Narrow),
     Operation::Gates(Width::Wide),
+    Operation::ToldGates(Width::Narrow),
+    Operation::ToldGates(Width::Wide),
+    Operation::ToldAndOpened,
     Operation::CheckOfGates,
     Operation::Opening(Width::Narrow),
     Operation::Opening(Width::Wide),
@@ -129,6 +132,10 @@ fn the_rank_shows_every_missing_mask() {
         (Operation::Gates(Width::Narrow), Kind::ZeroSharing),
         (Operation::Gates(Width::Wide), Kind::Mask),
         (Operation::Gates(Width::Wide), Kind::ZeroSharing),
+        (Operation::ToldGates(Width::Narrow), Kind::Mask),
+        (Operation::ToldGates(Width::Narrow), Kind::ZeroSharing),
+        (Operation::ToldGates(Width::Wide), Kind::Mask),
+        (Operation::ToldGates(Width::Wide), Kind::ZeroSharing),
         (Operation::CheckOfGates, Kind::Mask),
         (Operation::CheckOfGates, Kind::ZeroSharing),
         (Operation::Opening(Width::Narrow), Kind::Blinding),

@@ -1,9 +1,12 @@
 //! Runs one operation on the real code, and lays out what a coalition is sent as a matrix.
 
+use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
 
-use gridlock_circuit::{Abort, Backend, Column, ColumnBatch, Evaluated, Int, Leak, Opener, Span, Ways};
+use gridlock_circuit::{
+    Abort, Backend, Column, ColumnBatch, Evaluated, FreshMask, Int, Leak, Opener, Span, Ways,
+};
 use gridlock_kernels::planes::xor;
 use gridlock_mpc::{Committee, Member, PLANES, Topic, Tuning};
 use gridlock_mpc_harness::{And, Exchange, Fate, Harness, KeyUse, Message};
@@ -41,7 +44,12 @@ pub enum Width {
 pub enum Operation {
     /// Two layers in each of two lanes, on the same inputs.
     Gates(Width),
-    /// The reshares with which those are checked. They are linear if the inputs' shares are zero.
+    /// Four layers in each of two lanes. They tell gates of several secrets beside an ordinary one, and multiply masks
+    /// by secrets before and while those are told.
+    ToldGates(Width),
+    /// The same, and the opening of the sum of a told gate's halves and its secret value.
+    ToldAndOpened,
+    /// The reshares with which gates are checked. They are linear if the inputs' shares are zero.
     CheckOfGates,
     /// Gates, and the opening of `xy + z`, where the secret `z` is `xy`.
     Opening(Width),
@@ -57,7 +65,7 @@ pub enum Operation {
 
 impl Operation {
     pub fn opens(self) -> bool {
-        matches!(self, Self::Opening(_) | Self::RandomBits | Self::Seal(_))
+        matches!(self, Self::Opening(_) | Self::ToldAndOpened | Self::RandomBits | Self::Seal(_))
     }
 
     /// Its messages hold a row or two, and zeros in place of the others.
@@ -84,19 +92,19 @@ impl Experiment {
         let keyring = Keyring { coalition: self.coalition.members().into(), leak: self.leak, draw: keys };
         let messages = self.run(&keyring, secrets);
         match self.operation {
-            Operation::Gates(_) => by_position(&messages, &[Topic::And]),
+            Operation::Gates(_) | Operation::ToldGates(_) => by_position(&messages, &[Topic::And]),
             Operation::CheckOfGates => {
                 last_words(&messages, &[Topic::BatchGram, Topic::MergeCrossTerm, Topic::ShrinkGram])
             }
-            Operation::Opening(_) | Operation::RandomBits | Operation::Seal(_) => {
+            Operation::Opening(_) | Operation::ToldAndOpened | Operation::RandomBits | Operation::Seal(_) => {
                 by_position(&messages, &[Topic::And, Topic::OpenShares, Topic::OpenWide])
             }
             Operation::Exchange { .. } | Operation::ExchangeToLanes { .. } => by_pass(&messages),
         }
     }
 
-    /// All that honest members send to the coalition, link by link. What one sends to both counts once, unless
-    /// messages are so short that they may be equal by chance.
+    /// All that honest members send to the coalition, link by link. What one sends to both counts once, also if one
+    /// of them gets only its start, unless messages are so short that they may be equal by chance.
     fn run(&self, keyring: &Keyring, secrets: u64) -> Vec<Message> {
         let (log, coalition) = (Arc::new(Mutex::new(Vec::new())), self.coalition);
         let sink = log.clone();
@@ -117,26 +125,36 @@ impl Experiment {
         );
         assert!(outcomes.iter().all(Result::is_ok), "{outcomes:?}");
         let mut messages = std::mem::take(&mut *log.lock().unwrap());
-        messages.sort_by_key(|message| (message.channel, message.from, message.to, message.index));
-        let mut first_receivers = HashMap::new();
+        let place = |message: &Message| (message.channel, message.from, message.to, message.index);
+        messages.sort_by_key(|message| (Reverse(message.payload.len()), place(message)));
+        let mut longest = HashMap::new();
         messages.retain(|Message { channel, from, to, tag, payload, .. }| {
-            self.operation.is_to_lanes()
-                || first_receivers.entry((*channel, *from, *tag, payload.clone())).or_insert(*to) == to
+            let start = payload[..payload.len().min(8 * CHUNK_WORDS)].to_vec();
+            let (first, whole) =
+                longest.entry((*channel, *from, *tag, start)).or_insert((*to, payload.clone()));
+            self.operation.is_to_lanes() || first == to || !whole.starts_with(payload)
         });
+        messages.sort_by_key(place);
         messages
     }
 
     fn tuning(&self) -> Tuning {
-        let narrow = Tuning { workers: 1, term_layers: 1, ..Tuning::for_lanes(LANES) };
+        let narrow =
+            Tuning { workers: 1, term_layers: 1, one_trip_words: 16 * WORDS, ..Tuning::for_lanes(LANES) };
         let wide = Tuning { one_trip_words: 0, direct_words: 0, chunk_words: CHUNK_WORDS, ..narrow };
         match self.operation {
-            Operation::Gates(width) | Operation::Opening(width) | Operation::Seal(width) => match width {
+            Operation::Gates(width)
+            | Operation::ToldGates(width)
+            | Operation::Opening(width)
+            | Operation::Seal(width) => match width {
                 Width::Narrow => narrow,
                 Width::Wide => wide,
                 Width::InPieces => Tuning { batch_words: WORDS - 1, ..wide },
             },
             Operation::CheckOfGates => Tuning { batch_words: 1, ..narrow },
-            Operation::RandomBits | Operation::Exchange { is_short: true, .. } => narrow,
+            Operation::ToldAndOpened | Operation::RandomBits | Operation::Exchange { is_short: true, .. } => {
+                narrow
+            }
             Operation::Exchange { is_short: false, .. } => Tuning { short_rows: 0, ..narrow },
             Operation::ExchangeToLanes { .. } => {
                 Tuning { workers: 1, short_rows: 0, ..Tuning::for_lanes(KEPT_ROWS.len()) }
@@ -167,6 +185,15 @@ impl Experiment {
         };
         match self.operation {
             Operation::Gates(_) => products(member, &x, &y).map(drop),
+            Operation::ToldGates(_) | Operation::ToldAndOpened => {
+                let secrets = ["a", "b", "c", "d"].map(|name| share(name, &secret(name, WORDS)));
+                let mut sum = told_products(member, &secrets)?;
+                if self.operation == Operation::ToldAndOpened {
+                    xor(sum.words_mut(), secrets[1].words());
+                    assert_eq!(member.open(&sum)?, [0; WORDS]);
+                }
+                Ok(())
+            }
             Operation::CheckOfGates => {
                 let zeros = Column::zeros(PLANES, 64 * WORDS);
                 let product = products(member, &zeros, &zeros)?;
@@ -245,6 +272,23 @@ fn products(member: &mut Member, x: &Column, y: &Column) -> Result<Column, Abort
         }
     }
     Ok(products.remove(0))
+}
+
+/// Returns the sum of the halves of the last told gate, which is `b`.
+///
+/// Told bits multiply nothing here, and masks only a fixed sharing, so all stays linear.
+fn told_products(member: &mut Member, [a, b, c, d]: &[Column; 4]) -> Result<Column, Abort> {
+    let mut sums = Vec::new();
+    for lane in member.lanes() {
+        let [(first, earlier), (second, _), (third, mut sum)] =
+            [(); 3].map(|()| FreshMask::draw(lane, a.len()));
+        lane.and(&[(&earlier, a)])?;
+        lane.tell(&[&[(a, b)], &[(c, d), (&earlier, b)], &[(&sum, c)]], vec![first, second])?;
+        xor(sum.words_mut(), lane.tell(&[&[(b, b)]], vec![third])?[0].words());
+        lane.and(&[(a, d)])?;
+        sums.push(sum);
+    }
+    Ok(sums.remove(0))
 }
 
 fn words<'a>(messages: &'a [Message], topics: &'a [Topic]) -> impl Iterator<Item = Vec<u64>> + 'a {
