@@ -12,7 +12,7 @@ use rayon::prelude::*;
 /// If a level shrank the buckets by a lower factor, that would save few comparisons, for many more levels.
 const LEAST_FACTOR: f64 = 1.6;
 /// A sample takes at most one in so many of a level's comparisons…
-const COMPARISONS_A_SAMPLED_ONE: usize = 8;
+const COMPARISONS_A_SAMPLED_ONE: usize = 16;
 /// …and has at most so many rows.
 const LARGEST_SAMPLE: usize = 256;
 const BUCKETS_A_TASK: usize = 256;
