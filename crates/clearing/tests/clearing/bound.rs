@@ -1,8 +1,8 @@
 //! The auditor's bound is tight. That it is true is checked in every rehearsal of these tests.
 
-use gridlock_clearing::Mode;
+use gridlock_clearing::{Mode, rehearse};
 use gridlock_economies::generate::{Kind, Recipe};
-use gridlock_economies::{Economy, Row};
+use gridlock_economies::{Books, Economy, Row};
 
 use crate::common::*;
 
@@ -34,4 +34,15 @@ fn on_a_long_ring_of_uneven_giants_with_ties_to_a_market() {
         rows.extend([Row::new(100 + firm, dice.u32(..100), 900), Row::new(dice.u32(..100), 100 + firm, 800)]);
     }
     assert_is_tight(rows);
+}
+
+/// The search for prices takes more layers than the sweeps and the splitting that a verdict spares.
+#[test]
+fn an_ordinary_night_is_settled_in_fewer_layers_than_the_fixed_schedule_takes() {
+    let economy = Recipe::plain(Kind::Market, 300, 9000, 1).generate();
+    let layers = |mode| {
+        let (job, input) = Books::of(&economy).job(mode, false).unwrap();
+        rehearse(&job, &input, |_| {}).unwrap().cost.layers()
+    };
+    assert!(layers(Mode::UntilBalanced { max_blocks: 1 }) < layers(Mode::Fixed));
 }
