@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use gridlock_rules::run::Servers;
+use gridlock_rules::run::{RoundTripsUs, Servers};
 use gridlock_sharing::ServerId;
 
 /// A server is far if it is half as far again as usual, and at least this much farther.
@@ -46,11 +46,22 @@ impl Distances {
         self.0.iter().filter(|&&(time, _)| is_far(time)).map(|&(_, peer)| peer).collect()
     }
 
+    /// What the log is told.
+    pub fn report(&self) -> RoundTripsUs {
+        let mut report = [0; ServerId::COUNT];
+        self.0.iter().for_each(|&(time, peer)| report[peer.index()] = micros(time));
+        report
+    }
+
     /// The round trip that a committee must make do with, while only those `present` could sit.
     pub fn needed_us(&self, present: Servers) -> u32 {
         let nearest = self.0.iter().filter(|&&(_, peer)| present.contains(peer)).take(NEEDED_RANK + 1);
-        nearest.last().map_or(0, |(time, _)| time.as_micros().try_into().unwrap_or(u32::MAX))
+        nearest.last().map_or(0, |&(time, _)| micros(time))
     }
+}
+
+fn micros(time: Duration) -> u32 {
+    time.as_micros().try_into().unwrap_or(u32::MAX)
 }
 
 #[cfg(test)]

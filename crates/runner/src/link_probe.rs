@@ -12,7 +12,7 @@ use std::{
 
 use gridlock_net::{Rate, TokenBucket};
 use gridlock_platform::{clock, thread};
-use gridlock_protocol::Digest;
+use gridlock_protocol::{Digest, VariantSince};
 use gridlock_rules::run::{ActiveRun, RunStage, Servers, Vote};
 use gridlock_sharing::ServerId;
 
@@ -83,11 +83,17 @@ impl RecentRoundTrips {
     }
 }
 
-/// Tells the log who is far, as last measured. If it drops this, the run only begins with a slower committee.
+/// Tells the log who is far, and how far, as last measured. If it drops this, the run only begins with a slower committee.
 pub(crate) fn say_who_is_far(cx: &Context, active: &ActiveRun) {
-    let far = cx.distances.lock().far();
+    let (far, report) = {
+        let distances = cx.distances.lock();
+        (distances.far(), distances.usual().map(|_| distances.report()))
+    };
     if !far.is_empty() {
         cx.host.submit(active.entry(Vote::Far(far)));
+    }
+    if let Some(report) = report {
+        cx.host.submit(active.entry(Vote::RoundTrips(VariantSince(report))));
     }
 }
 

@@ -64,6 +64,7 @@ fn histories() -> Vec<Vec<u8>> {
         checkpoint(1, 9),
         fixtures::release(charter, liar, &outcome),
         Vote::Finish(outcome),
+        Vote::RoundTrips(gridlock_protocol::VariantSince([u32::MAX; 7])),
     ];
     let lies = commands.iter().map(|it| (RAW, encode(it))).chain(votes.iter().map(|it| (VOTE, encode(it))));
     let night = [STORE, PASS_TIME, PASS_TIME, GET_READY, CHECKPOINT, CHECKPOINT, FINISH, RELEASE];
@@ -73,7 +74,7 @@ fn histories() -> Vec<Vec<u8>> {
         records::join([&night[..], &[operators], &night[..at % 8], &[lie], &night[at % 8..]].concat())
     };
     let upgraded = records::join([&night[..3], &[(GET_READY, vec![AS_FORMERLY])], &night[3..]].concat());
-    lies.zip([0, 1, 2, 3, 11, 4, 5, 7, 6]).map(history).chain([upgraded]).collect()
+    lies.zip([0, 1, 2, 3, 11, 4, 5, 7, 6, 3]).map(history).chain([upgraded]).collect()
 }
 
 fn checkpoint(number: u32, seconds: u8) -> Vote {

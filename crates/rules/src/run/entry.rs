@@ -2,11 +2,11 @@
 
 use std::{collections::BTreeMap, fmt};
 
-use gridlock_protocol::{Digest, Publication, RunId, Signature};
+use gridlock_protocol::{Digest, Publication, RunId, Signature, VariantSince};
 use gridlock_sharing::{Pair, ServerId};
 use serde::{Deserialize, Serialize};
 
-use super::{Servers, Timing, former};
+use super::{Servers, Timing, former, round_trips::RoundTripsUs};
 
 /// One server's vote. The log authenticates its author. Saying the same thing twice changes nothing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,6 +65,8 @@ pub enum Vote {
     },
     /// My machine was short of processors when I last sat, or is short of memory. Of equal committees, prefer one without me.
     Starved,
+    /// These are my round trips. Of equal committees, prefer one whose slowest link is quick.
+    RoundTrips(VariantSince<4, RoundTripsUs>),
 }
 
 impl Vote {
@@ -77,7 +79,12 @@ impl Vote {
     pub(super) fn was_known_formerly(&self) -> bool {
         !matches!(
             self,
-            Self::Ready { .. } | Self::Proceed | Self::Present | Self::Checkpoint { .. } | Self::Starved
+            Self::Ready { .. }
+                | Self::Proceed
+                | Self::Present
+                | Self::Checkpoint { .. }
+                | Self::Starved
+                | Self::RoundTrips(_)
         )
     }
 }

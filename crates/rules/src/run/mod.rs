@@ -33,6 +33,7 @@ mod loads;
 mod nights;
 mod release;
 mod roster;
+mod round_trips;
 mod selection;
 mod servers;
 mod setbacks;
@@ -60,6 +61,7 @@ use former::Former;
 use nights::{Night, Nights};
 pub use release::{Published, Release};
 pub use roster::{KeptBook, OwnSeeds, Roster, Sources};
+pub use round_trips::RoundTripsUs;
 pub use selection::Selection;
 pub use servers::{MEMBERS, Servers};
 pub use setbacks::{AbortedAttempt, Setbacks};
@@ -258,6 +260,9 @@ impl ActiveRun {
                 call.count_ready(from, *nonce, *lost_ms, &mut self.committees.waste);
             }
             (_, Vote::Far(far)) => self.committees.evidence.note_far(from, *far),
+            (_, Vote::RoundTrips(report)) if charter.terms().version >= 4 => {
+                self.committees.evidence.note_round_trips(from, report.0);
+            }
             (_, Vote::Starved) => self.committees.evidence.pausers.insert(from),
             (RunStage::Selecting(call), Vote::Proceed) => call.proceed.insert(from),
             (RunStage::Computing(attempt), _) if attempt.members().contains(from) => {

@@ -208,6 +208,16 @@ fn one_liar_spoils_no_more_if_two_servers_are_far() {
     assert_eq!(one_liar().map(worst).max(), Some(3));
 }
 
+#[test]
+fn one_liar_spoils_no_more_if_links_break_the_ties() {
+    let mut night = first_night();
+    Servers::ALL
+        .iter()
+        .for_each(|it| night.evidence.note_round_trips(it, super::round_trips::true_report(it)));
+    let worst = |(liars, mortal)| Search { liars, moves: spoil, known: HashMap::new() }.worst(&night, mortal);
+    assert_eq!(one_liar().map(worst).max(), Some(3));
+}
+
 /// They end the near five's turns without being late, and make all others late.
 #[test]
 fn two_liars_have_the_near_five_sit_twice_at_most_and_no_other_committee_twice() {
