@@ -1,6 +1,8 @@
 //! Gates on their way to a [`Batch`], which takes them only a whole tile at a time.
 
-use gridlock_kernels::gram::TILE_WORDS;
+use std::array::from_fn;
+
+use gridlock_kernels::gram::{TILE_WIDTH, TILE_WORDS};
 
 use super::batch::Batch;
 use super::claim::{Planes, slices};
@@ -24,14 +26,6 @@ impl<'a> Gates<'a> {
     pub fn is_empty(&self) -> bool {
         self.len() == 0
     }
-
-    fn planes(&mut self) -> impl Iterator<Item = &mut &'a [u64]> {
-        self.pairs.iter_mut().flatten().chain([&mut self.z]).flatten()
-    }
-
-    fn skip(&mut self, words: usize) {
-        self.planes().for_each(|plane| *plane = &plane[words..]);
-    }
 }
 
 /// Less than a tile of gates that all have the same number of products.
@@ -42,34 +36,39 @@ pub(crate) struct TileBuffer {
 
 impl TileBuffer {
     pub fn new(products: usize) -> Self {
-        Self { pairs: vec![Default::default(); products], z: Planes::default() }
+        // With a line to spare, the planes do not all end in the same set of the cache.
+        let planes = || from_fn(|_| Vec::with_capacity(TILE_WORDS + TILE_WIDTH));
+        Self { pairs: (0..products).map(|_| [planes(), planes()]).collect(), z: planes() }
     }
 
     /// Takes words from the front of `gates`, until it has none or `batch` has got a tile.
     pub fn pour(&mut self, gates: &mut Gates, batch: &mut Batch) {
         let taken = gates.len().min(TILE_WORDS - self.len());
-        self.planes().zip(gates.planes()).for_each(|(kept, new)| kept.extend_from_slice(&new[..taken]));
-        gates.skip(taken);
+        let pour = |(kept, new): (&mut Planes, &mut Words)| {
+            for (kept, new) in kept.iter_mut().zip(new) {
+                match new.split_off(..taken).expect("a gate's columns have one length") {
+                    // That is every gate of a small night, and not worth a call.
+                    &[word] => kept.push(word),
+                    words => kept.extend_from_slice(words),
+                }
+            }
+        };
+        self.pairs.as_flattened_mut().iter_mut().zip(gates.pairs.as_flattened_mut()).for_each(pour);
+        pour((&mut self.z, &mut gates.z));
         if self.len() == TILE_WORDS {
             self.empty_into(batch);
         }
     }
 
-    /// Fills up the tile with gates that say 0 AND 0 = 0.
     pub fn empty_into(&mut self, batch: &mut Batch) {
         if self.len() > 0 {
-            self.planes().for_each(|plane| plane.resize(TILE_WORDS, 0));
             let pairs = self.pairs.iter().map(|pair| pair.each_ref().map(slices)).collect();
             batch.push(&Group::of(&Gates { pairs, z: slices(&self.z) }), 0);
-            self.planes().for_each(Vec::clear);
+            self.pairs.iter_mut().flatten().chain([&mut self.z]).flatten().for_each(Vec::clear);
         }
     }
 
     fn len(&self) -> usize {
         self.z[0].len()
-    }
-
-    fn planes(&mut self) -> impl Iterator<Item = &mut Vec<u64>> {
-        self.pairs.iter_mut().flatten().chain([&mut self.z]).flatten()
     }
 }
