@@ -1,6 +1,8 @@
 //! The public geometry of a vector: its length in each lane, and public subsets of its positions.
 
+use std::cell::RefCell;
 use std::ops::Range;
+use std::rc::Rc;
 use std::sync::Arc;
 
 use gridlock_kernels::select::{Mask, compress};
@@ -37,6 +39,20 @@ impl Span {
     /// Whether it has no positions.
     pub fn is_empty(&self) -> bool {
         self.len() == 0
+    }
+
+    /// A copy. That of a span which this thread has just asked for is shared.
+    #[inline]
+    pub(crate) fn on_this_thread(&self) -> Rc<Self> {
+        thread_local! {
+            static RECENT: RefCell<[Option<Rc<Span>>; 4]> = const { RefCell::new([const { None }; 4]) };
+        }
+        RECENT.with_borrow_mut(|recent| {
+            recent.iter().flatten().find(|span| Arc::ptr_eq(&span.0, &self.0)).cloned().unwrap_or_else(|| {
+                recent.rotate_right(1);
+                recent[0].insert(Rc::new(self.clone())).clone()
+            })
+        })
     }
 
     /// The length of each lane's piece.
