@@ -75,6 +75,8 @@ pub(crate) struct Trio(u8);
 
 impl Trio {
     pub const COUNT: usize = 10;
+    const SETS: [u8; Self::COUNT] =
+        [0b00111, 0b01011, 0b01101, 0b01110, 0b10011, 0b10101, 0b10110, 0b11001, 0b11010, 0b11100];
 
     pub fn new(party_indices: [PartyIndex; 3]) -> Self {
         let trio = Self(party_indices.iter().fold(0, |set, party_index| set | 1 << party_index.0));
@@ -83,12 +85,12 @@ impl Trio {
     }
 
     pub fn all() -> impl Iterator<Item = Self> {
-        (0u8..1 << Committee::SIZE).filter(|set| set.count_ones() == 3).map(Self)
+        Self::SETS.into_iter().map(Self)
     }
 
     /// Its place in [`Trio::all`].
     pub fn index(self) -> usize {
-        Self::all().take_while(|&trio| trio != self).count()
+        Self::SETS.iter().filter(|&&set| set < self.0).count()
     }
 
     pub fn contains(self, party_index: PartyIndex) -> bool {

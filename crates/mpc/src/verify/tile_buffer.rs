@@ -13,6 +13,7 @@ use crate::PLANES;
 pub(crate) type Words<'a> = [&'a [u64]; PLANES];
 
 /// Shares of some words of gates, in which `z` should be the XOR of the ANDs of the pairs.
+#[derive(Clone, Default)]
 pub(crate) struct Gates<'a> {
     pub pairs: Vec<[Words<'a>; 2]>,
     pub z: Words<'a>,
