@@ -235,6 +235,40 @@ fn errors_in_sums_of_products_do_not_cancel() {
     assert!(caught.into_inner() >= 2 * gaps.len());
 }
 
+/// At a check, the short gates of one and of two products join those of four. Those of three do not fit.
+#[test]
+fn short_sums_that_share_a_tile_are_right_and_each_is_checked() {
+    const WORDS: usize = 100;
+    const PRODUCTS: [usize; 8] = [1, 2, 3, 3, 3, 3, 3, 4];
+    let bits = Vec::from_iter((0..5).map(|seed| Prg::new(&[seed; 32]).words(WORDS)));
+    let secrets = Vec::from_iter(bits.iter().map(|words| Secret::new(64 * WORDS, words)));
+    let errors = (0..PRODUCTS.len()).flat_map(|gate| [0, WORDS - 1].map(|word| Some(gate * WORDS + word)));
+    in_parallel(&Vec::from_iter(errors.chain([None])), |&error| {
+        // It is outside the trio, so all hear it alike.
+        let liar = members()[0];
+        let harness = Harness::new(1).tap(move |message| {
+            if let Some(word) = error.filter(|_| message.from == liar && message.tag.topic == Topic::And) {
+                message.payload[8 * word] ^= 1;
+            }
+            Fate::Deliver
+        });
+        let outcomes = harness.run(|me, member| {
+            let shares = Vec::from_iter(secrets.iter().map(|secret| secret.share(me)));
+            let pairs = Vec::from_iter(shares.iter().zip(&shares[1..]));
+            let sums = member.lanes()[0].multiply(&PRODUCTS.map(|count| &pairs[..count]))?;
+            member.open(&sums[1])
+        });
+        let sum = |word: usize| bits[0][word] & bits[1][word] ^ bits[1][word] & bits[2][word];
+        match error {
+            None => assert!(outcomes.iter().all(|outcome| *outcome == Ok((0..WORDS).map(sum).collect()))),
+            Some(word) => assert!(
+                outcomes.iter().all(Result::is_err) && outcomes.contains(&Err(Fault::WrongProduct)),
+                "{word}"
+            ),
+        }
+    });
+}
+
 /// A shifter's gates have their operands in common, and so share the elements of a claim. Its last tile is padded.
 #[test]
 fn gates_with_common_operands_are_right_and_their_errors_do_not_cancel() {

@@ -1,6 +1,7 @@
 //! Gates on their way to a [`Batch`], which takes them only a whole tile at a time.
 
 use std::array::from_fn;
+use std::iter::repeat;
 
 use gridlock_kernels::gram::{TILE_WIDTH, TILE_WORDS};
 
@@ -61,7 +62,31 @@ impl TileBuffer {
         }
     }
 
-    pub fn empty_into(&mut self, batch: &mut Batch) {
+    /// Empties buffers that come by falling numbers of products. One that fits into an earlier one goes with that,
+    /// which saves a small night most of its padding.
+    pub fn empty_all_into(buffers: impl Iterator<Item = Self>, batch: &mut Batch) {
+        let mut hosts: Vec<Self> = Vec::new();
+        for buffer in buffers.filter(|buffer| buffer.len() > 0) {
+            match hosts.iter_mut().find(|host| host.len() + buffer.len() <= TILE_WORDS) {
+                Some(host) => host.take_in(&buffer),
+                None => hosts.push(buffer),
+            }
+        }
+        hosts.iter_mut().for_each(|host| host.empty_into(batch));
+    }
+
+    /// Its gates get further products, of zeros.
+    fn take_in(&mut self, guest: &Self) {
+        let zeros = [&[0; TILE_WORDS][..guest.len()]; PLANES];
+        assert!(guest.pairs.len() <= self.pairs.len());
+        let operands = guest.pairs.iter().flatten().map(slices).chain(repeat(zeros));
+        let columns = self.pairs.iter_mut().flatten().zip(operands).chain([(&mut self.z, slices(&guest.z))]);
+        for (kept, new) in columns {
+            kept.iter_mut().zip(new).for_each(|(kept, new)| kept.extend_from_slice(new));
+        }
+    }
+
+    fn empty_into(&mut self, batch: &mut Batch) {
         if self.len() > 0 {
             let pairs = self.pairs.iter().map(|pair| pair.each_ref().map(slices)).collect();
             batch.push(&Group::of(&Gates { pairs, z: slices(&self.z) }), 0);
