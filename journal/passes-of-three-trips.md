@@ -39,3 +39,21 @@ The limit of 2¹⁷ rows was not tuned. There a batch of eight columns takes 10 
 By itself, the solve of 2,000 firms counts **111,863 trips for 135,622**, and 3,347 MB a member for 3,238. Over the first 40 steps the logical clock waited 2,391 trips, for 2,283 counted.
 
 The rank test finds a last hand-over that lacks its pad with the joiner. It did not find one without the pad with the king: on this path an earlier pad happens to cover for that. We keep all three, so that the argument needs no path.
+
+## How wide a batch is
+
+A short pass costs mostly its messages and the wake-ups of its threads. A batch had eight columns, so a tour's set-up was 18 passes of 4 KB each. Now a batch may have up to 64 columns within 64 KiB.
+Beside gates, its first column waits only so many layers for the others. The solve of 2,000 firms, with told gates and the short descent, beside its 301 set-ups:
+
+| A column waits at most | Passes | Trips | MB a member |
+|---|--:|--:|--:|
+| Eight columns, whenever they come | 14,320 | 35,259 | 2,497 |
+| 0 layers | 44,564 | 34,448 | 2,414 |
+| 1 | 24,484 | 34,516 | 2,451 |
+| 3 | 14,246 | 34,994 | 2,472 |
+| 5 | 11,072 | 35,352 | 2,484 |
+| 7 | 9,180 | 35,578 | 2,495 |
+
+We took 4, between the third row from the end and the next. A tour's set-up is now 3 passes. We had expected narrow batches to save more trips, but most short tables come out of shallow adders, all columns at once.
+
+Two more changes gave next to nothing, and were dropped: sending the first layer after a pass straight to its trio (65 trips), and letting a program have 48 exchanges for 12 (none).

@@ -167,13 +167,17 @@ fn a_shard_that_is_lost_stops_all_others() {
 /// the column. If two shards weighed their columns alike, their terms would cancel.
 #[test]
 fn flipping_every_row_in_either_shard_or_both_before_a_hop_and_after_it_is_caught() {
-    const ROWS: usize = 256;
+    // A shorter table would travel in one batch, and so with one shard.
+    const ROWS: usize = 1 << 16;
     const COLUMNS_A_SHARD: usize = 5;
     let members = Harness::new(1).committee.members();
-    for shards in [0..1, 1..2, 0..2] {
-        let harness = Harness::new(1).tap(move |message| {
+    let paths = [(0, [(0, 4), (1, 3)]), (ROWS, [(0, 1), (2, 1)])];
+    for (shards, (short_rows, links)) in
+        paths.into_iter().flat_map(|path| [0..1, 1..2, 0..2].map(|shards| (shards, path)))
+    {
+        let mut harness = Harness::new(1).tap(move |message| {
             let is_around =
-                [(members[0], members[4]), (members[1], members[3])].contains(&(message.from, message.to));
+                links.map(|(from, to)| (members[from], members[to])).contains(&(message.from, message.to));
             let is_of_the_table = message.tag.topic == Topic::ExchangeHop
                 && message.payload.len() == COLUMNS_A_SHARD * ROWS / 8;
             if is_around && is_of_the_table && shards.contains(&message.shard) {
@@ -181,7 +185,8 @@ fn flipping_every_row_in_either_shard_or_both_before_a_hop_and_after_it_is_caugh
             }
             Fate::Deliver
         });
-        let table = Table::new(2 * COLUMNS_A_SHARD, &[0; ROWS]);
+        harness.tuning.short_rows = short_rows;
+        let table = Table::new(2 * COLUMNS_A_SHARD, &vec![0; ROWS]);
         let outcomes = harness.run_shards(2, |me, member| {
             let shuffled = member.shuffle(own(&table, me, member))?;
             open(member, &shuffled)

@@ -31,7 +31,9 @@ fn circuit(member: &mut Member, index: Vec<Column>, values: Vec<Column>) -> Resu
     let (route, mut values) =
         (machine.route(&on_span(index), &span, Leak::ShuffledPermutation)?, on_span(values));
     for _ in 0..ROUNDS {
-        let sum = machine.send(&route, &values)? + (&values + (&values << 1));
+        let (low, high) = values.bits().split_at(WIDTH / 2);
+        let sum = Int::unsigned(&machine.exchange([(&route, low), (&route, high)])?.concat())
+            + (&values + (&values << 1));
         values = Int::unsigned(&sum.low_bits(WIDTH));
     }
     let table: Vec<Column> = machine.evaluated(values.bits())?.chunks(1).map(Evaluated::concat).collect();
