@@ -40,3 +40,27 @@ A member sent 1,274 MB, for 1,238 counted without the checks. The whole solve co
 
 A lone lane had four shuffle workers, and a route's set-up has 18 batches, so it took 25 trips for 5. With 32 workers the pilot's solve counts **135,622** trips.
 A worker's thread now starts with its first job. Twenty lanes keep their twelve, since a channel lets a liar fill 18 MiB, and a model of the links gave more workers 2% at most there.
+
+## The forecast and the timetable
+
+The forecast took 0.75 round trips for a layer, and 180 bytes for a thousand gates. With told gates and short passes neither is a constant. The solve of a `market`, counted with the first constants of the short descent:
+
+| Firms | Gates in a layer | Trips a layer | Bytes a thousand gates |
+|--:|--:|--:|--:|
+| 20 | 2,700 | 0.92 | 325 |
+| 300 | 39,000 | 0.93 | 307 |
+| 2,000 | 232,000 | 0.94 | 287 |
+| 7,000 | 560,000 | 1.00 | 259 |
+| 20,000 | 1,580,000 | 1.17 | 217 |
+| 80,000 | 5,200,000 | 1.40 | 195 |
+| 400,000 | 21,600,000 | 1.74 | 165 |
+
+So the estimate derives both from the mean width of a layer, and the forecast goes by trips. Its constants for processors have not been fitted again.
+
+The timetable still gives each layer a whole round trip, times 1.3 on a first night. That is 2.6 trips, and so more than any size needs. A small first night now has more slack than it had, which liars can use once.
+
+## Scheduling long passes by their trips
+
+The scheduler allows a long batch seven layers and more. If it allows five whatever the size, the solve of 400,000 firms counts 148,693 trips for 164,661. We left it. A column of 13 million rows takes 13 ms for
+each hand-over at 1 Gbit/s, so the layers that the count saves run while the lanes would wait anyway. It would improve the count, and by the earlier measurements not the night.
+The same goes for 32 workers beside twenty lanes, which count 155,217: twelve long batches already fill the links three times over. Cutting a long table into 12 batches for 32 counts 165,554.

@@ -54,6 +54,6 @@ Beside gates, its first column waits only so many layers for the others. The sol
 | 5 | 11,072 | 35,352 | 2,484 |
 | 7 | 9,180 | 35,578 | 2,495 |
 
-We took 4, between the third row from the end and the next. A tour's set-up is now 3 passes. We had expected narrow batches to save more trips, but most short tables come out of shallow adders, all columns at once.
+We took 4. A tour's set-up is now 3 passes. We had expected narrow batches to save more trips, but most short tables come out of shallow adders, all columns at once.
 
 Two more changes gave next to nothing, and were dropped: sending the first layer after a pass straight to its trio (65 trips), and letting a program have 48 exchanges for 12 (none).

@@ -31,7 +31,8 @@ pub(crate) fn of_the_open_run(cx: &Context) -> Option<Forecast> {
     };
     let sizing = capacities::sizing(cx, counted_slots, None);
     let machines = sizing.pace_machines().into();
-    let computing = cx.host.state()?.forecast(outline.estimate(mode).into(), links, *CORES, machines);
+    let estimate = outline.estimate(mode);
+    let computing = cx.host.state()?.forecast(estimate.into(), estimate.trips(), links, *CORES, machines);
     let besides = SECONDS_BESIDES + SECONDS_BESIDES_A_SLOT * outline.slots as f64;
     Some(Forecast {
         seconds: (computing.as_secs_f64() + besides).ceil() as u64,

@@ -183,9 +183,16 @@ impl RunState {
         Timetable::new(estimate, self.nights.best_for(estimate).cloned().collect())
     }
 
-    /// How long a committee would compute such a run, with these `links` and `cores` on each of a member's `machines`.
-    pub fn forecast(&self, estimate: Work, links: LinkSpeed, cores: usize, machines: u64) -> Duration {
-        self.nights.forecast(estimate, links, cores, machines)
+    /// How long a committee would compute such a run of so many one-way `trips`, with these `links` and `cores` on each of a member's `machines`.
+    pub fn forecast(
+        &self,
+        estimate: Work,
+        trips: u64,
+        links: LinkSpeed,
+        cores: usize,
+        machines: u64,
+    ) -> Duration {
+        self.nights.forecast(estimate, trips, links, cores, machines)
     }
 
     /// Who may be at fault, by the evidence of all runs so far.

@@ -16,10 +16,9 @@ const COMPARABLE_SIZE: u64 = 2;
 const COMPARABLE_LAYERS_PART: u64 = 10;
 const BEST_NIGHTS_KEPT: usize = 16;
 
-/// A night on machines that have never run one. Its layers take this part of a round trip each, and its bytes go at the
-/// links' rate. Both take processor time besides, and half of the shorter sum is hidden behind the longer. These are
-/// fitted to runs on separate machines.
-const ROUND_TRIPS_A_LAYER: f64 = 0.75;
+/// A night on machines that have never run one. Its trips take half a round trip each, and its bytes go at the links'
+/// rate. Both take processor time besides, and half of the shorter sum is hidden behind the longer. These are fitted to
+/// runs on separate machines.
 const PROCESSOR_SECONDS_A_LAYER: f64 = 250e-6;
 const CORE_SECONDS_A_BYTE: f64 = 34e-9;
 
@@ -173,14 +172,22 @@ impl Nights {
     }
 
     /// The model, corrected by how far it missed the latest night of this size.
-    pub fn forecast(&self, estimate: Work, links: LinkSpeed, cores: usize, machines: u64) -> Duration {
+    pub fn forecast(
+        &self,
+        estimate: Work,
+        trips: u64,
+        links: LinkSpeed,
+        cores: usize,
+        machines: u64,
+    ) -> Duration {
         // They wait for the slowest. Only four have been measured.
         let gain_of_machines = (machines as f64).sqrt();
+        let round_trips_a_layer = trips as f64 / 2.0 / estimate.layers.max(1) as f64;
         let model = |work: Work, links: LinkSpeed| {
             let a_byte =
                 1e-3 / f64::from(links.kilobytes_a_second.max(1)) + CORE_SECONDS_A_BYTE / cores as f64;
             let a_layer =
-                ROUND_TRIPS_A_LAYER * f64::from(links.round_trip_us) / 1e6 + PROCESSOR_SECONDS_A_LAYER;
+                round_trips_a_layer * f64::from(links.round_trip_us) / 1e6 + PROCESSOR_SECONDS_A_LAYER;
             let of_bytes = a_byte * work.bytes as f64 / gain_of_machines;
             let of_layers = a_layer * work.layers as f64;
             of_bytes.max(of_layers) + of_bytes.min(of_layers) / 2.0

@@ -10,8 +10,6 @@ use std::{
 use gridlock_clearing::Estimate;
 use serde::{Deserialize, Serialize};
 
-/// What a member sends for a thousand AND gates, checkpoints and TLS included.
-const BYTES_A_THOUSAND_GATES: u64 = 180;
 /// Faster or nearer links than these make little difference, since the processors then set the pace.
 const FASTEST_KILOBYTES_A_SECOND: u32 = 400_000;
 const SHORTEST_ROUND_TRIP_US: u32 = 2000;
@@ -45,15 +43,15 @@ pub struct LinkSpeed {
 }
 
 impl Work {
-    /// Whether a run with this estimate is small: about a million invoices at most.
+    /// Whether a run with this estimate is small: about 400,000 invoices at most.
     pub fn is_small(self) -> bool {
         self.bytes < BYTES_OF_A_SMALL_RUN
     }
 }
 
 impl From<Estimate> for Work {
-    fn from(Estimate { and_gates, layers }: Estimate) -> Self {
-        Self { bytes: and_gates / 1000 * BYTES_A_THOUSAND_GATES, layers, processor_ms: 0 }
+    fn from(estimate: Estimate) -> Self {
+        Self { bytes: estimate.bytes(), layers: estimate.layers, processor_ms: 0 }
     }
 }
 

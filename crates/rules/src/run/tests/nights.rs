@@ -133,14 +133,16 @@ fn the_forecast_follows_the_latest_night_without_faults_and_the_size_and_the_lin
     log.night(NEAR, |committee, interval, scheduled_s| {
         (interval < 90 || committee == honest).then_some(scheduled_s)
     });
-    let forecast_s = |estimate, links| log.state.forecast(estimate, links, 8, 1).as_secs_f64();
+    let forecast_s = |estimate: Work, links| {
+        log.state.forecast(estimate, estimate.layers * 3 / 2, links, 8, 1).as_secs_f64()
+    };
     assert!((forecast_s(NIGHT, NEAR) - near_s).abs() < 1.0);
     assert!((1.5..2.0).contains(&(forecast_s(double, NEAR) / near_s)));
     assert!(forecast_s(NIGHT, FAR) > 1.5 * near_s);
 }
 
 /// These are real nights on eight cores each, from `journal/measurements.md` and `journal/the-last-nights.md`.
-/// The layers are approximate.
+/// The layers are approximate, and took one and a half trips each.
 #[test]
 fn a_first_forecast_is_within_a_fifth_of_measured_nights() {
     for (links, machines, gigabytes, layers, minutes) in [
@@ -156,7 +158,9 @@ fn a_first_forecast_is_within_a_fifth_of_measured_nights() {
         (NEAR, 4, 1350, 130_000, 85.5),
     ] {
         let estimate = Work { bytes: gigabytes * 1_000_000_000, layers, processor_ms: 0 };
-        let ratio = RunState::default().forecast(estimate, links, 8, machines).as_secs_f64() / 60.0 / minutes;
+        let ratio = RunState::default().forecast(estimate, layers * 3 / 2, links, 8, machines).as_secs_f64()
+            / 60.0
+            / minutes;
         assert!((0.8..1.2).contains(&ratio), "{ratio} of {minutes} minutes");
     }
 }
