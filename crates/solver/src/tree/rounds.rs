@@ -104,7 +104,7 @@ fn choose(machine: &mut Machine, pieces: &Forest, keys: &Sides<Int>, least: &Int
     // If the root's entry wins, no firm does.
     let walked = pieces.to_walk(machine, &least.when(&!pieces.has_parent()), &of_firms)?;
     let (won, wins) = runs(machine, pieces)?.tournament(machine, &walked)?;
-    let wins = wins & (&won >> (of_firms.bits().len() - WEIGHT_BITS)).is_nonzero();
+    let wins = wins & (&walked >> (of_firms.bits().len() - WEIGHT_BITS)).is_nonzero();
     let [key, _] = pieces.from_walk(machine, &won)?;
 
     // A firm is on the path if the winner is in its subtree.
