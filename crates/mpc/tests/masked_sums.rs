@@ -1,10 +1,10 @@
 //! Running sums by a masked opening on shares. Their public half crosses the lanes, and then a pass.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
 use gridlock_circuit::{Abort, Addends, Backend, Int, Leak, Opener, Span};
-use gridlock_mpc::Topic;
+use gridlock_mpc::{Fault, Topic};
 use gridlock_mpc_harness::{Fate, Harness};
 use gridlock_sharing::Prg;
 
@@ -46,40 +46,39 @@ fn they_are_the_plain_sums_in_any_number_of_lanes_and_shards() {
     }
 }
 
-/// A member who has heard another bit than the others has other public sums in all later lanes.
+/// A member who has heard another bit than the others has other public sums in all later lanes, so no verdict may be opened.
+/// If all have heard the same wrong bit, the verdict stops them.
 #[test]
-fn a_wrong_bit_in_any_message_of_gates_stops_all_before_a_verdict_on_it_is_opened() {
-    let values = values();
-    let mut lies = 0;
-    for liar in Harness::new(2).committee.members() {
-        let victim = *Harness::new(2).committee.members().iter().find(|&&other| other != liar).unwrap();
+fn a_wrong_bit_in_any_message_of_gates_stops_all_before_the_sums_are_opened() {
+    let (values, members) = (values(), Harness::new(2).committee.members());
+    let mut without_verdict = 0;
+    for (liar, victim) in members.into_iter().zip(members.into_iter().cycle().skip(1)) {
         for target in 0.. {
-            let (count, opened) = (Arc::new(AtomicUsize::new(0)), Arc::new(AtomicUsize::new(0)));
-            let (seen, sink) = (count.clone(), opened.clone());
+            let counts = Arc::new([const { AtomicUsize::new(0) }; 3]);
+            let counted = counts.clone();
             let harness = Harness::new(2).tap(move |message| {
-                let is_gate = (message.tag.topic, message.from, message.to) == (Topic::And, liar, victim);
-                if is_gate && seen.fetch_add(1, Ordering::SeqCst) == target {
+                let ([gates, verdicts, results], topic) = (&*counted, message.tag.topic);
+                let is_gate = (topic, message.from, message.to) == (Topic::And, liar, victim);
+                if is_gate && gates.fetch_add(1, SeqCst) == target {
                     message.payload[0] ^= 1;
                 }
-                let is_opening = matches!(message.tag.topic, Topic::ClaimOpening | Topic::OpenShares);
-                let is_of_gates = seen.load(Ordering::SeqCst) > target;
-                sink.fetch_add(
-                    usize::from(is_opening && is_of_gates && message.from != liar),
-                    Ordering::SeqCst,
-                );
+                let is_after = gates.load(SeqCst) > target && message.from != liar;
+                verdicts.fetch_add(usize::from(is_after && topic == Topic::ClaimOpening), SeqCst);
+                results.fetch_add(usize::from(is_after && topic == Topic::OpenShares), SeqCst);
                 Fate::Deliver
             });
-            let members = harness.committee.members();
-            let outcomes = harness.run(|_, member| sums(member, &values));
-            if count.load(Ordering::SeqCst) <= target {
+            let outcomes = members.into_iter().zip(harness.run(|_, member| sums(member, &values)));
+            let [gates, verdicts, results] = counts.each_ref().map(|count| count.load(SeqCst));
+            if gates <= target {
                 break;
             }
+            let faults = Vec::from_iter(outcomes.filter(|it| it.0 != liar).map(|it| it.1.unwrap_err()));
             assert!(
-                members.iter().zip(&outcomes).all(|(&member, outcome)| member == liar || outcome.is_err())
+                results == 0 && (verdicts == 0 || faults.contains(&Fault::WrongProduct)),
+                "{liar:?} {target}"
             );
-            assert_eq!(opened.load(Ordering::SeqCst), 0, "{liar:?} in message {target}");
-            lies += 1;
+            without_verdict += usize::from(verdicts == 0);
         }
     }
-    assert!(lies >= 30, "{lies}");
+    assert!(without_verdict >= 30, "{without_verdict}");
 }

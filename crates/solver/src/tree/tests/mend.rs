@@ -145,7 +145,7 @@ fn a_stage_shares_its_layers_with_sums_along_the_old_tree() {
                 if let Some(mending) = mending.take_if(|_| !is_beside) {
                     mending.finish(machine, state).unwrap();
                 }
-                for _ in 0..2 {
+                for _ in 0..6 {
                     sums = tree.subtree_sums(machine, &sums).unwrap();
                     machine.evaluate(sums.bits()).unwrap();
                 }
@@ -158,5 +158,5 @@ fn a_stage_shares_its_layers_with_sums_along_the_old_tree() {
         (layers, night.read(|_, _| sums), night.adopt())
     });
     assert_eq!((&apart.1, &apart.2), (&beside.1, &beside.2));
-    assert!(beside.0 + 125 < apart.0, "{} layers beside, {} apart", beside.0, apart.0);
+    assert!(beside.0 + 200 < apart.0, "{} layers beside, {} apart", beside.0, apart.0);
 }
