@@ -87,3 +87,16 @@ pub fn table(cases: &[Case], losses: &[Loss]) -> String {
     "| Economies | Count | Inexact | Lose over 1e-5 | Worst loss | Honest firms' worst |\n".to_owned()
         + &String::from_iter(by_name.into_iter().map(row))
 }
+
+#[test]
+fn small_nights_of_every_kind_are_short_and_nearly_always_exact() {
+    for (firms, most_layers) in [(4, 19_000), (12, 21_000)] {
+        let cases = Vec::from_iter((0..800).map(|seed| Case::made_up(firms, super::HELD_OUT + seed, &[])));
+        let schedule = &Schedule::fixed(crate::Census { firms, accounts: firms * firms });
+        let losses = losses(&cases, schedule);
+        let inexact = losses.iter().filter(|loss| loss.of_all > 0.0).count();
+        let is_near = losses.iter().all(|loss| loss.of_all <= 1e-5 && loss.of_honest <= 1e-2);
+        assert!(inexact <= 4 && is_near, "{firms} firms:\n{}", table(&cases, &losses));
+        assert!(layers(&cases[0], schedule).values().sum::<u64>() <= most_layers);
+    }
+}
