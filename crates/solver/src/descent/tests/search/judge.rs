@@ -90,7 +90,7 @@ pub fn table(cases: &[Case], losses: &[Loss]) -> String {
 
 #[test]
 fn small_nights_of_every_kind_are_short_and_nearly_always_exact() {
-    for (firms, most_layers) in [(4, 19_000), (12, 21_000)] {
+    for (firms, most_layers) in [(6, 10_500), (12, 13_500)] {
         let cases = Vec::from_iter((0..800).map(|seed| Case::made_up(firms, super::HELD_OUT + seed, &[])));
         let schedule = &Schedule::fixed(crate::Census { firms, accounts: firms * firms });
         let losses = losses(&cases, schedule);
