@@ -20,7 +20,7 @@ A wish follows from the size of the last checkpoint, the measured link and the l
 
 ## The options, counted
 
-We counted the parts that each step of the solver changes, for 400,000 padded firms and a descent of about 30 steps ([the patch](pacing-every-link/trials.patch) has the script). The circuit sends 342 GB.
+We counted the parts that each step of the solver changes, for 400,000 padded firms and a descent of about 30 steps ([the patch](pacing-every-link/trials.patch) has the script, `intervals.py`). The circuit sends 342 GB.
 Steps take 1.6 times their bytes at 245 MB/s. The join is not in these figures.
 
 | An interval lasts | GB for checkpoints | Their seconds of the link | Work that a crash loses, mean seconds |
@@ -38,6 +38,21 @@ So the rule saves 17 GB, or 70 s of the link, and two crashes give back 11 s. **
 
 **We had expected 40 GB, and checkpoints of 2%.** They still take 5%. Checkpoints are very uneven: two or three of a Newton step's fifteen have 50 to 80 MB, and the rest 4 to 11.
 The large parts live for a whole Newton step, which is longer than any interval, so each is sealed once whatever the rule.
+
+## On seven servers
+
+One night each of 10,000 firms at 100 Mbit/s and 2.5 ms, on a busy machine, with `KILLS='150 45' tools/far/night`. The old rule was the same program with `segment_ms = 2000`.
+
+| | Every 2 s | The rule |
+|---|--:|--:|
+| Up to the first crash, in the descent: checkpoints | 28 | 13 |
+| MB sealed | 45 | 39 |
+| MB that one member sent | 996 | 966 |
+| Seconds | 142 | 139 |
+| Seconds to a later step, after both crashes | 227 | 239 |
+
+**At this size the rule loses on a night with two crashes so close together:** they cost 15 s more, and the first 140 s had gained 3. Its steps take 5 s, so few checkpoints can be left out.
+At that rate it pays from about 6 minutes for each crash. The gain at full size is counted, and not timed.
 
 | Not taken | Why |
 |---|---|
