@@ -45,7 +45,7 @@ pub enum Operation {
     /// Two layers in each of two lanes, on the same inputs.
     Gates(Width),
     /// Four layers in each of two lanes. They tell gates of several secrets beside an ordinary one, and multiply masks
-    /// by secrets before and while those are told.
+    /// before and while those are told.
     ToldGates(Width),
     /// The same, and the opening of the sum of a told gate's halves and its secret value.
     ToldAndOpened,
@@ -276,14 +276,16 @@ fn products(member: &mut Member, x: &Column, y: &Column) -> Result<Column, Abort
 
 /// Returns the sum of the halves of the last told gate, which is `b`.
 ///
-/// Told bits multiply nothing here, and masks only a fixed sharing, so all stays linear.
+/// Masks are multiplied only by ones, and told bits by nothing. Otherwise positions would differ in how they depend on the
+/// keys, and the samples of one would hide a leak in another.
 fn told_products(member: &mut Member, [a, b, c, d]: &[Column; 4]) -> Result<Column, Abort> {
-    let mut sums = Vec::new();
+    let (mut sums, mut ones) = (Vec::new(), Column::zeros(PLANES, a.len()));
+    ones.plane_mut(0).fill(u64::MAX);
     for lane in member.lanes() {
         let [(first, earlier), (second, _), (third, mut sum)] =
             [(); 3].map(|()| FreshMask::draw(lane, a.len()));
-        lane.and(&[(&earlier, a)])?;
-        lane.tell(&[&[(a, b)], &[(c, d), (&earlier, b)], &[(&sum, c)]], vec![first, second])?;
+        lane.and(&[(&earlier, &ones)])?;
+        lane.tell(&[&[(a, b)], &[(c, d), (&earlier, &ones)], &[(&sum, &ones)]], vec![first, second])?;
         xor(sum.words_mut(), lane.tell(&[&[(b, b)]], vec![third])?[0].words());
         lane.and(&[(a, d)])?;
         sums.push(sum);
