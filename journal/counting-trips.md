@@ -36,10 +36,16 @@ The first 150 steps of a `market` of 2,000 firms, padded to 8 slots a side:
 
 A member sent 1,274 MB, for 1,238 counted without the checks. The whole solve counted 145,941 trips, and at 400,000 firms 263,013.
 
+With told gates, the short descent and passes of three trips, the first 60 steps counted 11,483 and waited 11,699. The descent was within 1%. The join waited 540 for 401 counted, probably because
+its checks fall behind its wide layers, which the model leaves out. We did not compare it with the clock at more than one lane, or with shards.
+
 ## The first thing that it showed
 
 A lone lane had four shuffle workers, and a route's set-up has 18 batches, so it took 25 trips for 5. With 32 workers the pilot's solve counts **135,622** trips.
 A worker's thread now starts with its first job. Twenty lanes keep their twelve, since a channel lets a liar fill 18 MiB, and a model of the links gave more workers 2% at most there.
+
+Two more parts of the earlier prototype's tuning were not taken. Its scheduler reckoned five trips a pass, and a short pass now takes the three that the scheduler always assumed. Its lone lane kept one trio, so that
+passes could be returned to that, but a short pass now ends at its own last trio, and a told layer stops all five anyway. That tuning as a whole had counted 118,889 for 147,357.
 
 ## The forecast and the timetable
 

@@ -20,4 +20,7 @@ anything. The pilot of 2,000 firms spent 14,000 trips on its descent's tours, 69
 Only one gate lay between the openings: it gave the walk's last stop the name of its first, to close a ring that was then cut at the same place. Without it the second check is that of the passes alone, which takes five trips.
 The table that is opened has a zero where that name was, and either table follows from the other.
 
+By themselves the two changes take the solve of 2,000 firms from 111,863 trips to 109,179. The table's figures are added up from the model's constants.
+With the short descent some 140 tours are left, so opening them behind a mark could still save about 4,000 trips.
+
 Before the first opening come three passes and the passes' check, which is about as long as the gates' check. The lanes now hand in their batches first, so both run side by side.

@@ -73,7 +73,7 @@ impl Plot {
             self.changed.notify_all();
         }
         seen.honest_openings += usize::from(topic == Topic::OpenShares && !self.is_liar(from));
-        // The tags travel eight columns at a time, and the table has one.
+        // The tags travel many columns at a time, and the table has one.
         if topic == Topic::ExchangeHop && self.is_liar(from) && message.payload.len() == 8 && !seen.spoilt {
             (message.payload[0], seen.spoilt) = (message.payload[0] ^ 1, true);
         }
