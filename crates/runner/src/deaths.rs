@@ -1,6 +1,6 @@
 //! Keeps a run that does not fit in memory from killing this server again and again.
 //!
-//! The kernel gives no warning, and the forecast is too generous to refuse a run on its word. So a server notes on its disk
+//! The kernel gives no warning, and the forecast is too generous to refuse any but a hopeless run on its word. So a server notes on its disk
 //! where it takes a run up. If it keeps starting in that same run, it stays out for a time, and says why. That time grows
 //! while the run does not get on.
 
@@ -118,8 +118,8 @@ mod tests {
         sync::{Arc, OnceLock},
     };
 
-    use gridlock_book::FirmTag;
-    use gridlock_clearing::{Job, Mode};
+    use gridlock_book::{Book, FirmTag, Padding};
+    use gridlock_clearing::{History, Job, Mode, Participant};
     use gridlock_protocol::BookId;
     use gridlock_rules::run::{Roster, RunEntry, RunState, Vote};
     use gridlock_sharing::ServerId;
@@ -130,6 +130,7 @@ mod tests {
     /// A server with too little memory, whose log waits for a committee.
     #[derive(Default)]
     struct Small {
+        firms: Vec<Participant>,
         is_ready: OnceLock<()>,
     }
 
@@ -153,8 +154,8 @@ mod tests {
         }
 
         fn roster(&self, _: RunId) -> io::Result<Roster> {
-            let (firms, audited, coins, matching) = Default::default();
-            let job = Job { firms, mode: Mode::Fixed, audited, coins, matching };
+            let (audited, coins, matching) = Default::default();
+            let job = Job { firms: self.firms.clone(), mode: Mode::Fixed, audited, coins, matching };
             let (sources, archived, cutoff, to_refresh, reads_the_last_refresh) = Default::default();
             Ok(Roster { job, sources, archived, cutoff, to_refresh, reads_the_last_refresh })
         }
@@ -164,29 +165,51 @@ mod tests {
         }
     }
 
+    /// Starts a runner in `dir`, and says why it does not report ready, if it does not.
+    fn obstacle(dir: &Path, firms: Vec<Participant>) -> String {
+        let config = Config {
+            charter: testing::charter(ServerId::ALL.map(|_| "localhost:1".into())),
+            key: testing::key(ServerId::ALL[0]),
+            listener: TcpListener::bind("127.0.0.1:0").unwrap(),
+            dir: dir.into(),
+            interval: None,
+            workers: Vec::new(),
+            private_networks: Default::default(),
+        };
+        let small = Arc::new(Small { firms, ..Small::default() });
+        let runner = Runner::start_with(config, small.clone(), small.clone()).unwrap();
+        while small.is_ready.get().is_none() {
+            if let Some(obstacle) = runner.status().unwrap().phase_and_obstacle().1 {
+                return obstacle.to_owned();
+            }
+            std::thread::sleep(POLL);
+        }
+        String::new()
+    }
+
+    #[test]
+    fn a_run_that_cannot_fit_is_refused_before_a_book_is_read_and_counts_as_no_death() {
+        let dir = tempfile::tempdir().unwrap();
+        let firm = Participant {
+            tag: FirmTag::of("A"),
+            shape: Book::lay_out(&[], Padding { min_slots_a_side: 1 << 18, hide_partners: false })
+                .unwrap()
+                .shape,
+            history: History::New { missed: Vec::new() },
+            is_suspended: false,
+        };
+        for _restart in 0..3 {
+            let obstacle = obstacle(dir.path(), vec![firm.clone()]);
+            assert!(obstacle.starts_with("it stays out for lack of memory"), "{obstacle}");
+            assert!(obstacle.contains("its limit is 300 MiB. Give it more"), "{obstacle}");
+        }
+        assert_eq!(obstacle(dir.path(), Vec::new()), "");
+    }
+
     #[test]
     fn a_runner_that_a_run_keeps_killing_says_so_and_does_not_report_ready() {
         let dir = tempfile::tempdir().unwrap();
-        let obstacles = [(); 3].map(|()| {
-            let config = Config {
-                charter: testing::charter(ServerId::ALL.map(|_| "localhost:1".into())),
-                key: testing::key(ServerId::ALL[0]),
-                listener: TcpListener::bind("127.0.0.1:0").unwrap(),
-                dir: dir.path().into(),
-                interval: None,
-                workers: Vec::new(),
-                private_networks: Default::default(),
-            };
-            let small = Arc::<Small>::default();
-            let runner = Runner::start_with(config, small.clone(), small.clone()).unwrap();
-            while small.is_ready.get().is_none() {
-                if let Some(obstacle) = runner.status().unwrap().phase_and_obstacle().1 {
-                    return obstacle.to_owned();
-                }
-                std::thread::sleep(POLL);
-            }
-            String::new()
-        });
+        let obstacles = [(); 3].map(|()| obstacle(dir.path(), Vec::new()));
         assert_eq!(obstacles[..2], ["", ""]);
         assert!(
             obstacles[2].contains("lack of memory. The run needs up to 450 MiB, and its limit is 300 MiB")

@@ -1,6 +1,6 @@
 //! How much memory a run needs, and how much this server has.
 
-use std::{fmt, fs, sync::LazyLock};
+use std::{fmt, fs, io, sync::LazyLock};
 
 use rustix::process::{Resource, getrlimit};
 
@@ -30,6 +30,19 @@ pub(crate) struct MemoryNeed {
 impl MemoryNeed {
     pub fn is_beyond_the_limit(self) -> bool {
         self.limit_bytes.is_some_and(|limit| self.bytes > limit)
+    }
+
+    /// Fails if there is no hope, so that the run kills no server. The forecast is generous, but half of what it adds to an
+    /// idle server is less than any run has used. See `journal/runs-that-cannot-fit.md`.
+    pub fn refuse_the_hopeless(self) -> io::Result<()> {
+        let least_bytes = self.bytes.saturating_sub(BYTES_OF_AN_IDLE_SERVER) / 2;
+        if self.limit_bytes.is_none_or(|limit| least_bytes <= limit) {
+            return Ok(());
+        }
+        Err(io::Error::other(format!(
+            "it stays out for lack of memory. {self}. Give it more or add workers, or else abandon the run and lower \
+             `max_run_slots`"
+        )))
     }
 
     /// Other processes may have taken some of the limit.

@@ -76,7 +76,12 @@ impl Sizing {
     /// The most that this server needs, in any committee that it may sit in.
     pub fn need(&self) -> MemoryNeed {
         let needs = self.own_shards().map(|shards| self.own.need(self.slots, shards));
-        needs.max_by_key(|need| need.bytes).unwrap_or(self.own.need(self.slots, self.own.machines()))
+        needs.max_by_key(|need| need.bytes).unwrap_or(self.least_need())
+    }
+
+    /// What it needs with one shard on each of its machines. No peer's word changes that.
+    pub fn least_need(&self) -> MemoryNeed {
+        self.own.need(self.slots, self.own.machines())
     }
 
     /// Whether a committee would give this server more shards than it holds, since five others can do without it.
