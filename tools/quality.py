@@ -6,7 +6,7 @@
     tools/quality.py --economies regions:60 --nights 30
     tools/quality.py --files my-economy.csv --mode until-optimal --max-blocks 20
 
-An economy is a shape of shapes.py, or a kind of `gridlock generate`. After `:` may come its invoices a firm (30 otherwise), after
+An economy is a shape of shapes.py or scales.py, or a kind of `gridlock generate`. After `:` may come its invoices a firm (30 otherwise), after
 each `+` a flag, and after `/` an attack of attacks.py. A seed names the economy and the solver's coins.
 
 Each result is checked here, and compared with the optimum from OR-Tools. Under an attack only invoices
@@ -28,6 +28,7 @@ import pandas as pd
 
 from attacks import ATTACKS, write_attacked
 from optimum import checked_setoffs, left_to_honest_firms, optimum, read_economy
+from scales import SCALES
 from shapes import SHAPES, write_shape
 
 ROOT = Path(__file__).resolve().parent.parent
@@ -37,6 +38,7 @@ SUITES = {
     "real": ["payments:15", "wild-payments:15", "spot"],
     "thin": "line:15 river:15 plane:12 plane:3 plane:6+any-size uniform:1.5 uniform:4+any-size circle deep".split(),
     "shapes": list(SHAPES),
+    "scales": list(SCALES),
     "attacks": [f"{kind}/{attack}" for kind in ("market", "nightly", "regions") for attack in ATTACKS],
 }
 
@@ -55,8 +57,8 @@ def generate(options, economy, firms, seed):
     base, _, attack = economy.partition("/")
     if attack:
         return cached(path, lambda out: write_attacked(attack, generate(options, base, firms, seed), out, seed))
-    if base in SHAPES:
-        return cached(path, lambda out: write_shape(base, firms, seed, out))
+    if base in SHAPES | SCALES:
+        return cached(path, lambda out: write_shape(base, firms, seed, out, SHAPES | SCALES))
     kind, *variations = base.split("+")
     kind, _, invoices_a_firm = kind.partition(":")
     command = [options.binary, "generate", f"--economy={kind}", f"--firms={firms}", f"--seed={seed}"]

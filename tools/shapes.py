@@ -160,10 +160,10 @@ OTHERS = [loop_on_market, few_circles, sparse, giants, giant_tangle, tangle, gia
 SHAPES: dict[str, Shape] = {shape.__name__.replace("_", "-"): shape for shape in RINGS + OTHERS}
 
 
-def write_shape(name: str, firms: int, seed: int, out: Path) -> None:
+def write_shape(name: str, firms: int, seed: int, out: Path, shapes: dict[str, Shape] = SHAPES) -> None:
     """Writes an economy, with its firms in a random order."""
     dice = Random(f"{name} {firms} {seed}")
-    debts = [debt for debt in SHAPES[name](dice, firms) if debt[0] != debt[1]]
+    debts = [debt for debt in shapes[name](dice, firms) if debt[0] != debt[1]]
     count = 1 + max(max(debtor, creditor) for debtor, creditor, _ in debts)
     names = dice.sample(range(count), count)
     with out.open("w", newline="") as file:
