@@ -107,6 +107,7 @@ Each has the problem, the options with their numbers, and what we got wrong.
 - [A takeover must be cheap](cheap-takeovers.md)
 - [Why two liars halved a first night's pace](why-liars-halved-the-pace.md)
 - [A floor under every run](a-floor-under-every-run.md)
+- [A run that cannot fit is refused](runs-that-cannot-fit.md)
 
 **The server and the log**
 
