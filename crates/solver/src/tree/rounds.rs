@@ -39,7 +39,8 @@ pub(super) fn join_any<'a>(
         graph.copy_to_reverse_arcs(machine, &key(&graph.accounts(Payable).spread(&tag)))?;
     let keys = Sides([key(&of_creditors), of_receivables]);
 
-    let Choice { candidates, key } = choose(machine, pieces, &keys, &Int::constant(&graph.firms, 0))?;
+    let Choice { candidates, won } = choose(machine, pieces, &keys, &Int::constant(&graph.firms, 0))?;
+    let [key, _] = pieces.from_walk(machine, &won)?;
     let far = low(&key, TAG_BITS);
     let rank = [&[far.is_below(&tag)], (&far + &tag).bits(), &key.bits()[TAG_BITS..]].concat();
     Ranking::new(machine, pieces, &Int::unsigned(&rank))?.plan(machine, &candidates)
@@ -88,8 +89,8 @@ fn runs(machine: &mut Machine, pieces: &Forest) -> Result<Runs, Abort> {
 
 struct Choice {
     candidates: Sides<Bits>,
-    /// The greatest in each firm's piece.
-    key: Int,
+    /// At each stop of the walk, the greatest key in its piece.
+    won: Int,
 }
 
 /// Each piece chooses an account with its greatest key, unless that is below its root's `least`, or the weight in its top bits
@@ -105,7 +106,6 @@ fn choose(machine: &mut Machine, pieces: &Forest, keys: &Sides<Int>, least: &Int
     let walked = pieces.to_walk(machine, &least.when(&!pieces.has_parent()), &of_firms)?;
     let (won, wins) = runs(machine, pieces)?.tournament(machine, &walked)?;
     let wins = wins & (&walked >> (of_firms.bits().len() - WEIGHT_BITS)).is_nonzero();
-    let [key, _] = pieces.from_walk(machine, &won)?;
 
     // A firm is on the path if the winner is in its subtree.
     let winners_so_far = machine.running_xors(&Int::from(&wins))?.bit(0);
@@ -122,5 +122,5 @@ fn choose(machine: &mut Machine, pieces: &Forest, keys: &Sides<Int>, least: &Int
             ^ (of_firm(&passes_on) & pieces.to_child(side))
             ^ (of_firm(&!&is_on_path) & pieces.to_parent(side))
     });
-    Ok(Choice { candidates, key })
+    Ok(Choice { candidates, won })
 }
