@@ -5,6 +5,7 @@ mod bound;
 mod common;
 mod decoyed_band;
 mod estimates;
+mod fed_net;
 mod few_giants;
 mod fingerprints;
 mod gated_band;
