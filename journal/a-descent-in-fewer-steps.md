@@ -11,7 +11,7 @@
 3. Four accounts are added before their sum is widened.
 4. The constants were searched anew, for a pilot by its trips and for larger nights by their gates. Steps, floor and barrier follow the number of firms.
 
-RESULTS
+A pilot now has 25 steps of about 8 iterations, and a full-size night 30 of about 10. **That misses the aim of 1.0e12 gates,** since we took as many steps as the hardest economies need. [The manual](../docs/quality.md) has the figures.
 
 ## What each change gains
 
@@ -54,7 +54,18 @@ The same attack with 1,700 colluders left honest firms 19% on our first constant
 | A higher barrier in the first steps; less growth; longer limits | 5; 5; 6 |
 | Lighter weights at first; a higher start; rooms that may fall faster | 7; 6 or 7; 7 |
 
-**Prices need their spare bits.** With two whole bits beyond the number of firms, and steps as long as the circle, gains wrapped around in 7 runs of 252, and a chain left honest firms 78%. With four bits none did.
+**Prices need their spare bits.** With two whole bits beyond the number of firms, gains wrapped around in 7 runs of 252, and a chain left honest firms 78%. With four bits none did, so we built that, and it was too few.
+A circle of 30,000 firms then cleared nothing in one run of 24, and in a test. Many links had overshot at once, until the gains round the circle added up to a loss. There are now seven, and at most the 24 whole bits that we had before.
+
+**Near ties of giants pull against rings between bands.** After the search a tie of 100,001 firms at the cap lost over a hundredth of a debt in a third of its runs. We first blamed too low a floor, and were wrong.
+
+| Change, beyond 32,768 firms | Ties that fail | Rings that fail |
+|---|--:|--:|
+| None | 12 of 34 | 0 of 10 |
+| One more step; a floor of no less than 2⁻¹⁸; three more fraction bits | 2 of 6; 3 of 18; 4 of 12 | |
+| A lower barrier from a third of the steps on | 1 of 23 | 3 of 15, and one lost 73% |
+| A lower barrier from half-way on | 2 of 8 | 0 of 8 |
+| **That, and weights of half the size there** | **0 of 12** | |
 
 ## What failed
 
@@ -80,5 +91,5 @@ A gain is the fall in *q*, which is about the mean log₁₀ of the error. Const
 
 ## The search
 
-It is by simultaneous perturbation, on about 230 numbers. A pair of runs on large economies takes a second, so the large set got only about 10,000 pairs, and much of it was set by hand from traces.
+It is by simultaneous perturbation, on about 230 numbers. A pair of runs on large economies takes a second, so the large set got only about 9,000 pairs, and much of it was set by hand from traces.
 At the rate that suits those, the pilot's constants walked at random. A blend of the two sets then beat both, and we went on from it at half the rate.
