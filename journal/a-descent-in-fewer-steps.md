@@ -54,6 +54,18 @@ The same attack with 1,700 colluders left honest firms 19% on our first constant
 | A higher barrier in the first steps; less growth; longer limits | 5; 5; 6 |
 | Lighter weights at first; a higher start; rooms that may fall faster | 7; 6 or 7; 7 |
 
+**A denser net still wins, as it did against the old descent.** With 15,000 colluders who each owe six, many of them far ahead, honest firms kept 2 to 37% in rehearsals, and 4 to 6% before.
+Its flows overshoot 650 times. These are three runs of the model each, and we built none of them:
+
+| Change | Runs that fail | Gates at full size |
+|---|--:|--:|
+| None; exact trees; growth of four times in the first steps; a start that is 8 bits lower | 3; 3; 3; 2 | The same |
+| 10 more iterations in the first step, falling to none after a third of the steps | 0 | 10% more |
+| 15 more for a sixth of the steps, and then falling. These end exact. | 0 | 21% more |
+| 7 more steps; 18 more | 1; 0 | 23%; 59% more |
+
+So it needs better solves in the first steps, and a larger net will probably need more again. What would end it is an opening in which flows do not grow until their prices have come to rest.
+
 **Prices need their spare bits.** With two whole bits beyond the number of firms, gains wrapped around in 7 runs of 252, and a chain left honest firms 78%. With four bits none did, so we built that, and it was too few.
 A circle of 30,000 firms then cleared nothing in one run of 24, and in a test. Many links had overshot at once, until the gains round the circle added up to a loss. There are now seven, and at most the 24 whole bits that we had before.
 
