@@ -119,6 +119,20 @@ tests:
           - { labels: '{alertname="GridlockOverloaded"}', value: 1 }
           - { labels: '{alertname="GridlockRunFull"}', value: 1 }
           - { labels: '{alertname="GridlockSavingSlow"}', value: 1 }
+  - name: a disk that is half empty, and too small for a day
+    interval: 1m
+    input_series:
+      - { series: 'gridlock_disk_size_bytes', values: '100x40' }
+      - { series: 'gridlock_disk_free_bytes', values: '50x40' }
+      - { series: 'gridlock_disk_day_bytes', values: '50x20 51x19' }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 20m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 35m
+        exp_samples:
+          - { labels: '{alertname="GridlockDiskFullWithinADay"}', value: 1 }
   - name: a late run that keeps killing the server
     interval: 1m
     input_series:

@@ -80,6 +80,13 @@ groups:
         annotations:
           summary: 'Under 15% of the disk is free. A server with a full disk stops.'
           guide: docs/size-a-server.md
+      - alert: GridlockDiskFullWithinADay
+        expr: gridlock_disk_free_bytes < gridlock_disk_day_bytes
+        for: 10m
+        labels: { severity: page }
+        annotations:
+          summary: 'One more day may fill the disk, which stops the server. Enlarge it now, and erase nothing in data/.'
+          guide: docs/size-a-server.md
       - alert: GridlockRunFull
         expr: increase(gridlock_refusals_total{reason="run_full"}[15m]) > 0
         labels: { severity: ticket }

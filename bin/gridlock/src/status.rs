@@ -29,13 +29,14 @@ type Answer = (ServerId, Result<Status, Trouble>);
 
 pub fn run(Args { charter }: Args, json: bool) -> anyhow::Result<()> {
     let client = Client::new(gridlock_firm::load_charter(&charter)?);
-    let (answers, workers, room, trips) = crate::runtime::until_interrupted(async {
+    let (answers, workers, shortages, room, trips) = crate::runtime::until_interrupted(async {
         crate::charter::follow_amendments(&client, &charter).await;
         let workers =
             ServerId::ALL.map(async |server| client.workers(server, TIMEOUT).await.unwrap_or_default());
         Ok(futures::join!(
             client.statuses(TIMEOUT),
             futures::future::join_all(workers),
+            futures::future::join_all(ServerId::ALL.map(|server| client.disk_shortage(server, TIMEOUT))),
             client.room(TIMEOUT),
             client.forecast_of_trips(TIMEOUT)
         ))
@@ -49,6 +50,7 @@ pub fn run(Args { charter }: Args, json: bool) -> anyhow::Result<()> {
     let forecasts = Vec::from_iter(forecasts);
     let forecast = agreed_forecast(&forecasts);
     summary.extend(forecast.iter().flat_map(|&forecast| describe_forecast(forecast, &forecasts)));
+    summary.extend(describe_disks(&shortages));
     summary.extend(describe_obstacles(&answers));
     summary.extend(describe_workers(&workers));
     summary.extend(room.filter(|&slots| slots < charter.limits().sendable_slots()).map(|slots| {
@@ -65,6 +67,7 @@ pub fn run(Args { charter }: Args, json: bool) -> anyhow::Result<()> {
             json!({
                 "server": server.get(), "name": operator.name, "address": operator.address,
                 "status": answer.as_ref().ok(), "error": error, "workers": workers[server.index()],
+                "disk_shortage_gib": shortages[server.index()],
             })
         };
         let servers: Vec<_> = answers.iter().map(server).collect();
@@ -122,6 +125,17 @@ fn describe_workers(workers: &[Vec<WorkerStatus>]) -> Vec<String> {
     let all = workers.iter().flatten().count();
     let summary = (all > 0).then(|| format!("{} of {all} workers are ready.", all - lines.len()));
     summary.into_iter().chain(lines).collect()
+}
+
+/// Nothing, if no server says that it lacks any gibibytes.
+fn describe_disks(shortages: &[Option<u64>]) -> impl Iterator<Item = String> {
+    ServerId::ALL.into_iter().zip(shortages).filter_map(|(server, shortage)| {
+        let gibibytes = shortage.filter(|&gibibytes| gibibytes > 0)?;
+        Some(format!(
+            "Warning: server {server} says that its disk may fill within a day, which would stop it. Its operator \
+             should add at least {gibibytes} GiB now. See docs/size-a-server.md."
+        ))
+    })
 }
 
 /// In each server's own words.
@@ -376,6 +390,12 @@ mod tests {
         };
         assert_eq!(warnings(479, 16), "");
         assert!(warnings(481, 16).contains("480 minutes") && warnings(479, 8).contains("server 7's 8.0 GiB"));
+    }
+
+    #[test]
+    fn only_a_server_that_says_its_disk_is_short_is_warned_of() {
+        let lines = Vec::from_iter(describe_disks(&[Some(0), None, Some(12), Some(0)]));
+        assert!(matches!(&lines[..], [line] if line.contains("server 3 says") && line.contains("12 GiB")));
     }
 
     #[test]

@@ -48,6 +48,8 @@ pub enum Request {
     Room(VariantSince<4, ()>),
     /// Anyone. Answered by [`Response::Trips`].
     Trips(VariantSince<4, ()>),
+    /// Anyone. Answered by [`Response::DiskShortage`].
+    DiskShortage(VariantSince<4, ()>),
 }
 
 impl Request {
@@ -135,6 +137,8 @@ pub enum Response {
     Room(VariantSince<4, u32>),
     /// See [`Request::Trips`].
     Trips(VariantSince<4, crate::Trips>),
+    /// The gibibytes that the server's disk lacks for one more day. It is 0 if there is room.
+    DiskShortage(VariantSince<4, u64>),
 }
 
 impl Response {

@@ -12,6 +12,7 @@ pub mod amendments;
 pub mod api;
 pub mod books;
 pub mod circuits;
+pub mod disk_space;
 mod fingerprints;
 pub mod node;
 #[allow(clippy::disallowed_methods, reason = "it is the real machine beneath the platform")]

@@ -59,6 +59,7 @@ pub fn requests() -> Vec<Request> {
         Request::Nights,
         Request::Room(gridlock_protocol::VariantSince(())),
         Request::Trips(gridlock_protocol::VariantSince(())),
+        Request::DiskShortage(gridlock_protocol::VariantSince(())),
         Request::Enactments(0),
         Request::Close(fixtures::early_close(charter, run)),
         Request::Abandon(fixtures::abandonment(charter, run)),

@@ -378,3 +378,28 @@ fn servers_go_on_without_a_book_that_three_disks_have_taken_with_them() {
     assert_eq!(workdir.clear("A", 2)["setoff_cents"], 3000);
     workdir.until(7, |status| status["health"] == "Serving" && status["refreshed"] == 2);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_disk_that_a_day_needs_grows_with_the_books_and_anybody_may_ask_what_is_lacking() {
+    let (cooperative, economy) = (Cooperative::start(&Founding::default()).await, triangle());
+    let (server, address) = (ServerId::ALL[0], gridlock_cluster::free_address().unwrap());
+    let settings = Settings { monitor: Some(address), ..Settings::default() };
+    cooperative.server_dir(server).write_settings(&settings).unwrap();
+    cooperative.cluster.kill(&[server]);
+    cooperative.restart_the_dead().await;
+    let gauge = |name: &str| -> u64 {
+        let metrics = get(address, "/metrics");
+        metrics.lines().find_map(|line| line.strip_prefix(name)).unwrap().trim().parse().unwrap()
+    };
+
+    let without_books = gauge("gridlock_disk_day_bytes");
+    cooperative.enrol_and_save(&SimulatedFirms::everyone(&Books::of(&economy))).await;
+    let grown = async {
+        while gauge("gridlock_disk_day_bytes") <= without_books {
+            tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+        }
+    };
+    tokio::time::timeout(PATIENCE, grown).await.unwrap();
+    assert!(gauge("gridlock_disk_free_bytes") <= gauge("gridlock_disk_size_bytes"));
+    assert!(cooperative.client.disk_shortage(server, PATIENCE).await.is_some());
+}

@@ -160,6 +160,14 @@ impl Client {
         }
     }
 
+    /// The gibibytes that a server says its disk lacks for one more day. None answers under a charter before version 4.
+    pub async fn disk_shortage(&self, server: ServerId, timeout: Duration) -> Option<u64> {
+        match self.link(server).request(timeout, &|_| Request::DiskShortage(VariantSince(()))).await {
+            Ok(Response::DiskShortage(VariantSince(gibibytes))) => Some(gibibytes),
+            _ => None,
+        }
+    }
+
     /// The most slots that a firm gets now if it has neither a quota nor a book. It is the third lowest answer, so two
     /// servers cannot lower it. None answers under a charter before version 4.
     pub async fn room(&self, timeout: Duration) -> Option<u32> {

@@ -1,7 +1,6 @@
 //! Prometheus metrics. They are made from the public [`Status`], the disk's size, and the kinds and times of
 //! answers, so they name no firm and hold nothing secret. `packaging/prometheus` has alerts on them.
 
-use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use gridlock_protocol::{
@@ -15,22 +14,22 @@ use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
 
+use crate::api::Api;
+
 const LATENCY_BUCKETS: [f64; 10] = [0.01, 0.05, 0.1, 0.25, 0.5, 1.0, 2.0, 5.0, 10.0, 20.0];
 
 type Label = [(&'static str, &'static str); 1];
 
 /// What a server counts as it answers.
 pub struct Metrics {
-    data: PathBuf,
     latency: Family<Label, Histogram>,
     refusals: Family<Label, Counter>,
 }
 
 impl Metrics {
-    /// For a server that stores its data under `data`.
-    pub fn new(data: &Path) -> Self {
+    pub fn new() -> Self {
         let latency = Family::new_with_constructor((|| Histogram::new(LATENCY_BUCKETS)) as fn() -> _);
-        let metrics = Self { data: data.into(), latency, refusals: Family::default() };
+        let metrics = Self { latency, refusals: Family::default() };
         // Prometheus sees no increase in a series that first appears above zero.
         for reason in ["busy", "run_full"] {
             drop(metrics.refusals.get_or_create(&[("reason", reason)]));
@@ -49,10 +48,13 @@ impl Metrics {
     }
 
     /// All of them, in the OpenMetrics format.
-    pub fn encode(&self, status: &Status, workers: &[WorkerStatus]) -> String {
+    pub fn encode(&self, api: &Api) -> String {
+        let (status, workers) = (&api.status(), &api.runs.workers());
         let mut registry = Registry::with_prefix("gridlock");
-        for (name, help, value) in
-            gauges(status).into_iter().chain(gauges_of(workers)).chain(self.disk().into_iter().flatten())
+        for (name, help, value) in gauges(status)
+            .into_iter()
+            .chain(gauges_of(workers))
+            .chain(gauges_of_the_disk(api).into_iter().flatten())
         {
             registry.register(name, help, ConstGauge::new(value));
         }
@@ -68,14 +70,6 @@ impl Metrics {
         let mut text = String::new();
         encode(&mut text, &registry).expect("writing to a string cannot fail");
         text
-    }
-
-    fn disk(&self) -> Option<[Gauge; 2]> {
-        let disk = rustix::fs::statvfs(&self.data).ok()?;
-        Some([
-            ("disk_size_bytes", "The file system that holds the data", disk.f_blocks * disk.f_frsize),
-            ("disk_free_bytes", "What the server may still write there", disk.f_bavail * disk.f_frsize),
-        ])
     }
 }
 
@@ -130,6 +124,15 @@ fn gauges_of(workers: &[WorkerStatus]) -> [Gauge; 3] {
     ]
 }
 
+fn gauges_of_the_disk(api: &Api) -> Option<[Gauge; 3]> {
+    let disk = api.runs.disk_space()?;
+    Some([
+        ("disk_size_bytes", "The file system that holds the data", disk.size_bytes),
+        ("disk_free_bytes", "What the server may still write there", disk.free_bytes),
+        ("disk_day_bytes", "What one more day may add there at its peak", api.disk_bytes_of_a_day()),
+    ])
+}
+
 /// The label under which a request's latency is counted.
 pub fn kind_of(request: &Request) -> &'static str {
     match request {
@@ -138,7 +141,8 @@ pub fn kind_of(request: &Request) -> &'static str {
         | Request::Workers
         | Request::Time(_)
         | Request::Room(_)
-        | Request::Trips(_) => "status",
+        | Request::Trips(_)
+        | Request::DiskShortage(_) => "status",
         Request::Save(_) => "save",
         Request::Ask(asked) if matches!(asked.question, Question::Statement(..)) => "statement",
         Request::Ask(_) => "question",

@@ -112,7 +112,7 @@ pub fn run_with(dir: &ServerDir, middleware: &impl Middleware) -> Result<Infalli
                 dir.clone(),
                 node.books.clone(),
             ));
-            let metrics = Arc::new(Metrics::new(&dir.data_path()));
+            let metrics = Arc::new(Metrics::new());
             let api = Api { node: node.clone(), runs: runs.clone() };
 
             let mut tasks = middleware.tasks(node.tasks(engine));

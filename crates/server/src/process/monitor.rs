@@ -21,9 +21,7 @@ const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset
 /// Serves `/`, `/metrics` and `/health`.
 pub async fn serve(socket: TcpListener, api: Api, metrics: Arc<Metrics>) {
     let page = async |State(api): State<Api>| Html(page(api.node.core.me, &api.status(), Timestamp::now()));
-    let metrics = async move |State(api): State<Api>| {
-        ([(CONTENT_TYPE, OPEN_METRICS)], metrics.encode(&api.status(), &api.runs.workers()))
-    };
+    let metrics = async move |State(api): State<Api>| ([(CONTENT_TYPE, OPEN_METRICS)], metrics.encode(&api));
     let routes = Router::new()
         .route("/", get(page))
         .route("/metrics", get(metrics))

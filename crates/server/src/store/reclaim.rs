@@ -6,6 +6,7 @@
 use super::StoreError;
 use super::compaction::Tables;
 use super::values::Values;
+use crate::disk_space::DiskSpace;
 
 /// The tables may take so much, and twice what the values do.
 const SLACK_BYTES: u64 = 256 << 20;
@@ -19,10 +20,10 @@ pub fn reclaim(tables: &Tables, values: &Values) -> Result<(), StoreError> {
         return Ok(());
     }
     // Damage is for those to find who need the value.
-    let (Ok(live), Ok(disk)) = (values.bytes_in_pieces(), rustix::fs::statvfs(pieces.path())) else {
+    let (Ok(live), Some(disk)) = (values.bytes_in_pieces(), DiskSpace::of(pieces.path())) else {
         return Ok(());
     };
-    if on_disk <= 2 * live + SLACK_BYTES || disk.f_bavail * disk.f_frsize < live + live / 8 {
+    if on_disk <= 2 * live + SLACK_BYTES || disk.free_bytes < live + live / 8 {
         return Ok(());
     }
     tracing::info!(on_disk, live, path = %pieces.path().display(), "giving back the disk of removed values");

@@ -131,7 +131,11 @@ impl Recorder {
             Request::Status => Asked::Status,
             Request::Enrol(_) => Asked::Enrol,
             Request::Close(wish) => Asked::Close { run: wish.message.run.0 },
-            Request::Nights | Request::Workers | Request::Room(_) | Request::Trips(_) => {
+            Request::Nights
+            | Request::Workers
+            | Request::Room(_)
+            | Request::Trips(_)
+            | Request::DiskShortage(_) => {
                 unreachable!("no recorded client is a manager")
             }
             Request::Time(_) => unreachable!("no observer is shown the time"),
