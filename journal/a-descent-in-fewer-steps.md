@@ -55,7 +55,7 @@ The same attack with 1,700 colluders left honest firms 19% on our first constant
 | Lighter weights at first; a higher start; rooms that may fall faster | 7; 6 or 7; 7 |
 
 **A denser net still wins, as it did against the old descent.** With 15,000 colluders who each owe six, many of them far ahead, honest firms kept 2 to 37% in rehearsals, and 4 to 6% before.
-Its flows overshoot 650 times. These are three runs of the model each, and we built none of them:
+`until-balanced` with one further solve does not cure it: that cleared 1.3% of the optimum. Its flows overshoot 650 times. These are three runs of the model each, and we built none of them:
 
 | Change | Runs that fail | Gates at full size |
 |---|--:|--:|
