@@ -38,6 +38,13 @@ pub fn return_freed_pages() {
     unsafe { mi_collect(true) }
 }
 
+/// Lets any thread use the pages of this one whose blocks others have freed. An idle thread would keep one for each size
+/// of block, of up to 4 MiB. See `journal/the-pages-of-idle-workers.md`.
+pub fn share_empty_pages() {
+    // SAFETY: any thread may call it at any time, and it touches no block that is in use.
+    unsafe { mi_collect(false) }
+}
+
 /// Says whether the delay was `old`.
 fn replace_delay(old: c_long, new: c_long) -> bool {
     // SAFETY: both calls check the option's number. Other threads read the delay without a lock, but
