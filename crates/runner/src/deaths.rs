@@ -212,7 +212,7 @@ mod tests {
         let obstacles = [(); 3].map(|()| obstacle(dir.path(), Vec::new()));
         assert_eq!(obstacles[..2], ["", ""]);
         assert!(
-            obstacles[2].contains("lack of memory. The run needs up to 450 MiB, and its limit is 300 MiB")
+            obstacles[2].contains("lack of memory. The run needs up to 650 MiB, and its limit is 300 MiB")
         );
     }
 

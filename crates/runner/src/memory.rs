@@ -5,14 +5,14 @@ use std::{fmt, fs, io, sync::LazyLock};
 use rustix::process::{Resource, getrlimit};
 
 /// A member's peak memory, by counted slots, which allow for accounts and missed runs. The buffers of its lanes grow with the job until it has all of them.
-const BYTES_OF_AN_IDLE_SERVER: u64 = 450 << 20;
+const BYTES_OF_AN_IDLE_SERVER: u64 = 650 << 20;
 const BYTES_A_SLOT: u64 = 370;
 const LANE_BYTES_A_SLOT: u64 = 1300;
 const MOST_LANE_BYTES: u64 = 2700 << 20;
 /// So much of a slot's bytes stays with the server, however many workers it has: it deals the input out.
 const UNDIVIDED_BYTES_A_SLOT: u64 = 120;
 /// Each shard has threads, buffers and all public data of its own. See `journal/shards-that-fit.md`.
-const BYTES_OF_A_FURTHER_SHARD: u64 = 170 << 20;
+const BYTES_OF_A_FURTHER_SHARD: u64 = 220 << 20;
 const PUBLIC_BYTES_A_SLOT: u64 = 40;
 /// A run that adds less is not what a server dies of, unless its limit is known to be too low.
 const BYTES_OF_A_TRIFLE: u64 = 64 << 20;

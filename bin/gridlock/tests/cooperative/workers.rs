@@ -287,7 +287,7 @@ fn a_server_forecasts_the_shards_that_it_will_run_and_gets_only_one_after_it_has
     };
     night.cluster.kill(&ServerId::ALL[5..]);
     night.cluster.signal_worker(small, 1, Signal::KILL);
-    wait_for("a forecast for two shards", || forecast() > 600 << 20);
+    wait_for("a forecast for two shards", || forecast() > 800 << 20);
     night.simulate("--steps close");
 
     night.wait_for_a_checkpoint_of_attempt(0);
