@@ -26,11 +26,12 @@ const toSend = pagedList({ list: "to_send", className: "invoices", title: "Invoi
 
 let shownRevision = 0;
 
-export async function change(method, path, body, name) {
+export async function change(method, path, body, name, onShown = () => {}) {
   const review = await busy("Reading…", call(method, path, body, name));
   if (review.revision < shownRevision) return;
   shownRevision = review.revision;
   steadily(() => show(review));
+  onShown();
   await toSend.show(review.payables.count + review.receivables.count);
   if (method !== "GET") await compareLists();
 }
@@ -100,9 +101,12 @@ export async function add(files, folders = []) {
   const said = verdicts.map(([, it]) => it).filter(Boolean);
   fill($("learnt"), said).hidden = said.length === 0;
   if (said.length > 0) said[0].scrollIntoView({ block: "nearest" });
-  await change("GET", "review");
+  const hasList = files.some(([name]) => partnerLists.has(name));
+  const reveal = (id) => said.length === 0 && $(id).scrollIntoView({ block: "nearest" });
+  // Any later, and it could scroll the review's buttons from under the pointer.
+  await change("GET", "review", undefined, undefined, () => hasList || reveal("files"));
   await compareLists();
-  if (said.length === 0) $(files.some(([name]) => partnerLists.has(name)) ? "compared" : "files").scrollIntoView({ block: "nearest" });
+  if (hasList) reveal("compared");
 }
 
 /** A folder takes the place of all that came from one of its name. */
