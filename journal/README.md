@@ -54,6 +54,10 @@ Each has the problem, the options with their numbers, and what we got wrong.
 - [Longer steps for prices, and a lower floor under the slacks](longer-steps-and-a-lower-floor.md)
 - [Perturbed gains for debts of a few cents](perturbed-gains.md)
 - [A cap on what one account sets off in a night](a-cap-on-accounts.md)
+- [A descent in fewer steps](a-descent-in-fewer-steps.md)
+- [A hesitant mend](a-hesitant-mend.md)
+- [Shorter small nights](shorter-small-nights.md)
+- [Cheaper insurance, and one sort](cheaper-insurance.md)
 
 **Former solvers**
 
@@ -92,6 +96,12 @@ Each has the problem, the options with their numbers, and what we got wrong.
 - [Keeping links and cores busy together](keeping-the-links-busy.md)
 - [What a member does between its layers](between-the-layers.md)
 - [Shards that every member can hold](shards-that-fit.md)
+- [Counting trips](counting-trips.md)
+- [Told gates, and two layers in a trip](told-gates.md)
+- [Passes of three trips](passes-of-three-trips.md)
+- [Tours in 33 trips](tours-in-33-trips.md)
+- [Shallow sums for short vectors](shallow-sums.md)
+- [Pacing every link](pacing-every-link.md)
 
 **Runs**
 
@@ -108,6 +118,8 @@ Each has the problem, the options with their numbers, and what we got wrong.
 - [Why two liars halved a first night's pace](why-liars-halved-the-pace.md)
 - [A floor under every run](a-floor-under-every-run.md)
 - [A run that cannot fit is refused](runs-that-cannot-fit.md)
+- [An interval pays for its checkpoint](paying-for-checkpoints.md)
+- [Committees are chosen by their slowest link](the-slowest-link.md)
 
 **The server and the log**
 
@@ -126,6 +138,8 @@ Each has the problem, the options with their numbers, and what we got wrong.
 - [Deadlines and evictions in the log, the store and the listener](deadlines.md)
 - [Two changes to the selection, from version 3](selections-from-version-3.md)
 - [A restore of all servers gave a run two results, and no firm was warned](a-restore-of-all-servers.md)
+- [Backups without seeds](backups-without-seeds.md), which is unbuilt and unreviewed
+- [Warning a day before the disk fills](a-day-of-disk.md)
 - [Three things that our libraries and the container do otherwise than we assumed](three-mismatches-with-our-libraries.md)
 - [Four things that operators and managers were told wrongly](what-operators-were-told-wrongly.md)
 
@@ -210,6 +224,7 @@ Each has the problem, the options with their numbers, and what we got wrong.
 **The engine**
 
 - [The CPU that a server spends on a run](engine-speed.md)
+- [A member's processor time](a-members-processor-time.md)
 - [Why the links were idle](idle-links.md)
 - [The floor of a night, and what keeps us from it](the-floor-of-a-night.md)
 
@@ -259,6 +274,7 @@ Each has the problem, the options with their numbers, and what we got wrong.
 **The solver**
 
 - [Attacks on the interior-point solver](attacks-on-the-interior-point-solver.md)
+- [New economies and attacks against the shorter descent](attacks-on-the-shorter-descent.md)
 - [Attacks on the finished solver](attacks-on-the-solver.md)
 - [Attacks on the tolls](more-attacks.md)
 
