@@ -34,6 +34,17 @@ The seconds are noisy: the bold row and the last but one ran at a lower load tha
 The first two rows are release builds, and the others are of the optimised dev profile, a few commits apart.
 Without huge pages the demo of 2,000 firms had about 500 MiB early in the descent, for about 750. We keep them, since we did not time a large night without.
 
+## Larger nights
+
+| `solver_bench`, in MiB | fb3c77eb | Before the collection | With it |
+|---|--:|--:|--:|
+| 10,000 firms, 4 steps | 446 | 889 | 774 |
+| 40,000 firms, 2 steps | 1,153 | 2,146 | 2,119 |
+| 40,000 firms, more steps | 1,939 after 7, and 2,069 after 11 | | 2,123 after 5 |
+
+The first two rows mislead, since the old descent begins with steps of half the work, and its peak comes later. By the last row, 40,000 firms take 3% more. They have 12 workers, as they had.
+We have no such row for 10,000 firms, and measured nothing beyond the descent's first steps or at full size.
+
 ## The forecast
 
 Its base rose from 450 to 650 MiB, so that it covers a pilot. A further shard counts 50 MiB more. That is what the further workers still cost above, and was not measured with shards.
