@@ -11,7 +11,7 @@
 3. Four accounts are added before their sum is widened.
 4. The constants were searched anew, for a pilot by its trips and for larger nights by their gates. Steps, floor and barrier follow the number of firms.
 
-A pilot now has 25 steps of about 8 iterations, and a full-size night 30 of about 10. **That misses the aim of 1.0e12 gates,** since we took as many steps as the hardest economies need. [The manual](../docs/quality.md) has the figures.
+A pilot now has 25 steps of about 8 iterations, and a full-size night 32 of about 11. **That misses the aim of 1.0e12 gates,** since we took as many steps as the hardest economies need. [The manual](../docs/quality.md) has the figures.
 
 ## What each change gains
 
@@ -78,6 +78,22 @@ A circle of 30,000 firms then cleared nothing in one run of 24, and in a test. M
 | A lower barrier from a third of the steps on | 1 of 23 | 3 of 15, and one lost 73% |
 | A lower barrier from half-way on | 2 of 8 | 0 of 8 |
 | **That, and weights of half the size there** | **0 of 12** | |
+
+## The full-size rehearsal
+
+To save time we had left full-size economies out of the search, though the first search had warned of `regions`. A rehearsal of a padded one, with 30 steps of 10 iterations, then **lost 2.5e-5**.
+It counted 1.24e12 gates and 69,923 layers in the descent. The whole night had 1.93e12 gates and 177,035 trips, and the rehearsal took 4.5 GB. Its last steps were too bold for so wide a mesh.
+
+| In the model, on a full-size `regions` | Runs | Loss | Calculated gates |
+|---|--:|--:|--:|
+| 30 steps | 3 | 4.7e-6 to 1.6e-5 | 1.24e12 |
+| Shorter steps for subtrees at the end | 1 | 3.1e-5 | |
+| A calmer end: a higher floor, lighter weights, and rooms that fall more slowly | 2 | 1.9e-6 and 9.1e-6 | |
+| That, with more rounds in the last mends; with four more steps | 1 each | 9.2e-6; 1.3e-6 | |
+| That, with four more iterations in the last steps | 4 | Up to 2.9e-6 | 1.33e12 |
+| **With those and two more steps** | 6 | **Up to 1.6e-6** | **1.42e12** |
+
+Nights of over 32,768 firms have the last row. It has not been rehearsed at full size, and the tie of 100,001 firms at the cap still loses over a hundredth of a debt with some coins.
 
 ## What failed
 
