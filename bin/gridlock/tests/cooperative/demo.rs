@@ -164,15 +164,14 @@ fn a_demo_that_was_stopped_while_founding_leaves_a_folder_that_the_next_can_use(
     gridlock(dir.path(), demo);
 }
 
-/// Every second debt of a ring is owed back. The ring clears one debt more than its pairs, and its debts are beyond the
-/// descent's greatest weight. The servers draw the coins, with which about one night in five is exact all the same.
+/// Every second debt of a ring is owed back. The ring clears one debt more than its pairs, and is too long for the
+/// schedule that is nearly always exact. The servers draw the coins, with which about one night in four is exact all the same.
 #[test]
 fn servers_say_so_if_until_optimal_has_not_proved_its_result() {
-    let ring = (0..101).map(|firm| (firm, (firm + 1) % 101));
+    let ring = (0..131).map(|firm| (firm, (firm + 1) % 131));
     let back = ring.clone().skip(1).step_by(2).map(|(debtor, creditor)| (creditor, debtor));
     let row = |((debtor, creditor), number)| format!("{number},{debtor},{creditor},1000000000000\n");
-    let debts = Vec::from_iter(ring.chain(back)).repeat(64);
-    let rows = String::from_iter(debts.into_iter().zip(0..).map(row));
+    let rows = String::from_iter(ring.chain(back).zip(0..).map(row));
     let is_unproved = |_| {
         let dir = &TempDir::new().unwrap();
         let dir = dir.path();
