@@ -219,12 +219,14 @@ Each has the problem, the options with their numbers, and what we got wrong.
 - [Full-size nights after the mirrored splitting](nights-on-the-mirrored-splitting.md)
 - [Padded nights, a month end and a country](the-last-nights.md)
 - [Old against new, at 2,000 and 40,000 firms](old-against-new.md)
+- [A pilot between cities in 13 minutes](a-pilot-in-13-minutes.md)
 - [Saves at full rate](saves-at-full-rate.md)
 
 **The engine**
 
 - [The CPU that a server spends on a run](engine-speed.md)
 - [A member's processor time](a-members-processor-time.md)
+- [The pages of idle workers](the-pages-of-idle-workers.md)
 - [Why the links were idle](idle-links.md)
 - [The floor of a night, and what keeps us from it](the-floor-of-a-night.md)
 

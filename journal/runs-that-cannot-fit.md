@@ -20,6 +20,8 @@ The need is that of one shard on each of its machines, so no peer's word can kee
 
 Half is a guess with a margin. By [the figures that the forecast was fitted to](../docs/performance.md#the-night), a full-size night uses over four fifths of its forecast.
 
+On seven real servers, 1.5 million invoices were forecast at 4,256 MiB. Without a limit the members used 3,800 to 4,100 in the join. With `prlimit --data` at 1,716 MiB all seven stayed up, used at most 1,020, and said why they waited.
+
 ## What is left
 
 Between the limit and twice the limit, a run still costs each member two deaths before its pause. Nothing spreads a run over several nights. A limit that the server cannot see, such as that of a control group of version 1, is not covered.
