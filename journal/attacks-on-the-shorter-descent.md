@@ -35,6 +35,17 @@ The result stays valid. [The splitting cannot save it](cheaper-insurance.md#what
 
 **Wrong guess.** We expected the ruler and the necklace to defeat the mend, and they lost next to nothing. The one that worked was the plainest: a long random net with amounts of every size.
 
+## A last check
+
+The final constants for these sizes, on a fresh seed:
+
+| | Runs | Worst |
+|---|--:|--:|
+| The 16 ordinary, real and thin kinds, at 2,000 firms | 16 | No loss |
+| The 28 awkward shapes, but for `whirl` | 27 | 8.2e-6 |
+| `whirl`, on that seed and 15 more | 16 | **1.01e-3** once, and otherwise no loss. The old descent lost nothing in all 16. |
+| All attacks but `ballast` and `dense-fed-net`, on `nightly` with 1,000 firms | 65 | 100% |
+
 ```sh
 tools/quality.py --suite scales --firms 130 2000 20000 --seeds 81
 tools/quality.py --economies nightly/dense-fed-net nightly/fed-harvest --firms 1000 --seeds 81

@@ -88,3 +88,31 @@ Layers hardly fall with size. So even a few hundred firms need about 20 minutes,
 ## An accountant's clients
 
 Sending 25 small books took 2.9 s, of which 2 s is the wait for files to settle. That was measured once by `tools/browser-test/daily-work.js`, with the seven servers on the same five busy cores.
+
+## Quality with the descent of 40 to 48 steps
+
+| Economy | Firms | Runs | Worst loss |
+|---|--:|--:|--:|
+| The 34 ordinary, thin and awkward kinds of `tools/quality.py` | 2,000 | 1 each | 1.1e-15 |
+| The same | 16; 100 | 2 each | 0 |
+| A market, a plane, a circle and a random graph of 1 to 5 cents an invoice | 5,000 | 2 each | 0 |
+| A lattice of single cents | 46,656 | 2 | 0 |
+
+The next rows were rehearsed before gains became [finer](bug-near-ties-forced-the-floor.md#the-fix), and those marked \* before prices got [longer steps](longer-steps-and-a-lower-floor.md), on seeds that we tuned on.
+
+| Economy | Firms | Runs | Worst loss |
+|---|--:|--:|--:|
+| `regions`, padded \* | 400,000 | 1 | 0 |
+| A square with 3 invoices a firm \* | 400,000 | 1 | 1.2e-7 |
+| A random graph with 1.5 | 400,000 | 1 | 1.7e-6 |
+| A night with giant invoices on real servers. We tuned on this one. | 16 | 19 | 0 |
+
+With the finer gains, a run cleared 2e-6 more of a fresh full-size `regions`, and 4e-8 more of a square. Neither was compared with OR-Tools.
+
+| Attacks | Honest firms | Runs | Worst |
+|---|--:|--:|--:|
+| The first 53 in `tools/attacks.py`, on `nightly` | 1,000 | 1 each | 100.00% |
+| Six long bands of 1,200 colluders | 140,000 | 1 | 100.00% |
+| [Near ties](bug-near-ties-forced-the-floor.md) of 4,000 colluders, beside a market of small debts | 30 | 1 | Over 99% |
+| `two-bands`, `wide-fed-tube` and `near-ties` | 1,000 | 1 each | 100.00% |
+| Eleven later ones in that file | 1,000 | 1 each | 100.00% |
