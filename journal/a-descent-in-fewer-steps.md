@@ -93,7 +93,7 @@ It counted 1.24e12 gates and 69,923 layers in the descent. The whole night had 1
 | That, with four more iterations in the last steps | 4 | Up to 2.9e-6 | 1.33e12 |
 | **With those and two more steps** | 6 | **Up to 1.6e-6** | **1.42e12** |
 
-Nights of over 32,768 firms have the last row. It has not been rehearsed at full size, and the tie of 100,001 firms at the cap still loses over a hundredth of a debt with some coins.
+Nights of over 32,768 firms have the last row. Rehearsed in the circuit, it cleared the optimum of that `regions` and of a `nightly` to the cent. Their descents took 1.42e12 and 1.43e12 gates, and a fresh `market`'s 1.60e12. The tie of 100,001 firms at the cap still loses over a hundredth of a debt with some coins.
 
 ## What failed
 
